@@ -1,0 +1,15 @@
+cmake_minimum_required(VERSION 3.25)
+project(callcap VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/options.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+enable_testing()
+file(GLOB component_files CONFIGURE_DEPENDS
+  proto/CMakeLists.txt src/*/CMakeLists.txt tools/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt
+  bench/alternatives/*/CMakeLists.txt)
+foreach(component_file IN LISTS component_files)
+  cmake_path(GET component_file PARENT_PATH component_directory)
+  add_subdirectory(${component_directory})
+endforeach()

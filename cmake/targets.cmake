@@ -1,0 +1,47 @@
+add_custom_target(unit_tests)
+add_custom_target(fuzzers)
+add_custom_target(benchmarks)
+
+# Builds tests/unit/<name>/*.cpp into the test executable <name>_test, linked with the remaining arguments.
+function(callcap_add_unit_test name)
+  file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/unit/${name}/*.cpp)
+  if(NOT sources)
+    return()
+  endif()
+  add_executable(${name}_test EXCLUDE_FROM_ALL ${sources})
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  add_dependencies(unit_tests ${name}_test)
+  add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+endfunction()
+
+# Builds the current directory's sources into the library callcap_<name>, with its unit tests and its
+# libFuzzer targets (tests/fuzz/<name>/<target>.cpp).
+function(callcap_add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 module "" "" "DEPENDS;TEST_DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  add_library(callcap_${name} STATIC ${sources})
+  set_target_properties(callcap_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(callcap_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR}/..)
+  target_link_libraries(callcap_${name} PUBLIC ${module_DEPENDS})
+  callcap_add_unit_test(${name} callcap_${name} ${module_TEST_DEPENDS})
+
+  file(GLOB fuzz_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/fuzz/${name}/*.cpp)
+  foreach(source IN LISTS fuzz_sources)
+    cmake_path(GET source STEM target)
+    add_executable(${target} EXCLUDE_FROM_ALL ${source})
+    target_link_libraries(${target} PRIVATE callcap_${name})
+    target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_options(${target} PRIVATE -fsanitize=fuzzer)
+    add_dependencies(fuzzers ${target})
+  endforeach()
+endfunction()
+
+# Builds the benchmark executable <name> from SOURCES.
+function(callcap_add_benchmark name)
+  cmake_parse_arguments(PARSE_ARGV 1 benchmark "" "" "SOURCES;DEPENDS")
+  add_executable(${name} EXCLUDE_FROM_ALL ${benchmark_SOURCES})
+  target_link_libraries(${name} PRIVATE ${benchmark_DEPENDS} benchmark::benchmark)
+  add_dependencies(benchmarks ${name})
+endfunction()

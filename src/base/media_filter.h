@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/address.h"
+#include "base/time.h"
+
+namespace callcap {
+
+// A kShed filter stops matching this long after it was installed, unless it is installed again.
+inline constexpr Duration kShedFilterLifetime = 4 * kSecond;
+
+// A change to the per-call filters of the kernel hook.
+struct FilterUpdate {
+  enum class Action : uint8_t {
+    kCapture,        // UDP to or from `local` goes to the media ring instead of the unmatched ring.
+    kRemoveCapture,  // Reverts kCapture.
+    kShed,           // RTP between `local` and `remote` with `ssrc` is not copied.
+    kRemoveShed,     // Reverts kShed before it expires.
+  };
+
+  Action action = Action::kCapture;
+  Endpoint local;
+  Endpoint remote;
+  uint32_t ssrc = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,1 @@
+callcap_add_module(codec DEPENDS callcap_fragment PkgConfig::hwy PkgConfig::zstd)

@@ -1,0 +1,1 @@
+callcap_add_module(fragment DEPENDS callcap_base)
