@@ -1,0 +1,34 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "runtime/task.h"
+
+namespace callcap {
+
+// Of two entries with one key, the one with the greater (version, value) wins.
+struct CatalogEntry {
+  std::string key;
+  uint64_t version = 0;
+  std::string value;
+  Timestamp expires_at = kMaxTimestamp;  // Afterwards the entry reads as absent. A past time deletes it.
+};
+
+// A small replicated key-value table with quorum reads and writes, kept by the index nodes. It holds segment
+// placements, tokens and the audit log. Used on the event loop only. A missing quorum gives Unavailable.
+class Catalog {
+ public:
+  virtual ~Catalog() = default;
+
+  virtual Task<Status> put_entry(CatalogEntry entry) = 0;
+  // Returns NotFound for an absent key.
+  virtual Task<StatusOr<CatalogEntry>> get_entry(std::string key) = 0;
+  // Returns, in key order, up to `limit` entries whose key has `prefix` and is greater than `start_after`.
+  virtual Task<StatusOr<std::vector<CatalogEntry>>> scan_entries(std::string prefix, std::string start_after,
+                                                                 size_t limit) = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "base/topology.h"
+#include "proto/cluster.pb.h"
+
+namespace callcap {
+
+// An immutable snapshot of the cluster's membership and shard map. May be shared between threads.
+class ClusterView {
+ public:
+  explicit ClusterView(pb::ClusterState state);
+
+  const pb::ClusterState& get_state() const { return state_; }
+  // Sorted by name. Includes nodes that are down or decommissioned.
+  const google::protobuf::RepeatedPtrField<pb::NodeInfo>& get_nodes() const { return state_.nodes(); }
+  const pb::ShardMap& get_shard_map() const { return state_.shard_map(); }
+  const std::shared_ptr<const Topology>& get_topology() const { return topology_; }
+  // Returns null for an unknown name.
+  const pb::NodeInfo* find_node(std::string_view name) const;
+
+ private:
+  pb::ClusterState state_;
+  std::shared_ptr<const Topology> topology_;
+};
+
+}  // namespace callcap

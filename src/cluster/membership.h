@@ -1,0 +1,24 @@
+#pragma once
+
+#include "base/status.h"
+#include "cluster/cluster_view.h"
+#include "runtime/task.h"
+
+namespace callcap {
+
+// A node's copy of the cluster state. Used on the event loop only.
+class Membership {
+ public:
+  virtual ~Membership() = default;
+
+  // Never blocks and works while etcd is down. The pointer changes when the state does. Keep a copy of it,
+  // not a reference into the view, across a suspension.
+  virtual std::shared_ptr<const ClusterView> get_view() const = 0;
+
+  // Stores `shard_map` if the stored epoch is shard_map.epoch() - 1. Otherwise returns Aborted.
+  virtual Task<Status> update_shard_map(pb::ShardMap shard_map) = 0;
+  // Sets NodeInfo::is_decommissioned and ends the node's ownership of its addresses.
+  virtual Task<Status> decommission_node(std::string name) = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "cluster/membership.h"
+#include "runtime/event_loop.h"
+#include "runtime/network.h"
+
+namespace callcap {
+
+// RPC to nodes by name, with a failure detector that all roles share. Used on the event loop only.
+class Peers {
+ public:
+  Peers(EventLoop& loop, Network& network, Membership& membership)
+      : loop_(loop), network_(network), membership_(membership) {}
+
+  // Serializes `request` before it returns, so the task owns its arguments. `node` may be this node.
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> call_rpc(std::string node, RpcMethod<Request, Response> method,
+                                    const std::type_identity_t<Request>& request, Duration timeout) {
+    return internal::decode_response<Response>(
+        send_request(std::move(node), method.name, internal::encode_message(request), timeout));
+  }
+
+  // True from a request to `node` that timed out or was Unavailable until `node` answers a request or a
+  // background probe. A hint for choosing among nodes, never a reason to skip a required one.
+  bool is_suspected(std::string_view node) const { return suspected_nodes_.contains(node); }
+
+  // Answers the probes of other nodes.
+  void start_serving();
+
+ private:
+  Task<StatusOr<Message>> send_request(std::string node, std::string method, Message request,
+                                       Duration timeout);
+  Task<> probe_node(std::string node, uint64_t suspicion_id);
+
+  EventLoop& loop_;
+  Network& network_;
+  Membership& membership_;
+  std::map<std::string, uint64_t, std::less<>> suspected_nodes_;  // To the ID of the suspicion.
+  uint64_t next_suspicion_id_ = 0;
+};
+
+}  // namespace callcap

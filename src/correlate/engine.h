@@ -1,0 +1,108 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/media_filter.h"
+#include "base/packet_source.h"
+#include "base/topology.h"
+#include "fragment/fragment.h"
+#include "proto/peer.pb.h"
+#include "proto/records.pb.h"
+
+namespace callcap {
+
+// The engine emits a slice once its time is this far past the end of the slice.
+inline constexpr Duration kAttributionDelay = 2 * kSecond;
+
+struct EngineOptions {
+  std::string node;
+  uint64_t incarnation = 0;
+  uint64_t hash_key = 0;
+  std::vector<CaptureInterface> interfaces;
+  std::vector<std::string> extra_parent_headers;
+  std::vector<std::string> extra_call_id_suffixes;
+  // Bound on buffered packet bytes. Beyond it, unattributed packets are discarded first, with gaps.
+  size_t memory_limit = size_t{2} << 30;
+};
+
+struct EmittedFragment {
+  Fragment fragment;
+  uint64_t placement_key = 0;  // The call_id_hash of the call's root leg, as far as this node knows it.
+  pb::Record record;           // The FragmentRecord, complete except for its location.
+};
+
+struct AddressedPeerUpdate {
+  std::string destination;
+  pb::PeerUpdate update;
+};
+
+struct EngineOutput {
+  std::vector<AddressedPeerUpdate> peer_updates;
+  std::vector<FilterUpdate> filter_updates;
+  std::vector<pb::Record> records;
+  std::vector<EmittedFragment> fragments;
+  // Losses that the engine could not confine to particular calls, for the node's coverage.
+  std::vector<pb::Loss> losses;
+  // This and earlier outputs hold a fragment, gap record or loss for every packet of a call before this time.
+  Timestamp complete_until = 0;
+};
+
+struct EngineStatistics {
+  uint64_t observation_count = 0;
+  uint64_t observed_byte_count = 0;
+  uint64_t malformed_packet_count = 0;
+  uint64_t discarded_packet_count = 0;
+  uint64_t ambiguous_packet_count = 0;
+  uint64_t admitted_call_count = 0;
+  uint64_t shed_call_count = 0;
+  uint64_t active_call_count = 0;
+  uint64_t active_stream_count = 0;
+  uint64_t buffered_byte_count = 0;
+};
+
+// Correlates the packets of one node. It is a deterministic state machine without I/O or clock, shared by
+// live capture, log recovery, `callcap split` and the simulation. One thread uses it at a time.
+class Engine {
+ public:
+  Engine(EngineOptions options, std::shared_ptr<const Topology> topology);
+  ~Engine();
+
+  void set_topology(std::shared_ptr<const Topology> topology);
+  // Returns the index of `interface`, and appends it to the interface list if it is new.
+  uint16_t add_interface(const CaptureInterface& interface);
+
+  // Inputs. Observation times never decrease.
+  void add_observations(std::span<const Observation> observations);
+  void add_peer_update(const pb::PeerUpdate& update);
+  void add_capture_loss(const CaptureLoss& loss);
+  // Admits a new call if its priority (a keyed hash of its root Call-ID, in [0, 1)) is below `level` and
+  // fewer than `call_limit` calls are active. Other new calls are shed with `reason`.
+  void set_admission(double level, uint64_t call_limit, std::string_view reason);
+  // Promises that no later observation is earlier than `time`.
+  void advance_time(Timestamp time);
+  // Emits everything that is buffered, because no input follows. Legs in progress are not ended.
+  void finish_input();
+
+  EngineOutput take_output();
+  EngineStatistics get_statistics() const;
+
+  // Returns the compact encoding of all inputs since the previous call, as pieces to concatenate.
+  std::vector<SharedBytes> take_log_batch();
+  // Applies the inputs of a batch again, with the same outputs.
+  Status replay_log_batch(const SharedBytes& batch);
+
+  // Serializes the options and all state except buffered packets. Call it directly after advance_time(start
+  // of a slice) and take_log_batch. The restored engine emits that slice and all later ones in full.
+  std::string save_checkpoint() const;
+  static StatusOr<std::unique_ptr<Engine>> restore_checkpoint(std::string_view checkpoint,
+                                                              std::shared_ptr<const Topology> topology);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "fragment/fragment.h"
+#include "proto/manifest.pb.h"
+
+namespace callcap {
+
+struct DumpOptions {
+  enum class Format { kPcapng, kPcap };
+
+  Format format = Format::kPcapng;
+  bool deduplicate = false;
+  bool signaling_only = false;
+};
+
+// Merges a call's fragments into one capture file in causal order, with memory bounded by a few slices. The
+// bytes depend only on the options and the manifest's revision.
+class DumpWriter {
+ public:
+  using Sink = std::function<Status(ByteView)>;
+
+  // `manifest` must outlive the writer.
+  DumpWriter(const pb::Manifest& manifest, DumpOptions options, Sink sink);
+  ~DumpWriter();
+
+  // Takes all fragments of one slice. Slices come in increasing order. Tracks that the manifest does not list
+  // are ignored, and overlapping fragments are merged as FragmentRecord specifies.
+  Status add_slice(std::vector<Fragment> fragments);
+  Status finish_dump();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace callcap

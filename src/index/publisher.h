@@ -1,0 +1,29 @@
+#pragma once
+
+#include "cluster/node_context.h"
+#include "proto/records.pb.h"
+
+namespace callcap {
+
+// Delivers the records and coverage of one capture log to the index, with one ordered cursor per index node,
+// so that a slow shard delays only itself. It keeps nothing on disk. Used on the event loop only, and may be
+// destroyed at any time.
+class Publisher {
+ public:
+  virtual ~Publisher() = default;
+
+  // Each returns the item's sequence number. Numbers are consecutive from 1.
+  virtual uint64_t publish_record(pb::Record record) = 0;
+  // A replica applies `coverage` to a shard only once it holds every record of that shard published before
+  // it.
+  virtual uint64_t publish_coverage(pb::Coverage coverage) = 0;
+
+  // Every item up to this sequence number is durable on a quorum.
+  virtual uint64_t get_acknowledged_sequence() const = 0;
+  // The memory held by items that are not yet durable on a quorum.
+  virtual size_t get_backlog_size() const = 0;
+};
+
+std::unique_ptr<Publisher> make_publisher(NodeContext& context);
+
+}  // namespace callcap

@@ -1,0 +1,1 @@
+callcap_add_module(records DEPENDS callcap_base callcap_proto)

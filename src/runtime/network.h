@@ -1,0 +1,115 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+#include "base/status.h"
+#include "base/time.h"
+#include "runtime/task.h"
+
+namespace callcap {
+
+inline constexpr size_t kMaxMessageSize = size_t{256} << 20;
+
+// A request or response. Attachments carry bulk data without copies. A received attachment has its own
+// allocation, aligned as by Buffer.
+struct Message {
+  std::string body;
+  std::vector<SharedBytes> attachments;
+};
+
+// Request and response RPC between nodes, over mutual TLS. Used on the event loop only.
+//
+// Requests may be handled in any order. A failed request may or may not have been handled, so handlers must
+// be idempotent. Transport errors are Unavailable and DeadlineExceeded; a handler's error reaches the caller
+// as is. A method is named "<service>.<operation>". Requests with attachments use one connection per service,
+// so bulk data never delays a small request or another service.
+class Network {
+ public:
+  using Handler = std::function<Task<StatusOr<Message>>(Message request)>;
+
+  virtual ~Network() = default;
+
+  virtual Task<StatusOr<Message>> send_request(Endpoint destination, std::string method, Message request,
+                                               Duration timeout) = 0;
+
+  // `handler` lives as long as the network, so it may be a capturing coroutine lambda.
+  void register_handler(std::string method, Handler handler);
+
+ protected:
+  // Returns Unavailable if `method` has no handler, as while a node starts.
+  Task<StatusOr<Message>> dispatch_request(std::string method, Message request);
+
+ private:
+  std::map<std::string, Handler> handlers_;
+};
+
+// A protobuf message with attachments.
+template <typename Body>
+struct WithAttachments {
+  Body body;
+  std::vector<SharedBytes> attachments;
+};
+
+// A typed method. Request and Response are protobuf messages, optionally inside WithAttachments.
+template <typename Request, typename Response>
+struct RpcMethod {
+  const char* name;
+};
+
+namespace internal {
+
+template <typename Body>
+Message encode_message(const Body& body) {
+  return {body.SerializeAsString(), {}};
+}
+template <typename Body>
+Message encode_message(const WithAttachments<Body>& value) {
+  return {value.body.SerializeAsString(), value.attachments};
+}
+template <typename Body>
+bool decode_message(Message& message, Body& body) {
+  return body.ParseFromString(message.body);
+}
+template <typename Body>
+bool decode_message(Message& message, WithAttachments<Body>& value) {
+  value.attachments = std::move(message.attachments);
+  return value.body.ParseFromString(message.body);
+}
+
+template <typename Response>
+Task<StatusOr<Response>> decode_response(Task<StatusOr<Message>> pending) {
+  CO_ASSIGN_OR_RETURN(Message message, co_await pending);
+  Response response;
+  if (!decode_message(message, response)) co_return absl::DataLossError("malformed RPC response");
+  co_return response;
+}
+
+}  // namespace internal
+
+// Serializes `request` before it returns, so the task owns its arguments.
+template <typename Request, typename Response>
+Task<StatusOr<Response>> call_rpc(Network& network, const Endpoint& destination,
+                                  RpcMethod<Request, Response> method,
+                                  const std::type_identity_t<Request>& request, Duration timeout) {
+  return internal::decode_response<Response>(
+      network.send_request(destination, method.name, internal::encode_message(request), timeout));
+}
+
+// `handler` has the signature Task<StatusOr<Response>>(Request).
+template <typename Request, typename Response, typename Handler>
+void register_rpc(Network& network, RpcMethod<Request, Response> method, Handler handler) {
+  network.register_handler(
+      method.name, [handler = std::move(handler)](Message message) -> Task<StatusOr<Message>> {
+        Request request;
+        if (!internal::decode_message(message, request))
+          co_return absl::InvalidArgumentError("malformed RPC request");
+        CO_ASSIGN_OR_RETURN(const Response response, co_await handler(std::move(request)));
+        co_return internal::encode_message(response);
+      });
+}
+
+}  // namespace callcap

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "cluster/catalog.h"
+#include "cluster/node_context.h"
+
+namespace callcap {
+
+std::unique_ptr<Role> make_store_role(NodeContext& context, Catalog& catalog);
+
+}  // namespace callcap
