@@ -17,12 +17,14 @@ inline constexpr Duration kSliceDuration = 5 * kSecond;
 inline constexpr int64_t get_slice(Timestamp time) { return time / kSliceDuration; }
 inline constexpr Timestamp get_slice_start(int64_t slice) { return slice * kSliceDuration; }
 
+inline constexpr size_t kMaxPayloadSize = size_t{1} << 24;
+
 // The parts of one observation that differ from its track's header template.
 struct PacketRecord {
   uint32_t time_offset = 0;     // Microseconds since the start of the slice.
   uint32_t payload_offset = 0;  // In Fragment::payloads. A forwarded copy shares its original's payload.
-  uint32_t payload_size = 0;
-  uint16_t tie_rank = 0;  // Order among the call's observations on this node that have the same time.
+  uint32_t payload_size = 0;    // At most kMaxPayloadSize.
+  uint16_t tie_rank = 0;        // Order among the call's observations on this node that have the same time.
   // The remaining fields are zero in a verbatim track. Integers are in host byte order.
   uint16_t ip_id = 0;
   uint16_t ip_checksum = 0;

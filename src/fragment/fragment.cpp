@@ -1,0 +1,117 @@
+#include "fragment/fragment.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "fragment/byte_stream.h"
+#include "fragment/header_layout.h"
+
+namespace callcap {
+namespace {
+
+constexpr uint8_t kFormatVersion = 1;
+constexpr size_t kMinSerializedTrackSize = 10;
+
+void write_track(const Track& track, ByteWriter& writer) {
+  writer.write_varint(track.key);
+  writer.write_sized_bytes(as_bytes(track.interface.name));
+  writer.write_varint(track.interface.link_type);
+  writer.write_varint(static_cast<uint8_t>(track.direction));
+  writer.write_sized_bytes(track.header);
+  writer.write_varint(track.ip_offset);
+  writer.write_varint(track.truncated_size);
+  writer.write_varint(track.is_signaling);
+  writer.write_sized_bytes(as_bytes(track.comment));
+  writer.write_varint(track.packets.size());
+  writer.write_bytes(
+      {reinterpret_cast<const uint8_t*>(track.packets.data()), track.packets.size() * sizeof(PacketRecord)});
+}
+
+Track read_track(ByteReader& reader) {
+  Track track;
+  track.key = reader.read_varint<uint32_t>();
+  track.interface.name = as_text(reader.read_sized_bytes());
+  track.interface.link_type = reader.read_varint<uint16_t>();
+  track.direction = reader.read_varint<Direction>(static_cast<uint8_t>(Direction::kEgress));
+  const ByteView header = reader.read_sized_bytes();
+  track.header.assign(header.begin(), header.end());
+  track.ip_offset = reader.read_varint<uint16_t>();
+  track.truncated_size = reader.read_varint<uint32_t>();
+  track.is_signaling = reader.read_varint<bool>();
+  track.comment = as_text(reader.read_sized_bytes());
+  const ByteView packets = reader.read_bytes(reader.read_count(sizeof(PacketRecord)) * sizeof(PacketRecord));
+  track.packets.resize(packets.size() / sizeof(PacketRecord));
+  std::ranges::copy(packets, reinterpret_cast<uint8_t*>(track.packets.data()));
+  return track;
+}
+
+Status validate_track(const Track& track, size_t payloads_size) {
+  if (!header_layout::has_valid_header(track)) {
+    return absl::DataLossError(fmt::format("track {}: header size {} does not match ip_offset {}", track.key,
+                                           track.header.size(), track.ip_offset));
+  }
+  for (const PacketRecord& packet : track.packets) {
+    if (packet.payload_size > kMaxPayloadSize ||
+        size_t{packet.payload_offset} + packet.payload_size > payloads_size) {
+      return absl::DataLossError(
+          fmt::format("track {}: payload at offset {} of size {} is invalid in {} bytes", track.key,
+                      packet.payload_offset, packet.payload_size, payloads_size));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void write_frame(const Fragment& fragment, const Track& track, const PacketRecord& packet,
+                 uint8_t* destination) {
+  if (!track.header.empty()) {
+    std::memcpy(destination, track.header.data(), track.header.size());
+    header_layout::write_variable_fields(track, packet, destination);
+  }
+  std::copy_n(fragment.payloads.data() + packet.payload_offset, packet.payload_size,
+              destination + track.header.size());
+}
+
+SerializedFragment serialize_fragment(const Fragment& fragment) {
+  constexpr size_t kTypicalMetadataSize = 128;
+  size_t capacity = kTypicalMetadataSize;
+  for (const Track& track : fragment.tracks) {
+    capacity += kTypicalMetadataSize + track.packets.size() * sizeof(PacketRecord);
+  }
+  Bytes output;
+  output.reserve(capacity);
+  ByteWriter writer(output);
+  writer.write_fixed(kFormatVersion);
+  writer.write_fixed(fragment.leg);
+  writer.write_sized_bytes(as_bytes(fragment.node));
+  writer.write_fixed(fragment.incarnation);
+  writer.write_fixed(fragment.slice);
+  writer.write_varint(fragment.tracks.size());
+  for (const Track& track : fragment.tracks) write_track(track, writer);
+  return {SharedBytes(std::move(output)), fragment.payloads};
+}
+
+StatusOr<Fragment> parse_fragment(const SerializedFragment& serialized) {
+  ByteReader reader(serialized.tracks.get_view());
+  if (const auto version = reader.read_fixed<uint8_t>(); version != kFormatVersion) {
+    return absl::DataLossError(
+        fmt::format("fragment has format version {}, expected {}", version, kFormatVersion));
+  }
+  Fragment fragment;
+  fragment.leg = reader.read_fixed<LegId>();
+  fragment.node = as_text(reader.read_sized_bytes());
+  fragment.incarnation = reader.read_fixed<uint64_t>();
+  fragment.slice = reader.read_fixed<int64_t>();
+  fragment.payloads = serialized.payloads;
+  fragment.tracks.resize(reader.read_count(kMinSerializedTrackSize));
+  for (Track& track : fragment.tracks) track = read_track(reader);
+  if (reader.has_failed() || !reader.get_remaining().empty()) {
+    return absl::DataLossError(fmt::format("fragment of {} bytes is malformed", serialized.tracks.size()));
+  }
+  for (const Track& track : fragment.tracks) RETURN_IF_ERROR(validate_track(track, fragment.payloads.size()));
+  return fragment;
+}
+
+}  // namespace callcap
