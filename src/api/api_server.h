@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "cluster/node_context.h"
+#include "index/index_client.h"
+#include "store/store_client.h"
+
+namespace callcap {
+
+struct ApiOptions {
+  Endpoint listen_endpoint;  // Port 0 selects a free port.
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+  // Lowercase hexadecimal SHA-256 of the content of admin.token without whitespace.
+  std::string admin_token_hash;
+};
+
+// The HTTPS API and the web page, on their own threads. The destructor stops them and waits for requests in
+// progress, so it must run off the event loop and while the loop still runs.
+class ApiServer {
+ public:
+  virtual ~ApiServer() = default;
+
+  virtual uint16_t get_port() const = 0;
+};
+
+// `context`, `index` and `store` must outlive the server.
+StatusOr<std::unique_ptr<ApiServer>> start_api_server(ApiOptions options, NodeContext& context,
+                                                      IndexClient& index, StoreClient& store);
+
+}  // namespace callcap

@@ -1,0 +1,1 @@
+callcap_add_module(findings DEPENDS callcap_records)

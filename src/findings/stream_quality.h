@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+#include "proto/manifest.pb.h"
+
+namespace callcap {
+
+struct StreamQuality {
+  // Missing sequence numbers that no capture gap on the stream's node can explain.
+  uint64_t network_lost_count = 0;
+  double loss_ratio = 0;  // network_lost_count over expected packets, from 0 to 1.
+  Duration jitter = 0;
+  std::optional<double> mos;  // From 1 to 4.5. Absent unless the stream is RTP.
+};
+
+// `stream` is one of manifest.streams().
+StreamQuality get_stream_quality(const pb::Manifest& manifest, const pb::Record& stream);
+
+// Estimates listening quality with the E-model (ITU-T G.107). Network delay is not observable, so only the
+// jitter buffer's delay counts. An unknown codec is rated as G.711.
+double estimate_mos(std::string_view codec, double loss_ratio, Duration jitter);
+
+// Returns how much of `range` lies inside gaps of `node`.
+Duration get_gap_duration(const pb::Manifest& manifest, std::string_view node, TimeRange range);
+
+}  // namespace callcap
