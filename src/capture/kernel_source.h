@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/packet_source.h"
+#include "base/status.h"
+
+namespace callcap {
+
+struct KernelSourceOptions {
+  std::vector<std::string> interface_names;
+  // A directory on a bpffs, created if necessary, that holds this node's rings between processes.
+  std::filesystem::path bpf_directory;
+  // In bytes, each a power of two from 64 KiB to 2 GiB. A G.711 observation takes 240 bytes. Changing a size
+  // discards the pinned rings.
+  size_t signaling_ring_size = size_t{32} << 20;
+  size_t media_ring_size = size_t{256} << 20;
+  size_t unmatched_ring_size = size_t{64} << 20;
+  // TCP to or from these ports is never copied: callcap's own RPC, HTTP and etcd traffic.
+  std::vector<uint16_t> excluded_tcp_ports;
+  // Added to every CLOCK_MONOTONIC time that the source reports.
+  Duration clock_offset = 0;
+};
+
+// Attaches the tc hook to the interfaces, or atomically replaces the hook of an earlier process and continues
+// with its rings. The hook stays attached after the source is destroyed. Every thread that uses the source
+// must be in the network namespace of the interfaces. Needs CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON.
+StatusOr<std::unique_ptr<PacketSource>> open_kernel_source(const KernelSourceOptions& options);
+
+// Detaches the hooks that belong to `bpf_directory`, from `interface_names` and from every interface recorded
+// in the directory, and frees the rings. Succeeds if there are none. Fails while a source uses the directory.
+Status remove_kernel_hooks(const std::vector<std::string>& interface_names,
+                           const std::filesystem::path& bpf_directory);
+
+}  // namespace callcap
