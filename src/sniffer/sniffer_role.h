@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "base/packet_source.h"
+#include "cluster/node_context.h"
+#include "store/store_client.h"
+
+namespace callcap {
+
+// docs/overload.md describes how the budgets control admission.
+struct SnifferOptions {
+  // Cores that the whole process may use. Without it, only a saturated capture thread limits admission.
+  std::optional<double> cpu_budget;
+  // Bytes of packets held in memory, not counting the rings.
+  uint64_t memory_budget = uint64_t{8} << 30;
+  // Bytes of capture log on the local disk.
+  uint64_t disk_budget = uint64_t{64} << 30;
+  std::optional<uint64_t> max_concurrent_calls;
+  // Observations per second.
+  std::optional<double> max_observation_rate;
+  // The group commit interval of the capture log, which bounds the loss when the machine is destroyed.
+  Duration batch_interval = 100 * kMillisecond;
+  std::vector<std::string> extra_parent_headers;
+  std::vector<std::string> extra_call_id_suffixes;
+  // Returns the CPU time that the process has used. Required if cpu_budget is set.
+  std::function<Duration()> get_process_cpu_time;
+};
+
+// Captures from `source`, logs, stores and publishes. `source` and `store` must outlive the role.
+std::unique_ptr<Role> make_sniffer_role(NodeContext& context, SnifferOptions options, PacketSource& source,
+                                        StoreClient& store);
+
+}  // namespace callcap
