@@ -19,6 +19,8 @@ class ClusterView {
   const std::shared_ptr<const Topology>& get_topology() const { return topology_; }
   // Returns null for an unknown name.
   const pb::NodeInfo* find_node(std::string_view name) const;
+  // Returns a view in which `node` is added, or replaces the node of the same name.
+  std::shared_ptr<const ClusterView> replace_node(pb::NodeInfo node) const;
 
  private:
   pb::ClusterState state_;

@@ -15,10 +15,16 @@ class Membership {
   // not a reference into the view, across a suspension.
   virtual std::shared_ptr<const ClusterView> get_view() const = 0;
 
+  // Sets this node's current settings and addresses. Other nodes see them once etcd is reachable.
+  virtual void register_node(pb::NodeInfo node) = 0;
   // Stores `shard_map` if the stored epoch is shard_map.epoch() - 1. Otherwise returns Aborted.
   virtual Task<Status> update_shard_map(pb::ShardMap shard_map) = 0;
   // Sets NodeInfo::is_decommissioned and ends the node's ownership of its addresses.
   virtual Task<Status> decommission_node(std::string name) = 0;
+
+ protected:
+  static Status check_next_epoch(const pb::ShardMap& stored, const pb::ShardMap& next);
+  static Status make_unknown_node_error(std::string_view name);
 };
 
 }  // namespace callcap

@@ -55,4 +55,8 @@ StatusOr<SharedBytes> read_file(Disk& disk, const std::string& path);
 // Replaces the content of `path` atomically and durably.
 Status replace_file(Disk& disk, const std::string& path, ByteView content);
 
+// As above, with a format version and a checksum. Reading returns DataLoss if either does not match.
+StatusOr<SharedBytes> read_checked_file(Disk& disk, const std::string& path, uint32_t version);
+Status replace_checked_file(Disk& disk, const std::string& path, uint32_t version, ByteView content);
+
 }  // namespace callcap

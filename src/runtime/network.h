@@ -42,6 +42,7 @@ class Network {
  protected:
   // Returns Unavailable if `method` has no handler, as while a node starts.
   Task<StatusOr<Message>> dispatch_request(std::string method, Message request);
+  static Status make_timeout_error(Duration timeout);
 
  private:
   std::map<std::string, Handler> handlers_;

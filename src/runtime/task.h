@@ -70,4 +70,14 @@ class [[nodiscard]] Task {
   std::coroutine_handle<promise_type> handle_;
 };
 
+// Suspends the awaiting coroutine and passes its handle to `function`, which arranges a later resumption.
+template <typename Function>
+struct Suspend {
+  bool await_ready() const noexcept { return false; }
+  void await_suspend(std::coroutine_handle<> handle) { function(handle); }
+  void await_resume() const noexcept {}
+
+  Function function;
+};
+
 }  // namespace callcap

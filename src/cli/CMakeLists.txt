@@ -1,0 +1,7 @@
+callcap_add_module(cli DEPENDS
+  callcap_base
+)
+target_compile_definitions(callcap_cli PRIVATE CALLCAP_VERSION="${PROJECT_VERSION}")
+
+add_executable(callcap main.cpp)
+target_link_libraries(callcap PRIVATE callcap_cli)

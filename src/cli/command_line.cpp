@@ -1,0 +1,35 @@
+#include "cli/command_line.h"
+
+#include <fmt/core.h>
+
+namespace callcap {
+
+CommandLine::CommandLine()
+    : root_("Per-call VoIP capture: one Call-ID, one pcapng with every leg and all media.", "callcap") {
+  root_.set_version_flag("--version", "callcap " CALLCAP_VERSION);
+  root_.require_subcommand(0, 1);
+}
+
+void CommandLine::set_action(CLI::App& command, Action action) {
+  command.callback([this, action = std::move(action)] {
+    if (!selected_action_) selected_action_ = action;
+  });
+}
+
+int CommandLine::run_command(int argument_count, char** arguments) {
+  constexpr int kUsageExitCode = 2;
+  try {
+    root_.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return root_.exit(error) == 0 ? 0 : kUsageExitCode;
+  }
+  if (!selected_action_) {
+    fmt::print(stderr, "{}", root_.help());
+    return kUsageExitCode;
+  }
+  const StatusOr<int> exit_code = selected_action_();
+  if (!exit_code.ok()) fmt::print(stderr, "callcap: {}\n", get_message(exit_code.status()));
+  return exit_code.value_or(1);
+}
+
+}  // namespace callcap

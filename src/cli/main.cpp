@@ -1,0 +1,13 @@
+#include "cli/command_line.h"
+#include "cli/commands.h"
+
+int main(int argument_count, char** arguments) {
+  callcap::CommandLine command_line;
+  // Clients of the HTTP API.
+
+  // Commands on capture files.
+
+  // Commands that run or set up nodes.
+
+  return command_line.run_command(argument_count, arguments);
+}

@@ -1,0 +1,39 @@
+#include "cluster/cluster_view.h"
+
+#include <algorithm>
+
+namespace callcap {
+
+ClusterView::ClusterView(pb::ClusterState state) : state_(std::move(state)) {
+  std::sort(state_.mutable_nodes()->pointer_begin(), state_.mutable_nodes()->pointer_end(),
+            [](const pb::NodeInfo* left, const pb::NodeInfo* right) { return left->name() < right->name(); });
+  auto topology = std::make_shared<Topology>();
+  for (const pb::NodeInfo& node : state_.nodes()) {
+    for (const pb::OwnedAddress& owned : node.addresses()) {
+      const std::optional<IpAddress> address = parse_ip_address(owned.address());
+      if (!address) continue;
+      const TimeRange range{owned.range().start(),
+                            owned.range().end() == 0 ? kMaxTimestamp : owned.range().end()};
+      topology->add_address(*address,
+                            {node.name(), parse_ip_address(owned.local_address()).value_or(*address), range});
+    }
+  }
+  topology_ = std::move(topology);
+}
+
+const pb::NodeInfo* ClusterView::find_node(std::string_view name) const {
+  const auto node = std::partition_point(get_nodes().begin(), get_nodes().end(),
+                                         [&](const pb::NodeInfo& other) { return other.name() < name; });
+  return node != get_nodes().end() && node->name() == name ? &*node : nullptr;
+}
+
+std::shared_ptr<const ClusterView> ClusterView::replace_node(pb::NodeInfo node) const {
+  pb::ClusterState state = state_;
+  auto& nodes = *state.mutable_nodes();
+  const auto existing = std::find_if(nodes.begin(), nodes.end(),
+                                     [&](const pb::NodeInfo& other) { return other.name() == node.name(); });
+  (existing == nodes.end() ? *nodes.Add() : *existing) = std::move(node);
+  return std::make_shared<ClusterView>(std::move(state));
+}
+
+}  // namespace callcap

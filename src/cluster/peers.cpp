@@ -1,0 +1,44 @@
+#include "cluster/peers.h"
+
+#include <spdlog/spdlog.h>
+
+namespace callcap {
+namespace {
+
+constexpr RpcMethod<pb::Empty, pb::Empty> kProbe{"node.probe"};
+constexpr Duration kProbeTimeout = kSecond;
+constexpr Duration kMinProbeInterval = 250 * kMillisecond;
+constexpr Duration kMaxProbeInterval = 2 * kSecond;
+
+}  // namespace
+
+void Peers::start_serving() {
+  register_rpc(network_, kProbe, [](pb::Empty request) -> Task<StatusOr<pb::Empty>> { co_return request; });
+}
+
+Task<StatusOr<Message>> Peers::send_request(std::string node, std::string method, Message request,
+                                            Duration timeout) {
+  const pb::NodeInfo* info = membership_.get_view()->find_node(node);
+  if (!info) co_return absl::UnavailableError(node + ": node is not registered");
+  StatusOr<Message> response = co_await network_.send_request(decode_endpoint(info->rpc_endpoint()), method,
+                                                              std::move(request), timeout);
+  if (!absl::IsUnavailable(response.status()) && !absl::IsDeadlineExceeded(response.status())) {
+    suspected_nodes_.erase(node);
+  } else if (suspected_nodes_.emplace(node, next_suspicion_id_).second) {
+    spdlog::info("suspecting node {}: {}: {}", node, method, get_message(response.status()));
+    loop_.spawn_task(probe_node(node, next_suspicion_id_++));
+  }
+  if (!response.ok()) co_return add_context(response.status(), node);
+  co_return response;
+}
+
+Task<> Peers::probe_node(std::string node, uint64_t suspicion_id) {
+  for (Duration interval = kMinProbeInterval;; interval = std::min(2 * interval, kMaxProbeInterval)) {
+    co_await sleep_for(loop_, interval);
+    const auto suspicion = suspected_nodes_.find(node);
+    if (suspicion == suspected_nodes_.end() || suspicion->second != suspicion_id) co_return;
+    (co_await call_rpc(node, kProbe, {}, kProbeTimeout)).IgnoreError();
+  }
+}
+
+}  // namespace callcap

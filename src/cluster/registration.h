@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/time.h"
+#include "proto/cluster.pb.h"
+
+namespace callcap {
+
+// Returns the registration of a node that now has the settings and addresses of `current`. It keeps the
+// registration time, decommissioning and address history of `stored`, which is empty for a new node.
+pb::NodeInfo merge_registration(const pb::NodeInfo& stored, pb::NodeInfo current, Timestamp now);
+
+pb::NodeInfo make_decommissioned(pb::NodeInfo node, Timestamp now);
+
+}  // namespace callcap

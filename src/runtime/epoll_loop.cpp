@@ -1,0 +1,156 @@
+#include "runtime/epoll_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/random.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "base/status.h"
+
+namespace callcap {
+namespace {
+
+Timestamp read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * kSecond + time.tv_nsec / 1000;
+}
+
+void control_epoll(int epoll, int operation, int descriptor, uint32_t events) {
+  epoll_event event{.events = events, .data = {.fd = descriptor}};
+  CALLCAP_CHECK(epoll_ctl(epoll, operation, descriptor, &event) == 0);
+}
+
+}  // namespace
+
+EpollLoop::EpollLoop(Duration clock_offset)
+    : clock_offset_(clock_offset),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)),
+      wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      // In the order of WorkerPool. Compute threads yield to capture when CPUs are scarce.
+      pools_{std::make_unique<ThreadPool>("capture", 1),
+             std::make_unique<ThreadPool>("log", 8),
+             std::make_unique<ThreadPool>("compute", std::clamp<size_t>(get_cpu_count(), 2, 8), 5),
+             std::make_unique<ThreadPool>("disk", 8),
+             std::make_unique<ThreadPool>("index", 4),
+             std::make_unique<ThreadPool>("query", 16)} {
+  watch_descriptor(wakeup_.get(), EPOLLIN, [this](uint32_t /*events*/) {
+    eventfd_t count = 0;
+    eventfd_read(wakeup_.get(), &count);
+  });
+}
+
+Timestamp EpollLoop::get_monotonic_time() const { return read_clock(CLOCK_MONOTONIC) + clock_offset_; }
+
+Timestamp EpollLoop::get_wall_time() const { return read_clock(CLOCK_REALTIME) + clock_offset_; }
+
+uint64_t EpollLoop::generate_random() {
+  uint64_t value = 0;
+  CALLCAP_CHECK(getrandom(&value, sizeof(value), 0) == sizeof(value));
+  return value;
+}
+
+void EpollLoop::post_callback(Callback callback) {
+  std::unique_lock lock(mutex_);
+  posted_callbacks_.push_back(std::move(callback));
+  const bool needs_wakeup = std::exchange(needs_wakeup_, false);
+  lock.unlock();
+  if (needs_wakeup) eventfd_write(wakeup_.get(), 1);
+}
+
+EventLoop::TimerId EpollLoop::start_timer(Duration delay, Callback callback) {
+  const TimerId timer{get_monotonic_time() + std::max<Duration>(delay, 0), next_timer_sequence_++};
+  timers_.emplace(timer, std::move(callback));
+  return timer;
+}
+
+void EpollLoop::cancel_timer(TimerId timer) { timers_.erase(timer); }
+
+void EpollLoop::post_job(WorkerPool pool, Callback job, Callback completion) {
+  if (is_stopping_) return;
+  pools_[static_cast<size_t>(pool)]->post_job(
+      [this, job = std::move(job), completion = std::move(completion)]() mutable {
+        job();
+        job = nullptr;
+        post_callback(std::move(completion));
+      });
+}
+
+void EpollLoop::watch_descriptor(int descriptor, uint32_t events, EventHandler handler) {
+  handlers_[descriptor] = std::make_shared<EventHandler>(std::move(handler));
+  control_epoll(epoll_.get(), EPOLL_CTL_ADD, descriptor, events);
+}
+
+void EpollLoop::set_watched_events(int descriptor, uint32_t events) {
+  control_epoll(epoll_.get(), EPOLL_CTL_MOD, descriptor, events);
+}
+
+void EpollLoop::unwatch_descriptor(int descriptor) {
+  control_epoll(epoll_.get(), EPOLL_CTL_DEL, descriptor, 0);
+  handlers_.erase(descriptor);
+}
+
+void EpollLoop::run_until_stopped() {
+  while (!is_stopping_) {
+    // Input comes before timers, so that after a pause a response that has arrived wins over its timeout.
+    poll_descriptors();
+    run_posted_callbacks();
+    run_due_timers();
+  }
+  for (auto& pool : pools_) pool.reset();
+  destroy_tasks();
+  std::exchange(timers_, {});
+  std::unique_lock lock(mutex_);
+  const std::vector<Callback> discarded = std::exchange(posted_callbacks_, {});
+  lock.unlock();
+}
+
+void EpollLoop::request_stop() {
+  post_callback([this] { is_stopping_ = true; });
+}
+
+void EpollLoop::poll_descriptors() {
+  Duration timeout = kMinute;
+  if (!timers_.empty())
+    timeout = std::clamp<Duration>(timers_.begin()->first.first - get_monotonic_time(), 0, timeout);
+  {
+    const std::lock_guard lock(mutex_);
+    if (!posted_callbacks_.empty()) timeout = 0;
+    needs_wakeup_ = timeout > 0;
+  }
+  std::array<epoll_event, 128> events;
+  const int timeout_ms = static_cast<int>((timeout + kMillisecond - 1) / kMillisecond);
+  const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  if (timeout > 0) {
+    const std::lock_guard lock(mutex_);
+    needs_wakeup_ = false;
+  }
+  for (int index = 0; index < event_count; ++index) {
+    const epoll_event event = events[index];
+    const auto entry = handlers_.find(int{event.data.fd});
+    if (entry == handlers_.end()) continue;
+    const std::shared_ptr<EventHandler> handler = entry->second;  // The handler may unwatch its descriptor.
+    (*handler)(event.events);
+  }
+}
+
+void EpollLoop::run_due_timers() {
+  const TimerId limit{get_monotonic_time(), next_timer_sequence_};
+  while (!timers_.empty() && timers_.begin()->first < limit) timers_.extract(timers_.begin()).mapped()();
+}
+
+void EpollLoop::run_posted_callbacks() {
+  // Several rounds let a chain of resumptions finish without a system call between its steps.
+  constexpr int kMaxRoundCount = 8;
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    std::unique_lock lock(mutex_);
+    std::vector<Callback> callbacks = std::exchange(posted_callbacks_, {});
+    lock.unlock();
+    if (callbacks.empty()) return;
+    for (Callback& callback : callbacks) callback();
+  }
+}
+
+}  // namespace callcap

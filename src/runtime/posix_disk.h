@@ -1,0 +1,12 @@
+#pragma once
+
+#include <filesystem>
+
+#include "runtime/disk.h"
+
+namespace callcap {
+
+// Creates `directory` with mode 0700 if it is missing, and locks it against other processes.
+StatusOr<std::unique_ptr<Disk>> open_posix_disk(const std::filesystem::path& directory);
+
+}  // namespace callcap

@@ -1,0 +1,83 @@
+#include "runtime/socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+namespace callcap {
+namespace {
+
+// Closes a connection whose data stays unacknowledged, so that a new one replaces it when a partition heals,
+// instead of waiting for TCP's retransmission backoff.
+constexpr int kUnacknowledgedTimeoutMs = 6000;
+constexpr int kKeepaliveIdleSeconds = 120;
+
+union SocketAddress {
+  sockaddr generic;
+  sockaddr_in ipv4;
+  sockaddr_in6 ipv6;
+};
+
+SocketAddress make_socket_address(const Endpoint& endpoint) {
+  SocketAddress address{.ipv6 = {}};
+  const uint8_t* bytes = endpoint.address.bytes.data();
+  if (endpoint.address.is_ipv4()) {
+    address.ipv4 = {AF_INET, htons(endpoint.port), load_unaligned<in_addr>(bytes + 12)};
+  } else {
+    address.ipv6 = {AF_INET6, htons(endpoint.port), 0, load_unaligned<in6_addr>(bytes)};
+  }
+  return address;
+}
+
+FileDescriptor create_socket(const SocketAddress& address) {
+  return FileDescriptor(socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+}
+
+void set_option(const FileDescriptor& socket, int level, int name, int value) {
+  if (socket.is_valid()) setsockopt(socket.get(), level, name, &value, sizeof(value));
+}
+
+FileDescriptor configure_connection(FileDescriptor socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  return socket;
+}
+
+}  // namespace
+
+StatusOr<FileDescriptor> open_listener(const Endpoint& endpoint) {
+  const SocketAddress address = make_socket_address(endpoint);
+  FileDescriptor socket = create_socket(address);
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (!socket.is_valid() || bind(socket.get(), &address.generic, sizeof(address)) != 0 ||
+      listen(socket.get(), SOMAXCONN) != 0) {
+    return make_system_error(errno, "cannot listen on " + format_endpoint(endpoint));
+  }
+  return socket;
+}
+
+StatusOr<FileDescriptor> start_connection(const Endpoint& destination) {
+  const SocketAddress address = make_socket_address(destination);
+  FileDescriptor socket = configure_connection(create_socket(address));
+  if (!socket.is_valid() ||
+      (connect(socket.get(), &address.generic, sizeof(address)) != 0 && errno != EINPROGRESS)) {
+    return absl::UnavailableError(std::generic_category().message(errno));
+  }
+  return socket;
+}
+
+FileDescriptor accept_connection(int listener) {
+  return configure_connection(
+      FileDescriptor(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
+}
+
+uint16_t get_local_port(int socket) {
+  SocketAddress address{.ipv6 = {}};
+  socklen_t size = sizeof(address);
+  getsockname(socket, &address.generic, &size);
+  return ntohs(address.generic.sa_family == AF_INET ? address.ipv4.sin_port : address.ipv6.sin6_port);
+}
+
+}  // namespace callcap

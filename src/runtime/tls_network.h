@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+
+#include "runtime/epoll_loop.h"
+#include "runtime/network.h"
+
+namespace callcap {
+
+struct TlsFiles {
+  std::filesystem::path ca_file;
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+};
+
+struct ListeningNetwork {
+  std::unique_ptr<Network> network;
+  Endpoint endpoint;  // With the port that the kernel chose, if the requested port was 0.
+};
+
+// Listens on `endpoint`, and exchanges requests only with peers whose certificate the CA has signed. Call it
+// on the loop's thread, and destroy the network after the loop has stopped.
+StatusOr<ListeningNetwork> open_tls_network(EpollLoop& loop, const Endpoint& endpoint, const TlsFiles& files);
+
+}  // namespace callcap

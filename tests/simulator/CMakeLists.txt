@@ -1,0 +1,1 @@
+callcap_add_module(simulator DEPENDS callcap_cluster)

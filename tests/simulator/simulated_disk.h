@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "base/time.h"
+#include "runtime/disk.h"
+
+namespace callcap {
+
+// A disk in memory that distinguishes synced from unsynced data. Not thread-safe.
+class SimulatedDisk : public Disk {
+ public:
+  using Snapshot = std::map<std::string, Bytes>;
+
+  explicit SimulatedDisk(uint64_t seed = 0) : random_(seed) {}
+
+  StatusOr<std::shared_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  Status remove_file(const std::string& path) override;
+  Status rename_file(const std::string& from, const std::string& to) override;
+  StatusOr<std::vector<std::string>> list_files(const std::string& directory) override;
+  StatusOr<DiskSpace> get_space() override;
+
+  // Keeps a random prefix of each unsynced write. Files that were never synced may disappear, and files
+  // removed since the last sync may reappear.
+  void lose_power();
+  // The content of every file by path. Restoring an empty snapshot erases the disk.
+  Snapshot take_snapshot() const;
+  void restore_snapshot(const Snapshot& snapshot);
+  void flip_bit(const std::string& path, uint64_t bit_index);
+  // The size of every file by path.
+  std::map<std::string, uint64_t> get_file_sizes() const;
+  uint64_t get_used_size() const;
+  uint64_t get_read_count() const { return read_count_; }
+
+  // Writes that would grow the used size beyond `capacity` fail with ResourceExhausted.
+  void set_capacity(uint64_t capacity) { capacity_ = capacity; }
+  // Each read and sync adds `latency` to the duration of the job that performs it.
+  void set_latency(Duration latency) { latency_ = latency; }
+  // Reads, writes and syncs fail with `error` unless it is OK.
+  void set_error(Status error) { error_ = std::move(error); }
+  // Returns the latency accumulated since the previous call.
+  Duration take_elapsed_time() { return std::exchange(elapsed_time_, 0); }
+
+ private:
+  struct Inode;
+  class SimulatedFile;
+
+  std::mt19937_64 random_;
+  std::map<std::string, std::shared_ptr<Inode>> files_;
+  std::map<std::string, std::shared_ptr<Inode>> removed_files_;
+  uint64_t capacity_ = uint64_t{1} << 40;
+  Duration latency_ = 500;
+  Duration elapsed_time_ = 0;
+  uint64_t read_count_ = 0;
+  Status error_;
+};
+
+}  // namespace callcap

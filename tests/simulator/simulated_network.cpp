@@ -1,0 +1,79 @@
+#include "simulator/simulated_network.h"
+
+namespace callcap {
+
+SimulatedNetwork::SimulatedNetwork(Scheduler& scheduler, SimulatedLinks& links, EventLoop& loop,
+                                   const IpAddress& address)
+    : scheduler_(scheduler), links_(links), loop_(loop), address_(address) {
+  links_.processes[address_] = this;
+  links_.powered_off_machines.erase(address_);
+}
+
+SimulatedNetwork::~SimulatedNetwork() {
+  links_.processes.erase(address_);
+  while (!unanswered_requests_.empty())
+    send_response(unanswered_requests_.begin()->first, absl::UnavailableError("Connection reset by peer"));
+}
+
+Task<StatusOr<Message>> SimulatedNetwork::send_request(Endpoint destination, std::string method,
+                                                       Message request, Duration timeout) {
+  const uint64_t request_id = links_.next_request_id++;
+  ++links_.request_counts[method];
+  const Future<StatusOr<Message>> response(loop_);
+  pending_responses_.emplace(request_id, response);
+
+  auto deliver_request = [&links = links_, client = address_, server = destination.address, request_id,
+                          method = std::move(method), request = std::move(request)]() mutable {
+    if (links.blocked_links.contains({client, server})) return;
+    const auto process = links.processes.find(server);
+    if (process == links.processes.end()) {
+      deliver_response(links, server, client, request_id, absl::UnavailableError("Connection refused"));
+      return;
+    }
+    SimulatedNetwork& network = *process->second;
+    network.unanswered_requests_[request_id] = client;
+    network.loop_.spawn_task(network.serve_request(request_id, std::move(method), std::move(request)));
+  };
+  scheduler_.schedule_event(get_delivery_delay(destination.address), std::move(deliver_request));
+
+  co_await response.wait_until_ready(timeout);
+  pending_responses_.erase(request_id);
+  if (!response.is_ready()) co_return make_timeout_error(timeout);
+  co_return std::move(response.get_value());
+}
+
+// Messages to one destination keep their order, as on a TCP connection.
+Duration SimulatedNetwork::get_delivery_delay(const IpAddress& destination) {
+  const Duration latency =
+      destination == address_ ? 0 : scheduler_.generate_uniform(links_.min_latency, links_.max_latency);
+  Timestamp& delivery_time = last_delivery_times_[destination];
+  delivery_time = std::max(delivery_time, scheduler_.get_time() + latency);
+  return delivery_time - scheduler_.get_time();
+}
+
+Task<> SimulatedNetwork::serve_request(uint64_t request_id, std::string method, Message request) {
+  co_await sleep_for(loop_, 0);  // A paused process does not get past this.
+  send_response(request_id, co_await dispatch_request(std::move(method), std::move(request)));
+}
+
+void SimulatedNetwork::send_response(uint64_t request_id, StatusOr<Message> response) {
+  const IpAddress client = unanswered_requests_.extract(request_id).mapped();
+  scheduler_.schedule_event(
+      get_delivery_delay(client),
+      [&links = links_, server = address_, client, request_id, response = std::move(response)]() mutable {
+        deliver_response(links, server, client, request_id, std::move(response));
+      });
+}
+
+void SimulatedNetwork::deliver_response(SimulatedLinks& links, const IpAddress& server,
+                                        const IpAddress& client, uint64_t request_id,
+                                        StatusOr<Message> response) {
+  const auto process = links.processes.find(client);
+  if (process == links.processes.end() || links.powered_off_machines.contains(server) ||
+      links.blocked_links.contains({server, client}))
+    return;
+  if (const auto pending = process->second->pending_responses_.extract(request_id))
+    pending.mapped().set_value(std::move(response));
+}
+
+}  // namespace callcap

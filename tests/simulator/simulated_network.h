@@ -1,0 +1,52 @@
+#pragma once
+
+#include <set>
+
+#include "runtime/network.h"
+#include "runtime/synchronization.h"
+#include "simulator/scheduler.h"
+
+namespace callcap {
+
+class SimulatedNetwork;
+
+// The state that the networks of all simulated processes share.
+struct SimulatedLinks {
+  std::map<IpAddress, SimulatedNetwork*> processes;
+  // Machines that send no connection reset for a missing process.
+  std::set<IpAddress> powered_off_machines;
+  // Source and destination pairs whose messages are lost.
+  std::set<std::pair<IpAddress, IpAddress>> blocked_links;
+  Duration min_latency = 100;
+  Duration max_latency = 600;
+  std::map<std::string, uint64_t> request_counts;  // By method.
+  uint64_t next_request_id = 0;
+};
+
+// The network of one simulated process.
+class SimulatedNetwork : public Network {
+ public:
+  SimulatedNetwork(Scheduler& scheduler, SimulatedLinks& links, EventLoop& loop, const IpAddress& address);
+  // Resets the connections of the requests that this process has not answered.
+  ~SimulatedNetwork() override;
+
+  Task<StatusOr<Message>> send_request(Endpoint destination, std::string method, Message request,
+                                       Duration timeout) override;
+
+ private:
+  Duration get_delivery_delay(const IpAddress& destination);
+  Task<> serve_request(uint64_t request_id, std::string method, Message request);
+  void send_response(uint64_t request_id, StatusOr<Message> response);
+  static void deliver_response(SimulatedLinks& links, const IpAddress& server, const IpAddress& client,
+                               uint64_t request_id, StatusOr<Message> response);
+
+  Scheduler& scheduler_;
+  SimulatedLinks& links_;
+  EventLoop& loop_;
+  IpAddress address_;
+  std::map<uint64_t, Future<StatusOr<Message>>> pending_responses_;
+  std::map<uint64_t, IpAddress> unanswered_requests_;
+  std::map<IpAddress, Timestamp> last_delivery_times_;
+};
+
+}  // namespace callcap
