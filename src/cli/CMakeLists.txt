@@ -1,5 +1,5 @@
 callcap_add_module(cli DEPENDS
-  callcap_base
+  callcap_local_cluster
 )
 target_compile_definitions(callcap_cli PRIVATE CALLCAP_VERSION="${PROJECT_VERSION}")
 

@@ -33,4 +33,6 @@ class CommandLine {
   Action selected_action_;
 };
 
+inline StatusOr<int> to_exit_code(const Status& status) { return status.ok() ? StatusOr<int>(0) : status; }
+
 }  // namespace callcap

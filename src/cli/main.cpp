@@ -8,6 +8,9 @@ int main(int argument_count, char** arguments) {
   // Commands on capture files.
 
   // Commands that run or set up nodes.
+  callcap::add_init_command(command_line);
+  callcap::add_issue_certificate_command(command_line);
+  callcap::add_cluster_command(command_line);
 
   return command_line.run_command(argument_count, arguments);
 }

@@ -5,6 +5,9 @@
 
 namespace callcap {
 
+// A node checks its addresses and free disk space at this interval.
+inline constexpr Duration kRegistrationInterval = 2 * kSecond;
+
 // Returns the registration of a node that now has the settings and addresses of `current`. It keeps the
 // registration time, decommissioning and address history of `stored`, which is empty for a new node.
 pb::NodeInfo merge_registration(const pb::NodeInfo& stored, pb::NodeInfo current, Timestamp now);

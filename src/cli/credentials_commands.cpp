@@ -1,0 +1,68 @@
+#include <fmt/core.h>
+
+#include "cli/command_line.h"
+#include "cli/commands.h"
+#include "cluster/credentials.h"
+
+namespace callcap {
+namespace {
+
+struct CertificateArguments {
+  std::string credentials_directory;
+  std::string name;
+  std::vector<std::string> addresses;
+  std::vector<std::string> host_names;
+  std::string output_directory;
+};
+
+Status write_certificate(const CertificateArguments& arguments) {
+  std::vector<IpAddress> addresses;
+  for (const std::string& text : arguments.addresses) {
+    const std::optional<IpAddress> address = parse_ip_address(text);
+    if (!address)
+      return absl::InvalidArgumentError("--address '" + text +
+                                        "' is not an IP address; use --host-name for a DNS name");
+    addresses.push_back(*address);
+  }
+  return issue_certificate(arguments.credentials_directory, arguments.name, addresses, arguments.host_names,
+                           arguments.output_directory);
+}
+
+}  // namespace
+
+void add_init_command(CommandLine& command_line) {
+  const auto directory = std::make_shared<std::string>();
+  CLI::App& command = command_line.add_command("init", "Create a cluster's credentials");
+  command.add_option("DIR", *directory, "Directory for the credentials")->required();
+  command_line.set_action(command, [directory]() -> StatusOr<int> {
+    RETURN_IF_ERROR(create_cluster_credentials(*directory));
+    fmt::print("Clients need {0}/ca.pem and {0}/admin.token. Keep the other files private.\n", *directory);
+    return 0;
+  });
+}
+
+void add_issue_certificate_command(CommandLine& command_line) {
+  const auto arguments = std::make_shared<CertificateArguments>();
+  CLI::App& command =
+      command_line.add_command("issue-certificate", "Create the credentials of one node or etcd member");
+  command
+      .add_option("--credentials", arguments->credentials_directory, "Directory that `callcap init` created")
+      ->type_name("DIR")
+      ->required();
+  command.add_option("--name", arguments->name, "Name of the node")->type_name("NAME")->required();
+  command.add_option("--address", arguments->addresses, "Address at which clients reach the node")
+      ->type_name("IP")
+      ->delimiter(',')
+      ->required();
+  command.add_option("--host-name", arguments->host_names, "DNS name at which clients reach the node")
+      ->type_name("HOST")
+      ->delimiter(',');
+  command
+      .add_option("--output-directory", arguments->output_directory,
+                  "Directory for ca.pem, cert.pem and key.pem")
+      ->type_name("DIR")
+      ->required();
+  command_line.set_action(command, [arguments] { return to_exit_code(write_certificate(*arguments)); });
+}
+
+}  // namespace callcap

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "runtime/tls_network.h"
+
+namespace callcap {
+
+// Writes ca.pem, ca-key.pem, admin.token and cluster.key. Keeps those that exist, and fails if all do.
+Status create_cluster_credentials(const std::filesystem::path& directory);
+
+// Writes ca.pem, cert.pem and key.pem, valid for both ends of a TLS connection. After the private key,
+// key.pem has a second PEM block with the cluster's hash key and the hash of the admin token.
+Status issue_certificate(const std::filesystem::path& cluster_directory, const std::string& name,
+                         const std::vector<IpAddress>& addresses, const std::vector<std::string>& host_names,
+                         const std::filesystem::path& output_directory);
+
+struct NodeCredentials {
+  TlsFiles files;
+  uint64_t hash_key = 0;
+  std::string admin_token_hash;  // As returned by hash_token.
+};
+
+StatusOr<NodeCredentials> load_node_credentials(const std::filesystem::path& directory);
+
+// Returns 256 random bits in hexadecimal.
+std::string generate_token();
+// Returns the hexadecimal SHA-256 of `token`.
+std::string hash_token(std::string_view token);
+
+// A name has 1 to 63 letters, digits, '.', '-' or '_', and starts with a letter or digit.
+Status check_node_name(std::string_view name);
+
+}  // namespace callcap

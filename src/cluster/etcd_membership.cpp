@@ -1,0 +1,161 @@
+#include "cluster/etcd_membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/registration.h"
+
+namespace callcap {
+namespace {
+
+constexpr char kPrefix[] = "/callcap/v1/";
+constexpr char kNodePrefix[] = "/callcap/v1/nodes/";
+constexpr char kShardMapKey[] = "/callcap/v1/shard-map";
+constexpr char kCachePath[] = "cluster/state";
+constexpr uint32_t kCacheFormatVersion = 1;
+
+// Bounds the cost of rebuilding and saving the view while many nodes register.
+constexpr Duration kMinUpdateInterval = 200 * kMillisecond;
+constexpr Duration kRetryDelay = 500 * kMillisecond;
+
+}  // namespace
+
+EtcdMembership::~EtcdMembership() {
+  is_stopping_ = true;
+  while (watcher_.valid() && watcher_.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready)
+    client_.cancel_watch();
+}
+
+Task<> EtcdMembership::load_state() {
+  const auto cache = co_await run_in_worker(
+      loop_, WorkerPool::kDisk, [this] { return read_checked_file(disk_, kCachePath, kCacheFormatVersion); });
+  watcher_ = std::async(std::launch::async, [this] { watch_entries(); });
+  if (pb::ClusterState state;
+      cache.ok() && state.ParseFromArray(cache->data(), static_cast<int>(cache->size()))) {
+    view_ = std::make_shared<ClusterView>(std::move(state));
+  } else {
+    co_await changed_.wait_until([this] { return connection_status_.ok(); });
+  }
+  loop_.spawn_task(maintain_view());
+  loop_.spawn_task(write_back_state());
+}
+
+void EtcdMembership::register_node(pb::NodeInfo node) {
+  local_node_ = std::move(node);
+  local_change_time_ = loop_.get_wall_time() - kRegistrationInterval;
+  apply_entries({}, false);
+}
+
+Task<Status> EtcdMembership::update_shard_map(pb::ShardMap shard_map) {
+  update_view();
+  CO_RETURN_IF_ERROR(check_next_epoch(view_->get_shard_map(), shard_map));
+  co_return co_await put_value(kShardMapKey, shard_map.SerializeAsString());
+}
+
+Task<Status> EtcdMembership::decommission_node(std::string name) {
+  update_view();
+  const pb::NodeInfo* node = view_->find_node(name);
+  if (!node) co_return make_unknown_node_error(name);
+  co_return co_await put_value(kNodePrefix + name,
+                               make_decommissioned(*node, loop_.get_wall_time()).SerializeAsString());
+}
+
+// Runs on its own thread.
+void EtcdMembership::watch_entries() {
+  pthread_setname_np(pthread_self(), "etcd");
+  while (!is_stopping_) {
+    const Status status =
+        client_.watch_prefix(kPrefix, [this](std::vector<EtcdEntry> entries, bool is_complete) {
+          loop_.post_callback([this, entries = std::move(entries), is_complete]() mutable {
+            set_connection_status(absl::OkStatus());
+            apply_entries(std::move(entries), is_complete);
+          });
+        });
+    if (is_stopping_) return;
+    loop_.post_callback([this, status] { set_connection_status(status); });
+    std::this_thread::sleep_for(std::chrono::microseconds(kRetryDelay));
+  }
+}
+
+void EtcdMembership::set_connection_status(const Status& status) {
+  if (!status.ok() && status != connection_status_) spdlog::warn("{}", get_message(status));
+  connection_status_ = status;
+}
+
+void EtcdMembership::apply_entries(std::vector<EtcdEntry> entries, bool is_complete) {
+  if (is_complete) entries_.clear();
+  for (EtcdEntry& entry : entries) {
+    EtcdEntry& known = entries_[entry.key];
+    if (entry.revision == 0 || entry.revision > known.revision) known = std::move(entry);
+  }
+  ++change_count_;
+  changed_.notify_all();
+}
+
+void EtcdMembership::update_view() {
+  pb::ClusterState state;
+  *state.mutable_shard_map() = view_->get_shard_map();
+  std::map<std::string, pb::NodeInfo> nodes;
+  for (const pb::NodeInfo& node : view_->get_nodes()) nodes[node.name()] = node;
+  for (const auto& [key, entry] : entries_) {
+    if (pb::ShardMap shard_map; key == kShardMapKey && shard_map.ParseFromString(entry.value)) {
+      if (shard_map.epoch() >= state.shard_map().epoch()) *state.mutable_shard_map() = std::move(shard_map);
+    } else if (pb::NodeInfo node;
+               key.starts_with(kNodePrefix) && entry.revision != 0 && node.ParseFromString(entry.value)) {
+      nodes[node.name()] = node;
+    }
+  }
+  pb::NodeInfo& local_node = nodes[local_node_.name()];
+  local_node = merge_registration(local_node, local_node_, local_change_time_);
+  for (auto& [name, node] : nodes) *state.add_nodes() = std::move(node);
+  if (state.SerializeAsString() != view_->get_state().SerializeAsString())
+    view_ = std::make_shared<ClusterView>(std::move(state));
+}
+
+Task<> EtcdMembership::maintain_view() {
+  std::shared_ptr<const ClusterView> saved_view;
+  while (true) {
+    const uint64_t change_count = change_count_;
+    update_view();
+    Status status;
+    if (const auto view = view_; view != saved_view) {
+      status = co_await run_in_worker(loop_, WorkerPool::kDisk, [&] {
+        return replace_checked_file(disk_, kCachePath, kCacheFormatVersion,
+                                    as_bytes(view->get_state().SerializeAsString()));
+      });
+      if (status.ok()) saved_view = view;
+    }
+    co_await sleep_for(loop_, status.ok() ? kMinUpdateInterval : kRetryDelay);
+    if (status.ok()) co_await changed_.wait_until([&] { return change_count_ != change_count; });
+  }
+}
+
+Task<> EtcdMembership::write_back_state() {
+  while (true) {
+    co_await changed_.wait_until([this] { return connection_status_.ok(); });
+    const uint64_t change_count = change_count_;
+    update_view();
+    Status status;
+    if (local_node_.is_index())
+      status = co_await put_value(kShardMapKey, view_->get_shard_map().SerializeAsString());
+    if (status.ok())
+      status = co_await put_value(kNodePrefix + local_node_.name(),
+                                  view_->find_node(local_node_.name())->SerializeAsString());
+    co_await sleep_for(loop_, kRetryDelay);
+    if (status.ok()) co_await changed_.wait_until([&] { return change_count_ != change_count; });
+  }
+}
+
+// Writes `value` unless etcd has it. Fails if etcd has a change to `key` that this node has not seen.
+Task<Status> EtcdMembership::put_value(std::string key, std::string value) {
+  const EtcdEntry known = entries_[key];
+  if (known.value == value) co_return absl::OkStatus();
+  CO_RETURN_IF_ERROR(connection_status_);
+  EtcdEntry entry{std::move(key), std::move(value), known.revision};
+  CO_ASSIGN_OR_RETURN(entry.revision, co_await run_in_worker(loop_, WorkerPool::kDisk,
+                                                             [&] { return client_.compare_and_put(entry); }));
+  apply_entries({std::move(entry)}, false);
+  update_view();
+  co_return absl::OkStatus();
+}
+
+}  // namespace callcap

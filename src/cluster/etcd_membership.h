@@ -1,0 +1,56 @@
+#pragma once
+
+#include <future>
+#include <thread>
+
+#include "cluster/etcd_client.h"
+#include "cluster/membership.h"
+#include "runtime/disk.h"
+#include "runtime/synchronization.h"
+
+namespace callcap {
+
+// Cluster state from etcd, cached on disk. The view never forgets a node or returns to an older shard map,
+// and what etcd lacks is written back, so etcd may return with an old or empty disk.
+class EtcdMembership : public Membership {
+ public:
+  EtcdMembership(EventLoop& loop, Disk& disk, std::vector<EtcdUrl> urls, TlsFiles files)
+      : loop_(loop), disk_(disk), client_(std::move(urls), std::move(files)), changed_(loop) {}
+  ~EtcdMembership() override;
+
+  // Call it after register_node. Returns at once if there is a cached state, and otherwise when etcd has
+  // answered.
+  Task<> load_state();
+
+  std::shared_ptr<const ClusterView> get_view() const override { return view_; }
+  void register_node(pb::NodeInfo node) override;
+  Task<Status> update_shard_map(pb::ShardMap shard_map) override;
+  Task<Status> decommission_node(std::string name) override;
+
+  // Why the node is not following etcd, or OK.
+  const Status& get_connection_status() const { return connection_status_; }
+
+ private:
+  void watch_entries();
+  void set_connection_status(const Status& status);
+  void apply_entries(std::vector<EtcdEntry> entries, bool is_complete);
+  void update_view();
+  Task<> maintain_view();
+  Task<> write_back_state();
+  Task<Status> put_value(std::string key, std::string value);
+
+  EventLoop& loop_;
+  Disk& disk_;
+  EtcdClient client_;
+  std::map<std::string, EtcdEntry> entries_;  // As last seen in etcd.
+  std::shared_ptr<const ClusterView> view_ = std::make_shared<ClusterView>(pb::ClusterState());
+  pb::NodeInfo local_node_;
+  Timestamp local_change_time_ = 0;
+  Status connection_status_ = absl::UnavailableError("etcd has not answered yet");
+  Condition changed_;
+  uint64_t change_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+  std::future<void> watcher_;
+};
+
+}  // namespace callcap

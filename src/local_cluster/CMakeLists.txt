@@ -1,0 +1,1 @@
+callcap_add_module(local_cluster DEPENDS callcap_cluster)
