@@ -1,0 +1,118 @@
+#include "store/block_reader.h"
+
+#include <fmt/format.h>
+
+#include "store/stripe.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kMaxCachedSegmentCount = 16384;
+constexpr Duration kCacheRefreshInterval = kMinute;
+constexpr Duration kHedgeDelay = 25 * kMillisecond;
+// A degraded read costs a request per chunk. The limit stops hedging from amplifying a general overload.
+constexpr size_t kMaxHedgedReadCount = 16;
+constexpr Duration kHedgeRetryInterval = 2 * kMillisecond;
+
+}  // namespace
+
+Task<StatusOr<SharedBytes>> BlockReader::read_block(pb::BlockLocation location) {
+  SharedSegment segment = find_cached_segment(location.segment_id());
+  if (!segment) {
+    CO_ASSIGN_OR_RETURN(segment, co_await load_segment(location.segment_id()));
+  }
+  CO_RETURN_IF_ERROR(validate_location(*segment, location));
+  StatusOr<SharedBytes> block = co_await read_extents(segment, location, ChunkRead::Mode::kRange);
+  if (block.ok()) co_return block;
+
+  // Repair may have moved the chunks, and only the checksums of whole pieces tell which chunk is corrupt.
+  const SharedSegment current = (co_await load_segment(location.segment_id())).value_or(segment);
+  if (absl::IsDataLoss(block.status()) || !std::ranges::equal(current->holders(), segment->holders())) {
+    block = co_await read_extents(current, location, ChunkRead::Mode::kPieces);
+    if (block.ok()) co_return block;
+  }
+  co_return add_context(block.status(), fmt::format("segment {:016x}", location.segment_id()));
+}
+
+BlockReader::SharedSegment BlockReader::find_cached_segment(uint64_t segment_id) {
+  const auto entry = cache_.find(segment_id);
+  if (entry == cache_.end()) return nullptr;
+  SharedSegment segment = entry->second.segment;
+  if (context_.loop.get_monotonic_time() >= entry->second.refresh_time)
+    start_task(context_.loop, load_segment(segment_id));
+  return segment;
+}
+
+Task<StatusOr<BlockReader::SharedSegment>> BlockReader::load_segment(uint64_t segment_id) {
+  const auto [pending, is_first] = pending_lookups_.try_emplace(segment_id, context_.loop);
+  const Future<StatusOr<SharedSegment>> lookup = pending->second;
+  if (!is_first) {
+    co_await lookup.wait_until_ready();
+    co_return lookup.get_value();
+  }
+  StatusOr<SegmentEntry> entry = co_await get_segment(catalog_, segment_id);
+  pending_lookups_.erase(segment_id);
+  if (!entry.ok()) {
+    lookup.set_value(
+        add_context(entry.status(), fmt::format("catalog entry of segment {:016x}", segment_id)));
+    co_return lookup.get_value();
+  }
+  if (cache_.size() == kMaxCachedSegmentCount) {
+    // Segment IDs are random, so this evicts a random entry.
+    const auto successor = cache_.lower_bound(segment_id);
+    cache_.erase(successor == cache_.end() ? cache_.begin() : successor);
+  }
+  const auto segment = std::make_shared<const pb::Segment>(std::move(entry->segment));
+  cache_[segment_id] = {segment, context_.loop.get_monotonic_time() + kCacheRefreshInterval};
+  lookup.set_value(segment);
+  co_return segment;
+}
+
+Task<StatusOr<SharedBytes>> BlockReader::read_extents(SharedSegment segment,
+                                                      const pb::BlockLocation& location,
+                                                      ChunkRead::Mode mode) {
+  const bool is_range = mode == ChunkRead::Mode::kRange;
+  const std::vector<BlockExtent> extents = get_block_extents(location);
+  std::vector<Task<StatusOr<SharedBytes>>> reads;
+  for (const BlockExtent& extent : extents) {
+    const uint64_t offset =
+        location.stripe_offset() + (is_range ? kPieceHeaderSize + extent.piece_offset : 0);
+    const size_t size = is_range ? extent.size : kPieceHeaderSize + location.piece_size();
+    reads.push_back(read_with_hedge({mode, segment, extent.chunk_index, offset, size}));
+  }
+  std::vector<SharedBytes> parts;
+  for (const StatusOr<SharedBytes>& bytes : co_await wait_for_all(context_.loop, std::move(reads))) {
+    CO_RETURN_IF_ERROR(bytes.status());
+    const BlockExtent& extent = extents[parts.size()];
+    const size_t offset = is_range ? 0 : kPieceHeaderSize + extent.piece_offset;
+    if (offset + extent.size > bytes->size())
+      co_return absl::DataLossError("block location exceeds its piece");
+    parts.push_back(bytes->get_subrange(offset, extent.size));
+  }
+  co_return decrypt_block(get_block_key(location), parts);
+}
+
+Task<StatusOr<SharedBytes>> BlockReader::read_with_hedge(ChunkRead read) {
+  if (get_parity_count(*read.segment) == 0) co_return co_await read_from_holder(context_, read);
+  const std::string& holder = read.segment->holders(read.chunk_index);
+  TaskGroup<StatusOr<SharedBytes>> attempts(context_.loop);
+  attempts.add_task(read_from_holder(context_, read));
+  std::optional<StatusOr<SharedBytes>> first;
+  for (Duration delay = kHedgeDelay; !context_.peers.is_suspected(holder); delay = kHedgeRetryInterval) {
+    first = co_await attempts.take_next(delay);
+    if (first || degraded_read_count_ < kMaxHedgedReadCount) break;
+  }
+  if (first && first->ok()) co_return *first;
+
+  ++degraded_read_count_;
+  attempts.add_task(reconstruct_from_peers(context_, read));
+  if (!first) first = co_await attempts.take_next();
+  StatusOr<SharedBytes> bytes = *first;
+  if (!bytes.ok()) bytes = *co_await attempts.take_next();
+  --degraded_read_count_;
+  if (bytes.ok()) co_return bytes;
+  co_return absl::UnavailableError(
+      fmt::format("{}; {}", get_message(first->status()), get_message(bytes.status())));
+}
+
+}  // namespace callcap

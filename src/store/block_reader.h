@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/synchronization.h"
+#include "store/chunk_reader.h"
+#include "store/segment_catalog.h"
+
+namespace callcap {
+
+// Reads blocks with hedged degraded reads and a cache of catalog entries. Used on the event loop only.
+class BlockReader {
+ public:
+  BlockReader(NodeContext& context, Catalog& catalog) : context_(context), catalog_(catalog) {}
+
+  // Returns the decrypted and authenticated block.
+  Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation location);
+
+ private:
+  using SharedSegment = std::shared_ptr<const pb::Segment>;
+  struct CachedSegment {
+    SharedSegment segment;
+    Timestamp refresh_time = 0;
+  };
+
+  SharedSegment find_cached_segment(uint64_t segment_id);
+  Task<StatusOr<SharedSegment>> load_segment(uint64_t segment_id);
+  Task<StatusOr<SharedBytes>> read_extents(SharedSegment segment, const pb::BlockLocation& location,
+                                           ChunkRead::Mode mode);
+  Task<StatusOr<SharedBytes>> read_with_hedge(ChunkRead read);
+
+  NodeContext& context_;
+  Catalog& catalog_;
+  std::map<uint64_t, CachedSegment> cache_;
+  std::map<uint64_t, Future<StatusOr<SharedSegment>>> pending_lookups_;
+  size_t degraded_read_count_ = 0;  // In progress.
+};
+
+}  // namespace callcap

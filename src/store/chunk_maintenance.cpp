@@ -1,0 +1,110 @@
+#include "store/chunk_maintenance.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/schedule.h"
+#include "store/segment_catalog.h"
+#include "store/store_rpc.h"
+
+namespace callcap {
+namespace {
+
+using SharedChunk = std::shared_ptr<ChunkStore::Chunk>;
+
+constexpr uint64_t kMinScrubBytesPerSecond = uint64_t{1} << 20;
+constexpr uint64_t kMaxScrubBytesPerSecond = uint64_t{32} << 20;
+constexpr Duration kMaxScrubPassDuration = 15 * kDay;
+// A chunk that this many audits did not ask about may be an orphan.
+constexpr int kOrphanAuditCount = 6;
+constexpr Duration kOrphanLookupInterval = 50 * kMillisecond;
+constexpr Duration kCheckTimeout = 5 * kSecond;
+
+template <typename Predicate>
+std::vector<SharedChunk> select_chunks(const ChunkStore& chunks, Predicate is_selected) {
+  std::vector<SharedChunk> selected;
+  for (const auto& [id, chunk] : chunks.get_inventory()) {
+    if (is_selected(*chunk)) selected.push_back(chunk);
+  }
+  return selected;
+}
+
+Task<> remove_or_warn(ChunkStore& chunks, SharedChunk chunk) {
+  const Status status = co_await chunks.remove_chunk(chunk);
+  if (!status.ok()) spdlog::warn("cannot remove {}: {}", get_chunk_path(chunk->name), get_message(status));
+}
+
+Task<> verify_suspect_chunks(ChunkStore& chunks) {
+  while (true) co_await chunks.verify_chunk(co_await chunks.take_suspect_chunk(), kMaxScrubBytesPerSecond);
+}
+
+Task<> scrub_chunks(NodeContext& context, ChunkStore& chunks) {
+  const uint64_t pass_seconds = std::clamp(context.retention / 2, kSecond, kMaxScrubPassDuration) / kSecond;
+  while (true) {
+    const std::vector<SharedChunk> pass = select_chunks(chunks, [](const auto&) { return true; });
+    // A random first chunk gives all chunks the same chance on a node that restarts during every pass.
+    const uint32_t first_index = context.loop.generate_random();
+    for (size_t step = 0; step < pass.size(); ++step) {
+      const uint64_t rate = std::clamp(chunks.get_stored_size() / pass_seconds, kMinScrubBytesPerSecond,
+                                       kMaxScrubBytesPerSecond);
+      co_await chunks.verify_chunk(pass[(first_index + step) % pass.size()]->name.id, rate);
+    }
+    co_await sleep_for(context.loop, get_segment_duration(context.retention));
+  }
+}
+
+// Needs neither the catalog nor other nodes, so a full disk recovers during an index outage too.
+Task<> remove_expired_chunks(NodeContext& context, ChunkStore& chunks) {
+  const auto is_expired = [&](const ChunkStore::Chunk& chunk) {
+    return is_retention_over(context, chunk.name.retention_start);
+  };
+  while (true) {
+    co_await sleep_for(context.loop, get_segment_duration(context.retention) / 4);
+    for (const SharedChunk& chunk : select_chunks(chunks, is_expired)) co_await remove_or_warn(chunks, chunk);
+  }
+}
+
+// True only with proof that the chunk is not needed: a missing catalog entry may be a misconfigured index.
+Task<bool> is_orphan(NodeContext& context, Catalog& catalog, ChunkId id) {
+  const StatusOr<SegmentEntry> entry = co_await get_segment(catalog, id.segment_id);
+  if (!entry.ok() || id.index >= get_chunk_count(entry->segment)) co_return false;
+  const pb::Segment& segment = entry->segment;
+  if (is_segment_empty(segment)) co_return true;
+  if (segment.holders(id.index) == context.name) co_return false;
+
+  pb::CheckChunksRequest request;
+  *request.add_queries()->mutable_chunk() = to_proto(id);
+  const StatusOr<pb::CheckChunksResponse> response =
+      co_await context.peers.call_rpc(segment.holders(id.index), kCheckChunks, request, kCheckTimeout);
+  co_return response.ok() && response->states_size() == 1 && response->states(0).exists() &&
+      response->states(0).valid_size() >= segment.chunk_size();
+}
+
+Task<> remove_orphan_chunks(NodeContext& context, Catalog& catalog, ChunkStore& chunks) {
+  while (true) {
+    const Duration interval =
+        kOrphanAuditCount *
+        get_audit_interval(context.retention, context.membership.get_view()->get_nodes().size());
+    co_await sleep_for(context.loop, interval / 2);
+    const Timestamp threshold = context.clock.get_time() - interval;
+    const auto is_unreferenced = [&](const ChunkStore::Chunk& chunk) {
+      return chunk.last_reference < threshold;
+    };
+    for (const SharedChunk& chunk : select_chunks(chunks, is_unreferenced)) {
+      if (!is_unreferenced(*chunk)) continue;
+      if (co_await is_orphan(context, catalog, chunk->name.id) && is_unreferenced(*chunk))
+        co_await remove_or_warn(chunks, chunk);
+      co_await sleep_for(context.loop, kOrphanLookupInterval);
+    }
+  }
+}
+
+}  // namespace
+
+void start_chunk_maintenance(NodeContext& context, Catalog& catalog, ChunkStore& chunks) {
+  context.loop.spawn_task(verify_suspect_chunks(chunks));
+  context.loop.spawn_task(scrub_chunks(context, chunks));
+  context.loop.spawn_task(remove_expired_chunks(context, chunks));
+  context.loop.spawn_task(remove_orphan_chunks(context, catalog, chunks));
+}
+
+}  // namespace callcap

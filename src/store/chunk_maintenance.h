@@ -1,0 +1,12 @@
+#pragma once
+
+#include "cluster/catalog.h"
+#include "store/chunk_store.h"
+
+namespace callcap {
+
+// Spawns the tasks that scrub this node's chunks and remove the expired and orphaned ones. They run until the
+// event loop stops.
+void start_chunk_maintenance(NodeContext& context, Catalog& catalog, ChunkStore& chunks);
+
+}  // namespace callcap

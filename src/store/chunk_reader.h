@@ -1,0 +1,28 @@
+#pragma once
+
+#include "cluster/node_context.h"
+#include "store/segment.h"
+
+// Reads of one chunk from the holders of a segment. Used on the event loop only.
+namespace callcap {
+
+struct ChunkRead {
+  enum class Mode {
+    kRange,   // Exactly `size` unverified bytes inside one piece.
+    kPieces,  // Verified pieces with their headers: the one at `offset`, and others within `size` bytes.
+  };
+
+  Mode mode = Mode::kRange;
+  std::shared_ptr<const pb::Segment> segment;
+  size_t chunk_index = 0;
+  uint64_t offset = 0;
+  size_t size = 0;
+};
+
+// Reads from the holder of the chunk.
+Task<StatusOr<SharedBytes>> read_from_holder(NodeContext& context, ChunkRead read);
+
+// Computes the same bytes from the other chunks of the segment that answer first.
+Task<StatusOr<SharedBytes>> reconstruct_from_peers(NodeContext& context, ChunkRead read);
+
+}  // namespace callcap

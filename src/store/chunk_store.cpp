@@ -1,0 +1,252 @@
+#include "store/chunk_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/schedule.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kMaxPendingReadCount = 4096;
+constexpr size_t kVerifyReadSize = size_t{4} << 20;
+constexpr uint64_t kReservedDiskDivisor = 32;
+constexpr uint64_t kUnknownSize = std::numeric_limits<uint64_t>::max();
+
+struct VerifiedPieces {
+  SharedBytes bytes;
+  uint64_t last_piece_offset = 0;
+};
+
+StatusOr<VerifiedPieces> read_verified_pieces(File& file, const ChunkId& id, uint64_t stripe_offset,
+                                              size_t size) {
+  ASSIGN_OR_RETURN(SharedBytes bytes,
+                   file.read_at(stripe_offset, std::clamp(size, kPieceHeaderSize, kMaxPieceSize)));
+  if (const size_t first_size = get_framed_piece_size(bytes.get_view()); first_size > bytes.size()) {
+    ASSIGN_OR_RETURN(bytes, file.read_at(stripe_offset, first_size));
+  }
+  const ValidPrefix prefix = find_valid_prefix(id, stripe_offset, bytes.get_view());
+  if (prefix.size == 0) return absl::DataLossError(fmt::format("no valid piece at offset {}", stripe_offset));
+  return VerifiedPieces{bytes.get_subrange(0, prefix.size), prefix.last_piece_offset};
+}
+
+Status write_pages(Disk& disk, const std::string& path, uint64_t stripe_offset, ByteView pages) {
+  const auto mode = stripe_offset == 0 ? Disk::OpenMode::kCreateIfMissing : Disk::OpenMode::kExisting;
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, mode));
+  RETURN_IF_ERROR(file->write_at(stripe_offset - stripe_offset % kDiskAlignment, pages));
+  return file->sync_data();
+}
+
+StatusOr<std::shared_ptr<File>> open_chunk(Disk& disk, const ChunkName& name) {
+  return disk.open_file(get_chunk_path(name), Disk::OpenMode::kExisting);
+}
+
+}  // namespace
+
+Task<Status> ChunkStore::load_inventory() {
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> file_names,
+                      co_await run_in_worker(context_.loop, WorkerPool::kDisk,
+                                             [&] { return context_.disk.list_files(kChunkDirectory); }));
+  Timestamp newest_time = 0;
+  for (const std::string& file_name : file_names) {
+    const std::optional<ChunkName> name = parse_chunk_name(file_name);
+    if (!name) continue;
+    add_chunk(*name, std::nullopt);
+    if (name->retention_start != kMaxTimestamp) newest_time = std::max(newest_time, name->retention_start);
+  }
+  // A chunk that was open when this disk was last written may lack pieces without being a page shorter.
+  const TimeRange open_range = {newest_time - 2 * get_segment_duration(context_.retention), newest_time + 1};
+  for (const auto& [id, chunk] : inventory_) {
+    if (open_range.contains(chunk->name.retention_start)) mark_suspect(id);
+  }
+  co_await refresh_disk_space();
+  co_return absl::OkStatus();
+}
+
+Task<> ChunkStore::load_file_sizes() {
+  for (const auto& [id, chunk] : Inventory(inventory_)) {
+    const StatusOr<uint64_t> size =
+        co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&]() -> StatusOr<uint64_t> {
+          ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_chunk(context_.disk, chunk->name));
+          return file->get_size();
+        });
+    if (find_chunk(id) != chunk) continue;
+    if (!size.ok()) {
+      mark_suspect(id);
+      continue;
+    }
+    set_file_size(*chunk, std::max(chunk->file_size, *size));
+    if (!chunk->is_exact) chunk->valid.size = *size;
+  }
+}
+
+Task<Status> ChunkStore::append_piece(pb::AppendPieceRequest request, SharedBytes pages) {
+  CO_RETURN_IF_ERROR(check_free_space(pages.size()));
+  const ChunkName name{from_proto(request.chunk()), request.retention_start()};
+  const uint64_t offset = request.stripe_offset();
+  std::shared_ptr<Chunk> chunk = find_chunk(name.id);
+  if (!chunk && offset == 0) chunk = add_chunk(name, ValidPrefix{});
+  const auto check_continuity = [&] {
+    if (chunk && chunk->is_exact && chunk->valid.size == offset) return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        fmt::format("{} is not known to end at offset {}", get_chunk_path(name), offset));
+  };
+  CO_RETURN_IF_ERROR(check_continuity());
+  CO_RETURN_IF_ERROR(co_await modify_file(
+      *chunk, [&] { return write_pages(context_.disk, get_chunk_path(name), offset, pages.get_view()); }));
+  set_file_size(*chunk, round_up(request.stripe_end(), kDiskAlignment));
+  CO_RETURN_IF_ERROR(check_continuity());
+  chunk->valid = {.size = request.stripe_end(), .last_piece_offset = offset};
+  appended_size_ += request.stripe_end() - offset;
+  co_return absl::OkStatus();
+}
+
+Task<Status> ChunkStore::install_chunk(ChunkName name, std::string path, ValidPrefix content) {
+  std::shared_ptr<Chunk> previous = find_chunk(name.id);
+  if (!previous) previous = add_chunk(name, ValidPrefix{});
+  CO_RETURN_IF_ERROR(
+      co_await modify_file(*previous, [&] { return context_.disk.rename_file(path, get_chunk_path(name)); }));
+  set_file_size(*previous, 0);
+  set_file_size(*add_chunk(name, content), content.size);
+  co_return absl::OkStatus();
+}
+
+Task<Status> ChunkStore::remove_chunk(std::shared_ptr<Chunk> chunk) {
+  if (find_chunk(chunk->name.id) != chunk) co_return absl::OkStatus();
+  CO_RETURN_IF_ERROR(
+      co_await modify_file(*chunk, [&] { return context_.disk.remove_file(get_chunk_path(chunk->name)); }));
+  set_file_size(*chunk, 0);
+  inventory_.erase(chunk->name.id);
+  suspects_.erase(chunk->name.id);
+  co_return absl::OkStatus();
+}
+
+Task<StatusOr<SharedBytes>> ChunkStore::read_range(ChunkId id, uint64_t offset, size_t size) {
+  return read_chunk_file(id, WorkerPool::kQuery, [=](File& file) -> StatusOr<SharedBytes> {
+    ASSIGN_OR_RETURN(SharedBytes bytes, file.read_at(offset, std::min(size, kMaxPieceSize)));
+    if (bytes.size() < size)
+      return absl::DataLossError(fmt::format("file ends before offset {}", offset + size));
+    return bytes;
+  });
+}
+
+Task<StatusOr<SharedBytes>> ChunkStore::read_pieces(ChunkId id, uint64_t stripe_offset, size_t size) {
+  return read_chunk_file(id, WorkerPool::kDisk, [=](File& file) -> StatusOr<SharedBytes> {
+    ASSIGN_OR_RETURN(const VerifiedPieces pieces, read_verified_pieces(file, id, stripe_offset, size));
+    return pieces.bytes;
+  });
+}
+
+Task<> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
+  const std::shared_ptr<Chunk> chunk = find_chunk(id);
+  if (!chunk || (chunk->is_exact && chunk->valid.size == 0)) co_return;
+  const Chunk expected = *chunk;
+  const StatusOr<std::shared_ptr<File>> file = co_await run_in_worker(
+      context_.loop, WorkerPool::kDisk, [&] { return open_chunk(context_.disk, expected.name); });
+  // A lack of file descriptors or memory says nothing about the chunk.
+  if (absl::IsResourceExhausted(file.status())) co_return;
+
+  ValidPrefix valid;
+  Status status = file.status();
+  while (status.ok() && valid.size < expected.valid.size) {
+    const StatusOr<VerifiedPieces> pieces = co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&] {
+      return read_verified_pieces(**file, id, valid.size,
+                                  std::min(kVerifyReadSize, expected.valid.size - valid.size));
+    });
+    status = pieces.status();
+    if (!status.ok()) break;
+    valid = {valid.size + pieces->bytes.size(), valid.size + pieces->last_piece_offset};
+    co_await sleep_for(context_.loop, pieces->bytes.size() * kSecond / bytes_per_second);
+  }
+  if (!chunk->is_exact) {
+    chunk->valid = valid;
+    chunk->is_exact = true;
+  } else if (expected.is_exact && !status.ok() && valid.size < chunk->valid.size) {
+    spdlog::warn("{} is damaged: {}", get_chunk_path(chunk->name), get_message(status));
+    ++damaged_chunk_count_;
+    chunk->valid = valid;
+  }
+}
+
+Task<ChunkId> ChunkStore::take_suspect_chunk() {
+  co_await suspects_changed_.wait_until([this] { return !suspects_.empty(); });
+  co_return suspects_.extract(suspects_.begin()).value();
+}
+
+pb::ChunkState ChunkStore::check_chunk(const pb::CheckChunksRequest::Query& query) {
+  pb::ChunkState state;
+  const std::shared_ptr<Chunk> chunk = find_chunk(from_proto(query.chunk()));
+  state.set_is_exact(!chunk || chunk->is_exact);
+  if (!chunk) return state;
+  chunk->last_reference = context_.clock.get_time();
+  if (query.needs_exact_size() && !chunk->is_exact) mark_suspect(chunk->name.id);
+  state.set_exists(true);
+  state.set_valid_size(chunk->valid.size);
+  state.set_last_stripe_offset(chunk->valid.last_piece_offset);
+  return state;
+}
+
+Task<> ChunkStore::refresh_disk_space() {
+  const StatusOr<DiskSpace> space =
+      co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&] { return context_.disk.get_space(); });
+  if (space.ok()) disk_space_ = *space;
+}
+
+Status ChunkStore::check_free_space(uint64_t size) const {
+  const uint64_t reserved_size = disk_space_.total_bytes / kReservedDiskDivisor;
+  if (disk_space_.free_bytes >= reserved_size + size) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("disk is full: {} MiB are free, and {} MiB are reserved for the capture log and the index",
+                  disk_space_.free_bytes >> 20, reserved_size >> 20));
+}
+
+std::shared_ptr<ChunkStore::Chunk> ChunkStore::find_chunk(const ChunkId& id) const {
+  const auto entry = inventory_.find(id);
+  return entry == inventory_.end() ? nullptr : entry->second;
+}
+
+std::shared_ptr<ChunkStore::Chunk> ChunkStore::add_chunk(const ChunkName& name,
+                                                         std::optional<ValidPrefix> content) {
+  return inventory_[name.id] =
+             std::make_shared<Chunk>(Chunk{.name = name,
+                                           .valid = content.value_or(ValidPrefix{.size = kUnknownSize}),
+                                           .is_exact = content.has_value(),
+                                           .last_reference = context_.clock.get_time()});
+}
+
+void ChunkStore::set_file_size(Chunk& chunk, uint64_t size) {
+  stored_size_ += size - std::exchange(chunk.file_size, size);
+}
+
+void ChunkStore::mark_suspect(const ChunkId& id) {
+  if (inventory_.contains(id) && suspects_.insert(id).second) suspects_changed_.notify_all();
+}
+
+Task<Status> ChunkStore::modify_file(Chunk& chunk, std::function<Status()> operation) {
+  if (std::exchange(chunk.is_busy, true)) {
+    co_return absl::FailedPreconditionError(fmt::format("{} is being modified", get_chunk_path(chunk.name)));
+  }
+  Status status = co_await run_in_worker(context_.loop, WorkerPool::kDisk, std::move(operation));
+  chunk.is_busy = false;
+  if (!status.ok()) mark_suspect(chunk.name.id);
+  co_return status;
+}
+
+Task<StatusOr<SharedBytes>> ChunkStore::read_chunk_file(ChunkId id, WorkerPool pool, FileReader reader) {
+  const std::shared_ptr<Chunk> chunk = find_chunk(id);
+  if (!chunk) co_return absl::NotFoundError(fmt::format("chunk {} is absent", id.index));
+  if (pending_read_count_ == kMaxPendingReadCount) {
+    co_return absl::ResourceExhaustedError(fmt::format("{} chunk reads are pending", pending_read_count_));
+  }
+  ++pending_read_count_;
+  StatusOr<SharedBytes> bytes = co_await run_in_worker(context_.loop, pool, [&]() -> StatusOr<SharedBytes> {
+    ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_chunk(context_.disk, chunk->name));
+    return reader(*file);
+  });
+  --pending_read_count_;
+  if (bytes.ok()) co_return bytes;
+  mark_suspect(id);
+  co_return absl::DataLossError(
+      fmt::format("{}: {}", get_chunk_path(chunk->name), get_message(bytes.status())));
+}
+
+}  // namespace callcap

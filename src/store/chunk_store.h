@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/node_context.h"
+#include "runtime/synchronization.h"
+#include "store/stripe.h"
+
+namespace callcap {
+
+// The chunk files on this node's disk, with an inventory in memory. Used on the event loop only.
+class ChunkStore {
+ public:
+  struct Chunk {
+    ChunkName name;
+    uint64_t file_size = 0;
+    ValidPrefix valid;  // Only an upper bound on the size unless `is_exact`.
+    bool is_exact = false;
+    bool is_busy = false;          // The file is being modified.
+    Timestamp last_reference = 0;  // When the catalog was last known to name this node as the holder.
+  };
+  using Inventory = std::map<ChunkId, std::shared_ptr<Chunk>>;
+
+  explicit ChunkStore(NodeContext& context) : context_(context), suspects_changed_(context.loop) {}
+
+  // Lists the chunk files. Must succeed before any other method is called.
+  Task<Status> load_inventory();
+  // Reads the sizes of the listed files, which takes minutes on a full hard disk. Until then a chunk is
+  // presumed complete.
+  Task<> load_file_sizes();
+
+  // Returns once `pages` are synced. Returns FailedPrecondition unless they continue the chunk's valid
+  // pieces.
+  Task<Status> append_piece(pb::AppendPieceRequest request, SharedBytes pages);
+  // Renames the synced file at `path`, which holds exactly `content`, over any existing chunk.
+  Task<Status> install_chunk(ChunkName name, std::string path, ValidPrefix content);
+  // Has no effect if `chunk` has been replaced.
+  Task<Status> remove_chunk(std::shared_ptr<Chunk> chunk);
+
+  Task<StatusOr<SharedBytes>> read_range(ChunkId id, uint64_t offset, size_t size);
+  // Returns the verified pieces, with their headers, from `stripe_offset`: the first, and all others within
+  // `size` bytes.
+  Task<StatusOr<SharedBytes>> read_pieces(ChunkId id, uint64_t stripe_offset, size_t size);
+  // Reads the whole chunk at `bytes_per_second` and makes its valid prefix exact.
+  Task<> verify_chunk(ChunkId id, uint64_t bytes_per_second);
+  // Waits for a chunk that needs verification ahead of the regular scrub.
+  Task<ChunkId> take_suspect_chunk();
+  pb::ChunkState check_chunk(const pb::CheckChunksRequest::Query& query);
+
+  Task<> refresh_disk_space();
+  // Returns ResourceExhausted if writing `size` bytes would use the space reserved for the log and the index.
+  Status check_free_space(uint64_t size) const;
+
+  const Inventory& get_inventory() const { return inventory_; }
+  const DiskSpace& get_disk_space() const { return disk_space_; }
+  uint64_t get_stored_size() const { return stored_size_; }
+  uint64_t get_appended_size() const { return appended_size_; }
+  uint64_t get_damaged_chunk_count() const { return damaged_chunk_count_; }
+
+ private:
+  using FileReader = std::function<StatusOr<SharedBytes>(File&)>;
+
+  std::shared_ptr<Chunk> find_chunk(const ChunkId& id) const;
+  std::shared_ptr<Chunk> add_chunk(const ChunkName& name, std::optional<ValidPrefix> content);
+  void set_file_size(Chunk& chunk, uint64_t size);
+  void mark_suspect(const ChunkId& id);
+  Task<Status> modify_file(Chunk& chunk, std::function<Status()> operation);
+  Task<StatusOr<SharedBytes>> read_chunk_file(ChunkId id, WorkerPool pool, FileReader reader);
+
+  NodeContext& context_;
+  Inventory inventory_;
+  std::set<ChunkId> suspects_;  // A subset of the inventory.
+  Condition suspects_changed_;
+  DiskSpace disk_space_;
+  size_t pending_read_count_ = 0;
+  uint64_t stored_size_ = 0;
+  uint64_t appended_size_ = 0;
+  uint64_t damaged_chunk_count_ = 0;
+};
+
+inline bool is_retention_over(const NodeContext& context, Timestamp retention_start) {
+  return context.clock.get_time() - context.retention >= retention_start;
+}
+
+}  // namespace callcap

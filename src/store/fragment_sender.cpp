@@ -1,0 +1,119 @@
+#include "store/fragment_sender.h"
+
+#include <fmt/format.h>
+
+#include "store/schedule.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kMaxBatchSize = size_t{4} << 20;
+constexpr size_t kMaxAttemptCount = 4;
+// A third concurrent copy would only add to a general overload.
+constexpr size_t kMaxConcurrentAttemptCount = 2;
+constexpr Duration kBatchingDelay = 5 * kMillisecond;
+constexpr Duration kMaxSendWindow = 1200 * kMillisecond;
+constexpr Duration kLateSendWindow = 500 * kMillisecond;
+constexpr Duration kMinFailoverDelay = 4 * kSecond;
+constexpr Duration kWriteTimeout = 20 * kSecond;
+// Short, because a call's fragments do not meet while its senders disagree about a node.
+constexpr Duration kMaxEncoderBackoff = kMinute;
+// 2^16 divided by the golden ratio: any number of consecutive multiples is spread evenly modulo 2^16.
+constexpr uint16_t kSendPhaseStep = 40503;
+
+}  // namespace
+
+FragmentSender::FragmentSender(NodeContext& context)
+    : context_(context), backoff_(context, kMaxEncoderBackoff), send_phase_(hash_text(context.name)) {}
+
+Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placement_key, int64_t slice,
+                                                                 SerializedFragment fragment) {
+  TaskGroup<StatusOr<pb::BlockLocation>> attempts(context_.loop);
+  std::vector<std::string> tried_nodes;
+  Status status = absl::UnavailableError("the cluster has no store node");
+  while (true) {
+    std::optional<std::string> node;
+    if (attempts.get_pending_count() < kMaxConcurrentAttemptCount)
+      node = choose_node(placement_key, tried_nodes);
+    Duration timeout = kMaxTimestamp;
+    if (node) {
+      const bool is_backlog = tried_nodes.empty() && get_time_until(slice, kMaxSliceEncodeDelay) < 0;
+      const Duration send_window =
+          is_backlog ? kLateSendWindow
+                     : std::clamp<Duration>(get_time_until(slice, kFragmentSendDeadline), 0, kMaxSendWindow);
+      attempts.add_task(send_in_batch({*node, slice}, placement_key, fragment, send_window));
+      tried_nodes.push_back(*node);
+      timeout = std::clamp(get_time_until(slice, kFragmentFailoverDelay), kMinFailoverDelay,
+                           kFragmentFailoverDelay);
+    } else if (attempts.get_pending_count() == 0) {
+      co_return status;
+    }
+    std::optional<StatusOr<pb::BlockLocation>> location = co_await attempts.take_next(timeout);
+    if (!location) {
+      backoff_.record_failure(*node);
+    } else if (location->ok() || absl::IsInvalidArgument(location->status())) {
+      co_return *std::move(location);
+    } else {
+      status = location->status();
+    }
+  }
+}
+
+std::optional<std::string> FragmentSender::choose_node(uint64_t placement_key,
+                                                       const std::vector<std::string>& tried_nodes) {
+  if (tried_nodes.size() == kMaxAttemptCount) return std::nullopt;
+  if (auto view = context_.membership.get_view(); !ranking_ || ranking_->get_view() != view)
+    ranking_.emplace(std::move(view));
+  const auto is_untried = [&](const pb::NodeInfo& node) {
+    return std::ranges::count(tried_nodes, node.name()) == 0;
+  };
+  std::optional<std::string> healthy_node = ranking_->choose_node(
+      placement_key,
+      [&](const pb::NodeInfo& node) { return is_untried(node) && backoff_.is_healthy(node.name()); });
+  return healthy_node ? healthy_node : ranking_->choose_node(placement_key, is_untried);
+}
+
+Duration FragmentSender::get_time_until(int64_t slice, Duration delay_after_end) const {
+  return get_slice_start(slice + 1) + delay_after_end - context_.clock.get_time();
+}
+
+Task<StatusOr<pb::BlockLocation>> FragmentSender::send_in_batch(BatchKey key, uint64_t placement_key,
+                                                                SerializedFragment fragment,
+                                                                Duration send_window) {
+  const size_t size = fragment.tracks.size() + fragment.payloads.size();
+  std::shared_ptr<Batch> batch = open_batches_[key];
+  if (!batch || batch->size + size > kMaxBatchSize) {
+    batch = std::make_shared<Batch>(
+        Batch{.response = Future<StatusOr<pb::WriteFragmentsResponse>>(context_.loop)});
+    batch->request.body.set_slice(key.second);
+    open_batches_[key] = batch;
+    context_.loop.spawn_task(send_batch(key, batch, send_window));
+  }
+  const int index = batch->request.body.placement_keys_size();
+  batch->request.body.add_placement_keys(placement_key);
+  batch->request.attachments.push_back(std::move(fragment.tracks));
+  batch->request.attachments.push_back(std::move(fragment.payloads));
+  batch->size += size;
+
+  co_await batch->response.wait_until_ready();
+  const StatusOr<pb::WriteFragmentsResponse>& response = batch->response.get_value();
+  if (!response.ok()) co_return add_context(response.status(), "store node " + key.first);
+  if (index >= response->locations_size() || response->locations(index).size() == 0) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("store node {} cannot parse a fragment of slice {}", key.first, key.second));
+  }
+  co_return response->locations(index);
+}
+
+Task<> FragmentSender::send_batch(BatchKey key, std::shared_ptr<Batch> batch, Duration send_window) {
+  send_phase_ += kSendPhaseStep;
+  co_await sleep_for(context_.loop, kBatchingDelay + (send_window * send_phase_ >> 16));
+  if (const auto entry = open_batches_.find(key); entry != open_batches_.end() && entry->second == batch) {
+    open_batches_.erase(entry);
+  }
+  auto call =
+      context_.peers.call_rpc(key.first, kWriteFragments, std::exchange(batch->request, {}), kWriteTimeout);
+  batch->response.set_value(co_await call);
+}
+
+}  // namespace callcap

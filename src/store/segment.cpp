@@ -1,0 +1,51 @@
+#include "store/segment.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "store/erasure_code.h"
+
+namespace callcap {
+
+pb::ChunkId to_proto(const ChunkId& chunk) {
+  pb::ChunkId result;
+  result.set_segment_id(chunk.segment_id);
+  result.set_index(chunk.index);
+  return result;
+}
+
+std::string format_chunk_name(const ChunkName& name) {
+  return fmt::format("{:016x}-{}-{}.chunk", name.id.segment_id, name.id.index, name.retention_start);
+}
+
+std::optional<ChunkName> parse_chunk_name(const std::string& file_name) {
+  const std::vector<std::string> fields = absl::StrSplit(file_name, absl::ByAnyChar("-."));
+  ChunkName name;
+  const bool is_valid = fields.size() == 4 && absl::SimpleHexAtoi(fields[0], &name.id.segment_id) &&
+                        absl::SimpleAtoi(fields[1], &name.id.index) &&
+                        absl::SimpleAtoi(fields[2], &name.retention_start) &&
+                        format_chunk_name(name) == file_name;
+  return is_valid ? std::optional(name) : std::nullopt;
+}
+
+std::string get_chunk_path(const ChunkName& name) {
+  return fmt::format("{}/{}", kChunkDirectory, format_chunk_name(name));
+}
+
+Status validate_segment(const pb::Segment& segment) {
+  if (segment.format_version() != kSegmentFormatVersion) {
+    return absl::UnimplementedError(
+        fmt::format("segment {:016x} has format version {}, but this release reads version {}", segment.id(),
+                    segment.format_version(), kSegmentFormatVersion));
+  }
+  const size_t data_count = segment.data_chunk_count();
+  if (data_count == 0 || data_count > std::min(kMaxDataCount, get_chunk_count(segment)) ||
+      get_parity_count(segment) > kMaxParityCount) {
+    return absl::DataLossError(fmt::format("segment {:016x} has {} data chunks and {} holders", segment.id(),
+                                           data_count, get_chunk_count(segment)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace callcap

@@ -1,0 +1,269 @@
+#include "store/segment_auditor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+#include "store/chunk_rebuilder.h"
+#include "store/placement.h"
+#include "store/schedule.h"
+#include "store/store_rpc.h"
+
+namespace callcap {
+namespace {
+
+constexpr Duration kCheckTimeout = 5 * kSecond;
+constexpr size_t kConcurrentRepairCount = 2;
+// Replaces the repair delay for a segment that would not survive another failure.
+constexpr Duration kUrgentRepairDelay = 15 * kSecond;
+
+std::map<std::string_view, size_t> count_chunks_by_domain(const ClusterView& view,
+                                                          const pb::Segment& segment) {
+  std::map<std::string_view, size_t> counts;
+  for (const std::string& holder : segment.holders()) {
+    if (const pb::NodeInfo* node = view.find_node(holder)) ++counts[node->failure_domain()];
+  }
+  return counts;
+}
+
+}  // namespace
+
+Task<> SegmentAuditor::run_audits() {
+  view_ = context_.membership.get_view();
+  co_await sleep_for(context_.loop, get_interval() / 2 + context_.loop.generate_random() % get_interval());
+  while (true) {
+    const bool has_progress = co_await audit_segments();
+    co_await sleep_for(context_.loop, has_progress ? get_interval() / 16 : get_interval());
+  }
+}
+
+// Returns true if a chunk was rebuilt.
+Task<bool> SegmentAuditor::audit_segments() {
+  view_ = context_.membership.get_view();
+  audit_start_ = context_.clock.get_time();
+  const size_t domain_count = count_store_domains(*view_);
+  StatusOr<std::vector<AuditedSegment>> segments = co_await scan_assigned_segments();
+  if (!segments.ok()) co_return false;
+  co_await collect_reports(*segments);
+
+  Statistics statistics;
+  std::deque<AuditedSegment*> queue;
+  for (AuditedSegment& audited : *segments) {
+    const pb::Segment& segment = audited.entry.segment;
+    if (is_retention_over(context_, get_retention_start(segment))) {
+      co_await delete_if_chunks_expired(audited);
+      continue;
+    }
+    if (is_segment_empty(segment)) continue;
+    co_await recover_size(audited);
+    const size_t intact_count = count_intact_chunks(segment, audited.reports);
+    const bool needs_repair = is_degraded(audited);
+    ++statistics.segment_count;
+    statistics.degraded_count += needs_repair;
+    statistics.unreadable_count += intact_count < segment.data_chunk_count();
+    const bool can_spread =
+        count_chunks_by_domain(*view_, segment).size() < std::min(get_chunk_count(segment), domain_count);
+    if (segment.state() == pb::Segment::OPEN || !(needs_repair || can_spread)) continue;
+    queue.insert(intact_count == segment.data_chunk_count() ? queue.begin() : queue.end(), &audited);
+  }
+  statistics_ = statistics;
+
+  std::vector<Task<size_t>> workers;
+  while (workers.size() < kConcurrentRepairCount)
+    workers.push_back(repair_segments(queue, context_.clock.get_time() + get_interval()));
+  const std::vector<size_t> rebuilt_counts = co_await wait_for_all(context_.loop, std::move(workers));
+  co_return std::reduce(rebuilt_counts.begin(), rebuilt_counts.end()) > 0;
+}
+
+// The active store nodes divide the segment IDs evenly. Each also covers its unreachable successors.
+Task<StatusOr<std::vector<SegmentAuditor::AuditedSegment>>> SegmentAuditor::scan_assigned_segments() {
+  std::vector<std::string> auditors;
+  for (const pb::NodeInfo& node : view_->get_nodes()) {
+    if (is_active_store(node)) auditors.push_back(node.name());
+  }
+  std::vector<AuditedSegment> segments;
+  size_t rank = std::ranges::find(auditors, context_.name) - auditors.begin();
+  if (rank == auditors.size()) co_return segments;
+  constexpr uint64_t kMaxId = std::numeric_limits<uint64_t>::max();
+  const uint64_t range_size = kMaxId / auditors.size();
+  do {
+    const uint64_t last_id = rank + 1 == auditors.size() ? kMaxId : (rank + 1) * range_size;
+    CO_ASSIGN_OR_RETURN(std::vector<SegmentEntry> entries,
+                        co_await scan_segments(catalog_, rank * range_size, last_id));
+    for (SegmentEntry& entry : entries) {
+      ChunkReports reports(get_chunk_count(entry.segment));
+      segments.push_back({std::move(entry), std::move(reports)});
+    }
+    rank = (rank + 1) % auditors.size();
+  } while (auditors[rank] != context_.name && unreachable_since_.contains(auditors[rank]));
+  co_return segments;
+}
+
+// Asks every active store node, also one without chunks, because the answers are the liveness check too.
+Task<> SegmentAuditor::collect_reports(std::vector<AuditedSegment>& segments) {
+  struct Check {
+    pb::CheckChunksRequest request;
+    std::vector<std::optional<pb::ChunkState>*> reports;
+  };
+  std::map<std::string, Check> checks;
+  for (const pb::NodeInfo& node : view_->get_nodes()) {
+    if (is_active_store(node)) checks.try_emplace(node.name());
+  }
+  for (auto& [entry, reports] : segments) {
+    if (is_segment_empty(entry.segment)) continue;
+    for (size_t index = 0; index < reports.size(); ++index) {
+      Check& check = checks[entry.segment.holders(index)];
+      pb::CheckChunksRequest::Query& query = *check.request.add_queries();
+      *query.mutable_chunk() = to_proto(ChunkId{entry.segment.id(), index});
+      query.set_needs_exact_size(is_recovery_due(entry.segment));
+      check.reports.push_back(&reports[index]);
+    }
+  }
+
+  std::vector<Task<StatusOr<pb::CheckChunksResponse>>> calls;
+  for (const auto& [node, check] : checks)
+    calls.push_back(context_.peers.call_rpc(node, kCheckChunks, check.request, kCheckTimeout));
+  const auto responses = co_await wait_for_all(context_.loop, std::move(calls));
+  std::erase_if(unreachable_since_, [&](const auto& entry) { return !checks.contains(entry.first); });
+  auto next_response = responses.begin();
+  for (const auto& [node, check] : checks) {
+    const StatusOr<pb::CheckChunksResponse>& response = *next_response++;
+    if (!response.ok() || response->states_size() != check.request.queries_size()) {
+      unreachable_since_.try_emplace(node, context_.clock.get_time());
+      continue;
+    }
+    unreachable_since_.erase(node);
+    for (size_t index = 0; index < check.reports.size(); ++index)
+      *check.reports[index] = response->states(index);
+  }
+}
+
+// Waits for the holders to expire their chunks, so that a wrong retention on this node alone deletes nothing.
+Task<> SegmentAuditor::delete_if_chunks_expired(const AuditedSegment& audited) {
+  const pb::Segment& segment = audited.entry.segment;
+  size_t remaining_count = 0;
+  for (size_t index = 0; index < audited.reports.size(); ++index) {
+    remaining_count +=
+        audited.reports[index] ? audited.reports[index]->exists() : is_active_holder(segment.holders(index));
+  }
+  if (!is_segment_empty(segment) && remaining_count >= segment.data_chunk_count()) co_return;
+  // The next audit repeats a failed deletion.
+  (co_await delete_segment(catalog_, segment.id(), context_.clock.get_time())).IgnoreError();
+}
+
+// An inferred size is provisional: a holder that returns may have more stripes, and the last stripe may be an
+// unacknowledged one that a further failure makes unrecoverable.
+Task<> SegmentAuditor::recover_size(AuditedSegment& audited) {
+  const pb::Segment& segment = audited.entry.segment;
+  if (!is_recovery_due(segment)) co_return;
+  const std::optional<uint64_t> size = infer_chunk_size(segment, audited.reports);
+  if (!size || (segment.state() == pb::Segment::RECOVERED && *size == segment.chunk_size())) co_return;
+  SegmentEntry recovered = audited.entry;
+  recovered.segment.set_state(pb::Segment::RECOVERED);
+  recovered.segment.set_chunk_size(*size);
+  if ((co_await put_segment(catalog_, recovered)).ok())
+    audited.entry = {recovered.segment, recovered.version + 1};
+}
+
+// Returns the number of rebuilt chunks.
+Task<size_t> SegmentAuditor::repair_segments(std::deque<AuditedSegment*>& queue, Timestamp deadline) {
+  size_t rebuilt_count = 0;
+  // The deadline applies only after a success, so that irreparable segments cannot starve the others.
+  while (!queue.empty() && (rebuilt_count == 0 || context_.clock.get_time() < deadline)) {
+    AuditedSegment& audited = *queue.front();
+    queue.pop_front();
+    for (size_t index = 0; index < audited.reports.size(); ++index) {
+      for (const std::string& node : choose_repair_nodes(audited, index)) {
+        const Status status = co_await rebuild_on_node(audited.entry, index, node);
+        if (status.ok()) {
+          ++rebuilt_count;
+          break;
+        }
+        spdlog::log(absl::IsResourceExhausted(status) ? spdlog::level::debug : spdlog::level::warn,
+                    "cannot rebuild chunk {} of segment {:016x} on {}: {}", index, audited.entry.segment.id(),
+                    node, get_message(status));
+      }
+    }
+  }
+  co_return rebuilt_count;
+}
+
+Task<Status> SegmentAuditor::rebuild_on_node(SegmentEntry& entry, size_t index, std::string node) {
+  pb::RebuildChunkRequest request;
+  *request.mutable_segment() = entry.segment;
+  request.set_index(index);
+  CO_RETURN_IF_ERROR(
+      (co_await context_.peers.call_rpc(node, kRebuildChunk, request, get_rebuild_timeout(entry.segment)))
+          .status());
+  if (entry.segment.holders(index) == node) co_return absl::OkStatus();
+  CO_ASSIGN_OR_RETURN(SegmentEntry current, co_await get_segment(catalog_, entry.segment.id()));
+  if (current.version != entry.version)
+    co_return absl::AbortedError("another node updated the catalog entry");
+  current.segment.set_holders(index, node);
+  CO_RETURN_IF_ERROR(co_await put_segment(catalog_, current));
+  entry = {current.segment, current.version + 1};
+  co_return absl::OkStatus();
+}
+
+// Returns the nodes to try in order, or none if the chunk should stay as it is.
+std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegment& audited,
+                                                             size_t index) const {
+  const pb::Segment& segment = audited.entry.segment;
+  const std::string& holder = segment.holders(index);
+  const std::optional<pb::ChunkState>& report = audited.reports[index];
+  const bool is_active = is_active_holder(holder);
+  const bool is_intact = is_chunk_intact(segment, report);
+  const size_t source_count =
+      std::ranges::count_if(audited.reports, [](const auto& other) { return other && other->exists(); });
+  if (!is_intact && segment.chunk_size() > 0 && source_count < segment.data_chunk_count()) return {};
+  std::map<std::string_view, size_t> other_chunk_counts = count_chunks_by_domain(*view_, segment);
+  const pb::NodeInfo* holder_node = view_->find_node(holder);
+  const bool shares_domain = holder_node && --other_chunk_counts[holder_node->failure_domain()] > 0;
+  if (is_active && is_intact && !shares_domain) return {};
+  if (const auto outage = unreachable_since_.find(holder); is_active && outage != unreachable_since_.end()) {
+    const bool is_urgent = count_intact_chunks(segment, audited.reports) <= segment.data_chunk_count();
+    const Duration delay =
+        std::min(get_repair_delay(context_.retention), is_urgent ? kUrgentRepairDelay : kMaxTimestamp);
+    if (context_.clock.get_time() < outage->second + delay) return {};
+  }
+
+  std::vector<std::string> nodes;
+  const auto add_nodes_sharing_domain_with = [&](size_t chunk_count) {
+    const auto is_eligible = [&](const pb::NodeInfo& node) {
+      return !unreachable_since_.contains(node.name()) && std::ranges::count(nodes, node.name()) == 0 &&
+             other_chunk_counts[node.failure_domain()] == chunk_count;
+    };
+    for (const pb::NodeInfo* node : choose_holders(*view_, 2, context_.loop.generate_random(), is_eligible))
+      nodes.push_back(node->name());
+  };
+  // A damaged chunk is rebuilt where its valid pieces are. A lost disk's chunks are spread over the cluster.
+  if (is_active && !is_intact && report && report->exists()) nodes.push_back(holder);
+  add_nodes_sharing_domain_with(0);
+  // With two parity chunks, a segment survives the loss of a failure domain that holds two of its chunks.
+  if (nodes.empty() && !(is_active && is_intact) && segment.data_chunk_count() > 1)
+    add_nodes_sharing_domain_with(1);
+  return nodes;
+}
+
+bool SegmentAuditor::is_degraded(const AuditedSegment& audited) const {
+  const pb::Segment& segment = audited.entry.segment;
+  return count_intact_chunks(segment, audited.reports) < get_chunk_count(segment) ||
+         !std::ranges::all_of(
+             segment.holders(), [&](const std::string& holder) { return is_active_holder(holder); });
+}
+
+bool SegmentAuditor::is_recovery_due(const pb::Segment& segment) const {
+  return segment.state() != pb::Segment::CLOSED &&
+         audit_start_ > segment.write_deadline() + kSegmentRecoveryDelay;
+}
+
+bool SegmentAuditor::is_active_holder(const std::string& name) const {
+  const pb::NodeInfo* node = view_->find_node(name);
+  return node && is_active_store(*node);
+}
+
+Duration SegmentAuditor::get_interval() const {
+  return get_audit_interval(context_.retention, view_->get_nodes().size());
+}
+
+}  // namespace callcap

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "cluster/node_context.h"
+#include "store/segment_catalog.h"
+#include "store/segment_health.h"
+
+namespace callcap {
+
+// Compares this node's share of the catalog with the holders' inventories. It recovers the segments of failed
+// writers, has lost chunks rebuilt and deletes expired entries. Two auditors may work on one segment: the
+// loser of the catalog update leaves an orphan chunk. Used on the event loop only.
+class SegmentAuditor {
+ public:
+  // Of the latest audit.
+  struct Statistics {
+    uint64_t segment_count = 0;
+    uint64_t degraded_count = 0;    // With a chunk that is damaged, unreachable or on a decommissioned node.
+    uint64_t unreadable_count = 0;  // With fewer intact chunks than data chunks.
+  };
+
+  SegmentAuditor(NodeContext& context, Catalog& catalog) : context_(context), catalog_(catalog) {}
+
+  // Never finishes.
+  Task<> run_audits();
+
+  const Statistics& get_statistics() const { return statistics_; }
+
+ private:
+  struct AuditedSegment {
+    SegmentEntry entry;
+    ChunkReports reports;
+  };
+
+  Task<bool> audit_segments();
+  Task<StatusOr<std::vector<AuditedSegment>>> scan_assigned_segments();
+  Task<> collect_reports(std::vector<AuditedSegment>& segments);
+  Task<> delete_if_chunks_expired(const AuditedSegment& audited);
+  Task<> recover_size(AuditedSegment& audited);
+  Task<size_t> repair_segments(std::deque<AuditedSegment*>& queue, Timestamp deadline);
+  Task<Status> rebuild_on_node(SegmentEntry& entry, size_t index, std::string node);
+  std::vector<std::string> choose_repair_nodes(const AuditedSegment& audited, size_t index) const;
+  bool is_degraded(const AuditedSegment& audited) const;
+  bool is_recovery_due(const pb::Segment& segment) const;
+  bool is_active_holder(const std::string& name) const;
+  Duration get_interval() const;
+
+  NodeContext& context_;
+  Catalog& catalog_;
+  std::shared_ptr<const ClusterView> view_;  // Of the current audit.
+  Timestamp audit_start_ = 0;
+  std::map<std::string, Timestamp> unreachable_since_;
+  Statistics statistics_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,61 @@
+#include "store/segment_catalog.h"
+
+#include <fmt/format.h>
+
+namespace callcap {
+namespace {
+
+constexpr char kKeyPrefix[] = "segment/";
+// A scan cannot name its last key, so pages grow from a small size to limit the entries read beyond it.
+constexpr size_t kMinPageSize = 16;
+constexpr size_t kMaxPageSize = 512;
+// Greater than the version of any concurrent update.
+constexpr uint64_t kDeletionVersion = uint64_t{1} << 32;
+
+std::string make_key(uint64_t segment_id) { return fmt::format("{}{:016x}", kKeyPrefix, segment_id); }
+
+StatusOr<SegmentEntry> parse_entry(const CatalogEntry& stored) {
+  SegmentEntry entry{.version = stored.version};
+  if (!entry.segment.ParseFromString(stored.value)) {
+    return absl::DataLossError(fmt::format("catalog entry {} is malformed", stored.key));
+  }
+  RETURN_IF_ERROR(validate_segment(entry.segment));
+  return entry;
+}
+
+}  // namespace
+
+Task<Status> put_segment(Catalog& catalog, const SegmentEntry& entry) {
+  return catalog.put_entry(
+      {make_key(entry.segment.id()), entry.version + 1, entry.segment.SerializeAsString()});
+}
+
+Task<Status> delete_segment(Catalog& catalog, uint64_t segment_id, Timestamp now) {
+  return catalog.put_entry(
+      {.key = make_key(segment_id), .version = kDeletionVersion, .expires_at = now - kSecond});
+}
+
+Task<StatusOr<SegmentEntry>> get_segment(Catalog& catalog, uint64_t segment_id) {
+  CO_ASSIGN_OR_RETURN(const CatalogEntry stored, co_await catalog.get_entry(make_key(segment_id)));
+  co_return parse_entry(stored);
+}
+
+Task<StatusOr<std::vector<SegmentEntry>>> scan_segments(Catalog& catalog, uint64_t after_id,
+                                                        uint64_t last_id) {
+  std::vector<SegmentEntry> entries;
+  std::string cursor = make_key(after_id);
+  const std::string last_key = make_key(last_id);
+  for (size_t page_size = kMinPageSize;; page_size = std::min(2 * page_size, kMaxPageSize)) {
+    CO_ASSIGN_OR_RETURN(const std::vector<CatalogEntry> page,
+                        co_await catalog.scan_entries(kKeyPrefix, cursor, page_size));
+    for (const CatalogEntry& stored : page) {
+      if (stored.key > last_key) co_return entries;
+      if (StatusOr<SegmentEntry> entry = parse_entry(stored); entry.ok())
+        entries.push_back(*std::move(entry));
+    }
+    if (page.size() < page_size) co_return entries;
+    cursor = page.back().key;
+  }
+}
+
+}  // namespace callcap

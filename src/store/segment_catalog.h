@@ -1,0 +1,22 @@
+#pragma once
+
+#include "cluster/catalog.h"
+#include "store/segment.h"
+
+// The catalog entries of segments. `catalog` must outlive the returned tasks.
+namespace callcap {
+
+struct SegmentEntry {
+  pb::Segment segment;
+  uint64_t version = 0;  // 0 until the entry is first stored.
+};
+
+// Stores `entry` as the successor of entry.version.
+Task<Status> put_segment(Catalog& catalog, const SegmentEntry& entry);
+Task<Status> delete_segment(Catalog& catalog, uint64_t segment_id, Timestamp now);
+Task<StatusOr<SegmentEntry>> get_segment(Catalog& catalog, uint64_t segment_id);
+// Returns the segments with an ID in (after_id, last_id], except those that this release cannot read.
+Task<StatusOr<std::vector<SegmentEntry>>> scan_segments(Catalog& catalog, uint64_t after_id,
+                                                        uint64_t last_id);
+
+}  // namespace callcap

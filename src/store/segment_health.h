@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "store/segment.h"
+
+// Conclusions from the states that holders report. No I/O.
+namespace callcap {
+
+// The state of each chunk of a segment, or nothing if its holder did not answer.
+using ChunkReports = std::vector<std::optional<pb::ChunkState>>;
+
+bool is_chunk_intact(const pb::Segment& segment, const std::optional<pb::ChunkState>& report);
+size_t count_intact_chunks(const pb::Segment& segment, const ChunkReports& reports);
+
+// Returns the end of the last stripe that can be reconstructed. Returns nothing if the reports do not yet
+// determine it, or if they prove that a later stripe was acknowledged.
+std::optional<uint64_t> infer_chunk_size(const pb::Segment& segment, const ChunkReports& reports);
+
+}  // namespace callcap

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+
+#include "runtime/synchronization.h"
+#include "store/node_backoff.h"
+#include "store/segment_catalog.h"
+#include "store/stripe.h"
+
+namespace callcap {
+
+// Group-commits blocks as stripes to one open segment at a time. A stripe counts only when every holder has
+// synced its piece; otherwise it is written again to a new segment. Keeps nothing on the local disk. Used on
+// the event loop only.
+class SegmentWriter {
+ public:
+  enum class Lifetime { kRetentionPeriod, kPermanent };
+  using PendingLocation = Future<StatusOr<pb::BlockLocation>>;
+
+  SegmentWriter(NodeContext& context, Catalog& catalog, Lifetime lifetime);
+
+  // Blocks added before the caller next suspends share a stripe. The caller bounds the queued bytes.
+  PendingLocation add_block(SharedBytes block);
+
+  // The result of the most recent stripe.
+  const Status& get_last_status() const { return last_status_; }
+  uint64_t get_retry_count() const { return retry_count_; }
+
+ private:
+  struct QueuedBlock {
+    PlaintextBlock block;
+    PendingLocation location;
+  };
+  struct OpenSegment {
+    SegmentEntry entry;
+    SegmentTail tail;
+    Timestamp rotation_time = 0;
+  };
+  using Locations = std::vector<pb::BlockLocation>;
+
+  Task<> process_queue();
+  Task<> commit_next_stripe();
+  Task<StatusOr<Locations>> write_stripe(const std::vector<PlaintextBlock>& blocks,
+                                         Duration straggler_timeout);
+  Task<Status> append_pieces(const EncodedStripe& stripe, Duration straggler_timeout);
+  std::vector<std::string> select_holders() const;
+  bool needs_rotation() const;
+  Task<Status> open_segment();
+  void close_segment();
+
+  NodeContext& context_;
+  Catalog& catalog_;
+  Lifetime lifetime_;
+  NodeBackoff backoff_;
+  std::deque<QueuedBlock> queue_;
+  Condition queue_changed_;
+  bool is_processing_ = false;
+  std::optional<OpenSegment> open_;
+  Status last_status_;
+  uint64_t retry_count_ = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "fragment/fragment.h"
+#include "store/segment_writer.h"
+#include "store/store_rpc.h"
+
+namespace callcap {
+
+// Collects the fragments that sniffers send to this node, and encodes those with equal slice and placement
+// key into one block. Used on the event loop only.
+class SliceCollector {
+ public:
+  struct Statistics {
+    uint64_t buffered_size = 0;
+    uint64_t received_size = 0;
+    uint64_t encoded_size = 0;
+    uint64_t fragment_count = 0;
+    uint64_t late_fragment_count = 0;
+    uint64_t block_count = 0;
+  };
+
+  SliceCollector(NodeContext& context, SegmentWriter& writer)
+      : context_(context), writer_(writer), fragments_added_(context.loop) {}
+
+  // Returns once all fragments are durable, or ResourceExhausted at once if too many bytes are buffered.
+  Task<StatusOr<pb::WriteFragmentsResponse>> write_fragments(
+      WithAttachments<pb::WriteFragmentsRequest> request);
+
+  const Statistics& get_statistics() const { return statistics_; }
+
+ private:
+  // The input and the result of one block.
+  struct Group {
+    std::vector<Fragment> fragments;
+    size_t size = 0;
+    SegmentWriter::PendingLocation location;
+  };
+  struct Collection {
+    std::vector<Group> groups;
+    std::map<uint64_t, size_t> group_indexes;  // The latest group of each placement key.
+    std::map<uint64_t, size_t> media_fragment_counts;
+  };
+
+  SegmentWriter::PendingLocation add_fragment(int64_t slice, uint64_t placement_key,
+                                              const SerializedFragment& serialized);
+  bool is_missing_fragments(const Collection& collection) const;
+  Task<> store_collection(int64_t slice);
+  Task<std::vector<SharedBytes>> encode_groups(std::span<Group> groups);
+
+  NodeContext& context_;
+  SegmentWriter& writer_;
+  std::map<int64_t, Collection> collections_;
+  Condition fragments_added_;
+  int64_t last_encoded_slice_ = -1;
+  std::map<uint64_t, size_t> previous_media_fragment_counts_;  // Of `last_encoded_slice_`.
+  Statistics statistics_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "proto/common.pb.h"
+#include "proto/store.pb.h"
+#include "runtime/network.h"
+
+namespace callcap {
+
+// A response whose only attachment is a range of a chunk.
+using ChunkBytes = WithAttachments<pb::Empty>;
+
+inline constexpr RpcMethod<WithAttachments<pb::WriteFragmentsRequest>, pb::WriteFragmentsResponse>
+    kWriteFragments{"store.write_fragments"};
+inline constexpr RpcMethod<WithAttachments<pb::AppendPieceRequest>, pb::Empty> kAppendPiece{
+    "store.append_piece"};
+// Returns exactly the requested bytes, unverified.
+inline constexpr RpcMethod<pb::ReadChunkRequest, ChunkBytes> kReadChunkRange{"store.read_range"};
+// See ChunkStore::read_pieces. The request has an empty attachment, which gives it a separate connection.
+inline constexpr RpcMethod<WithAttachments<pb::ReadChunkRequest>, ChunkBytes> kReadPieces{
+    "repair.read_pieces"};
+inline constexpr RpcMethod<pb::CheckChunksRequest, pb::CheckChunksResponse> kCheckChunks{
+    "repair.check_chunks"};
+inline constexpr RpcMethod<pb::RebuildChunkRequest, pb::Empty> kRebuildChunk{"repair.rebuild_chunk"};
+
+template <typename T>
+struct IndexedResult {
+  size_t index = 0;
+  T result;
+};
+
+// Labels the result of `task`, for a TaskGroup with one task per chunk.
+template <typename T>
+Task<IndexedResult<T>> attach_index(size_t index, Task<T> task) {
+  co_return IndexedResult<T>{index, co_await task};
+}
+
+}  // namespace callcap
