@@ -1,0 +1,50 @@
+#include "cluster/credentials.h"
+
+#include <gmock/gmock.h>
+
+#include "base/files.h"
+#include "support/temporary_directory.h"
+
+namespace callcap {
+namespace {
+
+class CredentialsTest : public testing::Test {
+ protected:
+  CredentialsTest() { CALLCAP_CHECK(create_cluster_credentials(directory / "cluster").ok()); }
+
+  StatusOr<NodeCredentials> issue_and_load(const std::string& name) {
+    RETURN_IF_ERROR(issue_certificate(directory / "cluster", name, {*parse_ip_address("2001:db8::1")},
+                                      {"api.example"}, directory / "node"));
+    return load_node_credentials(directory / "node");
+  }
+
+  TemporaryDirectory directory;
+};
+
+TEST_F(CredentialsTest, NodeGetsTheTokenHashButNoAuthorityKey) {
+  const std::string token = read_text_file(directory / "cluster/admin.token")->substr(0, 64);
+  EXPECT_EQ(issue_and_load("relay1")->admin_token_hash, hash_token(token));
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(directory / "node"))
+    names.push_back(entry.path().filename());
+  EXPECT_THAT(names, testing::UnorderedElementsAre("ca.pem", "cert.pem", "key.pem"));
+  EXPECT_EQ(std::filesystem::status(directory / "node/key.pem").permissions(), std::filesystem::perms{0600});
+}
+
+TEST_F(CredentialsTest, RotationKeepsTheHashKey) {
+  const NodeCredentials before = *issue_and_load("relay1");
+  EXPECT_TRUE(absl::IsAlreadyExists(create_cluster_credentials(directory / "cluster")));
+  for (const char* name : {"ca.pem", "admin.token"}) std::filesystem::remove(directory / "cluster" / name);
+  ASSERT_TRUE(create_cluster_credentials(directory / "cluster").ok());
+  const NodeCredentials after = *issue_and_load("relay2");
+  EXPECT_EQ(after.hash_key, before.hash_key);
+  EXPECT_NE(after.admin_token_hash, before.admin_token_hash);
+}
+
+TEST_F(CredentialsTest, RejectsNamesThatAreNotSafeInPaths) {
+  for (const char* name : {"", "../x", "a,IP:198.18.0.1", "a b"})
+    EXPECT_TRUE(absl::IsInvalidArgument(issue_and_load(name).status())) << name;
+}
+
+}  // namespace
+}  // namespace callcap

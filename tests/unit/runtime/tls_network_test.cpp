@@ -1,0 +1,148 @@
+#include "runtime/tls_network.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "cluster/credentials.h"
+#include "runtime/blocking_wait.h"
+#include "runtime/rpc_frame.h"
+#include "support/temporary_directory.h"
+
+namespace callcap {
+namespace {
+
+const IpAddress kLoopback = *parse_ip_address("127.0.0.1");
+
+class TestProcess {
+ public:
+  explicit TestProcess(const TlsFiles& files, uint16_t port = 0)
+      : listener_(open_tls_network(loop_, {kLoopback, port}, files).value()) {
+    Network& network = *listener_.network;
+    network.register_handler("test.echo", [this](Message request) -> Task<StatusOr<Message>> {
+      ++request_count;
+      co_return request;
+    });
+    network.register_handler("test.fail", [](Message request) -> Task<StatusOr<Message>> {
+      co_return absl::NotFoundError(request.body);
+    });
+    network.register_handler("test.hang", [this](Message request) -> Task<StatusOr<Message>> {
+      co_await sleep_for(loop_, kDay);
+      co_return request;
+    });
+    thread_ = std::jthread([this] { loop_.run_until_stopped(); });
+  }
+  ~TestProcess() { loop_.request_stop(); }
+
+  const Endpoint& get_endpoint() const { return listener_.endpoint; }
+
+  std::future<StatusOr<Message>> send_request(const Endpoint& destination, const char* method,
+                                              Message request = {}, Duration timeout = kMinute) {
+    return submit_task(loop_, send_on_loop(destination, method, std::move(request), timeout));
+  }
+
+  std::atomic<int> request_count = 0;
+
+ private:
+  Task<StatusOr<Message>> send_on_loop(Endpoint destination, const char* method, Message request,
+                                       Duration timeout) {
+    co_return co_await listener_.network->send_request(destination, method, std::move(request), timeout);
+  }
+
+  EpollLoop loop_;
+  ListeningNetwork listener_;
+  std::jthread thread_;
+};
+
+class TlsNetworkTest : public testing::Test {
+ protected:
+  TlsFiles create_credentials(const std::string& name) {
+    CALLCAP_CHECK(create_cluster_credentials(directory / name).ok());
+    CALLCAP_CHECK(
+        issue_certificate(directory / name, "node", {kLoopback}, {}, directory / name / "node").ok());
+    return load_node_credentials(directory / name / "node")->files;
+  }
+
+  TemporaryDirectory directory;
+  TlsFiles files = create_credentials("cluster");
+};
+
+Message make_random_message(uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const auto make_text = [&] {
+    std::string text(random() % (size_t{1} << random() % 22), '\0');
+    for (char& character : text) character = static_cast<char>(random());
+    return text;
+  };
+  Message message{make_text()};
+  while (random() % 4 != 0) message.attachments.emplace_back(make_text());
+  return message;
+}
+
+TEST_F(TlsNetworkTest, EchoesConcurrentMessagesOfAllSizes) {
+  TestProcess server(files);
+  TestProcess client(files);
+  std::vector<std::future<StatusOr<Message>>> responses;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    responses.push_back(client.send_request((seed % 10 == 0 ? client : server).get_endpoint(), "test.echo",
+                                            make_random_message(seed)));
+  }
+  for (uint64_t seed = 0; seed < responses.size(); ++seed) {
+    const StatusOr<Message> response = responses[seed].get();
+    const Message expected = make_random_message(seed);
+    ASSERT_TRUE(response.ok()) << response.status();
+    EXPECT_TRUE(response->body == expected.body);
+    const auto get_text = [](const SharedBytes& bytes) { return as_text(bytes.get_view()); };
+    EXPECT_TRUE(std::ranges::equal(response->attachments, expected.attachments, {}, get_text, get_text));
+  }
+}
+
+TEST_F(TlsNetworkTest, ReportsErrorsAndKeepsTheConnection) {
+  TestProcess server(files);
+  TestProcess client(files);
+  const Endpoint endpoint = server.get_endpoint();
+  EXPECT_EQ(client.send_request(endpoint, "test.fail", {"reason"}).get().status(),
+            absl::NotFoundError("reason"));
+  EXPECT_TRUE(absl::IsUnavailable(client.send_request(endpoint, "test.unknown").get().status()));
+  EXPECT_TRUE(
+      absl::IsDeadlineExceeded(client.send_request(endpoint, "test.hang", {}, kMillisecond).get().status()));
+  const Message oversized{"", std::vector(257, SharedBytes(Bytes(1 << 20)))};
+  EXPECT_TRUE(absl::IsInvalidArgument(client.send_request(endpoint, "test.echo", oversized).get().status()));
+  EXPECT_TRUE(client.send_request(endpoint, "test.echo").get().ok());
+}
+
+TEST_F(TlsNetworkTest, ReconnectsAfterTheServerRestarts) {
+  std::optional<TestProcess> server(files);
+  const Endpoint endpoint = server->get_endpoint();
+  TestProcess client(files);
+  auto pending = client.send_request(endpoint, "test.hang");
+  ASSERT_TRUE(client.send_request(endpoint, "test.echo").get().ok());
+  server.reset();
+  EXPECT_TRUE(absl::IsUnavailable(pending.get().status()));
+  server.emplace(files, endpoint.port);
+  EXPECT_TRUE(client.send_request(endpoint, "test.echo").get().ok());
+}
+
+TEST_F(TlsNetworkTest, RejectsACertificateOfAnotherAuthorityInBothDirections) {
+  TlsFiles foreign_files = create_credentials("foreign");
+  foreign_files.ca_file = files.ca_file;
+  TestProcess member(files);
+  TestProcess foreign(foreign_files);
+  EXPECT_TRUE(absl::IsUnavailable(foreign.send_request(member.get_endpoint(), "test.echo").get().status()));
+  EXPECT_TRUE(absl::IsUnavailable(member.send_request(foreign.get_endpoint(), "test.echo").get().status()));
+  EXPECT_EQ(member.request_count + foreign.request_count, 0);
+}
+
+TEST(RpcFrameDecoder, RejectsAnUnknownVersionAndAnOversizedFrame) {
+  for (const uint8_t version : {1, 2}) {
+    RpcFrameDecoder decoder;
+    const MutableByteView header = decoder.get_input_buffer();
+    std::ranges::fill(header, 0xff);
+    header[0] = version;
+    EXPECT_THAT(get_message(decoder.commit_input(header.size()).status()),
+                testing::HasSubstr(version == 1 ? "exceeds" : "version"));
+  }
+}
+
+}  // namespace
+}  // namespace callcap
