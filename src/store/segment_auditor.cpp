@@ -51,8 +51,10 @@ Task<bool> SegmentAuditor::audit_segments() {
   for (AuditedSegment& audited : *segments) {
     const pb::Segment& segment = audited.entry.segment;
     if (is_retention_over(context_, get_retention_start(segment))) {
-      co_await delete_if_chunks_expired(audited);
-      continue;
+      // Holders expire their chunks at slightly different times, which is no reason for a repair.
+      const Timestamp last_expiry_start = segment.write_deadline() + get_segment_duration(context_.retention);
+      if (co_await delete_if_chunks_expired(audited) || !is_retention_over(context_, last_expiry_start))
+        continue;
     }
     if (is_segment_empty(segment)) continue;
     co_await recover_size(audited);
@@ -139,16 +141,17 @@ Task<> SegmentAuditor::collect_reports(std::vector<AuditedSegment>& segments) {
 }
 
 // Waits for the holders to expire their chunks, so that a wrong retention on this node alone deletes nothing.
-Task<> SegmentAuditor::delete_if_chunks_expired(const AuditedSegment& audited) {
+Task<bool> SegmentAuditor::delete_if_chunks_expired(const AuditedSegment& audited) {
   const pb::Segment& segment = audited.entry.segment;
   size_t remaining_count = 0;
   for (size_t index = 0; index < audited.reports.size(); ++index) {
     remaining_count +=
         audited.reports[index] ? audited.reports[index]->exists() : is_active_holder(segment.holders(index));
   }
-  if (!is_segment_empty(segment) && remaining_count >= segment.data_chunk_count()) co_return;
+  if (!is_segment_empty(segment) && remaining_count >= segment.data_chunk_count()) co_return false;
   // The next audit repeats a failed deletion.
   (co_await delete_segment(catalog_, segment.id(), context_.clock.get_time())).IgnoreError();
+  co_return true;
 }
 
 // An inferred size is provisional: a holder that returns may have more stripes, and the last stripe may be an

@@ -37,7 +37,7 @@ class SegmentAuditor {
   Task<bool> audit_segments();
   Task<StatusOr<std::vector<AuditedSegment>>> scan_assigned_segments();
   Task<> collect_reports(std::vector<AuditedSegment>& segments);
-  Task<> delete_if_chunks_expired(const AuditedSegment& audited);
+  Task<bool> delete_if_chunks_expired(const AuditedSegment& audited);
   Task<> recover_size(AuditedSegment& audited);
   Task<size_t> repair_segments(std::deque<AuditedSegment*>& queue, Timestamp deadline);
   Task<Status> rebuild_on_node(SegmentEntry& entry, size_t index, std::string node);

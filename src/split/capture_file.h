@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+
+#include "split/capture_format.h"
+
+struct gzFile_s;
+
+namespace callcap {
+
+struct PacketBatch {
+  Buffer storage;  // Holds the frames.
+  std::vector<Observation> packets;
+};
+
+// Reads a pcap or pcapng file or pipe, optionally gzip-compressed, in file order.
+class CaptureFile {
+ public:
+  static StatusOr<CaptureFile> open_file(const std::filesystem::path& path);
+
+  // Returns no packets at the end of the file. Returns an error only after all packets that precede it.
+  StatusOr<PacketBatch> read_batch();
+
+  const std::vector<CaptureInterface>& get_interfaces() const { return format_->get_interfaces(); }
+  // In bytes of the file itself, also if it is compressed. 0 for a pipe.
+  uint64_t get_read_size() const;
+
+ private:
+  using Handle = std::unique_ptr<gzFile_s, int (*)(gzFile_s*)>;
+
+  explicit CaptureFile(Handle handle) : handle_(std::move(handle)) {}
+  // Moves the unparsed bytes to a new buffer and appends to them. Returns false at the end of the file.
+  StatusOr<bool> refill_buffer();
+
+  Handle handle_;
+  std::unique_ptr<CaptureFormat> format_;
+  Buffer buffer_;
+  ByteView unparsed_;
+  uint64_t packet_count_ = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,100 @@
+#include "split/ordered_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace callcap {
+namespace {
+
+constexpr Duration kMinReorderWindow = 5 * kMillisecond;
+constexpr Duration kMaxReorderWindow = 2 * kSecond;
+constexpr Duration kMaxBackwardStep = 5 * kSecond;
+constexpr size_t kMaxBufferedSize = size_t{256} << 20;
+
+// A median, so that one corrupt timestamp does not move the read position.
+Timestamp get_final_time(std::span<const Observation> packets) {
+  std::array<Timestamp, 5> times;
+  const size_t count = std::min(times.size(), packets.size());
+  std::ranges::transform(packets.last(count), times.begin(), &Observation::time);
+  std::sort(times.begin(), times.begin() + count);
+  return times[count / 2];
+}
+
+}  // namespace
+
+OrderedReader::OrderedReader(CaptureFile file, Duration time_shift)
+    : file_(std::move(file)), time_shift_(time_shift) {
+  // The start of the file gives the first estimate of its disorder.
+  read_ahead();
+  const Timestamp end = read_time_ + kMaxReorderWindow / 4;
+  while (get_horizon() < end && buffered_size_ < kMaxBufferedSize / 4) read_ahead();
+}
+
+Timestamp OrderedReader::get_horizon() const {
+  if (is_finished_) return kMaxTimestamp;
+  const Timestamp horizon = read_time_ - std::clamp(2 * max_disorder_, kMinReorderWindow, kMaxReorderWindow);
+  return buffered_size_ < kMaxBufferedSize / 2 ? horizon : std::max(horizon, buffers_.begin()->first + 1);
+}
+
+void OrderedReader::read_ahead() {
+  StatusOr<PacketBatch> batch = file_.read_batch();
+  error_ = batch.status();
+  is_finished_ = !batch.ok() || batch->packets.empty();
+  if (is_finished_) return;
+
+  read_time_ = get_final_time(batch->packets) + time_shift_;
+  if (read_time_ < taken_until_ - kMaxBackwardStep) {
+    error_ = absl::InvalidArgumentError(
+        fmt::format("timestamps go back from {} to {}; sort the file with reordercap",
+                    format_time(taken_until_), format_time(read_time_)));
+    std::erase_if(batch->packets,
+                  [&](const Observation& packet) { return packet.time + time_shift_ < taken_until_; });
+  } else if (buffered_size_ > kMaxBufferedSize) {
+    error_ = absl::ResourceExhaustedError(fmt::format("timestamps do not advance beyond {} for {} MiB",
+                                                      format_time(read_time_), kMaxBufferedSize >> 20));
+  }
+  is_finished_ = !error_.ok();
+  add_batch(*std::move(batch));
+}
+
+void OrderedReader::add_batch(PacketBatch batch) {
+  if (2 * taken_count_ >= packets_.size())
+    packets_.erase(packets_.begin(), packets_.begin() + std::exchange(taken_count_, 0));
+  TimeRange range{kMaxTimestamp, 0};
+  bool is_sorted = true;
+  for (Observation& packet : batch.packets) {
+    const Duration disorder = std::exchange(previous_file_time_, packet.time) - packet.time;
+    if (disorder > 0) {
+      is_sorted = false;
+      if (disorder <= kMaxReorderWindow) max_disorder_ = std::max(max_disorder_, disorder);
+    }
+    retimed_packet_count_ += packet.time + time_shift_ < taken_until_;
+    packet.time = std::max(packet.time + time_shift_, taken_until_);
+    range = {std::min(range.start, packet.time), std::max(range.end, packet.time + 1)};
+  }
+  if (!is_sorted) std::ranges::stable_sort(batch.packets, {}, &Observation::time);
+  const auto added = packets_.insert(packets_.end(), batch.packets.begin(), batch.packets.end());
+  const auto overlap =
+      std::ranges::upper_bound(packets_.begin() + taken_count_, added, range.start, {}, &Observation::time);
+  std::ranges::inplace_merge(overlap, added, packets_.end(), {}, &Observation::time);
+  buffered_size_ += batch.storage.size();
+  buffers_.emplace(range.end - 1, std::move(batch.storage));
+}
+
+std::span<Observation> OrderedReader::take_packets(Timestamp until) {
+  while (!buffers_.empty() && buffers_.begin()->first < taken_until_)
+    buffered_size_ -= buffers_.extract(buffers_.begin()).mapped().size();
+  taken_until_ = std::max(taken_until_, until);
+  const auto first = packets_.begin() + taken_count_;
+  const auto end = std::ranges::lower_bound(first, packets_.end(), until, {}, &Observation::time);
+  taken_count_ += end - first;
+  return {first, end};
+}
+
+Timestamp OrderedReader::get_next_time() const {
+  return std::min(get_horizon(),
+                  taken_count_ < packets_.size() ? packets_[taken_count_].time : kMaxTimestamp);
+}
+
+}  // namespace callcap

@@ -1,0 +1,1 @@
+ïÍ«‰gE#"store0"store1"store2"store3(€€âÄò¢™8@è$

@@ -1,0 +1,274 @@
+#include <gmock/gmock.h>
+
+#include "store/segment_health.h"
+#include "store/stripe.h"
+#include "unit/store/store_cluster.h"
+
+namespace callcap {
+namespace {
+
+// Gives segments of 150 s and a repair delay of 75 s.
+constexpr Duration kRetention = 20 * kMinute;
+// Covers the closing of open segments, their repair and the removal of orphans.
+constexpr Duration kRepairDuration = 7 * kMinute;
+
+// Checks on the disks that every chunk is intact on a running node, and that no other file exists there.
+testing::AssertionResult is_fully_redundant(StoreCluster& cluster, size_t max_chunks_per_node = 1) {
+  std::map<std::string, SimulatedDisk::Snapshot> disks;
+  for (const auto& [name, node] : cluster.get_nodes()) {
+    if (node->is_running()) disks[name] = node->get_disk().take_snapshot();
+  }
+  for (const pb::Segment& segment : cluster.get_segments()) {
+    if (segment.state() == pb::Segment::OPEN)
+      return testing::AssertionFailure() << "open: " << segment.ShortDebugString();
+    if (is_segment_empty(segment)) continue;
+    for (size_t index = 0; index < get_chunk_count(segment); ++index) {
+      const ChunkId id{segment.id(), index};
+      const auto file =
+          disks[segment.holders(index)].extract(get_chunk_path({id, get_retention_start(segment)}));
+      const size_t chunk_count = std::ranges::count(segment.holders(), segment.holders(index));
+      if ((file ? find_valid_prefix(id, 0, file.mapped()).size : 0) < segment.chunk_size() ||
+          chunk_count > max_chunks_per_node) {
+        return testing::AssertionFailure() << "chunk " << index << " of " << segment.ShortDebugString();
+      }
+    }
+  }
+  for (const auto& [name, files] : disks) {
+    if (!files.empty())
+      return testing::AssertionFailure() << name << " has the orphan " << files.begin()->first;
+  }
+  return testing::AssertionSuccess();
+}
+
+void restart_with_disk(SimulatedNode& node, const SimulatedDisk::Snapshot& snapshot) {
+  node.lose_power();
+  node.get_disk().restore_snapshot(snapshot);
+  node.start_process();
+}
+
+TEST(StoreRepairTest, ReadsWithAnyTwoMachinesLost) {
+  for (const size_t store_count : {3, 5, 10}) {
+    StoreCluster cluster(store_count);
+    cluster.write_slices(2, 12);
+    for (size_t first = 0; first < store_count; ++first) {
+      for (size_t second = 0; second < first; ++second) {
+        for (const size_t index : {first, second}) cluster.get_store(index).lose_power();
+        ASSERT_TRUE(cluster.are_all_readable()) << first << " and " << second << " of " << store_count;
+        for (const size_t index : {first, second}) cluster.get_store(index).start_process();
+        cluster.run_for(kSecond);
+      }
+    }
+  }
+}
+
+TEST(StoreRepairTest, NamesHoldersOfUnreadableBlockAndRecoversWhenTheyReturn) {
+  StoreCluster cluster(4, {.retention = kRetention});
+  cluster.write_slices(2, 1);
+  for (size_t index = 0; index < 3; ++index) cluster.get_store(index).kill_process();
+  const testing::AssertionResult result = cluster.are_all_readable();
+  EXPECT_FALSE(result);
+  EXPECT_THAT(result.message(), testing::ContainsRegex("UNAVAILABLE.*holder store"));
+  cluster.run_for(kRepairDuration);
+  EXPECT_EQ(cluster.sum_metric("store_unreadable_segments"), 1);
+
+  for (size_t index = 0; index < 3; ++index) cluster.get_store(index).start_process();
+  cluster.run_for(kRepairDuration);
+  EXPECT_TRUE(is_fully_redundant(cluster));
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(StoreRepairTest, RebuildsChunksOfTwoLostMachinesWithOpenSegments) {
+  StoreCluster cluster(24, {.retention = kRetention});
+  cluster.write_slices(3, 60);
+  for (const size_t index : {0, 1}) cluster.get_store(index).lose_power();
+  cluster.run_for(kMinute);
+  EXPECT_GT(cluster.sum_metric("store_degraded_segments"), 0);
+  cluster.run_for(kRepairDuration);
+  EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0);
+  EXPECT_TRUE(is_fully_redundant(cluster));
+  for (const size_t index : {2, 3}) cluster.get_store(index).lose_power();
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(StoreRepairTest, DoesNotRebuildDuringShortOutage) {
+  StoreCluster cluster(12, {.retention = kRetention});
+  cluster.write_slices(2, 30);
+  cluster.run_for(3 * kMinute);
+  cluster.get_store(0).lose_power();
+  cluster.run_for(kMinute);
+  cluster.get_store(0).start_process();
+  cluster.run_for(kRepairDuration);
+  EXPECT_EQ(cluster.sum_metric("store_rebuilt_chunks_total"), 0);
+  EXPECT_TRUE(is_fully_redundant(cluster));
+}
+
+TEST(StoreRepairTest, SharesDomainWithoutSpareAndSpreadsWhenNodeJoins) {
+  StoreCluster cluster(10, {.retention = kRetention});
+  cluster.write_slices(2, 30);
+  cluster.get_store(0).lose_power();
+  cluster.run_for(kRepairDuration);
+  EXPECT_TRUE(is_fully_redundant(cluster, 2));
+  cluster.add_store();
+  cluster.run_for(kRepairDuration);
+  EXPECT_TRUE(is_fully_redundant(cluster));
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(StoreRepairTest, RepairsEmptyAndOldDisks) {
+  for (const size_t store_count : {3, 12}) {
+    StoreCluster cluster(store_count, {.retention = kRetention});
+    // Stripes this small end in the same page, so the old chunks have the same file size as the current ones.
+    cluster.write_slices(1, 10, 1);
+    const SimulatedDisk::Snapshot old_disk = cluster.get_store(1).get_disk().take_snapshot();
+    cluster.write_slices(2, 10, 1);
+    restart_with_disk(cluster.get_store(0), {});
+    restart_with_disk(cluster.get_store(1), old_disk);
+    cluster.run_for(kSecond);
+    EXPECT_TRUE(cluster.are_all_readable());
+    cluster.write_slices(2, 10);
+    cluster.run_for(kRepairDuration);
+    EXPECT_TRUE(is_fully_redundant(cluster));
+    cluster.get_store(2).lose_power();
+    EXPECT_TRUE(cluster.are_all_readable());
+  }
+}
+
+TEST(StoreRepairTest, FindsAndRepairsFlippedBits) {
+  for (const bool is_read_first : {false, true}) {
+    StoreCluster cluster(12, {.retention = kRetention});
+    cluster.write_slices(4, 40);
+    cluster.run_for(3 * kMinute);
+    const std::vector<pb::Segment> segments = cluster.get_segments();
+    for (const pb::Segment& segment : segments) {
+      const size_t first_index = cluster.generate_uniform(0, get_chunk_count(segment) - 2);
+      const uint64_t bit_index = cluster.generate_uniform(0, segment.chunk_size() * 8 - 1);
+      for (const size_t index : {first_index, first_index + 1}) {
+        const std::string path = get_chunk_path({{segment.id(), index}, get_retention_start(segment)});
+        cluster.get_node(segment.holders(index)).get_disk().flip_bit(path, bit_index);
+      }
+    }
+    if (is_read_first) EXPECT_TRUE(cluster.are_all_readable());
+    cluster.run_for(kRepairDuration);
+    EXPECT_EQ(cluster.sum_metric("store_damaged_chunks_total"), 2 * segments.size());
+    EXPECT_TRUE(is_fully_redundant(cluster));
+    EXPECT_TRUE(cluster.are_all_readable());
+  }
+}
+
+TEST(StoreRepairTest, EmptiesDecommissionedNode) {
+  StoreCluster cluster(12, {.retention = kRetention});
+  cluster.write_slices(2, 40);
+  ASSERT_TRUE(cluster.are_all_readable());
+  ASSERT_TRUE(cluster.run_task(cluster.get_membership().decommission_node("store0")).ok());
+  cluster.write_slices(2, 40);
+  cluster.run_for(kRepairDuration);
+  EXPECT_EQ(cluster.get_store(0).get_disk().get_used_size(), 0);
+  EXPECT_TRUE(is_fully_redundant(cluster));
+  // The client's cached catalog entries still name store0.
+  for (const size_t index : {0, 1, 2}) cluster.get_store(index).kill_process();
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(StoreRepairTest, SurvivesPowerLossAtAnyStepOfRepair) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    StoreCluster cluster(7, {.seed = seed, .retention = kRetention});
+    cluster.write_slices(2, 15);
+    cluster.start_slice(15);
+    cluster.run_for(cluster.generate_uniform(1400 * kMillisecond, 1404 * kMillisecond));
+    cluster.get_store(0).lose_power();
+    cluster.finish_writes();
+    const uint64_t& rebuild_count = cluster.get_links().request_counts["repair.rebuild_chunk"];
+    for (int crash = 0; crash < 4; ++crash) {
+      const uint64_t previous_count = rebuild_count;
+      const bool has_started =
+          cluster.run_until([&] { return rebuild_count > previous_count; }, kRepairDuration);
+      ASSERT_TRUE(has_started || crash > 0);
+      cluster.run_for(cluster.generate_uniform(0, 15 * kMillisecond));
+      SimulatedNode& node = cluster.get_store(cluster.generate_uniform(1, 6));
+      node.lose_power();
+      node.start_process();
+    }
+    cluster.run_for(kRepairDuration);
+    ASSERT_TRUE(is_fully_redundant(cluster));
+    for (const size_t index : {1, 2}) cluster.get_store(index).kill_process();
+    ASSERT_TRUE(cluster.are_all_readable());
+  }
+}
+
+TEST(StoreRepairTest, PausedWriterDoesNotExtendRecoveredSegment) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    StoreCluster cluster(7, {.seed = seed, .retention = kRetention});
+    cluster.write_slices(1, 30);
+    cluster.start_slice(30);
+    cluster.run_for(1400 * kMillisecond + seed * 400);
+    cluster.get_store(0).set_paused(true);
+    cluster.run_for(kRepairDuration);
+    cluster.get_store(0).set_paused(false);
+    cluster.write_slices(3, 30);
+    cluster.run_for(kRepairDuration);
+    ASSERT_TRUE(is_fully_redundant(cluster));
+    ASSERT_TRUE(cluster.are_all_readable());
+  }
+}
+
+TEST(StoreExpiryTest, ExpiresOnlyAfterRetentionDespiteRestartsAndKeepsKeptBlocks) {
+  constexpr Duration kShortRetention = 2 * kMinute;
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    StoreCluster cluster(7, {.seed = seed, .retention = kShortRetention});
+    cluster.write_slices(1, 20);
+    const Timestamp expiry_time = cluster.get_time() + kShortRetention;
+    StoreCluster::Write kept = cluster.get_writes().front();
+    kept.location = cluster.run_task(cluster.get_client().keep_block(kept.location->value()));
+    const auto restart_nodes_until = [&](Timestamp end) {
+      while (cluster.get_time() < end) {
+        SimulatedNode& node = cluster.get_store(cluster.generate_uniform(0, 6));
+        node.lose_power();
+        node.start_process();
+        cluster.run_for(cluster.generate_uniform(100 * kMillisecond, 3 * kSecond));
+      }
+    };
+    restart_nodes_until(expiry_time);
+    ASSERT_TRUE(cluster.are_all_readable());
+    restart_nodes_until(expiry_time + kMinute);
+    cluster.run_for(kMinute);
+    ASSERT_EQ(cluster.get_segments().size(), 1);
+    ASSERT_TRUE(is_fully_redundant(cluster));
+    ASSERT_FALSE(cluster.is_readable(cluster.get_writes().front()));
+    ASSERT_TRUE(cluster.is_readable(kept));
+  }
+}
+
+TEST(StoreExpiryTest, WrongRetentionOnOneNodeLosesNothing) {
+  StoreCluster cluster(7, {.retention = kRetention});
+  cluster.write_slices(2, 40);
+  cluster.get_store(0).get_context().retention = kSecond;
+  cluster.run_for(kRepairDuration);
+  EXPECT_TRUE(is_fully_redundant(cluster));
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(SegmentHealthTest, InfersSizeOnlyFromSufficientReports) {
+  pb::Segment segment;
+  segment.set_data_chunk_count(2);
+  const auto make_report = [](uint64_t stripe_count, bool is_exact = true) {
+    pb::ChunkState state;
+    state.set_is_exact(is_exact);
+    state.set_valid_size(100 * stripe_count);
+    state.set_last_stripe_offset(stripe_count == 0 ? 0 : 100 * (stripe_count - 1));
+    return state;
+  };
+  EXPECT_EQ(infer_chunk_size(segment, {make_report(4), make_report(3), make_report(3), make_report(3)}), 300);
+  EXPECT_EQ(infer_chunk_size(segment, {make_report(4), make_report(4), make_report(1), std::nullopt}), 400);
+  EXPECT_EQ(infer_chunk_size(segment, {make_report(4), make_report(0), std::nullopt, std::nullopt}),
+            std::nullopt);
+  EXPECT_EQ(infer_chunk_size(segment, {make_report(4), std::nullopt, std::nullopt, std::nullopt}),
+            std::nullopt);
+  EXPECT_EQ(infer_chunk_size(segment, {make_report(4), make_report(4), make_report(5, false), std::nullopt}),
+            std::nullopt);
+}
+
+}  // namespace
+}  // namespace callcap
