@@ -31,6 +31,8 @@ struct PollResult {
   std::string position;
   // The unreleased share of the fuller of the signaling and media rings, from 0 to 1.
   double ring_fill = 0;
+  // The number of packets that the hook dropped in `losses`.
+  uint64_t dropped_packet_count = 0;
 };
 
 // The packets of one node. All times are on the node's monotonic clock. One thread uses it at a time.

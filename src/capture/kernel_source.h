@@ -19,7 +19,8 @@ struct KernelSourceOptions {
   size_t signaling_ring_size = size_t{32} << 20;
   size_t media_ring_size = size_t{256} << 20;
   size_t unmatched_ring_size = size_t{64} << 20;
-  // TCP to or from these ports is never copied: callcap's own RPC, HTTP and etcd traffic.
+  // The ports of callcap's own RPC, HTTP and etcd traffic. TCP to or from them is neither scanned nor copied,
+  // unless a segment starts with a SIP request: a SIP client can choose any source port.
   std::vector<uint16_t> excluded_tcp_ports;
   // Added to every CLOCK_MONOTONIC time that the source reports.
   Duration clock_offset = 0;

@@ -1,0 +1,110 @@
+#pragma once
+
+// The layout of the maps and ring records, shared by the hook (C) and the process (C++).
+
+#include <linux/types.h>
+
+#ifdef __cplusplus
+namespace callcap::hook {
+#endif
+
+// Increment kAbiVersion with every change to this file or to a map definition.
+enum { kAbiVersion = 1 };
+
+enum { kSignalingRing, kMediaRing, kUnmatchedRing, kRingCount };
+
+enum {
+  kMaxInterfaceCount = 64,
+  kInterfaceNameSize = 16,
+  kFilterEntryCount = 1 << 19,
+  kFilterEntriesPerByte = 4,
+  kPortCount = 1 << 16,
+  kMaxRecordSize = 520 * 1024,  // Above the kernel's GSO_MAX_SIZE.
+};
+
+// The two bits of a filter entry.
+enum { kCaptureFlag = 1, kShedFlag = 2 };
+
+enum { kNoVlan, kVlan8021Q, kVlan8021Ad };
+
+// Precedes the frame in a ring record. Padding may follow the frame.
+struct RecordHeader {
+  __u64 time_ns;  // CLOCK_MONOTONIC, read before the record was reserved.
+  __u32 frame_size : 22;
+  __u32 interface_index : 6;
+  __u32 is_egress : 1;
+  __u32 is_ethernet : 1;
+  __u32 vlan_type : 2;  // Of a tag that the kernel holds outside the frame.
+  __u16 vlan_tci;
+  __u16 udp_segment_size;  // Nonzero if the frame is a UDP GSO or GRO aggregate.
+};
+
+// Fixed when a program is loaded for one interface and direction.
+struct ProgramConstants {
+  __u8 interface_index;
+  __u8 is_egress;
+  __u8 is_ethernet;
+};
+
+// An IPv6 or IPv4-mapped address and a port, both in network byte order.
+struct HookEndpoint {
+  __u32 address[4];
+  __u32 port;
+};
+
+struct ShedKey {
+  struct HookEndpoint local;
+  struct HookEndpoint remote;
+  __u32 ssrc;  // In network byte order.
+};
+
+struct DropCounter {
+  __u64 count;           // Incremented by the hook.
+  __u64 reported_count;  // The last value of `count` that a process has read.
+  __u64 first_time_ns;   // No later than the first drop that `reported_count` does not include.
+} __attribute__((aligned(64)));
+
+struct ReadPosition {
+  __u64 instance_id;
+  __u64 watermark_ns;
+  __u64 ring_offsets[kRingCount];
+  __u64 drop_counts[kRingCount];
+};
+
+struct AttachedProgram {
+  __u64 id;
+  __u64 object_hash;
+};
+
+struct InterfaceEntry {
+  char name[kInterfaceNameSize];  // Empty in an unused entry.
+  __u32 link_type;
+  struct AttachedProgram programs[2];  // Indexed by is_egress.
+};
+
+// The value of the pinned, memory-mapped `shared_state` array.
+struct SharedState {
+  __u64 abi_version;
+  __u64 instance_id;        // Random, chosen when the rings are created.
+  __u64 attached_since_ns;  // The end of the last period in which a hook was missing.
+  struct ReadPosition released_position;
+  struct InterfaceEntry interfaces[kMaxInterfaceCount];
+  struct DropCounter drop_counters[kRingCount];
+  __u8 excluded_tcp_ports[kPortCount / 8];
+  __u8 filter_entries[kFilterEntryCount / kFilterEntriesPerByte];
+};
+
+// Consecutive ports of one address have consecutive entries, so a relay's entries stay in the CPU cache.
+// Endpoints of different addresses can share an entry.
+static inline __u32 get_filter_index(const struct HookEndpoint* endpoint) {
+  const __u32 folded =
+      endpoint->address[0] ^ endpoint->address[1] ^ endpoint->address[2] ^ endpoint->address[3];
+  const __u32 first_index = __builtin_bswap32(folded) * 0x9e3779b1u >> 13;
+  return (first_index + __builtin_bswap16((__u16)endpoint->port)) % kFilterEntryCount;
+}
+
+static inline __u32 get_filter_shift(__u32 filter_index) { return filter_index % kFilterEntriesPerByte * 2; }
+
+#ifdef __cplusplus
+}  // namespace callcap::hook
+#endif

@@ -1,0 +1,265 @@
+#pragma once
+
+// Chooses the ring for a frame. An IP packet that cannot be parsed far enough goes to the signaling ring.
+
+#include <linux/if_ether.h>
+#include <linux/in.h>
+#include <linux/ip.h>
+#include <linux/ipv6.h>
+#include <linux/udp.h>
+
+#include "connections.h"
+
+enum {
+  kMaxVlanCount = 4,
+  kMaxExtensionHeaderCount = 4,
+  kMaxIpHeaderCount = 4,
+  kIpv4MoreFragments = 0x2000,
+  kIpv4FragmentOffset = 0x1fff,
+  kGtpPort = 2152,
+  kVxlanPort = 4789,
+  kLinuxVxlanPort = 8472,
+};
+
+static __always_inline void set_ipv4_address(struct HookEndpoint* endpoint, __be32 address) {
+  *endpoint = (struct HookEndpoint){.address = {0, 0, bpf_htonl(0xffff), address}};
+}
+
+static __always_inline void set_ipv6_address(struct HookEndpoint* endpoint, const struct in6_addr* address) {
+  const __be32* words = address->in6_u.u6_addr32;
+  *endpoint = (struct HookEndpoint){.address = {words[0], words[1], words[2], words[3]}};
+}
+
+static __always_inline bool has_rtp_version(__u8 first_byte) { return first_byte >> 6 == 2; }
+
+// The skip_* functions advance packet->offset to an IP header and return kEncapsulated, or return a verdict.
+__noinline int skip_ethernet(struct __sk_buff* skb, struct Packet* packet) {
+  enum { kPppoeAndPppSize = 8 };
+  if (!packet) return kSkip;
+  packet->offset += 2 * ETH_ALEN;
+  for (int vlan_count = 0; vlan_count <= kMaxVlanCount; ++vlan_count) {
+    __be16 ether_type;
+    if (!read_header(skb, packet, &ether_type, sizeof(ether_type))) return kSkip;
+    switch (bpf_ntohs(ether_type)) {
+      case ETH_P_8021Q:
+      case ETH_P_8021AD:
+      case ETH_P_QINQ1:
+        packet->offset += sizeof(__be16);
+        continue;
+      case ETH_P_PPP_SES:
+        packet->offset += kPppoeAndPppSize;
+        return kEncapsulated;
+      case ETH_P_IP:
+      case ETH_P_IPV6:
+        return kEncapsulated;
+      default:
+        return kSkip;
+    }
+  }
+  return kSignalingRing;
+}
+
+// RFC 2784 and RFC 2890, with ERSPAN types I to III.
+__noinline int skip_gre(struct __sk_buff* skb, struct Packet* packet) {
+  enum {
+    kHasChecksum = 0x8000,
+    kHasKey = 0x2000,
+    kHasSequence = 0x1000,
+    kErspan2Size = 8,
+    kErspan3SubheaderSize = 8
+  };
+  __be16 header[2];
+  __u8 erspan3[12];
+  if (!packet || !read_header(skb, packet, header, sizeof(header))) return kSignalingRing;
+  const __u16 flags = bpf_ntohs(header[0]);
+  packet->offset += 4 * (!!(flags & kHasChecksum) + !!(flags & kHasKey) + !!(flags & kHasSequence));
+  switch (bpf_ntohs(header[1])) {
+    case ETH_P_IP:
+    case ETH_P_IPV6:
+      return kEncapsulated;
+    case ETH_P_ERSPAN:
+      if (flags & kHasSequence) packet->offset += kErspan2Size;
+      return skip_ethernet(skb, packet);
+    case ETH_P_ERSPAN2:
+      if (!read_header(skb, packet, erspan3, sizeof(erspan3))) return kSignalingRing;
+      if (erspan3[11] & 1) packet->offset += kErspan3SubheaderSize;
+      return skip_ethernet(skb, packet);
+    case ETH_P_TEB:
+      return skip_ethernet(skb, packet);
+    default:
+      return kSignalingRing;
+  }
+}
+
+// 3GPP TS 29.281. `flags` is the first byte of the header.
+__noinline int skip_gtp(struct __sk_buff* skb, struct Packet* packet, __u32 flags) {
+  enum { kHasOptionalFields = 0x07, kHasExtension = 0x04 };
+  if (!packet) return kSignalingRing;
+  packet->offset += flags & kHasOptionalFields ? 12 : 8;
+  if (!(flags & kHasExtension)) return kEncapsulated;
+  for (int count = 0; count < kMaxExtensionHeaderCount; ++count) {
+    __u8 type_and_length[2];
+    if (bpf_skb_load_bytes(skb, packet->offset - 1, type_and_length, sizeof(type_and_length))) break;
+    if (type_and_length[0] == 0) return kEncapsulated;
+    packet->offset += 4 * type_and_length[1];
+  }
+  return kSignalingRing;
+}
+
+__noinline int is_stream_shed(const struct HookEndpoint* local, const struct HookEndpoint* remote,
+                              __be32 ssrc) {
+  if (!local || !remote) return false;
+  const struct ShedKey key = {*local, *remote, ssrc};
+  const __u64* expiry_ns = bpf_map_lookup_elem(&shed_filters, &key);
+  return expiry_ns && bpf_ktime_get_ns() < *expiry_ns;
+}
+
+// Applies the per-call filters to a datagram whose payload starts with `chunk`.
+__noinline int classify_media(const struct Packet* packet, const struct Chunk* chunk) {
+  enum { kRtpHeaderSize = 12 };
+  const struct SharedState* state = get_shared_state();
+  if (!packet || !chunk || !state) return kUnmatchedRing;
+  const __u32 source_flags = get_filter_flags(state, &packet->source);
+  const __u32 destination_flags = get_filter_flags(state, &packet->destination);
+  const bool is_rtcp = (chunk->bytes[1] & 0x60) == 0x40;  // RFC 5761: payload types 64 to 95.
+  if (has_rtp_version(chunk->bytes[0]) && !is_rtcp && packet->offset + kRtpHeaderSize <= packet->end) {
+    const __be32 ssrc = chunk->words[2];
+    if ((source_flags & kShedFlag) && is_stream_shed(&packet->source, &packet->destination, ssrc))
+      return kSkip;
+    if ((destination_flags & kShedFlag) && is_stream_shed(&packet->destination, &packet->source, ssrc))
+      return kSkip;
+  }
+  return (source_flags | destination_flags) & kCaptureFlag ? kMediaRing : kUnmatchedRing;
+}
+
+__noinline int classify_udp(struct __sk_buff* skb, struct Packet* packet) {
+  enum { kVxlanSize = 8, kVxlanFlags = 0x08, kGtpVersion1 = 0x30, kGtpUserData = 0xff };
+  struct udphdr udp;
+  if (!packet || !read_header(skb, packet, &udp, sizeof(udp))) return kSignalingRing;
+  packet->source.port = udp.source;
+  packet->destination.port = udp.dest;
+  struct Chunk chunk = {};
+  load_chunk(skb, packet->offset, packet->end, &chunk);
+  const __u16 port = bpf_ntohs(udp.dest);
+  if ((port == kVxlanPort || port == kLinuxVxlanPort) && chunk.bytes[0] == kVxlanFlags) {
+    packet->offset += kVxlanSize;
+    return skip_ethernet(skb, packet);
+  }
+  if (port == kGtpPort && (chunk.bytes[0] & 0xf0) == kGtpVersion1 && chunk.bytes[1] == kGtpUserData) {
+    return skip_gtp(skb, packet, chunk.bytes[0]);
+  }
+  if (!starts_with_signaling(&chunk)) return classify_media(packet, &chunk);
+  return is_outside_call(skb, packet, bpf_ntohl(chunk.words[0])) ? kSkip : kSignalingRing;
+}
+
+// Only errors can belong to a call.
+__noinline int classify_icmp(struct __sk_buff* skb, struct Packet* packet) {
+  enum { kIpv4ErrorTypes = 1 << 3 | 1 << 4 | 1 << 5 | 1 << 11 | 1 << 12, kFirstIpv6InformationalType = 128 };
+  __u8 type;
+  if (!packet || !read_header(skb, packet, &type, sizeof(type))) return kSkip;
+  if (packet->protocol == IPPROTO_ICMPV6) return type < kFirstIpv6InformationalType ? kSignalingRing : kSkip;
+  return type < 16 && (kIpv4ErrorTypes >> type & 1) ? kSignalingRing : kSkip;
+}
+
+__noinline int classify_transport(struct __sk_buff* skb, struct Packet* packet) {
+  if (!packet) return kSignalingRing;
+  switch (packet->protocol) {
+    case IPPROTO_UDP:
+      return classify_udp(skb, packet);
+    case IPPROTO_TCP:
+      return classify_tcp(skb, packet);
+    case IPPROTO_SCTP:
+      return classify_sctp(skb, packet);
+    case IPPROTO_ICMP:
+    case IPPROTO_ICMPV6:
+      return classify_icmp(skb, packet);
+    case IPPROTO_GRE:
+      return skip_gre(skb, packet);
+    case IPPROTO_IPIP:
+    case IPPROTO_IPV6:
+      return kEncapsulated;
+    default:
+      return kSkip;
+  }
+}
+
+// A zero `length` marks an aggregate above 64 KiB.
+static __always_inline void set_packet_end(struct __sk_buff* skb, struct Packet* packet, __u32 start,
+                                           __be16 length) {
+  const __u32 end = start + bpf_ntohs(length);
+  packet->end = length != 0 && end < skb->len ? end : skb->len;
+}
+
+static __always_inline __u64 hash_fragment(const struct Packet* packet, __u32 identification) {
+  return hash_endpoint(&packet->source,
+                       hash_endpoint(&packet->destination, (__u64)packet->protocol << 32 | identification));
+}
+
+__noinline int classify_ipv4(struct __sk_buff* skb, struct Packet* packet) {
+  struct iphdr ip;
+  if (!packet || !read_header(skb, packet, &ip, sizeof(ip))) return kSignalingRing;
+  set_ipv4_address(&packet->source, ip.saddr);
+  set_ipv4_address(&packet->destination, ip.daddr);
+  set_packet_end(skb, packet, packet->offset - sizeof(ip), ip.tot_len);
+  packet->offset += ip.ihl * 4 - sizeof(ip);
+  packet->protocol = ip.protocol;
+  if (ip.frag_off & bpf_htons(kIpv4FragmentOffset)) return get_cached_verdict(hash_fragment(packet, ip.id));
+  if (ip.frag_off & bpf_htons(kIpv4MoreFragments)) packet->fragment_hash = hash_fragment(packet, ip.id);
+  return classify_transport(skb, packet);
+}
+
+__noinline int classify_ipv6(struct __sk_buff* skb, struct Packet* packet) {
+  enum { kFragmentOffset = 0xfff8 };
+  struct ipv6hdr ip;
+  if (!packet || !read_header(skb, packet, &ip, sizeof(ip))) return kSignalingRing;
+  set_ipv6_address(&packet->source, &ip.saddr);
+  set_ipv6_address(&packet->destination, &ip.daddr);
+  set_packet_end(skb, packet, packet->offset, ip.payload_len);
+  packet->protocol = ip.nexthdr;
+  for (int count = 0; count <= kMaxExtensionHeaderCount; ++count) {
+    const __u8 type = packet->protocol;
+    if (type != IPPROTO_HOPOPTS && type != IPPROTO_ROUTING && type != IPPROTO_DSTOPTS &&
+        type != IPPROTO_FRAGMENT) {
+      return classify_transport(skb, packet);
+    }
+    struct {
+      __u8 next_header;
+      __u8 length;
+      __be16 fragment_offset;
+      __be32 identification;
+    } extension;
+    if (!read_header(skb, packet, &extension, sizeof(extension))) break;
+    packet->protocol = extension.next_header;
+    if (type != IPPROTO_FRAGMENT) {
+      packet->offset += extension.length * 8;
+    } else if (extension.fragment_offset & bpf_htons(kFragmentOffset)) {
+      return get_cached_verdict(hash_fragment(packet, extension.identification));
+    } else {
+      packet->fragment_hash = hash_fragment(packet, extension.identification);
+    }
+  }
+  return kSignalingRing;
+}
+
+__noinline int classify_ip(struct __sk_buff* skb, struct Packet* packet) {
+  __u8 first_byte;
+  if (!packet || bpf_skb_load_bytes(skb, packet->offset, &first_byte, sizeof(first_byte))) return kSkip;
+  if (first_byte >> 4 == 4) return classify_ipv4(skb, packet);
+  return first_byte >> 4 == 6 ? classify_ipv6(skb, packet) : kSkip;
+}
+
+// Returns a ring index or kSkip. Sets `is_plain_udp` for UDP that is neither a tunnel nor inside one.
+static __always_inline int classify_frame(struct __sk_buff* skb, bool is_ethernet, bool* is_plain_udp) {
+  struct Packet packet = {};
+  int verdict = is_ethernet ? skip_ethernet(skb, &packet) : kEncapsulated;
+  for (int depth = 0; depth < kMaxIpHeaderCount && verdict == kEncapsulated; ++depth) {
+    verdict = classify_ip(skb, &packet);
+    *is_plain_udp = depth == 0 && packet.protocol == IPPROTO_UDP;
+  }
+  if (verdict == kEncapsulated) verdict = kSignalingRing;
+  if (packet.fragment_hash == 0) return verdict;
+  // Every fragment is copied, because a cached verdict can be that of an older datagram with the same ID.
+  if (verdict == kSkip) verdict = kUnmatchedRing;
+  cache_verdict(packet.fragment_hash, verdict);
+  return verdict;
+}

@@ -1,0 +1,197 @@
+#pragma once
+
+// Classification of TCP and SCTP. A connection is copied in full from the first segment that holds signaling,
+// or from its start if it uses the standard SIP port.
+
+#include <linux/in.h>
+#include <linux/tcp.h>
+
+#include "signaling_text.h"
+
+enum {
+  kSipPort = 5060,
+  // Every SIP message has "SIP/2.0" in its start line, so this many consecutive bytes without it are not SIP.
+  kProbeBudget = 16384,
+  kProbeWindowNs = 500 * 1000 * 1000,
+  // A connection in signaling_flows is scanned again after this many bytes, and removed if as many further
+  // bytes hold no signaling. That bounds the effect of a bulk transfer that quotes a SIP message.
+  kConfirmationInterval = 1 << 20,
+};
+
+struct VersionSearch {
+  __u64 text;  // The last eight bytes.
+};
+
+__noinline int find_sip_version_in_chunk(const struct Chunk* chunk, struct VersionSearch* search) {
+  if (!chunk || !search) return false;
+  __u64 text = search->text;
+  for (__u32 index = 0; index < kChunkSize; ++index) {
+    text = text << 8 | chunk->bytes[index];
+    if (text << 8 == TEXT8('S', 'I', 'P', '/', '2', '.', '0', 0)) return true;
+  }
+  search->text = text;
+  return false;
+}
+
+// Searches at most the first kProbeBudget bytes of the payload.
+__noinline int contains_sip_version(struct __sk_buff* skb, const struct Packet* packet) {
+  if (!packet) return false;
+  struct VersionSearch search = {};
+  struct Chunk chunk = {};
+  for (__u32 offset = 0; offset < kProbeBudget && packet->offset + offset < packet->end;
+       offset += kChunkSize) {
+    load_chunk(skb, packet->offset + offset, packet->end, &chunk);
+    if (find_sip_version_in_chunk(&chunk, &search)) return true;
+  }
+  return false;
+}
+
+// True if `chunk` starts with a masked WebSocket frame (RFC 6455) whose payload starts with a SIP start line.
+__noinline int starts_with_masked_sip(const struct Chunk* chunk) {
+  enum { kMasked16BitLength = 0x80 | 126 };
+  if (!chunk || (chunk->bytes[0] & 0x7c) != 0 || chunk->bytes[1] != kMasked16BitLength) return false;
+  switch (bpf_ntohl(chunk->words[1] ^ chunk->words[2])) {
+    case TEXT4('S', 'I', 'P', '/'):
+    case TEXT4('I', 'N', 'V', 'I'):
+    case TEXT4('A', 'C', 'K', ' '):
+    case TEXT4('B', 'Y', 'E', ' '):
+    case TEXT4('C', 'A', 'N', 'C'):
+    case TEXT4('P', 'R', 'A', 'C'):
+    case TEXT4('U', 'P', 'D', 'A'):
+    case TEXT4('I', 'N', 'F', 'O'):
+    case TEXT4('R', 'E', 'F', 'E'):
+    case TEXT4('N', 'O', 'T', 'I'):
+    case TEXT4('M', 'E', 'S', 'S'):
+    case TEXT4('O', 'P', 'T', 'I'):
+    case TEXT4('R', 'E', 'G', 'I'):
+    case TEXT4('S', 'U', 'B', 'S'):
+      return true;
+    default:
+      return false;
+  }
+}
+
+// True if the first token of `chunk` is followed by a SIP or tel URI, or by the dictionary of an ng message.
+// Unlike starts_with_signaling, it is false for HTTP and other text protocols.
+__noinline int starts_with_request(const struct Chunk* chunk) {
+  if (!chunk || !starts_with_signaling(chunk)) return false;
+  if (chunk->words[0] == bpf_htonl(TEXT4('H', 'E', 'P', '3'))) return true;
+  for (__u32 index = 0; index < kChunkSize - 3; ++index) {
+    const __u8* next = &chunk->bytes[index + 1];
+    if (chunk->bytes[index] != ' ') continue;
+    const __u32 scheme = TEXT4(0, next[0], next[1], next[2]) | 0x202020;
+    return scheme == TEXT4(0, 's', 'i', 'p') || scheme == TEXT4(0, 't', 'e', 'l') ||
+           (next[0] == '{' && next[1] <= '"') || (next[0] == 'd' && next[2] == ':');
+  }
+  return false;
+}
+
+// True for ASCII text that is too short for starts_with_request to recognize as the start of a SIP message.
+static __always_inline bool is_short_text(const struct Chunk* chunk, __u32 payload_size) {
+  return payload_size < sizeof("SUBSCRIBE sip") - 1 && chunk->bytes[0] >= '\n' &&
+         !((chunk->words[0] | chunk->words[1] | chunk->words[2]) & 0x80808080);
+}
+
+// Scans the segment if the connection has budget left, and records in `probe` if any of it was not scanned.
+static __always_inline bool probe_segment(struct __sk_buff* skb, const struct Packet* packet,
+                                          struct FlowProbe* probe, __u64 time_ns) {
+  if (time_ns - probe->window_start_ns > kProbeWindowNs) {
+    probe->window_start_ns = time_ns;
+    probe->scanned_size = 0;
+  }
+  const __u32 payload_size = packet->end - packet->offset;
+  const bool has_budget = probe->scanned_size < kProbeBudget;
+  if (has_budget && contains_sip_version(skb, packet)) return true;
+  if (has_budget) probe->scanned_size += payload_size;
+  if (!has_budget || payload_size > kProbeBudget) probe->last_unscanned_ns = time_ns;
+  return false;
+}
+
+static __always_inline bool is_port_excluded(const struct SharedState* state, __be16 port) {
+  const __u32 index = bpf_ntohs(port);
+  __u64 byte_index = index / 8;
+  barrier_var(byte_index);
+  return state->excluded_tcp_ports[byte_index % (kPortCount / 8)] >> index % 8 & 1;
+}
+
+// Classifies the non-empty payload of a connection that is not in signaling_flows.
+__noinline int classify_unknown_connection(struct __sk_buff* skb, const struct Packet* packet,
+                                           __u64 flow_hash) {
+  struct SharedState* state = get_shared_state();
+  if (!packet || !state) return kSignalingRing;
+  struct Chunk chunk = {};
+  load_chunk(skb, packet->offset, packet->end, &chunk);
+  const bool starts_with_message = starts_with_request(&chunk) || starts_with_masked_sip(&chunk);
+  if (!starts_with_message && packet->protocol == IPPROTO_TCP &&
+      (is_port_excluded(state, packet->source.port) || is_port_excluded(state, packet->destination.port))) {
+    return kSkip;
+  }
+  struct FlowProbe* probe = bpf_map_lookup_elem(&flow_probes, &flow_hash);
+  if (!probe) {
+    const struct FlowProbe new_probe = {};
+    bpf_map_update_elem(&flow_probes, &flow_hash, &new_probe, BPF_NOEXIST);
+    probe = bpf_map_lookup_elem(&flow_probes, &flow_hash);
+    if (!probe) return kSignalingRing;
+  }
+  const __u64 time_ns = bpf_ktime_get_ns();
+  if (!starts_with_message && !probe_segment(skb, packet, probe, time_ns)) {
+    return is_short_text(&chunk, packet->end - packet->offset) ? kSignalingRing : kSkip;
+  }
+  // Segments that were skipped without a scan may have held signaling too.
+  if (probe->last_unscanned_ns != 0) count_drop(state, kSignalingRing, probe->last_unscanned_ns);
+  probe->last_unscanned_ns = 0;
+  const __u32 unconfirmed_size = 0;
+  bpf_map_update_elem(&signaling_flows, &flow_hash, &unconfirmed_size, BPF_ANY);
+  return kSignalingRing;
+}
+
+__noinline int confirm_signaling_flow(struct __sk_buff* skb, const struct Packet* packet, __u64 flow_hash,
+                                      __u32* unconfirmed_size) {
+  if (!packet || !unconfirmed_size || packet->offset >= packet->end) return 0;
+  *unconfirmed_size += packet->end - packet->offset;
+  if (*unconfirmed_size < kConfirmationInterval) return 0;
+  struct Chunk chunk = {};
+  load_chunk(skb, packet->offset, packet->end, &chunk);
+  if (starts_with_request(&chunk) || starts_with_masked_sip(&chunk) || contains_sip_version(skb, packet)) {
+    *unconfirmed_size = 0;
+  } else if (*unconfirmed_size >= 2 * kConfirmationInterval) {
+    bpf_map_delete_elem(&signaling_flows, &flow_hash);
+  }
+  return 0;
+}
+
+// Classifies a segment whose payload starts at packet->offset.
+static __always_inline int classify_connection(struct __sk_buff* skb, const struct Packet* packet,
+                                               const struct SharedState* state) {
+  if (packet->source.port == bpf_htons(kSipPort) || packet->destination.port == bpf_htons(kSipPort)) {
+    return kSignalingRing;
+  }
+  const __u64 flow_hash = hash_endpoint(&packet->source, state->instance_id) +
+                          hash_endpoint(&packet->destination, state->instance_id);
+  __u32* unconfirmed_size = bpf_map_lookup_elem(&signaling_flows, &flow_hash);
+  if (unconfirmed_size) {
+    confirm_signaling_flow(skb, packet, flow_hash, unconfirmed_size);
+    return kSignalingRing;
+  }
+  return packet->offset < packet->end ? classify_unknown_connection(skb, packet, flow_hash) : kSkip;
+}
+
+__noinline int classify_tcp(struct __sk_buff* skb, struct Packet* packet) {
+  const struct SharedState* state = get_shared_state();
+  struct tcphdr tcp;
+  if (!packet || !state || !read_header(skb, packet, &tcp, sizeof(tcp))) return kSignalingRing;
+  packet->source.port = tcp.source;
+  packet->destination.port = tcp.dest;
+  packet->offset += tcp.doff * 4 - sizeof(tcp);
+  return classify_connection(skb, packet, state);
+}
+
+__noinline int classify_sctp(struct __sk_buff* skb, struct Packet* packet) {
+  const struct SharedState* state = get_shared_state();
+  __be16 common_header[6];
+  if (!packet || !state || !read_header(skb, packet, common_header, sizeof(common_header)))
+    return kSignalingRing;
+  packet->source.port = common_header[0];
+  packet->destination.port = common_header[1];
+  return classify_connection(skb, packet, state);
+}

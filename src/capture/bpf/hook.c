@@ -1,0 +1,110 @@
+// The passive tc hook. It copies frames into three rings and never changes or drops one. docs/capture.md
+// describes which frames go to which ring.
+
+#include <linux/pkt_cls.h>
+
+#include "classify.h"
+
+const volatile struct ProgramConstants constants;
+
+// True for RTP or RTCP of a captured call in the common framing, which needs no helper call to recognize.
+static __always_inline bool is_captured_media(struct __sk_buff* skb, const struct SharedState* state) {
+  const void* network_header = (void*)(long)skb->data + (constants.is_ethernet ? ETH_HLEN : 0);
+  const void* end = (void*)(long)skb->data_end;
+  const struct udphdr* udp;
+  struct HookEndpoint local;
+  if (skb->protocol == bpf_htons(ETH_P_IP)) {
+    const struct iphdr* ip = network_header;
+    udp = (const struct udphdr*)(ip + 1);
+    if ((const void*)udp > end || ip->ihl != 5 || ip->protocol != IPPROTO_UDP) return false;
+    if (ip->frag_off & bpf_htons(kIpv4MoreFragments | kIpv4FragmentOffset)) return false;
+    set_ipv4_address(&local, constants.is_egress ? ip->saddr : ip->daddr);
+  } else if (skb->protocol == bpf_htons(ETH_P_IPV6)) {
+    const struct ipv6hdr* ip = network_header;
+    udp = (const struct udphdr*)(ip + 1);
+    if ((const void*)udp > end || ip->nexthdr != IPPROTO_UDP) return false;
+    set_ipv6_address(&local, constants.is_egress ? &ip->saddr : &ip->daddr);
+  } else {
+    return false;
+  }
+  const __u8* payload = (const __u8*)(udp + 1);
+  if ((const void*)(payload + 1) > end || !has_rtp_version(payload[0])) return false;
+  local.port = constants.is_egress ? udp->source : udp->dest;
+  return get_filter_flags(state, &local) == kCaptureFlag;
+}
+
+// Rounds `size`, which is at most (2^bit_count - 1) * `unit`, up to a multiple of `unit`. bpf_ringbuf_reserve
+// accepts only a size that the verifier knows, so each bit of the result comes from a branch.
+static __always_inline __u64 round_up_to_constant(__u32 size, __u32 unit, int bit_count) {
+  __u64 result = 0;
+#pragma unroll
+  for (int bit = 0; bit < bit_count; ++bit) {
+    if ((size + unit - 1) & unit << bit) asm volatile("%0 += %1" : "+r"(result) : "i"(unit << bit));
+  }
+  return result;
+}
+
+static __always_inline __u64 get_size_class(__u32 size) {
+  if (size <= 31 * 8) return round_up_to_constant(size, 8, 5);
+  if (size <= 31 * 64) return round_up_to_constant(size, 64, 5);
+  if (size <= 15 * 1024) return round_up_to_constant(size, 1024, 4);
+  if (size <= 15 * 8192) return round_up_to_constant(size, 8192, 4);
+  return kMaxRecordSize;
+}
+
+// Returns false if `ring` has no space.
+static __always_inline bool copy_frame(struct __sk_buff* skb, void* ring, __u64 time_ns, bool is_plain_udp) {
+  const __u64 record_size = get_size_class(sizeof(struct RecordHeader) + skb->len);
+  if (record_size <= sizeof(struct RecordHeader)) return false;
+  struct RecordHeader* record = bpf_ringbuf_reserve(ring, record_size, 0);
+  if (!record) return false;
+  __u64 last_index = *(volatile __u32*)&skb->len - 1ull;
+  barrier_var(last_index);
+  if (last_index >= record_size - sizeof(*record) || bpf_skb_load_bytes(skb, 0, record + 1, last_index + 1)) {
+    bpf_ringbuf_discard(record, BPF_RB_NO_WAKEUP);
+    return false;
+  }
+  const __u32 vlan_type = skb->vlan_proto == bpf_htons(ETH_P_8021AD) ? kVlan8021Ad : kVlan8021Q;
+  *record = (struct RecordHeader){
+      .time_ns = time_ns,
+      .frame_size = skb->len,
+      .interface_index = constants.interface_index,
+      .is_egress = constants.is_egress,
+      .is_ethernet = constants.is_ethernet,
+      .vlan_type = skb->vlan_present ? vlan_type : kNoVlan,
+      .vlan_tci = skb->vlan_tci,
+      .udp_segment_size = is_plain_udp ? skb->gso_size : 0,
+  };
+  bpf_ringbuf_submit(record, BPF_RB_NO_WAKEUP);
+  return true;
+}
+
+// Media overflows into the unmatched ring, but leaves the last quarter of it for new calls.
+static __always_inline bool can_media_overflow(void) {
+  return bpf_ringbuf_query(&unmatched_ring, BPF_RB_AVAIL_DATA) <
+         bpf_ringbuf_query(&unmatched_ring, BPF_RB_RING_SIZE) / 4 * 3;
+}
+
+__noinline int copy_to_ring(struct __sk_buff* skb, int ring, __u64 time_ns, int is_plain_udp) {
+  void* map = &unmatched_ring;
+  if (ring == kSignalingRing) map = &signaling_ring;
+  if (ring == kMediaRing) map = &media_ring;
+  return copy_frame(skb, map, time_ns, is_plain_udp);
+}
+
+SEC("tc")
+int callcap_hook(struct __sk_buff* skb) {
+  struct SharedState* state = get_shared_state();
+  if (!state) return TC_ACT_UNSPEC;
+  bool is_plain_udp = is_captured_media(skb, state);
+  const int ring = is_plain_udp ? kMediaRing : classify_frame(skb, constants.is_ethernet, &is_plain_udp);
+  if (ring == kSkip) return TC_ACT_UNSPEC;
+
+  const __u64 time_ns = bpf_ktime_get_ns();
+  if (copy_to_ring(skb, ring, time_ns, is_plain_udp)) return TC_ACT_UNSPEC;
+  if (ring != kMediaRing || !can_media_overflow() ||
+      !copy_to_ring(skb, kUnmatchedRing, time_ns, is_plain_udp)) {
+    count_drop(state, ring, time_ns);
+  }
+  return TC_ACT_UNSPEC;
+}

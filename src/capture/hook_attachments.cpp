@@ -1,0 +1,163 @@
+#include "capture/hook_attachments.h"
+
+#include <linux/netlink.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+#include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <chrono>
+
+#include "capture/tc_filter.h"
+
+namespace callcap {
+namespace {
+
+// Notifications report every change at once. The interval is for retries and as a safeguard.
+constexpr uint64_t kVerificationIntervalNs = 5'000'000'000;
+
+struct Link {
+  int ifindex = 0;
+  uint16_t link_type = 0;
+  bool is_loopback = false;
+};
+
+StatusOr<Link> query_link(const FileDescriptor& socket, const std::string& name) {
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  if (name.size() >= IFNAMSIZ || name.find(':') != std::string::npos ||
+      ioctl(socket.get(), SIOCGIFINDEX, &request) != 0) {
+    return absl::NotFoundError(fmt::format("interface '{}' does not exist", name));
+  }
+  const int ifindex = request.ifr_ifindex;
+  if (ioctl(socket.get(), SIOCGIFHWADDR, &request) != 0) return make_system_error(errno, name);
+  switch (const unsigned type = request.ifr_hwaddr.sa_family) {
+    case ARPHRD_ETHER:
+    case ARPHRD_LOOPBACK:
+      return Link{ifindex, kLinkTypeEthernet, type == ARPHRD_LOOPBACK};
+    case ARPHRD_NONE:
+    case ARPHRD_PPP:
+    case ARPHRD_RAWIP:
+      return Link{ifindex, kLinkTypeRawIp, false};
+    default:
+      return absl::InvalidArgumentError(fmt::format(
+          "interface {} has hardware type {}, which is neither Ethernet nor raw IP; capture on the interface "
+          "that carries it",
+          name, type));
+  }
+}
+
+StatusOr<FileDescriptor> subscribe_to_link_changes() {
+  FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_TC};
+  if (!netlink.is_valid() ||
+      bind(netlink.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    return make_system_error(errno, "cannot subscribe to rtnetlink notifications");
+  }
+  return netlink;
+}
+
+// Returns true if there was a notification, or if some were lost.
+bool drain_notifications(const FileDescriptor& netlink) {
+  bool has_notification = false;
+  while (recv(netlink.get(), nullptr, 0, MSG_TRUNC) >= 0 || errno == ENOBUFS) has_notification = true;
+  return has_notification;
+}
+
+}  // namespace
+
+uint64_t get_monotonic_time_ns() {
+  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
+}
+
+Status validate_interfaces(const std::vector<std::string>& interface_names) {
+  ASSIGN_OR_RETURN(const FileDescriptor netlink, subscribe_to_link_changes());
+  for (const std::string& name : interface_names) RETURN_IF_ERROR(query_link(netlink, name).status());
+  return absl::OkStatus();
+}
+
+std::vector<CaptureInterface> get_recorded_interfaces(const hook::SharedState& state) {
+  std::vector<CaptureInterface> interfaces;
+  for (const hook::InterfaceEntry& entry : state.interfaces) {
+    if (entry.name[0] == '\0') break;
+    interfaces.push_back({entry.name, static_cast<uint16_t>(entry.link_type)});
+  }
+  return interfaces;
+}
+
+StatusOr<size_t> HookAttachments::find_or_add_interface(const CaptureInterface& interface) {
+  const std::vector<CaptureInterface> interfaces = get_recorded_interfaces(state_);
+  const size_t index = std::ranges::find(interfaces, interface) - interfaces.begin();
+  if (index == hook::kMaxInterfaceCount) {
+    return absl::InvalidArgumentError(fmt::format(
+        "interface {} exceeds the limit of {} interfaces per BPF directory", interface.name, index));
+  }
+  state_.interfaces[index].link_type = interface.link_type;
+  interface.name.copy(state_.interfaces[index].name, hook::kInterfaceNameSize - 1);
+  return index;
+}
+
+Status HookAttachments::add_attachments(const std::string& interface_name) {
+  ASSIGN_OR_RETURN(const Link link, query_link(notifications_, interface_name));
+  ASSIGN_OR_RETURN(const size_t index, find_or_add_interface({interface_name, link.link_type}));
+  if (std::ranges::count(attachments_, index, &Attachment::interface_index) != 0) return absl::OkStatus();
+  for (const bool is_egress : {false, true}) {
+    // A loopback packet passes both hooks of the same interface.
+    if (is_egress && link.is_loopback) continue;
+    attachments_.push_back({index, is_egress});
+  }
+  return absl::OkStatus();
+}
+
+Status HookAttachments::attach_program(Attachment& attachment) {
+  hook::InterfaceEntry& entry = state_.interfaces[attachment.interface_index];
+  ASSIGN_OR_RETURN(const Link link, query_link(notifications_, entry.name));
+  const std::string context = fmt::format("interface {}", +entry.name);
+  if (link.link_type != entry.link_type) {
+    return absl::FailedPreconditionError(context + " has changed its link type; restart the node");
+  }
+  const TcFilter filter{link.ifindex, attachment.is_egress, owner_id_};
+  hook::AttachedProgram& attached = entry.programs[attachment.is_egress];
+  const bool was_attached = attached.id != 0 && get_attached_program_id(filter) == attached.id;
+  if (was_attached && attached.object_hash == get_hook_object_hash()) return absl::OkStatus();
+
+  if (!attachment.program.is_valid()) {
+    const hook::ProgramConstants constants{static_cast<uint8_t>(attachment.interface_index),
+                                           attachment.is_egress, link.link_type == kLinkTypeEthernet};
+    ASSIGN_OR_RETURN(attachment.program, load_hook_program(maps_, constants));
+  }
+  const StatusOr<uint32_t> program_id = attach_tc_filter(filter, attachment.program.get());
+  if (!program_id.ok()) return add_context(program_id.status(), context);
+  if (!was_attached) state_.attached_since_ns = get_monotonic_time_ns();
+  attached = {*program_id, get_hook_object_hash()};
+  return absl::OkStatus();
+}
+
+Status HookAttachments::attach_interfaces(const std::vector<std::string>& interface_names) {
+  ASSIGN_OR_RETURN(notifications_, subscribe_to_link_changes());
+  for (const std::string& name : interface_names) RETURN_IF_ERROR(add_attachments(name));
+  for (const CaptureInterface& interface : get_recorded_interfaces(state_)) {
+    if (std::ranges::count(interface_names, interface.name) != 0) continue;
+    RETURN_IF_ERROR(detach_tc_filters(interface.name, owner_id_));
+  }
+  for (Attachment& attachment : attachments_) RETURN_IF_ERROR(attach_program(attachment));
+  return absl::OkStatus();
+}
+
+void HookAttachments::verify_attachments() {
+  const uint64_t now_ns = get_monotonic_time_ns();
+  if (drain_notifications(notifications_) || now_ns >= next_verification_ns_) {
+    next_verification_ns_ = now_ns + kVerificationIntervalNs;
+    Status status;
+    for (Attachment& attachment : attachments_) status.Update(attach_program(attachment));
+    if (!status.ok() && !is_detached_) spdlog::error("the capture hook is detached: {}", get_message(status));
+    if (status.ok() && state_.attached_since_ns >= now_ns) spdlog::warn("attached the capture hook again");
+    is_detached_ = !status.ok();
+  }
+  if (is_detached_) state_.attached_since_ns = get_monotonic_time_ns();
+}
+
+}  // namespace callcap

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/observation.h"
+#include "capture/pin_directory.h"
+
+namespace callcap {
+
+// Keeps the hook attached to a node's interfaces, and advances SharedState::attached_since_ns whenever it was
+// missing from one.
+class HookAttachments {
+ public:
+  // `pinned` must outlive the object.
+  HookAttachments(const PinnedMaps& pinned, uint32_t owner_id)
+      : maps_(pinned.maps), state_(*pinned.state), owner_id_(owner_id) {}
+
+  // Attaches this binary's program to `interface_names`, and detaches the hook from all other interfaces.
+  Status attach_interfaces(const std::vector<std::string>& interface_names);
+  // Detects every detachment before the call, and attaches the hook again where it can.
+  void verify_attachments();
+
+ private:
+  struct Attachment {
+    size_t interface_index = 0;
+    bool is_egress = false;
+    FileDescriptor program;  // Loaded when first needed.
+  };
+
+  StatusOr<size_t> find_or_add_interface(const CaptureInterface& interface);
+  Status add_attachments(const std::string& interface_name);
+  Status attach_program(Attachment& attachment);
+
+  const HookMaps& maps_;
+  hook::SharedState& state_;
+  uint32_t owner_id_;
+  std::vector<Attachment> attachments_;
+  FileDescriptor notifications_;
+  bool is_detached_ = false;
+  uint64_t next_verification_ns_ = 0;
+};
+
+// Fails unless every interface exists and has a supported link type.
+Status validate_interfaces(const std::vector<std::string>& interface_names);
+
+// Returns every interface that ring records can name, indexed by RecordHeader::interface_index.
+std::vector<CaptureInterface> get_recorded_interfaces(const hook::SharedState& state);
+
+// Reads the clock of the hook.
+uint64_t get_monotonic_time_ns();
+
+}  // namespace callcap

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "base/status.h"
+#include "capture/bpf/abi.h"
+
+namespace callcap {
+
+inline constexpr std::array<const char*, hook::kRingCount> kRingMapNames = {"signaling_ring", "media_ring",
+                                                                            "unmatched_ring"};
+inline constexpr const char* kShedFilterMapName = "shed_filters";
+inline constexpr const char* kSharedStateMapName = "shared_state";
+inline constexpr std::array kHookMapNames = {kRingMapNames[0],   kRingMapNames[1],   kRingMapNames[2],
+                                             kShedFilterMapName, "signaling_flows",  "flow_probes",
+                                             "verdict_cache",    kSharedStateMapName};
+
+// The maps of the hook, by name.
+using HookMaps = std::map<std::string, FileDescriptor>;
+using RingSizes = std::array<size_t, hook::kRingCount>;
+
+// Creates the maps that the embedded BPF object defines.
+StatusOr<HookMaps> create_hook_maps(const RingSizes& ring_sizes);
+
+// Identifies the embedded BPF object, so that an unchanged program is not verified again.
+uint64_t get_hook_object_hash();
+
+// Loads the embedded program for one interface and direction, bound to `maps`.
+StatusOr<FileDescriptor> load_hook_program(const HookMaps& maps, const hook::ProgramConstants& constants);
+
+// Like make_system_error, but names the required capabilities if `error_number` is EPERM.
+Status make_bpf_error(int error_number, std::string_view context);
+
+// Sends libbpf's warnings, which include expected netlink errors, to the debug log.
+void redirect_libbpf_log();
+
+}  // namespace callcap

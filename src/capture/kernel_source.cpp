@@ -1,0 +1,223 @@
+#include "capture/kernel_source.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "capture/filter_table.h"
+#include "capture/hook_attachments.h"
+#include "capture/observation_batch.h"
+#include "capture/ring_reader.h"
+#include "capture/tc_filter.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kMinRingSize = size_t{1} << 16;
+constexpr size_t kMaxRingSize = size_t{1} << 31;
+constexpr uint64_t kNanosecondsPerMicrosecond = 1000;
+
+class KernelSource final : public PacketSource {
+ public:
+  KernelSource(const KernelSourceOptions& options, PinDirectory directory, PinnedMaps pinned)
+      : clock_offset_(options.clock_offset),
+        directory_(std::move(directory)),
+        pinned_(std::move(pinned)),
+        attachments_(pinned_, get_filter_owner_id(options.bpf_directory)),
+        filters_(*pinned_.state, pinned_.maps.at(kShedFilterMapName).get()),
+        position_(pinned_.state->released_position),
+        start_time_(to_timestamp(position_.watermark_ns)) {}
+
+  Status start_capture(const KernelSourceOptions& options) {
+    filters_.set_excluded_tcp_ports(options.excluded_tcp_ports);
+    for (size_t ring = 0; ring < rings_.size(); ++ring) {
+      ASSIGN_OR_RETURN(rings_[ring], RingReader::open_ring(pinned_.maps.at(kRingMapNames[ring]).get(),
+                                                           pinned_.ring_sizes[ring]));
+    }
+    RETURN_IF_ERROR(attachments_.attach_interfaces(options.interface_names));
+    interfaces_ = get_recorded_interfaces(*pinned_.state);
+    return absl::OkStatus();
+  }
+
+  const std::vector<CaptureInterface>& get_interfaces() const override { return interfaces_; }
+  Timestamp get_start_time() const override { return start_time_; }
+
+  bool seek_position(std::string_view encoded) override {
+    const std::optional<hook::ReadPosition> position = decode_position(encoded);
+    if (!position) return false;
+    for (size_t ring = 0; ring < rings_.size(); ++ring) {
+      if (!rings_[ring].contains_offset(position->ring_offsets[ring])) return false;
+    }
+    position_ = *position;
+    for (size_t ring = 0; ring < rings_.size(); ++ring)
+      rings_[ring].seek_offset(position_.ring_offsets[ring]);
+    drops_read_ns_ = 0;
+    return true;
+  }
+
+  PollResult poll_packets(Timestamp until, const Consumer& consumer) override {
+    // Everything that is read after the clock covers at least the time before `now_ns`.
+    const uint64_t now_ns = get_monotonic_time_ns();
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    attachments_.verify_attachments();
+    PollResult result;
+    for (size_t ring = 0; ring < rings_.size(); ++ring) read_drops(ring, result);
+    drops_read_ns_ = now_ns;
+
+    const Timestamp previous_watermark = to_timestamp(position_.watermark_ns);
+    const Timestamp limit = std::clamp(until, previous_watermark, to_timestamp(now_ns));
+    merge_rings((limit - clock_offset_) * kNanosecondsPerMicrosecond, consumer);
+    batch_.flush_observations(consumer);
+    result.watermark = to_timestamp(position_.watermark_ns);
+
+    const TimeRange detached{previous_watermark,
+                             std::min(result.watermark, to_timestamp(pinned_.state->attached_since_ns) + 1)};
+    if (!detached.is_empty()) result.losses.push_back({CaptureLoss::Scope::kDetached, detached});
+    for (size_t ring = 0; ring < rings_.size(); ++ring)
+      position_.ring_offsets[ring] = rings_[ring].get_read_offset();
+    result.position.assign(reinterpret_cast<const char*>(&position_), sizeof(position_));
+    result.ring_fill = std::max(rings_[hook::kSignalingRing].get_fill(), rings_[hook::kMediaRing].get_fill());
+    return result;
+  }
+
+  void release_position(std::string_view encoded) override {
+    const std::optional<hook::ReadPosition> position = decode_position(encoded);
+    if (!position || position->watermark_ns < pinned_.state->released_position.watermark_ns) return;
+    pinned_.state->released_position = *position;
+    for (size_t ring = 0; ring < rings_.size(); ++ring)
+      rings_[ring].release_offset(position->ring_offsets[ring]);
+  }
+
+  void update_filters(std::span<const FilterUpdate> updates) override {
+    filters_.apply_updates(updates, get_monotonic_time_ns());
+  }
+  void remove_stale_filters() override { filters_.remove_stale_filters(); }
+
+ private:
+  Timestamp to_timestamp(uint64_t time_ns) const {
+    return static_cast<Timestamp>(time_ns / kNanosecondsPerMicrosecond) + clock_offset_;
+  }
+
+  std::optional<hook::ReadPosition> decode_position(std::string_view encoded) const {
+    if (encoded.size() != sizeof(hook::ReadPosition)) return std::nullopt;
+    const auto position = load_unaligned<hook::ReadPosition>(as_bytes(encoded).data());
+    if (position.instance_id != pinned_.state->instance_id) return std::nullopt;
+    return position;
+  }
+
+  void read_drops(size_t ring, PollResult& result) {
+    hook::DropCounter& counter = pinned_.state->drop_counters[ring];
+    const uint64_t count = std::atomic_ref(counter.count).load();
+    const uint64_t previous_count = std::exchange(position_.drop_counts[ring], count);
+    if (count == previous_count) return;
+    result.dropped_packet_count += count - previous_count;
+
+    uint64_t start_ns = std::max<uint64_t>(drops_read_ns_, position_.watermark_ns);
+    const uint64_t first_time_ns = std::atomic_ref(counter.first_time_ns).load();
+    // The counts differ if an earlier process read drops after the position that it logged.
+    if (std::atomic_ref(counter.reported_count).exchange(count) == previous_count) {
+      start_ns = std::max(start_ns, first_time_ns);
+    }
+    const TimeRange range{to_timestamp(start_ns), to_timestamp(get_monotonic_time_ns()) + 1};
+    if (ring == hook::kSignalingRing) result.losses.push_back({CaptureLoss::Scope::kSignaling, range});
+    if (ring == hook::kMediaRing) result.losses.push_back({CaptureLoss::Scope::kMedia, range});
+    // The media ring also receives the unmatched endpoints that share a filter entry with a captured one.
+    if (ring != hook::kSignalingRing) result.losses.push_back({CaptureLoss::Scope::kUnmatched, range});
+  }
+
+  // Reads records in time order and advances the watermark, up to `limit_ns` or a record that is being
+  // written.
+  //
+  // The hook reads the clock before it reserves a record, so a record can be older than its predecessor or
+  // than the watermark. Both are earlier than its reservation, so raising its time to theirs still gives an
+  // instant at which the packet was in the hook.
+  void merge_rings(uint64_t limit_ns, const Consumer& consumer) {
+    for (RingReader& ring : rings_) ring.refresh_end_offset();
+    while (true) {
+      RingReader* oldest_ring = nullptr;
+      uint64_t oldest_time_ns = limit_ns;
+      for (RingReader& ring : rings_) {
+        if (ring.is_record_busy()) return;
+        if (ring.get_record() == nullptr || ring.get_record()->time_ns >= oldest_time_ns) continue;
+        oldest_ring = &ring;
+        oldest_time_ns = ring.get_record()->time_ns;
+      }
+      position_.watermark_ns = std::max<uint64_t>(position_.watermark_ns, oldest_time_ns);
+      if (position_.watermark_ns >= limit_ns) return;
+      batch_.add_record(*oldest_ring->get_record(), to_timestamp(position_.watermark_ns));
+      oldest_ring->skip_record();
+      if (batch_.is_full()) batch_.flush_observations(consumer);
+    }
+  }
+
+  Duration clock_offset_;
+  PinDirectory directory_;
+  PinnedMaps pinned_;
+  HookAttachments attachments_;
+  FilterTable filters_;
+  hook::ReadPosition position_;
+  Timestamp start_time_;
+  uint64_t drops_read_ns_ = 0;
+  std::array<RingReader, hook::kRingCount> rings_;
+  std::vector<CaptureInterface> interfaces_;
+  ObservationBatch batch_;
+};
+
+Status validate_ring_sizes(const RingSizes& sizes) {
+  for (size_t ring = 0; ring < sizes.size(); ++ring) {
+    if (std::has_single_bit(sizes[ring]) && sizes[ring] >= kMinRingSize && sizes[ring] <= kMaxRingSize)
+      continue;
+    return absl::InvalidArgumentError(fmt::format("{}_size is {}, but must be a power of two from {} to {}",
+                                                  kRingMapNames[ring], sizes[ring], kMinRingSize,
+                                                  kMaxRingSize));
+  }
+  return absl::OkStatus();
+}
+
+Status detach_recorded_interfaces(const PinnedMaps& pinned, const std::filesystem::path& bpf_directory) {
+  for (const CaptureInterface& interface : get_recorded_interfaces(*pinned.state)) {
+    RETURN_IF_ERROR(detach_tc_filters(interface.name, get_filter_owner_id(bpf_directory)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<PacketSource>> open_kernel_source(const KernelSourceOptions& options) {
+  const RingSizes ring_sizes = {options.signaling_ring_size, options.media_ring_size,
+                                options.unmatched_ring_size};
+  RETURN_IF_ERROR(validate_ring_sizes(ring_sizes));
+  RETURN_IF_ERROR(validate_interfaces(options.interface_names));
+  ASSIGN_OR_RETURN(PinDirectory directory, PinDirectory::open_directory(options.bpf_directory));
+  ASSIGN_OR_RETURN(std::optional<PinnedMaps> pinned, directory.open_maps());
+  if (pinned && pinned->ring_sizes != ring_sizes) {
+    spdlog::warn("discarding the rings in {} because their sizes changed", options.bpf_directory.string());
+    RETURN_IF_ERROR(detach_recorded_interfaces(*pinned, options.bpf_directory));
+    pinned.reset();
+  }
+  if (!pinned) {
+    ASSIGN_OR_RETURN(pinned, directory.create_maps(ring_sizes, get_monotonic_time_ns()));
+  }
+  auto source = std::make_unique<KernelSource>(options, std::move(directory), *std::move(pinned));
+  RETURN_IF_ERROR(source->start_capture(options));
+  return source;
+}
+
+Status remove_kernel_hooks(const std::vector<std::string>& interface_names,
+                           const std::filesystem::path& bpf_directory) {
+  std::error_code error;
+  if (std::filesystem::exists(bpf_directory, error)) {
+    ASSIGN_OR_RETURN(const PinDirectory directory, PinDirectory::open_directory(bpf_directory));
+    ASSIGN_OR_RETURN(const std::optional<PinnedMaps> pinned, directory.open_maps());
+    if (pinned) RETURN_IF_ERROR(detach_recorded_interfaces(*pinned, bpf_directory));
+    RETURN_IF_ERROR(directory.remove_maps());
+    std::filesystem::remove(bpf_directory, error);  // It stays if it is a mount point or has other entries.
+  }
+  for (const std::string& name : interface_names) {
+    RETURN_IF_ERROR(detach_tc_filters(name, get_filter_owner_id(bpf_directory)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace callcap

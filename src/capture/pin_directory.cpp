@@ -1,0 +1,105 @@
+#include "capture/pin_directory.h"
+
+#include <bpf/bpf.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/random.h>
+#include <sys/vfs.h>
+
+namespace callcap {
+namespace {
+
+// True if `path`, or its closest existing ancestor, is on a bpffs.
+bool is_on_bpffs(std::filesystem::path path) {
+  struct statfs filesystem{};
+  while (statfs(path.c_str(), &filesystem) != 0 && path.has_relative_path()) path = path.parent_path();
+  return filesystem.f_type == BPF_FS_MAGIC;
+}
+
+StatusOr<bpf_map_info> get_map_info(const FileDescriptor& map) {
+  bpf_map_info info{};
+  uint32_t size = sizeof(info);
+  if (bpf_obj_get_info_by_fd(map.get(), &info, &size) < 0)
+    return make_bpf_error(errno, "cannot query a BPF map");
+  return info;
+}
+
+StatusOr<MemoryMapping<hook::SharedState>> map_shared_state(const HookMaps& maps) {
+  return map_bpf_memory<hook::SharedState>(maps.at(kSharedStateMapName).get(), 0, sizeof(hook::SharedState));
+}
+
+}  // namespace
+
+StatusOr<PinDirectory> PinDirectory::open_directory(const std::filesystem::path& path) {
+  if (!is_on_bpffs(path)) {
+    return absl::FailedPreconditionError(
+        fmt::format("BPF directory '{}' is not on a bpffs; mount one with `mount -t bpf bpf /sys/fs/bpf`. "
+                    "`ip netns exec` "
+                    "hides the mounts below /sys, so use `nsenter --net` or a mount point outside /sys",
+                    path.string()));
+  }
+  std::error_code error;
+  std::filesystem::create_directories(path, error);
+  FileDescriptor lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock.is_valid()) {
+    return make_bpf_error(error ? error.value() : errno,
+                          fmt::format("cannot open BPF directory {}", path.string()));
+  }
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    return absl::FailedPreconditionError(fmt::format("another process uses BPF directory {}", path.string()));
+  }
+  return PinDirectory(path, std::move(lock));
+}
+
+StatusOr<std::optional<PinnedMaps>> PinDirectory::open_maps() const {
+  PinnedMaps pinned;
+  for (const char* name : kHookMapNames) {
+    const std::string path = path_ / name;
+    const int result = bpf_obj_get(path.c_str());
+    if (result == -ENOENT) return std::nullopt;
+    if (result < 0) return make_bpf_error(-result, fmt::format("cannot open pinned map {}", path));
+    pinned.maps[name] = FileDescriptor(result);
+  }
+  ASSIGN_OR_RETURN(const bpf_map_info state_info, get_map_info(pinned.maps.at(kSharedStateMapName)));
+  if (state_info.value_size != sizeof(hook::SharedState)) return std::nullopt;
+  ASSIGN_OR_RETURN(pinned.state, map_shared_state(pinned.maps));
+  if (pinned.state->abi_version != hook::kAbiVersion) return std::nullopt;
+  for (size_t ring = 0; ring < hook::kRingCount; ++ring) {
+    ASSIGN_OR_RETURN(const bpf_map_info ring_info, get_map_info(pinned.maps.at(kRingMapNames[ring])));
+    pinned.ring_sizes[ring] = ring_info.max_entries;
+  }
+  return pinned;
+}
+
+StatusOr<PinnedMaps> PinDirectory::create_maps(const RingSizes& ring_sizes, uint64_t start_time_ns) const {
+  PinnedMaps pinned{.ring_sizes = ring_sizes};
+  ASSIGN_OR_RETURN(pinned.maps, create_hook_maps(ring_sizes));
+  ASSIGN_OR_RETURN(pinned.state, map_shared_state(pinned.maps));
+  hook::SharedState& state = *pinned.state;
+  state.abi_version = hook::kAbiVersion;
+  if (getentropy(&state.instance_id, sizeof(state.instance_id)) != 0)
+    return make_system_error(errno, "getentropy");
+  state.released_position = {.instance_id = state.instance_id, .watermark_ns = start_time_ns};
+
+  RETURN_IF_ERROR(remove_maps());
+  for (const auto& [name, map] : pinned.maps) {
+    const std::string path = path_ / name;
+    if (const int result = bpf_obj_pin(map.get(), path.c_str()); result < 0) {
+      return make_bpf_error(-result, fmt::format("cannot pin map {}", path));
+    }
+  }
+  return pinned;
+}
+
+Status PinDirectory::remove_maps() const {
+  for (const char* name : kHookMapNames) {
+    std::error_code error;
+    std::filesystem::remove(path_ / name, error);
+    if (error) return make_bpf_error(error.value(), fmt::format("cannot remove {}", (path_ / name).string()));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace callcap

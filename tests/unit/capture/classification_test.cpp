@@ -1,0 +1,224 @@
+#include <bpf/bpf.h>
+
+#include "capture/ring_reader.h"
+#include "unit/capture/kernel_source_fixture.h"
+
+namespace callcap {
+namespace {
+
+using namespace frames;
+using Action = FilterUpdate::Action;
+
+class ClassificationTest : public KernelSourceFixture {
+ protected:
+  // Sends `frame`, and returns the name of the ring that received it or "none".
+  std::string classify_frame(const std::string& frame) {
+    send_frame(frame);
+    std::string ring_name = "none";
+    for (const char* name : kRingMapNames) {
+      const FileDescriptor map(bpf_obj_get((options.bpf_directory / name).c_str()));
+      if (RingReader::open_ring(map.get(), kRingSize)->get_fill() > 0) ring_name = name;
+    }
+    EXPECT_EQ(poll_source().frames, std::vector<std::string>(ring_name != "none", frame));
+    return ring_name;
+  }
+  std::string classify_datagram(const std::string& payload) {
+    return classify_frame(make_udp_frame(41000, 42000, payload));
+  }
+  std::string classify_segment(const std::string& payload) {
+    return classify_frame(make_tcp_frame(41000, 42000, payload));
+  }
+};
+
+TEST_F(ClassificationTest, RecognizesSignalingOnAnyUdpPort) {
+  for (const std::string& payload : std::vector<std::string>{
+           make_invite(), "\r\n" + make_invite(), make_sip("SIP/2.0 200 OK", "INVITE"),
+           "0_8812_1 d7:command5:offere", "5d41402a-bc4b-2a76-b971-9d911017c592 {\"command\":\"offer\"}",
+           "812_4 Uc0,8 call-1 198.18.0.1 4000 tag;1", "812_4 35000\n",
+           "CRCX 1204 aaln/1@gateway MGCP 1.0\r\n", "200 1204 OK\r\n", std::string("HEP3\0\x90", 6)}) {
+    EXPECT_EQ(classify_datagram(payload), "signaling_ring") << payload;
+  }
+}
+
+TEST_F(ClassificationTest, SendsOtherUdpToTheUnmatchedRing) {
+  for (const std::string& payload :
+       std::vector<std::string>{make_rtp(1), "", "\r\n\r\n", std::string(200, 'x'), "<13>Jan 1 syslog"}) {
+    EXPECT_EQ(classify_datagram(payload), "unmatched_ring") << payload;
+  }
+}
+
+TEST_F(ClassificationTest, SkipsTransactionsOutsideCalls) {
+  for (const std::string method : {"OPTIONS", "REGISTER", "SUBSCRIBE", "PUBLISH"}) {
+    const std::string response = make_sip("SIP/2.0 200 OK", method, "ping", ";tag=2");
+    EXPECT_EQ(classify_datagram(response), "signaling_ring") << "the request was not seen";
+    EXPECT_EQ(classify_datagram(make_sip(method + " sip:b@example.com SIP/2.0", method, "ping")), "none");
+    EXPECT_EQ(classify_datagram(response), "none");
+  }
+  EXPECT_EQ(classify_datagram(make_sip("SIP/2.0 200 OK", "INVITE", "ping")), "signaling_ring");
+}
+
+TEST_F(ClassificationTest, KeepsOptionsInsideADialog) {
+  for (const std::string parameters : {";tag=2", " ; TAG = 2", "\r\n ;tag=2"}) {
+    EXPECT_EQ(classify_datagram(make_sip("OPTIONS sip:b@example.com SIP/2.0", "OPTIONS", "c", parameters)),
+              "signaling_ring");
+    EXPECT_EQ(classify_datagram(make_sip("SIP/2.0 200 OK", "OPTIONS", "c", parameters)), "signaling_ring");
+  }
+  EXPECT_EQ(classify_datagram("OPTIONS sip:b SIP/2.0\nt:<sip:b>;tag=2\ni:c\nCSeq: 2 OPTIONS\n\n"),
+            "signaling_ring");
+}
+
+TEST_F(ClassificationTest, CaptureFilterMatchesEitherEndpoint) {
+  const std::string ipv6_frame = make_ipv6_frame(IPPROTO_UDP, make_udp(41000, 42000, make_rtp(1)));
+  for (const Endpoint& local : {make_endpoint(kDestinationIpv4, 42000), make_endpoint(kSourceIpv4, 41000),
+                                make_endpoint(kDestinationIpv6, 42000), make_endpoint(kSourceIpv6, 41000)}) {
+    update_filter({Action::kCapture, local});
+    EXPECT_EQ(classify_datagram(make_rtp(1)), local.address.is_ipv4() ? "media_ring" : "unmatched_ring");
+    EXPECT_EQ(classify_datagram(std::string(20, 0)),
+              local.address.is_ipv4() ? "media_ring" : "unmatched_ring");
+    EXPECT_EQ(classify_frame(ipv6_frame), local.address.is_ipv4() ? "unmatched_ring" : "media_ring");
+    EXPECT_EQ(classify_frame(make_udp_frame(41001, 42001, make_rtp(1))), "unmatched_ring");
+    update_filter({Action::kRemoveCapture, local});
+  }
+}
+
+TEST_F(ClassificationTest, ShedFilterMatchesOnlyItsStream) {
+  FilterUpdate update{Action::kShed, make_endpoint(kDestinationIpv4, 42000),
+                      make_endpoint(kSourceIpv4, 41000), 7};
+  update_filter({Action::kCapture, update.local});
+  update_filter(update);
+  EXPECT_EQ(classify_datagram(make_rtp(7)), "none");
+  EXPECT_EQ(classify_datagram(make_rtp(8)), "media_ring");
+  EXPECT_EQ(classify_datagram(make_rtp(7, 0, 201)), "media_ring") << "RTCP";
+  EXPECT_EQ(classify_frame(make_udp_frame(41002, 42000, make_rtp(7))), "media_ring");
+  update.action = Action::kRemoveShed;
+  update_filter(update);
+  EXPECT_EQ(classify_datagram(make_rtp(7)), "media_ring");
+}
+
+TEST_F(ClassificationTest, ShedFilterExpiresWithoutAProcess) {
+  update_filter(
+      {Action::kShed, make_endpoint(kSourceIpv4, 41000), make_endpoint(kDestinationIpv4, 42000), 7});
+  EXPECT_EQ(classify_datagram(make_rtp(7)), "none");
+  std::this_thread::sleep_for(std::chrono::microseconds(kShedFilterLifetime));
+  EXPECT_EQ(classify_datagram(make_rtp(7)), "unmatched_ring");
+}
+
+TEST_F(ClassificationTest, FiltersSurviveARestartUntilTheyAreRemovedAsStale) {
+  const FilterUpdate renewed{Action::kCapture, make_endpoint(kDestinationIpv4, 42000)};
+  const std::string stale_frame = make_udp_frame(41002, 42002, make_rtp(7));
+  update_filter(renewed);
+  update_filter({Action::kCapture, make_endpoint(kDestinationIpv4, 42002)});
+  update_filter({Action::kShed, renewed.local, make_endpoint(kSourceIpv4, 41000), 7});
+  reopen_source();
+  EXPECT_EQ(classify_frame(stale_frame), "media_ring");
+  update_filter(renewed);
+  update_filter({Action::kShed, renewed.local, make_endpoint(kSourceIpv4, 41000), 8});
+  source->remove_stale_filters();
+  EXPECT_EQ(classify_frame(stale_frame), "unmatched_ring");
+  EXPECT_EQ(classify_datagram(make_rtp(7)), "media_ring");
+  EXPECT_EQ(classify_datagram(make_rtp(8)), "none");
+}
+
+TEST_F(ClassificationTest, CopiesATcpConnectionFromItsFirstSignaling) {
+  EXPECT_EQ(classify_segment(""), "none");
+  EXPECT_EQ(classify_segment("GET / HTTP/1.1\r\n\r\n"), "none");
+  EXPECT_EQ(classify_segment("INV"), "signaling_ring");
+  EXPECT_EQ(classify_segment(std::string(1000, 'a') + "=sendrecv\r\n" + make_invite()), "signaling_ring");
+  EXPECT_EQ(classify_segment(std::string(100, '\x80')), "signaling_ring");
+  std::string reply = make_tcp_frame(42000, 41000, "");
+  std::swap_ranges(&reply[26], &reply[30], &reply[30]);
+  EXPECT_EQ(classify_frame(reply), "signaling_ring");
+  EXPECT_EQ(classify_frame(make_tcp_frame(41001, 42000, std::string(100, '\x80'))), "none");
+  EXPECT_EQ(classify_frame(make_tcp_frame(41001, 5060, "")), "signaling_ring");
+}
+
+TEST_F(ClassificationTest, RecognizesOtherStreamTransports) {
+  std::string masked = make_invite();
+  for (size_t index = 0; index < masked.size(); ++index) masked[index] ^= "\x91\x92\x93\x94"[index % 4];
+  uint16_t port = 41000;
+  for (const std::string& payload :
+       std::vector<std::string>{"\x81\xfe" + encode_be16(masked.size()) + "\x91\x92\x93\x94" + masked,
+                                "HEP3" + std::string(100, 1), "0_8812_1 d7:command5:offere"}) {
+    EXPECT_EQ(classify_frame(make_tcp_frame(++port, 8080, payload)), "signaling_ring");
+  }
+  const std::string sctp_headers = encode_be16(2905) + encode_be16(2906) + std::string(24, 0);
+  EXPECT_EQ(classify_frame(make_ipv4_frame(IPPROTO_SCTP, sctp_headers + "\1\1\1\1")), "none");
+  EXPECT_EQ(classify_frame(make_ipv4_frame(IPPROTO_SCTP, sctp_headers + make_invite())), "signaling_ring");
+}
+
+TEST_F(ClassificationTest, ReportsALossIfAnUnscannedConnectionCarriesSignaling) {
+  for (int count = 0; count < 1000; ++count)
+    send_frame(make_tcp_frame(41000, 42000, std::string(20000, '\x80')));
+  const PolledPackets bulk = poll_source();
+  EXPECT_TRUE(bulk.frames.empty() && bulk.losses.empty());
+  send_frame(make_tcp_frame(41000, 42000, make_invite()));
+  const PolledPackets signaling = poll_source();
+  EXPECT_EQ(signaling.frames.size(), 1u);
+  EXPECT_THAT(signaling.get_loss_scopes(), testing::ElementsAre(CaptureLoss::Scope::kSignaling));
+}
+
+TEST_F(ClassificationTest, StopsCopyingABulkTransferThatQuotedSip) {
+  const std::string bulk(10000, '\x80');
+  for (int count = 0; count < 300; ++count)
+    ASSERT_EQ(classify_segment(bulk + make_invite()), "signaling_ring");
+  for (int count = 0; count < 300; ++count) classify_segment(bulk);
+  EXPECT_EQ(classify_segment(bulk), "none");
+}
+
+TEST_F(ClassificationTest, ExcludedPortHidesNoSipClient) {
+  EXPECT_EQ(classify_frame(make_tcp_frame(41000, 7400, "\x17" + make_invite())), "none");
+  EXPECT_EQ(classify_frame(make_tcp_frame(7400, 41000, "\x17" + make_invite())), "none");
+  EXPECT_EQ(classify_frame(make_tcp_frame(7400, 5080, make_invite())), "signaling_ring");
+}
+
+TEST_F(ClassificationTest, CopiesIcmpErrorsButNoOtherControlTraffic) {
+  EXPECT_EQ(classify_frame(make_ipv4_frame(IPPROTO_ICMP, std::string(36, 3))), "signaling_ring");
+  EXPECT_EQ(classify_frame(make_ipv6_frame(IPPROTO_ICMPV6, std::string(56, 1))), "signaling_ring");
+  EXPECT_EQ(classify_frame(make_ipv4_frame(IPPROTO_ICMP, std::string(36, 8))), "none");
+  EXPECT_EQ(classify_frame(make_ipv6_frame(IPPROTO_ICMPV6, std::string(56, '\x80'))), "none");
+  EXPECT_EQ(classify_frame(make_ethernet(ETH_P_ARP, std::string(28, 0))), "none");
+}
+
+TEST_F(ClassificationTest, FragmentsFollowTheirFirstFragment) {
+  const std::string datagram = make_udp(53, 42000, std::string(64, 0));
+  const std::string ipv4_rest = make_ethernet(ETH_P_IP, make_ipv4(IPPROTO_UDP, "remainder", 9, 9));
+  EXPECT_EQ(classify_frame(ipv4_rest), "signaling_ring");
+  EXPECT_EQ(classify_frame(make_ethernet(ETH_P_IP, make_ipv4(IPPROTO_UDP, datagram, 9, 0x2000))),
+            "unmatched_ring");
+  EXPECT_EQ(classify_frame(ipv4_rest), "unmatched_ring");
+  const std::string ipv6_rest =
+      make_ipv6_frame(IPPROTO_FRAGMENT, encode_be32(0x11000048) + encode_be32(9) + "remainder");
+  EXPECT_EQ(classify_frame(ipv6_rest), "signaling_ring");
+  EXPECT_EQ(
+      classify_frame(make_ipv6_frame(IPPROTO_FRAGMENT, encode_be32(0x11000001) + encode_be32(9) + datagram)),
+      "unmatched_ring");
+  EXPECT_EQ(classify_frame(ipv6_rest), "unmatched_ring");
+}
+
+TEST_F(ClassificationTest, ClassifiesTunnelsByTheirInnerPacket) {
+  update_filter({Action::kCapture, make_endpoint(kDestinationIpv4, 42000)});
+  for (const auto& [payload, expected_ring] :
+       {std::pair{make_rtp(1), "media_ring"}, std::pair{make_invite(), "signaling_ring"}}) {
+    const std::string ip = make_ipv4(IPPROTO_UDP, make_udp(41000, 42000, payload));
+    const std::string ethernet = make_ethernet(ETH_P_IP, ip);
+    const std::vector<std::pair<std::string, std::string>> cases = {
+        {"802.1Q", make_ethernet(ETH_P_8021Q, encode_be32(0xb0640800) + ip)},
+        {"802.1ad", make_ethernet(ETH_P_8021AD, encode_be32(0x00008100) + encode_be32(0x00650800) + ip)},
+        {"PPPoE", make_ethernet(ETH_P_PPP_SES, encode_be32(0x11000001) + encode_be16(ip.size() + 2) +
+                                                   encode_be16(0x21) + ip)},
+        {"IP in IP", make_ipv4_frame(IPPROTO_IPIP, ip)},
+        {"IPv6 options", make_ipv6_frame(IPPROTO_DSTOPTS, encode_be32(0x04000104) + encode_be32(0) + ip)},
+        {"GRE", make_ipv4_frame(IPPROTO_GRE, encode_be32(0x20000800) + encode_be32(1) + ip)},
+        {"ERSPAN II", make_ipv4_frame(IPPROTO_GRE, encode_be32(0x100088be) + std::string(12, 0) + ethernet)},
+        {"ERSPAN III", make_ipv4_frame(IPPROTO_GRE, encode_be32(0x000022eb) + std::string(20, 1) + ethernet)},
+        {"VXLAN", make_udp_frame(1, 4789, encode_be32(0x08000000) + encode_be32(0x100) + ethernet)},
+        {"GTP-U", make_udp_frame(1, 2152,
+                                 encode_be16(0x34ff) + encode_be16(ip.size() + 8) + encode_be32(1) +
+                                     encode_be32(0x85) + encode_be32(0x01100900) + ip)},
+    };
+    for (const auto& [name, frame] : cases) EXPECT_EQ(classify_frame(frame), expected_ring) << name;
+  }
+}
+
+}  // namespace
+}  // namespace callcap

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <set>
+#include <thread>
+
+#include "capture/hook_attachments.h"
+#include "capture/kernel_source.h"
+#include "unit/capture/frames.h"
+#include "unit/capture/test_network.h"
+
+namespace callcap {
+
+struct PolledPackets : PollResult {
+  std::vector<std::string> frames;
+  std::vector<Observation> observations;  // Without their frames.
+
+  std::set<CaptureLoss::Scope> get_loss_scopes() const {
+    std::set<CaptureLoss::Scope> scopes;
+    for (const CaptureLoss& loss : losses) scopes.insert(loss.scope);
+    return scopes;
+  }
+  bool has_loss_covering(CaptureLoss::Scope scope, Timestamp time) const {
+    return std::ranges::any_of(
+        losses, [&](const CaptureLoss& loss) { return loss.scope == scope && loss.range.contains(time); });
+  }
+};
+
+// Runs the real hook on the `receiver` end of a veth pair.
+class KernelSourceFixture : public testing::Test {
+ protected:
+  static constexpr size_t kRingSize = size_t{1} << 18;
+
+  void SetUp() override {
+    if (!enter_test_namespaces()) GTEST_SKIP() << "creating a network namespace needs root";
+    create_veth_pair();
+    sender = open_packet_socket("sender");
+    ASSERT_NO_FATAL_FAILURE(reopen_source());
+    poll_source();
+  }
+
+  void reopen_source() {
+    source.reset();
+    StatusOr<std::unique_ptr<PacketSource>> opened = open_kernel_source(options);
+    ASSERT_TRUE(opened.ok()) << opened.status();
+    source = *std::move(opened);
+  }
+
+  // Returns a time that is later than all earlier events and earlier than all later ones.
+  Timestamp get_separating_time() const {
+    std::this_thread::sleep_for(std::chrono::microseconds(2));
+    const auto time = static_cast<Timestamp>(get_monotonic_time_ns() / 1000);
+    std::this_thread::sleep_for(std::chrono::microseconds(2));
+    return time + options.clock_offset;
+  }
+
+  void send_frame(const std::string& frame) const {
+    ASSERT_EQ(send(sender.get(), frame.data(), frame.size(), 0), std::ssize(frame));
+  }
+
+  PolledPackets poll_without_release(Timestamp until = kMaxTimestamp) {
+    get_separating_time();
+    PolledPackets polled;
+    static_cast<PollResult&>(polled) = source->poll_packets(until, [&](std::span<Observation> observations) {
+      for (Observation& observation : observations) {
+        polled.frames.emplace_back(as_text(std::exchange(observation.frame, {})));
+        polled.observations.push_back(observation);
+      }
+    });
+    return polled;
+  }
+
+  PolledPackets poll_source() {
+    PolledPackets polled = poll_without_release();
+    source->release_position(polled.position);
+    return polled;
+  }
+
+  void update_filter(const FilterUpdate& update) { source->update_filters({&update, 1}); }
+
+  KernelSourceOptions options{.interface_names = {"receiver"},
+                              .bpf_directory = kTestBpfDirectory,
+                              .signaling_ring_size = kRingSize,
+                              .media_ring_size = kRingSize,
+                              .unmatched_ring_size = kRingSize,
+                              .excluded_tcp_ports = {7400}};
+  std::unique_ptr<PacketSource> source;
+  FileDescriptor sender;
+};
+
+}  // namespace callcap

@@ -1,0 +1,299 @@
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <linux/if_tun.h>
+#include <netinet/udp.h>
+#include <sys/ioctl.h>
+
+#include <atomic>
+
+#include "fragment/internet_checksum.h"
+#include "unit/capture/kernel_source_fixture.h"
+
+namespace callcap {
+namespace {
+
+using namespace frames;
+using Scope = CaptureLoss::Scope;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class KernelSourceTest : public KernelSourceFixture {
+ protected:
+  static std::string make_media_frame(uint16_t sequence_number, uint32_t ssrc = 1) {
+    return make_udp_frame(41000, 42000, make_rtp(ssrc, sequence_number));
+  }
+  static std::string make_invite_frame() { return make_udp_frame(5060, 5060, make_invite()); }
+  void capture_media_port() {
+    update_filter({FilterUpdate::Action::kCapture, make_endpoint(kDestinationIpv4, 42000)});
+  }
+  void send_media_frames(size_t count) {
+    for (size_t index = 0; index < count; ++index) send_frame(make_media_frame(index));
+  }
+  // Restarts the source as if the attached program were that of another release.
+  void upgrade_program() {
+    source.reset();
+    const PinnedMaps pinned = **PinDirectory::open_directory(options.bpf_directory)->open_maps();
+    hook::AttachedProgram& program = pinned.state->interfaces[0].programs[0];
+    const uint64_t old_id = program.id;
+    program.object_hash = 0;
+    reopen_source();
+    EXPECT_NE(program.id, old_id);
+  }
+  std::string get_open_error() {
+    source.reset();
+    return get_message(open_kernel_source(options).status());
+  }
+
+  static constexpr size_t kRingCapacity = kRingSize / 240;
+};
+
+TEST_F(KernelSourceTest, MergesRingsAndInterfacesInTimeOrder) {
+  options.interface_names = {"receiver", "sender"};
+  options.clock_offset = -80 * kMillisecond;
+  reopen_source();
+  poll_source();
+  capture_media_port();
+  const std::vector<std::string> sent = {make_media_frame(1), make_invite_frame(), make_udp_frame(1, 2, "x"),
+                                         make_media_frame(2)};
+  const Timestamp start = get_separating_time();
+  for (const std::string& frame : sent) send_frame(frame);
+  const PolledPackets polled = poll_source();
+  EXPECT_THAT(polled.losses, IsEmpty());
+  EXPECT_LT(polled.watermark, get_separating_time());
+  ASSERT_EQ(polled.frames.size(), 2 * sent.size());
+  for (size_t index = 0; index < polled.frames.size(); ++index) {
+    const Observation& observation = polled.observations[index];
+    EXPECT_EQ(polled.frames[index], sent[index / 2]);
+    EXPECT_EQ(source->get_interfaces()[observation.interface_index].name, index % 2 ? "receiver" : "sender");
+    EXPECT_EQ(observation.direction, index % 2 ? Direction::kIngress : Direction::kEgress);
+    EXPECT_TRUE((TimeRange{start, polled.watermark}.contains(observation.time)));
+  }
+}
+
+TEST_F(KernelSourceTest, CopiesEverySizeExactlyAcrossRingWraps) {
+  for (size_t size = 0; size < 64000; size += size < 2100 ? 1 : 509) {
+    const std::string frame = make_udp_frame(1, 2, std::string(size, static_cast<char>(size)));
+    send_frame(frame);
+    ASSERT_TRUE(poll_source().frames == std::vector{frame}) << "payload size " << size;
+  }
+}
+
+TEST_F(KernelSourceTest, StopsAtTheRequestedTime) {
+  send_frame(make_media_frame(1));
+  const Timestamp until = get_separating_time();
+  send_frame(make_media_frame(2));
+  const PolledPackets polled = poll_without_release(until);
+  EXPECT_EQ(polled.watermark, until);
+  EXPECT_THAT(polled.frames, ElementsAre(make_media_frame(1)));
+  EXPECT_EQ(poll_without_release(0).watermark, until);
+  EXPECT_THAT(poll_source().frames, ElementsAre(make_media_frame(2)));
+}
+
+TEST_F(KernelSourceTest, ConcurrentSendersAndUpgradesLoseNothing) {
+  constexpr uint32_t kSenderCount = 4;
+  constexpr uint16_t kFrameCount = 20000;
+  options.media_ring_size = options.unmatched_ring_size = size_t{32} << 20;
+  reopen_source();
+  capture_media_port();
+  PolledPackets previous = poll_source();
+  std::atomic<uint32_t> finished_count = 0;
+  std::vector<std::jthread> senders;
+  for (uint32_t ssrc = 0; ssrc < kSenderCount; ++ssrc) {
+    senders.emplace_back([&, ssrc] {
+      for (uint16_t index = 0; index < kFrameCount; ++index) {
+        send_frame(make_udp_frame(41000, 42000 + index % 2, make_rtp(ssrc, index)));
+        if (index % 50 == 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      }
+      ++finished_count;
+    });
+  }
+  std::vector<uint16_t> received_counts(kSenderCount);
+  for (bool is_last_poll = false; !is_last_poll;) {
+    is_last_poll = finished_count == kSenderCount;
+    for (int poll_count = 0; poll_count < 200; ++poll_count) {
+      const PolledPackets polled = poll_without_release();
+      ASSERT_THAT(polled.losses, IsEmpty());
+      Timestamp time = previous.watermark;
+      for (size_t index = 0; index < polled.frames.size(); ++index) {
+        const uint8_t* rtp = as_bytes(polled.frames[index]).data() + 42;
+        ASSERT_EQ(load_be16(rtp + 2), received_counts[load_be32(rtp + 8)]++);
+        ASSERT_LE(time, polled.observations[index].time);
+        time = polled.observations[index].time;
+      }
+      ASSERT_LE(time, polled.watermark);
+      previous = polled;
+    }
+    upgrade_program();
+    ASSERT_TRUE(source->seek_position(previous.position));
+  }
+  EXPECT_THAT(received_counts, testing::Each(kFrameCount));
+}
+
+TEST_F(KernelSourceTest, RestartWithAnOldPositionReadsTheUnreleasedPackets) {
+  const std::string old_position = poll_source().position;
+  send_frame(make_media_frame(1));
+  const Timestamp released_watermark = poll_source().watermark;
+  send_frame(make_media_frame(2));
+  poll_without_release();
+  source.reset();
+  send_frame(make_media_frame(3));
+  reopen_source();
+  EXPECT_FALSE(source->seek_position(old_position));
+  EXPECT_FALSE(source->seek_position("malformed"));
+  EXPECT_EQ(source->get_start_time(), released_watermark);
+  EXPECT_THAT(poll_source().frames, ElementsAre(make_media_frame(2), make_media_frame(3)));
+}
+
+TEST_F(KernelSourceTest, UnmatchedFloodDisplacesNothingAndIsCounted) {
+  send_media_frames(kRingCapacity);
+  const Timestamp before_drops = get_separating_time();
+  send_media_frames(1);
+  const Timestamp during_drops = get_separating_time();
+  send_media_frames(9);
+  capture_media_port();
+  send_media_frames(1);
+  send_frame(make_invite_frame());
+  const PolledPackets polled = poll_source();
+  EXPECT_EQ(polled.frames.size(), kRingCapacity + 2);
+  EXPECT_EQ(polled.dropped_packet_count, 10u);
+  EXPECT_THAT(polled.get_loss_scopes(), ElementsAre(Scope::kUnmatched));
+  EXPECT_FALSE(polled.has_loss_covering(Scope::kUnmatched, before_drops));
+  EXPECT_TRUE(polled.has_loss_covering(Scope::kUnmatched, during_drops));
+  EXPECT_THAT(poll_source().losses, IsEmpty());
+}
+
+TEST_F(KernelSourceTest, MediaOverflowsIntoTheUnmatchedRing) {
+  capture_media_port();
+  send_media_frames(kRingCapacity * 3 / 2);
+  const PolledPackets polled = poll_source();
+  EXPECT_THAT(polled.losses, IsEmpty());
+  EXPECT_GT(polled.ring_fill, 0.99);
+  EXPECT_EQ(polled.frames.size(), kRingCapacity * 3 / 2);
+}
+
+TEST_F(KernelSourceTest, UnloggedDropsAreReportedAgainAfterARestart) {
+  capture_media_port();
+  const std::string logged_position = poll_source().position;
+  send_media_frames(2 * kRingCapacity);
+  const Timestamp during_drops = get_separating_time();
+  EXPECT_TRUE(poll_without_release().has_loss_covering(Scope::kMedia, during_drops));
+  source.reset();
+  send_media_frames(1);
+  reopen_source();
+  ASSERT_TRUE(source->seek_position(logged_position));
+  const PolledPackets polled = poll_source();
+  EXPECT_TRUE(polled.has_loss_covering(Scope::kMedia, during_drops));
+  EXPECT_EQ(polled.frames.size() + polled.dropped_packet_count, 2 * kRingCapacity + 1);
+}
+
+TEST_F(KernelSourceTest, RecreatedInterfaceIsReportedAndAttachedAgain) {
+  run_command("ip link delete receiver");
+  const Timestamp while_missing = get_separating_time();
+  EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_missing));
+  create_veth_pair();
+  sender = open_packet_socket("sender");
+  const Timestamp while_detached = get_separating_time();
+  EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_detached));
+  poll_source();
+  send_frame(make_invite_frame());
+  const PolledPackets polled = poll_source();
+  EXPECT_THAT(polled.losses, IsEmpty());
+  EXPECT_THAT(polled.frames, ElementsAre(make_invite_frame()));
+}
+
+TEST_F(KernelSourceTest, RemovedFilterIsReportedWithOrWithoutARestart) {
+  for (const std::string command :
+       {"tc filter delete dev receiver ingress", "tc qdisc delete dev receiver clsact"}) {
+    for (const bool restarts : {false, true}) {
+      run_command(command);
+      const Timestamp while_detached = get_separating_time();
+      if (restarts) reopen_source();
+      EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_detached));
+      send_frame(make_invite_frame());
+      EXPECT_THAT(poll_source().frames, ElementsAre(make_invite_frame()));
+    }
+  }
+}
+
+TEST_F(KernelSourceTest, SplitsALoopbackAggregateIntoDatagramsSeenOnce) {
+  run_command("ip link set lo up && ip address add 198.18.0.1/32 dev lo");
+  options.interface_names = {"lo"};
+  reopen_source();
+  send_frame(make_invite_frame());  // The hook must have left the interface that is no longer configured.
+  const FileDescriptor udp(socket(AF_INET, SOCK_DGRAM, 0));
+  const sockaddr_in address{AF_INET, htons(42000), {inet_addr("198.18.0.1")}};
+  ASSERT_EQ(bind(udp.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+  ASSERT_EQ(connect(udp.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+  const std::vector<std::string> payloads = {make_rtp(1, 1), make_rtp(1, 2), make_rtp(1, 3).substr(0, 33)};
+  const int segment_size = 172;
+  ASSERT_EQ(setsockopt(udp.get(), SOL_UDP, UDP_SEGMENT, &segment_size, sizeof(segment_size)), 0);
+  const std::string aggregate = payloads[0] + payloads[1] + payloads[2];
+  ASSERT_EQ(send(udp.get(), aggregate.data(), aggregate.size(), 0), std::ssize(aggregate));
+
+  const PolledPackets polled = poll_source();
+  ASSERT_EQ(polled.frames.size(), payloads.size());
+  for (size_t index = 0; index < payloads.size(); ++index) {
+    const std::string& frame = polled.frames[index];
+    const std::string udp_length = encode_be16(8 + payloads[index].size());
+    EXPECT_EQ(frame.substr(42), payloads[index]);
+    EXPECT_EQ(frame.substr(16, 2), encode_be16(28 + payloads[index].size()));
+    EXPECT_EQ(frame.substr(38, 2), udp_length);
+    EXPECT_EQ(internet_checksum::sum_words(as_bytes(frame.substr(14, 20))), 0xffff);
+    EXPECT_EQ(
+        internet_checksum::sum_words(as_bytes(encode_be16(IPPROTO_UDP) + udp_length + frame.substr(26))),
+        0xffff);
+  }
+}
+
+TEST_F(KernelSourceTest, CapturesARawIpInterface) {
+  const FileDescriptor tun(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
+  if (!tun.is_valid()) GTEST_SKIP() << "/dev/net/tun is not available";
+  ifreq request{};
+  std::strcpy(request.ifr_name, "tunnel");
+  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  ASSERT_EQ(ioctl(tun.get(), TUNSETIFF, &request), 0);
+  run_command("ip link set tunnel up");
+  options.interface_names = {"tunnel"};
+  reopen_source();
+  const std::string packet = make_invite_frame().substr(ETH_HLEN);
+  ASSERT_EQ(write(tun.get(), packet.data(), packet.size()), std::ssize(packet));
+  const PolledPackets polled = poll_source();
+  ASSERT_THAT(polled.frames, ElementsAre(packet));
+  EXPECT_EQ(source->get_interfaces()[polled.observations[0].interface_index],
+            (CaptureInterface{"tunnel", kLinkTypeRawIp}));
+}
+
+TEST_F(KernelSourceTest, RemovalDetachesTheHookAndInvalidatesPositions) {
+  const std::string position = poll_source().position;
+  EXPECT_THAT(get_message(remove_kernel_hooks({}, options.bpf_directory)), HasSubstr("another process"));
+  source.reset();
+  run_command("tc filter show dev receiver ingress | grep -q callcap");
+  ASSERT_TRUE(remove_kernel_hooks({"missing"}, options.bpf_directory / "").ok());
+  run_command("! tc filter show dev receiver ingress | grep -q callcap");
+  EXPECT_FALSE(std::filesystem::exists(options.bpf_directory));
+  EXPECT_TRUE(remove_kernel_hooks({"receiver"}, options.bpf_directory).ok());
+  reopen_source();
+  EXPECT_FALSE(source->seek_position(position));
+}
+
+TEST_F(KernelSourceTest, ErrorsNameTheirCause) {
+  run_command("tc qdisc add dev sender ingress");
+  options.interface_names = {"sender"};
+  EXPECT_THAT(get_open_error(), HasSubstr("replace that qdisc with clsact"));
+
+  options.bpf_directory = "/sys/fs/bpf/unprivileged";
+  ASSERT_EQ(seteuid(65534), 0);
+  EXPECT_THAT(get_open_error(), HasSubstr("CAP_BPF"));
+  ASSERT_EQ(seteuid(0), 0);
+
+  options.bpf_directory = "/proc/node";
+  EXPECT_THAT(get_open_error(), HasSubstr("'/proc/node' is not on a bpffs"));
+  options.interface_names = {"eth9"};
+  EXPECT_EQ(get_open_error(), "interface 'eth9' does not exist");
+  options.media_ring_size = 100000;
+  EXPECT_THAT(get_open_error(), HasSubstr("media_ring_size is 100000"));
+}
+
+}  // namespace
+}  // namespace callcap
