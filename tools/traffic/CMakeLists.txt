@@ -1,0 +1,1 @@
+callcap_add_module(traffic DEPENDS spdlog::spdlog Threads::Threads)

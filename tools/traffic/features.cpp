@@ -1,0 +1,169 @@
+#include "traffic/features.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace callcap::traffic {
+namespace {
+
+using enum Feature;
+
+enum Group {
+  kNoGroup,
+  kCodecGroup,
+  kLinkGroup,
+  kRelayGroup,
+  kRetryGroup,
+  kForkGroup,
+  kEndingGroup,
+  kRtcpGroup,
+  kChangeGroup,
+  kFaultGroup,
+  kGroupCount
+};
+
+struct FeatureDefinition {
+  std::string_view name;
+  Group group;
+  double default_share;
+};
+
+// In the order of Feature.
+constexpr std::array<FeatureDefinition, kFeatureCount> kDefinitions = {{
+    {"second_proxy", kNoGroup, 0.3},
+    {"nat", kNoGroup, 0.2},
+    {"early_media", kNoGroup, 0.3},
+    {"media_before_sdp", kNoGroup, 0.1},
+    {"gateway_hangup", kNoGroup, 0.4},
+    {"network_loss", kNoGroup, 0.05},
+    {"dtmf", kNoGroup, 0.1},
+    {"prack", kNoGroup, 0.05},
+    {"fast_port_reuse", kNoGroup, 0.3},
+    {"spiral", kNoGroup, 0},
+    {"late_offer", kNoGroup, 0},
+    {"ipv6", kNoGroup, 0},
+    {"ip_fragments", kNoGroup, 0},
+    {"reused_call_id", kNoGroup, 0},
+    {"equal_ssrc", kNoGroup, 0},
+    {"stale_sender", kNoGroup, 0},
+    {"pcma", kCodecGroup, 0.4},
+    {"g729", kCodecGroup, 0.1},
+    {"srtp", kCodecGroup, 0.1},
+    {"dtls_srtp", kCodecGroup, 0},
+    {"b2bua_x_cid", kLinkGroup, 0.08},
+    {"b2bua_suffix", kLinkGroup, 0.06},
+    {"b2bua_icid", kLinkGroup, 0.05},
+    {"b2bua_session_id", kLinkGroup, 0.05},
+    {"b2bua_media_address", kLinkGroup, 0.06},
+    {"rtpproxy", kRelayGroup, 0.15},
+    {"hidden_relay_control", kRelayGroup, 0.25},
+    {"direct_media", kRelayGroup, 0},
+    {"challenge_401", kRetryGroup, 0.03},
+    {"challenge_407", kRetryGroup, 0.07},
+    {"redirect", kRetryGroup, 0},
+    {"failover", kForkGroup, 0.1},
+    {"parallel_fork", kForkGroup, 0},
+    {"rejected", kEndingGroup, 0.1},
+    {"cancelled", kEndingGroup, 0.12},
+    {"cancel_race", kEndingGroup, 0},
+    {"missing_bye", kEndingGroup, 0},
+    {"late_retransmission", kEndingGroup, 0},
+    {"rtcp_mux", kRtcpGroup, 0.05},
+    {"rtcp_attribute", kRtcpGroup, 0},
+    {"reinvite", kChangeGroup, 0.05},
+    {"hold", kChangeGroup, 0.02},
+    {"update", kChangeGroup, 0.02},
+    {"transfer", kChangeGroup, 0},
+    {"t38", kChangeGroup, 0},
+    {"video", kChangeGroup, 0},
+    {"nat_rebinding", kChangeGroup, 0},
+    {"fault_private_address", kFaultGroup, 0.004},
+    {"fault_not_forwarded", kFaultGroup, 0.003},
+    {"fault_silent_gateway", kFaultGroup, 0.003},
+    {"fault_no_audio", kFaultGroup, 0},
+}};
+
+// A call with any feature of `cause` loses the features of `excluded` and gains those of `implied`.
+struct Rule {
+  FeatureSet cause;
+  FeatureSet excluded;
+  FeatureSet implied;
+};
+
+constexpr FeatureSet kNoTalkFeatures = {kRejected, kCancelled, kCancelRace};
+
+constexpr Rule kRules[] = {
+    {kNoTalkFeatures, kChangeFeatures},
+    {kNoTalkFeatures, kFaultFeatures},
+    {kNoTalkFeatures, {kStaleSender, kGatewayHangup, kDtmf}},
+    {{kDirectMedia}, {kNat, kNatRebinding, kFaultPrivateAddress, kFaultNotForwarded, kB2buaMediaAddress}},
+    {{kIpv6}, {kNat, kNatRebinding, kFaultPrivateAddress}},
+    {kFaultFeatures, kChangeFeatures},
+    {kFaultFeatures, {kStaleSender, kMissingBye}},
+    {{kLateOffer}, {kEarlyMedia, kMediaBeforeSdp, kB2buaMediaAddress}},
+    {{kTransfer}, kB2buaFeatures},
+    {{kCancelRace}, {kMediaBeforeSdp, kDtlsSrtp}},
+    {{kT38}, {kSrtp, kDtlsSrtp, kStaleSender}},
+    {kChangeFeatures, {kRtcpAttribute}},
+    {{kMissingBye}, {kStaleSender, kGatewayHangup}},
+    {{kLateRetransmission}, {kGatewayHangup}},
+    {{kDtlsSrtp}, {kRtcpAttribute}, {kRtcpMux}},
+    {{kNatRebinding, kFaultPrivateAddress}, {}, {kNat}},
+    {{kSpiral, kB2buaMediaAddress}, {}, {kSecondProxy}},
+};
+
+}  // namespace
+
+std::vector<std::string_view> FeatureSet::get_names() const {
+  std::vector<std::string_view> names;
+  for (size_t index = 0; index < kFeatureCount; ++index) {
+    if (contains(static_cast<Feature>(index))) names.push_back(kDefinitions[index].name);
+  }
+  return names;
+}
+
+Feature parse_feature(std::string_view name) {
+  for (size_t index = 0; index < kFeatureCount; ++index) {
+    if (kDefinitions[index].name == name) return static_cast<Feature>(index);
+  }
+  throw std::invalid_argument(
+      fmt::format("unknown feature \"{}\"; `callcap-traffic features` lists them", name));
+}
+
+std::string_view get_feature_name(Feature feature) { return kDefinitions[static_cast<size_t>(feature)].name; }
+
+FeatureMix get_default_mix() {
+  FeatureMix mix;
+  for (size_t index = 0; index < kFeatureCount; ++index) mix[index] = kDefinitions[index].default_share;
+  return mix;
+}
+
+FeatureSet draw_features(const FeatureMix& mix, Random& random) {
+  std::array<double, kGroupCount> group_draws{};
+  for (size_t index = 0; index < kFeatureCount; ++index) group_draws[kDefinitions[index].group] += mix[index];
+  for (double& draw : group_draws) draw = std::max(draw, 1.0) * random.draw_fraction();
+
+  FeatureSet features;
+  for (size_t index = 0; index < kFeatureCount; ++index) {
+    const Group group = kDefinitions[index].group;
+    double& draw = group_draws[group];
+    if (group == kNoGroup) draw = random.draw_fraction();
+    if (draw >= 0 && draw < mix[index]) features.insert({static_cast<Feature>(index)});
+    draw -= mix[index];
+  }
+  return features;
+}
+
+FeatureSet resolve_conflicts(FeatureSet features, int proxy_count) {
+  if (proxy_count < 2) features.erase({kSecondProxy, kSpiral, kB2buaMediaAddress});
+  for (const Rule& rule : kRules) {
+    if (!features.contains_any(rule.cause)) continue;
+    features.erase(rule.excluded);
+    features.insert(rule.implied);
+  }
+  return features;
+}
+
+}  // namespace callcap::traffic

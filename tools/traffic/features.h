@@ -1,0 +1,114 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <initializer_list>
+#include <string_view>
+#include <vector>
+
+#include "traffic/random.h"
+
+namespace callcap::traffic {
+
+// A property of a call. A call with none is an answered PCMU call through one proxy and an rtpengine relay.
+// docs/testing.md describes each feature.
+enum class Feature : uint8_t {
+  kSecondProxy,
+  kNat,
+  kEarlyMedia,
+  kMediaBeforeSdp,
+  kGatewayHangup,
+  kNetworkLoss,
+  kDtmf,
+  kPrack,
+  kFastPortReuse,
+  kSpiral,
+  kLateOffer,
+  kIpv6,
+  kIpFragments,
+  kReusedCallId,
+  kEqualSsrc,
+  kStaleSender,
+  kPcma,
+  kG729,
+  kSrtp,
+  kDtlsSrtp,
+  kB2buaXCid,
+  kB2buaSuffix,
+  kB2buaIcid,
+  kB2buaSessionId,
+  kB2buaMediaAddress,
+  kRtpproxy,
+  kHiddenRelayControl,
+  kDirectMedia,
+  kChallenge401,
+  kChallenge407,
+  kRedirect,
+  kFailover,
+  kParallelFork,
+  kRejected,
+  kCancelled,
+  kCancelRace,
+  kMissingBye,
+  kLateRetransmission,
+  kRtcpMux,
+  kRtcpAttribute,
+  kReinvite,
+  kHold,
+  kUpdate,
+  kTransfer,
+  kT38,
+  kVideo,
+  kNatRebinding,
+  kFaultPrivateAddress,
+  kFaultNotForwarded,
+  kFaultSilentGateway,
+  kFaultNoAudio,
+  kCount,
+};
+
+inline constexpr size_t kFeatureCount = static_cast<size_t>(Feature::kCount);
+
+// The probability of each feature, indexed by Feature.
+using FeatureMix = std::array<double, kFeatureCount>;
+
+class FeatureSet {
+ public:
+  constexpr FeatureSet() = default;
+  constexpr FeatureSet(std::initializer_list<Feature> features) {
+    for (Feature feature : features) bits_ |= uint64_t{1} << static_cast<int>(feature);
+  }
+
+  bool contains(Feature feature) const { return contains_any({feature}); }
+  bool contains_any(FeatureSet other) const { return (bits_ & other.bits_) != 0; }
+  void insert(FeatureSet other) { bits_ |= other.bits_; }
+  void erase(FeatureSet other) { bits_ &= ~other.bits_; }
+  std::vector<std::string_view> get_names() const;
+
+ private:
+  uint64_t bits_ = 0;
+};
+
+inline constexpr FeatureSet kB2buaFeatures = {Feature::kB2buaXCid, Feature::kB2buaSuffix, Feature::kB2buaIcid,
+                                              Feature::kB2buaSessionId, Feature::kB2buaMediaAddress};
+inline constexpr FeatureSet kChangeFeatures = {Feature::kReinvite,    Feature::kHold, Feature::kUpdate,
+                                               Feature::kTransfer,    Feature::kT38,  Feature::kVideo,
+                                               Feature::kNatRebinding};
+inline constexpr FeatureSet kFaultFeatures = {Feature::kFaultPrivateAddress, Feature::kFaultNotForwarded,
+                                              Feature::kFaultSilentGateway, Feature::kFaultNoAudio};
+inline constexpr FeatureSet kUnansweredFeatures = {Feature::kRejected, Feature::kCancelled};
+inline constexpr FeatureSet kEncryptionFeatures = {Feature::kSrtp, Feature::kDtlsSrtp};
+
+Feature parse_feature(std::string_view name);
+std::string_view get_feature_name(Feature feature);
+
+// The mix that benchmarks use.
+FeatureMix get_default_mix();
+
+// Draws at most one feature of each group of alternatives. Shares of a group that exceed 1 are scaled down.
+FeatureSet draw_features(const FeatureMix& mix, Random& random);
+
+// Removes the features that contradict others or need more than `proxy_count` proxies, and adds implied ones.
+FeatureSet resolve_conflicts(FeatureSet features, int proxy_count);
+
+}  // namespace callcap::traffic

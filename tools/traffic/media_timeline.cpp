@@ -1,0 +1,170 @@
+#include "traffic/media_timeline.h"
+
+#include <cmath>
+
+namespace callcap::traffic {
+namespace {
+
+using enum Feature;
+
+constexpr uint32_t kConstantSsrc = 0xdee0ee8f;
+constexpr double kNetworkLossProbability = 0.01;
+// A NAT maps the RTP and RTCP ports independently.
+constexpr int kNatRtcpPortOffset = -10'999;
+
+// Turns the states of a call into the flows of one kind of media from one party.
+class Channel {
+ public:
+  Channel(CallBuilder& builder, MediaKind kind, bool is_from_caller)
+      : builder_(builder), call_(builder.outline), kind_(kind), is_from_caller_(is_from_caller) {}
+
+  void apply_state(const MediaState& state, Microseconds time) {
+    const std::vector<Hop> hops = is_active(state) ? get_hops(state) : std::vector<Hop>{};
+    const int generation = get_sender(state).source_generation;
+    if (hops == hops_ && generation == generation_) return;
+    if (!hops_.empty()) end_flow(time);
+    hops_ = hops;
+    if (hops_.empty()) return;
+    if (generation != generation_) flow_ = {.source = make_source(state, time)};
+    generation_ = generation;
+    start_flow(time);
+  }
+
+ private:
+  const MediaParty& get_sender(const MediaState& state) const {
+    return is_from_caller_ ? state.caller : state.gateway;
+  }
+
+  bool is_active(const MediaState& state) const {
+    if (!get_sender(state).is_sending || state.is_fax != (kind_ == MediaKind::kFax)) return false;
+    if (kind_ == MediaKind::kRtcp) return true;
+    if (call_.has_feature(kFaultNoAudio) || (call_.has_feature(kFaultSilentGateway) && !is_from_caller_))
+      return false;
+    return !state.is_on_hold && (kind_ != MediaKind::kVideo || state.has_video);
+  }
+
+  Socket select_socket(const Socket& rtp_socket, bool is_endpoint) const {
+    if (kind_ == MediaKind::kRtcp)
+      return rtp_socket.with_port_offset(get_rtcp_port_offset(call_, is_endpoint));
+    return rtp_socket.with_port_offset(kind_ == MediaKind::kVideo ? 2 : 0);
+  }
+
+  Socket select_caller_socket(const MediaState& state, const Socket& rtp_socket) const {
+    const bool is_mapped = call_.has_feature(kNat) && rtp_socket.host == state.caller.socket.host;
+    if (is_mapped && kind_ == MediaKind::kRtcp && !call_.has_feature(kRtcpMux))
+      return rtp_socket.with_port_offset(kNatRtcpPortOffset);
+    return select_socket(rtp_socket, true);
+  }
+
+  std::vector<Hop> get_hops(const MediaState& state) const {
+    const Socket source = is_from_caller_ ? select_caller_socket(state, state.caller.socket)
+                                          : select_socket(state.gateway.socket, true);
+    const Socket target = is_from_caller_ ? select_socket(state.gateway_target, true)
+                                          : select_caller_socket(state, state.caller_target);
+    if (call_.has_feature(kDirectMedia)) return {{source, target}};
+    const Socket relay_input = select_socket(is_from_caller_ ? state.relay_access : state.relay_core, false);
+    const Socket relay_output = select_socket(is_from_caller_ ? state.relay_core : state.relay_access, false);
+    std::vector<Hop> hops = {{source, relay_input}};
+    if (is_from_caller_ ? state.forwards_to_gateway : state.forwards_to_caller)
+      hops.push_back({relay_output, target});
+    return hops;
+  }
+
+  // All kinds of media from one party and generation share these properties.
+  MediaSource make_party_source(bool is_caller, int generation) const {
+    Random random(mix_seed(~call_.seed, 2 * generation + is_caller));
+    MediaSource source{.seed = random.draw_bits()};
+    source.period = kAudioPeriod * (1 + 30e-6 * random.draw_normal());
+    source.max_jitter =
+        std::llround(is_caller ? random.draw_log_uniform(400, 15'000) : random.draw_log_uniform(100, 1500));
+    source.is_encrypted = call_.features.contains_any(kEncryptionFeatures);
+    source.ssrc =
+        is_caller && call_.has_feature(kEqualSsrc) ? kConstantSsrc + generation : random.draw_bits();
+    source.first_timestamp = random.draw_bits();
+    source.first_sequence = random.draw_bits();
+    source.voice = draw_voice(random);
+    if (call_.has_feature(kPcma)) source.codec = AudioCodec::kPcma;
+    if (call_.has_feature(kG729)) source.codec = AudioCodec::kG729;
+    if (is_caller && call_.has_feature(kNetworkLoss)) source.loss_probability = kNetworkLossProbability;
+    if (is_caller && call_.has_feature(kDtmf)) source.first_event_index = random.draw_integer(20, 200);
+    return source;
+  }
+
+  MediaSource make_source(const MediaState& state, Microseconds time) const {
+    MediaSource source = make_party_source(is_from_caller_, get_sender(state).source_generation);
+    source.kind = kind_;
+    source.seed = mix_seed(source.seed, static_cast<int>(kind_));
+    source.start = time + builder_.random.draw_integer(kMillisecond, 8 * kMillisecond);
+    if (kind_ == MediaKind::kVideo) source.ssrc = source.seed;
+    if (kind_ == MediaKind::kRtcp) {
+      const MediaSource peer = make_party_source(
+          !is_from_caller_, (is_from_caller_ ? state.gateway : state.caller).source_generation);
+      source.period = builder_.random.draw_integer(4 * kSecond, 6 * kSecond);
+      source.peer_ssrc = peer.ssrc;
+      source.peer_first_sequence = peer.first_sequence;
+      source.has_report_block = !call_.features.contains_any(
+          is_from_caller_ ? FeatureSet{kFaultNoAudio, kFaultPrivateAddress, kFaultSilentGateway}
+                          : FeatureSet{kFaultNoAudio, kFaultNotForwarded});
+    }
+    return source;
+  }
+
+  // Linux counts by one on a connected socket. An unconnected socket adds a random amount that grows with the
+  // idle time, to a counter that it shares with all other traffic between the two hosts. Some devices always
+  // send 0.
+  IdentificationPattern choose_identification(const Hop& hop) const {
+    Random random(mix_seed(flow_.source.seed, hop.source.host));
+    const auto first = static_cast<uint16_t>(random.draw_bits());
+    const Node& relay = builder_.topology.get_nodes()[call_.relay];
+    if (hop.source.host == relay.core.host)
+      return {first, static_cast<uint16_t>(random.draw_integer(8, 200)), 6};
+    const int64_t choice = random.draw_integer(0, 10);
+    if (hop.source.host == relay.access.host || choice < 5) return {first, 3, 3};
+    return choice < 9 ? IdentificationPattern{first, 1, 1} : IdentificationPattern{};
+  }
+
+  void start_flow(Microseconds time) {
+    // The first RTCP report is sent one interval after the first RTP packet.
+    flow_.first_index =
+        std::max<uint32_t>(flow_.source.get_index_at(time), kind_ == MediaKind::kRtcp ? 1 : 0);
+    flow_.skipped_count += flow_.first_index - flow_.end_index;
+    flow_.path.clear();
+    for (const Hop& hop : hops_) {
+      const Microseconds delay = hop.source.point_index == kNotCaptured ? 0 : builder_.scenario.hop_delay;
+      flow_.path.push_back({hop, delay, choose_identification(hop)});
+    }
+  }
+
+  void end_flow(Microseconds time) {
+    flow_.end_index = std::max(flow_.source.get_index_at(time), flow_.first_index);
+    if (flow_.end_index > flow_.first_index) builder_.plan.flows.push_back(flow_);
+  }
+
+  CallBuilder& builder_;
+  const CallOutline& call_;
+  MediaKind kind_;
+  bool is_from_caller_;
+  std::vector<Hop> hops_;  // Empty while nothing is sent.
+  int generation_ = -1;
+  MediaFlow flow_;
+};
+
+}  // namespace
+
+int get_rtcp_port_offset(const CallOutline& call, bool is_endpoint) {
+  if (call.has_feature(kRtcpMux)) return 0;
+  return is_endpoint && call.has_feature(kRtcpAttribute) ? 3 : 1;
+}
+
+void MediaTimeline::build_flows(MediaState state, CallBuilder& builder) const {
+  std::vector<Channel> channels;
+  for (MediaKind kind : {MediaKind::kAudio, MediaKind::kRtcp, MediaKind::kVideo, MediaKind::kFax}) {
+    for (bool is_from_caller : {true, false}) channels.emplace_back(builder, kind, is_from_caller);
+  }
+  for (const auto& [time, change] : changes_) {
+    change(state);
+    for (Channel& channel : channels) channel.apply_state(state, time);
+  }
+}
+
+}  // namespace callcap::traffic

@@ -1,0 +1,231 @@
+#include "traffic/schedule.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <deque>
+#include <map>
+#include <queue>
+#include <stdexcept>
+
+namespace callcap::traffic {
+namespace {
+
+using enum Feature;
+
+constexpr int kCustomerCount = 4000;
+constexpr double kCustomerZipfExponent = 0.8;
+constexpr int kPortsPerCall = 4;
+constexpr int kPortBlockCount = 10'600;
+constexpr double kTalkTimeSigma = 1.1;  // Of the log-normal distribution.
+constexpr Microseconds kMediaTimeout = 60 * kSecond;
+
+// The media ports of one address. Allocations must be in order of call start.
+class PortPool {
+ public:
+  struct Lease {
+    Microseconds release_time = 0;
+    uint16_t port = 0;
+    CallIndex call_index = kNoCall;
+
+    auto operator<=>(const Lease&) const = default;
+  };
+
+  // Returns the previous lease of the allocated port.
+  Lease allocate_port(const CallOutline& call, CallIndex call_index, bool prefers_recent) {
+    while (!active_.empty() && active_.top().release_time + kMinPortIdleTime <= call.start) {
+      idle_.push_back(active_.top());
+      active_.pop();
+    }
+    Lease previous;
+    if (prefers_recent && !idle_.empty()) {
+      previous = idle_.back();
+      idle_.pop_back();
+    } else if (used_block_count_ < kPortBlockCount) {
+      previous.port = kFirstMediaPort + kPortsPerCall * used_block_count_++;
+    } else if (!idle_.empty()) {
+      previous = idle_.front();
+      idle_.pop_front();
+    } else {
+      throw std::invalid_argument(
+          fmt::format("more than {} concurrent calls on one address: add nodes or reduce concurrent_calls",
+                      kPortBlockCount));
+    }
+    active_.push({call.release_time, previous.port, call_index});
+    return previous;
+  }
+
+ private:
+  std::priority_queue<Lease, std::vector<Lease>, std::greater<>> active_;
+  std::deque<Lease> idle_;
+  int used_block_count_ = 0;
+};
+
+void allocate_ports(std::vector<CallOutline>& calls) {
+  std::map<int, PortPool> customer_pools;
+  std::map<int, PortPool> access_pools;
+  std::map<int, PortPool> core_pools;
+  for (size_t index = 0; index < calls.size(); ++index) {
+    CallOutline& call = calls[index];
+    const auto allocate_port = [&](PortPool& pool) {
+      return pool.allocate_port(call, index, call.has_feature(kFastPortReuse));
+    };
+    call.caller_port = customer_pools[call.customer_index].allocate_port(call, index, false).port;
+    call.gateway_ports[0] = allocate_port(core_pools[call.gateways[0]]).port;
+    if (call.features.contains_any({kFailover, kParallelFork})) {
+      call.gateway_ports[1] = allocate_port(core_pools[call.gateways[1]]).port;
+    }
+    if (call.has_feature(kDirectMedia)) continue;
+    call.relay_core_port = allocate_port(core_pools[call.relay]).port;
+    const PortPool::Lease previous = allocate_port(access_pools[call.relay]);
+    call.relay_access_port = previous.port;
+    if (previous.call_index != kNoCall) calls[previous.call_index].next_port_user = index;
+  }
+}
+
+// Gives each kReusedCallId call the customer and Call-ID of a recent call that has ended.
+void reuse_call_ids(std::vector<CallOutline>& calls) {
+  for (auto call = calls.begin(); call != calls.end(); ++call) {
+    if (!call->has_feature(kReusedCallId)) continue;
+    const auto earlier =
+        std::find_if(std::make_reverse_iterator(call), calls.rend(),
+                     [&](const CallOutline& other) { return other.release_time < call->start; });
+    const auto has_same_call_id = [&](const CallOutline& other) {
+      return other.call_id_seed == earlier->call_id_seed;
+    };
+    if (earlier == calls.rend() || std::any_of(earlier.base(), call, has_same_call_id)) {
+      call->features.erase({kReusedCallId});
+      continue;
+    }
+    call->call_id_seed = earlier->call_id_seed;
+    call->customer_index = earlier->customer_index;
+  }
+}
+
+class CallSampler {
+ public:
+  explicit CallSampler(const Scenario& scenario)
+      : scenario_(scenario),
+        random_(mix_seed(scenario.seed, 0)),
+        customers_(kCustomerCount, kCustomerZipfExponent),
+        proxies_(scenario.proxy_count, scenario.zipf_exponent),
+        relays_(scenario.relay_count, scenario.zipf_exponent),
+        gateways_(scenario.gateway_count, scenario.zipf_exponent) {}
+
+  std::vector<CallOutline> draw_calls() {
+    std::vector<CallOutline> calls;
+    for (const ScriptedCall& scripted : scenario_.scripted_calls) {
+      calls.push_back(draw_call(scripted, kNever));
+      calls.back().is_scripted = true;
+    }
+    if (scenario_.concurrent_calls == 0) return calls;
+    for (int count = 0; count < scenario_.concurrent_calls; ++count) calls.push_back(draw_initial_call());
+    const double mean_interval = estimate_mean_call_duration() / scenario_.concurrent_calls;
+    for (double start = scenario_.ramp_time; start < scenario_.duration;
+         start += mean_interval * random_.draw_exponential()) {
+      const ScriptedCall script = draw_script(std::llround(start));
+      calls.push_back(draw_call(script, draw_hangup_deadline()));
+    }
+    return calls;
+  }
+
+ private:
+  // `log_bias` is added to the mean of the logarithm.
+  Microseconds draw_talk_time(double log_bias) {
+    const double exponent = log_bias + kTalkTimeSigma * (random_.draw_normal() - kTalkTimeSigma / 2);
+    return std::min<Microseconds>(std::llround(scenario_.mean_talk_time * std::exp(exponent)),
+                                  scenario_.max_talk_time);
+  }
+
+  Microseconds draw_hangup_deadline() {
+    return scenario_.duration + random_.draw_integer(0, scenario_.drain_time + 1);
+  }
+
+  ScriptedCall draw_script(Microseconds start) {
+    return {start, draw_talk_time(0), draw_features(scenario_.mix, random_)};
+  }
+
+  // An initial call lasts for the remaining time of a call that is in progress in the steady state: a uniform
+  // fraction of a length-biased duration. Concurrency is therefore level from the end of the ramp.
+  CallOutline draw_initial_call() {
+    ScriptedCall script = draw_script(random_.draw_integer(0, scenario_.ramp_time + 1));
+    script.talk_time = random_.draw_integer(0, draw_talk_time(kTalkTimeSigma * kTalkTimeSigma) + 1);
+    script.features.erase({kRejected, kCancelled, kCancelRace});
+    return draw_call(script, draw_hangup_deadline());
+  }
+
+  double estimate_mean_call_duration() {
+    constexpr int kSampleCount = 10'000;
+    double total = 0;
+    for (int count = 0; count < kSampleCount; ++count) total += draw_call(draw_script(0), kNever).hangup_time;
+    return total / kSampleCount;
+  }
+
+  CallOutline draw_call(const ScriptedCall& script, Microseconds hangup_deadline) {
+    CallOutline call;
+    call.seed = random_.draw_bits();
+    call.call_id_seed = random_.draw_bits();
+    call.features = resolve_conflicts(script.features, scenario_.proxy_count);
+    call.start = script.start;
+    draw_nodes(call);
+    draw_times(call, script.talk_time, hangup_deadline);
+    return call;
+  }
+
+  int draw_other_index(int index, int count) {
+    return count == 1 ? index : (index + random_.draw_integer(1, count)) % count;
+  }
+
+  void draw_nodes(CallOutline& call) {
+    call.customer_index = customers_.draw_index(random_);
+    call.edge_proxy = call.second_proxy = proxies_.draw_index(random_);
+    if (call.has_feature(kSecondProxy))
+      call.second_proxy = draw_other_index(call.edge_proxy, scenario_.proxy_count);
+    call.relay = scenario_.proxy_count + relays_.draw_index(random_);
+    const int first_gateway = scenario_.proxy_count + scenario_.relay_count;
+    const int gateway = gateways_.draw_index(random_);
+    call.gateways.fill(first_gateway + gateway);
+    if (call.features.contains_any({kFailover, kParallelFork})) {
+      call.gateways[1] = first_gateway + draw_other_index(gateway, scenario_.gateway_count);
+    }
+  }
+
+  void draw_times(CallOutline& call, Microseconds talk_time, Microseconds hangup_deadline) {
+    call.access_delay = random_.draw_integer(2 * kMillisecond, 25 * kMillisecond);
+    // An upper bound for a request and its response on the longest route, with relay control.
+    const Microseconds round_trip = 2 * call.access_delay + 10 * scenario_.hop_delay + 10 * kMillisecond;
+    call.setup_end = call.start + 4 * round_trip + random_.draw_integer(kSecond, 4 * kSecond);
+    if (call.has_feature(kFailover)) call.setup_end += 2 * round_trip + 2 * kSecond;
+
+    const bool needs_long_talk =
+        call.features.contains_any(kFaultFeatures) || call.features.contains_any(kChangeFeatures);
+    talk_time = std::max(std::min(talk_time, hangup_deadline - call.setup_end),
+                         needs_long_talk ? 6 * kSecond : kSecond);
+    if (call.has_feature(kCancelRace)) talk_time = round_trip;
+    if (call.features.contains_any(kUnansweredFeatures)) talk_time = 0;
+    call.hangup_time = call.setup_end + talk_time;
+    call.release_time = call.hangup_time + (call.has_feature(kMissingBye) ? kMediaTimeout : 2 * round_trip);
+  }
+
+  const Scenario& scenario_;
+  Random random_;
+  ZipfDistribution customers_;
+  ZipfDistribution proxies_;
+  ZipfDistribution relays_;
+  ZipfDistribution gateways_;
+};
+
+}  // namespace
+
+std::vector<CallOutline> schedule_calls(const Scenario& scenario) {
+  std::vector<CallOutline> calls = CallSampler(scenario).draw_calls();
+  std::sort(calls.begin(), calls.end(), [](const CallOutline& left, const CallOutline& right) {
+    return std::tie(left.start, left.seed) < std::tie(right.start, right.seed);
+  });
+  reuse_call_ids(calls);
+  allocate_ports(calls);
+  return calls;
+}
+
+}  // namespace callcap::traffic

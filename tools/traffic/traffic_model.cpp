@@ -1,0 +1,121 @@
+#include "traffic/traffic_model.h"
+
+#include "traffic/call_script.h"
+#include "traffic/sip_route.h"
+
+namespace callcap::traffic {
+namespace {
+
+constexpr Host kFirstFloodHost = 0xc612c801;  // 198.18.200.1
+constexpr int kFirstFloodPort = 20100;
+
+Socket draw_flood_source(Random& random) {
+  return {static_cast<Host>(kFirstFloodHost + random.draw_integer(0, 250)),
+          static_cast<uint16_t>(random.draw_integer(60'000, 64'000))};
+}
+
+void send_options_request(CallBuilder& builder, int node_index, Microseconds time) {
+  Random& random = builder.random;
+  const Hop hop{draw_flood_source(random), builder.get_access_socket(node_index, kSipPort)};
+  const Dialog dialog{random.draw_hex(24), random.draw_hex(12), random.draw_hex(12)};
+  SipSession session(builder, {{hop, 0, dialog, hop.source, "", random.draw_bits()}});
+  const Transaction options{.method = "OPTIONS", .is_initial = true};
+  session.send_response(options, 200, session.send_request(options, time).arrival);
+}
+
+void send_unrelated_datagram(CallBuilder& builder, int node_index, Microseconds time) {
+  Random& random = builder.random;
+  const Hop hop{draw_flood_source(random),
+                builder.get_access_socket(node_index, kFirstFloodPort + random.draw_integer(0, 100))};
+  builder.send_datagram(hop, time, 0, random.draw_bytes(random.draw_integer(20, 400)));
+}
+
+}  // namespace
+
+TrafficModel::TrafficModel(Scenario scenario)
+    : scenario_(std::move(scenario)),
+      topology_(scenario_),
+      calls_(schedule_calls(scenario_)),
+      speech_(SpeechSynthesizer::get_shared(scenario_.speech_directory)) {}
+
+CallPlan TrafficModel::plan_call(CallIndex index) const {
+  CallBuilder builder{scenario_, topology_, calls_.at(index)};
+  CallScript(builder).play_call();
+  if (builder.has_feature(Feature::kStaleSender) && !builder.has_feature(Feature::kDirectMedia))
+    forward_stale_media(builder);
+  return std::move(builder.plan);
+}
+
+// The relay answers a sender that outlives its call with an ICMP error. When the port has a new call, it
+// forwards the sender's packets to that call's gateway.
+void TrafficModel::forward_stale_media(CallBuilder& builder) const {
+  const CallOutline& call = builder.outline;
+  std::vector<MediaFlow> next_flows;
+  if (call.next_port_user != kNoCall) {
+    CallBuilder next{scenario_, topology_, calls_[call.next_port_user]};
+    CallScript(next).play_call();
+    next_flows = std::move(next.plan.flows);
+  }
+  std::vector<MediaFlow> flows;
+  for (MediaFlow& flow : builder.plan.flows) {
+    const Socket relay_socket = flow.path[0].hop.destination;
+    if (flow.path.size() == 1 && flow.source.kind == MediaKind::kAudio) {
+      builder.send_icmp_error(relay_socket, flow,
+                              std::max(flow.first_index, flow.source.get_index_at(call.release_time)));
+    }
+    // Moves the packets of `flow` before `time` to `flows`.
+    const auto split_flow = [&](Microseconds time, const MediaHop* onward_hop) {
+      MediaFlow prefix = flow;
+      prefix.end_index = flow.first_index =
+          std::clamp(flow.source.get_index_at(time), flow.first_index, flow.end_index);
+      if (onward_hop != nullptr) prefix.path.push_back(*onward_hop);
+      if (prefix.first_index < prefix.end_index) flows.push_back(std::move(prefix));
+    };
+    for (const MediaFlow& next : next_flows) {
+      if (flow.path.size() > 1 || next.path.size() == 1 || next.path[0].hop.destination != relay_socket)
+        continue;
+      split_flow(next.source.get_send_time(next.first_index), nullptr);
+      split_flow(next.source.get_send_time(next.end_index - 1), &next.path[1]);
+    }
+    if (flow.first_index < flow.end_index) flows.push_back(std::move(flow));
+  }
+  builder.plan.flows = std::move(flows);
+}
+
+std::vector<int> TrafficModel::list_call_nodes(CallIndex index) const {
+  const CallOutline& call = calls_[index];
+  std::vector<int> nodes = {call.edge_proxy, call.second_proxy, call.gateways[0], call.gateways[1]};
+  if (!call.has_feature(Feature::kDirectMedia)) nodes.push_back(call.relay);
+  if (call.has_feature(Feature::kStaleSender) && call.next_port_user != kNoCall) {
+    for (int gateway : calls_[call.next_port_user].gateways) nodes.push_back(gateway);
+  }
+  return nodes;
+}
+
+CallPlan TrafficModel::plan_flood(int node_index, Microseconds start) const {
+  const Role role = topology_.get_nodes()[node_index].role;
+  if (role == Role::kGateway) return {};
+  const CallOutline outline{.seed = mix_seed(mix_seed(~scenario_.seed, node_index), start)};
+  CallBuilder builder{scenario_, topology_, outline};
+  builder.plan.caller_number = builder.plan.callee_number = "ping";
+  const int64_t rate = role == Role::kProxy ? scenario_.options_flood_rate : scenario_.udp_flood_rate;
+  for (int64_t count = rate * (start + kFloodInterval) / kSecond - rate * start / kSecond; count > 0;
+       --count) {
+    const Microseconds time = start + builder.random.draw_integer(0, kFloodInterval);
+    (role == Role::kProxy ? send_options_request : send_unrelated_datagram)(builder, node_index, time);
+  }
+  return std::move(builder.plan);
+}
+
+void TrafficModel::build_media_frame(const MediaFlow& flow, uint32_t packet_index, size_t hop_index,
+                                     const Tap& tap, std::string& frame) const {
+  flow.build_frame(speech_, packet_index, hop_index, is_checksum_offloaded(topology_, tap), frame);
+}
+
+Microseconds get_observation_time(const MediaFlow& flow, uint32_t packet_index, size_t hop_index,
+                                  const Tap& tap) {
+  return tap.direction == PacketDirection::kEgress ? flow.get_departure_time(packet_index, hop_index)
+                                                   : flow.get_arrival_time(packet_index, hop_index);
+}
+
+}  // namespace callcap::traffic
