@@ -1,0 +1,15 @@
+#pragma once
+
+#include "cluster/node_context.h"
+#include "index/key_value_store.h"
+
+namespace callcap {
+
+// The directory for open_rocksdb_store, relative to the node's data directory.
+inline constexpr std::string_view kIndexTableDirectory = "index/tables";
+
+// Holds replicas of index shards, keeps them in step with their peers and seals calls. `store` must outlive
+// the role.
+std::unique_ptr<Role> make_index_role(NodeContext& context, KeyValueStore& store);
+
+}  // namespace callcap

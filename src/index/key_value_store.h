@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/status.h"
+
+namespace callcap {
+
+// The keys from `start` up to but excluding `end`.
+struct KeyRange {
+  std::string start;
+  std::string end;
+
+  bool contains_key(std::string_view key) const { return start <= key && key < end; }
+};
+
+struct Mutation {
+  enum class Kind : uint8_t { kPut, kDelete, kDeleteRange };
+
+  Kind kind = Kind::kPut;
+  std::string key;
+  std::string value;  // For kDeleteRange, the end of the range.
+};
+
+// An ordered map on disk. Methods block and are thread-safe.
+class KeyValueStore {
+ public:
+  // Returns false to end the scan.
+  using Visitor = std::function<bool(std::string_view key, std::string_view value)>;
+
+  // A scan is fastest if the bounds of its range have this many leading bytes in common.
+  static constexpr size_t kPrefixSize = 9;
+
+  virtual ~KeyValueStore() = default;
+
+  // Atomic. A crash may undo the latest batches, back to the last sync_data.
+  virtual Status write_batch(const std::vector<Mutation>& mutations) = 0;
+  virtual Status sync_data() = 0;
+  virtual StatusOr<std::optional<std::string>> get_value(std::string_view key) = 0;
+  virtual Status scan_range(const KeyRange& range, const Visitor& visitor) = 0;
+  // Removes the deleted values of `range` from the disk.
+  virtual Status purge_range(const KeyRange& range) = 0;
+  virtual uint64_t get_disk_size() = 0;
+};
+
+// Creates `directory` if it is missing.
+StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::filesystem::path& directory);
+
+}  // namespace callcap

@@ -1,0 +1,250 @@
+#include "manifest/call.h"
+
+#include <algorithm>
+
+#include "manifest/timeouts.h"
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+// A record can precede the start of its leg by the clock error between two nodes.
+constexpr Duration kScopeMargin = 100 * kMillisecond;
+
+using RecordSpan = std::span<const pb::Record* const>;
+
+void sort_and_deduplicate(std::vector<const pb::Record*>& records) {
+  using Key = std::tuple<LegId, Timestamp, std::string>;
+  std::vector<std::pair<Key, const pb::Record*>> keyed;
+  keyed.reserve(records.size());
+  for (const pb::Record* record : records) {
+    keyed.emplace_back(Key(from_proto(record->leg()), record->time(), record->SerializeAsString()), record);
+  }
+  std::ranges::sort(keyed, {}, &std::pair<Key, const pb::Record*>::first);
+  records.clear();
+  for (size_t index = 0; index < keyed.size(); ++index) {
+    if (index == 0 || keyed[index].first != keyed[index - 1].first) records.push_back(keyed[index].second);
+  }
+}
+
+std::vector<const pb::Record*> find_latest_states(RecordSpan records) {
+  const auto get_recency = [](const pb::Record* record) {
+    return std::tuple(record->time(), record->leg_state().end(), record->leg_state().answered_at());
+  };
+  std::map<std::pair<Timestamp, std::string_view>, const pb::Record*> latest;
+  for (const pb::Record* record : records) {
+    if (!record->has_leg_state()) continue;
+    const pb::Record*& entry = latest[{record->leg_state().start(), record->node()}];
+    if (!entry || get_recency(record) >= get_recency(entry)) entry = record;
+  }
+  std::vector<const pb::Record*> states;
+  for (const auto& [key, record] : latest) states.push_back(record);
+  return states;
+}
+
+// Decides whether `next`, which starts after all `states`, belongs to another call with the same LegId.
+bool is_reuse(RecordSpan states, const pb::Record& next) {
+  const pb::LegRecord& next_state = next.leg_state();
+  if (next_state.is_start_missed()) return false;
+  bool is_open = false;
+  bool is_final = false;
+  Timestamp last_end = 0;
+  for (const pb::Record* record : states) {
+    const pb::LegRecord& state = record->leg_state();
+    if (state.end() > next_state.start()) return false;
+    const bool is_same_node = record->node() == next.node();
+    if (state.answered_at() != 0 && (state.end() != 0 || is_same_node)) return true;
+    if (state.end() != 0) {
+      is_final |= is_same_node;
+      last_end = std::max(last_end, state.end());
+    } else {
+      const Duration timeout = state.answered_at() != 0 ? kInactivityTimeout : kRingingTimeout;
+      is_open |= next_state.start() < record->time() + timeout;
+    }
+  }
+  return !is_open && (is_final || next_state.start() > last_end + kTailDuration);
+}
+
+Timestamp find_scope_end(const CallLeg& leg, Timestamp next_start) {
+  Timestamp last_activity = leg.start;
+  for (const pb::Record* record : leg.states) {
+    last_activity = std::max({last_activity, record->leg_state().start(), record->leg_state().end()});
+  }
+  return next_start - std::clamp<Duration>((next_start - last_activity) / 2, 0, kScopeMargin);
+}
+
+// Appends the legs of `records`, which have one LegId.
+void split_legs(RecordSpan records, std::vector<CallLeg>& legs) {
+  const size_t first_index = legs.size();
+  const LegId id = from_proto(records.front()->leg());
+  legs.push_back({.id = id, .start = records.front()->time()});
+  for (const pb::Record* record : find_latest_states(records)) {
+    const pb::LegRecord& state = record->leg_state();
+    if (!legs.back().states.empty() && is_reuse(legs.back().states, *record)) {
+      const Timestamp boundary = find_scope_end(legs.back(), state.start());
+      legs.back().scope.end = boundary;
+      legs.push_back({.id = id, .scope = {boundary, kMaxTimestamp}});
+    }
+    CallLeg& leg = legs.back();
+    if (leg.states.empty()) leg.start = state.start();
+    leg.states.push_back(record);
+    leg.call_id = state.call_id();
+  }
+  for (const pb::Record* record : records) {
+    CallLeg& leg =
+        *std::ranges::upper_bound(legs.begin() + first_index, legs.end() - 1, get_scope_time(*record), {},
+                                  [](const CallLeg& entry) { return entry.scope.end; });
+    leg.records.push_back(record);
+    if (leg.call_id.empty() && record->has_shed()) leg.call_id = record->shed().call_id();
+  }
+}
+
+// Chooses at most one parent for each leg, without cycles.
+class LegForest {
+ public:
+  // `legs` are sorted by id and scope.
+  explicit LegForest(std::vector<CallLeg> legs) : legs_(std::move(legs)), ancestors_(legs_.size()) {
+    for (size_t index = 0; index < legs_.size(); ++index) {
+      ancestors_[index] = index;
+      for (const pb::Record* record : legs_[index].records) add_edges(index, *record);
+    }
+    std::ranges::sort(edges_);
+    for (const Edge& edge : edges_) apply_edge(edge);
+  }
+
+  std::vector<Call> take_calls() {
+    std::map<size_t, Call> by_root;
+    for (size_t index = 0; index < legs_.size(); ++index) {
+      by_root[find_root(index)].legs.push_back(std::move(legs_[index]));
+    }
+    const auto get_order = [](const CallLeg& leg) {
+      return std::tuple(leg.parent.has_value(), leg.start, leg.id);
+    };
+    std::vector<Call> calls;
+    for (auto& [root, call] : by_root) {
+      std::ranges::sort(call.legs, {}, get_order);
+      calls.push_back(std::move(call));
+    }
+    std::ranges::sort(calls, {}, [&](const Call& call) { return get_order(call.get_root()); });
+    return calls;
+  }
+
+ private:
+  // In order of precedence. The earliest link is that of the node that originated the child.
+  struct Edge {
+    bool is_unsealed = true;
+    Timestamp time = 0;
+    size_t child = 0;
+    size_t parent = 0;
+    std::string_view evidence;
+
+    auto operator<=>(const Edge&) const = default;
+  };
+
+  std::optional<size_t> find_leg(const LegId& id, Timestamp time) const {
+    const auto leg = std::ranges::upper_bound(legs_, std::pair(id, time), {}, [](const CallLeg& entry) {
+      return std::pair(entry.id, entry.scope.end);
+    });
+    if (leg == legs_.end() || leg->id != id) return std::nullopt;
+    return leg - legs_.begin();
+  }
+
+  void add_edges(size_t index, const pb::Record& record) {
+    if (record.seal().has_parent()) {
+      if (const auto parent = find_leg(from_proto(record.seal().parent()), record.time())) {
+        edges_.push_back({false, record.seal().sealed_at(), index, *parent});
+      }
+    }
+    const pb::LinkRecord& link = record.link();
+    if (!record.has_link() || link.relation() == pb::LinkRecord::RELATED) return;
+    const std::optional<size_t> other = find_leg(from_proto(link.other()), record.time());
+    if (!other) return;
+    if (legs_[*other].call_id.empty()) legs_[*other].call_id = link.other_call_id();
+    Edge& edge = edges_.emplace_back(Edge{true, record.time(), index, *other, link.evidence()});
+    if (link.relation() == pb::LinkRecord::CHILD) std::swap(edge.child, edge.parent);
+  }
+
+  void apply_edge(const Edge& edge) {
+    CallLeg& child = legs_[edge.child];
+    if (!child.parent && find_root(edge.parent) != edge.child) {
+      child.parent = legs_[edge.parent].id;
+      ancestors_[edge.child] = edge.parent;
+    }
+    if (child.parent == legs_[edge.parent].id && child.parent_evidence.empty())
+      child.parent_evidence = edge.evidence;
+  }
+
+  size_t find_root(size_t index) {
+    while (ancestors_[index] != index) index = ancestors_[index] = ancestors_[ancestors_[index]];
+    return index;
+  }
+
+  std::vector<CallLeg> legs_;
+  std::vector<size_t> ancestors_;  // A root is its own ancestor.
+  std::vector<Edge> edges_;
+};
+
+}  // namespace
+
+Timestamp Call::get_start() const { return std::ranges::min_element(legs, {}, &CallLeg::start)->start; }
+
+ShardMask Call::get_shards() const {
+  ShardMask shards = 0;
+  for (const CallLeg& leg : legs) shards |= get_shard_bit(get_shard(leg.id.call_id_hash));
+  return shards;
+}
+
+std::set<std::string> Call::get_nodes() const {
+  std::set<std::string> nodes;
+  for (const CallLeg& leg : legs) {
+    for (const pb::Record* record : leg.records) {
+      if (record->link().relation() != pb::LinkRecord::RELATED) nodes.insert(record->node());
+      if (record->has_expectation()) nodes.insert(record->expectation().expected_node());
+    }
+  }
+  nodes.erase("");
+  return nodes;
+}
+
+std::vector<const pb::Record*> Call::get_records(pb::Record::FactCase fact) const {
+  std::vector<const pb::Record*> records;
+  for (const CallLeg& leg : legs) {
+    for (const pb::Record* record : leg.records) {
+      if (record->fact_case() == fact) records.push_back(record);
+    }
+  }
+  return records;
+}
+
+bool Call::is_answered() const {
+  return std::ranges::any_of(get_records(pb::Record::kLegState),
+                             [](const pb::Record* record) { return record->leg_state().answered_at() != 0; });
+}
+
+bool Call::is_start_missed() const {
+  return std::ranges::all_of(get_root().states,
+                             [](const pb::Record* record) { return record->leg_state().is_start_missed(); });
+}
+
+Timestamp get_scope_time(const pb::Record& record) {
+  return record.has_leg_state() ? record.leg_state().start() : record.time();
+}
+
+std::vector<Call> assemble_calls(std::vector<const pb::Record*> records) {
+  std::erase_if(records, [](const pb::Record* record) { return record->has_deletion(); });
+  sort_and_deduplicate(records);
+  std::vector<CallLeg> legs;
+  for (auto first = records.begin(); first != records.end();) {
+    const LegId id = from_proto((*first)->leg());
+    const auto last = std::find_if(first, records.end(),
+                                   [&](const pb::Record* record) { return from_proto(record->leg()) != id; });
+    const bool is_only_related = std::all_of(first, last, [](const pb::Record* record) {
+      return record->link().relation() == pb::LinkRecord::RELATED;
+    });
+    if (!is_only_related) split_legs({first, last}, legs);
+    first = last;
+  }
+  return LegForest(std::move(legs)).take_calls();
+}
+
+}  // namespace callcap

@@ -1,0 +1,120 @@
+#include "manifest/call_end.h"
+
+#include "fragment/fragment.h"
+#include "manifest/timeouts.h"
+
+namespace callcap {
+namespace {
+
+class CallEndFinder {
+ public:
+  CallEndFinder(const Call& call, const CoverageTable& coverage) : call_(call), coverage_(coverage) {
+    for (const pb::Record* record : call.get_records(pb::Record::kFragment)) {
+      const pb::FragmentRecord& fragment = record->fragment();
+      if (!fragment.has_last_media_offset()) continue;
+      last_media_ = std::max(last_media_, get_slice_start(fragment.slice()) + fragment.last_media_offset());
+      media_nodes_.insert(record->node());
+    }
+    // Withheld packets are not silence.
+    for (const pb::Record* record : call.get_records(pb::Record::kGap)) {
+      last_media_ = std::max(last_media_, record->gap().range().end());
+    }
+  }
+
+  CallEnd find_end() const {
+    CallEnd end;
+    for (const CallLeg& leg : call_.legs) {
+      for (const pb::Record* record : leg.states) {
+        const pb::LegRecord& state = record->leg_state();
+        CallEnd state_end =
+            state.end() != 0 ? CallEnd{state.end(), state.end_reason()} : infer_end(leg, *record);
+        const bool is_open = end.is_open || state_end.is_open;
+        if (state_end.time > end.time) end = std::move(state_end);
+        end.is_open = is_open;
+      }
+    }
+    if (end.time == 0) end = {.time = std::max(call_.get_start(), last_media_), .is_open = true};
+    if (end.is_open) end.reason = "capture_lost";
+    return end;
+  }
+
+ private:
+  static bool has_dialog(const pb::LegRecord& state) {
+    return state.answered_at() != 0 || state.is_start_missed();
+  }
+
+  // Infers the end of a leg on a node that has published none.
+  CallEnd infer_end(const CallLeg& leg, const pb::Record& record) const {
+    const pb::LegRecord& state = record.leg_state();
+    const Timestamp observed_until =
+        CallCoverage(coverage_, record.node(), state.start(), call_.get_shards()).get_observed_until();
+    const Timestamp last_activity = std::max(record.time(), last_media_);
+
+    if (const pb::LegRecord* ended = find_ending_state(leg, record)) {
+      if (observed_until <= ended->end()) return {ended->end(), ended->end_reason()};
+      if (!has_other_open_endpoint(leg, record))
+        return {std::max(ended->end(), last_media_), ended->end_reason()};
+    }
+    if (has_dialog(state) && !is_on_hold() && observed_until > last_activity &&
+        is_silent_after(last_activity)) {
+      return {last_activity, "media_timeout"};
+    }
+    const Timestamp deadline = last_activity + (has_dialog(state) ? kInactivityTimeout : kRingingTimeout);
+    if (observed_until < deadline) return {.time = std::max(observed_until, last_activity), .is_open = true};
+    if (!has_dialog(state)) return {deadline, "ringing_timeout"};
+    return {deadline, is_on_hold() ? "hold_timeout" : "dialog_timeout"};
+  }
+
+  // Returns another node's state whose end also ends `record`: the end of the dialog, or a final response
+  // upstream. The node of `record` may be down, or outside the route of the BYE.
+  const pb::LegRecord* find_ending_state(const CallLeg& leg, const pb::Record& record) const {
+    for (const CallLeg* candidate_leg : {&leg, &call_.get_root()}) {
+      for (const pb::Record* candidate : candidate_leg->states) {
+        const pb::LegRecord& state = candidate->leg_state();
+        if (state.end() < record.time()) continue;
+        const bool is_upstream = state.start() < record.leg_state().start();
+        if (has_dialog(state) || (is_upstream && !has_dialog(record.leg_state()))) return &state;
+      }
+    }
+    return nullptr;
+  }
+
+  // True if `record` and another node both hold an open dialog, and one of them is its endpoint. The dialog
+  // that ended was then another fork.
+  static bool has_other_open_endpoint(const CallLeg& leg, const pb::Record& record) {
+    return std::ranges::any_of(leg.states, [&](const pb::Record* other) {
+      const pb::LegRecord& state = other->leg_state();
+      return other != &record && state.end() == 0 && state.answered_at() != 0 &&
+             state.is_transit() != record.leg_state().is_transit();
+    });
+  }
+
+  bool is_on_hold() const {
+    return std::ranges::any_of(call_.legs, [](const CallLeg& leg) {
+      return std::ranges::any_of(leg.states, [](const pb::Record* record) {
+        return record->leg_state().end() == 0 && record->leg_state().is_on_hold();
+      });
+    });
+  }
+
+  bool is_silent_after(Timestamp time) const {
+    return std::ranges::any_of(media_nodes_, [&](std::string_view node) {
+      return CallCoverage(coverage_, node, call_.get_start(), call_.get_shards())
+          .get_captured_ranges()
+          .contains_range({time, time + kMediaTimeout});
+    });
+  }
+
+  const Call& call_;
+  const CoverageTable& coverage_;
+  Timestamp last_media_ = 0;
+  std::set<std::string_view> media_nodes_;
+};
+
+}  // namespace
+
+CallEnd find_call_end(const Call& call, const CoverageTable& coverage) {
+  return CallEndFinder(call, coverage).find_end();
+}
+
+}  // namespace callcap

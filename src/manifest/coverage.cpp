@@ -1,0 +1,146 @@
+#include "manifest/coverage.h"
+
+#include <fmt/format.h>
+
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+enum class PacketScope { kAll, kSignaling };
+
+RangeSet get_captured(const pb::Coverage& entry, PacketScope scope) {
+  RangeSet result(from_proto(entry.range()));
+  for (const pb::Loss& loss : entry.losses()) {
+    if (scope == PacketScope::kAll || loss.affects_signaling()) result.remove_range(from_proto(loss.range()));
+  }
+  return result;
+}
+
+// Entries that differ only in their ranges and losses.
+struct CoverageGroup {
+  pb::Coverage attributes;
+  RangeSet published;
+  RangeSet captured;
+  std::map<std::pair<std::string, bool>, RangeSet> losses;  // By reason and affects_signaling.
+
+  void add_entry(const pb::Coverage& entry) {
+    attributes.set_node(entry.node());
+    attributes.set_state_start(entry.state_start());
+    attributes.set_lagging_shards(entry.lagging_shards());
+    attributes.set_clock_offset(entry.clock_offset());
+    attributes.set_clock_error(std::max(attributes.clock_error(), entry.clock_error()));
+    attributes.set_sip_role(std::max(attributes.sip_role(), entry.sip_role()));
+    published.add_range(from_proto(entry.range()));
+    captured.add_ranges(get_captured(entry, PacketScope::kAll));
+    for (const pb::Loss& loss : entry.losses()) {
+      losses[{loss.reason(), loss.affects_signaling()}].add_range(from_proto(loss.range()));
+    }
+  }
+
+  pb::Coverage make_entry(TimeRange range) const {
+    pb::Coverage entry = attributes;
+    *entry.mutable_range() = to_proto(range);
+    for (const auto& [kind, ranges] : losses) {
+      RangeSet lost = ranges.get_intersection(range);
+      lost.remove_ranges(captured.get_intersection(range));
+      for (const TimeRange& lost_range : lost.get_ranges()) {
+        pb::Loss& loss = *entry.add_losses();
+        *loss.mutable_range() = to_proto(lost_range);
+        loss.set_reason(kind.first);
+        loss.set_affects_signaling(kind.second);
+      }
+    }
+    return entry;
+  }
+
+  bool contains_group(const CoverageGroup& other, TimeRange range) const {
+    RangeSet additional = other.captured.get_intersection(range);
+    additional.remove_ranges(captured.get_intersection(range));
+    return additional.is_empty() && published.contains_range(range);
+  }
+};
+
+}  // namespace
+
+std::vector<pb::Coverage> merge_coverage(const std::vector<pb::Coverage>& entries) {
+  std::map<std::tuple<Timestamp, Duration, ShardMask>, CoverageGroup> groups;
+  for (const pb::Coverage& entry : entries) {
+    groups[{entry.state_start(), entry.clock_offset(), entry.lagging_shards()}].add_entry(entry);
+  }
+  std::vector<pb::Coverage> result;
+  for (const auto& [key, group] : groups) {
+    const auto& [state_start, clock_offset, lagging_shards] = key;
+    const auto complete = lagging_shards == 0 ? groups.end() : groups.find({state_start, clock_offset, 0});
+    for (const TimeRange& range : group.published.get_ranges()) {
+      if (complete != groups.end() && complete->second.contains_group(group, range)) continue;
+      result.push_back(group.make_entry(range));
+    }
+  }
+  std::ranges::sort(result, {}, [](const pb::Coverage& entry) {
+    return std::tuple(entry.range().start(), entry.state_start(), entry.clock_offset(),
+                      entry.lagging_shards());
+  });
+  return result;
+}
+
+CallCoverage::CallCoverage(const CoverageTable& table, std::string_view node, Timestamp call_start,
+                           ShardMask call_shards)
+    : node_(node) {
+  const auto history = table.find(node);
+  if (history == table.end()) return;
+  for (const pb::Coverage& entry : history->second.entries) {
+    if (entry.lagging_shards() & call_shards) continue;
+    sip_role_ = std::max(sip_role_, entry.sip_role());
+    published_.add_range(from_proto(entry.range()));
+    if (entry.state_start() > call_start) continue;
+    entries_.push_back(&entry);
+    observed_until_ = std::max(observed_until_, entry.range().end());
+    captured_.add_ranges(get_captured(entry, PacketScope::kAll));
+    signaling_.add_ranges(get_captured(entry, PacketScope::kSignaling));
+  }
+}
+
+std::optional<Duration> CallCoverage::get_clock_offset(Timestamp time) const {
+  for (const pb::Coverage* entry : entries_) {
+    if (entry->range().end() > time) return entry->clock_offset();
+  }
+  return std::nullopt;
+}
+
+std::vector<pb::ManifestGap> CallCoverage::find_gaps(TimeRange window) const {
+  std::vector<pb::ManifestGap> gaps;
+  RangeSet missing = captured_.get_complement(window);
+  if (missing.is_empty()) return gaps;
+  const auto take_missing = [&](const RangeSet& ranges) {
+    RangeSet taken;
+    for (const TimeRange& range : ranges.get_ranges()) taken.add_ranges(missing.get_intersection(range));
+    missing.remove_ranges(taken);
+    return taken;
+  };
+  std::map<std::string, RangeSet> losses;
+  for (const pb::Coverage* entry : entries_) {
+    for (const pb::Loss& loss : entry->losses()) losses[loss.reason()].add_range(from_proto(loss.range()));
+  }
+  for (const auto& [reason, ranges] : losses) {
+    append_gaps(gaps, node_, take_missing(ranges), reason, fmt::format("{} may have missed packets", node_));
+  }
+  append_gaps(gaps, node_, take_missing(published_), "state_lost",
+              fmt::format("{} started without the state of this call", node_));
+  append_gaps(gaps, node_, missing, "node_down",
+              fmt::format("{} has published no capture for this time range", node_));
+  return gaps;
+}
+
+void append_gaps(std::vector<pb::ManifestGap>& gaps, const std::string& node, const RangeSet& ranges,
+                 const std::string& reason, const std::string& message) {
+  for (const TimeRange& range : ranges.get_ranges()) {
+    pb::ManifestGap& gap = gaps.emplace_back();
+    gap.set_node(node);
+    *gap.mutable_range() = to_proto(range);
+    gap.set_reason(reason);
+    gap.set_message(message);
+  }
+}
+
+}  // namespace callcap

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/leg_id.h"
+#include "manifest/range_set.h"
+#include "proto/manifest.pb.h"
+
+namespace callcap {
+
+// One bit for each virtual shard of the index.
+using ShardMask = uint64_t;
+inline constexpr int kShardBitCount = 6;
+inline constexpr size_t kShardCount = size_t{1} << kShardBitCount;
+inline constexpr ShardMask kAllShards = ~ShardMask{0};
+
+inline constexpr size_t get_shard(uint64_t hash) { return hash >> (64 - kShardBitCount); }
+inline constexpr ShardMask get_shard_bit(size_t shard) { return ShardMask{1} << shard; }
+
+struct CoverageHistory {
+  TimeRange membership = {0, kMaxTimestamp};  // When the node could have carried calls.
+  std::vector<pb::Coverage> entries;
+};
+
+// The coverage of all sniffer nodes, by name.
+using CoverageTable = std::map<std::string, CoverageHistory, std::less<>>;
+
+// Returns the shortest list that is equivalent to `entries`, which are of one node. A time is captured if any
+// entry captured it. The result does not depend on order or duplicates.
+std::vector<pb::Coverage> merge_coverage(const std::vector<pb::Coverage>& entries);
+
+// The part of one node's coverage that counts for one call. The table must outlive it.
+class CallCoverage {
+ public:
+  CallCoverage(const CoverageTable& table, std::string_view node, Timestamp call_start,
+               ShardMask call_shards);
+
+  const RangeSet& get_captured_ranges() const { return captured_; }
+  const RangeSet& get_signaling_ranges() const { return signaling_; }
+  // The end of the coverage that counts for the call, or 0.
+  Timestamp get_observed_until() const { return observed_until_; }
+  // As get_observed_until, but includes coverage after the node lost the call's state.
+  Timestamp get_published_until() const {
+    return published_.is_empty() ? 0 : published_.get_ranges().back().end;
+  }
+  const RangeSet& get_published_ranges() const { return published_; }
+  pb::Coverage::SipRole get_sip_role() const { return sip_role_; }
+  std::optional<Duration> get_clock_offset(Timestamp time) const;
+
+  // Returns the parts of `window` that are not captured, with their reasons.
+  std::vector<pb::ManifestGap> find_gaps(TimeRange window) const;
+
+ private:
+  std::string node_;
+  std::vector<const pb::Coverage*> entries_;
+  RangeSet published_;
+  RangeSet captured_;
+  RangeSet signaling_;
+  Timestamp observed_until_ = 0;
+  pb::Coverage::SipRole sip_role_ = pb::Coverage::UNKNOWN;
+};
+
+// Appends one gap for each of `ranges`.
+void append_gaps(std::vector<pb::ManifestGap>& gaps, const std::string& node, const RangeSet& ranges,
+                 const std::string& reason, const std::string& message);
+
+}  // namespace callcap

@@ -1,0 +1,238 @@
+#include "manifest/gaps.h"
+
+#include <fmt/format.h>
+
+#include "manifest/timeouts.h"
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+// The longest expected interval between two INVITEs of one call: a retransmission, or a retry after a
+// failure.
+constexpr Duration kRetryInterval = 2 * kSecond;
+
+class GapFinder {
+ public:
+  GapFinder(const Call& call, const CallEnd& end, const CoverageTable& table, TimeRange window)
+      : call_(call), end_(end), table_(table), window_(window) {
+    for (const std::string& node : call.get_nodes()) {
+      nodes_.try_emplace(node, table, node, call.get_start(), call.get_shards());
+    }
+  }
+
+  void add_coverage_gaps() {
+    for (const auto& [node, coverage] : nodes_) add_uncovered_range(node, window_);
+  }
+
+  void add_reported_gaps() {
+    std::map<std::tuple<std::string, std::string, std::string>, RangeSet> reported;
+    for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
+      const pb::GapRecord& gap = record->gap();
+      const Timestamp start = gap.range().start();
+      reported[{record->node(), gap.reason(), gap.message()}].add_range(
+          {start, std::max(gap.range().end(), start + 1)});
+    }
+    for (const auto& [key, ranges] : reported) {
+      const auto& [node, reason, message] = key;
+      for (const TimeRange& range : ranges.get_ranges()) add_gap(node, range, reason, message);
+    }
+    for (const pb::Record* record : call_.get_records(pb::Record::kShed)) {
+      add_gap_on_call_nodes(window_, "shed",
+                            fmt::format("{} shed the call: {}", record->node(), record->shed().reason()));
+    }
+  }
+
+  void add_binding_gaps() {
+    std::set<std::pair<std::string_view, uint32_t>> receipts;
+    for (const pb::Record* record : call_.get_records(pb::Record::kReceipt)) {
+      receipts.emplace(record->node(), record->receipt().binding_key());
+    }
+    for (const pb::Record* record : call_.get_records(pb::Record::kExpectation)) {
+      const pb::ExpectationRecord& expectation = record->expectation();
+      const std::string& node = expectation.expected_node();
+      if (expectation.binding_key() == 0 || receipts.contains({node, expectation.binding_key()})) continue;
+      const Timestamp binding_end = expectation.range().end() == 0 ? end_.time : expectation.range().end();
+      // Media can precede its SDP and trail the end of its binding.
+      add_gap(node,
+              {std::max(window_.start, expectation.range().start() - kRetryInterval),
+               std::min(window_.end, binding_end + kTailDuration)},
+              "binding_not_delivered",
+              fmt::format("{} did not receive the call's media address from {}", node, record->node()));
+    }
+  }
+
+  void add_signaling_outage_gaps() {
+    const std::set<std::string> signaling_nodes = find_signaling_nodes();
+    for (const std::string& node : signaling_nodes) {
+      const bool may_forward = may_forward_call(node);
+      if (may_forward) add_outage_before_start(node);
+      if (may_forward || signaling_nodes.size() == 1) add_outage_during_call(node, may_forward);
+    }
+    if (call_.is_start_missed()) {
+      add_gap_on_call_nodes({window_.start - kRetryInterval, window_.start}, "start_missed",
+                            "the first INVITE of the call was not captured");
+    }
+    if (end_.is_open) {
+      add_gap_on_call_nodes({end_.time, end_.time + kInactivityTimeout}, "end_missed",
+                            "the end of the call was not captured");
+    }
+  }
+
+  void add_gap_on_call_nodes(TimeRange range, const std::string& reason, const std::string& message) {
+    for (const auto& [node, coverage] : nodes_) add_gap(node, range, reason, message);
+  }
+
+  std::vector<pb::ManifestGap> take_gaps() {
+    std::ranges::sort(gaps_, {}, [](const pb::ManifestGap& gap) {
+      return std::pair(gap.range().start(), std::string_view(gap.node()));
+    });
+    return std::move(gaps_);
+  }
+
+ private:
+  // Adds the part of `range` that no earlier gap of `node` contains.
+  void add_gap(const std::string& node, TimeRange range, const std::string& reason,
+               const std::string& message) {
+    RangeSet& existing = gap_ranges_[node];
+    append_gaps(gaps_, node, existing.get_complement(range), reason, message);
+    existing.add_range(range);
+  }
+
+  void add_uncovered_range(const std::string& node, TimeRange range) {
+    for (const pb::ManifestGap& gap : nodes_.at(node).find_gaps(range)) {
+      add_gap(node, from_proto(gap.range()), gap.reason(), gap.message());
+    }
+  }
+
+  std::set<std::string> find_signaling_nodes() const {
+    std::set<std::string> result;
+    for (const pb::Record* record : call_.get_records(pb::Record::kLegState)) result.insert(record->node());
+    for (const pb::Record* record : call_.get_records(pb::Record::kExpectation)) {
+      if (record->expectation().sees_sip()) result.insert(record->expectation().expected_node());
+    }
+    for (const auto& [node, coverage] : nodes_) {
+      if (coverage.get_sip_role() == pb::Coverage::TRANSIT) result.insert(node);
+    }
+    result.erase("");
+    return result;
+  }
+
+  bool may_forward_call(const std::string& node) const {
+    bool has_completed_setup = false;
+    for (const pb::Record* record : call_.get_records(pb::Record::kLegState)) {
+      if (record->node() != node) continue;
+      const pb::LegRecord& state = record->leg_state();
+      if (state.is_transit()) return true;
+      has_completed_setup |= state.answered_at() != 0 || state.end() != 0;
+    }
+    const pb::Coverage::SipRole role = nodes_.at(node).get_sip_role();
+    return role == pb::Coverage::UNKNOWN ? !has_completed_setup : role == pb::Coverage::TRANSIT;
+  }
+
+  // How long before the first captured packet the call can have reached `node`.
+  Duration get_lookback(const std::string& node) const {
+    if (call_.is_start_missed()) return kInactivityTimeout;
+    // A forwarding node that seems to originate a call may have missed the incoming leg.
+    const bool may_lack_parent = std::ranges::any_of(call_.get_root().states, [&](const pb::Record* record) {
+      return record->node() == node && record->leg_state().is_originated();
+    });
+    return may_lack_parent ? kRingingTimeout : kRetryInterval;
+  }
+
+  void add_outage_before_start(const std::string& node) {
+    const CallCoverage& coverage = nodes_.at(node);
+    const Duration lookback = get_lookback(node);
+    const RangeSet missing = coverage.get_signaling_ranges().get_complement(
+        {window_.start - std::max(lookback, kRingingTimeout), window_.start});
+    for (const TimeRange& outage : missing.get_ranges()) {
+      if (outage.end <= window_.start - lookback) continue;
+      const bool is_before_first_capture =
+          coverage.get_published_ranges().get_intersection({0, outage.end}).is_empty();
+      if (is_before_first_capture && outage.end < window_.start && !call_.is_start_missed()) continue;
+      add_uncovered_range(node, outage);
+      const bool is_call_incomplete = lookback > kRetryInterval;
+      const Timestamp hidden_end = is_call_incomplete ? get_hidden_end(!call_.is_answered()) : window_.start;
+      if (is_call_incomplete || outage.end == window_.start)
+        add_hidden_range(node, {outage.start, hidden_end}, true);
+    }
+  }
+
+  void add_outage_during_call(const std::string& node, bool may_forward) {
+    const RangeSet& captured = nodes_.at(node).get_signaling_ranges();
+    const bool is_answered = call_.is_answered();
+    const Timestamp signaling_end = end_.time + (is_answered ? 1 : kRetryInterval);
+    const RangeSet missing = captured.get_complement({window_.start, signaling_end});
+    if (missing.is_empty()) return;
+    const Timestamp outage_start = missing.get_ranges().front().start;
+    const bool may_continue = end_.is_open || (!is_answered && missing.get_ranges().back().end > end_.time);
+    add_hidden_range(node, {outage_start, get_hidden_end(may_continue)},
+                     may_forward && (!is_answered || outage_start <= find_answer_time()));
+  }
+
+  Timestamp get_hidden_end(bool may_continue) const {
+    return may_continue ? end_.time + kInactivityTimeout : window_.end;
+  }
+
+  Timestamp find_answer_time() const {
+    Timestamp time = 0;
+    for (const pb::Record* record : call_.get_records(pb::Record::kLegState)) {
+      time = std::max(time, record->leg_state().answered_at());
+    }
+    return time;
+  }
+
+  // A hidden binding affects the call's nodes. A hidden leg can be on any node.
+  void add_hidden_range(const std::string& failed_node, TimeRange range, bool may_hide_leg) {
+    const std::string message =
+        fmt::format("{} missed signaling, which may hide {} of this call", failed_node,
+                    may_hide_leg ? "a whole leg or a media address" : "a media address");
+    add_gap_on_call_nodes(range, "signaling_outage", message);
+    if (!may_hide_leg) return;
+    for (const auto& [node, history] : table_) {
+      if (history.membership.overlaps(window_)) add_gap(node, range, "signaling_outage", message);
+    }
+  }
+
+  const Call& call_;
+  const CallEnd& end_;
+  const CoverageTable& table_;
+  TimeRange window_;
+  std::map<std::string, CallCoverage> nodes_;
+  std::map<std::string, RangeSet> gap_ranges_;
+  std::vector<pb::ManifestGap> gaps_;
+};
+
+}  // namespace
+
+std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end,
+                                            const CoverageTable& coverage) {
+  GapFinder finder(call, end, coverage, {call.get_start(), end.time + kTailDuration});
+  finder.add_reported_gaps();
+  finder.add_coverage_gaps();
+  finder.add_binding_gaps();
+  finder.add_signaling_outage_gaps();
+  return finder.take_gaps();
+}
+
+std::vector<pb::ManifestGap> find_input_gaps(const Call& call, const CallEnd& end,
+                                             const CoverageTable& coverage, TimeRange input_range) {
+  GapFinder finder(
+      call, end, coverage,
+      {std::max(call.get_start(), input_range.start), std::min(end.time + kTailDuration, input_range.end)});
+  finder.add_reported_gaps();
+  finder.add_coverage_gaps();
+  finder.add_binding_gaps();
+  if (call.is_start_missed()) {
+    finder.add_gap_on_call_nodes(
+        {input_range.start - kInactivityTimeout, call.get_start()}, "start_of_input",
+        "the call is cut off by the start of the input: its first INVITE is missing");
+  }
+  if (end.is_open) {
+    finder.add_gap_on_call_nodes({input_range.end, input_range.end + kInactivityTimeout}, "end_of_input",
+                                 "the call is cut off by the end of the input");
+  }
+  return finder.take_gaps();
+}
+
+}  // namespace callcap

@@ -1,0 +1,173 @@
+#include "manifest/manifest.h"
+
+#include <fmt/format.h>
+
+#include "findings/findings.h"
+#include "manifest/gaps.h"
+#include "manifest/manifest_id.h"
+#include "manifest/merged_leg.h"
+#include "manifest/timeouts.h"
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+// Slice, node, leg, incarnation and track key.
+using TrackId = std::tuple<int64_t, std::string_view, LegId, uint64_t, uint32_t>;
+
+struct TrackSource {
+  uint32_t packet_count = 0;
+  const pb::Record* record = nullptr;
+};
+
+std::map<TrackId, TrackSource> select_tracks(const Call& call) {
+  std::map<TrackId, TrackSource> tracks;
+  for (const pb::Record* record : call.get_records(pb::Record::kFragment)) {
+    const pb::FragmentRecord& fragment = record->fragment();
+    const int track_count = std::min(fragment.track_keys_size(), fragment.track_packet_counts_size());
+    for (int index = 0; index < track_count; ++index) {
+      TrackSource& source = tracks[{fragment.slice(), record->node(), from_proto(record->leg()),
+                                    fragment.incarnation(), fragment.track_keys(index)}];
+      const uint32_t packet_count = fragment.track_packet_counts(index);
+      if (!source.record || std::pair(packet_count, fragment.is_kept()) >
+                                std::pair(source.packet_count, source.record->fragment().is_kept())) {
+        source = {packet_count, record};
+      }
+    }
+  }
+  return tracks;
+}
+
+std::string compute_revision(const pb::Manifest& manifest, const std::map<TrackId, TrackSource>& tracks) {
+  uint64_t hash = hash_text(manifest.id());
+  for (const pb::ManifestLeg& leg : manifest.legs()) hash = hash_text(leg.state().call_id(), hash);
+  for (const pb::ManifestGap& gap : manifest.gaps()) hash = hash_text(gap.SerializeAsString(), hash);
+  for (const auto& [id, source] : tracks) {
+    const auto& [slice, node, leg, incarnation, key] = id;
+    hash = hash_text(node, hash);
+    for (const uint64_t value : {static_cast<uint64_t>(slice), leg.tag_hash, incarnation,
+                                 uint64_t{key} << 32 | source.packet_count}) {
+      hash = hash_integer(value, hash);
+    }
+  }
+  return fmt::format("{:016x}", hash);
+}
+
+// A recovered log can publish a stream again with a longer range. The longest counts.
+void add_streams(const Call& call, pb::Manifest& manifest) {
+  const auto get_identity = [](const pb::Record* record) {
+    const pb::StreamRecord& stream = record->stream();
+    return std::tuple_cat(std::tuple(stream.range().start(), stream.direction(), stream.ssrc()),
+                          std::tie(record->node(), stream.interface(), stream.source(), stream.destination(),
+                                   stream.protocol()));
+  };
+  std::vector<const pb::Record*> streams = call.get_records(pb::Record::kStream);
+  std::ranges::sort(streams, {}, [&](const pb::Record* record) {
+    return std::pair(get_identity(record), ~record->stream().packet_count());
+  });
+  streams.erase(std::ranges::unique(streams, {}, get_identity).begin(), streams.end());
+  for (const pb::Record* record : streams) *manifest.add_streams() = *record;
+}
+
+void add_related_calls(const Call& call, pb::Manifest& manifest) {
+  std::set<LegId> listed;
+  for (const CallLeg& leg : call.legs) listed.insert(leg.id);
+  for (const pb::Record* record : call.get_records(pb::Record::kLink)) {
+    if (!listed.insert(from_proto(record->link().other())).second) continue;
+    pb::LinkRecord& related = *manifest.add_related_calls();
+    related = record->link();
+    related.set_relation(pb::LinkRecord::RELATED);
+  }
+}
+
+pb::Manifest describe_call(const Call& call, const CallEnd& end) {
+  pb::Manifest manifest;
+  manifest.set_id(format_manifest_id({call.get_root().start, call.get_root().id}));
+  manifest.set_start(call.get_root().start);
+  if (!end.is_open) {
+    manifest.set_end(end.time);
+    manifest.set_end_reason(end.reason);
+  }
+  for (const CallLeg& leg : call.legs) *manifest.add_legs() = merge_leg(call, leg);
+  add_related_calls(call, manifest);
+  return manifest;
+}
+
+pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const CoverageTable& coverage,
+                                   std::vector<pb::ManifestGap> gaps, Timestamp sealed_at) {
+  pb::Manifest manifest = describe_call(call, end);
+  manifest.set_state(pb::Manifest::SEALED);
+  manifest.set_sealed_at(sealed_at);
+  manifest.set_end(end.time);
+  manifest.set_end_reason(end.reason);
+  for (pb::ManifestGap& gap : gaps) *manifest.add_gaps() = std::move(gap);
+  add_streams(call, manifest);
+  for (const pb::Record* record : call.get_records(pb::Record::kEvent)) *manifest.add_events() = *record;
+
+  const std::map<TrackId, TrackSource> tracks = select_tracks(call);
+  std::set<const pb::Record*> listed;
+  for (const auto& [id, source] : tracks) {
+    manifest.set_packet_count(manifest.packet_count() + source.packet_count);
+    if (listed.insert(source.record).second) *manifest.add_fragments() = *source.record;
+  }
+  manifest.set_revision(compute_revision(manifest, tracks));
+
+  for (const std::string& node : call.get_nodes()) {
+    if (const auto offset =
+            CallCoverage(coverage, node, kMaxTimestamp, 0).get_clock_offset(call.get_start())) {
+      pb::ClockOffset& entry = *manifest.add_clock_offsets();
+      entry.set_node(node);
+      entry.set_offset(*offset);
+    }
+  }
+  add_findings(manifest);
+  return manifest;
+}
+
+}  // namespace
+
+bool is_fully_published(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
+  return std::ranges::all_of(call.get_nodes(), [&](const std::string& node) {
+    return CallCoverage(coverage, node, 0, call.get_shards()).get_published_until() >=
+           end.time + kTailDuration;
+  });
+}
+
+Timestamp find_seal_time(const Call& call) {
+  Timestamp time = kMaxTimestamp;
+  for (const pb::Record* record : call.get_records(pb::Record::kSeal)) {
+    if (!record->seal().is_shed()) time = std::min(time, record->seal().sealed_at());
+  }
+  return time == kMaxTimestamp ? 0 : time;
+}
+
+pb::Manifest build_manifest(const Call& call, const CallEnd& end, const CoverageTable& coverage,
+                            Timestamp sealed_at) {
+  if (sealed_at != 0)
+    return build_sealed_manifest(call, end, coverage, find_live_gaps(call, end, coverage), sealed_at);
+  pb::Manifest manifest = describe_call(call, end);
+  if (const auto shed = call.get_records(pb::Record::kShed); !shed.empty()) {
+    manifest.set_state(pb::Manifest::NOT_CAPTURED);
+    *manifest.mutable_shed() = **std::ranges::min_element(shed, {}, &pb::Record::time);
+  }
+  return manifest;
+}
+
+std::vector<pb::Manifest> build_input_manifests(std::span<const pb::Record> records,
+                                                const CoverageTable& coverage, TimeRange input_range) {
+  std::vector<const pb::Record*> pointers;
+  pointers.reserve(records.size());
+  for (const pb::Record& record : records) pointers.push_back(&record);
+  std::vector<pb::Manifest> manifests;
+  for (const Call& call : assemble_calls(std::move(pointers))) {
+    CallEnd end = find_call_end(call, coverage);
+    if (end.is_open) end.reason = "end_of_input";
+    end.time = std::min(end.time, input_range.end);
+    manifests.push_back(build_sealed_manifest(call, end, coverage,
+                                              find_input_gaps(call, end, coverage, input_range),
+                                              std::min(end.time + kTailDuration, input_range.end)));
+  }
+  return manifests;
+}
+
+}  // namespace callcap

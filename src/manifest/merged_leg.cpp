@@ -1,0 +1,88 @@
+#include "manifest/merged_leg.h"
+
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+// Both ends of a hop report its attempts. The node that saw more of them counts.
+void merge_attempts(const CallLeg& leg, pb::LegRecord& merged) {
+  using AttemptsByHop =
+      std::map<std::pair<std::string_view, std::string_view>, std::vector<const pb::Attempt*>>;
+  const auto get_completeness = [](const std::vector<const pb::Attempt*>& attempts) {
+    return std::pair(attempts.size(), !attempts.empty() && attempts.back()->end() != 0);
+  };
+  AttemptsByHop selected;
+  for (const pb::Record* record : leg.states) {
+    AttemptsByHop reported;
+    for (const pb::Attempt& attempt : record->leg_state().attempts()) {
+      reported[{attempt.source(), attempt.destination()}].push_back(&attempt);
+    }
+    for (auto& [hop, attempts] : reported) {
+      if (get_completeness(attempts) > get_completeness(selected[hop])) selected[hop] = std::move(attempts);
+    }
+  }
+  std::vector<const pb::Attempt*> sorted;
+  for (const auto& [hop, attempts] : selected) sorted.insert(sorted.end(), attempts.begin(), attempts.end());
+  std::ranges::sort(sorted, {}, &pb::Attempt::start);
+  merged.clear_attempts();
+  for (const pb::Attempt* attempt : sorted) *merged.add_attempts() = *attempt;
+}
+
+// The node nearest to the caller takes precedence.
+pb::LegRecord merge_states(const CallLeg& leg) {
+  const auto first = std::ranges::min_element(
+      leg.states, {}, [](const pb::Record* record) { return record->leg_state().is_start_missed(); });
+  pb::LegRecord merged = (*first)->leg_state();
+  const bool has_final_status = merged.final_status() != 0;
+  RangeSet holds;
+  for (const pb::Record* record : leg.states) {
+    const pb::LegRecord& state = record->leg_state();
+    if (merged.answered_at() == 0 &&
+        (state.answered_at() != 0 || (!has_final_status && state.final_status() != 0))) {
+      merged.set_answered_at(state.answered_at());
+      merged.set_final_status(state.final_status());
+    }
+    if (merged.end() == 0) merged.set_end_reason(state.end_reason());
+    merged.set_end(std::max(merged.end(), state.end()));
+    merged.set_is_transit(merged.is_transit() || state.is_transit());
+    for (const pb::TimeRange& hold : state.holds()) {
+      holds.add_range({hold.start(), hold.end() == 0 ? kMaxTimestamp : hold.end()});
+    }
+  }
+  merged.clear_holds();
+  for (const TimeRange& hold : holds.get_ranges()) {
+    *merged.add_holds() =
+        to_proto(TimeRange{hold.start, hold.end == kMaxTimestamp ? merged.end() : hold.end});
+  }
+  merge_attempts(leg, merged);
+  return merged;
+}
+
+}  // namespace
+
+pb::ManifestLeg merge_leg(const Call& call, const CallLeg& leg) {
+  pb::ManifestLeg result;
+  *result.mutable_id() = to_proto(leg.id);
+  pb::LegRecord& state = *result.mutable_state();
+  if (!leg.states.empty()) state = merge_states(leg);
+  state.set_call_id(leg.call_id);
+  state.set_start(leg.start);
+
+  std::set<std::string> nodes;
+  for (const pb::Record* record : leg.records) {
+    if (record->has_leg_state() || record->has_fragment() || record->has_shed()) nodes.insert(record->node());
+    if (record->has_shed() && leg.states.empty()) {
+      state.set_from_number(record->shed().from_number());
+      state.set_to_number(record->shed().to_number());
+    }
+  }
+  result.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  if (leg.parent) {
+    result.set_parent_call_id(std::ranges::find(call.legs, *leg.parent, &CallLeg::id)->call_id);
+    result.set_evidence(leg.parent_evidence);
+  }
+  return result;
+}
+
+}  // namespace callcap
