@@ -181,8 +181,9 @@ TEST(StoreRepairTest, SurvivesPowerLossAtAnyStepOfRepair) {
     const uint64_t& rebuild_count = cluster.get_links().request_counts["repair.rebuild_chunk"];
     for (int crash = 0; crash < 4; ++crash) {
       const uint64_t previous_count = rebuild_count;
-      const bool has_started =
-          cluster.run_until([&] { return rebuild_count > previous_count; }, kRepairDuration);
+      // The waits must total less than kRetention.
+      const Duration timeout = crash == 0 ? kRepairDuration : 100 * kSecond;
+      const bool has_started = cluster.run_until([&] { return rebuild_count > previous_count; }, timeout);
       ASSERT_TRUE(has_started || crash > 0);
       cluster.run_for(cluster.generate_uniform(0, 15 * kMillisecond));
       SimulatedNode& node = cluster.get_store(cluster.generate_uniform(1, 6));
