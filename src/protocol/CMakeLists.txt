@@ -1,0 +1,1 @@
+callcap_add_module(protocol DEPENDS callcap_base)

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/leg_id.h"
+#include "proto/records.pb.h"
+#include "protocol/captured_packet.h"
+#include "protocol/sdp.h"
+
+namespace callcap {
+
+enum class DialogRole : uint8_t { kCaller, kCallee };
+
+// Legs with the same root belong to one call. The root changes when the node learns of an ancestor.
+struct LegIdentity {
+  LegId leg;
+  LegId root;
+  bool is_shed = false;
+
+  void serialize(auto& archive) { archive(leg, root, is_shed); }
+};
+
+// A leg holds `local` during `range`, and exchanges media with `peer` if its port is not 0. Each node that
+// sees the signaling contributes its own bindings, so several may say the same.
+struct Binding {
+  uint64_t id = 0;  // Unique on this node. Only `identity`, `range.end` and `call_start` ever change.
+  LegIdentity identity;
+  Endpoint local;  // An advertised address is replaced by its local address.
+  Endpoint local_rtcp;
+  Endpoint peer;  // As in the SDP.
+  Endpoint peer_rtcp;
+  IpAddress signaling_address;   // The source of the peer's SIP messages, or unspecified.
+  TimeRange range;               // The end is kMaxTimestamp while the binding is open.
+  Timestamp call_start = 0;      // No media of the call precedes it, unless `is_start_missed`.
+  bool is_start_missed = false;  // The roles of caller and callee may then be reversed.
+  DialogRole peer_role = DialogRole::kCaller;
+  std::string sender;      // The node that saw the signaling, or empty for this node.
+  std::string media_type;  // Empty for audio.
+  std::string rtp_maps;    // For parse_rtp_maps.
+
+  void serialize(auto& archive) {
+    archive(id, identity, local, local_rtcp, peer, peer_rtcp, signaling_address, range, call_start,
+            is_start_missed, peer_role, sender, media_type, rtp_maps);
+  }
+};
+
+// A SIP, relay control or HEP packet of an admitted leg, or an ICMP error that quotes one.
+struct AssignedPacket {
+  LegIdentity identity;
+  CapturedPacket packet;
+  std::string_view comment;  // Static text. Not empty if the frame differs from the captured one.
+};
+
+// A fragmented UDP datagram that is not signaling.
+struct MediaDatagram {
+  // The reassembled frame, with the link type of `fragments`. It is truncated if fragments are missing.
+  Bytes frame;
+  std::vector<CapturedPacket> fragments;
+};
+
+struct PeerItem {
+  std::string destination;
+  std::string item;         // An element of PeerUpdate.signaling.
+  bool is_binding = false;  // The destination needs this node's watermarks.
+};
+
+struct TrackerOutput {
+  // Reassembly delays a packet by up to kReassemblyTimeout. Only a TCP segment that waits for a
+  // retransmission takes longer.
+  std::vector<AssignedPacket> packets;
+  std::vector<MediaDatagram> media_datagrams;
+  std::vector<Binding> bindings;  // Each is new or replaces the one with its id.
+  // Legs whose root changed or that were shed. It applies to their earlier packets too.
+  std::vector<LegIdentity> identity_changes;
+  std::vector<PeerItem> peer_items;
+  std::vector<pb::Record> records;
+  std::vector<pb::Loss> losses;  // Signaling of unknown calls that exceeded a limit.
+};
+
+}  // namespace callcap
