@@ -5,6 +5,7 @@
 
 #include "base/packet_source.h"
 #include "cluster/node_context.h"
+#include "sniffer/publisher_factory.h"
 #include "store/store_client.h"
 
 namespace callcap {
@@ -30,6 +31,7 @@ struct SnifferOptions {
 
 // Captures from `source`, logs, stores and publishes. `source` and `store` must outlive the role.
 std::unique_ptr<Role> make_sniffer_role(NodeContext& context, SnifferOptions options, PacketSource& source,
-                                        StoreClient& store);
+                                        StoreClient& store,
+                                        PublisherFactory publisher_factory = make_publisher);
 
 }  // namespace callcap

@@ -1,0 +1,1 @@
+callcap_add_module(sniffer DEPENDS callcap_cluster callcap_correlate callcap_index TEST_DEPENDS callcap_simulator)

@@ -1,0 +1,93 @@
+#include "sniffer/admission.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "fragment/fragment.h"
+
+namespace callcap {
+namespace {
+
+// Load is averaged over one slice, because emitting and storing a slice is a burst of work.
+constexpr size_t kWindowSampleCount = kSliceDuration / AdmissionController::kSampleInterval + 1;
+// The rings count as full only if they stay full for this many samples, so that a stall sheds nothing.
+constexpr size_t kRingSampleCount = 15;
+constexpr double kRingFillLimit = 0.7;
+constexpr double kCaptureThreadLimit = 0.95;
+constexpr double kDeferredRangeLimit = 4;
+// With less lag the log does not grow, so shedding would free no disk space.
+constexpr Duration kGrowingLogLag = 30 * kSecond;
+
+// The level falls from 1 to 0 as the utilization rises from this value to 1.
+constexpr double kSheddingThreshold = 0.8;
+constexpr double kLevelStepCount = 64;
+// Above this utilization, the cost per call is known well enough to limit a burst of new calls.
+constexpr double kCallLimitThreshold = 0.5;
+constexpr double kCallLimitSlack = 16;
+
+}  // namespace
+
+Admission AdmissionController::update_admission(const LoadSample& sample) {
+  samples_.push_back(sample);
+  if (samples_.size() > kWindowSampleCount) samples_.pop_front();
+
+  Admission admission;
+  if (options_.max_concurrent_calls) {
+    admission = {.call_limit = *options_.max_concurrent_calls, .reason = "call_limit"};
+  }
+  const Utilization load = get_load_utilization();
+  if (load.value > kCallLimitThreshold) {
+    double call_count_sum = 0;
+    for (const LoadSample& past : samples_) call_count_sum += past.active_call_count;
+    const auto capacity =
+        static_cast<uint64_t>(call_count_sum / samples_.size() / load.value + kCallLimitSlack);
+    if (capacity < admission.call_limit) admission = {.call_limit = capacity, .reason = load.reason};
+  }
+  const Utilization highest = std::max(load, get_backlog_utilization());
+  if (highest.value > kSheddingThreshold) {
+    const double level = std::max(0.0, (1 - highest.value) / (1 - kSheddingThreshold));
+    admission.level = std::floor(level * kLevelStepCount) / kLevelStepCount;
+    admission.reason = highest.reason;
+  }
+  return admission;
+}
+
+AdmissionController::Utilization AdmissionController::get_load_utilization() const {
+  const LoadSample& first = samples_.front();
+  const LoadSample& last = samples_.back();
+  // While the sniffer catches up after a stall, the capture time advances faster than the clock.
+  const double duration =
+      std::max({last.time - first.time, last.capture_time - first.capture_time, kSliceDuration});
+  const double cores = (last.process_cpu_time - first.process_cpu_time) / duration;
+  const double observation_rate = (last.observation_count - first.observation_count) / duration * kSecond;
+  return std::max<Utilization>(
+      {{options_.cpu_budget ? cores / *options_.cpu_budget : 0, "cpu_budget"},
+       {options_.max_observation_rate ? observation_rate / *options_.max_observation_rate : 0,
+        "observation_rate"},
+       {(last.capture_busy_time - first.capture_busy_time) / duration / kCaptureThreadLimit,
+        "capture_thread"},
+       {static_cast<double>(
+            std::ranges::max(samples_, {}, &LoadSample::engine_memory_size).engine_memory_size) /
+            MemoryLimits(options_.memory_budget).engine,
+        "memory_budget"}});
+}
+
+AdmissionController::Utilization AdmissionController::get_backlog_utilization() const {
+  const LoadSample& last = samples_.back();
+  const double sustained_ring_fill =
+      samples_.size() < kRingSampleCount
+          ? 0
+          : std::ranges::min_element(samples_.end() - kRingSampleCount, samples_.end(), {},
+                                     &LoadSample::ring_fill)
+                ->ring_fill;
+  const double log_size = last.log_size;
+  return std::max<Utilization>(
+      {{last.is_storage_full ? 1.0 : 0.0, "storage_full"},
+       {sustained_ring_fill / kRingFillLimit, "ring_fill"},
+       {log_size / options_.disk_budget, "disk_budget"},
+       {last.publish_lag > kGrowingLogLag ? log_size / (log_size + last.free_disk_size + 1) : 0,
+        "disk_space"},
+       {last.deferred_range_count / kDeferredRangeLimit, "log_backlog"}});
+}
+
+}  // namespace callcap

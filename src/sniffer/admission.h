@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+
+#include "sniffer/sniffer_role.h"
+
+namespace callcap {
+
+// The arguments of Engine::set_admission.
+struct Admission {
+  double level = 1;
+  uint64_t call_limit = std::numeric_limits<uint64_t>::max();
+  std::string reason;
+
+  bool operator==(const Admission&) const = default;
+};
+
+// The shares of SnifferOptions::memory_budget.
+struct MemoryLimits {
+  explicit MemoryLimits(uint64_t memory_budget)
+      : engine(memory_budget / 2), unstored_fragments(memory_budget / 4), log_backlog(memory_budget / 16) {}
+
+  size_t engine;
+  size_t unstored_fragments;
+  size_t log_backlog;
+};
+
+struct LoadSample {
+  Timestamp time = 0;  // Monotonic.
+  // Counters.
+  Timestamp capture_time = 0;  // The time up to which the rings were read.
+  Duration process_cpu_time = 0;
+  Duration capture_busy_time = 0;
+  uint64_t observation_count = 0;
+  // Gauges.
+  uint64_t active_call_count = 0;
+  double ring_fill = 0;
+  uint64_t engine_memory_size = 0;
+  uint64_t log_size = 0;
+  uint64_t free_disk_size = 0;
+  Duration publish_lag = 0;
+  size_t deferred_range_count = 0;
+  bool is_storage_full = false;
+};
+
+// Derives the admission of new calls from the node's load, as docs/overload.md describes. No I/O or clock.
+class AdmissionController {
+ public:
+  static constexpr Duration kSampleInterval = 100 * kMillisecond;
+
+  explicit AdmissionController(SnifferOptions options) : options_(std::move(options)) {}
+
+  // Call it every kSampleInterval.
+  Admission update_admission(const LoadSample& sample);
+
+ private:
+  // The use of a resource as a share of its limit.
+  struct Utilization {
+    double value = 0;
+    const char* reason = "";
+
+    bool operator<(const Utilization& other) const { return value < other.value; }
+  };
+
+  // Resources whose use is proportional to the number of admitted calls.
+  Utilization get_load_utilization() const;
+  Utilization get_backlog_utilization() const;
+
+  const SnifferOptions options_;
+  std::deque<LoadSample> samples_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,214 @@
+#include "sniffer/capture_loop.h"
+
+#include <spdlog/spdlog.h>
+
+namespace callcap {
+namespace {
+
+constexpr Duration kPollInterval = 20 * kMillisecond;
+// A longer poll is a stall of the process, not load.
+constexpr Duration kMaxCountedPollTime = 500 * kMillisecond;
+
+// A batch is committed when its local write finishes. If the disk stalls, it is committed after a timeout,
+// which is short if the rings are filling, and the mirror holds the only durable copy.
+constexpr Duration kCommitTimeout = 2 * kSecond;
+constexpr Duration kUrgentCommitTimeout = 250 * kMillisecond;
+constexpr double kUrgentRingFill = 0.25;
+
+// A file ends with the first slice at which it is this many times larger than its checkpoint, or this old.
+// That bounds both the cost of checkpoints and the replay before a restarted sniffer reads its rings.
+constexpr uint64_t kFileToCheckpointRatio = 4;
+constexpr uint64_t kMinFileSize = uint64_t{4} << 20;
+constexpr Duration kMaxFileDuration = 30 * kSecond;
+
+// Admitted calls may grow the log by this factor beyond the disk budget before files are discarded.
+constexpr double kDiskBudgetHeadroom = 1.25;
+constexpr Duration kDiskSpaceInterval = 5 * kSecond;
+constexpr Duration kReportedPublishLag = 30 * kSecond;
+
+double to_seconds(Duration duration) { return static_cast<double>(duration) / kSecond; }
+
+}  // namespace
+
+CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, PacketSource& source,
+                         StoreClient& store, Publisher& publisher, PeerInbox& inbox, RecoveredLog log,
+                         Timestamp start_time)
+    : context_(context),
+      options_(options),
+      store_(store),
+      inbox_(inbox),
+      outbox_(context),
+      log_(context.loop, context.disk, log.engine.get_incarnation(), log.file_sizes,
+           MemoryLimits(options.memory_budget).log_backlog),
+      mirror_(context, log_),
+      publisher_(context, store, publisher, log_, mirror_, log.published, log.live_start,
+                 MemoryLimits(options.memory_budget).unstored_fragments),
+      first_checkpoint_(log.file_sizes.empty() ? std::optional(log.engine.save_checkpoint()) : std::nullopt),
+      capture_(source, context.clock, std::move(log.engine), start_time, options.batch_interval),
+      admission_controller_(options),
+      published_(log.published) {
+  outbox_.send_updates(std::move(log.peer_updates));
+  for (BatchOutput& output : log.outputs) publisher_.submit_output(std::move(output));
+}
+
+Task<> CaptureLoop::run_capture() {
+  EventLoop& loop = context_.loop;
+  loop.spawn_task(monitor_disk_space());
+  if (first_checkpoint_) co_await start_file(*std::exchange(first_checkpoint_, std::nullopt));
+  while (true) {
+    const CaptureInput input = prepare_input();
+    CaptureResult result = co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
+      const Timestamp start = loop.get_monotonic_time();
+      CaptureResult polled = capture_.poll_source(input);
+      polled.busy_time = loop.get_monotonic_time() - start;
+      return polled;
+    });
+    load_.capture_time = result.time;
+    load_.capture_busy_time += std::min(result.busy_time, kMaxCountedPollTime);
+    load_.ring_fill = result.ring_fill;
+    statistics_ = result.statistics;
+    dropped_packet_count_ += result.dropped_packet_count;
+    outbox_.send_updates(
+        make_queued_updates(std::move(result.peer_updates), result.batch_sequence, result.time));
+    if (result.batch) co_await append_batch(*std::move(result.batch));
+
+    const Duration delay =
+        input.now + std::min(kPollInterval, options_.batch_interval) - loop.get_monotonic_time();
+    if (!result.has_backlog && delay > 0) co_await sleep_for(loop, delay);
+  }
+}
+
+CaptureInput CaptureLoop::prepare_input() {
+  const Timestamp now = context_.loop.get_monotonic_time();
+  CaptureInput input{.now = now,
+                     .admission = update_admission(now),
+                     .peer_updates = inbox_.take_updates(),
+                     .committed_position = commit_batches(now),
+                     .is_checkpoint_due = is_checkpoint_due()};
+  if (auto topology = context_.membership.get_view()->get_topology(); topology != topology_) {
+    input.topology = topology_ = std::move(topology);
+  }
+  return input;
+}
+
+// Returns the ring position of the last batch that it committed.
+std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
+  const Duration timeout = load_.ring_fill > kUrgentRingFill ? kUrgentCommitTimeout : kCommitTimeout;
+  std::optional<std::string> position;
+  for (; !uncommitted_.empty(); uncommitted_.pop_front()) {
+    UncommittedBatch& batch = uncommitted_.front();
+    if (!batch.local_write.is_ready() && now < batch.appended_at + timeout) break;
+    position = std::move(batch.ring_position);
+    inbox_.commit_updates(batch.peer_update_count);
+    publisher_.submit_output(std::move(batch.output));
+  }
+  return position;
+}
+
+// Returns the admission if it has changed.
+std::optional<Admission> CaptureLoop::update_admission(Timestamp now) {
+  const bool has_polled = load_.capture_time != 0;
+  if (!has_polled || (admission_ && now < load_.time + AdmissionController::kSampleInterval))
+    return std::nullopt;
+  load_.time = now;
+  if (options_.cpu_budget) load_.process_cpu_time = options_.get_process_cpu_time();
+  load_.observation_count = statistics_.observation_count;
+  load_.active_call_count = statistics_.active_call_count;
+  load_.engine_memory_size = statistics_.buffered_byte_count;
+  load_.log_size = log_.get_size();
+  load_.publish_lag = load_.capture_time - published_.time;
+  load_.deferred_range_count = publisher_.get_deferred_range_count();
+  load_.is_storage_full = store_.is_storage_full();
+  const Admission admission = admission_controller_.update_admission(load_);
+  return std::exchange(admission_, admission) == admission ? std::nullopt : admission_;
+}
+
+bool CaptureLoop::is_checkpoint_due() const {
+  const auto& [file_slice, file] = *log_.get_files().rbegin();
+  const Timestamp slice_end = get_slice_start(get_slice(load_.capture_time) + 1);
+  return file.has_failed || file.size >= std::max(kMinFileSize, kFileToCheckpointRatio * checkpoint_size_) ||
+         slice_end - get_slice_start(file_slice) >= kMaxFileDuration;
+}
+
+Task<> CaptureLoop::append_batch(CapturedBatch batch) {
+  // Files are removed after a batch that records the progress, so that a restart does not look for them.
+  published_ = publisher_.poll_progress();
+  const Future<Status> local_write = co_await write_batch(batch.metadata, batch.payload_pieces);
+  log_.remove_files(published_.time, options_.disk_budget * kDiskBudgetHeadroom);
+  uncommitted_.push_back({local_write, context_.loop.get_monotonic_time(), batch.metadata.ring_position(),
+                          batch.peer_update_count, std::move(batch.output)});
+  if (batch.checkpoint) co_await start_file(*std::move(batch.checkpoint));
+}
+
+Task<> CaptureLoop::start_file(LogBatch checkpoint) {
+  outbox_.save_updates(*checkpoint.metadata.mutable_checkpoint());
+  log_.start_file(get_slice(checkpoint.metadata.end_time()));
+  co_await write_batch(checkpoint.metadata, {&checkpoint.payload, 1});
+  checkpoint_size_ = log_.get_files().rbegin()->second.size;
+}
+
+// Completes `metadata`, starts the local and the mirror write, and returns the result of the local one.
+Task<Future<Status>> CaptureLoop::write_batch(pb::BatchMetadata& metadata,
+                                              std::span<const SharedBytes> payload_pieces) {
+  *metadata.mutable_published() = to_proto(published_);
+  outbox_.save_cursors(metadata);
+  SharedBytes bytes = co_await run_in_worker(context_.loop, WorkerPool::kCapture,
+                                             [&] { return encode_batch(metadata, payload_pieces); });
+  written_size_ += bytes.size();
+  const LocalLog::PendingWrite write = log_.append_batch(std::move(bytes));
+  mirror_.send_chunk(write.chunk, published_);
+  co_return write.result;
+}
+
+Task<> CaptureLoop::monitor_disk_space() {
+  while (true) {
+    const StatusOr<DiskSpace> space = co_await run_in_worker(context_.loop, WorkerPool::kDisk,
+                                                             [this] { return context_.disk.get_space(); });
+    if (space.ok()) load_.free_disk_size = space->free_bytes;
+    co_await sleep_for(context_.loop, kDiskSpaceInterval);
+  }
+}
+
+void CaptureLoop::report_status(pb::NodeStatus& status) const {
+  report_metrics(status);
+  mirror_.report_status(status);
+  if (!log_.get_write_status().ok()) {
+    status.add_problems("cannot write the capture log: " + get_message(log_.get_write_status()));
+  }
+  if (load_.publish_lag > kReportedPublishLag) {
+    status.add_problems(
+        fmt::format("packets since {} are not yet stored and indexed", format_time(published_.time)));
+  }
+  if (admission_ && (admission_->level < 1 || statistics_.active_call_count >= admission_->call_limit)) {
+    status.add_problems("shedding new calls: " + admission_->reason);
+  }
+}
+
+void CaptureLoop::report_metrics(pb::NodeStatus& status) const {
+  const auto add = [&](const char* name, const char* help, double value) {
+    add_metric(status, fmt::format("sniffer_{}", name), help, value);
+  };
+  add("observations_total", "Packets read from the rings.", statistics_.observation_count);
+  add("observed_bytes_total", "Bytes of the packets read from the rings.", statistics_.observed_byte_count);
+  add("dropped_packets_total", "Packets that did not fit in the rings.", dropped_packet_count_);
+  add("malformed_packets_total", "Packets that could not be parsed.", statistics_.malformed_packet_count);
+  add("discarded_packets_total", "Packets that belong to no call.", statistics_.discarded_packet_count);
+  add("ambiguous_packets_total", "Packets withheld as undecidable.", statistics_.ambiguous_packet_count);
+  add("admitted_calls_total", "Calls admitted for capture.", statistics_.admitted_call_count);
+  add("shed_calls_total", "Calls marked as not captured.", statistics_.shed_call_count);
+  add("active_calls", "Admitted calls in progress.", statistics_.active_call_count);
+  add("active_streams", "Media streams in progress.", statistics_.active_stream_count);
+  add("admission_level", "Share of new calls that is admitted.", admission_ ? admission_->level : 1);
+  add("ring_fill", "Unreleased share of the fuller of the signaling and media rings.", load_.ring_fill);
+  add("buffered_bytes", "Packet bytes that wait for the end of their slice.",
+      statistics_.buffered_byte_count);
+  add("unstored_bytes", "Fragment bytes that wait for a store node.", publisher_.get_unstored_size());
+  add("log_bytes", "Size of the retained capture log.", log_.get_size());
+  add("log_backlog_bytes", "Capture log bytes that wait for the local disk.", log_.get_backlog_size());
+  add("log_written_bytes_total", "Bytes appended to the capture log.", written_size_);
+  add("peer_backlog_bytes", "Peer updates that are not yet acknowledged.", outbox_.get_backlog_size());
+  add("publish_lag_seconds", "Age of the end of the coverage that the index has acknowledged.",
+      to_seconds(context_.clock.get_time() - published_.time));
+}
+
+}  // namespace callcap

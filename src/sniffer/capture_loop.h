@@ -1,0 +1,68 @@
+#pragma once
+
+#include "sniffer/live_capture.h"
+#include "sniffer/log_publisher.h"
+#include "sniffer/log_recovery.h"
+#include "sniffer/peer_inbox.h"
+#include "sniffer/peer_outbox.h"
+
+namespace callcap {
+
+// Runs one capture log: polls on the capture thread, and passes each batch to the local disk, the mirror and,
+// once it is committed, the stores and the index. It waits for none of them. Used on the event loop only, and
+// destroyed after the loop has stopped.
+class CaptureLoop {
+ public:
+  // Observations before the monotonic `start_time` are ignored.
+  CaptureLoop(NodeContext& context, const SnifferOptions& options, PacketSource& source, StoreClient& store,
+              Publisher& publisher, PeerInbox& inbox, RecoveredLog log, Timestamp start_time);
+
+  Task<> run_capture();
+
+  const MirrorSender& get_mirror() const { return mirror_; }
+  void report_status(pb::NodeStatus& status) const;
+
+ private:
+  // Committing a batch releases its ring space, acknowledges its peer updates and submits its output.
+  struct UncommittedBatch {
+    Future<Status> local_write;
+    Timestamp appended_at = 0;  // Monotonic.
+    std::string ring_position;
+    size_t peer_update_count = 0;
+    BatchOutput output;
+  };
+
+  CaptureInput prepare_input();
+  std::optional<std::string> commit_batches(Timestamp now);
+  std::optional<Admission> update_admission(Timestamp now);
+  bool is_checkpoint_due() const;
+  Task<> append_batch(CapturedBatch batch);
+  Task<> start_file(LogBatch checkpoint);
+  Task<Future<Status>> write_batch(pb::BatchMetadata& metadata, std::span<const SharedBytes> payload_pieces);
+  Task<> monitor_disk_space();
+  void report_metrics(pb::NodeStatus& status) const;
+
+  NodeContext& context_;
+  const SnifferOptions& options_;
+  StoreClient& store_;
+  PeerInbox& inbox_;
+  PeerOutbox outbox_;
+  LocalLog log_;
+  MirrorSender mirror_;
+  LogPublisher publisher_;
+  std::optional<LogBatch> first_checkpoint_;  // Of a new log, until it is written.
+  LiveCapture capture_;                       // Used by the capture job only.
+  AdmissionController admission_controller_;
+
+  std::shared_ptr<const Topology> topology_;
+  std::deque<UncommittedBatch> uncommitted_;
+  LogProgress published_;
+  std::optional<Admission> admission_;
+  LoadSample load_;
+  EngineStatistics statistics_;
+  uint64_t checkpoint_size_ = 0;
+  uint64_t written_size_ = 0;
+  uint64_t dropped_packet_count_ = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,108 @@
+#include "sniffer/live_capture.h"
+
+namespace callcap {
+namespace {
+
+// An empty batch extends the coverage and tells the mirror that the owner is alive.
+constexpr Duration kIdleBatchInterval = kSecond;
+// Smaller changes of the clock offset are not applied, so that packets that are read again after a restart
+// almost always get the same time as in the mirror's copy.
+constexpr Duration kOffsetTolerance = 100;
+
+}  // namespace
+
+LiveCapture::LiveCapture(PacketSource& source, const ClusterClock& clock, LoggedEngine engine,
+                         Timestamp start_time, Duration batch_interval)
+    : source_(source),
+      clock_(clock),
+      engine_(std::move(engine)),
+      start_time_(start_time),
+      batch_interval_(batch_interval),
+      monotonic_offset_(engine_.get_metadata().monotonic_offset()),
+      time_(engine_.get_metadata().end_time()) {}
+
+CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
+  apply_input(input);
+  const Timestamp batch_start = engine_.get_metadata().end_time();
+  const Timestamp slice_end = get_slice_start(get_slice(batch_start) + 1);
+  const Timestamp now = input.now + monotonic_offset_;
+  const Timestamp until = std::min({now, slice_end, time_ + batch_interval_});
+  PollResult poll = read_packets(until);
+
+  ImmediateOutput output = engine_.take_immediate_output();
+  source_.update_filters(output.filter_updates);
+  CaptureResult result{.batch_sequence = engine_.get_metadata().sequence() + 1,
+                       .time = time_,
+                       .has_backlog = until < now && time_ >= until,
+                       .ring_fill = poll.ring_fill,
+                       .dropped_packet_count = poll.dropped_packet_count,
+                       .statistics = engine_.get_engine().get_statistics(),
+                       .peer_updates = std::move(output.peer_updates)};
+
+  const bool is_idle = observation_count_ == 0 && peer_update_count_ == 0;
+  if (time_ < slice_end && time_ - batch_start < (is_idle ? kIdleBatchInterval : batch_interval_))
+    return result;
+  if (const Duration offset = clock_.get_monotonic_offset();
+      !result.has_backlog && std::abs(offset - monotonic_offset_) > kOffsetTolerance) {
+    monotonic_offset_ = offset;
+  }
+  result.batch = finish_batch(std::move(poll.position));
+  if (time_ == slice_end && input.is_checkpoint_due) result.batch->checkpoint = engine_.save_checkpoint();
+  return result;
+}
+
+void LiveCapture::apply_input(const CaptureInput& input) {
+  Engine& engine = engine_.get_engine();
+  if (input.committed_position) source_.release_position(*input.committed_position);
+  if (input.topology) engine.set_topology(input.topology);
+  if (input.admission) {
+    engine.set_admission(input.admission->level, input.admission->call_limit, input.admission->reason);
+  }
+  for (const pb::PeerUpdate& update : input.peer_updates) engine.add_peer_update(update);
+  peer_update_count_ += input.peer_updates.size();
+}
+
+PollResult LiveCapture::read_packets(Timestamp until) {
+  PollResult poll =
+      source_.poll_packets(until - monotonic_offset_,
+                           [this](std::span<Observation> observations) { add_observations(observations); });
+  for (const auto& [scope, range] : poll.losses) {
+    engine_.get_engine().add_capture_loss(
+        {scope, {range.start + monotonic_offset_, range.end + monotonic_offset_}});
+  }
+  time_ = std::max(time_, std::min(poll.watermark + monotonic_offset_, until));
+  engine_.get_engine().advance_time(time_);
+  return poll;
+}
+
+void LiveCapture::add_observations(std::span<Observation> observations) {
+  while (!observations.empty() && observations.front().time < start_time_)
+    observations = observations.subspan(1);
+  const std::vector<CaptureInterface>& interfaces = source_.get_interfaces();
+  while (interface_indexes_.size() < interfaces.size()) {
+    interface_indexes_.push_back(engine_.get_engine().add_interface(interfaces[interface_indexes_.size()]));
+  }
+  for (Observation& observation : observations) {
+    observation.time = time_ = std::max(time_, observation.time + monotonic_offset_);
+    observation.interface_index = interface_indexes_[observation.interface_index];
+  }
+  engine_.get_engine().add_observations(observations);
+  observation_count_ += observations.size();
+}
+
+CapturedBatch LiveCapture::finish_batch(std::string ring_position) {
+  CapturedBatch batch{.payload_pieces = engine_.get_engine().take_log_batch(),
+                      .peer_update_count = std::exchange(peer_update_count_, 0)};
+  observation_count_ = 0;
+  batch.metadata.set_sequence(engine_.get_metadata().sequence() + 1);
+  batch.metadata.set_end_time(time_);
+  batch.metadata.set_ring_position(std::move(ring_position));
+  batch.metadata.set_monotonic_offset(monotonic_offset_);
+  batch.metadata.set_wall_offset(clock_.get_wall_offset());
+  batch.metadata.set_clock_error(clock_.get_error_bound() +
+                                 std::abs(clock_.get_monotonic_offset() - monotonic_offset_));
+  batch.output = engine_.finish_batch(batch.metadata);
+  return batch;
+}
+
+}  // namespace callcap

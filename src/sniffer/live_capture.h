@@ -1,0 +1,69 @@
+#pragma once
+
+#include "sniffer/admission.h"
+#include "sniffer/logged_engine.h"
+
+namespace callcap {
+
+// What the event loop gives the capture thread for one poll.
+struct CaptureInput {
+  Timestamp now = 0;                         // Monotonic.
+  std::shared_ptr<const Topology> topology;  // Null if unchanged.
+  std::optional<Admission> admission;        // Set if changed.
+  std::vector<pb::PeerUpdate> peer_updates;
+  std::optional<std::string> committed_position;
+  bool is_checkpoint_due = false;  // Takes effect at the end of a slice.
+};
+
+struct CapturedBatch {
+  pb::BatchMetadata metadata;  // Lacks the published progress and the peer cursors.
+  std::vector<SharedBytes> payload_pieces;
+  size_t peer_update_count = 0;  // Of the received updates in the batch.
+  BatchOutput output;
+  std::optional<LogBatch> checkpoint;  // The state after the batch.
+};
+
+struct CaptureResult {
+  uint64_t batch_sequence = 0;  // Of the batch that holds this poll's inputs.
+  Timestamp time = 0;           // Up to which the rings were read.
+  bool has_backlog = false;     // The poll stopped before CaptureInput::now.
+  double ring_fill = 0;
+  uint64_t dropped_packet_count = 0;
+  Duration busy_time = 0;  // Set by the caller.
+  EngineStatistics statistics;
+  std::vector<AddressedPeerUpdate> peer_updates;
+  std::optional<CapturedBatch> batch;
+};
+
+// Feeds a packet source to the engine on cluster time, and cuts the input into batches that never span a
+// slice boundary. It never blocks. One thread uses it at a time.
+class LiveCapture {
+ public:
+  // `source` is positioned after the latest batch of `engine`. Observations before the monotonic
+  // `start_time` are ignored.
+  LiveCapture(PacketSource& source, const ClusterClock& clock, LoggedEngine engine, Timestamp start_time,
+              Duration batch_interval);
+
+  CaptureResult poll_source(const CaptureInput& input);
+
+ private:
+  void apply_input(const CaptureInput& input);
+  // Reads the packets before the cluster time `until`.
+  PollResult read_packets(Timestamp until);
+  void add_observations(std::span<Observation> observations);
+  CapturedBatch finish_batch(std::string ring_position);
+
+  PacketSource& source_;
+  const ClusterClock& clock_;
+  LoggedEngine engine_;
+  const Timestamp start_time_;
+  const Duration batch_interval_;
+  std::vector<uint16_t> interface_indexes_;  // The engine's index for each of the source's.
+  Duration monotonic_offset_;
+  Timestamp time_;
+  // Of the current batch.
+  size_t observation_count_ = 0;
+  size_t peer_update_count_ = 0;
+};
+
+}  // namespace callcap

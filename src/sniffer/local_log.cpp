@@ -1,0 +1,80 @@
+#include "sniffer/local_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "fragment/fragment.h"
+
+namespace callcap {
+
+LocalLog::LocalLog(EventLoop& loop, Disk& disk, uint64_t incarnation,
+                   const std::map<int64_t, uint64_t>& file_sizes, size_t backlog_limit)
+    : loop_(loop), writer_(loop, disk, {kLocalLogDirectory, incarnation}, backlog_limit) {
+  for (const auto& [file_slice, size] : file_sizes) {
+    files_[file_slice] = {.size = size, .synced_size = size};
+    size_ += size;
+  }
+}
+
+LocalLog::PendingWrite LocalLog::append_batch(SharedBytes batch) {
+  auto& [file_slice, file] = *files_.rbegin();
+  PendingWrite write{{file_slice, file.size, std::move(batch)}, Future<Status>(loop_)};
+  file.size += write.chunk.bytes.size();
+  size_ += write.chunk.bytes.size();
+  if (file.has_failed) {
+    write.result.set_value(write_status_);
+    return write;
+  }
+  write.result = writer_.write_chunk(write.chunk);
+  if (write.result.is_ready()) {
+    file.has_failed = true;
+    write_status_ = write.result.get_value();
+    return write;
+  }
+  pending_writes_.push_back(write);
+  if (pending_writes_.size() == 1) loop_.spawn_task(track_writes());
+  return write;
+}
+
+Task<> LocalLog::track_writes() {
+  for (; !pending_writes_.empty(); pending_writes_.pop_front()) {
+    const PendingWrite& write = pending_writes_.front();
+    co_await write.result.wait_until_ready();
+    const auto entry = files_.find(write.chunk.file_slice);
+    if (entry == files_.end()) continue;
+    FileState& file = entry->second;
+    if (const Status& status = write.result.get_value(); !status.ok()) {
+      if (write_status_.ok()) spdlog::error("cannot write the capture log: {}", get_message(status));
+      file.has_failed = true;
+      write_status_ = status;
+    } else if (file.synced_size == write.chunk.offset) {
+      file.synced_size += write.chunk.bytes.size();
+      if (!files_.rbegin()->second.has_failed) write_status_ = status;
+    }
+  }
+}
+
+void LocalLog::remove_files(Timestamp published_time, uint64_t size_limit) {
+  while (files_.size() > 1) {
+    const auto oldest = files_.begin();
+    if (get_slice_start(std::next(oldest)->first) > published_time) {
+      if (size_ <= size_limit) return;
+      spdlog::error("the capture log exceeds {} bytes: discarding the unpublished file that starts at {}",
+                    size_limit, format_time(get_slice_start(oldest->first)));
+    }
+    writer_.remove_file(oldest->first);
+    size_ -= oldest->second.size;
+    files_.erase(oldest);
+  }
+}
+
+FileSlices LocalLog::get_file_slices() const {
+  FileSlices slices;
+  for (const auto& [file_slice, file] : files_) slices.insert(file_slice);
+  return slices;
+}
+
+Task<> LocalLog::wait_for_pending_writes() {
+  if (!pending_writes_.empty()) co_await pending_writes_.back().result.wait_until_ready();
+}
+
+}  // namespace callcap

@@ -1,0 +1,127 @@
+#include "sniffer/log_format.h"
+
+#include <fmt/format.h>
+
+#include <cinttypes>
+#include <cstdio>
+
+#include "base/hash.h"
+
+namespace callcap {
+namespace {
+
+constexpr uint32_t kBatchMagic = 0x424c4343;  // "CCLB"
+constexpr uint32_t kFormatVersion = 1;
+
+struct BatchHeader {
+  uint32_t checksum = 0;  // Of the remaining header fields, the metadata and the payload.
+  uint32_t magic = kBatchMagic;
+  uint32_t version = kFormatVersion;
+  uint32_t metadata_size = 0;
+  uint64_t payload_size = 0;
+
+  size_t get_payload_offset() const { return sizeof(BatchHeader) + metadata_size; }
+  size_t get_content_size() const { return get_payload_offset() + payload_size; }
+  size_t get_padded_size() const { return round_up(get_content_size(), kDiskAlignment); }
+};
+static_assert(sizeof(BatchHeader) == 24);
+
+uint32_t compute_checksum(ByteView batch, const BatchHeader& header) {
+  return compute_crc32c(batch.first(header.get_content_size()).subspan(sizeof(header.checksum)));
+}
+
+// `available_size` is the number of bytes from the start of the header to the end of the input.
+StatusOr<BatchHeader> parse_header(ByteView bytes, uint64_t available_size) {
+  if (bytes.size() < sizeof(BatchHeader)) return absl::DataLossError("batch header is truncated");
+  const auto header = load_unaligned<BatchHeader>(bytes.data());
+  if (header.magic != kBatchMagic) return absl::DataLossError("batch has the wrong magic number");
+  if (header.version != kFormatVersion) {
+    return absl::DataLossError(
+        fmt::format("batch has format version {}, expected {}", header.version, kFormatVersion));
+  }
+  if (header.payload_size > available_size || header.get_padded_size() > available_size) {
+    return absl::DataLossError("batch is truncated");
+  }
+  return header;
+}
+
+}  // namespace
+
+std::string LogName::get_path(int64_t file_slice) const {
+  return fmt::format("{}/{:016x}-{:012}.log", directory, id, file_slice);
+}
+
+StatusOr<std::map<uint64_t, FileSlices>> list_logs(Disk& disk, const std::string& directory) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list_files(directory));
+  std::map<uint64_t, FileSlices> logs;
+  for (const std::string& name : names) {
+    LogName log{directory};
+    int64_t slice = 0;
+    if (std::sscanf(name.c_str(), "%16" SCNx64 "-%12" SCNd64, &log.id, &slice) == 2 &&
+        log.get_path(slice) == fmt::format("{}/{}", directory, name)) {
+      logs[log.id].insert(slice);
+    }
+  }
+  return logs;
+}
+
+SharedBytes encode_batch(const pb::BatchMetadata& metadata, std::span<const SharedBytes> payload_pieces) {
+  BatchHeader header{.metadata_size = static_cast<uint32_t>(metadata.ByteSizeLong())};
+  for (const SharedBytes& piece : payload_pieces) header.payload_size += piece.size();
+
+  const Buffer buffer(header.get_padded_size());
+  store_unaligned(buffer.data(), header);
+  uint8_t* cursor = metadata.SerializeWithCachedSizesToArray(buffer.data() + sizeof(header));
+  for (const SharedBytes& piece : payload_pieces) cursor = std::copy_n(piece.data(), piece.size(), cursor);
+  std::fill(cursor, buffer.data() + buffer.size(), 0);
+  store_unaligned(buffer.data(), compute_checksum(buffer.get_view(), header));
+  return buffer.share_prefix(buffer.size());
+}
+
+StatusOr<LogBatch> decode_batch(const SharedBytes& bytes) {
+  ASSIGN_OR_RETURN(const BatchHeader header, parse_header(bytes.get_view(), bytes.size()));
+  if (compute_checksum(bytes.get_view(), header) != header.checksum) {
+    return absl::DataLossError("batch checksum does not match");
+  }
+  LogBatch batch{.payload = bytes.get_subrange(header.get_payload_offset(), header.payload_size)};
+  if (!batch.metadata.ParseFromArray(bytes.data() + sizeof(header), static_cast<int>(header.metadata_size))) {
+    return absl::DataLossError("batch metadata is malformed");
+  }
+  return batch;
+}
+
+StatusOr<BatchReader> BatchReader::open_file(Disk& disk, const std::string& path) {
+  BatchReader reader;
+  ASSIGN_OR_RETURN(reader.file_, disk.open_file(path, Disk::OpenMode::kExisting));
+  ASSIGN_OR_RETURN(const SharedBytes bytes, reader.read_encoded_batch());
+  ASSIGN_OR_RETURN(reader.checkpoint_, decode_batch(bytes));
+  if (!reader.checkpoint_.metadata.has_checkpoint()) {
+    return absl::DataLossError("first batch is not a checkpoint");
+  }
+  reader.offset_ = bytes.size();
+  reader.sequence_ = reader.checkpoint_.metadata.sequence();
+  return reader;
+}
+
+StatusOr<LogBatch> BatchReader::read_next() {
+  ASSIGN_OR_RETURN(const SharedBytes bytes, read_encoded_batch());
+  ASSIGN_OR_RETURN(LogBatch batch, decode_batch(bytes));
+  if (batch.metadata.sequence() != sequence_ + 1) {
+    return absl::DataLossError(
+        fmt::format("batch has sequence {}, expected {}", batch.metadata.sequence(), sequence_ + 1));
+  }
+  offset_ += bytes.size();
+  ++sequence_;
+  return batch;
+}
+
+StatusOr<SharedBytes> BatchReader::read_encoded_batch() {
+  ASSIGN_OR_RETURN(const uint64_t file_size, file_->get_size());
+  if (offset_ >= file_size) return absl::OutOfRangeError("end of the log file");
+  ASSIGN_OR_RETURN(SharedBytes page, file_->read_at(offset_, kDiskAlignment));
+  ASSIGN_OR_RETURN(const BatchHeader header, parse_header(page.get_view(), file_size - offset_));
+  if (header.get_padded_size() == page.size()) return page;
+  return file_->read_at(offset_, header.get_padded_size());
+}
+
+}  // namespace callcap

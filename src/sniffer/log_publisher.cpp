@@ -1,0 +1,94 @@
+#include "sniffer/log_publisher.h"
+
+#include <spdlog/spdlog.h>
+
+namespace callcap {
+namespace {
+
+constexpr Duration kMaxStoreDelay = 12 * kSecond;
+constexpr size_t kMaxPublisherBacklog = size_t{128} << 20;
+
+LogProgress get_later_progress(LogProgress left, const LogProgress& right) {
+  left.advance_to(right);
+  return left;
+}
+
+}  // namespace
+
+LogPublisher::LogPublisher(NodeContext& context, StoreClient& store, Publisher& publisher, LocalLog& log,
+                           MirrorSender& mirror, LogProgress published, LogProgress live_start,
+                           size_t memory_limit)
+    : context_(context),
+      store_(store),
+      publisher_(publisher),
+      log_(log),
+      mirror_(mirror),
+      memory_limit_(memory_limit),
+      received_(get_later_progress(published, live_start)),
+      pipeline_(context.loop, store, publisher, received_) {
+  if (!published.has_reached(live_start)) deferred_ranges_.push_back({published, live_start});
+}
+
+void LogPublisher::submit_output(BatchOutput output) {
+  const LogProgress progress = output.progress;
+  if (has_capacity()) {
+    is_deferring_ = false;
+    pipeline_.submit_output(std::move(output));
+  } else {
+    defer_output(std::move(output));
+  }
+  received_.advance_to(progress);
+  // Once a later slice is emitted, the log holds every batch that the replay of the range needs.
+  if (!is_replaying_ && !deferred_ranges_.empty() && received_.time > deferred_ranges_.front().end.time) {
+    context_.loop.spawn_task(replay_first_range());
+  }
+}
+
+bool LogPublisher::has_capacity() const {
+  // Output that the local log could not give again stays in memory for as long as it fits.
+  const bool is_stalled = pipeline_.get_store_delay() > kMaxStoreDelay && log_.get_write_status().ok();
+  return !is_stalled && pipeline_.get_unstored_size() < memory_limit_ &&
+         publisher_.get_backlog_size() < kMaxPublisherBacklog;
+}
+
+void LogPublisher::defer_output(BatchOutput output) {
+  if (!std::exchange(is_deferring_, true)) {
+    spdlog::warn("the stores or the index are not keeping up: output after {} stays in the capture log",
+                 format_time(received_.time));
+    deferred_ranges_.push_back({received_, received_});
+  }
+  deferred_ranges_.back().end.advance_to(output.progress);
+  // While only the stores are stalled, lookups must still find new and shed calls.
+  if (publisher_.get_backlog_size() >= kMaxPublisherBacklog) return;
+  for (pb::Record& record : output.records) {
+    if (!record.has_receipt()) publisher_.publish_record(std::move(record));
+  }
+}
+
+Task<> LogPublisher::replay_first_range() {
+  is_replaying_ = true;
+  co_await log_.wait_for_pending_writes();
+  const DeferredRange range = deferred_ranges_.front();
+  replay_.emplace(context_, store_, publisher_, log_.get_name(), log_.get_file_slices(), range.start);
+  if (co_await replay_->publish_until(range.end)) {
+    spdlog::info("published {} to {} from the capture log", format_time(range.start.time),
+                 format_time(range.end.time));
+  } else {
+    spdlog::error("part of the capture log between {} and {} is unreadable", format_time(range.start.time),
+                  format_time(range.end.time));
+    mirror_.request_takeover(range.end.time);
+  }
+  replay_.reset();
+  deferred_ranges_.pop_front();
+  is_replaying_ = false;
+}
+
+LogProgress LogPublisher::poll_progress() {
+  LogProgress progress = pipeline_.poll_progress();
+  if (!deferred_ranges_.empty()) {
+    progress.limit_to(replay_ ? replay_->poll_progress() : deferred_ranges_.front().start);
+  }
+  return progress;
+}
+
+}  // namespace callcap

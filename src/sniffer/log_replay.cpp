@@ -1,0 +1,113 @@
+#include "sniffer/log_replay.h"
+
+#include <spdlog/spdlog.h>
+
+namespace callcap {
+namespace {
+
+// Replay pauses at these backlogs.
+constexpr size_t kMaxUnstoredSize = size_t{256} << 20;
+constexpr size_t kMaxPublisherBacklog = size_t{16} << 20;
+constexpr Duration kBacklogPollInterval = 50 * kMillisecond;
+
+}  // namespace
+
+LogReplay::LogReplay(NodeContext& context, StoreClient& store, Publisher& publisher, LogName log,
+                     FileSlices files, LogProgress start)
+    : context_(context),
+      publisher_(publisher),
+      log_(std::move(log)),
+      start_(start),
+      topology_(context.membership.get_view()->get_topology()),
+      pipeline_(context.loop, store, publisher, start),
+      unread_files_(std::move(files)) {
+  const auto later_files = unread_files_.upper_bound(get_slice(start.time));
+  if (later_files != unread_files_.begin())
+    unread_files_.erase(unread_files_.begin(), std::prev(later_files));
+}
+
+Task<bool> LogReplay::publish_until(LogProgress end) {
+  EventLoop& loop = context_.loop;
+  LogProgress submitted = start_;
+  while (!submitted.has_reached(end)) {
+    while (pipeline_.get_unstored_size() > kMaxUnstoredSize ||
+           publisher_.get_backlog_size() > kMaxPublisherBacklog) {
+      co_await sleep_for(loop, kBacklogPollInterval);
+    }
+    std::optional<BatchOutput> output =
+        co_await run_in_worker(loop, WorkerPool::kCompute, [this] { return replay_next(); });
+    if (!output) break;
+    if (start_.has_reached(output->progress)) continue;
+    const Timestamp output_start =
+        output->coverage ? output->coverage->range().start() : output->progress.time;
+    if (output_start > submitted.time) readable_until_.limit_to(submitted);
+    submitted.advance_to(output->progress);
+    pipeline_.submit_output(*std::move(output));
+  }
+  co_await run_in_worker(loop, WorkerPool::kCompute, [this] {
+    engine_.reset();
+    reader_.reset();
+  });
+  while (!pipeline_.is_drained()) co_await sleep_for(loop, kBacklogPollInterval);
+  readable_until_.limit_to(submitted);
+  co_return readable_until_.has_reached(end);
+}
+
+LogProgress LogReplay::poll_progress() {
+  LogProgress progress = pipeline_.poll_progress();
+  progress.limit_to(readable_until_);
+  return progress;
+}
+
+std::optional<BatchOutput> LogReplay::replay_next() {
+  while (true) {
+    if (std::optional<BatchOutput> output = replay_next_of_file()) return output;
+    open_next_file();
+    // An engine continues into the next file, because it still holds the packets of its last slice.
+    if (engine_ &&
+        (!reader_ || reader_->get_checkpoint().metadata.sequence() != engine_->get_metadata().sequence())) {
+      return std::exchange(engine_, std::nullopt)->finish_input();
+    }
+    if (!reader_) return std::nullopt;
+  }
+}
+
+std::optional<BatchOutput> LogReplay::replay_next_of_file() {
+  if (!reader_) return std::nullopt;
+  const StatusOr<LogBatch> batch = reader_->read_next();
+  if (!batch.ok()) return std::nullopt;
+  const auto replay = [&]() -> StatusOr<BatchOutput> {
+    if (!engine_) {
+      ASSIGN_OR_RETURN(engine_, LoggedEngine::restore_checkpoint(reader_->get_checkpoint(), topology_));
+    }
+    ASSIGN_OR_RETURN(auto outputs, engine_->replay_batch(*batch));
+    return std::move(outputs.second);
+  };
+  StatusOr<BatchOutput> output = replay();
+  if (output.ok()) return *std::move(output);
+  spdlog::error("cannot replay batch {} of {}/{:016x}: {}", batch->metadata.sequence(), log_.directory,
+                log_.id, get_message(output.status()));
+  engine_.reset();
+  return std::nullopt;
+}
+
+void LogReplay::open_next_file() {
+  reader_.reset();
+  while (!reader_ && !unread_files_.empty()) {
+    const std::string path = log_.get_path(unread_files_.extract(unread_files_.begin()).value());
+    if (StatusOr<BatchReader> reader = BatchReader::open_file(context_.disk, path); reader.ok()) {
+      reader_ = *std::move(reader);
+    } else {
+      spdlog::warn("skipping {}: {}", path, get_message(reader.status()));
+    }
+  }
+}
+
+Task<> publish_and_remove_log(NodeContext& context, StoreClient& store, std::unique_ptr<Publisher> publisher,
+                              LogWriter& writer, FileSlices files, LogProgress published) {
+  LogReplay replay(context, store, *publisher, writer.get_name(), files, published);
+  co_await replay.publish_until(kEndOfLog);
+  co_await remove_log(writer, std::move(files));
+}
+
+}  // namespace callcap

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "sniffer/log_writer.h"
+#include "sniffer/output_pipeline.h"
+
+namespace callcap {
+
+// Stores and publishes the output of a range of a capture log on this node's disk. It serves a restarted
+// sniffer, a sniffer that dropped output from memory, and a mirror. Used on the event loop only.
+class LogReplay {
+ public:
+  // The output up to `start` is already published.
+  LogReplay(NodeContext& context, StoreClient& store, Publisher& publisher, LogName log, FileSlices files,
+            LogProgress start);
+
+  // Returns once the readable output up to `end` is acknowledged, with false if part of the range was
+  // unreadable. That part gets no coverage. Call it once.
+  Task<bool> publish_until(LogProgress end);
+  // How far the output is acknowledged. Stops before an unreadable part, which another copy must supply.
+  LogProgress poll_progress();
+
+ private:
+  // These block. replay_next returns nothing at the end of the log.
+  std::optional<BatchOutput> replay_next();
+  std::optional<BatchOutput> replay_next_of_file();
+  void open_next_file();
+
+  NodeContext& context_;
+  Publisher& publisher_;
+  const LogName log_;
+  const LogProgress start_;
+  const std::shared_ptr<const Topology> topology_;
+  OutputPipeline pipeline_;
+  LogProgress readable_until_ = kEndOfLog;
+  // Used by the replay job only.
+  FileSlices unread_files_;
+  std::optional<BatchReader> reader_;
+  std::optional<LoggedEngine> engine_;
+};
+
+// Publishes everything after `published` in a log that no longer grows, and then removes its `files`.
+Task<> publish_and_remove_log(NodeContext& context, StoreClient& store, std::unique_ptr<Publisher> publisher,
+                              LogWriter& writer, FileSlices files, LogProgress published);
+
+}  // namespace callcap

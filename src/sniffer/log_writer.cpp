@@ -1,0 +1,80 @@
+#include "sniffer/log_writer.h"
+
+#include <spdlog/spdlog.h>
+
+namespace callcap {
+namespace {
+
+constexpr size_t kMaxOpenFiles = 3;
+
+}  // namespace
+
+Future<Status> LogWriter::write_chunk(LogChunk chunk) {
+  if (backlog_size_ >= backlog_limit_) {
+    Future<Status> refusal(loop_);
+    refusal.set_value(absl::ResourceExhaustedError(
+        fmt::format("the disk is too slow: {} bytes are waiting to be written", backlog_size_)));
+    return refusal;
+  }
+  Group& group = get_next_group();
+  group.size += chunk.bytes.size();
+  backlog_size_ += chunk.bytes.size();
+  group.chunks_by_file[chunk.file_slice].push_back(std::move(chunk));
+  return start_commit();
+}
+
+Future<Status> LogWriter::remove_file(int64_t file_slice) {
+  get_next_group().removed_files.push_back(file_slice);
+  return start_commit();
+}
+
+LogWriter::Group& LogWriter::get_next_group() {
+  if (!next_group_) next_group_ = Group{Future<Status>(loop_)};
+  return *next_group_;
+}
+
+Future<Status> LogWriter::start_commit() {
+  Future<Status> result = next_group_->result;
+  if (!is_committing_) loop_.spawn_task(commit_groups());
+  return result;
+}
+
+Task<> LogWriter::commit_groups() {
+  is_committing_ = true;
+  while (next_group_) {
+    const Group group = *std::exchange(next_group_, std::nullopt);
+    Status status = co_await run_in_worker(loop_, WorkerPool::kLog, [&] { return commit_group(group); });
+    backlog_size_ -= group.size;
+    group.result.set_value(std::move(status));
+  }
+  is_committing_ = false;
+}
+
+Status LogWriter::commit_group(const Group& group) {
+  Status status;
+  for (const auto& [file_slice, chunks] : group.chunks_by_file) status.Update(write_file(file_slice, chunks));
+  for (const int64_t file_slice : group.removed_files) {
+    open_files_.erase(file_slice);
+    if (const Status removal = disk_.remove_file(name_.get_path(file_slice)); !removal.ok()) {
+      spdlog::warn("cannot remove a capture log file: {}", get_message(removal));
+    }
+  }
+  return status;
+}
+
+Status LogWriter::write_file(int64_t file_slice, std::span<const LogChunk> chunks) {
+  if (!open_files_.contains(file_slice)) {
+    if (open_files_.size() == kMaxOpenFiles) open_files_.erase(open_files_.begin());
+    ASSIGN_OR_RETURN(open_files_[file_slice],
+                     disk_.open_file(name_.get_path(file_slice), Disk::OpenMode::kCreateIfMissing));
+  }
+  File& file = *open_files_[file_slice];
+  for (const LogChunk& chunk : chunks) RETURN_IF_ERROR(file.write_at(chunk.offset, chunk.bytes.get_view()));
+  return file.sync_data();
+}
+
+Task<> remove_log(LogWriter& writer, FileSlices files) {
+  for (const int64_t file_slice : files) co_await writer.remove_file(file_slice).wait_until_ready();
+}
+
+}  // namespace callcap

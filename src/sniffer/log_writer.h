@@ -1,0 +1,58 @@
+#pragma once
+
+#include "runtime/synchronization.h"
+#include "sniffer/log_format.h"
+
+namespace callcap {
+
+// A range of one log file.
+struct LogChunk {
+  int64_t file_slice = 0;
+  uint64_t offset = 0;
+  SharedBytes bytes;
+};
+
+// Writes the files of one log copy with group commit: the chunks queued during one sync share the next. Used
+// on the event loop only. Destroy it only when all its futures are ready, or after the loop has stopped.
+class LogWriter {
+ public:
+  // Writes are refused while `backlog_limit` bytes or more are not yet synced.
+  LogWriter(EventLoop& loop, Disk& disk, LogName name, size_t backlog_limit)
+      : loop_(loop), disk_(disk), name_(std::move(name)), backlog_limit_(backlog_limit) {}
+
+  // The future is ready once `chunk` is synced or has failed.
+  Future<Status> write_chunk(LogChunk chunk);
+  // Removes the file after all earlier writes.
+  Future<Status> remove_file(int64_t file_slice);
+
+  const LogName& get_name() const { return name_; }
+  size_t get_backlog_size() const { return backlog_size_; }
+
+ private:
+  struct Group {
+    Future<Status> result;
+    std::map<int64_t, std::vector<LogChunk>> chunks_by_file;
+    std::vector<int64_t> removed_files;
+    size_t size = 0;
+  };
+
+  Group& get_next_group();
+  Future<Status> start_commit();
+  Task<> commit_groups();
+  Status commit_group(const Group& group);
+  Status write_file(int64_t file_slice, std::span<const LogChunk> chunks);
+
+  EventLoop& loop_;
+  Disk& disk_;
+  const LogName name_;
+  const size_t backlog_limit_;
+  size_t backlog_size_ = 0;
+  std::optional<Group> next_group_;
+  bool is_committing_ = false;
+  std::map<int64_t, std::shared_ptr<File>> open_files_;  // Used by the commit job only.
+};
+
+// Removes `files`, oldest first. Afterwards `writer` may be destroyed.
+Task<> remove_log(LogWriter& writer, FileSlices files);
+
+}  // namespace callcap

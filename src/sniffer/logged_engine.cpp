@@ -1,0 +1,115 @@
+#include "sniffer/logged_engine.h"
+
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+void remove_losses_before(Timestamp time, pb::LogCheckpoint& state) {
+  auto& losses = *state.mutable_pending_losses();
+  losses.erase(std::remove_if(losses.begin(), losses.end(),
+                              [&](const pb::Loss& loss) { return loss.range().end() <= time; }),
+               losses.end());
+}
+
+// A source reports a continuing loss at every poll, so adjacent ranges are merged.
+void add_loss(pb::Loss loss, pb::LogCheckpoint& state) {
+  for (pb::Loss& pending : *state.mutable_pending_losses()) {
+    if (pending.range().start() <= loss.range().start() && loss.range().start() <= pending.range().end() &&
+        pending.reason() == loss.reason() && pending.affects_signaling() == loss.affects_signaling()) {
+      pending.mutable_range()->set_end(std::max(pending.range().end(), loss.range().end()));
+      return;
+    }
+  }
+  *state.add_pending_losses() = std::move(loss);
+}
+
+}  // namespace
+
+LoggedEngine::LoggedEngine(const EngineOptions& options, std::shared_ptr<const Topology> topology,
+                           pb::BatchMetadata metadata)
+    : engine_(std::make_unique<Engine>(options, std::move(topology))),
+      metadata_(std::move(metadata)),
+      covered_until_(metadata_.end_time()) {
+  state_.set_node(options.node);
+  state_.set_incarnation(options.incarnation);
+  state_.set_state_start(covered_until_);
+  engine_->advance_time(get_slice_start(get_slice(covered_until_)));
+  engine_->take_log_batch();
+}
+
+StatusOr<LoggedEngine> LoggedEngine::restore_checkpoint(const LogBatch& checkpoint,
+                                                        std::shared_ptr<const Topology> topology) {
+  LoggedEngine restored;
+  ASSIGN_OR_RETURN(restored.engine_,
+                   Engine::restore_checkpoint(as_text(checkpoint.payload.get_view()), std::move(topology)));
+  restored.metadata_ = checkpoint.metadata;
+  restored.state_ = std::move(*restored.metadata_.mutable_checkpoint());
+  restored.state_.clear_peer_updates();
+  restored.metadata_.clear_checkpoint();
+  restored.covered_until_ = checkpoint.metadata.end_time();
+  return restored;
+}
+
+ImmediateOutput LoggedEngine::take_immediate_output() {
+  EngineOutput output = engine_->take_output();
+  for (EmittedFragment& emitted : output.fragments) {
+    output_.fragments.push_back(
+        {emitted.placement_key, serialize_fragment(emitted.fragment), std::move(emitted.record)});
+    emitted.fragment = {};
+  }
+  std::ranges::move(output.records, std::back_inserter(output_.records));
+  for (pb::Loss& loss : output.losses) add_loss(std::move(loss), state_);
+  complete_until_ = std::max(complete_until_, output.complete_until);
+  return {std::move(output.peer_updates), std::move(output.filter_updates)};
+}
+
+BatchOutput LoggedEngine::finish_batch(pb::BatchMetadata metadata) {
+  metadata_ = std::move(metadata);
+  output_.coverage = take_coverage();
+  output_.progress = get_progress();
+  return std::exchange(output_, {});
+}
+
+StatusOr<std::pair<ImmediateOutput, BatchOutput>> LoggedEngine::replay_batch(const LogBatch& batch) {
+  RETURN_IF_ERROR(engine_->replay_log_batch(batch.payload));
+  ImmediateOutput immediate = take_immediate_output();
+  return std::pair(std::move(immediate), finish_batch(batch.metadata));
+}
+
+BatchOutput LoggedEngine::finish_input() {
+  engine_->finish_input();
+  take_immediate_output();
+  complete_until_ = metadata_.end_time();
+  return finish_batch(metadata_);
+}
+
+std::optional<pb::Coverage> LoggedEngine::take_coverage() {
+  const TimeRange range{covered_until_, std::min(complete_until_, metadata_.end_time())};
+  if (range.is_empty()) return std::nullopt;
+  pb::Coverage coverage;
+  coverage.set_node(state_.node());
+  *coverage.mutable_range() = to_proto(range);
+  coverage.set_clock_offset(metadata_.wall_offset());
+  coverage.set_clock_error(metadata_.clock_error());
+  coverage.set_state_start(state_.state_start());
+  for (const pb::Loss& pending : state_.pending_losses()) {
+    const TimeRange overlap{std::max(range.start, pending.range().start()),
+                            std::min(range.end, pending.range().end())};
+    if (overlap.is_empty()) continue;
+    pb::Loss& loss = *coverage.add_losses() = pending;
+    *loss.mutable_range() = to_proto(overlap);
+  }
+  remove_losses_before(range.end, state_);
+  covered_until_ = range.end;
+  return coverage;
+}
+
+LogBatch LoggedEngine::save_checkpoint() const {
+  LogBatch checkpoint{metadata_, SharedBytes(engine_->save_checkpoint())};
+  *checkpoint.metadata.mutable_checkpoint() = state_;
+  remove_losses_before(metadata_.end_time(), *checkpoint.metadata.mutable_checkpoint());
+  return checkpoint;
+}
+
+}  // namespace callcap

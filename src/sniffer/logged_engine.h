@@ -1,0 +1,70 @@
+#pragma once
+
+#include "correlate/engine.h"
+#include "sniffer/log_format.h"
+#include "sniffer/log_progress.h"
+
+namespace callcap {
+
+struct PendingFragment {
+  uint64_t placement_key = 0;
+  SerializedFragment content;
+  pb::Record record;  // Lacks the location.
+
+  size_t get_size() const { return content.tracks.size() + content.payloads.size(); }
+};
+
+// What one batch of the log gives the stores and the index.
+struct BatchOutput {
+  LogProgress progress;  // Reached once this and all earlier outputs are acknowledged.
+  std::vector<PendingFragment> fragments;
+  std::vector<pb::Record> records;
+  std::optional<pb::Coverage> coverage;
+};
+
+// The part of the engine's output that does not wait for the end of a batch.
+struct ImmediateOutput {
+  std::vector<AddressedPeerUpdate> peer_updates;
+  std::vector<FilterUpdate> filter_updates;
+};
+
+// An engine and its position in the capture log. Live capture and every kind of recovery derive their output
+// through this class, so they agree on it. One thread uses it at a time.
+class LoggedEngine {
+ public:
+  // Starts a log whose coverage begins at metadata.end_time().
+  LoggedEngine(const EngineOptions& options, std::shared_ptr<const Topology> topology,
+               pb::BatchMetadata metadata);
+  static StatusOr<LoggedEngine> restore_checkpoint(const LogBatch& checkpoint,
+                                                   std::shared_ptr<const Topology> topology);
+
+  Engine& get_engine() { return *engine_; }
+  uint64_t get_incarnation() const { return state_.incarnation(); }
+  // Of the latest batch.
+  const pb::BatchMetadata& get_metadata() const { return metadata_; }
+  LogProgress get_progress() const { return {metadata_.sequence(), covered_until_}; }
+
+  // Keeps the rest of the engine's output for finish_batch.
+  ImmediateOutput take_immediate_output();
+  // Ends the batch that holds the inputs since the previous call. Call take_immediate_output first.
+  BatchOutput finish_batch(pb::BatchMetadata metadata);
+  StatusOr<std::pair<ImmediateOutput, BatchOutput>> replay_batch(const LogBatch& batch);
+  // Returns everything up to the end of the latest batch. The object is unusable afterwards.
+  BatchOutput finish_input();
+
+  // Call it before the first batch, or after a batch that ends at the start of a slice.
+  LogBatch save_checkpoint() const;
+
+ private:
+  LoggedEngine() = default;
+  std::optional<pb::Coverage> take_coverage();
+
+  std::unique_ptr<Engine> engine_;
+  pb::BatchMetadata metadata_;
+  pb::LogCheckpoint state_;  // Without peer updates.
+  BatchOutput output_;
+  Timestamp complete_until_ = 0;
+  Timestamp covered_until_ = 0;
+};
+
+}  // namespace callcap

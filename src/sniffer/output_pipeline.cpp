@@ -1,0 +1,87 @@
+#include "sniffer/output_pipeline.h"
+
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+constexpr Duration kStoreRetryDelay = kSecond;
+
+pb::GapRecord make_refusal_gap(int64_t slice, const Status& refusal) {
+  pb::GapRecord gap;
+  *gap.mutable_range() = to_proto(TimeRange{get_slice_start(slice), get_slice_start(slice + 1)});
+  gap.set_reason("store_refused");
+  gap.set_message(get_message(refusal));
+  return gap;
+}
+
+}  // namespace
+
+void OutputPipeline::submit_output(BatchOutput output) {
+  // The extra count keeps the batch queued if a fragment is stored without suspending.
+  StoringBatch& batch = storing_.emplace_back(StoringBatch{.progress = output.progress,
+                                                           .submitted_at = loop_.get_monotonic_time(),
+                                                           .unstored_count = output.fragments.size() + 1,
+                                                           .coverage = std::move(output.coverage)});
+  for (pb::Record& record : output.records) {
+    if (record.has_receipt()) {
+      batch.receipts.push_back(std::move(record));
+    } else {
+      last_item_ = publisher_.publish_record(std::move(record));
+    }
+  }
+  for (PendingFragment& fragment : output.fragments) {
+    loop_.spawn_task(store_fragment(std::move(fragment), batch));
+  }
+  --batch.unstored_count;
+  publish_stored_batches();
+}
+
+Task<> OutputPipeline::store_fragment(PendingFragment fragment, StoringBatch& batch) {
+  unstored_size_ += fragment.get_size();
+  const int64_t slice = fragment.record.fragment().slice();
+  StatusOr<pb::BlockLocation> location;
+  while (true) {
+    location = co_await store_.write_fragment(fragment.placement_key, slice, fragment.content);
+    if (location.ok() || absl::IsInvalidArgument(location.status())) break;
+    co_await sleep_for(loop_, kStoreRetryDelay);
+  }
+  if (location.ok()) {
+    *fragment.record.mutable_fragment()->mutable_location() = *std::move(location);
+  } else {
+    *fragment.record.mutable_gap() = make_refusal_gap(slice, location.status());
+  }
+  unstored_size_ -= fragment.get_size();
+  last_item_ = publisher_.publish_record(std::move(fragment.record));
+  --batch.unstored_count;
+  publish_stored_batches();
+}
+
+void OutputPipeline::publish_stored_batches() {
+  for (; !storing_.empty() && storing_.front().unstored_count == 0; storing_.pop_front()) {
+    StoringBatch& batch = storing_.front();
+    for (pb::Record& receipt : batch.receipts) last_item_ = publisher_.publish_record(std::move(receipt));
+    if (batch.coverage) last_item_ = publisher_.publish_coverage(*std::move(batch.coverage));
+    publishing_.push_back({batch.progress, last_item_});
+  }
+}
+
+LogProgress OutputPipeline::poll_progress() {
+  const uint64_t acknowledged_item = publisher_.get_acknowledged_sequence();
+  for (; !publishing_.empty() && publishing_.front().last_item <= acknowledged_item;
+       publishing_.pop_front()) {
+    acknowledged_.advance_to(publishing_.front().progress);
+  }
+  return acknowledged_;
+}
+
+bool OutputPipeline::is_drained() {
+  poll_progress();
+  return storing_.empty() && publishing_.empty();
+}
+
+Duration OutputPipeline::get_store_delay() const {
+  return storing_.empty() ? 0 : loop_.get_monotonic_time() - storing_.front().submitted_at;
+}
+
+}  // namespace callcap

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "index/publisher.h"
+#include "sniffer/logged_engine.h"
+#include "store/store_client.h"
+
+namespace callcap {
+
+// Stores the fragments of consecutive batches and publishes their records. Coverage and receipts claim that
+// nothing is missing, so they are published only after the records of all earlier fragments. Retries until it
+// succeeds. Used on the event loop only. Destroy it only when is_drained(), or after the loop has stopped.
+class OutputPipeline {
+ public:
+  OutputPipeline(EventLoop& loop, StoreClient& store, Publisher& publisher, LogProgress start)
+      : loop_(loop), store_(store), publisher_(publisher), acknowledged_(start) {}
+
+  void submit_output(BatchOutput output);
+
+  // How far the stores and the index have acknowledged the output.
+  LogProgress poll_progress();
+  bool is_drained();
+  // The bytes of fragments that are not yet stored.
+  size_t get_unstored_size() const { return unstored_size_; }
+  // How long the oldest of those fragments has waited.
+  Duration get_store_delay() const;
+
+ private:
+  struct StoringBatch {
+    LogProgress progress;
+    Timestamp submitted_at = 0;  // Monotonic.
+    size_t unstored_count = 0;
+    std::vector<pb::Record> receipts;
+    std::optional<pb::Coverage> coverage;
+  };
+  struct PublishingBatch {
+    LogProgress progress;
+    uint64_t last_item = 0;  // A Publisher sequence number.
+  };
+
+  Task<> store_fragment(PendingFragment fragment, StoringBatch& batch);
+  void publish_stored_batches();
+
+  EventLoop& loop_;
+  StoreClient& store_;
+  Publisher& publisher_;
+  std::deque<StoringBatch> storing_;
+  std::deque<PublishingBatch> publishing_;
+  LogProgress acknowledged_;
+  uint64_t last_item_ = 0;
+  size_t unstored_size_ = 0;
+};
+
+}  // namespace callcap

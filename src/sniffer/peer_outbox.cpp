@@ -1,0 +1,118 @@
+#include "sniffer/peer_outbox.h"
+
+#include "sniffer/rpc_methods.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kMaxRequestSize = size_t{256} << 10;
+// Longer than a receiver with a stalled disk takes to commit a batch.
+constexpr Duration kRequestTimeout = 3 * kSecond;
+// Retries are frequent at first, so that a restarted peer has its bindings before it drains its rings.
+constexpr Duration kFastRetryPeriod = 10 * kSecond;
+constexpr Duration kFastRetryDelay = 100 * kMillisecond;
+constexpr Duration kSlowRetryDelay = kSecond;
+
+}  // namespace
+
+std::vector<pb::QueuedPeerUpdate> make_queued_updates(std::vector<AddressedPeerUpdate> updates,
+                                                      uint64_t batch_sequence, Timestamp time) {
+  std::vector<pb::QueuedPeerUpdate> queued_updates;
+  queued_updates.reserve(updates.size());
+  for (AddressedPeerUpdate& addressed : updates) {
+    pb::QueuedPeerUpdate& queued = queued_updates.emplace_back();
+    queued.set_destination(std::move(addressed.destination));
+    queued.set_batch_sequence(batch_sequence);
+    queued.set_queued_at(time);
+    *queued.mutable_update() = std::move(addressed.update);
+  }
+  return queued_updates;
+}
+
+void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
+  std::vector<Channel*> changed_channels;
+  for (pb::QueuedPeerUpdate& update : updates) {
+    Channel& channel = channels_[update.destination()];
+    const size_t size = update.ByteSizeLong();
+    channel.size += size;
+    backlog_size_ += size;
+    channel.updates.push_back(std::move(update));
+    changed_channels.push_back(&channel);
+  }
+  while (backlog_size_ > kMaxPeerBacklogSize) {
+    remove_first_update(
+        std::ranges::max_element(channels_, {}, [](const auto& entry) { return entry.second.size; })->second);
+  }
+  for (Channel* channel : changed_channels) send_unsent(*channel);
+}
+
+void PeerOutbox::send_unsent(Channel& channel) {
+  while (!channel.is_retrying && channel.next_unsent_number < channel.first_number + channel.updates.size()) {
+    context_.loop.spawn_task(send_or_retry(channel));
+  }
+}
+
+// After a failure, sends empty requests until one is answered, and then all unacknowledged updates.
+Task<> PeerOutbox::send_or_retry(Channel& channel) {
+  if (co_await send_request(channel, kMaxRequestSize) || channel.is_retrying) co_return;
+  channel.is_retrying = true;
+  const Timestamp fast_retry_end = context_.loop.get_monotonic_time() + kFastRetryPeriod;
+  while (true) {
+    const bool is_recent = context_.loop.get_monotonic_time() < fast_retry_end;
+    co_await sleep_for(context_.loop, is_recent ? kFastRetryDelay : kSlowRetryDelay);
+    const Timestamp expiry = context_.clock.get_time() - kMaxPeerUpdateAge;
+    while (!channel.updates.empty() && channel.updates.front().queued_at() < expiry) {
+      remove_first_update(channel);
+    }
+    channel.next_unsent_number = channel.first_number;
+    if (channel.updates.empty() || co_await send_request(channel, 0)) break;
+  }
+  channel.is_retrying = false;
+  send_unsent(channel);
+}
+
+// Sends unsent updates until they reach `size_limit`, and removes them if they are acknowledged.
+Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
+  pb::PeerDeliveryRequest request;
+  request.set_sender(context_.name);
+  request.set_session_id(session_id_);
+  request.set_first_number(channel.next_unsent_number);
+  request.set_first_retained_number(channel.first_number);
+  size_t index = channel.next_unsent_number - channel.first_number;
+  for (size_t size = 0; index < channel.updates.size() && size < size_limit; ++index) {
+    *request.add_updates() = channel.updates[index].update();
+    size += channel.updates[index].ByteSizeLong();
+  }
+  const uint64_t end_number = channel.next_unsent_number = channel.first_number + index;
+
+  const StatusOr<pb::Empty> response = co_await context_.peers.call_rpc(
+      channel.updates.front().destination(), kDeliverPeerUpdates, request, kRequestTimeout);
+  while (response.ok() && channel.first_number < end_number) remove_first_update(channel);
+  co_return response.ok();
+}
+
+void PeerOutbox::remove_first_update(Channel& channel) {
+  const size_t size = channel.updates.front().ByteSizeLong();
+  channel.size -= size;
+  backlog_size_ -= size;
+  channel.updates.pop_front();
+  ++channel.first_number;
+  channel.next_unsent_number = std::max(channel.next_unsent_number, channel.first_number);
+}
+
+void PeerOutbox::save_cursors(pb::BatchMetadata& metadata) const {
+  for (const auto& [destination, channel] : channels_) {
+    if (channel.updates.empty()) continue;
+    pb::PeerCursor& cursor = *metadata.add_peer_cursors();
+    cursor.set_destination(destination);
+    cursor.set_batch_sequence(channel.updates.front().batch_sequence());
+  }
+}
+
+void PeerOutbox::save_updates(pb::LogCheckpoint& checkpoint) const {
+  for (const auto& [destination, channel] : channels_) {
+    checkpoint.mutable_peer_updates()->Add(channel.updates.begin(), channel.updates.end());
+  }
+}
+
+}  // namespace callcap

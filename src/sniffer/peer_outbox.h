@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+
+#include "cluster/node_context.h"
+#include "correlate/engine.h"
+#include "proto/sniffer.pb.h"
+
+namespace callcap {
+
+// The oldest updates are dropped beyond these bounds. A dropped binding has no receipt, which gives a gap.
+inline constexpr size_t kMaxPeerBacklogSize = size_t{32} << 20;
+inline constexpr Duration kMaxPeerUpdateAge = kHour;
+
+std::vector<pb::QueuedPeerUpdate> make_queued_updates(std::vector<AddressedPeerUpdate> updates,
+                                                      uint64_t batch_sequence, Timestamp time);
+
+// The sending side of the peer channel: in order and at least once to each destination, with any number of
+// requests in flight. Used on the event loop only, and destroyed after the loop has stopped.
+class PeerOutbox {
+ public:
+  explicit PeerOutbox(NodeContext& context)
+      : context_(context), session_id_(context.loop.generate_random()) {}
+
+  // Sends one request to each destination of `updates`.
+  void send_updates(std::vector<pb::QueuedPeerUpdate> updates);
+
+  // These record the unacknowledged updates in the capture log.
+  void save_cursors(pb::BatchMetadata& metadata) const;
+  void save_updates(pb::LogCheckpoint& checkpoint) const;
+
+  size_t get_backlog_size() const { return backlog_size_; }
+
+ private:
+  struct Channel {
+    std::deque<pb::QueuedPeerUpdate> updates;  // Unacknowledged.
+    size_t size = 0;
+    uint64_t first_number = 0;  // Of updates.front().
+    uint64_t next_unsent_number = 0;
+    bool is_retrying = false;
+  };
+
+  void send_unsent(Channel& channel);
+  Task<> send_or_retry(Channel& channel);
+  Task<bool> send_request(Channel& channel, size_t size_limit);
+  void remove_first_update(Channel& channel);
+
+  NodeContext& context_;
+  const uint64_t session_id_;
+  std::map<std::string, Channel> channels_;
+  size_t backlog_size_ = 0;
+};
+
+}  // namespace callcap

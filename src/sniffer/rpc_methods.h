@@ -1,0 +1,15 @@
+#pragma once
+
+#include "proto/common.pb.h"
+#include "proto/sniffer.pb.h"
+#include "runtime/network.h"
+
+namespace callcap {
+
+inline constexpr RpcMethod<WithAttachments<pb::MirrorWriteRequest>, pb::MirrorWriteResponse> kWriteMirror{
+    "mirror.write"};
+inline constexpr RpcMethod<pb::CopyActionRequest, pb::CopyActionResponse> kGetCopyAction{
+    "sniffer.get_copy_action"};
+inline constexpr RpcMethod<pb::PeerDeliveryRequest, pb::Empty> kDeliverPeerUpdates{"sniffer.deliver_updates"};
+
+}  // namespace callcap
