@@ -89,7 +89,8 @@ class Engine {
   EngineOutput take_output();
   EngineStatistics get_statistics() const;
 
-  // Returns the compact encoding of all inputs since the previous call, as pieces to concatenate.
+  // Returns the compact encoding of all inputs since the previous call, as pieces to concatenate. A new
+  // engine retains nothing for it until the first call, so call it once before the first checkpoint.
   std::vector<SharedBytes> take_log_batch();
   // Applies the inputs of a batch again, with the same outputs.
   Status replay_log_batch(const SharedBytes& batch);

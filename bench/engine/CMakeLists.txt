@@ -1,0 +1,2 @@
+callcap_add_benchmark(engine_benchmark SOURCES engine_benchmark.cpp DEPENDS callcap_correlate)
+target_include_directories(engine_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)

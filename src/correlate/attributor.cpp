@@ -1,0 +1,328 @@
+#include "correlate/attributor.h"
+
+#include <algorithm>
+
+namespace callcap {
+namespace {
+
+using State = StreamRange::State;
+
+// Ages of a range.
+constexpr Duration kHindsight = kSecond;
+constexpr Duration kRequestAge = 1800 * kMillisecond;
+constexpr Duration kMaxProvisionalAge = kMaxPendingTime + 2 * kSecond;
+
+// Media can precede the SDP that announces it by this time without being attributed to the previous call.
+constexpr Duration kEarlyMediaTime = kSecond;
+// A periodic sender whose watermark is older than this is silent.
+constexpr Duration kSilenceTimeout = 3 * kSecond;
+constexpr Duration kDiscardRetention = 10 * kMinute;
+constexpr int64_t kTicksPerSweep = kSecond / kTickInterval;
+// Bounds the chains of forwarded copies that one change or one final evaluation follows.
+constexpr int kMaxHopCount = 8;
+
+bool has_ssrc(const Stream& stream) {
+  return stream.key.kind == StreamKind::kRtp || stream.key.kind == StreamKind::kRtcp;
+}
+
+}  // namespace
+
+void Attributor::add_binding(const MediaBinding& binding) {
+  const std::optional<MediaBinding> previous = state_.bindings.store_binding(binding, state_.now);
+  const bool is_new = !previous || previous->peer != binding.peer ||
+                      previous->local_rtcp != binding.local_rtcp || previous->range.end < binding.range.end;
+  const bool has_ended = binding.range.end < (previous ? previous->range.end : kMaxTimestamp);
+  const Timestamp earliest_media_time =
+      std::max(binding.call_start - kTimeTolerance, binding.range.start - kEarlyMediaTime);
+  for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
+    if (has_ended) changes_.push_back({binding.range.end, 0, endpoint, binding.call, true});
+    if (is_new) {
+      changes_.push_back({binding.range.start, earliest_media_time, endpoint, binding.call, false});
+      if (!binding.is_shed) filters_.capture_endpoint(endpoint, binding.call.leg, earliest_media_time);
+    }
+    if (binding.local == binding.local_rtcp) break;
+  }
+  if (!is_new) return;
+  for (const uint32_t index : state_.streams.find_slots(binding.local)) {
+    Stream& stream = state_.streams.get_slot(index);
+    if (!stream.ranges.back().verdict.is_attributed_to(binding.call))
+      filters_.yield_shed_filter(stream, binding);
+  }
+  const TimeRange discarded = discards_.find_overlap(binding);
+  if (!discarded.is_empty() && !binding.is_shed) {
+    state_.add_gap(
+        binding.call.leg, discarded, "late_binding",
+        "Packets on " + format_endpoint(binding.local) + " were discarded before their binding arrived");
+  }
+}
+
+void Attributor::apply_change(const BindingChange& change) {
+  for (const uint32_t index : state_.streams.find_slots(change.endpoint)) {
+    Stream& stream = state_.streams.get_slot(index);
+    if (change.is_end) {
+      // Without an SSRC, nothing would distinguish the next call's first packets.
+      if (!has_ssrc(stream)) split_range(stream, change.time);
+    } else if (!stream.find_range(change.time).verdict.is_attributed_to(change.call)) {
+      const size_t range_index = stream.find_range_index(change.time);
+      const bool is_running = stream.key.kind == StreamKind::kRtp &&
+                              stream.get_last_packet_time(range_index) >= change.time &&
+                              stream.get_run_start(range_index) < change.earliest_media_time;
+      split_range(stream, is_running ? change.earliest_media_time : change.time);
+      // The early split has no effect if a later range already exists.
+      if (is_running && stream.find_range(change.time).start != change.earliest_media_time) {
+        split_range(stream, change.time);
+      }
+      reopen_ranges(stream);
+    }
+  }
+}
+
+void Attributor::split_range(Stream& stream, Timestamp time) {
+  if (time > stream.last_time) {
+    if (std::exchange(stream.needs_new_range, true)) return;
+  } else {
+    const size_t index = stream.find_range_index(time);
+    const StreamRange& range = stream.ranges[index];
+    if (time <= range.start || time > stream.get_last_packet_time(index)) return;
+    const bool is_last = index + 1 == stream.ranges.size();
+    StreamRange remainder{
+        .start = time,
+        .previous_packet_time = time - 1,
+        .first_prefix = range.first_prefix,
+        .start_counters = is_last ? stream.counters : stream.ranges[index + 1].start_counters,
+        .start_errors = is_last ? stream.errors : stream.ranges[index + 1].start_errors,
+        .is_continuous = true,
+        .is_mixed = range.is_mixed,
+        .origins = range.origins};
+    stream.ranges.insert(stream.ranges.begin() + index + 1, std::move(remainder));
+    state_.streams.queue_stream(stream);
+  }
+  for (const StreamId id : stream.dependents) {
+    if (Stream* dependent = state_.streams.find_stream(id)) split_range(*dependent, time);
+  }
+}
+
+void Attributor::reopen_ranges(Stream& stream, int depth) {
+  bool has_reopened = false;
+  for (StreamRange& range : stream.ranges) {
+    if (range.verdict.is_attributed()) continue;
+    has_reopened |= range.state == State::kFinal;
+    if (range.state == State::kFinal) range.state = State::kProvisional;
+    range.next_evaluation_time = 0;
+    state_.streams.queue_stream(stream);
+  }
+  if (!has_reopened || depth == kMaxHopCount) return;
+  for (const StreamId id : stream.dependents) {
+    if (Stream* dependent = state_.streams.find_stream(id)) reopen_ranges(*dependent, depth + 1);
+  }
+}
+
+void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& item) {
+  if (item.has_request_time()) return answer_request(sender, item);
+  const UpstreamAttribution& upstream = state_.peers.add_attribution(sender, item, state_.now);
+  const StreamKey peer_key = get_peer_key(item);
+  for (const uint32_t index : state_.streams.find_slots(peer_key.destination)) {
+    Stream& stream = state_.streams.get_slot(index);
+    if (stream.key.ssrc == peer_key.ssrc &&
+        make_peer_key(stream.key, *state_.topology, state_.now) == peer_key) {
+      apply_attribution(stream, item.attribution(), upstream);
+    }
+  }
+}
+
+void Attributor::apply_attribution(Stream& stream, const pb::StreamAttribution& received,
+                                   const UpstreamAttribution& upstream) {
+  for (const pb::AttributedRange& range : received.ranges()) {
+    const auto entry = upstream.verdicts.find(range.start());
+    if (entry == upstream.verdicts.end() || entry->second.kind == Verdict::Kind::kUnknown) continue;
+    const size_t index = stream.find_range_index(range.start() + kTimeTolerance);
+    // The owner changed without a discontinuity in the packets, so the time of the change is uncertain here.
+    if (stream.get_run_start(index) < range.start() - kTimeTolerance &&
+        !stream.ranges[index].verdict.has_same_owner(entry->second)) {
+      split_range(stream, range.start() - kTimeTolerance);
+      split_range(stream, range.start() + kTimeTolerance);
+    }
+  }
+  reopen_ranges(stream);
+}
+
+void Attributor::answer_request(const std::string& sender, const pb::MediaItem& request) {
+  const StreamKey peer_key = get_peer_key(request);
+  for (const uint32_t index : state_.streams.find_slots(peer_key.source)) {
+    const Stream& stream = state_.streams.get_slot(index);
+    if (stream.is_sent && make_peer_key(stream.key, *state_.topology, state_.now) == peer_key) {
+      return send_attribution(stream, stream.find_range_index(request.request_time()), sender);
+    }
+  }
+  // The stream does not pass a capture point of this node, unless the node lost packets or has removed it.
+  const TimeRange recent = {state_.now - kStreamIdleTimeout, state_.now};
+  if (!recent.contains(request.request_time()) || state_.peers.get_local_signaling_losses().overlaps(recent))
+    return;
+  pb::MediaItem item = make_media_item(peer_key);
+  item.mutable_attribution()->set_known_until(state_.now);
+  state_.add_media_item(sender, item);
+}
+
+void Attributor::send_attribution(const Stream& stream, size_t first_range_index,
+                                  const std::string& destination) {
+  pb::MediaItem item = make_media_item(make_peer_key(stream.key, *state_.topology, state_.now));
+  pb::StreamAttribution& attribution = *item.mutable_attribution();
+  const auto pending = std::ranges::find(stream.ranges, State::kPending, &StreamRange::state);
+  attribution.set_known_until(pending == stream.ranges.end() ? state_.now : pending->start);
+  for (const StreamRange& range : std::span(stream.ranges).subspan(first_range_index)) {
+    if (range.state != State::kPending) *attribution.add_ranges() = to_proto(range);
+  }
+  state_.add_media_item(destination, item);
+}
+
+void Attributor::evaluate_ranges() {
+  std::erase_if(changes_, [&](const BindingChange& change) {
+    if (change.time > state_.now) return false;
+    apply_change(change);
+    return true;
+  });
+  for (const StreamId id : state_.streams.take_queued_streams())
+    evaluate_stream(*state_.streams.find_stream(id), 0);
+}
+
+void Attributor::finalize_ranges() {
+  evaluate_ranges();
+  for (const Duration minimum_age : {kHindsight, kMaxPendingTime}) {
+    for (int pass = 0; pass < kMaxHopCount; ++pass) {
+      for (const StreamId id : state_.streams.take_queued_streams()) {
+        evaluate_stream(*state_.streams.find_stream(id), minimum_age);
+      }
+    }
+  }
+}
+
+void Attributor::evaluate_stream(Stream& stream, Duration minimum_age) {
+  std::optional<size_t> first_changed_index;
+  for (size_t index = 0; index < stream.ranges.size(); ++index) {
+    const StreamRange& range = stream.ranges[index];
+    if (range.state == State::kFinal) continue;
+    const Duration age = std::max(state_.now - range.start, minimum_age);
+    const bool is_due = age >= kHindsight && (range.next_evaluation_time <= state_.now || minimum_age > 0);
+    // The receiver does not wait for the verdict of unrelated UDP.
+    if (is_due && update_range(stream, index, age) && !first_changed_index &&
+        (has_ssrc(stream) || range.verdict.kind != Verdict::Kind::kUnknown)) {
+      first_changed_index = index;
+    }
+    if (range.state != State::kFinal) state_.streams.queue_stream(stream);
+  }
+  if (!first_changed_index || !stream.is_sent || stream.key.kind == StreamKind::kIcmp) return;
+  if (const std::string* receiver = state_.find_remote_owner(stream.key.destination.address, state_.now)) {
+    send_attribution(stream, *first_changed_index, *receiver);
+  }
+}
+
+bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) {
+  StreamRange& range = stream.ranges[range_index];
+  Evaluation evaluation = evaluate_range(state_, stream, range_index);
+  if (evaluation.awaited_node && age >= kRequestAge && !std::exchange(range.has_sent_request, true)) {
+    pb::MediaItem request = make_media_item(make_peer_key(stream.key, *state_.topology, state_.now));
+    request.set_request_time(range.start - kTimeTolerance);
+    state_.add_media_item(*evaluation.awaited_node, request);
+  }
+  const bool was_pending = range.state == State::kPending;
+  if (was_pending && !evaluation.is_final && evaluation.verdict.kind == Verdict::Kind::kAmbiguous &&
+      age < kMaxPendingTime) {
+    return false;
+  }
+  const bool is_changed = was_pending || !evaluation.verdict.has_same_owner(range.verdict);
+  if (is_changed) set_verdict(stream, range_index, evaluation);
+  const bool is_unrelated = !has_ssrc(stream) && range.verdict.kind == Verdict::Kind::kUnknown;
+  const bool can_change = age < (is_unrelated ? kAttributionDelay : kMaxProvisionalAge) ||
+                          evaluation.awaited_node ||
+                          state_.peers.has_silent_sender(std::max(range.start, state_.now - kSilenceTimeout));
+  range.state = evaluation.is_final || !can_change ? State::kFinal : State::kProvisional;
+  range.next_evaluation_time = state_.now + kSecond;
+  return is_changed;
+}
+
+void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& evaluation) {
+  StreamRange& range = stream.ranges[range_index];
+  Verdict& verdict = evaluation.verdict;
+  if (verdict.is_attributed()) {
+    const auto own_match = std::ranges::find_if(evaluation.matches, [&](const BindingMatch& match) {
+      return verdict.is_attributed_to(match.binding->call);
+    });
+    if (own_match != evaluation.matches.end() && verdict.evidence == Evidence::kUpstream) {
+      verdict.call = own_match->binding->call;
+    }
+    verdict.call = state_.bindings.select_media_leg(verdict.call);
+  }
+
+  // A pending range's released packets had the verdict of the range that it was split from.
+  const Verdict& replaced =
+      stream.ranges[range_index - (range.state == State::kPending && range_index > 0)].verdict;
+  const TimeRange released = {range.start,
+                              std::min(stream.released_until, stream.get_last_packet_time(range_index) + 1)};
+  if (!released.is_empty() && !(verdict.is_attributed() && verdict.has_same_owner(replaced))) {
+    for (const LegId& leg : verdict.get_affected_legs()) {
+      state_.add_gap(
+          leg, {released.start, std::min(stream.released_until, stream.get_run_end(range_index) + 1)},
+          "late_binding",
+          "Packets from " + format_addresses(stream.key) + " were discarded before their binding arrived");
+    }
+  }
+  const bool was_provisional = range.state == State::kProvisional;
+  range.verdict = std::move(verdict);
+  reporter_.add_verdict(stream, range_index, evaluation.matches);
+  if (range.verdict.is_captured() && !range.is_continuous && stream.key.kind != StreamKind::kIcmp) {
+    filters_.capture_endpoint(stream.get_local_endpoint(), range.verdict.call.leg,
+                              range.start - (evaluation.matches.empty() ? kEarlyMediaTime : 0));
+  }
+  if (!was_provisional) return;
+  for (const StreamId id : stream.dependents) {
+    if (Stream* dependent = state_.streams.find_stream(id)) reopen_ranges(*dependent);
+  }
+}
+
+void Attributor::retire_ranges() {
+  const Timestamp horizon = state_.now - kStreamIdleTimeout;
+  const auto phase = static_cast<uint32_t>(state_.now / kTickInterval % kTicksPerSweep);
+  if (phase == 0) {
+    reporter_.report_events(false);
+    discards_.expire_streams(state_.now - kDiscardRetention);
+  }
+  for (uint32_t index = phase; index < state_.streams.get_slot_count(); index += kTicksPerSweep) {
+    Stream& stream = state_.streams.get_slot(index);
+    if (stream.ranges.empty()) continue;
+    filters_.update_shed_filter(stream);
+    if (stream.deferred_track_count > 0) continue;
+    while (stream.ranges.size() > 1 && stream.ranges[1].start < horizon &&
+           stream.ranges[1].state != State::kPending) {
+      retire_first_range(stream);
+    }
+    if (stream.ranges.size() == 1 && std::max(stream.last_time, stream.shed_until) < horizon) {
+      retire_first_range(stream);
+    }
+  }
+}
+
+void Attributor::retire_first_range(Stream& stream) {
+  std::vector<StreamRange>& ranges = stream.ranges;
+  if (ranges.size() > 1 && ranges[0].verdict.is_attributed() &&
+      ranges[0].verdict.has_same_owner(ranges[1].verdict)) {
+    ranges[0].origins = std::move(ranges[1].origins);
+    ranges.erase(ranges.begin() + 1);
+    return;
+  }
+  reporter_.report_first_range(stream);
+  if (!ranges[0].verdict.is_attributed()) {
+    discards_.add_stream(stream.key, {ranges[0].start, stream.get_last_packet_time(0) + 1});
+  }
+  ranges.erase(ranges.begin());
+  if (ranges.empty()) state_.streams.remove_stream(stream);
+}
+
+void Attributor::remove_all_streams() {
+  reporter_.report_events(true);
+  for (uint32_t index = 0; index < state_.streams.get_slot_count(); ++index) {
+    Stream& stream = state_.streams.get_slot(index);
+    while (!stream.ranges.empty()) retire_first_range(stream);
+  }
+}
+
+}  // namespace callcap

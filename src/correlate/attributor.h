@@ -1,0 +1,70 @@
+#pragma once
+
+#include "correlate/discard_history.h"
+#include "correlate/evidence.h"
+#include "correlate/filter_manager.h"
+#include "correlate/stream_reporter.h"
+
+namespace callcap {
+
+// A range is not pending at this age, even if evidence is still missing.
+inline constexpr Duration kMaxPendingTime = 6 * kSecond;
+// A stream is reported and removed after this time without a packet. Its slices have all been cut by then.
+inline constexpr Duration kStreamIdleTimeout = 15 * kSecond;
+
+// Drives the life cycle of stream ranges: splits them when evidence changes, decides when to evaluate them,
+// exchanges their verdicts with other nodes, and retires them.
+class Attributor {
+ public:
+  // The arguments must outlive the attributor.
+  Attributor(EngineState& state, FilterManager& filters)
+      : state_(state), filters_(filters), reporter_(state) {}
+
+  void add_binding(const MediaBinding& binding);
+  void add_media_item(const std::string& sender, const pb::MediaItem& item);
+
+  // Call both at every tick.
+  void evaluate_ranges();
+  void retire_ranges();
+
+  // Gives every range a final verdict from the evidence that is present.
+  void finalize_ranges();
+  // Reports and removes every stream.
+  void remove_all_streams();
+
+  void serialize(auto& archive) { archive(reporter_, discards_, changes_); }
+
+ private:
+  // The start or end of a binding, which takes effect when the engine's time reaches it.
+  struct BindingChange {
+    Timestamp time = 0;
+    Timestamp earliest_media_time = 0;
+    Endpoint endpoint;
+    CallReference call;
+    bool is_end = false;
+
+    void serialize(auto& archive) { archive(time, earliest_media_time, endpoint, call, is_end); }
+  };
+
+  void apply_change(const BindingChange& change);
+  void split_range(Stream& stream, Timestamp time);
+  void reopen_ranges(Stream& stream, int depth = 0);
+  void apply_attribution(Stream& stream, const pb::StreamAttribution& received,
+                         const UpstreamAttribution& upstream);
+  void answer_request(const std::string& sender, const pb::MediaItem& request);
+
+  void evaluate_stream(Stream& stream, Duration minimum_age);
+  // Returns true if the range got a new verdict.
+  bool update_range(Stream& stream, size_t range_index, Duration age);
+  void set_verdict(Stream& stream, size_t range_index, Evaluation& evaluation);
+  void send_attribution(const Stream& stream, size_t first_range_index, const std::string& destination);
+  void retire_first_range(Stream& stream);
+
+  EngineState& state_;
+  FilterManager& filters_;
+  StreamReporter reporter_;
+  DiscardHistory discards_;
+  std::vector<BindingChange> changes_;
+};
+
+}  // namespace callcap

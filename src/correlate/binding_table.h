@@ -1,0 +1,80 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "base/address.h"
+#include "correlate/verdict.h"
+#include "signaling/tracker_output.h"
+
+namespace callcap {
+
+// A call holds `local` during `range`, and exchanges media with `peer` if its port is not 0.
+struct MediaBinding {
+  uint64_t id = 0;
+  CallReference call;
+  Endpoint local;
+  Endpoint local_rtcp;
+  Endpoint peer;
+  Endpoint peer_rtcp;
+  IpAddress signaling_address;  // The source of the peer's SIP messages.
+  TimeRange range;              // The end is kMaxTimestamp while the binding is open.
+  Timestamp call_start = 0;     // No media of the call precedes it.
+  std::string sender;           // The node that saw the signaling, or empty for this node.
+  bool is_shed = false;
+  Party peer_party = Party::kUnknown;
+  std::string media_type;  // Empty for audio.
+  std::string rtp_maps;
+
+  bool has_peer() const { return peer.port != 0; }
+  bool is_local(const Endpoint& endpoint) const { return endpoint == local || endpoint == local_rtcp; }
+  bool is_peer(const Endpoint& endpoint) const { return endpoint == peer || endpoint == peer_rtcp; }
+
+  void serialize(auto& archive) {
+    archive(id, call, local, local_rtcp, peer, peer_rtcp, signaling_address, range, call_start, sender,
+            is_shed, peer_party, media_type, rtp_maps);
+  }
+};
+
+MediaBinding make_media_binding(Binding binding);
+
+// The open and recently ended bindings of one node.
+class BindingTable {
+ public:
+  static constexpr Duration kRetention = 20 * kSecond;
+
+  // Adds `binding` or replaces the one with its id. Returns the previous value, if any.
+  std::optional<MediaBinding> store_binding(const MediaBinding& binding, Timestamp now);
+  // Removes the bindings that have neither been open nor changed for kRetention.
+  void expire_bindings(Timestamp now);
+
+  // Returns the bindings whose RTP or RTCP address is `local`, by id.
+  std::span<const MediaBinding* const> find_bindings(const Endpoint& local) const;
+  // Returns the leg that gets the call's media: the root if it has a binding here.
+  CallReference select_media_leg(const CallReference& call) const;
+
+  void serialize(auto& archive) { archive(entries_); }
+  // Call it after the table was read from an archive.
+  void rebuild_indexes();
+
+ private:
+  struct Entry {
+    Timestamp expiry_time = 0;
+    MediaBinding binding;
+
+    void serialize(auto& archive) { archive(expiry_time, binding); }
+  };
+
+  void add_to_indexes(const MediaBinding& binding);
+  void remove_from_indexes(const MediaBinding& binding);
+
+  std::map<uint64_t, Entry> entries_;
+  absl::flat_hash_map<Endpoint, absl::InlinedVector<const MediaBinding*, 4>> bindings_by_endpoint_;
+  absl::flat_hash_map<LegId, uint32_t> binding_counts_;
+};
+
+}  // namespace callcap

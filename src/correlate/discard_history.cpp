@@ -1,0 +1,43 @@
+#include "correlate/discard_history.h"
+
+#include "correlate/loss_history.h"
+
+namespace callcap {
+
+void DiscardHistory::add_stream(const StreamKey& key, const TimeRange& range) {
+  if (generations_.empty() || generations_.back().ranges.size() >= kMaxGenerationSize)
+    generations_.emplace_back();
+  if (generations_.size() > kMaxGenerationCount) forget_generation();
+  Generation& generation = generations_.back();
+  generation.extent = enclose_ranges(generation.extent, range);
+  for (const Endpoint& endpoint : {key.source, key.destination}) {
+    TimeRange& entry = generation.ranges[endpoint];
+    entry = enclose_ranges(entry, range);
+  }
+}
+
+TimeRange DiscardHistory::find_overlap(const MediaBinding& binding) const {
+  const TimeRange window = {std::max(binding.call_start, binding.range.start - kSecond), binding.range.end};
+  TimeRange overlap = enclose_ranges({}, intersect_ranges(forgotten_, window));
+  for (const Generation& generation : generations_) {
+    if (!generation.extent.overlaps(window)) continue;
+    for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
+      const auto entry = generation.ranges.find(endpoint);
+      if (entry != generation.ranges.end()) {
+        overlap = enclose_ranges(overlap, intersect_ranges(entry->second, window));
+      }
+    }
+  }
+  return overlap;
+}
+
+void DiscardHistory::expire_streams(Timestamp time) {
+  while (!generations_.empty() && generations_.front().extent.end < time) forget_generation();
+}
+
+void DiscardHistory::forget_generation() {
+  forgotten_ = enclose_ranges(forgotten_, generations_.front().extent);
+  generations_.pop_front();
+}
+
+}  // namespace callcap

@@ -1,0 +1,223 @@
+#include "correlate/engine.h"
+
+#include <fmt/format.h>
+
+#include "correlate/engine_core.h"
+#include "correlate/log_replayer.h"
+#include "fragment/archive.h"
+
+namespace callcap {
+namespace {
+
+using log_format::ControlType;
+
+// Covers the log entries and the fields of every serialize function.
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kCheckpointHeaderSize = 8;
+
+struct Admission {
+  double level = 0;
+  uint64_t call_limit = 0;
+  std::string reason;
+
+  void serialize(auto& archive) { archive(level, call_limit, reason); }
+};
+
+void serialize_options(auto& archive, EngineOptions& options) {
+  auto interface_count = static_cast<uint16_t>(options.interfaces.size());
+  archive(options.node, options.incarnation, options.hash_key, options.extra_parent_headers,
+          options.extra_call_id_suffixes, options.memory_limit, interface_count);
+  options.interfaces.resize(interface_count);
+  for (CaptureInterface& interface : options.interfaces) archive(interface.name, interface.link_type);
+}
+
+bool is_valid_time(Timestamp time) { return time >= 0 && time < kMaxTimestamp / 2; }
+
+}  // namespace
+
+// Adds logging and replay of inputs to the core.
+class Engine::Implementation : public EngineCore {
+ public:
+  using EngineCore::EngineCore;
+
+  void log_control(ControlType type, const auto&... fields) {
+    Bytes body;
+    ArchiveWriter archive(body);
+    archive(fields...);
+    get_log().append_control(type, body);
+  }
+
+  uint16_t add_interface(const CaptureInterface& interface) {
+    std::vector<CaptureInterface>& interfaces = get_options().interfaces;
+    const size_t index = std::ranges::find(interfaces, interface) - interfaces.begin();
+    if (index == interfaces.size()) {
+      log_control(ControlType::kInterface, interface.name, interface.link_type);
+      interfaces.push_back(interface);
+    }
+    return index;
+  }
+
+  Status replay_batch(const SharedBytes& batch) {
+    const Status status = replayer_.replay_batch(
+        batch, [this](const Observation& observation) { return replay_observation(observation); },
+        [this](ControlType type, ByteView body) {
+          const int64_t slice = get_slice(get_time());
+          if (!replay_control(type, body)) {
+            return absl::DataLossError(
+                fmt::format("invalid log control entry of type {}", static_cast<int>(type)));
+          }
+          if (get_slice(get_time()) != slice) release_replayed_batches();
+          return absl::OkStatus();
+        });
+    get_log().take_batch();
+    return status;
+  }
+
+  void release_replayed_batches() { replayer_.start_slice(); }
+
+ private:
+  Status replay_observation(const Observation& observation) {
+    if (observation.interface_index >= get_options().interfaces.size() ||
+        get_slice(observation.time) != get_slice(get_time())) {
+      return absl::DataLossError(fmt::format("logged packet has invalid interface {} or time {}",
+                                             observation.interface_index, observation.time));
+    }
+    add_observations({&observation, 1}, false);
+    return absl::OkStatus();
+  }
+
+  bool replay_control(ControlType type, ByteView body) {
+    const auto read_fields = [body](auto&... fields) {
+      ArchiveReader archive(body);
+      archive(fields...);
+      return !archive.has_failed();
+    };
+    switch (type) {
+      case ControlType::kAdvanceTime: {
+        Timestamp time = 0;
+        if (!read_fields(time) || !is_valid_time(time)) return false;
+        advance_time(time);
+        return true;
+      }
+      case ControlType::kPeerUpdate: {
+        pb::PeerUpdate update;
+        if (!update.ParseFromArray(body.data(), static_cast<int>(body.size()))) return false;
+        add_peer_update(update);
+        return true;
+      }
+      case ControlType::kCaptureLoss: {
+        CaptureLoss loss;
+        if (!read_fields(loss.scope, loss.range)) return false;
+        add_capture_loss(loss);
+        return true;
+      }
+      case ControlType::kAdmission: {
+        Admission value;
+        if (!read_fields(value)) return false;
+        get_tracker().set_admission(value.level, value.call_limit, value.reason);
+        return true;
+      }
+      case ControlType::kInterface: {
+        CaptureInterface interface;
+        if (!read_fields(interface.name, interface.link_type)) return false;
+        add_interface(interface);
+        return true;
+      }
+      case ControlType::kFinishInput:
+        finish_input();
+        return true;
+    }
+    return false;
+  }
+
+  LogReplayer replayer_;
+};
+
+Engine::Engine(EngineOptions options, std::shared_ptr<const Topology> topology)
+    : implementation_(std::make_unique<Implementation>(std::move(options), std::move(topology))) {}
+
+Engine::~Engine() = default;
+
+void Engine::set_topology(std::shared_ptr<const Topology> topology) {
+  implementation_->set_topology(std::move(topology));
+}
+
+uint16_t Engine::add_interface(const CaptureInterface& interface) {
+  return implementation_->add_interface(interface);
+}
+
+void Engine::add_observations(std::span<const Observation> observations) {
+  implementation_->add_observations(observations, true);
+  if (const std::optional<CaptureLoss> loss = implementation_->take_overload_loss()) add_capture_loss(*loss);
+}
+
+void Engine::add_peer_update(const pb::PeerUpdate& update) {
+  implementation_->get_log().append_control(ControlType::kPeerUpdate, as_bytes(update.SerializeAsString()));
+  implementation_->add_peer_update(update);
+}
+
+void Engine::add_capture_loss(const CaptureLoss& loss) {
+  implementation_->log_control(ControlType::kCaptureLoss, loss.scope, loss.range);
+  implementation_->add_capture_loss(loss);
+}
+
+void Engine::set_admission(double level, uint64_t call_limit, std::string_view reason) {
+  implementation_->log_control(ControlType::kAdmission, Admission{level, call_limit, std::string(reason)});
+  implementation_->get_tracker().set_admission(level, call_limit, reason);
+}
+
+void Engine::advance_time(Timestamp time) {
+  implementation_->release_replayed_batches();
+  // The core logs an advance that ends a slice.
+  if (get_slice(time) == get_slice(implementation_->get_time()))
+    implementation_->get_log().append_time_advance(time);
+  implementation_->advance_time(time);
+}
+
+void Engine::finish_input() {
+  implementation_->log_control(ControlType::kFinishInput);
+  implementation_->finish_input();
+}
+
+EngineOutput Engine::take_output() { return implementation_->take_output(); }
+
+EngineStatistics Engine::get_statistics() const { return implementation_->get_statistics(); }
+
+std::vector<SharedBytes> Engine::take_log_batch() { return implementation_->get_log().take_batch(); }
+
+Status Engine::replay_log_batch(const SharedBytes& batch) { return implementation_->replay_batch(batch); }
+
+std::string Engine::save_checkpoint() const {
+  CALLCAP_CHECK(implementation_->get_log().get_track_count() == 0);
+  Bytes options;
+  ArchiveWriter archive(options);
+  serialize_options(archive, implementation_->get_options());
+  Bytes checkpoint(kCheckpointHeaderSize);
+  ByteWriter(checkpoint).write_sized_bytes(options);
+  implementation_->save_state(checkpoint);
+  store_unaligned(&checkpoint[0], kFormatVersion);
+  store_unaligned(&checkpoint[4], compute_crc32c(ByteView(checkpoint).subspan(kCheckpointHeaderSize)));
+  return std::string(as_text(checkpoint));
+}
+
+StatusOr<std::unique_ptr<Engine>> Engine::restore_checkpoint(std::string_view checkpoint,
+                                                             std::shared_ptr<const Topology> topology) {
+  ByteReader reader(as_bytes(checkpoint));
+  if (const auto version = reader.read_fixed<uint32_t>(); version != kFormatVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("the engine checkpoint has format version {}, expected {}", version, kFormatVersion));
+  }
+  const auto checksum = reader.read_fixed<uint32_t>();
+  if (checksum != compute_crc32c(reader.get_remaining())) {
+    return absl::DataLossError("the checksum of the engine checkpoint does not match");
+  }
+  EngineOptions options;
+  ArchiveReader archive(reader.read_sized_bytes());
+  serialize_options(archive, options);
+  auto engine = std::make_unique<Engine>(std::move(options), std::move(topology));
+  RETURN_IF_ERROR(engine->implementation_->restore_state(reader.get_remaining()));
+  engine->take_log_batch();
+  return engine;
+}
+
+}  // namespace callcap

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "correlate/attributor.h"
+#include "correlate/media_recorder.h"
+#include "correlate/slice_cutter.h"
+#include "correlate/watermark_sender.h"
+#include "signaling/tracker.h"
+
+namespace callcap {
+
+// Routes the engine's inputs to its parts, and runs their periodic work. It logs packets and the ends of
+// slices. Engine logs the other inputs, and documents the functions that it has too.
+class EngineCore {
+ public:
+  EngineCore(EngineOptions options, std::shared_ptr<const Topology> topology);
+
+  void set_topology(std::shared_ptr<const Topology> topology);
+  // A replay does not enforce limits, because the log holds only the packets that were accepted.
+  void add_observations(std::span<const Observation> observations, bool enforces_limits);
+  void add_peer_update(const pb::PeerUpdate& update);
+  void add_capture_loss(const CaptureLoss& loss);
+  void advance_time(Timestamp time);
+  void finish_input();
+
+  EngineOutput take_output();
+  // Returns the packets that add_observations dropped to stay within limits.
+  std::optional<CaptureLoss> take_overload_loss() { return std::exchange(overload_loss_, {}); }
+  EngineStatistics get_statistics() const;
+
+  // The state excludes the options.
+  void save_state(Bytes& output) const;
+  Status restore_state(ByteView input);
+
+  EngineOptions& get_options() { return state_.options; }
+  LogEncoder& get_log() { return log_; }
+  Tracker& get_tracker() { return tracker_; }
+  Timestamp get_time() const { return state_.now; }
+
+ private:
+  // Returns the number of observations that it consumed, which end before the next tick.
+  size_t add_block(std::span<const Observation> observations, bool enforces_limits);
+  void decode_observation(const Observation& observation, bool enforces_limits);
+  bool add_signaling(const Observation& observation, const DecodedPacket& packet);
+  bool admit_media(const StreamKey& key);
+  size_t get_buffered_byte_count() const { return log_.get_byte_count() + cutter_.get_byte_count(); }
+  bool exceeds_memory(size_t percent) const {
+    return get_buffered_byte_count() > state_.options.memory_limit / 100 * percent;
+  }
+  void drain_tracker();
+  void add_datagram(const MediaDatagram& datagram);
+  void run_tick(Timestamp time);
+  void finish_slice(int64_t next_slice);
+  void expire_tables();
+  void refresh_legs();
+
+  EngineState state_;
+  Tracker tracker_;
+  BufferPool pool_;
+  LogEncoder log_{pool_};
+  MediaRecorder recorder_{state_, log_};
+  FilterManager filters_{state_};
+  Attributor attributor_{state_, filters_};
+  SliceCutter cutter_{state_, pool_};
+  WatermarkSender watermarks_{state_};
+  std::map<log_format::TrackDefinition, uint32_t> signaling_tracks_;  // In the log of the current slice.
+  std::optional<CaptureLoss> overload_loss_;
+  Timestamp complete_until_ = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,32 @@
+#include "correlate/engine_state.h"
+
+#include "records/conversions.h"
+
+namespace callcap {
+
+const std::string* EngineState::find_remote_owner(const IpAddress& address, Timestamp time) const {
+  const AddressOwner* owner = topology->find_owner(address, time);
+  return owner && owner->node != options.node ? &owner->node : nullptr;
+}
+
+pb::Record& EngineState::add_record(const LegId& leg, Timestamp time) {
+  return output.records.emplace_back(make_record(leg, options.node, time));
+}
+
+void EngineState::add_gap(const LegId& leg, const TimeRange& range, std::string_view reason,
+                          std::string message) {
+  pb::GapRecord& gap = *add_record(leg, range.start).mutable_gap();
+  *gap.mutable_range() = to_proto(range);
+  gap.set_reason(std::string(reason));
+  gap.set_message(std::move(message));
+}
+
+void EngineState::add_media_item(const std::string& destination, const pb::MediaItem& item) {
+  item.SerializeToString(peer_updates[destination].add_media());
+}
+
+std::string format_addresses(const StreamKey& key) {
+  return format_endpoint(key.source) + " to " + format_endpoint(key.destination);
+}
+
+}  // namespace callcap

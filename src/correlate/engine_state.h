@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+
+#include "correlate/binding_table.h"
+#include "correlate/engine.h"
+#include "correlate/peer_table.h"
+#include "correlate/stream_table.h"
+
+namespace callcap {
+
+// The engine does its periodic work at the multiples of this interval, so a replay repeats it exactly.
+inline constexpr Duration kTickInterval = 100 * kMillisecond;
+
+// The tables and the output that the parts of one engine share.
+struct EngineState {
+  EngineOptions options;
+  std::shared_ptr<const Topology> topology;
+  Timestamp now = 0;
+  StreamTable streams;
+  BindingTable bindings;
+  PeerTable peers;
+
+  EngineStatistics statistics;
+  EngineOutput output;
+  std::map<std::string, pb::PeerUpdate> peer_updates;  // Not yet in `output`, by destination.
+
+  // Returns the other node that owns `address`, or null.
+  const std::string* find_remote_owner(const IpAddress& address, Timestamp time) const;
+
+  // Appends a record whose fact the caller sets.
+  pb::Record& add_record(const LegId& leg, Timestamp time);
+  void add_gap(const LegId& leg, const TimeRange& range, std::string_view reason, std::string message);
+  void add_media_item(const std::string& destination, const pb::MediaItem& item);
+};
+
+// Returns "<source> to <destination>".
+std::string format_addresses(const StreamKey& key);
+
+}  // namespace callcap

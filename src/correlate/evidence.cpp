@@ -1,0 +1,343 @@
+#include "correlate/evidence.h"
+
+#include <algorithm>
+
+namespace callcap {
+namespace {
+
+using Kind = Verdict::Kind;
+
+// RTP that stopped longer ago than this says nothing about the owner of other packets on its addresses.
+constexpr Duration kRelatedStreamTimeout = 10 * kSecond;
+
+// Combines the verdicts of ranges, one of which has the same owner as the range under evaluation.
+class Consensus {
+ public:
+  void add_verdict(const Verdict& verdict, bool is_final) {
+    if (!result_) {
+      result_ = {verdict, is_final};
+      return;
+    }
+    result_->is_final &= is_final;
+    if (!result_->verdict.has_same_owner(verdict)) result_->verdict.add_candidates(verdict);
+  }
+  void add_range(const StreamRange& range) {
+    add_verdict(range.state == StreamRange::State::kPending ? Verdict{Kind::kAmbiguous} : range.verdict,
+                range.state == StreamRange::State::kFinal);
+  }
+
+  std::optional<Assessment> get_result(Evidence evidence) {
+    if (result_ && result_->verdict.is_attributed()) result_->verdict.evidence = evidence;
+    return result_;
+  }
+
+ private:
+  std::optional<Assessment> result_;
+};
+
+// Each assess_ function applies one kind of evidence, and returns nullopt if the range has none of it.
+class Evaluator {
+ public:
+  Evaluator(const EngineState& state, const Stream& stream, size_t range_index)
+      : state_(state), stream_(stream), range_index_(range_index) {}
+
+  Evaluation evaluate_range() {
+    std::optional<Assessment> result = assess_mixed_range();
+    if (!result) result = stream_.key.kind == StreamKind::kIcmp ? assess_quoted_packet() : assess_origins();
+    if (!result) result = assess_upstream();
+    if (!result) result = assess_locally();
+    return {std::move(*result), std::move(matches_), awaited_node_};
+  }
+
+ private:
+  Assessment assess_locally() const {
+    std::optional<Assessment> result;
+    if (stream_.key.kind != StreamKind::kRtp) result = assess_related_streams();
+    if (!result)
+      result = range_.is_continuous && range_index_ > 0 ? assess_previous_range() : assess_predecessor();
+    return result.value_or(addresses_);
+  }
+
+  std::optional<Assessment> assess_mixed_range() const {
+    if (!range_.is_mixed) return std::nullopt;
+    Assessment result =
+        make_conflict(range_index_ > 0 ? stream_.ranges[range_index_ - 1].verdict : Verdict{});
+    for (const BindingMatch& match : matches_) result.verdict.add_candidate(match.binding->call.leg);
+    return result;
+  }
+
+  std::optional<Assessment> assess_quoted_packet() const {
+    Consensus consensus;
+    for (const Origin& origin : range_.origins) {
+      if (const Stream* quoted = state_.streams.find_stream(origin.stream)) {
+        consensus.add_range(quoted->find_range(range_.start));
+      }
+    }
+    return consensus.get_result(Evidence::kQuotedPacket);
+  }
+
+  // A relay forwards between the ports of one session. Equal packets elsewhere can be a coincidence, because
+  // test tools and announcement servers send the same RTP in many calls.
+  std::optional<Assessment> assess_origins() const {
+    Consensus in_session;
+    Consensus elsewhere;
+    for (const Origin& origin : range_.origins) {
+      const Stream* source = state_.streams.find_stream(origin.stream);
+      if (!source) continue;
+      const size_t index = source->find_range_index(range_.start);
+      const StreamRange& range = source->ranges[index];
+      if (is_in_session(source->key.destination)) {
+        const bool is_foreign = range.state != StreamRange::State::kPending &&
+                                range.verdict.kind == Kind::kUnknown &&
+                                precedes_holders(source->get_run_start(index));
+        if (is_foreign) {
+          in_session.add_verdict({Kind::kForeign}, false);
+        } else {
+          in_session.add_range(range);
+        }
+      } else if (origin.has_equal_header && !is_coincidence(*source, range)) {
+        elsewhere.add_range(range);
+      }
+    }
+    if (auto result = in_session.get_result(Evidence::kForwardedCopy)) {
+      if (result->verdict.kind == Kind::kUnknown || result->verdict.kind == Kind::kAmbiguous) {
+        result->verdict.add_candidates(addresses_.verdict);
+      }
+      return result;
+    }
+    std::optional<Assessment> result = elsewhere.get_result(Evidence::kForwardedCopy);
+    if (!result || !has_holder() || is_holder(result->verdict)) return result;
+    if (result->verdict.kind == Kind::kUnknown && has_only_new_origins()) return std::nullopt;
+    result->verdict.add_candidates(addresses_.verdict);
+    result->is_final = false;
+    return result;
+  }
+
+  std::optional<Assessment> assess_upstream() {
+    const std::string* node = state_.find_remote_owner(stream_.key.source.address, range_.start);
+    if (!node || !stream_.is_received || stream_.key.kind == StreamKind::kIcmp) return std::nullopt;
+    const UpstreamAttribution* upstream =
+        state_.peers.find_attribution(make_peer_key(stream_.key, *state_.topology, range_.start));
+    if (upstream && upstream->known_until > range_.start + kTimeTolerance) return apply_upstream(*upstream);
+
+    Assessment local = assess_locally();
+    const bool is_unchanged = range_.is_continuous && range_index_ > 0 && local.verdict.is_attributed() &&
+                              local.verdict.has_same_owner(stream_.ranges[range_index_ - 1].verdict);
+    if (is_unchanged ||
+        (local.verdict.evidence == Evidence::kBothAddresses && state_.peers.is_media_endpoint(*node))) {
+      return local;
+    }
+    if (local.verdict.kind == Kind::kUnknown) return Assessment{};
+    awaited_node_ = node;
+    local.verdict.set_ambiguous();
+    local.is_final = false;
+    return local;
+  }
+
+  std::optional<Assessment> apply_upstream(const UpstreamAttribution& upstream) const {
+    const auto& verdicts = upstream.verdicts;
+    auto first = verdicts.upper_bound(range_.start - kTimeTolerance);
+    auto last = verdicts.upper_bound(range_.start + kTimeTolerance);
+    // Both nodes see a discontinuity, so the upstream range before it does not apply.
+    if (first != verdicts.begin() && (range_.is_continuous || first == last)) --first;
+    // The upstream node may have missed the start of the stream.
+    if (first == last && last != verdicts.end() && last->first <= stream_.get_run_end(range_index_)) ++last;
+
+    Consensus consensus;
+    for (; first != last; ++first) consensus.add_verdict(first->second, first->second.is_attributed());
+    std::optional<Assessment> result = consensus.get_result(Evidence::kUpstream);
+    if (!result || result->verdict.kind == Kind::kUnknown) return std::nullopt;
+    if (result->verdict.kind == Kind::kAmbiguous) result->verdict.add_candidates(assess_locally().verdict);
+    return result;
+  }
+
+  // RTCP, STUN, DTLS and T.38 belong to the call of the RTP that runs between the same parties.
+  std::optional<Assessment> assess_related_streams() const {
+    Consensus running;
+    Consensus stopped;
+    const auto add_streams = [&](Endpoint endpoint, int port_offset) {
+      endpoint.port += port_offset;
+      for (const uint32_t index : state_.streams.find_slots(endpoint)) {
+        const Stream& rtp = state_.streams.get_slot(index);
+        if (!is_related_stream(rtp)) continue;
+        const size_t range_index = rtp.find_range_index(range_.start);
+        const bool is_running = rtp.get_run_end(range_index) >= range_.start;
+        (is_running ? running : stopped).add_range(rtp.ranges[range_index]);
+      }
+    };
+    for (const Endpoint& endpoint : {stream_.key.source, stream_.key.destination}) {
+      add_streams(endpoint, 0);
+      if (stream_.key.kind == StreamKind::kRtcp) add_streams(endpoint, -1);
+    }
+    // Without an SSRC, the addresses are better evidence than the RTP that shares them.
+    const bool has_pair = find_current_pair() && addresses_.is_final;
+    if (has_pair && stream_.key.kind != StreamKind::kRtcp) return addresses_;
+    if (auto result = running.get_result(Evidence::kRelatedStream)) return result;
+    std::optional<Assessment> result = stopped.get_result(Evidence::kRelatedStream);
+    if (!result || !result->verdict.is_attributed()) return std::nullopt;
+    if (!has_holder() || is_holder(result->verdict)) return result;
+    if (stream_.key.kind != StreamKind::kRtcp) return std::nullopt;
+    return has_pair ? make_conflict(result->verdict) : result;
+  }
+
+  bool is_related_stream(const Stream& rtp) const {
+    if (rtp.key.kind != StreamKind::kRtp || rtp.last_time + kRelatedStreamTimeout < range_.start ||
+        rtp.first_time > range_.start + kRelatedStreamTimeout) {
+      return false;
+    }
+    if (stream_.key.kind != StreamKind::kRtcp) {
+      return rtp.key.has_same_addresses(stream_.key) &&
+             (rtp.first_time <= range_.start || is_holder(rtp.ranges.front().verdict));
+    }
+    return rtp.key.ssrc == stream_.key.ssrc && rtp.key.source.address == stream_.key.source.address &&
+           rtp.key.destination.address == stream_.key.destination.address &&
+           (rtp.first_time <= range_.start + kTimeTolerance || is_holder(rtp.ranges.front().verdict));
+  }
+
+  // A stream keeps its owner when a binding changes, unless both its addresses now belong to another call.
+  std::optional<Assessment> assess_previous_range() const {
+    const StreamRange& previous = stream_.ranges[range_index_ - 1];
+    Consensus consensus;
+    consensus.add_range(previous);
+    Assessment result = *consensus.get_result(Evidence::kContinuity);
+    const bool has_ssrc = stream_.key.kind == StreamKind::kRtp || stream_.key.kind == StreamKind::kRtcp;
+    if (find_current_pair() && !has_ssrc) return addresses_;
+    if (has_conflicting_pair(result.verdict)) {
+      if (previous.state == StreamRange::State::kPending || result.verdict.is_attributed() ||
+          precedes_holders(stream_.get_run_start(range_index_))) {
+        result.verdict.add_candidates(addresses_.verdict);
+        add_pair_candidates(result.verdict);
+        return result;
+      }
+      // The stream began during this call, and only now has a binding that proves it.
+      return addresses_;
+    }
+    return result;
+  }
+
+  // A sender continues its SSRC, sequence number and timestamp when one address of its stream changes.
+  std::optional<Assessment> assess_predecessor() const {
+    if (stream_.key.kind != StreamKind::kRtp) return std::nullopt;
+    Consensus consensus;
+    for (const Endpoint& endpoint : {stream_.key.source, stream_.key.destination}) {
+      for (const uint32_t index : state_.streams.find_slots(endpoint)) {
+        const Stream& other = state_.streams.get_slot(index);
+        if (is_predecessor(other)) consensus.add_range(other.ranges.back());
+      }
+    }
+    std::optional<Assessment> result = consensus.get_result(Evidence::kContinuity);
+    if (!result) return assess_restart();
+    if (!has_conflicting_pair(result->verdict)) return result;
+    // A gateway can keep one SSRC per port. A relay that forwards a stale sender also forwards the real one.
+    return has_concurrent_stream(state_, stream_, range_index_) ? make_conflict(result->verdict) : addresses_;
+  }
+
+  bool is_predecessor(const Stream& other) const {
+    const Duration elapsed = range_.start - other.last_time;
+    return other.id != stream_.id && other.key.kind == StreamKind::kRtp &&
+           other.key.ssrc == stream_.key.ssrc &&
+           (other.key.source == stream_.key.source || other.key.destination == stream_.key.destination) &&
+           other.ranges.back().start < range_.start && elapsed > -kTimeTolerance &&
+           is_rtp_continuation(other.last_prefix, range_.first_prefix, std::max<Duration>(elapsed, 0));
+  }
+
+  // A sender that changes its SSRC or sequence number keeps its addresses, and its call if that holds them.
+  std::optional<Assessment> assess_restart() const {
+    if (addresses_.verdict.kind != Kind::kAmbiguous || find_current_pair()) return std::nullopt;
+    Consensus consensus;
+    for (const uint32_t index : state_.streams.find_slots(stream_.key.source)) {
+      const Stream& other = state_.streams.get_slot(index);
+      if (other.key.kind == StreamKind::kRtp && other.key.has_same_addresses(stream_.key) &&
+          other.ranges.front().start < range_.start) {
+        consensus.add_range(other.find_range(range_.start - 1));
+      }
+    }
+    std::optional<Assessment> result = consensus.get_result(Evidence::kContinuity);
+    const auto supports_result = [&](const BindingMatch& match) {
+      return !match.is_current() || (result->verdict.is_attributed_to(match.binding->call) &&
+                                     state_.peers.is_confirmed(*match.binding, range_.start));
+    };
+    return result && has_holder() && std::ranges::all_of(matches_, supports_result) ? result : std::nullopt;
+  }
+
+  Assessment make_conflict(Verdict verdict) const {
+    verdict.add_candidates(addresses_.verdict);
+    return {std::move(verdict), false};
+  }
+
+  void add_pair_candidates(Verdict& verdict) const {
+    for (const BindingMatch& match : matches_) {
+      if (is_open_pair(match) && !match.binding->is_shed) verdict.add_candidate(match.binding->call.leg);
+    }
+  }
+
+  static bool is_open_pair(const BindingMatch& match) {
+    return match.has_both_addresses && match.timing != BindingMatch::Timing::kEnded;
+  }
+  const BindingMatch* find_current_pair() const {
+    const auto match = std::ranges::find_if(
+        matches_, [](const BindingMatch& item) { return item.is_current() && item.has_both_addresses; });
+    return match == matches_.end() ? nullptr : &*match;
+  }
+  // True if the call that most recently obtained both addresses is not the owner in `verdict`.
+  bool has_conflicting_pair(const Verdict& verdict) const {
+    const MediaBinding* newest = nullptr;
+    for (const BindingMatch& match : matches_) {
+      if (is_open_pair(match) && (!newest || match.binding->range.start > newest->range.start)) {
+        newest = match.binding;
+      }
+    }
+    return newest && !verdict.is_attributed_to(newest->call);
+  }
+
+  bool has_holder() const { return std::ranges::any_of(matches_, &BindingMatch::is_current); }
+  bool is_holder(const CallReference& call) const {
+    return std::ranges::any_of(matches_, [&](const BindingMatch& match) {
+      return match.is_current() && match.binding->call.is_same_call(call);
+    });
+  }
+  bool is_holder(const Verdict& verdict) const { return verdict.is_attributed() && is_holder(verdict.call); }
+  bool precedes_holders(Timestamp time) const {
+    return std::ranges::all_of(matches_, [&](const BindingMatch& match) {
+      return !match.is_current() || time < match.binding->call_start - kTimeTolerance;
+    });
+  }
+
+  // True if `endpoint` is an address of a call that holds an address of the range.
+  bool is_in_session(const Endpoint& endpoint) const {
+    return std::ranges::any_of(state_.bindings.find_bindings(endpoint), [&](const MediaBinding* binding) {
+      return range_.start < binding->range.end && is_holder(binding->call) &&
+             !binding->is_local(stream_.key.source);
+    });
+  }
+  // True if `source` arrives on a port that its own call still holds, and another call holds this range's.
+  bool is_coincidence(const Stream& source, const StreamRange& range) const {
+    const auto is_own_binding = [&](const MediaBinding* binding) {
+      return range_.start < binding->range.end && range.verdict.is_attributed_to(binding->call);
+    };
+    return has_holder() && !is_holder(range.verdict) &&
+           std::ranges::any_of(state_.bindings.find_bindings(source.key.destination), is_own_binding);
+  }
+  bool has_only_new_origins() const {
+    return std::ranges::all_of(range_.origins, [&](const Origin& origin) {
+      const Stream* source = state_.streams.find_stream(origin.stream);
+      return !source || !precedes_holders(source->get_run_start(source->find_range_index(range_.start)));
+    });
+  }
+
+  const EngineState& state_;
+  const Stream& stream_;
+  const size_t range_index_;
+  const StreamRange& range_ = stream_.ranges[range_index_];
+  BindingMatches matches_ = match_bindings(state_, stream_, range_index_);
+  const Assessment addresses_ = assess_addresses(state_, stream_, range_index_, matches_);
+  const std::string* awaited_node_ = nullptr;
+};
+
+}  // namespace
+
+Evaluation evaluate_range(const EngineState& state, const Stream& stream, size_t range_index) {
+  return Evaluator(state, stream, range_index).evaluate_range();
+}
+
+}  // namespace callcap

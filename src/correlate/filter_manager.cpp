@@ -1,0 +1,104 @@
+#include "correlate/filter_manager.h"
+
+#include <algorithm>
+
+namespace callcap {
+namespace {
+
+// Bound on the time from a FilterUpdate to its effect in the kernel.
+constexpr Duration kFilterLatency = 500 * kMillisecond;
+
+}  // namespace
+
+void FilterManager::capture_endpoint(const Endpoint& endpoint, const LegId& leg, Timestamp start) {
+  const auto [entry, is_new] = installation_times_.try_emplace(endpoint, state_.now);
+  if (is_new) state_.output.filter_updates.push_back({FilterUpdate::Action::kCapture, endpoint});
+  const TimeRange range = {start, entry->second + kFilterLatency};
+  if (range.is_empty()) return;
+  if (!exposures_.empty() && exposures_.back().leg == leg) {
+    exposures_.back().range = enclose_ranges(exposures_.back().range, range);
+  } else {
+    exposures_.push_back({leg, range});
+  }
+}
+
+void FilterManager::report_exposures(Timestamp time) {
+  std::erase_if(exposures_, [&](const Exposure& exposure) {
+    if (exposure.range.end >= time) return false;
+    const TimeRange loss = unmatched_losses_.find_overlap(exposure.range);
+    if (!loss.is_empty()) {
+      state_.add_gap(exposure.leg, loss, "capture_overflow",
+                     "Unmatched UDP was dropped before the filter for this call's media port was installed");
+    }
+    return true;
+  });
+}
+
+Timestamp FilterManager::get_reported_until() const {
+  Timestamp time = kMaxTimestamp;
+  for (const Exposure& exposure : exposures_) {
+    const TimeRange loss = unmatched_losses_.find_overlap(exposure.range);
+    if (!loss.is_empty()) time = std::min(time, loss.start);
+  }
+  return time;
+}
+
+bool FilterManager::is_endpoint_in_use(const Endpoint& endpoint) const {
+  return !std::ranges::all_of(state_.bindings.find_bindings(endpoint), &MediaBinding::is_shed) ||
+         std::ranges::any_of(state_.streams.find_slots(endpoint), [&](uint32_t index) {
+           const auto& ranges = state_.streams.get_slot(index).ranges;
+           return std::ranges::any_of(ranges,
+                                      [](const StreamRange& range) { return range.verdict.is_captured(); });
+         });
+}
+
+void FilterManager::remove_unused_filters() {
+  absl::erase_if(installation_times_, [&](const auto& entry) {
+    if (is_endpoint_in_use(entry.first)) return false;
+    state_.output.filter_updates.push_back({FilterUpdate::Action::kRemoveCapture, entry.first});
+    return true;
+  });
+}
+
+void FilterManager::emit_all_filters() {
+  for (const auto& [endpoint, time] : installation_times_) {
+    state_.output.filter_updates.push_back({FilterUpdate::Action::kCapture, endpoint});
+  }
+}
+
+void FilterManager::update_shed_filter(Stream& stream) {
+  const Verdict& verdict = stream.ranges.back().verdict;
+  if (!stream.has_shed_filter && !(verdict.is_shed && stream.key.kind == StreamKind::kRtp)) return;
+  bool is_held = false;
+  bool is_contested = false;
+  for (const MediaBinding* binding : state_.bindings.find_bindings(stream.get_local_endpoint())) {
+    if (binding->range.end > state_.now)
+      (verdict.is_attributed_to(binding->call) ? is_held : is_contested) = true;
+  }
+  if (!verdict.is_shed || !is_held || is_contested) {
+    if (stream.has_shed_filter) emit_shed_filter(stream, false);
+  } else if (stream.shed_until - kFilterLatency <= state_.now + kShedFilterLifetime / 2) {
+    emit_shed_filter(stream, true);
+  }
+}
+
+void FilterManager::yield_shed_filter(Stream& stream, const MediaBinding& binding) {
+  if (stream.has_shed_filter) emit_shed_filter(stream, false);
+  const TimeRange hidden = {std::max(binding.call_start, binding.range.start - kSecond), stream.shed_until};
+  // The filter also hides the new call if that has the same addresses and SSRC.
+  if (!binding.is_shed && !hidden.is_empty() &&
+      (binding.is_peer(stream.key.source) || binding.is_peer(stream.key.destination))) {
+    state_.add_gap(binding.call.leg, hidden, "shed",
+                   "The filter of a shed call still matched " + format_addresses(stream.key));
+  }
+}
+
+void FilterManager::emit_shed_filter(Stream& stream, bool is_installed) {
+  stream.has_shed_filter = is_installed;
+  stream.shed_until = state_.now + kFilterLatency + (is_installed ? kShedFilterLifetime : 0);
+  state_.output.filter_updates.push_back(
+      {is_installed ? FilterUpdate::Action::kShed : FilterUpdate::Action::kRemoveShed,
+       stream.get_local_endpoint(), stream.get_remote_endpoint(), stream.key.ssrc});
+}
+
+}  // namespace callcap

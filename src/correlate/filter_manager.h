@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "correlate/engine_state.h"
+
+namespace callcap {
+
+// Maintains the kernel hook's filters, and reports the calls whose media a missing or stale filter can have
+// lost.
+class FilterManager {
+ public:
+  // `state` must outlive the manager.
+  explicit FilterManager(EngineState& state) : state_(state) {}
+
+  // Directs `endpoint` to the media ring. Media of `leg` can have used it since `start`.
+  void capture_endpoint(const Endpoint& endpoint, const LegId& leg, Timestamp start);
+  bool is_captured(const Endpoint& endpoint) const { return installation_times_.contains(endpoint); }
+  void add_unmatched_loss(const TimeRange& range) { unmatched_losses_.add_range(range); }
+  // Emits gaps for the losses of the unmatched ring in exposures that end before `time`.
+  void report_exposures(Timestamp time);
+  // No gap that report_exposures has yet to emit starts before the result.
+  Timestamp get_reported_until() const;
+  void remove_unused_filters();
+  void emit_all_filters();
+
+  // Installs, renews or removes the shed filter of `stream`. Call it every second.
+  void update_shed_filter(Stream& stream);
+  // Removes the shed filter of `stream` because `binding` reuses one of its addresses.
+  void yield_shed_filter(Stream& stream, const MediaBinding& binding);
+
+  void serialize(auto& archive) { archive(installation_times_, exposures_, unmatched_losses_); }
+
+ private:
+  // A time in which media of `leg` can have gone to the unmatched ring.
+  struct Exposure {
+    LegId leg;
+    TimeRange range;
+  };
+
+  bool is_endpoint_in_use(const Endpoint& endpoint) const;
+  void emit_shed_filter(Stream& stream, bool is_installed);
+
+  EngineState& state_;
+  absl::btree_map<Endpoint, Timestamp> installation_times_;
+  std::vector<Exposure> exposures_;
+  LossHistory unmatched_losses_;
+};
+
+}  // namespace callcap

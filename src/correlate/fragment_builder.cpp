@@ -1,0 +1,75 @@
+#include "correlate/fragment_builder.h"
+
+#include <algorithm>
+
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+pb::Record make_fragment_record(const Fragment& fragment) {
+  pb::Record record = make_record(fragment.leg, fragment.node, 0);
+  pb::FragmentRecord& fact = *record.mutable_fragment();
+  fact.set_incarnation(fragment.incarnation);
+  fact.set_slice(fragment.slice);
+  fact.set_first_packet_offset(UINT32_MAX);
+  for (const Track& track : fragment.tracks) {
+    const uint32_t last_offset = track.packets.back().time_offset;
+    fact.add_track_keys(track.key);
+    fact.add_track_packet_counts(track.packets.size());
+    fact.set_first_packet_offset(std::min(fact.first_packet_offset(), track.packets.front().time_offset));
+    fact.set_last_packet_offset(std::max(fact.last_packet_offset(), last_offset));
+    if (!track.is_signaling) fact.set_last_media_offset(std::max(fact.last_media_offset(), last_offset));
+  }
+  record.set_time(get_slice_start(fragment.slice) + fact.first_packet_offset());
+  return record;
+}
+
+}  // namespace
+
+void FragmentBuilder::grow_buffer(size_t additional_size) {
+  PooledBuffer buffer = allocate_unpooled_buffer(
+      std::max(expected_payload_size, size_t{payload_size_} * 3 / 2 + additional_size));
+  std::copy_n(buffer_.view.data(), payload_size_, buffer.view.data());
+  buffer_ = std::move(buffer);
+}
+
+FragmentBuilder& FragmentSet::get_builder(const CallReference& call) {
+  FragmentBuilder*& builder = builders_by_leg_[call.leg];
+  if (!builder) {
+    builder = &builders_.emplace_back();
+    builder->call = call;
+  }
+  return *builder;
+}
+
+void FragmentSet::allocate_buffers(BufferPool& pool) {
+  // A builder without a pooled buffer allocates its own at its first payload.
+  constexpr size_t kMaxPooledSize = BufferPool::kChunkSize / 8;
+  constexpr size_t kMinPooledBuilderCount = 16;
+  if (builders_.size() < kMinPooledBuilderCount) return;
+  PooledBuffer remainder;
+  for (FragmentBuilder& builder : builders_) {
+    const size_t size = builder.expected_payload_size;
+    if (size > kMaxPooledSize) continue;
+    if (remainder.view.size() < size) remainder = pool.allocate_chunk();
+    builder.set_buffer({remainder.owner, remainder.view.first(size)});
+    remainder.view = remainder.view.subspan(size);
+  }
+}
+
+void FragmentSet::emit_fragments(const EngineOptions& options, int64_t slice, EngineOutput& output) {
+  for (FragmentBuilder& builder : builders_) {
+    EmittedFragment& emitted = output.fragments.emplace_back();
+    emitted.fragment = {.leg = builder.call.leg,
+                        .node = options.node,
+                        .incarnation = options.incarnation,
+                        .slice = slice,
+                        .tracks = std::move(builder.tracks),
+                        .payloads = builder.share_payloads()};
+    emitted.placement_key = builder.call.root.call_id_hash;
+    emitted.record = make_fragment_record(emitted.fragment);
+  }
+}
+
+}  // namespace callcap

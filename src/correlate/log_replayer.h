@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+
+#include "correlate/log_decoder.h"
+
+namespace callcap {
+
+// Turns the consecutive log batches of an engine back into its inputs.
+class LogReplayer {
+ public:
+  // The frame is valid during the call only. An error stops the replay.
+  using ObservationHandler = std::function<Status(const Observation&)>;
+  using ControlHandler = std::function<Status(log_format::ControlType, ByteView)>;
+
+  Status replay_batch(const SharedBytes& batch, const ObservationHandler& handle_observation,
+                      const ControlHandler& handle_control);
+  // Call it when the engine starts a slice, also from a handler. It releases the batches of the previous
+  // slice.
+  void start_slice();
+
+ private:
+  struct ReplayedTrack {
+    log_format::TrackDefinition definition;
+    Track track;
+  };
+  struct SliceState {
+    LogDecoder decoder;
+    std::vector<ReplayedTrack> tracks;
+    std::vector<SharedBytes> batches;
+  };
+  struct Visitor;
+
+  std::unique_ptr<SliceState> slice_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "base/time.h"
+
+namespace callcap {
+
+inline TimeRange intersect_ranges(const TimeRange& left, const TimeRange& right) {
+  return {std::max(left.start, right.start), std::min(left.end, right.end)};
+}
+
+// Returns the smallest range that contains both arguments.
+inline TimeRange enclose_ranges(const TimeRange& left, const TimeRange& right) {
+  if (left.is_empty() || right.is_empty()) return left.is_empty() ? right : left;
+  return {std::min(left.start, right.start), std::max(left.end, right.end)};
+}
+
+// A superset of the time ranges that were added. Beyond kMaxRangeCount, the oldest ranges are joined.
+class LossHistory {
+ public:
+  static constexpr size_t kMaxRangeCount = 16;
+
+  void add_range(const TimeRange& range) {
+    if (!ranges_.empty() && range.start <= ranges_.back().end + kSecond) {
+      ranges_.back() = enclose_ranges(ranges_.back(), range);
+      return;
+    }
+    ranges_.push_back(range);
+    if (ranges_.size() <= kMaxRangeCount) return;
+    ranges_[1] = enclose_ranges(ranges_[0], ranges_[1]);
+    ranges_.erase(ranges_.begin());
+  }
+
+  // Returns the smallest range that contains every loss within `window`, which is empty if there is none.
+  TimeRange find_overlap(const TimeRange& window) const {
+    TimeRange overlap;
+    for (const TimeRange& range : ranges_) overlap = enclose_ranges(overlap, intersect_ranges(range, window));
+    return overlap;
+  }
+  bool overlaps(const TimeRange& window) const { return !find_overlap(window).is_empty(); }
+  const std::vector<TimeRange>& get_ranges() const { return ranges_; }
+
+  void serialize(auto& archive) { archive(ranges_); }
+
+ private:
+  std::vector<TimeRange> ranges_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,43 @@
+#include "correlate/media_frame.h"
+
+#include "protocol/media_packet.h"
+
+namespace callcap {
+namespace {
+
+static_assert(static_cast<StreamKind>(MediaProtocol::kOther) == StreamKind::kUdp);
+
+StreamKey make_stream_key(const Observation& observation, const DecodedPacket& packet) {
+  const auto kind = static_cast<StreamKind>(classify_media_payload(packet.payload));
+  uint32_t ssrc = 0;
+  if (kind == StreamKind::kRtp || kind == StreamKind::kRtcp) {
+    ssrc = load_be32(&packet.payload[kind == StreamKind::kRtp ? 8 : 4]);
+  }
+  return {packet.source, packet.destination,          ssrc,
+          packet.vlan,   observation.interface_index, observation.direction,
+          kind};
+}
+
+}  // namespace
+
+std::optional<MediaFrame> decode_media_frame(const Observation& observation, const DecodedPacket& packet) {
+  if (packet.is_udp()) {
+    MediaFrame frame{make_stream_key(observation, packet), packet.payload};
+    const uint32_t minimal_ip_size = observation.frame[packet.ip_offset] >> 4 == 4 ? 20 : 40;
+    if (!packet.is_encapsulated && packet.transport_offset == packet.ip_offset + minimal_ip_size) {
+      frame.ip_offset = packet.ip_offset;
+    }
+    return frame;
+  }
+  const std::optional<IcmpError> error = decode_icmp_error(observation.frame, packet);
+  if (!error || !error->quoted.is_udp()) return std::nullopt;
+  MediaFrame frame{make_stream_key(observation, error->quoted)};
+  if (error->quoted.missing_size == 0 || error->quoted.payload.size() >= kRtpFixedHeaderSize) {
+    frame.quoted_kind = frame.key.kind;
+  }
+  frame.key.kind = StreamKind::kIcmp;
+  frame.key.vlan = packet.vlan;
+  return frame;
+}
+
+}  // namespace callcap

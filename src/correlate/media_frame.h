@@ -1,0 +1,21 @@
+#pragma once
+
+#include "correlate/stream.h"
+#include "protocol/frame.h"
+
+namespace callcap {
+
+// A decoded frame that is not signaling.
+struct MediaFrame {
+  StreamKey key;
+  ByteView payload;  // The UDP payload. Empty in an ICMP error.
+  // The offset of the IP header if only a link header precedes it and UDP directly follows it.
+  std::optional<size_t> ip_offset;
+  // For an ICMP error: the kind of the quoted packet, if enough of it is quoted to tell.
+  std::optional<StreamKind> quoted_kind;
+};
+
+// Returns nullopt unless `packet`, the decoded `observation`, is UDP or an ICMP error that quotes UDP.
+std::optional<MediaFrame> decode_media_frame(const Observation& observation, const DecodedPacket& packet);
+
+}  // namespace callcap

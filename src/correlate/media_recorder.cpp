@@ -1,0 +1,331 @@
+#include "correlate/media_recorder.h"
+
+#include <algorithm>
+
+#include "correlate/rtp_template.h"
+#include "protocol/media_packet.h"
+
+namespace callcap {
+namespace {
+
+// A stream without an origin searches for one in its first packets and then at this interval.
+constexpr uint16_t kInitialSearchCount = 4;
+constexpr uint32_t kSearchInterval = 16;
+constexpr size_t kMaxOriginCount = 16;
+constexpr size_t kMaxDependentCount = 16;
+constexpr size_t kMaxRangesPerStream = 2048;
+// Beyond this number of new ranges in a slice, a stream gets at most kMinRangeLimit ranges.
+constexpr size_t kMaxRangesPerSlice = 100'000;
+constexpr size_t kMinRangeLimit = 4;
+// A larger step in the sequence number starts a range, because the route of the packets may have changed.
+constexpr int kMaxSequenceStep = 16;
+constexpr int kMaxCountedLoss = 3000;
+
+bool has_origin(const StreamRange& range, uint32_t stream_index) {
+  return std::ranges::any_of(range.origins,
+                             [&](const Origin& item) { return item.stream.index == stream_index; });
+}
+
+void count_rtcp_reports(Stream& stream, ByteView payload) {
+  const std::optional<RtcpReports> reports = parse_rtcp_reports(payload);
+  if (!reports) return;
+  stream.errors.report_count += reports->report_count;
+  stream.errors.report_block_count += reports->block_count;
+  if (reports->block_count == 0) return;
+  stream.reported_loss = reports->last_block.cumulative_lost;
+  stream.reported_jitter = reports->last_block.jitter;
+}
+
+}  // namespace
+
+void MediaRecorder::predict_slots(std::span<const Observation> observations, uint32_t* slots) const {
+  std::array<uint64_t, kMaxBlockSize> hashes;
+  for (size_t index = 0; index < observations.size(); ++index) {
+    const Observation& observation = observations[index];
+    const uint16_t interface = observation.interface_index;
+    const size_t ip_offset = interface < ip_offsets_.size() && ip_offsets_[interface]
+                                 ? *ip_offsets_[interface]
+                                 : rtp_template::find_ethernet_ip_offset(observation.frame);
+    hashes[index] = rtp_template::hash_header(observation, ip_offset);
+    state_.streams.prefetch_slot(hashes[index]);
+  }
+  for (size_t index = 0; index < observations.size(); ++index) {
+    slots[index] = state_.streams.find_slot(hashes[index]);
+    if (slots[index] == kNoIndex) continue;
+    const auto* stream = reinterpret_cast<const uint8_t*>(&state_.streams.get_slot(slots[index]));
+    __builtin_prefetch(stream, 1);
+    __builtin_prefetch(stream + 64, 1);
+  }
+}
+
+bool MediaRecorder::add_predicted_packet(const Observation& observation, uint32_t slot) {
+  if (slot == kNoIndex) return false;
+  Stream& stream = state_.streams.get_slot(slot);
+  if (!rtp_template::matches_template(stream, observation)) return false;
+  forget_old_tracks(stream);
+  add_templated_packet(stream, observation);
+  return true;
+}
+
+void MediaRecorder::add_packet(const Observation& observation, const MediaFrame& frame) {
+  Stream& stream = find_or_add_stream(frame.key);
+  // A stream has one template in each slice.
+  const bool has_template = stream.rtp_track == kNoIndex
+                                ? set_template(stream, observation, frame)
+                                : rtp_template::matches_template(stream, observation);
+  if (has_template) {
+    add_templated_packet(stream, observation);
+  } else {
+    analyze_packet(stream, frame);
+    add_verbatim_packet(stream, observation);
+  }
+}
+
+StreamId MediaRecorder::add_reassembled_packet(const Observation& observation, const MediaFrame& frame) {
+  Stream& stream = find_or_add_stream(frame.key);
+  analyze_packet(stream, frame);
+  if (StreamRange& range = stream.ranges.back(); range.start == state_.now) {
+    range.start = stream.ranges.size() == 1 ? observation.time : std::max(observation.time, stream.last_time);
+  }
+  finish_packet(stream, observation);
+  return stream.id;
+}
+
+void MediaRecorder::start_slice(int64_t slice) {
+  slice_start_ = get_slice_start(slice);
+  slice_range_count_ = 0;
+  copies_.clear_payload_locations();
+}
+
+Stream& MediaRecorder::find_or_add_stream(const StreamKey& key) {
+  if (Stream* stream = state_.streams.find_stream(key)) {
+    forget_old_tracks(*stream);
+    return *stream;
+  }
+  Stream& stream = state_.streams.add_stream(key);
+  stream.first_time = stream.last_time = state_.now;
+  const auto is_own = [&](const Endpoint& endpoint) {
+    const AddressOwner* owner = state_.topology->find_owner(endpoint.address, state_.now);
+    return owner && owner->node == state_.options.node;
+  };
+  Direction direction = key.direction;
+  if (direction == Direction::kUnknown && is_own(key.source) != is_own(key.destination)) {
+    direction = is_own(key.source) ? Direction::kEgress : Direction::kIngress;
+  }
+  stream.is_received = direction != Direction::kEgress;
+  stream.is_sent = direction != Direction::kIngress;
+  return stream;
+}
+
+bool MediaRecorder::set_template(Stream& stream, const Observation& observation, const MediaFrame& frame) {
+  if (stream.key.kind != StreamKind::kRtp || !frame.ip_offset ||
+      *frame.ip_offset > rtp_template::kMaxIpOffset) {
+    return false;
+  }
+  const size_t header_size = frame.payload.data() + kRtpFixedHeaderSize - observation.frame.data();
+  if (!rtp_template::has_exact_lengths(observation, *frame.ip_offset, header_size)) return false;
+  stream.ip_offset = *frame.ip_offset;
+  stream.header_size = header_size;
+  const uint16_t interface = observation.interface_index;
+  if (state_.options.interfaces[interface].link_type != kLinkTypeEthernet) {
+    ip_offsets_.resize(state_.options.interfaces.size());
+    ip_offsets_[interface] = stream.ip_offset;
+  }
+  state_.streams.set_header_hash(stream, rtp_template::hash_header(observation, stream.ip_offset));
+  return true;
+}
+
+void MediaRecorder::start_rtp_track(Stream& stream, const Observation& observation) {
+  const ByteView header = observation.frame.first(stream.header_size);
+  std::ranges::copy(header, stream.header.begin());
+  stream.predictor = {};
+  stream.rtp_track = log_.add_track({observation.interface_index, observation.direction, stream.ip_offset},
+                                    header, stream.id);
+}
+
+[[gnu::always_inline]] inline void MediaRecorder::add_templated_packet(Stream& stream,
+                                                                       const Observation& observation) {
+  if (stream.rtp_track == kNoIndex) [[unlikely]]
+    start_rtp_track(stream, observation);
+  const log_format::RtpFields fields = rtp_template::load_fields(stream, observation.frame.data());
+  const ByteView payload = observation.frame.subspan(stream.header_size);
+  follow_sequence(stream, fields.prefix);
+  const Fingerprint fingerprint =
+      Fingerprint::from_packet(fields.prefix, load_be32(payload.data() - 4), payload);
+  const CopyDetector::Packet* original = find_original(stream, fingerprint);
+  const LogEncoder::PayloadLocation location =
+      log_.append_rtp(stream.rtp_track, state_.now, fields, stream.predictor, payload,
+                      original ? original->get_location() : LogEncoder::PayloadLocation{});
+  if (stream.is_received) {
+    stream.recent_position = copies_.add_packet(fingerprint, &stream - &state_.streams.get_slot(0),
+                                                stream.recent_position, location);
+  }
+  finish_packet(stream, observation);
+}
+
+void MediaRecorder::analyze_packet(Stream& stream, const MediaFrame& frame) {
+  Fingerprint fingerprint;
+  if (stream.key.kind == StreamKind::kRtp && !frame.payload.empty()) {
+    const uint64_t prefix = __builtin_bswap64(load_unaligned<uint64_t>(frame.payload.data()));
+    follow_sequence(stream, prefix);
+    fingerprint =
+        Fingerprint::from_packet(prefix, stream.key.ssrc, frame.payload.subspan(kRtpFixedHeaderSize));
+  } else if (stream.key.kind == StreamKind::kIcmp) {
+    link_quoted_streams(stream, frame);
+  } else {
+    if (stream.needs_new_range) start_range(stream, true);
+    const auto hash = static_cast<uint32_t>(hash_bytes(frame.payload));
+    fingerprint = {hash, hash, static_cast<uint32_t>(frame.payload.size())};
+  }
+  if (!frame.payload.empty()) {
+    find_original(stream, fingerprint);
+    if (stream.is_received) {
+      stream.recent_position = copies_.add_packet(fingerprint, stream.id.index, stream.recent_position, {});
+    }
+    if (stream.key.kind == StreamKind::kRtcp) count_rtcp_reports(stream, frame.payload);
+  }
+}
+
+void MediaRecorder::add_verbatim_packet(Stream& stream, const Observation& observation) {
+  if (stream.verbatim_track == kNoIndex || stream.verbatim_truncated_size != observation.truncated_size) {
+    stream.verbatim_truncated_size = observation.truncated_size;
+    stream.verbatim_track = log_.add_track(
+        {observation.interface_index, observation.direction, 0, observation.truncated_size}, {}, stream.id);
+  }
+  log_.append_verbatim(stream.verbatim_track, state_.now, observation.frame);
+  finish_packet(stream, observation);
+}
+
+inline void MediaRecorder::finish_packet(Stream& stream, const Observation& observation) const {
+  stream.last_time = state_.now;
+  ++stream.counters.packet_count;
+  stream.counters.byte_count += observation.frame.size() + observation.truncated_size;
+  stream.range_packet_count += stream.range_packet_count < kInitialSearchCount;
+}
+
+inline void MediaRecorder::follow_sequence(Stream& stream, uint64_t prefix) {
+  const int32_t timestamp_delta = get_timestamp_delta(stream.last_prefix, prefix);
+  const Duration elapsed = state_.now - stream.last_time;
+  if (stream.needs_new_range || get_sequence_delta(stream.last_prefix, prefix) != 1 ||
+      static_cast<uint32_t>(timestamp_delta) > 0xffff) [[unlikely]] {
+    return follow_irregular_sequence(stream, prefix);
+  }
+  // RFC 3550 interarrival jitter. Telephone events repeat a timestamp, and a marker bit follows a pause.
+  if (timestamp_delta != 0 && (stream.last_prefix ^ prefix) >> 48 == 0 && elapsed < kSecond) {
+    const auto deviation =
+        static_cast<uint32_t>(std::abs(elapsed - (int64_t{timestamp_delta} * stream.tick_duration >> 8)));
+    stream.scaled_jitter += deviation - ((stream.scaled_jitter + 8) >> 4);
+  }
+  stream.last_prefix = prefix;
+}
+
+void MediaRecorder::follow_irregular_sequence(Stream& stream, uint64_t prefix) {
+  const bool is_continuous = !stream.ranges.empty() &&
+                             is_rtp_continuation(stream.last_prefix, prefix, state_.now - stream.last_time);
+  const int step = is_continuous ? get_sequence_delta(stream.last_prefix, prefix) : 1;
+  if (step > 0) stream.last_prefix = prefix;
+  if (!is_continuous || stream.needs_new_range || step > kMaxSequenceStep) start_range(stream, is_continuous);
+  // A reordered packet was counted as lost when its successor arrived.
+  if (step < 0) --stream.errors.lost_packet_count;
+  if (step > 1 && step <= kMaxCountedLoss) stream.errors.lost_packet_count += step - 1;
+}
+
+void MediaRecorder::start_range(Stream& stream, bool is_continuous) {
+  const size_t limit = ++slice_range_count_ > kMaxRangesPerSlice ? kMinRangeLimit : kMaxRangesPerStream;
+  const bool is_mixed = stream.ranges.size() >= limit;
+  // The stream leaves a mixed range as soon as it is below the limit again.
+  stream.needs_new_range = is_mixed;
+  if (is_mixed && stream.ranges.back().is_mixed) return;
+  stream.ranges.push_back({.start = state_.now,
+                           .previous_packet_time = stream.last_time,
+                           .first_prefix = stream.last_prefix,
+                           .start_counters = stream.counters,
+                           .start_errors = stream.errors,
+                           .is_continuous = is_continuous && !stream.ranges.empty(),
+                           .is_mixed = is_mixed});
+  stream.range_packet_count = 0;
+  stream.origin_index = kNoIndex;
+  state_.streams.queue_stream(stream);
+}
+
+inline const CopyDetector::Packet* MediaRecorder::find_original(Stream& stream,
+                                                                const Fingerprint& fingerprint) {
+  if (!stream.is_sent) return nullptr;
+  const CopyDetector::Packet* original = nullptr;
+  if (stream.origin_index != kNoIndex) {
+    const uint16_t position = state_.streams.get_slot(stream.origin_index).recent_position;
+    original = copies_.find_in_stream(fingerprint, stream.origin_index, position);
+  } else if (stream.range_packet_count >= kInitialSearchCount &&
+             stream.counters.packet_count % kSearchInterval != 0) {
+    return nullptr;
+  }
+  if (!original) [[unlikely]]
+    original = search_origins(stream, fingerprint);
+  stream.counters.forwarded_packet_count += original != nullptr;
+  if (original) ++state_.streams.get_slot(original->stream_index).counters.forwarded_packet_count;
+  return original;
+}
+
+const CopyDetector::Packet* MediaRecorder::search_origins(Stream& stream, const Fingerprint& fingerprint) {
+  CopyDetector::Matches matches = copies_.find_equal_packets(fingerprint);
+  const bool has_equal_header = !matches.empty();
+  if (!has_equal_header) matches.push_back(copies_.find_equal_payload(fingerprint));
+  const auto is_invalid = [&](const auto* match) { return !match || match->stream_index == stream.id.index; };
+  matches.erase(std::remove_if(matches.begin(), matches.end(), is_invalid), matches.end());
+  if (matches.empty()) return nullptr;
+
+  const auto known = std::ranges::find_if(
+      matches, [&](const auto* match) { return has_origin(stream.ranges.back(), match->stream_index); });
+  const CopyDetector::Packet* original = known == matches.end() ? matches.front() : *known;
+  // Equal payloads occur in unrelated calls, so they indicate a new origin only on the previous origin's
+  // port.
+  const bool is_evidence = has_equal_header || stream.ranges.back().origins.empty() ||
+                           (stream.origin_index != kNoIndex &&
+                            state_.streams.get_slot(stream.origin_index).key.destination ==
+                                state_.streams.get_slot(original->stream_index).key.destination);
+  if (known == matches.end() && is_evidence) {
+    if (stream.range_packet_count > 0) start_range(stream, true);
+    for (const CopyDetector::Packet* match : matches) {
+      add_origin(stream, state_.streams.get_slot(match->stream_index), has_equal_header);
+    }
+  }
+  if (known != matches.end() || is_evidence) stream.origin_index = original->stream_index;
+  return original;
+}
+
+void MediaRecorder::add_origin(Stream& stream, Stream& origin, bool has_equal_header) {
+  StreamRange& range = stream.ranges.back();
+  if (range.origins.size() == kMaxOriginCount || has_origin(range, origin.id.index)) return;
+  range.origins.push_back({origin.id, has_equal_header});
+  if (std::ranges::count(origin.dependents, stream.id) > 0) return;
+  if (origin.dependents.size() == kMaxDependentCount) origin.dependents.erase(origin.dependents.begin());
+  origin.dependents.push_back(stream.id);
+}
+
+void MediaRecorder::link_quoted_streams(Stream& stream, const MediaFrame& frame) {
+  absl::InlinedVector<Stream*, 2> quoted_streams;
+  for (const uint32_t index : state_.streams.find_slots(stream.key.source)) {
+    Stream& other = state_.streams.get_slot(index);
+    if (other.key.kind != StreamKind::kIcmp && other.key.has_same_addresses(stream.key) &&
+        other.last_time > state_.now - kSecond * (frame.quoted_kind ? 5 : 1) &&
+        (!frame.quoted_kind || (other.key.kind == frame.quoted_kind && other.key.ssrc == stream.key.ssrc))) {
+      quoted_streams.push_back(&other);
+    }
+  }
+  const auto is_linked = [&](const Stream* quoted) {
+    return has_origin(stream.ranges.back(), quoted->id.index) &&
+           quoted->ranges.back().start <= stream.ranges.back().start;
+  };
+  if (stream.needs_new_range || stream.ranges.back().origins.size() != quoted_streams.size() ||
+      !std::ranges::all_of(quoted_streams, is_linked)) {
+    start_range(stream, false);
+  }
+  for (Stream* quoted : quoted_streams) {
+    add_origin(stream, *quoted, true);
+    ++quoted->errors.icmp_error_count;
+    quoted->errors.icmp_second_count += (quoted->icmp_range.end - 1) / kSecond != state_.now / kSecond;
+    quoted->icmp_range = enclose_ranges(quoted->icmp_range, {state_.now, state_.now + 1});
+  }
+}
+
+}  // namespace callcap

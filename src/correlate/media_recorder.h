@@ -1,0 +1,65 @@
+#pragma once
+
+#include "correlate/copy_detector.h"
+#include "correlate/engine_state.h"
+#include "correlate/media_frame.h"
+
+namespace callcap {
+
+// Does all per-packet work on media: finds the stream, appends the packet to the log, updates statistics, and
+// starts a new range when the packets themselves indicate another sender or origin.
+class MediaRecorder {
+ public:
+  static constexpr size_t kMaxBlockSize = 32;
+
+  // The arguments must outlive the recorder.
+  MediaRecorder(EngineState& state, LogEncoder& log) : state_(state), log_(log) {}
+
+  // Writes the probable stream slot of each of at most kMaxBlockSize observations, and prefetches the
+  // streams. The slots are valid until the next tick.
+  void predict_slots(std::span<const Observation> observations, uint32_t* slots) const;
+  // The following functions record `observation` at EngineState::now.
+  // Returns false, and does nothing, unless `observation` is ordinary RTP of the stream in `slot`.
+  bool add_predicted_packet(const Observation& observation, uint32_t slot);
+  void add_packet(const Observation& observation, const MediaFrame& frame);
+
+  // Accounts for a datagram that was reassembled from IP fragments since `observation.time`, without logging
+  // it.
+  StreamId add_reassembled_packet(const Observation& observation, const MediaFrame& frame);
+
+  void expire_recent_packets() { copies_.expire_packets(); }
+  void start_slice(int64_t slice);
+
+  CopyDetector::State save_state() const { return copies_.save_state(); }
+  void restore_state(const CopyDetector::State& state) { copies_.restore_state(state); }
+
+ private:
+  Stream& find_or_add_stream(const StreamKey& key);
+  void forget_old_tracks(Stream& stream) const {
+    if (stream.last_time < slice_start_) stream.rtp_track = stream.verbatim_track = kNoIndex;
+  }
+  bool set_template(Stream& stream, const Observation& observation, const MediaFrame& frame);
+  void start_rtp_track(Stream& stream, const Observation& observation);
+  void add_templated_packet(Stream& stream, const Observation& observation);
+  void analyze_packet(Stream& stream, const MediaFrame& frame);
+  void add_verbatim_packet(Stream& stream, const Observation& observation);
+  void finish_packet(Stream& stream, const Observation& observation) const;
+
+  void follow_sequence(Stream& stream, uint64_t prefix);
+  void follow_irregular_sequence(Stream& stream, uint64_t prefix);
+  void start_range(Stream& stream, bool is_continuous);
+  const CopyDetector::Packet* find_original(Stream& stream, const Fingerprint& fingerprint);
+  const CopyDetector::Packet* search_origins(Stream& stream, const Fingerprint& fingerprint);
+  void add_origin(Stream& stream, Stream& origin, bool has_equal_header);
+  void link_quoted_streams(Stream& stream, const MediaFrame& frame);
+
+  EngineState& state_;
+  LogEncoder& log_;
+  CopyDetector copies_;
+  Timestamp slice_start_ = 0;
+  size_t slice_range_count_ = 0;
+  // By interface, for link types other than Ethernet: the IP offset of the last template.
+  std::vector<std::optional<uint8_t>> ip_offsets_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,146 @@
+#include "correlate/peer_table.h"
+
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+constexpr Duration kAttributionRetention = 20 * kSecond;
+constexpr Duration kPeerRetention = kHour;
+
+Endpoint get_local_endpoint(const Endpoint& endpoint, const Topology& topology, Timestamp time) {
+  const AddressOwner* owner = topology.find_owner(endpoint.address, time);
+  return owner && !owner->local_address.is_unspecified() ? Endpoint{owner->local_address, endpoint.port}
+                                                         : endpoint;
+}
+
+Verdict parse_verdict(const pb::AttributedRange& range) {
+  const bool is_valid_kind = pb::AttributedRange::Kind_IsValid(range.kind());
+  Verdict verdict{.kind =
+                      is_valid_kind ? static_cast<Verdict::Kind>(range.kind()) : Verdict::Kind::kAmbiguous};
+  if (verdict.is_attributed()) {
+    verdict.evidence = Evidence::kUpstream;
+    verdict.sender = range.sender() <= 2 ? static_cast<Party>(range.sender()) : Party::kUnknown;
+    verdict.is_shed = range.is_shed();
+    verdict.call = {from_proto(range.leg()), from_proto(range.has_root() ? range.root() : range.leg())};
+  }
+  // The addresses that the receiver sees say nothing about the origin of a forwarded copy.
+  if (verdict.kind == Verdict::Kind::kUnknown && range.is_forwarded()) verdict.set_ambiguous();
+  for (const pb::LegId& leg : range.candidates()) verdict.add_candidate(from_proto(leg));
+  return verdict;
+}
+
+}  // namespace
+
+StreamKey make_peer_key(const StreamKey& key, const Topology& topology, Timestamp time) {
+  return {.source = get_local_endpoint(key.source, topology, time),
+          .destination = get_local_endpoint(key.destination, topology, time),
+          .ssrc = key.ssrc,
+          .kind = key.kind};
+}
+
+StreamKey get_peer_key(const pb::MediaItem& item) {
+  return {.source = decode_endpoint(item.source()),
+          .destination = decode_endpoint(item.destination()),
+          .ssrc = item.ssrc(),
+          .kind = static_cast<StreamKind>(item.stream_kind())};
+}
+
+pb::MediaItem make_media_item(const StreamKey& peer_key) {
+  pb::MediaItem item;
+  item.set_source(encode_endpoint(peer_key.source));
+  item.set_destination(encode_endpoint(peer_key.destination));
+  item.set_ssrc(peer_key.ssrc);
+  item.set_stream_kind(static_cast<uint32_t>(peer_key.kind));
+  return item;
+}
+
+pb::AttributedRange to_proto(const StreamRange& range) {
+  const Verdict& verdict = range.verdict;
+  pb::AttributedRange result;
+  result.set_start(range.start);
+  result.set_kind(static_cast<pb::AttributedRange::Kind>(verdict.kind));
+  result.set_is_forwarded(!range.origins.empty());
+  result.set_sender(static_cast<uint32_t>(verdict.sender));
+  result.set_is_shed(verdict.is_shed);
+  if (verdict.is_attributed()) *result.mutable_leg() = to_proto(verdict.call.leg);
+  if (verdict.call.root != verdict.call.leg) *result.mutable_root() = to_proto(verdict.call.root);
+  for (const LegId& leg : verdict.candidates) *result.add_candidates() = to_proto(leg);
+  return result;
+}
+
+void PeerTable::add_watermark(const pb::PeerUpdate& update) {
+  Peer& peer = peers_[update.sender()];
+  for (const pb::TimeRange& loss : update.signaling_losses()) {
+    if (peer.losses.find_overlap(from_proto(loss)) != from_proto(loss))
+      peer.losses.add_range(from_proto(loss));
+  }
+  if (update.watermark() < peer.watermark) return;
+  const bool can_change_earliest =
+      peer.is_periodic != update.is_periodic() || (peer.is_periodic && peer.watermark == earliest_watermark_);
+  peer.watermark = update.watermark();
+  peer.is_periodic = update.is_periodic();
+  if (can_change_earliest) update_earliest_watermark();
+}
+
+void PeerTable::update_earliest_watermark() {
+  earliest_watermark_ = kMaxTimestamp;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.is_periodic) earliest_watermark_ = std::min(earliest_watermark_, peer.watermark);
+  }
+}
+
+const UpstreamAttribution& PeerTable::add_attribution(const std::string& sender, const pb::MediaItem& item,
+                                                      Timestamp now) {
+  Peer& peer = peers_[sender];
+  UpstreamAttribution& attribution = attributions_[get_peer_key(item)];
+  attribution.known_until = std::max(attribution.known_until, item.attribution().known_until());
+  attribution.update_time = now;
+  for (const pb::AttributedRange& range : item.attribution().ranges()) {
+    attribution.verdicts[std::clamp<Timestamp>(range.start(), 0, kMaxTimestamp)] = parse_verdict(range);
+    (range.is_forwarded() ? peer.has_forwarded_media : peer.has_originated_media) = true;
+  }
+  return attribution;
+}
+
+void PeerTable::expire_entries(Timestamp now) {
+  absl::erase_if(attributions_,
+                 [&](const auto& entry) { return entry.second.update_time + kAttributionRetention < now; });
+  std::erase_if(peers_, [&](const auto& entry) { return entry.second.watermark < now - kPeerRetention; });
+  update_earliest_watermark();
+}
+
+const LossHistory& PeerTable::get_losses(const std::string& sender) const {
+  const auto peer = peers_.find(sender);
+  return peer == peers_.end() ? local_losses_ : peer->second.losses;
+}
+
+bool PeerTable::is_confirmed(const MediaBinding& binding, Timestamp time) const {
+  const auto peer = peers_.find(binding.sender);
+  if (peer != peers_.end() && peer->second.is_periodic &&
+      peer->second.watermark < std::min(time + kTimeTolerance, binding.range.end)) {
+    return false;
+  }
+  return !get_losses(binding.sender).overlaps({std::max(binding.range.start, time), time + 1});
+}
+
+bool PeerTable::is_fully_observed(const MediaBinding& binding, Timestamp time) const {
+  return is_confirmed(binding, time) && !get_losses(binding.sender).overlaps({binding.range.start, time});
+}
+
+bool PeerTable::has_all_bindings(const TimeRange& range) const {
+  return !has_silent_sender(range.end) && !local_losses_.overlaps(range) &&
+         std::ranges::none_of(peers_, [&](const auto& entry) { return entry.second.losses.overlaps(range); });
+}
+
+const UpstreamAttribution* PeerTable::find_attribution(const StreamKey& peer_key) const {
+  const auto entry = attributions_.find(peer_key);
+  return entry == attributions_.end() ? nullptr : &entry->second;
+}
+
+bool PeerTable::is_media_endpoint(const std::string& node) const {
+  const auto peer = peers_.find(node);
+  return peer != peers_.end() && peer->second.has_originated_media && !peer->second.has_forwarded_media;
+}
+
+}  // namespace callcap

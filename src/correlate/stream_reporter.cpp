@@ -1,0 +1,179 @@
+#include "correlate/stream_reporter.h"
+
+#include <algorithm>
+
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+constexpr Duration kEventIdleTimeout = 2 * kSecond;
+constexpr size_t kMaxEventCount = 4096;
+constexpr std::string_view kWrongLatch = "wrong_latch";
+
+void set_descriptor(Stream& stream, StreamRange& range, const BindingMatch& match) {
+  const MediaBinding& binding = *match.binding;
+  range.descriptor.media_type = binding.media_type;
+  if (!match.has_both_addresses) {
+    range.descriptor.sdp_address = stream.key.kind == StreamKind::kRtcp ? binding.peer_rtcp : binding.peer;
+  }
+  if (stream.key.kind != StreamKind::kRtp) return;
+  const std::vector<PayloadFormat> formats = parse_rtp_maps(binding.rtp_maps);
+  const auto payload =
+      std::ranges::find(formats, get_payload_type(range.first_prefix), &PayloadFormat::payload_type);
+  if (payload == formats.end()) return;
+  range.descriptor.codec = payload->codec;
+  const auto tick_duration = static_cast<uint16_t>(256 * kSecond / std::max(payload->clock_rate, 8000u));
+  if (std::exchange(stream.tick_duration, tick_duration) != tick_duration) stream.scaled_jitter = 0;
+}
+
+// Returns the binding of the range's own call that describes the range best, or null.
+const BindingMatch* find_own_match(const Verdict& verdict, const BindingMatches& matches) {
+  const auto get_rank = [](const BindingMatch& match) {
+    return std::tuple(match.has_both_addresses, match.binding->has_peer(), match.timing,
+                      match.binding->range.start);
+  };
+  const BindingMatch* best = nullptr;
+  for (const BindingMatch& match : matches) {
+    if (verdict.is_attributed_to(match.binding->call) && (!best || get_rank(match) > get_rank(*best)))
+      best = &match;
+  }
+  return best;
+}
+
+const char* get_protocol_name(StreamKind kind) {
+  static constexpr std::array kNames = {"rtp", "rtcp", "stun", "dtls", "zrtp", "udp"};
+  return kNames.at(static_cast<size_t>(kind));
+}
+
+}  // namespace
+
+void StreamReporter::add_verdict(Stream& stream, size_t range_index, const BindingMatches& matches) {
+  StreamRange& range = stream.ranges[range_index];
+  const Verdict& verdict = range.verdict;
+  const BindingMatch* own_match = find_own_match(verdict, matches);
+  if (own_match) set_descriptor(stream, range, *own_match);
+  if (stream.key.kind != StreamKind::kRtp) return;
+
+  if (verdict.is_captured() && stream.is_sent && !(own_match && own_match->has_both_addresses) &&
+      holds_address(verdict.call, stream.key) && is_sent_to_foreign_sender(stream, range)) {
+    start_event(kWrongLatch, stream, range, verdict.call);
+  }
+  const bool is_owner_current = std::ranges::any_of(matches, [&](const BindingMatch& match) {
+    return match.is_current() && match.binding->range.end > state_.now &&
+           verdict.is_attributed_to(match.binding->call);
+  });
+  if (is_owner_current || (!verdict.is_attributed() && verdict.kind != Verdict::Kind::kForeign)) return;
+  for (const BindingMatch& match : matches) {
+    const MediaBinding& binding = *match.binding;
+    if (match.timing == BindingMatch::Timing::kEnded || binding.is_shed ||
+        verdict.is_attributed_to(binding.call) ||
+        (own_match && own_match->binding->range.start > binding.range.start) ||
+        stream.get_run_end(range_index) < binding.range.start) {
+      continue;
+    }
+    start_event(match.is_source ? "foreign_stream_forwarded" : "foreign_stream", stream, range, binding.call);
+  }
+}
+
+bool StreamReporter::is_sent_to_foreign_sender(const Stream& stream, const StreamRange& range) const {
+  bool has_foreign_sender = false;
+  for (const uint32_t index : state_.streams.find_slots(stream.key.destination)) {
+    const Stream& reverse = state_.streams.get_slot(index);
+    if (reverse.key.kind != StreamKind::kRtp || reverse.key.destination != stream.key.source ||
+        reverse.last_time < range.start - kEventIdleTimeout) {
+      continue;
+    }
+    const Verdict& verdict = reverse.ranges.front().verdict;
+    if (reverse.first_time > range.start || verdict.has_same_owner(range.verdict)) return false;
+    has_foreign_sender |= verdict.is_attributed();
+  }
+  return has_foreign_sender;
+}
+
+bool StreamReporter::holds_address(const CallReference& call, const StreamKey& key) const {
+  const auto is_open = [&](const MediaBinding* binding) {
+    return binding->range.end > state_.now && binding->call.is_same_call(call);
+  };
+  return std::ranges::any_of(state_.bindings.find_bindings(key.source), is_open) ||
+         std::ranges::any_of(state_.bindings.find_bindings(key.destination), is_open);
+}
+
+void StreamReporter::start_event(std::string_view kind, const Stream& stream, const StreamRange& range,
+                                 const CallReference& call) {
+  const bool is_started = std::ranges::any_of(events_, [&](const Event& event) {
+    return event.stream == stream.id && event.kind == kind && event.affected_call.is_same_call(call);
+  });
+  if (is_started || events_.size() >= kMaxEventCount) return;
+  events_.push_back({std::string(kind), stream.id, call, range.start, range.start_counters.packet_count});
+}
+
+void StreamReporter::report_events(bool is_final) {
+  std::erase_if(events_, [&](const Event& event) {
+    const Stream* stream = state_.streams.find_stream(event.stream);
+    if (!stream) return true;
+    if (!is_final && stream->last_time + kEventIdleTimeout > state_.now &&
+        holds_address(event.affected_call, stream->key)) {
+      return false;
+    }
+    pb::EventRecord& record = *state_.add_record(event.affected_call.leg, event.start).mutable_event();
+    record.set_kind(event.kind);
+    record.set_message((event.kind == kWrongLatch ? "This call's RTP went to another call's sender, from "
+                                                  : "Another call's RTP used this call's port, from ") +
+                       format_addresses(stream->key));
+    *record.mutable_range() = to_proto(TimeRange{event.start, stream->last_time + 1});
+    record.set_source(encode_endpoint(stream->key.source));
+    record.set_destination(encode_endpoint(stream->key.destination));
+    record.set_packet_count(stream->counters.packet_count - event.start_packet_count);
+    return true;
+  });
+}
+
+void StreamReporter::report_first_range(const Stream& stream) {
+  const StreamRange& range = stream.ranges.front();
+  const bool is_last = stream.ranges.size() == 1;
+  const StreamCounters& counters = is_last ? stream.counters : stream.ranges[1].start_counters;
+  const ErrorCounters& errors = is_last ? stream.errors : stream.ranges[1].start_errors;
+  const uint32_t packet_count = counters.packet_count - range.start_counters.packet_count;
+  if (!range.verdict.is_captured() || stream.key.kind == StreamKind::kIcmp || packet_count == 0) return;
+
+  pb::StreamRecord& record = *state_.add_record(range.verdict.call.leg, range.start).mutable_stream();
+  record.set_interface(state_.options.interfaces[stream.key.interface_index].name);
+  if (stream.is_sent != stream.is_received) {
+    record.set_direction(static_cast<uint32_t>(stream.is_sent ? Direction::kEgress : Direction::kIngress));
+  }
+  record.set_source(encode_endpoint(stream.key.source));
+  record.set_destination(encode_endpoint(stream.key.destination));
+  record.set_ssrc(stream.key.ssrc);
+  record.set_protocol(get_protocol_name(stream.key.kind));
+  *record.mutable_range() = to_proto(TimeRange{range.start, stream.get_last_packet_time(0) + 1});
+  record.set_packet_count(packet_count);
+  record.set_byte_count(counters.byte_count - range.start_counters.byte_count);
+  record.set_forwarded_packet_count(
+      std::min(packet_count, counters.forwarded_packet_count - range.start_counters.forwarded_packet_count));
+  record.set_icmp_error_count(errors.icmp_error_count - range.start_errors.icmp_error_count);
+  if (record.icmp_error_count() > 0) {
+    *record.mutable_icmp_range() = to_proto(stream.icmp_range);
+    record.set_icmp_second_count(errors.icmp_second_count - range.start_errors.icmp_second_count);
+  }
+  record.set_evidence(std::string(get_evidence_name(range.verdict.evidence)));
+  record.set_sender(static_cast<pb::StreamRecord::Party>(range.verdict.sender));
+  record.set_media_type(range.descriptor.media_type);
+  if (range.descriptor.sdp_address.port != 0)
+    record.set_sdp_address(encode_endpoint(range.descriptor.sdp_address));
+  if (stream.key.kind == StreamKind::kRtp) {
+    record.set_lost_packet_count(
+        std::max(0, errors.lost_packet_count - range.start_errors.lost_packet_count));
+    record.set_jitter(stream.scaled_jitter / 16);
+    record.set_payload_type(get_payload_type(range.first_prefix));
+    record.set_codec(range.descriptor.codec);
+  } else if (stream.key.kind == StreamKind::kRtcp) {
+    pb::RtcpSummary& rtcp = *record.mutable_rtcp();
+    rtcp.set_report_count(errors.report_count - range.start_errors.report_count);
+    rtcp.set_report_block_count(errors.report_block_count - range.start_errors.report_block_count);
+    rtcp.set_cumulative_lost(stream.reported_loss);
+    rtcp.set_jitter(stream.reported_jitter);
+  }
+}
+
+}  // namespace callcap

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "correlate/address_evidence.h"
+
+namespace callcap {
+
+// Publishes the statistics of streams, and the events in which one call's media meets another call's ports.
+class StreamReporter {
+ public:
+  // `state` must outlive the reporter.
+  explicit StreamReporter(EngineState& state) : state_(state) {}
+
+  // Call it when a range gets a verdict. Sets the range's descriptor and starts the events that it causes.
+  void add_verdict(Stream& stream, size_t range_index, const BindingMatches& matches);
+  // Emits the StreamRecord of the first range of `stream` if a call captures it.
+  void report_first_range(const Stream& stream);
+  // Emits the events that have ended, or all events if `is_final`.
+  void report_events(bool is_final);
+
+  void serialize(auto& archive) { archive(events_); }
+
+ private:
+  struct Event {
+    std::string kind;
+    StreamId stream;
+    CallReference affected_call;
+    Timestamp start = 0;
+    uint32_t start_packet_count = 0;
+
+    void serialize(auto& archive) { archive(kind, stream, affected_call, start, start_packet_count); }
+  };
+
+  void start_event(std::string_view kind, const Stream& stream, const StreamRange& range,
+                   const CallReference& call);
+  bool is_sent_to_foreign_sender(const Stream& stream, const StreamRange& range) const;
+  bool holds_address(const CallReference& call, const StreamKey& key) const;
+
+  EngineState& state_;
+  std::vector<Event> events_;
+};
+
+}  // namespace callcap

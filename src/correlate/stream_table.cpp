@@ -1,0 +1,82 @@
+#include "correlate/stream_table.h"
+
+#include <algorithm>
+
+namespace callcap {
+
+Stream& StreamTable::add_stream(const StreamKey& key) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(streams_.size());
+    streams_.emplace_back();
+  }
+  if (++last_generation_ == 0) ++last_generation_;
+  Stream& stream = streams_[free_slots_.back()];
+  stream.id = {free_slots_.back(), last_generation_};
+  stream.key = key;
+  free_slots_.pop_back();
+  add_to_indexes(stream);
+  return stream;
+}
+
+void StreamTable::add_to_indexes(const Stream& stream) {
+  indexes_by_key_[stream.key] = stream.id.index;
+  indexes_by_endpoint_[stream.key.source].push_back(stream.id.index);
+  indexes_by_endpoint_[stream.key.destination].push_back(stream.id.index);
+}
+
+void StreamTable::remove_stream(Stream& stream) {
+  indexes_by_key_.erase(stream.key);
+  indexes_by_hash_.erase(stream.header_hash);
+  for (const Endpoint& endpoint : {stream.key.source, stream.key.destination}) {
+    const auto entry = indexes_by_endpoint_.find(endpoint);
+    entry->second.erase(std::ranges::find(entry->second, stream.id.index));
+    if (entry->second.empty()) indexes_by_endpoint_.erase(entry);
+  }
+  free_slots_.push_back(stream.id.index);
+  stream = {};
+}
+
+bool StreamTable::has_capacity(const StreamKey& key, size_t percent) const {
+  const size_t endpoint_stream_count =
+      std::max(find_slots(key.source).size(), find_slots(key.destination).size());
+  return get_stream_count() * 100 < kMaxStreamCount * percent &&
+         endpoint_stream_count * 100 < kMaxStreamsPerEndpoint * percent;
+}
+
+Stream* StreamTable::find_stream(const StreamKey& key) {
+  const auto entry = indexes_by_key_.find(key);
+  return entry == indexes_by_key_.end() ? nullptr : &streams_[entry->second];
+}
+
+std::span<const uint32_t> StreamTable::find_slots(const Endpoint& endpoint) const {
+  const auto entry = indexes_by_endpoint_.find(endpoint);
+  if (entry == indexes_by_endpoint_.end()) return {};
+  return entry->second;
+}
+
+void StreamTable::set_header_hash(Stream& stream, uint64_t header_hash) {
+  indexes_by_hash_.erase(std::exchange(stream.header_hash, header_hash));
+  indexes_by_hash_[header_hash] = stream.id.index;
+}
+
+void StreamTable::queue_stream(Stream& stream) {
+  if (!std::exchange(stream.is_queued, true)) queued_streams_.push_back(stream.id);
+}
+
+std::vector<StreamId> StreamTable::take_queued_streams() {
+  std::erase_if(queued_streams_, [this](StreamId id) { return !is_valid(id); });
+  for (const StreamId id : queued_streams_) streams_[id.index].is_queued = false;
+  return std::exchange(queued_streams_, {});
+}
+
+void StreamTable::rebuild_indexes() {
+  std::vector<StreamId> ids;
+  for (const Stream& stream : streams_) {
+    if (stream.id.generation != 0) ids.push_back(stream.id);
+  }
+  // The subtraction keeps the order of creation when the generation wraps around.
+  std::ranges::sort(ids, std::greater{}, [this](StreamId id) { return last_generation_ - id.generation; });
+  for (const StreamId id : ids) add_to_indexes(streams_[id.index]);
+}
+
+}  // namespace callcap

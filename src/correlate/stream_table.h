@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <vector>
+
+#include "correlate/stream.h"
+
+namespace callcap {
+
+// The streams of one node. add_stream invalidates references to streams.
+class StreamTable {
+ public:
+  static constexpr size_t kMaxStreamCount = 400'000;
+  static constexpr size_t kMaxStreamsPerEndpoint = 8192;
+
+  Stream& add_stream(const StreamKey& key);
+  void remove_stream(Stream& stream);
+  // False if add_stream(key) would exceed `percent` percent of a limit.
+  bool has_capacity(const StreamKey& key, size_t percent) const;
+
+  Stream* find_stream(const StreamKey& key);
+  Stream* find_stream(StreamId id) { return is_valid(id) ? &streams_[id.index] : nullptr; }
+  const Stream* find_stream(StreamId id) const { return is_valid(id) ? &streams_[id.index] : nullptr; }
+  // The slot of a removed stream holds a default Stream.
+  Stream& get_slot(uint32_t index) { return streams_[index]; }
+  const Stream& get_slot(uint32_t index) const { return streams_[index]; }
+  uint32_t get_slot_count() const { return streams_.size(); }
+  size_t get_stream_count() const { return indexes_by_key_.size(); }
+  // Returns the slots of the streams from or to `endpoint`, the oldest first.
+  std::span<const uint32_t> find_slots(const Endpoint& endpoint) const;
+
+  // A cache from the hash of a frame's header to the slot of its stream, or kNoIndex.
+  void prefetch_slot(uint64_t header_hash) const { indexes_by_hash_.prefetch(header_hash); }
+  uint32_t find_slot(uint64_t header_hash) const {
+    const auto entry = indexes_by_hash_.find(header_hash);
+    return entry == indexes_by_hash_.end() ? kNoIndex : entry->second;
+  }
+  void set_header_hash(Stream& stream, uint64_t header_hash);
+
+  // Adds `stream` to the streams that have ranges to evaluate.
+  void queue_stream(Stream& stream);
+  std::vector<StreamId> take_queued_streams();
+
+  void serialize(auto& archive) { archive(streams_, free_slots_, last_generation_, queued_streams_); }
+  // Call it after the table was read from an archive.
+  void rebuild_indexes();
+
+ private:
+  bool is_valid(StreamId id) const { return id.generation != 0 && streams_[id.index].id == id; }
+  void add_to_indexes(const Stream& stream);
+
+  std::vector<Stream> streams_;
+  std::vector<uint32_t> free_slots_;
+  uint32_t last_generation_ = 0;
+  std::vector<StreamId> queued_streams_;
+  absl::flat_hash_map<StreamKey, uint32_t> indexes_by_key_;
+  absl::flat_hash_map<uint64_t, uint32_t> indexes_by_hash_;
+  absl::flat_hash_map<Endpoint, absl::InlinedVector<uint32_t, 4>> indexes_by_endpoint_;
+};
+
+}  // namespace callcap

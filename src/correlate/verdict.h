@@ -1,0 +1,77 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "base/leg_id.h"
+#include "base/time.h"
+
+namespace callcap {
+
+// Bound on the difference between two nodes' times for one event: clock error plus network delay.
+inline constexpr Duration kTimeTolerance = 200 * kMillisecond;
+
+// A leg, and the root of its call as far as it was known.
+struct CallReference {
+  LegId leg;
+  LegId root;
+
+  bool is_same_call(const CallReference& other) const {
+    return root == other.root || leg == other.leg || leg == other.root || root == other.leg;
+  }
+};
+
+// The values are those of pb::StreamRecord::Party.
+enum class Party : uint8_t { kUnknown, kCaller, kCallee };
+
+enum class Evidence : uint8_t {
+  kNone,
+  kForwardedCopy,
+  kUpstream,
+  kContinuity,
+  kBothAddresses,
+  kSignalingAddress,
+  kOnlyStream,
+  kSourceAddress,
+  kRelatedStream,
+  kQuotedPacket,
+};
+
+std::string_view get_evidence_name(Evidence evidence);
+
+// The owner of a range of a stream.
+struct Verdict {
+  // The values are those of pb::AttributedRange::Kind.
+  enum class Kind : uint8_t {
+    kUnknown,     // No known call can own the range.
+    kAttributed,  // `call` owns it.
+    kAmbiguous,   // It is withheld, with a gap in each of the `candidates`.
+    kForeign,     // The owner is unknown, but it is not the call that holds the range's addresses.
+  };
+
+  Kind kind = Kind::kUnknown;
+  Evidence evidence = Evidence::kNone;
+  Party sender = Party::kUnknown;
+  bool is_shed = false;
+  CallReference call;
+  std::vector<LegId> candidates;
+
+  bool is_attributed() const { return kind == Kind::kAttributed; }
+  bool is_attributed_to(const CallReference& other) const {
+    return is_attributed() && call.is_same_call(other);
+  }
+  // True if the packets go to a fragment.
+  bool is_captured() const { return is_attributed() && !is_shed; }
+  bool has_same_owner(const Verdict& other) const;
+  // The legs that get a gap if the packets are missing.
+  std::vector<LegId> get_affected_legs() const;
+
+  // These make the verdict ambiguous, and keep its owner or candidates as candidates.
+  void add_candidate(const LegId& leg);
+  void add_candidates(const Verdict& other);
+  void set_ambiguous();
+
+  void serialize(auto& archive) { archive(kind, evidence, sender, is_shed, call, candidates); }
+};
+
+}  // namespace callcap

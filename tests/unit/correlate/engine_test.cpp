@@ -1,0 +1,230 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <random>
+
+#include "unit/correlate/fabric.h"
+
+namespace callcap::testing {
+namespace {
+
+SharedBytes take_joined_batch(Engine& engine) {
+  Bytes batch;
+  for (const SharedBytes& piece : engine.take_log_batch())
+    batch.insert(batch.end(), piece.data(), piece.data() + piece.size());
+  return SharedBytes(std::move(batch));
+}
+
+// Returns the hashes of the fragments from `first_slice` on, in order.
+std::vector<uint64_t> hash_fragments(const std::vector<EmittedFragment>& fragments, int64_t first_slice) {
+  std::vector<uint64_t> hashes;
+  for (const EmittedFragment& emitted : fragments) {
+    if (emitted.fragment.slice < first_slice) continue;
+    const SerializedFragment serialized = serialize_fragment(emitted.fragment);
+    hashes.push_back(hash_bytes(
+        serialized.tracks.get_view(),
+        hash_bytes(serialized.payloads.get_view(), hash_text(emitted.record.SerializeAsString()))));
+  }
+  return hashes;
+}
+
+// Sends calls that reuse three sets of relay and gateway ports within a second, with NAT and stale senders.
+std::vector<Call> send_random_calls(Fabric& fabric, uint32_t seed) {
+  std::mt19937 random(seed);
+  const auto draw_duration = [&](int maximum_packet_count) {
+    return 0.02 * (1 + random() % maximum_packet_count);
+  };
+  std::vector<Call> calls;
+  for (int port_index = 1; port_index <= 3; ++port_index) {
+    for (double start = draw_duration(50) + port_index * 0.001; start < 25;) {
+      Call call = make_call(port_index);
+      call.id = fmt::format("call{}", calls.size());
+      call.caller_public = make_endpoint("198.19.1.1", 40000 + 2 * calls.size());
+      if (random() % 2 == 0) call.caller = call.caller_public;
+      const uint32_t ssrc = 10 * calls.size();
+      const double end = start + 0.7 + draw_duration(300);
+      fabric.send_call(start, end, call, ssrc);
+      start = end + 0.04 + draw_duration(50);
+      const double stale_end = random() % 2 == 0 ? end : start + draw_duration(30);
+      fabric.send_rtp(end, std::min(stale_end, start + 0.32), {{call.caller_public, call.access}}, ssrc,
+                      call.id);
+      fabric.send_rtp(start + 0.32, stale_end, get_caller_route(call), ssrc, call.id);
+      calls.push_back(call);
+    }
+  }
+  return calls;
+}
+
+class RandomTrafficTest : public ::testing::TestWithParam<uint32_t> {};
+INSTANTIATE_TEST_SUITE_P(, RandomTrafficTest, ::testing::Range(1u, 6u));
+
+TEST_P(RandomTrafficTest, EveryCallIsExact) {
+  for (const Fabric::Layout layout : {Fabric::Layout::kCluster, Fabric::Layout::kSingleFile}) {
+    Fabric fabric(layout);
+    const std::vector<Call> calls = send_random_calls(fabric, GetParam());
+    fabric.run_until(50);
+    for (const Call& call : calls) expect_exact_call(fabric, call);
+  }
+}
+
+TEST_P(RandomTrafficTest, ReplayFromAnyCheckpointGivesSameFragments) {
+  struct CaptureLog {
+    std::vector<SharedBytes> batches;
+    std::map<Timestamp, std::pair<std::string, size_t>> checkpoints;  // With the index of the next batch.
+  };
+  std::map<std::string_view, CaptureLog> logs = {{kProxy, {}}, {kRelay, {}}, {kGateway, {}}};
+  Fabric fabric;
+  send_random_calls(fabric, GetParam());
+  fabric.get_node(GetParam() % 2 == 0 ? kProxy : kRelay).partition = {get_time(8),
+                                                                      get_time(8 + 3 * GetParam())};
+  const auto write_logs = [&](Timestamp now) {
+    for (auto& [address, log] : logs) {
+      Engine& engine = *fabric.get_node(address).engine;
+      log.batches.push_back(take_joined_batch(engine));
+      if (now % kSliceDuration == 0) log.checkpoints[now] = {engine.save_checkpoint(), log.batches.size()};
+    }
+  };
+  write_logs(get_time(0));
+  fabric.run_until(50, write_logs);
+
+  for (const auto& [address, log] : logs) {
+    const std::vector<EmittedFragment>& expected = fabric.get_node(address).fragments;
+    ASSERT_FALSE(expected.empty());
+    for (const auto& [time, checkpoint] : log.checkpoints) {
+      const auto engine = Engine::restore_checkpoint(checkpoint.first, fabric.get_topology());
+      ASSERT_TRUE(engine.ok()) << engine.status();
+      for (const SharedBytes& batch : std::span(log.batches).subspan(checkpoint.second)) {
+        ASSERT_EQ((*engine)->replay_log_batch(batch), absl::OkStatus());
+      }
+      EXPECT_TRUE((*engine)->take_log_batch().empty());
+      EXPECT_EQ(hash_fragments((*engine)->take_output().fragments, 0),
+                hash_fragments(expected, get_slice(time)))
+          << address << " from " << format_time(time);
+    }
+  }
+}
+
+TEST_P(RandomTrafficTest, EngineContinuesItsLogAfterEveryRestart) {
+  Fabric fabric;
+  const std::vector<Call> calls = send_random_calls(fabric, GetParam());
+  Fabric::Node& relay = fabric.get_node(kRelay);
+  relay.engine->take_log_batch();
+  const std::string checkpoint = relay.engine->save_checkpoint();
+  std::vector<SharedBytes> batches;
+  fabric.run_until(50, [&](Timestamp) {
+    batches.push_back(take_joined_batch(*relay.engine));
+    if (batches.size() % (70 + GetParam()) != 0) return;
+    relay.engine = *Engine::restore_checkpoint(checkpoint, fabric.get_topology());
+    for (const SharedBytes& batch : batches)
+      ASSERT_EQ(relay.engine->replay_log_batch(batch), absl::OkStatus());
+    relay.fragments.clear();
+  });
+  for (const Call& call : calls) expect_exact_call(fabric, call);
+}
+
+TEST(EngineTest, RelayStoresForwardedPayloadOnce) {
+  Fabric fabric;
+  fabric.send_call(1, 20, make_call(1), 10);
+  fabric.run_until(10);
+  Fabric::Node& relay = fabric.get_node(kRelay);
+  EXPECT_TRUE(relay.engine->take_log_batch().empty());
+  fabric.run_until(15);
+  EXPECT_LT(take_joined_batch(*relay.engine).size(), 1000 * (80 + 16));
+  fabric.run_until(17);
+  ASSERT_EQ(relay.fragments.size(), 3);
+  EXPECT_EQ(relay.fragments.back().fragment.payloads.size(), 500 * 160 + 4 * 74);
+}
+
+TEST(EngineTest, StreamRecordsHoldStatisticsAndEvidence) {
+  Fabric fabric;
+  Call call = make_call(1);
+  call.caller_public = make_endpoint("198.19.1.1", 40000);
+  fabric.start_call(1, call);
+  fabric.send_rtp(2, 4, get_caller_route(call), 10, call.id);
+  fabric.send_rtp(4.1, 6, get_caller_route(call), 10, call.id);
+  fabric.send_udp(5, {{make_endpoint("198.19.1.1", 45555), make_endpoint(kRelay, call.access.port + 1)}},
+                  make_rtcp_packet(10, 7), call.id);
+  fabric.run_until(7);
+  fabric.finish_input();
+  expect_exact_call(fabric, call);
+
+  const std::vector<pb::Record> records = fabric.get_records(call, kRelay, pb::Record::kStream);
+  ASSERT_EQ(records.size(), 3);
+  const pb::StreamRecord& ingress = records[0].stream();
+  EXPECT_EQ(ingress.packet_count(), 195);
+  EXPECT_EQ(ingress.byte_count(), 195 * 214);
+  EXPECT_EQ(ingress.lost_packet_count(), 5);
+  EXPECT_EQ(ingress.forwarded_packet_count(), 195);
+  EXPECT_EQ(ingress.jitter(), 0);
+  EXPECT_THAT(ingress.codec(), ::testing::StartsWith("PCMU"));
+  EXPECT_EQ(ingress.sender(), pb::StreamRecord::CALLER);
+  EXPECT_EQ(decode_endpoint(ingress.sdp_address()), call.caller);
+  EXPECT_EQ(ingress.evidence(), "signaling_address");
+  EXPECT_EQ(records[1].stream().evidence(), "forwarded_copy");
+  EXPECT_EQ(records[2].stream().rtcp().cumulative_lost(), 7);
+  const std::vector<pb::Record> downstream = fabric.get_records(call, kGateway, pb::Record::kStream);
+  ASSERT_EQ(downstream.size(), 1);
+  EXPECT_EQ(downstream[0].stream().evidence(), "upstream");
+  EXPECT_EQ(downstream[0].stream().sender(), pb::StreamRecord::CALLER);
+}
+
+TEST(EngineTest, OnlyProxiesWithRecentBindingsSendWatermarks) {
+  Fabric fabric;
+  fabric.send_call(1, 60, make_call(1), 10);
+  fabric.run_until(300);
+  EXPECT_LT(fabric.get_node(kRelay).sent_updates.size(), 10);
+  EXPECT_LT(fabric.get_node(kGateway).sent_updates.size(), 10);
+  EXPECT_TRUE(fabric.get_node(kOtherProxy).sent_updates.empty());
+  const std::vector<AddressedPeerUpdate>& updates = fabric.get_node(kProxy).sent_updates;
+  EXPECT_EQ(std::ranges::count(updates, kOtherRelay, &AddressedPeerUpdate::destination), 0);
+  EXPECT_NEAR(std::ranges::count(updates, kRelay, &AddressedPeerUpdate::destination), 90, 30);
+}
+
+TEST(EngineTest, EqualTimesKeepCaptureOrder) {
+  Fabric fabric(Fabric::Layout::kSingleFile);
+  const Call call = make_call(1);
+  fabric.start_call(1, call);
+  for (uint32_t index = 0; index < 6; ++index) {
+    fabric.send_udp(6, {{call.caller, call.access}}, make_rtp_packet(index % 2, index / 2, index, index),
+                    call.id);
+  }
+  fabric.run_until(20);
+  std::map<uint16_t, uint32_t> sizes_by_rank;
+  for (const Track& track : fabric.get_node(kRelay).fragments.back().fragment.tracks) {
+    for (const PacketRecord& packet : track.packets) sizes_by_rank[packet.tie_rank] = packet.payload_size;
+  }
+  ASSERT_EQ(sizes_by_rank.size(), 6);
+  for (const auto& [rank, size] : sizes_by_rank) EXPECT_EQ(rank, size);
+}
+
+TEST(EngineTest, TimeJumpEmitsEverything) {
+  Fabric fabric(Fabric::Layout::kSingleFile);
+  fabric.send_call(1, 3, make_call(1), 10);
+  fabric.run_until(4);
+  Engine& engine = *fabric.get_node(kRelay).engine;
+  const Timestamp later = get_time(0) + 10000 * kDay;
+  engine.advance_time(later);
+  const EngineOutput output = engine.take_output();
+  EXPECT_EQ(output.fragments.size(), 1);
+  EXPECT_EQ(output.complete_until, later - kSliceDuration);
+  EXPECT_EQ(engine.get_statistics().active_stream_count, 0);
+}
+
+TEST(EngineTest, DamagedCheckpointAndBatchAreRefused) {
+  Fabric fabric;
+  Engine& engine = *fabric.get_node(kRelay).engine;
+  engine.take_log_batch();
+  std::string checkpoint = engine.save_checkpoint();
+  fabric.send_call(1, 3, make_call(1), 10);
+  fabric.run_until(4);
+  const SharedBytes batch = take_joined_batch(engine);
+  const auto restored = Engine::restore_checkpoint(checkpoint, fabric.get_topology());
+  EXPECT_FALSE((*restored)->replay_log_batch(batch.get_subrange(0, batch.size() - 1)).ok());
+  checkpoint[checkpoint.size() / 2] ^= 1;
+  EXPECT_FALSE(Engine::restore_checkpoint(checkpoint, fabric.get_topology()).ok());
+  EXPECT_FALSE(Engine::restore_checkpoint("", fabric.get_topology()).ok());
+}
+
+}  // namespace
+}  // namespace callcap::testing

@@ -1,0 +1,227 @@
+#include "unit/correlate/fabric.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "records/conversions.h"
+
+namespace callcap::testing {
+namespace {
+
+constexpr Duration kStep = 100 * kMillisecond;
+constexpr Duration kChannelDelay = 100 * kMillisecond;
+constexpr double kHopSeconds = 0.0005;
+
+LegId get_leg(const Call& call) { return make_leg_id(call.id, "from-" + call.id, 0); }
+
+Route get_rtcp_route(Route route) {
+  for (Hop& hop : route) {
+    ++hop.source.port;
+    ++hop.destination.port;
+  }
+  return route;
+}
+
+}  // namespace
+
+Call make_call(int number) {
+  const Endpoint caller = make_endpoint(fmt::format("198.19.0.{}", number), 7000 + 2 * number);
+  return {.id = fmt::format("call{}", number),
+          .caller = caller,
+          .caller_public = caller,
+          .access = make_endpoint(kRelay, 10000 + 2 * number),
+          .core = make_endpoint(kRelay, 20000 + 2 * number),
+          .callee = make_endpoint(kGateway, 30000 + 2 * number)};
+}
+
+Fabric::Fabric(Layout layout, size_t memory_limit) : layout_(layout) {
+  for (const std::string_view address : {kProxy, kOtherProxy, kRelay, kOtherRelay, kGateway}) {
+    if (layout == Layout::kCluster) {
+      topology_->add_address(*parse_ip_address(address), {std::string(address), *parse_ip_address(address)});
+    }
+    nodes_[get_node_name(address)];
+  }
+  for (auto& [name, node] : nodes_) {
+    node.engine = std::make_unique<Engine>(
+        EngineOptions{.node = name, .interfaces = {{"eth0"}}, .memory_limit = memory_limit}, topology_);
+    node.engine->advance_time(now_);
+  }
+}
+
+std::string Fabric::get_node_name(std::string_view address) const {
+  return layout_ == Layout::kCluster ? std::string(address) : "file";
+}
+
+void Fabric::send_frame(double time, const IpAddress& source, const IpAddress& destination,
+                        const Bytes& frame, const std::string& owner) {
+  if (layout_ == Layout::kSingleFile)
+    packets_.insert({get_time(time), {"file", Direction::kUnknown, frame, owner}});
+  if (const AddressOwner* sender = topology_->find_owner(source, 0)) {
+    packets_.insert({get_time(time), {sender->node, Direction::kEgress, frame, owner}});
+  }
+  if (const AddressOwner* receiver = topology_->find_owner(destination, 0)) {
+    packets_.insert({get_time(time + kHopSeconds / 2), {receiver->node, Direction::kIngress, frame, owner}});
+  }
+}
+
+void Fabric::send_udp(double time, const Route& route, ByteView payload, const std::string& owner) {
+  for (const auto& [source, destination] : route) {
+    send_frame(time, source.address, destination.address,
+               make_udp_frame(source, destination, payload, next_ip_id_++), owner);
+    time += kHopSeconds;
+  }
+}
+
+void Fabric::send_rtp(double start, double end, const Route& route, uint32_t ssrc, const std::string& owner,
+                      double sequence_origin) {
+  for (int index = 0; start + index * 0.02 < end - 1e-6; ++index) {
+    const uint32_t sequence = std::lround((start - sequence_origin) * 50) + index;
+    send_udp(start + index * 0.02, route, make_rtp_packet(ssrc, sequence, ssrc), owner);
+  }
+}
+
+void Fabric::send_sip(double time, const Call& call, SipStep step, int invite_number) {
+  const Endpoint proxy = make_endpoint(call.proxy, 5060);
+  const Endpoint caller = {call.caller_public.address, 5060};
+  const Endpoint callee = {call.callee.address, 5060};
+  const auto send_hop = [&](double hop_time, const Hop& hop, const Endpoint& media) {
+    send_udp(hop_time, {hop}, as_bytes(make_sip_message(call.id, step, media, invite_number)), call.id);
+  };
+  const bool is_forward = is_request(step);
+  send_hop(time, {is_forward ? caller : callee, proxy}, is_forward ? call.caller : call.callee);
+  send_hop(time + 0.002, {proxy, is_forward ? callee : caller}, is_forward ? call.core : call.access);
+}
+
+void Fabric::start_call(double start, const Call& call, int invite_number) {
+  send_sip(start, call, SipStep::kInvite, invite_number);
+  send_sip(start + 0.3, call, SipStep::kAnswer, invite_number);
+  send_sip(start + 0.31, call, SipStep::kAck, invite_number);
+}
+
+void Fabric::end_call(double time, const Call& call) {
+  send_sip(time, call, SipStep::kBye);
+  send_sip(time + 0.01, call, SipStep::kByeResponse);
+}
+
+void Fabric::send_call(double start, double end, const Call& call, uint32_t ssrc) {
+  start_call(start, call);
+  send_rtp(start + 0.32, end, get_caller_route(call), ssrc, call.id);
+  send_rtp(start + 0.325, end, get_callee_route(call), ssrc + 1, call.id);
+  for (int index = 0; start + 0.5 + 5 * index < end; ++index) {
+    const double time = start + 0.5 + 5 * index;
+    send_udp(time, get_rtcp_route(get_caller_route(call)), make_rtcp_packet(ssrc, index), call.id);
+    send_udp(time + 0.1, get_rtcp_route(get_callee_route(call)), make_rtcp_packet(ssrc + 1, index), call.id);
+  }
+  end_call(end, call);
+}
+
+void Fabric::run_until(double time, const std::function<void(Timestamp)>& after_step) {
+  while (now_ < get_time(time)) {
+    run_step();
+    if (after_step) after_step(now_);
+  }
+}
+
+void Fabric::run_step() {
+  for (auto entry = packets_.lower_bound(now_); entry != packets_.end() && entry->first < now_ + kStep;
+       ++entry) {
+    const auto& [time, packet] = *entry;
+    const Node& node = nodes_.at(packet.node);
+    const Observation observation{.time = time, .frame = packet.frame, .direction = packet.direction};
+    if (!node.outage.contains(time)) node.engine->add_observations({&observation, 1});
+  }
+  now_ += kStep;
+  for (auto& [name, node] : nodes_) {
+    if (node.outage.contains(now_)) continue;
+    if (node.outage.end == now_) node.engine->add_capture_loss({CaptureLoss::Scope::kDetached, node.outage});
+    node.engine->advance_time(now_);
+    collect_output(node);
+    while (!node.outbox.empty() && node.outbox.front().first <= now_ && !node.partition.contains(now_)) {
+      const AddressedPeerUpdate& message = node.outbox.front().second;
+      nodes_.at(message.destination).engine->add_peer_update(message.update);
+      node.outbox.pop_front();
+    }
+  }
+}
+
+void Fabric::finish_input() {
+  for (auto& [name, node] : nodes_) {
+    node.engine->finish_input();
+    collect_output(node);
+  }
+}
+
+void Fabric::collect_output(Node& node) const {
+  EngineOutput output = node.engine->take_output();
+  for (const AddressedPeerUpdate& update : output.peer_updates)
+    node.outbox.emplace_back(now_ + kChannelDelay, update);
+  std::ranges::move(output.peer_updates, std::back_inserter(node.sent_updates));
+  std::ranges::move(output.fragments, std::back_inserter(node.fragments));
+  std::ranges::move(output.records, std::back_inserter(node.records));
+  std::ranges::move(output.filter_updates, std::back_inserter(node.filter_updates));
+  std::ranges::move(output.losses, std::back_inserter(node.losses));
+  node.complete_times.push_back(output.complete_until);
+}
+
+CallResult Fabric::check_call(const Call& call) const {
+  CallResult result;
+  for (const auto& [name, node] : nodes_) {
+    std::set<std::pair<Timestamp, Bytes>> missing;
+    for (const auto& [time, packet] : packets_) {
+      if (packet.node == name && packet.owner == call.id && time < now_) missing.emplace(time, packet.frame);
+    }
+    for (const auto& [fragment, placement_key, record] : node.fragments) {
+      if (fragment.leg != get_leg(call)) continue;
+      for (const Track& track : fragment.tracks) {
+        EXPECT_EQ(std::ranges::count(fragment.tracks, track.key, &Track::key), 1);
+        for (const PacketRecord& packet : track.packets) {
+          Bytes frame(get_frame_size(track, packet));
+          write_frame(fragment, track, packet, frame.data());
+          const bool is_expected =
+              missing.erase({get_slice_start(fragment.slice) + packet.time_offset, frame}) > 0;
+          ++(is_expected ? result.captured_count : result.foreign_count);
+        }
+      }
+    }
+    std::vector<TimeRange> gaps;
+    for (const pb::Record& record : get_records(call, name, pb::Record::kGap)) {
+      gaps.push_back(from_proto(record.gap().range()));
+    }
+    result.gap_count += gaps.size();
+    for (const pb::Loss& loss : node.losses) gaps.push_back(from_proto(loss.range()));
+    for (const auto& packet : missing) {
+      const bool is_in_gap =
+          std::ranges::any_of(gaps, [&](const TimeRange& gap) { return gap.contains(packet.first); });
+      ++(is_in_gap ? result.withheld_count : result.lost_count);
+    }
+  }
+  return result;
+}
+
+std::vector<pb::Record> Fabric::get_records(const Call& call, std::string_view address,
+                                            pb::Record::FactCase fact) const {
+  std::vector<pb::Record> records;
+  for (const pb::Record& record : nodes_.at(get_node_name(address)).records) {
+    if (record.fact_case() == fact && from_proto(record.leg()) == get_leg(call)) records.push_back(record);
+  }
+  return records;
+}
+
+void expect_exact_call(const Fabric& fabric, const Call& call) {
+  const CallResult result = fabric.check_call(call);
+  EXPECT_GT(result.captured_count, 0) << call.id;
+  EXPECT_EQ(result.foreign_count, 0) << call.id;
+  EXPECT_EQ(result.lost_count, 0) << call.id;
+  EXPECT_EQ(result.withheld_count, 0) << call.id;
+  EXPECT_EQ(result.gap_count, 0) << call.id;
+}
+
+void expect_call_with_gaps(const Fabric& fabric, const Call& call) {
+  const CallResult result = fabric.check_call(call);
+  EXPECT_EQ(result.foreign_count, 0) << call.id;
+  EXPECT_EQ(result.lost_count, 0) << call.id;
+  EXPECT_GT(result.withheld_count, 0) << call.id;
+}
+
+}  // namespace callcap::testing

@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/correlate/fabric.h"
+
+namespace callcap::testing {
+namespace {
+
+using Action = FilterUpdate::Action;
+
+TimeRange get_range(double start, double end) { return {get_time(start), get_time(end)}; }
+
+// No gateway sees the call's SIP, so the relay depends on the proxy.
+Call make_carrier_call(int number) {
+  Call call = make_call(number);
+  call.callee.address = *parse_ip_address(kCarrier);
+  return call;
+}
+
+TEST(FailureTest, DeferredMediaIsRecoveredAfterPartition) {
+  Fabric fabric;
+  const Call call = make_carrier_call(1);
+  fabric.send_call(0, 2, make_carrier_call(2), 20);
+  fabric.get_node(kProxy).partition = get_range(1, 90);
+  fabric.send_call(3, 20, call, 10);
+  fabric.run_until(89);
+  EXPECT_EQ(fabric.get_node(kRelay).complete_times.back(), get_time(85));
+  fabric.run_until(120);
+  expect_exact_call(fabric, call);
+  EXPECT_EQ(fabric.get_node(kRelay).engine->get_statistics().active_stream_count, 0);
+}
+
+TEST(FailureTest, LateBindingOfDiscardedMediaGivesGap) {
+  for (const double end : {20, 110}) {
+    Fabric fabric;
+    const Call call = make_carrier_call(1);
+    fabric.get_node(kProxy).partition = get_range(0, 90);
+    fabric.send_call(3, end, call, 10);
+    fabric.run_until(130);
+    expect_call_with_gaps(fabric, call);
+  }
+}
+
+TEST(FailureTest, DeferredMediaStaysWithinMemoryLimit) {
+  constexpr size_t kMemoryLimit = 2 << 20;
+  Fabric fabric(Fabric::Layout::kCluster, kMemoryLimit);
+  const Call call = make_carrier_call(1);
+  fabric.send_call(0, 2, make_carrier_call(2), 20);
+  fabric.get_node(kProxy).partition = get_range(1, 150);
+  fabric.send_call(3, 140, call, 10);
+  fabric.run_until(170, [&](Timestamp) {
+    ASSERT_LE(fabric.get_node(kRelay).engine->get_statistics().buffered_byte_count, kMemoryLimit);
+  });
+  expect_call_with_gaps(fabric, call);
+}
+
+TEST(FailureTest, RestartLosesNoDeferredMediaSilently) {
+  Fabric fabric;
+  const Call call = make_carrier_call(1);
+  fabric.send_call(0, 2, make_carrier_call(2), 20);
+  fabric.get_node(kProxy).partition = get_range(1, 40);
+  fabric.send_call(3, 30, call, 10);
+  fabric.run_until(20);
+  std::unique_ptr<Engine>& engine = fabric.get_node(kRelay).engine;
+  engine = *Engine::restore_checkpoint(engine->save_checkpoint(), fabric.get_topology());
+  fabric.run_until(70);
+  expect_call_with_gaps(fabric, call);
+}
+
+TEST(FailureTest, DeadProxyDoesNotAffectCallsOfAnotherProxy) {
+  Fabric fabric;
+  fabric.get_node(kProxy).outage = get_range(3, 50);
+  std::vector<Call> calls;
+  for (int index = 0; index < 6; ++index) {
+    Call& call = calls.emplace_back(make_carrier_call(index + 1));
+    call.access = calls[0].access;
+    call.core = calls[0].core;
+    call.callee = calls[0].callee;
+    call.proxy = index % 2 == 1 ? kOtherProxy : kProxy;
+    fabric.send_call(index * 5 + 0.5, index * 5 + 5, call, 10 * index);
+  }
+  fabric.send_rtp(15, 15.82, {{calls[2].caller, calls[2].access}}, 20, calls[2].id);
+  fabric.send_rtp(15.82, 18, get_caller_route(calls[2]), 20, calls[2].id);
+  fabric.run_until(80);
+  for (const int index : {1, 3, 5}) expect_exact_call(fabric, calls[index]);
+  EXPECT_EQ(fabric.check_call(calls[0]).foreign_count, 0);
+}
+
+TEST(FailureTest, OpenBindingOfDeadProxyTakesNoLaterCall) {
+  Fabric fabric;
+  fabric.get_node(kProxy).outage = get_range(3, 30);
+  const Call first = make_carrier_call(1);
+  Call second = first;
+  second.id = "call2";
+  fabric.send_call(0, 5, first, 10);
+  fabric.send_call(6, 40, second, 20);
+  fabric.run_until(80, [&](Timestamp now) {
+    ASSERT_GE(fabric.get_node(kRelay).complete_times.back(), now - 12 * kSecond);
+  });
+  const CallResult result = fabric.check_call(first);
+  EXPECT_EQ(result.foreign_count, 0);
+  EXPECT_EQ(result.lost_count, 0);
+}
+
+TEST(FailureTest, GatewayWaitsForAttributionFromRelay) {
+  for (const double partition_end : {9, 40, 1000}) {
+    Fabric fabric;
+    const Call first = make_call(1);
+    Call second = make_call(2);
+    second.access = first.access;
+    fabric.get_node(kRelay).partition = get_range(4, partition_end);
+    fabric.send_call(1, 4, first, 10);
+    fabric.send_rtp(4, 5.1, {{first.caller, first.access}}, 10, first.id);
+    fabric.send_call(4.79, 14, second, 20);
+    fabric.send_rtp(5.1, 11, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
+    fabric.run_until(60);
+    const CallResult result = fabric.check_call(second);
+    EXPECT_EQ(result.foreign_count + result.lost_count, 0);
+    EXPECT_EQ(result.gap_count > 0, partition_end > 9);
+    EXPECT_EQ(result.withheld_count > 0, partition_end > 40);
+  }
+}
+
+TEST(FailureTest, StreamsContinueAfterRelayOutage) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  const Call second = make_call(2);
+  fabric.get_node(kRelay).outage = get_range(5, 30);
+  fabric.send_call(1, 50, first, 10);
+  fabric.send_call(20, 50, second, 20);
+  fabric.run_until(70);
+  expect_call_with_gaps(fabric, first);
+  expect_call_with_gaps(fabric, second);
+  EXPECT_EQ(fabric.check_call(first).withheld_count, 25 * 200 + 5 * 4);
+  EXPECT_EQ(fabric.check_call(second).withheld_count, 484 * 4 + 2 * 4);
+}
+
+TEST(FailureTest, UnmatchedRingLossAffectsOnlyCallsWithoutFilter) {
+  Fabric fabric;
+  const std::array calls = {make_call(1), make_call(2), make_call(3)};
+  fabric.send_call(1, 20, calls[0], 10);
+  fabric.send_call(9, 20, calls[1], 20);
+  fabric.send_call(12, 20, calls[2], 30);
+  fabric.run_until(10);
+  fabric.get_node(kRelay).engine->add_capture_loss({CaptureLoss::Scope::kUnmatched, get_range(8, 10)});
+  fabric.run_until(30);
+  expect_exact_call(fabric, calls[0]);
+  expect_exact_call(fabric, calls[2]);
+  const std::vector<pb::Record> gaps = fabric.get_records(calls[1], kRelay, pb::Record::kGap);
+  ASSERT_FALSE(gaps.empty());
+  EXPECT_LE(gaps.front().gap().range().start(), get_time(9));
+  EXPECT_GE(gaps.back().gap().range().end(), get_time(9.6));
+  EXPECT_TRUE(fabric.get_node(kRelay).losses.empty());
+}
+
+TEST(FailureTest, UdpFloodBeyondMemoryLimitDoesNotDamageCall) {
+  constexpr size_t kMemoryLimit = 4 << 20;
+  Fabric fabric(Fabric::Layout::kCluster, kMemoryLimit);
+  const Call call = make_call(1);
+  fabric.send_call(0, 20, call, 10);
+  for (int index = 0; index < 10000; ++index) {
+    fabric.send_udp(5 + index * 0.0005, {{make_endpoint("198.19.9.9", index), make_endpoint(kRelay, 53)}},
+                    Bytes(1400, 99), "");
+  }
+  fabric.run_until(40, [&](Timestamp) {
+    ASSERT_LE(fabric.get_node(kRelay).engine->get_statistics().buffered_byte_count, kMemoryLimit);
+  });
+  expect_exact_call(fabric, call);
+}
+
+TEST(FailureTest, CallMediaBeyondMemoryLimitIsReportedAsLoss) {
+  Fabric fabric(Fabric::Layout::kCluster, 64 << 10);
+  const Call call = make_call(1);
+  fabric.send_call(0, 20, call, 10);
+  fabric.run_until(40);
+  expect_call_with_gaps(fabric, call);
+}
+
+TEST(FilterTest, CaptureFiltersAreRestoredAndRemoved) {
+  Fabric fabric;
+  fabric.send_call(1, 8, make_call(1), 10);
+  fabric.run_until(5);
+  Fabric::Node& relay = fabric.get_node(kRelay);
+  EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kCapture, &FilterUpdate::action), 4);
+  relay.engine = *Engine::restore_checkpoint(relay.engine->save_checkpoint(), fabric.get_topology());
+  fabric.run_until(60);
+  EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kCapture, &FilterUpdate::action), 8);
+  EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kRemoveCapture, &FilterUpdate::action), 4);
+}
+
+TEST(FilterTest, ShedCallGetsRenewedFiltersAndNoFragments) {
+  Fabric fabric;
+  const Call shed = make_call(1);
+  Call admitted = make_call(2);
+  admitted.access = shed.access;
+  admitted.proxy = kOtherProxy;
+  fabric.get_node(kProxy).engine->set_admission(0, 100, "overload");
+  fabric.send_call(1, 20, shed, 10);
+  fabric.send_rtp(20, 25, {{shed.caller, shed.access}}, 10, shed.id);
+  fabric.send_call(21, 30, admitted, 20);
+  fabric.run_until(60);
+  EXPECT_EQ(fabric.check_call(shed).captured_count, 0);
+  expect_exact_call(fabric, admitted);
+  const std::vector<FilterUpdate>& updates = fabric.get_node(kRelay).filter_updates;
+  EXPECT_GE(std::ranges::count(updates, Action::kShed, &FilterUpdate::action), 4 * 8);
+  EXPECT_EQ(std::ranges::count(updates, Action::kRemoveShed, &FilterUpdate::action), 4);
+}
+
+}  // namespace
+}  // namespace callcap::testing
