@@ -16,6 +16,10 @@ struct ApiOptions {
   std::filesystem::path key_file;
   // Lowercase hexadecimal SHA-256 of the content of admin.token without whitespace.
   std::string admin_token_hash;
+  // A connection that has not delivered a whole request in this time is closed.
+  Duration request_timeout = 5 * kSecond;
+  // Requests that read packets beyond this many at a time are refused at once.
+  size_t max_download_count = 64;
 };
 
 // The HTTPS API and the web page, on their own threads. The destructor stops them and waits for requests in

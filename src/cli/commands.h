@@ -12,5 +12,10 @@ void add_cluster_command(CommandLine& command_line);
 // Commands on capture files.
 
 // Clients of the HTTP API.
+void add_fetch_command(CommandLine& command_line);
+void add_search_command(CommandLine& command_line);
+void add_audio_command(CommandLine& command_line);
+void add_status_command(CommandLine& command_line);
+void add_admin_commands(CommandLine& command_line);
 
 }  // namespace callcap

@@ -29,33 +29,23 @@ uint64_t estimate_uncaptured_count(const pb::Manifest& manifest, const pb::Recor
 
   const pb::StreamRecord& stream = record.stream();
   const TimeRange range = from_proto(stream.range());
-  const Duration gap_duration = get_gap_duration(manifest, record.node(), range);
+  const TimeSet gaps = TimeSet(range) & get_gap_times(manifest, record.node());
+  const Duration gap_duration = gaps.get_duration();
   if (gap_duration == 0) return 0;
   const double mean_rate = static_cast<double>(stream.packet_count() + stream.lost_packet_count()) /
                            static_cast<double>(range.end - range.start);
-  const uint64_t gap_count = std::ranges::count_if(manifest.gaps(), [&](const pb::ManifestGap& gap) {
-    return gap.node() == record.node() && from_proto(gap.range()).overlaps(range);
-  });
   return std::llround(std::max(mean_rate, kMinPacketRate) * kRateMargin * gap_duration) +
-         gap_count * kBoundaryPacketCount;
+         gaps.get_ranges().size() * kBoundaryPacketCount;
 }
 
 }  // namespace
 
-Duration get_gap_duration(const pb::Manifest& manifest, std::string_view node, TimeRange range) {
-  std::vector<TimeRange> gaps;
+TimeSet get_gap_times(const pb::Manifest& manifest, std::string_view node) {
+  TimeSet times;
   for (const pb::ManifestGap& gap : manifest.gaps()) {
-    if (gap.node() == node) gaps.push_back(from_proto(gap.range()));
+    if (gap.node() == node) times.add_range(from_proto(gap.range()));
   }
-  std::ranges::sort(gaps);
-  Duration total = 0;
-  for (const TimeRange& gap : gaps) {
-    const TimeRange overlap = {std::max(gap.start, range.start), std::min(gap.end, range.end)};
-    if (overlap.is_empty()) continue;
-    total += overlap.end - overlap.start;
-    range.start = overlap.end;
-  }
-  return total;
+  return times;
 }
 
 double estimate_mos(std::string_view codec, double loss_ratio, Duration jitter) {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/time.h"
+#include "findings/time_set.h"
 #include "proto/manifest.pb.h"
 
 namespace callcap {
@@ -22,7 +22,6 @@ StreamQuality get_stream_quality(const pb::Manifest& manifest, const pb::Record&
 // jitter buffer's delay counts. An unknown codec is rated as G.711.
 double estimate_mos(std::string_view codec, double loss_ratio, Duration jitter);
 
-// Returns how much of `range` lies inside gaps of `node`.
-Duration get_gap_duration(const pb::Manifest& manifest, std::string_view node, TimeRange range);
+TimeSet get_gap_times(const pb::Manifest& manifest, std::string_view node);
 
 }  // namespace callcap

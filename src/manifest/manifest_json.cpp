@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/observation.h"
+#include "findings/media_path_json.h"
 #include "findings/stream_quality.h"
 #include "records/conversions.h"
 
@@ -185,6 +186,7 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["gaps"] = make_array_json(manifest.gaps(), make_gap_json);
   json["findings"] = make_array_json(manifest.findings(), make_finding_json);
   json["legs"] = make_array_json(manifest.legs(), make_leg_json);
+  json["media_path"] = make_media_path_json(manifest);
   json["streams"] = make_array_json(
       manifest.streams(), [&](const pb::Record& record) { return make_stream_json(manifest, record); });
   json["events"] = make_array_json(manifest.events(), make_event_json);

@@ -45,6 +45,7 @@ pb::LegRecord merge_states(const CallLeg& leg) {
     }
     if (merged.end() == 0) merged.set_end_reason(state.end_reason());
     merged.set_end(std::max(merged.end(), state.end()));
+    if (merged.media_nodes().empty()) *merged.mutable_media_nodes() = state.media_nodes();
     merged.set_is_transit(merged.is_transit() || state.is_transit());
     for (const pb::TimeRange& hold : state.holds()) {
       holds.add_range({hold.start(), hold.end() == 0 ? kMaxTimestamp : hold.end()});

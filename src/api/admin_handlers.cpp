@@ -1,0 +1,132 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "api/audit_log.h"
+#include "api/call_reader.h"
+#include "api/handlers.h"
+
+namespace callcap {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kMaxConcurrentCopyCount = 64;
+
+HttpResponse make_confirmation(const std::string& message) {
+  return make_json_response({{"message", message}});
+}
+
+Json make_token_json(const pb::Token& token) {
+  return {{"name", token.name()},
+          {"scope", get_scope_name(token.scope())},
+          {"created_at", format_time(token.created_at())},
+          {"revoked_at", token.revoked_at() == 0 ? Json() : Json(format_time(token.revoked_at()))}};
+}
+
+Task<Status> replace_with_kept_copy(StoreClient& store, pb::BlockLocation& location) {
+  CO_ASSIGN_OR_RETURN(location, co_await store.keep_block(location));
+  co_return absl::OkStatus();
+}
+
+Task<Status> copy_and_keep_call(ApiBackend& backend, const pb::Manifest& manifest) {
+  std::map<BlockId, pb::BlockLocation> blocks = list_blocks(manifest);
+  TaskGroup<Status> copies(backend.node.loop);
+  Status status;
+  for (auto& [id, location] : blocks) {
+    if (copies.get_pending_count() == kMaxConcurrentCopyCount) status.Update(*co_await copies.take_next());
+    if (status.ok()) copies.add_task(replace_with_kept_copy(backend.store, location));
+  }
+  while (const std::optional<Status> result = co_await copies.take_next()) status.Update(*result);
+  CO_RETURN_IF_ERROR(status);
+
+  std::vector<pb::Record> records(manifest.fragments().begin(), manifest.fragments().end());
+  for (pb::Record& record : records) {
+    *record.mutable_fragment()->mutable_location() = blocks.at(get_block_id(record.fragment().location()));
+  }
+  co_return co_await backend.index.keep_call(manifest, std::move(records));
+}
+
+}  // namespace
+
+ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest) {
+  ApiBackend& backend = request.backend;
+  RETURN_IF_ERROR(request.write_audit_entry("keep", manifest.id()));
+  RETURN_IF_ERROR(to_unavailable(backend.run_on_loop([&] { return copy_and_keep_call(backend, manifest); })));
+  return make_confirmation(fmt::format("call {} is kept until it is deleted", manifest.id()));
+}
+
+ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
+  ApiBackend& backend = request.backend;
+  RETURN_IF_ERROR(request.write_audit_entry("delete", manifest.id()));
+  RETURN_IF_ERROR(to_unavailable(backend.run_on_loop([&] { return backend.index.delete_call(manifest); })));
+  return make_confirmation(fmt::format("call {} is deleted", manifest.id()));
+}
+
+ApiResult get_identity(const ApiRequest& request) {
+  return make_json_response(
+      {{"name", request.token.name()}, {"scope", get_scope_name(request.token.scope())}});
+}
+
+ApiResult list_tokens(const ApiRequest& request) {
+  ApiBackend& backend = request.backend;
+  ASSIGN_OR_RETURN(const auto tokens, backend.run_on_loop([&] { return backend.tokens.list_tokens(); }));
+  Json items = Json::array();
+  for (const pb::Token& token : tokens) items.push_back(make_token_json(token));
+  return make_json_response({{"tokens", items}});
+}
+
+ApiResult create_token(const ApiRequest& request) {
+  ApiBackend& backend = request.backend;
+  ASSIGN_OR_RETURN(const pb::Token::Scope scope, parse_scope(request.http.get_parameter("scope")));
+  pb::Token token;
+  token.set_name(request.argument);
+  token.set_scope(scope);
+  token.set_created_at(backend.node.clock.get_time());
+  RETURN_IF_ERROR(
+      request.write_audit_entry("create_token", token.name() + " scope=" + get_scope_name(scope)));
+  Json body = make_token_json(token);
+  ASSIGN_OR_RETURN(body["token"], backend.run_on_loop([&] { return backend.tokens.create_token(token); }));
+  return make_json_response(body);
+}
+
+ApiResult revoke_token(const ApiRequest& request) {
+  ApiBackend& backend = request.backend;
+  RETURN_IF_ERROR(request.write_audit_entry("revoke_token", request.argument));
+  RETURN_IF_ERROR(backend.run_on_loop(
+      [&] { return backend.tokens.revoke_token(request.argument, backend.node.clock.get_time()); }));
+  return make_confirmation(fmt::format("token {} is revoked", request.argument));
+}
+
+ApiResult list_audit_entries(const ApiRequest& request) {
+  ApiBackend& backend = request.backend;
+  ASSIGN_OR_RETURN(const TimeRange range, request.get_time_range());
+  ASSIGN_OR_RETURN(const size_t page_size,
+                   request.http.get_integer("page_size", 1, kMaxPageSize, kDefaultPageSize));
+  const std::string page_token = request.http.get_parameter("page_token");
+  ASSIGN_OR_RETURN(const AuditPage page, backend.run_on_loop([&] {
+    return read_audit_page(backend.index, range, page_token, page_size);
+  }));
+  Json items = Json::array();
+  for (const pb::AuditEntry& entry : page.entries) {
+    items.push_back({{"time", format_time(entry.time())},
+                     {"user", entry.user()},
+                     {"client_address", entry.client_address()},
+                     {"node", entry.node()},
+                     {"action", entry.action()},
+                     {"subject", entry.subject()}});
+  }
+  return make_page_response("entries", items, page.next_page_token);
+}
+
+ApiResult decommission_node(const ApiRequest& request) {
+  ApiBackend& backend = request.backend;
+  RETURN_IF_ERROR(request.write_audit_entry("decommission", request.argument));
+  RETURN_IF_ERROR(
+      backend.run_on_loop([&] { return backend.node.membership.decommission_node(request.argument); }));
+  return make_confirmation(fmt::format(
+      "node {} is decommissioned: it gets no new data, and its data is being copied to other nodes",
+      request.argument));
+}
+
+}  // namespace callcap

@@ -1,0 +1,128 @@
+#include "api/api_server.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include "api/handlers.h"
+#include "api/https_server.h"
+#include "api/web_assets.h"
+
+namespace callcap {
+namespace {
+
+struct Route {
+  const char* method;
+  const char* path;  // "*" matches one segment.
+  pb::Token::Scope scope;
+  ApiResult (*handler)(const ApiRequest&);
+};
+
+template <CallHandler kHandler>
+ApiResult handle_call(const ApiRequest& request) {
+  return handle_call_request(request, kHandler);
+}
+
+constexpr Route kRoutes[] = {
+    {"GET", "v1/calls", pb::Token::SIGNALING, search_calls},
+    {"GET", "v1/calls/*", pb::Token::SIGNALING, handle_call<get_manifest>},
+    {"GET", "v1/calls/*/pcapng", pb::Token::SIGNALING, handle_call<download_dump>},
+    {"GET", "v1/calls/*/pcap", pb::Token::SIGNALING, handle_call<download_dump>},
+    {"GET", "v1/calls/*/wav", pb::Token::MEDIA, handle_call<download_audio>},
+    {"POST", "v1/calls/*/keep", pb::Token::ADMIN, handle_call<keep_call>},
+    {"DELETE", "v1/calls/*", pb::Token::ADMIN, handle_call<delete_call>},
+    {"GET", "v1/status", pb::Token::SIGNALING, get_cluster_status},
+    {"GET", "metrics", pb::Token::SIGNALING, get_metrics},
+    {"GET", "v1/identity", pb::Token::SIGNALING, get_identity},
+    {"GET", "v1/tokens", pb::Token::ADMIN, list_tokens},
+    {"POST", "v1/tokens/*", pb::Token::ADMIN, create_token},
+    {"DELETE", "v1/tokens/*", pb::Token::ADMIN, revoke_token},
+    {"GET", "v1/audit", pb::Token::ADMIN, list_audit_entries},
+    {"POST", "v1/nodes/*/decommission", pb::Token::ADMIN, decommission_node},
+};
+
+// Returns the route's argument if `request` matches it.
+std::optional<std::string> match_route(const Route& route, const HttpRequest& request) {
+  const std::vector<std::string> pattern = absl::StrSplit(route.path, '/');
+  if (request.method != route.method || pattern.size() != request.path.size()) return std::nullopt;
+  std::string argument;
+  for (size_t index = 0; index < pattern.size(); ++index) {
+    if (pattern[index] == "*") {
+      argument = std::string(absl::StripAsciiWhitespace(request.path[index]));
+    } else if (pattern[index] != request.path[index]) {
+      return std::nullopt;
+    }
+  }
+  return argument;
+}
+
+StatusOr<pb::Token> authenticate_request(ApiBackend& backend, const HttpRequest& request) {
+  constexpr absl::string_view kScheme = "Bearer ";
+  if (!absl::StartsWithIgnoreCase(request.authorization, kScheme)) {
+    return absl::UnauthenticatedError("the request lacks the header \"Authorization: Bearer TOKEN\"");
+  }
+  std::string secret = request.authorization.substr(kScheme.size());
+  absl::StripAsciiWhitespace(&secret);
+  return backend.run_on_loop([&] { return backend.tokens.authenticate_secret(secret); });
+}
+
+std::optional<HttpResponse> serve_public_resource(ApiBackend& backend, const std::string& name) {
+  constexpr std::pair<const char*, const char*> kContentTypes[] = {{".html", "text/html; charset=utf-8"},
+                                                                   {".css", "text/css; charset=utf-8"},
+                                                                   {".js", "text/javascript; charset=utf-8"},
+                                                                   {".svg", "image/svg+xml"}};
+
+  if (name == "healthz") return HttpResponse{200, "text/plain", "ok\n"};
+  if (name == "readyz") return get_readiness(backend);
+  const std::optional<std::string_view> content = find_web_asset(name);
+  for (const auto& [extension, content_type] : kContentTypes) {
+    if (content && name.ends_with(extension)) return HttpResponse{200, content_type, std::string(*content)};
+  }
+  return std::nullopt;
+}
+
+ApiResult route_request(ApiBackend& backend, const HttpRequest& request) {
+  if (request.method == "GET" && request.path.size() <= 1) {
+    const std::string name = request.path.empty() ? "index.html" : request.path[0];
+    if (std::optional<HttpResponse> response = serve_public_resource(backend, name))
+      return *std::move(response);
+  }
+  ASSIGN_OR_RETURN(const pb::Token token, authenticate_request(backend, request));
+  for (const Route& route : kRoutes) {
+    const std::optional<std::string> argument = match_route(route, request);
+    if (!argument) continue;
+    if (token.scope() >= route.scope) return route.handler({backend, request, token, *argument});
+    return absl::PermissionDeniedError(
+        fmt::format("token \"{}\" has scope {}, and this request needs scope {}", token.name(),
+                    get_scope_name(token.scope()), get_scope_name(route.scope)));
+  }
+  return absl::NotFoundError(
+      fmt::format("the API has no {} /{}", request.method, fmt::join(request.path, "/")));
+}
+
+HttpResponse handle_request(ApiBackend& backend, const HttpRequest& request) {
+  ApiResult result = route_request(backend, request);
+  HttpResponse response = result.ok() ? *std::move(result) : make_error_response(result.status());
+  ++backend.counters.request_count;
+  if (!result.ok() && response.status == 503) ++backend.counters.unavailable_count;
+  if (response.status == 401) response.headers["WWW-Authenticate"] = "Bearer";
+  response.headers["Cache-Control"] = "no-store";
+  response.headers["Content-Security-Policy"] =
+      "default-src 'self'; media-src blob:; base-uri 'none'; frame-ancestors 'none'";
+  response.headers["X-Content-Type-Options"] = "nosniff";
+  return response;
+}
+
+}  // namespace
+
+StatusOr<std::unique_ptr<ApiServer>> start_api_server(ApiOptions options, NodeContext& context,
+                                                      IndexClient& index, StoreClient& store) {
+  const std::shared_ptr<ApiBackend> backend(
+      new ApiBackend{context, index, store, TokenStore(index, options.admin_token_hash),
+                     std::counting_semaphore<>(options.max_download_count)});
+  return start_https_server(
+      options, [backend](const HttpRequest& request) { return handle_request(*backend, request); });
+}
+
+}  // namespace callcap

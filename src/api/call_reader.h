@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "proto/manifest.pb.h"
+#include "runtime/synchronization.h"
+#include "store/store_client.h"
+
+namespace callcap {
+
+// The segment, the stripe and the offset in it.
+using BlockId = std::tuple<uint64_t, uint64_t, uint32_t>;
+
+inline BlockId get_block_id(const pb::BlockLocation& location) {
+  return {location.segment_id(), location.stripe_offset(), location.offset()};
+}
+
+std::map<BlockId, pb::BlockLocation> list_blocks(const pb::Manifest& manifest);
+
+// Reads and decodes the blocks of a call in parallel, a bounded distance ahead of its consumer. Its tasks run
+// on the event loop, one at a time. It may be constructed and destroyed on any thread, also with reads in
+// progress.
+//
+//   CallReader reader(loop, store, manifest);
+//   DumpWriter writer(manifest, options, sink);
+//   while (!reader.is_finished()) writer.add_slice(*co_await reader.read_next_slice());
+//   writer.finish_dump();
+class CallReader {
+ public:
+  CallReader(EventLoop& loop, StoreClient& store, const pb::Manifest& manifest);
+
+  bool is_finished() const { return unread_slices_.empty() && reads_.empty(); }
+  // Returns fragments that hold every listed track of the next slice, or Unavailable. Requires
+  // !is_finished().
+  Task<StatusOr<std::vector<Fragment>>> read_next_slice();
+
+ private:
+  struct SliceRead {
+    Future<StatusOr<std::vector<Fragment>>> fragments;
+    size_t stored_size;
+  };
+
+  void start_reads();
+
+  EventLoop& loop_;
+  StoreClient& store_;
+  std::map<int64_t, pb::Manifest> unread_slices_;  // Each holds only the fragment records of its slice.
+  std::deque<SliceRead> reads_;
+  size_t read_ahead_size_ = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,128 @@
+#include <fmt/format.h>
+
+#include "api/call_reader.h"
+#include "api/handlers.h"
+#include "dump/dump_writer.h"
+#include "dump/wav_writer.h"
+
+namespace callcap {
+namespace {
+
+constexpr Duration kSlowReadDuration = 5 * kSecond;
+
+// The packets of one call on their way to one client. Holds one of the backend's download slots.
+class Download {
+ public:
+  // Returns once the request is in the audit log and the first slice is read, so that most failures are
+  // reported with a status and a message.
+  static StatusOr<std::shared_ptr<Download>> start_download(const ApiRequest& request,
+                                                            std::string_view action, pb::Manifest manifest) {
+    if (!request.backend.download_slots.try_acquire()) {
+      return absl::UnavailableError(
+          fmt::format("node {} is at its limit of concurrent fetches: retry, or use another node",
+                      request.backend.node.name));
+    }
+    std::shared_ptr<Download> download(new Download(request.backend, std::move(manifest)));
+    RETURN_IF_ERROR(request.write_audit_entry(action, download->manifest_.id()));
+    RETURN_IF_ERROR(download->advance_slice());
+    return download;
+  }
+
+  ~Download() {
+    if (next_slice_.valid()) next_slice_.wait();
+    backend_.download_slots.release();
+    ++backend_.counters.download_count;
+    if (read_duration_ > kSlowReadDuration) ++backend_.counters.slow_download_count;
+  }
+
+  const pb::Manifest& get_manifest() const { return manifest_; }
+
+  // Calls consumer.add_slice for each slice.
+  template <typename Consumer>
+  Status feed_slices(Consumer& consumer) {
+    while (!slice_.empty() || next_slice_.valid()) {
+      RETURN_IF_ERROR(consumer.add_slice(std::exchange(slice_, {})));
+      RETURN_IF_ERROR(advance_slice());
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  Download(ApiBackend& backend, pb::Manifest manifest)
+      : backend_(backend),
+        manifest_(std::move(manifest)),
+        reader_(backend.node.loop, backend.store, manifest_) {
+    request_next_slice();
+  }
+
+  void request_next_slice() {
+    if (!reader_.is_finished()) next_slice_ = submit_task(backend_.node.loop, reader_.read_next_slice());
+  }
+
+  Status advance_slice() {
+    if (!next_slice_.valid()) return absl::OkStatus();
+    const Timestamp start = backend_.node.loop.get_monotonic_time();
+    StatusOr<std::vector<Fragment>> slice = next_slice_.get();
+    read_duration_ += backend_.node.loop.get_monotonic_time() - start;
+    if (!slice.ok()) ++backend_.counters.failed_download_count;
+    ASSIGN_OR_RETURN(slice_, std::move(slice));
+    request_next_slice();
+    return absl::OkStatus();
+  }
+
+  ApiBackend& backend_;
+  pb::Manifest manifest_;
+  CallReader reader_;
+  std::vector<Fragment> slice_;
+  std::future<StatusOr<std::vector<Fragment>>> next_slice_;
+  Duration read_duration_ = 0;
+};
+
+HttpResponse make_file_response(const pb::Manifest& manifest, std::string_view extension,
+                                const char* content_type) {
+  return {.content_type = content_type,
+          .headers = {{"Content-Disposition",
+                       fmt::format("attachment; filename=\"{}.{}\"", manifest.id(), extension)},
+                      {"Callcap-Id", manifest.id()},
+                      {"Callcap-Revision", manifest.revision()},
+                      {"Callcap-Gap-Count", std::to_string(manifest.gaps_size())}}};
+}
+
+}  // namespace
+
+ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
+  const std::string& extension = request.http.path.back();
+  const bool is_pcap = extension == "pcap";
+  DumpOptions options{.format = is_pcap ? DumpOptions::Format::kPcap : DumpOptions::Format::kPcapng};
+  ASSIGN_OR_RETURN(options.deduplicate, request.http.get_flag("deduplicate"));
+  ASSIGN_OR_RETURN(options.signaling_only, request.http.get_flag("signaling_only"));
+  options.signaling_only |= request.token.scope() < pb::Token::MEDIA;
+
+  HttpResponse response = make_file_response(
+      manifest, extension, is_pcap ? "application/vnd.tcpdump.pcap" : "application/x-pcapng");
+  response.headers["Callcap-Content"] = options.signaling_only ? "signaling" : "all";
+  ASSIGN_OR_RETURN(auto download,
+                   Download::start_download(request, options.signaling_only ? "fetch_signaling" : "fetch",
+                                            std::move(manifest)));
+  response.write_body = [download, options](const HttpResponse::Sink& sink) {
+    DumpWriter writer(download->get_manifest(), options, sink);
+    RETURN_IF_ERROR(download->feed_slices(writer));
+    return writer.finish_dump();
+  };
+  return response;
+}
+
+ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest) {
+  ASSIGN_OR_RETURN(const uint32_t hop_number, request.http.get_integer("hop", 1, UINT16_MAX, 0));
+  ASSIGN_OR_RETURN(const std::vector<int> hops, select_audio_hops(manifest, hop_number));
+  HttpResponse response = make_file_response(manifest, "wav", "audio/wav");
+  ASSIGN_OR_RETURN(auto download, Download::start_download(request, "fetch_audio", std::move(manifest)));
+  response.write_body = [download, hops](const HttpResponse::Sink& sink) {
+    WavWriter writer(download->get_manifest(), hops, sink);
+    RETURN_IF_ERROR(download->feed_slices(writer));
+    return writer.finish_audio();
+  };
+  return response;
+}
+
+}  // namespace callcap

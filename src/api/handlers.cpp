@@ -1,0 +1,29 @@
+#include "api/handlers.h"
+
+#include "api/audit_log.h"
+#include "api/time_expression.h"
+
+namespace callcap {
+
+Status ApiRequest::write_audit_entry(std::string_view action, std::string_view subject) const {
+  pb::AuditEntry entry;
+  entry.set_time(backend.node.clock.get_time());
+  entry.set_user(token.name());
+  entry.set_client_address(http.client_address);
+  entry.set_node(backend.node.name);
+  entry.set_action(std::string(action));
+  entry.set_subject(std::string(subject));
+  const Status status = backend.run_on_loop(
+      [&] { return append_audit_entry(backend.index, entry, backend.node.loop.generate_random()); });
+  return to_unavailable(add_context(status, "cannot write the audit log"));
+}
+
+StatusOr<TimeRange> ApiRequest::get_time_range() const {
+  ASSIGN_OR_RETURN(const absl::TimeZone zone,
+                   load_time_zone(http.get_parameter("time_zone"), absl::UTCTimeZone()));
+  return resolve_time_filter(
+      {http.get_parameter("since"), http.get_parameter("until"), http.get_parameter("on")},
+      backend.node.clock.get_time(), zone);
+}
+
+}  // namespace callcap

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <semaphore>
+
+#include "api/api_server.h"
+#include "api/http_message.h"
+#include "api/token_store.h"
+#include "runtime/blocking_wait.h"
+
+// The handlers of authenticated requests. They run on connection threads and block on the event loop.
+namespace callcap {
+
+inline constexpr uint32_t kDefaultPageSize = 50;
+inline constexpr uint32_t kMaxPageSize = 1000;
+// A healthy node's coverage trails the present by a slice and the time that it takes to store it.
+inline constexpr Duration kMaxNormalIndexLag = 20 * kSecond;
+
+struct ApiCounters {
+  std::atomic<uint64_t> request_count;
+  std::atomic<uint64_t> unavailable_count;
+  std::atomic<uint64_t> download_count;
+  std::atomic<uint64_t> failed_download_count;
+  std::atomic<uint64_t> slow_download_count;
+};
+
+// What all requests to one server share.
+struct ApiBackend {
+  NodeContext& node;
+  IndexClient& index;
+  StoreClient& store;
+  TokenStore tokens;
+  std::counting_semaphore<> download_slots;
+  ApiCounters counters;
+
+  // Calls `create_task` on the event loop and blocks until the task has finished.
+  template <typename Function>
+  auto run_on_loop(Function create_task) {
+    const auto run = [](Function& function) -> std::invoke_result_t<Function> {
+      co_return co_await function();
+    };
+    return submit_task(node.loop, run(create_task)).get();
+  }
+};
+
+struct ApiRequest {
+  ApiBackend& backend;
+  const HttpRequest& http;
+  pb::Token token;
+  std::string argument;  // The variable path segment without surrounding whitespace, if the route has one.
+
+  // The caller must not perform `action` if this fails.
+  Status write_audit_entry(std::string_view action, std::string_view subject) const;
+  // Resolves the parameters since, until, on and time_zone.
+  StatusOr<TimeRange> get_time_range() const;
+};
+
+using ApiResult = StatusOr<HttpResponse>;
+using CallHandler = ApiResult (*)(const ApiRequest&, pb::Manifest);
+
+// Passes the call that request.argument identifies to `handler` if it is sealed, and otherwise reports its
+// state.
+ApiResult handle_call_request(const ApiRequest& request, CallHandler handler);
+
+ApiResult get_manifest(const ApiRequest& request, pb::Manifest manifest);
+ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest);
+ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest);
+ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest);
+ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest);
+ApiResult search_calls(const ApiRequest& request);
+
+ApiResult get_cluster_status(const ApiRequest& request);
+ApiResult get_metrics(const ApiRequest& request);
+HttpResponse get_readiness(ApiBackend& backend);
+
+ApiResult get_identity(const ApiRequest& request);
+ApiResult list_tokens(const ApiRequest& request);
+ApiResult create_token(const ApiRequest& request);
+ApiResult revoke_token(const ApiRequest& request);
+ApiResult list_audit_entries(const ApiRequest& request);
+ApiResult decommission_node(const ApiRequest& request);
+
+}  // namespace callcap

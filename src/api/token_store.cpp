@@ -1,0 +1,117 @@
+#include "api/token_store.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/credentials.h"
+
+namespace callcap {
+namespace {
+
+constexpr char kKeyPrefix[] = "token/";
+constexpr char kAdminName[] = "admin";
+constexpr size_t kMaxNameSize = 64;
+constexpr size_t kScanPageSize = 500;
+
+// A revocation outranks the creation whatever the clocks say.
+constexpr uint64_t kCreatedVersion = 1;
+constexpr uint64_t kRevokedVersion = 2;
+
+Status check_token_name(std::string_view name) {
+  const auto is_allowed = [](unsigned char byte) {
+    return absl::ascii_isalnum(byte) || std::string_view("._-@").find(byte) != std::string_view::npos;
+  };
+  if (!name.empty() && name.size() <= kMaxNameSize && std::ranges::all_of(name, is_allowed))
+    return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format(
+      "token name is \"{}\", expected 1 to {} letters, digits, '.', '_', '-' or '@'", name, kMaxNameSize));
+}
+
+}  // namespace
+
+std::string get_scope_name(pb::Token::Scope scope) {
+  return absl::AsciiStrToLower(pb::Token::Scope_Name(scope));
+}
+
+StatusOr<pb::Token::Scope> parse_scope(std::string_view name) {
+  if (pb::Token::Scope scope{}; pb::Token::Scope_Parse(absl::AsciiStrToUpper(std::string(name)), &scope))
+    return scope;
+  return absl::InvalidArgumentError(fmt::format("scope is \"{}\", expected signaling, media or admin", name));
+}
+
+Task<StatusOr<pb::Token>> TokenStore::authenticate_secret(std::string secret) {
+  const std::string hash = hash_token(secret);
+  pb::Token token;
+  if (hash == admin_token_hash_) {
+    token.set_name(kAdminName);
+    token.set_scope(pb::Token::ADMIN);
+    co_return token;
+  }
+  const StatusOr<CatalogEntry> entry = co_await catalog_.get_entry(kKeyPrefix + hash);
+  if (!entry.ok() && !absl::IsNotFound(entry.status()))
+    co_return add_context(entry.status(), "cannot verify the token");
+  if (!entry.ok() || !token.ParseFromString(entry->value) || token.revoked_at() != 0) {
+    co_return absl::UnauthenticatedError("the token is unknown or revoked");
+  }
+  co_return token;
+}
+
+Task<StatusOr<std::string>> TokenStore::create_token(pb::Token token) {
+  CO_RETURN_IF_ERROR(check_token_name(token.name()));
+  CO_ASSIGN_OR_RETURN(const std::vector<StoredToken> existing, co_await load_tokens());
+  const auto has_name = [&](const StoredToken& stored) {
+    return stored.token.name() == token.name() && stored.token.revoked_at() == 0;
+  };
+  if (token.name() == kAdminName || std::ranges::any_of(existing, has_name)) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("a token named \"{}\" exists: choose another name", token.name()));
+  }
+  const std::string secret = generate_token();
+  CO_RETURN_IF_ERROR(co_await catalog_.put_entry(
+      {kKeyPrefix + hash_token(secret), kCreatedVersion, token.SerializeAsString()}));
+  co_return secret;
+}
+
+Task<StatusOr<std::vector<pb::Token>>> TokenStore::list_tokens() {
+  CO_ASSIGN_OR_RETURN(const std::vector<StoredToken> existing, co_await load_tokens());
+  std::vector<pb::Token> tokens;
+  for (const StoredToken& stored : existing) tokens.push_back(stored.token);
+  std::ranges::sort(tokens, {},
+                    [](const pb::Token& token) { return std::pair(token.name(), token.created_at()); });
+  co_return tokens;
+}
+
+Task<Status> TokenStore::revoke_token(std::string name, Timestamp now) {
+  if (name == kAdminName) {
+    co_return absl::InvalidArgumentError(
+        "the token \"admin\" cannot be revoked: replace admin.token and issue the node certificates again");
+  }
+  CO_ASSIGN_OR_RETURN(std::vector<StoredToken> existing, co_await load_tokens());
+  std::erase_if(existing, [&](const StoredToken& stored) { return stored.token.name() != name; });
+  if (existing.empty()) co_return absl::NotFoundError(fmt::format("no token is named \"{}\"", name));
+  for (auto& [key, token] : existing) {
+    // A revoked token is written again, in case an earlier attempt did not reach a quorum.
+    if (token.revoked_at() == 0) token.set_revoked_at(now);
+    CO_RETURN_IF_ERROR(co_await catalog_.put_entry({key, kRevokedVersion, token.SerializeAsString()}));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<StatusOr<std::vector<TokenStore::StoredToken>>> TokenStore::load_tokens() {
+  std::vector<StoredToken> tokens;
+  while (true) {
+    const std::string last_key = tokens.empty() ? "" : tokens.back().key;
+    CO_ASSIGN_OR_RETURN(const auto entries,
+                        co_await catalog_.scan_entries(kKeyPrefix, last_key, kScanPageSize));
+    for (const CatalogEntry& entry : entries) {
+      tokens.push_back({entry.key, {}});
+      if (!tokens.back().token.ParseFromString(entry.value))
+        co_return absl::DataLossError("malformed " + entry.key);
+    }
+    if (entries.size() < kScanPageSize) co_return tokens;
+  }
+}
+
+}  // namespace callcap

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "cluster/catalog.h"
+#include "proto/access.pb.h"
+
+namespace callcap {
+
+std::string get_scope_name(pb::Token::Scope scope);
+StatusOr<pb::Token::Scope> parse_scope(std::string_view name);
+
+// API tokens. Only hashes of their secrets are stored, and nothing is cached, so a revocation applies on all
+// nodes at once. Its tasks run on the event loop.
+class TokenStore {
+ public:
+  // The token with `admin_token_hash` is named "admin". It works without the catalog and cannot be revoked.
+  TokenStore(Catalog& catalog, std::string admin_token_hash)
+      : catalog_(catalog), admin_token_hash_(std::move(admin_token_hash)) {}
+
+  // Returns Unauthenticated for an unknown or revoked secret.
+  Task<StatusOr<pb::Token>> authenticate_secret(std::string secret);
+  // Returns the secret.
+  Task<StatusOr<std::string>> create_token(pb::Token token);
+  // Sorted by name. Includes revoked tokens.
+  Task<StatusOr<std::vector<pb::Token>>> list_tokens();
+  Task<Status> revoke_token(std::string name, Timestamp now);
+
+ private:
+  struct StoredToken {
+    std::string key;
+    pb::Token token;
+  };
+
+  Task<StatusOr<std::vector<StoredToken>>> load_tokens();
+
+  Catalog& catalog_;
+  std::string admin_token_hash_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,116 @@
+#include <fmt/format.h>
+
+#include "cli/client_command.h"
+#include "cli/commands.h"
+#include "client/text_format.h"
+#include "client/text_table.h"
+
+namespace callcap {
+namespace {
+
+StatusOr<int> send_modification(const ApiClient& client, const std::string& method,
+                                const std::string& target) {
+  return handle_response(client.send_request(method, target),
+                         [](const Json& body) { fmt::print("{}\n", get_text(body, "message")); });
+}
+
+void add_keep_and_delete_commands(CommandLine& command_line) {
+  auto call_id = std::make_shared<std::string>();
+  CLI::App& keep = command_line.add_command("keep", "Exempt one call from retention (legal hold)");
+  add_call_id_argument(keep, *call_id);
+  set_client_action(command_line, keep, [call_id](const ApiClient& client) {
+    return send_modification(client, "POST", make_call_target(*call_id, "keep"));
+  });
+  CLI::App& erase = command_line.add_command("delete", "Erase one call irreversibly");
+  add_call_id_argument(erase, *call_id);
+  set_client_action(command_line, erase, [call_id](const ApiClient& client) {
+    return send_modification(client, "DELETE", make_call_target(*call_id));
+  });
+}
+
+void print_tokens(const Json& body) {
+  TextTable table({"NAME", "SCOPE", "CREATED", "REVOKED"});
+  for (const Json& token : body.at("tokens")) {
+    table.add_row({get_text(token, "name"), get_text(token, "scope"), get_text(token, "created_at"),
+                   get_text(token, "revoked_at")});
+  }
+  fmt::print("{}", table.render_text());
+}
+
+void add_token_command(CommandLine& command_line) {
+  struct Options {
+    std::string name;
+    std::string scope;
+    bool prints_json = false;
+  };
+  auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *command_line.add_command("token", "Create, list and revoke API tokens").require_subcommand(1);
+
+  CLI::App& create =
+      *command.add_subcommand("create", "Create a token and print its secret, which is not stored");
+  create.add_option("NAME", options->name, "The user's name in the audit log")->required();
+  create.add_option("--scope", options->scope, "What the token may do")
+      ->required()
+      ->check(CLI::IsMember({"signaling", "media", "admin"}));
+  set_client_action(command_line, create, [options](const ApiClient& client) {
+    const std::string target =
+        make_request_target({"v1", "tokens", options->name}, {{"scope", options->scope}});
+    return handle_response(client.send_request("POST", target),
+                           [](const Json& body) { fmt::print("{}\n", get_text(body, "token")); });
+  });
+
+  CLI::App& list = *command.add_subcommand("list", "List the tokens");
+  list.add_flag("--json", options->prints_json, "Print JSON");
+  set_client_action(command_line, list, [options](const ApiClient& client) {
+    return handle_response(client.send_request("GET", "/v1/tokens"),
+                           options->prints_json ? print_json : print_tokens);
+  });
+
+  CLI::App& revoke = *command.add_subcommand("revoke", "Revoke a token on all nodes at once");
+  revoke.add_option("NAME", options->name, "The token's name")->required();
+  set_client_action(command_line, revoke, [options](const ApiClient& client) {
+    return send_modification(client, "DELETE", make_request_target({"v1", "tokens", options->name}));
+  });
+}
+
+std::vector<std::string> make_audit_row(const Json& entry, absl::TimeZone zone) {
+  return {format_local_time(get_timestamp(entry, "time"), zone),
+          get_text(entry, "user"),
+          get_text(entry, "client_address"),
+          get_text(entry, "node"),
+          get_text(entry, "action"),
+          get_text(entry, "subject")};
+}
+
+void add_audit_command(CommandLine& command_line) {
+  auto options = std::make_shared<ListOptions>();
+  CLI::App& command = command_line.add_command("audit", "Show who read or changed what, newest first");
+  options->add_options(command);
+  set_client_action(command_line, command, [options](const ApiClient& client) {
+    return print_listing(
+        client, *options,
+        {"audit", "entries", {}, {"TIME", "USER", "ADDRESS", "NODE", "ACTION", "SUBJECT"}, make_audit_row});
+  });
+}
+
+void add_decommission_command(CommandLine& command_line) {
+  auto name = std::make_shared<std::string>();
+  CLI::App& command =
+      command_line.add_command("decommission", "Remove a node from service and move its data");
+  command.add_option("NAME", *name, "The node's name")->required();
+  set_client_action(command_line, command, [name](const ApiClient& client) {
+    return send_modification(client, "POST", make_request_target({"v1", "nodes", *name, "decommission"}));
+  });
+}
+
+}  // namespace
+
+void add_admin_commands(CommandLine& command_line) {
+  add_keep_and_delete_commands(command_line);
+  add_token_command(command_line);
+  add_audit_command(command_line);
+  add_decommission_command(command_line);
+}
+
+}  // namespace callcap

@@ -1,0 +1,172 @@
+#include "cli/client_command.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <random>
+
+#include "client/text_format.h"
+#include "client/text_table.h"
+
+namespace callcap {
+namespace {
+
+int get_exit_code(const std::string& state) {
+  const std::map<std::string, int> codes = {
+      {"not_yet_sealed", 3}, {"not_found", 4}, {"not_captured", 5}, {"multiple_matches", 6}};
+  return codes.contains(state) ? codes.at(state) : 1;
+}
+
+void print_refusal_details(const Json& body) {
+  constexpr size_t kMaxPrintedOutageCount = 10;
+  const Json outages = body.value("outages", Json::array());
+  for (size_t index = 0; index < std::min(outages.size(), kMaxPrintedOutageCount); ++index) {
+    fmt::print(stderr, "  {}\n", describe_gap(outages[index]));
+  }
+  if (!body.contains("calls")) return;
+  TextTable table({"ID", "START", "FROM", "TO"});
+  for (const Json& call : body.at("calls")) {
+    table.add_row(
+        {get_text(call, "id"), get_text(call, "start"), get_text(call, "from"), get_text(call, "to")});
+  }
+  fmt::print(stderr, "{}", table.render_text("  "));
+}
+
+void print_table(const Listing& listing, const Json& items, absl::TimeZone zone) {
+  if (items.empty()) {
+    fmt::print(stderr, "No {} match.\n", listing.item_name);
+    return;
+  }
+  TextTable table(listing.titles);
+  for (const Json& item : items) table.add_row(listing.make_row(item, zone));
+  fmt::print("{}", table.render_text());
+  std::fflush(stdout);
+}
+
+}  // namespace
+
+void ConnectionOptions::add_options(CLI::App& command) {
+  command.add_option("--url", urls, "API nodes, comma-separated")
+      ->envname("CALLCAP_URL")
+      ->type_name("URLS")
+      ->group("Connection");
+  command.add_option("--token", token, "API token")->envname("CALLCAP_TOKEN")->group("Connection");
+  command.add_option("--ca-file", ca_file, "The cluster's ca.pem")
+      ->envname("CALLCAP_CA_FILE")
+      ->type_name("FILE")
+      ->group("Connection");
+}
+
+StatusOr<ApiClient> ConnectionOptions::create_client() const {
+  std::vector<std::string> url_list = absl::StrSplit(urls, ',', absl::SkipWhitespace());
+  std::ranges::shuffle(url_list, std::random_device());  // Spreads the load of many clients.
+  return ApiClient::create_client({url_list, token, ca_file});
+}
+
+void ListOptions::add_options(CLI::App& command) {
+  command
+      .add_option("--since", filter.since, "Earliest time: 2h, \"yesterday 14:30\", 2027-01-05T14:30+01:00")
+      ->type_name("TIME");
+  command.add_option("--until", filter.until, "Latest time; a day counts as a whole")->type_name("TIME");
+  command.add_option("--on", filter.on, "One day: today, \"last tuesday\", 2027-01-05")->type_name("DAY");
+  command
+      .add_option("--time-zone", time_zone,
+                  "For given and printed times, such as Europe/Berlin (default: local)")
+      ->type_name("ZONE");
+  command.add_option("--limit", limit, "Maximum number of results")
+      ->check(CLI::Range(1, 1000000))
+      ->capture_default_str();
+  command.add_option("--page-token", page_token, "Continue after the results of an earlier command");
+  command.add_flag("--json", prints_json, "Print JSON");
+}
+
+StatusOr<int> run_with_json_errors(const CommandLine::Action& action) {
+  try {
+    return action();
+  } catch (const Json::exception& error) {
+    return absl::DataLossError("the JSON is not in callcap's format: " + make_printable(error.what()));
+  }
+}
+
+void set_client_action(CommandLine& command_line, CLI::App& command,
+                       std::function<StatusOr<int>(const ApiClient&)> action) {
+  auto connection = std::make_shared<ConnectionOptions>();
+  connection->add_options(command);
+  command_line.set_action(command, [connection, action = std::move(action)]() -> StatusOr<int> {
+    ASSIGN_OR_RETURN(const ApiClient client, connection->create_client());
+    return run_with_json_errors([&] { return action(client); });
+  });
+}
+
+void add_call_id_argument(CLI::App& command, std::string& call_id) {
+  command.add_option("CALL_ID", call_id, "The Call-ID of any leg, or the manifest's id")
+      ->required()
+      ->check([](const std::string& value) {
+        return CLI::detail::trim_copy(value).empty() ? "must not be empty" : "";
+      });
+}
+
+std::string make_call_target(const std::string& call_id, const std::string& resource,
+                             const QueryParameters& parameters) {
+  std::vector<std::string> segments = {"v1", "calls", call_id};
+  if (!resource.empty()) segments.push_back(resource);
+  return make_request_target(segments, parameters);
+}
+
+int report_refusal(const ApiResponse& response) {
+  const Json body = Json::parse(response.body, nullptr, false);
+  if (!body.contains("message")) {
+    fmt::print(stderr, "callcap: {} answered with HTTP status {}\n", response.url, response.status);
+    return 1;
+  }
+  const std::string state = get_text(body, "state");
+  fmt::print(stderr, "callcap: {}{}\n", state == "unavailable" ? "unavailable: " : "",
+             get_text(body, "message"));
+  print_refusal_details(body);
+  return get_exit_code(state);
+}
+
+StatusOr<int> handle_response(const StatusOr<ApiResponse>& response,
+                              const std::function<void(const Json&)>& print_body) {
+  RETURN_IF_ERROR(response.status());
+  if (response->status != 200) return report_refusal(*response);
+  print_body(Json::parse(response->body));
+  return 0;
+}
+
+void print_json(const Json& body) { fmt::print("{}\n", body.dump(2, ' ', /*ensure_ascii=*/true)); }
+
+StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options, Listing listing) {
+  constexpr size_t kPageSize = 500;
+  ASSIGN_OR_RETURN(const absl::TimeZone zone, load_time_zone(options.time_zone, absl::LocalTimeZone()));
+  ASSIGN_OR_RETURN(const TimeRange range,
+                   resolve_time_filter(options.filter, absl::ToUnixMicros(absl::Now()), zone));
+  if (range.start != 0) listing.parameters["since"] = format_time(range.start);
+  if (range.end != kMaxTimestamp) listing.parameters["until"] = format_time(range.end);
+  std::string& page_token = listing.parameters["page_token"] = options.page_token;
+
+  Json items = Json::array();
+  Json page;
+  do {
+    listing.parameters["page_size"] = std::to_string(std::min(kPageSize, options.limit - items.size()));
+    ASSIGN_OR_RETURN(
+        const ApiResponse response,
+        client.send_request("GET", make_request_target({"v1", listing.resource}, listing.parameters)));
+    if (response.status != 200) return report_refusal(response);
+    page = Json::parse(response.body);
+    for (Json& item : page.at(listing.item_name)) items.push_back(std::move(item));
+    page_token = get_text(page, "next_page_token");
+  } while (!page_token.empty() && items.size() < options.limit);
+
+  if (options.prints_json) {
+    page[listing.item_name] = std::move(items);
+    print_json(page);
+    return 0;
+  }
+  print_table(listing, items, zone);
+  if (!page_token.empty())
+    fmt::print(stderr, "For older {}, raise --limit or add --page-token {}\n", listing.item_name, page_token);
+  return 0;
+}
+
+}  // namespace callcap

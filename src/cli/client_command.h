@@ -1,0 +1,62 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "api/time_expression.h"
+#include "cli/command_line.h"
+#include "client/api_client.h"
+
+// What the commands that use the HTTP API share.
+namespace callcap {
+
+using Json = nlohmann::ordered_json;
+
+// The values of --url, --token and --ca-file.
+struct ConnectionOptions {
+  std::string urls;
+  std::string token;
+  std::string ca_file;
+
+  void add_options(CLI::App& command);
+  StatusOr<ApiClient> create_client() const;
+};
+
+// The values of --since, --until, --on, --time-zone, --limit, --page-token and --json.
+struct ListOptions {
+  TimeFilter filter;
+  std::string time_zone;
+  size_t limit = 50;
+  std::string page_token;
+  bool prints_json = false;
+
+  void add_options(CLI::App& command);
+};
+
+// A paged resource of the API, and how to print its items.
+struct Listing {
+  std::string resource;
+  std::string item_name;
+  QueryParameters parameters;
+  std::vector<std::string> titles;
+  std::function<std::vector<std::string>(const Json& item, absl::TimeZone zone)> make_row;
+};
+
+// Adds the connection options to `command` and runs `action` with a client for them.
+void set_client_action(CommandLine& command_line, CLI::App& command,
+                       std::function<StatusOr<int>(const ApiClient&)> action);
+// Reports JSON of an unexpected shape as an error.
+StatusOr<int> run_with_json_errors(const CommandLine::Action& action);
+
+void add_call_id_argument(CLI::App& command, std::string& call_id);
+std::string make_call_target(const std::string& call_id, const std::string& resource = "",
+                             const QueryParameters& parameters = {});
+
+// Explains a response that is not 200 on standard error, and returns the exit code for its state.
+int report_refusal(const ApiResponse& response);
+// Passes the body of a 200 response to `print_body`, and otherwise calls report_refusal.
+StatusOr<int> handle_response(const StatusOr<ApiResponse>& response,
+                              const std::function<void(const Json&)>& print_body);
+void print_json(const Json& body);
+StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options, Listing listing);
+
+}  // namespace callcap

@@ -1,0 +1,1 @@
+callcap_add_module(client DEPENDS callcap_dump PkgConfig::httplib)

@@ -1,0 +1,157 @@
+#include "client/call_report.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/color.h>
+
+#include <nlohmann/json.hpp>
+
+#include "client/ladder_text.h"
+#include "client/text_format.h"
+#include "client/text_table.h"
+
+namespace callcap {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string apply_style(const std::string& text, fmt::text_style style, const ReportOptions& options) {
+  return options.uses_color ? fmt::format(style, "{}", text) : text;
+}
+
+std::string wrap_text(const std::string& text, size_t width) {
+  constexpr std::string_view kIndent = "   ";
+  std::string result;
+  std::string line(kIndent);
+  for (const auto word : absl::StrSplit(text, ' ')) {
+    if (line.size() + 1 + word.size() > width && line != kIndent)
+      result += std::exchange(line, kIndent) + '\n';
+    line += ' ' + std::string(word);
+  }
+  return result + line + '\n';
+}
+
+std::string format_offsets(const Json& object, const Json& manifest) {
+  const auto get_offset = [&](const char* key) {
+    return static_cast<double>(get_timestamp(object, key) - get_timestamp(manifest, "start")) / kSecond;
+  };
+  return fmt::format("{:.1f}-{:.1f} s", get_offset("start"), get_offset("end"));
+}
+
+std::string render_summary(const Json& manifest) {
+  const Duration duration =
+      std::max<Duration>(0, get_timestamp(manifest, "end") - get_timestamp(manifest, "start"));
+  return fmt::format("  {} -> {}, status {}, ended by {}\n  Start {}, duration {}, {} packets\n",
+                     get_text(manifest, "from"), get_text(manifest, "to"), get_text(manifest, "final_status"),
+                     get_text(manifest, "end_reason"), get_text(manifest, "start"),
+                     format_call_duration(duration), get_text(manifest, "packet_count"));
+}
+
+std::string render_findings(const Json& manifest, const ReportOptions& options) {
+  std::string text;
+  std::string previous_message;
+  for (const Json& finding : manifest.at("findings")) {
+    const std::string kind = get_text(finding, "kind");
+    const auto color = kind.ends_with("_audio") ? fmt::terminal_color::red : fmt::terminal_color::yellow;
+    text += fmt::format("  {} at {}, {}", apply_style(kind, fg(color) | fmt::emphasis::bold, options),
+                        get_text(finding, "node"), format_offsets(finding, manifest));
+    if (!get_text(finding, "direction").empty()) text += ", " + get_text(finding, "direction");
+    if (!get_text(finding, "source").empty()) {
+      text += fmt::format(", hop {} -> {}", get_text(finding, "source"), get_text(finding, "destination"));
+    }
+    text += '\n';
+    // A symptom's message ends with that of its cause.
+    const std::string message = get_text(finding, "message");
+    if (std::exchange(previous_message, message).ends_with(": " + message)) continue;
+    text += wrap_text(message, options.width);
+    if (!get_text(finding, "evidence").empty())
+      text += wrap_text("Evidence: " + get_text(finding, "evidence"), options.width);
+  }
+  return text;
+}
+
+std::string render_gaps(const Json& manifest) {
+  std::string text;
+  for (const Json& gap : manifest.at("gaps")) text += fmt::format("  {}\n", describe_gap(gap));
+  return text;
+}
+
+std::string render_legs(const Json& manifest) {
+  TextTable table({"CALL-ID", "STATUS", "NODES", "LINKED BY"});
+  for (const Json& leg : manifest.at("legs")) {
+    table.add_row({get_text(leg, "call_id"), get_text(leg, "final_status"), get_text(leg, "nodes"),
+                   get_text(leg, "parent_call_id").empty() ? "originator" : get_text(leg, "evidence")});
+  }
+  std::string text = table.render_text("  ");
+  for (const Json& call : manifest.at("related_calls")) {
+    text += fmt::format("  Related call: {} ({})\n", get_text(call, "call_id"), get_text(call, "evidence"));
+  }
+  return text;
+}
+
+std::string describe_hop_end(const Json& hop, const char* endpoint_key, const char* observation_key) {
+  const std::string node = get_text(hop.at(observation_key), "node");
+  return (node.empty() ? "" : node + ' ') + get_text(hop, endpoint_key);
+}
+
+std::string describe_hop_notes(const Json& hop) {
+  std::vector<std::string> notes;
+  if (hop.at("is_broken")) notes.emplace_back("BROKEN");
+  if (!hop.at("sdp_address").is_null()) notes.push_back("SDP " + get_text(hop, "sdp_address"));
+  if (hop.at("icmp_error_count") != 0) notes.push_back(get_text(hop, "icmp_error_count") + " ICMP");
+  if (const Json& rtcp = hop.at("receiver_rtcp"); !rtcp.is_null()) {
+    notes.push_back(rtcp.at("report_block_count") == 0
+                        ? "RTCP no reception"
+                        : "RTCP " + get_text(rtcp, "cumulative_lost") + " lost");
+  }
+  return fmt::to_string(fmt::join(notes, ", "));
+}
+
+std::vector<std::string> make_hop_row(const Json& hop, size_t number, const Json& manifest) {
+  const Json& last = hop.at(hop.at("received").is_null() ? "sent" : "received");
+  const std::string sent_count = get_text(hop.at("sent"), "packet_count");
+  const std::string count = get_text(last, "packet_count");
+  const std::string direction = get_text(hop, "direction");
+  return {std::to_string(number),
+          direction.substr(0, direction.find('_')),
+          describe_hop_end(hop, "source", "sent"),
+          (hop.at("is_broken") ? "-X " : "-> ") + describe_hop_end(hop, "destination", "received"),
+          format_offsets(hop, manifest),
+          get_text(hop, "codec"),
+          sent_count.empty() || sent_count == count ? count : count + '/' + sent_count,
+          fmt::format("{:.1f}%", last.at("loss_percent").get<double>()),
+          fmt::format("{:.1f} ms", last.at("jitter_ms").get<double>()),
+          hop.at("is_broken") || last.at("mos").is_null()
+              ? ""
+              : fmt::format("{:.1f}", last.at("mos").get<double>()),
+          describe_hop_notes(hop)};
+}
+
+std::string render_media_path(const Json& manifest) {
+  TextTable table(
+      {">#", "AUDIO", "FROM", "   TO", ">TIME", "CODEC", ">PACKETS", ">LOSS", ">JITTER", "MOS", "NOTES"});
+  size_t hop_count = 0;
+  for (const Json& hop : manifest.at("media_path")) table.add_row(make_hop_row(hop, ++hop_count, manifest));
+  return hop_count == 0 ? "" : table.render_text("  ");
+}
+
+}  // namespace
+
+std::string render_call_report(const Json& manifest, const ReportOptions& options) {
+  std::vector<std::string> sections;
+  const auto add_section = [&](const std::string& title, const std::string& body) {
+    sections.push_back(apply_style(title, fmt::emphasis::bold, options) +
+                       (body.empty() ? ": none\n" : '\n' + body));
+  };
+  const Json& ladder = manifest.at("signaling");
+  add_section("Call " + get_text(manifest, "id"), render_summary(manifest));
+  add_section("Legs", render_legs(manifest));
+  add_section("Signaling", render_ladder(ladder, get_timestamp(manifest, "start"), options.width));
+  if (options.includes_message_text) add_section("Messages", render_messages(ladder));
+  add_section("Media path", render_media_path(manifest));
+  // Last, so that they stay on the screen.
+  add_section("Gaps", render_gaps(manifest));
+  add_section("Findings", render_findings(manifest, options));
+  return fmt::to_string(fmt::join(sections, "\n"));
+}
+
+}  // namespace callcap

@@ -1,0 +1,89 @@
+#include "client/output_file.h"
+
+#include <absl/strings/ascii.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+
+namespace callcap {
+namespace {
+
+std::atomic<const char*> path_to_remove_on_signal = nullptr;
+
+void remove_file_and_terminate(int signal_number) {
+  if (const char* path = path_to_remove_on_signal) unlink(path);
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+}  // namespace
+
+std::string make_file_stem(std::string_view text) {
+  std::string stem(text);
+  std::ranges::replace_if(stem, [](char byte) { return !absl::ascii_isalnum(byte) && byte != '-'; }, '_');
+  return stem;
+}
+
+StatusOr<std::unique_ptr<OutputFile>> OutputFile::open_output(const std::string& path) {
+  std::unique_ptr<OutputFile> file(new OutputFile);
+  std::error_code error;
+  const std::filesystem::file_status status = std::filesystem::status(path, error);
+  file->path_ = path;
+  if (path == "-") {
+    if (isatty(STDOUT_FILENO)) {
+      return absl::InvalidArgumentError(
+          "standard output is a terminal: pipe it to a program, or use -o FILE");
+    }
+    file->path_ = "standard output";
+    file->stream_ = fdopen(dup(STDOUT_FILENO), "w");
+  } else if (is_other(status)) {
+    file->stream_ = std::fopen(path.c_str(), "w");
+  } else {
+    if (is_directory(status)) file->path_ /= "";
+    // Renaming onto a symbolic link would replace the link.
+    if (is_regular_file(status) && is_symlink(file->path_, error))
+      file->path_ = canonical(file->path_, error);
+    file->open_temporary_file();
+  }
+  if (!file->stream_)
+    return make_system_error(errno, "cannot write " + (path.empty() ? "to the working directory" : path));
+  std::setvbuf(file->stream_, file->buffer_, _IOFBF, sizeof(file->buffer_));
+  return file;
+}
+
+void OutputFile::open_temporary_file() {
+  std::string path = path_.parent_path() / ".callcap-XXXXXX";
+  const int descriptor = mkstemp(path.data());
+  if (descriptor < 0) return;
+  temporary_path_ = std::move(path);
+  path_to_remove_on_signal = temporary_path_.c_str();
+  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
+    if (std::signal(signal_number, remove_file_and_terminate) == SIG_IGN) std::signal(signal_number, SIG_IGN);
+  }
+  stream_ = fdopen(descriptor, "w");
+}
+
+OutputFile::~OutputFile() {
+  if (stream_) std::fclose(stream_);
+  if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
+  path_to_remove_on_signal = nullptr;
+}
+
+Status OutputFile::write_bytes(ByteView bytes) {
+  size_ += bytes.size();
+  if (std::fwrite(bytes.data(), 1, bytes.size(), stream_) == bytes.size()) return absl::OkStatus();
+  return make_system_error(errno, "cannot write " + path_.string());
+}
+
+StatusOr<std::string> OutputFile::commit_file(const std::string& default_name) {
+  if (!path_.has_filename()) path_ /= default_name;
+  if (std::fclose(std::exchange(stream_, nullptr)) != 0 ||
+      (!temporary_path_.empty() && std::rename(temporary_path_.c_str(), path_.c_str()) != 0)) {
+    return make_system_error(errno, "cannot write " + path_.string());
+  }
+  return path_.string();
+}
+
+}  // namespace callcap

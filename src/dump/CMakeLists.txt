@@ -1,0 +1,1 @@
+callcap_add_module(dump DEPENDS callcap_findings callcap_fragment callcap_protocol)

@@ -1,0 +1,112 @@
+#include "dump/causality.h"
+
+#include <algorithm>
+
+namespace callcap {
+namespace {
+
+constexpr uint32_t kNoCandidate = UINT32_MAX;
+
+// Half of SIP's shortest retransmission interval (T1 in RFC 3261).
+constexpr Duration kRetransmissionTolerance = 250 * kMillisecond;
+
+// The least time that a packet took from one node to another, on their uncorrected clocks.
+struct Transit {
+  size_t sender;
+  size_t receiver;
+  Duration duration;
+};
+
+std::vector<Transit> find_shortest_transits(std::span<const PacketQueue> queues) {
+  std::vector<Transit> transits;
+  std::vector<Duration> shortest;
+  for (size_t receiver = 0; receiver < queues.size(); ++receiver) {
+    shortest.assign(queues.size(), kMaxTimestamp);
+    for (const QueuedPacket& packet : queues[receiver].packets) {
+      if (packet.sender_queue == QueuedPacket::kNoSender) continue;
+      const Duration duration = packet.time - queues[packet.sender_queue].packets[packet.sender_index].time;
+      shortest[packet.sender_queue] = std::min(shortest[packet.sender_queue], duration);
+    }
+    for (size_t sender = 0; sender < queues.size(); ++sender) {
+      if (shortest[sender] != kMaxTimestamp) transits.push_back({sender, receiver, shortest[sender]});
+    }
+  }
+  return transits;
+}
+
+}  // namespace
+
+void PacketMatcher::match_packets(std::span<PacketQueue> queues) {
+  // Unlike clear(), this keeps the table's memory.
+  last_candidates_.erase(last_candidates_.begin(), last_candidates_.end());
+  candidates_.clear();
+  for (uint32_t queue = 0; queue < queues.size(); ++queue) {
+    for (QueuedPacket& packet : queues[queue].packets) {
+      packet.sender_queue = QueuedPacket::kNoSender;
+      if (packet.identity == 0) continue;
+      uint32_t& last = last_candidates_.try_emplace(packet.identity, kNoCandidate).first->second;
+      candidates_.push_back({&packet, queue, std::exchange(last, candidates_.size())});
+    }
+  }
+  // Identities are matched independently, so the order of iteration has no effect.
+  for (const auto& [identity, last] : last_candidates_) {
+    if (candidates_[last].previous == kNoCandidate) continue;
+    sent_.clear();
+    received_.clear();
+    for (uint32_t index = last; index != kNoCandidate; index = candidates_[index].previous) {
+      const Candidate& candidate = candidates_[index];
+      (candidate.packet->track->direction == Direction::kEgress ? sent_ : received_).push_back(candidate);
+    }
+    match_identical_packets(queues);
+  }
+}
+
+// Pairs copies in order. A copy that was lost, or that only one node captured, is skipped because its
+// successor fits better.
+void PacketMatcher::match_identical_packets(std::span<PacketQueue> queues) {
+  const auto get_time = [](const Candidate& candidate) { return candidate.packet->time; };
+  for (std::vector<Candidate>* copies : {&sent_, &received_}) {
+    if (copies->size() < 2) continue;
+    std::ranges::reverse(*copies);
+    std::ranges::stable_sort(*copies, {}, get_time);
+  }
+  std::span<const Candidate> sent = sent_;
+  std::span<const Candidate> received = received_;
+  while (!sent.empty() && !received.empty()) {
+    const bool is_sent_first = get_time(sent[0]) <= get_time(received[0]);
+    std::span<const Candidate>& earlier = is_sent_first ? sent : received;
+    const Timestamp later_time = get_time(is_sent_first ? received[0] : sent[0]);
+    const Duration distance = later_time - get_time(earlier[0]);
+    const bool has_better_successor = distance > kRetransmissionTolerance && earlier.size() > 1 &&
+                                      get_time(earlier[1]) - later_time <= kRetransmissionTolerance;
+    if (distance > kMaxMatchDistance || has_better_successor || sent[0].queue == received[0].queue) {
+      earlier = earlier.subspan(1);
+      continue;
+    }
+    received[0].packet->sender_queue = sent[0].queue;
+    received[0].packet->sender_index = sent[0].packet - queues[sent[0].queue].packets.data();
+    sent = sent.subspan(1);
+    received = received.subspan(1);
+  }
+}
+
+void raise_offsets(std::span<PacketQueue> queues) {
+  const std::vector<Transit> transits = find_shortest_transits(queues);
+  std::vector<Duration> offsets;
+  for (const PacketQueue& queue : queues) offsets.push_back(queue.offset);
+  // Bellman-Ford: a solvable system of difference constraints settles within one round per node.
+  bool has_changed = true;
+  for (size_t round = 0; has_changed && round < queues.size(); ++round) {
+    has_changed = false;
+    for (const Transit& transit : transits) {
+      const Duration required = offsets[transit.sender] - transit.duration;
+      if (offsets[transit.receiver] >= required) continue;
+      offsets[transit.receiver] = required;
+      has_changed = true;
+    }
+  }
+  if (has_changed) return;
+  for (size_t index = 0; index < queues.size(); ++index) queues[index].offset = offsets[index];
+}
+
+}  // namespace callcap

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+
+#include "dump/packet_queue.h"
+
+namespace callcap {
+
+// Two observations that are further apart than this are never the same packet.
+inline constexpr Duration kMaxMatchDistance = kSecond;
+
+// Pairs each received packet with its observation on the sending node.
+class PacketMatcher {
+ public:
+  // Sets sender_queue and sender_index of every packet in `queues`.
+  void match_packets(std::span<PacketQueue> queues);
+
+ private:
+  struct Candidate {
+    QueuedPacket* packet;
+    uint32_t queue;
+    uint32_t previous;  // Index of the previous candidate with the same identity.
+  };
+
+  void match_identical_packets(std::span<PacketQueue> queues);
+
+  // Kept between calls only to reuse their memory.
+  absl::flat_hash_map<uint64_t, uint32_t> last_candidates_;
+  std::vector<Candidate> candidates_;
+  std::vector<Candidate> sent_;
+  std::vector<Candidate> received_;
+};
+
+// Raises the offsets of `queues` by the least amounts with which no matched packet is received before it is
+// sent. Leaves them unchanged if no such amounts exist, as when a clock's error changes within the queues.
+void raise_offsets(std::span<PacketQueue> queues);
+
+}  // namespace callcap

@@ -1,0 +1,163 @@
+#include "dump/dump_writer.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "dump/capture_encoder.h"
+#include "dump/packet_view.h"
+#include "dump/printable_text.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kFlushSize = size_t{64} << 10;
+constexpr Duration kMinReportedOffsetChange = kMillisecond;
+
+std::string describe_gap(const pb::ManifestGap& gap) {
+  return make_printable(fmt::format("Gap: node {} from {} to {}, reason {}{}{}", gap.node(),
+                                    format_time(gap.range().start()), format_time(gap.range().end()),
+                                    gap.reason(), gap.message().empty() ? "" : ": ", gap.message()));
+}
+
+std::string make_section_comment(const pb::Manifest& manifest, const DumpOptions& options) {
+  std::string comment = fmt::format("Call: {}\n", make_printable(manifest.id()));
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    comment += fmt::format("Leg: {}\n", make_printable(leg.state().call_id()));
+  }
+  for (const pb::ManifestGap& gap : manifest.gaps()) comment += describe_gap(gap) + '\n';
+  if (manifest.gaps().empty()) comment += "No gaps.\n";
+  if (options.signaling_only) comment += "Signaling only: media packets are omitted.\n";
+  if (options.deduplicate) comment += "Deduplicated: one observation per network hop.\n";
+  return comment;
+}
+
+// Recognizes further observations of a packet at other capture points. A retransmission is not one, because
+// it appears at the same capture point again.
+class DuplicateFilter {
+ public:
+  bool is_duplicate(const MergedPacket& packet) {
+    const std::optional<PacketView> view = view_packet(packet.fragment, packet.track, packet.record);
+    if (!view) return false;
+    const Timestamp horizon = packet.time - kMaxMatchDistance;
+    if (last_cleanup_time_ < horizon) {
+      absl::erase_if(originals_, [&](const auto& entry) { return entry.second.time < horizon; });
+      last_cleanup_time_ = packet.time;
+    }
+    const auto [entry, is_new] = originals_.try_emplace(hash_packet_on_hop(*view));
+    Original& original = entry->second;
+    const uint64_t capture_point = hash_capture_point(packet);
+    if (!is_new && original.time >= horizon && original.capture_point != capture_point) return true;
+    original = {packet.time, capture_point};
+    return false;
+  }
+
+ private:
+  struct Original {
+    Timestamp time = 0;
+    uint64_t capture_point = 0;
+  };
+
+  absl::flat_hash_map<uint64_t, Original> originals_;
+  Timestamp last_cleanup_time_ = 0;
+};
+
+}  // namespace
+
+class DumpWriter::Implementation {
+ public:
+  Implementation(const pb::Manifest& manifest, DumpOptions options, Sink sink)
+      : options_(options),
+        sink_(std::move(sink)),
+        encoder_(options.format == DumpOptions::Format::kPcap
+                     ? make_pcap_encoder(output_)
+                     : make_pcapng_encoder(make_section_comment(manifest, options), output_)),
+        merger_(manifest, options.signaling_only,
+                [this](const MergedPacket& packet) { add_packet(packet); }) {
+    for (const pb::ManifestGap& gap : manifest.gaps()) unmarked_gaps_.emplace(gap.range().start(), &gap);
+  }
+
+  Status add_slice(std::vector<Fragment> fragments) {
+    RETURN_IF_ERROR(merger_.add_slice(std::move(fragments)));
+    return sink_status_;
+  }
+
+  Status finish_dump() {
+    RETURN_IF_ERROR(merger_.finish_merge());
+    if (interface_count_ != 0) mark_gaps_until(kMaxTimestamp);
+    flush_output();
+    return sink_status_;
+  }
+
+ private:
+  struct NodeState {
+    std::vector<std::pair<CaptureInterface, uint32_t>> interface_ids;
+    Duration reported_offset = 0;
+  };
+
+  void add_packet(const MergedPacket& packet) {
+    if (packet.node_index >= nodes_.size()) nodes_.resize(packet.node_index + 1);
+    if (options_.deduplicate && duplicates_.is_duplicate(packet)) return;
+    if (output_.get_view().size() >= kFlushSize) flush_output();
+    encoder_->add_packet(packet, get_interface_id(packet));
+    mark_gaps_until(packet.time);
+    mark_offset_change(packet);
+  }
+
+  uint32_t get_interface_id(const MergedPacket& packet) {
+    const CaptureInterface& interface = packet.track.interface;
+    auto& interface_ids = nodes_[packet.node_index].interface_ids;
+    for (const auto& [known, id] : interface_ids) {
+      if (known == interface) return id;
+    }
+    encoder_->add_interface(make_printable(packet.fragment.node + '/' + interface.name), interface.link_type);
+    interface_ids.emplace_back(interface, interface_count_);
+    return interface_count_++;
+  }
+
+  // A gap is marked on the first packet from its start on, or else on the last packet.
+  void mark_gaps_until(Timestamp time) {
+    while (!unmarked_gaps_.empty() && unmarked_gaps_.begin()->first <= time) {
+      encoder_->add_comment(describe_gap(*unmarked_gaps_.begin()->second));
+      unmarked_gaps_.erase(unmarked_gaps_.begin());
+    }
+  }
+
+  void mark_offset_change(const MergedPacket& packet) {
+    Duration& reported_offset = nodes_[packet.node_index].reported_offset;
+    if (std::abs(packet.offset - reported_offset) < kMinReportedOffsetChange) return;
+    reported_offset = packet.offset;
+    encoder_->add_comment(fmt::format("Clock: times of node {} are moved by {:+.3f} ms from here on",
+                                      make_printable(packet.fragment.node),
+                                      static_cast<double>(packet.offset) / kMillisecond));
+  }
+
+  void flush_output() {
+    if (sink_status_.ok() && !output_.get_view().empty()) sink_status_ = sink_(output_.get_view());
+    output_.clear();
+  }
+
+  DumpOptions options_;
+  Sink sink_;
+  Status sink_status_;
+  DumpBuffer output_;
+  std::unique_ptr<CaptureEncoder> encoder_;
+  PacketMerger merger_;
+  DuplicateFilter duplicates_;
+  std::vector<NodeState> nodes_;
+  uint32_t interface_count_ = 0;
+  std::multimap<Timestamp, const pb::ManifestGap*> unmarked_gaps_;  // By start.
+};
+
+DumpWriter::DumpWriter(const pb::Manifest& manifest, DumpOptions options, Sink sink)
+    : implementation_(std::make_unique<Implementation>(manifest, options, std::move(sink))) {}
+
+DumpWriter::~DumpWriter() = default;
+
+Status DumpWriter::add_slice(std::vector<Fragment> fragments) {
+  return implementation_->add_slice(std::move(fragments));
+}
+
+Status DumpWriter::finish_dump() { return implementation_->finish_dump(); }
+
+}  // namespace callcap

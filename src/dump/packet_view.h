@@ -1,0 +1,27 @@
+#pragma once
+
+#include "fragment/fragment.h"
+#include "protocol/frame.h"
+#include "protocol/media_packet.h"
+
+namespace callcap {
+
+// The IP packet in a stored observation, decoded without assembling its frame. Refers to its fragment.
+struct PacketView {
+  DecodedPacket ip;  // For RTP, its payload starts after `rtp_header`.
+  std::optional<std::array<uint8_t, kRtpFixedHeaderSize>> rtp_header;
+  uint64_t tcp_position = 0;  // The sequence number or, without payload, a hash of it and the flags.
+};
+
+// Returns nothing for a frame without a valid IP packet.
+std::optional<PacketView> view_packet(const Fragment& fragment, const Track& track,
+                                      const PacketRecord& record);
+
+// Returns a hash that is equal wherever one packet is observed, whatever its link layer, TTL, checksums,
+// translated addresses and TCP segmentation offload.
+uint64_t hash_packet_content(const PacketView& packet);
+
+// Like hash_packet_content, but the IP addresses and the size count too.
+uint64_t hash_packet_on_hop(const PacketView& packet);
+
+}  // namespace callcap

@@ -1,0 +1,116 @@
+#include <algorithm>
+
+#include "dump/capture_encoder.h"
+
+namespace callcap {
+namespace {
+
+constexpr uint32_t kSectionHeaderBlock = 0x0a0d0d0a;
+constexpr uint32_t kInterfaceDescriptionBlock = 1;
+constexpr uint32_t kEnhancedPacketBlock = 6;
+constexpr uint32_t kByteOrderMagic = 0x1a2b3c4d;
+
+constexpr uint16_t kEndOfOptions = 0;
+constexpr uint16_t kCommentOption = 1;
+constexpr uint16_t kInterfaceNameOption = 2;
+constexpr uint16_t kPacketFlagsOption = 2;
+constexpr uint16_t kApplicationOption = 4;
+constexpr size_t kMaxOptionSize = 65532;
+
+class PcapngEncoder final : public CaptureEncoder {
+ public:
+  PcapngEncoder(std::string_view section_comment, DumpBuffer& output) : output_(output) {
+    constexpr std::array<uint16_t, 2> kVersion = {1, 0};
+    constexpr int64_t kUnknownSectionLength = -1;
+    begin_block(kSectionHeaderBlock);
+    output_.append_value(kByteOrderMagic);
+    output_.append_value(kVersion);
+    output_.append_value(kUnknownSectionLength);
+    append_comment(section_comment);
+    append_text_option(kApplicationOption, "callcap");
+    end_block();
+  }
+
+  void add_interface(std::string_view name, uint16_t link_type) override {
+    constexpr uint32_t kUnlimitedSnapLength = 0;
+    begin_block(kInterfaceDescriptionBlock);
+    output_.append_value(std::array<uint32_t, 2>{link_type, kUnlimitedSnapLength});
+    append_text_option(kInterfaceNameOption, name.substr(0, kMaxOptionSize));
+    end_block();
+  }
+
+  void add_packet(const MergedPacket& packet, uint32_t interface_id) override {
+    const auto size = static_cast<uint32_t>(get_frame_size(packet.track, packet.record));
+    begin_block(kEnhancedPacketBlock);
+    output_.append_value(std::array{interface_id, static_cast<uint32_t>(packet.time >> 32),
+                                    static_cast<uint32_t>(packet.time), size,
+                                    size + packet.track.truncated_size});
+    write_frame(packet.fragment, packet.track, packet.record, append_padded(size));
+    if (packet.track.direction != Direction::kUnknown) {
+      append_option_header(kPacketFlagsOption, sizeof(uint32_t));
+      output_.append_value(static_cast<uint32_t>(packet.track.direction));
+    }
+    append_comment(packet.track.comment);
+    end_block();
+  }
+
+  void add_comment(std::string_view comment) override {
+    constexpr size_t kBlockEndSize = 8;
+    output_.remove_suffix(kBlockEndSize);
+    append_comment(comment);
+    end_block();
+  }
+
+ private:
+  void begin_block(uint32_t type) {
+    block_start_ = output_.get_view().size();
+    output_.append_value(std::array<uint32_t, 2>{type, 0});
+  }
+
+  void end_block() {
+    append_option_header(kEndOfOptions, 0);
+    const auto length = static_cast<uint32_t>(output_.get_view().size() - block_start_ + sizeof(uint32_t));
+    output_.append_value(length);
+    store_unaligned(&output_.get_view()[block_start_ + sizeof(uint32_t)], length);
+  }
+
+  // Returns `size` bytes to fill in, which zeros extend to a multiple of 4.
+  uint8_t* append_padded(size_t size) {
+    const size_t padded_size = round_up(size, sizeof(uint32_t));
+    uint8_t* destination = output_.append_uninitialized(padded_size);
+    if (size != 0) store_unaligned<uint32_t>(destination + padded_size - sizeof(uint32_t), 0);
+    return destination;
+  }
+
+  void append_option_header(uint16_t code, size_t size) {
+    output_.append_value(std::array{code, static_cast<uint16_t>(size)});
+  }
+
+  void append_text_option(uint16_t code, std::string_view text) {
+    append_option_header(code, text.size());
+    std::ranges::copy(text, append_padded(text.size()));
+  }
+
+  // A comment that exceeds the size of an option is divided at line ends.
+  void append_comment(std::string_view comment) {
+    while (!comment.empty()) {
+      std::string_view part = comment.substr(0, kMaxOptionSize);
+      if (const size_t line_end = part.rfind('\n'); part.size() < comment.size() && line_end != part.npos) {
+        part = part.substr(0, line_end + 1);
+      }
+      append_text_option(kCommentOption, part);
+      comment.remove_prefix(part.size());
+    }
+  }
+
+  DumpBuffer& output_;
+  size_t block_start_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<CaptureEncoder> make_pcapng_encoder(std::string_view section_comment, DumpBuffer& output) {
+  return std::make_unique<PcapngEncoder>(section_comment, output);
+}
+
+}  // namespace callcap

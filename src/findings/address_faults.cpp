@@ -1,0 +1,155 @@
+// Faults in which audio goes to an address where nobody receives it.
+
+#include <fmt/format.h>
+
+#include <optional>
+#include <set>
+
+#include "base/address.h"
+#include "findings/faults.h"
+#include "records/conversions.h"
+
+namespace callcap::faults {
+namespace {
+
+IpAddress get_address(const std::string& endpoint) { return decode_endpoint(endpoint).address; }
+
+// RFC 1918, RFC 6598 and RFC 4193.
+bool is_private(const IpAddress& address) {
+  if (!address.is_ipv4()) return (address.bytes[0] & 0xfe) == 0xfc;
+  const uint16_t prefix = load_be16(&address.bytes[12]);
+  return prefix >> 8 == 10 || (prefix & 0xfff0) == 0xac10 || prefix == 0xc0a8 || (prefix & 0xffc0) == 0x6440;
+}
+
+bool is_signaling_address(const pb::Manifest& manifest, const IpAddress& address) {
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    for (const pb::Attempt& attempt : leg.state().attempts()) {
+      if (get_address(attempt.source()) == address || get_address(attempt.destination()) == address)
+        return true;
+    }
+  }
+  return false;
+}
+
+const pb::HopObservation& get_first_observation(const pb::MediaHop& hop) {
+  return hop.has_sent() ? hop.sent() : hop.received();
+}
+
+bool reports_no_reception(const pb::MediaHop& hop) {
+  // The first report can precede the first packet.
+  return hop.receiver_rtcp().report_count() > 1 && hop.receiver_rtcp().report_block_count() == 0;
+}
+
+bool is_explained(const pb::MediaHop& hop, const std::vector<Fault>& faults) {
+  return std::ranges::any_of(faults, [&](const Fault& fault) {
+    return fault.lost_audio > 0 && fault.finding.source() == hop.source() &&
+           fault.finding.destination() == hop.destination();
+  });
+}
+
+// Errors at the start and end of a stream are normal, because the ports do not open and close at once.
+TimeSet get_unreachable_times(const CallMedia& call, const pb::MediaHop& hop) {
+  constexpr uint32_t kMaxTransientSecondCount = 4;
+  constexpr Duration kMaxErrorInterval = 2 * kSecond;
+  if (hop.icmp_error_count() == 0) return {};
+  TimeRange range = from_proto(hop.icmp_range());
+  const bool are_errors_periodic = range.end - range.start <= hop.icmp_second_count() * kMaxErrorInterval;
+  const TimeSet open_times = call.collect_active_times([&](const pb::MediaHop& other) {
+    return get_address(other.source()) == get_address(hop.destination());
+  });
+  const bool is_open_later = open_times.get_bounds().end > range.start + kMaxErrorInterval / 4;
+  if (is_open_later && (hop.icmp_second_count() <= kMaxTransientSecondCount || !are_errors_periodic))
+    return {};
+  if (!is_open_later) range.end = kMaxTimestamp;  // Rate limits suppress further errors.
+  return TimeSet(range) & get_active_times(hop) & call.talk_times;
+}
+
+std::string describe_misdirection(const CallMedia& call, const pb::MediaHop& hop) {
+  const pb::HopObservation& observation = get_first_observation(hop);
+  std::string evidence = fmt::format("{} packets from {} to {}", observation.packet_count(),
+                                     describe_endpoint(hop.source()), describe_endpoint(hop.destination()));
+  if (hop.icmp_error_count() != 0) evidence += fmt::format("; {} ICMP errors", hop.icmp_error_count());
+  if (reports_no_reception(hop))
+    evidence += fmt::format("; the {}'s RTCP reports no received stream", get_listener_name(hop.direction()));
+  std::set<std::string_view> flags;
+  for (const pb::Record& record : call.manifest.events()) {
+    if (record.event().kind() == "relay_flag") flags.insert(record.event().message());
+  }
+  if (!flags.empty()) evidence += fmt::format("; relay control set the flag {}", fmt::join(flags, ", "));
+  return evidence;
+}
+
+// A party may send from another address than the one in its SDP, so NAT needs further evidence.
+bool is_behind_nat(const CallMedia& call, const pb::MediaHop& hop, const pb::MediaHop& reverse) {
+  const IpAddress announced = get_address(hop.destination());
+  const IpAddress actual = get_address(reverse.source());
+  if (announced == actual || hop.receiver_rtcp().report_block_count() > 1) return false;
+  return (is_private(announced) && !is_private(actual)) || reports_no_reception(hop) ||
+         call.is_sustained(get_unreachable_times(call, hop).get_duration()) ||
+         (is_signaling_address(call.manifest, actual) && !is_signaling_address(call.manifest, announced));
+}
+
+// `reverse` arrives at the source of `hop`, which sends elsewhere during `unanswered_times`.
+std::optional<Fault> check_destination(const CallMedia& call, const pb::MediaHop& hop,
+                                       const pb::MediaHop& reverse, const TimeSet& unanswered_times) {
+  const TimeSet overlap = unanswered_times & get_active_times(reverse);
+  if (!call.is_sustained(overlap.get_duration())) return std::nullopt;
+  const bool is_sent_to_sdp_address = hop.destination() == reverse.sdp_address();
+  const TimeSet times = overlap - call.collect_active_times([&](const pb::MediaHop& other) {
+    return other.destination() == reverse.source() ||
+           (!is_sent_to_sdp_address && other.destination() == reverse.sdp_address());
+  });
+  if (!call.is_sustained(times.get_duration())) return std::nullopt;
+  if (is_sent_to_sdp_address ? !is_behind_nat(call, hop, reverse) : !hop.has_sent()) return std::nullopt;
+
+  const std::string& node = get_first_observation(hop).node();
+  pb::Finding finding =
+      make_hop_finding(is_sent_to_sdp_address ? "media_to_private_address" : "media_to_wrong_address", hop,
+                       node, times.get_bounds());
+  finding.set_message(fmt::format("{} sends audio to {}{}, but the {} sends from {}",
+                                  hop.has_sent() ? node : describe_endpoint(hop.source()),
+                                  is_sent_to_sdp_address ? "the private SDP address " : "",
+                                  describe_endpoint(hop.destination()), get_listener_name(hop.direction()),
+                                  describe_endpoint(reverse.source())));
+  finding.set_evidence(describe_misdirection(call, hop));
+  return Fault{finding, times.get_duration()};
+}
+
+std::optional<Fault> find_misdirection(const CallMedia& call, const pb::MediaHop& hop) {
+  if (hop.has_sent() && hop.has_received()) return std::nullopt;
+  const TimeSet unanswered_times =
+      (get_active_times(hop) & call.talk_times) - call.collect_active_times([&](const pb::MediaHop& other) {
+        return other.source() == hop.destination();
+      });
+  for (const pb::MediaHop* reverse : call.hops) {
+    if (reverse->destination() != hop.source()) continue;
+    if (std::optional<Fault> fault = check_destination(call, hop, *reverse, unanswered_times)) return fault;
+  }
+  return std::nullopt;
+}
+
+std::optional<Fault> find_icmp_errors(const CallMedia& call, const pb::MediaHop& hop) {
+  const TimeSet times = get_unreachable_times(call, hop);
+  if (!call.is_sustained(times.get_duration())) return std::nullopt;
+  const pb::HopObservation& observation = get_first_observation(hop);
+  pb::Finding finding = make_hop_finding("icmp_unreachable", hop, observation.node(), times.get_bounds());
+  finding.set_message(fmt::format("{} sends the {}'s audio to {}, which ICMP reports as unreachable",
+                                  observation.node(), get_speaker_name(hop.direction()),
+                                  describe_endpoint(hop.destination())));
+  finding.set_evidence(
+      fmt::format("{} ICMP errors for {} packets", hop.icmp_error_count(), observation.packet_count()));
+  return Fault{finding, times.get_duration()};
+}
+
+}  // namespace
+
+void find_address_faults(const CallMedia& call, std::vector<Fault>& faults) {
+  for (const pb::MediaHop* hop : call.hops) {
+    const std::optional<Fault> misdirection =
+        is_explained(*hop, faults) ? std::nullopt : find_misdirection(call, *hop);
+    if (misdirection) faults.push_back(*misdirection);
+    if (const std::optional<Fault> unreachable = find_icmp_errors(call, *hop)) faults.push_back(*unreachable);
+  }
+}
+
+}  // namespace callcap::faults

@@ -1,0 +1,138 @@
+// Faults in which packets that one capture point saw are missing at the next one.
+
+#include <fmt/format.h>
+
+#include <optional>
+
+#include "base/address.h"
+#include "findings/faults.h"
+#include "findings/stream_quality.h"
+#include "records/conversions.h"
+
+namespace callcap::faults {
+namespace {
+
+constexpr double kMinReportedLossRatio = 0.02;
+constexpr int64_t kMinReportedLostCount = 5;
+
+// True if the node that received `hop` should pass it on, unlike a gateway.
+bool is_received_by_relay(const CallMedia& call, const pb::MediaHop& hop) {
+  return std::ranges::any_of(call.hops, [&](const pb::MediaHop* other) {
+    if (other->received().node() != hop.received().node()) return false;
+    return other->received().forwarded_packet_count() * 2 > other->received().packet_count() ||
+           (!other->direction().empty() && other->direction() != hop.direction() &&
+            other->destination() != hop.destination());
+  });
+}
+
+// A tap reports packets in both directions as received.
+bool has_capture_directions(const pb::Manifest& manifest, const std::string& node) {
+  return std::ranges::none_of(manifest.streams(), [&](const pb::Record& record) {
+    return record.node() == node && record.stream().direction() == 0;
+  });
+}
+
+std::optional<Fault> find_unforwarded_media(const CallMedia& call, const pb::MediaHop& hop) {
+  if (!hop.has_received() || hop.direction().empty() || !is_received_by_relay(call, hop)) return std::nullopt;
+  const std::string& node = hop.received().node();
+  const TimeSet sending_times = call.collect_active_times([&](const pb::MediaHop& other) {
+    return other.sent().node() == node && (other.direction().empty() || other.direction() == hop.direction());
+  });
+  const TimeSet times = (get_active_times(hop.received()) & call.talk_times) - sending_times -
+                        get_gap_times(call.manifest, node);
+  if (!call.is_sustained(times.get_duration()) || !has_capture_directions(call.manifest, node))
+    return std::nullopt;
+  pb::Finding finding = make_hop_finding("media_not_forwarded", hop, node, times.get_bounds());
+  finding.set_message(
+      fmt::format("the {}'s audio enters {} and does not leave it", get_speaker_name(hop.direction()), node));
+  finding.set_evidence(fmt::format("{} packets from {} arrived at {}, and {} were forwarded",
+                                   hop.received().packet_count(), describe_endpoint(hop.source()),
+                                   describe_endpoint(hop.destination()),
+                                   hop.received().forwarded_packet_count()));
+  return Fault{finding, times.get_duration()};
+}
+
+// Returns an empty name if no node is known to use the destination address of `hop`.
+std::string find_destination_node(const CallMedia& call, const pb::MediaHop& hop) {
+  if (hop.has_received()) return hop.received().node();
+  const IpAddress address = decode_endpoint(hop.destination()).address;
+  for (const pb::MediaHop* other : call.hops) {
+    if (other->has_sent() && decode_endpoint(other->source()).address == address) return other->sent().node();
+  }
+  return "";
+}
+
+std::optional<Fault> find_undelivered_media(const CallMedia& call, const pb::MediaHop& hop) {
+  const std::string receiver = hop.has_sent() ? find_destination_node(call, hop) : "";
+  if (receiver.empty()) return std::nullopt;
+  const TimeSet times = (get_active_times(hop.sent()) & call.talk_times) - get_active_times(hop.received()) -
+                        get_gap_times(call.manifest, receiver);
+  if (!call.is_sustained(times.get_duration())) return std::nullopt;
+  pb::Finding finding = make_hop_finding("media_lost_between_nodes", hop, receiver, times.get_bounds());
+  finding.set_message(fmt::format("the {}'s audio leaves {} and does not reach {}",
+                                  get_speaker_name(hop.direction()), hop.sent().node(), receiver));
+  finding.set_evidence(fmt::format("{} packets were sent to {}, and {} arrived", hop.sent().packet_count(),
+                                   describe_endpoint(hop.destination()), hop.received().packet_count()));
+  return Fault{finding, times.get_duration()};
+}
+
+// Reports the packets that are missing at `observation` but not at `upstream`, which may be empty.
+std::optional<Fault> find_added_loss(const CallMedia& call, const pb::MediaHop& hop,
+                                     const pb::HopObservation& upstream,
+                                     const pb::HopObservation& observation, const std::string& location) {
+  const auto lost_count =
+      static_cast<int64_t>(observation.network_lost_count() - upstream.network_lost_count());
+  const uint64_t expected_count = observation.packet_count() + observation.network_lost_count();
+  const double ratio = static_cast<double>(lost_count) / static_cast<double>(expected_count);
+  if (lost_count < kMinReportedLostCount || ratio < kMinReportedLossRatio) return std::nullopt;
+  // A gap hides how much was already missing upstream.
+  const bool is_located =
+      (get_active_times(hop) & get_gap_times(call.manifest, upstream.node())).get_duration() == 0;
+  pb::Finding finding = make_hop_finding("packet_loss", hop, observation.node(), from_proto(hop.range()));
+  finding.set_message(fmt::format("{:.1f}% of the {}'s audio is lost {}", 100 * ratio,
+                                  get_speaker_name(hop.direction()),
+                                  is_located ? location : "before " + observation.node()));
+  finding.set_evidence(fmt::format("{} of {} sequence numbers are missing at {}/{}, outside capture gaps",
+                                   lost_count, expected_count, observation.node(), observation.interface()));
+  constexpr double kUnintelligibleLossRatio = 0.5;
+  const Duration duration = (get_active_times(hop) & call.talk_times).get_duration();
+  return Fault{finding, ratio < kUnintelligibleLossRatio ? 0 : static_cast<Duration>(ratio * duration)};
+}
+
+std::optional<Fault> find_network_loss(const CallMedia& call, const pb::MediaHop& hop) {
+  if (hop.received().network_lost_count() == 0) return std::nullopt;
+  const std::string sender = hop.has_sent() ? hop.sent().node() : describe_endpoint(hop.source());
+  return find_added_loss(call, hop, hop.sent(), hop.received(),
+                         fmt::format("between {} and {}", sender, hop.received().node()));
+}
+
+std::optional<Fault> find_relay_loss(const CallMedia& call, const pb::MediaHop& hop) {
+  if (hop.sent().network_lost_count() == 0 || hop.sent().forwarded_packet_count() == 0) return std::nullopt;
+  pb::HopObservation input;
+  input.set_node(hop.sent().node());
+  int64_t unforwarded_count = 0;
+  for (const pb::MediaHop* other : call.hops) {
+    if (other->received().node() != input.node() || other->direction() != hop.direction()) continue;
+    input.set_network_lost_count(input.network_lost_count() + other->received().network_lost_count());
+    unforwarded_count +=
+        static_cast<int64_t>(other->received().packet_count() - other->received().forwarded_packet_count());
+  }
+  // Packets that went to another destination are missing from this hop too, but the relay did not drop them.
+  pb::HopObservation output = hop.sent();
+  output.set_network_lost_count(std::min<int64_t>(
+      output.network_lost_count(), input.network_lost_count() + std::max<int64_t>(0, unforwarded_count)));
+  return find_added_loss(call, hop, input, output, "inside " + input.node());
+}
+
+}  // namespace
+
+void find_loss_faults(const CallMedia& call, std::vector<Fault>& faults) {
+  for (const pb::MediaHop* hop : call.hops) {
+    for (const auto rule :
+         {find_unforwarded_media, find_undelivered_media, find_network_loss, find_relay_loss}) {
+      if (std::optional<Fault> fault = rule(call, *hop)) faults.push_back(*std::move(fault));
+    }
+  }
+}
+
+}  // namespace callcap::faults

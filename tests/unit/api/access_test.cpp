@@ -1,0 +1,101 @@
+#include <httplib.h>
+#include <poll.h>
+
+#include "runtime/socket.h"
+#include "unit/api/api_fixture.h"
+
+namespace callcap::test {
+namespace {
+
+TEST_F(ApiTest, GivesNothingWithoutAValidToken) {
+  add_call(TestCall());
+  for (const char* target : {"/v1/calls", "/v1/calls/call1", "/v1/calls/call1/pcapng", "/v1/status",
+                             "/metrics", "/v1/audit", "/tsconfig.json"}) {
+    EXPECT_EQ(send_request("GET", target, "wrong").status, 401) << target;
+    EXPECT_EQ(send_request("GET", target, options.admin_token_hash).status, 401) << target;
+  }
+  for (const char* target : {"/healthz", "/", "/app.js"})
+    EXPECT_EQ(send_request("GET", target, "wrong").status, 200) << target;
+}
+
+TEST_F(ApiTest, EnforcesScopesAndRevocation) {
+  const std::string full_dump = add_call(TestCall());
+  const std::string signaling = request_json("/v1/tokens/ana?scope=signaling", 200, "POST")["token"];
+  const std::string media = request_json("/v1/tokens/ben?scope=media", 200, "POST")["token"];
+  EXPECT_EQ(parse_pcapng(send_request("GET", "/v1/calls/call1/pcapng?signaling_only=false", signaling).body)
+                .packets.size(),
+            2);
+  EXPECT_EQ(send_request("GET", "/v1/calls/call1/wav", signaling).status, 403);
+  EXPECT_TRUE(send_request("GET", "/v1/calls/call1/pcapng", media).body == full_dump);
+  EXPECT_EQ(send_request("DELETE", "/v1/calls/call1", media).status, 403);
+  EXPECT_EQ(send_request("POST", "/v1/tokens/eve?scope=admin", media).status, 403);
+
+  request_json("/v1/tokens/ben", 200, "DELETE");
+  EXPECT_EQ(send_request("GET", "/v1/calls/call1", media).status, 401);
+  EXPECT_EQ(send_request("GET", "/v1/calls/call1", signaling).status, 200);
+  EXPECT_TRUE(request_json("/v1/tokens")["tokens"][1]["revoked_at"].is_string());
+}
+
+TEST_F(ApiTest, RejectsInvalidTokenRequests) {
+  request_json("/v1/tokens/ana?scope=media", 200, "POST");
+  for (const std::string suffix :
+       {"ana?scope=media", "admin?scope=media", "a%0Ab?scope=media", "ben?scope=root"}) {
+    request_json("/v1/tokens/" + suffix, 400, "POST");
+  }
+  request_json("/v1/tokens/admin", 400, "DELETE");
+  request_json("/v1/tokens/nobody", 404, "DELETE");
+}
+
+TEST_F(ApiTest, AuditLogListsEveryAccessNewestFirst) {
+  add_call(TestCall());
+  const std::string token = request_json("/v1/tokens/ana?scope=media", 200, "POST")["token"];
+  send_request("GET", "/v1/calls/a@example.com/pcapng", token);
+  send_request("GET", "/v1/calls?from=123", token);
+  std::vector<std::string> lines;
+  for (Json page = {{"next_page_token", ""}}; !page["next_page_token"].is_null();) {
+    page = request_json("/v1/audit?page_size=2&page_token=" + page.value("next_page_token", ""));
+    for (const Json& entry : page["entries"])
+      lines.push_back(entry.value("user", "") + ' ' + entry.value("action", "") + ' ' +
+                      entry.value("subject", ""));
+  }
+  EXPECT_THAT(lines, testing::ElementsAre("ana search from=123", "ana fetch call1",
+                                          "admin create_token ana scope=media"));
+  EXPECT_EQ(request_json("/v1/audit?since=1h")["entries"][0]["client_address"], "127.0.0.1");
+  EXPECT_TRUE(request_json("/v1/audit?until=1h")["entries"].empty());
+}
+
+TEST_F(ApiTest, RefusesAFetchThatCannotBeAudited) {
+  add_call(TestCall());
+  run_on_loop([&] { index.catalog.set_error(absl::UnavailableError("no quorum")); });
+  EXPECT_THAT(request_json("/v1/calls/call1/pcapng", 503).dump(), testing::HasSubstr("audit log"));
+  EXPECT_EQ(send_request("GET", "/v1/status", "unverifiable").status, 503);
+}
+
+TEST_F(ApiTest, RefusesOversizedRequests) {
+  httplib::Client client(make_url(server->get_port()));
+  client.set_ca_cert_path(directory + "/ca.pem");
+  const auto get_status = [](const httplib::Result& result) { return result ? result->status : 0; };
+  EXPECT_EQ(get_status(client.Get("/v1/calls/" + std::string(10000, 'a'))), 414);
+  EXPECT_EQ(get_status(client.Post("/v1/tokens/ana", std::string(10000, 'a'), "text/plain")), 413);
+  httplib::Headers headers;
+  for (int index = 0; index < 40; ++index) headers.emplace("Padding", std::string(1000, 'a'));
+  EXPECT_EQ(get_status(client.Get("/healthz", headers)), 400);
+  EXPECT_EQ(get_status(client.Get("/healthz")), 200);
+}
+
+TEST_F(ApiTest, ClosesAConnectionThatSendsTooSlowly) {
+  options.request_timeout = 100 * kMillisecond;
+  restart_server();
+  const FileDescriptor socket =
+      start_connection({options.listen_endpoint.address, server->get_port()}).value();
+  // The header of a 4096-byte TLS handshake record, and too few bytes to complete it.
+  std::string record("\x16\x03\x01\x10");
+  record.resize(3000);
+  pollfd descriptor{socket.get(), POLLRDHUP};
+  for (size_t index = 0; index < record.size() && poll(&descriptor, 1, 10) == 0; ++index)
+    send(socket.get(), &record[index], 1, MSG_NOSIGNAL);
+  EXPECT_NE(descriptor.revents, 0);
+}
+
+}  // namespace
+}  // namespace callcap::test

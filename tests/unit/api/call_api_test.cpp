@@ -1,0 +1,149 @@
+#include "runtime/socket.h"
+#include "unit/api/api_fixture.h"
+
+namespace callcap::test {
+namespace {
+
+using testing::HasSubstr;
+
+StatusOr<std::string> download_dump(const ApiClient& client) {
+  std::string dump;
+  ASSIGN_OR_RETURN(const ApiResponse response,
+                   client.download_body("/v1/calls/call1/pcapng", [&](ByteView bytes) {
+                     dump += as_text(bytes);
+                     return absl::OkStatus();
+                   }));
+  EXPECT_EQ(response.status, 200);
+  return dump;
+}
+
+TEST_F(ApiTest, ServesADumpByAnyCallIdWithOneReadPerSlice) {
+  const std::string call_id = "a/pcapng+b%2F?#\"<>@example.com";
+  const std::string expected = add_call(TestCall("call1", call_id), 14 * kSecond);
+  for (const std::string& identifier :
+       {call_id, "  " + call_id + "\r\n", "Call-ID: " + call_id, std::string("call1")}) {
+    EXPECT_TRUE(send_request("GET", make_request_target({"v1", "calls", identifier, "pcapng"})).body ==
+                expected)
+        << identifier;
+    EXPECT_EQ(request_json(make_request_target({"v1", "calls", identifier}))["call_ids"][0], call_id);
+  }
+  EXPECT_EQ(store.read_count, 4 * 3);
+}
+
+TEST_F(ApiTest, ReportsEveryOtherStateOnBothCallRequests) {
+  TestCall unsealed("unsealed", "reused");
+  unsealed.manifest.set_state(pb::Manifest::NOT_YET_SEALED);
+  add_call(unsealed);
+  TestCall shed("shed", "reused");
+  shed.manifest.set_state(pb::Manifest::NOT_CAPTURED);
+  shed.manifest.mutable_shed()->set_node("relay7");
+  add_call(shed);
+  run_on_loop([&] { index.coverage = {{"proxy1", kNow - kMinute}, {"proxy2", kNow - 8 * kSecond}}; });
+
+  for (const std::string suffix : {"", "/pcapng"}) {
+    const ApiResponse response = send_request("GET", "/v1/calls/unsealed" + suffix);
+    EXPECT_EQ(response.status, 409);
+    EXPECT_THAT(response.body, testing::AllOf(HasSubstr("not_yet_sealed"), HasSubstr("not yet sealed")));
+    EXPECT_EQ(response.headers.at("retry-after"), "10");
+    EXPECT_EQ(request_json("/v1/calls/shed" + suffix, 410)["node"], "relay7");
+    EXPECT_EQ(request_json("/v1/calls/reused" + suffix, 300)["calls"][1]["id"], "shed");
+    Json missing = request_json("/v1/calls/%FF" + suffix, 404);
+    EXPECT_EQ(missing["state"], "not_found");
+    EXPECT_THAT(missing["retention_horizon"].dump(), HasSubstr("2026-12-16T09:00:00"));
+    EXPECT_EQ(missing["outages"].size(), 1);
+    EXPECT_EQ(missing["outages"][0]["node"], "proxy1");
+  }
+}
+
+TEST_F(ApiTest, NeverReportsAFailureAsNotFound) {
+  add_call(TestCall());
+  run_on_loop([&] { store.blocks.clear(); });
+  EXPECT_THAT(request_json("/v1/calls/call1/pcapng", 503).dump(), HasSubstr("store3"));
+  run_on_loop([&] { index.error = absl::NotFoundError("index2 did not answer"); });
+  EXPECT_EQ(request_json("/v1/calls/call1", 503),
+            (Json{{"state", "unavailable"}, {"message", "index2 did not answer"}}));
+}
+
+TEST_F(ApiTest, FailurePartWayIsAnErrorToTheClient) {
+  add_call(TestCall(), 19 * kSecond);
+  run_on_loop([&] { store.blocks.erase(3); });
+  EXPECT_THAT(get_message(download_dump(make_client()).status()), HasSubstr("incomplete"));
+}
+
+TEST_F(ApiTest, ClientContinuesAFailedOrStalledDownloadOnAnotherConnection) {
+  const std::string expected = add_call(TestCall(), 19 * kSecond);
+  const ApiClient client = make_client("secret", {make_url(server->get_port())});
+  run_on_loop([&] { store.blocks_to_fail_once = {3}; });
+  EXPECT_TRUE(download_dump(client).value() == expected);
+  run_on_loop([&] { store.blocks_to_stall_once = {3}; });
+  EXPECT_TRUE(download_dump(client).value() == expected);
+}
+
+TEST_F(ApiTest, ClientSkipsANodeThatAcceptsConnectionsButNeverAnswers) {
+  const std::string expected = add_call(TestCall());
+  const FileDescriptor paused_listener = open_listener(options.listen_endpoint).value();
+  const ApiClient client = make_client("secret", {make_url(get_local_port(paused_listener.get()))});
+  EXPECT_TRUE(download_dump(client).value() == expected);
+  EXPECT_EQ(client.send_request("DELETE", "/v1/calls/call1").value().status, 200);
+}
+
+TEST_F(ApiTest, RefusesDownloadsAboveTheLimitAndBoundsReadAhead) {
+  options.max_download_count = 1;
+  restart_server();
+  TestCall call;
+  for (int slice = 0; slice < 100; ++slice) call.send_packet(1, 2, slice * kSliceDuration, "INFO");
+  const std::string expected = add_call(call);
+  run_on_loop([&] { store.blocks_to_stall_once = {0}; });
+  auto first_download = std::async(std::launch::async, [&] { return download_dump(make_client()); });
+  store.is_stalled.wait(false);
+  EXPECT_THAT(request_json("/v1/calls/call1/pcapng", 503).dump(), HasSubstr("limit of concurrent fetches"));
+  EXPECT_EQ(store.read_count, 40);
+  store.is_stalled = false;
+  EXPECT_TRUE(first_download.get().value() == expected);
+}
+
+TEST_F(ApiTest, KeptCallOutlivesItsOriginalBlocksUntilItIsDeleted) {
+  const std::string expected = add_call(TestCall(), 9 * kSecond);
+  request_json("/v1/calls/call1/keep", 200, "POST");
+  run_on_loop([&] { store.blocks.erase(store.blocks.begin(), store.blocks.find(2)); });
+  EXPECT_TRUE(download_dump(make_client()).value() == expected);
+  request_json("/v1/calls/call1", 200, "DELETE");
+  request_json("/v1/calls/call1", 404);
+}
+
+TEST_F(ApiTest, TranslatesAndValidatesSearchParameters) {
+  Json page =
+      request_json("/v1/calls?from=%2B1+(202)*&on=yesterday&time_zone=Asia/Tokyo&status=503&page_size=7&to=");
+  EXPECT_EQ(page["calls"][0]["findings"][0], "no_audio");
+  EXPECT_EQ(page["next_page_token"], "next");
+  run_on_loop([&] {
+    EXPECT_EQ(index.last_query.from_number, "+1 (202)*");
+    EXPECT_EQ(format_time(index.last_query.start_range.start), "2027-01-13T15:00:00.000000Z");
+    EXPECT_EQ(index.last_query.final_status, 503);
+    EXPECT_EQ(index.last_query.page_size, 7);
+  });
+  for (const std::string name : {"since", "status", "finding", "page_size", "time_zone"}) {
+    EXPECT_THAT(request_json("/v1/calls?" + name + "=wrong", 400).dump(), HasSubstr("wrong"));
+  }
+}
+
+TEST_F(ApiTest, ReportsReadinessMetricsAndClusterStatus) {
+  EXPECT_EQ(send_request("GET", "/readyz", "wrong").status, 503);
+  run_on_loop([&] {
+    node_status.set_is_ready(true);
+    add_metric(node_status, "store_disk_free_bytes", "Free space.", 864000);
+    add_metric(node_status, "store_write_bytes_per_second", "Write rate.", 2);
+  });
+  EXPECT_EQ(send_request("GET", "/readyz", "wrong").status, 200);
+  EXPECT_THAT(
+      send_request("GET", "/metrics").body,
+      HasSubstr("# TYPE callcap_store_disk_free_bytes gauge\ncallcap_store_disk_free_bytes 864000\n"));
+  Json status = request_json("/v1/status");
+  EXPECT_EQ(status["is_healthy"], false);
+  EXPECT_EQ(status["nodes"][0]["state"], "ready");
+  EXPECT_EQ(status["nodes"][1]["state"], "down");
+  EXPECT_EQ(status["storage"]["days_that_fit"], 5);
+}
+
+}  // namespace
+}  // namespace callcap::test

@@ -1,0 +1,132 @@
+// The parts of the API's JSON that the page reads. Times are RFC 3339.
+
+interface Gap {
+  node: string;
+  start: string;
+  end: string;
+  reason: string;
+  message?: string;
+}
+
+interface Finding {
+  kind: string;
+  message: string;
+  node: string;
+  start: string;
+  end: string;
+  evidence?: string;
+  direction?: string;
+  source?: string;
+  destination?: string;
+}
+
+interface Leg {
+  call_id: string;
+  start: string;
+  answered_at: string | null;
+  end: string | null;
+  final_status: number;
+  evidence?: string;
+  nodes: string[];
+  holds: {start: string; end: string | null}[];
+}
+
+interface HopObservation {
+  node: string;
+  interface: string;
+  packet_count: number;
+  loss_percent: number;
+  jitter_ms: number;
+  mos: number | null;
+}
+
+interface MediaHop {
+  direction: string;
+  source: string;
+  destination: string;
+  sdp_address: string | null;
+  codec: string;
+  start: string;
+  end: string;
+  sent: HopObservation | null;
+  received: HopObservation | null;
+  icmp_error_count: number;
+  receiver_rtcp: {report_count: number; report_block_count: number; cumulative_lost: number} | null;
+  is_broken: boolean;
+  is_playable: boolean;
+}
+
+interface Manifest {
+  id: string;
+  state: string;
+  message?: string;
+  call_ids: string[];
+  from: string;
+  to: string;
+  start: string;
+  end: string | null;
+  end_reason?: string;
+  packet_count: number;
+  legs: Leg[];
+  gaps: Gap[];
+  findings: Finding[];
+  media_path: MediaHop[];
+  related_calls: {call_id: string; evidence: string}[];
+}
+
+interface LadderMessage {
+  time: string;
+  from: number;
+  to: number;
+  source: string;
+  destination: string;
+  protocol: string;
+  summary: string;
+  text: string;
+  is_retransmission: boolean;
+}
+
+interface Ladder {
+  participants: {name: string; addresses: string[]; is_node: boolean}[];
+  messages: LadderMessage[];
+  omitted_message_count: number;
+}
+
+interface CallSummary {
+  id: string;
+  state: string;
+  from: string;
+  to: string;
+  start: string;
+  end?: string | null;
+  final_status?: number;
+  nodes?: string[];
+  findings?: string[];
+}
+
+interface NodeStatus {
+  name: string;
+  state: string;
+  roles: string[];
+  problems: string[];
+  lag_seconds: number | null;
+  outages: Gap[];
+  metrics: Record<string, number | undefined>;
+}
+
+interface ClusterStatus {
+  time: string;
+  is_healthy: boolean;
+  problems: string[];
+  capture: {shedding_nodes: string[]; shed_call_count: number};
+  storage: {
+    stored_bytes: number;
+    free_bytes: number;
+    segment_count: number;
+    degraded_segment_count: number;
+    unreadable_segment_count: number;
+    retention_days: number;
+    days_that_fit: number | null;
+  };
+  nodes: NodeStatus[];
+}
