@@ -14,8 +14,7 @@ class Publisher {
 
   // Each returns the item's sequence number. Numbers are consecutive from 1.
   virtual uint64_t publish_record(pb::Record record) = 0;
-  // A replica applies `coverage` to a shard only once it holds every record of that shard published before
-  // it.
+  // `coverage` counts for a shard only once every earlier record of that shard is on a quorum.
   virtual uint64_t publish_coverage(pb::Coverage coverage) = 0;
 
   // Every item up to this sequence number is durable on a quorum.

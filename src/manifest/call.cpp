@@ -190,7 +190,7 @@ Timestamp Call::get_start() const { return std::ranges::min_element(legs, {}, &C
 
 ShardMask Call::get_shards() const {
   ShardMask shards = 0;
-  for (const CallLeg& leg : legs) shards |= get_shard_bit(get_shard(leg.id.call_id_hash));
+  for (const CallLeg& leg : legs) shards |= get_leg_shard(leg.id);
   return shards;
 }
 

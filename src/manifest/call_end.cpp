@@ -35,6 +35,7 @@ class CallEndFinder {
     }
     if (end.time == 0) end = {.time = std::max(call_.get_start(), last_media_), .is_open = true};
     if (end.is_open) end.reason = "capture_lost";
+    end.last_media = last_media_;
     return end;
   }
 

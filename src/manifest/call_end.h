@@ -9,6 +9,7 @@ struct CallEnd {
   std::string reason;
   // The call was in progress when its nodes last reported, at `time`. If they are up, `time` keeps advancing.
   bool is_open = false;
+  Timestamp last_media = 0;  // Where a media timeout would end the call, or 0 if it had no media.
 };
 
 CallEnd find_call_end(const Call& call, const CoverageTable& coverage);

@@ -132,6 +132,17 @@ std::vector<pb::ManifestGap> CallCoverage::find_gaps(TimeRange window) const {
   return gaps;
 }
 
+bool is_published_until(const CoverageTable& table, const std::set<std::string>& nodes, ShardMask call_shards,
+                        Timestamp time) {
+  return std::ranges::all_of(nodes, [&](const std::string& node) {
+    const auto history = table.find(node);
+    return history != table.end() &&
+           std::ranges::any_of(history->second.entries, [&](const pb::Coverage& entry) {
+             return entry.range().end() >= time && !(entry.lagging_shards() & call_shards);
+           });
+  });
+}
+
 void append_gaps(std::vector<pb::ManifestGap>& gaps, const std::string& node, const RangeSet& ranges,
                  const std::string& reason, const std::string& message) {
   for (const TimeRange& range : ranges.get_ranges()) {

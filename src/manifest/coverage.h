@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/leg_id.h"
@@ -18,6 +19,8 @@ inline constexpr ShardMask kAllShards = ~ShardMask{0};
 
 inline constexpr size_t get_shard(uint64_t hash) { return hash >> (64 - kShardBitCount); }
 inline constexpr ShardMask get_shard_bit(size_t shard) { return ShardMask{1} << shard; }
+
+inline ShardMask get_leg_shard(const LegId& leg) { return get_shard_bit(get_shard(leg.call_id_hash)); }
 
 struct CoverageHistory {
   TimeRange membership = {0, kMaxTimestamp};  // When the node could have carried calls.
@@ -61,6 +64,10 @@ class CallCoverage {
   Timestamp observed_until_ = 0;
   pb::Coverage::SipRole sip_role_ = pb::Coverage::UNKNOWN;
 };
+
+// True if all `nodes` have published their capture up to `time` for a call in `call_shards`.
+bool is_published_until(const CoverageTable& table, const std::set<std::string>& nodes, ShardMask call_shards,
+                        Timestamp time);
 
 // Appends one gap for each of `ranges`.
 void append_gaps(std::vector<pb::ManifestGap>& gaps, const std::string& node, const RangeSet& ranges,

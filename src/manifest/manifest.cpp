@@ -126,13 +126,6 @@ pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const C
 
 }  // namespace
 
-bool is_fully_published(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
-  return std::ranges::all_of(call.get_nodes(), [&](const std::string& node) {
-    return CallCoverage(coverage, node, 0, call.get_shards()).get_published_until() >=
-           end.time + kTailDuration;
-  });
-}
-
 Timestamp find_seal_time(const Call& call) {
   Timestamp time = kMaxTimestamp;
   for (const pb::Record* record : call.get_records(pb::Record::kSeal)) {

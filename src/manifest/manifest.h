@@ -5,9 +5,6 @@
 // Pure functions from records and coverage to manifests.
 namespace callcap {
 
-// True if every node of the call has published its capture up to the end of the call's tail.
-bool is_fully_published(const Call& call, const CallEnd& end, const CoverageTable& coverage);
-
 // The time of the call's earliest SealRecord that is not for a shed call, or 0.
 Timestamp find_seal_time(const Call& call);
 

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "index/quorum_client.h"
+#include "manifest/call_end.h"
+
+// The pure part of a lookup: from rows to manifests, and to the writes that make them final.
+namespace callcap {
+
+// Coverage is published after the records that it covers are on a quorum. It therefore holds for rows that
+// are read after it, and only for those.
+struct CoverageSnapshot {
+  Timestamp time = 0;          // When the read started.
+  std::set<std::string> keys;  // The rows that were requested.
+  ShardMask shards = 0;        // The shards whose quorum was read.
+  ShardMask settled_shards = 0;
+  CoverageTable table;
+  std::vector<pb::Row> unreplicated_rows;
+};
+
+struct LegScope {
+  LegId id;
+  TimeRange scope;
+};
+
+struct EvaluatedCall {
+  Status status;  // If not OK, only `legs` is valid.
+  std::vector<LegScope> legs;
+  std::set<std::string> nodes;
+  ShardMask shards = 0;
+  CallEnd end;
+  pb::Manifest manifest;
+  bool is_newly_sealed = false;
+  // Seal records and unreplicated records. They must be on a quorum before `manifest` is given to a client.
+  std::vector<pb::Row> required_writes;
+
+  bool is_final() const { return status.ok() && manifest.state() != pb::Manifest::NOT_YET_SEALED; }
+};
+
+struct CallEvaluation {
+  std::vector<EvaluatedCall> calls;  // Oldest first, without those past retention.
+  // If `needs_coverage`, `calls` is incomplete: read these coverage rows, and then the leg rows again.
+  bool needs_coverage = false;
+  std::set<std::string> coverage_keys;
+  ShardMask coverage_shards = 0;
+};
+
+// `legs` has a row, possibly empty, for each leg that was read.
+CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& coverage, Duration retention);
+
+CoverageTable make_coverage_table(const RowSet& coverage_rows, const ClusterView& view);
+
+}  // namespace callcap

@@ -1,0 +1,197 @@
+#include "index/index_client.h"
+
+#include "index/call_search.h"
+#include "index/rpc_methods.h"
+#include "index/search_terms.h"
+#include "manifest/timeouts.h"
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+// A lookup by Call-ID returns the calls of at most this many From tags.
+constexpr size_t kMaxTagCount = 200;
+constexpr size_t kScanRowCount = 2000;
+
+std::optional<CatalogEntry> parse_catalog_entry(const std::string& key, const MergedRow& row, Timestamp now) {
+  if (row.values.empty()) return std::nullopt;
+  const auto value = parse_message<pb::CatalogValue>(split_values(row.values).front());
+  if (value.expires_at() <= now) return std::nullopt;
+  return CatalogEntry{key.substr(1), value.version(), value.value(), value.expires_at()};
+}
+
+NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& node,
+                                Timestamp retention_start) {
+  const CallCoverage coverage(table, node, kMaxTimestamp, kAllShards);
+  NodeCoverage summary{.node = node, .covered_until = coverage.get_published_until()};
+  if (summary.covered_until == 0) return summary;
+  const Timestamp start =
+      std::max(retention_start, coverage.get_published_ranges().get_ranges().front().start);
+  summary.outages = coverage.find_gaps({start, summary.covered_until});
+  std::ranges::sort(summary.outages, std::greater(),
+                    [](const pb::ManifestGap& gap) { return gap.range().start(); });
+  return summary;
+}
+
+class QuorumIndexClient : public IndexClient {
+ public:
+  explicit QuorumIndexClient(NodeContext& context)
+      : context_(context), quorum_(context, kIndexRpcTimeout), reader_(context, quorum_) {}
+
+  Task<StatusOr<std::vector<pb::Manifest>>> find_calls(std::string identifier) override {
+    std::vector<EvaluatedCall> calls;
+    if (const std::optional<ManifestId> id = parse_manifest_id(identifier)) {
+      CO_ASSIGN_OR_RETURN(calls, co_await read_calls({id->leg}, id->start));
+    }
+    if (calls.empty()) {
+      CO_ASSIGN_OR_RETURN(std::vector<LegId> legs, co_await find_legs(identifier));
+      CO_ASSIGN_OR_RETURN(calls, co_await read_calls(std::move(legs), std::nullopt));
+    }
+    std::vector<pb::Manifest> manifests;
+    for (EvaluatedCall& call : calls) manifests.push_back(std::move(call.manifest));
+    co_return manifests;
+  }
+
+  Task<StatusOr<SearchPage>> search_calls(SearchQuery query) override {
+    return find_search_page(context_.loop, quorum_, reader_, std::move(query));
+  }
+
+  Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() override {
+    const Timestamp retention_start = std::max<Timestamp>(0, context_.clock.get_time() - context_.retention);
+    KeyRange range = {make_coverage_key(retention_start / kDay, ""), make_coverage_key(kMaxTimestamp, "")};
+    RowSet rows;
+    while (!range.start.empty()) {
+      RowSet page = co_await quorum_.read_range(range, quorum_.choose_available_shard(), kScanRowCount);
+      CO_RETURN_IF_ERROR(page.failures.error);
+      rows.rows.merge(page.rows);
+      range.start = page.next_key;
+    }
+    const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+    co_return co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
+      const CoverageTable table = make_coverage_table(rows, *view);
+      std::vector<NodeCoverage> summaries;
+      for (const auto& [node, history] : table)
+        summaries.push_back(summarize_coverage(table, node, retention_start));
+      return summaries;
+    });
+  }
+
+  Task<Status> keep_call(pb::Manifest manifest, std::vector<pb::Record> kept_fragments) override {
+    for (pb::Record& record : kept_fragments) record.mutable_fragment()->set_is_kept(true);
+    CO_RETURN_IF_ERROR(co_await write_records(std::move(kept_fragments)));
+    std::vector<pb::Record> records;
+    for (const pb::ManifestLeg& leg : manifest.legs()) {
+      pb::KeepRecord& keep =
+          *records.emplace_back(make_record(from_proto(leg.id()), "", leg.state().start())).mutable_keep();
+      if (records.size() == 1) *keep.mutable_search_entry() = make_search_entry(manifest);
+    }
+    co_return co_await write_records(std::move(records));
+  }
+
+  Task<Status> delete_call(pb::Manifest manifest) override {
+    CO_ASSIGN_OR_RETURN(const auto calls,
+                        co_await read_calls({from_proto(manifest.legs(0).id())}, manifest.start()));
+    std::vector<pb::Record> records;
+    for (const EvaluatedCall& call : calls) {
+      const Timestamp end = std::max(context_.clock.get_time(),
+                                     call.end.time + (call.end.is_open ? kInactivityTimeout : kTailDuration));
+      for (const LegScope& leg : call.legs) {
+        const Timestamp start = std::max(leg.scope.start, call.manifest.start() - kRingingTimeout);
+        records.emplace_back(make_record(leg.id, "", start))
+            .mutable_deletion()
+            ->set_end(std::min(leg.scope.end, end));
+      }
+    }
+    co_return co_await write_records(std::move(records));
+  }
+
+  Task<Status> put_entry(CatalogEntry entry) override {
+    pb::CatalogValue value;
+    value.set_version(entry.version);
+    value.set_value(std::move(entry.value));
+    value.set_expires_at(entry.expires_at);
+    std::vector<pb::Row> rows = {make_row(make_catalog_key(entry.key), "")};
+    append_value(*rows.front().mutable_values(), value.SerializeAsString());
+    co_return (co_await quorum_.write_rows(std::move(rows))).error;
+  }
+
+  Task<StatusOr<CatalogEntry>> get_entry(std::string key) override {
+    CO_ASSIGN_OR_RETURN(auto entries,
+                        co_await confirm_entries(co_await quorum_.read_keys({make_catalog_key(key)})));
+    if (entries.empty()) co_return absl::NotFoundError("no catalog entry " + key);
+    co_return std::move(entries.front());
+  }
+
+  Task<StatusOr<std::vector<CatalogEntry>>> scan_entries(std::string prefix, std::string start_after,
+                                                         size_t limit) override {
+    KeyRange range = make_prefix_range(make_catalog_key(prefix));
+    range.start = std::max(range.start, make_catalog_key(start_after) + '\0');
+    std::vector<CatalogEntry> entries;
+    // Expired entries take up rows, so each further request is larger.
+    for (size_t row_count = std::min(limit, kScanRowCount);
+         entries.size() < limit && !range.start.empty() && range.start < range.end;
+         row_count = std::min(2 * row_count, kScanRowCount)) {
+      RowSet rows = co_await quorum_.read_range(range, kAllShards, row_count);
+      range.start = rows.next_key;
+      CO_ASSIGN_OR_RETURN(auto page, co_await confirm_entries(std::move(rows)));
+      std::ranges::move(page, std::back_inserter(entries));
+    }
+    entries.resize(std::min(entries.size(), limit));
+    co_return entries;
+  }
+
+ private:
+  Task<StatusOr<std::vector<LegId>>> find_legs(std::string call_id) {
+    const uint64_t hash = hash_call_id(call_id, context_.hash_key);
+    const KeyRange range = {make_leg_key({hash, 0}),
+                            make_leg_key({hash, ~uint64_t{0}}) + std::string(kLegKeySize, '\xff')};
+    const RowSet rows = co_await quorum_.read_range(range, get_leg_shard({hash}), kMaxTagCount);
+    CO_RETURN_IF_ERROR(rows.failures.error);
+    std::vector<LegId> legs;
+    for (const auto& [key, row] : rows.rows) legs.push_back(parse_leg_key(key));
+    co_return legs;
+  }
+
+  // Returns the calls that have one of `legs`, at `time` if it is given.
+  Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs,
+                                                        std::optional<Timestamp> time) {
+    CO_ASSIGN_OR_RETURN(std::vector<EvaluatedCall> calls, co_await reader_.read_calls(legs));
+    std::erase_if(calls, [&](const EvaluatedCall& call) {
+      return std::ranges::none_of(call.legs, [&](const LegScope& leg) {
+        return std::ranges::count(legs, leg.id) && (!time || leg.scope.contains(*time));
+      });
+    });
+    for (const EvaluatedCall& call : calls) CO_RETURN_IF_ERROR(call.status);
+    co_return calls;
+  }
+
+  Task<Status> write_records(std::vector<pb::Record> records) {
+    std::vector<pb::Row> rows;
+    for (pb::Record& record : records) rows.push_back(make_record_row(std::move(record)));
+    co_return (co_await quorum_.write_rows(std::move(rows))).error;
+  }
+
+  // Returns the entries of `rows` once they are on a quorum, so that no later read returns an older one.
+  Task<StatusOr<std::vector<CatalogEntry>>> confirm_entries(RowSet rows) {
+    CO_RETURN_IF_ERROR(rows.failures.error);
+    CO_RETURN_IF_ERROR((co_await quorum_.write_rows(rows.get_unreplicated_rows())).error);
+    std::vector<CatalogEntry> entries;
+    for (const auto& [key, row] : rows.rows) {
+      if (auto entry = parse_catalog_entry(key, row, context_.clock.get_time()))
+        entries.push_back(*std::move(entry));
+    }
+    co_return entries;
+  }
+
+  NodeContext& context_;
+  QuorumClient quorum_;
+  ManifestReader reader_;
+};
+
+}  // namespace
+
+std::unique_ptr<IndexClient> make_index_client(NodeContext& context) {
+  return std::make_unique<QuorumIndexClient>(context);
+}
+
+}  // namespace callcap

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "base/time.h"
+#include "runtime/disk.h"
+
+namespace callcap {
+
+// The write-ahead log of a replica: files of checksummed batches. A file's id is its creation time. Methods
+// block. One thread appends at a time, and another may remove files meanwhile.
+class Journal {
+ public:
+  using BatchHandler = std::function<void(std::string_view batch, Timestamp file_id)>;
+
+  explicit Journal(Disk& disk) : disk_(disk) {}
+
+  // Passes on every intact batch. Returns the id of the first file that is torn or corrupt, or kMaxTimestamp.
+  StatusOr<Timestamp> replay_files(const BatchHandler& handler);
+  // Returns the id of the file in which `batches` are durable.
+  StatusOr<Timestamp> append_batches(const std::vector<std::string>& batches, Timestamp now);
+  // Later batches go to this file or a newer one.
+  Timestamp get_active_file_id() const { return file_id_; }
+  Status remove_files_before(Timestamp file_id);
+
+ private:
+  Disk& disk_;
+  std::shared_ptr<File> file_;
+  std::atomic<Timestamp> file_id_ = 0;
+  uint64_t file_size_ = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,87 @@
+#include "index/manifest_reader.h"
+
+#include <fmt/format.h>
+
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kMaxLinkDepth = 256;
+constexpr size_t kMaxLinkedLegCount = 20'000;
+// A round is repeated only if a node joined one of the calls during it.
+constexpr int kMaxRoundCount = 8;
+
+}  // namespace
+
+Task<StatusOr<CoverageSnapshot>> ManifestReader::read_coverage(std::set<std::string> keys, ShardMask shards) {
+  const Timestamp time = context_.clock.get_time();
+  const RowSet rows = co_await quorum_.read_keys({keys.begin(), keys.end()}, shards);
+  if (rows.failures.shards == shards) co_return rows.failures.error;
+  co_return CoverageSnapshot{.time = time,
+                             .keys = std::move(keys),
+                             .shards = shards & ~rows.failures.shards,
+                             .settled_shards = rows.settled_shards,
+                             .table = make_coverage_table(rows, *context_.membership.get_view()),
+                             .unreplicated_rows = rows.get_unreplicated_rows()};
+}
+
+Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys) {
+  RowSet legs;
+  for (size_t depth = 0; !keys.empty() && depth < kMaxLinkDepth && legs.rows.size() < kMaxLinkedLegCount;
+       ++depth) {
+    RowSet level = co_await quorum_.read_keys(keys);
+    legs.failures.add_failures(level.failures);
+    std::set<std::string> linked_keys;
+    for (const std::string& key : keys) {
+      for (const pb::Record& record : select_records(level.rows[key].values, {pb::Record::kLink})) {
+        if (record.link().relation() != pb::LinkRecord::RELATED)
+          linked_keys.insert(make_leg_key(from_proto(record.link().other())));
+      }
+    }
+    legs.rows.merge(level.rows);
+    keys.assign(linked_keys.begin(), linked_keys.end());
+    std::erase_if(keys, [&](const std::string& key) { return legs.rows.contains(key); });
+  }
+  co_return legs;
+}
+
+Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vector<LegId> legs) {
+  const CoverageSnapshot no_coverage{.time = context_.clock.get_time()};
+  co_return co_await read_calls(std::move(legs), no_coverage);
+}
+
+Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(
+    std::vector<LegId> legs, const CoverageSnapshot& known_coverage) {
+  std::set<std::string> keys;
+  for (const LegId& leg : legs) keys.insert(make_leg_key(leg));
+  std::optional<CoverageSnapshot> new_coverage;
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    const CoverageSnapshot& coverage = new_coverage ? *new_coverage : known_coverage;
+    const RowSet rows = co_await read_linked_legs({keys.begin(), keys.end()});
+    CallEvaluation evaluation = co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
+      return evaluate_calls(rows, coverage, context_.retention);
+    });
+    if (!evaluation.needs_coverage) {
+      co_await write_results(evaluation.calls, coverage);
+      co_return std::move(evaluation.calls);
+    }
+    for (const auto& [key, row] : rows.rows) keys.insert(key);
+    CO_ASSIGN_OR_RETURN(new_coverage, co_await read_coverage(std::move(evaluation.coverage_keys),
+                                                             evaluation.coverage_shards));
+  }
+  co_return absl::UnavailableError(
+      fmt::format("the call's nodes or index replicas changed in each of {} reads", kMaxRoundCount));
+}
+
+Task<> ManifestReader::write_results(std::vector<EvaluatedCall>& calls, const CoverageSnapshot& coverage) {
+  if (std::ranges::none_of(calls, &EvaluatedCall::is_final)) co_return;
+  std::vector<pb::Row> rows = coverage.unreplicated_rows;
+  for (EvaluatedCall& call : calls) std::ranges::move(call.required_writes, std::back_inserter(rows));
+  const ShardFailures failures = co_await quorum_.write_rows(std::move(rows), coverage.shards);
+  for (EvaluatedCall& call : calls) {
+    if (call.is_final()) call.status = failures.check_shards(call.shards);
+  }
+}
+
+}  // namespace callcap

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "index/call_evaluation.h"
+
+namespace callcap {
+
+// Reads whole calls with quorums, and seals those that are ready. Lookups and the sealer share it, so a
+// lookup never waits for a sealer. Used on the event loop only.
+class ManifestReader {
+ public:
+  ManifestReader(NodeContext& context, QuorumClient& quorum) : context_(context), quorum_(quorum) {}
+
+  // Fails if none of `shards` has a quorum.
+  Task<StatusOr<CoverageSnapshot>> read_coverage(std::set<std::string> keys, ShardMask shards);
+
+  // Returns the calls that have one of `legs`, and calls that share a reused LegId with those. Reads coverage
+  // only if `known_coverage` is not sufficient.
+  Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs,
+                                                        const CoverageSnapshot& known_coverage);
+  Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs);
+
+ private:
+  Task<RowSet> read_linked_legs(std::vector<std::string> keys);
+  Task<> write_results(std::vector<EvaluatedCall>& calls, const CoverageSnapshot& coverage);
+
+  NodeContext& context_;
+  QuorumClient& quorum_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,108 @@
+#include "index/peer_repair.h"
+
+#include "index/rpc_methods.h"
+
+namespace callcap {
+namespace {
+
+constexpr Duration kRepairRpcTimeout = 10 * kSecond;
+constexpr size_t kCopiedRowCount = 512;
+
+pb::RepairCursor& find_or_add_cursor(pb::RepairProgress& progress, std::string peer) {
+  for (pb::RepairCursor& cursor : *progress.mutable_cursors()) {
+    if (cursor.peer() == peer) return cursor;
+  }
+  pb::RepairCursor& cursor = *progress.add_cursors();
+  cursor.set_peer(std::move(peer));
+  return cursor;
+}
+
+}  // namespace
+
+PeerRepair::PeerRepair(NodeContext& context, Replica& replica, std::string peer)
+    : context_(context),
+      replica_(replica),
+      cursor_(find_or_add_cursor(replica.get_progress(), std::move(peer))),
+      last_round_time_(context.loop.get_monotonic_time()) {}
+
+// A row moves from the peer's write buffer to its table and change log, so this order misses none.
+Task<Status> PeerRepair::run_round() {
+  const Timestamp start_time = context_.loop.get_monotonic_time();
+  const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
+  const ShardMask shards = layout->get_shards(context_.name) & layout->get_shards(cursor_.peer());
+  epoch_ = layout->map.epoch();
+  cursor_.set_shards(cursor_.shards() & shards);
+  synchronized_shards_ = get_synchronized_shards();
+  authoritative_shards_ = get_authoritative_shards();
+
+  CO_RETURN_IF_ERROR(co_await compare_tables(shards & ~cursor_.shards()));
+  const ShardMask pending_shards = shards & ~replica_.get_current_shards() & ~authoritative_shards_;
+  CO_ASSIGN_OR_RETURN(const auto buffered,
+                      co_await repair_source(pb::ListDigestsRequest::WRITE_BUFFER, pending_shards));
+  const Status status = (co_await repair_source(pb::ListDigestsRequest::CHANGE_LOG, shards)).status();
+  if (absl::IsOutOfRange(status)) cursor_.set_shards(0);
+  CO_RETURN_IF_ERROR(status);
+
+  synchronized_shards_ |= pending_shards;
+  authoritative_shards_ |= pending_shards & buffered.state().current_shards();
+  last_round_time_ = start_time;
+  co_return absl::OkStatus();
+}
+
+Task<Status> PeerRepair::compare_tables(ShardMask shards) {
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    if (!(shards & get_shard_bit(shard))) continue;
+    CO_ASSIGN_OR_RETURN(const auto first,
+                        co_await repair_source(pb::ListDigestsRequest::TABLE, get_shard_bit(shard)));
+    if (cursor_.shards() == 0 || first.log_position() < cursor_.log_position())
+      cursor_.set_log_position(first.log_position());
+    cursor_.set_shards(cursor_.shards() | get_shard_bit(shard));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::repair_source(pb::ListDigestsRequest::Source source,
+                                                                  ShardMask shards) {
+  pb::ListDigestsRequest request;
+  request.set_source(source);
+  request.set_shards(shards);
+  pb::ListDigestsResponse first;
+  for (bool has_more = shards != 0; has_more;) {
+    request.set_log_position(cursor_.log_position());
+    CO_ASSIGN_OR_RETURN(auto listing, co_await context_.peers.call_rpc(cursor_.peer(), kListDigests, request,
+                                                                       kRepairRpcTimeout));
+    // Once the peer has this epoch, it acknowledges no write to a client that is unaware of this replica.
+    if (listing.state().epoch() != epoch_)
+      co_return absl::AbortedError("the peer has another shard map epoch");
+    CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys,
+                        co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&] {
+                          return replica_.get_store().find_differing_keys(listing);
+                        }));
+    for (size_t offset = 0; offset < keys.size(); offset += kCopiedRowCount) {
+      CO_RETURN_IF_ERROR(co_await copy_rows(
+          std::span(keys).subspan(offset, std::min(kCopiedRowCount, keys.size() - offset))));
+    }
+    if (source == pb::ListDigestsRequest::CHANGE_LOG) cursor_.set_log_position(listing.log_position());
+    request.set_start_key(listing.next_key());
+    has_more = listing.has_more();
+    if (!first.has_state()) first = std::move(listing);
+  }
+  co_return first;
+}
+
+Task<Status> PeerRepair::copy_rows(std::span<const std::string> keys) {
+  pb::ReadRowsRequest request;
+  request.set_epoch(epoch_);
+  request.mutable_selection()->mutable_keys()->Assign(keys.begin(), keys.end());
+  CO_ASSIGN_OR_RETURN(const auto response, co_await context_.peers.call_rpc(cursor_.peer(), kReadRows,
+                                                                            request, kRepairRpcTimeout));
+  CO_ASSIGN_OR_RETURN(const pb::RowBatch missing,
+                      co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&] {
+                        return replica_.get_store().find_missing_values(response);
+                      }));
+  if (missing.rows().empty()) co_return absl::OkStatus();
+  repaired_row_count_ += missing.rows_size();
+  co_return co_await replica_.write_batches({missing.SerializeAsString()});
+}
+
+}  // namespace callcap

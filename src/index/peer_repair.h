@@ -1,0 +1,43 @@
+#pragma once
+
+#include "index/replica.h"
+
+namespace callcap {
+
+// Copies what one peer has and the local replica lacks, for the shards that they share. Used on the event
+// loop only.
+class PeerRepair {
+ public:
+  PeerRepair(NodeContext& context, Replica& replica, std::string peer);
+
+  // Reads the peer's change log from the saved cursor. A shard without a cursor is first compared in full,
+  // and the first round after a start also compares the peer's write buffer.
+  Task<Status> run_round();
+
+  // The shards for which the replica has everything that the peer had at some time after this process
+  // started.
+  ShardMask get_synchronized_shards() const { return synchronized_shards_ & cursor_.shards(); }
+  // Those of them for which the peer had itself caught up.
+  ShardMask get_authoritative_shards() const { return authoritative_shards_ & get_synchronized_shards(); }
+  // The monotonic time at which the last successful round started.
+  Timestamp get_last_round_time() const { return last_round_time_; }
+  uint64_t get_repaired_row_count() const { return repaired_row_count_; }
+
+ private:
+  Task<Status> compare_tables(ShardMask shards);
+  // Returns the peer's first response.
+  Task<StatusOr<pb::ListDigestsResponse>> repair_source(pb::ListDigestsRequest::Source source,
+                                                        ShardMask shards);
+  Task<Status> copy_rows(std::span<const std::string> keys);
+
+  NodeContext& context_;
+  Replica& replica_;
+  pb::RepairCursor& cursor_;
+  uint64_t epoch_ = 0;  // Of the running round.
+  ShardMask synchronized_shards_ = 0;
+  ShardMask authoritative_shards_ = 0;
+  Timestamp last_round_time_;
+  uint64_t repaired_row_count_ = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,118 @@
+#include "index/publisher.h"
+
+#include <set>
+
+#include "index/publish_queue.h"
+#include "index/rpc_methods.h"
+#include "runtime/synchronization.h"
+
+namespace callcap {
+namespace {
+
+// Each change of a node's published clock offset starts a new coverage entry.
+constexpr Duration kClockOffsetTolerance = 2 * kMillisecond;
+
+// Grows with the number of index nodes, which bounds the request rate of a publisher.
+Duration get_batch_interval(const ShardLayout& layout) {
+  return std::clamp<Duration>(layout.node_shards.size() * 50 * kMillisecond, 250 * kMillisecond, kSecond);
+}
+
+// Shared with the background tasks, which can outlive the publisher.
+struct PublisherState {
+  explicit PublisherState(NodeContext& node_context)
+      : context(node_context), layouts(node_context.membership), round_started(node_context.loop) {}
+
+  void start_round() {
+    ++round;
+    round_started.notify_all();
+  }
+
+  NodeContext& context;
+  ShardLayoutCache layouts;
+  PublishQueue queue;
+  Condition round_started;
+  uint64_t round = 0;
+  bool is_stopped = false;
+};
+
+// Returns true if there is more to send at once. Updates `current_shards` from the response.
+Task<bool> send_batches(PublisherState& state, const std::string& node, ShardMask& current_shards) {
+  const std::shared_ptr<const ShardLayout> layout = state.layouts.get_layout();
+  const PublishQueue::Delivery delivery =
+      state.queue.select_batches(node, layout->get_shards(node), current_shards);
+  if (delivery.batches.empty() && !delivery.needs_state) co_return false;
+  pb::WriteRowsRequest request;
+  request.set_epoch(layout->map.epoch());
+  for (const auto& batch : delivery.batches) request.add_batches(batch->bytes);
+  const auto response = co_await state.context.peers.call_rpc(node, kWriteRows, request, kIndexRpcTimeout);
+  if (!response.ok()) co_return false;
+
+  state.layouts.update_layout(response->state().shard_map());
+  current_shards = response->state().current_shards();
+  const Timestamp now = state.context.loop.get_monotonic_time();
+  state.queue.confirm_delivery(delivery, node, current_shards, *state.layouts.get_layout(), now);
+  if (state.queue.release_coverage(now)) state.start_round();
+  co_return delivery.has_more;
+}
+
+Task<> run_cursor(std::shared_ptr<PublisherState> state, std::string node) {
+  ShardMask current_shards = 0;
+  while (!state->is_stopped) {
+    const uint64_t round = state->round;
+    if (co_await send_batches(*state, node, current_shards)) continue;
+    co_await state->round_started.wait_until([&] { return state->round != round; });
+  }
+}
+
+Task<> run_batch_timer(std::shared_ptr<PublisherState> state) {
+  EventLoop& loop = state->context.loop;
+  std::set<std::string> cursor_nodes;
+  while (!state->is_stopped) {
+    co_await sleep_for(loop, get_batch_interval(*state->layouts.get_layout()));
+    state->queue.close_batches(loop.get_monotonic_time());
+    state->queue.release_coverage(loop.get_monotonic_time());
+    const std::shared_ptr<const ShardLayout> layout = state->layouts.get_layout();
+    for (const auto& [node, shards] : layout->node_shards) {
+      if (cursor_nodes.insert(node).second) loop.spawn_task(run_cursor(state, node));
+    }
+    state->start_round();
+  }
+}
+
+class QuorumPublisher : public Publisher {
+ public:
+  explicit QuorumPublisher(NodeContext& context) : state_(std::make_shared<PublisherState>(context)) {
+    context.loop.spawn_task(run_batch_timer(state_));
+  }
+  ~QuorumPublisher() override { state_->is_stopped = true; }
+
+  uint64_t publish_record(pb::Record record) override {
+    if (record.leg_state().is_transit()) sip_role_ = pb::Coverage::TRANSIT;
+    if (record.leg_state().answered_at() != 0) sip_role_ = std::max(sip_role_, pb::Coverage::ENDPOINT);
+    return state_->queue.add_record(std::move(record));
+  }
+
+  uint64_t publish_coverage(pb::Coverage coverage) override {
+    if (!clock_offset_ || std::abs(coverage.clock_offset() - *clock_offset_) > kClockOffsetTolerance)
+      clock_offset_ = coverage.clock_offset();
+    coverage.set_clock_offset(*clock_offset_);
+    coverage.set_sip_role(sip_role_);
+    return state_->queue.add_coverage(std::move(coverage), state_->context.loop.get_monotonic_time());
+  }
+
+  uint64_t get_acknowledged_sequence() const override { return state_->queue.get_acknowledged_sequence(); }
+  size_t get_backlog_size() const override { return state_->queue.get_backlog_size(); }
+
+ private:
+  std::shared_ptr<PublisherState> state_;
+  pb::Coverage::SipRole sip_role_ = pb::Coverage::UNKNOWN;
+  std::optional<Duration> clock_offset_;
+};
+
+}  // namespace
+
+std::unique_ptr<Publisher> make_publisher(NodeContext& context) {
+  return std::make_unique<QuorumPublisher>(context);
+}
+
+}  // namespace callcap

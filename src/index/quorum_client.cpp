@@ -1,0 +1,204 @@
+#include "index/quorum_client.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "index/rpc_methods.h"
+#include "runtime/synchronization.h"
+
+namespace callcap {
+namespace {
+
+// How long a read waits for a settled quorum once it has a quorum.
+constexpr Duration kSettledQuorumTimeout = 20 * kMillisecond;
+
+template <typename Response>
+Task<std::pair<std::string, StatusOr<Response>>> label_response(std::string node,
+                                                                Task<StatusOr<Response>> response) {
+  co_return std::pair(std::move(node), co_await response);
+}
+
+ShardMask get_target_shards(std::string_view key, ShardMask coverage_shards) {
+  return get_table(key) == Table::kCoverage ? coverage_shards : get_row_shards(key);
+}
+
+Status make_quorum_error(const ShardLayout& layout, ShardMask failed_shards,
+                         const std::map<std::string, std::string>& problems) {
+  if (failed_shards == 0) return absl::OkStatus();
+  if (layout.map.epoch() == 0)
+    return absl::UnavailableError("the index has no shard map yet, which needs 3 running index nodes");
+  std::vector<std::string> messages;
+  for (const auto& [node, message] : problems) {
+    if (layout.get_shards(node) & failed_shards) messages.push_back(message);
+  }
+  return absl::UnavailableError(fmt::format("no quorum of index replicas ({})", fmt::join(messages, "; ")));
+}
+
+// `copies` are the canonical values of each answering replica.
+MergedRow merge_copies(const std::string& key, const std::vector<std::string_view>& copies) {
+  if (std::ranges::count(copies, copies.front()) == std::ssize(copies))
+    return {.values = std::string(copies.front())};
+  MergedRow row{.values = merge_values(key, fmt::to_string(fmt::join(copies, "")))};
+  std::string common = row.values;
+  for (const std::string_view copy : copies) common = subtract_values(common, subtract_values(common, copy));
+  row.unreplicated_values = subtract_values(row.values, common);
+  return row;
+}
+
+void keep_first_bound(std::string& bound, const std::string& other) {
+  if (!other.empty() && (bound.empty() || other < bound)) bound = other;
+}
+
+}  // namespace
+
+std::vector<pb::Row> RowSet::get_unreplicated_rows() const {
+  std::vector<pb::Row> result;
+  for (const auto& [key, row] : rows) {
+    if (!row.unreplicated_values.empty()) result.push_back(make_row(key, row.unreplicated_values));
+  }
+  return result;
+}
+
+template <typename Response>
+struct QuorumClient::Answers {
+  std::vector<std::pair<ShardMask, Response>> responses;  // With the shards for which each counts.
+  ShardFailures failures;
+  ShardMask settled_shards = 0;
+};
+
+template <typename Request, typename Response, typename MakeRequest>
+Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Request, Response> method,
+                                                                   ShardMask shards,
+                                                                   MakeRequest make_request) {
+  const std::shared_ptr<const ShardLayout> layout = layouts_.get_layout();
+  TaskGroup<std::pair<std::string, StatusOr<Response>>> group(context_.loop);
+  std::map<std::string, std::string> problems;
+  for (const auto& [node, node_shards] : layout->node_shards) {
+    if (!(node_shards & shards)) continue;
+    Request request = make_request(node_shards & shards);
+    request.set_epoch(layout->map.epoch());
+    group.add_task(label_response(node, context_.peers.call_rpc(node, method, request, kIndexRpcTimeout)));
+    problems[node] = node + ": no answer";
+  }
+
+  Answers<Response> answers;
+  QuorumCounter answered(*layout);
+  QuorumCounter settled(*layout);
+  const QuorumCounter& awaited = std::is_same_v<Request, pb::ReadRowsRequest> ? settled : answered;
+  const ShardMask available_shards = shards & get_available_shards(*layout);
+  Timestamp deadline = context_.loop.get_monotonic_time() + 2 * kIndexRpcTimeout;
+  while (shards & ~awaited.get_quorum_shards()) {
+    const Timestamp now = context_.loop.get_monotonic_time();
+    if (!(available_shards & ~answered.get_quorum_shards()))
+      deadline = std::min(deadline, now + suspected_node_timeout_);
+    if (!(shards & ~answered.get_quorum_shards())) deadline = std::min(deadline, now + kSettledQuorumTimeout);
+    auto next = co_await group.take_next(deadline - now);
+    if (!next) break;
+    auto& [node, response] = *next;
+    problems[node] = response.ok() ? node + ": catching up" : get_message(response.status());
+    if (!response.ok()) continue;
+    if (response->state().epoch() > layout->map.epoch()) {
+      layouts_.update_layout(response->state().shard_map());
+      co_return co_await query_replicas(method, shards, std::move(make_request));
+    }
+    const ShardMask requested = layout->get_shards(node) & shards;
+    const ShardMask counted = requested & response->state().current_shards();
+    if (counted == requested) problems.erase(node);
+    answered.add_replica(counted);
+    if (response->state().is_settled()) settled.add_replica(counted);
+    answers.responses.emplace_back(counted, *std::move(response));
+  }
+  const ShardMask failed_shards = shards & ~answered.get_quorum_shards();
+  answers.failures = {failed_shards, make_quorum_error(*layout, failed_shards, problems)};
+  answers.settled_shards = settled.get_quorum_shards();
+  co_return answers;
+}
+
+RowSet QuorumClient::merge_answers(Answers<pb::ReadRowsResponse> answers) {
+  RowSet result{.failures = answers.failures, .settled_shards = answers.settled_shards};
+  std::map<std::string, std::vector<const pb::Row*>> copies_by_key;
+  for (const auto& [shards, response] : answers.responses) {
+    if (shards != 0) keep_first_bound(result.next_key, response.next_key());
+    for (const pb::Row& row : response.rows()) {
+      if (get_row_shards(row.key()) & shards) copies_by_key[row.key()].push_back(&row);
+    }
+  }
+  for (const auto& [key, rows] : copies_by_key) {
+    if (!result.next_key.empty() && key >= result.next_key) break;
+    const ShardMask row_shards = get_row_shards(key);
+    std::vector<std::string_view> copies(std::ranges::count_if(
+        answers.responses, [&](const auto& answer) { return answer.first & row_shards; }));
+    std::ranges::transform(rows, copies.begin(), &pb::Row::values);
+    MergedRow& merged = result.rows[key] = merge_copies(key, copies);
+    merged.is_oversized = std::ranges::any_of(rows, &pb::Row::is_oversized);
+  }
+  return result;
+}
+
+Task<RowSet> QuorumClient::read_keys(std::vector<std::string> keys, ShardMask coverage_shards) {
+  ShardMask shards = 0;
+  for (const std::string& key : keys) shards |= get_target_shards(key, coverage_shards);
+  co_return merge_answers(co_await query_replicas(kReadRows, shards, [&](ShardMask node_shards) {
+    pb::ReadRowsRequest request;
+    for (const std::string& key : keys) {
+      if (get_row_shards(key) & node_shards) request.mutable_selection()->add_keys(key);
+    }
+    return request;
+  }));
+}
+
+Task<RowSet> QuorumClient::read_range(KeyRange range, ShardMask shards, size_t row_limit) {
+  pb::ReadRowsRequest request;
+  request.mutable_selection()->set_range_start(range.start);
+  request.mutable_selection()->set_range_end(range.end);
+  request.mutable_selection()->set_row_limit(row_limit);
+  co_return merge_answers(co_await query_replicas(kReadRows, shards, [&](ShardMask) { return request; }));
+}
+
+Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards) {
+  ShardMask shards = 0;
+  for (const pb::Row& row : rows) shards |= get_target_shards(row.key(), coverage_shards);
+  const auto answers = co_await query_replicas(kWriteRows, shards, [&](ShardMask node_shards) {
+    pb::RowBatch batch;
+    for (const pb::Row& row : rows) {
+      if (get_row_shards(row.key()) & node_shards) *batch.add_rows() = row;
+    }
+    pb::WriteRowsRequest request;
+    request.add_batches(batch.SerializeAsString());
+    return request;
+  });
+  co_return answers.failures;
+}
+
+Task<StatusOr<pb::SearchResponse>> QuorumClient::search_calls(pb::SearchRequest request) {
+  const auto answers = co_await query_replicas(kSearchCalls, kAllShards, [&](ShardMask node_shards) {
+    request.set_shards(node_shards);
+    return request;
+  });
+  CO_RETURN_IF_ERROR(answers.failures.error);
+  pb::SearchResponse merged;
+  std::set<std::string> positions;
+  for (const auto& [shards, response] : answers.responses) {
+    keep_first_bound(*merged.mutable_next_position(), response.next_position());
+    positions.insert(response.positions().begin(), response.positions().end());
+  }
+  merged.mutable_positions()->Assign(positions.begin(), merged.next_position().empty()
+                                                            ? positions.end()
+                                                            : positions.lower_bound(merged.next_position()));
+  co_return merged;
+}
+
+ShardMask QuorumClient::choose_available_shard() {
+  return get_shard_bit(std::countr_zero(get_available_shards(*layouts_.get_layout())) % kShardCount);
+}
+
+ShardMask QuorumClient::get_available_shards(const ShardLayout& layout) const {
+  QuorumCounter available(layout);
+  for (const auto& [node, shards] : layout.node_shards) {
+    if (!context_.peers.is_suspected(node)) available.add_replica(shards);
+  }
+  return available.get_quorum_shards();
+}
+
+}  // namespace callcap

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "cluster/node_context.h"
+#include "index/row.h"
+#include "index/shard_layout.h"
+
+namespace callcap {
+
+// The shards for which an operation got no quorum.
+struct ShardFailures {
+  ShardMask shards = 0;
+  Status error;  // Unavailable, with the nodes that did not count. OK if `shards` is 0.
+
+  Status check_shards(ShardMask required) const { return (shards & required) ? error : absl::OkStatus(); }
+  void add_failures(const ShardFailures& other) {
+    shards |= other.shards;
+    error.Update(other.error);
+  }
+};
+
+struct MergedRow {
+  std::string values;
+  // Those of `values` that an answering replica lacks. Write them back before an answer relies on them.
+  std::string unreplicated_values;
+  bool is_oversized = false;
+};
+
+struct RowSet {
+  std::map<std::string, MergedRow> rows;
+  std::string next_key;  // If not empty, the range was read only up to this key.
+  ShardFailures failures;
+  ShardMask settled_shards = 0;  // A quorum of these shards' replicas has ReplicaState.is_settled.
+
+  std::vector<pb::Row> get_unreplicated_rows() const;
+};
+
+// Reads and writes rows on a majority of their replicas. It asks all replicas and returns with the first
+// majority. Used on the event loop only.
+class QuorumClient {
+ public:
+  // Once only suspected nodes can complete a quorum, an operation waits at most `suspected_node_timeout`.
+  QuorumClient(NodeContext& context, Duration suspected_node_timeout)
+      : context_(context), suspected_node_timeout_(suspected_node_timeout), layouts_(context.membership) {}
+
+  // Coverage rows are read from and written to the replicas of `coverage_shards`.
+  Task<RowSet> read_keys(std::vector<std::string> keys, ShardMask coverage_shards = 0);
+  Task<ShardFailures> write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards = 0);
+  Task<RowSet> read_range(KeyRange range, ShardMask shards, size_t row_limit);
+  // Merges the responses for all shards.
+  Task<StatusOr<pb::SearchResponse>> search_calls(pb::SearchRequest request);
+
+  // Returns one shard, if possible one with a quorum of unsuspected replicas.
+  ShardMask choose_available_shard();
+
+ private:
+  template <typename Response>
+  struct Answers;
+
+  // `make_request` takes the shards that a node has among `shards`.
+  template <typename Request, typename Response, typename MakeRequest>
+  Task<Answers<Response>> query_replicas(RpcMethod<Request, Response> method, ShardMask shards,
+                                         MakeRequest make_request);
+  ShardMask get_available_shards(const ShardLayout& layout) const;
+  static RowSet merge_answers(Answers<pb::ReadRowsResponse> answers);
+
+  NodeContext& context_;
+  Duration suspected_node_timeout_;
+  ShardLayoutCache layouts_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,218 @@
+#include "index/replica.h"
+
+#include <fmt/format.h>
+
+#include "index/rpc_methods.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kMaxQueuedSize = size_t{256} << 20;
+constexpr Duration kMaintenanceInterval = kSecond;
+constexpr Duration kTickInterval = 500 * kMillisecond;
+// A longer interval between ticks means that the process was paused.
+constexpr Duration kMaxTickInterval = 4 * kSecond;
+// Publishers retry within this time once the replica takes writes again.
+constexpr Duration kSettlingDuration = kIndexRpcTimeout + 2 * kSecond;
+
+}  // namespace
+
+Replica::Replica(NodeContext& context, KeyValueStore& store)
+    : context_(context),
+      store_(store),
+      rows_(context.disk, store, context.retention),
+      layouts_(context.membership),
+      next_commit_(context.loop),
+      work_queued_(context.loop) {}
+
+Task<> Replica::open_replica() {
+  while (true) {
+    StatusOr<pb::RepairProgress> progress = co_await run_in_worker(
+        context_.loop, WorkerPool::kIndex, [this] { return rows_.open_store(context_.clock.get_time()); });
+    maintenance_status_ = progress.status();
+    if (progress.ok()) {
+      progress_ = *std::move(progress);
+      break;
+    }
+    co_await sleep_for(context_.loop, kMaintenanceInterval);
+  }
+  register_handlers();
+  context_.loop.spawn_task(commit_batches());
+  context_.loop.spawn_task(detect_pauses());
+  context_.loop.spawn_task(maintain_store());
+  context_.loop.spawn_task(purge_erased_ranges());
+}
+
+// The state is taken first, because an answer counts only if it was read after the replica had caught up.
+template <typename Function>
+Task<std::invoke_result_t<Function>> Replica::answer_query(uint64_t request_epoch, WorkerPool pool,
+                                                           Function function) {
+  pb::ReplicaState state = make_state(request_epoch);
+  auto response = co_await run_in_worker(context_.loop, pool, std::move(function));
+  if (absl::IsDataLoss(response.status())) read_status_ = response.status();
+  state.set_current_shards(state.current_shards() & current_shards_);
+  if (response.ok()) *response->mutable_state() = std::move(state);
+  co_return response;
+}
+
+void Replica::register_handlers() {
+  Network& network = context_.network;
+  register_rpc(network, kWriteRows,
+               [this](pb::WriteRowsRequest request) -> Task<StatusOr<pb::WriteRowsResponse>> {
+                 auto& batches = *request.mutable_batches();
+                 CO_RETURN_IF_ERROR(co_await write_batches(
+                     {std::make_move_iterator(batches.begin()), std::make_move_iterator(batches.end())}));
+                 // The state is taken last, so that a write that a new replica's copy may have missed reveals
+                 // the new epoch.
+                 pb::WriteRowsResponse response;
+                 *response.mutable_state() = make_state(request.epoch());
+                 co_return response;
+               });
+  register_rpc(network, kReadRows, [this](pb::ReadRowsRequest request) {
+    return answer_query(request.epoch(), WorkerPool::kQuery,
+                        [this, request] { return rows_.read_rows(request.selection()); });
+  });
+  register_rpc(network, kSearchCalls, [this](pb::SearchRequest request) {
+    return answer_query(request.epoch(), WorkerPool::kQuery,
+                        [this, request] { return rows_.search_calls(request, context_.clock.get_time()); });
+  });
+  register_rpc(network, kListDigests, [this](pb::ListDigestsRequest request) {
+    return answer_query(get_layout()->map.epoch(), WorkerPool::kDisk,
+                        [this, request] { return rows_.list_digests(request, context_.clock.get_time()); });
+  });
+  register_rpc(network, kExchangeState,
+               [this](pb::ExchangeStateRequest request) -> Task<StatusOr<pb::ReplicaState>> {
+                 update_layout(request.shard_map());
+                 co_return make_state(request.shard_map().epoch());
+               });
+}
+
+std::shared_ptr<const ShardLayout> Replica::get_layout() {
+  std::shared_ptr<const ShardLayout> layout = layouts_.get_layout();
+  if (layout->map.epoch() == 0) return layout;
+  assigned_shards_ = layout->get_shards(context_.name);
+  current_shards_ &= assigned_shards_;
+  progress_.set_initialized_shards(progress_.initialized_shards() & assigned_shards_);
+  progress_.set_stored_shards(progress_.stored_shards() | assigned_shards_);
+  for (pb::RepairCursor& cursor : *progress_.mutable_cursors())
+    cursor.set_shards(cursor.shards() & assigned_shards_);
+  return layout;
+}
+
+void Replica::add_current_shards(ShardMask shards) {
+  if (current_shards_ == 0) last_interruption_time_ = context_.loop.get_monotonic_time();
+  current_shards_ |= shards & assigned_shards_;
+  progress_.set_initialized_shards(progress_.initialized_shards() | current_shards_);
+}
+
+pb::ReplicaState Replica::make_state(uint64_t request_epoch) {
+  const std::shared_ptr<const ShardLayout> layout = get_layout();
+  const Timestamp now = context_.loop.get_monotonic_time();
+  pb::ReplicaState state;
+  state.set_epoch(layout->map.epoch());
+  if (request_epoch < state.epoch()) *state.mutable_shard_map() = layout->map;
+  state.set_current_shards(current_shards_);
+  state.set_is_settled(now <= last_tick_time_ + kMaxTickInterval &&
+                       now >= last_interruption_time_ + kSettlingDuration);
+  return state;
+}
+
+Task<Status> Replica::write_batches(std::vector<std::string> batches) {
+  if (batches.empty()) co_return absl::OkStatus();
+  if (queued_size_ > kMaxQueuedSize) {
+    co_return absl::ResourceExhaustedError(
+        fmt::format("the index write queue exceeds {} bytes", kMaxQueuedSize));
+  }
+  for (std::string& batch : batches) {
+    queued_size_ += batch.size();
+    queued_batches_.push_back(std::move(batch));
+  }
+  work_queued_.notify_all();
+  const Future<Status> commit = next_commit_;
+  co_await commit.wait_until_ready();
+  co_return commit.get_value();
+}
+
+Task<> Replica::commit_batches() {
+  while (co_await work_queued_.wait_until([this] { return !queued_batches_.empty(); })) {
+    const std::vector<std::string> batches = std::exchange(queued_batches_, {});
+    const Future<Status> commit = std::exchange(next_commit_, Future<Status>(context_.loop));
+    written_byte_count_ += std::exchange(queued_size_, 0);
+    write_status_ = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&] {
+      return rows_.write_batches(batches, context_.clock.get_time());
+    });
+    if (!write_status_.ok()) last_interruption_time_ = context_.loop.get_monotonic_time();
+    commit.set_value(write_status_);
+  }
+}
+
+Task<> Replica::detect_pauses() {
+  while (true) {
+    const Timestamp now = context_.loop.get_monotonic_time();
+    if (now > last_tick_time_ + kMaxTickInterval) last_interruption_time_ = now;
+    last_tick_time_ = now;
+    co_await sleep_for(context_.loop, kTickInterval);
+  }
+}
+
+Task<> Replica::maintain_store() {
+  while (true) {
+    co_await sleep_for(context_.loop, kMaintenanceInterval);
+    maintenance_status_ = co_await run_maintenance_step();
+  }
+}
+
+// Runs until no work is due.
+Task<Status> Replica::run_maintenance_step() {
+  for (bool has_more = true; has_more;) {
+    const pb::RepairProgress progress = progress_;
+    const ShardMask removed_shards = progress.stored_shards() & removable_shards_ & ~assigned_shards_;
+    uint64_t disk_size = 0;
+    CO_ASSIGN_OR_RETURN(
+        has_more, co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&]() -> StatusOr<bool> {
+          disk_size = store_.get_disk_size();
+          RETURN_IF_ERROR(rows_.save_progress(progress));
+          if (removed_shards != 0) RETURN_IF_ERROR(rows_.remove_shards(removed_shards));
+          ASSIGN_OR_RETURN(const bool has_expired, rows_.remove_expired_data(context_.clock.get_time()));
+          ASSIGN_OR_RETURN(const bool has_flushed, rows_.flush_due_rows(context_.clock.get_time()));
+          RETURN_IF_ERROR(rows_.trim_journal());
+          return has_expired || has_flushed;
+        }));
+    disk_size_ = disk_size;
+    progress_.set_stored_shards(progress_.stored_shards() & ~removed_shards);
+    std::ranges::move(rows_.take_erased_ranges(), std::back_inserter(erased_ranges_));
+    if (!erased_ranges_.empty()) work_queued_.notify_all();
+  }
+  co_return absl::OkStatus();
+}
+
+Task<> Replica::purge_erased_ranges() {
+  while (co_await work_queued_.wait_until([this] { return !erased_ranges_.empty(); })) {
+    const KeyRange range = erased_ranges_.front();
+    const Status status =
+        co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&] { return store_.purge_range(range); });
+    if (status.ok()) {
+      erased_ranges_.erase(erased_ranges_.begin());
+    } else {
+      co_await sleep_for(context_.loop, kMaintenanceInterval);
+    }
+  }
+}
+
+void Replica::report_status(pb::NodeStatus& status) const {
+  for (const Status* error : {&write_status_, &read_status_, &maintenance_status_}) {
+    if (error->ok()) continue;
+    status.set_is_ready(false);
+    status.add_problems("index storage failed: " + get_message(*error));
+  }
+  add_metric(status, "index_shards", "Index shards of which this node is a replica.",
+             std::popcount(assigned_shards_));
+  add_metric(status, "index_unsealed_legs", "Legs in this node's shards that are not yet sealed.",
+             rows_.get_unsealed_leg_count());
+  add_metric(status, "index_written_bytes_total", "Bytes written to the index journal.", written_byte_count_);
+  add_metric(status, "index_buffered_bytes", "Index rows held in memory until they are sealed.",
+             rows_.get_buffered_size());
+  add_metric(status, "index_disk_bytes", "Size of the index tables.", disk_size_);
+}
+
+}  // namespace callcap

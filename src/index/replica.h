@@ -1,0 +1,70 @@
+#pragma once
+
+#include "cluster/node_context.h"
+#include "index/row_store.h"
+#include "index/shard_layout.h"
+#include "runtime/synchronization.h"
+
+namespace callcap {
+
+// Serves the RowStore of a node and runs its background work. Used on the event loop only.
+class Replica {
+ public:
+  Replica(NodeContext& context, KeyValueStore& store);
+
+  // Retries until the store is open, and then starts serving.
+  Task<> open_replica();
+  // Returns once `batches`, which are serialized RowBatch messages, are durable. Concurrent calls share a
+  // sync.
+  Task<Status> write_batches(std::vector<std::string> batches);
+
+  std::shared_ptr<const ShardLayout> get_layout();
+  void update_layout(const pb::ShardMap& map) { layouts_.update_layout(map); }
+  ShardMask get_assigned_shards() const { return assigned_shards_; }
+  ShardMask get_current_shards() const { return current_shards_; }
+  void add_current_shards(ShardMask shards);
+  // The data of `shards` is removed if this node is not one of their replicas.
+  void set_removable_shards(ShardMask shards) { removable_shards_ = shards; }
+
+  RowStore& get_store() { return rows_; }
+  // Changes are saved in the background.
+  pb::RepairProgress& get_progress() { return progress_; }
+  void report_status(pb::NodeStatus& status) const;
+
+ private:
+  void register_handlers();
+  pb::ReplicaState make_state(uint64_t request_epoch);
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> answer_query(uint64_t request_epoch, WorkerPool pool,
+                                                    Function function);
+  Task<> commit_batches();
+  Task<> detect_pauses();
+  Task<> maintain_store();
+  Task<Status> run_maintenance_step();
+  Task<> purge_erased_ranges();
+
+  NodeContext& context_;
+  KeyValueStore& store_;
+  RowStore rows_;
+  ShardLayoutCache layouts_;
+  pb::RepairProgress progress_;
+  ShardMask assigned_shards_ = 0;
+  ShardMask current_shards_ = 0;
+  ShardMask removable_shards_ = 0;
+  // Monotonic times.
+  Timestamp last_tick_time_ = 0;
+  Timestamp last_interruption_time_ = 0;
+
+  std::vector<std::string> queued_batches_;
+  size_t queued_size_ = 0;
+  Future<Status> next_commit_;
+  Condition work_queued_;
+  std::vector<KeyRange> erased_ranges_;
+  Status write_status_;
+  Status read_status_;
+  Status maintenance_status_;
+  uint64_t written_byte_count_ = 0;
+  uint64_t disk_size_ = 0;
+};
+
+}  // namespace callcap

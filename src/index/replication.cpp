@@ -1,0 +1,170 @@
+#include "index/replication.h"
+
+#include <spdlog/spdlog.h>
+
+#include "index/rpc_methods.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kReplicaCount = 3;
+constexpr Duration kPollInterval = kSecond;
+constexpr Duration kCatchUpPollInterval = 200 * kMillisecond;
+constexpr Duration kStateTimeout = 2 * kSecond;
+// A replica catches up without a peer that has not answered for this long.
+constexpr Duration kUnreachableTimeout = 3 * kSecond;
+
+}  // namespace
+
+Task<> Replication::follow_peers() {
+  while (true) {
+    const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+    for (const pb::NodeInfo& node : view->get_nodes()) {
+      const std::string& name = node.name();
+      if (name == context_.name || peers_.contains(name)) continue;
+      if (!node.is_index() && replica_.get_layout()->get_shards(name) == 0) continue;
+      Peer& peer = peers_
+                       .emplace(name, Peer{.repair = {context_, replica_, name},
+                                           .last_contact_time = context_.loop.get_monotonic_time()})
+                       .first->second;
+      context_.loop.spawn_task(exchange_states(name, peer));
+      context_.loop.spawn_task(repair_continuously(peer));
+    }
+    co_await update_shard_map();
+    update_shard_states();
+    co_await sleep_for(context_.loop, get_poll_interval());
+  }
+}
+
+Duration Replication::get_poll_interval() const {
+  return replica_.get_current_shards() == 0 ? kCatchUpPollInterval : kPollInterval;
+}
+
+Task<> Replication::exchange_states(std::string name, Peer& peer) {
+  while (true) {
+    pb::ExchangeStateRequest request;
+    *request.mutable_shard_map() = replica_.get_layout()->map;
+    StatusOr<pb::ReplicaState> state =
+        co_await context_.peers.call_rpc(name, kExchangeState, request, kStateTimeout);
+    peer.state.reset();
+    if (state.ok()) {
+      replica_.update_layout(state->shard_map());
+      peer.state = *std::move(state);
+      peer.last_contact_time = context_.loop.get_monotonic_time();
+    }
+    co_await sleep_for(context_.loop, get_poll_interval());
+  }
+}
+
+Task<> Replication::repair_continuously(Peer& peer) {
+  while (true) {
+    if (peer.state && (co_await peer.repair.run_round()).ok()) update_shard_states();
+    co_await sleep_for(context_.loop, get_poll_interval());
+  }
+}
+
+CurrentShards Replication::get_reachable_nodes() {
+  const uint64_t epoch = replica_.get_layout()->map.epoch();
+  CurrentShards nodes = {{context_.name, replica_.get_current_shards()}};
+  for (const auto& [name, peer] : peers_) {
+    if (peer.state) nodes[name] = peer.state->epoch() == epoch ? peer.state->current_shards() : 0;
+  }
+  return nodes;
+}
+
+// Every acknowledged write is on at least one other replica, so copying from all of them is always
+// sufficient. If one is unreachable, the remaining one is sufficient unless neither it nor this disk is known
+// to have data.
+bool Replication::has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const {
+  const ShardMask shard_bit = get_shard_bit(shard);
+  bool has_data = replica_.get_progress().initialized_shards() & shard_bit;
+  int unreachable_count = 0;
+  for (const std::string& name : replicas.nodes()) {
+    if (name == context_.name) continue;
+    if (!peers_.contains(name)) return false;
+    const Peer& peer = peers_.at(name);
+    has_data |= (peer.repair.get_authoritative_shards() & shard_bit) != 0;
+    if (peer.repair.get_synchronized_shards() & shard_bit) continue;
+    if (peer.state || context_.loop.get_monotonic_time() < peer.last_contact_time + kUnreachableTimeout)
+      return false;
+    ++unreachable_count;
+  }
+  return unreachable_count == 0 ||
+         (has_data && (unreachable_count == 1 || has_only_decommissioned_peers(replicas)));
+}
+
+bool Replication::has_only_decommissioned_peers(const pb::ShardReplicas& replicas) const {
+  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  return std::all_of(replicas.nodes().begin(), replicas.nodes().end(), [&](const std::string& name) {
+    return name == context_.name || view->find_node(name)->is_decommissioned();
+  });
+}
+
+void Replication::update_shard_states() {
+  const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
+  if (layout->map.epoch() == 0) return;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    const ShardMask pending =
+        get_shard_bit(shard) & replica_.get_assigned_shards() & ~replica_.get_current_shards();
+    if (pending != 0 && has_caught_up(shard, layout->map.shards(shard))) replica_.add_current_shards(pending);
+  }
+  CurrentShards reachable = get_reachable_nodes();
+  ShardMask fully_replicated = kAllShards;
+  for (const auto& [node, shards] : layout->node_shards) fully_replicated &= ~shards | reachable[node];
+  replica_.set_removable_shards(fully_replicated & ~replica_.get_assigned_shards());
+}
+
+// Any node may do this, because the update is conditional on the epoch. Choosing one avoids conflicts.
+Task<> Replication::update_shard_map() {
+  const CurrentShards reachable = get_reachable_nodes();
+  if (reachable.begin()->first != context_.name) co_return;
+  const std::optional<pb::ShardMap> map =
+      plan_shard_map(replica_.get_layout()->map, *context_.membership.get_view(), reachable,
+                     context_.is_standalone ? 1 : kReplicaCount);
+  if (!map || !(co_await context_.membership.update_shard_map(*map)).ok()) co_return;
+  replica_.update_layout(*map);
+  spdlog::info("stored the index shard map of epoch {}", map->epoch());
+}
+
+ShardMask Replication::get_primary_shards() {
+  const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
+  CurrentShards reachable = get_reachable_nodes();
+  ShardMask primary = 0;
+  for (int shard = 0; shard < layout->map.shards_size(); ++shard) {
+    for (const std::string& node : layout->map.shards(shard).nodes()) {
+      if (!(reachable[node] & get_shard_bit(shard))) continue;
+      if (node == context_.name) primary |= get_shard_bit(shard);
+      break;
+    }
+  }
+  return primary;
+}
+
+void Replication::report_status(pb::NodeStatus& status) const {
+  const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
+  const int pending_count = std::popcount(replica_.get_assigned_shards() & ~replica_.get_current_shards());
+  if (layout->map.epoch() == 0 || pending_count > 0) {
+    status.set_is_ready(false);
+    status.add_problems(pending_count > 0
+                            ? fmt::format("the index replica is catching up on {} shards", pending_count)
+                            : fmt::format("the index is waiting for {} running index nodes", kReplicaCount));
+  }
+  if (const size_t count = count_colocated_shards(layout->map, *context_.membership.get_view())) {
+    status.add_problems(fmt::format("{} index shards have two replicas in one failure domain", count));
+  }
+  Duration lag = 0;
+  for (const auto& [name, peer] : peers_) {
+    if (layout->get_shards(name) & replica_.get_assigned_shards()) {
+      lag = std::max(lag, context_.loop.get_monotonic_time() - peer.repair.get_last_round_time());
+    }
+  }
+  uint64_t repaired_row_count = 0;
+  for (const auto& [name, peer] : peers_) repaired_row_count += peer.repair.get_repaired_row_count();
+  add_metric(status, "index_catching_up_shards", "Shards for which this replica does not yet count.",
+             pending_count);
+  add_metric(status, "index_repair_lag_seconds", "Longest time since this replica was compared with a peer.",
+             static_cast<double>(lag) / kSecond);
+  add_metric(status, "index_repaired_rows_total", "Rows copied from other replicas.", repaired_row_count);
+}
+
+}  // namespace callcap

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "index/peer_repair.h"
+#include "index/shard_planner.h"
+
+namespace callcap {
+
+// Follows the other index nodes: repairs from them, decides when the local replica has caught up, and moves
+// shards. Used on the event loop only.
+class Replication {
+ public:
+  Replication(NodeContext& context, Replica& replica) : context_(context), replica_(replica) {}
+
+  // Requires an open replica. Never returns.
+  Task<> follow_peers();
+
+  // The shards for which this node is the first replica that is reachable and has caught up.
+  ShardMask get_primary_shards();
+  void report_status(pb::NodeStatus& status) const;
+
+ private:
+  struct Peer {
+    PeerRepair repair;
+    std::optional<pb::ReplicaState> state;  // Absent if the last request failed.
+    Timestamp last_contact_time = 0;        // Monotonic. Initially when this process first tried.
+  };
+
+  Task<> exchange_states(std::string name, Peer& peer);
+  Task<> repair_continuously(Peer& peer);
+  Duration get_poll_interval() const;
+  CurrentShards get_reachable_nodes();
+  bool has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const;
+  bool has_only_decommissioned_peers(const pb::ShardReplicas& replicas) const;
+  void update_shard_states();
+  Task<> update_shard_map();
+
+  NodeContext& context_;
+  Replica& replica_;
+  std::map<std::string, Peer> peers_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,184 @@
+#include "index/row.h"
+
+#include <algorithm>
+
+#include "fragment/byte_stream.h"
+#include "manifest/call.h"
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+void sort_values(std::vector<std::string_view>& values) {
+  std::ranges::sort(values);
+  values.erase(std::ranges::unique(values).begin(), values.end());
+}
+
+std::string join_values(const std::vector<std::string_view>& values) {
+  size_t size = 0;
+  for (const std::string_view value : values) size += value.size() + 2;
+  std::string joined;
+  joined.reserve(size);
+  for (const std::string_view value : values) append_value(joined, value);
+  return joined;
+}
+
+std::string merge_records(std::vector<std::string_view> values) {
+  RangeSet deleted;
+  for (const std::string_view value : values) {
+    if (read_record_header(value).fact != pb::Record::kDeletion) continue;
+    const auto record = parse_message<pb::Record>(value);
+    deleted.add_range({record.time(), record.deletion().end()});
+  }
+  if (!deleted.is_empty()) {
+    std::erase_if(values, [&](std::string_view value) {
+      const auto record = parse_message<pb::Record>(value);
+      const Timestamp time = get_scope_time(record);
+      return !record.has_deletion() && deleted.contains_range({time, time + 1});
+    });
+  }
+  sort_values(values);
+  return join_values(values);
+}
+
+std::string merge_catalog_values(const std::vector<std::string_view>& values) {
+  return join_values({*std::ranges::max_element(values, {}, [](std::string_view bytes) {
+    const auto value = parse_message<pb::CatalogValue>(bytes);
+    return std::tuple(value.version(), value.value(), -value.expires_at());
+  })});
+}
+
+std::string merge_coverage_values(const std::vector<std::string_view>& values) {
+  std::vector<pb::Coverage> entries;
+  for (const std::string_view value : values) entries.push_back(parse_message<pb::Coverage>(value));
+  std::vector<std::string> serialized;
+  for (const pb::Coverage& entry : merge_coverage(entries)) serialized.push_back(entry.SerializeAsString());
+  std::vector<std::string_view> merged(serialized.begin(), serialized.end());
+  sort_values(merged);
+  return join_values(merged);
+}
+
+}  // namespace
+
+std::string encode_key_integer(uint64_t value) {
+  value = __builtin_bswap64(value);
+  return {reinterpret_cast<const char*>(&value), sizeof(value)};
+}
+
+uint64_t decode_key_integer(std::string_view key, size_t offset) {
+  CALLCAP_CHECK(key.size() >= offset + sizeof(uint64_t));
+  return __builtin_bswap64(load_unaligned<uint64_t>(as_bytes(key).data() + offset));
+}
+
+KeyRange make_prefix_range(std::string prefix) {
+  std::string end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
+  end.back() = static_cast<char>(end.back() + 1);
+  return {std::move(prefix), std::move(end)};
+}
+
+std::string make_call_id_prefix(uint64_t call_id_hash) {
+  return make_table_prefix(Table::kLegs) + encode_key_integer(call_id_hash);
+}
+
+std::string make_leg_key(const LegId& leg) {
+  return make_call_id_prefix(leg.call_id_hash) + encode_key_integer(leg.tag_hash);
+}
+
+LegId parse_leg_key(std::string_view key) { return {decode_key_integer(key, 1), decode_key_integer(key, 9)}; }
+
+std::string make_catalog_key(std::string_view name) {
+  return make_table_prefix(Table::kCatalog).append(name);
+}
+
+std::string make_coverage_key(int64_t day, std::string_view node) {
+  return (make_table_prefix(Table::kCoverage) + encode_key_integer(day)).append(node);
+}
+
+bool is_valid_row_key(std::string_view key) {
+  if (key.empty()) return false;
+  const Table table = get_table(key);
+  return table == Table::kCatalog || table == Table::kCoverage ||
+         (table == Table::kLegs && key.size() == kLegKeySize);
+}
+
+ShardMask get_row_shards(std::string_view key) {
+  if (get_table(key) == Table::kCoverage) return kAllShards;
+  return get_shard_bit(
+      get_shard(get_table(key) == Table::kLegs ? decode_key_integer(key, 1) : hash_text(key)));
+}
+
+void append_value(std::string& values, std::string_view value) {
+  std::array<uint8_t, 10> size{};
+  values.append(size.data(),
+                google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(value.size(), size.data()));
+  values.append(value);
+}
+
+void append_record(std::string& values, pb::Record record) {
+  record.clear_leg();
+  append_value(values, record.SerializeAsString());
+}
+
+std::vector<std::string_view> split_values(std::string_view values) {
+  std::vector<std::string_view> result;
+  for (ByteReader reader(as_bytes(values)); !reader.get_remaining().empty();) {
+    const ByteView value = reader.read_sized_bytes();
+    if (!reader.has_failed()) result.push_back(as_text(value));
+  }
+  return result;
+}
+
+std::string merge_values(std::string_view key, std::string_view values) {
+  std::vector<std::string_view> list = split_values(values);
+  if (list.empty()) return {};
+  if (get_table(key) == Table::kLegs) return merge_records(std::move(list));
+  return get_table(key) == Table::kCatalog ? merge_catalog_values(list) : merge_coverage_values(list);
+}
+
+std::string subtract_values(std::string_view values, std::string_view known) {
+  std::vector<std::string_view> difference;
+  std::ranges::set_difference(split_values(values), split_values(known), std::back_inserter(difference));
+  return join_values(difference);
+}
+
+pb::Row make_row(std::string key, std::string values) {
+  pb::Row row;
+  row.set_key(std::move(key));
+  row.set_values(std::move(values));
+  return row;
+}
+
+pb::Row make_record_row(pb::Record record) {
+  pb::Row row = make_row(make_leg_key(from_proto(record.leg())), "");
+  append_record(*row.mutable_values(), std::move(record));
+  return row;
+}
+
+RecordHeader read_record_header(std::string_view value) {
+  RecordHeader header;
+  // `time` is the only field of Record that is not length-delimited, and the fact is serialized last.
+  for (ByteReader reader(as_bytes(value)); !reader.get_remaining().empty();) {
+    const uint64_t field = reader.read_varint() >> 3;
+    if (field == pb::Record::kTimeFieldNumber) {
+      header.time = reader.read_varint();
+    } else if (field >= pb::Record::kLegState && field <= pb::Record::kDeletion) {
+      header.fact = static_cast<pb::Record::FactCase>(field);
+      break;
+    } else {
+      reader.read_sized_bytes();
+    }
+  }
+  return header;
+}
+
+std::vector<pb::Record> select_records(std::string_view values,
+                                       std::initializer_list<pb::Record::FactCase> facts) {
+  std::vector<pb::Record> records;
+  for (const std::string_view value : split_values(values)) {
+    if (std::ranges::count(facts, read_record_header(value).fact))
+      records.push_back(parse_message<pb::Record>(value));
+  }
+  return records;
+}
+
+}  // namespace callcap

@@ -1,0 +1,208 @@
+#include "index/row_store.h"
+
+#include <fmt/format.h>
+
+#include "index/chunk.h"
+#include "index/search_table.h"
+#include "index/search_terms.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kFlushRowCount = 1024;
+constexpr size_t kListedDigestCount = 4096;
+constexpr size_t kMaxBufferedSize = 2 * WriteBuffer::kTargetSize;
+
+std::string make_progress_key() { return make_table_prefix(Table::kMetadata) + "repair_progress"; }
+
+void merge_buffered_values(pb::Row& stored, std::string_view buffered) {
+  stored.set_values(merge_values(stored.key(), stored.mutable_values()->append(buffered)));
+  if (stored.values().size() > kMaxRowSize) stored.set_is_oversized(true);
+  if (stored.is_oversized()) stored.clear_values();
+}
+
+}  // namespace
+
+StatusOr<pb::RepairProgress> RowStore::open_store(Timestamp now) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> unsealed_keys, table_.open_table(now));
+  std::vector<pb::Row> empty_rows;
+  for (const std::string& key : unsealed_keys) {
+    ASSIGN_OR_RETURN(const pb::Row row, table_.read_row(key));
+    unsealed_legs_.apply_row(row, now);
+    empty_rows.push_back(make_row(key, ""));
+  }
+  // Clears the markers of rows that have expired or were sealed meanwhile.
+  RETURN_IF_ERROR(store_rows(std::move(empty_rows), now));
+
+  ASSIGN_OR_RETURN(const Timestamp damaged_file_id,
+                   journal_.replay_files([&](std::string_view batch, Timestamp file_id) {
+                     apply_batch(batch, file_id, file_id);
+                   }));
+  last_replayed_file_id_ = journal_.get_active_file_id();
+
+  ASSIGN_OR_RETURN(const std::optional<std::string> saved, store_.get_value(make_progress_key()));
+  auto progress = parse_message<pb::RepairProgress>(saved.value_or(""));
+  for (pb::RepairCursor& cursor : *progress.mutable_cursors()) {
+    cursor.set_log_position(std::min(cursor.log_position(), damaged_file_id - kMinute));
+  }
+  RETURN_IF_ERROR(save_progress(progress));
+  return progress;
+}
+
+Status RowStore::write_batches(const std::vector<std::string>& batches, Timestamp now) {
+  if (buffer_.get_size() > kMaxBufferedSize) {
+    return absl::ResourceExhaustedError(
+        fmt::format("the index write buffer exceeds {} bytes", kMaxBufferedSize));
+  }
+  ASSIGN_OR_RETURN(const Timestamp file_id, journal_.append_batches(batches, now));
+  for (const std::string& batch : batches) apply_batch(batch, file_id, now);
+  return absl::OkStatus();
+}
+
+void RowStore::apply_batch(std::string_view batch, Timestamp journal_file_id, Timestamp now) {
+  const auto parsed = parse_message<pb::RowBatch>(batch);
+  for (const pb::Row& row : parsed.rows()) {
+    if (!is_valid_row_key(row.key())) continue;
+    if (get_table(row.key()) == Table::kLegs) unsealed_legs_.apply_row(row, now);
+    buffer_.add_row(row, journal_file_id, now);
+  }
+}
+
+StatusOr<bool> RowStore::flush_due_rows(Timestamp now) {
+  const std::vector<pb::Row> rows = buffer_.take_due_rows(now, kFlushRowCount);
+  if (rows.empty()) return false;
+  if (Status status = store_rows(rows, now); !status.ok()) {
+    buffer_.retry_rows(rows);
+    return status;
+  }
+  buffer_.remove_rows(rows);
+  return true;
+}
+
+Status RowStore::store_rows(std::vector<pb::Row> rows, Timestamp now) {
+  // The journal also has values that were stored before the restart.
+  if (buffer_.get_oldest_file_id() <= last_replayed_file_id_) {
+    for (pb::Row& row : rows) {
+      ASSIGN_OR_RETURN(const pb::Row stored, table_.read_row(row.key()));
+      row.set_values(
+          subtract_values(merge_values(row.key(), row.values()), merge_values(row.key(), stored.values())));
+    }
+  }
+  return table_.store_rows(rows, [this](const LegId& leg) { return unsealed_legs_.contains_leg(leg); }, now);
+}
+
+Status RowStore::trim_journal() {
+  // A batch is in the active file before it is in the buffer, so the order of these reads matters.
+  const Timestamp active_file_id = journal_.get_active_file_id();
+  const Timestamp first_required_id = std::min(active_file_id, buffer_.get_oldest_file_id());
+  if (first_required_id == first_retained_file_id_) return absl::OkStatus();
+  RETURN_IF_ERROR(store_.sync_data());
+  RETURN_IF_ERROR(journal_.remove_files_before(first_required_id));
+  first_retained_file_id_ = first_required_id;
+  return absl::OkStatus();
+}
+
+Status RowStore::save_progress(const pb::RepairProgress& progress) {
+  return store_.write_batch({{Mutation::Kind::kPut, make_progress_key(), progress.SerializeAsString()}});
+}
+
+Status RowStore::remove_shards(ShardMask shards) {
+  unsealed_legs_.remove_shards(shards);
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    if (shards & get_shard_bit(shard)) RETURN_IF_ERROR(table_.remove_shard(shard));
+  }
+  return absl::OkStatus();
+}
+
+// A flush stores a row and then removes it from the buffer, so readers take the buffer first.
+StatusOr<pb::Row> RowStore::read_row(const std::string& key) const {
+  if (!is_valid_row_key(key)) return absl::InvalidArgumentError("malformed index row key");
+  const std::string buffered = buffer_.get_values(key);
+  ASSIGN_OR_RETURN(pb::Row row, table_.read_row(key));
+  merge_buffered_values(row, buffered);
+  return row;
+}
+
+StatusOr<pb::ReadRowsResponse> RowStore::read_range(const KeyRange& range, size_t limit) const {
+  std::map<std::string, std::pair<pb::Row, std::string>> rows;  // To the stored row and the buffered values.
+  for (const pb::Row& row : buffer_.get_rows(range, kAllShards, limit + 1))
+    rows[row.key()] = {make_row(row.key(), ""), row.values()};
+  ASSIGN_OR_RETURN(std::vector<pb::Row> stored_rows, table_.read_rows(range, limit + 1));
+  for (pb::Row& row : stored_rows) rows[row.key()].first.Swap(&row);
+
+  pb::ReadRowsResponse response;
+  for (auto& [key, parts] : rows) {
+    if (static_cast<size_t>(response.rows_size()) == limit) {
+      response.set_next_key(key);
+      break;
+    }
+    merge_buffered_values(parts.first, parts.second);
+    *response.add_rows() = std::move(parts.first);
+  }
+  return response;
+}
+
+StatusOr<pb::ReadRowsResponse> RowStore::read_rows(const pb::RowSelection& selection) const {
+  if (selection.row_limit() != 0)
+    return read_range({selection.range_start(), selection.range_end()}, selection.row_limit());
+  pb::ReadRowsResponse response;
+  for (const std::string& key : selection.keys()) {
+    ASSIGN_OR_RETURN(pb::Row row, read_row(key));
+    if (row.is_oversized() || !row.values().empty()) *response.add_rows() = std::move(row);
+  }
+  return response;
+}
+
+StatusOr<pb::SearchResponse> RowStore::search_calls(pb::SearchRequest request, Timestamp now) const {
+  if (request.first_position().size() != kSearchPositionSize)
+    return absl::InvalidArgumentError("malformed search position");
+  request.set_first_position(std::max(request.first_position(), get_first_position_before(now + kHour)));
+  return search_table(store_, request, unsealed_legs_.find_positions(request), now - retention_);
+}
+
+StatusOr<pb::ListDigestsResponse> RowStore::list_digests(const pb::ListDigestsRequest& request,
+                                                         Timestamp now) const {
+  if (request.source() == pb::ListDigestsRequest::TABLE) {
+    return table_.list_chunks(request.shards(), request.start_key(), kListedDigestCount);
+  }
+  if (request.source() == pb::ListDigestsRequest::CHANGE_LOG) {
+    return table_.list_changes(request.shards(), request.log_position(), kListedDigestCount, now);
+  }
+  pb::ListDigestsResponse response;
+  response.set_log_position(table_.get_log_position());
+  for (const pb::Row& row :
+       buffer_.get_rows({request.start_key(), "\xff"}, request.shards(), kListedDigestCount)) {
+    *response.add_digests() = make_row_digest(row.key(), merge_values(row.key(), row.values()));
+    response.set_next_key(row.key() + '\0');
+  }
+  response.set_has_more(response.digests_size() == kListedDigestCount);
+  return response;
+}
+
+StatusOr<std::vector<std::string>> RowStore::find_differing_keys(
+    const pb::ListDigestsResponse& listing) const {
+  std::set<std::string> keys;
+  for (const pb::RowDigest& listed : listing.digests()) {
+    const std::string& key = listed.key();
+    if (!is_valid_row_key(key)) continue;
+    if (make_row_digest(key, merge_values(key, buffer_.get_values(key))).digest() == listed.digest())
+      continue;
+    ASSIGN_OR_RETURN(const bool is_stored, table_.contains_chunk(listed));
+    if (!is_stored) keys.insert(key);
+  }
+  return std::vector<std::string>(keys.begin(), keys.end());
+}
+
+StatusOr<pb::RowBatch> RowStore::find_missing_values(const pb::ReadRowsResponse& response) const {
+  pb::RowBatch missing;
+  for (const pb::Row& row : response.rows()) {
+    ASSIGN_OR_RETURN(const pb::Row local, read_row(row.key()));
+    std::string values =
+        subtract_values(merge_values(row.key(), local.values() + row.values()), local.values());
+    if (!values.empty() && !local.is_oversized())
+      *missing.add_rows() = make_row(row.key(), std::move(values));
+  }
+  return missing;
+}
+
+}  // namespace callcap

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "index/journal.h"
+#include "index/row_table.h"
+#include "index/unsealed_legs.h"
+#include "index/write_buffer.h"
+
+namespace callcap {
+
+// The local storage of a replica: journal, write buffer and tables. Methods block. After open_store, any
+// number of threads may read while one thread writes and another maintains.
+class RowStore {
+ public:
+  RowStore(Disk& disk, KeyValueStore& store, Duration retention)
+      : store_(store), retention_(retention), journal_(disk), table_(store, retention) {}
+
+  // Recovers from the journal, and returns the last saved repair progress that the recovered data supports.
+  StatusOr<pb::RepairProgress> open_store(Timestamp now);
+
+  // Writing. Each of `batches` is a serialized RowBatch. They are durable on return.
+  Status write_batches(const std::vector<std::string>& batches, Timestamp now);
+
+  // Maintenance. Each bool result is true if there may be more to do.
+  StatusOr<bool> flush_due_rows(Timestamp now);
+  StatusOr<bool> remove_expired_data(Timestamp now) { return table_.remove_expired_data(now); }
+  Status trim_journal();
+  Status save_progress(const pb::RepairProgress& progress);
+  Status remove_shards(ShardMask shards);
+  std::vector<KeyRange> take_erased_ranges() { return table_.take_erased_ranges(); }
+
+  // Reading. Returned rows are canonical and not empty.
+  StatusOr<pb::ReadRowsResponse> read_rows(const pb::RowSelection& selection) const;
+  StatusOr<pb::SearchResponse> search_calls(pb::SearchRequest request, Timestamp now) const;
+  StatusOr<pb::ListDigestsResponse> list_digests(const pb::ListDigestsRequest& request, Timestamp now) const;
+  // Returns the keys of the listed rows in which the peer may have values that this store lacks.
+  StatusOr<std::vector<std::string>> find_differing_keys(const pb::ListDigestsResponse& listing) const;
+  // Returns the values of `response` that this store lacks.
+  StatusOr<pb::RowBatch> find_missing_values(const pb::ReadRowsResponse& response) const;
+
+  UnsealedLegs& get_unsealed_legs() { return unsealed_legs_; }
+  size_t get_unsealed_leg_count() const { return unsealed_legs_.get_leg_count(); }
+  size_t get_buffered_size() const { return buffer_.get_size(); }
+
+ private:
+  void apply_batch(std::string_view batch, Timestamp journal_file_id, Timestamp now);
+  Status store_rows(std::vector<pb::Row> rows, Timestamp now);
+  StatusOr<pb::Row> read_row(const std::string& key) const;
+  StatusOr<pb::ReadRowsResponse> read_range(const KeyRange& range, size_t limit) const;
+
+  KeyValueStore& store_;
+  Duration retention_;
+  Journal journal_;
+  WriteBuffer buffer_;
+  RowTable table_;
+  UnsealedLegs unsealed_legs_;
+  Timestamp last_replayed_file_id_ = 0;
+  Timestamp first_retained_file_id_ = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,315 @@
+#include "index/row_table.h"
+
+#include <fmt/format.h>
+
+#include "index/chunk.h"
+#include "index/search_table.h"
+
+namespace callcap {
+namespace {
+
+constexpr std::string_view kFormatVersion = "1";
+// Lets a call that is being read or kept at the end of its retention stay whole.
+constexpr Duration kExpiryDelay = kMinute;
+// A replica that was away for longer compares all rows instead.
+constexpr Duration kMaxLogAge = 3 * kDay;
+constexpr size_t kMaxExpiredChunkCount = 4096;
+
+std::string make_log_key(Timestamp position) {
+  return make_table_prefix(Table::kChangeLog) + encode_key_integer(position);
+}
+
+std::string make_expiry_prefix(int64_t minute) {
+  return make_table_prefix(Table::kExpiry) + encode_key_integer(minute);
+}
+
+KeyRange get_row_range(const std::string& key) {
+  return get_table(key) == Table::kLegs ? make_prefix_range(key) : KeyRange{key, key + '\0'};
+}
+
+KeyRange get_leg_range(size_t shard) {
+  const uint64_t first_hash = uint64_t{shard} << (64 - kShardBitCount);
+  return {make_call_id_prefix(first_hash),
+          make_prefix_range(make_call_id_prefix(first_hash | (~uint64_t{0} >> kShardBitCount))).end};
+}
+
+// The retention period of a chunk starts at this time. Coverage never expires, because kept calls need it.
+Timestamp get_retention_start(std::string_view key, std::string_view values, Timestamp now) {
+  if (get_table(key) == Table::kCoverage) return kMaxTimestamp;
+  Timestamp start = 0;
+  for (const std::string_view value : split_values(values)) {
+    start = get_table(key) == Table::kLegs
+                ? std::max(start, read_record_header(value).time)
+                : std::max(now, parse_message<pb::CatalogValue>(value).expires_at());
+  }
+  return start;
+}
+
+bool contains_fact(std::string_view values, pb::Record::FactCase fact) {
+  return !select_records(values, {fact}).empty();
+}
+
+}  // namespace
+
+struct RowTable::Update {
+  Timestamp now = 0;
+  std::vector<Mutation> mutations;
+  pb::RowDigestList changes;
+  std::map<int64_t, pb::RowDigestList> expiries;  // By the minute in which retention starts.
+};
+
+StatusOr<std::vector<std::string>> RowTable::open_table(Timestamp now) {
+  const std::string version_key = make_table_prefix(Table::kMetadata) + "format_version";
+  ASSIGN_OR_RETURN(const std::optional<std::string> version, store_.get_value(version_key));
+  if (!version) {
+    RETURN_IF_ERROR(store_.write_batch({{Mutation::Kind::kPut, version_key, std::string(kFormatVersion)}}));
+    RETURN_IF_ERROR(store_.sync_data());
+  } else if (*version != kFormatVersion) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the index has format version {}, and this release reads version {}", *version, kFormatVersion));
+  }
+  log_position_ = now;
+  RETURN_IF_ERROR(store_.scan_range({make_log_key(now), make_log_key(kMaxTimestamp)},
+                                    [&](std::string_view key, std::string_view) {
+                                      log_position_ = decode_key_integer(key, 1);
+                                      return true;
+                                    }));
+  const std::string unsealed_prefix = make_marker_key(Marker::kUnsealed, "");
+  std::vector<std::string> unsealed_keys;
+  RETURN_IF_ERROR(store_.scan_range(make_prefix_range(make_table_prefix(Table::kMarkers)),
+                                    [&](std::string_view key, std::string_view) {
+                                      markers_.insert(std::string(key));
+                                      if (key.starts_with(unsealed_prefix))
+                                        unsealed_keys.emplace_back(key.substr(unsealed_prefix.size()));
+                                      return true;
+                                    }));
+  return unsealed_keys;
+}
+
+Status RowTable::store_rows(const std::vector<pb::Row>& rows, const LegPredicate& is_unsealed,
+                            Timestamp now) {
+  Update update{.now = now};
+  for (const pb::Row& row : rows) RETURN_IF_ERROR(add_row(row, is_unsealed, update));
+  const Timestamp position = std::max(now, log_position_ + 1);
+  update.mutations.push_back(
+      {Mutation::Kind::kPut, make_log_key(position), update.changes.SerializeAsString()});
+  for (const auto& [minute, chunks] : update.expiries) {
+    update.mutations.push_back({Mutation::Kind::kPut,
+                                make_expiry_prefix(minute) + encode_key_integer(position),
+                                chunks.SerializeAsString()});
+  }
+  RETURN_IF_ERROR(store_.write_batch(update.mutations));
+  log_position_ = position;
+  for (const Mutation& mutation : update.mutations) {
+    if (get_table(mutation.key) != Table::kMarkers) continue;
+    if (mutation.kind == Mutation::Kind::kPut) {
+      markers_.insert(mutation.key);
+    } else {
+      markers_.erase(mutation.key);
+    }
+  }
+  return absl::OkStatus();
+}
+
+Status RowTable::add_row(const pb::Row& row, const LegPredicate& is_unsealed, Update& update) {
+  const std::string& key = row.key();
+  if (get_table(key) != Table::kLegs) {
+    ASSIGN_OR_RETURN(const pb::Row stored, read_row(key));
+    const std::string merged = merge_values(key, stored.values() + row.values());
+    if (merged != stored.values()) add_chunk(key, merged, update);
+    return absl::OkStatus();
+  }
+  std::string values = merge_values(key, row.values());
+  const bool has_deletion =
+      has_marker(Marker::kHasDeletion, key) || contains_fact(values, pb::Record::kDeletion);
+  if (has_deletion) RETURN_IF_ERROR(take_stored_values(key, values, update));
+  const bool is_kept =
+      (has_marker(Marker::kKept, key) && !has_deletion) || contains_fact(values, pb::Record::kKeep);
+  set_marker(Marker::kHasDeletion, key, has_deletion, update);
+  set_marker(Marker::kKept, key, is_kept, update);
+  set_marker(Marker::kUnsealed, key, is_unsealed(parse_leg_key(key)), update);
+  if (!values.empty() &&
+      (is_kept || get_retention_start(key, values, update.now) >= get_expiry_horizon(update.now))) {
+    add_chunk(key, values, update);
+    std::ranges::move(make_search_mutations(key, values), std::back_inserter(update.mutations));
+  }
+  return absl::OkStatus();
+}
+
+// Deletes the chunks and search keys of a leg, and merges their values into `values`.
+Status RowTable::take_stored_values(const std::string& key, std::string& values, Update& update) {
+  ASSIGN_OR_RETURN(const pb::Row stored, read_row(key));
+  if (stored.is_oversized()) return absl::OkStatus();
+  std::vector<KeyRange> ranges = {get_row_range(key)};
+  for (const Mutation& entry : make_search_mutations(key, stored.values()))
+    ranges.push_back(get_row_range(entry.key));
+  for (KeyRange& range : ranges) {
+    update.mutations.push_back({Mutation::Kind::kDeleteRange, range.start, range.end});
+    erased_ranges_.push_back(std::move(range));
+  }
+  values = merge_values(key, values + stored.values());
+  return absl::OkStatus();
+}
+
+void RowTable::add_chunk(const std::string& key, const std::string& values, Update& update) const {
+  const pb::RowDigest chunk = make_row_digest(key, values);
+  update.mutations.push_back({Mutation::Kind::kPut, make_chunk_key(chunk), compress_chunk(values)});
+  *update.changes.add_digests() = chunk;
+  const Timestamp retention_start = get_retention_start(key, values, update.now);
+  if (retention_start < kMaxTimestamp) *update.expiries[retention_start / kMinute].add_digests() = chunk;
+}
+
+StatusOr<bool> RowTable::remove_expired_data(Timestamp now) {
+  const Timestamp horizon = get_expiry_horizon(now);
+  RETURN_IF_ERROR(remove_range({make_log_key(0), make_log_key(get_log_horizon(now))}));
+  RETURN_IF_ERROR(remove_range(get_expired_search_range(horizon)));
+
+  pb::RowDigestList expired;
+  Mutation queue_deletion = {Mutation::Kind::kDeleteRange, make_expiry_prefix(0)};
+  RETURN_IF_ERROR(store_.scan_range({make_expiry_prefix(0), make_expiry_prefix(horizon / kMinute)},
+                                    [&](std::string_view key, std::string_view value) {
+                                      expired.MergeFrom(parse_message<pb::RowDigestList>(value));
+                                      queue_deletion.value = std::string(key) + '\0';
+                                      return static_cast<size_t>(expired.digests_size()) <
+                                             kMaxExpiredChunkCount;
+                                    }));
+  if (queue_deletion.value.empty()) return false;
+  std::vector<Mutation> mutations = {queue_deletion};
+  for (const pb::RowDigest& chunk : expired.digests()) {
+    bool is_expired = !has_marker(Marker::kKept, chunk.key());
+    if (get_table(chunk.key()) != Table::kLegs) {
+      ASSIGN_OR_RETURN(is_expired, contains_chunk(chunk));
+    }
+    if (is_expired) mutations.push_back({Mutation::Kind::kDelete, make_chunk_key(chunk)});
+  }
+  RETURN_IF_ERROR(store_.write_batch(mutations));
+  return true;
+}
+
+Status RowTable::remove_shard(size_t shard) {
+  const KeyRange legs = get_leg_range(shard);
+  std::vector<Mutation> mutations = {{Mutation::Kind::kDeleteRange, legs.start, legs.end}};
+  RETURN_IF_ERROR(
+      store_.scan_range(make_prefix_range(make_catalog_key("")), [&](std::string_view key, std::string_view) {
+        if (get_row_shards(key) == get_shard_bit(shard))
+          mutations.push_back({Mutation::Kind::kDelete, std::string(key)});
+        return true;
+      }));
+  erased_ranges_.push_back(legs);
+  return store_.write_batch(mutations);
+}
+
+// Writes no range deletion for an empty range, because each one slows reads until it is compacted.
+Status RowTable::remove_range(const KeyRange& range) {
+  bool is_empty = true;
+  RETURN_IF_ERROR(
+      store_.scan_range(range, [&](std::string_view, std::string_view) { return is_empty = false; }));
+  return is_empty ? absl::OkStatus()
+                  : store_.write_batch({{Mutation::Kind::kDeleteRange, range.start, range.end}});
+}
+
+StatusOr<pb::Row> RowTable::read_row(const std::string& key) const {
+  ASSIGN_OR_RETURN(std::vector<pb::Row> rows, read_rows(get_row_range(key), 1));
+  return rows.empty() ? make_row(key, "") : std::move(rows.front());
+}
+
+StatusOr<std::vector<pb::Row>> RowTable::read_rows(const KeyRange& range, size_t limit) const {
+  std::vector<pb::Row> rows;
+  Status status;
+  RETURN_IF_ERROR(store_.scan_range(range, [&](std::string_view chunk_key, std::string_view chunk) {
+    const std::string_view key = get_chunk_row_key(chunk_key);
+    if (rows.empty() || rows.back().key() != key) {
+      if (rows.size() == limit) return false;
+      rows.push_back(make_row(std::string(key), ""));
+    }
+    pb::Row& row = rows.back();
+    if (!row.is_oversized()) status = decompress_chunk(chunk, *row.mutable_values());
+    if (row.values().size() > kMaxRowSize) {
+      row.set_is_oversized(true);
+      row.clear_values();
+    }
+    return status.ok() && !(row.is_oversized() && rows.size() == limit);
+  }));
+  RETURN_IF_ERROR(status);
+  return rows;
+}
+
+StatusOr<bool> RowTable::contains_chunk(const pb::RowDigest& chunk) const {
+  const std::string chunk_key = make_chunk_key(chunk);
+  ASSIGN_OR_RETURN(const std::optional<std::string> stored, store_.get_value(chunk_key));
+  return stored && get_chunk_digest(chunk_key, *stored).digest() == chunk.digest();
+}
+
+StatusOr<pb::ListDigestsResponse> RowTable::list_chunks(ShardMask shards, const std::string& start_key,
+                                                        size_t limit) const {
+  pb::ListDigestsResponse response;
+  response.set_log_position(log_position_);
+  std::vector<KeyRange> ranges = {{make_table_prefix(Table::kCatalog), make_table_prefix(Table::kLegs)}};
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    if (shards & get_shard_bit(shard)) ranges.push_back(get_leg_range(shard));
+  }
+  for (KeyRange& range : ranges) {
+    range.start = std::max(range.start, start_key);
+    if (response.has_more() || range.start >= range.end) continue;
+    RETURN_IF_ERROR(store_.scan_range(range, [&](std::string_view chunk_key, std::string_view chunk) {
+      if (static_cast<size_t>(response.digests_size()) == limit) {
+        response.set_has_more(true);
+        response.set_next_key(std::string(chunk_key));
+      } else if (get_row_shards(chunk_key) & shards) {
+        *response.add_digests() = get_chunk_digest(chunk_key, chunk);
+      }
+      return !response.has_more();
+    }));
+  }
+  return response;
+}
+
+StatusOr<pb::ListDigestsResponse> RowTable::list_changes(ShardMask shards, Timestamp log_position,
+                                                         size_t limit, Timestamp now) const {
+  const Timestamp last_position = log_position_;
+  if (log_position > last_position ||
+      (log_position < last_position && log_position < get_log_horizon(now) + kMinute)) {
+    return absl::OutOfRangeError(fmt::format("the change log does not reach {}", format_time(log_position)));
+  }
+  pb::ListDigestsResponse response;
+  response.set_log_position(last_position);
+  size_t scanned_count = 0;
+  RETURN_IF_ERROR(store_.scan_range({make_log_key(log_position + 1), make_log_key(last_position + 1)},
+                                    [&](std::string_view key, std::string_view value) {
+                                      auto changes = parse_message<pb::RowDigestList>(value);
+                                      for (pb::RowDigest& chunk : *changes.mutable_digests()) {
+                                        if (get_row_shards(chunk.key()) & shards)
+                                          *response.add_digests() = std::move(chunk);
+                                      }
+                                      if ((scanned_count += changes.digests_size()) >= limit) {
+                                        response.set_has_more(true);
+                                        response.set_log_position(decode_key_integer(key, 1));
+                                      }
+                                      return !response.has_more();
+                                    }));
+  return response;
+}
+
+std::string RowTable::make_marker_key(Marker marker, std::string_view row_key) {
+  return (make_table_prefix(Table::kMarkers) + static_cast<char>(marker)).append(row_key);
+}
+
+bool RowTable::has_marker(Marker marker, std::string_view row_key) const {
+  return markers_.contains(make_marker_key(marker, row_key));
+}
+
+void RowTable::set_marker(Marker marker, std::string_view row_key, bool is_set, Update& update) const {
+  if (has_marker(marker, row_key) == is_set) return;
+  update.mutations.push_back(
+      {is_set ? Mutation::Kind::kPut : Mutation::Kind::kDelete, make_marker_key(marker, row_key)});
+}
+
+Timestamp RowTable::get_expiry_horizon(Timestamp now) const {
+  return std::max<Timestamp>(0, now - retention_ - kExpiryDelay);
+}
+
+Timestamp RowTable::get_log_horizon(Timestamp now) const {
+  return (now - std::clamp(retention_, 5 * kMinute, kMaxLogAge)) / kMinute * kMinute;
+}
+
+}  // namespace callcap

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <atomic>
+
+#include "index/row.h"
+
+namespace callcap {
+
+// The rows of a replica in its KeyValueStore, with their change log and expiry queue. A row is stored as
+// chunks: compressed sets of values, which a digest identifies. Methods block. Const methods are thread-safe,
+// and one thread at a time calls the others.
+class RowTable {
+ public:
+  using LegPredicate = std::function<bool(const LegId&)>;
+
+  RowTable(KeyValueStore& store, Duration retention) : store_(store), retention_(retention) {}
+
+  // Checks the format version. Returns the keys of the rows that were unsealed when they were last stored.
+  StatusOr<std::vector<std::string>> open_table(Timestamp now);
+  Status store_rows(const std::vector<pb::Row>& rows, const LegPredicate& is_unsealed, Timestamp now);
+  // Removes some of what is past retention. Returns true if there may be more.
+  StatusOr<bool> remove_expired_data(Timestamp now);
+  Status remove_shard(size_t shard);
+  // The ranges in which deletion records have erased values since the previous call.
+  std::vector<KeyRange> take_erased_ranges() { return std::exchange(erased_ranges_, {}); }
+
+  // Returned values are not canonical.
+  StatusOr<pb::Row> read_row(const std::string& key) const;
+  StatusOr<std::vector<pb::Row>> read_rows(const KeyRange& range, size_t limit) const;
+  StatusOr<bool> contains_chunk(const pb::RowDigest& chunk) const;
+  StatusOr<pb::ListDigestsResponse> list_chunks(ShardMask shards, const std::string& start_key,
+                                                size_t limit) const;
+  // Lists the chunks stored after `log_position`. Returns OutOfRange if the log does not have that position.
+  StatusOr<pb::ListDigestsResponse> list_changes(ShardMask shards, Timestamp log_position, size_t limit,
+                                                 Timestamp now) const;
+  // A position is the time of a log entry, so a replica that returns with an old disk reuses none.
+  Timestamp get_log_position() const { return log_position_; }
+
+ private:
+  enum class Marker : char { kUnsealed = 'u', kKept = 'k', kHasDeletion = 'd' };
+  struct Update;
+
+  Status add_row(const pb::Row& row, const LegPredicate& is_unsealed, Update& update);
+  Status take_stored_values(const std::string& key, std::string& values, Update& update);
+  void add_chunk(const std::string& key, const std::string& values, Update& update) const;
+  static std::string make_marker_key(Marker marker, std::string_view row_key);
+  bool has_marker(Marker marker, std::string_view row_key) const;
+  void set_marker(Marker marker, std::string_view row_key, bool is_set, Update& update) const;
+  Status remove_range(const KeyRange& range);
+  Timestamp get_expiry_horizon(Timestamp now) const;
+  Timestamp get_log_horizon(Timestamp now) const;
+
+  KeyValueStore& store_;
+  Duration retention_;
+  absl::flat_hash_set<std::string> markers_;  // The keys of Table::kMarkers.
+  std::vector<KeyRange> erased_ranges_;
+  std::atomic<Timestamp> log_position_ = 0;
+};
+
+}  // namespace callcap

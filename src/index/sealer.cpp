@@ -1,0 +1,143 @@
+#include "index/sealer.h"
+
+#include "manifest/timeouts.h"
+
+namespace callcap {
+namespace {
+
+constexpr Duration kSealInterval = 500 * kMillisecond;
+// Short, so that a shard without a quorum hardly delays the calls of other shards.
+constexpr Duration kSuspectedNodeTimeout = 20 * kMillisecond;
+constexpr Duration kRetryDelay = 2 * kSecond;
+// Below kTailDuration, so that a call that ends directly after one check is checked again in time.
+constexpr Duration kOpenCallCheckInterval = 30 * kSecond;
+constexpr Duration kPromisedSealDelay = 60 * kSecond;
+constexpr size_t kBatchLegCount = 128;
+constexpr size_t kConcurrentBatchCount = 4;
+
+}  // namespace
+
+Sealer::Sealer(NodeContext& context, Replica& replica, Replication& replication)
+    : context_(context),
+      replica_(replica),
+      replication_(replication),
+      unsealed_legs_(replica.get_store().get_unsealed_legs()),
+      quorum_(context, kSuspectedNodeTimeout),
+      reader_(context, quorum_) {}
+
+Task<> Sealer::seal_continuously() {
+  while (true) {
+    co_await sleep_for(context_.loop, kSealInterval);
+    co_await seal_due_calls();
+    const Timestamp now = context_.clock.get_time();
+    max_delays_.erase(max_delays_.begin(), max_delays_.lower_bound((now - kMinute) / kSecond));
+    std::erase_if(ended_calls_, [&](const auto& entry) { return now >= entry.second.end + kSealTimeout; });
+  }
+}
+
+Task<> Sealer::seal_due_calls() {
+  const ShardMask primary_shards = replication_.get_primary_shards();
+  const ShardMask shards = replica_.get_current_shards();
+  std::vector<LegId> legs = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&] {
+    return unsealed_legs_.find_due_legs(context_.clock.get_time(), shards, primary_shards);
+  });
+  if (legs.empty()) co_return;
+  const StatusOr<CoverageSnapshot> coverage = co_await read_recent_coverage();
+  if (!coverage.ok()) co_return;
+  std::erase_if(legs, [&](const LegId& leg) {
+    const auto call = ended_calls_.find(leg);
+    return call != ended_calls_.end() && is_waiting(call->second, *coverage);
+  });
+
+  TaskGroup<Status> batches(context_.loop);
+  for (auto first = legs.begin(); first != legs.end();) {
+    const auto last = first + std::min<size_t>(kBatchLegCount, legs.end() - first);
+    batches.add_task(seal_legs({first, last}, *coverage));
+    first = last;
+    if (batches.get_pending_count() == kConcurrentBatchCount) co_await batches.take_next();
+  }
+  while (batches.get_pending_count() > 0) co_await batches.take_next();
+}
+
+Task<StatusOr<CoverageSnapshot>> Sealer::read_recent_coverage() {
+  const Timestamp now = context_.clock.get_time();
+  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  std::set<std::string> keys;
+  for (int64_t day = (now - 2 * kInactivityTimeout) / kDay; day <= now / kDay; ++day) {
+    for (const pb::NodeInfo& node : view->get_nodes()) {
+      if (node.is_sniffer()) keys.insert(make_coverage_key(day, node.name()));
+    }
+  }
+  CO_ASSIGN_OR_RETURN(CoverageSnapshot coverage, co_await reader_.read_coverage(std::move(keys), kAllShards));
+  // Done here once, instead of for each batch.
+  const ShardFailures failures =
+      co_await quorum_.write_rows(std::exchange(coverage.unreplicated_rows, {}), coverage.shards);
+  coverage.shards &= ~failures.shards;
+  co_return coverage;
+}
+
+bool Sealer::is_waiting(const EndedCall& call, const CoverageSnapshot& coverage) {
+  return coverage.time < call.end + kSealTimeout &&
+         !is_published_until(coverage.table, call.nodes, call.shards, call.end + kTailDuration);
+}
+
+Task<Status> Sealer::seal_legs(std::vector<LegId> legs, const CoverageSnapshot& coverage) {
+  CO_ASSIGN_OR_RETURN(const std::vector<EvaluatedCall> calls, co_await reader_.read_calls(legs, coverage));
+  std::map<LegId, const EvaluatedCall*> unsealed_calls;  // The oldest of each leg.
+  for (const EvaluatedCall& call : calls) {
+    if (call.is_final() && call.is_newly_sealed) count_seal(call.manifest);
+    if (call.is_final() || absl::IsResourceExhausted(call.status)) continue;
+    for (const LegScope& leg : call.legs) unsealed_calls.emplace(leg.id, &call);
+  }
+  for (const LegId& leg : legs) {
+    ended_calls_.erase(leg);
+    if (const auto call = unsealed_calls.find(leg); call != unsealed_calls.end()) {
+      unsealed_legs_.set_due_time(leg, schedule_call(leg, *call->second));
+    } else {
+      // The quorum that was read may lack a record that has only just reached this replica.
+      unsealed_legs_.remove_leg(leg, coverage.time - kRetryDelay);
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+// Returns the earliest time at which the call can be ready.
+Timestamp Sealer::schedule_call(const LegId& leg, const EvaluatedCall& call) {
+  const Timestamp now = context_.clock.get_time();
+  if (!call.status.ok()) return now + kRetryDelay;
+  if (!call.end.is_open) {
+    ended_calls_[leg] = {call.end.time, call.nodes, call.shards};
+    return call.end.time + kTailDuration;
+  }
+  Timestamp due_time = std::min(now + kOpenCallCheckInterval, call.end.time + kSealTimeout);
+  if (now < call.end.last_media + kSealTimeout) {
+    due_time = std::min(due_time, std::max(call.end.last_media + kTailDuration, now + kRetryDelay));
+  }
+  return due_time;
+}
+
+void Sealer::count_seal(const pb::Manifest& manifest) {
+  const Timestamp now = context_.clock.get_time();
+  const Duration delay = now - manifest.end();
+  ++sealed_count_;
+  late_count_ += delay > kPromisedSealDelay;
+  with_gaps_count_ += !manifest.gaps().empty();
+  total_delay_ += delay;
+  Duration& max_delay = max_delays_[now / kSecond];
+  max_delay = std::max(max_delay, delay);
+}
+
+void Sealer::report_status(pb::NodeStatus& status) const {
+  Duration max_delay = 0;
+  for (const auto& [second, delay] : max_delays_) max_delay = std::max(max_delay, delay);
+  add_metric(status, "index_sealed_calls_total", "Calls that this node's sealer sealed.", sealed_count_);
+  add_metric(status, "index_late_seals_total", "Calls sealed more than 60 s after their end.", late_count_);
+  add_metric(status, "index_calls_with_gaps_total", "Calls that had a gap when they were sealed.",
+             with_gaps_count_);
+  add_metric(status, "index_seal_delay_seconds", "Longest time from end to seal in the last minute.",
+             static_cast<double>(max_delay) / kSecond);
+  add_metric(status, "index_seal_delay_seconds_total", "Sum of the times from end to seal.",
+             static_cast<double>(total_delay_) / kSecond);
+}
+
+}  // namespace callcap

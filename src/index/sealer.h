@@ -1,0 +1,48 @@
+#pragma once
+
+#include "index/manifest_reader.h"
+#include "index/replication.h"
+
+namespace callcap {
+
+// Seals the calls whose root leg is in one of this node's primary shards, and any call of its other shards
+// that stays unsealed for too long. Used on the event loop only.
+class Sealer {
+ public:
+  Sealer(NodeContext& context, Replica& replica, Replication& replication);
+
+  // Requires an open replica. Never returns.
+  Task<> seal_continuously();
+  void report_status(pb::NodeStatus& status) const;
+
+ private:
+  // A call that has ended. It is not read again until its coverage or its deadline arrives.
+  struct EndedCall {
+    Timestamp end = 0;
+    std::set<std::string> nodes;
+    ShardMask shards = 0;
+  };
+
+  Task<> seal_due_calls();
+  Task<StatusOr<CoverageSnapshot>> read_recent_coverage();
+  static bool is_waiting(const EndedCall& call, const CoverageSnapshot& coverage);
+  Task<Status> seal_legs(std::vector<LegId> legs, const CoverageSnapshot& coverage);
+  Timestamp schedule_call(const LegId& leg, const EvaluatedCall& call);
+  void count_seal(const pb::Manifest& manifest);
+
+  NodeContext& context_;
+  Replica& replica_;
+  Replication& replication_;
+  UnsealedLegs& unsealed_legs_;
+  QuorumClient quorum_;
+  ManifestReader reader_;
+  std::map<LegId, EndedCall> ended_calls_;
+
+  uint64_t sealed_count_ = 0;
+  uint64_t late_count_ = 0;
+  uint64_t with_gaps_count_ = 0;
+  Duration total_delay_ = 0;
+  std::map<int64_t, Duration> max_delays_;  // By second of sealing, for the last minute.
+};
+
+}  // namespace callcap

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "index/row.h"
+
+// The keys that find sealed calls by term and start time. They are grouped by hour, so that they are written
+// nearly in order and expire as one range.
+namespace callcap {
+
+// Returns the keys and values that follow from the seal and keep records of a leg row.
+std::vector<Mutation> make_search_mutations(std::string_view row_key, std::string_view values);
+
+// The keys of the hours that end before `time`, except those of kept calls.
+KeyRange get_expired_search_range(Timestamp time);
+
+// Searches the table and merges in `unsealed_positions`. Work is bounded, so the response can have a next
+// position without reaching the limit. Before `retention_start`, only kept calls are searched.
+StatusOr<pb::SearchResponse> search_table(KeyValueStore& store, const pb::SearchRequest& request,
+                                          std::vector<std::string> unsealed_positions,
+                                          Timestamp retention_start);
+
+}  // namespace callcap

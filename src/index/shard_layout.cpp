@@ -1,0 +1,20 @@
+#include "index/shard_layout.h"
+
+namespace callcap {
+
+std::shared_ptr<const ShardLayout> ShardLayoutCache::get_layout() {
+  update_layout(membership_.get_view()->get_shard_map());
+  return layout_;
+}
+
+void ShardLayoutCache::update_layout(const pb::ShardMap& map) {
+  if (map.epoch() <= layout_->map.epoch() || map.shards_size() != kShardCount) return;
+  ShardLayout layout{.map = map};
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    for (const std::string& node : map.shards(shard).nodes())
+      layout.node_shards[node] |= get_shard_bit(shard);
+  }
+  layout_ = std::make_shared<ShardLayout>(std::move(layout));
+}
+
+}  // namespace callcap

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <mutex>
+
+#include "index/row.h"
+
+namespace callcap {
+
+// The values that are in the journal and not yet in the tables. A leg normally stays here until it is sealed,
+// so that it is compressed and stored once. Thread-safe.
+class WriteBuffer {
+ public:
+  // Beyond this size, rows are due early.
+  static constexpr size_t kTargetSize = size_t{1} << 30;
+
+  void add_row(const pb::Row& row, Timestamp journal_file_id, Timestamp now);
+  // Returns copies of up to `limit` rows that are due for the tables. The caller must pass them to
+  // remove_rows or retry_rows.
+  std::vector<pb::Row> take_due_rows(Timestamp now, size_t limit);
+  void remove_rows(const std::vector<pb::Row>& rows);
+  void retry_rows(const std::vector<pb::Row>& rows);
+
+  // Returned values are not canonical.
+  std::string get_values(std::string_view key) const;
+  std::vector<pb::Row> get_rows(const KeyRange& range, ShardMask shards, size_t limit) const;
+  // The oldest journal file that has a buffered value, or kMaxTimestamp.
+  Timestamp get_oldest_file_id() const;
+  size_t get_size() const;
+
+ private:
+  struct Entry {
+    std::string values;
+    Timestamp journal_file_id = 0;
+    Timestamp due_time = kMaxTimestamp;
+  };
+
+  mutable std::mutex mutex_;
+  absl::btree_map<std::string, Entry> entries_;
+  // Keys by Entry::due_time. An element is obsolete if the entry is gone or has another time.
+  std::map<Timestamp, std::vector<std::string>> schedule_;
+  std::map<Timestamp, size_t> entry_counts_;  // By Entry::journal_file_id.
+  size_t size_ = 0;
+};
+
+}  // namespace callcap
