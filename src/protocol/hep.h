@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "base/address.h"
+
+namespace callcap {
+
+inline constexpr size_t kHepHeaderSize = 6;
+
+// A message that a SIP server copied to a collector with HEP version 3.
+struct HepPacket {
+  size_t size = 0;  // Of the whole HEP packet.
+  Endpoint source;
+  Endpoint destination;
+  std::string_view correlation_id;  // Points into the input, as does `payload`.
+  std::string_view payload;
+};
+
+// Returns the size in the header, or nothing if `input` does not start with a HEP version 3 header.
+std::optional<size_t> get_hep_packet_size(std::string_view input);
+
+// Returns the chunks up to the first malformed one.
+std::optional<HepPacket> parse_hep_packet(std::string_view input);
+
+}  // namespace callcap

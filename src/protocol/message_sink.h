@@ -1,0 +1,65 @@
+#pragma once
+
+#include <span>
+
+#include "base/leg_id.h"
+#include "protocol/ip_reassembler.h"
+
+namespace callcap {
+
+// A UDP payload, or a reassembled TCP, WebSocket or SCTP message. `text` is valid during the call that gets
+// it.
+struct TransportMessage {
+  Timestamp time = 0;
+  Endpoint source;
+  Endpoint destination;
+  Direction direction = Direction::kUnknown;
+  std::string_view text;
+  bool is_complete = true;
+};
+
+struct MessageOwner {
+  enum class Kind : uint8_t {
+    kNoCall,     // Or an unknown one, so the bytes must not be in any dump.
+    kTransport,  // A keep-alive or acknowledgement, which stays with the other bytes of its packet.
+    kCall,
+  };
+
+  Kind kind = Kind::kNoCall;
+  LegId leg;
+  LegId root;
+
+  void serialize(auto& archive) { archive(kind, leg, root); }
+};
+
+struct MessageResult {
+  size_t size = 0;  // Of the first message in the text, or 0 if the text is not signaling.
+  MessageOwner owner;
+};
+
+// Receives the results of a MessageExtractor, which it must not call.
+class MessageSink {
+ public:
+  virtual ~MessageSink() = default;
+
+  virtual MessageResult handle_message(const TransportMessage& message) = 0;
+  // `packet` carried messages of `owner`. If `is_reframed`, other bytes were removed from it.
+  virtual void handle_packet(const MessageOwner& owner, CapturedPacket packet, bool is_reframed) = 0;
+  // `datagram` is fragmented UDP that is not signaling.
+  virtual void handle_other_datagram(Datagram datagram) = 0;
+  // Packets in `range` were discarded because a limit was exceeded.
+  virtual void handle_overflow(const TimeRange& range) = 0;
+};
+
+// A range of a datagram's transport payload.
+struct PayloadPart {
+  size_t offset = 0;
+  size_t size = 0;
+  MessageOwner owner;
+};
+
+// Passes the packets of `datagram` to `sink` if its consecutive `parts` belong to one call. Otherwise it
+// passes a re-framed copy of each call's parts.
+void distribute_datagram(Datagram datagram, std::span<const PayloadPart> parts, MessageSink& sink);
+
+}  // namespace callcap

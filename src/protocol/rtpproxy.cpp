@@ -1,0 +1,61 @@
+#include "protocol/relay_control.h"
+#include "protocol/text.h"
+
+namespace callcap {
+namespace {
+
+using namespace text;
+
+SdpMedia make_media(std::string_view address_text, uint16_t port) {
+  const IpAddress address = parse_ip_address(address_text).value_or(IpAddress{});
+  return {.rtp = {address, port}, .rtcp = {address, static_cast<uint16_t>(port + 1)}};
+}
+
+// Parses "<from tag>[;<media number>] [<to tag>[;<media number>]]".
+void read_tags(std::string_view arguments, RelayMessage& message) {
+  std::string_view from = take_word(arguments);
+  std::string_view to = take_word(arguments);
+  message.from_tag = take_until(from, ';');
+  if (to != "&&") message.to_tag = take_until(to, ';');
+  message.media_index = std::clamp<size_t>(parse_number<size_t>(from).value_or(1), 1, kMaxSdpMediaCount) - 1;
+}
+
+}  // namespace
+
+std::optional<RelayMessage> parse_rtpproxy_command(std::string_view body) {
+  constexpr std::string_view kSessionCommands = "uldpsrcnq";
+  body = take_line(body);
+  const std::string_view command = take_word(body);
+  std::string_view call_id = take_word(body);
+  if (body.empty()) return std::nullopt;
+  const char letter = to_lower(command[0]);
+  if (kSessionCommands.find(letter) == std::string_view::npos) return std::nullopt;
+
+  // Kamailio may append ";<Via branch>" to the Call-ID.
+  RelayMessage message{.command = std::string(1, command[0]),
+                       .call_id = std::string(take_until(call_id, ';'))};
+  if (letter == 'u' || letter == 'l') {
+    const std::string_view address = take_word(body);
+    const std::optional<uint16_t> port = parse_number<uint16_t>(take_word(body));
+    if (!port || body.empty() || !parse_ip_address(address)) return std::nullopt;
+    message.operation = letter == 'u' ? RelayOperation::kOffer : RelayOperation::kAnswer;
+    message.media = {make_media(address, *port)};
+    // The modifiers L and R are followed by an address, which may contain the letter A.
+    const std::string_view modifiers = command.substr(0, command.find_first_of("lLrR", 1));
+    if (modifiers.find_first_of("aA") != std::string_view::npos) message.flags = {"asymmetric"};
+  }
+  if (letter == 'd') message.operation = RelayOperation::kDelete;
+  if (message.operation != RelayOperation::kOther) read_tags(body, message);
+  return message;
+}
+
+std::optional<RelayMessage> parse_rtpproxy_reply(std::string_view body) {
+  const std::string_view result = take_word(body);
+  if (result.starts_with('E') && parse_number<uint32_t>(result.substr(1)))
+    return RelayMessage{.error = std::string(result)};
+  const std::optional<uint16_t> port = parse_number<uint16_t>(result);
+  if (!port) return std::nullopt;
+  return RelayMessage{.media = {make_media(take_word(body), *port)}};
+}
+
+}  // namespace callcap

@@ -1,0 +1,198 @@
+#include "protocol/sip.h"
+
+#include <string>
+#include <utility>
+
+#include "protocol/text.h"
+
+namespace callcap {
+namespace {
+
+using namespace text;
+
+constexpr size_t kNotFound = std::string_view::npos;
+constexpr int kMaxMultipartDepth = 3;
+
+SipMethod parse_method(std::string_view name) {
+  using enum SipMethod;
+  static constexpr std::pair<std::string_view, SipMethod> kMethods[] = {
+      {"INVITE", kInvite}, {"ACK", kAck},       {"BYE", kBye},   {"CANCEL", kCancel},
+      {"PRACK", kPrack},   {"UPDATE", kUpdate}, {"INFO", kInfo}, {"REFER", kRefer}};
+  for (const auto& [method_name, method] : kMethods) {
+    if (equals_ignoring_case(name, method_name)) return method;
+  }
+  return kOther;
+}
+
+// Returns the index of the first `target` outside quotes and angle brackets.
+size_t find_delimiter(std::string_view value, char target) {
+  for (size_t index = 0; index < value.size(); ++index) {
+    if (value[index] == target) return index;
+    size_t end = index;
+    if (value[index] == '<') {
+      end = value.find('>', index);
+    } else if (value[index] == '"') {
+      for (++end; end < value.size() && value[end] != '"'; ++end) end += value[end] == '\\';
+    }
+    if (end >= value.size()) return value.find(target, index);
+    index = end;
+  }
+  return kNotFound;
+}
+
+std::string_view take_element(std::string_view& value, char separator) {
+  const std::string_view element = value.substr(0, find_delimiter(value, separator));
+  value.remove_prefix(std::min(element.size() + 1, value.size()));
+  return trim_space(element);
+}
+
+void set_once(std::string_view& field, std::string_view value) {
+  if (field.empty()) field = value;
+}
+
+void store_header(SipHeader header, SipMessage& message) {
+  if (header.has_name("via", 'v')) {
+    if (message.top_via.empty()) message.top_via = take_until(header.value, ',');
+    if (message.second_via.empty()) message.second_via = trim_space(take_until(header.value, ','));
+  } else if (header.has_name("call-id", 'i')) {
+    set_once(message.call_id, header.value);
+  } else if (header.has_name("from", 'f')) {
+    set_once(message.from, header.value);
+  } else if (header.has_name("to", 't')) {
+    set_once(message.to, header.value);
+  } else if (header.has_name("cseq")) {
+    message.sequence_number = parse_number<uint32_t>(header.value).value_or(0);
+    set_once(message.method_name, header.value.substr(header.value.find_last_of(" \t") + 1));
+  } else if (header.has_name("contact", 'm')) {
+    set_once(message.contact, header.value);
+  } else if (header.has_name("content-type", 'c')) {
+    set_once(message.content_type, header.value);
+  } else if (header.has_name("content-length", 'l') && !message.content_length) {
+    message.content_length = parse_number<uint32_t>(header.value);
+  }
+}
+
+// Removes the headers and the empty line from `input`. Returns false if that line is missing.
+bool take_headers(std::string_view& input, SipMessage& message) {
+  while (const std::optional<SipHeader> header = take_sip_header(input)) store_header(*header, message);
+  const bool is_complete = input.find('\n') != kNotFound;
+  take_line(input);
+  return is_complete;
+}
+
+std::string_view find_sdp_part(std::string_view content_type, std::string_view body, int depth) {
+  if (starts_with_ignoring_case(content_type, "application/sdp")) return body;
+  if (content_type.empty() && body.starts_with("v=0")) return body;
+  if (!starts_with_ignoring_case(content_type, "multipart/") || depth == kMaxMultipartDepth) return {};
+  const std::string delimiter = std::string("--").append(find_sip_parameter(content_type, "boundary"));
+  const char* part_start = nullptr;
+  while (!body.empty()) {
+    const char* line_start = body.data();
+    const bool is_delimiter = take_line(body).starts_with(delimiter);
+    if (!is_delimiter && !body.empty()) continue;
+    if (const char* start = std::exchange(part_start, body.data())) {
+      std::string_view part(start, is_delimiter ? line_start : body.data());
+      SipMessage part_headers;
+      take_headers(part, part_headers);
+      const std::string_view sdp = find_sdp_part(part_headers.content_type, part, depth + 1);
+      if (!sdp.empty()) return sdp;
+    }
+  }
+  return {};
+}
+
+// Returns the status code, 0 for a request line, or nothing for another line.
+std::optional<uint16_t> parse_start_line(std::string_view line) {
+  constexpr std::string_view kVersion = "SIP/2.0";
+  const std::string_view first_word = take_until(line, ' ');
+  if (equals_ignoring_case(first_word, kVersion)) {
+    const auto status = parse_number<uint16_t>(trim_space(line));
+    return status >= 100 && status <= 699 ? status : std::nullopt;
+  }
+  const auto is_method_character = [](char character) {
+    return (to_lower(character) >= 'a' && to_lower(character) <= 'z') || character == '-' || character == '_';
+  };
+  if (first_word.empty() || !std::ranges::all_of(first_word, is_method_character)) return std::nullopt;
+  line = trim_space(line);
+  const size_t last_space = line.rfind(' ');
+  if (last_space == kNotFound || !equals_ignoring_case(line.substr(last_space + 1), kVersion))
+    return std::nullopt;
+  return 0;
+}
+
+}  // namespace
+
+bool SipHeader::has_name(std::string_view lower_case_name, char compact_name) const {
+  if (name.size() == 1 && compact_name != 0) return to_lower(name[0]) == compact_name;
+  return name.size() == lower_case_name.size() && std::ranges::equal(name, lower_case_name, {}, to_lower);
+}
+
+std::optional<SipHeader> take_sip_header(std::string_view& input) {
+  size_t end = input.find('\n');
+  if (end == kNotFound || end == 0 || (end == 1 && input[0] == '\r')) return std::nullopt;
+  while (end + 1 < input.size() && (input[end + 1] == ' ' || input[end + 1] == '\t')) {
+    const size_t next_end = input.find('\n', end + 1);
+    if (next_end == kNotFound) break;
+    end = next_end;
+  }
+  std::string_view line = input.substr(0, end);
+  input.remove_prefix(end + 1);
+  const std::string_view name = trim_space(take_until(line, ':'));
+  return SipHeader{name, trim_space(line)};
+}
+
+bool starts_with_sip_message(std::string_view input) {
+  return parse_start_line(take_until(input, '\n')).has_value();
+}
+
+std::optional<SipMessage> parse_sip_message(std::string_view input) {
+  std::string_view remaining = input.substr(std::min(input.find_first_not_of("\r\n"), input.size()));
+  const std::string_view start_line = take_line(remaining);
+  const std::optional<uint16_t> status = parse_start_line(start_line);
+  if (!status) return std::nullopt;
+  SipMessage message{.start_line = start_line, .headers = remaining, .status = *status};
+  if (message.is_request()) message.method_name = start_line.substr(0, start_line.find(' '));
+  if (take_headers(remaining, message)) message.header_size = input.size() - remaining.size();
+  message.body = remaining.substr(0, message.content_length.value_or(remaining.size()));
+  message.method = parse_method(message.method_name);
+  message.from_tag = find_sip_parameter(message.from, "tag");
+  message.to_tag = find_sip_parameter(message.to, "tag");
+  return message;
+}
+
+std::string_view find_sdp_body(const SipMessage& message) {
+  return find_sdp_part(message.content_type, message.body, 0);
+}
+
+std::string_view find_sip_parameter(std::string_view header_value, std::string_view name) {
+  while (!header_value.empty()) {
+    std::string_view value = take_element(header_value, ';');
+    if (!starts_with_ignoring_case(value, name) || trim_space(take_until(value, '=')).size() != name.size())
+      continue;
+    value = trim_space(value);
+    return value.size() >= 2 && value.front() == '"' && value.back() == '"'
+               ? value.substr(1, value.size() - 2)
+               : value;
+  }
+  return {};
+}
+
+std::string_view remove_sip_parameters(std::string_view header_value) {
+  return trim_space(take_until(header_value, ';'));
+}
+
+std::string_view get_sip_uri(std::string_view header_value) {
+  const size_t bracket = find_delimiter(header_value, '<');
+  if (bracket == kNotFound) return remove_sip_parameters(header_value);
+  header_value.remove_prefix(bracket + 1);
+  return trim_space(take_until(header_value, '>'));
+}
+
+std::string_view get_sip_user(std::string_view header_value) {
+  std::string_view uri = get_sip_uri(header_value);
+  const bool is_telephone = equals_ignoring_case(take_until(uri, ':'), "tel");
+  if (!is_telephone && uri.find('@') == kNotFound) return {};
+  return uri.substr(0, uri.find_first_of("@;:"));
+}
+
+}  // namespace callcap

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+// A SIP scanner that accepts what strict stacks reject. Results point into the input.
+namespace callcap {
+
+enum class SipMethod : uint8_t { kOther, kInvite, kAck, kBye, kCancel, kPrack, kUpdate, kInfo, kRefer };
+
+struct SipHeader {
+  std::string_view name;
+  std::string_view value;  // A folded value includes its line breaks.
+
+  // `lower_case_name` is the long form, and `compact_name` the one-letter form, if any.
+  bool has_name(std::string_view lower_case_name, char compact_name = 0) const;
+};
+
+// Removes the next header from `input`. Returns nothing at the empty line, which stays, and at a cut-off
+// line.
+std::optional<SipHeader> take_sip_header(std::string_view& input);
+
+// A missing header leaves its field empty.
+struct SipMessage {
+  std::string_view start_line;
+  std::string_view headers;  // For take_sip_header.
+  std::string_view body;
+  uint16_t status = 0;                   // 0 in a request.
+  SipMethod method = SipMethod::kOther;  // Of the request, or of the request that a response answers.
+  std::string_view method_name;
+  uint32_t sequence_number = 0;
+  std::string_view call_id;
+  std::string_view from;
+  std::string_view to;
+  std::string_view from_tag;
+  std::string_view to_tag;
+  std::string_view top_via;
+  std::string_view second_via;
+  std::string_view contact;
+  std::string_view content_type;
+  size_t header_size = 0;  // Through the empty line, or 0 if the input ends before it.
+  std::optional<uint32_t> content_length;
+
+  bool is_request() const { return status == 0; }
+  bool is_initial_invite() const { return is_request() && method == SipMethod::kInvite && to_tag.empty(); }
+};
+
+// True if `input` starts with a request line or a status line.
+bool starts_with_sip_message(std::string_view input);
+
+// Returns nothing unless `input` starts with a SIP message, after any empty lines. The message may be cut
+// off. Without Content-Length, the body extends to the end of `input`.
+std::optional<SipMessage> parse_sip_message(std::string_view input);
+
+// Returns the body or the part of a multipart body that is SDP, or no text.
+std::string_view find_sdp_body(const SipMessage& message);
+
+// Returns the value of the header parameter `name`, without quotes. URI parameters in "<>" do not count.
+std::string_view find_sip_parameter(std::string_view header_value, std::string_view name);
+// Returns `header_value` before its first parameter.
+std::string_view remove_sip_parameters(std::string_view header_value);
+// Returns the URI of a From, To, Contact or Refer-To value.
+std::string_view get_sip_uri(std::string_view header_value);
+// Returns the user or telephone number of that URI.
+std::string_view get_sip_user(std::string_view header_value);
+
+}  // namespace callcap

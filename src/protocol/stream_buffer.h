@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+
+// Reassembly of the messages in one direction of a TCP connection or SCTP association.
+namespace callcap {
+
+inline constexpr size_t kMaxStreamMessageSize = 256 << 10;
+
+// The positions [begin, end) of a stream, which the buffer has consumed: bytes for TCP and chunks for SCTP.
+struct StreamRegion {
+  enum class Kind : uint8_t { kMessage, kIncompleteMessage, kKeepAlive, kUnknown };
+
+  Kind kind = Kind::kUnknown;
+  int64_t begin = 0;
+  int64_t end = 0;
+  std::string payload;
+};
+
+// Searches each contiguous run of bytes for messages by itself. A lost segment therefore delays only the
+// messages in it, and a connection can be joined anywhere.
+class TcpBuffer {
+ public:
+  // `bytes` may overlap buffered bytes, but not consumed ones.
+  void add_bytes(int64_t position, std::string_view bytes, std::vector<StreamRegion>& regions);
+  // Consumes everything that starts before `position`, complete or not.
+  void flush_before(int64_t position, std::vector<StreamRegion>& regions);
+
+  void serialize(auto& archive) { archive(runs_); }
+
+ private:
+  struct Run {
+    std::string bytes;
+    std::vector<int64_t> segment_starts;  // Ascending.
+
+    void serialize(auto& archive) { archive(bytes, segment_starts); }
+  };
+
+  void scan_run(int64_t start, const Run& run, int64_t flush_position, std::vector<StreamRegion>& regions);
+  void keep_bytes(int64_t start, const Run& run, size_t begin_offset, size_t end_offset);
+
+  std::map<int64_t, Run> runs_;  // By position. They do not overlap.
+};
+
+struct SctpChunk {
+  size_t offset = 0;  // In the packet's payload.
+  size_t size = 0;    // With header and padding.
+  bool is_data = false;
+  bool is_first = false;  // Of its message.
+  bool is_last = false;
+  uint32_t sequence_number = 0;
+  ByteView data;
+};
+
+// `payload` follows the common header.
+std::vector<SctpChunk> parse_sctp_chunks(ByteView payload);
+
+class SctpBuffer {
+ public:
+  void add_chunk(int64_t position, const SctpChunk& chunk, std::vector<StreamRegion>& regions);
+  void flush_before(int64_t position, std::vector<StreamRegion>& regions);
+
+  void serialize(auto& archive) { archive(runs_); }
+
+ private:
+  // Consecutive chunks of one message.
+  struct Run {
+    int64_t end = 0;
+    bool has_first = false;
+    bool has_last = false;
+    std::string bytes;
+
+    void serialize(auto& archive) { archive(end, has_first, has_last, bytes); }
+  };
+
+  bool merge_with_next(std::map<int64_t, Run>::iterator entry);
+
+  std::map<int64_t, Run> runs_;
+};
+
+}  // namespace callcap

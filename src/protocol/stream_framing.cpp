@@ -1,0 +1,83 @@
+#include "protocol/stream_framing.h"
+
+#include "protocol/hep.h"
+#include "protocol/sip.h"
+
+namespace callcap {
+namespace {
+
+using Kind = StreamFrame::Kind;
+
+enum Opcode : uint8_t { kContinuation = 0, kText = 1, kBinary = 2, kPing = 9, kPong = 10 };
+
+struct WebSocketHeader {
+  uint8_t opcode = 0;
+  bool is_final = false;
+  size_t size = 2;
+  size_t payload_size = 0;
+  std::array<uint8_t, 4> mask{};
+
+  bool is_keep_alive() const {
+    return (opcode == kPing || opcode == kPong) && is_final && payload_size < 126;
+  }
+};
+
+std::optional<WebSocketHeader> parse_websocket_header(ByteView input) {
+  if (input.size() < 2) return std::nullopt;
+  // The reserved bits count as part of the opcode, so an extension makes it unknown.
+  WebSocketHeader header{.opcode = static_cast<uint8_t>(input[0] & 0x7f),
+                         .is_final = input[0] >= 0x80,
+                         .payload_size = input[1] & 0x7fu};
+  const size_t length_size = header.payload_size == 127 ? 8 : header.payload_size == 126 ? 2 : 0;
+  const bool is_masked = input[1] >= 0x80;
+  header.size += length_size + (is_masked ? 4 : 0);
+  if (input.size() < header.size) return std::nullopt;
+  if (length_size != 0) header.payload_size = length_size == 2 ? load_be16(&input[2]) : load_be32(&input[6]);
+  if (is_masked) std::memcpy(header.mask.data(), &input[2 + length_size], 4);
+  return header;
+}
+
+StreamFrame read_websocket_message(ByteView input) {
+  StreamFrame frame{Kind::kIncomplete};
+  size_t offset = 0;
+  while (const std::optional<WebSocketHeader> header = parse_websocket_header(input.subspan(offset))) {
+    const size_t start = offset + header->size;
+    const size_t end = start + header->payload_size;
+    if (header->is_keep_alive()) {
+      if (offset == 0) return end <= input.size() ? StreamFrame{Kind::kKeepAlive, end} : StreamFrame{};
+    } else {
+      if (offset == 0 ? header->opcode != kText && header->opcode != kBinary
+                      : header->opcode != kContinuation)
+        return {};
+      for (size_t index = start; index < std::min(end, input.size()); ++index) {
+        frame.payload.push_back(static_cast<char>(input[index] ^ header->mask[(index - start) % 4]));
+      }
+      if (header->is_final && end <= input.size()) {
+        frame.kind = Kind::kMessage;
+        frame.size = end;
+        break;
+      }
+    }
+    offset = std::min(end, input.size());
+  }
+  return starts_with_sip_message(frame.payload) ? std::move(frame) : StreamFrame{};
+}
+
+StreamFrame make_frame(std::string_view input, size_t size) {
+  if (size > input.size()) return {Kind::kIncomplete, 0, std::string(input)};
+  return {Kind::kMessage, size, std::string(input.substr(0, size))};
+}
+
+}  // namespace
+
+StreamFrame read_stream_frame(std::string_view input) {
+  if (input.starts_with("\r\n"))
+    return {Kind::kKeepAlive, std::min(input.find_first_not_of("\r\n"), input.size())};
+  if (const std::optional<size_t> size = get_hep_packet_size(input)) return make_frame(input, *size);
+  if (!starts_with_sip_message(input)) return read_websocket_message(as_bytes(input));
+  const SipMessage message = parse_sip_message(input).value();
+  return make_frame(
+      input, message.header_size == 0 ? SIZE_MAX : message.header_size + message.content_length.value_or(0));
+}
+
+}  // namespace callcap

@@ -1,0 +1,100 @@
+#include <algorithm>
+
+#include "protocol/stream_buffer.h"
+#include "protocol/stream_framing.h"
+
+namespace callcap {
+namespace {
+
+// Unrecognized bytes may be the end of a message whose start is late. More than this is another protocol.
+constexpr size_t kMaxUnknownSize = 16 << 10;
+
+}  // namespace
+
+void TcpBuffer::add_bytes(int64_t position, std::string_view bytes, std::vector<StreamRegion>& regions) {
+  int64_t start = position;
+  Run run;
+  const auto append_run = [&](int64_t other_start, std::string_view other,
+                              std::span<const int64_t> segment_starts) {
+    const int64_t end = start + std::ssize(run.bytes);
+    run.bytes.append(other.substr(std::min<size_t>(end - other_start, other.size())));
+    run.segment_starts.insert(run.segment_starts.end(), std::ranges::lower_bound(segment_starts, end),
+                              segment_starts.end());
+  };
+  auto next = runs_.upper_bound(position);
+  if (next != runs_.begin()) {
+    const auto previous = std::prev(next);
+    if (previous->first + std::ssize(previous->second.bytes) >= position) {
+      start = previous->first;
+      run = std::move(runs_.extract(previous).mapped());
+    }
+  }
+  append_run(position, bytes, {&position, 1});
+  for (; next != runs_.end() && next->first <= start + std::ssize(run.bytes); next = runs_.erase(next)) {
+    append_run(next->first, next->second.bytes, next->second.segment_starts);
+  }
+  scan_run(start, run, start, regions);
+}
+
+void TcpBuffer::flush_before(int64_t position, std::vector<StreamRegion>& regions) {
+  while (!runs_.empty() && runs_.begin()->first < position) {
+    const auto entry = runs_.extract(runs_.begin());
+    scan_run(entry.key(), entry.mapped(), position, regions);
+  }
+}
+
+void TcpBuffer::scan_run(int64_t start, const Run& run, int64_t flush_position,
+                         std::vector<StreamRegion>& regions) {
+  using enum StreamRegion::Kind;
+  const std::string_view bytes = run.bytes;
+  const auto to_position = [&](size_t offset) { return start + static_cast<int64_t>(offset); };
+  // A message can start after a line feed or with a segment.
+  const auto find_next_candidate = [&](size_t offset) {
+    const auto segment = std::ranges::upper_bound(run.segment_starts, to_position(offset));
+    const size_t limit = segment == run.segment_starts.end() ? bytes.size() : *segment - start;
+    return std::min(bytes.substr(0, limit).find('\n', offset), limit - 1) + 1;
+  };
+  const auto find_next_message = [&](size_t offset) {
+    while ((offset = find_next_candidate(offset)) < bytes.size()) {
+      if (bytes[offset] != '\r' && !read_stream_frame(bytes.substr(offset)).payload.empty()) break;
+    }
+    return offset;
+  };
+
+  for (size_t offset = 0, end = 0; offset < bytes.size(); offset = end) {
+    const bool is_flushed = to_position(offset) < flush_position;
+    StreamFrame frame = read_stream_frame(bytes.substr(offset));
+    StreamRegion::Kind kind = kMessage;
+    end = offset + frame.size;
+    if (frame.kind == StreamFrame::Kind::kIncomplete) {
+      if (!is_flushed && bytes.size() - offset <= kMaxStreamMessageSize)
+        return keep_bytes(start, run, offset, bytes.size());
+      kind = kIncompleteMessage;
+      end = find_next_message(offset);
+      frame = read_stream_frame(bytes.substr(offset, end - offset));
+    } else if (frame.kind != StreamFrame::Kind::kMessage) {
+      // An empty line that is not next to a message may end the headers in a late segment.
+      const size_t message_start = frame.size == 0 || read_stream_frame(bytes.substr(end)).payload.empty()
+                                       ? find_next_message(offset)
+                                       : end;
+      kind = message_start == end ? kKeepAlive : kUnknown;
+      end = message_start;
+      const bool is_delimited = kind == kKeepAlive && (offset > 0 || end < bytes.size());
+      if (!is_flushed && !is_delimited && end - offset <= kMaxUnknownSize) {
+        keep_bytes(start, run, offset, end);
+        continue;
+      }
+    }
+    regions.push_back({kind, to_position(offset), to_position(end), std::move(frame.payload)});
+  }
+}
+
+void TcpBuffer::keep_bytes(int64_t start, const Run& run, size_t begin_offset, size_t end_offset) {
+  const int64_t begin = start + static_cast<int64_t>(begin_offset);
+  const int64_t end = start + static_cast<int64_t>(end_offset);
+  runs_[begin] = {run.bytes.substr(begin_offset, end_offset - begin_offset),
+                  {std::ranges::lower_bound(run.segment_starts, begin),
+                   std::ranges::lower_bound(run.segment_starts, end)}};
+}
+
+}  // namespace callcap

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <algorithm>
+#include <charconv>
+#include <optional>
+#include <string_view>
+
+// Scanning of ASCII protocol text. Results point into the input.
+namespace callcap::text {
+
+inline bool is_space(char character) {
+  return character == ' ' || character == '\t' || character == '\r' || character == '\n';
+}
+inline bool is_graphic(char character) { return character > ' ' && character < 0x7f; }
+inline char to_lower(char character) {
+  return character >= 'A' && character <= 'Z' ? character + ('a' - 'A') : character;
+}
+
+inline std::string_view trim_space(std::string_view input) {
+  while (!input.empty() && is_space(input.front())) input.remove_prefix(1);
+  while (!input.empty() && is_space(input.back())) input.remove_suffix(1);
+  return input;
+}
+
+inline bool equals_ignoring_case(std::string_view left, std::string_view right) {
+  return std::ranges::equal(left, right, {}, to_lower, to_lower);
+}
+inline bool starts_with_ignoring_case(std::string_view input, std::string_view prefix) {
+  return equals_ignoring_case(input.substr(0, prefix.size()), prefix);
+}
+
+// Removes the text through the first `separator`, or all of it, from `input`, and returns it without the
+// separator.
+inline std::string_view take_until(std::string_view& input, char separator) {
+  const std::string_view result = input.substr(0, input.find(separator));
+  input.remove_prefix(std::min(result.size() + 1, input.size()));
+  return result;
+}
+inline std::string_view take_line(std::string_view& input) { return trim_space(take_until(input, '\n')); }
+inline std::string_view take_word(std::string_view& input) {
+  input = trim_space(input);
+  return take_until(input, ' ');
+}
+
+// Parses the leading decimal digits. Returns nothing if there are none or they overflow T.
+template <typename T>
+std::optional<T> parse_number(std::string_view input) {
+  T value = 0;
+  const bool is_valid = std::from_chars(input.data(), input.data() + input.size(), value).ec == std::errc();
+  return is_valid ? std::optional(value) : std::nullopt;
+}
+
+}  // namespace callcap::text
