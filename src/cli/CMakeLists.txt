@@ -7,3 +7,6 @@ target_compile_definitions(callcap_cli PRIVATE CALLCAP_VERSION="${PROJECT_VERSIO
 
 add_executable(callcap main.cpp)
 target_link_libraries(callcap PRIVATE callcap_cli)
+if(NOT CALLCAP_SANITIZERS)
+  target_link_libraries(callcap PRIVATE jemalloc)
+endif()

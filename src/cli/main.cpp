@@ -1,6 +1,12 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 
+// Options for jemalloc. Packet buffers are reused once per slice, so freed memory is kept for several slices
+// instead of being returned to the kernel and faulted in again (journal/transport.md).
+extern "C" {
+const char* malloc_conf = "narenas:2,oversize_threshold:0,dirty_decay_ms:30000";
+}
+
 int main(int argument_count, char** arguments) {
   callcap::CommandLine command_line;
   // Clients of the HTTP API.
@@ -16,6 +22,7 @@ int main(int argument_count, char** arguments) {
   callcap::add_init_command(command_line);
   callcap::add_issue_certificate_command(command_line);
   callcap::add_cluster_command(command_line);
+  callcap::add_manual_commands(command_line);
 
   return command_line.run_command(argument_count, arguments);
 }

@@ -1,5 +1,6 @@
 #include "cluster/registration.h"
 
+#include <cmath>
 #include <map>
 
 namespace callcap {
@@ -35,6 +36,16 @@ pb::NodeInfo merge_registration(const pb::NodeInfo& stored, pb::NodeInfo current
 pb::NodeInfo make_decommissioned(pb::NodeInfo node, Timestamp now) {
   node.set_is_decommissioned(true);
   return merge_registration(node, node, now);
+}
+
+void set_disk_space(pb::NodeInfo& node, const pb::NodeInfo& previous, const DiskSpace& space) {
+  const double total_bytes = std::max<double>(space.total_bytes, 1);
+  const double free_sixteenths = 16 * (space.free_bytes / total_bytes);
+  const bool is_nearly_right = std::abs(previous.disk_total_bytes() / total_bytes - 1) < 0.01 &&
+                               std::abs(previous.free_disk_sixteenths() - 0.5 - free_sixteenths) < 0.75;
+  node.set_disk_total_bytes(is_nearly_right ? previous.disk_total_bytes() : space.total_bytes);
+  node.set_free_disk_sixteenths(is_nearly_right ? previous.free_disk_sixteenths()
+                                                : std::ceil(free_sixteenths));
 }
 
 }  // namespace callcap

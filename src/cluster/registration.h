@@ -2,6 +2,7 @@
 
 #include "base/time.h"
 #include "proto/cluster.pb.h"
+#include "runtime/disk.h"
 
 namespace callcap {
 
@@ -13,5 +14,9 @@ inline constexpr Duration kRegistrationInterval = 2 * kSecond;
 pb::NodeInfo merge_registration(const pb::NodeInfo& stored, pb::NodeInfo current, Timestamp now);
 
 pb::NodeInfo make_decommissioned(pb::NodeInfo node, Timestamp now);
+
+// Sets the disk fields of `node`. It keeps the values of `previous` while they are nearly right, because
+// every change is sent to all nodes.
+void set_disk_space(pb::NodeInfo& node, const pb::NodeInfo& previous, const DiskSpace& space);
 
 }  // namespace callcap

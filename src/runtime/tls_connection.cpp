@@ -8,67 +8,34 @@
 namespace callcap {
 namespace {
 
-constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 // Bytes per system call: large enough to amortize it, and small enough to stay in the L2 cache.
-constexpr size_t kTransferSize = 128 << 10;
-// Bytes per direction and event, so that one connection cannot occupy the loop.
-constexpr size_t kEventBudget = 4 * kTransferSize;
+constexpr size_t kTransferSize = 256 << 10;
+// System calls per direction and event, so that one connection cannot occupy the loop.
+constexpr int kMaxTransferCount = 4;
 constexpr Duration kHandshakeTimeout = 10 * kSecond;
 
-Status make_transport_error(int error_number) {
-  return absl::UnavailableError(std::generic_category().message(error_number));
+// All connections of a loop share this buffer, so an idle connection holds none.
+MutableByteView get_transfer_buffer() {
+  thread_local Bytes buffer(kTransferSize);
+  return buffer;
+}
+
+// Converts the result of send or recv to a byte count, which is 0 if the call would block.
+StatusOr<size_t> check_transfer(ssize_t result) {
+  if (result >= 0 || errno == EAGAIN) return std::max<ssize_t>(result, 0);
+  return absl::UnavailableError(std::generic_category().message(errno));
 }
 
 }  // namespace
 
-TlsConnection::TlsConnection(EpollLoop& loop, SSL_CTX& context, FileDescriptor socket, Side side)
-    : loop_(loop), socket_(std::move(socket)), ssl_(SSL_new(&context)) {
-  BIO* bio = BIO_new(get_bio_method());
-  BIO_set_data(bio, this);
-  BIO_set_init(bio, 1);
-  SSL_set_bio(ssl_.get(), bio, bio);
-  SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
-  SSL_set_read_ahead(ssl_.get(), 1);
-  SSL_set_default_read_buffer_len(ssl_.get(), kTransferSize);
-  side == Side::kClient ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+TlsConnection::TlsConnection(EpollLoop& loop, SSL_CTX& context, FileDescriptor socket, TlsSide side)
+    : loop_(loop), socket_(std::move(socket)), handshake_(std::in_place, context, side) {
+  CALLCAP_CHECK(handshake_->process_record({}, unsent_output_).ok());
 }
 
 TlsConnection::~TlsConnection() {
   loop_.cancel_timer(handshake_timer_);
   if (socket_.is_valid()) loop_.unwatch_descriptor(socket_.get());
-}
-
-const BIO_METHOD* TlsConnection::get_bio_method() {
-  static const BIO_METHOD* const kMethod = [] {
-    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "callcap");
-    BIO_meth_set_write(method, [](BIO* bio, const char* source, int size) {
-      Bytes& ciphertext = static_cast<TlsConnection*>(BIO_get_data(bio))->ciphertext_;
-      const ByteView bytes = as_bytes({source, static_cast<size_t>(size)});
-      if (bytes.size() >= kRecordSize) ciphertext.reserve(kTransferSize + 2 * kRecordSize);
-      ciphertext.insert(ciphertext.end(), bytes.begin(), bytes.end());
-      return size;
-    });
-    BIO_meth_set_read(method, [](BIO* bio, char* destination, int size) {
-      const int count = static_cast<TlsConnection*>(BIO_get_data(bio))->receive_ciphertext(destination, size);
-      count < 0 ? BIO_set_retry_read(bio) : BIO_clear_retry_flags(bio);
-      return count;
-    });
-    BIO_meth_set_ctrl(method,
-                      [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
-    return method;
-  }();
-  return kMethod;
-}
-
-// Returns the byte count, 0 if the connection has ended, or -1 to retry on the next event.
-int TlsConnection::receive_ciphertext(char* destination, int size) {
-  if (receive_budget_ == 0) return -1;
-  const ssize_t count = recv(socket_.get(), destination, size, 0);
-  // A short read has emptied the socket, so another call would only return EAGAIN.
-  receive_budget_ = count < size ? 0 : receive_budget_ - std::min<size_t>(receive_budget_, count);
-  if (count >= 0 || errno == EAGAIN) return static_cast<int>(count);
-  receive_error_number_ = errno;
-  return 0;
 }
 
 void TlsConnection::start_io(FrameHandler on_frame, CloseHandler on_close) {
@@ -104,14 +71,13 @@ void TlsConnection::cancel_frame(uint64_t request_id) {
 void TlsConnection::handle_events(uint32_t events) {
   if (!socket_.is_valid()) return;
   const auto self = shared_from_this();
-  receive_budget_ = (events & ~EPOLLOUT) != 0 ? kEventBudget : 0;
-  if (const Status status = transfer_frames(); !status.ok()) {
-    send_ciphertext().IgnoreError();  // Delivers a TLS alert, which names the cause to the peer.
+  Status status = (events & ~EPOLLOUT) != 0 ? receive_input() : absl::OkStatus();
+  status.Update(send_output());  // After a failed handshake, this sends the alert that names the cause.
+  if (!status.ok()) {
     close_connection(status);
     return;
   }
-  const bool has_output =
-      !ciphertext_.empty() || (!outgoing_frames_.empty() && SSL_is_init_finished(ssl_.get()));
+  const bool has_output = !unsent_output_.empty() || (!outgoing_frames_.empty() && send_cipher_);
   if (has_output != std::exchange(is_watching_output_, has_output)) {
     loop_.set_watched_events(socket_.get(), has_output ? EPOLLIN | EPOLLOUT : EPOLLIN);
   }
@@ -125,86 +91,98 @@ void TlsConnection::close_connection(const Status& status) {
   on_close_(status);
 }
 
-Status TlsConnection::transfer_frames() {
-  if (!SSL_is_init_finished(ssl_.get())) {
-    RETURN_IF_ERROR(check_ssl_result(SSL_do_handshake(ssl_.get())));
-    if (!SSL_is_init_finished(ssl_.get())) return send_ciphertext();
-    loop_.cancel_timer(handshake_timer_);
+Status TlsConnection::receive_input() {
+  const MutableByteView buffer = get_transfer_buffer();
+  size_t size = std::ranges::copy(partial_record_, buffer.begin()).out - buffer.begin();
+  for (int transfer = 0; transfer < kMaxTransferCount; ++transfer) {
+    const size_t capacity = buffer.size() - size;
+    const ssize_t result = recv(socket_.get(), buffer.data() + size, capacity, 0);
+    if (result == 0) return absl::UnavailableError("connection closed");
+    ASSIGN_OR_RETURN(const size_t received_size, check_transfer(result));
+    MutableByteView input = buffer.first(size + received_size);
+    while (true) {
+      ASSIGN_OR_RETURN(const size_t record_size, get_tls_record_size(input));
+      if (record_size == 0) break;
+      RETURN_IF_ERROR(handshake_ ? continue_handshake(input.first(record_size))
+                                 : process_record(input.first(record_size)));
+      input = input.subspan(record_size);
+    }
+    size = input.size();
+    std::memmove(buffer.data(), input.data(), size);
+    if (received_size < capacity) break;
   }
-  if (receive_budget_ > 0 || SSL_has_pending(ssl_.get())) RETURN_IF_ERROR(receive_frames());
-  RETURN_IF_ERROR(send_ciphertext());
-  for (size_t size = 0; size < kEventBudget && ciphertext_.empty() && !outgoing_frames_.empty();
-       size += kTransferSize) {
-    RETURN_IF_ERROR(encrypt_frames());
-    RETURN_IF_ERROR(send_ciphertext());
+  partial_record_ = Bytes(buffer.begin(), buffer.begin() + size);
+  return absl::OkStatus();
+}
+
+Status TlsConnection::continue_handshake(ByteView record) {
+  RETURN_IF_ERROR(handshake_->process_record(record, unsent_output_));
+  if (!handshake_->is_complete()) return absl::OkStatus();
+  send_cipher_.emplace(handshake_->get_send_secret());
+  receive_cipher_.emplace(handshake_->get_receive_secret());
+  handshake_.reset();
+  loop_.cancel_timer(handshake_timer_);
+  return absl::OkStatus();
+}
+
+Status TlsConnection::process_record(MutableByteView record) {
+  // A record inside a large attachment is decrypted to its final location.
+  if (const MutableByteView destination = decoder_.get_input_buffer(); destination.size() >= record.size()) {
+    ASSIGN_OR_RETURN(const size_t size, receive_cipher_->decrypt_record(record, destination.data()));
+    return commit_plaintext(size);
+  }
+  uint8_t* const output = record.data() + kTlsHeaderSize;
+  ASSIGN_OR_RETURN(const size_t plaintext_size, receive_cipher_->decrypt_record(record, output));
+  for (ByteView plaintext(output, plaintext_size); !plaintext.empty();) {
+    const MutableByteView destination = decoder_.get_input_buffer();
+    const size_t size = std::min(plaintext.size(), destination.size());
+    std::memcpy(destination.data(), plaintext.data(), size);
+    plaintext = plaintext.subspan(size);
+    RETURN_IF_ERROR(commit_plaintext(size));
   }
   return absl::OkStatus();
 }
 
-Status TlsConnection::check_ssl_result(int result) {
-  if (result > 0 || SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return absl::OkStatus();
-  const std::string reason = take_openssl_error("connection closed");
-  return receive_error_number_ != 0 ? make_transport_error(receive_error_number_)
-                                    : absl::UnavailableError(reason);
+Status TlsConnection::commit_plaintext(size_t size) {
+  ASSIGN_OR_RETURN(std::optional<RpcFrame> frame, decoder_.commit_input(size));
+  if (frame) on_frame_(std::move(*frame));
+  return absl::OkStatus();
 }
 
-Status TlsConnection::receive_frames() {
-  while (true) {
-    const MutableByteView buffer = decoder_.get_input_buffer();
-    const int count = SSL_read(ssl_.get(), buffer.data(), static_cast<int>(buffer.size()));
-    if (count <= 0) return check_ssl_result(count);
-    ASSIGN_OR_RETURN(std::optional<RpcFrame> frame, decoder_.commit_input(count));
-    if (frame) on_frame_(std::move(*frame));
-  }
-}
-
-// Encrypts about kTransferSize bytes. Large pieces are encrypted without a copy; small ones share a record.
-Status TlsConnection::encrypt_frames() {
-  while (!outgoing_frames_.empty() && ciphertext_.size() < kTransferSize) {
-    const ByteView piece = get_plaintext();
-    const size_t capacity = round_up(kTransferSize - ciphertext_.size(), kRecordSize);
-    if (const size_t size = std::min(piece.size(), capacity) / kRecordSize * kRecordSize; size > 0) {
-      RETURN_IF_ERROR(check_ssl_result(SSL_write(ssl_.get(), piece.data(), static_cast<int>(size))));
-      consume_plaintext(size);
-      continue;
-    }
-    std::array<uint8_t, kRecordSize> record;
-    size_t record_size = 0;
-    while (!outgoing_frames_.empty() && record_size < record.size()) {
-      const ByteView source = get_plaintext();
-      const size_t size = std::min(source.size(), record.size() - record_size);
-      std::memcpy(record.data() + record_size, source.data(), size);
-      record_size += size;
-      consume_plaintext(size);
-    }
-    RETURN_IF_ERROR(check_ssl_result(SSL_write(ssl_.get(), record.data(), static_cast<int>(record_size))));
+Status TlsConnection::send_output() {
+  if (!unsent_output_.empty()) RETURN_IF_ERROR(send_bytes(unsent_output_));
+  const MutableByteView buffer = get_transfer_buffer();
+  for (int transfer = 0; transfer < kMaxTransferCount; ++transfer) {
+    if (!send_cipher_ || !unsent_output_.empty() || outgoing_frames_.empty()) break;
+    size_t size = 0;
+    while (!outgoing_frames_.empty() && size + kMaxTlsRecordSize <= buffer.size())
+      size += encrypt_record(&buffer[size]);
+    RETURN_IF_ERROR(send_bytes(buffer.first(size)));
   }
   return absl::OkStatus();
 }
 
-ByteView TlsConnection::get_plaintext() const {
-  const OutgoingFrame& frame = outgoing_frames_.front();
-  return frame.pieces[frame.piece_index].get_view().subspan(frame.piece_offset);
-}
-
-void TlsConnection::consume_plaintext(size_t size) {
-  OutgoingFrame& frame = outgoing_frames_.front();
-  frame.piece_offset += size;
-  if (frame.piece_offset < frame.pieces[frame.piece_index].size()) return;
-  frame.piece_offset = 0;
-  if (++frame.piece_index == frame.pieces.size()) outgoing_frames_.pop_front();
-}
-
-Status TlsConnection::send_ciphertext() {
-  if (ciphertext_.empty()) return absl::OkStatus();
-  const ByteView unsent = ByteView(ciphertext_).subspan(sent_ciphertext_size_);
-  const ssize_t count = send(socket_.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL);
-  if (count < 0) return errno == EAGAIN ? absl::OkStatus() : make_transport_error(errno);
-  sent_ciphertext_size_ += count;
-  if (sent_ciphertext_size_ == ciphertext_.size()) {
-    ciphertext_ = Bytes();  // Frees the memory: a node may hold thousands of mostly idle connections.
-    sent_ciphertext_size_ = 0;
+// Fills one record from the queued frames, and returns its size.
+size_t TlsConnection::encrypt_record(uint8_t* output) {
+  std::vector<ByteView> plaintext;
+  auto frame = outgoing_frames_.begin();
+  for (size_t capacity = kMaxTlsPlaintextSize; capacity > 0 && frame != outgoing_frames_.end();) {
+    const ByteView piece = frame->pieces[frame->piece_index].get_view().subspan(frame->piece_offset);
+    const size_t size = std::min(piece.size(), capacity);
+    plaintext.push_back(piece.first(size));
+    capacity -= size;
+    frame->piece_offset = size < piece.size() ? frame->piece_offset + size : 0;
+    if (size == piece.size() && ++frame->piece_index == frame->pieces.size()) ++frame;
   }
+  const size_t record_size = send_cipher_->encrypt_data(std::move(plaintext), output);
+  outgoing_frames_.erase(outgoing_frames_.begin(), frame);
+  return record_size;
+}
+
+Status TlsConnection::send_bytes(ByteView bytes) {
+  ASSIGN_OR_RETURN(const size_t sent_size,
+                   check_transfer(send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL)));
+  unsent_output_ = Bytes(bytes.begin() + sent_size, bytes.end());
   return absl::OkStatus();
 }
 

@@ -1,25 +1,20 @@
 #pragma once
 
-#include <openssl/ssl.h>
-
 #include <deque>
 
 #include "runtime/epoll_loop.h"
-#include "runtime/openssl.h"
 #include "runtime/rpc_frame.h"
+#include "runtime/tls_handshake.h"
 
 namespace callcap {
 
 // Sends and receives RPC frames over TLS on a non-blocking socket. Used on the event loop only.
-//
-// OpenSSL reads and writes through a custom BIO, so that one system call carries many TLS records.
 class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
  public:
-  enum class Side { kClient, kServer };
   using FrameHandler = std::function<void(RpcFrame)>;
   using CloseHandler = std::function<void(const Status&)>;
 
-  TlsConnection(EpollLoop& loop, SSL_CTX& context, FileDescriptor socket, Side side);
+  TlsConnection(EpollLoop& loop, SSL_CTX& context, FileDescriptor socket, TlsSide side);
   ~TlsConnection();
 
   // Starts the handshake. Either handler may destroy the connection.
@@ -38,33 +33,30 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
     size_t piece_offset = 0;
   };
 
-  static const BIO_METHOD* get_bio_method();
-  int receive_ciphertext(char* destination, int size);
-
   void handle_events(uint32_t events);
   void close_connection(const Status& status);
-  Status transfer_frames();
-  Status check_ssl_result(int result);
-  Status receive_frames();
-  Status encrypt_frames();
-  ByteView get_plaintext() const;
-  void consume_plaintext(size_t size);
-  Status send_ciphertext();
+  Status receive_input();
+  Status continue_handshake(ByteView record);
+  Status process_record(MutableByteView record);
+  Status commit_plaintext(size_t size);
+  Status send_output();
+  size_t encrypt_record(uint8_t* output);
+  Status send_bytes(ByteView bytes);
 
   EpollLoop& loop_;
   FileDescriptor socket_;
-  OpenSslPointer<SSL, SSL_free> ssl_;
   FrameHandler on_frame_;
   CloseHandler on_close_;
+  std::optional<TlsHandshake> handshake_;
   EventLoop::TimerId handshake_timer_;
 
+  std::optional<TlsRecordCipher> receive_cipher_;
+  Bytes partial_record_;
   RpcFrameDecoder decoder_;
-  size_t receive_budget_ = 0;
-  int receive_error_number_ = 0;
 
+  std::optional<TlsRecordCipher> send_cipher_;
   std::deque<OutgoingFrame> outgoing_frames_;
-  Bytes ciphertext_;
-  size_t sent_ciphertext_size_ = 0;
+  Bytes unsent_output_;
   bool is_flush_posted_ = false;
   bool is_watching_output_ = true;
 };

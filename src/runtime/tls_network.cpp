@@ -13,26 +13,6 @@ constexpr size_t kMaxAcceptedConnectionCount = 16384;
 constexpr Duration kIdleTimeout = 5 * kMinute;
 constexpr Duration kAcceptRetryDelay = 100 * kMillisecond;
 
-using TlsContext = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
-
-StatusOr<TlsContext> create_tls_context(const TlsFiles& files) {
-  TlsContext owner(SSL_CTX_new(TLS_method()));
-  SSL_CTX* context = owner.get();
-  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
-  SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  RETURN_IF_ERROR(check_openssl(SSL_CTX_load_verify_file(context, files.ca_file.c_str()),
-                                "cannot load " + files.ca_file.string()));
-  RETURN_IF_ERROR(check_openssl(SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()),
-                                "cannot load " + files.certificate_file.string()));
-  RETURN_IF_ERROR(
-      check_openssl(SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM),
-                    "cannot load " + files.key_file.string()));
-  return owner;
-}
-
 class TlsNetwork : public Network {
  public:
   TlsNetwork(EpollLoop& loop, TlsContext context, FileDescriptor listener, const Endpoint& endpoint)
@@ -96,7 +76,7 @@ class TlsNetwork : public Network {
     ASSIGN_OR_RETURN(FileDescriptor socket, start_connection(key.first));
     Channel& channel = channels_[key];
     channel.connection =
-        std::make_shared<TlsConnection>(loop_, *context_, std::move(socket), TlsConnection::Side::kClient);
+        std::make_shared<TlsConnection>(loop_, *context_, std::move(socket), TlsSide::kClient);
     channel.connection->start_io([this, key](RpcFrame frame) { complete_request(key, std::move(frame)); },
                                  [this, key](const Status& status) { fail_channel(key, status); });
     return &channel;
@@ -137,8 +117,7 @@ class TlsNetwork : public Network {
     if (!socket.is_valid() || clients_.size() >= kMaxAcceptedConnectionCount) return;
     const uint64_t client_id = next_client_id_++;
     auto& connection = clients_[client_id];
-    connection =
-        std::make_shared<TlsConnection>(loop_, *context_, std::move(socket), TlsConnection::Side::kServer);
+    connection = std::make_shared<TlsConnection>(loop_, *context_, std::move(socket), TlsSide::kServer);
     connection->start_io(
         [this, client_id](RpcFrame frame) { loop_.spawn_task(serve_request(client_id, std::move(frame))); },
         [this, client_id](const Status& /*status*/) { clients_.erase(client_id); });

@@ -1,0 +1,5 @@
+pkg_check_modules(grpc IMPORTED_TARGET grpc++)
+if(grpc_FOUND)
+  callcap_add_benchmark(transport_benchmark SOURCES transport_benchmark.cpp DEPENDS callcap_cluster PkgConfig::grpc)
+  target_include_directories(transport_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+endif()

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <set>
+
+#include "base/address.h"
+#include "base/status.h"
+#include "base/time.h"
+
+// Facts about this machine and process.
+namespace callcap {
+
+std::string get_host_name();
+
+// Returns the addresses of the interfaces, except those that every machine has.
+StatusOr<std::set<IpAddress>> list_interface_addresses(const std::vector<std::string>& interface_names);
+
+Duration get_process_cpu_time();
+// Excludes the capture rings and mapped files.
+uint64_t get_resident_memory_size();
+
+// Raises the limit on open files, ignores SIGPIPE and makes new files private.
+void configure_process();
+
+}  // namespace callcap

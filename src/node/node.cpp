@@ -1,0 +1,209 @@
+#include "node/node.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "api/api_server.h"
+#include "cluster/credentials.h"
+#include "cluster/etcd_membership.h"
+#include "cluster/local_membership.h"
+#include "cluster/registration.h"
+#include "cluster/synchronized_clock.h"
+#include "index/rocksdb_store.h"
+#include "node/machine.h"
+#include "node/node_roles.h"
+#include "runtime/blocking_wait.h"
+#include "runtime/posix_disk.h"
+
+namespace callcap {
+namespace {
+
+constexpr char kIdentityPath[] = "cluster/identity";
+constexpr uint32_t kIdentityFormatVersion = 1;
+
+// With another name or hash key, the node would not find its data and would report it as absent.
+Status check_identity(Disk& disk, const NodeOptions& options, uint64_t hash_key) {
+  const std::string identity =
+      fmt::format("node '{}' of cluster {:016x}", options.name, hash_integer(hash_key));
+  const StatusOr<SharedBytes> stored = read_checked_file(disk, kIdentityPath, kIdentityFormatVersion);
+  if (!stored.ok())
+    return replace_checked_file(disk, kIdentityPath, kIdentityFormatVersion, as_bytes(identity));
+  if (as_text(stored->get_view()) == identity) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("--data-directory {} belongs to {}, but --name and --credentials are those of {}",
+                  options.data_directory.string(), as_text(stored->get_view()), identity));
+}
+
+KernelSourceOptions get_capture_options(const NodeOptions& options) {
+  KernelSourceOptions capture = options.capture;
+  capture.clock_offset = options.clock_offset;
+  capture.excluded_tcp_ports.push_back(options.rpc_endpoint.port);
+  if (options.http_endpoint) capture.excluded_tcp_ports.push_back(options.http_endpoint->port);
+  for (const EtcdUrl& url : options.etcd_urls) capture.excluded_tcp_ports.push_back(url.port);
+  return capture;
+}
+
+// Owns the real resources of a node, in the order of their dependencies.
+class Node {
+ public:
+  Node(const NodeOptions& options, NodeCredentials credentials)
+      : options_(options), credentials_(std::move(credentials)), loop_(options.clock_offset) {}
+  ~Node() {
+    api_server_.reset();
+    loop_.request_stop();
+  }
+
+  Status open_resources() {
+    ASSIGN_OR_RETURN(disk_, open_posix_disk(options_.data_directory));
+    RETURN_IF_ERROR(check_identity(*disk_, options_, credentials_.hash_key));
+    ASSIGN_OR_RETURN(listener_, open_tls_network(loop_, options_.rpc_endpoint, credentials_.files));
+    if (options_.is_sniffer) {
+      ASSIGN_OR_RETURN(packet_source_, open_kernel_source(get_capture_options(options_)));
+    }
+    if (options_.is_index) {
+      ASSIGN_OR_RETURN(index_store_, open_rocksdb_store(options_.data_directory / "index"));
+    }
+    if (!options_.is_standalone)
+      etcd_membership_.emplace(loop_, *disk_, options_.etcd_urls, credentials_.files);
+    return absl::OkStatus();
+  }
+
+  // The result is ready once the roles run, which on a node's first start needs etcd and the index nodes.
+  std::future<Status> start_loop() {
+    loop_thread_ = std::jthread([this] {
+      pthread_setname_np(pthread_self(), "loop");
+      loop_.run_until_stopped();
+    });
+    return submit_task(loop_, start_roles());
+  }
+
+  Status start_api() {
+    if (!options_.http_endpoint) return absl::OkStatus();
+    const ApiOptions api_options{*options_.http_endpoint, credentials_.files.certificate_file,
+                                 credentials_.files.key_file, credentials_.admin_token_hash};
+    ASSIGN_OR_RETURN(api_server_, start_api_server(api_options, *context_, roles_->get_index_client(),
+                                                   roles_->get_store_client()));
+    return absl::OkStatus();
+  }
+
+ private:
+  Membership& get_membership() {
+    return etcd_membership_ ? static_cast<Membership&>(*etcd_membership_) : local_membership_;
+  }
+
+  Task<Status> start_roles() {
+    CO_RETURN_IF_ERROR(co_await update_registration());
+    if (etcd_membership_) co_await etcd_membership_->load_state();
+    loop_.spawn_task(maintain_registration());
+    Network& network = *listener_.network;
+    peers_.emplace(loop_, network, get_membership());
+    clock_.emplace(options_.name, loop_, network, *disk_, get_membership());
+    co_await clock_->synchronize_time(options_.is_standalone ? 1 : 3);
+    context_.emplace(NodeContext{options_.name, options_.failure_domain, credentials_.hash_key,
+                                 options_.is_standalone, options_.retention, loop_, network, *disk_,
+                                 get_membership(), *peers_, *clock_});
+    RoleResources resources{packet_source_.get(), options_.sniffer, options_.is_store, index_store_.get(),
+                            [this](pb::NodeStatus& status) { report_process_status(status); }};
+    resources.sniffer_options.get_process_cpu_time = get_process_cpu_time;
+    roles_.emplace(*context_, resources);
+    co_return absl::OkStatus();
+  }
+
+  StatusOr<pb::NodeInfo> describe_node() const {
+    pb::NodeInfo node;
+    node.set_name(options_.name);
+    node.set_rpc_endpoint(encode_endpoint(listener_.endpoint));
+    if (options_.http_endpoint) node.set_http_endpoint(encode_endpoint(*options_.http_endpoint));
+    node.set_failure_domain(options_.failure_domain);
+    node.set_is_sniffer(options_.is_sniffer);
+    node.set_is_store(options_.is_store);
+    node.set_is_index(options_.is_index);
+    ASSIGN_OR_RETURN(const DiskSpace space, disk_->get_space());
+    set_disk_space(node, registration_, space);
+    if (!options_.is_sniffer) return node;
+    ASSIGN_OR_RETURN(const std::set<IpAddress> addresses,
+                     list_interface_addresses(options_.capture.interface_names));
+    for (const IpAddress& address : addresses) node.add_addresses()->set_address(format_ip_address(address));
+    for (const auto& [public_address, local_address] : options_.advertised_addresses) {
+      if (!addresses.contains(local_address)) continue;
+      pb::OwnedAddress& owned = *node.add_addresses();
+      owned.set_address(format_ip_address(public_address));
+      owned.set_local_address(format_ip_address(local_address));
+    }
+    return node;
+  }
+
+  Task<Status> update_registration() {
+    CO_ASSIGN_OR_RETURN(const pb::NodeInfo node,
+                        co_await run_in_worker(loop_, WorkerPool::kDisk, [this] { return describe_node(); }));
+    if (node.SerializeAsString() != registration_.SerializeAsString())
+      get_membership().register_node(registration_ = node);
+    co_return absl::OkStatus();
+  }
+
+  Task<> maintain_registration() {
+    while (true) {
+      co_await sleep_for(loop_, kRegistrationInterval);
+      if (const Status status = co_await update_registration(); !status.ok())
+        spdlog::warn("{}", get_message(status));
+    }
+  }
+
+  void report_process_status(pb::NodeStatus& status) const {
+    add_metric(status, "process_cpu_seconds_total", "CPU time of the process.",
+               static_cast<double>(get_process_cpu_time()) / kSecond);
+    add_metric(status, "process_memory_bytes", "Resident memory of the process, without the capture rings.",
+               get_resident_memory_size());
+    if (!etcd_membership_) return;
+    const Status& connection = etcd_membership_->get_connection_status();
+    add_metric(status, "etcd_connected", "1 if the node follows the cluster state in etcd.", connection.ok());
+    if (!connection.ok()) status.add_problems(get_message(connection));
+  }
+
+  const NodeOptions& options_;
+  NodeCredentials credentials_;
+  pb::NodeInfo registration_;
+  EpollLoop loop_;
+  std::unique_ptr<Disk> disk_;
+  ListeningNetwork listener_;
+  std::unique_ptr<PacketSource> packet_source_;
+  std::unique_ptr<KeyValueStore> index_store_;
+  LocalMembership local_membership_;
+  std::optional<EtcdMembership> etcd_membership_;
+  std::optional<Peers> peers_;
+  std::optional<SynchronizedClock> clock_;
+  std::optional<NodeContext> context_;
+  std::optional<NodeRoles> roles_;
+  std::unique_ptr<ApiServer> api_server_;
+  std::jthread loop_thread_;
+};
+
+}  // namespace
+
+Status run_node(const NodeOptions& options) {
+  configure_process();
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+
+  ASSIGN_OR_RETURN(NodeCredentials credentials, load_node_credentials(options.credentials_directory));
+  Node node(options, std::move(credentials));
+  RETURN_IF_ERROR(node.open_resources());
+  std::future<Status> startup = node.start_loop();
+  while (startup.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
+    if (const timespec no_timeout{}; sigtimedwait(&stop_signals, nullptr, &no_timeout) > 0)
+      return absl::OkStatus();
+  }
+  RETURN_IF_ERROR(startup.get());
+  RETURN_IF_ERROR(node.start_api());
+  spdlog::info("node {} started", options.name);
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  spdlog::info("stopping on signal {}", signal_number);
+  return absl::OkStatus();
+}
+
+}  // namespace callcap

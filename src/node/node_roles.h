@@ -1,0 +1,36 @@
+#pragma once
+
+#include "index/index_client.h"
+#include "index/index_role.h"
+#include "sniffer/sniffer_role.h"
+
+namespace callcap {
+
+// Selects a node's roles. The pointers must outlive them.
+struct RoleResources {
+  PacketSource* packet_source = nullptr;  // Set for a sniffer.
+  SnifferOptions sniffer_options;
+  bool is_store = false;
+  KeyValueStore* index_store = nullptr;  // Set for an index node.
+  // Adds the metrics and problems of the process itself.
+  std::function<void(pb::NodeStatus&)> report_process_status = [](pb::NodeStatus& /*status*/) {};
+};
+
+// The running roles and clients of one node, real or simulated. Create it on the event loop, and destroy it
+// after the loop has stopped.
+class NodeRoles {
+ public:
+  NodeRoles(NodeContext& context, const RoleResources& resources);
+
+  IndexClient& get_index_client() const { return *index_client_; }
+  StoreClient& get_store_client() const { return *store_client_; }
+  pb::NodeStatus get_status() const;
+
+ private:
+  std::function<void(pb::NodeStatus&)> report_process_status_;
+  std::unique_ptr<IndexClient> index_client_;
+  std::unique_ptr<StoreClient> store_client_;
+  std::vector<std::unique_ptr<Role>> roles_;
+};
+
+}  // namespace callcap

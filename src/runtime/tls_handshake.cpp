@@ -1,0 +1,55 @@
+#include "runtime/tls_handshake.h"
+
+namespace callcap {
+
+StatusOr<TlsContext> create_tls_context(const TlsFiles& files) {
+  TlsContext owner(SSL_CTX_new(TLS_method()));
+  SSL_CTX* context = owner.get();
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_keylog_callback(context, TlsHandshake::store_secret);
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  RETURN_IF_ERROR(check_openssl(SSL_CTX_load_verify_file(context, files.ca_file.c_str()),
+                                "cannot load " + files.ca_file.string()));
+  RETURN_IF_ERROR(check_openssl(SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()),
+                                "cannot load " + files.certificate_file.string()));
+  RETURN_IF_ERROR(
+      check_openssl(SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM),
+                    "cannot load " + files.key_file.string()));
+  return owner;
+}
+
+TlsHandshake::TlsHandshake(SSL_CTX& context, TlsSide side) : ssl_(SSL_new(&context)) {
+  SSL_set_app_data(ssl_.get(), this);
+  SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  side == TlsSide::kClient ? SSL_set_connect_state(ssl_.get()) : SSL_set_accept_state(ssl_.get());
+}
+
+Status TlsHandshake::process_record(ByteView record, Bytes& output) {
+  BIO_write(SSL_get_rbio(ssl_.get()), record.data(), static_cast<int>(record.size()));
+  const int error = SSL_get_error(ssl_.get(), SSL_do_handshake(ssl_.get()));
+  BIO* written = SSL_get_wbio(ssl_.get());
+  const int size = BIO_pending(written);
+  output.resize(output.size() + size);
+  BIO_read(written, output.data() + output.size() - size, size);
+  if (error != SSL_ERROR_NONE && error != SSL_ERROR_WANT_READ)
+    return absl::UnavailableError(take_openssl_error("TLS handshake failed"));
+  CALLCAP_CHECK(!is_complete() || (send_secret_ != TrafficSecret() && receive_secret_ != TrafficSecret()));
+  return absl::OkStatus();
+}
+
+void TlsHandshake::store_secret(const SSL* ssl, const char* line) {
+  // The line is "<label> <client random> <secret>", with the values in hexadecimal.
+  const std::string_view text = line;
+  const bool is_server_secret = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+  auto* handshake = static_cast<TlsHandshake*>(SSL_get_app_data(ssl));
+  if (!handshake || !(is_server_secret || text.starts_with("CLIENT_TRAFFIC_SECRET_0 "))) return;
+  TrafficSecret& secret =
+      is_server_secret == (SSL_is_server(ssl) == 1) ? handshake->send_secret_ : handshake->receive_secret_;
+  CALLCAP_CHECK(
+      OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), nullptr, line + text.rfind(' ') + 1, '\0'));
+}
+
+}  // namespace callcap
