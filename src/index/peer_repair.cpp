@@ -6,6 +6,8 @@ namespace callcap {
 namespace {
 
 constexpr Duration kRepairRpcTimeout = 10 * kSecond;
+// After a longer interruption, publishers may have dropped batches for this replica.
+constexpr Duration kMaxRoundInterval = 15 * kSecond;
 constexpr size_t kCopiedRowCount = 512;
 
 pb::RepairCursor& find_or_add_cursor(pb::RepairProgress& progress, std::string peer) {
@@ -36,7 +38,9 @@ Task<Status> PeerRepair::run_round() {
   authoritative_shards_ = get_authoritative_shards();
 
   CO_RETURN_IF_ERROR(co_await compare_tables(shards & ~cursor_.shards()));
-  const ShardMask pending_shards = shards & ~replica_.get_current_shards() & ~authoritative_shards_;
+  const bool was_disconnected = start_time > last_round_time_ + kMaxRoundInterval;
+  const ShardMask pending_shards =
+      was_disconnected ? shards : shards & ~replica_.get_current_shards() & ~authoritative_shards_;
   CO_ASSIGN_OR_RETURN(const auto buffered,
                       co_await repair_source(pb::ListDigestsRequest::WRITE_BUFFER, pending_shards));
   const Status status = (co_await repair_source(pb::ListDigestsRequest::CHANGE_LOG, shards)).status();
@@ -45,7 +49,7 @@ Task<Status> PeerRepair::run_round() {
 
   synchronized_shards_ |= pending_shards;
   authoritative_shards_ |= pending_shards & buffered.state().current_shards();
-  last_round_time_ = start_time;
+  last_round_time_ = context_.loop.get_monotonic_time();
   co_return absl::OkStatus();
 }
 

@@ -11,7 +11,7 @@ class PeerRepair {
   PeerRepair(NodeContext& context, Replica& replica, std::string peer);
 
   // Reads the peer's change log from the saved cursor. A shard without a cursor is first compared in full,
-  // and the first round after a start also compares the peer's write buffer.
+  // and the first round after a start or disconnection also compares the peer's write buffer.
   Task<Status> run_round();
 
   // The shards for which the replica has everything that the peer had at some time after this process
@@ -19,7 +19,7 @@ class PeerRepair {
   ShardMask get_synchronized_shards() const { return synchronized_shards_ & cursor_.shards(); }
   // Those of them for which the peer had itself caught up.
   ShardMask get_authoritative_shards() const { return authoritative_shards_ & get_synchronized_shards(); }
-  // The monotonic time at which the last successful round started.
+  // The monotonic time at which the last successful round ended.
   Timestamp get_last_round_time() const { return last_round_time_; }
   uint64_t get_repaired_row_count() const { return repaired_row_count_; }
 

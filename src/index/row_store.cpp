@@ -76,6 +76,9 @@ StatusOr<bool> RowStore::flush_due_rows(Timestamp now) {
     return status;
   }
   buffer_.remove_rows(rows);
+  for (const pb::Row& row : rows) {
+    if (get_table(row.key()) == Table::kLegs) unsealed_legs_.confirm_stored_row(row);
+  }
   return true;
 }
 

@@ -5,6 +5,13 @@
 #include "manifest/timeouts.h"
 
 namespace callcap {
+namespace {
+
+// A primary replica normally seals within this time of the end. If it has not, it may lack the call's
+// records.
+constexpr Duration kOverdueDelay = 51 * kSecond;
+
+}  // namespace
 
 void UnsealedLegs::apply_row(const pb::Row& row, Timestamp now) {
   const std::vector<pb::Record> records =
@@ -17,6 +24,8 @@ void UnsealedLegs::apply_row(const pb::Row& row, Timestamp now) {
   const std::lock_guard lock(mutex_);
   for (const pb::Record& record : records) {
     if (record.has_seal()) {
+      const pb::SearchEntry& entry = record.seal().search_entry();
+      if (entry.call_start() != 0) unstored_terms_[{entry.call_start(), id}] += join_terms(entry);
       finished.add_range({record.time(), record.time() + record.seal().last_start_offset() + 1});
     } else if (record.has_deletion()) {
       finished.add_range({record.time(), record.deletion().end()});
@@ -35,10 +44,18 @@ void UnsealedLegs::apply_row(const pb::Row& row, Timestamp now) {
   if (leg.starts.empty()) legs_.erase(entry);
 }
 
+void UnsealedLegs::confirm_stored_row(const pb::Row& row) {
+  for (const pb::Record& record : select_records(row.values(), {pb::Record::kSeal})) {
+    const std::lock_guard lock(mutex_);
+    unstored_terms_.erase({record.seal().search_entry().call_start(), parse_leg_key(row.key())});
+  }
+}
+
 void UnsealedLegs::add_start(const LegId& id, const pb::Record& record, Timestamp now) {
   if (legs_.size() >= kMaxLegCount) return;
   Leg& leg = legs_[id];
   leg.updated_at = now;
+  if (record.leg_state().end() != 0) leg.end = std::min(leg.end, record.leg_state().end());
   const Timestamp start_time = get_scope_time(record);
   auto start = std::ranges::find(leg.starts, start_time, &Start::time);
   if (start == leg.starts.end()) start = leg.starts.insert(start, {.time = start_time});
@@ -54,7 +71,8 @@ std::vector<LegId> UnsealedLegs::find_due_legs(Timestamp now, ShardMask shards,
   {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, leg] : legs_) {
-      const bool is_primary = (get_leg_shard(id) & primary_shards) && !leg.has_parent;
+      const bool is_primary =
+          !leg.has_parent && ((get_leg_shard(id) & primary_shards) || now >= leg.end + kOverdueDelay);
       const Timestamp due_time = leg.due_time + (is_primary ? 0 : kBackupDelay);
       if ((get_leg_shard(id) & shards) && due_time <= now) due.emplace_back(due_time, id);
     }
@@ -95,14 +113,17 @@ std::vector<std::string> UnsealedLegs::find_positions(const pb::SearchRequest& r
   const TimeRange range = {request.min_call_start(),
                            decode_search_position(request.first_position()).start + 1};
   std::vector<ManifestId> matches;
+  const auto check_call = [&](const ManifestId& id, std::string_view terms) {
+    if ((get_leg_shard(id.leg) & request.shards()) && range.contains(id.start) &&
+        matches_conditions(terms, request.conditions())) {
+      matches.push_back(id);
+    }
+  };
   {
     const std::lock_guard lock(mutex_);
+    for (const auto& [id, terms] : unstored_terms_) check_call(id, terms);
     for (const auto& [id, leg] : legs_) {
-      if (!(get_leg_shard(id) & request.shards())) continue;
-      for (const Start& start : leg.starts) {
-        if (range.contains(start.time) && matches_conditions(start.terms, request.conditions()))
-          matches.push_back({start.time, id});
-      }
+      for (const Start& start : leg.starts) check_call({start.time, id}, start.terms);
     }
   }
   std::vector<std::string> positions;

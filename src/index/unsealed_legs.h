@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "index/row.h"
+#include "manifest/manifest_id.h"
 
 namespace callcap {
 
@@ -18,9 +19,11 @@ class UnsealedLegs {
 
   // Takes note of new values of a leg row.
   void apply_row(const pb::Row& row, Timestamp now);
+  // A sealed call stays searchable here until its row, and so its search keys, are in the tables.
+  void confirm_stored_row(const pb::Row& row);
 
-  // Returns the legs in `shards` that are due, oldest first. Legs that have a parent or are outside
-  // `primary_shards` are due after kBackupDelay.
+  // Returns the legs in `shards` that are due, oldest first. Legs that have a parent, and legs outside
+  // `primary_shards` that are not known to be overdue, are due after kBackupDelay.
   std::vector<LegId> find_due_legs(Timestamp now, ShardMask shards, ShardMask primary_shards) const;
   void set_due_time(const LegId& leg, Timestamp due_time);
   // Has no effect if the leg got a record at or after `read_time`.
@@ -41,6 +44,7 @@ class UnsealedLegs {
   };
   struct Leg {
     Timestamp due_time = kMaxTimestamp;
+    Timestamp end = kMaxTimestamp;  // The earliest that a node has published.
     Timestamp updated_at = 0;
     bool has_parent = false;
     std::vector<Start> starts;
@@ -50,6 +54,7 @@ class UnsealedLegs {
 
   mutable std::mutex mutex_;
   absl::btree_map<LegId, Leg> legs_;
+  absl::btree_map<ManifestId, std::string> unstored_terms_;
 };
 
 }  // namespace callcap

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/leg_id.h"
-#include "manifest/range_set.h"
+#include "base/range_set.h"
 #include "proto/manifest.pb.h"
 
 namespace callcap {

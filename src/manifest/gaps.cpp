@@ -26,16 +26,10 @@ class GapFinder {
   }
 
   void add_reported_gaps() {
-    std::map<std::tuple<std::string, std::string, std::string>, RangeSet> reported;
     for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
       const pb::GapRecord& gap = record->gap();
       const Timestamp start = gap.range().start();
-      reported[{record->node(), gap.reason(), gap.message()}].add_range(
-          {start, std::max(gap.range().end(), start + 1)});
-    }
-    for (const auto& [key, ranges] : reported) {
-      const auto& [node, reason, message] = key;
-      for (const TimeRange& range : ranges.get_ranges()) add_gap(node, range, reason, message);
+      add_gap(record->node(), {start, std::max(gap.range().end(), start + 1)}, gap.reason(), gap.message());
     }
     for (const pb::Record* record : call_.get_records(pb::Record::kShed)) {
       add_gap_on_call_nodes(window_, "shed",
@@ -84,10 +78,15 @@ class GapFinder {
   }
 
   std::vector<pb::ManifestGap> take_gaps() {
-    std::ranges::sort(gaps_, {}, [](const pb::ManifestGap& gap) {
+    std::vector<pb::ManifestGap> gaps;
+    for (const auto& [key, ranges] : gaps_) {
+      const auto& [node, reason, message] = key;
+      append_gaps(gaps, node, ranges, reason, message);
+    }
+    std::ranges::sort(gaps, {}, [](const pb::ManifestGap& gap) {
       return std::pair(gap.range().start(), std::string_view(gap.node()));
     });
-    return std::move(gaps_);
+    return gaps;
   }
 
  private:
@@ -95,7 +94,7 @@ class GapFinder {
   void add_gap(const std::string& node, TimeRange range, const std::string& reason,
                const std::string& message) {
     RangeSet& existing = gap_ranges_[node];
-    append_gaps(gaps_, node, existing.get_complement(range), reason, message);
+    gaps_[{node, reason, message}].add_ranges(existing.get_complement(range));
     existing.add_range(range);
   }
 
@@ -200,7 +199,8 @@ class GapFinder {
   TimeRange window_;
   std::map<std::string, CallCoverage> nodes_;
   std::map<std::string, RangeSet> gap_ranges_;
-  std::vector<pb::ManifestGap> gaps_;
+  std::map<std::tuple<std::string, std::string, std::string>, RangeSet>
+      gaps_;  // By node, reason and message.
 };
 
 }  // namespace

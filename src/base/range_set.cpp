@@ -1,4 +1,4 @@
-#include "manifest/range_set.h"
+#include "base/range_set.h"
 
 #include <algorithm>
 

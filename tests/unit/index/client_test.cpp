@@ -1,0 +1,142 @@
+#include "index/chunk.h"
+#include "unit/index/index_fixture.h"
+
+namespace callcap {
+namespace {
+
+using ClientTest = IndexFixture;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+TEST_F(ClientTest, SearchFindsSealedShedAndRunningCalls) {
+  start_cluster();
+  std::vector<std::string> newest_first;
+  for (int index = 0; index < 30; ++index) {
+    TestLeg leg = make_leg("call" + std::to_string(index));
+    leg.start -= (30 - index) * 20 * kMinute;
+    leg.to_number = "+44 20 " + std::to_string(100 + index);
+    publish_call(leg);
+    newest_first.insert(newest_first.begin(), leg.call_id);
+  }
+  cluster->run_for(kMinute);
+  EXPECT_EQ(search_call_ids({.from_number = "15550100001", .page_size = 7}), newest_first);
+  EXPECT_EQ(search_call_ids({.to_number = "4420*", .page_size = 1}), newest_first);
+  EXPECT_EQ(search_call_ids({.final_status = 200, .node = "relay"}), newest_first);
+  EXPECT_THAT(search_call_ids({.from_number = "1555*", .to_number = "(44) 20-105"}), ElementsAre("call5"));
+  EXPECT_EQ(search_call_ids({.to_number = "442011*"}).size(), 10u);
+  EXPECT_THAT(search_call_ids({.to_number = "442011"}), IsEmpty());
+  EXPECT_THAT(search_call_ids({.final_status = 486}), IsEmpty());
+  EXPECT_THAT(search_call_ids({.finding = "one_way_audio"}), IsEmpty());
+  EXPECT_THAT(search_call_ids({.start_range = {find_call("call3").start(), find_call("call5").start()}}),
+              ElementsAre("call4", "call3"));
+
+  const TestLeg shed = make_leg("shed");
+  get_publisher("proxy").publish_record(shed.make_shed("proxy"));
+  cluster->run_for(kSecond);
+  get_publisher("proxy").publish_record(make_leg("running").make_state("proxy"));
+  cluster->run_for(kSecond);
+  publish_call(make_leg("ended"));
+  for (int second = 0; second < 70; ++second) {
+    cluster->run_for(kSecond);
+    ASSERT_THAT(search_call_ids({.to_number = shed.to_number}), ElementsAre("ended", "running", "shed"))
+        << second;
+    ASSERT_EQ(find_call("shed").state(), pb::Manifest::NOT_CAPTURED);
+  }
+}
+
+TEST_F(ClientTest, SearchRefusesMalformedInput) {
+  start_cluster();
+  EXPECT_TRUE(absl::IsInvalidArgument(run_task(get_client().search_calls({.page_token = "xyz"})).status()));
+  EXPECT_TRUE(absl::IsInvalidArgument(run_task(get_client().search_calls({.from_number = "+"})).status()));
+}
+
+TEST_F(ClientTest, RetentionRemovesAllButKeptCalls) {
+  start_cluster(3, {.retention = 5 * kMinute});
+  publish_calls("call", 10);
+  cluster->run_for(kMinute);
+  const pb::Manifest kept = find_call("call3");
+  ASSERT_TRUE(
+      run_task(get_client().keep_call(kept, {kept.fragments().begin(), kept.fragments().end()})).ok());
+  cluster->run_for(4 * kMinute);
+  EXPECT_THAT(find_calls("call0").value(), IsEmpty());
+  cluster->run_for(70 * kMinute);
+  restart_with_disk("index1", {});
+  wait_until_ready("index1");
+  cluster->run_for(kMinute);
+  for (const char* node : {"index1", "index2"}) {
+    EXPECT_LE(list_keys(node, "e").size(), 4u);
+    EXPECT_EQ(list_keys(node, "s").size(), 3u);
+    EXPECT_THAT(list_keys(node, "x"), IsEmpty());
+    EXPECT_LE(get_node(node).get_disk().get_file_sizes().size(), 4u);
+  }
+  get_node("index3").kill_process();
+  EXPECT_EQ(find_call("call3-b2b").revision(), kept.revision());
+  EXPECT_TRUE(find_call("call3").fragments(0).fragment().is_kept());
+  EXPECT_THAT(search_call_ids({.from_number = "15550100001"}), ElementsAre("call3"));
+}
+
+TEST_F(ClientTest, DeletionErasesBlockKeysEverywhereAndRejectsLateRecords) {
+  start_cluster();
+  const TestLeg leg = make_leg("call");
+  publish_call(leg);
+  cluster->run_for(2 * kMinute);
+  get_node("index3").kill_process();
+  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call"))).ok());
+  EXPECT_THAT(find_calls("call-b2b").value(), IsEmpty());
+  cluster->run_for(kMinute);
+  get_node("index3").start_process();
+  get_publisher("relay").publish_record(leg.make_fragment("relay", leg.start));
+  cluster->run_for(4 * kMinute);
+  EXPECT_THAT(find_calls("call").value(), IsEmpty());
+  for (const char* node : {"index1", "index2", "index3"}) {
+    EXPECT_THAT(list_keys(node, "s"), IsEmpty());
+    std::string content;
+    for (const std::string& key : list_keys(node, "e")) {
+      ASSERT_TRUE(
+          decompress_chunk(**get_node(node).get_roles<IndexProcess>()->store.get_value(key), content).ok());
+    }
+    for (const auto& [path, bytes] : get_node(node).get_disk().take_snapshot()) content += as_text(bytes);
+    EXPECT_EQ(content.find("block key"), std::string::npos) << node;
+  }
+  publish_call(make_leg("call"));
+  cluster->run_for(kMinute);
+  EXPECT_EQ(find_call("call").packet_count(), kCallPacketCount);
+}
+
+TEST_F(ClientTest, CatalogKeepsTheNewestVersionAndScansInOrder) {
+  start_cluster(5);
+  for (int index = 10; index < 40; ++index) {
+    ASSERT_TRUE(run_task(get_client().put_entry({"a/" + std::to_string(index), 2, "new"})).ok());
+    cluster->run_for(kSecond);
+  }
+  get_node("index2").lose_power();
+  for (const CatalogEntry& entry :
+       {CatalogEntry{"a/10", 1, "old"}, {"a/21", 3, "", 1}, {"b/1", 1, "other"}}) {
+    ASSERT_TRUE(run_task(get_client().put_entry(entry)).ok());
+  }
+  EXPECT_EQ(run_task(get_client().get_entry("a/10")).value().value, "new");
+  EXPECT_TRUE(absl::IsNotFound(run_task(get_client().get_entry("a/21")).status()));
+  EXPECT_TRUE(absl::IsNotFound(run_task(get_client().get_entry("a/1")).status()));
+  EXPECT_EQ(run_task(get_client().scan_entries("a/", "", 100)).value().size(), 29u);
+  EXPECT_THAT(
+      run_task(get_client().scan_entries("a/", "a/19", 2)).value(),
+      ElementsAre(testing::Field(&CatalogEntry::key, "a/20"), testing::Field(&CatalogEntry::key, "a/22")));
+}
+
+TEST_F(ClientTest, CoverageListsOutages) {
+  start_cluster();
+  get_node("relay").kill_process();
+  cluster->run_for(kMinute);
+  const Timestamp restart_time = cluster->get_time();
+  get_node("relay").start_process();
+  cluster->run_for(kMinute);
+  const std::vector<NodeCoverage> coverage = run_task(get_client().get_coverage()).value();
+  ASSERT_EQ(coverage.size(), 2u);
+  EXPECT_THAT(coverage[0].outages, IsEmpty());
+  EXPECT_GE(coverage[1].covered_until, cluster->get_time() - 11 * kSecond);
+  ASSERT_EQ(coverage[1].outages.size(), 1u);
+  EXPECT_EQ(coverage[1].outages[0].range().end(), restart_time);
+}
+
+}  // namespace
+}  // namespace callcap

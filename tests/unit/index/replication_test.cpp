@@ -1,0 +1,199 @@
+#include "index/shard_planner.h"
+#include "unit/index/index_fixture.h"
+
+namespace callcap {
+namespace {
+
+using ReplicationTest = IndexFixture;
+
+TEST_F(ReplicationTest, LookupDoesNotWaitForAPausedReplica) {
+  start_cluster();
+  publish_calls("call", 1);
+  cluster->run_for(kMinute);
+  get_node("index1").set_paused(true);
+  const Timestamp start = cluster->get_time();
+  expect_complete_calls("call", 1);
+  EXPECT_LT(cluster->get_time() - start, 20 * kMillisecond);
+}
+
+TEST_F(ReplicationTest, PublisherAcknowledgesOnlyAQuorum) {
+  start_cluster();
+  get_node("index1").kill_process();
+  get_node("index2").get_disk().set_capacity(0);
+  Publisher& publisher = get_publisher("proxy");
+  const uint64_t sequence = publisher.publish_record(make_leg("call").make_state("proxy"));
+  cluster->run_for(kMinute);
+  EXPECT_LT(publisher.get_acknowledged_sequence(), sequence);
+  EXPECT_FALSE(get_status("index2").is_ready());
+  get_node("index2").get_disk().set_capacity(uint64_t{1} << 30);
+  EXPECT_TRUE(cluster->run_until([&] { return publisher.get_backlog_size() == 0; }, 5 * kSecond));
+  EXPECT_GT(publisher.get_acknowledged_sequence(), sequence);
+}
+
+TEST_F(ReplicationTest, DataSurvivesErasingEveryDiskInTurn) {
+  start_cluster();
+  publish_calls("sealed", 30);
+  cluster->run_for(kMinute);
+  publish_calls("buffered", 30);
+  cluster->run_for(kSecond);
+  for (const char* node : {"index1", "index2", "index3"}) {
+    restart_with_disk(node, {});
+    wait_until_ready(node);
+  }
+  cluster->run_for(kMinute);
+  expect_complete_calls("sealed", 30);
+  expect_complete_calls("buffered", 30);
+  EXPECT_EQ(search_call_ids({}).size(), 60u);
+}
+
+TEST_F(ReplicationTest, OldDisksCatchUpOnlyOnWhatTheyMissed) {
+  start_cluster();
+  publish_calls("old", 200);
+  cluster->run_for(2 * kMinute);
+  const std::array disks = {get_node("index1").get_disk().take_snapshot(),
+                            get_node("index2").get_disk().take_snapshot()};
+  publish_calls("new", 10);
+  cluster->run_for(2 * kMinute);
+  cluster->get_links().request_counts.clear();
+  restart_with_disk("index1", disks[0]);
+  restart_with_disk("index2", disks[1]);
+  EXPECT_TRUE(absl::IsUnavailable(find_calls("new0").status()));
+  wait_until_ready("index1");
+  wait_until_ready("index2");
+  EXPECT_LT(cluster->get_links().request_counts["index.list_digests"], 20u);
+  get_node("index3").kill_process();
+  expect_complete_calls("new", 10);
+}
+
+TEST_F(ReplicationTest, TwoEmptyReplicasWaitForTheThird) {
+  start_cluster();
+  publish_calls("call", 5);
+  cluster->run_for(kMinute);
+  get_node("index3").set_paused(true);
+  restart_with_disk("index1", {});
+  restart_with_disk("index2", {});
+  cluster->run_for(kMinute);
+  EXPECT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
+  get_node("index3").set_paused(false);
+  wait_until_ready("index1");
+  expect_complete_calls("call", 5);
+}
+
+TEST_F(ReplicationTest, TwoReplicasRestartWithoutTheThirdOrEtcd) {
+  start_cluster();
+  publish_calls("call", 20);
+  cluster->run_for(50 * kSecond);
+  cluster->set_etcd_down(true);
+  for (const char* node : {"index1", "index2", "index3"}) get_node(node).lose_power();
+  for (const char* node : {"index1", "index2"}) get_node(node).start_process();
+  for (const char* node : {"index1", "index2"}) wait_until_ready(node);
+  expect_complete_calls("call", 20);
+}
+
+TEST_F(ReplicationTest, PartitionedReplicaIsRepairedWithoutReads) {
+  start_cluster();
+  cluster->set_node_isolated("index2", true);
+  publish_calls("call", 20);
+  cluster->run_for(2 * kMinute);
+  cluster->set_node_isolated("index2", false);
+  cluster->run_for(20 * kSecond);
+  EXPECT_EQ(list_keys("index2", "e").size(), 40u);
+  EXPECT_EQ(list_keys("index2", "e"), list_keys("index1", "e"));
+  EXPECT_EQ(list_keys("index2", "s"), list_keys("index1", "s"));
+}
+
+TEST_F(ReplicationTest, CorruptJournalIsRepairedFromPeers) {
+  start_cluster();
+  publish_calls("call", 20);
+  cluster->run_for(kSecond);
+  for (const char* node : {"index1", "index2", "index3"}) {
+    get_node(node).kill_process();
+    for (const auto& [path, size] : get_node(node).get_disk().get_file_sizes()) {
+      if (path.starts_with("index/journal")) get_node(node).get_disk().flip_bit(path, size * 4);
+    }
+    get_node(node).start_process();
+    wait_until_ready(node);
+  }
+  cluster->run_for(kMinute);
+  expect_complete_calls("call", 20);
+}
+
+TEST_F(ReplicationTest, AllShardsMoveToNewNodesWhileCallsArrive) {
+  start_cluster();
+  ASSERT_TRUE(run_task(get_client().put_entry({.key = "key", .value = "value"})).ok());
+  publish_calls("before", 40);
+  cluster->run_for(kMinute);
+  add_index_node("index4", "rack");
+  add_index_node("index5", "rack");
+  add_index_node("index6");
+  add_index_node("index7");
+  get_node("index1").lose_power();
+  for (const char* node : {"index1", "index2", "index3"})
+    ASSERT_TRUE(run_task(cluster->get_membership().decommission_node(node)).ok());
+  publish_calls("during", 1000);
+  cluster->run_for(kMinute);
+  EXPECT_THAT(list_keys("index2", "e"), testing::IsEmpty());
+  for (const char* node : {"index2", "index3", "index7"}) get_node(node).kill_process();
+  expect_complete_calls("before", 40);
+  expect_complete_calls("during", 1000);
+  EXPECT_EQ(run_task(get_client().get_entry("key")).value().value, "value");
+  const auto view = cluster->get_membership().get_view();
+  EXPECT_EQ(count_colocated_shards(view->get_shard_map(), *view), 0u);
+  EXPECT_EQ(get_metric("index4", "index_shards"), 32);
+}
+
+class RandomFaultTest : public IndexFixture, public testing::WithParamInterface<uint64_t> {
+ protected:
+  // Publishes calls, and checks that earlier ones are found and that sealed ones never change.
+  void run_workload(int step_count) {
+    for (int step = 0; step < step_count; ++step) {
+      publish_call(make_leg("call" + std::to_string(call_count++)));
+      cluster->run_for(kSecond);
+      for (int lookup = 0; lookup < 3 && call_count > 10; ++lookup) {
+        const std::string call_id = "call" + std::to_string(cluster->generate_uniform(0, call_count - 10));
+        const pb::Manifest manifest = find_call(call_id);
+        if (manifest.state() == pb::Manifest::SEALED) revisions.emplace(call_id, manifest.revision());
+        if (revisions.contains(call_id)) ASSERT_EQ(manifest.revision(), revisions[call_id]) << call_id;
+        ASSERT_LE(manifest.sealed_at(), manifest.end() + 60 * kSecond) << call_id;
+      }
+    }
+  }
+
+  int call_count = 0;
+  std::map<std::string, std::string> revisions;
+};
+
+TEST_P(RandomFaultTest, OneFaultAtATimeChangesNoAnswer) {
+  enum Fault { kKill, kPowerLoss, kEmptyDisk, kOldDisk, kPause, kPartition, kSlowDisk };
+  const int node_count = 3 + GetParam() % 3;
+  start_cluster(node_count, {.seed = GetParam()});
+  std::map<std::string, SimulatedDisk::Snapshot> old_disks;
+  for (int round = 0; round < 10 && !HasFailure(); ++round) {
+    const std::string name = "index" + std::to_string(cluster->generate_uniform(1, node_count));
+    SimulatedNode& node = get_node(name);
+    old_disks.emplace(name, node.get_disk().take_snapshot());
+    const int64_t fault = cluster->generate_uniform(kKill, kSlowDisk);
+    SCOPED_TRACE(testing::Message() << "fault " << fault << " on " << name);
+    if (fault <= kOldDisk) fault == kKill ? node.kill_process() : node.lose_power();
+    node.set_paused(fault == kPause);
+    cluster->set_node_isolated(name, fault == kPartition);
+    node.get_disk().set_latency(fault == kSlowDisk ? 2 * kSecond : kMillisecond);
+    run_workload(cluster->generate_uniform(1, 60));
+    node.set_paused(false);
+    cluster->set_node_isolated(name, false);
+    node.get_disk().set_latency(kMillisecond);
+    if (fault == kEmptyDisk) node.get_disk().restore_snapshot({});
+    if (fault == kOldDisk) node.get_disk().restore_snapshot(old_disks[name]);
+    if (!node.is_running()) node.start_process();
+    run_workload(1);
+    wait_until_ready(name);
+  }
+  cluster->run_for(kMinute);
+  expect_complete_calls("call", call_count);
+  EXPECT_EQ(std::ssize(search_call_ids({})), call_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultTest, testing::Range<uint64_t>(1, 13));
+
+}  // namespace
+}  // namespace callcap

@@ -1,0 +1,185 @@
+#include "unit/index/index_fixture.h"
+
+namespace callcap {
+namespace {
+
+using SealingTest = IndexFixture;
+using testing::IsEmpty;
+
+TEST_F(SealingTest, SealsAsSoonAsCoveragePassesTheTail) {
+  start_cluster();
+  publish_calls("call", 50);
+  cluster->run_for(35 * kSecond);
+  EXPECT_EQ(find_call("call0").state(), pb::Manifest::NOT_YET_SEALED);
+  EXPECT_THAT(find_calls("unknown").value(), IsEmpty());
+  cluster->run_for(kMinute);
+  expect_complete_calls("call", 50);
+  const pb::Manifest manifest = find_call("call7");
+  EXPECT_LE(manifest.sealed_at() - manifest.end(), 49 * kSecond);
+  EXPECT_EQ(find_call("call7-b2b").SerializeAsString(), manifest.SerializeAsString());
+  EXPECT_EQ(find_call(manifest.id()).revision(), manifest.revision());
+  double sealed_count = 0;
+  for (const char* node : {"index1", "index2", "index3"}) {
+    sealed_count += get_metric(node, "index_sealed_calls_total");
+    EXPECT_EQ(get_metric(node, "index_unsealed_legs"), 0);
+    EXPECT_EQ(list_keys(node, "e").size(), 100u);
+  }
+  EXPECT_EQ(sealed_count, 50);
+}
+
+TEST_F(SealingTest, StandaloneNodeSealsAndSurvivesPowerLoss) {
+  start_cluster(1, {.is_standalone = true});
+  publish_calls("call", 5);
+  cluster->run_for(50 * kSecond);
+  expect_complete_calls("call", 5);
+  get_node("index1").lose_power();
+  get_node("index1").start_process();
+  wait_until_ready("index1");
+  expect_complete_calls("call", 5);
+}
+
+TEST_F(SealingTest, SealsOnTimeWithoutARelayAndAReplicaAndRevisesLater) {
+  start_cluster();
+  const TestLeg leg = make_leg("call");
+  cluster->set_node_isolated("relay", true);
+  publish_call(leg);
+  cluster->run_for(54 * kSecond);
+  get_node(get_replicas(leg).front()).set_paused(true);
+  cluster->run_for(20 * kSecond);
+  const pb::Manifest first = find_call("call");
+  EXPECT_EQ(first.state(), pb::Manifest::SEALED);
+  EXPECT_LE(first.sealed_at() - first.end(), 60 * kSecond);
+  ASSERT_EQ(first.gaps_size(), 1);
+  EXPECT_EQ(first.gaps(0).node(), "relay");
+  cluster->run_for(kMinute);
+  EXPECT_EQ(find_call("call").revision(), first.revision());
+
+  cluster->set_node_isolated("relay", false);
+  cluster->run_for(10 * kSecond);
+  const pb::Manifest second = find_call("call");
+  EXPECT_THAT(second.gaps(), IsEmpty());
+  EXPECT_EQ(second.packet_count(), kCallPacketCount);
+  EXPECT_NE(second.revision(), first.revision());
+  EXPECT_EQ(second.sealed_at(), first.sealed_at());
+}
+
+TEST_F(SealingTest, LongCallWithoutByeSealsOnTimeAcrossRestarts) {
+  start_cluster();
+  const TestLeg leg = make_leg("call");
+  get_publisher("proxy").publish_record(leg.make_state("proxy", cluster->get_time()));
+  for (int slice = 0; slice < 80; ++slice) {
+    cluster->run_for(kSliceDuration);
+    get_publisher("relay").publish_record(leg.make_fragment("relay", cluster->get_time()));
+    if (slice != 60) continue;
+    for (const char* node : {"index1", "index2", "index3"})
+      restart_with_disk(node, get_node(node).get_disk().take_snapshot());
+  }
+  EXPECT_EQ(find_call("call").state(), pb::Manifest::NOT_YET_SEALED);
+  cluster->run_for(2 * kMinute);
+  const pb::Manifest manifest = find_call("call");
+  EXPECT_EQ(manifest.end_reason(), "media_timeout");
+  EXPECT_EQ(manifest.packet_count(), 80u * 250);
+  EXPECT_LE(manifest.sealed_at() - manifest.end(), 50 * kSecond);
+}
+
+TEST_F(SealingTest, CallWhoseNodesAllDiedSealsOnTime) {
+  start_cluster();
+  get_publisher("proxy").publish_record(make_leg("call").make_state("proxy", cluster->get_time()));
+  cluster->run_for(kMinute);
+  get_node("proxy").lose_power();
+  const Timestamp failure_time = cluster->get_time();
+  cluster->run_for(2 * kMinute);
+  EXPECT_EQ(find_call("call").end_reason(), "capture_lost");
+  EXPECT_LE(find_call("call").sealed_at(), failure_time + 56 * kSecond);
+}
+
+TEST_F(SealingTest, IndexOutageDoesNotSealCallsInProgress) {
+  start_cluster();
+  get_publisher("proxy").publish_record(make_leg("call").make_state("proxy", cluster->get_time()));
+  cluster->run_for(kSecond);
+  for (const char* node : {"index1", "index2", "index3"}) get_node(node).lose_power();
+  cluster->run_for(2 * kMinute);
+  for (const char* node : {"index1", "index2", "index3"}) get_node(node).start_process();
+  cluster->run_for(kMinute);
+  EXPECT_EQ(find_call("call").state(), pb::Manifest::NOT_YET_SEALED);
+}
+
+TEST_F(SealingTest, SupersededIdStaysAnAlias) {
+  start_cluster();
+  const TestLeg leg = make_leg("call");
+  TestLeg parent = make_leg("parent");
+  parent.start -= kSecond;
+  publish_call(leg);
+  cluster->run_for(kMinute);
+  const std::string first_id = find_call("call").id();
+  for (const pb::Record& record :
+       {parent.make_state("proxy", 0, leg.start), parent.make_link(pb::LinkRecord::CHILD, leg),
+        leg.make_link(pb::LinkRecord::PARENT, parent)}) {
+    get_publisher("proxy").publish_record(record);
+  }
+  cluster->run_for(10 * kSecond);
+  EXPECT_NE(find_call(first_id).id(), first_id);
+  EXPECT_EQ(find_call(first_id).legs_size(), 3);
+  EXPECT_THAT(search_call_ids({}), testing::ElementsAre("parent"));
+}
+
+TEST_F(SealingTest, PausedShardDelaysOnlyItsOwnCalls) {
+  start_cluster(6);
+  const auto is_paused = [&](const TestLeg& leg) {
+    return std::ranges::count_if(get_replicas(leg),
+                                 [&](const std::string& node) { return get_node(node).is_paused(); }) == 2;
+  };
+  const std::vector<std::string> replicas = get_replicas(make_leg("call0"));
+  for (int index = 0; index < 2; ++index) get_node(replicas[index]).set_paused(true);
+  publish_calls("call", 30);
+  cluster->run_for(2 * kMinute);
+  int unaffected_count = 0;
+  for (int index = 0; index < 30; ++index) {
+    const TestLeg leg = make_leg("call" + std::to_string(index));
+    if (is_paused(leg) || is_paused(make_child_leg(leg))) {
+      const Status status = find_calls(leg.call_id).status();
+      EXPECT_TRUE(absl::IsUnavailable(status));
+      EXPECT_THAT(get_message(status), testing::HasSubstr(replicas[0]));
+      continue;
+    }
+    ++unaffected_count;
+    const pb::Manifest manifest = find_call(leg.call_id);
+    EXPECT_EQ(manifest.state(), pb::Manifest::SEALED);
+    EXPECT_THAT(manifest.gaps(), IsEmpty());
+    EXPECT_LE(manifest.sealed_at() - manifest.end(), 52 * kSecond);
+  }
+  EXPECT_GT(unaffected_count, 0);
+  for (int index = 0; index < 2; ++index) get_node(replicas[index]).set_paused(false);
+  cluster->run_for(10 * kSecond);
+  expect_complete_calls("call", 30);
+  EXPECT_LT(get_publisher("proxy").get_backlog_size(), 1000u);
+}
+
+TEST_F(SealingTest, ConstantCallIdIsBoundedAndDelaysNoOtherCall) {
+  start_cluster();
+  TestLeg constant = make_leg("constant");
+  for (int index = 0; index < 2000; ++index) {
+    constant.from_tag = std::to_string(index);
+    publish_call(constant);
+  }
+  publish_calls("call", 10);
+  cluster->run_for(kMinute);
+  expect_complete_calls("call", 10);
+  for (const char* node : {"index1", "index2", "index3"})
+    EXPECT_LE(get_metric(node, "index_seal_delay_seconds"), 50);
+  EXPECT_EQ(find_calls("constant").value().size(), 200u);
+}
+
+TEST_F(SealingTest, OversizedRowIsRefused) {
+  start_cluster();
+  for (int index = 0; index < 17; ++index) {
+    pb::Record record = make_record(make_leg("call").get_id(), "proxy", cluster->get_time() + index);
+    record.mutable_event()->set_message(std::string(1 << 20, 'x'));
+    get_publisher("proxy").publish_record(std::move(record));
+  }
+  cluster->run_for(5 * kSecond);
+  EXPECT_TRUE(absl::IsResourceExhausted(find_calls("call").status()));
+}
+
+}  // namespace
+}  // namespace callcap

@@ -1,0 +1,299 @@
+#include "manifest/manifest.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "manifest/manifest_id.h"
+#include "manifest/manifest_json.h"
+#include "manifest/timeouts.h"
+#include "unit/manifest/test_records.h"
+
+namespace callcap {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+constexpr Timestamp get_time(int64_t seconds) { return (1'800'000'000 + seconds) * kSecond; }
+
+// Each gap as "<node> <reason> <start second> <end second>".
+std::vector<std::string> describe_gaps(const pb::Manifest& manifest) {
+  std::vector<std::string> descriptions;
+  for (const pb::ManifestGap& gap : manifest.gaps()) {
+    descriptions.push_back(fmt::format("{} {} {} {}", gap.node(), gap.reason(),
+                                       (gap.range().start() - get_time(0)) / kSecond,
+                                       (gap.range().end() - get_time(0)) / kSecond));
+  }
+  return descriptions;
+}
+
+class ManifestTest : public testing::Test {
+ protected:
+  ManifestTest() {
+    for (const char* node : {"proxy", "relay", "gateway", "other"}) set_coverage(node, {{-1000, 20000}});
+  }
+
+  void set_coverage(const std::string& node, std::initializer_list<std::pair<int, int>> ranges) {
+    coverage[node].entries.clear();
+    for (const auto& [start, end] : ranges) {
+      coverage[node].entries.push_back(make_test_coverage(node, {get_time(start), get_time(end)}));
+    }
+  }
+
+  // The call is answered at second 2.
+  void add_answered_call(int last_media_second) {
+    records.insert(records.end(), {leg.make_state("proxy"), leg.make_state("proxy", get_time(2)),
+                                   leg.make_state("gateway", get_time(2)),
+                                   leg.make_expectation("proxy", "relay", 7), leg.make_receipt("relay", 7)});
+    for (int second = 5; second <= last_media_second; second += 5)
+      records.push_back(leg.make_fragment("relay", get_time(second)));
+  }
+
+  void add_bye(int second, std::initializer_list<const char*> nodes = {"proxy", "gateway"}) {
+    for (const char* node : nodes) records.push_back(leg.make_state(node, get_time(2), get_time(second)));
+  }
+
+  std::vector<pb::Manifest> build_manifests(Timestamp sealed_at = 1) const {
+    std::vector<const pb::Record*> pointers;
+    for (const pb::Record& record : records) pointers.push_back(&record);
+    std::vector<pb::Manifest> manifests;
+    for (const Call& call : assemble_calls(pointers)) {
+      manifests.push_back(build_manifest(call, find_call_end(call, coverage), coverage, sealed_at));
+    }
+    return manifests;
+  }
+
+  pb::Manifest build_single_manifest() const {
+    const std::vector<pb::Manifest> manifests = build_manifests();
+    EXPECT_EQ(manifests.size(), 1u);
+    return manifests.at(0);
+  }
+
+  std::string describe_end() const {
+    const pb::Manifest manifest = build_single_manifest();
+    return fmt::format("{} {}", manifest.end_reason(), (manifest.end() - get_time(0)) / kSecond);
+  }
+
+  const TestLeg leg{"a@host", get_time(0)};
+  std::vector<pb::Record> records;
+  CoverageTable coverage;
+};
+
+TEST_F(ManifestTest, IsIndependentOfOrderAndDuplicates) {
+  add_answered_call(30);
+  add_bye(30);
+  const TestLeg child{"b@host", get_time(1)};
+  records.insert(records.end(),
+                 {child.make_state("proxy", 0, get_time(2)), child.make_link(pb::LinkRecord::PARENT, leg)});
+  const pb::Manifest expected = build_single_manifest();
+  EXPECT_EQ(expected.packet_count(), 1500u);
+  EXPECT_THAT(expected.gaps(), IsEmpty());
+  std::mt19937 random(1);
+  for (int iteration = 0; iteration < 30; ++iteration) {
+    records.push_back(records[random() % records.size()]);
+    std::ranges::shuffle(records, random);
+    EXPECT_EQ(build_single_manifest().SerializeAsString(), expected.SerializeAsString());
+  }
+  const auto json = make_manifest_json(expected);
+  EXPECT_EQ(json["call_ids"].dump(), R"(["a@host","b@host"])");
+  EXPECT_EQ(json["state"], "sealed");
+  EXPECT_EQ(json["end"], "2027-01-15T08:00:30.000000Z");
+  EXPECT_EQ(json["legs"][1]["evidence"], "X-CID");
+  EXPECT_THAT(format_manifest_json(expected), Not(testing::HasSubstr("block key")));
+}
+
+TEST_F(ManifestTest, RevisionFollowsTracksAndGapsButNotLocations) {
+  add_answered_call(30);
+  add_bye(30);
+  const std::string original = build_single_manifest().revision();
+  records.push_back(leg.make_fragment("relay", get_time(5), 100));
+  records.push_back(leg.make_fragment("relay", get_time(5)));
+  records.back().mutable_fragment()->set_is_kept(true);
+  records.back().mutable_fragment()->mutable_location()->set_segment_id(9);
+  EXPECT_EQ(build_single_manifest().revision(), original);
+  EXPECT_EQ(build_single_manifest().fragments_size(), 6);
+  EXPECT_EQ(build_single_manifest().fragments(0).fragment().location().segment_id(), 9u);
+
+  records.push_back(leg.make_fragment("relay", get_time(5), 251));
+  const pb::Manifest longer = build_single_manifest();
+  EXPECT_NE(longer.revision(), original);
+  EXPECT_EQ(longer.packet_count(), 1501u);
+  set_coverage("relay", {{0, 40}});
+  EXPECT_NE(build_single_manifest().revision(), longer.revision());
+}
+
+TEST_F(ManifestTest, LegWithTwoParentsDoesNotMergeCalls) {
+  const TestLeg second{"second", get_time(0)};
+  const TestLeg child{"child", get_time(1)};
+  records = {leg.make_state("proxy"), second.make_state("proxy"), child.make_state("proxy"),
+             child.make_link(pb::LinkRecord::PARENT, leg),
+             second.make_link(pb::LinkRecord::CHILD, child, kMillisecond)};
+  const auto get_parent = [&] {
+    const std::vector<pb::Manifest> manifests = build_manifests();
+    EXPECT_EQ(manifests.size(), 2u);
+    return std::ranges::max(manifests, {}, &pb::Manifest::legs_size).legs(1).parent_call_id();
+  };
+  EXPECT_EQ(get_parent(), "a@host");
+  *records.emplace_back(make_record(child.get_id(), "", child.start)).mutable_seal()->mutable_parent() =
+      to_proto(second.get_id());
+  EXPECT_EQ(get_parent(), "second");
+}
+
+TEST_F(ManifestTest, CyclicLinksGiveOneRoot) {
+  const TestLeg child{"child", get_time(1)};
+  records = {leg.make_state("proxy"), child.make_state("proxy"), child.make_link(pb::LinkRecord::PARENT, leg),
+             leg.make_link(pb::LinkRecord::PARENT, child, 1), leg.make_link(pb::LinkRecord::PARENT, leg)};
+  EXPECT_EQ(build_single_manifest().legs(0).state().call_id(), "a@host");
+}
+
+TEST_F(ManifestTest, ReusedCallIdAndTagGiveSeparateCalls) {
+  add_answered_call(30);
+  add_bye(30, {"proxy"});
+  const TestLeg reuse{leg.call_id, get_time(31)};
+  records.insert(records.end(), {reuse.make_state("proxy", get_time(32), get_time(40)),
+                                 reuse.make_fragment("relay", get_time(36), 7)});
+  const std::vector<pb::Manifest> manifests = build_manifests();
+  ASSERT_EQ(manifests.size(), 2u);
+  EXPECT_EQ(manifests[0].packet_count(), 1500u);
+  EXPECT_EQ(manifests[1].packet_count(), 7u);
+  EXPECT_NE(manifests[0].id(), manifests[1].id());
+}
+
+TEST_F(ManifestTest, RetryOnAnotherNodeContinuesTheCall) {
+  const TestLeg retry{leg.call_id, get_time(3)};
+  records = {leg.make_state("proxy", 0, get_time(1)), retry.make_state("gateway", get_time(4), get_time(50))};
+  EXPECT_EQ(describe_end(), "bye 50");
+  EXPECT_EQ(build_single_manifest().legs(0).state().final_status(), 200u);
+}
+
+TEST_F(ManifestTest, MissingByeEndsAtLastMediaOnlyIfSilenceIsCovered) {
+  add_answered_call(30);
+  EXPECT_EQ(describe_end(), "media_timeout 30");
+  set_coverage("relay", {{0, 35}});
+  set_coverage("proxy", {{0, 500}});
+  set_coverage("gateway", {{0, 500}});
+  EXPECT_EQ(describe_end(), "capture_lost 500");
+  EXPECT_EQ(build_manifests(0).at(0).end(), 0);
+}
+
+TEST_F(ManifestTest, CallsWithoutMediaHaveExplicitTimeouts) {
+  records = {leg.make_state("proxy")};
+  EXPECT_EQ(describe_end(), "ringing_timeout 300");
+  add_answered_call(0);
+  EXPECT_EQ(describe_end(), "dialog_timeout 14402");
+  add_answered_call(10);
+  records.push_back(leg.make_state("proxy", get_time(2)));
+  records.back().set_time(get_time(10));
+  records.back().mutable_leg_state()->set_is_on_hold(true);
+  EXPECT_EQ(describe_end(), "hold_timeout 14410");
+}
+
+TEST_F(ManifestTest, ByeThatBypassesTheProxyEndsTheCall) {
+  add_answered_call(0);
+  add_bye(30, {"gateway"});
+  EXPECT_EQ(describe_end(), "bye 30");
+}
+
+TEST_F(ManifestTest, DeadRelayHasGapThroughTheTail) {
+  add_answered_call(10);
+  add_bye(30);
+  set_coverage("relay", {{-1000, 12}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay node_down 12 67"));
+}
+
+TEST_F(ManifestTest, OutagesThatCannotTouchTheCallGiveNoGap) {
+  add_answered_call(30);
+  add_bye(30);
+  set_coverage("other", {});
+  set_coverage("proxy", {{-1000, -100}, {-5, 67}});
+  set_coverage("relay", {{0, 67}});
+  EXPECT_THAT(build_single_manifest().gaps(), IsEmpty());
+}
+
+TEST_F(ManifestTest, LossesLostStateAndMissingReceiptsGiveGaps) {
+  add_answered_call(30);
+  add_bye(30);
+  records.push_back(leg.make_expectation("proxy", "other", 8));
+  set_coverage("relay", {{-1000, 20}, {25, 1000}});
+  coverage["relay"].entries[1].set_state_start(get_time(25));
+  pb::Loss& loss = *coverage["relay"].entries[0].add_losses();
+  *loss.mutable_range() = to_proto(TimeRange{get_time(5), get_time(6)});
+  loss.set_reason("ring_full");
+  EXPECT_THAT(describe_gaps(build_single_manifest()),
+              ElementsAre("other binding_not_delivered 0 67", "relay ring_full 5 6", "relay node_down 20 25",
+                          "relay state_lost 25 67"));
+}
+
+TEST_F(ManifestTest, ProxyOutageAfterTheAnswerAffectsOnlyTheCallsNodes) {
+  add_answered_call(30);
+  add_bye(30, {"gateway"});
+  set_coverage("proxy", {{-1000, 10}});
+  EXPECT_EQ(describe_end(), "bye 30");
+  EXPECT_THAT(describe_gaps(build_single_manifest()),
+              UnorderedElementsAre("proxy node_down 10 67", "relay signaling_outage 10 67",
+                                   "gateway signaling_outage 10 67"));
+}
+
+TEST_F(ManifestTest, GatewayOutageAffectsOnlyTheGateway) {
+  add_answered_call(30);
+  add_bye(30, {"proxy"});
+  set_coverage("gateway", {{-1000, 10}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("gateway node_down 10 67"));
+}
+
+TEST_F(ManifestTest, ProxyOutageDuringSetupMayHideEarlierAndLaterLegsOnAnyNode) {
+  records = {leg.make_state("gateway", 0, get_time(3)), leg.make_expectation("gateway", "proxy", 0)};
+  set_coverage("proxy", {{-1000, -20}});
+  const std::vector<std::string> gaps = describe_gaps(build_single_manifest());
+  EXPECT_THAT(gaps, Contains("proxy node_down -20 40"));
+  EXPECT_THAT(gaps, Contains("other signaling_outage -20 14403"));
+}
+
+TEST_F(ManifestTest, CallWhoseNodesAllDiedEndsAtTheLastEvidence) {
+  add_answered_call(10);
+  for (const char* node : {"proxy", "relay", "gateway"}) set_coverage(node, {{-1000, 12}});
+  EXPECT_EQ(describe_end(), "capture_lost 12");
+  EXPECT_THAT(describe_gaps(build_single_manifest()),
+              testing::IsSupersetOf({"relay node_down 12 49", "relay signaling_outage 49 14412"}));
+}
+
+TEST_F(ManifestTest, ShedCallIsNotCapturedUnlessAlreadySealed) {
+  add_answered_call(30);
+  add_bye(30);
+  records.push_back(leg.make_shed("relay"));
+  EXPECT_EQ(build_manifests(0).at(0).state(), pb::Manifest::NOT_CAPTURED);
+  EXPECT_EQ(build_manifests(0).at(0).shed().node(), "relay");
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay shed 0 67"));
+}
+
+TEST_F(ManifestTest, InputEdgesGiveGapsOnlyToCallsThatTheyCut) {
+  for (const char* node : {"proxy", "relay", "gateway"}) set_coverage(node, {{0, 31}});
+  const auto get_gaps = [&] {
+    return describe_gaps(build_input_manifests(records, coverage, {get_time(0), get_time(31)}).at(0));
+  };
+  add_answered_call(30);
+  EXPECT_THAT(get_gaps(), Contains("relay end_of_input 31 14431"));
+  add_bye(30);
+  EXPECT_THAT(get_gaps(), IsEmpty());
+  records = {leg.make_state("proxy", get_time(2), get_time(30))};
+  records[0].mutable_leg_state()->set_is_start_missed(true);
+  EXPECT_THAT(get_gaps(), ElementsAre("proxy start_of_input -14400 0"));
+}
+
+TEST(ManifestIdTest, ParsesOnlyItsOwnFormat) {
+  const ManifestId id{get_time(0) + 42, {0xfedcba9876543210, 5}};
+  const std::string text = format_manifest_id(id);
+  EXPECT_EQ(text, "20270115T080000Z-000042-fedcba9876543210-0000000000000005");
+  EXPECT_EQ(parse_manifest_id(text), id);
+  for (const std::string& invalid : {std::string(), std::string("a-b-c-d"), text + "0", text.substr(1)}) {
+    EXPECT_EQ(parse_manifest_id(invalid), std::nullopt) << invalid;
+  }
+}
+
+}  // namespace
+}  // namespace callcap
