@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "fragment/byte_stream.h"
+#include "fragment/descriptors.h"
 #include "fragment/header_layout.h"
 
 namespace callcap {
@@ -14,32 +14,14 @@ constexpr uint8_t kFormatVersion = 1;
 constexpr size_t kMinSerializedTrackSize = 10;
 
 void write_track(const Track& track, ByteWriter& writer) {
-  writer.write_varint(track.key);
-  writer.write_sized_bytes(as_bytes(track.interface.name));
-  writer.write_varint(track.interface.link_type);
-  writer.write_varint(static_cast<uint8_t>(track.direction));
-  writer.write_sized_bytes(track.header);
-  writer.write_varint(track.ip_offset);
-  writer.write_varint(track.truncated_size);
-  writer.write_varint(track.is_signaling);
-  writer.write_sized_bytes(as_bytes(track.comment));
+  write_track_descriptor(track, track.header, writer);
   writer.write_varint(track.packets.size());
   writer.write_bytes(
       {reinterpret_cast<const uint8_t*>(track.packets.data()), track.packets.size() * sizeof(PacketRecord)});
 }
 
 Track read_track(ByteReader& reader) {
-  Track track;
-  track.key = reader.read_varint<uint32_t>();
-  track.interface.name = as_text(reader.read_sized_bytes());
-  track.interface.link_type = reader.read_varint<uint16_t>();
-  track.direction = reader.read_varint<Direction>(static_cast<uint8_t>(Direction::kEgress));
-  const ByteView header = reader.read_sized_bytes();
-  track.header.assign(header.begin(), header.end());
-  track.ip_offset = reader.read_varint<uint16_t>();
-  track.truncated_size = reader.read_varint<uint32_t>();
-  track.is_signaling = reader.read_varint<bool>();
-  track.comment = as_text(reader.read_sized_bytes());
+  Track track = read_track_descriptor(reader);
   const ByteView packets = reader.read_bytes(reader.read_count(sizeof(PacketRecord)) * sizeof(PacketRecord));
   track.packets.resize(packets.size() / sizeof(PacketRecord));
   std::ranges::copy(packets, reinterpret_cast<uint8_t*>(track.packets.data()));
@@ -47,10 +29,6 @@ Track read_track(ByteReader& reader) {
 }
 
 Status validate_track(const Track& track, size_t payloads_size) {
-  if (!header_layout::has_valid_header(track)) {
-    return absl::DataLossError(fmt::format("track {}: header size {} does not match ip_offset {}", track.key,
-                                           track.header.size(), track.ip_offset));
-  }
   for (const PacketRecord& packet : track.packets) {
     if (packet.payload_size > kMaxPayloadSize ||
         size_t{packet.payload_offset} + packet.payload_size > payloads_size) {
@@ -84,10 +62,7 @@ SerializedFragment serialize_fragment(const Fragment& fragment) {
   output.reserve(capacity);
   ByteWriter writer(output);
   writer.write_fixed(kFormatVersion);
-  writer.write_fixed(fragment.leg);
-  writer.write_sized_bytes(as_bytes(fragment.node));
-  writer.write_fixed(fragment.incarnation);
-  writer.write_fixed(fragment.slice);
+  write_fragment_descriptor(fragment, writer);
   writer.write_varint(fragment.tracks.size());
   for (const Track& track : fragment.tracks) write_track(track, writer);
   return {SharedBytes(std::move(output)), fragment.payloads};
@@ -99,11 +74,7 @@ StatusOr<Fragment> parse_fragment(const SerializedFragment& serialized) {
     return absl::DataLossError(
         fmt::format("fragment has format version {}, expected {}", version, kFormatVersion));
   }
-  Fragment fragment;
-  fragment.leg = reader.read_fixed<LegId>();
-  fragment.node = as_text(reader.read_sized_bytes());
-  fragment.incarnation = reader.read_fixed<uint64_t>();
-  fragment.slice = reader.read_fixed<int64_t>();
+  Fragment fragment = read_fragment_descriptor(reader);
   fragment.payloads = serialized.payloads;
   fragment.tracks.resize(reader.read_count(kMinSerializedTrackSize));
   for (Track& track : fragment.tracks) track = read_track(reader);

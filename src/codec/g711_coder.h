@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+
+#include "base/bytes.h"
+
+namespace callcap::codec {
+
+enum class G711Law : uint8_t { kMuLaw, kALaw };
+
+// In both laws, the top bit is set for a positive amplitude, and the other bits are the magnitude XOR this
+// mask.
+inline int8_t get_magnitude_mask(G711Law law) { return law == G711Law::kMuLaw ? 0x7f : 0x55; }
+
+inline constexpr int kNoiseOrder = 2;
+inline constexpr int kSpeechOrder = 8;
+
+// The constants of the backward-adaptive model in docs/formats/block.md.
+struct G711Parameters {
+  int order = kSpeechOrder;  // kNoiseOrder or kSpeechOrder.
+  float energy_rate = 0;
+  float initial_energy = 0;
+  std::array<float, 4> step_sizes{};  // For lattice stages 0, 1, 2 to 3, and 4 to 7.
+  float fast_scale_rate = 0;
+  float slow_scale_rate = 0;
+  float slow_scale_weight = 0;
+  float initial_scale = 0;
+  std::array<float, 3> shape{};  // Positive coefficients of the error distribution.
+};
+
+// Fitted by bench/codec/fit_g711_model.cpp. The values are part of the block format.
+inline constexpr G711Parameters kNoiseParameters = {
+    kNoiseOrder, 0.00658f, 11.7f, {0.54f, 0.0078f, 0, 0}, 0.05f,
+    0.005f,      0.7f,     3.33f, {0.16f, 0.075f, 0.024f}};
+inline constexpr G711Parameters kSpeechParameters = {
+    kSpeechOrder,        0.0437f, 252, {0.72f, 0.622f, 0.577f, 0.413f}, 0.348f, 0.038f, 0.412f, 18.7f,
+    {0.176f, 0.0882f, 0}};
+
+// Lossless compression of G.711 samples by linear prediction and rANS. The output is the same on every CPU.
+// Immutable and thread-safe.
+class G711Coder {
+ public:
+  explicit G711Coder(const G711Parameters& parameters);
+
+  // Accepts any bytes. The result is never longer than `samples`.
+  Bytes encode_samples(G711Law law, ByteView samples) const;
+  // `samples` must have the size that was encoded. Returns false if `encoded` is malformed.
+  bool decode_samples(G711Law law, ByteView encoded, MutableByteView samples) const;
+
+ private:
+  G711Parameters parameters_;
+  std::vector<float> quantiles_;
+};
+
+}  // namespace callcap::codec

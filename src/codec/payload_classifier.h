@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+
+#include "codec/section_coder.h"
+
+namespace callcap::codec {
+
+struct DistinctPayload {
+  ByteView bytes;
+  std::optional<uint8_t> rtp_payload_type;  // No value for a verbatim frame.
+  Section section = Section::kText;
+};
+
+// Sets the section of `payloads`, which are from one track. The choice affects only the size of the block.
+void classify_payloads(std::span<DistinctPayload> payloads);
+
+}  // namespace callcap::codec

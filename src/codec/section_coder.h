@@ -1,0 +1,24 @@
+#pragma once
+
+#include "base/bytes.h"
+
+namespace callcap::codec {
+
+// The bytes of a block are grouped into sections, each with its own compression.
+enum class Section : uint8_t {
+  kMuLawNoise,
+  kMuLawSpeech,
+  kText,    // Metadata and verbatim frames.
+  kOpaque,  // RTP payloads that are not G.711 or are encrypted.
+  kALawNoise,
+  kALawSpeech,
+};
+inline constexpr size_t kSectionCount = 6;
+
+// The result is never longer than `content`. Thread-safe.
+Bytes encode_section(Section section, ByteView content);
+
+// `content` must have the size that was encoded. Returns false if `encoded` is malformed. Thread-safe.
+bool decode_section(Section section, ByteView encoded, MutableByteView content);
+
+}  // namespace callcap::codec

@@ -1,0 +1,123 @@
+#include "codec/block.h"
+
+#include <gtest/gtest.h>
+
+#include "base/files.h"
+#include "unit/codec/fragment_equality.h"
+#include "unit/codec/sample_call.h"
+
+namespace callcap {
+namespace {
+
+// The jitter of the sample call has 22 bits of entropy per packet.
+constexpr size_t kMaxNonPayloadSize = kSamplePacketCount * 23 / 8 + 500;
+
+// Returns the size of the block.
+size_t expect_round_trip(std::span<const Fragment> fragments) {
+  const Bytes block = encode_block(fragments);
+  const StatusOr<std::vector<Fragment>> decoded = decode_block(block);
+  EXPECT_TRUE(decoded.ok() && have_same_content(*decoded, fragments)) << decoded.status();
+  return block.size();
+}
+
+// Applies one random change that keeps the track valid.
+void mutate_track(Track& track, size_t payloads_size, std::mt19937& random) {
+  if (track.packets.empty()) return;
+  const auto packet = track.packets.begin() + static_cast<ptrdiff_t>(random() % track.packets.size());
+  PacketRecord& other = track.packets[random() % track.packets.size()];
+  switch (random() % 7) {
+    case 0:
+      track.packets.erase(packet);
+      break;
+    case 1:
+      track.packets.insert(packet, other);
+      break;
+    case 2:
+      std::swap(*packet, other);
+      break;
+    case 3:
+      packet->payload_offset = other.payload_offset;
+      packet->payload_size = other.payload_size;
+      break;
+    case 4:
+      track.ip_offset = random() % 20;
+      track.header =
+          make_random_bytes(random() % 4 == 0 ? 0 : track.ip_offset + 40 + random() % 2 * 20, random);
+      break;
+    case 5:
+      packet->udp_checksum = packet->ip_checksum = random() % 2 * 0xffff;
+      break;
+    default:
+      *packet = load_unaligned<PacketRecord>(make_random_bytes(sizeof(PacketRecord), random).data());
+      packet->payload_offset %= payloads_size;
+      packet->payload_size %= payloads_size - packet->payload_offset + 1;
+  }
+}
+
+TEST(BlockTest, EncodesEmptyInput) {
+  expect_round_trip({});
+  expect_round_trip(std::vector<Fragment>{{}, {.tracks = {{}, {.packets = {{}}}}}});
+}
+
+TEST(BlockTest, StoresAnEncryptedPayloadOnceWithLittleOverhead) {
+  EXPECT_LT(expect_round_trip(make_sample_call(SampleAudio::kEncrypted)),
+            kSamplePacketCount * 160 + kMaxNonPayloadSize);
+}
+
+TEST(BlockTest, CompressesBothG711Laws) {
+  for (const SampleAudio audio : {SampleAudio::kMuLaw, SampleAudio::kALaw}) {
+    EXPECT_LT(expect_round_trip(make_sample_call(audio)), kSamplePacketCount * 85 + kMaxNonPayloadSize);
+  }
+}
+
+TEST(BlockTest, MatchesObservationsOfDigitalSilence) {
+  EXPECT_LT(expect_round_trip(make_sample_call(SampleAudio::kDigitalSilence)), 160 + kMaxNonPayloadSize);
+}
+
+TEST(BlockTest, MatchesPacketsWhoseRtpHeaderARelayRewrote) {
+  std::vector<Fragment> fragments = make_sample_call(SampleAudio::kMuLaw);
+  const size_t original_size = expect_round_trip(fragments);
+  for (PacketRecord& packet : fragments[1].tracks[0].packets) {
+    store_be16(&packet.rtp_prefix[2], load_be16(&packet.rtp_prefix[2]) + 1234);
+    store_be32(&packet.rtp_prefix[4], load_be32(&packet.rtp_prefix[4]) + 567890);
+  }
+  EXPECT_LT(expect_round_trip(fragments), original_size + 32);
+}
+
+TEST(BlockTest, RoundTripsArbitraryRecords) {
+  for (uint32_t seed = 0; seed < 600; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    std::vector<Fragment> fragments = make_sample_call(static_cast<SampleAudio>(seed % 4), 1 + random() % 60);
+    std::ranges::shuffle(fragments, random);
+    for (Fragment& fragment : fragments) {
+      for (Track& track : fragment.tracks) {
+        for (size_t count = random() % (1 + seed / 8); count > 0; --count)
+          mutate_track(track, fragment.payloads.size(), random);
+      }
+    }
+    expect_round_trip(fragments);
+  }
+}
+
+TEST(BlockTest, PadsABlockThatWouldExceedTheDecodingBudget) {
+  const Track track{.packets = std::vector<PacketRecord>(100'000, {.payload_size = 1})};
+  const std::vector<Fragment> fragments = {{.tracks = {track}, .payloads = SharedBytes(Bytes(1))}};
+  const size_t size = expect_round_trip(fragments);
+  Bytes block = encode_block(fragments);
+  ASSERT_EQ(block[size / 2], 0);
+  block.resize(size / 2);
+  EXPECT_TRUE(absl::IsDataLoss(decode_block(block).status()));
+}
+
+TEST(BlockTest, RejectsEveryTruncationAndAnUnknownVersion) {
+  Bytes block = encode_block(make_sample_call(SampleAudio::kMuLaw, 20));
+  for (size_t size = 0; size < block.size(); ++size) {
+    EXPECT_TRUE(absl::IsDataLoss(decode_block(ByteView(block).first(size)).status())) << size;
+  }
+  block[0] = 9;
+  EXPECT_EQ(get_message(decode_block(block).status()), "block has format version 9, expected 1");
+}
+
+}  // namespace
+}  // namespace callcap
