@@ -36,7 +36,7 @@ StatusOr<PacketBatch> CaptureFile::read_batch() {
     const StatusOr<bool> has_more = refill_buffer();
     if (has_more.value_or(false)) continue;
     status = has_more.status();
-    if (!unparsed_.empty()) status.Update(absl::DataLossError("the file is truncated"));
+    if (!unparsed_.empty()) status.Update(absl::OutOfRangeError("the file is truncated"));
     break;
   }
   if (batch.packets.empty())
@@ -62,8 +62,8 @@ StatusOr<bool> CaptureFile::refill_buffer() {
   gzerror(handle_.get(), &error);
   if (error == Z_OK) return false;
   if (error == Z_ERRNO) return make_system_error(errno, "cannot read the file");
-  return absl::DataLossError(error == Z_BUF_ERROR ? "the gzip stream is truncated"
-                                                  : "the gzip stream is corrupt");
+  if (error == Z_BUF_ERROR) return absl::OutOfRangeError("the gzip stream is truncated");
+  return absl::DataLossError("the gzip stream is corrupt");
 }
 
 }  // namespace callcap

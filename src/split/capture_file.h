@@ -13,7 +13,8 @@ struct PacketBatch {
   std::vector<Observation> packets;
 };
 
-// Reads a pcap or pcapng file or pipe, optionally gzip-compressed, in file order.
+// Reads a pcap or pcapng file or pipe, optionally gzip-compressed, in file order. An empty or truncated file
+// gives OutOfRange.
 class CaptureFile {
  public:
   static StatusOr<CaptureFile> open_file(const std::filesystem::path& path);

@@ -73,11 +73,17 @@ void OrderedReader::add_batch(PacketBatch batch) {
     packet.time = std::max(packet.time + time_shift_, taken_until_);
     range = {std::min(range.start, packet.time), std::max(range.end, packet.time + 1)};
   }
-  if (!is_sorted) std::ranges::stable_sort(batch.packets, {}, &Observation::time);
-  const auto added = packets_.insert(packets_.end(), batch.packets.begin(), batch.packets.end());
-  const auto overlap =
-      std::ranges::upper_bound(packets_.begin() + taken_count_, added, range.start, {}, &Observation::time);
-  std::ranges::inplace_merge(overlap, added, packets_.end(), {}, &Observation::time);
+  // The frames of a batch are in file order in one buffer, so their addresses keep equal times in that order.
+  if (!is_sorted)
+    std::ranges::sort(batch.packets, {},
+                      [](const Observation& packet) { return std::pair(packet.time, packet.frame.data()); });
+  const auto overlap = std::ranges::upper_bound(packets_.begin() + taken_count_, packets_.end(), range.start,
+                                                {}, &Observation::time);
+  const std::vector<Observation> later_packets(overlap, packets_.end());
+  packets_.erase(overlap, packets_.end());
+  std::ranges::merge(later_packets, batch.packets, std::back_inserter(packets_), {}, &Observation::time,
+                     &Observation::time);
+  end_time_ = std::max(range.end, taken_until_);
   buffered_size_ += batch.storage.size();
   buffers_.emplace(range.end - 1, std::move(batch.storage));
 }

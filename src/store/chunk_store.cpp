@@ -8,6 +8,8 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxPendingReadCount = 4096;
+constexpr size_t kMaxAppendFileCount = 128;
+constexpr Duration kAppendFileTimeout = 20 * kSecond;
 constexpr size_t kVerifyReadSize = size_t{4} << 20;
 constexpr uint64_t kReservedDiskDivisor = 32;
 constexpr uint64_t kUnknownSize = std::numeric_limits<uint64_t>::max();
@@ -29,9 +31,13 @@ StatusOr<VerifiedPieces> read_verified_pieces(File& file, const ChunkId& id, uin
   return VerifiedPieces{bytes.get_subrange(0, prefix.size), prefix.last_piece_offset};
 }
 
-Status write_pages(Disk& disk, const std::string& path, uint64_t stripe_offset, ByteView pages) {
-  const auto mode = stripe_offset == 0 ? Disk::OpenMode::kCreateIfMissing : Disk::OpenMode::kExisting;
-  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, mode));
+// Opens `file` if it is null.
+Status write_pages(Disk& disk, const ChunkName& name, std::shared_ptr<File>& file, uint64_t stripe_offset,
+                   ByteView pages) {
+  if (!file) {
+    const auto mode = stripe_offset == 0 ? Disk::OpenMode::kCreateIfMissing : Disk::OpenMode::kExisting;
+    ASSIGN_OR_RETURN(file, disk.open_file(get_chunk_path(name), mode));
+  }
   RETURN_IF_ERROR(file->write_at(stripe_offset - stripe_offset % kDiskAlignment, pages));
   return file->sync_data();
 }
@@ -91,8 +97,12 @@ Task<Status> ChunkStore::append_piece(pb::AppendPieceRequest request, SharedByte
         fmt::format("{} is not known to end at offset {}", get_chunk_path(name), offset));
   };
   CO_RETURN_IF_ERROR(check_continuity());
+  auto cached = append_files_.extract(name.id);
+  std::shared_ptr<File> file = cached ? std::move(cached.mapped().file) : nullptr;
   CO_RETURN_IF_ERROR(co_await modify_file(
-      *chunk, [&] { return write_pages(context_.disk, get_chunk_path(name), offset, pages.get_view()); }));
+      *chunk, [&] { return write_pages(context_.disk, name, file, offset, pages.get_view()); }));
+  if (append_files_.size() < kMaxAppendFileCount)
+    append_files_[name.id] = {file, context_.loop.get_monotonic_time()};
   set_file_size(*chunk, round_up(request.stripe_end(), kDiskAlignment));
   CO_RETURN_IF_ERROR(check_continuity());
   chunk->valid = {.size = request.stripe_end(), .last_piece_offset = offset};
@@ -105,6 +115,7 @@ Task<Status> ChunkStore::install_chunk(ChunkName name, std::string path, ValidPr
   if (!previous) previous = add_chunk(name, ValidPrefix{});
   CO_RETURN_IF_ERROR(
       co_await modify_file(*previous, [&] { return context_.disk.rename_file(path, get_chunk_path(name)); }));
+  append_files_.erase(name.id);
   set_file_size(*previous, 0);
   set_file_size(*add_chunk(name, content), content.size);
   co_return absl::OkStatus();
@@ -116,6 +127,7 @@ Task<Status> ChunkStore::remove_chunk(std::shared_ptr<Chunk> chunk) {
       co_await modify_file(*chunk, [&] { return context_.disk.remove_file(get_chunk_path(chunk->name)); }));
   set_file_size(*chunk, 0);
   inventory_.erase(chunk->name.id);
+  append_files_.erase(chunk->name.id);
   suspects_.erase(chunk->name.id);
   co_return absl::OkStatus();
 }
@@ -183,6 +195,11 @@ pb::ChunkState ChunkStore::check_chunk(const pb::CheckChunksRequest::Query& quer
   state.set_valid_size(chunk->valid.size);
   state.set_last_stripe_offset(chunk->valid.last_piece_offset);
   return state;
+}
+
+void ChunkStore::close_idle_files() {
+  const Timestamp threshold = context_.loop.get_monotonic_time() - kAppendFileTimeout;
+  std::erase_if(append_files_, [&](const auto& entry) { return entry.second.last_append_time < threshold; });
 }
 
 Task<> ChunkStore::refresh_disk_space() {

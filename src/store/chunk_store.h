@@ -48,6 +48,8 @@ class ChunkStore {
   Task<ChunkId> take_suspect_chunk();
   pb::ChunkState check_chunk(const pb::CheckChunksRequest::Query& query);
 
+  // The owner calls both every few seconds.
+  void close_idle_files();
   Task<> refresh_disk_space();
   // Returns ResourceExhausted if writing `size` bytes would use the space reserved for the log and the index.
   Status check_free_space(uint64_t size) const;
@@ -61,6 +63,12 @@ class ChunkStore {
  private:
   using FileReader = std::function<StatusOr<SharedBytes>(File&)>;
 
+  // Kept open between appends, because the first sync of an opened file also syncs its directory.
+  struct AppendFile {
+    std::shared_ptr<File> file;
+    Timestamp last_append_time = 0;
+  };
+
   std::shared_ptr<Chunk> find_chunk(const ChunkId& id) const;
   std::shared_ptr<Chunk> add_chunk(const ChunkName& name, std::optional<ValidPrefix> content);
   void set_file_size(Chunk& chunk, uint64_t size);
@@ -70,6 +78,7 @@ class ChunkStore {
 
   NodeContext& context_;
   Inventory inventory_;
+  std::map<ChunkId, AppendFile> append_files_;
   std::set<ChunkId> suspects_;  // A subset of the inventory.
   Condition suspects_changed_;
   DiskSpace disk_space_;

@@ -88,6 +88,7 @@ class StoreRole final : public Role {
       if (appended_sizes_.size() > kMaxDiskSampleCount) appended_sizes_.pop_front();
       appended_sizes_.push_back(chunks_.get_appended_size());
       co_await sleep_for(context_.loop, kDiskSampleInterval);
+      chunks_.close_idle_files();
       co_await chunks_.refresh_disk_space();
     }
   }

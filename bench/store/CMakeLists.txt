@@ -1,0 +1,1 @@
+callcap_add_benchmark(stripe_benchmark SOURCES stripe_benchmark.cpp DEPENDS callcap_store)

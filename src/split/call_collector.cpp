@@ -1,0 +1,79 @@
+#include "split/call_collector.h"
+
+#include "manifest/call_end.h"
+#include "manifest/timeouts.h"
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+bool is_group_finished(const CallGroup& group, const CoverageTable& coverage, Timestamp position) {
+  if (position > group.last_activity + kInactivityTimeout + kTailDuration) return true;
+  std::vector<const pb::Record*> records;
+  for (const pb::Record& record : group.records) {
+    // Only the SIP state can prove an end.
+    if (record.has_leg_state() || record.has_link()) records.push_back(&record);
+  }
+  const std::vector<Call> calls = assemble_calls(std::move(records));
+  return !calls.empty() && std::ranges::all_of(calls, [&](const Call& call) {
+    const CallEnd end = find_call_end(call, coverage);
+    // A call that timed out can resume, and a written dump has no later revision.
+    return !end.is_open && !end.reason.ends_with("_timeout") && end.time + kTailDuration <= position;
+  });
+}
+
+}  // namespace
+
+void CallCollector::add_record(pb::Record record, Timestamp now) {
+  GroupIterator group = get_group(from_proto(record.leg()));
+  if (record.has_link() && record.link().relation() != pb::LinkRecord::RELATED) {
+    group = merge_groups(group, get_group(from_proto(record.link().other())));
+  }
+  group->records.push_back(std::move(record));
+  group->last_activity = now;
+  group->next_check = now + kTailDuration;
+}
+
+void CallCollector::add_fragment(pb::Record record, const SpilledFragment& fragment, Timestamp now) {
+  get_group(from_proto(record.leg()))->fragments.emplace(record.fragment().slice(), fragment);
+  add_record(std::move(record), now);
+}
+
+std::list<CallGroup> CallCollector::take_finished_groups(const CoverageTable& coverage, Timestamp position) {
+  std::list<CallGroup> finished;
+  for (auto next = groups_.begin(); next != groups_.end();) {
+    const GroupIterator group = next++;
+    if (position < group->next_check) continue;
+    group->next_check = position + std::min(position - group->last_activity, kHour);
+    if (!is_group_finished(*group, coverage, position)) continue;
+    for (const LegId& leg : group->legs) groups_by_leg_.erase(leg);
+    finished.splice(finished.end(), groups_, group);
+  }
+  return finished;
+}
+
+std::list<CallGroup> CallCollector::take_all_groups() {
+  groups_by_leg_.clear();
+  return std::exchange(groups_, {});
+}
+
+CallCollector::GroupIterator CallCollector::get_group(const LegId& leg) {
+  const auto [entry, is_new] = groups_by_leg_.try_emplace(leg);
+  if (is_new) entry->second = groups_.insert(groups_.end(), {.legs = {leg}});
+  return entry->second;
+}
+
+CallCollector::GroupIterator CallCollector::merge_groups(GroupIterator first, GroupIterator second) {
+  if (first == second) return first;
+  if (first->records.size() < second->records.size()) std::swap(first, second);
+  for (const LegId& leg : second->legs) {
+    first->legs.push_back(leg);
+    groups_by_leg_[leg] = first;
+  }
+  std::ranges::move(second->records, std::back_inserter(first->records));
+  first->fragments.merge(second->fragments);
+  groups_.erase(second);
+  return first;
+}
+
+}  // namespace callcap

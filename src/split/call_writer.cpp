@@ -1,0 +1,69 @@
+#include "split/call_writer.h"
+
+#include <fcntl.h>
+
+#include "base/files.h"
+#include "dump/dump_writer.h"
+#include "manifest/manifest.h"
+#include "manifest/manifest_json.h"
+
+namespace callcap {
+
+Status CallWriter::write_group(const CallGroup& group, const CoverageTable& coverage, TimeRange input_range) {
+  for (pb::Manifest& manifest : build_input_manifests(group.records, coverage, input_range)) {
+    if (manifest.packet_count() > 0 && is_selected(manifest)) RETURN_IF_ERROR(write_call(manifest, group));
+  }
+  for (const auto& [slice, fragment] : group.fragments) spill_file_.free_fragment(fragment);
+  return absl::OkStatus();
+}
+
+bool CallWriter::is_selected(const pb::Manifest& manifest) const {
+  const auto has_call_id = [&](const pb::ManifestLeg& leg) {
+    return leg.state().call_id() == options_.call_id ||
+           leg.id().call_id_hash() == hash_call_id(options_.call_id, kSplitHashKey);
+  };
+  return options_.call_id.empty() || manifest.id() == options_.call_id ||
+         std::ranges::any_of(manifest.legs(), has_call_id);
+}
+
+Status CallWriter::write_call(pb::Manifest& manifest, const CallGroup& group) {
+  // A dialog that continues long after its end must not overwrite its own dump.
+  const std::string original_id = manifest.id();
+  for (int part = 2; !written_id_hashes_.insert(hash_text(manifest.id())).second; ++part) {
+    manifest.set_id(original_id + "-" + std::to_string(part));
+  }
+  const std::string stem = options_.output_directory / manifest.id();
+  const std::string dump_path = stem + ".pcapng";
+  const std::string manifest_path = stem + ".json";
+  Status status = write_dump(manifest, group, dump_path);
+  if (status.ok()) status = write_text_file(manifest_path, format_manifest_json(manifest));
+  if (!status.ok()) {
+    unlink(dump_path.c_str());
+    unlink(manifest_path.c_str());
+    return status;
+  }
+  ++report_.call_count;
+  report_.incomplete_call_count += !manifest.gaps().empty();
+  report_.written_packet_count += manifest.packet_count();
+  return absl::OkStatus();
+}
+
+Status CallWriter::write_dump(const pb::Manifest& manifest, const CallGroup& group,
+                              const std::string& path) const {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (!file.is_valid()) return make_system_error(errno, "cannot create " + path);
+  uint64_t size = 0;
+  DumpWriter writer(manifest, {}, [&](ByteView bytes) {
+    return write_fully(file, std::exchange(size, size + bytes.size()), bytes, path);
+  });
+  for (auto entry = group.fragments.begin(); entry != group.fragments.end();) {
+    std::vector<Fragment> fragments;
+    for (const auto end = group.fragments.upper_bound(entry->first); entry != end; ++entry) {
+      ASSIGN_OR_RETURN(fragments.emplace_back(), spill_file_.read_fragment(entry->second));
+    }
+    RETURN_IF_ERROR(writer.add_slice(std::move(fragments)));
+  }
+  return writer.finish_dump();
+}
+
+}  // namespace callcap

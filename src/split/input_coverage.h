@@ -1,0 +1,44 @@
+#pragma once
+
+#include "base/topology.h"
+#include "manifest/coverage.h"
+
+namespace callcap {
+
+// The coverage of capture files. A file does not say when its capture started or stopped, so a node covers
+// the whole input unless its file is damaged or another node exchanged packets with it outside its own first
+// and last packet.
+class InputCoverage {
+ public:
+  explicit InputCoverage(std::shared_ptr<const Topology> topology) : topology_(std::move(topology)) {}
+
+  void add_node(const std::string& node, Duration clock_offset) { nodes_[node].clock_offset = clock_offset; }
+  void add_packet_range(const std::string& node, TimeRange range);
+  void add_loss(const std::string& node, pb::Loss loss) { nodes_.at(node).losses.push_back(std::move(loss)); }
+  void set_error_time(const std::string& node, Timestamp time) { nodes_.at(node).error_time = time; }
+  // Notes the traffic that `record` shows to and from other nodes.
+  void add_record(const pb::Record& record);
+
+  // From the first to the last packet so far.
+  TimeRange get_input_range() const { return input_range_; }
+  CoverageTable build_table(Timestamp end) const;
+
+ private:
+  static constexpr TimeRange kNoRange = {kMaxTimestamp, 0};
+
+  struct Node {
+    Duration clock_offset = 0;
+    TimeRange packet_range = kNoRange;
+    TimeRange peer_traffic_range = kNoRange;
+    Timestamp error_time = kMaxTimestamp;
+    std::vector<pb::Loss> losses;
+  };
+
+  void add_traffic(std::string_view source, std::string_view destination, TimeRange range);
+
+  std::shared_ptr<const Topology> topology_;
+  std::map<std::string, Node> nodes_;
+  TimeRange input_range_ = kNoRange;
+};
+
+}  // namespace callcap

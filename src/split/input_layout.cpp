@@ -1,0 +1,105 @@
+#include "split/input_layout.h"
+
+#include <fmt/format.h>
+#include <netinet/ether.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/files.h"
+
+namespace callcap {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+
+uint64_t get_file_size(const fs::path& path) {
+  std::error_code error;
+  const uint64_t size = fs::file_size(path, error);
+  return error ? 0 : size;
+}
+
+StatusOr<std::string> parse_name(const Json& definition) {
+  const std::string name = definition.at("name");
+  const auto is_allowed = [](char character) {
+    return character >= ' ' && character <= '~' && character != '/';
+  };
+  if (!name.empty() && name != ".." && std::ranges::all_of(name, is_allowed)) return name;
+  return absl::InvalidArgumentError(fmt::format("name {:?} is not a file name in printable ASCII", name));
+}
+
+StatusOr<IpAddress> parse_address(const std::string& text) {
+  if (const std::optional<IpAddress> address = parse_ip_address(text)) return *address;
+  return absl::InvalidArgumentError(fmt::format("{:?} is not an IP address", text));
+}
+
+StatusOr<MacAddress> parse_mac_address(const std::string& text) {
+  ether_addr address;
+  if (ether_aton_r(text.c_str(), &address)) return std::bit_cast<MacAddress>(address);
+  return absl::InvalidArgumentError(fmt::format("{:?} is not a MAC address", text));
+}
+
+fs::path find_capture_file(const std::string& stem) {
+  for (const char* extension : {".pcap", ".pcapng", ".pcap.gz", ".pcapng.gz"}) {
+    if (get_file_size(stem + extension) > 0) return stem + extension;
+  }
+  return stem + ".pcap";
+}
+
+Status add_interface(const fs::path& directory, const Json& definition, InputNode& node, Topology& topology) {
+  InputFile& file = node.files.emplace_back();
+  ASSIGN_OR_RETURN(file.interface_name, parse_name(definition));
+  file.path = find_capture_file(directory / node.name / file.interface_name);
+  if (definition.contains("mac")) {
+    ASSIGN_OR_RETURN(file.mac_address, parse_mac_address(definition["mac"]));
+  }
+  for (const Json& text : definition.value("addresses", Json::array())) {
+    ASSIGN_OR_RETURN(const IpAddress address, parse_address(text));
+    node.addresses.push_back(address);
+    if (!address.is_host_scoped()) topology.add_address(address, {node.name, address});
+  }
+  if (definition.contains("advertised_address")) {
+    ASSIGN_OR_RETURN(const IpAddress advertised, parse_address(definition["advertised_address"]));
+    ASSIGN_OR_RETURN(const IpAddress local, parse_address(definition.at("addresses").at(0)));
+    topology.add_address(advertised, {node.name, local});
+  }
+  return absl::OkStatus();
+}
+
+StatusOr<InputLayout> parse_topology(const fs::path& directory, const std::string& text) try {
+  const auto topology = std::make_shared<Topology>();
+  InputLayout layout{.topology = topology};
+  const Json document = Json::parse(text);
+  for (const Json& definition : document.at("nodes")) {
+    InputNode node;
+    ASSIGN_OR_RETURN(node.name, parse_name(definition));
+    if (std::ranges::count(layout.nodes, node.name, &InputNode::name) > 0) {
+      return absl::InvalidArgumentError(fmt::format("two nodes have the name {:?}", node.name));
+    }
+    for (const Json& interface : definition.value("interfaces", Json::array())) {
+      RETURN_IF_ERROR(add_interface(directory, interface, node, *topology));
+      layout.total_size += get_file_size(node.files.back().path);
+    }
+    if (!node.files.empty()) layout.nodes.push_back(std::move(node));
+  }
+  if (layout.total_size == 0)
+    return absl::InvalidArgumentError("none of its interfaces has a file <node>/<interface>.pcap");
+  return layout;
+} catch (const Json::exception& error) {
+  return absl::InvalidArgumentError(error.what());
+}
+
+}  // namespace
+
+StatusOr<InputLayout> read_input_layout(const fs::path& path) {
+  if (std::error_code error; !fs::is_directory(path, error)) {
+    return InputLayout{{{"capture", {{path}}}}, std::make_shared<Topology>(), get_file_size(path)};
+  }
+  const fs::path topology_path = path / "topology.json";
+  ASSIGN_OR_RETURN(const std::string text, read_text_file(topology_path));
+  StatusOr<InputLayout> layout = parse_topology(path, text);
+  RETURN_IF_ERROR(add_context(layout.status(), topology_path.string()));
+  return layout;
+}
+
+}  // namespace callcap

@@ -1,0 +1,54 @@
+#include "split/spill_file.h"
+
+#include <fcntl.h>
+
+namespace callcap {
+
+StatusOr<SpillFile> SpillFile::create_file(const std::filesystem::path& directory) {
+  std::string path = directory / ".callcap-spill-XXXXXX";
+  FileDescriptor descriptor(mkostemp(path.data(), O_CLOEXEC));
+  if (!descriptor.is_valid() || unlink(path.c_str()) != 0) {
+    return make_system_error(errno, "cannot create a temporary file in " + directory.string());
+  }
+  return SpillFile(std::move(descriptor), std::move(path));
+}
+
+StatusOr<SpilledFragment> SpillFile::write_fragment(const Fragment& fragment) {
+  const SerializedFragment serialized = serialize_fragment(fragment);
+  const size_t size = serialized.tracks.size() + serialized.payloads.size();
+  // Eight slot sizes per power of two.
+  const size_t slot_size = round_up(size, std::max<size_t>(std::bit_floor(size) / 8, 1));
+  SpilledFragment spilled{size_, slot_size, serialized.tracks.size(), serialized.payloads.size()};
+  if (const auto slot = free_slots_.extract(slot_size)) {
+    spilled.offset = slot.mapped();
+  } else {
+    size_ += slot_size;
+  }
+  RETURN_IF_ERROR(write_fully(descriptor_, spilled.offset, serialized.tracks.get_view(), path_));
+  RETURN_IF_ERROR(
+      write_fully(descriptor_, spilled.offset + spilled.tracks_size, serialized.payloads.get_view(), path_));
+  return spilled;
+}
+
+StatusOr<Fragment> SpillFile::read_fragment(const SpilledFragment& spilled) const {
+  const Buffer buffer(spilled.tracks_size + spilled.payloads_size);
+  const ssize_t size = pread(descriptor_.get(), buffer.data(), buffer.size(), spilled.offset);
+  if (size != static_cast<ssize_t>(buffer.size()))
+    return make_system_error(size < 0 ? errno : EIO, "cannot read " + path_);
+  const SharedBytes bytes = buffer.share_prefix(size);
+  return parse_fragment({bytes.get_subrange(0, spilled.tracks_size),
+                         bytes.get_subrange(spilled.tracks_size, spilled.payloads_size)});
+}
+
+Status write_fully(const FileDescriptor& descriptor, uint64_t offset, ByteView bytes,
+                   const std::string& path) {
+  while (!bytes.empty()) {
+    const ssize_t size = pwrite(descriptor.get(), bytes.data(), bytes.size(), offset);
+    if (size < 0) return make_system_error(errno, "cannot write " + path);
+    bytes = bytes.subspan(size);
+    offset += size;
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace callcap

@@ -1,0 +1,202 @@
+#include "split/split.h"
+
+#include <fmt/format.h>
+
+#include "base/files.h"
+#include "correlate/engine.h"
+#include "protocol/frame.h"
+#include "split/call_writer.h"
+#include "split/clock_offsets.h"
+#include "split/input_coverage.h"
+#include "split/node_reader.h"
+
+namespace callcap {
+namespace {
+
+// The engines exchange updates at this interval, as live sniffers do.
+constexpr Duration kStepDuration = 100 * kMillisecond;
+// This long after the last packet, the engines have emitted it, and steps may grow.
+constexpr Duration kIdleDelay = 2 * kSliceDuration + kAttributionDelay;
+constexpr uint64_t kProgressPacketCount = 50'000;
+
+class Splitter {
+ public:
+  Splitter(const SplitOptions& options, const InputLayout& layout, SpillFile spill_file)
+      : options_(options),
+        layout_(layout),
+        spill_file_(std::move(spill_file)),
+        coverage_(layout.topology),
+        report_{.total_size = layout.total_size},
+        writer_(options, spill_file_, report_) {}
+
+  void add_node(const std::string& name, NodeReader reader, Duration clock_offset) {
+    const EngineOptions engine_options{.node = name,
+                                       .hash_key = kSplitHashKey,
+                                       .extra_parent_headers = options_.extra_parent_headers,
+                                       .extra_call_id_suffixes = options_.extra_call_id_suffixes};
+    nodes_.emplace(name, Node{std::move(reader), std::make_unique<Engine>(engine_options, layout_.topology)});
+    coverage_.add_node(name, clock_offset);
+  }
+
+  StatusOr<SplitReport> split_input() {
+    for (Timestamp next_time = get_next_time(); next_time < kMaxTimestamp; next_time = get_next_time()) {
+      RETURN_IF_ERROR(run_step(choose_step_end(next_time)));
+      RETURN_IF_ERROR(write_finished_calls());
+      report_progress();
+    }
+    // The last packets' bindings and attributions need some steps to reach the other nodes.
+    const Timestamp end = time_ + kIdleDelay;
+    while (report_.read_packet_count > 0 && time_ < end) RETURN_IF_ERROR(run_step(time_ + kStepDuration));
+    for (auto& [name, node] : nodes_) {
+      node.engine->finish_input();
+      node.is_finished = true;
+      RETURN_IF_ERROR(collect_output(name, node));
+    }
+    const TimeRange range = coverage_.get_input_range();
+    RETURN_IF_ERROR(write_groups(collector_.take_all_groups(), coverage_.build_table(range.end), range));
+    for (const auto& [name, node] : nodes_) add_warnings(name, node);
+    return report_;
+  }
+
+ private:
+  struct Node {
+    NodeReader reader;
+    std::unique_ptr<Engine> engine;
+    size_t interface_count = 0;  // That the engine knows.
+    Timestamp complete_until = 0;
+    bool is_finished = false;
+  };
+
+  Timestamp get_next_time() const {
+    Timestamp time = kMaxTimestamp;
+    for (const auto& [name, node] : nodes_) time = std::min(time, node.reader.get_next_time());
+    return time;
+  }
+
+  Timestamp choose_step_end(Timestamp next_time) const {
+    const Timestamp next_step_start = std::max<Timestamp>(0, next_time - next_time % kStepDuration);
+    if (time_ == 0) return next_step_start + kStepDuration;
+    const Duration idle_duration = time_ - coverage_.get_input_range().end;
+    const Timestamp skipped_end =
+        idle_duration < kIdleDelay ? 0 : std::min(next_step_start, time_ + idle_duration / 4);
+    return std::max(time_ + kStepDuration, skipped_end);
+  }
+
+  Status run_step(Timestamp end) {
+    time_ = end;
+    for (auto& [name, node] : nodes_) {
+      node.reader.read_packets(
+          end, [&](std::span<const Observation> packets) { add_packets(name, node, packets); });
+      node.engine->advance_time(end);
+      coverage_.set_error_time(name, node.reader.get_error_time());
+    }
+    for (auto& [name, node] : nodes_) RETURN_IF_ERROR(collect_output(name, node));
+    return absl::OkStatus();
+  }
+
+  void add_packets(const std::string& name, Node& node, std::span<const Observation> packets) {
+    const std::vector<CaptureInterface>& interfaces = node.reader.get_interfaces();
+    while (node.interface_count < interfaces.size())
+      node.engine->add_interface(interfaces[node.interface_count++]);
+    node.engine->add_observations(packets);
+    coverage_.add_packet_range(name, {packets.front().time, packets.back().time + 1});
+    report_.read_packet_count += packets.size();
+  }
+
+  Status collect_output(const std::string& name, Node& node) {
+    EngineOutput output = node.engine->take_output();
+    node.engine->take_log_batch();
+    node.complete_until = output.complete_until;
+    for (const auto& [destination, update] : output.peer_updates) {
+      const auto peer = nodes_.find(destination);
+      if (peer != nodes_.end() && !peer->second.is_finished) peer->second.engine->add_peer_update(update);
+    }
+    for (pb::Loss& loss : output.losses) coverage_.add_loss(name, std::move(loss));
+    for (pb::Record& record : output.records) {
+      coverage_.add_record(record);
+      collector_.add_record(std::move(record), time_);
+    }
+    for (EmittedFragment& emitted : output.fragments) {
+      ASSIGN_OR_RETURN(const SpilledFragment spilled, spill_file_.write_fragment(emitted.fragment));
+      collector_.add_fragment(std::move(emitted.record), spilled, time_);
+    }
+    return absl::OkStatus();
+  }
+
+  Status write_finished_calls() {
+    Timestamp position = kMaxTimestamp;
+    for (const auto& [name, node] : nodes_) position = std::min(position, node.complete_until);
+    if (std::exchange(written_until_, position) == position) return absl::OkStatus();
+    const CoverageTable table = coverage_.build_table(position);
+    return write_groups(collector_.take_finished_groups(table, position), table,
+                        {coverage_.get_input_range().start, position});
+  }
+
+  Status write_groups(const std::list<CallGroup>& groups, const CoverageTable& table, TimeRange range) {
+    for (const CallGroup& group : groups) {
+      RETURN_IF_ERROR(writer_.write_group(group, table, range));
+      report_progress();
+    }
+    return absl::OkStatus();
+  }
+
+  void report_progress() {
+    const uint64_t packet_count = report_.read_packet_count + report_.written_packet_count;
+    if (!options_.report_progress || packet_count < reported_packet_count_ + kProgressPacketCount) return;
+    reported_packet_count_ = packet_count;
+    report_.read_size = 0;
+    for (const auto& [name, node] : nodes_) report_.read_size += node.reader.get_read_size();
+    options_.report_progress(report_);
+  }
+
+  void add_warnings(const std::string& name, const Node& node) {
+    for (const Status& error : node.reader.get_errors()) {
+      report_.warnings.push_back(get_message(error));
+      report_.has_unread_input |= !absl::IsOutOfRange(error) && !absl::IsNotFound(error);
+    }
+    for (const CaptureInterface& interface : node.reader.get_interfaces()) {
+      if (is_link_type_supported(interface.link_type)) continue;
+      report_.warnings.push_back(
+          fmt::format("{}/{}: link type {} is not supported", name, interface.name, interface.link_type));
+    }
+    if (const uint64_t count = node.reader.get_retimed_packet_count(); count > 0) {
+      report_.warnings.push_back(fmt::format(
+          "{}: {} packets were too far out of order and got a later timestamp; reordercap avoids this", name,
+          count));
+    }
+    if (const uint64_t count = node.engine->get_statistics().malformed_packet_count; count > 0) {
+      report_.warnings.push_back(fmt::format("{}: {} packets are malformed", name, count));
+    }
+  }
+
+  const SplitOptions& options_;
+  const InputLayout& layout_;
+  SpillFile spill_file_;
+  InputCoverage coverage_;
+  SplitReport report_;
+  CallWriter writer_;
+  CallCollector collector_;
+  std::map<std::string, Node> nodes_;
+  Timestamp time_ = 0;
+  Timestamp written_until_ = 0;
+  uint64_t reported_packet_count_ = 0;
+};
+
+}  // namespace
+
+StatusOr<SplitReport> split_capture(const SplitOptions& options) {
+  ASSIGN_OR_RETURN(const InputLayout layout, read_input_layout(options.input));
+  RETURN_IF_ERROR(make_directories(options.output_directory));
+  ASSIGN_OR_RETURN(SpillFile spill_file, SpillFile::create_file(options.output_directory));
+  Splitter splitter(options, layout, std::move(spill_file));
+  const std::vector<Duration> offsets =
+      estimate_clock_offsets(measure_transit_times(layout.nodes), layout.nodes.size());
+  for (size_t index = 0; index < layout.nodes.size(); ++index) {
+    NodeReader reader(layout.nodes[index], offsets[index]);
+    if (layout.nodes.size() == 1 && !reader.has_open_file()) return reader.get_errors().front();
+    splitter.add_node(layout.nodes[index].name, std::move(reader), offsets[index]);
+  }
+  return splitter.split_input();
+}
+
+}  // namespace callcap
