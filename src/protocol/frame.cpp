@@ -67,8 +67,12 @@ Layer get_ether_type_layer(uint16_t ether_type) {
 
 class FrameDecoder {
  public:
-  FrameDecoder(ByteView frame, DecodedPacket& packet, FrameLayout* layout, bool is_quoted)
-      : frame_(frame), end_(frame.size()), packet_(packet), layout_(layout), is_quoted_(is_quoted) {
+  FrameDecoder(ByteView frame, DecodedPacket& packet, FrameLayout* layout, bool enters_first_fragment)
+      : frame_(frame),
+        end_(frame.size()),
+        packet_(packet),
+        layout_(layout),
+        enters_first_fragment_(enters_first_fragment) {
     packet_ = {};
   }
 
@@ -178,7 +182,7 @@ class FrameDecoder {
   void set_fragment(uint32_t id, uint16_t offset, bool has_more) {
     packet_.ip_id = id;
     packet_.fragment_offset = offset;
-    packet_.has_more_fragments = has_more && !is_quoted_;
+    packet_.has_more_fragments = has_more && !enters_first_fragment_;
   }
 
   Layer decode_ipv4() {
@@ -296,7 +300,7 @@ class FrameDecoder {
   size_t end_;
   DecodedPacket& packet_;
   FrameLayout* layout_;
-  bool is_quoted_;
+  bool enters_first_fragment_;
   bool has_outer_length_ = false;
 };
 
@@ -313,6 +317,10 @@ DecodeResult decode_frame_layout(uint16_t link_type, ByteView frame, DecodedPack
   return FrameDecoder(frame, packet, &layout, false).decode_layers(get_link_layer(link_type));
 }
 
+DecodeResult decode_first_fragment(uint16_t link_type, ByteView frame, DecodedPacket& packet) {
+  return FrameDecoder(frame, packet, nullptr, true).decode_layers(get_link_layer(link_type));
+}
+
 std::optional<IcmpError> decode_icmp_error(ByteView frame, const DecodedPacket& packet) {
   const bool is_ipv4 = packet.protocol == kProtocolIcmp;
   if ((!is_ipv4 && packet.protocol != kProtocolIcmpv6) || packet.is_fragment()) return std::nullopt;
@@ -320,8 +328,8 @@ std::optional<IcmpError> decode_icmp_error(ByteView frame, const DecodedPacket& 
   const bool is_error =
       is_ipv4 ? (type >= 3 && type <= 5) || type == 11 || type == 12 : type >= 1 && type <= 4;
   IcmpError error{type, frame[packet.transport_offset + 1], type == (is_ipv4 ? 3 : 1)};
-  if (!is_error || FrameDecoder(packet.payload, error.quoted, nullptr, true).decode_layers(Layer::kIp) !=
-                       DecodeResult::kDecoded) {
+  if (!is_error ||
+      decode_first_fragment(kLinkTypeRawIp, packet.payload, error.quoted) != DecodeResult::kDecoded) {
     return std::nullopt;
   }
   return error;

@@ -45,15 +45,17 @@ bool is_link_type_supported(uint16_t link_type);
 // fragmented IP packet. `packet` is meaningful only if the result is kDecoded.
 DecodeResult decode_frame(uint16_t link_type, ByteView frame, DecodedPacket& packet);
 
+// Like decode_frame, but a first fragment is decoded as if it were a truncated whole packet.
+DecodeResult decode_first_fragment(uint16_t link_type, ByteView frame, DecodedPacket& packet);
+
 struct IcmpError {
   uint8_t type = 0;
   uint8_t code = 0;
   bool is_unreachable = false;
-  DecodedPacket quoted;  // Its offsets count from the start of the ICMP payload.
+  DecodedPacket quoted;  // From decode_first_fragment on the ICMP payload.
 };
 
-// Returns nothing unless `packet`, decoded from `frame`, is an ICMP or ICMPv6 error. A quoted first fragment
-// is decoded as if it were a truncated whole packet.
+// Returns nothing unless `packet`, decoded from `frame`, is an ICMP or ICMPv6 error.
 std::optional<IcmpError> decode_icmp_error(ByteView frame, const DecodedPacket& packet);
 
 // Returns `frame`, which must be decodable and no fragment, with only `size` bytes at `offset` of its

@@ -35,6 +35,8 @@ std::optional<MgcpMessage> parse_mgcp_message(std::string_view input) {
       sdp_start = remaining.data();
     } else if (starts_with_ignoring_case(line, "C:")) {
       message->call_id = trim_space(line.substr(2));
+    } else if (starts_with_ignoring_case(line, "Z:") && message->verb.empty()) {
+      message->endpoint = trim_space(line.substr(2));
     } else if (starts_with_ignoring_case(line, "I:")) {
       message->connection_id = trim_space(line.substr(2));
     }

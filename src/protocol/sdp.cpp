@@ -69,6 +69,7 @@ SessionDescription parse_sdp(std::string_view text) {
     if (!equals_ignoring_case(type, "audio"))
       media.type = std::ranges::all_of(type, is_graphic) ? type : "unknown";
     media.rtp.port = take_port(value);
+    media.is_encrypted = take_word(value).find("SAVP") != std::string_view::npos;
   }
   for (SdpMedia& media : description.media) {
     if (media.rtcp.address.is_unspecified()) media.rtcp.address = media.rtp.address;

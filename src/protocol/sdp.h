@@ -16,11 +16,14 @@ struct SdpMedia {
   Endpoint rtcp;  // From "a=rtcp", or else the next port.
   bool has_rtcp_mux = false;
   bool is_sendrecv = true;
-  std::string type;      // "video", "image" and so on. Empty for audio.
+  bool is_encrypted = false;  // The transport is SRTP.
+  std::string type;           // "video", "image" and so on. Empty for audio.
   std::string rtp_maps;  // The values of the "a=rtpmap" lines, each followed by a line feed. At most 1 KiB.
   std::vector<Endpoint> candidates;  // Up to 4 ICE candidates for RTP over UDP, other than `rtp`.
 
-  void serialize(auto& archive) { archive(rtp, rtcp, has_rtcp_mux, is_sendrecv, type, rtp_maps, candidates); }
+  void serialize(auto& archive) {
+    archive(rtp, rtcp, has_rtcp_mux, is_sendrecv, is_encrypted, type, rtp_maps, candidates);
+  }
 };
 
 struct SessionDescription {

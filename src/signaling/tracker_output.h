@@ -35,13 +35,14 @@ struct Binding {
   Timestamp call_start = 0;      // No media of the call precedes it, unless `is_start_missed`.
   bool is_start_missed = false;  // The roles of caller and callee may then be reversed.
   DialogRole peer_role = DialogRole::kCaller;
+  bool is_encrypted = false;
   std::string sender;      // The node that saw the signaling, or empty for this node.
   std::string media_type;  // Empty for audio.
   std::string rtp_maps;    // For parse_rtp_maps.
 
   void serialize(auto& archive) {
     archive(id, identity, local, local_rtcp, peer, peer_rtcp, signaling_address, range, call_start,
-            is_start_missed, peer_role, sender, media_type, rtp_maps);
+            is_start_missed, peer_role, is_encrypted, sender, media_type, rtp_maps);
   }
 };
 

@@ -1,0 +1,199 @@
+#include "signaling/call_identity.h"
+
+#include "records/conversions.h"
+
+namespace callcap::signaling {
+namespace {
+
+// Ends the propagation if the links of different nodes form a cycle.
+constexpr uint32_t kMaxLinkDepth = 64;
+// A call is in setup until this long after its answer, and a peer's statement of that holds this long.
+constexpr Duration kSetupMargin = 2 * kSecond;
+// A leg whose media stopped this long ago causes no load, whether or not its BYE was seen.
+constexpr Duration kIdleTimeout = kMinute;
+
+// Tells the engine and every peer except `source`.
+void announce_identity(TrackerState& state, Leg& leg, NodeId source) {
+  state.output.identity_changes.push_back(leg.get_identity());
+  for (Binding& binding : leg.local_bindings) {
+    binding.identity = leg.get_identity();
+    binding.call_start = leg.call_start;
+    state.output.bindings.push_back(binding);
+  }
+  for (const LegPeer& peer : leg.peers) {
+    if (peer.node != source) send_peer_item(state, peer.node, make_peer_item(state, leg));
+  }
+  update_leg_count(state, leg);
+}
+
+// A LegId may have been reused since it was linked, so both legs must agree.
+bool is_linked(const Leg& child, const Leg& parent) {
+  return std::ranges::count(child.parents, parent.id) != 0 &&
+         std::ranges::count(parent.children, child.id) != 0;
+}
+
+void visit_children(TrackerState& state, const Leg& leg, const auto& visitor) {
+  for (const LegId& id : leg.children) {
+    Leg* child = state.legs.find_leg(id);
+    if (child && is_linked(*child, leg)) visitor(*child);
+  }
+}
+
+// The earliest link decides the parent, as in the index, and the longest path from it leads to the root.
+void update_ancestry(TrackerState& state, Leg& leg, const Ancestry& ancestry, NodeId source) {
+  const Ancestry& known = leg.ancestry;
+  const bool is_better = known.depth == 0 || ancestry.link_time < known.link_time ||
+                         (ancestry.link_time == known.link_time && ancestry.depth > known.depth);
+  if (!is_better || ancestry.root == leg.id || ancestry.depth == 0 || ancestry.depth > kMaxLinkDepth) return;
+  set_leg_counted(state, leg, false);
+  leg.ancestry = ancestry;
+  announce_identity(state, leg, source);
+  visit_children(state, leg, [&](Leg& child) {
+    update_ancestry(state, child, {ancestry.root, child.ancestry.link_time, ancestry.depth + 1}, kNoNode);
+  });
+}
+
+void shed_leg(TrackerState& state, Leg& leg, NodeId refusing_node, const std::string& reason, NodeId source);
+
+// A leg that joined an established call is shed alone.
+void shed_parent(TrackerState& state, const Leg& child, Leg& parent) {
+  if (parent.answered_at == 0 || parent.answered_at >= child.start) {
+    shed_leg(state, parent, child.refusing_node, child.refusal_reason, kNoNode);
+  } else {
+    state.open_gap(parent, OpenGap::Kind::kChildShed, child.start);
+  }
+}
+
+void shed_leg(TrackerState& state, Leg& leg, NodeId refusing_node, const std::string& reason, NodeId source) {
+  if (leg.admission == Admission::kShed) return;
+  state.mark_changed(leg);
+  leg.admission = Admission::kShed;
+  leg.refusing_node = refusing_node;
+  leg.refusal_reason = reason;
+  announce_identity(state, leg, source);
+  visit_children(state, leg, [&](Leg& child) { shed_leg(state, child, refusing_node, reason, kNoNode); });
+  for (const LegId& id : leg.parents) {
+    Leg* parent = state.legs.find_leg(id);
+    if (parent && is_linked(leg, *parent)) shed_parent(state, leg, *parent);
+  }
+}
+
+bool is_in_setup(const TrackerState& state, const Leg& leg) {
+  return leg.is_refusable && (leg.answered_at == 0 || state.now < leg.answered_at + kSetupMargin);
+}
+
+// Hashed again, so that the shed calls spread over all index shards.
+double get_priority(const LegId& root) {
+  return static_cast<double>(hash_integer(root.call_id_hash) >> 11) * 0x1p-53;
+}
+
+}  // namespace
+
+pb::SignalingItem make_peer_item(const TrackerState& state, const Leg& leg) {
+  pb::SignalingItem item;
+  *item.mutable_leg() = to_proto(leg.id);
+  item.set_time(state.now);
+  item.set_call_age(state.now - leg.call_start);
+  item.set_is_in_setup(is_in_setup(state, leg));
+  if (leg.ancestry.depth > 0) {
+    *item.mutable_ancestry()->mutable_root() = to_proto(leg.ancestry.root);
+    item.mutable_ancestry()->set_link_time(leg.ancestry.link_time);
+    item.mutable_ancestry()->set_depth(leg.ancestry.depth);
+  }
+  if (leg.admission == Admission::kShed) {
+    item.mutable_refusal()->set_node(state.node_names[leg.refusing_node]);
+    item.mutable_refusal()->set_reason(leg.refusal_reason);
+  }
+  return item;
+}
+
+void send_peer_item(TrackerState& state, NodeId destination, const pb::SignalingItem& item,
+                    bool has_watermarks) {
+  state.output.peer_items.push_back(
+      {state.node_names[destination], item.SerializeAsString(), has_watermarks});
+}
+
+LegPeer& add_leg_peer(TrackerState& state, Leg& leg, NodeId node, bool is_informed) {
+  const auto known = std::ranges::find(leg.peers, node, &LegPeer::node);
+  if (known != leg.peers.end()) return *known;
+  // Without an item, a node takes a leg for the root of an admitted call.
+  if (!is_informed && (leg.ancestry.depth > 0 || leg.admission == Admission::kShed)) {
+    send_peer_item(state, node, make_peer_item(state, leg));
+  }
+  return leg.peers.emplace_back(LegPeer{node});
+}
+
+void send_reversed_leg(TrackerState& state, const Leg& leg, const Hop& hop, const LegId& reversed_id) {
+  pb::SignalingItem item = make_peer_item(state, leg);
+  *item.mutable_reversed_leg() = to_proto(reversed_id);
+  for (const HopEnd& end : {hop.source, hop.destination}) {
+    if (end.is_other_node()) send_peer_item(state, end.node, item);
+  }
+}
+
+void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb::SignalingItem& item) {
+  leg.call_start = std::min(leg.call_start, item.time() - item.call_age());
+  if (item.has_ancestry()) {
+    const pb::SignalingItem::Ancestry& ancestry = item.ancestry();
+    update_ancestry(state, leg, {from_proto(ancestry.root()), ancestry.link_time(), ancestry.depth()},
+                    sender);
+  }
+  if (item.has_refusal())
+    shed_leg(state, leg, state.get_node_id(item.refusal().node()), item.refusal().reason(), sender);
+  const bool is_informed = item.ancestry().depth() == leg.ancestry.depth &&
+                           item.has_refusal() == (leg.admission == Admission::kShed);
+  add_leg_peer(state, leg, sender, is_informed);
+  if (leg.admission != Admission::kUndecided) return;
+  leg.is_refusable &= item.is_in_setup() && state.now < item.time() + kSetupMargin;
+  decide_admission(state, leg);
+}
+
+void inherit_identity(TrackerState& state, Leg& child, Leg& parent) {
+  child.parents = {parent.id};
+  if (parent.children.size() == kMaxChildCount) parent.children.erase(parent.children.begin());
+  parent.children.push_back(child.id);
+  child.is_refusable &= is_in_setup(state, parent);
+  // A leg that joins an established call has media of its own, which starts later.
+  if (parent.answered_at == 0) child.call_start = std::min(child.call_start, parent.call_start);
+  update_ancestry(state, child, {parent.ancestry.root, state.now, parent.ancestry.depth + 1}, kNoNode);
+  if (parent.admission == Admission::kShed) {
+    shed_leg(state, child, parent.refusing_node, parent.refusal_reason, kNoNode);
+  } else if (child.admission == Admission::kShed) {
+    shed_parent(state, child, parent);
+  } else if (child.admission == Admission::kUndecided) {
+    child.admission = parent.admission;
+  }
+}
+
+void decide_admission(TrackerState& state, Leg& leg) {
+  if (leg.admission != Admission::kUndecided) return;
+  const Leg* root = leg.ancestry.depth == 0 ? &leg : state.legs.find_leg(leg.ancestry.root);
+  if (root && root->admission == Admission::kShed)
+    return shed_leg(state, leg, root->refusing_node, root->refusal_reason, kNoNode);
+  if (!state.active_leg_counts.contains(leg.ancestry.root)) {
+    const bool fits = get_priority(leg.ancestry.root) < state.admission_level &&
+                      state.active_leg_counts.size() < state.call_limit;
+    if (!fits && leg.is_refusable) {
+      ++state.statistics.shed_call_count;
+      return shed_leg(state, leg, kThisNode, state.admission_reason, kNoNode);
+    }
+    ++state.statistics.admitted_call_count;
+  }
+  leg.admission = Admission::kAdmitted;
+  update_leg_count(state, leg);
+}
+
+void set_leg_counted(TrackerState& state, Leg& leg, bool is_counted) {
+  if (leg.is_counted == is_counted) return;
+  leg.is_counted = is_counted;
+  uint32_t& count = state.active_leg_counts[leg.ancestry.root];
+  count += is_counted ? 1 : -1;
+  if (count == 0) state.active_leg_counts.erase(leg.ancestry.root);
+}
+
+void update_leg_count(TrackerState& state, Leg& leg) {
+  const bool is_idle = leg.last_media_time != 0 && state.now > leg.last_media_time + kIdleTimeout;
+  set_leg_counted(state, leg, leg.admission == Admission::kAdmitted && leg.is_active() && !is_idle);
+}
+
+}  // namespace callcap::signaling

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "proto/signaling.pb.h"
+#include "signaling/tracker_state.h"
+
+// The root and the admission of a call, and their propagation between its legs and nodes.
+namespace callcap::signaling {
+
+// Returns an item that states the identity of `leg`.
+pb::SignalingItem make_peer_item(const TrackerState& state, const Leg& leg);
+void send_peer_item(TrackerState& state, NodeId destination, const pb::SignalingItem& item,
+                    bool has_watermarks = false);
+
+// Adds `node` to the nodes that get every change of the leg's identity. Unless `is_informed`, it gets the
+// present identity too.
+LegPeer& add_leg_peer(TrackerState& state, Leg& leg, NodeId node, bool is_informed = false);
+// Tells the other nodes of `hop` that they may know `leg` by the tag of its other party.
+void send_reversed_leg(TrackerState& state, const Leg& leg, const Hop& hop, const LegId& reversed_id);
+void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb::SignalingItem& item);
+
+// Makes `child` part of the call of `parent`.
+void inherit_identity(TrackerState& state, Leg& child, Leg& parent);
+// Admits or sheds `leg`, unless that is already decided.
+void decide_admission(TrackerState& state, Leg& leg);
+// Keeps TrackerState::active_leg_counts up to date.
+void set_leg_counted(TrackerState& state, Leg& leg, bool is_counted);
+void update_leg_count(TrackerState& state, Leg& leg);
+
+}  // namespace callcap::signaling

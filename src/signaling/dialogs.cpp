@@ -1,0 +1,258 @@
+#include "signaling/dialogs.h"
+
+namespace callcap::signaling {
+namespace {
+
+using enum SipMethod;
+
+uint64_t get_transaction(const TrackerState& state, const SipMessage& message) {
+  return state.make_key(find_sip_parameter(message.top_via, "branch"), message.sequence_number);
+}
+
+// A stateless hop or a NAT keeps the Via branch, so the addresses count too.
+uint64_t get_origin(const Attempt& attempt) {
+  return hash_values(attempt.transaction, attempt.source.address, attempt.destination);
+}
+
+void update_hold(TrackerState& state, Leg& leg) {
+  const bool is_on_hold = std::ranges::any_of(leg.negotiations, [&](const Negotiation& negotiation) {
+    return !negotiation.is_control && negotiation.is_complete() &&
+           (negotiation.is_confirmed || leg.dialogs.empty()) && !negotiation.has_two_way_audio();
+  });
+  if (is_on_hold == leg.is_on_hold()) return;
+  if (is_on_hold && leg.holds.size() < kMaxHoldCount) leg.holds.push_back({state.now});
+  leg.holds.back().end = is_on_hold ? 0 : state.now;
+  state.mark_changed(leg);
+}
+
+void update_end(TrackerState& state, Leg& leg) {
+  const bool is_in_progress = !std::ranges::all_of(leg.dialogs, &Dialog::is_terminated) ||
+                              (leg.answered_at == 0 && leg.has_pending_attempt());
+  if (is_in_progress != (leg.end == 0)) {
+    leg.end = is_in_progress ? 0 : leg.last_signaling_time;
+    state.mark_changed(leg);
+  }
+  if (!is_in_progress) leg.negotiations = std::vector<Negotiation>();
+  update_hold(state, leg);
+}
+
+void end_attempt(TrackerState& state, Leg& leg, Attempt& attempt) {
+  attempt.end = state.now;
+  attempt.deadline = 0;
+  std::erase_if(leg.negotiations, [origin = get_origin(attempt)](const Negotiation& negotiation) {
+    return negotiation.origin == origin && !negotiation.is_confirmed;
+  });
+}
+
+// Applies one message to its leg.
+class DialogUpdate {
+ public:
+  DialogUpdate(TrackerState& state, Leg& leg, const SipEvent& event)
+      : state_(state),
+        leg_(leg),
+        event_(event),
+        message_(event.message),
+        hop_(event.get_forward_hop()),
+        transaction_(get_transaction(state, message_)) {}
+
+  void apply_message() {
+    const bool may_match_attempt =
+        message_.method == kInvite || message_.method == kCancel || message_.method == kAck;
+    Attempt* attempt =
+        may_match_attempt && event_.requester == DialogRole::kCaller ? find_attempt() : nullptr;
+    if (message_.is_initial_invite()) {
+      if (!attempt || attempt->destination != hop_.destination.endpoint ||
+          attempt->source_host != hop_.source.host)
+        start_attempt();
+    } else if (message_.method == kCancel) {
+      if (attempt) start_timeout(*attempt);
+    } else if (message_.method == kInvite && !message_.is_request() && (attempt || leg_.dialogs.empty())) {
+      if (!attempt) attempt = start_attempt();
+      if (attempt) apply_response(*attempt);
+    } else if (message_.method == kBye) {
+      terminate_dialog();
+    } else if (event_.tag_hash != 0 && !(attempt && attempt->status >= 300)) {
+      apply_dialog_message();
+    }
+  }
+
+ private:
+  Attempt* find_attempt() {
+    Attempt* best = nullptr;
+    int best_score = -1;
+    for (Attempt& attempt : leg_.attempts) {
+      if (attempt.transaction != transaction_) continue;
+      const int score = score_hop(attempt.source, attempt.destination);
+      if (score > best_score) best = &attempt;
+      best_score = std::max(best_score, score);
+    }
+    return best;
+  }
+
+  // Ports change with the TCP connection, and addresses when a proxy leaves the route.
+  int score_hop(const Endpoint& caller, const Endpoint& callee) const {
+    const auto score_end = [](const Endpoint& known, const Endpoint& seen) {
+      return known.address != seen.address ? 0 : known.port == seen.port ? 4 : 3;
+    };
+    return score_end(caller, hop_.source.endpoint) + score_end(callee, hop_.destination.endpoint);
+  }
+
+  bool is_within_limit(size_t count, size_t limit) {
+    if (count >= limit) state_.open_gap(leg_, OpenGap::Kind::kLimitExceeded, state_.now);
+    return count < limit;
+  }
+
+  Attempt* start_attempt() {
+    if (!is_within_limit(leg_.attempts.size(), kMaxAttemptCount)) return nullptr;
+    if (!leg_.is_transit &&
+        std::ranges::count(leg_.attempts, hop_.source.host, &Attempt::destination_host) != 0) {
+      leg_.is_transit = true;
+      state_.mark_changed(leg_);
+    }
+    Attempt& attempt =
+        leg_.attempts.emplace_back(Attempt{transaction_, hop_.source.endpoint, hop_.destination.endpoint,
+                                           hop_.source.host, hop_.destination.host, state_.now});
+    start_timeout(attempt);
+    if (message_.is_request()) apply_sdp(add_negotiation({.origin = get_origin(attempt)}));
+    return &attempt;
+  }
+
+  void start_timeout(Attempt& attempt) const {
+    if (attempt.is_pending() && attempt.deadline == 0) attempt.deadline = state_.now + kTransactionTimeout;
+  }
+
+  void apply_response(Attempt& attempt) {
+    const bool is_success = message_.status / 100 == 2;
+    if (is_success ? open_dialog()
+                   : attempt.is_pending() && message_.status < 200 && !event_.description.media.empty()) {
+      Negotiation* negotiation = find_fork(get_origin(attempt));
+      if (negotiation) negotiation->is_confirmed |= is_success;
+      apply_sdp(negotiation);
+    }
+    if (is_success && leg_.answered_at == 0) mark_answered(message_.status);
+    if (attempt.status >= 200) return;
+    if (std::exchange(attempt.status, message_.status) == 0) attempt.deadline = 0;
+    if (message_.status < 200) return;
+
+    end_attempt(state_, leg_, attempt);
+    // A host that has sent its final response gives up the attempts that it made.
+    for (Attempt& other : leg_.attempts) {
+      if (other.source_host == attempt.destination_host && other.start > attempt.start) start_timeout(other);
+    }
+    if (leg_.answered_at != 0 ||
+        (leg_.final_status != 0 && attempt.source_host != leg_.attempts.front().source_host))
+      return;
+    leg_.final_status = message_.status;
+    leg_.end_reason = message_.status == 487 ? EndReason::kCancelled : EndReason::kRejected;
+  }
+
+  void mark_answered(uint16_t status) {
+    leg_.answered_at = state_.now;
+    leg_.final_status = status;
+    state_.mark_changed(leg_);
+  }
+
+  Dialog* find_dialog() {
+    const auto dialog = std::ranges::find(leg_.dialogs, event_.tag_hash, &Dialog::tag_hash);
+    return dialog == leg_.dialogs.end() ? nullptr : &*dialog;
+  }
+
+  // Returns false if the dialog is terminated.
+  bool open_dialog() {
+    if (const Dialog* dialog = find_dialog()) return !dialog->is_terminated;
+    if (!is_within_limit(leg_.dialogs.size(), kMaxDialogCount)) return false;
+    leg_.dialogs.push_back({event_.tag_hash});
+    return true;
+  }
+
+  void terminate_dialog() {
+    if (!open_dialog()) return;
+    find_dialog()->is_terminated = true;
+    std::erase_if(leg_.negotiations,
+                  [&](const Negotiation& negotiation) { return negotiation.tag_hash == event_.tag_hash; });
+    leg_.end_reason = EndReason::kBye;
+    for (Attempt& attempt : leg_.attempts) start_timeout(attempt);
+  }
+
+  void apply_dialog_message() {
+    // These messages show that the dialog was answered, even if the answer was not captured.
+    const bool is_early = leg_.has_pending_attempt();
+    const bool implies_answer =
+        message_.method == kInvite ||
+        (leg_.attempts.empty() && (message_.method == kRefer || message_.method == kInfo ||
+                                   message_.method == kUpdate || !event_.description.media.empty()));
+    if (implies_answer && leg_.dialogs.empty() && open_dialog() && is_early) mark_answered(200);
+    const Dialog* dialog = find_dialog();
+    if (dialog ? dialog->is_terminated : !is_early) return;
+
+    Negotiation* best = nullptr;
+    int best_score = 0;
+    for (Negotiation& negotiation : leg_.negotiations) {
+      if (negotiation.is_control || negotiation.tag_hash != event_.tag_hash) continue;
+      const int score = score_hop(negotiation.parties[0].signaling, negotiation.parties[1].signaling);
+      if (score > best_score) best = &negotiation;
+      best_score = std::max(best_score, score);
+    }
+    if (!best && !event_.description.media.empty())
+      best = add_negotiation({.is_confirmed = dialog != nullptr});
+    apply_sdp(best);
+  }
+
+  // Each fork starts from the offer in the INVITE.
+  Negotiation* find_fork(uint64_t origin) {
+    Negotiation fork{.origin = origin};
+    const Negotiation* first = nullptr;
+    for (Negotiation& negotiation : leg_.negotiations) {
+      if (negotiation.origin != origin) continue;
+      if (negotiation.tag_hash == event_.tag_hash) return &negotiation;
+      if (!first) first = &negotiation;
+    }
+    if (first)
+      fork.parties[0] = {.media = first->parties[0].media, .offered_media = first->parties[0].offered_media};
+    return add_negotiation(std::move(fork));
+  }
+
+  Negotiation* add_negotiation(Negotiation negotiation) {
+    if (!is_within_limit(leg_.negotiations.size(), kMaxDialogCount)) return nullptr;
+    negotiation.tag_hash = event_.tag_hash;
+    negotiation.is_tapped = hop_.is_tapped;
+    negotiation.parties[0].signaling = hop_.source.endpoint;
+    negotiation.parties[1].signaling = hop_.destination.endpoint;
+    return &leg_.negotiations.emplace_back(std::move(negotiation));
+  }
+
+  void apply_sdp(Negotiation* negotiation) {
+    if (negotiation) negotiation->add_sip_message(message_, event_.requester, event_.description.media);
+  }
+
+  TrackerState& state_;
+  Leg& leg_;
+  const SipEvent& event_;
+  const SipMessage& message_;
+  Hop hop_;
+  uint64_t transaction_;
+};
+
+}  // namespace
+
+bool starts_new_call(const TrackerState& state, const Leg& leg, const SipMessage& message) {
+  if (!message.is_initial_invite() || leg.answered_at == 0) return false;
+  const bool is_setup_over = leg.end != 0 || state.now > leg.answered_at + kTransactionTimeout;
+  return is_setup_over &&
+         std::ranges::count(leg.attempts, get_transaction(state, message), &Attempt::transaction) == 0;
+}
+
+void update_dialogs(TrackerState& state, Leg& leg, const SipEvent& event) {
+  DialogUpdate(state, leg, event).apply_message();
+  update_end(state, leg);
+}
+
+void expire_attempts(TrackerState& state, Leg& leg) {
+  for (Attempt& attempt : leg.attempts) {
+    if (attempt.deadline == 0 || attempt.deadline > state.now) continue;
+    end_attempt(state, leg, attempt);
+    update_end(state, leg);
+  }
+}
+
+}  // namespace callcap::signaling

@@ -1,0 +1,80 @@
+#include "signaling/leg_lifetime.h"
+
+#include "signaling/bindings.h"
+#include "signaling/call_identity.h"
+#include "signaling/dialogs.h"
+#include "signaling/leg_records.h"
+#include "signaling/linking.h"
+
+namespace callcap::signaling {
+namespace {
+
+// Bounds the age of obsolete entries in the timer queue.
+constexpr Duration kMaxTimerInterval = kMinute;
+
+bool is_unanswered(const Leg& leg) { return leg.has_sip && leg.dialogs.empty(); }
+
+Timestamp get_expiry_time(const Leg& leg) {
+  if (!leg.is_active() && leg.local_bindings.empty()) return leg.last_signaling_time + kEndedLegTimeout;
+  return std::max(leg.last_signaling_time, leg.last_media_time) +
+         (is_unanswered(leg) ? kUnansweredLegTimeout : kAnsweredLegTimeout);
+}
+
+void remove_leg(TrackerState& state, Leg& leg, bool has_ended) {
+  if (has_ended) {
+    leg.negotiations.clear();
+    update_bindings(state, leg);
+  }
+  flush_leg(state, leg);
+  abandon_bindings(state, leg);
+  remove_link_keys(state, leg);
+  set_leg_counted(state, leg, false);
+  state.legs.erase_leg(leg.id);
+}
+
+}  // namespace
+
+void commit_leg(TrackerState& state, Leg& leg) {
+  update_bindings(state, leg);
+  if (!leg.is_active()) remove_link_keys(state, leg);
+  update_leg_count(state, leg);
+
+  Timestamp time = std::min(get_expiry_time(leg), state.now + kMaxTimerInterval);
+  if (leg.publication_deadline != 0) time = std::min(time, leg.publication_deadline);
+  for (const Attempt& attempt : leg.attempts) {
+    if (attempt.deadline != 0) time = std::min(time, attempt.deadline);
+  }
+  state.legs.schedule_timer(leg, time);
+}
+
+void flush_leg(TrackerState& state, Leg& leg) {
+  decide_admission(state, leg);
+  publish_leg(state, leg);
+}
+
+bool is_superseded(const Leg& leg, Timestamp call_start) {
+  return !leg.has_sip && !leg.is_active() && !leg.ended_binding_ids.empty() &&
+         leg.last_signaling_time < call_start;
+}
+
+Leg& restart_leg(TrackerState& state, Leg& leg) {
+  const LegId id = leg.id;
+  remove_leg(state, leg, true);
+  return *state.open_leg(id);
+}
+
+void run_leg_timers(TrackerState& state, Timestamp time) {
+  while (Leg* leg = state.legs.take_expired_timer(time)) {
+    state.now = std::max(state.now, std::exchange(leg->timer, 0));
+    expire_attempts(state, *leg);
+    if (get_expiry_time(*leg) <= state.now) {
+      remove_leg(state, *leg, is_unanswered(*leg));
+      continue;
+    }
+    if (leg->publication_deadline != 0 && leg->publication_deadline <= state.now) flush_leg(state, *leg);
+    commit_leg(state, *leg);
+  }
+  state.now = std::max(state.now, time);
+}
+
+}  // namespace callcap::signaling

@@ -1,0 +1,154 @@
+#include "signaling/leg_records.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/stubs/common.h>
+
+#include "records/conversions.h"
+
+namespace callcap::signaling {
+namespace {
+
+const char* get_end_reason_name(EndReason reason) {
+  static constexpr const char* kNames[] = {"bye", "cancelled", "rejected", "no_response", "relay_delete"};
+  return kNames[static_cast<size_t>(reason)];
+}
+
+void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
+  pb::LegRecord& record = *state.add_record(leg.id, time).mutable_leg_state();
+  record.set_call_id(escape_invalid_utf8(leg.call_id));
+  record.set_from_tag(escape_invalid_utf8(leg.from_tag));
+  record.set_from_number(escape_invalid_utf8(leg.from_number));
+  record.set_to_number(escape_invalid_utf8(leg.to_number));
+  record.set_start(leg.start);
+  record.set_answered_at(leg.answered_at);
+  record.set_end(leg.end);
+  if (leg.end != 0) record.set_end_reason(get_end_reason_name(leg.end_reason));
+  if (leg.end != 0 || leg.answered_at != 0) record.set_final_status(leg.final_status);
+  record.set_is_on_hold(leg.is_on_hold());
+  record.set_is_transit(leg.is_transit);
+  record.set_is_start_missed(leg.is_start_missed);
+  record.set_is_originated(leg.is_originated);
+  for (const Attempt& attempt : leg.attempts) {
+    pb::Attempt& entry = *record.add_attempts();
+    entry.set_source(encode_endpoint(attempt.source));
+    entry.set_destination(encode_endpoint(attempt.destination));
+    entry.set_start(attempt.start);
+    entry.set_end(attempt.end);
+    if (attempt.status >= 200) entry.set_final_status(attempt.status);
+  }
+  for (const TimeRange& hold : leg.holds) *record.add_holds() = to_proto(hold);
+  for (const NodeId node : leg.media_nodes) record.add_media_nodes(state.node_names[node]);
+}
+
+void publish_refusal(TrackerState& state, const Leg& leg, Timestamp time) {
+  pb::Record& record = state.add_record(leg.id, time);
+  record.set_node(state.node_names[leg.refusing_node]);
+  pb::ShedRecord& shed = *record.mutable_shed();
+  shed.set_call_id(escape_invalid_utf8(leg.call_id));
+  shed.set_reason(leg.refusal_reason);
+  shed.set_from_number(escape_invalid_utf8(leg.from_number));
+  shed.set_to_number(escape_invalid_utf8(leg.to_number));
+}
+
+void publish_expectations(TrackerState& state, Leg& leg) {
+  for (Expectation& expectation : leg.expectations) {
+    const Timestamp time = std::exchange(expectation.unpublished_time, 0);
+    if (time == 0 || leg.admission == Admission::kShed) continue;
+    pb::Record& record = state.add_record(leg.id, time);
+    if (expectation.node == kThisNode) {
+      record.mutable_receipt()->set_binding_key(expectation.binding_key);
+      continue;
+    }
+    pb::ExpectationRecord& fact = *record.mutable_expectation();
+    fact.set_expected_node(state.node_names[expectation.node]);
+    fact.mutable_range()->set_start(time);
+    fact.set_binding_key(expectation.binding_key);
+    fact.set_sees_sip(expectation.sees_sip);
+  }
+}
+
+void publish_open_gap(TrackerState& state, const Leg& leg, const OpenGap& gap) {
+  const TimeRange range = {gap.start, leg.end == 0 ? state.now : leg.end + kTransactionTimeout};
+  const auto has_attempt = [&](HostId Attempt::* host) {
+    return std::ranges::count(leg.attempts, kThisNode, host) != 0;
+  };
+  switch (gap.kind) {
+    case OpenGap::Kind::kEncryptedIncomingHop:
+      if (has_attempt(&Attempt::destination_host) || !leg.parents.empty()) return;
+      return publish_gap(state, leg, range, "encrypted",
+                         "the SIP from the caller's side uses TLS and has no HEP copy");
+    case OpenGap::Kind::kEncryptedOutgoingHop:
+      if (has_attempt(&Attempt::source_host) || !leg.children.empty()) return;
+      return publish_gap(state, leg, range, "encrypted",
+                         "the SIP to the callee's side uses TLS and has no HEP copy");
+    case OpenGap::Kind::kLimitExceeded:
+      return publish_gap(state, leg, range, "limit_exceeded",
+                         "the leg has too many attempts, dialogs or media addresses");
+    case OpenGap::Kind::kChildShed:
+      return publish_gap(state, leg, range, "shed", "a leg that joined the established call was shed");
+  }
+}
+
+}  // namespace
+
+std::string escape_invalid_utf8(std::string_view text) {
+  std::string result;
+  while (true) {
+    const size_t valid_size =
+        google::protobuf::internal::UTF8SpnStructurallyValid({text.data(), text.size()});
+    result.append(text.substr(0, valid_size));
+    if (valid_size == text.size()) return result;
+    result += fmt::format("%{:02X}", static_cast<uint8_t>(text[valid_size]));
+    text.remove_prefix(valid_size + 1);
+  }
+}
+
+void publish_leg(TrackerState& state, Leg& leg) {
+  leg.publication_deadline = 0;
+  publish_expectations(state, leg);
+  const Timestamp time = std::exchange(leg.unpublished_change_time, 0);
+  if (time == 0) return;
+  if (leg.admission == Admission::kShed) {
+    // The first node of a leg knows its numbers, and the refusing node depends on no other.
+    if (leg.is_entry || leg.refusing_node == kThisNode) publish_refusal(state, leg, time);
+    return;
+  }
+  if (leg.has_sip || (leg.has_outside_controller && leg.parents.empty())) publish_state(state, leg, time);
+  for (const OpenGap& gap : leg.gaps) publish_open_gap(state, leg, gap);
+}
+
+void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::LinkRecord::Relation relation,
+                  std::string_view evidence) {
+  if (leg.admission == Admission::kShed || other.admission == Admission::kShed) return;
+  const auto add_link = [&](const Leg& row, const Leg& target, pb::LinkRecord::Relation target_relation) {
+    pb::LinkRecord& link = *state.add_record(row.id, state.now).mutable_link();
+    link.set_relation(target_relation);
+    *link.mutable_other() = to_proto(target.id);
+    link.set_other_call_id(escape_invalid_utf8(target.call_id));
+    link.set_evidence(std::string(evidence));
+  };
+  add_link(leg, other, relation);
+  add_link(other, leg, relation == pb::LinkRecord::PARENT ? pb::LinkRecord::CHILD : relation);
+}
+
+void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, std::string_view reason,
+                 std::string_view message) {
+  if (leg.admission == Admission::kShed) return;
+  pb::GapRecord& gap = *state.add_record(leg.id, std::max(leg.start, range.start)).mutable_gap();
+  *gap.mutable_range() = to_proto(range);
+  gap.set_reason(std::string(reason));
+  gap.set_message(std::string(message));
+}
+
+void publish_event(TrackerState& state, const Leg& leg, const Hop& hop, std::string_view kind,
+                   std::string_view message) {
+  if (leg.admission == Admission::kShed) return;
+  pb::EventRecord& event = *state.add_record(leg.id, state.now).mutable_event();
+  event.set_kind(std::string(kind));
+  event.set_message(escape_invalid_utf8(message.substr(0, kMaxNameSize)));
+  *event.mutable_range() = to_proto(TimeRange{state.now, state.now + 1});
+  event.set_source(encode_endpoint(hop.source.endpoint));
+  event.set_destination(encode_endpoint(hop.destination.endpoint));
+}
+
+}  // namespace callcap::signaling

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "signaling/tracker_state.h"
+
+// The index records of a leg. A shed leg publishes only its ShedRecord.
+namespace callcap::signaling {
+
+// Returns `text` with the bytes that are not valid UTF-8 percent-encoded.
+std::string escape_invalid_utf8(std::string_view text);
+
+// Publishes the state, expectations and gaps that changed since the last call.
+void publish_leg(TrackerState& state, Leg& leg);
+
+// Publishes the link in the rows of both legs. `relation` is that of `other` to `leg`.
+void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::LinkRecord::Relation relation,
+                  std::string_view evidence);
+void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, std::string_view reason,
+                 std::string_view message);
+void publish_event(TrackerState& state, const Leg& leg, const Hop& hop, std::string_view kind,
+                   std::string_view message);
+
+}  // namespace callcap::signaling

@@ -1,0 +1,139 @@
+#include "signaling/link_keys.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/evp.h>
+
+#include "protocol/text.h"
+
+namespace callcap::signaling {
+namespace {
+
+using enum LinkRule;
+
+// Shorter identifiers can be equal by chance.
+constexpr size_t kMinIdentifierSize = 6;
+constexpr size_t kMaxKeyCount = 32;
+
+// Sippy with hide_call_id derives the Call-ID of a child from this digest of the parent's.
+std::string compute_md5_text(std::string_view call_id) {
+  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "MD5", nullptr);
+  std::array<uint8_t, 16> digest{};
+  if (!kAlgorithm ||
+      EVP_Digest(call_id.data(), call_id.size(), digest.data(), nullptr, kAlgorithm, nullptr) != 1)
+    return std::string(call_id);
+  return absl::BytesToHexString({as_text(digest).data(), digest.size()});
+}
+
+class KeyExtractor {
+ public:
+  KeyExtractor(const TrackerState& state, const SipEvent& event) : state_(state), event_(event) {}
+
+  InviteKeys extract_keys() {
+    const SipMessage& message = event_.message;
+    add_call_id(message.call_id);
+    if (message.from_tag.size() >= kMinIdentifierSize) add_carried_value(kFromTag, message.from_tag);
+    if (const std::string_view number = get_number_suffix(message.from); !number.empty()) {
+      add_carried_value(kNumber, number, get_number_suffix(message.to));
+    }
+    add_media_address();
+    std::string_view headers = message.headers;
+    while (const std::optional<SipHeader> header = take_sip_header(headers)) {
+      if (keys_.parent_keys.size() < kMaxKeyCount) add_header(*header);
+    }
+    std::ranges::sort(keys_.parent_keys);
+    return std::move(keys_);
+  }
+
+ private:
+  // A value that a B2BUA copies from the incoming INVITE to the outgoing one.
+  void add_carried_value(LinkRule rule, const auto&... values) {
+    keys_.parent_keys.push_back({rule, keys_.own_keys.emplace_back(state_.make_key(rule, values...))});
+  }
+
+  void add_identifier(LinkRule rule, std::string_view value) {
+    const bool is_nil = value.find_first_not_of("0-") == std::string_view::npos;
+    if (value.size() >= kMinIdentifierSize && !is_nil) add_carried_value(rule, value);
+  }
+
+  void add_call_id(std::string_view call_id) {
+    add_carried_value(kCallId, call_id);
+    keys_.own_keys.push_back(state_.make_key(kCallId, compute_md5_text(call_id)));
+    for (const std::string_view suffix : {"-b2b_", "_b2b-", "_pbx-", "_leg"}) add_suffix(call_id, suffix);
+    for (const std::string& suffix : state_.options.extra_call_id_suffixes) add_suffix(call_id, suffix);
+  }
+
+  // The number of the attempt may follow the suffix.
+  void add_suffix(std::string_view call_id, std::string_view suffix) {
+    const size_t index = call_id.rfind(suffix);
+    if (index >= call_id.size() ||
+        call_id.find_first_not_of("0123456789", index + suffix.size()) != std::string_view::npos)
+      return;
+    keys_.parent_keys.push_back({kCallIdSuffix, state_.make_key(kCallId, call_id.substr(0, index))});
+  }
+
+  void add_media_address() {
+    const auto media = std::ranges::find_if(event_.description.media, [](const SdpMedia& section) {
+      return section.rtp.port != 0 && !section.rtp.address.is_unspecified();
+    });
+    if (media == event_.description.media.end()) return;
+    keys_.parent_keys.push_back({kRelaySession, make_relay_key(state_, media->rtp)});
+    // Callers behind different NATs announce equal addresses, so the SDP session must be the same too.
+    const bool is_sufficient =
+        event_.hop.is_tapped || state_.topology->find_owner(media->rtp.address, state_.now);
+    add_carried_value(kMediaAddress, media->rtp, is_sufficient ? "" : event_.description.origin);
+  }
+
+  bool is_parent_header(const SipHeader& header) const {
+    return header.has_name("x-cid") || header.has_name("x-call-id") || header.has_name("parent-call-id") ||
+           std::ranges::any_of(state_.options.extra_parent_headers, [&](const std::string& name) {
+             return text::equals_ignoring_case(header.name, name);
+           });
+  }
+
+  void add_header(const SipHeader& header) {
+    if (is_parent_header(header)) {
+      // The header may have been copied from a parent, which then competes with the call that it names.
+      keys_.parent_keys.push_back(
+          {kParentHeader, keys_.own_keys.emplace_back(state_.make_key(kCallId, header.value))});
+    } else if (header.has_name("p-charging-vector")) {
+      add_identifier(kIcid, find_sip_parameter(header.value, "icid-value"));
+    } else if (header.has_name("session-id")) {
+      add_identifier(kSessionId, remove_sip_parameters(header.value));
+    } else if (header.has_name("cisco-guid")) {
+      add_identifier(kCiscoGuid, header.value);
+    } else if (header.has_name("replaces")) {
+      keys_.replaced_dialog = header.value;
+    } else if (header.has_name("join") || header.has_name("target-dialog")) {
+      keys_.related_dialog = header.value;
+    }
+  }
+
+  const TrackerState& state_;
+  const SipEvent& event_;
+  InviteKeys keys_;
+};
+
+}  // namespace
+
+std::string_view get_rule_name(LinkRule rule) {
+  static constexpr std::string_view kNames[] = {
+      "call_id",    "call_id_suffix", "parent_header", "relay_session", "icid",
+      "session_id", "cisco_guid",     "from_tag",      "media_address", "numbers_and_time"};
+  return kNames[static_cast<size_t>(rule)];
+}
+
+InviteKeys extract_invite_keys(const TrackerState& state, const SipEvent& event) {
+  return KeyExtractor(state, event).extract_keys();
+}
+
+uint64_t make_relay_key(const TrackerState& state, const Endpoint& address) {
+  return state.make_key(kRelaySession, address);
+}
+
+std::string_view get_number_suffix(std::string_view header_value) {
+  constexpr size_t kSuffixSize = 7;
+  const std::string_view user = get_sip_user(header_value);
+  return user.substr(user.size() - std::min(user.size(), kSuffixSize));
+}
+
+}  // namespace callcap::signaling

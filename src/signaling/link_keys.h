@@ -1,0 +1,46 @@
+#pragma once
+
+#include "signaling/sip_event.h"
+
+// The values in an initial INVITE that can link its leg to another.
+namespace callcap::signaling {
+
+// In order of precedence.
+enum class LinkRule : uint8_t {
+  kCallId,
+  kCallIdSuffix,
+  kParentHeader,
+  kRelaySession,
+  kIcid,
+  kSessionId,
+  kCiscoGuid,
+  kFromTag,
+  kMediaAddress,
+  kNumber,
+};
+
+// The `evidence` of the LinkRecord.
+std::string_view get_rule_name(LinkRule rule);
+
+struct LinkKey {
+  LinkRule rule = LinkRule::kCallId;
+  uint64_t key = 0;
+
+  auto operator<=>(const LinkKey&) const = default;
+};
+
+struct InviteKeys {
+  std::vector<LinkKey> parent_keys;  // Each finds a possible parent. In order of precedence.
+  std::vector<uint64_t> own_keys;    // The leg's children find it by these.
+  std::string_view replaced_dialog;  // The value of Replaces.
+  std::string_view related_dialog;   // The value of Join or Target-Dialog.
+};
+
+InviteKeys extract_invite_keys(const TrackerState& state, const SipEvent& event);
+
+// The key of the leg whose control session allocated `address`.
+uint64_t make_relay_key(const TrackerState& state, const Endpoint& address);
+// Only the last digits count, because hops rewrite prefixes.
+std::string_view get_number_suffix(std::string_view header_value);
+
+}  // namespace callcap::signaling

@@ -1,0 +1,241 @@
+#include "signaling/linking.h"
+
+#include "protocol/text.h"
+#include "signaling/call_identity.h"
+#include "signaling/leg_records.h"
+#include "signaling/link_keys.h"
+
+namespace callcap::signaling {
+namespace {
+
+using enum LinkRule;
+
+// A value that more legs share is a constant.
+constexpr size_t kMaxLegsPerKey = 32;
+// SIP carries a relay's address this soon after the relay allocated it.
+constexpr Duration kRelayReplyWindow = 2 * kSecond;
+
+void add_link_key(TrackerState& state, Leg& leg, uint64_t key) {
+  if (std::ranges::count(leg.link_keys, key) != 0) return;
+  if (leg.link_keys.size() == kMaxLinkKeyCount) {
+    state.link_keys.erase({leg.link_keys.back(), leg.id});
+    leg.link_keys.pop_back();
+  }
+  leg.link_keys.push_back(key);
+  state.link_keys.emplace(key, leg.id);
+}
+
+std::vector<Leg*> find_legs(const TrackerState& state, uint64_t key) {
+  std::vector<Leg*> legs;
+  for (auto entry = state.link_keys.lower_bound({key, {}});
+       entry != state.link_keys.end() && entry->first == key; ++entry) {
+    if (legs.size() == kMaxLegsPerKey) return {};
+    legs.push_back(state.legs.find_leg(entry->second));
+  }
+  return legs;
+}
+
+void relate_legs(TrackerState& state, const Leg& leg, const Leg& other, std::string_view evidence) {
+  if (leg.ancestry.root != other.ancestry.root)
+    publish_link(state, leg, other, pb::LinkRecord::RELATED, evidence);
+}
+
+// Finds the leg of "<Call-ID>;from-tag=...;to-tag=...", if that dialog is in progress.
+Leg* find_named_dialog(const TrackerState& state, std::string_view value) {
+  if (value.empty()) return nullptr;
+  // Target-Dialog has other names for the tags.
+  const std::string_view from_tag =
+      std::max(find_sip_parameter(value, "from-tag"), find_sip_parameter(value, "local-tag"));
+  const std::string_view to_tag =
+      std::max(find_sip_parameter(value, "to-tag"), find_sip_parameter(value, "remote-tag"));
+  Leg* leg = state.find_dialog_leg(remove_sip_parameters(value), from_tag, to_tag);
+  if (!leg || !leg->has_sip || !leg->is_active()) return nullptr;
+  const auto is_named = [&](const Dialog& dialog) {
+    return !dialog.is_terminated &&
+           (dialog.tag_hash == state.make_key(from_tag) || dialog.tag_hash == state.make_key(to_tag));
+  };
+  return leg->dialogs.empty() || std::ranges::any_of(leg->dialogs, is_named) ? leg : nullptr;
+}
+
+bool has_received_invite(const Leg& leg, HostId host, bool requires_pending) {
+  return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+    return attempt.destination_host == host && (attempt.is_pending() || !requires_pending);
+  });
+}
+
+// Without a topology, a B2BUA may send from another address than it receives on. A second call from the same
+// sender or to the same receiver is no such case.
+bool may_continue_route(const Leg& leg, const Hop& hop) {
+  return hop.source.node == kNoNode && leg.has_pending_attempt() &&
+         std::ranges::none_of(leg.attempts, [&](const Attempt& attempt) {
+           return attempt.source_host == hop.source.host || attempt.destination_host == hop.destination.host;
+         });
+}
+
+bool may_be_parent(const TrackerState& state, const Leg& candidate, LinkRule rule, const Hop& hop) {
+  if (rule == kRelaySession) {
+    return candidate.has_sip &&
+           (candidate.has_pending_attempt() || state.now < candidate.last_signaling_time + kRelayReplyWindow);
+  }
+  // A shared value is unique only if no INVITE with the same value can have been missed.
+  const bool follows_loss = candidate.start < state.signaling_loss_end &&
+                            state.now < state.signaling_loss_end + kTransactionTimeout;
+  if (rule > kRelaySession && follows_loss) return false;
+  if (rule >= kFromTag) return has_received_invite(candidate, hop.source.host, true);
+  return has_received_invite(candidate, hop.source.host, rule == kCallId) ||
+         (rule != kCallId && may_continue_route(candidate, hop));
+}
+
+// Returns the latest leg of the only call that `key` matches on the sender of `hop`, or null.
+Leg* find_parent(const TrackerState& state, const Leg& child, const LinkKey& key, const Hop& hop) {
+  std::vector<Leg*> candidates = find_legs(state, key.key);
+  std::erase_if(candidates,
+                [&](const Leg* leg) { return leg == &child || !may_be_parent(state, *leg, key.rule, hop); });
+  if (candidates.empty()) return nullptr;
+  Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
+  const auto is_compatible = [&](const Leg* leg) {
+    const bool is_earlier_use = key.rule <= kParentHeader && leg->call_id == latest->call_id &&
+                                !leg->has_pending_attempt() && latest->has_pending_attempt();
+    return leg->ancestry.root == latest->ancestry.root || is_earlier_use;
+  };
+  return std::ranges::all_of(candidates, is_compatible) ? latest : nullptr;
+}
+
+uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::string_view target) {
+  return state.make_key("transfer", transferee, get_number_suffix(target));
+}
+
+void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
+  const bool is_sent_here = event.hop.source.node == kThisNode || event.hop.is_tapped;
+  for (const LinkKey& key : keys.parent_keys) {
+    Leg* parent = is_sent_here ? find_parent(state, leg, key, event.hop) : nullptr;
+    if (!parent) continue;
+    if (key.rule == kNumber) {
+      relate_legs(state, leg, *parent, get_rule_name(key.rule));
+    } else {
+      link_legs(state, leg, *parent, get_rule_name(key.rule));
+      if (!std::exchange(parent->is_transit, true)) state.mark_changed(*parent);
+    }
+    break;
+  }
+  if (Leg* replaced = find_named_dialog(state, keys.replaced_dialog)) {
+    link_legs(state, leg, *replaced, "replaces");
+    relate_legs(state, leg, *replaced, "replaces");
+  }
+  if (const Leg* joined = find_named_dialog(state, keys.related_dialog))
+    relate_legs(state, leg, *joined, "conference");
+  for (const Leg* referrer :
+       find_legs(state, make_transfer_key(state, event.hop.source.host, event.message.to))) {
+    relate_legs(state, leg, *referrer, "transfer");
+  }
+}
+
+std::string decode_percent_escapes(std::string_view input) {
+  std::string result;
+  for (size_t index = 0; index < input.size(); ++index) {
+    uint8_t byte = input[index];
+    if (byte == '%' && index + 2 < input.size()) {
+      std::from_chars(&input[index + 1], &input[index + 2] + 1, byte, 16);
+      index += 2;
+    }
+    result.push_back(static_cast<char>(byte));
+  }
+  return result;
+}
+
+void link_by_refer(TrackerState& state, Leg& leg, const SipEvent& event) {
+  std::string_view headers = event.message.headers;
+  while (const std::optional<SipHeader> header = take_sip_header(headers)) {
+    if (!header->has_name("refer-to", 'r')) continue;
+    add_link_key(state, leg, make_transfer_key(state, event.hop.destination.host, header->value));
+    std::string_view uri_headers = get_sip_uri(header->value);
+    for (text::take_until(uri_headers, '?'); !uri_headers.empty();) {
+      std::string_view value = text::take_until(uri_headers, '&');
+      if (!text::equals_ignoring_case(text::take_until(value, '='), "replaces")) continue;
+      if (const Leg* other = find_named_dialog(state, decode_percent_escapes(value)))
+        relate_legs(state, leg, *other, "transfer");
+    }
+    return;
+  }
+}
+
+// Adopts a control session that does not use the Call-ID, such as one of MGCP.
+void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event) {
+  for (const SdpMedia& media : event.description.media) {
+    const uint64_t key = make_relay_key(state, media.rtp);
+    if (std::ranges::count(leg.link_keys, key) != 0) continue;
+    for (Leg* session : find_legs(state, key)) {
+      const bool is_current = session->last_signaling_time + kRelayReplyWindow > leg.start;
+      if (!session->has_sip && is_current) link_legs(state, *session, leg, get_rule_name(kRelaySession));
+    }
+  }
+}
+
+// A B2BUA that leaves the media path gives both its legs the same pair of addresses.
+void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event) {
+  if (leg.is_transit || leg.ancestry.depth > 0 || leg.attempts.empty()) return;
+  const Hop hop = event.get_forward_hop();
+  const auto negotiation = std::ranges::find_if(
+      leg.negotiations, [](const Negotiation& entry) { return entry.is_confirmed && entry.is_complete(); });
+  if (negotiation == leg.negotiations.end() || !negotiation->has_two_way_audio()) return;
+  for (const bool is_child : {true, false}) {
+    const HopEnd& b2bua = is_child ? hop.source : hop.destination;
+    if (b2bua.node != kThisNode && !hop.is_tapped) continue;
+    const auto make_pair_key = [&](bool is_for_child) {
+      return state.make_key(is_for_child, b2bua.host, negotiation->parties[0].media[0].rtp,
+                            negotiation->parties[1].media[0].rtp);
+    };
+    add_link_key(state, leg, make_pair_key(is_child));
+    const std::vector<Leg*> others = find_legs(state, make_pair_key(!is_child));
+    if (others.size() != 1 || find_legs(state, make_pair_key(is_child)).size() != 1) continue;
+    Leg& child = is_child ? leg : *others[0];
+    Leg& parent = is_child ? *others[0] : leg;
+    if (parent.start <= child.start && child.start <= parent.answered_at)
+      link_legs(state, child, parent, get_rule_name(kMediaAddress));
+  }
+}
+
+}  // namespace
+
+void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view evidence) {
+  if (child.ancestry.depth > 0 || !child.parents.empty() || parent.ancestry.root == child.id) return;
+  inherit_identity(state, child, parent);
+  publish_link(state, child, parent, pb::LinkRecord::PARENT, evidence);
+}
+
+void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
+  const bool is_received_here = event.hop.destination.node == kThisNode || event.hop.is_tapped;
+  if (!leg.attempts.empty() && !is_received_here) return;
+  const InviteKeys keys = extract_invite_keys(state, event);
+  if (leg.attempts.empty()) link_new_leg(state, leg, event, keys);
+  if (!is_received_here) return;
+  for (const uint64_t key : keys.own_keys) add_link_key(state, leg, key);
+}
+
+void link_by_dialog(TrackerState& state, Leg& leg, const SipEvent& event) {
+  if (!leg.is_active()) return;
+  if (event.message.is_request() && event.message.method == SipMethod::kRefer)
+    link_by_refer(state, leg, event);
+  if (event.description.media.empty()) return;
+  if (event.hop.source.node == kThisNode || event.hop.is_tapped) link_control_sessions(state, leg, event);
+  link_direct_media(state, leg, event);
+}
+
+void add_relay_addresses(TrackerState& state, Leg& leg, const std::vector<SdpMedia>& media) {
+  for (const SdpMedia& section : media) {
+    if (section.rtp.port == 0 || section.rtp.address.is_unspecified()) continue;
+    const uint64_t key = make_relay_key(state, section.rtp);
+    // The relay has taken the address from any earlier session.
+    for (Leg* previous : find_legs(state, key)) {
+      std::erase(previous->link_keys, key);
+      state.link_keys.erase({key, previous->id});
+    }
+    add_link_key(state, leg, key);
+  }
+}
+
+void remove_link_keys(TrackerState& state, Leg& leg) {
+  for (const uint64_t key : std::exchange(leg.link_keys, {})) state.link_keys.erase({key, leg.id});
+}
+
+}  // namespace callcap::signaling

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "protocol/expiring_map.h"
+#include "protocol/mgcp.h"
+#include "signaling/tracker_state.h"
+
+namespace callcap::signaling {
+
+// Follows the connections of MGCP gateways. An MGCP call is a leg of its own, which joins the SIP leg that
+// carries its media address.
+class MgcpHandler {
+ public:
+  // `state` must outlive the handler.
+  explicit MgcpHandler(TrackerState& state) : state_(state) {}
+
+  // Returns the leg of `message`, or null if it belongs to no call.
+  Leg* handle_message(const MgcpMessage& message, const Hop& hop);
+
+  void serialize(auto& archive) { archive(transactions_, endpoints_); }
+
+ private:
+  struct Transaction {
+    LegId leg;
+    uint64_t connection_hash = 0;  // 0 unless the command creates or modifies a connection.
+    bool has_command = false;
+
+    void serialize(auto& archive) { archive(leg, connection_hash, has_command); }
+  };
+
+  Leg* find_command_leg(const MgcpMessage& command, const Hop& hop);
+  void apply_command(Leg& leg, const MgcpMessage& command, const Hop& hop, Transaction& transaction);
+  void apply_response(Leg& leg, const MgcpMessage& response, const Hop& hop, uint64_t connection_hash);
+  void set_endpoint_leg(const MgcpMessage& message, const Hop& hop, const Leg& leg);
+
+  TrackerState& state_;
+  // T-HIST in RFC 3435.
+  ExpiringMap<Transaction> transactions_{30 * kSecond, kMaxControlTransactionCount};
+  // The calls of each endpoint, for the commands that name none.
+  ExpiringMap<std::vector<LegId>> endpoints_{kAnsweredLegTimeout, kMaxLegCount};
+};
+
+}  // namespace callcap::signaling

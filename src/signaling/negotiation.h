@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+
+#include "protocol/sip.h"
+#include "signaling/tracker_output.h"
+
+namespace callcap::signaling {
+
+inline DialogRole get_opposite(DialogRole role) {
+  return role == DialogRole::kCaller ? DialogRole::kCallee : DialogRole::kCaller;
+}
+
+// The offer/answer state (RFC 3264) of one dialog on one SIP hop, or of one side of a relay or gateway
+// session.
+struct Negotiation {
+  struct Party {
+    Endpoint signaling;
+    std::vector<SdpMedia> media;
+    std::vector<SdpMedia>
+        offered_media;  // Valid together with `media` until the offer is answered or rejected.
+    // The party's latest transaction that could carry an offer.
+    int64_t sequence_number = -1;
+    bool is_transaction_complete = false;
+
+    void serialize(auto& archive) {
+      archive(signaling, media, offered_media, sequence_number, is_transaction_complete);
+    }
+  };
+
+  uint64_t origin = 0;    // Identifies the initial INVITE transaction or the control session.
+  uint64_t tag_hash = 0;  // Of the callee's tag, or 0 before it is known.
+  bool is_control = false;
+  bool is_tapped = false;  // See Hop::is_tapped.
+  bool is_confirmed = false;
+  std::array<Party, 2> parties;
+
+  Party& get_party(DialogRole role) { return parties[static_cast<size_t>(role)]; }
+  const Party& get_party(DialogRole role) const { return parties[static_cast<size_t>(role)]; }
+
+  void add_offer(DialogRole sender, std::vector<SdpMedia> media);
+  // Also for an offer that cannot be rejected.
+  void add_answer(DialogRole sender, std::vector<SdpMedia> media);
+  // `media` is the SDP of `message`, if any. Retransmissions and messages of earlier transactions have no
+  // effect.
+  void add_sip_message(const SipMessage& message, DialogRole requester, std::vector<SdpMedia> media);
+
+  bool is_complete() const { return !parties[0].media.empty() && !parties[1].media.empty(); }
+  bool has_two_way_audio() const;
+
+  void serialize(auto& archive) {
+    archive(origin, tag_hash, is_control, is_tapped, is_confirmed, parties[0], parties[1]);
+  }
+};
+
+}  // namespace callcap::signaling

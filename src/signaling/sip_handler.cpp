@@ -1,0 +1,123 @@
+#include "signaling/sip_handler.h"
+
+#include "protocol/stream_flow.h"
+#include "protocol/text.h"
+#include "signaling/call_identity.h"
+#include "signaling/dialogs.h"
+#include "signaling/leg_lifetime.h"
+#include "signaling/leg_records.h"
+#include "signaling/linking.h"
+
+namespace callcap::signaling {
+namespace {
+
+bool has_required_headers(const SipMessage& message) {
+  return !message.call_id.empty() && !message.from.empty() && !message.to.empty() &&
+         !message.method_name.empty();
+}
+
+bool proves_call(const SipMessage& message) {
+  using enum SipMethod;
+  // REFER and INFO also occur outside dialogs, and only the request shows that.
+  if (message.method == kRefer || message.method == kInfo)
+    return message.is_request() && !message.to_tag.empty();
+  return message.method != kOther;
+}
+
+void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
+  const SipMessage& message = event.message;
+  const bool is_from_caller = event.requester == DialogRole::kCaller;
+  leg.has_sip = true;
+  leg.call_id = message.call_id.substr(0, kMaxCallIdSize);
+  leg.from_tag = (is_from_caller ? message.from_tag : message.to_tag).substr(0, kMaxNameSize);
+  leg.from_number = get_sip_user(is_from_caller ? message.from : message.to).substr(0, kMaxNameSize);
+  leg.to_number = get_sip_user(is_from_caller ? message.to : message.from).substr(0, kMaxNameSize);
+  if (leg.start == 0) leg.start = state.now;
+  leg.end = 0;
+  leg.is_entry = !event.hop.source.is_other_node();
+  leg.is_originated = event.hop.source.node == kThisNode;
+  leg.is_start_missed = !message.is_initial_invite();
+  leg.is_refusable &= !leg.is_start_missed;
+  if (!message.to_tag.empty() && is_from_caller)
+    send_reversed_leg(state, leg, event.hop, state.make_id(message.call_id, message.to_tag));
+  state.mark_changed(leg);
+}
+
+void add_neighbors(TrackerState& state, Leg& leg, const Hop& hop) {
+  for (const HopEnd* end : {&hop.source, &hop.destination}) {
+    if (!end->is_other_node()) continue;
+    add_leg_peer(state, leg, end->node).sees_sdp |= !hop.is_hep_copy;
+    state.add_expectation(leg, end->node, 0, true);
+  }
+}
+
+bool is_encrypted_via(std::string_view via) {
+  return text::starts_with_ignoring_case(via, "SIP/2.0/TLS") ||
+         text::starts_with_ignoring_case(via, "SIP/2.0/WSS");
+}
+
+bool is_encrypted_contact(std::string_view contact) {
+  const std::string_view uri = get_sip_uri(contact);
+  const std::string_view transport = find_sip_parameter(uri, "transport");
+  return text::starts_with_ignoring_case(uri, "sips:") || text::equals_ignoring_case(transport, "tls") ||
+         text::equals_ignoring_case(transport, "wss");
+}
+
+// What this node forwards in plain text reveals the transport on its other side.
+void detect_encrypted_hops(TrackerState& state, Leg& leg, const SipEvent& event) {
+  const SipMessage& message = event.message;
+  if (event.hop.source.node != kThisNode || message.method != SipMethod::kInvite ||
+      event.requester != DialogRole::kCaller)
+    return;
+  if (message.is_initial_invite() && is_encrypted_via(message.second_via)) {
+    state.open_gap(leg, OpenGap::Kind::kEncryptedIncomingHop, leg.start - kSecond);
+  } else if (!message.is_request() && !is_encrypted_via(message.top_via) &&
+             is_encrypted_contact(message.contact)) {
+    state.open_gap(leg, OpenGap::Kind::kEncryptedOutgoingHop, leg.start);
+  }
+}
+
+void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, const Hop& hop,
+                   bool is_complete) {
+  std::string_view sdp = find_sdp_body(message);
+  if (!is_complete) sdp = sdp.substr(0, sdp.rfind('\n') + 1);
+  const bool is_from_caller = leg.has_sip ? message.from_tag.substr(0, kMaxNameSize) == leg.from_tag
+                                          : state.make_id(message.call_id, message.from_tag) == leg.id;
+  const std::string_view callee_tag = is_from_caller ? message.to_tag : message.from_tag;
+  const SipEvent event{message, hop, parse_sdp(sdp),
+                       is_from_caller ? DialogRole::kCaller : DialogRole::kCallee,
+                       callee_tag.empty() ? 0 : state.make_key(callee_tag)};
+  leg.last_signaling_time = state.now;
+  if (!leg.has_sip) start_sip(state, leg, event);
+  if (message.is_initial_invite()) link_by_invite(state, leg, event);
+  // Another node may be about to name the root, from which the priority follows.
+  if (leg.is_entry && leg.parents.empty()) decide_admission(state, leg);
+  add_neighbors(state, leg, hop);
+  update_dialogs(state, leg, event);
+  link_by_dialog(state, leg, event);
+  detect_encrypted_hops(state, leg, event);
+  if (event.description.exceeds_limit) state.open_gap(leg, OpenGap::Kind::kLimitExceeded, state.now);
+  commit_leg(state, leg);
+}
+
+}  // namespace
+
+Leg* handle_sip_message(TrackerState& state, const SipMessage& message, const Hop& hop, bool is_complete) {
+  const bool is_usable = has_required_headers(message);
+  if (!is_usable || !is_complete || message.content_length > message.body.size())
+    ++state.statistics.malformed_packet_count;
+  Leg* leg = state.find_message_leg(message);
+  if (is_usable) {
+    if (!leg && proves_call(message)) leg = state.open_leg(state.make_id(message.call_id, message.from_tag));
+    if (leg && starts_new_call(state, *leg, message)) leg = &restart_leg(state, *leg);
+    if (leg) apply_message(state, *leg, message, hop, is_complete);
+  }
+  if (leg && !is_complete) {
+    publish_gap(state, *leg, {state.now - StreamFlow::kSegmentTimeout - kSecond, state.now + 1},
+                "incomplete_message",
+                "part of a SIP message was not captured, which may hide a media address");
+  }
+  return leg;
+}
+
+}  // namespace callcap::signaling

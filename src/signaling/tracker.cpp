@@ -1,0 +1,251 @@
+#include "signaling/tracker.h"
+
+#include <fmt/core.h>
+
+#include "protocol/hep.h"
+#include "protocol/message_extractor.h"
+#include "records/conversions.h"
+#include "signaling/bindings.h"
+#include "signaling/call_identity.h"
+#include "signaling/leg_lifetime.h"
+#include "signaling/linking.h"
+#include "signaling/mgcp_handler.h"
+#include "signaling/relay_handler.h"
+#include "signaling/sip_handler.h"
+
+namespace callcap {
+
+using namespace signaling;
+
+constexpr uint32_t kStateVersion = 1;
+
+class Tracker::Implementation : public MessageSink {
+ public:
+  Implementation(TrackerOptions options, std::shared_ptr<const Topology> topology)
+      : state_{std::move(options), std::move(topology)} {}
+
+  TrackerState& get_state() { return state_; }
+
+  bool add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
+                  uint16_t tie_rank) {
+    state_.now = std::max(state_.now, observation.time);
+    if (extractor_.add_packet(observation, packet, link_type, tie_rank)) return true;
+    const std::optional<IcmpError> error = decode_icmp_error(observation.frame, packet);
+    const Leg* leg = error ? find_quoted_leg(error->quoted) : nullptr;
+    if (leg) assign_packet(*leg, CapturedPacket::from_observation(observation, link_type, tie_rank), {});
+    return leg != nullptr;
+  }
+
+  void add_peer_item(const std::string& sender, const pb::SignalingItem& item) {
+    const LegId id = from_proto(item.leg());
+    Leg* reversed = item.has_reversed_leg() ? state_.legs.find_leg(from_proto(item.reversed_leg())) : nullptr;
+    // If both nodes missed the start, the smaller id becomes the parent.
+    if (item.has_reversed_leg() && (!reversed || (reversed->is_start_missed && id < reversed->id))) return;
+    Leg* leg = item.has_ended_binding_id() ? state_.legs.find_leg(id) : state_.open_leg(id);
+    if (!leg) return;
+    if (is_superseded(*leg, item.time() - item.call_age())) leg = &restart_leg(state_, *leg);
+    if (!leg->has_sip)
+      leg->last_signaling_time = std::max(leg->last_signaling_time, std::min(item.time(), state_.now));
+    apply_peer_identity(state_, *leg, state_.get_node_id(sender), item);
+    if (reversed) {
+      leg->call_id = reversed->call_id;
+      link_legs(state_, *leg, *reversed, "call_id");
+    }
+    apply_peer_binding(state_, *leg, sender, item);
+    commit_leg(state_, *leg);
+  }
+
+  void advance_time(Timestamp time) {
+    run_leg_timers(state_, time);
+    extractor_.expire_packets(time);
+  }
+
+  void finish_input() {
+    extractor_.expire_packets(kMaxTimestamp);
+    state_.legs.visit_legs([&](Leg& leg) { decide_admission(state_, leg); });
+    state_.legs.visit_legs([&](Leg& leg) { flush_leg(state_, leg); });
+  }
+
+  void serialize(auto& archive) { archive(extractor_, relays_, gateways_, recent_packets_); }
+
+ private:
+  // A packet that an ICMP error may quote.
+  struct RecentPacket {
+    LegId leg;
+    bool is_ambiguous = false;
+
+    void serialize(auto& archive) { archive(leg, is_ambiguous); }
+  };
+
+  static MessageResult make_result(size_t size, const Leg* leg) {
+    return {size,
+            leg ? MessageOwner{MessageOwner::Kind::kCall, leg->id, leg->ancestry.root} : MessageOwner{}};
+  }
+
+  MessageResult handle_message(const TransportMessage& message) override {
+    const std::optional<HepPacket> hep = parse_hep_packet(message.text);
+    if (!hep) return handle_plain_message(message, false);
+    const MessageResult result = handle_plain_message(
+        {message.time, hep->source, hep->destination, message.direction, hep->payload}, true);
+    if (result.size > 0) return {hep->size, result.owner};
+    // Other HEP payloads, such as RTCP reports and logs, name their call.
+    return make_result(hep->size,
+                       state_.legs.find_only_leg(hash_call_id(hep->correlation_id, state_.options.hash_key)));
+  }
+
+  MessageResult handle_plain_message(const TransportMessage& message, bool is_hep_copy) {
+    const std::string_view text = message.text;
+    const std::optional<SipMessage> sip = parse_sip_message(text);
+    const std::optional<ControlDatagram> control = sip ? std::nullopt : split_control_cookie(text);
+    if (!sip && !control) return {};
+    Hop hop = state_.resolve_hop(message.source, message.destination, message.direction);
+    hop.is_hep_copy = is_hep_copy;
+    if (sip) {
+      const size_t size = sip->header_size == 0 ? text.size() : sip->header_size + sip->body.size();
+      return make_result(size,
+                         handle_sip_message(state_, *sip, hop, message.is_complete || size < text.size()));
+    }
+    if (const std::optional<Leg*> leg = relays_.handle_datagram(*control, hop))
+      return make_result(text.size(), *leg);
+    const std::optional<MgcpMessage> mgcp = parse_mgcp_message(text);
+    return mgcp ? make_result(mgcp->size, gateways_.handle_message(*mgcp, hop)) : MessageResult{};
+  }
+
+  void handle_packet(const MessageOwner& owner, CapturedPacket packet, bool is_reframed) override {
+    const Leg* leg = state_.legs.find_leg(owner.leg);
+    if (!leg) return;
+    if (!is_reframed) remember_packet(*leg, packet);
+    assign_packet(*leg, std::move(packet),
+                  is_reframed ? "re-framed: bytes that are not of this call were removed" : "");
+  }
+
+  void handle_other_datagram(Datagram datagram) override {
+    state_.output.media_datagrams.push_back(
+        {std::move(datagram.reassembled_frame), std::move(datagram.packets)});
+  }
+
+  void handle_overflow(const TimeRange& range) override { state_.add_loss(range); }
+
+  void assign_packet(const Leg& leg, CapturedPacket packet, std::string_view comment) {
+    if (leg.admission != Admission::kShed)
+      state_.output.packets.push_back({leg.get_identity(), std::move(packet), comment});
+  }
+
+  // Covers only what every ICMP error quotes.
+  uint64_t make_packet_key(const DecodedPacket& packet) const {
+    return state_.make_key(std::array{packet.source, packet.destination},
+                           std::array<size_t, 2>{packet.ip_id, packet.payload.size() + packet.missing_size});
+  }
+
+  void remember_packet(const Leg& leg, const CapturedPacket& captured) {
+    DecodedPacket packet;
+    if (decode_first_fragment(captured.link_type, captured.frame, packet) != DecodeResult::kDecoded ||
+        packet.is_fragment())
+      return;
+    recent_packets_.expire_values(state_.now);
+    RecentPacket& entry = recent_packets_.refresh_value(make_packet_key(packet), state_.now);
+    entry = {leg.id, entry.is_ambiguous || (entry.leg != LegId{} && entry.leg != leg.id)};
+  }
+
+  const Leg* find_quoted_leg(const DecodedPacket& quoted) {
+    const RecentPacket* recent = recent_packets_.find_value(make_packet_key(quoted));
+    const std::optional<SipMessage> sip =
+        quoted.is_udp() ? parse_sip_message(as_text(quoted.payload)) : std::nullopt;
+    if (sip && !sip->call_id.empty()) return state_.find_message_leg(*sip);
+    return recent && !recent->is_ambiguous ? state_.legs.find_leg(recent->leg) : nullptr;
+  }
+
+  TrackerState state_;
+  MessageExtractor extractor_{*this, state_.options.hash_key};
+  RelayHandler relays_{state_};
+  MgcpHandler gateways_{state_};
+  // A router reports an unreachable host after 3 seconds of address resolution.
+  ExpiringMap<RecentPacket> recent_packets_{4 * kSecond, kMaxLegCount};
+};
+
+Tracker::Tracker(TrackerOptions options, std::shared_ptr<const Topology> topology)
+    : implementation_(std::make_unique<Implementation>(std::move(options), std::move(topology))) {}
+
+Tracker::~Tracker() = default;
+
+void Tracker::set_topology(std::shared_ptr<const Topology> topology) {
+  implementation_->get_state().topology = std::move(topology);
+}
+
+bool Tracker::add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
+                         uint16_t tie_rank) {
+  return implementation_->add_packet(observation, packet, link_type, tie_rank);
+}
+
+void Tracker::add_peer_item(const std::string& sender, std::string_view item) {
+  pb::SignalingItem parsed;
+  if (!parsed.ParseFromArray(item.data(), static_cast<int>(item.size()))) return;
+  const bool has_valid_times = TimeRange{0, kMaxTimestamp}.contains(parsed.time()) &&
+                               TimeRange{-kMaxTimestamp, kMaxTimestamp}.contains(parsed.call_age());
+  if (has_valid_times) implementation_->add_peer_item(sender, parsed);
+}
+
+void Tracker::add_signaling_loss(const TimeRange& range) {
+  TrackerState& state = implementation_->get_state();
+  state.signaling_loss_end = std::max(state.signaling_loss_end, range.end);
+}
+
+void Tracker::refresh_leg(const LegId& leg) {
+  TrackerState& state = implementation_->get_state();
+  if (Leg* entry = state.legs.find_leg(leg)) {
+    entry->last_media_time = state.now;
+    update_leg_count(state, *entry);
+  }
+}
+
+void Tracker::set_admission(double level, uint64_t call_limit, std::string_view reason) {
+  TrackerState& state = implementation_->get_state();
+  state.admission_level = level;
+  state.call_limit = call_limit;
+  state.admission_reason = reason;
+}
+
+void Tracker::advance_time(Timestamp time) { implementation_->advance_time(time); }
+
+void Tracker::finish_input() { implementation_->finish_input(); }
+
+TrackerOutput& Tracker::get_output() { return implementation_->get_state().output; }
+
+TrackerStatistics Tracker::get_statistics() const {
+  const TrackerState& state = implementation_->get_state();
+  TrackerStatistics statistics = state.statistics;
+  statistics.active_call_count = state.active_leg_counts.size();
+  statistics.leg_count = state.legs.size();
+  return statistics;
+}
+
+std::vector<std::string> Tracker::get_binding_destinations() const {
+  const TrackerState& state = implementation_->get_state();
+  std::vector<std::string> names;
+  for (const auto& [node, count] : state.watermarked_binding_counts) names.push_back(state.node_names[node]);
+  std::ranges::sort(names);
+  return names;
+}
+
+Bytes Tracker::save_state() const {
+  Bytes bytes;
+  ArchiveWriter archive(bytes);
+  archive(kStateVersion, *implementation_);
+  implementation_->get_state().save_tables(archive);
+  return bytes;
+}
+
+Status Tracker::restore_state(ByteView state) {
+  ArchiveReader archive(state);
+  uint32_t version = 0;
+  archive(version);
+  if (version != kStateVersion) {
+    return absl::DataLossError(
+        fmt::format("signaling state has version {}, expected {}", version, kStateVersion));
+  }
+  archive(*implementation_);
+  implementation_->get_state().restore_tables(archive);
+  return archive.has_failed() ? absl::DataLossError("signaling state is truncated") : absl::OkStatus();
+}
+
+}  // namespace callcap
