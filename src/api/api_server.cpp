@@ -30,6 +30,7 @@ constexpr Route kRoutes[] = {
     {"GET", "v1/calls/*/pcapng", pb::Token::SIGNALING, handle_call<download_dump>},
     {"GET", "v1/calls/*/pcap", pb::Token::SIGNALING, handle_call<download_dump>},
     {"GET", "v1/calls/*/wav", pb::Token::MEDIA, handle_call<download_audio>},
+    {"GET", "v1/calls/*/messages", pb::Token::SIGNALING, handle_call<get_messages>},
     {"POST", "v1/calls/*/keep", pb::Token::ADMIN, handle_call<keep_call>},
     {"DELETE", "v1/calls/*", pb::Token::ADMIN, handle_call<delete_call>},
     {"GET", "v1/status", pb::Token::SIGNALING, get_cluster_status},

@@ -1,8 +1,11 @@
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "api/call_reader.h"
 #include "api/handlers.h"
 #include "dump/dump_writer.h"
+#include "dump/ladder_builder.h"
 #include "dump/wav_writer.h"
 
 namespace callcap {
@@ -110,6 +113,20 @@ ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
     return writer.finish_dump();
   };
   return response;
+}
+
+ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest) {
+  ASSIGN_OR_RETURN(auto download, Download::start_download(request, "show_messages", std::move(manifest)));
+  LadderBuilder ladder;
+  PacketMerger merger(download->get_manifest(), /*signaling_only=*/true, [&](const MergedPacket& packet) {
+    Bytes frame(get_frame_size(packet.track, packet.record));
+    write_frame(packet.fragment, packet.track, packet.record, frame.data());
+    ladder.add_observation(packet.fragment.node, packet.track.interface,
+                           {packet.time, frame, packet.track.truncated_size, 0, packet.track.direction});
+  });
+  RETURN_IF_ERROR(download->feed_slices(merger));
+  RETURN_IF_ERROR(merger.finish_merge());
+  return make_json_response(ladder.finish_ladder());
 }
 
 ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest) {

@@ -64,6 +64,7 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler);
 ApiResult get_manifest(const ApiRequest& request, pb::Manifest manifest);
 ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest);
 ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest);
+ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest);
 ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest);
 ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest);
 ApiResult search_calls(const ApiRequest& request);

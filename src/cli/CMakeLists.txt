@@ -1,6 +1,7 @@
 callcap_add_module(cli DEPENDS
   callcap_api
   callcap_client
+  callcap_split
   callcap_local_cluster
 )
 target_compile_definitions(callcap_cli PRIVATE CALLCAP_VERSION="${PROJECT_VERSION}")

@@ -134,7 +134,9 @@ StatusOr<int> handle_response(const StatusOr<ApiResponse>& response,
   return 0;
 }
 
-void print_json(const Json& body) { fmt::print("{}\n", body.dump(2, ' ', /*ensure_ascii=*/true)); }
+void print_json(const Json& body) {
+  fmt::print("{}\n", body.dump(2, ' ', /*ensure_ascii=*/true, Json::error_handler_t::replace));
+}
 
 StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options, Listing listing) {
   constexpr size_t kPageSize = 500;

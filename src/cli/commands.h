@@ -14,6 +14,7 @@ void add_manual_commands(CommandLine& command_line);
 
 // Clients of the HTTP API.
 void add_fetch_command(CommandLine& command_line);
+void add_show_command(CommandLine& command_line);
 void add_search_command(CommandLine& command_line);
 void add_audio_command(CommandLine& command_line);
 void add_status_command(CommandLine& command_line);

@@ -11,6 +11,7 @@ int main(int argument_count, char** arguments) {
   callcap::CommandLine command_line;
   // Clients of the HTTP API.
   callcap::add_fetch_command(command_line);
+  callcap::add_show_command(command_line);
   callcap::add_search_command(command_line);
   callcap::add_audio_command(command_line);
   callcap::add_status_command(command_line);

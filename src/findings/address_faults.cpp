@@ -48,20 +48,22 @@ bool is_explained(const pb::MediaHop& hop, const std::vector<Fault>& faults) {
 }
 
 // Errors at the start and end of a stream are normal, because the ports do not open and close at once.
-TimeSet get_unreachable_times(const CallMedia& call, const pb::MediaHop& hop) {
+RangeSet get_unreachable_times(const CallMedia& call, const pb::MediaHop& hop) {
   constexpr uint32_t kMaxTransientSecondCount = 4;
   constexpr Duration kMaxErrorInterval = 2 * kSecond;
+  constexpr Duration kMaxTeardownDelay = 500 * kMillisecond;
   if (hop.icmp_error_count() == 0) return {};
   TimeRange range = from_proto(hop.icmp_range());
   const bool are_errors_periodic = range.end - range.start <= hop.icmp_second_count() * kMaxErrorInterval;
-  const TimeSet open_times = call.collect_active_times([&](const pb::MediaHop& other) {
+  const RangeSet open_times = call.collect_active_times([&](const pb::MediaHop& other) {
     return get_address(other.source()) == get_address(hop.destination());
   });
-  const bool is_open_later = open_times.get_bounds().end > range.start + kMaxErrorInterval / 4;
+  const bool is_open_later =
+      !open_times.get_intersection({range.start + kMaxTeardownDelay, kMaxTimestamp}).is_empty();
   if (is_open_later && (hop.icmp_second_count() <= kMaxTransientSecondCount || !are_errors_periodic))
     return {};
   if (!is_open_later) range.end = kMaxTimestamp;  // Rate limits suppress further errors.
-  return TimeSet(range) & get_active_times(hop) & call.talk_times;
+  return RangeSet(range) & get_active_times(hop) & call.talk_times;
 }
 
 std::string describe_misdirection(const CallMedia& call, const pb::MediaHop& hop) {
@@ -85,39 +87,39 @@ bool is_behind_nat(const CallMedia& call, const pb::MediaHop& hop, const pb::Med
   const IpAddress actual = get_address(reverse.source());
   if (announced == actual || hop.receiver_rtcp().report_block_count() > 1) return false;
   return (is_private(announced) && !is_private(actual)) || reports_no_reception(hop) ||
-         call.is_sustained(get_unreachable_times(call, hop).get_duration()) ||
+         call.is_sustained(get_total_duration(get_unreachable_times(call, hop))) ||
          (is_signaling_address(call.manifest, actual) && !is_signaling_address(call.manifest, announced));
 }
 
 // `reverse` arrives at the source of `hop`, which sends elsewhere during `unanswered_times`.
 std::optional<Fault> check_destination(const CallMedia& call, const pb::MediaHop& hop,
-                                       const pb::MediaHop& reverse, const TimeSet& unanswered_times) {
-  const TimeSet overlap = unanswered_times & get_active_times(reverse);
-  if (!call.is_sustained(overlap.get_duration())) return std::nullopt;
+                                       const pb::MediaHop& reverse, const RangeSet& unanswered_times) {
+  const RangeSet overlap = unanswered_times & get_active_times(reverse);
+  if (!call.is_sustained(get_total_duration(overlap))) return std::nullopt;
   const bool is_sent_to_sdp_address = hop.destination() == reverse.sdp_address();
-  const TimeSet times = overlap - call.collect_active_times([&](const pb::MediaHop& other) {
+  const RangeSet times = overlap - call.collect_active_times([&](const pb::MediaHop& other) {
     return other.destination() == reverse.source() ||
            (!is_sent_to_sdp_address && other.destination() == reverse.sdp_address());
   });
-  if (!call.is_sustained(times.get_duration())) return std::nullopt;
+  if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
   if (is_sent_to_sdp_address ? !is_behind_nat(call, hop, reverse) : !hop.has_sent()) return std::nullopt;
 
   const std::string& node = get_first_observation(hop).node();
   pb::Finding finding =
       make_hop_finding(is_sent_to_sdp_address ? "media_to_private_address" : "media_to_wrong_address", hop,
-                       node, times.get_bounds());
+                       node, get_enclosing_range(times));
   finding.set_message(fmt::format("{} sends audio to {}{}, but the {} sends from {}",
                                   hop.has_sent() ? node : describe_endpoint(hop.source()),
                                   is_sent_to_sdp_address ? "the private SDP address " : "",
                                   describe_endpoint(hop.destination()), get_listener_name(hop.direction()),
                                   describe_endpoint(reverse.source())));
   finding.set_evidence(describe_misdirection(call, hop));
-  return Fault{finding, times.get_duration()};
+  return Fault{finding, get_total_duration(times)};
 }
 
 std::optional<Fault> find_misdirection(const CallMedia& call, const pb::MediaHop& hop) {
   if (hop.has_sent() && hop.has_received()) return std::nullopt;
-  const TimeSet unanswered_times =
+  const RangeSet unanswered_times =
       (get_active_times(hop) & call.talk_times) - call.collect_active_times([&](const pb::MediaHop& other) {
         return other.source() == hop.destination();
       });
@@ -129,16 +131,17 @@ std::optional<Fault> find_misdirection(const CallMedia& call, const pb::MediaHop
 }
 
 std::optional<Fault> find_icmp_errors(const CallMedia& call, const pb::MediaHop& hop) {
-  const TimeSet times = get_unreachable_times(call, hop);
-  if (!call.is_sustained(times.get_duration())) return std::nullopt;
+  const RangeSet times = get_unreachable_times(call, hop);
+  if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
   const pb::HopObservation& observation = get_first_observation(hop);
-  pb::Finding finding = make_hop_finding("icmp_unreachable", hop, observation.node(), times.get_bounds());
+  pb::Finding finding =
+      make_hop_finding("icmp_unreachable", hop, observation.node(), get_enclosing_range(times));
   finding.set_message(fmt::format("{} sends the {}'s audio to {}, which ICMP reports as unreachable",
                                   observation.node(), get_speaker_name(hop.direction()),
                                   describe_endpoint(hop.destination())));
   finding.set_evidence(
       fmt::format("{} ICMP errors for {} packets", hop.icmp_error_count(), observation.packet_count()));
-  return Fault{finding, times.get_duration()};
+  return Fault{finding, get_total_duration(times)};
 }
 
 }  // namespace

@@ -15,18 +15,19 @@ CallMedia::CallMedia(const pb::Manifest& call) : manifest(call) {
   }
   if (manifest.legs().empty() || manifest.legs(0).state().answered_at() == 0) return;
   const pb::LegRecord& originator = manifest.legs(0).state();
-  TimeSet holds;
+  RangeSet holds;
   for (const pb::ManifestLeg& leg : manifest.legs()) {
     const Timestamp leg_end = leg.state().end() == 0 ? kMaxTimestamp : leg.state().end();
     for (const pb::TimeRange& hold : leg.state().holds())
       holds.add_range({hold.start(), hold.end() == 0 ? leg_end : hold.end()});
   }
   talk_times =
-      TimeSet({originator.answered_at(), originator.end() == 0 ? last_media_time : originator.end()}) - holds;
+      RangeSet({originator.answered_at(), originator.end() == 0 ? last_media_time : originator.end()}) -
+      holds;
 }
 
 bool CallMedia::is_sustained(Duration duration) const {
-  return duration >= std::clamp(talk_times.get_duration() / 2, 400 * kMillisecond, 2 * kSecond);
+  return duration >= std::clamp(get_total_duration(talk_times) / 2, 400 * kMillisecond, 2 * kSecond);
 }
 
 pb::Finding make_hop_finding(const char* kind, const pb::MediaHop& hop, const std::string& node,

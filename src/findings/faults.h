@@ -15,17 +15,17 @@ struct CallMedia {
 
   // The union of the active times of the hops that satisfy `predicate`.
   template <typename Predicate>
-  TimeSet collect_active_times(Predicate predicate) const {
-    TimeSet times;
+  RangeSet collect_active_times(Predicate predicate) const {
+    RangeSet times;
     for (const pb::MediaHop* hop : hops) {
-      if (predicate(*hop)) times.add_set(get_active_times(*hop));
+      if (predicate(*hop)) times.add_ranges(get_active_times(*hop));
     }
     return times;
   }
 
   const pb::Manifest& manifest;
   std::vector<const pb::MediaHop*> hops;  // Audio only.
-  TimeSet talk_times;                     // The call is answered and no leg is on hold.
+  RangeSet talk_times;                    // The call is answered and no leg is on hold.
 };
 
 struct Fault {

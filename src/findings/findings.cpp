@@ -72,26 +72,26 @@ std::string find_media_node(const pb::Manifest& manifest) {
 }
 
 std::optional<Fault> find_silent_party(const CallMedia& call, const char* direction) {
-  TimeSet gaps;
+  RangeSet gaps;
   for (const pb::ManifestGap& gap : call.manifest.gaps()) gaps.add_range(from_proto(gap.range()));
   const char* opposite = std::string_view(direction) == kCallerToCallee ? kCalleeToCaller : kCallerToCallee;
   const std::string media_node = find_media_node(call.manifest);
-  TimeSet silence;
+  RangeSet silence;
   bool has_sent = false;
   for (const TimeRange& period : call.talk_times.get_ranges()) {
     if (may_send_media(call, direction, period)) {
       has_sent = true;
     } else if (!media_node.empty() || may_send_media(call, opposite, period)) {
-      silence.add_set(TimeSet(period) - gaps);
+      silence.add_ranges(RangeSet(period) - gaps);
     }
   }
-  const Duration duration = silence.get_duration();
-  const bool may_have_sent = has_sent || (call.talk_times & gaps).get_duration() > 0;
+  const Duration duration = get_total_duration(silence);
+  const bool may_have_sent = has_sent || get_total_duration(call.talk_times & gaps) > 0;
   if (duration < (may_have_sent ? kMinSilentResumeDuration : kMinSilentCallDuration)) return std::nullopt;
   pb::Finding finding;
   finding.set_node(media_node);
   finding.set_direction(direction);
-  *finding.mutable_range() = to_proto(silence.get_bounds());
+  *finding.mutable_range() = to_proto(get_enclosing_range(silence));
   finding.set_evidence(
       fmt::format("0 packets in {} without hold or capture gap", describe_duration(duration)));
   locate_silent_party(call, finding);
@@ -102,7 +102,7 @@ std::optional<Fault> find_silent_party(const CallMedia& call, const char* direct
 // kind.
 std::optional<Fault> find_cause(const CallMedia& call, const std::vector<Fault>& faults,
                                 const char* direction) {
-  const Duration talk_duration = call.talk_times.get_duration();
+  const Duration talk_duration = get_total_duration(call.talk_times);
   if (talk_duration == 0) return std::nullopt;
   std::map<std::string_view, Duration> lost_audio_by_kind;
   for (const Fault& fault : faults) {
@@ -121,7 +121,7 @@ pb::Finding make_symptom(const CallMedia& call, const char* kind, const Fault& c
   finding.set_message(
       fmt::format("the {} does not hear the {} for {} of {}: {}", get_listener_name(finding.direction()),
                   get_speaker_name(finding.direction()), describe_duration(cause.lost_audio),
-                  describe_duration(call.talk_times.get_duration()), cause.finding.message()));
+                  describe_duration(get_total_duration(call.talk_times)), cause.finding.message()));
   return finding;
 }
 

@@ -35,21 +35,21 @@ bool has_capture_directions(const pb::Manifest& manifest, const std::string& nod
 std::optional<Fault> find_unforwarded_media(const CallMedia& call, const pb::MediaHop& hop) {
   if (!hop.has_received() || hop.direction().empty() || !is_received_by_relay(call, hop)) return std::nullopt;
   const std::string& node = hop.received().node();
-  const TimeSet sending_times = call.collect_active_times([&](const pb::MediaHop& other) {
+  const RangeSet sending_times = call.collect_active_times([&](const pb::MediaHop& other) {
     return other.sent().node() == node && (other.direction().empty() || other.direction() == hop.direction());
   });
-  const TimeSet times = (get_active_times(hop.received()) & call.talk_times) - sending_times -
-                        get_gap_times(call.manifest, node);
-  if (!call.is_sustained(times.get_duration()) || !has_capture_directions(call.manifest, node))
+  const RangeSet times = (get_active_times(hop.received()) & call.talk_times) - sending_times -
+                         get_gap_times(call.manifest, node);
+  if (!call.is_sustained(get_total_duration(times)) || !has_capture_directions(call.manifest, node))
     return std::nullopt;
-  pb::Finding finding = make_hop_finding("media_not_forwarded", hop, node, times.get_bounds());
+  pb::Finding finding = make_hop_finding("media_not_forwarded", hop, node, get_enclosing_range(times));
   finding.set_message(
       fmt::format("the {}'s audio enters {} and does not leave it", get_speaker_name(hop.direction()), node));
   finding.set_evidence(fmt::format("{} packets from {} arrived at {}, and {} were forwarded",
                                    hop.received().packet_count(), describe_endpoint(hop.source()),
                                    describe_endpoint(hop.destination()),
                                    hop.received().forwarded_packet_count()));
-  return Fault{finding, times.get_duration()};
+  return Fault{finding, get_total_duration(times)};
 }
 
 // Returns an empty name if no node is known to use the destination address of `hop`.
@@ -65,15 +65,16 @@ std::string find_destination_node(const CallMedia& call, const pb::MediaHop& hop
 std::optional<Fault> find_undelivered_media(const CallMedia& call, const pb::MediaHop& hop) {
   const std::string receiver = hop.has_sent() ? find_destination_node(call, hop) : "";
   if (receiver.empty()) return std::nullopt;
-  const TimeSet times = (get_active_times(hop.sent()) & call.talk_times) - get_active_times(hop.received()) -
-                        get_gap_times(call.manifest, receiver);
-  if (!call.is_sustained(times.get_duration())) return std::nullopt;
-  pb::Finding finding = make_hop_finding("media_lost_between_nodes", hop, receiver, times.get_bounds());
+  const RangeSet times = (get_active_times(hop.sent()) & call.talk_times) - get_active_times(hop.received()) -
+                         get_gap_times(call.manifest, receiver);
+  if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
+  pb::Finding finding =
+      make_hop_finding("media_lost_between_nodes", hop, receiver, get_enclosing_range(times));
   finding.set_message(fmt::format("the {}'s audio leaves {} and does not reach {}",
                                   get_speaker_name(hop.direction()), hop.sent().node(), receiver));
   finding.set_evidence(fmt::format("{} packets were sent to {}, and {} arrived", hop.sent().packet_count(),
                                    describe_endpoint(hop.destination()), hop.received().packet_count()));
-  return Fault{finding, times.get_duration()};
+  return Fault{finding, get_total_duration(times)};
 }
 
 // Reports the packets that are missing at `observation` but not at `upstream`, which may be empty.
@@ -87,7 +88,7 @@ std::optional<Fault> find_added_loss(const CallMedia& call, const pb::MediaHop& 
   if (lost_count < kMinReportedLostCount || ratio < kMinReportedLossRatio) return std::nullopt;
   // A gap hides how much was already missing upstream.
   const bool is_located =
-      (get_active_times(hop) & get_gap_times(call.manifest, upstream.node())).get_duration() == 0;
+      get_total_duration(get_active_times(hop) & get_gap_times(call.manifest, upstream.node())) == 0;
   pb::Finding finding = make_hop_finding("packet_loss", hop, observation.node(), from_proto(hop.range()));
   finding.set_message(fmt::format("{:.1f}% of the {}'s audio is lost {}", 100 * ratio,
                                   get_speaker_name(hop.direction()),
@@ -95,7 +96,7 @@ std::optional<Fault> find_added_loss(const CallMedia& call, const pb::MediaHop& 
   finding.set_evidence(fmt::format("{} of {} sequence numbers are missing at {}/{}, outside capture gaps",
                                    lost_count, expected_count, observation.node(), observation.interface()));
   constexpr double kUnintelligibleLossRatio = 0.5;
-  const Duration duration = (get_active_times(hop) & call.talk_times).get_duration();
+  const Duration duration = get_total_duration(get_active_times(hop) & call.talk_times);
   return Fault{finding, ratio < kUnintelligibleLossRatio ? 0 : static_cast<Duration>(ratio * duration)};
 }
 

@@ -64,7 +64,7 @@ pb::MediaHop make_hop(const pb::Manifest& manifest, const StreamRecords& records
   hop.set_ssrc(largest.ssrc());
   hop.set_codec(absl::AsciiStrToUpper(largest.codec()));
   set_observations(manifest, records, hop);
-  *hop.mutable_range() = to_proto(get_active_times(hop).get_bounds());
+  *hop.mutable_range() = to_proto(get_enclosing_range(get_active_times(hop)));
   for (const pb::Record* record : records) {
     const pb::StreamRecord& stream = record->stream();
     if (hop.direction().empty()) hop.set_direction(get_direction_name(stream));
@@ -193,15 +193,15 @@ std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest) {
   return sort_hops(hops);
 }
 
-TimeSet get_active_times(const pb::HopObservation& observation) {
-  TimeSet times;
+RangeSet get_active_times(const pb::HopObservation& observation) {
+  RangeSet times;
   for (const pb::TimeRange& range : observation.ranges()) times.add_range(from_proto(range));
   return times;
 }
 
-TimeSet get_active_times(const pb::MediaHop& hop) {
-  TimeSet times = get_active_times(hop.sent());
-  times.add_set(get_active_times(hop.received()));
+RangeSet get_active_times(const pb::MediaHop& hop) {
+  RangeSet times = get_active_times(hop.sent());
+  times.add_ranges(get_active_times(hop.received()));
   return times;
 }
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "findings/time_set.h"
+#include "findings/range_algebra.h"
 #include "proto/manifest.pb.h"
 
 namespace callcap {
@@ -13,9 +13,9 @@ inline constexpr char kCalleeToCaller[] = "callee_to_caller";
 // Joins the RTP stream records of all nodes into hops, in the order of Manifest::media_path.
 std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest);
 
-TimeSet get_active_times(const pb::HopObservation& observation);
+RangeSet get_active_times(const pb::HopObservation& observation);
 // The times at which either end of `hop` saw the stream running.
-TimeSet get_active_times(const pb::MediaHop& hop);
+RangeSet get_active_times(const pb::MediaHop& hop);
 
 // True for unencrypted G.711, which can be exported as WAV.
 inline bool is_playable(const pb::MediaHop& hop) {

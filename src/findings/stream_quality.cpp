@@ -29,8 +29,8 @@ uint64_t estimate_uncaptured_count(const pb::Manifest& manifest, const pb::Recor
 
   const pb::StreamRecord& stream = record.stream();
   const TimeRange range = from_proto(stream.range());
-  const TimeSet gaps = TimeSet(range) & get_gap_times(manifest, record.node());
-  const Duration gap_duration = gaps.get_duration();
+  const RangeSet gaps = RangeSet(range) & get_gap_times(manifest, record.node());
+  const Duration gap_duration = get_total_duration(gaps);
   if (gap_duration == 0) return 0;
   const double mean_rate = static_cast<double>(stream.packet_count() + stream.lost_packet_count()) /
                            static_cast<double>(range.end - range.start);
@@ -40,8 +40,8 @@ uint64_t estimate_uncaptured_count(const pb::Manifest& manifest, const pb::Recor
 
 }  // namespace
 
-TimeSet get_gap_times(const pb::Manifest& manifest, std::string_view node) {
-  TimeSet times;
+RangeSet get_gap_times(const pb::Manifest& manifest, std::string_view node) {
+  RangeSet times;
   for (const pb::ManifestGap& gap : manifest.gaps()) {
     if (gap.node() == node) times.add_range(from_proto(gap.range()));
   }

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "findings/time_set.h"
+#include "findings/range_algebra.h"
 #include "proto/manifest.pb.h"
 
 namespace callcap {
@@ -22,6 +22,6 @@ StreamQuality get_stream_quality(const pb::Manifest& manifest, const pb::Record&
 // jitter buffer's delay counts. An unknown codec is rated as G.711.
 double estimate_mos(std::string_view codec, double loss_ratio, Duration jitter);
 
-TimeSet get_gap_times(const pb::Manifest& manifest, std::string_view node);
+RangeSet get_gap_times(const pb::Manifest& manifest, std::string_view node);
 
 }  // namespace callcap

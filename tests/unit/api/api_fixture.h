@@ -14,6 +14,7 @@
 #include "runtime/epoll_loop.h"
 #include "simulator/memory_catalog.h"
 #include "simulator/simulated_disk.h"
+#include "support/temporary_directory.h"
 #include "unit/dump/test_call.h"
 
 namespace callcap::test {
@@ -105,7 +106,7 @@ class ApiTest : public testing::Test {
 
   ApiTest() {
     const IpAddress address = *parse_ip_address("127.0.0.1");
-    CALLCAP_CHECK(mkdtemp(directory.data()) && create_cluster_credentials(directory).ok());
+    CALLCAP_CHECK(create_cluster_credentials(directory).ok());
     CALLCAP_CHECK(issue_certificate(directory, "api1", {address}, {}, directory + "/node").ok());
     options = {{address, 0}, directory + "/node/cert.pem", directory + "/node/key.pem", hash_token("secret")};
     pb::NodeInfo node;
@@ -125,7 +126,6 @@ class ApiTest : public testing::Test {
     server.reset();
     loop.request_stop();
     loop_thread.join();
-    std::filesystem::remove_all(directory);
   }
 
   void restart_server() { server = start_api_server(options, context, index, store).value(); }
@@ -193,7 +193,8 @@ class ApiTest : public testing::Test {
     mutable std::atomic<Timestamp> time = kNow;
   };
 
-  std::string directory = testing::TempDir() + "callcap-api-XXXXXX";
+  TemporaryDirectory temporary_directory;
+  std::string directory = temporary_directory.get_path();
   EpollLoop loop;
   FakeNetwork network;
   FakeClock clock;

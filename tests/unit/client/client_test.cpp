@@ -6,22 +6,21 @@
 #include "client/api_client.h"
 #include "client/output_file.h"
 #include "client/text_table.h"
+#include "support/temporary_directory.h"
 
 namespace callcap {
 namespace {
 
 class OutputFileTest : public testing::Test {
  protected:
-  OutputFileTest() { CALLCAP_CHECK(mkdtemp(directory.data())); }
-  ~OutputFileTest() override { std::filesystem::remove_all(directory); }
-
   static std::unique_ptr<OutputFile> start_file(const std::string& path, std::string_view content) {
     std::unique_ptr<OutputFile> file = OutputFile::open_output(path).value();
     EXPECT_TRUE(file->write_bytes(as_bytes(content)).ok());
     return file;
   }
 
-  std::string directory = testing::TempDir() + "callcap-client-XXXXXX";
+  TemporaryDirectory temporary_directory;
+  std::string directory = temporary_directory.get_path();
 };
 
 TEST_F(OutputFileTest, ReplacesTheDestinationOnlyWhenCommitted) {

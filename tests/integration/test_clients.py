@@ -1,0 +1,282 @@
+"""Replays a recording into a live cluster, and examines it with the client commands and the web page."""
+
+import ctypes
+import json
+import os
+import shutil
+import socket
+import struct
+import subprocess
+import time
+import wave
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import quote
+
+import pytest
+from selenium import webdriver
+from selenium.common.exceptions import StaleElementReferenceException
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.wait import WebDriverWait
+from test_real_stack import CALLCAP, DATA_DIRECTORY, read_pcap, read_pcapng
+
+RECORDING = DATA_DIRECTORY / "a-serial-failover"
+ONE_WAY_CALL_ID = "16ef51621cc6b38e"
+LAST_CALL_ID = "d0750352f8e540be"
+MARKUP = "<img/src=x/onerror=alert(1)>"
+HOSTILE_CALL_ID = f"../../{MARKUP}+%2F?#"
+HOSTILE_REASON = f"{MARKUP}\x1b[2J"
+
+pytestmark = [
+    pytest.mark.skipif(os.geteuid() != 0, reason="a live cluster needs root"),
+    pytest.mark.xdist_group("clients"),
+]
+
+
+def open_packet_socket(namespace, interface):
+    def open_in_namespace():
+        with open(f"/run/netns/{namespace}") as file:
+            assert ctypes.CDLL(None).setns(file.fileno(), 0) == 0
+        packet_socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+        packet_socket.bind((interface, 0))
+        return packet_socket
+
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(open_in_namespace).result()
+
+
+def make_hostile_frame(start_line, source_host, destination_host):
+    payload = (
+        f"{start_line}\r\nVia: SIP/2.0/UDP 198.18.0.99;branch=z9hG4bK1\r\nCall-ID: {HOSTILE_CALL_ID}\r\n"
+        f"From: <sip:{quote(MARKUP)}\x1b@example.com>;tag=1\r\nTo: <sip:7@example.com>\r\n"
+        f"CSeq: 1 INVITE\r\nSubject: {HOSTILE_REASON}\r\n\r\n"
+    ).encode()
+    ip_header = struct.pack(
+        "!BxH4xBB2x8B", 0x45, 28 + len(payload), 64, 17, 198, 18, 0, source_host, 198, 18, 0, destination_host
+    )
+    return b"\2" * 12 + b"\x08\0" + ip_header + struct.pack("!3H2x", 5060, 5060, 8 + len(payload)) + payload
+
+
+def replay_recording(description):
+    topology = json.loads((RECORDING / "topology.json").read_text())
+    mac_addresses = {
+        f"{node['name']}/{interface['name']}": bytes.fromhex(interface["mac"].replace(":", ""))
+        for node in topology["nodes"]
+        for interface in node["interfaces"]
+    }
+    egress, ingress = {}, {}
+    for node in description["nodes"]:
+        for interface in node["interfaces"]:
+            name = f"{node['name']}/{interface['name']}"
+            egress[name] = open_packet_socket(node["namespace"], interface["name"])
+            ingress[name] = open_packet_socket(description["hub_namespace"], interface["peer"])
+    ingress["proxy1/access"].send(make_hostile_frame("INVITE sip:7@example.com SIP/2.0", 99, 10))
+    egress["proxy1/access"].send(make_hostile_frame(f"SIP/2.0 486 {HOSTILE_REASON}", 10, 99))
+    packets = [packet for path in RECORDING.glob("*/*.pcap") for packet in read_pcap(path)]
+    packets.sort(key=lambda packet: packet.time)
+    time_shift = time.monotonic() - packets[0].time / 1e6
+    for interface, microseconds, frame in packets:
+        time.sleep(max(0, microseconds / 1e6 + time_shift - time.monotonic()))
+        (egress if frame[6:12] == mac_addresses[interface] else ingress)[interface].send(frame)
+    for packet_socket in [*egress.values(), *ingress.values()]:
+        packet_socket.close()
+
+
+class Client:
+    def __init__(self, description):
+        self.url = description["urls"][0]
+        self.token = Path(description["token_file"]).read_text().strip()
+        self.environment = {
+            "CALLCAP_URL": ",".join(description["urls"]),
+            "CALLCAP_TOKEN": self.token,
+            "CALLCAP_CA_FILE": description["ca_file"],
+        }
+
+    def run_command(self, *arguments, exit_code=0, cwd=None):
+        result = subprocess.run(
+            [CALLCAP, *arguments],
+            env=self.environment,
+            cwd=cwd,
+            capture_output=True,
+            encoding="latin-1",
+            timeout=180,
+        )
+        assert result.returncode == exit_code, result.stderr
+        return result.stdout if exit_code == 0 else result.stderr
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("clients")
+    topology = json.loads((RECORDING / "topology.json").read_text())
+    topology["nodes"] += [{"name": f"index{number}", "interfaces": []} for number in (1, 2, 3)]
+    (directory / "topology.json").write_text(json.dumps(topology))
+    options = ["--directory", directory / "cluster"]
+    try:
+        subprocess.run(
+            [CALLCAP, "cluster", "up", *options, "--topology", directory / "topology.json"], check=True
+        )
+        description = json.loads((directory / "cluster/cluster.json").read_text())
+        replay_recording(description)
+        client = Client(description)
+        client.run_command("fetch", LAST_CALL_ID, "--wait", "-o", "/dev/null")
+        yield client
+    finally:
+        subprocess.run([CALLCAP, "cluster", "down", *options], check=True)
+
+
+class Browser(webdriver.Chrome):
+    def __init__(self, download_directory):
+        options = webdriver.ChromeOptions()
+        options.binary_location = shutil.which("chromium")
+        options.accept_insecure_certs = True
+        options.add_experimental_option("prefs", {"download.default_directory": str(download_directory)})
+        for flag in [
+            "headless",
+            "disable-gpu",
+            "disable-quic",
+            "no-first-run",
+            "disable-background-networking",
+            "disable-component-update",
+            "disable-sync",
+            "no-proxy-server",
+            "window-size=1400,1000",
+            "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 198.19.*",
+            "no-sandbox",
+        ]:  # This test runs as root.
+            options.add_argument(f"--{flag}")
+        super().__init__(service=Service(shutil.which("chromedriver")), options=options)
+
+    def select_elements(self, selector):
+        return self.find_elements(By.CSS_SELECTOR, selector)
+
+    def wait_for_element(self, selector, text=""):
+        return WebDriverWait(self, 30, 0.05, [StaleElementReferenceException]).until(
+            lambda _: next(
+                (element for element in self.select_elements(selector) if text in element.text), None
+            ),
+            f"no {selector} with text {text!r}",
+        )
+
+    def sign_in(self, url, token):
+        self.get(url)
+        self.wait_for_element("[name=token]").send_keys(token + "\n")
+
+
+@pytest.fixture
+def browser(tmp_path):
+    with Browser(tmp_path) as browser:
+        yield browser
+        assert [
+            entry for entry in browser.get_log("browser") if entry["source"] in ("javascript", "security")
+        ] == []
+
+
+def test_commands_lead_from_a_search_to_the_cause(client, tmp_path):
+    [call] = json.loads(
+        client.run_command("search", "--finding", "one_way_audio", "--since", "1h", "--json")
+    )["calls"]
+    assert call["id"] in client.run_command("search", "--from", f" ({call['from'][:4]}) {call['from'][4:]} ")
+    assert client.run_command("search", "--on", "last tuesday", "--to", "000*") == ""
+    report = client.run_command("show", call["id"])
+    assert "one_way_audio at relay1" in report and "offer (asymmetric)" in report
+    client.run_command("fetch", f" {ONE_WAY_CALL_ID} ", cwd=tmp_path)
+    assert f"{len(list(read_pcapng(tmp_path / (call['id'] + '.pcapng'))))} packets" in report
+
+
+def test_search_pages_through_all_calls(client):
+    first_page = json.loads(client.run_command("search", "--limit", "3", "--json"))
+    second_page = json.loads(
+        client.run_command("search", "--page-token", first_page["next_page_token"], "--json")
+    )
+    assert len(first_page["calls"]) == 3
+    assert len({call["id"] for call in first_page["calls"] + second_page["calls"]}) == 4
+
+
+def test_audio_has_speech_on_both_channels(client, tmp_path):
+    client.run_command("audio", ONE_WAY_CALL_ID, "-o", tmp_path / "call.wav")
+    with wave.open(str(tmp_path / "call.wav")) as audio:
+        assert (audio.getnchannels(), audio.getframerate()) == (2, 8000)
+        samples = memoryview(audio.readframes(audio.getnframes())).cast("h")
+    assert max(samples[0::2]) > 2000 and max(samples[1::2]) > 2000
+
+
+def test_failed_fetch_leaves_no_file(client, tmp_path):
+    assert "retained since" in client.run_command("fetch", "unknown", exit_code=4, cwd=tmp_path)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_hostile_text_stays_text_in_the_terminal_and_file_names(client, tmp_path):
+    report = client.run_command("show", HOSTILE_CALL_ID, "--messages")
+    assert f"{MARKUP}\\x1b[2J" in report
+    assert "\x1b" not in report + client.run_command("search") + client.run_command(
+        "show", HOSTILE_CALL_ID, "--json"
+    )
+    client.run_command("fetch", HOSTILE_CALL_ID, cwd=tmp_path)
+    [path] = tmp_path.iterdir()
+    assert path.stem.replace("-", "").isalnum()
+
+
+def test_kept_call_has_the_same_dump(client):
+    dump = client.run_command("fetch", LAST_CALL_ID, "-o", "-")
+    client.run_command("keep", LAST_CALL_ID)
+    assert client.run_command("fetch", LAST_CALL_ID, "-o", "-") == dump
+
+
+def test_page_leads_from_a_search_to_the_cause_and_the_file(client, browser, tmp_path):
+    browser.sign_in(client.url, client.token)
+    browser.wait_for_element("option", "One-way audio").click()
+    browser.wait_for_element("[name=since]").send_keys("last tuesday\n")
+    browser.wait_for_element(".calls tbody tr:only-child").click()
+    assert "the caller does not hear the callee" in browser.wait_for_element(".finding.bad").text
+    assert "198.19.0.10" in browser.wait_for_element("tr", "broken").text
+    assert len(browser.select_elements(".edge.broken")) == 1
+    browser.wait_for_element(".ladder-row", "503").click()
+    browser.wait_for_element(".message pre", "SIP/2.0 503")
+
+    browser.wait_for_element("button", "Play audio").click()
+    audio = browser.wait_for_element("audio")
+    WebDriverWait(browser, 30).until(lambda _: (audio.get_property("duration") or 0) > 5)
+    browser.wait_for_element("button", "Download pcapng").click()
+    [download] = WebDriverWait(browser, 30).until(
+        lambda _: [path for path in tmp_path.glob("*.pcapng") if path.stat().st_size]
+    )
+    client.run_command("fetch", ONE_WAY_CALL_ID, "-o", tmp_path / "expected")
+    assert download.read_bytes() == (tmp_path / "expected").read_bytes()
+    resources = browser.execute_script(
+        "return performance.getEntriesByType('resource').map((entry) => entry.name)"
+    )
+    assert resources and all(resource.startswith(client.url) for resource in resources)
+
+
+def test_hostile_text_stays_text_in_the_page(client, browser):
+    browser.sign_in(f"{client.url}/#/calls/{quote(HOSTILE_CALL_ID, safe='')}", client.token)
+    browser.wait_for_element(".facts code", HOSTILE_CALL_ID)
+    browser.wait_for_element(".message pre", MARKUP)
+    assert browser.select_elements("main img") == []
+
+
+def test_page_explains_errors_and_shows_cluster_health(client, browser):
+    browser.sign_in(client.url, "wrong")
+    browser.wait_for_element("[role=alert]", "unknown or revoked")
+    browser.sign_in(client.url, client.token)
+    browser.wait_for_element("[name=on]").send_keys("someday\n")
+    browser.wait_for_element("[role=alert]", '"someday" is not a time')
+    browser.wait_for_element("[name=call_id]").send_keys("unknown\n")
+    browser.wait_for_element("h1", "Call not found")
+    browser.wait_for_element("nav a", "Cluster health").click()
+    browser.wait_for_element(".tiles", "7 of 7")
+
+
+def test_signaling_token_gets_no_media_and_can_be_revoked(client, browser):
+    token = client.run_command("token", "create", "ana", "--scope", "signaling").strip()
+    assert "needs scope media" in client.run_command("audio", ONE_WAY_CALL_ID, "--token", token, exit_code=1)
+    browser.sign_in(f"{client.url}/#/calls/{ONE_WAY_CALL_ID}", token)
+    browser.wait_for_element(".ladder-row", "INVITE")
+    assert "Play" not in browser.wait_for_element("main").text
+    entries = json.loads(client.run_command("audit", "--json"))["entries"]
+    assert {entry["action"] for entry in entries if entry["user"] == "ana"} == {"show", "show_messages"}
+    client.run_command("token", "revoke", "ana")
+    browser.refresh()
+    browser.wait_for_element("h1", "Sign in")

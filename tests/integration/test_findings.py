@@ -1,0 +1,82 @@
+"""Compares the findings of `callcap split` with the labels of recorded and generated calls."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(os.environ.get("CALLCAP_BUILD_DIRECTORY", REPOSITORY / "build"))
+DATA_DIRECTORY = REPOSITORY / "tests/data/real-stack"
+PORT_REUSE_KINDS = {"wrong_latch", "foreign_stream", "foreign_stream_forwarded"}
+RECORDED_FAULTS = {
+    "16ef51621cc6b38e": {"one_way_audio", "media_to_private_address", "icmp_unreachable"},
+    "b1e30350431d84c4": {"one_way_audio", *PORT_REUSE_KINDS},
+    "a13d0f10d0a29cb1": PORT_REUSE_KINDS,
+}
+# The generator causes these as side effects of other features, and does not label them.
+UNLABELLED_KINDS = {"icmp_unreachable", "packet_loss", *PORT_REUSE_KINDS}
+
+
+def run_program(name, *arguments):
+    return subprocess.run(
+        [BUILD_DIRECTORY / name, *arguments], stdout=subprocess.PIPE, text=True, check=True
+    ).stdout
+
+
+def split_calls(source, output_directory):
+    run_program("callcap", "split", source, "--output-directory", output_directory)
+    return [json.loads(path.read_text()) for path in output_directory.glob("*.json")]
+
+
+@pytest.mark.parametrize(
+    "scenario", sorted(path.parent.name for path in DATA_DIRECTORY.glob("*/expected.json"))
+)
+def test_recorded_calls_have_exactly_their_faults(scenario, tmp_path):
+    manifests = split_calls(DATA_DIRECTORY / scenario, tmp_path)
+    assert len(manifests) >= 3
+    for manifest in manifests:
+        expected_kinds = RECORDED_FAULTS.get(manifest["call_ids"][0], set())
+        assert {finding["kind"] for finding in manifest["findings"]} == expected_kinds, manifest["call_ids"]
+        report = run_program("callcap", "show", tmp_path / f"{manifest['id']}.pcapng")
+        assert all(text in report for text in ("proxy1", "INVITE", "offer", "BYE"))
+        if "one_way_audio" in expected_kinds:
+            finding = manifest["findings"][0]
+            [hop] = [hop for hop in manifest["media_path"] if hop["is_broken"]]
+            assert (finding["node"], finding["direction"]) == ("relay1", "callee_to_caller")
+            assert (hop["sent"]["node"], hop["sent"]["interface"]) == ("relay1", "access")
+            assert f"callee_to_caller, hop {hop['source']} -> {hop['destination']}" in report
+
+
+def list_faults(call, faults):
+    return {
+        (
+            call["call_ids"][0],
+            call["to"],
+            fault["kind"],
+            "" if fault["kind"] == "no_audio" else fault["direction"],
+            "" if fault["kind"].endswith("_audio") else fault["node"],
+        )
+        for fault in faults
+        if fault["kind"] not in UNLABELLED_KINDS
+    }
+
+
+@pytest.mark.parametrize("seed", os.environ.get("CALLCAP_FINDINGS_SEEDS", "1 2").split())
+def test_generated_calls_have_exactly_their_faults(seed, tmp_path):
+    settings = json.loads((REPOSITORY / "tools/scenarios/all_features.json").read_text())
+    scenario = json.dumps(settings | {"seed": int(seed), "capture_gateways": int(seed) % 2 == 1})
+    run_program("callcap-traffic", "generate", scenario, "--output-directory", tmp_path / "input")
+    calls = [json.loads(line) for line in run_program("callcap-traffic", "list", scenario).splitlines()]
+    manifests = split_calls(tmp_path / "input", tmp_path / "calls")
+    for path in tmp_path.rglob("*.pcap*"):
+        path.unlink()
+    expected = set().union(*(list_faults(call, call["faults"]) for call in calls))
+    reported = set().union(*(list_faults(manifest, manifest["findings"]) for manifest in manifests))
+    print(
+        f"calls={len(calls)} expected={len(expected)} reported={len(reported)} correct={len(expected & reported)}"
+    )
+    assert expected
+    assert reported == expected
