@@ -17,6 +17,7 @@ struct CaptureLoss {
     kSignaling,  // The signaling ring was full.
     kMedia,      // The media ring was full: UDP that matched a kCapture filter.
     kUnmatched,  // The unmatched ring was full: UDP that matched no filter.
+    kNodeDown,   // No process ran and the rings did not survive: any packet.
   };
 
   Scope scope = Scope::kDetached;

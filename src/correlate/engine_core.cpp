@@ -14,6 +14,7 @@ constexpr size_t kUnmatchedPercent = 75;
 Timestamp get_next_tick(Timestamp time) { return (time / kTickInterval + 1) * kTickInterval; }
 
 const char* get_loss_reason(CaptureLoss::Scope scope) {
+  if (scope == CaptureLoss::Scope::kNodeDown) return "node_down";
   return scope == CaptureLoss::Scope::kDetached ? "capture_detached" : "capture_overflow";
 }
 
