@@ -1,73 +1,36 @@
 #include "store/block_cipher.h"
 
-#include <openssl/evp.h>
-
 #include <algorithm>
 
+#include "runtime/aes_gcm.h"
+
 namespace callcap {
-namespace {
 
-using CipherContext = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
-using BlockTag = std::array<uint8_t, kBlockTagSize>;
-
-CipherContext make_cipher_context(const BlockKey& key, bool is_encrypting) {
-  static const EVP_CIPHER* const kCipher = EVP_CIPHER_fetch(nullptr, "AES-128-GCM", nullptr);
-  constexpr std::array<uint8_t, 12> kNonce{};
-  CipherContext context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
-  CALLCAP_CHECK(
-      EVP_CipherInit_ex2(context.get(), kCipher, key.data(), kNonce.data(), is_encrypting, nullptr) == 1);
-  return context;
-}
-
-void transform_bytes(const CipherContext& context, ByteView input, uint8_t* output) {
-  int output_size = 0;
-  if (input.empty()) return;
-  CALLCAP_CHECK(EVP_CipherUpdate(context.get(), output, &output_size, input.data(), input.size()) == 1);
-}
-
-bool finish_cipher(const CipherContext& context) {
-  uint8_t unused_output = 0;
-  int output_size = 0;
-  return EVP_CipherFinal_ex(context.get(), &unused_output, &output_size) == 1;
-}
-
-}  // namespace
+static_assert(kBlockTagSize == AesGcm::kTagSize);
 
 void encrypt_block(const BlockKey& key, ByteView plaintext, std::span<const MutableByteView> destinations) {
-  const CipherContext context = make_cipher_context(key, true);
-  std::array<uint8_t*, kBlockTagSize> tag_addresses{};
-  size_t tag_size = 0;
+  AesGcm cipher(key);
+  if (destinations.size() == 1)
+    return cipher.encrypt_message({}, {}, {&plaintext, 1}, destinations[0].data());
+  const Buffer ciphertext(plaintext.size() + kBlockTagSize);
+  cipher.encrypt_message({}, {}, {&plaintext, 1}, ciphertext.data());
+  const uint8_t* source = ciphertext.data();
   for (const MutableByteView destination : destinations) {
-    const size_t size = std::min(destination.size(), plaintext.size());
-    transform_bytes(context, plaintext.first(size), destination.data());
-    plaintext = plaintext.subspan(size);
-    for (uint8_t& byte : destination.subspan(size)) tag_addresses.at(tag_size++) = &byte;
+    std::copy_n(source, destination.size(), destination.data());
+    source += destination.size();
   }
-  BlockTag tag;
-  CALLCAP_CHECK(tag_size == tag.size() && finish_cipher(context));
-  CALLCAP_CHECK(EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_AEAD_GET_TAG, tag.size(), tag.data()) == 1);
-  for (size_t index = 0; index < tag.size(); ++index) *tag_addresses[index] = tag[index];
 }
 
 StatusOr<SharedBytes> decrypt_block(const BlockKey& key, std::span<const SharedBytes> parts) {
   size_t total_size = 0;
   for (const SharedBytes& part : parts) total_size += part.size();
-  if (total_size < kBlockTagSize) return absl::DataLossError("block is shorter than its authentication tag");
-
-  const CipherContext context = make_cipher_context(key, false);
-  const Buffer plaintext(total_size - kBlockTagSize);
-  MutableByteView remaining = plaintext.get_view();
-  BlockTag tag;
-  uint8_t* tag_end = tag.data();
-  for (const SharedBytes& part : parts) {
-    const size_t size = std::min(part.size(), remaining.size());
-    transform_bytes(context, part.get_view().first(size), remaining.data());
-    remaining = remaining.subspan(size);
-    tag_end = std::ranges::copy(part.get_view().subspan(size), tag_end).out;
+  const Buffer block(total_size);
+  uint8_t* end = block.data();
+  for (const SharedBytes& part : parts) end = std::ranges::copy(part.get_view(), end).out;
+  if (total_size < kBlockTagSize || !AesGcm(key).decrypt_message({}, {}, block.get_view(), block.data())) {
+    return absl::DataLossError("block does not match its authentication tag");
   }
-  CALLCAP_CHECK(EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_AEAD_SET_TAG, tag.size(), tag.data()) == 1);
-  if (!finish_cipher(context)) return absl::DataLossError("block does not match its authentication tag");
-  return plaintext.share_prefix(plaintext.size());
+  return block.share_prefix(total_size - kBlockTagSize);
 }
 
 }  // namespace callcap
