@@ -1,0 +1,11 @@
+#include "base/status.h"
+#include "protocol/sdp.h"
+
+using namespace callcap;
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  const SessionDescription description = parse_sdp(as_text({data, size}));
+  CALLCAP_CHECK(description.media.size() <= kMaxSdpMediaCount);
+  for (const SdpMedia& media : description.media) parse_rtp_maps(media.rtp_maps);
+  return 0;
+}
