@@ -9,8 +9,8 @@ constexpr Duration kPollInterval = 20 * kMillisecond;
 // A longer poll is a stall of the process, not load.
 constexpr Duration kMaxCountedPollTime = 500 * kMillisecond;
 
-// A batch is committed when its local write finishes. If the disk stalls, it is committed after a timeout,
-// which is short if the rings are filling, and the mirror holds the only durable copy.
+// A batch is committed when both its writes have finished. If the disk or the mirror stalls, it is committed
+// after a timeout, which is short if the rings are filling.
 constexpr Duration kCommitTimeout = 2 * kSecond;
 constexpr Duration kUrgentCommitTimeout = 250 * kMillisecond;
 constexpr double kUrgentRingFill = 0.25;
@@ -31,8 +31,7 @@ double to_seconds(Duration duration) { return static_cast<double>(duration) / kS
 }  // namespace
 
 CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, PacketSource& source,
-                         StoreClient& store, Publisher& publisher, PeerInbox& inbox, RecoveredLog log,
-                         Timestamp start_time)
+                         StoreClient& store, Publisher& publisher, PeerInbox& inbox, RecoveredLog log)
     : context_(context),
       options_(options),
       store_(store),
@@ -44,7 +43,7 @@ CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, Pa
       publisher_(context, store, publisher, log_, mirror_, log.published, log.live_start,
                  MemoryLimits(options.memory_budget).unstored_fragments),
       first_checkpoint_(log.file_sizes.empty() ? std::optional(log.engine.save_checkpoint()) : std::nullopt),
-      capture_(source, context.clock, std::move(log.engine), start_time, options.batch_interval),
+      capture_(source, context.clock, std::move(log.engine), log.capture_start, options.batch_interval),
       admission_controller_(options),
       published_(log.published) {
   outbox_.send_updates(std::move(log.peer_updates));
@@ -97,9 +96,10 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
   std::optional<std::string> position;
   for (; !uncommitted_.empty(); uncommitted_.pop_front()) {
     UncommittedBatch& batch = uncommitted_.front();
-    if (!batch.local_write.is_ready() && now < batch.appended_at + timeout) break;
+    if (!batch.writes.are_finished() && now < batch.appended_at + timeout) break;
     position = std::move(batch.ring_position);
-    inbox_.commit_updates(batch.peer_update_count);
+    unlogged_update_count_ += batch.peer_update_count;
+    if (batch.writes.has_durable_copy()) inbox_.commit_updates(std::exchange(unlogged_update_count_, 0));
     publisher_.submit_output(std::move(batch.output));
   }
   return position;
@@ -133,9 +133,9 @@ bool CaptureLoop::is_checkpoint_due() const {
 Task<> CaptureLoop::append_batch(CapturedBatch batch) {
   // Files are removed after a batch that records the progress, so that a restart does not look for them.
   published_ = publisher_.poll_progress();
-  const Future<Status> local_write = co_await write_batch(batch.metadata, batch.payload_pieces);
+  const BatchWrites writes = co_await write_batch(batch.metadata, batch.payload_pieces);
   log_.remove_files(published_.time, options_.disk_budget * kDiskBudgetHeadroom);
-  uncommitted_.push_back({local_write, context_.loop.get_monotonic_time(), batch.metadata.ring_position(),
+  uncommitted_.push_back({writes, context_.loop.get_monotonic_time(), batch.metadata.ring_position(),
                           batch.peer_update_count, std::move(batch.output)});
   if (batch.checkpoint) co_await start_file(*std::move(batch.checkpoint));
 }
@@ -147,17 +147,16 @@ Task<> CaptureLoop::start_file(LogBatch checkpoint) {
   checkpoint_size_ = log_.get_files().rbegin()->second.size;
 }
 
-// Completes `metadata`, starts the local and the mirror write, and returns the result of the local one.
-Task<Future<Status>> CaptureLoop::write_batch(pb::BatchMetadata& metadata,
-                                              std::span<const SharedBytes> payload_pieces) {
+// Completes `metadata` and starts the local and the mirror write.
+Task<CaptureLoop::BatchWrites> CaptureLoop::write_batch(pb::BatchMetadata& metadata,
+                                                        std::span<const SharedBytes> payload_pieces) {
   *metadata.mutable_published() = to_proto(published_);
   outbox_.save_cursors(metadata);
   SharedBytes bytes = co_await run_in_worker(context_.loop, WorkerPool::kCapture,
                                              [&] { return encode_batch(metadata, payload_pieces); });
   written_size_ += bytes.size();
   const LocalLog::PendingWrite write = log_.append_batch(std::move(bytes));
-  mirror_.send_chunk(write.chunk, published_);
-  co_return write.result;
+  co_return BatchWrites{write.result, mirror_.send_batch(write.chunk, metadata)};
 }
 
 Task<> CaptureLoop::monitor_disk_space() {

@@ -13,9 +13,8 @@ namespace callcap {
 // destroyed after the loop has stopped.
 class CaptureLoop {
  public:
-  // Observations before the monotonic `start_time` are ignored.
   CaptureLoop(NodeContext& context, const SnifferOptions& options, PacketSource& source, StoreClient& store,
-              Publisher& publisher, PeerInbox& inbox, RecoveredLog log, Timestamp start_time);
+              Publisher& publisher, PeerInbox& inbox, RecoveredLog log);
 
   Task<> run_capture();
 
@@ -23,9 +22,18 @@ class CaptureLoop {
   void report_status(pb::NodeStatus& status) const;
 
  private:
+  struct BatchWrites {
+    Future<Status> local;
+    Future<bool> mirror;
+
+    bool are_finished() const { return local.is_ready() && mirror.is_ready(); }
+    bool has_durable_copy() const {
+      return (local.is_ready() && local.get_value().ok()) || (mirror.is_ready() && mirror.get_value());
+    }
+  };
   // Committing a batch releases its ring space, acknowledges its peer updates and submits its output.
   struct UncommittedBatch {
-    Future<Status> local_write;
+    BatchWrites writes;
     Timestamp appended_at = 0;  // Monotonic.
     std::string ring_position;
     size_t peer_update_count = 0;
@@ -38,7 +46,7 @@ class CaptureLoop {
   bool is_checkpoint_due() const;
   Task<> append_batch(CapturedBatch batch);
   Task<> start_file(LogBatch checkpoint);
-  Task<Future<Status>> write_batch(pb::BatchMetadata& metadata, std::span<const SharedBytes> payload_pieces);
+  Task<BatchWrites> write_batch(pb::BatchMetadata& metadata, std::span<const SharedBytes> payload_pieces);
   Task<> monitor_disk_space();
   void report_metrics(pb::NodeStatus& status) const;
 
@@ -56,6 +64,7 @@ class CaptureLoop {
 
   std::shared_ptr<const Topology> topology_;
   std::deque<UncommittedBatch> uncommitted_;
+  size_t unlogged_update_count_ = 0;  // Peer updates in committed batches without a durable copy.
   LogProgress published_;
   std::optional<Admission> admission_;
   LoadSample load_;

@@ -12,13 +12,13 @@ constexpr Duration kOffsetTolerance = 100;
 }  // namespace
 
 LiveCapture::LiveCapture(PacketSource& source, const ClusterClock& clock, LoggedEngine engine,
-                         Timestamp start_time, Duration batch_interval)
+                         std::optional<CaptureStart> start, Duration batch_interval)
     : source_(source),
       clock_(clock),
       engine_(std::move(engine)),
-      start_time_(start_time),
+      start_time_(start ? start->monotonic_time : -kMaxTimestamp),
       batch_interval_(batch_interval),
-      monotonic_offset_(engine_.get_metadata().monotonic_offset()),
+      monotonic_offset_(start ? start->monotonic_offset : engine_.get_metadata().monotonic_offset()),
       time_(engine_.get_metadata().end_time()) {}
 
 CaptureResult LiveCapture::poll_source(const CaptureInput& input) {

@@ -5,6 +5,14 @@
 
 namespace callcap {
 
+// Where capture starts in rings that the log does not continue.
+struct CaptureStart {
+  Timestamp monotonic_time = 0;  // Earlier observations are ignored.
+  Duration monotonic_offset = 0;
+
+  Timestamp get_cluster_time() const { return monotonic_time + monotonic_offset; }
+};
+
 // What the event loop gives the capture thread for one poll.
 struct CaptureInput {
   Timestamp now = 0;                         // Monotonic.
@@ -39,10 +47,9 @@ struct CaptureResult {
 // slice boundary. It never blocks. One thread uses it at a time.
 class LiveCapture {
  public:
-  // `source` is positioned after the latest batch of `engine`. Observations before the monotonic
-  // `start_time` are ignored.
-  LiveCapture(PacketSource& source, const ClusterClock& clock, LoggedEngine engine, Timestamp start_time,
-              Duration batch_interval);
+  // Without `start`, `source` is positioned after the latest batch of `engine`.
+  LiveCapture(PacketSource& source, const ClusterClock& clock, LoggedEngine engine,
+              std::optional<CaptureStart> start, Duration batch_interval);
 
   CaptureResult poll_source(const CaptureInput& input);
 
@@ -56,7 +63,7 @@ class LiveCapture {
   PacketSource& source_;
   const ClusterClock& clock_;
   LoggedEngine engine_;
-  const Timestamp start_time_;
+  const Timestamp start_time_;  // Monotonic.
   const Duration batch_interval_;
   std::vector<uint16_t> interface_indexes_;  // The engine's index for each of the source's.
   Duration monotonic_offset_;

@@ -65,6 +65,11 @@ StatusOr<std::map<uint64_t, FileSlices>> list_logs(Disk& disk, const std::string
   return logs;
 }
 
+StatusOr<SharedBytes> read_log_range(Disk& disk, const std::string& path, uint64_t offset, size_t size) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, Disk::OpenMode::kExisting));
+  return file->read_at(offset, size);
+}
+
 SharedBytes encode_batch(const pb::BatchMetadata& metadata, std::span<const SharedBytes> payload_pieces) {
   BatchHeader header{.metadata_size = static_cast<uint32_t>(metadata.ByteSizeLong())};
   for (const SharedBytes& piece : payload_pieces) header.payload_size += piece.size();

@@ -23,6 +23,9 @@ struct LogName {
 // Returns the logs in `directory` by LogName::id.
 StatusOr<std::map<uint64_t, FileSlices>> list_logs(Disk& disk, const std::string& directory);
 
+// Returns fewer than `size` bytes at the end of the file.
+StatusOr<SharedBytes> read_log_range(Disk& disk, const std::string& path, uint64_t offset, size_t size);
+
 struct LogBatch {
   pb::BatchMetadata metadata;
   SharedBytes payload;  // An engine log batch, or an engine checkpoint if metadata.has_checkpoint().

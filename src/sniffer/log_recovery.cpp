@@ -1,10 +1,18 @@
 #include "sniffer/log_recovery.h"
 
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
 #include "sniffer/local_log.h"
+#include "sniffer/mirror_tail.h"
 #include "sniffer/peer_outbox.h"
 
 namespace callcap {
 namespace {
+
+// A working mirror lacks at most the batches of one write timeout and one idle batch interval.
+constexpr Duration kMaxMirrorLag = 3 * kSecond;
 
 void remove_acknowledged(const pb::BatchMetadata& metadata, RecoveredLog& log) {
   log.published = from_proto(metadata.published());
@@ -23,19 +31,18 @@ void remove_delivered_updates(const pb::BatchMetadata& metadata, std::vector<pb:
   });
 }
 
-StatusOr<RecoveredLog> replay_file(BatchReader& reader, const std::shared_ptr<const Topology>& topology,
-                                   std::vector<FilterUpdate>& filter_updates) {
+StatusOr<RecoveredLog> replay_file(BatchReader& reader, const std::shared_ptr<const Topology>& topology) {
   const pb::BatchMetadata& start = reader.get_checkpoint().metadata;
   ASSIGN_OR_RETURN(LoggedEngine engine, LoggedEngine::restore_checkpoint(reader.get_checkpoint(), topology));
   RecoveredLog log{.engine = std::move(engine), .published = from_proto(start.published())};
   log.live_start = log.engine.get_progress();
   log.peer_updates.assign(start.checkpoint().peer_updates().begin(), start.checkpoint().peer_updates().end());
-  filter_updates = log.engine.take_immediate_output().filter_updates;
+  log.filter_updates = log.engine.take_immediate_output().filter_updates;
 
   for (StatusOr<LogBatch> batch = reader.read_next(); batch.ok(); batch = reader.read_next()) {
     ASSIGN_OR_RETURN(auto outputs, log.engine.replay_batch(*batch));
     auto& [immediate, output] = outputs;
-    std::ranges::copy(immediate.filter_updates, std::back_inserter(filter_updates));
+    std::ranges::copy(immediate.filter_updates, std::back_inserter(log.filter_updates));
     std::ranges::move(make_queued_updates(std::move(immediate.peer_updates), batch->metadata.sequence(),
                                           batch->metadata.end_time()),
                       std::back_inserter(log.peer_updates));
@@ -46,58 +53,137 @@ StatusOr<RecoveredLog> replay_file(BatchReader& reader, const std::shared_ptr<co
   return log;
 }
 
-// Removes a torn tail. Also syncs the batches that the previous process wrote but did not sync.
-Status truncate_file(Disk& disk, const std::string& path, uint64_t size) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, Disk::OpenMode::kExisting));
-  RETURN_IF_ERROR(file->truncate_to(size));
-  return file->sync_data();
-}
-
 StatusOr<uint64_t> get_file_size(Disk& disk, const std::string& path) {
   ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, Disk::OpenMode::kExisting));
   return file->get_size();
 }
 
-StatusOr<RecoveredLog> resume_log(Disk& disk, const LogName& name, FileSlices files,
-                                  const std::shared_ptr<const Topology>& topology, PacketSource& source) {
-  const auto get_last_path = [&] { return name.get_path(*files.rbegin()); };
-  StatusOr<BatchReader> reader = BatchReader::open_file(disk, get_last_path());
-  std::optional<std::string> torn_path;
-  if (!reader.ok() && files.size() > 1) {
-    torn_path = get_last_path();
-    files.erase(std::prev(files.end()));
-    reader = BatchReader::open_file(disk, get_last_path());
+// Replays the file with the latest readable checkpoint.
+StatusOr<RecoveredLog> replay_newest_file(Disk& disk, const std::shared_ptr<const Topology>& topology) {
+  ASSIGN_OR_RETURN(const auto logs, list_logs(disk, kLocalLogDirectory));
+  const auto get_start_time = [](const BatchReader& reader) {
+    return reader.get_checkpoint().metadata.end_time();
+  };
+  std::optional<BatchReader> newest;
+  for (const auto& [incarnation, files] : logs) {
+    for (const int64_t slice : std::views::reverse(files)) {
+      auto reader = BatchReader::open_file(disk, LogName{kLocalLogDirectory, incarnation}.get_path(slice));
+      if (!reader.ok()) continue;
+      if (!newest || get_start_time(*reader) > get_start_time(*newest)) newest = *std::move(reader);
+      break;
+    }
   }
-  RETURN_IF_ERROR(add_context(reader.status(), get_last_path()));
+  if (!newest) return absl::NotFoundError("the data directory has no readable capture log");
 
-  std::vector<FilterUpdate> filter_updates;
-  ASSIGN_OR_RETURN(RecoveredLog log, replay_file(*reader, topology, filter_updates));
-  if (!source.seek_position(log.engine.get_metadata().ring_position())) {
-    return absl::DataLossError("the rings no longer hold the packets after " +
-                               format_time(log.engine.get_metadata().end_time()));
+  ASSIGN_OR_RETURN(RecoveredLog log, replay_file(*newest, topology));
+  const LogName name{kLocalLogDirectory, log.engine.get_incarnation()};
+  if (!logs.contains(name.id)) return absl::DataLossError("a capture log file has the wrong name");
+  const int64_t last_slice = get_slice(get_start_time(*newest));
+  for (const int64_t slice : logs.at(name.id)) {
+    if (slice < last_slice) log.file_sizes[slice] = get_file_size(disk, name.get_path(slice)).value_or(0);
+    if (slice > last_slice) RETURN_IF_ERROR(disk.remove_file(name.get_path(slice)));
   }
-  if (torn_path) RETURN_IF_ERROR(disk.remove_file(*torn_path));
-  RETURN_IF_ERROR(truncate_file(disk, get_last_path(), reader->get_offset()));
-  for (const int64_t slice : files)
-    log.file_sizes[slice] = get_file_size(disk, name.get_path(slice)).value_or(0);
-  log.file_sizes[*files.rbegin()] = reader->get_offset();
-  source.update_filters(filter_updates);
+  log.file_sizes[last_slice] = newest->get_offset();
   return log;
+}
+
+// Also syncs the batches that the previous process wrote but did not sync.
+Status remove_torn_tail(Disk& disk, const RecoveredLog& log) {
+  const auto [slice, size] = *log.file_sizes.rbegin();
+  const std::string path = LogName{kLocalLogDirectory, log.engine.get_incarnation()}.get_path(slice);
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, Disk::OpenMode::kExisting));
+  RETURN_IF_ERROR(file->truncate_to(size));
+  return file->sync_data();
+}
+
+Task<StatusOr<RecoveredLog>> load_local_log(NodeContext& context) {
+  return run_in_worker(context.loop, WorkerPool::kCapture,
+                       [&context, topology = context.membership.get_view()->get_topology()] {
+                         return replay_newest_file(context.disk, topology);
+                       });
+}
+
+bool has_reached_tail(const StatusOr<RecoveredLog>& log, const pb::LogTail& tail) {
+  return log.ok() && log->engine.get_incarnation() == tail.incarnation() &&
+         log->engine.get_metadata().sequence() >= tail.log_end().sequence();
+}
+
+// Extends the local `log` to the end of the mirror's copy. Fails unless that gives the last state of the
+// previous process, because a state that lacks acknowledged peer updates could attribute packets to the wrong
+// call.
+Task<StatusOr<RecoveredLog>> reconcile_with_mirror(NodeContext& context, StatusOr<RecoveredLog> log) {
+  CO_ASSIGN_OR_RETURN(const MirrorTail mirror, co_await find_mirror_tail(context));
+  if (log.ok()) {
+    const bool is_same_log = log->engine.get_incarnation() == mirror.tail.incarnation();
+    if (log->engine.get_metadata().end_time() >
+        mirror.tail.log_end().time() + (is_same_log ? kMaxMirrorLag : 0)) {
+      co_return absl::FailedPreconditionError("the copy on " + mirror.node + " is stale");
+    }
+  }
+  if (has_reached_tail(log, mirror.tail)) co_return log;
+
+  const bool has_prefix = log.ok() && log->engine.get_incarnation() == mirror.tail.incarnation();
+  CO_RETURN_IF_ERROR(co_await download_mirror_tail(
+      context, mirror, has_prefix ? log->file_sizes[mirror.tail.file_slice()] : 0));
+  log = co_await load_local_log(context);
+  if (has_reached_tail(log, mirror.tail)) co_return log;
+  co_return absl::DataLossError("the copy on " + mirror.node + " is incomplete");
+}
+
+RecoveredLog create_log(NodeContext& context, const SnifferOptions& options, const PacketSource& source,
+                        const CaptureStart& start) {
+  pb::BatchMetadata metadata;
+  metadata.set_end_time(start.get_cluster_time());
+  LoggedEngine engine({.node = context.name,
+                       .incarnation = context.loop.generate_random(),
+                       .hash_key = context.hash_key,
+                       .interfaces = source.get_interfaces(),
+                       .extra_parent_headers = options.extra_parent_headers,
+                       .extra_call_id_suffixes = options.extra_call_id_suffixes,
+                       .memory_limit = MemoryLimits(options.memory_budget).engine},
+                      context.membership.get_view()->get_topology(), std::move(metadata));
+  const LogProgress progress = engine.get_progress();
+  return {.engine = std::move(engine), .published = progress, .live_start = progress, .capture_start = start};
 }
 
 }  // namespace
 
-StatusOr<RecoveredLog> resume_local_log(Disk& disk, const std::map<uint64_t, FileSlices>& logs,
-                                        const std::shared_ptr<const Topology>& topology,
-                                        PacketSource& source) {
-  int64_t newest_slice = 0;
-  for (const auto& [incarnation, files] : logs) newest_slice = std::max(newest_slice, *files.rbegin());
-  StatusOr<RecoveredLog> log = absl::NotFoundError("the data directory has no capture log");
-  for (const auto& [incarnation, files] : logs) {
-    if (log.ok() || *files.rbegin() != newest_slice) continue;
-    log = resume_log(disk, {kLocalLogDirectory, incarnation}, files, topology, source);
+Task<RecoveredLog> recover_log(NodeContext& context, const SnifferOptions& options, PacketSource& source) {
+  EventLoop& loop = context.loop;
+  const Timestamp process_start = loop.get_monotonic_time();
+  // Packets from before this process may also be in another copy of the previous log.
+  const CaptureStart start{std::max(process_start, source.get_start_time()),
+                           context.clock.get_monotonic_offset()};
+
+  StatusOr<RecoveredLog> log = co_await load_local_log(context);
+  const auto seek_after_log = [&] {
+    return log.ok() && source.seek_position(log->engine.get_metadata().ring_position());
+  };
+  if (!seek_after_log()) {
+    log = co_await reconcile_with_mirror(context, std::move(log));
+    if (log.ok() && !seek_after_log()) {
+      const TimeRange downtime{log->engine.get_metadata().end_time(), start.get_cluster_time()};
+      spdlog::warn("the rings no longer hold the packets after {}", format_time(downtime.start));
+      log->engine.get_engine().add_capture_loss({CaptureLoss::Scope::kDetached, downtime});
+      log->capture_start = start;
+    }
   }
-  return log;
+  Status status = log.status();
+  if (status.ok())
+    status =
+        co_await run_in_worker(loop, WorkerPool::kLog, [&] { return remove_torn_tail(context.disk, *log); });
+  if (status.ok()) {
+    spdlog::info("resumed the capture log in {} ms",
+                 (loop.get_monotonic_time() - process_start) / kMillisecond);
+  } else {
+    spdlog::info("starting a new capture log: {}", get_message(status));
+    log = create_log(context, options, source, start);
+  }
+  co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
+    source.update_filters(log->filter_updates);
+    source.remove_stale_filters();
+  });
+  co_return *std::move(log);
 }
 
 }  // namespace callcap

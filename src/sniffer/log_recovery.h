@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sniffer/logged_engine.h"
+#include "sniffer/live_capture.h"
 
 namespace callcap {
 
@@ -13,13 +13,12 @@ struct RecoveredLog {
   LogProgress live_start;
   std::vector<BatchOutput> outputs;
   std::vector<pb::QueuedPeerUpdate> peer_updates;
+  std::vector<FilterUpdate> filter_updates;
+  std::optional<CaptureStart> capture_start;  // Unset if the source continues after the last batch.
 };
 
-// Replays the last file of the newest of the local `logs`, positions `source` after it and installs the
-// engine's filters. Fails if the source no longer holds every later packet: the engine's state could then be
-// stale, so the caller must start a new log. Blocks.
-StatusOr<RecoveredLog> resume_local_log(Disk& disk, const std::map<uint64_t, FileSlices>& logs,
-                                        const std::shared_ptr<const Topology>& topology,
-                                        PacketSource& source);
+// Continues the node's capture log if the rings or the mirrors prove that a copy of it is current, and
+// otherwise starts a new one. Positions `source` and installs the engine's filters.
+Task<RecoveredLog> recover_log(NodeContext& context, const SnifferOptions& options, PacketSource& source);
 
 }  // namespace callcap

@@ -103,11 +103,10 @@ void LogReplay::open_next_file() {
   }
 }
 
-Task<> publish_and_remove_log(NodeContext& context, StoreClient& store, std::unique_ptr<Publisher> publisher,
-                              LogWriter& writer, FileSlices files, LogProgress published) {
-  LogReplay replay(context, store, *publisher, writer.get_name(), files, published);
+Task<> publish_closed_log(NodeContext& context, StoreClient& store, std::unique_ptr<Publisher> publisher,
+                          LogName log, FileSlices files, LogProgress published) {
+  LogReplay replay(context, store, *publisher, std::move(log), std::move(files), published);
   co_await replay.publish_until(kEndOfLog);
-  co_await remove_log(writer, std::move(files));
 }
 
 }  // namespace callcap

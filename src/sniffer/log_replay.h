@@ -1,6 +1,5 @@
 #pragma once
 
-#include "sniffer/log_writer.h"
 #include "sniffer/output_pipeline.h"
 
 namespace callcap {
@@ -38,8 +37,8 @@ class LogReplay {
   std::optional<LoggedEngine> engine_;
 };
 
-// Publishes everything after `published` in a log that no longer grows, and then removes its `files`.
-Task<> publish_and_remove_log(NodeContext& context, StoreClient& store, std::unique_ptr<Publisher> publisher,
-                              LogWriter& writer, FileSlices files, LogProgress published);
+// Publishes everything after `published` in a log that no longer grows.
+Task<> publish_closed_log(NodeContext& context, StoreClient& store, std::unique_ptr<Publisher> publisher,
+                          LogName log, FileSlices files, LogProgress published);
 
 }  // namespace callcap

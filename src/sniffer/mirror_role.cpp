@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sniffer/log_replay.h"
+#include "sniffer/log_writer.h"
 #include "sniffer/rpc_methods.h"
 
 namespace callcap {
@@ -15,7 +16,10 @@ constexpr Duration kSilenceTimeout = 2 * kSecond;
 constexpr Duration kProbeInterval = kSecond;
 constexpr Duration kProbeTimeout = 500 * kMillisecond;
 // Enough that an owner that restarts within 2 s is not taken over.
-constexpr int kMaxFailedProbes = 3;
+constexpr int kFailedProbesBeforeTakeover = 3;
+// The last file is kept for this many more probes, so that a rebooted owner can restore its state from it.
+constexpr int kFailedProbesBeforeRemoval = 600;
+constexpr size_t kReadSize = size_t{4} << 20;
 
 class MirrorRole final : public Role {
  public:
@@ -29,6 +33,10 @@ class MirrorRole final : public Role {
     register_rpc(context_.network, kWriteMirror, [this](WithAttachments<pb::MirrorWriteRequest> request) {
       return write_chunk(std::move(request));
     });
+    register_rpc(context_.network, kGetLogTail,
+                 [this](pb::LogTailRequest request) { return get_log_tail(std::move(request)); });
+    register_rpc(context_.network, kReadMirror,
+                 [this](pb::MirrorReadRequest request) { return read_chunk(std::move(request)); });
     context_.loop.spawn_task(load_copies());
   }
 
@@ -46,6 +54,10 @@ class MirrorRole final : public Role {
           generation(context.loop.generate_random()),
           last_write_time(context.loop.get_monotonic_time()) {}
 
+    void remove_files_before(int64_t slice) {
+      while (*files.begin() < slice) writer.remove_file(files.extract(files.begin()).value());
+    }
+
     LogWriter writer;
     const uint64_t generation;
     Timestamp last_write_time;
@@ -54,6 +66,7 @@ class MirrorRole final : public Role {
     FileSlices files;  // Never empty.
     int64_t first_retained_slice = 0;
     LogProgress published;
+    LogProgress log_end;  // Zero if an earlier process received the copy, which may therefore be stale.
     bool is_closed = false;
   };
 
@@ -102,6 +115,7 @@ class MirrorRole final : public Role {
     if (copy.is_closed) co_return absl::FailedPreconditionError("the mirror has taken over this copy");
     copy.last_write_time = context_.loop.get_monotonic_time();
     copy.published.advance_to(from_proto(request.published()));
+    copy.log_end.advance_to(from_proto(request.log_end()));
     copy.first_retained_slice = std::max(copy.first_retained_slice, request.first_retained_slice());
 
     pb::MirrorWriteResponse response;
@@ -110,33 +124,54 @@ class MirrorRole final : public Role {
     copy.files.insert(request.file_slice());
     const Future<Status> result =
         copy.writer.write_chunk({request.file_slice(), request.offset(), message.attachments[0]});
-    while (*copy.files.begin() < copy.first_retained_slice) {
-      copy.writer.remove_file(copy.files.extract(copy.files.begin()).value());
-    }
+    copy.remove_files_before(copy.first_retained_slice);
     co_await result.wait_until_ready();
     CO_RETURN_IF_ERROR(result.get_value());
     written_size_ += message.attachments[0].size();
     co_return response;
   }
 
+  Task<StatusOr<pb::LogTail>> get_log_tail(pb::LogTailRequest request) {
+    pb::LogTail tail;
+    for (const auto& [session_id, copy] : copies_) {
+      if (copy.owner != request.node() || copy.log_end.time <= tail.log_end().time()) continue;
+      tail.set_incarnation(copy.incarnation);
+      tail.set_session_id(session_id);
+      tail.set_file_slice(*copy.files.rbegin());
+      *tail.mutable_log_end() = to_proto(copy.log_end);
+    }
+    co_return tail;
+  }
+
+  Task<StatusOr<WithAttachments<pb::Empty>>> read_chunk(pb::MirrorReadRequest request) {
+    const LogName log{kMirrorDirectory, request.session_id()};
+    CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await run_in_worker(context_.loop, WorkerPool::kLog, [&] {
+                          return read_log_range(context_.disk, log.get_path(request.file_slice()),
+                                                request.offset(), kReadSize);
+                        }));
+    co_return WithAttachments<pb::Empty>{.attachments = {std::move(bytes)}};
+  }
+
   Task<> supervise_copy(LogCopy& copy) {
-    const pb::CopyActionResponse::Action action = co_await wait_for_final_action(copy);
-    copy.is_closed = true;
-    if (action == pb::CopyActionResponse::TAKE_OVER) {
+    if (co_await wait_for_final_action(copy, kFailedProbesBeforeTakeover) ==
+        pb::CopyActionResponse::TAKE_OVER) {
+      copy.is_closed = true;
       spdlog::warn("taking over the capture log of {}", copy.owner);
-      co_await publish_and_remove_log(context_, store_, publisher_factory_(context_), copy.writer, copy.files,
-                                      copy.published);
+      co_await publish_closed_log(context_, store_, publisher_factory_(context_), copy.writer.get_name(),
+                                  copy.files, copy.published);
       spdlog::info("published the capture log of {}", copy.owner);
       ++takeover_count_;
-    } else {
-      co_await remove_log(copy.writer, copy.files);
+      copy.remove_files_before(*copy.files.rbegin());
+      co_await wait_for_final_action(copy, kFailedProbesBeforeRemoval);
     }
+    copy.is_closed = true;
+    co_await remove_log(copy.writer, copy.files);
     const uint64_t session_id = copy.writer.get_name().id;
     copies_.erase(session_id);
   }
 
-  Task<pb::CopyActionResponse::Action> wait_for_final_action(const LogCopy& copy) {
-    for (int failed_probe_count = 0; failed_probe_count < kMaxFailedProbes;) {
+  Task<pb::CopyActionResponse::Action> wait_for_final_action(const LogCopy& copy, int max_failed_probes) {
+    for (int failed_probe_count = 0; failed_probe_count < max_failed_probes;) {
       co_await sleep_for(context_.loop, kProbeInterval);
       if (context_.loop.get_monotonic_time() < copy.last_write_time + kSilenceTimeout) {
         failed_probe_count = 0;

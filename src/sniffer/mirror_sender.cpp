@@ -21,15 +21,16 @@ constexpr Duration kCopyChunkInterval = 20 * kMillisecond;
 
 }  // namespace
 
-void MirrorSender::send_chunk(const LogChunk& chunk, const LogProgress& published) {
-  published_ = published;
+Future<bool> MirrorSender::send_batch(const LogChunk& chunk, const pb::BatchMetadata& metadata) {
+  published_ = from_proto(metadata.published());
+  log_end_ = {metadata.sequence(), metadata.end_time()};
   // Returning to the preferred mirror restores the even spread after failures and membership changes.
   if (session_ && chunk.offset == 0 && context_.loop.get_monotonic_time() >= next_session_time_ &&
       choose_mirror().value_or(session_->node) != session_->node) {
     session_.reset();
   }
   if (!session_) start_session(chunk);
-  if (session_) context_.loop.spawn_task(write_chunk(session_, chunk));
+  return start_task(context_.loop, write_chunk(session_, chunk));
 }
 
 void MirrorSender::request_takeover(Timestamp time) {
@@ -69,12 +70,13 @@ void MirrorSender::start_session(const LogChunk& next_chunk) {
   session_ = session;
   for (const auto& [chunk, result] : log_.get_pending_writes()) {
     if (chunk.file_slice == next_chunk.file_slice && chunk.offset == next_chunk.offset) break;
-    context_.loop.spawn_task(write_chunk(session, chunk));
+    start_task(context_.loop, write_chunk(session, chunk));
   }
   context_.loop.spawn_task(copy_files(session, log_.get_files()));
 }
 
-Task<> MirrorSender::write_chunk(std::shared_ptr<Session> session, LogChunk chunk) {
+Task<bool> MirrorSender::write_chunk(std::shared_ptr<Session> session, LogChunk chunk) {
+  if (!session || chunk.file_slice < log_.get_files().begin()->first) co_return false;
   WithAttachments<pb::MirrorWriteRequest> request{.attachments = {chunk.bytes}};
   request.body.set_node(context_.name);
   request.body.set_incarnation(log_.get_name().id);
@@ -83,15 +85,16 @@ Task<> MirrorSender::write_chunk(std::shared_ptr<Session> session, LogChunk chun
   request.body.set_offset(chunk.offset);
   request.body.set_first_retained_slice(log_.get_files().begin()->first);
   *request.body.mutable_published() = to_proto(published_);
+  *request.body.mutable_log_end() = to_proto(log_end_);
 
   const StatusOr<pb::MirrorWriteResponse> response =
       co_await context_.peers.call_rpc(session->node, kWriteMirror, request, kWriteTimeout);
-  if (session != session_) co_return;
+  if (session != session_) co_return response.ok();
   if (response.ok() && !session->copy_generation) {
     spdlog::info("mirroring the capture log to {}", session->node);
     session->copy_generation = response->copy_generation();
   }
-  if (response.ok() && session->copy_generation == response->copy_generation()) co_return;
+  if (response.ok() && session->copy_generation == response->copy_generation()) co_return true;
   if (session->copy_generation) {
     spdlog::warn("replacing mirror {}: {}", session->node,
                  response.ok() ? "it restarted or took over the log" : get_message(response.status()));
@@ -101,6 +104,7 @@ Task<> MirrorSender::write_chunk(std::shared_ptr<Session> session, LogChunk chun
       context_.loop.get_monotonic_time() + (is_restart ? kRestartPenalty : kFailurePenalty);
   ++failure_count_;
   session_.reset();
+  co_return false;
 }
 
 // The newest file is copied first, because the chunks sent from now on cannot be replayed without it.
@@ -113,10 +117,8 @@ Task<> MirrorSender::copy_files(std::shared_ptr<Session> session,
     for (uint64_t offset = 0; offset < file.synced_size && session == session_; offset += kCopyChunkSize) {
       const Timestamp next_chunk_time = loop.get_monotonic_time() + kCopyChunkInterval;
       const size_t size = std::min(kCopyChunkSize, file.synced_size - offset);
-      const auto bytes = co_await run_in_worker(loop, WorkerPool::kDisk, [&]() -> StatusOr<SharedBytes> {
-        ASSIGN_OR_RETURN(const auto source, context_.disk.open_file(path, Disk::OpenMode::kExisting));
-        return source->read_at(offset, size);
-      });
+      const auto bytes = co_await run_in_worker(
+          loop, WorkerPool::kDisk, [&] { return read_log_range(context_.disk, path, offset, size); });
       if (!bytes.ok()) break;  // The file was published and removed, or is unreadable.
       co_await write_chunk(session, {file_slice, offset, *bytes});
       co_await sleep_for(loop, std::max<Duration>(0, next_chunk_time - loop.get_monotonic_time()));

@@ -12,8 +12,8 @@ class MirrorSender {
  public:
   MirrorSender(NodeContext& context, const LocalLog& log) : context_(context), log_(log) {}
 
-  // Sends a chunk that was just appended to the local log. Never waits.
-  void send_chunk(const LogChunk& chunk, const LogProgress& published);
+  // Sends a batch that was just appended to the local log. The result is true if a mirror has synced it.
+  Future<bool> send_batch(const LogChunk& chunk, const pb::BatchMetadata& metadata);
   // Makes the mirrors publish their copies, because the local log is unreadable somewhere before `time`.
   void request_takeover(Timestamp time);
   pb::CopyActionResponse::Action get_copy_action(const pb::CopyActionRequest& request) const;
@@ -29,13 +29,14 @@ class MirrorSender {
 
   std::optional<std::string> choose_mirror() const;
   void start_session(const LogChunk& next_chunk);
-  Task<> write_chunk(std::shared_ptr<Session> session, LogChunk chunk);
+  Task<bool> write_chunk(std::shared_ptr<Session> session, LogChunk chunk);
   Task<> copy_files(std::shared_ptr<Session> session, std::map<int64_t, LocalLog::FileState> files);
 
   NodeContext& context_;
   const LocalLog& log_;
   std::shared_ptr<Session> session_;
   LogProgress published_;
+  LogProgress log_end_;
   std::map<std::string, Timestamp> penalty_ends_;  // Monotonic, by node.
   Timestamp next_session_time_ = 0;                // Monotonic.
   Timestamp unreadable_until_ = 0;

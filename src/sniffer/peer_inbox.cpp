@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxQueuedUpdates = 100'000;
 // How long a request waits for the requests that it overtook.
 constexpr Duration kReorderTimeout = 200 * kMillisecond;
+constexpr Duration kCommitTimeout = 2500 * kMillisecond;
 
 }  // namespace
 
@@ -50,8 +51,10 @@ Task<StatusOr<pb::Empty>> PeerInbox::receive_updates(pb::PeerDeliveryRequest req
   }
   arrival_.notify_all();
 
-  co_await commit_.wait_until(
-      [this, required_count = received_count_] { return committed_count_ >= required_count; });
+  const bool is_committed = co_await commit_.wait_until(
+      [this, required_count = received_count_] { return committed_count_ >= required_count; },
+      kCommitTimeout);
+  if (!is_committed) co_return absl::AbortedError("the updates are not yet durable in the capture log");
   co_return pb::Empty();
 }
 

@@ -6,7 +6,7 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxRequestSize = size_t{256} << 10;
-// Longer than a receiver with a stalled disk takes to commit a batch.
+// Longer than a receiver waits for the commit of a batch.
 constexpr Duration kRequestTimeout = 3 * kSecond;
 // Retries are frequent at first, so that a restarted peer has its bindings before it drains its rings.
 constexpr Duration kFastRetryPeriod = 10 * kSecond;

@@ -8,8 +8,8 @@
 namespace callcap {
 namespace {
 
-// A restarted sniffer reads its rings no earlier than this, so that its peers can first deliver the bindings
-// for those packets.
+// A sniffer reads its rings no earlier than this after its start, so that its peers can first deliver the
+// bindings for the packets that arrived while it was down.
 constexpr Duration kPeerRedeliveryDelay = 150 * kMillisecond;
 
 class SnifferRole final : public Role {
@@ -46,56 +46,25 @@ class SnifferRole final : public Role {
  private:
   Task<> run_sniffer() {
     EventLoop& loop = context_.loop;
-    const Timestamp process_start = loop.get_monotonic_time();
-    const std::shared_ptr<const Topology> topology = context_.membership.get_view()->get_topology();
-    std::map<uint64_t, FileSlices> logs;
-    Timestamp capture_start = std::numeric_limits<Timestamp>::min();
-    RecoveredLog log = co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
-      logs = list_logs(context_.disk, kLocalLogDirectory).value_or(logs);
-      StatusOr<RecoveredLog> recovered = resume_local_log(context_.disk, logs, topology, source_);
-      if (!recovered.ok()) {
-        spdlog::info("starting a new capture log: {}", get_message(recovered.status()));
-        // Earlier packets in the rings may also be in a mirror's copy of the previous log.
-        capture_start = std::max(process_start, source_.get_start_time());
-        recovered = create_log(topology, capture_start);
-      }
-      source_.remove_stale_filters();
-      return *std::move(recovered);
-    });
-
-    const bool is_resumed = logs.erase(log.engine.get_incarnation()) > 0;
-    loop.spawn_task(publish_abandoned_logs(std::move(logs)));
-    capture_.emplace(context_, options_, source_, store_, *publisher_, inbox_, std::move(log), capture_start);
-    if (is_resumed) {
-      const Duration elapsed = loop.get_monotonic_time() - process_start;
-      spdlog::info("resumed the capture log in {} ms", elapsed / kMillisecond);
-      co_await sleep_for(loop, std::max<Duration>(0, kPeerRedeliveryDelay - elapsed));
-    }
+    const Timestamp first_poll_time = loop.get_monotonic_time() + kPeerRedeliveryDelay;
+    RecoveredLog log = co_await recover_log(context_, options_, source_);
+    loop.spawn_task(publish_abandoned_logs(log.engine.get_incarnation()));
+    capture_.emplace(context_, options_, source_, store_, *publisher_, inbox_, std::move(log));
+    co_await sleep_for(loop, std::max<Duration>(0, first_poll_time - loop.get_monotonic_time()));
     co_await capture_->run_capture();
   }
 
-  // `start_time` is monotonic.
-  RecoveredLog create_log(std::shared_ptr<const Topology> topology, Timestamp start_time) const {
-    pb::BatchMetadata metadata;
-    metadata.set_monotonic_offset(context_.clock.get_monotonic_offset());
-    metadata.set_end_time(start_time + metadata.monotonic_offset());
-    LoggedEngine engine({.node = context_.name,
-                         .incarnation = context_.loop.generate_random(),
-                         .hash_key = context_.hash_key,
-                         .interfaces = source_.get_interfaces(),
-                         .extra_parent_headers = options_.extra_parent_headers,
-                         .extra_call_id_suffixes = options_.extra_call_id_suffixes,
-                         .memory_limit = MemoryLimits(options_.memory_budget).engine},
-                        std::move(topology), std::move(metadata));
-    const LogProgress start = engine.get_progress();
-    return {.engine = std::move(engine), .published = start, .live_start = start};
-  }
-
   // Publishes and removes the logs of earlier processes that this one does not continue.
-  Task<> publish_abandoned_logs(std::map<uint64_t, FileSlices> logs) {
-    for (const auto& [incarnation, files] : logs) {
+  Task<> publish_abandoned_logs(uint64_t current_incarnation) {
+    const auto logs = co_await run_in_worker(context_.loop, WorkerPool::kDisk,
+                                             [this] { return list_logs(context_.disk, kLocalLogDirectory); });
+    if (!logs.ok()) co_return;
+    for (const auto& [incarnation, files] : *logs) {
+      if (incarnation == current_incarnation) continue;
       LogWriter writer(context_.loop, context_.disk, {kLocalLogDirectory, incarnation}, 0);
-      co_await publish_and_remove_log(context_, store_, publisher_factory_(context_), writer, files, {});
+      co_await publish_closed_log(context_, store_, publisher_factory_(context_), writer.get_name(), files,
+                                  {});
+      co_await remove_log(writer, files);
     }
   }
 

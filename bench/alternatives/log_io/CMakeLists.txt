@@ -1,0 +1,2 @@
+callcap_add_benchmark(log_io_benchmark SOURCES log_io_benchmark.cpp DEPENDS callcap_runtime)
+target_include_directories(log_io_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,118 @@
+#include "sniffer/admission.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+namespace callcap {
+namespace {
+
+constexpr Duration kStep = AdmissionController::kSampleInterval;
+
+// A relay whose calls last 40 s on average and cost 200 observations/s at `cpu_ns` each.
+class LoadModel {
+ public:
+  LoadModel(SnifferOptions options, int cpu_ns) : controller_(std::move(options)), cpu_ns_(cpu_ns) {}
+
+  // Offers the arrival rate that would give `concurrent_calls`, and returns the share of calls that was shed.
+  double offer_calls(double concurrent_calls, Duration duration) {
+    double offered_count = 0;
+    double shed_count = 0;
+    for (Duration elapsed = 0; elapsed < duration; elapsed += kStep) {
+      take_sample();
+      for (int arrivals = std::poisson_distribution(concurrent_calls / 400)(random_); arrivals > 0;
+           --arrivals) {
+        ++offered_count;
+        if (std::uniform_real_distribution()(random_) < admission.level &&
+            call_ends_.size() < admission.call_limit) {
+          call_ends_.insert(sample.time + std::exponential_distribution(1.0 / (40 * kSecond))(random_));
+        } else {
+          ++shed_count;
+        }
+      }
+      max_call_count = std::max(max_call_count, call_ends_.size());
+    }
+    return shed_count / offered_count;
+  }
+
+  LoadSample sample;
+  Admission admission;
+  size_t max_call_count = 0;
+
+ private:
+  void take_sample() {
+    sample.time += kStep;
+    sample.capture_time += kStep;
+    call_ends_.erase(call_ends_.begin(), call_ends_.lower_bound(sample.time));
+    sample.active_call_count = call_ends_.size();
+    sample.observation_count += 20 * sample.active_call_count;
+    sample.process_cpu_time = sample.observation_count * cpu_ns_ / 1000;
+    sample.capture_busy_time = sample.process_cpu_time / 3;
+    sample.engine_memory_size = sample.active_call_count * 160'000;
+    admission = controller_.update_admission(sample);
+  }
+
+  AdmissionController controller_;
+  int cpu_ns_;
+  std::mt19937_64 random_{1};
+  std::multiset<Timestamp> call_ends_;
+};
+
+TEST(AdmissionTest, DefaultsAdmitTenThousandCalls) {
+  LoadModel model({}, 600);
+  EXPECT_EQ(model.offer_calls(10'000, 5 * kMinute), 0);
+}
+
+TEST(AdmissionTest, EachBudgetHoldsUnderOverloadAndRecovers) {
+  // Each budget suffices for 1,000 calls.
+  const std::map<std::string, SnifferOptions> budgets = {
+      {"cpu_budget", {.cpu_budget = 0.2}},
+      {"memory_budget", {.memory_budget = 320'000'000}},
+      {"call_limit", {.max_concurrent_calls = 1000}},
+      {"observation_rate", {.max_observation_rate = 200'000}}};
+  for (const auto& [reason, options] : budgets) {
+    for (const int offered_calls : {2000, 10'000}) {
+      SCOPED_TRACE(reason + " at " + std::to_string(offered_calls));
+      LoadModel model(options, 1000);
+      EXPECT_EQ(model.offer_calls(600, 3 * kMinute), 0);
+      EXPECT_GT(model.offer_calls(offered_calls, 2 * kMinute), 0.4);
+      EXPECT_EQ(model.admission.reason, reason);
+      EXPECT_LE(model.max_call_count, 1030U);
+      EXPECT_GE(model.sample.active_call_count, 850U);
+      model.offer_calls(500, kMinute);
+      EXPECT_EQ(model.offer_calls(500, kMinute), 0);
+    }
+  }
+}
+
+TEST(AdmissionTest, CatchingUpAfterAStallShedsNothing) {
+  LoadModel model({.cpu_budget = 0.2, .max_observation_rate = 200'000}, 1000);
+  model.offer_calls(650, 3 * kMinute);
+  model.sample.time += 3 * kSecond;
+  model.sample.ring_fill = 0.95;
+  EXPECT_EQ(model.offer_calls(650, kSecond), 0);
+  model.sample.capture_time += 3 * kSecond;
+  model.sample.observation_count += 3 * 200 * model.sample.active_call_count;
+  model.sample.ring_fill = 0.05;
+  EXPECT_EQ(model.offer_calls(650, 10 * kSecond), 0);
+}
+
+TEST(AdmissionTest, SustainedBacklogsShedEveryNewCall) {
+  const std::map<std::string, LoadSample> backlogs = {
+      {"ring_fill", {.ring_fill = 0.9}},
+      {"disk_budget", {.log_size = uint64_t{64} << 30}},
+      {"disk_space", {.log_size = 1 << 30, .publish_lag = kMinute}},
+      {"log_backlog", {.deferred_range_count = 4}},
+      {"storage_full", {.is_storage_full = true}}};
+  for (const auto& [reason, sample] : backlogs) {
+    LoadModel model({}, 1000);
+    model.sample = sample;
+    model.offer_calls(1000, 2 * kSecond);
+    EXPECT_EQ(model.offer_calls(1000, 2 * kSecond), 1) << reason;
+    EXPECT_EQ(model.admission.reason, reason);
+  }
+}
+
+}  // namespace
+}  // namespace callcap

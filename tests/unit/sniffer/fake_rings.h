@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/packet_source.h"
+#include "simulator/scheduler.h"
+
+namespace callcap::testing {
+
+struct ScheduledPacket {
+  Bytes frame;
+  Direction direction = Direction::kIngress;
+  Timestamp call_start = 0;
+};
+
+// The kernel state of one machine, which outlives its processes. Times are true time.
+struct FakeRings {
+  std::multimap<Timestamp, ScheduledPacket> packets;  // Past and future.
+  std::vector<TimeRange> outages;                     // In which the hook is detached.
+  std::set<Endpoint> capture_filters;
+  Timestamp released_until = Scheduler::kStartTime;
+};
+
+// One process's reader of FakeRings. A position is a true time.
+class FakePacketSource : public PacketSource {
+ public:
+  FakePacketSource(FakeRings& rings, Timestamp boot_time)
+      : rings_(rings), boot_time_(boot_time), position_(rings.released_until) {}
+
+  const std::vector<CaptureInterface>& get_interfaces() const override { return interfaces_; }
+  Timestamp get_start_time() const override { return position_ - boot_time_; }
+
+  bool seek_position(std::string_view position) override {
+    if (position.empty() || parse_position(position) < rings_.released_until) return false;
+    position_ = parse_position(position);
+    return true;
+  }
+
+  PollResult poll_packets(Timestamp until, const Consumer& consumer) override {
+    const TimeRange range{position_, std::max(position_, until + boot_time_)};
+    std::vector<Observation> observations;
+    for (auto entry = rings_.packets.lower_bound(range.start); entry != rings_.packets.lower_bound(range.end);
+         ++entry) {
+      const auto& [time, packet] = *entry;
+      if (std::ranges::any_of(rings_.outages, [&](const TimeRange& outage) { return outage.contains(time); }))
+        continue;
+      observations.push_back(
+          {.time = time - boot_time_, .frame = packet.frame, .direction = packet.direction});
+    }
+    if (!observations.empty()) consumer(observations);
+    position_ = range.end;
+    PollResult result{.watermark = position_ - boot_time_, .position = std::to_string(position_)};
+    for (const TimeRange& outage : rings_.outages) {
+      if (!range.contains(outage.start)) continue;
+      result.losses.push_back(
+          {CaptureLoss::Scope::kDetached, {outage.start - boot_time_, outage.end - boot_time_}});
+    }
+    return result;
+  }
+
+  void release_position(std::string_view position) override {
+    rings_.released_until = parse_position(position);
+  }
+
+  void update_filters(std::span<const FilterUpdate> updates) override {
+    for (const FilterUpdate& update : updates) {
+      for (std::set<Endpoint>* filters : {&own_filters_, &rings_.capture_filters}) {
+        if (update.action == FilterUpdate::Action::kCapture) filters->insert(update.local);
+        if (update.action == FilterUpdate::Action::kRemoveCapture) filters->erase(update.local);
+      }
+    }
+  }
+  void remove_stale_filters() override { rings_.capture_filters = own_filters_; }
+
+ private:
+  static Timestamp parse_position(std::string_view position) { return std::stoll(std::string(position)); }
+
+  FakeRings& rings_;
+  const Timestamp boot_time_;
+  const std::vector<CaptureInterface> interfaces_ = {{"eth0"}};
+  Timestamp position_;
+  std::set<Endpoint> own_filters_;
+};
+
+}  // namespace callcap::testing

@@ -1,0 +1,154 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "sniffer/mirror_placement.h"
+#include "unit/sniffer/sniffer_cluster.h"
+
+namespace callcap::testing {
+namespace {
+
+using ::testing::Contains;
+using ::testing::HasSubstr;
+
+constexpr Duration kMaxLossWindow = 250 * kMillisecond;
+
+class MirrorTest : public SnifferClusterTest {
+ protected:
+  MirrorTest() {
+    start_cluster();
+    schedule_calls(50 * kSecond);
+    run_to_random_phase(25 * kSecond);
+  }
+
+  void expect_bounded_loss_on_destruction() {
+    const Duration failure_time = get_elapsed_time();
+    get_relay().lose_power();
+    cluster.run_for(15 * kSecond);
+    EXPECT_GE(audit_capture("relay").uncovered_times.at(0), failure_time - kMaxLossWindow);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MirrorTest, ::testing::Range(1, 9));
+
+TEST_P(MirrorTest, PublishesAndRemovesTheLogOfADestroyedNode) {
+  cluster.run_for(GetParam() * kSecond);
+  expect_bounded_loss_on_destruction();
+  EXPECT_EQ(get_store_metric_sum("mirror_takeovers_total"), 1);
+  cluster.get_node("proxy").kill_process();
+  cluster.run_for(16 * kMinute);
+  EXPECT_EQ(get_store_metric_sum("mirror_logs"), 0);
+  for (const char* name : {"store1", "store2"})
+    EXPECT_EQ(cluster.get_node(name).get_disk().get_used_size(), 0U);
+}
+
+TEST_P(MirrorTest, HoldsTheOnlyCopyWhileTheLocalDiskFails) {
+  get_relay().get_disk().set_error(absl::InternalError("I/O error"));
+  cluster.run_for(8 * kSecond);
+  expect_bounded_loss_on_destruction();
+}
+
+TEST_P(MirrorTest, DestroyedMirrorIsReplaced) {
+  find_relay_mirror().lose_power();
+  cluster.run_for(2500 * kMillisecond);
+  expect_bounded_loss_on_destruction();
+}
+
+TEST_P(MirrorTest, SlowMirrorIsReplaced) {
+  find_relay_mirror().get_disk().set_latency(kMinute);
+  cluster.run_for(2500 * kMillisecond);
+  expect_bounded_loss_on_destruction();
+}
+
+TEST_P(MirrorTest, FullMirrorIsReplaced) {
+  find_relay_mirror().get_disk().set_capacity(0);
+  cluster.run_for(500 * kMillisecond);
+  expect_bounded_loss_on_destruction();
+}
+
+TEST_P(MirrorTest, MirrorThatRestartsWithAnEmptyDiskIsDetected) {
+  SimulatedNode& mirror = find_relay_mirror();
+  mirror.kill_process();
+  mirror.get_disk().restore_snapshot({});
+  mirror.start_process();
+  cluster.run_for(500 * kMillisecond);
+  expect_bounded_loss_on_destruction();
+}
+
+TEST_P(MirrorTest, TakeoverResumesAfterTheMirrorLosesPower) {
+  SimulatedNode& mirror = find_relay_mirror();
+  const Duration failure_time = get_elapsed_time();
+  get_relay().lose_power();
+  cluster.run_for(GetParam() * kSecond);
+  mirror.lose_power();
+  mirror.start_process();
+  cluster.run_for(20 * kSecond);
+  EXPECT_GE(audit_capture("relay").uncovered_times.at(0), failure_time - kMaxLossWindow);
+}
+
+TEST_P(MirrorTest, TakeoverOfALiveOwnerChangesNothing) {
+  const std::string mirror = find_relay_mirror().get_info().name();
+  cluster.set_link_blocked("relay", mirror, true);
+  cluster.run_for(15 * kSecond);
+  cluster.set_link_blocked("relay", mirror, false);
+  finish_traffic();
+  expect_complete_capture();
+  EXPECT_EQ(get_metric(mirror, "mirror_takeovers_total"), 1);
+  EXPECT_EQ(get_store_metric_sum("mirror_logs"), 2);
+}
+
+TEST_P(MirrorTest, OwnerThatReturnsAfterATakeoverLosesNothing) {
+  get_relay().kill_process();
+  cluster.run_for(9 * kSecond);
+  get_relay().start_process();
+  finish_traffic();
+  expect_complete_capture();
+  EXPECT_EQ(get_store_metric_sum("mirror_takeovers_total"), 1);
+}
+
+TEST_P(MirrorTest, ReplacedMirrorRemovesItsCopyWithoutATakeover) {
+  SimulatedNode& mirror = find_relay_mirror();
+  mirror.set_paused(true);
+  cluster.run_for(10 * kSecond);
+  mirror.set_paused(false);
+  finish_traffic();
+  expect_complete_capture();
+  EXPECT_EQ(get_store_metric_sum("mirror_takeovers_total"), 0);
+  EXPECT_EQ(get_store_metric_sum("mirror_logs"), 2);
+}
+
+TEST_P(MirrorTest, CaptureContinuesWithoutAnyMirror) {
+  cluster.get_node("store1").kill_process();
+  cluster.get_node("store2").lose_power();
+  finish_traffic();
+  expect_complete_capture();
+  EXPECT_THAT(get_status("relay").problems(), Contains(HasSubstr("no mirror")));
+}
+
+// Returns the largest number of logs that one store node mirrors.
+int get_max_mirror_load(int node_count, int nodes_per_domain) {
+  pb::ClusterState state;
+  for (int index = 0; index < node_count; ++index) {
+    pb::NodeInfo& node = *state.add_nodes();
+    node.set_name(fmt::format("node{:03}", index));
+    node.set_failure_domain(fmt::format("rack{}", index / nodes_per_domain));
+    node.set_is_sniffer(true);
+    node.set_is_store(true);
+  }
+  const ClusterView view(state);
+  std::map<std::string, int> loads;
+  int max_load = 0;
+  for (const pb::NodeInfo& node : view.get_nodes()) {
+    const std::string mirror = rank_mirror_candidates(view, node.name(), node.failure_domain()).at(0);
+    EXPECT_NE(view.find_node(mirror)->failure_domain(), node.failure_domain());
+    max_load = std::max(max_load, ++loads[mirror]);
+  }
+  return max_load;
+}
+
+TEST(MirrorPlacementTest, SpreadsMirrorsEvenlyOverOtherFailureDomains) {
+  EXPECT_EQ(get_max_mirror_load(400, 1), 1);
+  EXPECT_LE(get_max_mirror_load(400, 20), 3);
+}
+
+}  // namespace
+}  // namespace callcap::testing

@@ -1,0 +1,99 @@
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "simulator/simulated_cluster.h"
+#include "sniffer/peer_inbox.h"
+#include "sniffer/peer_outbox.h"
+
+namespace callcap {
+namespace {
+
+// Updates are numbered in their watermark field.
+class PeerChannelTest : public ::testing::Test {
+ protected:
+  PeerChannelTest() {
+    pb::NodeInfo info;
+    info.set_name("receiver");
+    inbox = cluster
+                .add_node(info,
+                          [](NodeContext& context) {
+                            auto roles = std::make_shared<PeerInbox>(context.loop);
+                            roles->start_serving(context.network);
+                            return roles;
+                          })
+                .get_roles<PeerInbox>();
+    info.set_name("sender");
+    outbox =
+        cluster.add_node(info, [](NodeContext& context) { return std::make_shared<PeerOutbox>(context); })
+            .get_roles<PeerOutbox>();
+  }
+
+  void send_update(const std::string& destination = "receiver", size_t size = 10) {
+    AddressedPeerUpdate addressed{destination};
+    addressed.update.set_watermark(sent_count++);
+    addressed.update.add_signaling(std::string(size, 'x'));
+    outbox->send_updates(make_queued_updates({addressed}, 1, cluster.get_time()));
+  }
+
+  void receive_and_commit() {
+    const std::vector<pb::PeerUpdate> updates = inbox->take_updates();
+    for (const pb::PeerUpdate& update : updates) received.push_back(update.watermark());
+    inbox->commit_updates(updates.size());
+  }
+
+  SimulatedCluster cluster;
+  PeerInbox* inbox;
+  PeerOutbox* outbox;
+  int64_t sent_count = 0;
+  std::vector<int64_t> received;
+};
+
+TEST_F(PeerChannelTest, DeliversWithoutWaitingAndAcknowledgesOnlyCommittedUpdates) {
+  for (int index = 0; index < 3; ++index) {
+    send_update();
+    cluster.run_for(20 * kMillisecond);
+    EXPECT_EQ(inbox->take_updates().size(), 1U);
+  }
+  inbox->commit_updates(2);
+  cluster.run_for(10 * kSecond);
+  pb::LogCheckpoint checkpoint;
+  outbox->save_updates(checkpoint);
+  ASSERT_EQ(checkpoint.peer_updates_size(), 1);
+  EXPECT_EQ(checkpoint.peer_updates(0).update().watermark(), 2);
+  EXPECT_TRUE(inbox->take_updates().empty());
+  inbox->commit_updates(1);
+  cluster.run_for(2 * kSecond);
+  EXPECT_EQ(outbox->get_backlog_size(), 0U);
+}
+
+TEST_F(PeerChannelTest, DeliversOnceAndInOrderOverLossyLinks) {
+  for (int step = 0; step < 3000; ++step) {
+    const bool is_sending = step < 2500;
+    cluster.set_link_blocked("sender", "receiver", is_sending && cluster.generate_uniform(0, 9) == 0);
+    cluster.set_link_blocked("receiver", "sender", is_sending && cluster.generate_uniform(0, 9) == 0);
+    if (is_sending) send_update();
+    cluster.run_for(20 * kMillisecond);
+    receive_and_commit();
+  }
+  std::vector<int64_t> expected(sent_count);
+  std::iota(expected.begin(), expected.end(), 0);
+  EXPECT_EQ(received, expected);
+  EXPECT_EQ(outbox->get_backlog_size(), 0U);
+}
+
+TEST_F(PeerChannelTest, BacklogOfADeadPeerIsBoundedAndDisplacesNoOtherPeer) {
+  send_update();
+  for (int index = 0; index < 40; ++index) send_update("dead", 1 << 20);
+  EXPECT_LE(outbox->get_backlog_size(), kMaxPeerBacklogSize);
+  pb::BatchMetadata metadata;
+  outbox->save_cursors(metadata);
+  EXPECT_EQ(metadata.peer_cursors_size(), 2);
+  cluster.run_for(kSecond);
+  receive_and_commit();
+  cluster.run_for(kMaxPeerUpdateAge + kMinute);
+  EXPECT_EQ(outbox->get_backlog_size(), 0U);
+}
+
+}  // namespace
+}  // namespace callcap

@@ -1,0 +1,183 @@
+#include <gmock/gmock.h>
+
+#include "unit/sniffer/sniffer_cluster.h"
+
+namespace callcap::testing {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::Each;
+using ::testing::Ge;
+using ::testing::IsEmpty;
+using ::testing::Lt;
+
+// A node that lost its state has gaps until the calls in progress end.
+constexpr Duration kMaxCallDuration = 9 * kSecond;
+constexpr Duration kMaxLossWindow = 250 * kMillisecond;
+
+TEST_P(SnifferClusterTest, RepeatedKillsLoseNothing) {
+  start_cluster();
+  schedule_calls(70 * kSecond);
+  while (get_elapsed_time() < 70 * kSecond) {
+    run_to_random_phase(0);
+    get_relay().kill_process();
+    cluster.run_for(cluster.generate_uniform(0, 2 * kSecond));
+    get_relay().start_process();
+  }
+  finish_traffic();
+  expect_complete_capture();
+  EXPECT_EQ(get_store_metric_sum("mirror_logs"), 2);
+}
+
+TEST_P(SnifferClusterTest, RestartWithinTwoSecondsKeepsFiltersAndCausesNoTakeover) {
+  start_cluster();
+  schedule_calls(40 * kSecond);
+  run_to_random_phase(30 * kSecond);
+  const std::set<Endpoint> filters = rings["relay"].capture_filters;
+  get_relay().kill_process();
+  cluster.run_for(2 * kSecond);
+  get_relay().start_process();
+  cluster.run_for(100 * kMillisecond);
+  EXPECT_GE(filters.size(), 7U);
+  EXPECT_NEAR(rings["relay"].capture_filters.size(), filters.size(), 4);
+  finish_traffic();
+  expect_complete_capture();
+  EXPECT_EQ(get_store_metric_sum("mirror_takeovers_total"), 0);
+}
+
+TEST_P(SnifferClusterTest, ProxyRestartWithinTwoSecondsLosesNothing) {
+  start_cluster();
+  schedule_calls(40 * kSecond);
+  while (get_elapsed_time() < 40 * kSecond) {
+    run_to_random_phase(kSecond);
+    cluster.get_node("proxy").kill_process();
+    cluster.run_for(2 * kSecond);
+    cluster.get_node("proxy").start_process();
+  }
+  finish_traffic();
+  expect_complete_capture();
+}
+
+TEST_P(SnifferClusterTest, TornLogTailLosesNothingWhileTheRingsSurvive) {
+  start_cluster();
+  schedule_calls(40 * kSecond);
+  get_relay().get_disk().set_latency(2 * kMillisecond);
+  run_to_random_phase(28 * kSecond);
+  get_relay().kill_process();
+  get_relay().get_disk().lose_power();
+  SimulatedDisk::Snapshot files = get_relay().get_disk().take_snapshot();
+  Bytes& last_file = files.rbegin()->second;
+  const Bytes partial_batch(last_file.begin(), last_file.begin() + 100);
+  last_file.insert(last_file.end(), partial_batch.begin(), partial_batch.end());
+  get_relay().get_disk().restore_snapshot(files);
+  get_relay().start_process();
+  finish_traffic();
+  expect_complete_capture();
+}
+
+TEST_P(SnifferClusterTest, CaptureLossSurvivesACheckpointAndARestart) {
+  start_cluster();
+  schedule_calls(40 * kSecond);
+  rings["relay"].outages = {{Scheduler::kStartTime + 29 * kSecond, Scheduler::kStartTime + 33 * kSecond}};
+  run_to_random_phase(31 * kSecond);
+  get_relay().kill_process();
+  get_relay().start_process();
+  finish_traffic();
+  const CaptureAudit audit = audit_capture("relay");
+  EXPECT_FALSE(audit.missing_times.empty());
+  EXPECT_THAT(audit.missing_times, Each(AllOf(Ge(29 * kSecond), Lt(33 * kSecond))));
+}
+
+TEST_P(SnifferClusterTest, RebootResumesTheCallsInProgress) {
+  start_cluster();
+  schedule_calls(60 * kSecond);
+  run_to_random_phase(28 * kSecond);
+  const Duration failure_time = get_elapsed_time();
+  get_relay().lose_power();
+  if (GetParam() % 2 == 0) get_relay().get_disk().restore_snapshot({});
+  cluster.run_for(GetParam() * 1500 * kMillisecond);
+  const Duration restart_time = get_elapsed_time();
+  reset_rings("relay");
+  get_relay().start_process();
+  finish_traffic();
+  EXPECT_THAT(audit_capture("relay").uncovered_times,
+              Each(AllOf(Ge(failure_time - kMaxLossWindow), Lt(restart_time))));
+}
+
+TEST_P(SnifferClusterTest, RebootWithoutTheMirrorGivesAGapUntilTheCallsInProgressEnd) {
+  start_cluster();
+  schedule_calls(60 * kSecond);
+  run_to_random_phase(28 * kSecond);
+  const Duration failure_time = get_elapsed_time();
+  find_relay_mirror().lose_power();
+  get_relay().lose_power();
+  cluster.run_for(2 * kSecond);
+  reset_rings("relay");
+  get_relay().start_process();
+  finish_traffic();
+  EXPECT_THAT(
+      audit_capture("relay").uncovered_times,
+      Each(AllOf(Ge(failure_time - kMaxLossWindow), Lt(failure_time + 2 * kSecond + kMaxCallDuration))));
+  EXPECT_LE(get_relay().get_disk().get_file_sizes().size(), 2U);
+}
+
+TEST_P(SnifferClusterTest, OldOrEmptyDiskCatchesUpFromTheMirror) {
+  start_cluster();
+  schedule_calls(60 * kSecond);
+  run_to_random_phase(10 * kSecond);
+  const auto files = GetParam() % 2 == 0 ? get_relay().get_disk().take_snapshot() : SimulatedDisk::Snapshot();
+  run_to_random_phase(15 * kSecond);
+  get_relay().kill_process();
+  get_relay().get_disk().restore_snapshot(files);
+  get_relay().start_process();
+  finish_traffic();
+  expect_complete_capture();
+}
+
+TEST_P(SnifferClusterTest, MirrorSuppliesACorruptOlderFile) {
+  start_cluster();
+  schedule_calls(40 * kSecond);
+  cluster.run_for(31 * kSecond);
+  get_relay().kill_process();
+  const auto [path, size] = *get_relay().get_disk().get_file_sizes().begin();
+  get_relay().get_disk().flip_bit(path, (size - 10 * kDiskAlignment + 30) * 8);
+  get_relay().start_process();
+  finish_traffic();
+  const CaptureAudit audit = audit_capture("relay");
+  EXPECT_THAT(audit.missing_times, IsEmpty());
+  EXPECT_GE(get_store_metric_sum("mirror_takeovers_total"), 1);
+}
+
+TEST_P(SnifferClusterTest, PeerUpdatesForADeadPeerSurviveRestartsWithoutPinningTheLog) {
+  start_cluster();
+  schedule_calls(20 * kSecond);
+  run_to_random_phase(kSecond);
+  get_relay().kill_process();
+  SimulatedNode& proxy = cluster.get_node("proxy");
+  for (int restart = 0; restart < 4; ++restart) {
+    run_to_random_phase(restart * 15 * kSecond);
+    proxy.kill_process();
+    proxy.start_process();
+  }
+  cluster.run_for(20 * kSecond);
+  EXPECT_LE(proxy.get_disk().get_file_sizes().size(), 2U);
+  EXPECT_GT(get_metric("proxy", "sniffer_peer_backlog_bytes"), 0);
+  get_relay().start_process();
+  finish_traffic();
+  EXPECT_THAT(audit_capture("relay").missing_times, IsEmpty());
+  EXPECT_EQ(get_metric("proxy", "sniffer_peer_backlog_bytes"), 0);
+}
+
+TEST_P(SnifferClusterTest, PauseLosesNothingAndShedsNothing) {
+  start_cluster();
+  schedule_calls(40 * kSecond);
+  run_to_random_phase(10 * kSecond);
+  get_relay().set_paused(true);
+  run_to_random_phase(2 * kSecond);
+  get_relay().set_paused(false);
+  finish_traffic();
+  expect_complete_capture();
+}
+
+}  // namespace
+}  // namespace callcap::testing

@@ -1,0 +1,224 @@
+#include "unit/sniffer/sniffer_cluster.h"
+
+#include "records/conversions.h"
+#include "sniffer/log_format.h"
+#include "sniffer/mirror_role.h"
+#include "unit/correlate/packet_builder.h"
+
+namespace callcap::testing {
+namespace {
+
+constexpr const char* kProxyAddress = "198.18.0.1";
+constexpr const char* kRelayAddress = "198.18.0.2";
+constexpr const char* kCallerAddress = "198.18.9.9";
+constexpr Duration kCallDuration = 8 * kSecond;
+constexpr Duration kPacketInterval = 100 * kMillisecond;
+
+struct NodeRoles {
+  FakeStoreClient store;
+  std::optional<FakePacketSource> source;
+  std::unique_ptr<Role> role;
+};
+
+// Returns the index of the item that first published each frame of `node`.
+std::map<Bytes, size_t> find_stored_frames(const FakeBackend& backend, const std::string& node) {
+  using TrackId = std::tuple<LegId, uint64_t, int64_t, uint32_t>;
+  std::map<TrackId, std::vector<Bytes>> longest_tracks;
+  std::map<Bytes, size_t> first_items;
+  for (size_t item = 0; item < backend.items.size(); ++item) {
+    const auto* record = std::get_if<pb::Record>(&backend.items[item]);
+    if (!record || !record->has_fragment() || record->node() != node) continue;
+    const Fragment& fragment = backend.fragments.at(record->fragment().location().segment_id());
+    for (const Track& track : fragment.tracks) {
+      std::vector<Bytes> frames;
+      for (const PacketRecord& packet : track.packets) {
+        write_frame(fragment, track, packet, frames.emplace_back(get_frame_size(track, packet)).data());
+        first_items.try_emplace(frames.back(), item);
+      }
+      std::vector<Bytes>& longest =
+          longest_tracks[{fragment.leg, fragment.incarnation, fragment.slice, track.key}];
+      if (frames.size() > longest.size()) longest = std::move(frames);
+    }
+  }
+  std::map<Bytes, size_t> stored;
+  for (const auto& [id, frames] : longest_tracks) {
+    for (const Bytes& frame : frames) {
+      EXPECT_TRUE(stored.emplace(frame, first_items[frame]).second) << "duplicate packet on " << node;
+    }
+  }
+  return stored;
+}
+
+// Returns the index of the first coverage that counts for a packet.
+std::optional<size_t> find_coverage(const FakeBackend& backend, const std::string& node, Timestamp time,
+                                    Timestamp call_start) {
+  for (size_t item = 0; item < backend.items.size(); ++item) {
+    const auto* coverage = std::get_if<pb::Coverage>(&backend.items[item]);
+    if (coverage && from_proto(coverage->range()).contains(time) && coverage->node() == node &&
+        coverage->state_start() <= call_start &&
+        std::ranges::none_of(coverage->losses(),
+                             [&](const pb::Loss& loss) { return from_proto(loss.range()).contains(time); })) {
+      return item;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<TimeRange> get_gap_ranges(const FakeBackend& backend, const std::string& node) {
+  std::vector<TimeRange> ranges;
+  for (const FakeBackend::Item& item : backend.items) {
+    const auto* record = std::get_if<pb::Record>(&item);
+    if (record && record->has_gap() && record->node() == node)
+      ranges.push_back(from_proto(record->gap().range()));
+  }
+  return ranges;
+}
+
+}  // namespace
+
+void SnifferClusterTest::start_cluster(SnifferOptions options) {
+  const PublisherFactory publisher_factory = [this](NodeContext& context) {
+    return std::make_unique<FakePublisher>(context, backend);
+  };
+  const auto create_roles = [=, this](NodeContext& context) {
+    auto roles = std::make_shared<NodeRoles>(FakeStoreClient(context, backend));
+    if (rings.contains(context.name)) {
+      roles->source.emplace(rings[context.name], cluster.get_time() - context.loop.get_monotonic_time());
+      roles->role = make_sniffer_role(context, options, *roles->source, roles->store, publisher_factory);
+    } else {
+      roles->role = make_mirror_role(context, roles->store, publisher_factory);
+    }
+    roles->role->start_serving();
+    return roles;
+  };
+  for (const char* name : {"store1", "store2"}) {
+    pb::NodeInfo info;
+    info.set_name(name);
+    info.set_is_store(true);
+    cluster.add_node(info, create_roles);
+  }
+  for (const auto& [name, address] : {std::pair("proxy", kProxyAddress), std::pair("relay", kRelayAddress)}) {
+    pb::NodeInfo info;
+    info.set_name(name);
+    info.set_is_sniffer(true);
+    info.add_addresses()->set_address(address);
+    rings.try_emplace(name);
+    cluster.add_node(info, create_roles);
+  }
+}
+
+void SnifferClusterTest::schedule_calls(Duration duration) {
+  for (int index = 1; index <= duration / kSecond; ++index) {
+    schedule_call(index, Scheduler::kStartTime + index * kSecond + cluster.generate_uniform(0, kSecond));
+  }
+}
+
+void SnifferClusterTest::schedule_call(int index, Timestamp start) {
+  const auto add_packet = [&](const char* node, Duration offset, bool is_ingress, const Endpoint& local,
+                              const Endpoint& remote, ByteView payload) {
+    rings[node].packets.emplace(
+        start + offset,
+        ScheduledPacket{make_udp_frame(is_ingress ? remote : local, is_ingress ? local : remote, payload),
+                        is_ingress ? Direction::kIngress : Direction::kEgress, start});
+  };
+  const Endpoint caller_media = make_endpoint(kCallerAddress, 10000 + 2 * index);
+  const Endpoint relay_media = make_endpoint(kRelayAddress, 30000 + 2 * index);
+  for (const auto& [step, offset] : {std::pair<SipStep, Duration>(SipStep::kInvite, 0),
+                                     {SipStep::kAnswer, 30 * kMillisecond},
+                                     {SipStep::kAck, 40 * kMillisecond},
+                                     {SipStep::kBye, kCallDuration},
+                                     {SipStep::kByeResponse, kCallDuration + kMillisecond}}) {
+    const std::string message = make_sip_message(fmt::format("call{}@example.com", index), step,
+                                                 is_request(step) ? caller_media : relay_media);
+    add_packet("proxy", offset, is_request(step), make_endpoint(kProxyAddress, 5060),
+               make_endpoint(kCallerAddress, 5060), as_bytes(message));
+  }
+  for (uint32_t sequence = 1; sequence < kCallDuration / kPacketInterval; ++sequence) {
+    for (const bool is_ingress : {true, false}) {
+      const uint32_t ssrc = 2 * index + is_ingress;
+      add_packet("relay", sequence * kPacketInterval + is_ingress * 7 * kMillisecond, is_ingress, relay_media,
+                 caller_media, make_rtp_packet(ssrc, sequence, ssrc));
+    }
+  }
+}
+
+void SnifferClusterTest::run_to_random_phase(Duration minimum) {
+  cluster.run_for(minimum + cluster.generate_uniform(0, kSliceDuration));
+}
+
+void SnifferClusterTest::finish_traffic() {
+  const Timestamp last_packet_time = rings["proxy"].packets.rbegin()->first;
+  cluster.run_for(std::max<Duration>(0, last_packet_time - cluster.get_time()) + 45 * kSecond);
+}
+
+SimulatedNode& SnifferClusterTest::find_relay_mirror() {
+  std::pair<uint64_t, std::string> newest;
+  for (const char* name : {"store1", "store2"}) {
+    Disk& disk = cluster.get_node(name).get_disk();
+    const auto logs = list_logs(disk, "mirror-log").value();
+    for (const auto& [id, files] : logs) {
+      auto reader = BatchReader::open_file(disk, LogName{"mirror-log", id}.get_path(*files.rbegin()));
+      if (!reader.ok() || reader->get_checkpoint().metadata.checkpoint().node() != "relay") continue;
+      for (auto batch = reader->read_next(); batch.ok(); batch = reader->read_next()) {
+        newest = std::max(newest, {batch->metadata.sequence(), name});
+      }
+    }
+    cluster.get_node(name).get_disk().take_elapsed_time();
+  }
+  return cluster.get_node(newest.second);
+}
+
+pb::NodeStatus SnifferClusterTest::get_status(const std::string& node) {
+  pb::NodeStatus status;
+  status.set_is_ready(true);
+  cluster.get_node(node).get_roles<NodeRoles>()->role->report_status(status);
+  return status;
+}
+
+double SnifferClusterTest::get_metric(const std::string& node, std::string_view name) {
+  const pb::NodeStatus status = get_status(node);
+  for (const pb::Metric& metric : status.metrics()) {
+    if (metric.name() == name) return metric.value();
+  }
+  ADD_FAILURE() << node << " has no metric " << name;
+  return 0;
+}
+
+double SnifferClusterTest::get_store_metric_sum(std::string_view name) {
+  return get_metric("store1", name) + get_metric("store2", name);
+}
+
+CaptureAudit SnifferClusterTest::audit_capture(const std::string& node) {
+  const std::map<Bytes, size_t> stored = find_stored_frames(backend, node);
+  const std::vector<TimeRange> gaps = get_gap_ranges(backend, node);
+  CaptureAudit audit{.gap_record_count = gaps.size()};
+  std::vector<Duration> silent_loss_times;
+  for (const auto& [time, packet] : rings[node].packets) {
+    const Duration elapsed = time - Scheduler::kStartTime;
+    const auto entry = stored.find(packet.frame);
+    const std::optional<size_t> coverage_item = find_coverage(backend, node, time, packet.call_start);
+    if (entry == stored.end()) audit.missing_times.push_back(elapsed);
+    if (!coverage_item ||
+        std::ranges::any_of(gaps, [&](const TimeRange& gap) { return gap.contains(time); })) {
+      audit.uncovered_times.push_back(elapsed);
+    } else if (entry == stored.end() || entry->second > *coverage_item) {
+      silent_loss_times.push_back(elapsed);
+    }
+  }
+  EXPECT_EQ(silent_loss_times, std::vector<Duration>()) << node;
+  EXPECT_EQ(stored.size() + audit.missing_times.size(), rings[node].packets.size()) << node;
+  return audit;
+}
+
+void SnifferClusterTest::expect_complete_capture() {
+  for (const char* node : {"proxy", "relay"}) {
+    const CaptureAudit audit = audit_capture(node);
+    EXPECT_EQ(audit.missing_times, std::vector<Duration>()) << node;
+    EXPECT_EQ(audit.uncovered_times, std::vector<Duration>()) << node;
+    EXPECT_EQ(audit.gap_record_count, 0U) << node;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SnifferClusterTest, ::testing::Range(1, 9));
+
+}  // namespace callcap::testing
