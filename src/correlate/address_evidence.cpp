@@ -85,7 +85,8 @@ void resolve_succession(const Subject& subject, BindingMatch& older, BindingMatc
   older.is_superseded |= newer.has_both_addresses >= older.has_both_addresses &&
                          newer_range.start - older_range.start > kMinReuseInterval &&
                          subject.start >= newer_range.start - kTimeTolerance &&
-                         !is_address_shared(subject, *newer.binding);
+                         (!subject.state.peers.is_fully_observed(*older.binding, newer_range.start) ||
+                          !is_address_shared(subject, *newer.binding));
 }
 
 Assessment make_attribution(const BindingMatch& match, Evidence evidence) {

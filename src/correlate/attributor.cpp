@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "records/conversions.h"
+
 namespace callcap {
 namespace {
 
@@ -29,8 +31,10 @@ bool has_ssrc(const Stream& stream) {
 
 void Attributor::add_binding(const MediaBinding& binding) {
   const std::optional<MediaBinding> previous = state_.bindings.store_binding(binding, state_.now);
-  const bool is_new = !previous || previous->peer != binding.peer ||
-                      previous->local_rtcp != binding.local_rtcp || previous->range.end < binding.range.end;
+  const bool is_new = !previous;
+  if (!is_new && (previous->call.root != binding.call.root || previous->is_shed != binding.is_shed)) {
+    update_identity(*previous, binding);
+  }
   const bool has_ended = binding.range.end < (previous ? previous->range.end : kMaxTimestamp);
   const Timestamp earliest_media_time =
       std::max(binding.call_start - kTimeTolerance, binding.range.start - kEarlyMediaTime);
@@ -38,7 +42,10 @@ void Attributor::add_binding(const MediaBinding& binding) {
     if (has_ended) changes_.push_back({binding.range.end, 0, endpoint, binding.call, true});
     if (is_new) {
       changes_.push_back({binding.range.start, earliest_media_time, endpoint, binding.call, false});
-      if (!binding.is_shed) filters_.capture_endpoint(endpoint, binding.call.leg, earliest_media_time);
+    }
+    if (is_new && !binding.is_shed) {
+      filters_.capture_endpoint(endpoint, binding.call.leg, earliest_media_time);
+      report_removed_streams(binding.call.leg, endpoint, {earliest_media_time, binding.range.end});
     }
     if (binding.local == binding.local_rtcp) break;
   }
@@ -48,11 +55,28 @@ void Attributor::add_binding(const MediaBinding& binding) {
     if (!stream.ranges.back().verdict.is_attributed_to(binding.call))
       filters_.yield_shed_filter(stream, binding);
   }
-  const TimeRange discarded = discards_.find_overlap(binding);
-  if (!discarded.is_empty() && !binding.is_shed) {
-    state_.add_gap(
-        binding.call.leg, discarded, "late_binding",
-        "Packets on " + format_endpoint(binding.local) + " were discarded before their binding arrived");
+}
+
+void Attributor::report_removed_streams(const LegId& leg, const Endpoint& endpoint, const TimeRange& window) {
+  const TimeRange discarded = discards_.find_overlap(endpoint, window);
+  if (!discarded.is_empty()) report_discarded_packets(leg, endpoint, discarded);
+}
+
+void Attributor::report_discarded_packets(const LegId& leg, const Endpoint& endpoint,
+                                          const TimeRange& range) {
+  state_.add_gap(leg, range, "late_binding",
+                 "Packets on " + format_endpoint(endpoint) + " were discarded before their call was known");
+}
+
+void Attributor::update_identity(const MediaBinding& previous, const MediaBinding& binding) {
+  for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
+    for (const uint32_t index : state_.streams.find_slots(endpoint)) {
+      for (StreamRange& range : state_.streams.get_slot(index).ranges) {
+        if (!range.verdict.is_attributed_to(previous.call)) continue;
+        range.verdict.call.root = binding.call.root;
+        range.verdict.is_shed |= binding.is_shed;
+      }
+    }
   }
 }
 
@@ -127,6 +151,11 @@ void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& 
         make_peer_key(stream.key, *state_.topology, state_.now) == peer_key) {
       apply_attribution(stream, item.attribution(), upstream);
     }
+  }
+  for (const pb::AttributedRange& range : item.attribution().ranges()) {
+    if (!range.has_leg() || range.is_shed()) continue;
+    report_removed_streams(from_proto(range.leg()), peer_key.destination,
+                           {range.start(), item.attribution().known_until()});
   }
 }
 
@@ -260,10 +289,9 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
                               std::min(stream.released_until, stream.get_last_packet_time(range_index) + 1)};
   if (!released.is_empty() && !(verdict.is_attributed() && verdict.has_same_owner(replaced))) {
     for (const LegId& leg : verdict.get_affected_legs()) {
-      state_.add_gap(
-          leg, {released.start, std::min(stream.released_until, stream.get_run_end(range_index) + 1)},
-          "late_binding",
-          "Packets from " + format_addresses(stream.key) + " were discarded before their binding arrived");
+      report_discarded_packets(
+          leg, stream.get_local_endpoint(),
+          {range.start, std::min(stream.released_until, stream.get_run_end(range_index) + 1)});
     }
   }
   const bool was_provisional = range.state == State::kProvisional;

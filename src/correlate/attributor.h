@@ -46,6 +46,9 @@ class Attributor {
     void serialize(auto& archive) { archive(time, earliest_media_time, endpoint, call, is_end); }
   };
 
+  void report_removed_streams(const LegId& leg, const Endpoint& endpoint, const TimeRange& window);
+  void report_discarded_packets(const LegId& leg, const Endpoint& endpoint, const TimeRange& range);
+  void update_identity(const MediaBinding& previous, const MediaBinding& binding);
   void apply_change(const BindingChange& change);
   void split_range(Stream& stream, Timestamp time);
   void reopen_ranges(Stream& stream, int depth = 0);

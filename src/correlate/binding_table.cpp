@@ -16,6 +16,7 @@ MediaBinding make_media_binding(Binding binding) {
           .call_start = binding.is_start_missed ? 0 : binding.call_start,
           .sender = std::move(binding.sender),
           .is_shed = binding.identity.is_shed,
+          .is_encrypted = binding.is_encrypted,
           .peer_party = binding.peer_role == DialogRole::kCaller ? Party::kCaller : Party::kCallee,
           .media_type = std::move(binding.media_type),
           .rtp_maps = std::move(binding.rtp_maps)};

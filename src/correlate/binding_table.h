@@ -26,6 +26,7 @@ struct MediaBinding {
   Timestamp call_start = 0;     // No media of the call precedes it.
   std::string sender;           // The node that saw the signaling, or empty for this node.
   bool is_shed = false;
+  bool is_encrypted = false;
   Party peer_party = Party::kUnknown;
   std::string media_type;  // Empty for audio.
   std::string rtp_maps;
@@ -36,7 +37,7 @@ struct MediaBinding {
 
   void serialize(auto& archive) {
     archive(id, call, local, local_rtcp, peer, peer_rtcp, signaling_address, range, call_start, sender,
-            is_shed, peer_party, media_type, rtp_maps);
+            is_shed, is_encrypted, peer_party, media_type, rtp_maps);
   }
 };
 

@@ -16,17 +16,13 @@ void DiscardHistory::add_stream(const StreamKey& key, const TimeRange& range) {
   }
 }
 
-TimeRange DiscardHistory::find_overlap(const MediaBinding& binding) const {
-  const TimeRange window = {std::max(binding.call_start, binding.range.start - kSecond), binding.range.end};
-  TimeRange overlap = enclose_ranges({}, intersect_ranges(forgotten_, window));
+TimeRange DiscardHistory::find_overlap(const Endpoint& endpoint, const TimeRange& window) const {
+  TimeRange overlap = intersect_ranges(forgotten_, window);
   for (const Generation& generation : generations_) {
     if (!generation.extent.overlaps(window)) continue;
-    for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
-      const auto entry = generation.ranges.find(endpoint);
-      if (entry != generation.ranges.end()) {
-        overlap = enclose_ranges(overlap, intersect_ranges(entry->second, window));
-      }
-    }
+    const auto entry = generation.ranges.find(endpoint);
+    if (entry != generation.ranges.end())
+      overlap = enclose_ranges(overlap, intersect_ranges(entry->second, window));
   }
   return overlap;
 }

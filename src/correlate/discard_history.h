@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "correlate/binding_table.h"
 #include "correlate/stream.h"
 
 namespace callcap {
@@ -13,8 +12,8 @@ namespace callcap {
 class DiscardHistory {
  public:
   void add_stream(const StreamKey& key, const TimeRange& range);
-  // Returns a range that contains every removed packet that `binding` can own. It is empty if there is none.
-  TimeRange find_overlap(const MediaBinding& binding) const;
+  // Returns a range that contains every removed packet from or to `endpoint` in `window`, or an empty one.
+  TimeRange find_overlap(const Endpoint& endpoint, const TimeRange& window) const;
   // Forgets the addresses of streams that ended before `time`.
   void expire_streams(Timestamp time);
 

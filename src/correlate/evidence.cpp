@@ -127,9 +127,9 @@ class Evaluator {
         (local.verdict.evidence == Evidence::kBothAddresses && state_.peers.is_media_endpoint(*node))) {
       return local;
     }
-    if (local.verdict.kind == Kind::kUnknown) return Assessment{};
+    if (local.verdict.kind == Kind::kUnknown && !range_.has_sent_request) return Assessment{};
     awaited_node_ = node;
-    local.verdict.set_ambiguous();
+    local.verdict.add_candidates(range_.verdict);
     local.is_final = false;
     return local;
   }
@@ -138,8 +138,10 @@ class Evaluator {
     const auto& verdicts = upstream.verdicts;
     auto first = verdicts.upper_bound(range_.start - kTimeTolerance);
     auto last = verdicts.upper_bound(range_.start + kTimeTolerance);
-    // Both nodes see a discontinuity, so the upstream range before it does not apply.
-    if (first != verdicts.begin() && (range_.is_continuous || first == last)) --first;
+    // Both nodes see a discontinuity or a pause, so the upstream range before it does not apply.
+    const bool has_boundary =
+        !range_.is_continuous || range_.start - range_.previous_packet_time > 2 * kTimeTolerance;
+    if (first != verdicts.begin() && (!has_boundary || first == last)) --first;
     // The upstream node may have missed the start of the stream.
     if (first == last && last != verdicts.end() && last->first <= stream_.get_run_end(range_index_)) ++last;
 

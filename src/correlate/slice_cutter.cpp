@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "correlate/log_decoder.h"
+#include "protocol/ip_reassembler.h"
 
 namespace callcap {
 namespace {
@@ -230,7 +231,8 @@ void SliceCutter::update_identity(const LegIdentity& identity) {
 }
 
 void SliceCutter::add_ip_fragment(StreamId stream, const CapturedPacket& packet) {
-  if (get_slice(packet.time) < std::max(first_slice_, get_first_open_slice(state_.now))) return;
+  static_assert(kReassemblyTimeout + 2 * kTickInterval < kAttributionDelay);
+  if (get_slice(packet.time) < first_slice_) return;
   auto& builders = slices_[get_slice(packet.time)].ip_fragments;
   FragmentBuilder& builder = builders[{stream, packet.truncated_size}];
   if (builder.tracks.empty()) {

@@ -75,8 +75,9 @@ struct MediaDescriptor {
   std::string codec;
   std::string media_type;
   Endpoint sdp_address;
+  bool is_encrypted = false;
 
-  void serialize(auto& archive) { archive(codec, media_type, sdp_address); }
+  void serialize(auto& archive) { archive(codec, media_type, sdp_address, is_encrypted); }
 };
 
 // Consecutive packets of a stream that get one verdict. A range ends at the start of the next one.

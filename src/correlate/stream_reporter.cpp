@@ -14,6 +14,7 @@ constexpr std::string_view kWrongLatch = "wrong_latch";
 void set_descriptor(Stream& stream, StreamRange& range, const BindingMatch& match) {
   const MediaBinding& binding = *match.binding;
   range.descriptor.media_type = binding.media_type;
+  range.descriptor.is_encrypted = binding.is_encrypted;
   if (!match.has_both_addresses) {
     range.descriptor.sdp_address = stream.key.kind == StreamKind::kRtcp ? binding.peer_rtcp : binding.peer;
   }
@@ -158,6 +159,7 @@ void StreamReporter::report_first_range(const Stream& stream) {
   }
   record.set_evidence(std::string(get_evidence_name(range.verdict.evidence)));
   record.set_sender(static_cast<pb::StreamRecord::Party>(range.verdict.sender));
+  record.set_is_encrypted(range.descriptor.is_encrypted);
   record.set_media_type(range.descriptor.media_type);
   if (range.descriptor.sdp_address.port != 0)
     record.set_sdp_address(encode_endpoint(range.descriptor.sdp_address));
