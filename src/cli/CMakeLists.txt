@@ -3,6 +3,7 @@ callcap_add_module(cli DEPENDS
   callcap_client
   callcap_split
   callcap_local_cluster
+  callcap_node
 )
 target_compile_definitions(callcap_cli PRIVATE CALLCAP_VERSION="${PROJECT_VERSION}")
 

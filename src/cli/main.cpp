@@ -22,6 +22,7 @@ int main(int argument_count, char** arguments) {
   // Commands that run or set up nodes.
   callcap::add_init_command(command_line);
   callcap::add_issue_certificate_command(command_line);
+  callcap::add_node_commands(command_line);
   callcap::add_cluster_command(command_line);
   callcap::add_manual_commands(command_line);
 

@@ -10,7 +10,6 @@
 #include "cluster/local_membership.h"
 #include "cluster/registration.h"
 #include "cluster/synchronized_clock.h"
-#include "index/rocksdb_store.h"
 #include "node/machine.h"
 #include "node/node_roles.h"
 #include "runtime/blocking_wait.h"
@@ -62,7 +61,7 @@ class Node {
       ASSIGN_OR_RETURN(packet_source_, open_kernel_source(get_capture_options(options_)));
     }
     if (options_.is_index) {
-      ASSIGN_OR_RETURN(index_store_, open_rocksdb_store(options_.data_directory / "index"));
+      ASSIGN_OR_RETURN(index_store_, open_rocksdb_store(options_.data_directory / kIndexTableDirectory));
     }
     if (!options_.is_standalone)
       etcd_membership_.emplace(loop_, *disk_, options_.etcd_urls, credentials_.files);

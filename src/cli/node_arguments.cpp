@@ -1,0 +1,237 @@
+#include "cli/node_arguments.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/core.h>
+
+#include "cli/config_file.h"
+#include "cluster/credentials.h"
+#include "node/machine.h"
+
+namespace callcap {
+namespace {
+
+using Units = std::map<std::string, double>;
+
+// Converts a positive number with a unit, such as "1.5 GiB", to an integer. `expected_form` describes it for
+// errors.
+CLI::Validator make_unit_converter(const Units& units, const std::string& expected_form) {
+  const auto convert = [=](std::string& text) {
+    char* unit_start = nullptr;
+    const double number = std::strtod(text.c_str(), &unit_start);
+    const auto unit = units.find(absl::AsciiStrToLower(absl::StripAsciiWhitespace(unit_start)));
+    const double value = unit == units.end() ? 0 : number * unit->second;
+    if (!(value >= 1 && value <= 1e18)) return fmt::format("'{}' is not {}", text, expected_form);
+    text = std::to_string(std::llround(value));
+    return std::string();
+  };
+  return {convert, ""};
+}
+
+template <typename T>
+CLI::Option* add_size_option(CLI::App& command, const char* name, T& size, const char* description) {
+  const Units units = {{"", 1},       {"b", 1},        {"kb", 1e3},     {"mb", 1e6},     {"gb", 1e9},
+                       {"tb", 1e12},  {"kib", 0x1p10}, {"mib", 0x1p20}, {"gib", 0x1p30}, {"tib", 0x1p40},
+                       {"k", 0x1p10}, {"m", 0x1p20},   {"g", 0x1p30},   {"t", 0x1p40}};
+  return command.add_option(name, size, description)
+      ->transform(make_unit_converter(units, "a size such as 512MiB or 2GiB"))
+      ->type_name("SIZE")
+      ->default_str(size >> 30 > 0 ? fmt::format("{}GiB", size >> 30) : fmt::format("{}MiB", size >> 20));
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const char* name, Duration& duration,
+                                 const char* description) {
+  const Units units = {{"ms", kMillisecond}, {"s", kSecond}, {"min", kMinute}, {"h", kHour}, {"d", kDay}};
+  return command.add_option(name, duration, description)
+      ->transform(make_unit_converter(units, "a duration with one of the units ms, s, min, h or d"))
+      ->type_name("DURATION")
+      ->default_str(duration >= kDay ? fmt::format("{}d", duration / kDay)
+                                     : fmt::format("{}ms", duration / kMillisecond));
+}
+
+// The option may be repeated or have comma-separated values.
+CLI::Option* add_list_option(CLI::App& command, const char* name, std::vector<std::string>& values,
+                             const char* type_name, const char* description) {
+  return command.add_option(name, values, description)
+      ->delimiter(',')
+      ->type_name(type_name)
+      ->transform([](const std::string& value) { return std::string(absl::StripAsciiWhitespace(value)); });
+}
+
+StatusOr<Endpoint> parse_listen_endpoint(std::string_view option, const std::string& text) {
+  if (const std::optional<Endpoint> endpoint = parse_endpoint(text)) return *endpoint;
+  return absl::InvalidArgumentError(fmt::format(
+      "{} '{}' must have the form IP:PORT, such as 198.18.0.1:7100 or [2001:db8::1]:7100", option, text));
+}
+
+}  // namespace
+
+NodeArguments::NodeArguments(CLI::App& command) : command_(command) {
+  add_node_options();
+  command_.option_defaults()->group("Capture options");
+  add_capture_options();
+  command_.option_defaults()->group("Budgets, beyond which a sniffer sheds new calls");
+  add_budget_options();
+}
+
+void NodeArguments::add_node_options() {
+  command_
+      .add_option("--config,CONFIG", config_file_,
+                  "TOML file with any of these options; the command line overrides it")
+      ->type_name("FILE")
+      ->configurable(false);
+  command_.add_option("--name", options_.name, "Unique name of the node")->type_name("NAME");
+  add_list_option(command_, "--roles", roles_, "ROLE", "Any of sniffer, store and index");
+  command_
+      .add_option("--credentials", options_.credentials_directory,
+                  "Output directory of `callcap issue-certificate`")
+      ->type_name("DIR");
+  command_.add_option("--data-directory", options_.data_directory, "Directory for all of the node's data")
+      ->type_name("DIR");
+  add_list_option(command_, "--etcd", etcd_urls_, "URL", "Client URLs of the etcd members");
+  command_.add_flag("--standalone", options_.is_standalone,
+                    "Run as the only node, without etcd or redundancy");
+  command_.add_option("--listen", rpc_endpoint_, "Address at which the other nodes reach this node")
+      ->type_name("IP:PORT");
+  command_.add_option("--http-listen", http_endpoint_, "Address of the HTTPS API, web page and metrics")
+      ->type_name("IP:PORT");
+  command_
+      .add_option("--failure-domain", options_.failure_domain,
+                  "Nodes that can fail together share it (default: the host name)")
+      ->type_name("NAME");
+  add_duration_option(command_, "--retention", options_.retention,
+                      "Age at which calls expire; the same on all nodes");
+  command_.add_option("--test-clock-offset-ms", clock_offset_ms_, "Shift every clock that the node reads")
+      ->type_name("N");
+}
+
+void NodeArguments::add_capture_options() {
+  KernelSourceOptions& capture = options_.capture;
+  add_list_option(command_, "--interface", capture.interface_names, "NAME",
+                  "Interface to capture; the node owns its addresses");
+  add_list_option(command_, "--advertised-address", advertised_addresses_, "PUBLIC_IP=LOCAL_IP",
+                  "Address that SDP gives for a local address behind NAT");
+  command_
+      .add_option("--bpf-directory", capture.bpf_directory,
+                  "Directory for the pinned rings (default: /sys/fs/bpf/callcap/NAME)")
+      ->type_name("DIR");
+  add_size_option(command_, "--signaling-ring-size", capture.signaling_ring_size,
+                  "Ring for SIP and relay control; a power of two");
+  add_size_option(command_, "--media-ring-size", capture.media_ring_size,
+                  "Ring for the media of known calls; a power of two");
+  add_size_option(command_, "--unmatched-ring-size", capture.unmatched_ring_size,
+                  "Ring for all other traffic; a power of two");
+  add_duration_option(command_, "--batch-interval", options_.sniffer.batch_interval,
+                      "Interval at which the capture log is synced and mirrored");
+  add_list_option(command_, "--parent-header", options_.sniffer.extra_parent_headers, "NAME",
+                  "Additional SIP header that holds the parent leg's Call-ID");
+  add_list_option(command_, "--call-id-suffix", options_.sniffer.extra_call_id_suffixes, "SUFFIX",
+                  "Additional suffix that a B2BUA appends to the parent leg's Call-ID");
+}
+
+void NodeArguments::add_budget_options() {
+  SnifferOptions& sniffer = options_.sniffer;
+  const CLI::Validator positive = CLI::Range(0.001, 1e12).description("");
+  command_.add_option("--cpu-budget", sniffer.cpu_budget, "CPU cores for the process")
+      ->type_name("CORES")
+      ->check(positive);
+  add_size_option(command_, "--memory-budget", sniffer.memory_budget,
+                  "Packets held in memory, without the rings");
+  add_size_option(command_, "--disk-budget", sniffer.disk_budget, "Capture log on the local disk");
+  command_.add_option("--max-concurrent-calls", sniffer.max_concurrent_calls, "Calls captured at one time")
+      ->type_name("N")
+      ->check(positive);
+  command_
+      .add_option("--max-observation-rate", sniffer.max_observation_rate, "Observations captured per second")
+      ->type_name("N")
+      ->check(positive);
+}
+
+StatusOr<NodeOptions> NodeArguments::resolve_options() {
+  if (!config_file_.empty()) RETURN_IF_ERROR(apply_config_file(command_, config_file_));
+  RETURN_IF_ERROR(check_required_options());
+  RETURN_IF_ERROR(check_node_name(options_.name));
+  RETURN_IF_ERROR(resolve_roles());
+  RETURN_IF_ERROR(resolve_addresses());
+  RETURN_IF_ERROR(resolve_capture());
+  if (options_.failure_domain.empty()) options_.failure_domain = get_host_name();
+  options_.clock_offset = clock_offset_ms_ * kMillisecond;
+  return options_;
+}
+
+StatusOr<KernelSourceOptions> NodeArguments::resolve_hook_options() {
+  if (!config_file_.empty()) RETURN_IF_ERROR(apply_config_file(command_, config_file_));
+  if (options_.capture.bpf_directory.empty())
+    RETURN_IF_ERROR(add_context(check_node_name(options_.name), "set --config, --name or --bpf-directory"));
+  options_.capture.bpf_directory = get_bpf_directory();
+  return options_.capture;
+}
+
+std::filesystem::path NodeArguments::get_bpf_directory() const {
+  if (!options_.capture.bpf_directory.empty()) return options_.capture.bpf_directory;
+  std::string name = options_.name;
+  std::ranges::replace(name, '.', '+');  // Names in a BPF filesystem cannot contain '.'.
+  return "/sys/fs/bpf/callcap/" + name;
+}
+
+Status NodeArguments::check_required_options() const {
+  for (const char* name : {"--name", "--roles", "--credentials", "--data-directory", "--listen"}) {
+    if (command_.count(name) == 0)
+      return absl::InvalidArgumentError(
+          fmt::format("{} is required, on the command line or in the --config file", name));
+  }
+  if (options_.is_standalone != etcd_urls_.empty())
+    return absl::InvalidArgumentError("set exactly one of --etcd and --standalone");
+  return absl::OkStatus();
+}
+
+Status NodeArguments::resolve_roles() {
+  const std::map<std::string, bool*> flags = {
+      {"sniffer", &options_.is_sniffer}, {"store", &options_.is_store}, {"index", &options_.is_index}};
+  for (const std::string& role : roles_) {
+    if (!flags.contains(role))
+      return absl::InvalidArgumentError("--roles has '" + role + "'; the roles are sniffer, store and index");
+    *flags.at(role) = true;
+  }
+  if (options_.is_standalone && !(options_.is_store && options_.is_index)) {
+    return absl::InvalidArgumentError(
+        "--standalone needs the store and index roles; use --roles sniffer,store,index");
+  }
+  return absl::OkStatus();
+}
+
+Status NodeArguments::resolve_addresses() {
+  ASSIGN_OR_RETURN(options_.rpc_endpoint, parse_listen_endpoint("--listen", rpc_endpoint_));
+  if (!options_.is_standalone && options_.rpc_endpoint.address.is_unspecified()) {
+    return absl::InvalidArgumentError("--listen '" + rpc_endpoint_ +
+                                      "' must name the address at which the other nodes reach this node");
+  }
+  if (!http_endpoint_.empty()) {
+    ASSIGN_OR_RETURN(options_.http_endpoint, parse_listen_endpoint("--http-listen", http_endpoint_));
+  }
+  for (const std::string& url : etcd_urls_) {
+    ASSIGN_OR_RETURN(options_.etcd_urls.emplace_back(), parse_etcd_url(url));
+  }
+  return absl::OkStatus();
+}
+
+Status NodeArguments::resolve_capture() {
+  KernelSourceOptions& capture = options_.capture;
+  if (options_.is_sniffer == capture.interface_names.empty()) {
+    return absl::InvalidArgumentError(options_.is_sniffer ? "the sniffer role needs at least one --interface"
+                                                          : "--interface needs the sniffer role in --roles");
+  }
+  for (const std::string& text : advertised_addresses_) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('=', 1));
+    const std::optional<IpAddress> public_address = parse_ip_address(parts.first);
+    const std::optional<IpAddress> local_address = parse_ip_address(parts.second);
+    if (!public_address || !local_address)
+      return absl::InvalidArgumentError("--advertised-address '" + text +
+                                        "' must have the form PUBLIC_IP=LOCAL_IP");
+    options_.advertised_addresses[*public_address] = *local_address;
+  }
+  capture.bpf_directory = get_bpf_directory();
+  return absl::OkStatus();
+}
+
+}  // namespace callcap

@@ -1,0 +1,51 @@
+#include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/commands.h"
+#include "cli/node_arguments.h"
+#include "cluster/credentials.h"
+#include "node/node.h"
+
+namespace callcap {
+namespace {
+
+void add_command_with_node_options(CommandLine& command_line, const char* name, const char* description,
+                                   Status (*action)(NodeArguments&)) {
+  CLI::App& command = command_line.add_command(name, description);
+  command_line.set_action(command, [arguments = std::make_shared<NodeArguments>(command), action] {
+    return to_exit_code(action(*arguments));
+  });
+}
+
+Status run_node_with_log(NodeArguments& arguments) {
+  ASSIGN_OR_RETURN(const NodeOptions options, arguments.resolve_options());
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("callcap"));
+  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+  spdlog::cfg::load_env_levels();
+  return run_node(options);
+}
+
+Status check_config(NodeArguments& arguments) {
+  ASSIGN_OR_RETURN(const NodeOptions options, arguments.resolve_options());
+  RETURN_IF_ERROR(load_node_credentials(options.credentials_directory).status());
+  fmt::print("The configuration of node {} is valid.\n", options.name);
+  return absl::OkStatus();
+}
+
+Status remove_hooks(NodeArguments& arguments) {
+  ASSIGN_OR_RETURN(const KernelSourceOptions options, arguments.resolve_hook_options());
+  return remove_kernel_hooks(options.interface_names, options.bpf_directory);
+}
+
+}  // namespace
+
+void add_node_commands(CommandLine& command_line) {
+  add_command_with_node_options(command_line, "node", "Run a node", run_node_with_log);
+  add_command_with_node_options(command_line, "check-config", "Check a node's options without starting it",
+                                check_config);
+  add_command_with_node_options(command_line, "remove-hooks",
+                                "Remove a stopped node's kernel hooks and rings", remove_hooks);
+}
+
+}  // namespace callcap

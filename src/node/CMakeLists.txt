@@ -1,0 +1,1 @@
+callcap_add_module(node DEPENDS callcap_api callcap_capture callcap_index callcap_sniffer callcap_store)
