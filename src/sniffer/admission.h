@@ -37,7 +37,7 @@ struct LoadSample {
   double ring_fill = 0;
   uint64_t engine_memory_size = 0;
   uint64_t log_size = 0;
-  uint64_t free_disk_size = 0;
+  uint64_t free_disk_size = std::numeric_limits<uint64_t>::max();
   Duration publish_lag = 0;
   size_t deferred_range_count = 0;
   bool is_storage_full = false;

@@ -98,6 +98,7 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
     UncommittedBatch& batch = uncommitted_.front();
     if (!batch.writes.are_finished() && now < batch.appended_at + timeout) break;
     position = std::move(batch.ring_position);
+    has_written_batch_ = true;
     unlogged_update_count_ += batch.peer_update_count;
     if (batch.writes.has_durable_copy()) inbox_.commit_updates(std::exchange(unlogged_update_count_, 0));
     publisher_.submit_output(std::move(batch.output));
@@ -171,6 +172,10 @@ Task<> CaptureLoop::monitor_disk_space() {
 void CaptureLoop::report_status(pb::NodeStatus& status) const {
   report_metrics(status);
   mirror_.report_status(status);
+  if (!has_written_batch_) {
+    status.set_is_ready(false);
+    status.add_problems("the sniffer has not yet written a batch");
+  }
   if (!log_.get_write_status().ok()) {
     status.add_problems("cannot write the capture log: " + get_message(log_.get_write_status()));
   }

@@ -65,6 +65,7 @@ class CaptureLoop {
   std::shared_ptr<const Topology> topology_;
   std::deque<UncommittedBatch> uncommitted_;
   size_t unlogged_update_count_ = 0;  // Peer updates in committed batches without a durable copy.
+  bool has_written_batch_ = false;
   LogProgress published_;
   std::optional<Admission> admission_;
   LoadSample load_;

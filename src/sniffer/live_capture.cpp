@@ -39,13 +39,11 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
                        .statistics = engine_.get_engine().get_statistics(),
                        .peer_updates = std::move(output.peer_updates)};
 
-  const bool is_idle = observation_count_ == 0 && peer_update_count_ == 0;
+  // A new log cannot be resumed until its first batch records a ring position.
+  const bool is_idle = observation_count_ == 0 && peer_update_count_ == 0 && result.batch_sequence > 1;
   if (time_ < slice_end && time_ - batch_start < (is_idle ? kIdleBatchInterval : batch_interval_))
     return result;
-  if (const Duration offset = clock_.get_monotonic_offset();
-      !result.has_backlog && std::abs(offset - monotonic_offset_) > kOffsetTolerance) {
-    monotonic_offset_ = offset;
-  }
+  if (!result.has_backlog) update_offset();
   result.batch = finish_batch(std::move(poll.position));
   if (time_ == slice_end && input.is_checkpoint_due) result.batch->checkpoint = engine_.save_checkpoint();
   return result;
@@ -88,6 +86,12 @@ void LiveCapture::add_observations(std::span<Observation> observations) {
   }
   engine_.get_engine().add_observations(observations);
   observation_count_ += observations.size();
+}
+
+// A decrease is spread over several batches, because time stands still until it is absorbed.
+void LiveCapture::update_offset() {
+  const Duration change = clock_.get_monotonic_offset() - monotonic_offset_;
+  if (std::abs(change) > kOffsetTolerance) monotonic_offset_ += std::max(change, -batch_interval_ / 10);
 }
 
 CapturedBatch LiveCapture::finish_batch(std::string ring_position) {

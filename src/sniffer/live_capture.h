@@ -58,6 +58,7 @@ class LiveCapture {
   // Reads the packets before the cluster time `until`.
   PollResult read_packets(Timestamp until);
   void add_observations(std::span<Observation> observations);
+  void update_offset();
   CapturedBatch finish_batch(std::string ring_position);
 
   PacketSource& source_;

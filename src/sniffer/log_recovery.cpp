@@ -13,6 +13,8 @@ namespace {
 
 // A working mirror lacks at most the batches of one write timeout and one idle batch interval.
 constexpr Duration kMaxMirrorLag = 3 * kSecond;
+// A log's time is continuous, so it cannot follow a larger step of cluster time.
+constexpr Duration kMaxClockStep = 2 * kSecond;
 
 void remove_acknowledged(const pb::BatchMetadata& metadata, RecoveredLog& log) {
   log.published = from_proto(metadata.published());
@@ -130,6 +132,46 @@ Task<StatusOr<RecoveredLog>> reconcile_with_mirror(NodeContext& context, StatusO
   co_return absl::DataLossError("the copy on " + mirror.node + " is incomplete");
 }
 
+Status check_continuity(const NodeContext& context, const RecoveredLog& log, const CaptureStart& start) {
+  if (!log.engine.belongs_to(context.name, context.hash_key)) {
+    return absl::FailedPreconditionError("the log was written under another node name or other credentials");
+  }
+  const pb::BatchMetadata& last = log.engine.get_metadata();
+  const Duration downtime = start.get_cluster_time() - last.end_time();
+  if (downtime > kMaxPeerUpdateAge) {
+    return absl::FailedPreconditionError("the log is too old: it ends at " + format_time(last.end_time()));
+  }
+  const Duration clock_step =
+      log.capture_start ? -downtime : std::abs(start.monotonic_offset - last.monotonic_offset());
+  if (clock_step > kMaxClockStep) {
+    return absl::FailedPreconditionError(
+        fmt::format("cluster time stepped by {} ms", clock_step / kMillisecond));
+  }
+  return absl::OkStatus();
+}
+
+// Also positions `source`, or sets RecoveredLog::capture_start to `start`.
+Task<StatusOr<RecoveredLog>> resume_log(NodeContext& context, PacketSource& source, CaptureStart start) {
+  StatusOr<RecoveredLog> log = co_await load_local_log(context);
+  const auto seek_after_log = [&] {
+    return log.ok() && source.seek_position(log->engine.get_metadata().ring_position());
+  };
+  if (!seek_after_log()) {
+    log = co_await reconcile_with_mirror(context, std::move(log));
+    if (log.ok() && !seek_after_log()) {
+      const TimeRange downtime{log->engine.get_metadata().end_time(), start.get_cluster_time()};
+      spdlog::warn("the rings no longer hold the packets after {}", format_time(downtime.start));
+      log->engine.get_engine().add_capture_loss({CaptureLoss::Scope::kNodeDown, downtime});
+      log->capture_start = start;
+    }
+  }
+  CO_RETURN_IF_ERROR(log.status());
+  CO_RETURN_IF_ERROR(check_continuity(context, *log, start));
+  CO_RETURN_IF_ERROR(co_await run_in_worker(context.loop, WorkerPool::kLog,
+                                            [&] { return remove_torn_tail(context.disk, *log); }));
+  co_return log;
+}
+
 RecoveredLog create_log(NodeContext& context, const SnifferOptions& options, const PacketSource& source,
                         const CaptureStart& start) {
   pb::BatchMetadata metadata;
@@ -155,28 +197,12 @@ Task<RecoveredLog> recover_log(NodeContext& context, const SnifferOptions& optio
   const CaptureStart start{std::max(process_start, source.get_start_time()),
                            context.clock.get_monotonic_offset()};
 
-  StatusOr<RecoveredLog> log = co_await load_local_log(context);
-  const auto seek_after_log = [&] {
-    return log.ok() && source.seek_position(log->engine.get_metadata().ring_position());
-  };
-  if (!seek_after_log()) {
-    log = co_await reconcile_with_mirror(context, std::move(log));
-    if (log.ok() && !seek_after_log()) {
-      const TimeRange downtime{log->engine.get_metadata().end_time(), start.get_cluster_time()};
-      spdlog::warn("the rings no longer hold the packets after {}", format_time(downtime.start));
-      log->engine.get_engine().add_capture_loss({CaptureLoss::Scope::kDetached, downtime});
-      log->capture_start = start;
-    }
-  }
-  Status status = log.status();
-  if (status.ok())
-    status =
-        co_await run_in_worker(loop, WorkerPool::kLog, [&] { return remove_torn_tail(context.disk, *log); });
-  if (status.ok()) {
+  StatusOr<RecoveredLog> log = co_await resume_log(context, source, start);
+  if (log.ok()) {
     spdlog::info("resumed the capture log in {} ms",
                  (loop.get_monotonic_time() - process_start) / kMillisecond);
   } else {
-    spdlog::info("starting a new capture log: {}", get_message(status));
+    spdlog::info("starting a new capture log: {}", get_message(log.status()));
     log = create_log(context, options, source, start);
   }
   co_await run_in_worker(loop, WorkerPool::kCapture, [&] {

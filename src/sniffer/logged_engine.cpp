@@ -32,6 +32,7 @@ LoggedEngine::LoggedEngine(const EngineOptions& options, std::shared_ptr<const T
       metadata_(std::move(metadata)),
       covered_until_(metadata_.end_time()) {
   state_.set_node(options.node);
+  state_.set_node_hash(hash_text(options.node, options.hash_key));
   state_.set_incarnation(options.incarnation);
   state_.set_state_start(covered_until_);
   engine_->advance_time(get_slice_start(get_slice(covered_until_)));

@@ -40,6 +40,9 @@ class LoggedEngine {
 
   Engine& get_engine() { return *engine_; }
   uint64_t get_incarnation() const { return state_.incarnation(); }
+  bool belongs_to(std::string_view node, uint64_t hash_key) const {
+    return state_.node_hash() == hash_text(node, hash_key);
+  }
   // Of the latest batch.
   const pb::BatchMetadata& get_metadata() const { return metadata_; }
   LogProgress get_progress() const { return {metadata_.sequence(), covered_until_}; }

@@ -102,7 +102,7 @@ TEST(AdmissionTest, SustainedBacklogsShedEveryNewCall) {
   const std::map<std::string, LoadSample> backlogs = {
       {"ring_fill", {.ring_fill = 0.9}},
       {"disk_budget", {.log_size = uint64_t{64} << 30}},
-      {"disk_space", {.log_size = 1 << 30, .publish_lag = kMinute}},
+      {"disk_space", {.log_size = 1 << 30, .free_disk_size = 0, .publish_lag = kMinute}},
       {"log_backlog", {.deferred_range_count = 4}},
       {"storage_full", {.is_storage_full = true}}};
   for (const auto& [reason, sample] : backlogs) {

@@ -134,6 +134,17 @@ TEST_P(SnifferClusterTest, OldOrEmptyDiskCatchesUpFromTheMirror) {
   expect_complete_capture();
 }
 
+TEST_P(SnifferClusterTest, StartsANewLogAtOnceAfterDaysOfDowntime) {
+  start_cluster();
+  run_to_random_phase(10 * kSecond);
+  for (const auto& [name, node] : cluster.get_nodes()) node->kill_process();
+  cluster.run_for(3 * kDay);
+  for (const auto& [name, node] : cluster.get_nodes()) node->start_process();
+  cluster.run_for(5 * kSecond);
+  EXPECT_LE(get_metric("relay", "sniffer_publish_lag_seconds"), 5);
+  EXPECT_EQ(get_relay().get_disk().get_file_sizes().size(), 1U);
+}
+
 TEST_P(SnifferClusterTest, MirrorSuppliesACorruptOlderFile) {
   start_cluster();
   schedule_calls(40 * kSecond);
