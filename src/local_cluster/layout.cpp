@@ -98,6 +98,7 @@ StatusOr<LocalProcess> make_node_process(const ClusterLayout& layout, int slot, 
       .arguments = {std::filesystem::read_symlink("/proc/self/exe"), "node"},
       .is_started_automatically = definition.value("autostart", true)};
   add_option(node, "name", name);
+  add_option(node, "failure-domain", name);
   add_option(node, "roles", fmt::to_string(fmt::join(node.roles, ",")));
   add_option(node, "config", layout.get_node_config_file());
   add_option(node, "credentials", node.get_credentials_directory());
