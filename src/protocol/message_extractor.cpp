@@ -32,13 +32,21 @@ bool MessageExtractor::add_packet(const Observation& observation, const DecodedP
 
 void MessageExtractor::expire_packets(Timestamp now) {
   add_reassembled_datagrams(fragments_.expire_fragments(now));
-  const Timestamp flush_time = now - StreamFlow::kSegmentTimeout;
-  for (; !flow_timers_.empty() && flow_timers_.front().packet_time < flush_time; flow_timers_.pop_front()) {
-    StreamFlow* flow = flows_.find_value(flow_timers_.front().flow_key);
-    if (!flow) continue;
-    flow_memory_size_ -= flow->get_memory_size();
-    flow->flush_packets(flush_time, sink_);
-    flow_memory_size_ += flow->get_memory_size();
+  // Returns false if the packet of the timer is younger than `timeout`.
+  const auto run_timer = [&](size_t index, Duration timeout, auto flush) {
+    if (index >= flow_timers_.size() || flow_timers_[index].packet_time >= now - timeout) return false;
+    if (StreamFlow* flow = flows_.find_value(flow_timers_[index].flow_key)) {
+      flow_memory_size_ -= flow->get_memory_size();
+      (flow->*flush)(now - timeout, sink_);
+      flow_memory_size_ += flow->get_memory_size();
+    }
+    return true;
+  };
+  while (run_timer(checked_timer_count_, kReassemblyTimeout, &StreamFlow::flush_shared_packets))
+    ++checked_timer_count_;
+  while (checked_timer_count_ > 0 && run_timer(0, StreamFlow::kSegmentTimeout, &StreamFlow::flush_packets)) {
+    flow_timers_.pop_front();
+    --checked_timer_count_;
   }
   while (flows_.has_expired_value(now)) remove_oldest_flow(now);
 }

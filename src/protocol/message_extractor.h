@@ -24,7 +24,9 @@ class MessageExtractor {
   // Passes on the incomplete messages that timed out. With kMaxTimestamp, that is all of them.
   void expire_packets(Timestamp now);
 
-  void serialize(auto& archive) { archive(fragments_, flows_, flow_timers_, flow_memory_size_); }
+  void serialize(auto& archive) {
+    archive(fragments_, flows_, flow_timers_, checked_timer_count_, flow_memory_size_);
+  }
 
  private:
   struct FlowTimer {
@@ -44,6 +46,7 @@ class MessageExtractor {
   IpReassembler fragments_;
   ExpiringMap<StreamFlow> flows_{StreamFlow::kHistoryDuration, kMaxFlowCount};
   std::deque<FlowTimer> flow_timers_;  // One for each packet that a flow had to hold.
+  size_t checked_timer_count_ = 0;     // The leading timers that are older than kReassemblyTimeout.
   size_t flow_memory_size_ = 0;
   std::vector<PayloadPart> parts_;
 };

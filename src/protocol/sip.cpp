@@ -62,7 +62,8 @@ void store_header(SipHeader header, SipMessage& message) {
     set_once(message.to, header.value);
   } else if (header.has_name("cseq")) {
     message.sequence_number = parse_number<uint32_t>(header.value).value_or(0);
-    set_once(message.method_name, header.value.substr(header.value.find_last_of(" \t") + 1));
+    message.sequence_method_name = header.value.substr(header.value.find_last_of(" \t") + 1);
+    set_once(message.method_name, message.sequence_method_name);
   } else if (header.has_name("contact", 'm')) {
     set_once(message.contact, header.value);
   } else if (header.has_name("content-type", 'c')) {

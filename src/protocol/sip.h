@@ -29,6 +29,7 @@ struct SipMessage {
   uint16_t status = 0;                   // 0 in a request.
   SipMethod method = SipMethod::kOther;  // Of the request, or of the request that a response answers.
   std::string_view method_name;
+  std::string_view sequence_method_name;  // In the CSeq header.
   uint32_t sequence_number = 0;
   std::string_view call_id;
   std::string_view from;

@@ -40,6 +40,24 @@ void StreamFlow::flush_packets(Timestamp time, MessageSink& sink) {
   while (!held_.empty() && held_.front().time < time) flush_oldest_packet(sink);
 }
 
+void StreamFlow::flush_shared_packets(Timestamp time, MessageSink& sink) {
+  const auto has_call = [&](const Extent& extent) {
+    for (auto consumed = history_.upper_bound(extent.begin);
+         consumed != history_.end() && consumed->second.begin < extent.end; ++consumed) {
+      if (consumed->second.owner.kind == MessageOwner::Kind::kCall) return true;
+    }
+    return false;
+  };
+  Timestamp flush_time = 0;
+  for (const HeldPacket& packet : held_) {
+    if (packet.time >= shared_flush_time_ && packet.time < time &&
+        std::ranges::any_of(packet.extents, has_call))
+      flush_time = packet.time + 1;
+  }
+  shared_flush_time_ = time;
+  flush_packets(flush_time, sink);
+}
+
 size_t StreamFlow::get_memory_size() const {
   constexpr size_t kMapNodeOverhead = 48;
   // The buffers hold at most a second copy of the held packets.

@@ -18,6 +18,8 @@ class StreamFlow {
   void add_packet(Datagram datagram, const DecodedPacket& packet, Timestamp now, MessageSink& sink);
   // Stops waiting for the rest of the messages in the packets that arrived before `time`.
   void flush_packets(Timestamp time, MessageSink& sink);
+  // Like flush_packets, but only as far as a packet also holds a complete message of a call.
+  void flush_shared_packets(Timestamp time, MessageSink& sink);
 
   // Returns kMaxTimestamp if no packet is held.
   Timestamp get_oldest_packet_time() const { return held_.empty() ? kMaxTimestamp : held_.front().time; }
@@ -25,8 +27,8 @@ class StreamFlow {
   size_t get_memory_size() const;
 
   void serialize(auto& archive) {
-    archive(source_, destination_, direction_, now_, last_position_, has_carried_signaling_, tcp_, sctp_,
-            history_, held_, held_size_);
+    archive(source_, destination_, direction_, now_, shared_flush_time_, last_position_,
+            has_carried_signaling_, tcp_, sctp_, history_, held_, held_size_);
   }
 
  private:
@@ -65,6 +67,7 @@ class StreamFlow {
   Endpoint destination_;
   Direction direction_ = Direction::kUnknown;
   Timestamp now_ = 0;
+  Timestamp shared_flush_time_ = 0;
   int64_t last_position_ = 0;
   bool has_carried_signaling_ = false;
   TcpBuffer tcp_;

@@ -76,6 +76,10 @@ StreamFrame read_stream_frame(std::string_view input) {
   if (const std::optional<size_t> size = get_hep_packet_size(input)) return make_frame(input, *size);
   if (!starts_with_sip_message(input)) return read_websocket_message(as_bytes(input));
   const SipMessage message = parse_sip_message(input).value();
+  // A segment may start inside the method, as with the "ACK" of "PRACK".
+  if (message.sequence_method_name != message.method_name &&
+      message.sequence_method_name.ends_with(message.method_name))
+    return {};
   return make_frame(
       input, message.header_size == 0 ? SIZE_MAX : message.header_size + message.content_length.value_or(0));
 }

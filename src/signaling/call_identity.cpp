@@ -94,6 +94,7 @@ pb::SignalingItem make_peer_item(const TrackerState& state, const Leg& leg) {
   *item.mutable_leg() = to_proto(leg.id);
   item.set_time(state.now);
   item.set_call_age(state.now - leg.call_start);
+  item.set_is_undecided(leg.admission == Admission::kUndecided);
   item.set_is_in_setup(is_in_setup(state, leg));
   if (leg.ancestry.depth > 0) {
     *item.mutable_ancestry()->mutable_root() = to_proto(leg.ancestry.root);
@@ -145,7 +146,7 @@ void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb:
   add_leg_peer(state, leg, sender, is_informed);
   if (leg.admission != Admission::kUndecided) return;
   leg.is_refusable &= item.is_in_setup() && state.now < item.time() + kSetupMargin;
-  decide_admission(state, leg);
+  if (!item.is_undecided()) decide_admission(state, leg);
 }
 
 void inherit_identity(TrackerState& state, Leg& child, Leg& parent) {

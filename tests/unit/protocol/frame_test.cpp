@@ -1,0 +1,137 @@
+#include <gtest/gtest.h>
+
+#include "base/observation.h"
+#include "unit/protocol/test_packets.h"
+
+namespace callcap::test_packets {
+namespace {
+
+std::string build_ethernet(uint16_t type, const std::string& payload) {
+  return std::string(12, 'm') + encode_integer(type, 2) + payload;
+}
+
+struct Framing {
+  std::string name;
+  uint16_t link_type;
+  std::string frame;
+  bool is_encapsulated = false;
+};
+
+std::vector<Framing> list_framings(const Flow& flow, const std::string& ip) {
+  const bool is_ipv4 = flow.source.address.is_ipv4();
+  const uint16_t type = is_ipv4 ? 0x0800 : 0x86dd;
+  const std::string ethernet = build_ethernet(type, ip);
+  const Flow vxlan = make_flow("198.19.0.1:1", "198.19.0.2:4789");
+  const Flow gtp = make_flow("198.19.0.1:1", "198.19.0.2:2152");
+  return {
+      {"Ethernet", 1, ethernet},
+      {"stacked VLANs", 1,
+       build_ethernet(0x88a8, encode_integer(0x0005'8100'0007, 6) + encode_integer(type, 2) + ip)},
+      {"MPLS", 1, build_ethernet(0x8847, encode_integer(0x00001040'00002140, 8) + ip)},
+      {"cooked v1", 113, std::string(14, 0) + encode_integer(type, 2) + ip},
+      {"cooked v2", 276, encode_integer(type, 2) + std::string(18, 0) + ip},
+      {"raw", 101, ip},
+      {"loopback", 0, encode_integer(0x02000000, 4) + ip},
+      {"PPPoE", 1,
+       build_ethernet(0x8864, encode_integer(0x11000001, 4) + encode_integer(ip.size() + 2, 2) +
+                                  encode_integer(is_ipv4 ? 0x21 : 0x57, 2) + ip),
+       true},
+      {"IP-in-IP", 101, vxlan.build_ip(is_ipv4 ? 4 : 41, ip), true},
+      {"GRE with key", 101, vxlan.build_ip(47, encode_integer(0x20000000 | type, 4) + "key1" + ip), true},
+      {"GRE with Ethernet", 101, vxlan.build_ip(47, encode_integer(0x6558, 4) + ethernet), true},
+      {"ERSPAN I", 101, vxlan.build_ip(47, encode_integer(0x88be, 4) + ethernet), true},
+      {"ERSPAN II", 101,
+       vxlan.build_ip(47, encode_integer(0x100088be00000001, 8) + encode_integer(1ull << 60, 8) + ethernet),
+       true},
+      {"ERSPAN III", 101,
+       vxlan.build_ip(47, encode_integer(0x22eb20000000, 8) + encode_integer(1, 8) + "platform" + ethernet),
+       true},
+      {"VXLAN", 101, vxlan.build_udp(encode_integer(0x0800000000000100, 8) + ethernet), true},
+      {"GTP-U", 101, gtp.build_udp(encode_integer(0x30ff0000 | ip.size(), 4) + "teid" + ip), true},
+      {"GTP-U with extension", 101,
+       gtp.build_udp(encode_integer(0x34ff0000 | (ip.size() + 8), 4) + "teid" +
+                     encode_integer(0x85'01100100, 8) + ip),
+       true},
+  };
+}
+
+DecodedPacket decode_valid_frame(uint16_t link_type, ByteView frame) {
+  DecodedPacket packet;
+  EXPECT_EQ(decode_frame(link_type, frame, packet), DecodeResult::kDecoded);
+  return packet;
+}
+
+TEST(FrameTest, FindsInnermostDatagramInEveryFraming) {
+  for (const Flow& flow : {Flow(), make_ipv6_flow()}) {
+    const std::string ip = flow.build_udp("payload");
+    for (const Framing& framing : list_framings(flow, ip)) {
+      SCOPED_TRACE(framing.name);
+      const std::string padded = framing.frame + "padding";
+      const DecodedPacket packet = decode_valid_frame(framing.link_type, as_bytes(padded));
+      EXPECT_EQ(packet.source, flow.source);
+      EXPECT_EQ(packet.destination, flow.destination);
+      EXPECT_EQ(as_text(packet.payload), "payload");
+      EXPECT_EQ(packet.ip_offset, framing.frame.size() - ip.size());
+      EXPECT_EQ(packet.is_encapsulated, framing.is_encapsulated);
+      EXPECT_EQ(packet.vlan, framing.name == "stacked VLANs" ? 0x005007u : 0u);
+    }
+  }
+}
+
+TEST(FrameTest, SlicedSegmentHasValidLengthsSequenceNumberAndChecksum) {
+  for (const Flow& flow : {Flow(), make_ipv6_flow()}) {
+    for (const Framing& framing : list_framings(flow, flow.build_tcp(1000, "first|second|third"))) {
+      SCOPED_TRACE(framing.name);
+      const Bytes sliced = slice_frame(framing.link_type, as_bytes(framing.frame), 6, 6);
+      const DecodedPacket packet = decode_valid_frame(framing.link_type, sliced);
+      EXPECT_EQ(as_text(packet.payload), "second");
+      EXPECT_EQ(packet.missing_size, 0u);
+      EXPECT_EQ(load_be32(&sliced[packet.transport_offset + 4]), 1006u);
+      uint64_t sum = kProtocolTcp + 26;
+      const size_t addresses_size = flow.source.address.is_ipv4() ? 8 : 32;
+      for (size_t index = packet.transport_offset - addresses_size; index < sliced.size(); index += 2)
+        sum += load_be16(&sliced[index]);
+      EXPECT_EQ(sum % 0xffff, 0u);
+    }
+  }
+}
+
+TEST(FrameTest, ReportsTruncation) {
+  const std::string frame = Flow().build_udp("payload");
+  DecodedPacket packet;
+  for (size_t size = 0; size < 28; ++size) {
+    EXPECT_EQ(decode_frame(kLinkTypeRawIp, as_bytes(frame).first(size), packet), DecodeResult::kMalformed);
+  }
+  EXPECT_EQ(decode_valid_frame(kLinkTypeRawIp, as_bytes(frame).first(30)).missing_size, 5u);
+  EXPECT_EQ(decode_frame(kLinkTypeEthernet, as_bytes(build_ethernet(0x0806, frame)), packet),
+            DecodeResult::kNotIp);
+}
+
+TEST(FrameTest, OffloadAggregateWithoutLengthExtendsToEndOfFrame) {
+  std::string frame = Flow().build_tcp(1, std::string(70'000, 'x'));
+  frame[2] = frame[3] = 0;
+  EXPECT_EQ(decode_valid_frame(kLinkTypeRawIp, as_bytes(frame)).payload.size(), 70'000u);
+}
+
+TEST(FrameTest, RtpOnTunnelPortIsNotDecapsulated) {
+  for (const char* destination : {"198.18.0.2:4789", "198.18.0.2:8472", "198.18.0.2:2152"}) {
+    const std::string frame = make_flow("198.18.0.1:1", destination).build_udp(std::string(172, '\x80'));
+    EXPECT_EQ(decode_valid_frame(kLinkTypeRawIp, as_bytes(frame)).payload.size(), 172u);
+  }
+}
+
+TEST(FrameTest, IcmpErrorGivesPortsOfQuotedFirstFragment) {
+  for (const Flow& flow : {Flow(), make_ipv6_flow()}) {
+    const std::string frame = flow.get_reverse().build_unreachable_error(
+        flow.build_udp_fragments(std::string(200, 'x'), 96)[0].substr(0, 60));
+    const auto error =
+        decode_icmp_error(as_bytes(frame), decode_valid_frame(kLinkTypeRawIp, as_bytes(frame)));
+    ASSERT_TRUE(error);
+    EXPECT_TRUE(error->is_unreachable);
+    EXPECT_EQ(error->quoted.source, flow.source);
+    EXPECT_EQ(error->quoted.destination, flow.destination);
+  }
+}
+
+}  // namespace
+}  // namespace callcap::test_packets

@@ -1,0 +1,75 @@
+#include <fmt/core.h>
+
+#include "unit/signaling/tracker_fixture.h"
+
+namespace callcap::test_packets {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using AdmissionTest = TrackerFixture;
+
+class RefusalTest : public TrackerFixture, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Nodes, RefusalTest, testing::Values("proxy", "gateway", "relay"));
+
+TEST_P(RefusalTest, ShedsEveryLegOnEveryNode) {
+  nodes[GetParam()].tracker->set_admission(0, 100, "cpu");
+  outgoing = {kGatewayHop, "a-b2b_1"};
+  offer_call();
+  answer_call();
+  std::set<std::string> shed_call_ids;
+  for (const char* name : {"proxy", "gateway", "relay"}) {
+    const std::vector<pb::Record> records = get_records(name, pb::Record::kShed);
+    EXPECT_EQ(records.size(), nodes[name].records.size() - get_records(name, pb::Record::kLink).size());
+    for (const pb::Record& record : records) {
+      EXPECT_EQ(record.node(), GetParam());
+      EXPECT_EQ(record.shed().reason(), "cpu");
+      if (!record.shed().call_id().empty()) shed_call_ids.insert(record.shed().call_id());
+    }
+    for (const auto& [id, binding] : nodes[name].bindings) EXPECT_TRUE(binding.identity.is_shed) << name;
+    EXPECT_EQ(nodes[name].tracker->get_statistics().active_call_count, 0u);
+    nodes[name].packets.clear();
+  }
+  EXPECT_THAT(shed_call_ids, ElementsAre("a", "a-b2b_1"));
+  EXPECT_EQ(get_open_bindings("relay").size(), 2u);
+  send_request(outgoing, "BYE");
+  EXPECT_THAT(nodes["gateway"].packets, IsEmpty());
+}
+
+TEST_F(AdmissionTest, NodesAtOneLevelRefuseTheSameCalls) {
+  for (auto& [name, node] : nodes) node.tracker->set_admission(0.5, 1000, "cpu");
+  for (int index = 0; index < 40; ++index) {
+    incoming = {kCallerHop, fmt::format("{}", index)};
+    outgoing = {kGatewayHop, fmt::format("{}-b2b_1", index)};
+    offer_call();
+  }
+  advance_time(kSecond);
+  EXPECT_NEAR(nodes["proxy"].tracker->get_statistics().shed_call_count, 20, 10);
+  EXPECT_EQ(nodes["relay"].tracker->get_statistics().shed_call_count, 0u);
+  EXPECT_EQ(nodes["gateway"].tracker->get_statistics().shed_call_count, 0u);
+}
+
+TEST_F(AdmissionTest, CallLimitCountsCallsAndNotLegs) {
+  nodes["relay"].tracker->set_admission(1, 1, "calls");
+  outgoing = {kGatewayHop, "a-b2b_1"};
+  offer_call();
+  answer_call();
+  EXPECT_THAT(get_records("proxy", pb::Record::kShed), IsEmpty());
+  incoming = {kCallerHop, "b"};
+  outgoing = {kGatewayHop, "b"};
+  offer_call();
+  EXPECT_EQ(get_records("proxy", pb::Record::kShed).at(0).shed().call_id(), "b");
+}
+
+TEST_F(AdmissionTest, EstablishedCallIsNotRefusedByNodeThatJoinsLater) {
+  send_invite(incoming);
+  send_response(incoming, 200);
+  advance_time(kMinute);
+  for (auto& [name, node] : nodes) node.tracker->set_admission(0, 0, "cpu");
+  send_request(incoming.get_reverse(), "INVITE", format_sdp("198.18.1.9:30000"));
+  send_invite({kGatewayHop, "a-b2b_1"});
+  for (const auto& [name, node] : nodes) EXPECT_THAT(get_records(name, pb::Record::kShed), IsEmpty()) << name;
+}
+
+}  // namespace
+}  // namespace callcap::test_packets

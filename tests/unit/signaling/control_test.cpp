@@ -1,0 +1,118 @@
+#include <fmt/core.h>
+
+#include "unit/signaling/tracker_fixture.h"
+
+namespace callcap::test_packets {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using ControlTest = TrackerFixture;
+
+// `entries` alternates between keys and values.
+std::string format_ng(const std::string& cookie, const std::vector<std::string>& entries) {
+  std::string message = cookie + " d";
+  for (const std::string& entry : entries) message += fmt::format("{}:{}", entry.size(), entry);
+  return message + "e";
+}
+
+void exchange_sdp(TrackerFixture& test, const TestDialog& dialog, const std::string& command,
+                  const std::string& party, const std::string& relay) {
+  const std::string cookie = std::to_string(test.now);
+  test.send_datagram(kControlHop, format_ng(cookie, {"command", command, "call-id", dialog.call_id,
+                                                     "from-tag", dialog.from_tag, "to-tag", dialog.to_tag,
+                                                     "sdp", format_sdp(party), "rtpp_flags", "asymmetric"}));
+  test.send_datagram(kControlHop.get_reverse(),
+                     format_ng(cookie, {"result", "ok", "sdp", format_sdp(relay)}));
+}
+
+TEST_F(ControlTest, RelayDerivesBindingsAndReceiptsFromNgAlone) {
+  nodes["proxy"].is_capturing = false;
+  exchange_sdp(*this, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30002-0"));
+  exchange_sdp(*this, incoming, "answer", "198.18.1.2:6000", "198.19.9.9:30000");
+  exchange_sdp(*this, incoming.get_reverse(), "offer", "198.18.1.2:6002", "198.19.9.9:30004");
+  exchange_sdp(*this, incoming.get_reverse(), "answer", "198.18.0.1:4000", "198.18.1.9:30002");
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30002-6002", "30004-4000"));
+  send_datagram(kControlHop, format_ng("1", {"command", "delete", "call-id", "a", "from-tag", "a-caller"}));
+  const Flow reply_flow = kControlHop.get_reverse();
+  for (const std::string& fragment : reply_flow.build_udp_fragments(
+           format_ng("1", {"tags", std::string(2000, 'x'), "result", "ok"}), 1480)) {
+    send_frame(reply_flow, fragment);
+  }
+  EXPECT_THAT(get_open_bindings("relay"), IsEmpty());
+  EXPECT_EQ(count_packets("relay", incoming), 11u);
+  EXPECT_EQ(get_records("relay", pb::Record::kReceipt).size(), 3u);
+  EXPECT_THAT(get_records("relay", pb::Record::kLegState), IsEmpty());
+  EXPECT_EQ(get_leg_state("tap", incoming).end_reason(), "relay_delete");
+  const std::vector<pb::Record> events = get_records("relay", pb::Record::kEvent);
+  ASSERT_EQ(events.size(), 1u);
+  EXPECT_EQ(events[0].event().message(), "asymmetric");
+}
+
+TEST_F(ControlTest, LateOfferBelongsToLegOfCaller) {
+  exchange_sdp(*this, incoming.get_reverse(), "offer", "198.18.1.2:6000", "198.18.1.9:30000");
+  EXPECT_EQ(count_packets("relay", incoming), 2u);
+}
+
+TEST_F(ControlTest, ErrorReplyGivesEvent) {
+  send_datagram(kControlHop, "1 U a 198.18.0.1 4000 a-caller;1");
+  send_datagram(kControlHop.get_reverse(), "1 E71\n");
+  EXPECT_EQ(get_records("relay", pb::Record::kEvent).at(0).event().kind(), "relay_error");
+}
+
+TEST_F(ControlTest, RtpproxyBindsEachMediaSection) {
+  for (const auto& [command, reply] :
+       {std::pair("1 U a 198.18.0.1 4000 a-caller;1", "1 30002 198.18.1.9\n"),
+        {"2 U a 198.18.0.1 4002 a-caller;2", "2 30006\n"},
+        {"3 L a 198.18.1.2 6000 a-caller;1 callee;1", "3 30000 198.18.1.9\n"},
+        {"4 L a 198.18.1.2 6002 a-caller;2 callee;2", "4 30004 198.18.1.9\n"}}) {
+    send_datagram(kControlHop, command);
+    send_datagram(kControlHop.get_reverse(), reply);
+  }
+  EXPECT_THAT(get_open_bindings("relay"),
+              ElementsAre("30000-4000", "30002-6000", "30004-4002", "30006-6002"));
+  send_datagram(kControlHop, "5 D a callee a-caller");
+  EXPECT_THAT(get_open_bindings("relay"), IsEmpty());
+  EXPECT_EQ(count_packets("relay", incoming), 9u);
+}
+
+TEST_F(ControlTest, RelaySessionLinksToLatestHolderOfPort) {
+  for (const char* call_id : {"old", "a"}) {
+    send_invite({kCallerHop, call_id});
+    exchange_sdp(*this, {.call_id = call_id, .to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  }
+  const TestDialog child{kGatewayHop, "b"};
+  send_invite(child, format_sdp("198.18.1.9:30002"));
+  EXPECT_THAT(get_links("proxy", child), ElementsAre("PARENT a relay_session"));
+}
+
+TEST_F(ControlTest, SessionWithSubstitutedCallIdJoinsSipLeg) {
+  const TestDialog session{.call_id = "substitute", .to_tag = ""};
+  send_invite(incoming);
+  exchange_sdp(*this, session, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  send_invite(outgoing, format_sdp("198.18.1.9:30002"));
+  EXPECT_THAT(get_links("proxy", session), ElementsAre("PARENT a relay_session"));
+  for (const auto& [id, binding] : nodes["relay"].bindings)
+    EXPECT_EQ(binding.identity.root, incoming.get_leg());
+}
+
+TEST_F(ControlTest, MgcpConnectionJoinsSipLegThatCarriesItsAddress) {
+  const TestDialog connection{.call_id = "A3C4", .from_tag = "198.18.1.1"};
+  send_datagram(kControlHop, "CRCX 1 ds/$@gw MGCP 1.0\r\nC: A3C4\r\n");
+  send_datagram(kControlHop.get_reverse(),
+                "200 1 OK\r\nI: F1\r\nZ: ds/1@gw\r\n\r\n" + format_sdp("198.18.1.9:30002"));
+  send_invite(outgoing, format_sdp("198.18.1.9:30002"));
+  send_response(outgoing, 486);
+  send_datagram(kControlHop,
+                "MDCX 2 ds/1@gw MGCP 1.0\r\nC: A3C4\r\nI: F1\r\n\r\n" + format_sdp("198.18.1.2:6000"));
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30002-6000"));
+  send_datagram(kControlHop, "DLCX 3 ds/1@gw MGCP 1.0\r\n.\r\nCRCX 4 ds/1@gw MGCP 1.0\r\nC: FFFF\r\n");
+  EXPECT_THAT(get_open_bindings("relay"), IsEmpty());
+  EXPECT_THAT(get_links("proxy", connection), ElementsAre("PARENT a relay_session"));
+  EXPECT_EQ(count_packets("relay", connection), 4u);
+  EXPECT_TRUE(as_text(nodes["relay"].packets.at(3).packet.frame).ends_with(".\r\n"));
+}
+
+}  // namespace
+}  // namespace callcap::test_packets

@@ -1,0 +1,147 @@
+#include <fmt/core.h>
+
+#include "unit/signaling/tracker_fixture.h"
+
+namespace callcap::test_packets {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using LinkingTest = TrackerFixture;
+
+TEST_F(LinkingTest, EachRuleLinksChildToItsOwnParent) {
+  struct Case {
+    std::string evidence;
+    TestDialog parent;
+    TestDialog child;
+    std::string sdp;
+  };
+  const auto make_header_case = [](const std::string& evidence, const std::string& id,
+                                   const std::string& parent_header, const std::string& child_header) {
+    return Case{evidence,
+                {.flow = kCallerHop, .call_id = id, .headers = parent_header},
+                {.flow = kGatewayHop, .call_id = "x" + id, .headers = child_header}};
+  };
+  const std::vector<Case> cases = {
+      make_header_case("parent_header", "1", "", "X-CID: 1\r\n"),
+      make_header_case("parent_header", "2", "", "x-operator-parent: 2\r\n"),
+      make_header_case("icid", "3", "P-Charging-Vector: icid-value=\"abcdef\"\r\n",
+                       "P-Charging-Vector: icid-value=abcdef;orig-ioi=x\r\n"),
+      make_header_case("session_id", "4", "Session-ID: abcdef;remote=000000\r\n", "Session-ID: abcdef\r\n"),
+      make_header_case("cisco_guid", "5", "Cisco-Guid: 1-2-3-4\r\n", "cisco-GUID: 1-2-3-4\r\n"),
+      {"call_id", {kCallerHop, "6"}, {kGatewayHop, "6", "new-tag"}},
+      {"call_id_suffix", {kCallerHop, "7"}, {kGatewayHop, "7-b2b_12"}},
+      {"call_id_suffix", {kCallerHop, "8"}, {kGatewayHop, "8.out"}},
+      {"call_id_suffix", {kCallerHop, "abc"}, {kGatewayHop, "900150983cd24fb0d6963f7d28e17f72-b2b_1"}},
+      {"from_tag", {kCallerHop, "9"}, {kGatewayHop, "masked", "9-caller"}},
+      {"media_address", {kCallerHop, "10"}, {kGatewayHop, "x10"}, format_sdp("198.18.1.9:30000")},
+  };
+  for (const Case& entry : cases) send_invite(entry.parent, entry.sdp);
+  for (const Case& entry : cases) send_invite(entry.child, entry.sdp);
+  for (const Case& entry : cases) {
+    for (const char* node : {"proxy", "tap"}) {
+      EXPECT_THAT(get_links(node, entry.child),
+                  ElementsAre(fmt::format("PARENT {} {}", entry.parent.call_id, entry.evidence)));
+      EXPECT_THAT(get_links(node, entry.parent), IsEmpty());
+    }
+  }
+}
+
+TEST_F(LinkingTest, EveryNodeLearnsRoot) {
+  outgoing = {kGatewayHop, "a_leg2"};
+  offer_call();
+  answer_call();
+  for (const char* name : {"gateway", "relay"}) {
+    ASSERT_FALSE(nodes[name].bindings.empty());
+    for (const auto& [id, binding] : nodes[name].bindings)
+      EXPECT_EQ(binding.identity.root, incoming.get_leg());
+  }
+}
+
+TEST_F(LinkingTest, OutsidePeerCannotJoinAnotherCall) {
+  incoming.headers = "Session-ID: abcdef\r\n";
+  send_invite(incoming, format_sdp("198.19.0.1:4000"));
+  const TestDialog other{.flow = kOtherCallerHop,
+                         .call_id = "a-b2b_1",
+                         .from_tag = incoming.from_tag,
+                         .headers = "X-CID: a\r\n" + incoming.headers};
+  send_invite(other, format_sdp("198.19.0.1:4000"));
+  const TestDialog child{.flow = kGatewayHop, .call_id = "child", .headers = other.headers};
+  send_invite(child);
+  for (const char* node : {"proxy", "tap"}) {
+    EXPECT_THAT(get_links(node, other), IsEmpty());
+    EXPECT_THAT(get_links(node, child), IsEmpty());
+  }
+}
+
+TEST_F(LinkingTest, ConstantHeaderYieldsToNextRule) {
+  incoming.headers = "P-Charging-Vector: icid-value=constant\r\n";
+  send_invite(incoming);
+  send_invite({.flow = kCallerHop, .call_id = "b", .headers = incoming.headers});
+  const TestDialog child{
+      .flow = kGatewayHop, .call_id = "c", .from_tag = incoming.from_tag, .headers = incoming.headers};
+  send_invite(child);
+  EXPECT_THAT(get_links("proxy", child), ElementsAre("PARENT a from_tag"));
+}
+
+TEST_F(LinkingTest, SharedValueProvesNothingAfterCaptureLoss) {
+  incoming.headers = "P-Charging-Vector: icid-value=constant\r\n";
+  send_invite(incoming);
+  nodes["proxy"].tracker->add_signaling_loss({now, now + kMillisecond});
+  const TestDialog child{.flow = kGatewayHop, .call_id = "c", .headers = incoming.headers};
+  send_invite(child);
+  EXPECT_THAT(get_links("proxy", child), IsEmpty());
+}
+
+TEST_F(LinkingTest, NilSessionIdAndEqualNumbersOnlyRelateCalls) {
+  incoming.headers = fmt::format("Session-ID: {:032}\r\n", 0);
+  outgoing = {.flow = kGatewayHop, .call_id = "b", .headers = incoming.headers};
+  offer_call();
+  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("RELATED a numbers_and_time"));
+}
+
+TEST_F(LinkingTest, DirectMediaLinksLegsOfB2bua) {
+  outgoing = {kGatewayHop, "b"};
+  offer_call();
+  answer_call();
+  ++outgoing.sequence_number;
+  send_request(outgoing, "INVITE", format_sdp("198.18.0.1:4000"));
+  send_response(outgoing, 200, format_sdp("198.18.1.2:6000"));
+  send_request(incoming.get_reverse(), "INVITE", format_sdp("198.18.1.2:6000"));
+  send_response(incoming.get_reverse(), 200, format_sdp("198.18.0.1:4000"));
+  EXPECT_THAT(get_links("proxy", outgoing), testing::Contains("PARENT a media_address"));
+}
+
+TEST_F(LinkingTest, ReplacesLinksOnlyToLiveDialogWithBothTags) {
+  offer_call();
+  answer_call();
+  const auto get_new_links = [&](const std::string& call_id, const std::string& header) {
+    const TestDialog dialog{.flow = kOtherCallerHop, .call_id = call_id, .headers = header + "\r\n"};
+    send_invite(dialog);
+    return get_links("proxy", dialog);
+  };
+  EXPECT_THAT(get_new_links("b", "Replaces: a;from-tag=callee;to-tag=a-caller"),
+              ElementsAre("PARENT a replaces"));
+  EXPECT_THAT(get_new_links("c", "Replaces: a;from-tag=guess;to-tag=a-caller"), IsEmpty());
+  EXPECT_THAT(get_new_links("d", "Join: a;to-tag=callee;from-tag=a-caller"),
+              ElementsAre("RELATED a conference"));
+  send_request(incoming, "BYE");
+  EXPECT_THAT(get_new_links("e", "Replaces: a;from-tag=callee;to-tag=a-caller"), IsEmpty());
+}
+
+TEST_F(LinkingTest, TransferRelatesSeparatelyOriginatedCalls) {
+  offer_call();
+  answer_call();
+  const TestDialog consultation{kOtherCallerHop, "b@host"};
+  send_invite(consultation);
+  send_response(consultation, 200);
+  TestDialog refer = incoming.get_reverse();
+  refer.headers =
+      "Refer-To: <sip:15550199@host?Replaces=b%40host%3Bto-tag%3Dcallee%3Bfrom-tag%3Db%40host-caller>\r\n";
+  send_request(refer, "REFER");
+  send_invite({kCallerHop, "c"});
+  EXPECT_THAT(get_links("proxy", incoming), ElementsAre("RELATED b@host transfer", "RELATED c transfer"));
+}
+
+}  // namespace
+}  // namespace callcap::test_packets

@@ -1,0 +1,106 @@
+#include "unit/signaling/tracker_fixture.h"
+
+namespace callcap::test_packets {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using TransportTest = TrackerFixture;
+
+const Flow kCollectorHop = make_flow("198.18.1.1:9060", "198.18.0.9:9060");
+
+std::set<std::string> get_gap_reasons(TrackerFixture& test) {
+  std::set<std::string> reasons;
+  for (const pb::Record& record : test.get_records("proxy", pb::Record::kGap))
+    reasons.insert(record.gap().reason());
+  return reasons;
+}
+
+TEST_F(TransportTest, IncomingTlsHopWithoutHepGivesGap) {
+  outgoing.headers = "Via: SIP/2.0/TLS caller\r\n";
+  send_invite(outgoing);
+  EXPECT_THAT(get_gap_reasons(*this), ElementsAre("encrypted"));
+}
+
+TEST_F(TransportTest, OutgoingTlsHopWithoutHepGivesGap) {
+  send_invite(incoming);
+  incoming.headers = "Contact: <sip:callee@host;transport=TLS>\r\n";
+  send_response(incoming, 200);
+  EXPECT_THAT(get_gap_reasons(*this), ElementsAre("encrypted"));
+}
+
+TEST_F(TransportTest, HepCopyReplacesTlsHopAndMayDuplicateOtherHops) {
+  outgoing.headers = "Via: SIP/2.0/TLS caller\r\n";
+  const std::string invite = outgoing.format_invite(format_sdp("198.18.1.9:30002"));
+  send_datagram(kCollectorHop, encode_hep(kCallerHop, incoming.format_invite(format_sdp("198.18.0.1:4000"))));
+  send_datagram(kGatewayHop, invite);
+  send_response(outgoing, 200, format_sdp("198.18.1.2:6000"));
+  send_datagram(kCollectorHop, encode_hep(kGatewayHop, invite));
+  send_datagram(kCollectorHop,
+                encode_hep(kCallerHop.get_reverse(),
+                           incoming.format_message("INVITE", 200, format_sdp("198.18.1.9:30000"))));
+  send_datagram(kCollectorHop, encode_hep(kCallerHop, "{}", "a"));
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30000-4000", "30002-6000"));
+  EXPECT_THAT(get_gap_reasons(*this), IsEmpty());
+  EXPECT_EQ(get_leg_state("proxy", incoming).attempts_size(), 2);
+  EXPECT_EQ(count_packets("proxy", incoming), 6u);
+}
+
+TEST_F(TransportTest, OnlySegmentOfDifferentCallsIsReframed) {
+  const TestDialog other{kCallerHop, "b"};
+  const std::string shared = incoming.format_invite() + other.format_invite();
+  send_frame(kCallerHop, kCallerHop.build_tcp(0, shared));
+  send_frame(kCallerHop, kCallerHop.build_tcp(
+                             shared.size(), other.format_message("ACK", 0) + other.format_message("BYE", 0)));
+  const std::vector<AssignedPacket>& packets = nodes["proxy"].packets;
+  ASSERT_EQ(packets.size(), 3u);
+  EXPECT_EQ(as_text(packets[0].packet.frame).substr(40), incoming.format_invite());
+  EXPECT_NE(packets[1].comment, "");
+  EXPECT_EQ(packets[2].comment, "");
+}
+
+TEST_F(TransportTest, IcmpErrorBelongsToLegOfQuotedPacket) {
+  const std::string invite = kCarrierHop.build_udp(incoming.format_invite(), 1);
+  const Flow router = make_flow("198.18.0.254:1", "198.18.1.1:1");
+  send_frame(kCarrierHop, invite);
+  send_frame(router, router.build_unreachable_error(invite));
+  send_frame(router, router.build_unreachable_error(invite.substr(0, 28)));
+  send_frame(router, router.build_unreachable_error(
+                         kCarrierHop.build_udp(TestDialog{kCallerHop, "b"}.format_invite(), 1)));
+  EXPECT_EQ(count_packets("proxy", incoming), 3u);
+  EXPECT_EQ(get_leg_state("proxy", incoming).attempts_size(), 1);
+}
+
+TEST_F(TransportTest, MalformedMessageIsCountedAndKeptInItsCall) {
+  send_invite(incoming);
+  send_datagram(kCallerHop, "BYE sip:host SIP/2.0\r\nCall-ID: a\r\n\x01\xff");
+  send_datagram(kCallerHop, "INVITE sip:host SIP/2.0\r\n\r\n");
+  EXPECT_EQ(count_packets("proxy", incoming), 2u);
+  EXPECT_EQ(nodes["proxy"].tracker->get_statistics().malformed_packet_count, 2u);
+  EXPECT_EQ(get_leg_state("proxy", incoming).end(), 0);
+}
+
+TEST_F(TransportTest, CutOffSdpGivesGapAndNoWrongBinding) {
+  const std::string frame = kGatewayHop.build_udp(outgoing.format_invite(format_sdp("198.18.1.9:30002")));
+  send_frame(kGatewayHop, frame.substr(0, frame.find("30002") + 4));
+  EXPECT_THAT(get_open_bindings("relay"), IsEmpty());
+  EXPECT_THAT(get_gap_reasons(*this), ElementsAre("incomplete_message"));
+}
+
+TEST_F(TransportTest, TooManyAttemptsGiveGapAndKeepPackets) {
+  for (; incoming.sequence_number <= 200; ++incoming.sequence_number) send_invite(incoming);
+  EXPECT_EQ(count_packets("proxy", incoming), 200u);
+  EXPECT_THAT(get_gap_reasons(*this), ElementsAre("limit_exceeded"));
+}
+
+TEST_F(TransportTest, LongCallIdsAreComparedInFullAndRecordedAsUtf8) {
+  const std::string prefix(100, 'x');
+  const TestDialog first{kCallerHop, prefix + "\xc3\xa9\xe9", "tag"};
+  send_invite(first);
+  send_invite({kCallerHop, prefix + "\xc3\xa9\xe8", "tag"});
+  EXPECT_EQ(count_packets("proxy", first), 1u);
+  EXPECT_EQ(get_leg_state("proxy", first).call_id(), prefix + "\xc3\xa9%E9");
+}
+
+}  // namespace
+}  // namespace callcap::test_packets
