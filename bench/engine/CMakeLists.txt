@@ -1,2 +1,5 @@
 callcap_add_benchmark(engine_benchmark SOURCES engine_benchmark.cpp DEPENDS callcap_correlate)
 target_include_directories(engine_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+if(NOT CALLCAP_SANITIZERS)
+  target_link_libraries(engine_benchmark PRIVATE jemalloc)
+endif()

@@ -6,12 +6,13 @@
 
 #include "correlate/buffer_pool.h"
 #include "correlate/engine.h"
+#include "correlate/prefetch.h"
 #include "correlate/verdict.h"
 
 namespace callcap {
 
 // Accumulates the tracks and payloads of one fragment.
-class FragmentBuilder {
+class alignas(64) FragmentBuilder {
  public:
   // Makes the builder write payloads to `buffer` until it is full. Call it before append_payload.
   void set_buffer(PooledBuffer buffer) { buffer_ = std::move(buffer); }
@@ -23,7 +24,7 @@ class FragmentBuilder {
     std::copy(payload.begin(), payload.end(), buffer_.view.data() + payload_size_);
     return std::exchange(payload_size_, payload_size_ + payload.size());
   }
-  const uint8_t* get_write_position() const { return buffer_.view.data() + payload_size_; }
+  void prefetch_buffer() const { prefetch_packet(buffer_.view.data(), payload_size_); }
   SharedBytes share_payloads() const { return buffer_.share_range(0, payload_size_); }
 
   // `node_rank` is the packet's order among all observations with the same `time`. Returns
@@ -32,16 +33,18 @@ class FragmentBuilder {
     return std::exchange(last_time_, time) == time ? node_rank : 0;
   }
 
-  std::vector<Track> tracks;
-  CallReference call;
-  size_t expected_payload_size = 0;
-
  private:
   void grow_buffer(size_t additional_size);
 
   PooledBuffer buffer_;
   uint32_t payload_size_ = 0;
   Timestamp last_time_ = -1;
+
+ public:
+  // These follow the fields that each packet uses, which then occupy one cache line.
+  std::vector<Track> tracks;
+  CallReference call;
+  size_t expected_payload_size = 0;
 };
 
 // The fragments of one slice under construction, one per leg.

@@ -11,6 +11,7 @@ namespace callcap {
 
 struct LoggedPacket {
   uint32_t track = 0;
+  bool is_copy = false;
   Timestamp time = 0;
   log_format::RtpFields fields;
   ByteView payload;  // The whole frame in a verbatim track.
@@ -31,6 +32,11 @@ struct LoggedPacket {
 // must stay valid while the decoder is in use.
 class LogDecoder {
  public:
+  // LoggedPacket::payload_tag stays valid for this many entries.
+  static constexpr uint32_t kTagLifetime = log_format::kCopyWindow - log_format::kMaxCopyDistance;
+
+  LogDecoder() { payloads_.reserve(log_format::kCopyWindow); }
+
   // Decodes one entry and passes it to `visitor.add_track(track, definition, header)`,
   // `visitor.add_packet(packet)` or `visitor.add_control(type, body)`. An invalid entry makes `reader` fail.
   [[gnu::always_inline]] void decode_entry(ByteReader& reader, auto& visitor) {
@@ -96,6 +102,7 @@ class LogDecoder {
     if (distance > ordinal) return reader.set_failed();
     Payload& payload = payloads_[(ordinal - distance) % log_format::kCopyWindow];
     if (distance == 0) payload = {reader.read_bytes(fields[3])};
+    packet.is_copy = distance != 0;
     packet.payload = payload.bytes;
     packet.payload_tag = &payload.tag;
   }

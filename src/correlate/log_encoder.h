@@ -6,6 +6,7 @@
 
 #include "correlate/buffer_pool.h"
 #include "correlate/log_format.h"
+#include "correlate/prefetch.h"
 #include "correlate/stream_id.h"
 
 namespace callcap {
@@ -45,14 +46,15 @@ class LogEncoder {
   }
 
   // If `original` locates an equal payload of the same size, the entry refers to it.
-  PayloadLocation append_rtp(uint32_t track, Timestamp time, const log_format::RtpFields& fields,
-                             log_format::PrefixPredictor& predictor, ByteView payload,
-                             PayloadLocation original) {
+  [[gnu::always_inline]] PayloadLocation append_rtp(uint32_t track, Timestamp time,
+                                                    const log_format::RtpFields& fields,
+                                                    log_format::PrefixPredictor& predictor, ByteView payload,
+                                                    PayloadLocation original) {
     const uint16_t time_delta = encode_time(time);
     uint8_t* entry = reserve_space(log_format::kMaxRtpEntrySize + payload.size());
     const uint32_t ordinal = rtp_count_++;
     const uint32_t distance = ordinal - original.ordinal;
-    const bool is_copy = original.data && distance < log_format::kCopyWindow &&
+    const bool is_copy = original.data && distance < log_format::kMaxCopyDistance &&
                          std::memcmp(original.data, payload.data(), payload.size()) == 0;
     const bool is_explicit = fields.prefix != predictor.predict_prefix();
     predictor.add_prefix(fields.prefix);
@@ -72,6 +74,7 @@ class LogEncoder {
       return original;
     }
     log_track.payload_size += payload.size();
+    prefetch_packet(body, kSequentialPrefetchDistance);
     cursor_ = body + payload.size();
     std::memcpy(body, payload.data(), payload.size());
     return {body, ordinal};

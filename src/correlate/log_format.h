@@ -28,8 +28,9 @@ enum class ControlType : uint8_t {
 };
 
 inline constexpr uint32_t kMaxTrackCount = 1 << 24;
-// A copy refers to one of this many preceding RTP packet entries of its slice.
+// A decoder remembers this many RTP packet entries. The distance of a copy is less than kMaxCopyDistance.
 inline constexpr uint32_t kCopyWindow = 1 << 15;
+inline constexpr uint32_t kMaxCopyDistance = kCopyWindow - 64;
 inline constexpr size_t kMaxRtpEntrySize = 22;
 inline constexpr size_t kMaxHeaderSize = 88;
 

@@ -59,7 +59,8 @@ inline bool has_exact_lengths(const Observation& observation, size_t ip_offset, 
 }
 
 // True if the frame is RTP and differs from the stream's template only in the fields of a PacketRecord.
-inline bool matches_template(const PacketState& stream, const Observation& observation) {
+[[gnu::always_inline]] inline bool matches_template(const PacketState& stream,
+                                                    const Observation& observation) {
   if (stream.header_size == 0 || !has_exact_lengths(observation, stream.ip_offset, stream.header_size))
     return false;
   const uint8_t* frame = observation.frame.data();

@@ -89,8 +89,12 @@ class SliceCutter::Cut {
       if (byte_count >= byte_budget) return false;
       ByteReader reader(input_.log.chunks[chunk_index_].get_view());
       byte_count += reader.get_remaining().size();
-      while (!reader.get_remaining().empty()) decoder_.decode_entry(reader, *this);
+      while (!reader.get_remaining().empty()) {
+        prefetch_packet(reader.get_remaining().data(), kSequentialPrefetchDistance);
+        decoder_.decode_entry(reader, *this);
+      }
       CALLCAP_CHECK(!reader.has_failed());
+      scatter_block();
     }
     return true;
   }
@@ -125,17 +129,9 @@ class SliceCutter::Cut {
   }
 
   [[gnu::always_inline]] void add_packet(const LoggedPacket& packet) {
-    Target& target = targets_[packet.track];
-    node_rank_ =
-        std::exchange(time_, packet.time) == packet.time ? node_rank_ + (node_rank_ < UINT16_MAX) : 0;
-    if (!target.builder || target.is_deferred) unranked_time_ = packet.time;
-    if (!target.builder) return;
-    PacketRecord record = packet.make_record();
-    record.time_offset = packet.time - range_.start;
-    record.tie_rank = target.builder->get_tie_rank(packet.time, node_rank_);
-    if (packet.time == unranked_time_) record.tie_rank = node_rank_;
-    record.payload_offset = store_payload(packet, target);
-    target.packets.push_back(record);
+    __builtin_prefetch(&targets_[packet.track]);
+    block_[block_size_++] = packet;
+    if (block_size_ == block_.size()) scatter_block();
   }
 
   void add_control(log_format::ControlType, ByteView) {}
@@ -148,6 +144,35 @@ class SliceCutter::Cut {
     uint32_t track_index : 31 = 0;
     bool is_deferred : 1 = false;
   };
+
+  // Each pass prefetches the memory that the next one uses.
+  void scatter_block() {
+    const std::span packets(block_.data(), std::exchange(block_size_, 0));
+    for (const LoggedPacket& packet : packets) {
+      const Target& target = targets_[packet.track];
+      __builtin_prefetch(target.builder);
+      prefetch_line(target.packets.data(), (target.packets.size() + 1) * sizeof(PacketRecord) - 1);
+    }
+    for (const LoggedPacket& packet : packets) {
+      const FragmentBuilder* builder = targets_[packet.track].builder;
+      if (builder && !packet.is_copy) builder->prefetch_buffer();
+    }
+    for (const LoggedPacket& packet : packets) scatter_packet(packet);
+  }
+
+  void scatter_packet(const LoggedPacket& packet) {
+    Target& target = targets_[packet.track];
+    node_rank_ =
+        std::exchange(time_, packet.time) == packet.time ? node_rank_ + (node_rank_ < UINT16_MAX) : 0;
+    if (!target.builder || target.is_deferred) unranked_time_ = packet.time;
+    if (!target.builder) return;
+    PacketRecord record = packet.make_record();
+    record.time_offset = packet.time - range_.start;
+    record.tie_rank = target.builder->get_tie_rank(packet.time, node_rank_);
+    if (packet.time == unranked_time_) record.tie_rank = node_rank_;
+    record.payload_offset = store_payload(packet, target);
+    target.packets.push_back(record);
+  }
 
   FragmentBuilder& defer_track(StreamId stream) {
     return deferred_builders_.emplace_back(stream, FragmentBuilder{}).second;
@@ -175,7 +200,7 @@ class SliceCutter::Cut {
   }
 
   // The tag of a payload holds the builder that has it and its offset there.
-  static uint32_t store_payload(const LoggedPacket& packet, const Target& target) {
+  [[gnu::always_inline]] static uint32_t store_payload(const LoggedPacket& packet, const Target& target) {
     if (!packet.payload_tag) return target.builder->append_payload(packet.payload);
     if (*packet.payload_tag >> 32 != target.builder_number) {
       *packet.payload_tag =
@@ -192,6 +217,8 @@ class SliceCutter::Cut {
   std::deque<std::pair<StreamId, FragmentBuilder>> deferred_builders_;
   absl::flat_hash_map<const FragmentBuilder*, uint32_t> builder_numbers_;
   LogDecoder decoder_;
+  std::array<LoggedPacket, LogDecoder::kTagLifetime> block_;
+  size_t block_size_ = 0;
   size_t chunk_index_ = 0;
   Timestamp time_ = -1;
   uint16_t node_rank_ = 0;
