@@ -30,7 +30,7 @@ class TcpBuffer {
   // Consumes everything that starts before `position`, complete or not.
   void flush_before(int64_t position, std::vector<StreamRegion>& regions);
 
-  void serialize(auto& archive) { archive(runs_); }
+  void serialize(auto& archive) { archive(runs_, last_region_end_); }
 
  private:
   struct Run {
@@ -44,6 +44,7 @@ class TcpBuffer {
   void keep_bytes(int64_t start, const Run& run, size_t begin_offset, size_t end_offset);
 
   std::map<int64_t, Run> runs_;  // By position. They do not overlap.
+  int64_t last_region_end_ = INT64_MIN;
 };
 
 struct SctpChunk {

@@ -73,19 +73,20 @@ void TcpBuffer::scan_run(int64_t start, const Run& run, int64_t flush_position,
       end = find_next_message(offset);
       frame = read_stream_frame(bytes.substr(offset, end - offset));
     } else if (frame.kind != StreamFrame::Kind::kMessage) {
-      // An empty line that is not next to a message may end the headers in a late segment.
       const size_t message_start = frame.size == 0 || read_stream_frame(bytes.substr(end)).payload.empty()
                                        ? find_next_message(offset)
                                        : end;
       kind = message_start == end ? kKeepAlive : kUnknown;
       end = message_start;
-      const bool is_delimited = kind == kKeepAlive && (offset > 0 || end < bytes.size());
+      // An empty line that follows no message may be the end of one whose start is late.
+      const bool is_delimited = kind == kKeepAlive && to_position(offset) == last_region_end_;
       if (!is_flushed && !is_delimited && end - offset <= kMaxUnknownSize) {
         keep_bytes(start, run, offset, end);
         continue;
       }
     }
-    regions.push_back({kind, to_position(offset), to_position(end), std::move(frame.payload)});
+    last_region_end_ = to_position(end);
+    regions.push_back({kind, to_position(offset), last_region_end_, std::move(frame.payload)});
   }
 }
 

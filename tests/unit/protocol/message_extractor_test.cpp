@@ -144,6 +144,7 @@ TEST_F(MessageExtractorTest, ReframesSharedSegmentAndItsRetransmission) {
 TEST_F(MessageExtractorTest, KeepAlivesLeaveSegmentWhole) {
   const std::string frame = flow.build_tcp(5, "\r\n" + first + "\r\n\r\n" + first + "\r\n");
   add_frames({flow.build_tcp(1, "\r\n\r\n"), frame});
+  advance_time(kReassemblyTimeout + 1);
   EXPECT_THAT(whole_frames['#'], ElementsAre(frame));
 }
 
