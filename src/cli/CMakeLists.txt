@@ -4,6 +4,7 @@ callcap_add_module(cli DEPENDS
   callcap_split
   callcap_local_cluster
   callcap_node
+  callcap_split
 )
 target_compile_definitions(callcap_cli PRIVATE CALLCAP_VERSION="${PROJECT_VERSION}")
 

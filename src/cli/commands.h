@@ -12,6 +12,7 @@ void add_cluster_command(CommandLine& command_line);
 void add_manual_commands(CommandLine& command_line);
 
 // Commands on capture files.
+void add_split_command(CommandLine& command_line);
 
 // Clients of the HTTP API.
 void add_fetch_command(CommandLine& command_line);

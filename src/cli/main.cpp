@@ -18,6 +18,7 @@ int main(int argument_count, char** arguments) {
   callcap::add_admin_commands(command_line);
 
   // Commands on capture files.
+  callcap::add_split_command(command_line);
 
   // Commands that run or set up nodes.
   callcap::add_init_command(command_line);

@@ -1,0 +1,82 @@
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <chrono>
+
+#include "cli/command_line.h"
+#include "cli/commands.h"
+#include "split/split.h"
+
+namespace callcap {
+namespace {
+
+constexpr char kClearLine[] = "\r\033[K";
+constexpr std::chrono::milliseconds kProgressInterval(100);
+
+struct ProgressPrinter {
+  void operator()(const SplitReport& report) {
+    const auto now = std::chrono::steady_clock::now();
+    if (now < last_time + kProgressInterval) return;
+    last_time = now;
+    const std::string share =
+        report.total_size == 0 ? "" : fmt::format(" ({}%)", 100 * report.read_size / report.total_size);
+    fmt::print(stderr, "{}Read {} packets{}, wrote {} calls", kClearLine, report.read_packet_count, share,
+               report.call_count);
+  }
+
+  std::chrono::steady_clock::time_point last_time;
+};
+
+StatusOr<int> run_split(SplitOptions options) {
+  if (options.input == "-") options.input = "/dev/stdin";
+  absl::StripAsciiWhitespace(&options.call_id);
+  if (isatty(STDERR_FILENO)) options.report_progress = ProgressPrinter();
+  const StatusOr<SplitReport> report = split_capture(options);
+  if (options.report_progress) fmt::print(stderr, kClearLine);
+  RETURN_IF_ERROR(report.status());
+
+  for (const std::string& warning : report->warnings) fmt::print(stderr, "warning: {}\n", warning);
+  const bool is_call_missing = !options.call_id.empty() && report->call_count == 0;
+  if (is_call_missing) {
+    fmt::print(stderr, "No call in {} packets has the Call-ID {:?}\n", report->read_packet_count,
+               options.call_id);
+  } else {
+    fmt::print("Wrote {} {} ({} with gaps) to {}: {} of {} packets\n", report->call_count,
+               report->call_count == 1 ? "call" : "calls", report->incomplete_call_count,
+               options.output_directory.string(), report->written_packet_count, report->read_packet_count);
+  }
+  if (report->has_unread_input) return absl::DataLossError("part of the input could not be read");
+  constexpr int kNotFoundExitCode = 4;
+  return is_call_missing ? kNotFoundExitCode : 0;
+}
+
+}  // namespace
+
+void add_split_command(CommandLine& command_line) {
+  const auto options = std::make_shared<SplitOptions>();
+  CLI::App& command =
+      command_line.add_command("split", "Split capture files into one pcapng and manifest per call");
+  command
+      .add_option(
+          "input", options->input,
+          "A pcap or pcapng file, optionally gzip-compressed; - for standard input; or a directory of "
+          "<node>/<interface>.pcap with a topology.json")
+      ->required();
+  command
+      .add_option("-o,--output-directory", options->output_directory,
+                  "Where to write <id>.pcapng and <id>.json")
+      ->required();
+  command.add_option("--call-id", options->call_id, "Write only the call that has a leg with this Call-ID");
+  command
+      .add_option("--parent-header", options->extra_parent_headers,
+                  "Another SIP header that holds the Call-ID of a leg's parent")
+      ->allow_extra_args(false);
+  command
+      .add_option("--call-id-suffix", options->extra_call_id_suffixes,
+                  "Another suffix that a B2BUA appends to the Call-ID of a leg's parent")
+      ->allow_extra_args(false);
+  command_line.set_action(command, [options] { return run_split(*options); });
+}
+
+}  // namespace callcap
