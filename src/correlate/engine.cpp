@@ -123,6 +123,13 @@ class Engine::Implementation : public EngineCore {
         add_interface(interface);
         return true;
       }
+      case ControlType::kOptions: {
+        EngineOptions options;
+        if (!read_fields(options.extra_parent_headers, options.extra_call_id_suffixes, options.memory_limit))
+          return false;
+        update_options(options);
+        return true;
+      }
       case ControlType::kFinishInput:
         finish_input();
         return true;
@@ -140,6 +147,12 @@ Engine::~Engine() = default;
 
 void Engine::set_topology(std::shared_ptr<const Topology> topology) {
   implementation_->set_topology(std::move(topology));
+}
+
+void Engine::update_options(const EngineOptions& options) {
+  implementation_->log_control(ControlType::kOptions, options.extra_parent_headers,
+                               options.extra_call_id_suffixes, options.memory_limit);
+  implementation_->update_options(options);
 }
 
 uint16_t Engine::add_interface(const CaptureInterface& interface) {

@@ -71,6 +71,8 @@ class Engine {
   ~Engine();
 
   void set_topology(std::shared_ptr<const Topology> topology);
+  // Replaces extra_parent_headers, extra_call_id_suffixes and memory_limit. The change is logged.
+  void update_options(const EngineOptions& options);
   // Returns the index of `interface`, and appends it to the interface list if it is new.
   uint16_t add_interface(const CaptureInterface& interface);
 

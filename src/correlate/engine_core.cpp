@@ -13,6 +13,14 @@ constexpr size_t kUnmatchedPercent = 75;
 
 Timestamp get_next_tick(Timestamp time) { return (time / kTickInterval + 1) * kTickInterval; }
 
+std::unique_ptr<Tracker> make_tracker(const EngineState& state) {
+  const EngineOptions& options = state.options;
+  return std::make_unique<Tracker>(
+      TrackerOptions{options.node, options.hash_key, options.extra_parent_headers,
+                     options.extra_call_id_suffixes},
+      state.topology);
+}
+
 const char* get_loss_reason(CaptureLoss::Scope scope) {
   if (scope == CaptureLoss::Scope::kNodeDown) return "node_down";
   return scope == CaptureLoss::Scope::kDetached ? "capture_detached" : "capture_overflow";
@@ -21,14 +29,21 @@ const char* get_loss_reason(CaptureLoss::Scope scope) {
 }  // namespace
 
 EngineCore::EngineCore(EngineOptions options, std::shared_ptr<const Topology> topology)
-    : state_{.options = options, .topology = topology},
-      tracker_({std::move(options.node), options.hash_key, std::move(options.extra_parent_headers),
-                std::move(options.extra_call_id_suffixes)},
-               std::move(topology)) {}
+    : state_{.options = std::move(options), .topology = std::move(topology)},
+      tracker_(make_tracker(state_)) {}
+
+void EngineCore::update_options(const EngineOptions& options) {
+  state_.options.extra_parent_headers = options.extra_parent_headers;
+  state_.options.extra_call_id_suffixes = options.extra_call_id_suffixes;
+  state_.options.memory_limit = options.memory_limit;
+  const Bytes tracker_state = tracker_->save_state();
+  tracker_ = make_tracker(state_);
+  CALLCAP_CHECK(tracker_->restore_state(tracker_state).ok());
+}
 
 void EngineCore::set_topology(std::shared_ptr<const Topology> topology) {
   state_.topology = topology;
-  tracker_.set_topology(std::move(topology));
+  tracker_->set_topology(std::move(topology));
 }
 
 void EngineCore::add_observations(std::span<const Observation> observations, bool enforces_limits) {
@@ -72,7 +87,7 @@ bool EngineCore::add_signaling(const Observation& observation, const DecodedPack
   Observation timed = observation;
   timed.time = state_.now;
   const uint16_t link_type = state_.options.interfaces[observation.interface_index].link_type;
-  if (!tracker_.add_packet(timed, packet, link_type, log_.get_next_tie_rank(state_.now))) return false;
+  if (!tracker_->add_packet(timed, packet, link_type, log_.get_next_tie_rank(state_.now))) return false;
   const log_format::TrackDefinition definition = {observation.interface_index, observation.direction, 0,
                                                   observation.truncated_size};
   const auto [track, is_new] = signaling_tracks_.try_emplace(definition);
@@ -99,7 +114,7 @@ bool EngineCore::admit_media(const StreamKey& key) {
 }
 
 void EngineCore::drain_tracker() {
-  TrackerOutput& output = tracker_.get_output();
+  TrackerOutput& output = tracker_->get_output();
   const auto drain_items = [](auto& items, const auto& consume_item) {
     for (auto& item : items) consume_item(item);
     items.clear();
@@ -137,7 +152,7 @@ void EngineCore::add_datagram(const MediaDatagram& datagram) {
 
 void EngineCore::add_peer_update(const pb::PeerUpdate& update) {
   state_.peers.add_watermark(update);
-  for (const std::string& item : update.signaling()) tracker_.add_peer_item(update.sender(), item);
+  for (const std::string& item : update.signaling()) tracker_->add_peer_item(update.sender(), item);
   drain_tracker();
   pb::MediaItem item;
   for (const std::string& serialized : update.media()) {
@@ -154,7 +169,7 @@ void EngineCore::add_capture_loss(const CaptureLoss& loss) {
   reported.set_affects_signaling(loss.scope != CaptureLoss::Scope::kMedia);
   if (!reported.affects_signaling()) return;
   state_.peers.add_local_signaling_loss(loss.range);
-  tracker_.add_signaling_loss(loss.range);
+  tracker_->add_signaling_loss(loss.range);
   drain_tracker();
 }
 
@@ -178,7 +193,7 @@ void EngineCore::run_tick(Timestamp time) {
   if (get_slice(time) != get_slice(state_.now)) finish_slice(get_slice(time));
   state_.now = time;
   if (time % kSliceDuration == 0) refresh_legs();
-  tracker_.advance_time(time);
+  tracker_->advance_time(time);
   drain_tracker();
   recorder_.expire_recent_packets();
   attributor_.evaluate_ranges();
@@ -203,19 +218,19 @@ void EngineCore::expire_tables() {
 }
 
 void EngineCore::refresh_legs() {
-  for (const std::string& node : tracker_.get_binding_destinations()) watermarks_.add_destination(node);
+  for (const std::string& node : tracker_->get_binding_destinations()) watermarks_.add_destination(node);
   for (uint32_t index = 0; index < state_.streams.get_slot_count(); ++index) {
     const Stream& stream = state_.streams.get_slot(index);
     if (stream.ranges.empty() || stream.last_time < state_.now - kSliceDuration) continue;
     const Verdict& verdict = stream.ranges.back().verdict;
     for (const MediaBinding* binding : state_.bindings.find_bindings(stream.get_local_endpoint())) {
-      if (verdict.is_attributed_to(binding->call)) tracker_.refresh_leg(binding->call.leg);
+      if (verdict.is_attributed_to(binding->call)) tracker_->refresh_leg(binding->call.leg);
     }
   }
 }
 
 void EngineCore::finish_input() {
-  tracker_.finish_input();
+  tracker_->finish_input();
   drain_tracker();
   attributor_.finalize_ranges();
   filters_.report_exposures(kMaxTimestamp);
@@ -236,7 +251,7 @@ EngineOutput EngineCore::take_output() {
 }
 
 EngineStatistics EngineCore::get_statistics() const {
-  const TrackerStatistics calls = tracker_.get_statistics();
+  const TrackerStatistics calls = tracker_->get_statistics();
   EngineStatistics statistics = state_.statistics;
   statistics.malformed_packet_count += calls.malformed_packet_count;
   statistics.admitted_call_count = calls.admitted_call_count;
@@ -250,7 +265,7 @@ EngineStatistics EngineCore::get_statistics() const {
 void EngineCore::save_state(Bytes& output) const {
   ArchiveWriter archive(output);
   archive(state_.now, state_.streams, state_.bindings, state_.peers, state_.statistics, filters_, attributor_,
-          cutter_, watermarks_, recorder_.save_state(), std::string(as_text(tracker_.save_state())));
+          cutter_, watermarks_, recorder_.save_state(), std::string(as_text(tracker_->save_state())));
 }
 
 Status EngineCore::restore_state(ByteView input) {
@@ -266,7 +281,7 @@ Status EngineCore::restore_state(ByteView input) {
   recorder_.start_slice(get_slice(state_.now));
   cutter_.resume_from_checkpoint();
   filters_.emit_all_filters();
-  return tracker_.restore_state(as_bytes(tracker_state));
+  return tracker_->restore_state(as_bytes(tracker_state));
 }
 
 }  // namespace callcap

@@ -14,6 +14,7 @@ class EngineCore {
  public:
   EngineCore(EngineOptions options, std::shared_ptr<const Topology> topology);
 
+  void update_options(const EngineOptions& options);
   void set_topology(std::shared_ptr<const Topology> topology);
   // A replay does not enforce limits, because the log holds only the packets that were accepted.
   void add_observations(std::span<const Observation> observations, bool enforces_limits);
@@ -33,7 +34,7 @@ class EngineCore {
 
   EngineOptions& get_options() { return state_.options; }
   LogEncoder& get_log() { return log_; }
-  Tracker& get_tracker() { return tracker_; }
+  Tracker& get_tracker() { return *tracker_; }
   Timestamp get_time() const { return state_.now; }
 
  private:
@@ -54,7 +55,7 @@ class EngineCore {
   void refresh_legs();
 
   EngineState state_;
-  Tracker tracker_;
+  std::unique_ptr<Tracker> tracker_;
   BufferPool pool_;
   LogEncoder log_{pool_};
   MediaRecorder recorder_{state_, log_};

@@ -25,6 +25,7 @@ enum class ControlType : uint8_t {
   kAdmission,
   kInterface,
   kFinishInput,
+  kOptions,
 };
 
 inline constexpr uint32_t kMaxTrackCount = 1 << 24;

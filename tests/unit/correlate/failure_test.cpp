@@ -169,9 +169,11 @@ TEST(FailureTest, UdpFloodBeyondMemoryLimitDoesNotDamageCall) {
 }
 
 TEST(FailureTest, CallMediaBeyondMemoryLimitIsReportedAsLoss) {
-  Fabric fabric(Fabric::Layout::kCluster, 64 << 10);
+  Fabric fabric;
   const Call call = make_call(1);
   fabric.send_call(0, 20, call, 10);
+  fabric.run_until(3);
+  fabric.get_node(kRelay).engine->update_options({.memory_limit = 64 << 10});
   fabric.run_until(40);
   expect_call_with_gaps(fabric, call);
 }
