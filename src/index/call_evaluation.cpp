@@ -62,8 +62,10 @@ std::set<std::string> list_coverage_keys(const Call& call, const std::set<std::s
 bool is_ready_to_seal(const Call& call, const CallEnd& end, const CoverageSnapshot& coverage) {
   if (!call.get_records(pb::Record::kShed).empty()) return false;
   // Coverage that is missing on unsettled replicas may be missing only because the index was down.
-  return is_published_until(coverage.table, call.get_nodes(), call.get_shards(), end.time + kTailDuration) ||
-         (coverage.time >= end.time + kSealTimeout && !(call.get_shards() & ~coverage.settled_shards));
+  if (coverage.time >= end.time + kSealTimeout && !(call.get_shards() & ~coverage.settled_shards))
+    return true;
+  return !end.is_open &&
+         is_published_until(coverage.table, call.get_nodes(), call.get_shards(), end.time + kTailDuration);
 }
 
 pb::Record make_seal_record(const CallLeg& leg, const pb::Manifest& manifest) {

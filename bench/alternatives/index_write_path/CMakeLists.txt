@@ -1,0 +1,1 @@
+callcap_add_benchmark(index_write_path_benchmark SOURCES write_path_benchmark.cpp DEPENDS callcap_synthetic_calls)

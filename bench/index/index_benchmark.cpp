@@ -1,0 +1,288 @@
+// Measures three prefilled index replicas in one process while they ingest and seal calls.
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+
+#include "benchmark_node.h"
+#include "index/index_client.h"
+#include "index/publisher.h"
+#include "index/row_store.h"
+#include "runtime/posix_disk.h"
+#include "support/temporary_directory.h"
+#include "synthetic_call.h"
+
+namespace callcap {
+namespace {
+
+constexpr std::array kIndexNodes = {"index1", "index2", "index3"};
+constexpr Duration kPrefillDuration = 29 * kDay;
+
+struct BenchmarkOptions {
+  uint64_t prefill_call_count = 200'000;
+  uint64_t call_rate = 1500;
+  int warmup_seconds = 180;
+  int phase_seconds = 30;
+};
+
+double get_seconds(clockid_t clock = CLOCK_MONOTONIC) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec + time.tv_nsec * 1e-9;
+}
+
+void sleep_seconds(double seconds) { std::this_thread::sleep_for(std::chrono::duration<double>(seconds)); }
+
+class IndexBenchmark {
+ public:
+  explicit IndexBenchmark(const BenchmarkOptions& options) : options_(options) {
+    CALLCAP_CHECK(create_cluster_credentials(directory_ / "cluster").ok());
+    client_node_ = create_node("client", false);
+    publisher_node_ = create_node("publisher", false);
+  }
+
+  void run_phases() {
+    prefill_tables();
+    start_cluster();
+    const std::jthread ingestion([this](const std::stop_token& stop) { publish_calls(stop); });
+    sleep_seconds(options_.warmup_seconds);
+    measure_ingestion();
+    measure_queries();
+    measure_restart(0);
+    measure_restart(2 * options_.phase_seconds);
+  }
+
+ private:
+  std::unique_ptr<BenchmarkNode> create_node(const std::string& name, bool is_index) {
+    CALLCAP_CHECK(issue_certificate(directory_ / "cluster", name, {*parse_ip_address("127.0.0.1")}, {},
+                                    directory_ / name)
+                      .ok());
+    auto node = std::make_unique<BenchmarkNode>(directory_ / name, is_index);
+    cluster_nodes_.push_back(node->get_info());
+    return node;
+  }
+
+  void store_calls(RowTable& table, uint64_t first_index, uint64_t end_index, Timestamp first_start) const {
+    std::vector<pb::Record> records;
+    Timestamp start = 0;
+    for (uint64_t index = first_index; index < std::min(end_index, options_.prefill_call_count); ++index) {
+      start = first_start + kPrefillDuration / options_.prefill_call_count * index;
+      SyntheticCall call = make_synthetic_call(index, start);
+      for (auto& [time, record] : call.records) records.push_back(std::move(record));
+      std::ranges::move(call.seal_records, std::back_inserter(records));
+    }
+    CALLCAP_CHECK(
+        table.store_rows(
+                 group_into_rows(std::move(records)), [](const LegId&) { return false; }, start)
+            .ok());
+  }
+
+  void prefill_tables() {
+    constexpr uint64_t kBatchCallCount = 512;
+    const double start_seconds = get_seconds();
+    const std::filesystem::path path = directory_ / kIndexNodes[0];
+    const std::unique_ptr<KeyValueStore> store = open_rocksdb_store(path / kIndexTableDirectory).value();
+    const Timestamp first_start = client_node_->get_time() - kPrefillDuration - kHour;
+    std::atomic<uint64_t> next_index = 0;
+    std::vector<std::jthread> threads;
+    for (int thread = 0; thread < 6; ++thread) {
+      threads.emplace_back([&] {
+        RowTable table(*store, 30 * kDay);
+        for (uint64_t index = 0;
+             (index = next_index.fetch_add(kBatchCallCount)) < options_.prefill_call_count;) {
+          store_calls(table, index, index + kBatchCallCount, first_start);
+        }
+      });
+    }
+    threads.clear();
+    pb::RepairProgress progress;
+    for (const char* peer : kIndexNodes) {
+      pb::RepairCursor& cursor = *progress.add_cursors();
+      cursor.set_peer(peer);
+      cursor.set_shards(kAllShards);
+      cursor.set_log_position(client_node_->get_time());
+    }
+    CALLCAP_CHECK(RowStore(*open_posix_disk(path).value(), *store, 30 * kDay).save_progress(progress).ok());
+    CALLCAP_CHECK(store->sync_data().ok());
+    fmt::print("prefill: {} calls in {:.0f} s, {} bytes per call\n", options_.prefill_call_count,
+               get_seconds() - start_seconds, store->get_disk_size() / options_.prefill_call_count);
+  }
+
+  // Table files are immutable, so the replicas share the prefilled ones.
+  void copy_tables(const std::string& name) const {
+    const std::filesystem::path destination = directory_ / name / kIndexTableDirectory;
+    std::filesystem::create_directories(destination);
+    for (const auto& file :
+         std::filesystem::directory_iterator(directory_ / kIndexNodes[0] / kIndexTableDirectory)) {
+      using enum std::filesystem::copy_options;
+      std::filesystem::copy(file, destination / file.path().filename(),
+                            file.path().extension() == ".sst" ? create_hard_links : none);
+    }
+  }
+
+  void start_cluster() {
+    for (const char* name : std::span(kIndexNodes).subspan(1)) copy_tables(name);
+    for (const char* name : kIndexNodes) index_nodes_.push_back(create_node(name, true));
+    for (const char* name : kSyntheticSniffers) {
+      cluster_nodes_.emplace_back().set_name(name);
+      cluster_nodes_.back().set_is_sniffer(true);
+    }
+    for (const auto& node : index_nodes_) node->start_node(cluster_nodes_);
+    wait_until_ready(*index_nodes_[0]);
+    pb::ShardMap shard_map;
+    index_nodes_[0]->run_on_loop(
+        [&] { shard_map = index_nodes_[0]->get_context().membership.get_view()->get_shard_map(); });
+    for (BenchmarkNode* node : {client_node_.get(), publisher_node_.get()}) {
+      node->start_node(cluster_nodes_);
+      CALLCAP_CHECK(node->run_task(node->get_context().membership.update_shard_map(shard_map)).ok());
+    }
+  }
+
+  static void wait_until_ready(BenchmarkNode& node) {
+    while (!node.get_status().is_ready()) sleep_seconds(0.05);
+  }
+
+  void publish_calls(const std::stop_token& stop) {
+    std::unique_ptr<Publisher> publisher;
+    publisher_node_->run_on_loop([&] { publisher = make_publisher(publisher_node_->get_context()); });
+    constexpr Duration kStep = 100 * kMillisecond;
+    std::map<int64_t, std::vector<pb::Record>> records_by_step;
+    const Timestamp first_start = publisher_node_->get_time();
+    uint64_t call_count = 0;
+    for (int64_t step = first_start / kStep; !stop.stop_requested(); ++step) {
+      const Timestamp time = (step + 1) * kStep;
+      sleep_seconds(static_cast<double>(time - publisher_node_->get_time()) / kSecond);
+      for (Timestamp start = 0; (start = first_start + call_count * kSecond / options_.call_rate) < time;
+           ++call_count) {
+        for (auto& [publish_time, record] :
+             make_synthetic_call(options_.prefill_call_count + call_count, start).records) {
+          records_by_step[publish_time / kStep].push_back(std::move(record));
+        }
+      }
+      publisher_node_->run_on_loop([&] {
+        for (pb::Record& record : records_by_step[step]) publisher->publish_record(std::move(record));
+        if (step % (kSliceDuration / kStep) != 0) return;
+        for (const char* node : kSyntheticSniffers) {
+          publisher->publish_coverage(
+              make_test_coverage(node, {first_start - kMinute, step * kStep - kSliceDuration}));
+        }
+      });
+      record_count_ += records_by_step.extract(step).mapped().size();
+      generator_cpu_seconds_ = get_seconds(CLOCK_THREAD_CPUTIME_ID);
+    }
+    publisher_node_->run_on_loop([&] { publisher.reset(); });
+  }
+
+  double get_largest_metric(std::string_view name) const {
+    double value = 0;
+    for (const auto& node : index_nodes_) {
+      const pb::NodeStatus status = node->get_status();
+      for (const pb::Metric& metric : status.metrics()) {
+        if (metric.name() == name) value = std::max(value, metric.value());
+      }
+    }
+    return value;
+  }
+
+  void measure_ingestion() const {
+    const auto get_cpu_seconds = [this] {
+      return get_seconds(CLOCK_PROCESS_CPUTIME_ID) - generator_cpu_seconds_;
+    };
+    const double first_cpu_seconds = get_cpu_seconds();
+    const uint64_t first_record_count = record_count_;
+    sleep_seconds(options_.phase_seconds);
+    fmt::print(
+        "ingestion: {} calls/s, {} records/s, {:.2f} cores for the publisher and 3 replicas, {:.0f} MB "
+        "buffered, "
+        "longest seal delay {:.1f} s\n",
+        options_.call_rate, (record_count_ - first_record_count) / options_.phase_seconds,
+        (get_cpu_seconds() - first_cpu_seconds) / options_.phase_seconds,
+        get_largest_metric("index_buffered_bytes") / 1e6, get_largest_metric("index_seal_delay_seconds"));
+  }
+
+  void evict_page_cache() const {
+    for (const char* name : kIndexNodes) {
+      for (const auto& file : std::filesystem::directory_iterator(directory_ / name / kIndexTableDirectory)) {
+        const int descriptor = open(file.path().c_str(), O_RDONLY);
+        if (descriptor < 0) continue;
+        posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+        close(descriptor);
+      }
+    }
+  }
+
+  void measure_latency(std::string_view name, const std::function<void(const TestLeg&)>& query) const {
+    std::vector<double> milliseconds;
+    for (const double end = get_seconds() + options_.phase_seconds; get_seconds() < end;) {
+      const TestLeg leg =
+          make_synthetic_root(hash_text(name, milliseconds.size()) % options_.prefill_call_count, 0);
+      evict_page_cache();
+      const double start = get_seconds();
+      query(leg);
+      milliseconds.push_back(1000 * (get_seconds() - start));
+    }
+    std::ranges::sort(milliseconds);
+    fmt::print("{}: {} queries, p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n", name, milliseconds.size(),
+               milliseconds[milliseconds.size() / 2], milliseconds[milliseconds.size() * 99 / 100],
+               milliseconds.back());
+  }
+
+  void measure_queries() const {
+    const std::unique_ptr<IndexClient> client = make_index_client(client_node_->get_context());
+    const auto search_number = [&](const std::string& number) {
+      CALLCAP_CHECK(
+          !client_node_->run_task(client->search_calls({.to_number = number})).value().calls.empty());
+    };
+    measure_latency("cold lookup", [&](const TestLeg& leg) {
+      CALLCAP_CHECK(client_node_->run_task(client->find_calls(leg.call_id)).value().at(0).packet_count() > 0);
+    });
+    measure_latency("cold number search", [&](const TestLeg& leg) { search_number(leg.to_number); });
+    measure_latency("cold prefix search",
+                    [&](const TestLeg& leg) { search_number(leg.to_number.substr(0, 5) + "*"); });
+  }
+
+  void measure_restart(int outage_seconds) {
+    std::unique_ptr<BenchmarkNode>& node = index_nodes_.back();
+    const pb::NodeInfo info = node->get_info();
+    node.reset();
+    sleep_seconds(outage_seconds);
+    evict_page_cache();
+    const double start = get_seconds();
+    node = std::make_unique<BenchmarkNode>(directory_ / info.name(), true,
+                                           decode_endpoint(info.rpc_endpoint()).port);
+    node->start_node(cluster_nodes_);
+    wait_until_ready(*node);
+    fmt::print(
+        "restart after {} s: caught up in {:.1f} s, {:.0f} rows repaired, longest seal delay {:.1f} s\n",
+        outage_seconds, get_seconds() - start, get_largest_metric("index_repaired_rows_total"),
+        get_largest_metric("index_seal_delay_seconds"));
+  }
+
+  BenchmarkOptions options_;
+  TemporaryDirectory directory_;
+  std::vector<pb::NodeInfo> cluster_nodes_;
+  std::vector<std::unique_ptr<BenchmarkNode>> index_nodes_;
+  std::unique_ptr<BenchmarkNode> client_node_;
+  std::unique_ptr<BenchmarkNode> publisher_node_;
+  std::atomic<uint64_t> record_count_ = 0;
+  std::atomic<double> generator_cpu_seconds_ = 0;
+};
+
+}  // namespace
+}  // namespace callcap
+
+int main(int argc, char** argv) {
+  callcap::BenchmarkOptions options;
+  CLI::App app("Measures the index. Its data is in $TMPDIR and is removed at the end.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--prefill-calls", options.prefill_call_count, "Calls stored over 29 days")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--call-rate", options.call_rate, "New calls per second")->check(CLI::PositiveNumber);
+  app.add_option("--warmup-seconds", options.warmup_seconds, "Ingestion before the first measurement");
+  app.add_option("--phase-seconds", options.phase_seconds, "Duration of each measurement")
+      ->check(CLI::PositiveNumber);
+  CLI11_PARSE(app, argc, argv);
+  spdlog::set_level(spdlog::level::warn);
+  setlinebuf(stdout);
+  callcap::IndexBenchmark(options).run_phases();
+}

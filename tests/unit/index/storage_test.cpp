@@ -1,0 +1,144 @@
+#include <gmock/gmock.h>
+
+#include "base/files.h"
+#include "index/call_evaluation.h"
+#include "index/index_role.h"
+#include "index/row_store.h"
+#include "index/search_table.h"
+#include "index/search_terms.h"
+#include "runtime/posix_disk.h"
+#include "support/temporary_directory.h"
+#include "unit/manifest/test_records.h"
+
+namespace callcap {
+namespace {
+
+constexpr Timestamp kCallStart = 1'800'000'000 * kSecond;
+constexpr Timestamp kNow = kCallStart + 10 * kMinute;
+
+class StorageTest : public testing::Test {
+ protected:
+  Status open_store() {
+    rows.reset();
+    store.reset();
+    store = open_rocksdb_store(directory / kIndexTableDirectory).value();
+    rows.emplace(*disk, *store, 30 * kDay);
+    return rows->open_store(kNow).status();
+  }
+
+  static pb::Record make_seal(const TestLeg& leg) {
+    pb::Record record = make_record(leg.get_id(), "", leg.start);
+    record.mutable_seal()->set_sealed_at(leg.start + kMinute);
+    *record.mutable_seal()->mutable_search_entry() = make_search_entry(leg.make_state("proxy"));
+    return record;
+  }
+
+  void write_records(const std::vector<pb::Record>& records, Timestamp now) {
+    pb::RowBatch batch;
+    for (const pb::Record& record : records) *batch.add_rows() = make_record_row(record);
+    ASSERT_TRUE(rows->write_batches({batch.SerializeAsString()}, now).ok());
+  }
+
+  void write_call(const TestLeg& leg, Timestamp now) {
+    write_records({leg.make_state("proxy", leg.start, leg.start + kSecond),
+                   leg.make_fragment("proxy", leg.start), make_seal(leg)},
+                  now);
+  }
+
+  pb::SearchResponse search_calls(const SearchQuery& query) {
+    pb::SearchRequest request;
+    *request.mutable_conditions() = make_search_conditions(query).value();
+    request.set_shards(kAllShards);
+    request.set_first_position(get_first_position_before(kMaxTimestamp));
+    request.set_limit(query.page_size);
+    return rows->search_calls(request, kNow).value();
+  }
+
+  bool contains_text_on_disk(std::string_view text) const {
+    return std::ranges::any_of(
+        std::filesystem::recursive_directory_iterator(directory.get_path()), [&](const auto& file) {
+          return file.is_regular_file() && read_text_file(file).value_or("").find(text) != std::string::npos;
+        });
+  }
+
+  TemporaryDirectory directory;
+  std::unique_ptr<Disk> disk = open_posix_disk(directory.get_path()).value();
+  std::unique_ptr<KeyValueStore> store;
+  std::optional<RowStore> rows;
+};
+
+TEST_F(StorageTest, OpensTheSampleOfFormatVersion1) {
+  std::filesystem::copy("tests/data/index-v1", directory / "index", std::filesystem::copy_options::recursive);
+  ASSERT_TRUE(open_store().ok());
+  const auto read_table = [&](Table table) {
+    const KeyRange range = make_prefix_range(make_table_prefix(table));
+    pb::RowSelection selection;
+    selection.set_range_start(range.start);
+    selection.set_range_end(range.end);
+    selection.set_row_limit(10);
+    const pb::ReadRowsResponse response = rows->read_rows(selection).value();
+    RowSet result;
+    for (const pb::Row& row : response.rows()) result.rows[row.key()].values = row.values();
+    return result;
+  };
+  const CoverageSnapshot coverage{
+      .time = kNow,
+      .keys = {make_coverage_key(kNow / kDay, "proxy")},
+      .shards = kAllShards,
+      .table = make_coverage_table(read_table(Table::kCoverage), ClusterView({}))};
+  const RowSet legs = read_table(Table::kLegs);
+  EXPECT_TRUE(legs.rows.contains(make_leg_key(TestLeg{"stored"}.get_id())));
+  std::vector<std::string> call_ids;
+  for (const EvaluatedCall& call : evaluate_calls(legs, coverage, kDay).calls) {
+    call_ids.push_back(call.manifest.legs(0).state().call_id());
+    EXPECT_EQ(call.manifest.sealed_at(), call.manifest.start() + kMinute);
+    EXPECT_EQ(call.manifest.packet_count(), 250u);
+    EXPECT_EQ(call.manifest.gaps_size(), 0);
+  }
+  EXPECT_THAT(call_ids, testing::ElementsAre("stored", "journaled"));
+  EXPECT_EQ(search_calls({.to_number = "15550100002"}).positions_size(), 2);
+  const std::string entry = read_table(Table::kCatalog).rows.at(make_catalog_key("key")).values;
+  EXPECT_EQ(parse_message<pb::CatalogValue>(split_values(entry).at(0)).value(), "value");
+}
+
+TEST_F(StorageTest, RefusesAnUnknownFormatVersion) {
+  ASSERT_TRUE(open_store().ok());
+  ASSERT_TRUE(store->write_batch({{Mutation::Kind::kPut, "nformat_version", "99"}}).ok());
+  EXPECT_THAT(get_message(open_store()), testing::HasSubstr("format version 99"));
+}
+
+TEST_F(StorageTest, DeletionLeavesNoTraceInAnyFile) {
+  ASSERT_TRUE(open_store().ok());
+  const TestLeg leg{"call", kCallStart};
+  const std::string number = "0100001";
+  write_call(leg, kNow);
+  ASSERT_TRUE(rows->flush_due_rows(kNow + kMinute).ok());
+  pb::Record deletion = make_record(leg.get_id(), "", leg.start);
+  deletion.mutable_deletion()->set_end(kNow);
+  write_records({deletion}, kNow + kMinute);
+  ASSERT_TRUE(rows->trim_journal().ok());
+  ASSERT_TRUE(contains_text_on_disk("block key"));
+  ASSERT_TRUE(contains_text_on_disk(number));
+
+  ASSERT_TRUE(rows->flush_due_rows(kNow + 2 * kMinute).ok());
+  for (const KeyRange& range : rows->take_erased_ranges()) ASSERT_TRUE(store->purge_range(range).ok());
+  EXPECT_FALSE(contains_text_on_disk("block key"));
+  EXPECT_FALSE(contains_text_on_disk(number));
+}
+
+TEST_F(StorageTest, BroadPrefixReturnsTheNewestCalls) {
+  ASSERT_TRUE(open_store().ok());
+  constexpr int kCallCount = 21'000;
+  for (int index = 0; index < kCallCount; ++index) {
+    const pb::Row row = make_record_row(make_seal(
+        {.call_id = "call", .start = kCallStart + index, .to_number = std::to_string(199'999 - index)}));
+    ASSERT_TRUE(store->write_batch(make_search_mutations(row.key(), row.values())).ok());
+  }
+  const pb::SearchResponse response = search_calls({.to_number = "1*", .page_size = 2});
+  ASSERT_EQ(response.positions_size(), 2);
+  EXPECT_EQ(decode_search_position(response.positions(0)).start, kCallStart + kCallCount - 1);
+  EXPECT_EQ(decode_search_position(response.next_position()).start, kCallStart + kCallCount - 3);
+}
+
+}  // namespace
+}  // namespace callcap
