@@ -28,11 +28,17 @@ StatusOr<std::vector<Timestamp>> list_file_ids(Disk& disk) {
 
 }  // namespace
 
-StatusOr<Timestamp> Journal::replay_files(const BatchHandler& handler) {
+Status Journal::open_journal() {
+  ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids(disk_));
+  if (!file_ids.empty()) file_id_ = file_ids.back();
+  return absl::OkStatus();
+}
+
+StatusOr<Timestamp> Journal::replay_files(Timestamp last_file_id, const BatchHandler& handler) {
   Timestamp first_damaged_id = kMaxTimestamp;
   ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids(disk_));
   for (const Timestamp file_id : file_ids) {
-    file_id_ = file_id;
+    if (file_id > last_file_id) break;
     // A killed process can leave batches that are readable but not yet durable.
     ASSIGN_OR_RETURN(const auto file, disk_.open_file(get_path(file_id), Disk::OpenMode::kExisting));
     RETURN_IF_ERROR(file->sync_data());

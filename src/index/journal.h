@@ -9,15 +9,18 @@
 namespace callcap {
 
 // The write-ahead log of a replica: files of checksummed batches. A file's id is its creation time. Methods
-// block. One thread appends at a time, and another may remove files meanwhile.
+// block. One thread appends at a time, and another may replay or remove files meanwhile.
 class Journal {
  public:
   using BatchHandler = std::function<void(std::string_view batch, Timestamp file_id)>;
 
   explicit Journal(Disk& disk) : disk_(disk) {}
 
-  // Passes on every intact batch. Returns the id of the first file that is torn or corrupt, or kMaxTimestamp.
-  StatusOr<Timestamp> replay_files(const BatchHandler& handler);
+  // Call it first. Later batches go to new files.
+  Status open_journal();
+  // Passes on every intact batch of the files up to `last_file_id`. Returns the id of the first file that is
+  // torn or corrupt, or kMaxTimestamp.
+  StatusOr<Timestamp> replay_files(Timestamp last_file_id, const BatchHandler& handler);
   // Returns the id of the file in which `batches` are durable.
   StatusOr<Timestamp> append_batches(const std::vector<std::string>& batches, Timestamp now);
   // Later batches go to this file or a newer one.

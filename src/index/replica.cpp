@@ -25,19 +25,27 @@ Replica::Replica(NodeContext& context, KeyValueStore& store)
       next_commit_(context.loop),
       work_queued_(context.loop) {}
 
-Task<> Replica::open_replica() {
+Task<> Replica::retry_until_success(std::function<Status()> job) {
   while (true) {
-    StatusOr<pb::RepairProgress> progress = co_await run_in_worker(
-        context_.loop, WorkerPool::kIndex, [this] { return rows_.open_store(context_.clock.get_time()); });
-    maintenance_status_ = progress.status();
-    if (progress.ok()) {
-      progress_ = *std::move(progress);
-      break;
-    }
+    maintenance_status_ = co_await run_in_worker(context_.loop, WorkerPool::kIndex, job);
+    if (maintenance_status_.ok()) co_return;
     co_await sleep_for(context_.loop, kMaintenanceInterval);
   }
-  register_handlers();
+}
+
+Task<> Replica::open_replica() {
+  co_await retry_until_success([this] { return rows_.open_store(context_.clock.get_time()); });
+  // Taking writes during the replay leaves less to repair.
+  register_rpc(context_.network, kWriteRows,
+               [this](pb::WriteRowsRequest request) { return answer_write(std::move(request)); });
   context_.loop.spawn_task(commit_batches());
+  pb::RepairProgress progress;
+  co_await retry_until_success([&]() -> Status {
+    ASSIGN_OR_RETURN(progress, rows_.replay_journal());
+    return absl::OkStatus();
+  });
+  progress_ = std::move(progress);
+  register_query_handlers();
   context_.loop.spawn_task(detect_pauses());
   context_.loop.spawn_task(maintain_store());
   context_.loop.spawn_task(purge_erased_ranges());
@@ -55,19 +63,19 @@ Task<std::invoke_result_t<Function>> Replica::answer_query(uint64_t request_epoc
   co_return response;
 }
 
-void Replica::register_handlers() {
+Task<StatusOr<pb::WriteRowsResponse>> Replica::answer_write(pb::WriteRowsRequest request) {
+  auto& batches = *request.mutable_batches();
+  CO_RETURN_IF_ERROR(co_await write_batches(
+      {std::make_move_iterator(batches.begin()), std::make_move_iterator(batches.end())}));
+  // The state is taken last, so that a write that a new replica's copy may have missed reveals
+  // the new epoch.
+  pb::WriteRowsResponse response;
+  *response.mutable_state() = make_state(request.epoch());
+  co_return response;
+}
+
+void Replica::register_query_handlers() {
   Network& network = context_.network;
-  register_rpc(network, kWriteRows,
-               [this](pb::WriteRowsRequest request) -> Task<StatusOr<pb::WriteRowsResponse>> {
-                 auto& batches = *request.mutable_batches();
-                 CO_RETURN_IF_ERROR(co_await write_batches(
-                     {std::make_move_iterator(batches.begin()), std::make_move_iterator(batches.end())}));
-                 // The state is taken last, so that a write that a new replica's copy may have missed reveals
-                 // the new epoch.
-                 pb::WriteRowsResponse response;
-                 *response.mutable_state() = make_state(request.epoch());
-                 co_return response;
-               });
   register_rpc(network, kReadRows, [this](pb::ReadRowsRequest request) {
     return answer_query(request.epoch(), WorkerPool::kQuery,
                         [this, request] { return rows_.read_rows(request.selection()); });

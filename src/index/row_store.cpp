@@ -23,7 +23,7 @@ void merge_buffered_values(pb::Row& stored, std::string_view buffered) {
 
 }  // namespace
 
-StatusOr<pb::RepairProgress> RowStore::open_store(Timestamp now) {
+Status RowStore::open_store(Timestamp now) {
   ASSIGN_OR_RETURN(const std::vector<std::string> unsealed_keys, table_.open_table(now));
   std::vector<pb::Row> empty_rows;
   for (const std::string& key : unsealed_keys) {
@@ -33,12 +33,17 @@ StatusOr<pb::RepairProgress> RowStore::open_store(Timestamp now) {
   }
   // Clears the markers of rows that have expired or were sealed meanwhile.
   RETURN_IF_ERROR(store_rows(std::move(empty_rows), now));
-
-  ASSIGN_OR_RETURN(const Timestamp damaged_file_id,
-                   journal_.replay_files([&](std::string_view batch, Timestamp file_id) {
-                     apply_batch(batch, file_id, file_id);
-                   }));
+  RETURN_IF_ERROR(journal_.open_journal());
   last_replayed_file_id_ = journal_.get_active_file_id();
+  return absl::OkStatus();
+}
+
+StatusOr<pb::RepairProgress> RowStore::replay_journal() {
+  ASSIGN_OR_RETURN(
+      const Timestamp damaged_file_id,
+      journal_.replay_files(last_replayed_file_id_, [&](std::string_view batch, Timestamp file_id) {
+        apply_batch(batch, file_id, file_id);
+      }));
 
   ASSIGN_OR_RETURN(const std::optional<std::string> saved, store_.get_value(make_progress_key()));
   auto progress = parse_message<pb::RepairProgress>(saved.value_or(""));

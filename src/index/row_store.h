@@ -7,15 +7,17 @@
 
 namespace callcap {
 
-// The local storage of a replica: journal, write buffer and tables. Methods block. After open_store, any
+// The local storage of a replica: journal, write buffer and tables. Methods block. Any
 // number of threads may read while one thread writes and another maintains.
 class RowStore {
  public:
   RowStore(Disk& disk, KeyValueStore& store, Duration retention)
       : store_(store), retention_(retention), journal_(disk), table_(store, retention) {}
 
-  // Recovers from the journal, and returns the last saved repair progress that the recovered data supports.
-  StatusOr<pb::RepairProgress> open_store(Timestamp now);
+  // Enables writing.
+  Status open_store(Timestamp now);
+  // Enables reading and maintenance. Returns the last saved repair progress that the recovered data supports.
+  StatusOr<pb::RepairProgress> replay_journal();
 
   // Writing. Each of `batches` is a serialized RowBatch. They are durable on return.
   Status write_batches(const std::vector<std::string>& batches, Timestamp now);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <mutex>
 
@@ -32,7 +33,8 @@ class UnsealedLegs {
 
   bool contains_leg(const LegId& leg) const;
   size_t get_leg_count() const;
-  // Returns the search positions of the legs that match the conditions and shards of `request`.
+  // Returns, in any order, the search positions of the legs that match the conditions and shards of
+  // `request`.
   std::vector<std::string> find_positions(const pb::SearchRequest& request) const;
 
  private:
@@ -53,7 +55,7 @@ class UnsealedLegs {
   void add_start(const LegId& id, const pb::Record& record, Timestamp now);
 
   mutable std::mutex mutex_;
-  absl::btree_map<LegId, Leg> legs_;
+  absl::flat_hash_map<LegId, Leg> legs_;
   absl::btree_map<ManifestId, std::string> unstored_terms_;
 };
 

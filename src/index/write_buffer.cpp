@@ -17,16 +17,30 @@ Duration get_flush_delay(const pb::Row& row) {
 
 }  // namespace
 
+WriteBuffer::OrderedKey WriteBuffer::make_ordered_key(std::string_view key) {
+  std::array<char, sizeof(uint64_t)> prefix{};
+  key.copy(prefix.data(), prefix.size());
+  return {decode_key_integer({prefix.data(), prefix.size()}, 0), key};
+}
+
+void WriteBuffer::set_file_id(Entry& entry, Timestamp file_id) {
+  const Timestamp previous_id = std::exchange(entry.journal_file_id, file_id);
+  if (previous_id != kMaxTimestamp && --entry_counts_[previous_id] == 0) entry_counts_.erase(previous_id);
+  if (file_id != kMaxTimestamp) ++entry_counts_[file_id];
+}
+
 void WriteBuffer::add_row(const pb::Row& row, Timestamp journal_file_id, Timestamp now) {
   const Timestamp due_time = (now + get_flush_delay(row)) / kSecond * kSecond;
   const std::lock_guard lock(mutex_);
-  const auto [position, is_new] = entries_.try_emplace(row.key());
-  Entry& entry = position->second;
-  if (is_new) {
-    entry.journal_file_id = journal_file_id;
-    ++entry_counts_[journal_file_id];
+  auto position = entries_.find(make_ordered_key(row.key()));
+  if (position == entries_.end()) {
+    auto added = std::make_unique<Entry>(Entry{.key = row.key()});
+    position = entries_.emplace(make_ordered_key(added->key), nullptr).first;
+    position->second = std::move(added);
     size_ += kEntryOverhead;
   }
+  Entry& entry = *position->second;
+  if (journal_file_id < entry.journal_file_id) set_file_id(entry, journal_file_id);
   entry.values += row.values();
   size_ += row.values().size();
   if (due_time < entry.due_time) {
@@ -41,10 +55,10 @@ std::vector<pb::Row> WriteBuffer::take_due_rows(Timestamp now, size_t limit) {
   while (rows.size() < limit && !schedule_.empty() &&
          (schedule_.begin()->first <= now || size_ > kTargetSize)) {
     auto& [due_time, keys] = *schedule_.begin();
-    const auto entry = entries_.find(keys.back());
-    if (entry != entries_.end() && entry->second.due_time == due_time) {
-      entry->second.due_time = 0;
-      rows.push_back(make_row(entry->first, entry->second.values));
+    const auto entry = entries_.find(make_ordered_key(keys.back()));
+    if (entry != entries_.end() && entry->second->due_time == due_time) {
+      entry->second->due_time = 0;
+      rows.push_back(make_row(entry->second->key, entry->second->values));
     }
     keys.pop_back();
     if (keys.empty()) schedule_.erase(schedule_.begin());
@@ -55,15 +69,15 @@ std::vector<pb::Row> WriteBuffer::take_due_rows(Timestamp now, size_t limit) {
 void WriteBuffer::remove_rows(const std::vector<pb::Row>& rows) {
   const std::lock_guard lock(mutex_);
   for (const pb::Row& row : rows) {
-    const auto position = entries_.find(row.key());
-    Entry& entry = position->second;
+    const auto position = entries_.find(make_ordered_key(row.key()));
+    Entry& entry = *position->second;
     entry.values.erase(0, row.values().size());
     size_ -= row.values().size();
     if (!entry.values.empty()) {
       schedule_[0].push_back(row.key());
       continue;
     }
-    if (--entry_counts_[entry.journal_file_id] == 0) entry_counts_.erase(entry.journal_file_id);
+    set_file_id(entry, kMaxTimestamp);
     size_ -= kEntryOverhead;
     entries_.erase(position);
   }
@@ -76,16 +90,17 @@ void WriteBuffer::retry_rows(const std::vector<pb::Row>& rows) {
 
 std::string WriteBuffer::get_values(std::string_view key) const {
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find(absl::string_view(key.data(), key.size()));
-  return entry == entries_.end() ? std::string() : entry->second.values;
+  const auto entry = entries_.find(make_ordered_key(key));
+  return entry == entries_.end() ? std::string() : entry->second->values;
 }
 
 std::vector<pb::Row> WriteBuffer::get_rows(const KeyRange& range, ShardMask shards, size_t limit) const {
   const std::lock_guard lock(mutex_);
   std::vector<pb::Row> rows;
-  for (auto entry = entries_.lower_bound(range.start);
-       entry != entries_.end() && entry->first < range.end && rows.size() < limit; ++entry) {
-    if (get_row_shards(entry->first) & shards) rows.push_back(make_row(entry->first, entry->second.values));
+  for (auto entry = entries_.lower_bound(make_ordered_key(range.start));
+       entry != entries_.end() && entry->second->key < range.end && rows.size() < limit; ++entry) {
+    if (get_row_shards(entry->second->key) & shards)
+      rows.push_back(make_row(entry->second->key, entry->second->values));
   }
   return rows;
 }

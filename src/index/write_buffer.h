@@ -31,13 +31,20 @@ class WriteBuffer {
 
  private:
   struct Entry {
+    std::string key;
     std::string values;
-    Timestamp journal_file_id = 0;
+    Timestamp journal_file_id = kMaxTimestamp;  // The oldest that has one of `values`.
     Timestamp due_time = kMaxTimestamp;
   };
 
+  // The first bytes of Entry::key, so that most comparisons need no further cache miss, and a view of it.
+  using OrderedKey = std::pair<uint64_t, std::string_view>;
+
+  static OrderedKey make_ordered_key(std::string_view key);
+  void set_file_id(Entry& entry, Timestamp file_id);
+
   mutable std::mutex mutex_;
-  absl::btree_map<std::string, Entry> entries_;
+  absl::btree_map<OrderedKey, std::unique_ptr<Entry>> entries_;
   // Keys by Entry::due_time. An element is obsolete if the entry is gone or has another time.
   std::map<Timestamp, std::vector<std::string>> schedule_;
   std::map<Timestamp, size_t> entry_counts_;  // By Entry::journal_file_id.

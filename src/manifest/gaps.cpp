@@ -148,12 +148,14 @@ class GapFinder {
       if (outage.end <= window_.start - lookback) continue;
       const bool is_before_first_capture =
           coverage.get_published_ranges().get_intersection({0, outage.end}).is_empty();
-      if (is_before_first_capture && outage.end < window_.start && !call_.is_start_missed()) continue;
+      const bool includes_start =
+          outage.end == window_.start &&
+          !coverage.get_signaling_ranges().contains_range({window_.start, window_.start + 1});
+      if (is_before_first_capture && !includes_start && !call_.is_start_missed()) continue;
       add_uncovered_range(node, outage);
       const bool is_call_incomplete = lookback > kRetryInterval;
       const Timestamp hidden_end = is_call_incomplete ? get_hidden_end(!call_.is_answered()) : window_.start;
-      if (is_call_incomplete || outage.end == window_.start)
-        add_hidden_range(node, {outage.start, hidden_end}, true);
+      if (is_call_incomplete || includes_start) add_hidden_range(node, {outage.start, hidden_end}, true);
     }
   }
 

@@ -46,7 +46,7 @@ std::vector<Step> make_steps() {
 class BufferedPath {
  public:
   BufferedPath(Disk& disk, KeyValueStore& store) : rows_(disk, store, kDay) {
-    rows_.open_store(kFirstStart).value();
+    CALLCAP_CHECK(rows_.open_store(kFirstStart).ok());
   }
 
   Status apply_step(const Step& step) {

@@ -23,7 +23,8 @@ class StorageTest : public testing::Test {
     store.reset();
     store = open_rocksdb_store(directory / kIndexTableDirectory).value();
     rows.emplace(*disk, *store, 30 * kDay);
-    return rows->open_store(kNow).status();
+    RETURN_IF_ERROR(rows->open_store(kNow));
+    return rows->replay_journal().status();
   }
 
   static pb::Record make_seal(const TestLeg& leg) {
@@ -109,8 +110,8 @@ TEST_F(StorageTest, RefusesAnUnknownFormatVersion) {
 
 TEST_F(StorageTest, DeletionLeavesNoTraceInAnyFile) {
   ASSERT_TRUE(open_store().ok());
-  const TestLeg leg{"call", kCallStart};
-  const std::string number = "0100001";
+  const std::string number = "4917263058";
+  const TestLeg leg{.call_id = "call", .start = kCallStart, .to_number = number};
   write_call(leg, kNow);
   ASSERT_TRUE(rows->flush_due_rows(kNow + kMinute).ok());
   pb::Record deletion = make_record(leg.get_id(), "", leg.start);
