@@ -32,8 +32,8 @@ class GapFinder {
       add_gap(record->node(), {start, std::max(gap.range().end(), start + 1)}, gap.reason(), gap.message());
     }
     for (const pb::Record* record : call_.get_records(pb::Record::kShed)) {
-      add_gap_on_call_nodes(window_, "shed",
-                            fmt::format("{} shed the call: {}", record->node(), record->shed().reason()));
+      add_call_gap(window_, /*may_hide_leg=*/false, "shed",
+                   fmt::format("{} shed the call: {}", record->node(), record->shed().reason()));
     }
   }
 
@@ -64,17 +64,23 @@ class GapFinder {
       if (may_forward || signaling_nodes.size() == 1) add_outage_during_call(node, may_forward);
     }
     if (call_.is_start_missed()) {
-      add_gap_on_call_nodes({window_.start - kRetryInterval, window_.start}, "start_missed",
-                            "the first INVITE of the call was not captured");
+      add_call_gap({window_.start - kRetryInterval, window_.start}, /*may_hide_leg=*/false, "start_missed",
+                   "the first INVITE of the call was not captured");
     }
     if (end_.is_open) {
-      add_gap_on_call_nodes({end_.time, end_.time + kInactivityTimeout}, "end_missed",
-                            "the end of the call was not captured");
+      add_call_gap({end_.time, end_.time + kInactivityTimeout}, /*may_hide_leg=*/false, "end_missed",
+                   "the end of the call was not captured");
     }
   }
 
-  void add_gap_on_call_nodes(TimeRange range, const std::string& reason, const std::string& message) {
+  // Adds a gap on the call's nodes, or on all nodes if `may_hide_leg`, because a hidden leg can be on any.
+  void add_call_gap(TimeRange range, bool may_hide_leg, const std::string& reason,
+                    const std::string& message) {
     for (const auto& [node, coverage] : nodes_) add_gap(node, range, reason, message);
+    if (!may_hide_leg) return;
+    for (const auto& [node, history] : table_) {
+      if (history.membership.overlaps(window_)) add_gap(node, range, reason, message);
+    }
   }
 
   std::vector<pb::ManifestGap> take_gaps() {
@@ -183,16 +189,11 @@ class GapFinder {
     return time;
   }
 
-  // A hidden binding affects the call's nodes. A hidden leg can be on any node.
   void add_hidden_range(const std::string& failed_node, TimeRange range, bool may_hide_leg) {
     const std::string message =
         fmt::format("{} missed signaling, which may hide {} of this call", failed_node,
                     may_hide_leg ? "a whole leg or a media address" : "a media address");
-    add_gap_on_call_nodes(range, "signaling_outage", message);
-    if (!may_hide_leg) return;
-    for (const auto& [node, history] : table_) {
-      if (history.membership.overlaps(window_)) add_gap(node, range, "signaling_outage", message);
-    }
+    add_call_gap(range, may_hide_leg, "signaling_outage", message);
   }
 
   const Call& call_;
@@ -226,13 +227,13 @@ std::vector<pb::ManifestGap> find_input_gaps(const Call& call, const CallEnd& en
   finder.add_coverage_gaps();
   finder.add_binding_gaps();
   if (call.is_start_missed()) {
-    finder.add_gap_on_call_nodes(
-        {input_range.start - kInactivityTimeout, call.get_start()}, "start_of_input",
-        "the call is cut off by the start of the input: its first INVITE is missing");
+    finder.add_call_gap({input_range.start - kInactivityTimeout, call.get_start()}, /*may_hide_leg=*/true,
+                        "start_of_input",
+                        "the call is cut off by the start of the input: its first INVITE is missing");
   }
   if (end.is_open) {
-    finder.add_gap_on_call_nodes({input_range.end, input_range.end + kInactivityTimeout}, "end_of_input",
-                                 "the call is cut off by the end of the input");
+    finder.add_call_gap({input_range.end, input_range.end + kInactivityTimeout}, !call.is_answered(),
+                        "end_of_input", "the call is cut off by the end of the input");
   }
   return finder.take_gaps();
 }
