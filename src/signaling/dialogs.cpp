@@ -17,7 +17,7 @@ uint64_t get_origin(const Attempt& attempt) {
 void update_hold(TrackerState& state, Leg& leg) {
   const bool is_on_hold = std::ranges::any_of(leg.negotiations, [&](const Negotiation& negotiation) {
     return !negotiation.is_control && negotiation.is_complete() &&
-           (negotiation.is_confirmed || leg.dialogs.empty()) && !negotiation.has_two_way_audio();
+           (negotiation.is_confirmed || leg.dialogs.empty()) && !negotiation.has_two_way_media();
   });
   if (is_on_hold == leg.is_on_hold()) return;
   if (is_on_hold && leg.holds.size() < kMaxHoldCount) leg.holds.push_back({state.now});

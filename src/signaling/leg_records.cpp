@@ -24,7 +24,11 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   record.set_end(leg.end);
   if (leg.end != 0) record.set_end_reason(get_end_reason_name(leg.end_reason));
   if (leg.end != 0 || leg.answered_at != 0) record.set_final_status(leg.final_status);
-  record.set_is_on_hold(leg.is_on_hold());
+  // A fax has no audio, but its silence still ends the call.
+  const auto is_fax = [](const Negotiation& negotiation) {
+    return !negotiation.is_control && negotiation.has_two_way_media("image");
+  };
+  record.set_is_on_hold(leg.is_on_hold() && std::ranges::none_of(leg.negotiations, is_fax));
   record.set_is_transit(leg.is_transit);
   record.set_is_start_missed(leg.is_start_missed);
   record.set_is_originated(leg.is_originated);

@@ -31,7 +31,7 @@ class KeyExtractor {
   InviteKeys extract_keys() {
     const SipMessage& message = event_.message;
     add_call_id(message.call_id);
-    if (message.from_tag.size() >= kMinIdentifierSize) add_carried_value(kFromTag, message.from_tag);
+    add_from_tag(message.from_tag);
     if (const std::string_view number = get_number_suffix(message.from); !number.empty()) {
       add_carried_value(kNumber, number, get_number_suffix(message.to));
     }
@@ -69,6 +69,13 @@ class KeyExtractor {
         call_id.find_first_not_of("0123456789", index + suffix.size()) != std::string_view::npos)
       return;
     keys_.parent_keys.push_back({kCallIdSuffix, state_.make_key(kCallId, call_id.substr(0, index))});
+  }
+
+  void add_from_tag(std::string_view tag) {
+    add_identifier(kFromTag, tag);
+    // Session border controllers put "<their own identifier>-" before the tag.
+    text::take_until(tag, '-');
+    if (!tag.empty()) keys_.parent_keys.push_back({kPrefixedFromTag, state_.make_key(kFromTag, tag)});
   }
 
   void add_media_address() {
@@ -117,8 +124,8 @@ class KeyExtractor {
 
 std::string_view get_rule_name(LinkRule rule) {
   static constexpr std::string_view kNames[] = {
-      "call_id",    "call_id_suffix", "parent_header", "relay_session", "icid",
-      "session_id", "cisco_guid",     "from_tag",      "media_address", "numbers_and_time"};
+      "call_id",  "call_id_suffix", "parent_header", "relay_session",   "icid", "session_id", "cisco_guid",
+      "from_tag", "from_tag",       "media_address", "numbers_and_time"};
   return kNames[static_cast<size_t>(rule)];
 }
 

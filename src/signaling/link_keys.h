@@ -14,6 +14,7 @@ enum class LinkRule : uint8_t {
   kIcid,
   kSessionId,
   kCiscoGuid,
+  kPrefixedFromTag,
   kFromTag,
   kMediaAddress,
   kNumber,

@@ -82,8 +82,8 @@ bool may_be_parent(const TrackerState& state, const Leg& candidate, LinkRule rul
                             state.now < state.signaling_loss_end + kTransactionTimeout;
   if (rule > kRelaySession && follows_loss) return false;
   if (rule >= kFromTag) return has_received_invite(candidate, hop.source.host, true);
-  return has_received_invite(candidate, hop.source.host, rule == kCallId) ||
-         (rule != kCallId && may_continue_route(candidate, hop));
+  return has_received_invite(candidate, hop.source.host, rule == kCallId || rule == kPrefixedFromTag) ||
+         may_continue_route(candidate, hop);
 }
 
 // Returns the latest leg of the only call that `key` matches on the sender of `hop`, or null.
@@ -177,7 +177,7 @@ void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event) {
   const Hop hop = event.get_forward_hop();
   const auto negotiation = std::ranges::find_if(
       leg.negotiations, [](const Negotiation& entry) { return entry.is_confirmed && entry.is_complete(); });
-  if (negotiation == leg.negotiations.end() || !negotiation->has_two_way_audio()) return;
+  if (negotiation == leg.negotiations.end() || !negotiation->has_two_way_media()) return;
   for (const bool is_child : {true, false}) {
     const HopEnd& b2bua = is_child ? hop.source : hop.destination;
     if (b2bua.node != kThisNode && !hop.is_tapped) continue;

@@ -61,9 +61,9 @@ void Negotiation::add_sip_message(const SipMessage& message, DialogRole requeste
   if (party.is_transaction_complete) accept_offer(party);
 }
 
-bool Negotiation::has_two_way_audio() const {
-  const auto is_active = [](const SdpMedia& media) {
-    return media.type.empty() && media.is_sendrecv && media.rtp.port != 0;
+bool Negotiation::has_two_way_media(std::string_view type) const {
+  const auto is_active = [&](const SdpMedia& media) {
+    return media.type == type && media.is_sendrecv && media.rtp.port != 0;
   };
   for (size_t index = 0; index < std::min(parties[0].media.size(), parties[1].media.size()); ++index) {
     if (is_active(parties[0].media[index]) && is_active(parties[1].media[index])) return true;

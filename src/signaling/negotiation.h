@@ -46,7 +46,8 @@ struct Negotiation {
   void add_sip_message(const SipMessage& message, DialogRole requester, std::vector<SdpMedia> media);
 
   bool is_complete() const { return !parties[0].media.empty() && !parties[1].media.empty(); }
-  bool has_two_way_audio() const;
+  // `type` is an SdpMedia::type.
+  bool has_two_way_media(std::string_view type = "") const;
 
   void serialize(auto& archive) {
     archive(origin, tag_hash, is_control, is_tapped, is_confirmed, parties[0], parties[1]);

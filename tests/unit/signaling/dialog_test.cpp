@@ -172,6 +172,13 @@ TEST_F(DialogTest, HoldKeepsBindingAndIsRecorded) {
   EXPECT_EQ(get_leg_state("gateway", outgoing).holds_size(), 2);
 }
 
+TEST_F(DialogTest, FaxSuspendsAudioButIsNoHold) {
+  send_invite(outgoing, format_sdp("198.18.1.9:0", "m=image 30002 udptl t38\r\n"));
+  send_response(outgoing, 200, format_sdp("198.18.1.2:0", "m=image 6000 udptl t38\r\n"));
+  EXPECT_EQ(get_leg_state("gateway", outgoing).holds_size(), 1);
+  EXPECT_FALSE(get_leg_state("gateway", outgoing).is_on_hold());
+}
+
 TEST_F(DialogTest, LateRetransmissionsAreAssignedWithoutRevivingCall) {
   offer_call();
   answer_call();

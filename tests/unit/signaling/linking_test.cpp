@@ -47,6 +47,16 @@ TEST_F(LinkingTest, EachRuleLinksChildToItsOwnParent) {
   }
 }
 
+TEST_F(LinkingTest, SingleCaptureLinksAcrossBorderControllerWithTwoAddresses) {
+  send_invite(incoming);
+  const Flow far_side = make_flow("198.19.0.1:5060", "198.19.0.2:5060");
+  for (const TestDialog& child :
+       {TestDialog{far_side, "a", "new-tag"}, TestDialog{far_side, "b", "SD01-a-caller"}}) {
+    send_invite(child);
+    EXPECT_THAT(get_links("tap", child), ElementsAre(testing::StartsWith("PARENT a ")));
+  }
+}
+
 TEST_F(LinkingTest, EveryNodeLearnsRoot) {
   outgoing = {kGatewayHop, "a_leg2"};
   offer_call();

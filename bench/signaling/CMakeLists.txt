@@ -1,0 +1,2 @@
+callcap_add_benchmark(tracker_benchmark SOURCES tracker_benchmark.cpp DEPENDS callcap_signaling)
+target_include_directories(tracker_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
