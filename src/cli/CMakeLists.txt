@@ -1,7 +1,6 @@
 callcap_add_module(cli DEPENDS
   callcap_api
   callcap_client
-  callcap_split
   callcap_local_cluster
   callcap_node
   callcap_split

@@ -6,6 +6,7 @@
 #include "dump/dump_writer.h"
 #include "manifest/manifest.h"
 #include "manifest/manifest_json.h"
+#include "split/aligned_writer.h"
 
 namespace callcap {
 
@@ -50,12 +51,10 @@ Status CallWriter::write_call(pb::Manifest& manifest, const CallGroup& group) {
 
 Status CallWriter::write_dump(const pb::Manifest& manifest, const CallGroup& group,
                               const std::string& path) const {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_system_error(errno, "cannot create " + path);
-  uint64_t size = 0;
-  DumpWriter writer(manifest, {}, [&](ByteView bytes) {
-    return write_fully(file, std::exchange(size, size + bytes.size()), bytes, path);
-  });
+  AlignedWriter output(std::move(file), path);
+  DumpWriter writer(manifest, {}, [&](ByteView bytes) { return output.append_bytes(bytes); });
   for (auto entry = group.fragments.begin(); entry != group.fragments.end();) {
     std::vector<Fragment> fragments;
     for (const auto end = group.fragments.upper_bound(entry->first); entry != end; ++entry) {
@@ -63,7 +62,8 @@ Status CallWriter::write_dump(const pb::Manifest& manifest, const CallGroup& gro
     }
     RETURN_IF_ERROR(writer.add_slice(std::move(fragments)));
   }
-  return writer.finish_dump();
+  RETURN_IF_ERROR(writer.finish_dump());
+  return output.flush_buffer();
 }
 
 }  // namespace callcap

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "split/aligned_writer.h"
+
 namespace callcap {
 
 StatusOr<SpillFile> SpillFile::create_file(const std::filesystem::path& directory) {
@@ -16,13 +18,15 @@ StatusOr<SpillFile> SpillFile::create_file(const std::filesystem::path& director
 StatusOr<SpilledFragment> SpillFile::write_fragment(const Fragment& fragment) {
   const SerializedFragment serialized = serialize_fragment(fragment);
   const size_t size = serialized.tracks.size() + serialized.payloads.size();
-  // Eight slot sizes per power of two.
-  const size_t slot_size = round_up(size, std::max<size_t>(std::bit_floor(size) / 8, 1));
-  SpilledFragment spilled{size_, slot_size, serialized.tracks.size(), serialized.payloads.size()};
+  // Coarse slot sizes are reused more often, and aligned slots get larger page cache folios.
+  const size_t alignment = std::max<size_t>(std::bit_floor(size) / 2, 1);
+  const size_t slot_size = round_up(size, alignment);
+  SpilledFragment spilled{round_up(size_, alignment), slot_size, serialized.tracks.size(),
+                          serialized.payloads.size()};
   if (const auto slot = free_slots_.extract(slot_size)) {
     spilled.offset = slot.mapped();
   } else {
-    size_ += slot_size;
+    size_ = spilled.offset + slot_size;
   }
   RETURN_IF_ERROR(write_fully(descriptor_, spilled.offset, serialized.tracks.get_view(), path_));
   RETURN_IF_ERROR(
@@ -38,17 +42,6 @@ StatusOr<Fragment> SpillFile::read_fragment(const SpilledFragment& spilled) cons
   const SharedBytes bytes = buffer.share_prefix(size);
   return parse_fragment({bytes.get_subrange(0, spilled.tracks_size),
                          bytes.get_subrange(spilled.tracks_size, spilled.payloads_size)});
-}
-
-Status write_fully(const FileDescriptor& descriptor, uint64_t offset, ByteView bytes,
-                   const std::string& path) {
-  while (!bytes.empty()) {
-    const ssize_t size = pwrite(descriptor.get(), bytes.data(), bytes.size(), offset);
-    if (size < 0) return make_system_error(errno, "cannot write " + path);
-    bytes = bytes.subspan(size);
-    offset += size;
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace callcap

@@ -39,8 +39,4 @@ class SpillFile {
   std::multimap<size_t, uint64_t> free_slots_;  // From size to offset.
 };
 
-// Writes all of `bytes` at `offset` of the file `descriptor`, which error messages call `path`.
-Status write_fully(const FileDescriptor& descriptor, uint64_t offset, ByteView bytes,
-                   const std::string& path);
-
 }  // namespace callcap
