@@ -5,7 +5,10 @@
 namespace callcap {
 namespace {
 
-constexpr Duration kPollInterval = 20 * kMillisecond;
+// Also the longest delay of a peer update or filter. Each poll costs three thread wakeups.
+constexpr Duration kPollInterval = 50 * kMillisecond;
+// Encoding a smaller batch on the event loop costs less than waking the capture thread.
+constexpr size_t kMaxInlineBatchSize = size_t{512} << 10;
 // A longer poll is a stall of the process, not load.
 constexpr Duration kMaxCountedPollTime = 500 * kMillisecond;
 
@@ -43,7 +46,8 @@ CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, Pa
       publisher_(context, store, publisher, log_, mirror_, log.published, log.live_start,
                  MemoryLimits(options.memory_budget).unstored_fragments),
       first_checkpoint_(log.file_sizes.empty() ? std::optional(log.engine.save_checkpoint()) : std::nullopt),
-      capture_(source, context.clock, std::move(log.engine), log.capture_start, options.batch_interval),
+      capture_(source, context.clock, std::move(log.engine), log.capture_start, std::move(log.buffered_polls),
+               options.batch_interval),
       admission_controller_(options),
       published_(log.published) {
   outbox_.send_updates(std::move(log.peer_updates));
@@ -153,8 +157,12 @@ Task<CaptureLoop::BatchWrites> CaptureLoop::write_batch(pb::BatchMetadata& metad
                                                         std::span<const SharedBytes> payload_pieces) {
   *metadata.mutable_published() = to_proto(published_);
   outbox_.save_cursors(metadata);
-  SharedBytes bytes = co_await run_in_worker(context_.loop, WorkerPool::kCapture,
-                                             [&] { return encode_batch(metadata, payload_pieces); });
+  const auto encode = [&] { return encode_batch(metadata, payload_pieces); };
+  size_t size = metadata.ByteSizeLong();
+  for (const SharedBytes& piece : payload_pieces) size += piece.size();
+  SharedBytes bytes = size <= kMaxInlineBatchSize
+                          ? encode()
+                          : co_await run_in_worker(context_.loop, WorkerPool::kCapture, encode);
   written_size_ += bytes.size();
   const LocalLog::PendingWrite write = log_.append_batch(std::move(bytes));
   co_return BatchWrites{write.result, mirror_.send_batch(write.chunk, metadata)};

@@ -12,12 +12,14 @@ constexpr Duration kOffsetTolerance = 100;
 }  // namespace
 
 LiveCapture::LiveCapture(PacketSource& source, const ClusterClock& clock, LoggedEngine engine,
-                         std::optional<CaptureStart> start, Duration batch_interval)
+                         std::optional<CaptureStart> start, std::deque<BufferedPoll> buffered_polls,
+                         Duration batch_interval)
     : source_(source),
       clock_(clock),
       engine_(std::move(engine)),
       start_time_(start ? start->monotonic_time : -kMaxTimestamp),
       batch_interval_(batch_interval),
+      buffered_polls_(std::move(buffered_polls)),
       monotonic_offset_(start ? start->monotonic_offset : engine_.get_metadata().monotonic_offset()),
       time_(engine_.get_metadata().end_time()) {}
 
@@ -26,14 +28,16 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   const Timestamp batch_start = engine_.get_metadata().end_time();
   const Timestamp slice_end = get_slice_start(get_slice(batch_start) + 1);
   const Timestamp now = input.now + monotonic_offset_;
-  const Timestamp until = std::min({now, slice_end, time_ + batch_interval_});
+  const bool is_buffered = !buffered_polls_.empty();
+  const Timestamp until =
+      is_buffered ? buffered_polls_.front().until : std::min(now, get_poll_limit(time_, batch_interval_));
   PollResult poll = read_packets(until);
 
   ImmediateOutput output = engine_.take_immediate_output();
   source_.update_filters(output.filter_updates);
   CaptureResult result{.batch_sequence = engine_.get_metadata().sequence() + 1,
                        .time = time_,
-                       .has_backlog = until < now && time_ >= until,
+                       .has_backlog = is_buffered || (until < now && time_ >= until),
                        .ring_fill = poll.ring_fill,
                        .dropped_packet_count = poll.dropped_packet_count,
                        .statistics = engine_.get_engine().get_statistics(),
@@ -61,9 +65,16 @@ void LiveCapture::apply_input(const CaptureInput& input) {
 }
 
 PollResult LiveCapture::read_packets(Timestamp until) {
-  PollResult poll =
-      source_.poll_packets(until - monotonic_offset_,
-                           [this](std::span<Observation> observations) { add_observations(observations); });
+  PollResult poll;
+  if (buffered_polls_.empty()) {
+    poll = source_.poll_packets(until - monotonic_offset_, [this](std::span<Observation> observations) {
+      add_observations(observations);
+    });
+  } else {
+    add_observations(buffered_polls_.front().observations);
+    poll = std::move(buffered_polls_.front().result);
+    buffered_polls_.pop_front();
+  }
   for (const auto& [scope, range] : poll.losses) {
     engine_.get_engine().add_capture_loss(
         {scope, {range.start + monotonic_offset_, range.end + monotonic_offset_}});

@@ -2,6 +2,7 @@
 
 #include "sniffer/admission.h"
 #include "sniffer/logged_engine.h"
+#include "sniffer/ring_drain.h"
 
 namespace callcap {
 
@@ -47,15 +48,16 @@ struct CaptureResult {
 // slice boundary. It never blocks. One thread uses it at a time.
 class LiveCapture {
  public:
-  // Without `start`, `source` is positioned after the latest batch of `engine`.
+  // Without `start`, `buffered_polls` and then `source` continue after the latest batch of `engine`.
   LiveCapture(PacketSource& source, const ClusterClock& clock, LoggedEngine engine,
-              std::optional<CaptureStart> start, Duration batch_interval);
+              std::optional<CaptureStart> start, std::deque<BufferedPoll> buffered_polls,
+              Duration batch_interval);
 
   CaptureResult poll_source(const CaptureInput& input);
 
  private:
   void apply_input(const CaptureInput& input);
-  // Reads the packets before the cluster time `until`.
+  // Reads the packets before the cluster time `until`, from the first buffered poll if there is one.
   PollResult read_packets(Timestamp until);
   void add_observations(std::span<Observation> observations);
   void update_offset();
@@ -66,6 +68,7 @@ class LiveCapture {
   LoggedEngine engine_;
   const Timestamp start_time_;  // Monotonic.
   const Duration batch_interval_;
+  std::deque<BufferedPoll> buffered_polls_;
   std::vector<uint16_t> interface_indexes_;  // The engine's index for each of the source's.
   Duration monotonic_offset_;
   Timestamp time_;

@@ -98,7 +98,7 @@ StatusOr<LogBatch> decode_batch(const SharedBytes& bytes) {
 StatusOr<BatchReader> BatchReader::open_file(Disk& disk, const std::string& path) {
   BatchReader reader;
   ASSIGN_OR_RETURN(reader.file_, disk.open_file(path, Disk::OpenMode::kExisting));
-  ASSIGN_OR_RETURN(const SharedBytes bytes, reader.read_encoded_batch());
+  ASSIGN_OR_RETURN(const SharedBytes bytes, reader.read_encoded_batch(0));
   ASSIGN_OR_RETURN(reader.checkpoint_, decode_batch(bytes));
   if (!reader.checkpoint_.metadata.has_checkpoint()) {
     return absl::DataLossError("first batch is not a checkpoint");
@@ -109,7 +109,7 @@ StatusOr<BatchReader> BatchReader::open_file(Disk& disk, const std::string& path
 }
 
 StatusOr<LogBatch> BatchReader::read_next() {
-  ASSIGN_OR_RETURN(const SharedBytes bytes, read_encoded_batch());
+  ASSIGN_OR_RETURN(const SharedBytes bytes, read_encoded_batch(offset_));
   ASSIGN_OR_RETURN(LogBatch batch, decode_batch(bytes));
   if (batch.metadata.sequence() != sequence_ + 1) {
     return absl::DataLossError(
@@ -120,13 +120,29 @@ StatusOr<LogBatch> BatchReader::read_next() {
   return batch;
 }
 
-StatusOr<SharedBytes> BatchReader::read_encoded_batch() {
+pb::BatchMetadata BatchReader::peek_last_metadata() const {
+  std::vector<uint64_t> offsets = {offset_};
+  for (auto size = read_batch_size(offset_); size.ok(); size = read_batch_size(offsets.back())) {
+    offsets.push_back(offsets.back() + *size);
+  }
+  for (; !offsets.empty(); offsets.pop_back()) {
+    const StatusOr<LogBatch> batch = decode_batch(read_encoded_batch(offsets.back()).value_or(SharedBytes()));
+    if (batch.ok()) return batch->metadata;
+  }
+  return checkpoint_.metadata;
+}
+
+StatusOr<SharedBytes> BatchReader::read_encoded_batch(uint64_t offset) const {
+  ASSIGN_OR_RETURN(const size_t size, read_batch_size(offset));
+  return file_->read_at(offset, size);
+}
+
+StatusOr<size_t> BatchReader::read_batch_size(uint64_t offset) const {
   ASSIGN_OR_RETURN(const uint64_t file_size, file_->get_size());
-  if (offset_ >= file_size) return absl::OutOfRangeError("end of the log file");
-  ASSIGN_OR_RETURN(SharedBytes page, file_->read_at(offset_, kDiskAlignment));
-  ASSIGN_OR_RETURN(const BatchHeader header, parse_header(page.get_view(), file_size - offset_));
-  if (header.get_padded_size() == page.size()) return page;
-  return file_->read_at(offset_, header.get_padded_size());
+  if (offset >= file_size) return absl::OutOfRangeError("end of the log file");
+  ASSIGN_OR_RETURN(const SharedBytes page, file_->read_at(offset, kDiskAlignment));
+  ASSIGN_OR_RETURN(const BatchHeader header, parse_header(page.get_view(), file_size - offset));
+  return header.get_padded_size();
 }
 
 }  // namespace callcap

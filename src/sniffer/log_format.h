@@ -45,12 +45,15 @@ class BatchReader {
   const LogBatch& get_checkpoint() const { return checkpoint_; }
   // Fails at the end of the file, and at a torn, corrupt or out-of-sequence batch.
   StatusOr<LogBatch> read_next();
+  // Returns the metadata of the last intact batch, without reading the payloads before it.
+  pb::BatchMetadata peek_last_metadata() const;
   // The size of the batches that were read successfully.
   uint64_t get_offset() const { return offset_; }
 
  private:
   BatchReader() = default;
-  StatusOr<SharedBytes> read_encoded_batch();
+  StatusOr<SharedBytes> read_encoded_batch(uint64_t offset) const;
+  StatusOr<size_t> read_batch_size(uint64_t offset) const;
 
   std::shared_ptr<File> file_;
   LogBatch checkpoint_;

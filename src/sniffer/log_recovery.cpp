@@ -52,6 +52,7 @@ StatusOr<RecoveredLog> replay_file(BatchReader& reader, const std::shared_ptr<co
     remove_acknowledged(batch->metadata, log);
   }
   remove_delivered_updates(log.engine.get_metadata(), log.peer_updates);
+  log.file_sizes[get_slice(start.end_time())] = reader.get_offset();
   return log;
 }
 
@@ -60,49 +61,67 @@ StatusOr<uint64_t> get_file_size(Disk& disk, const std::string& path) {
   return file->get_size();
 }
 
-// Replays the file with the latest readable checkpoint.
-StatusOr<RecoveredLog> replay_newest_file(Disk& disk, const std::shared_ptr<const Topology>& topology) {
+// Opens the file with the latest readable checkpoint.
+StatusOr<BatchReader> open_newest_file(Disk& disk) {
   ASSIGN_OR_RETURN(const auto logs, list_logs(disk, kLocalLogDirectory));
   const auto get_start_time = [](const BatchReader& reader) {
     return reader.get_checkpoint().metadata.end_time();
   };
-  std::optional<BatchReader> newest;
+  StatusOr<BatchReader> newest = absl::NotFoundError("the data directory has no readable capture log");
   for (const auto& [incarnation, files] : logs) {
     for (const int64_t slice : std::views::reverse(files)) {
       auto reader = BatchReader::open_file(disk, LogName{kLocalLogDirectory, incarnation}.get_path(slice));
       if (!reader.ok()) continue;
-      if (!newest || get_start_time(*reader) > get_start_time(*newest)) newest = *std::move(reader);
+      if (!newest.ok() || get_start_time(*reader) > get_start_time(*newest)) newest = std::move(reader);
       break;
     }
   }
-  if (!newest) return absl::NotFoundError("the data directory has no readable capture log");
+  return newest;
+}
 
-  ASSIGN_OR_RETURN(RecoveredLog log, replay_file(*newest, topology));
+// Adds the earlier files to `log`, and removes everything after its last replayed batch.
+Status prepare_files(Disk& disk, RecoveredLog& log) {
   const LogName name{kLocalLogDirectory, log.engine.get_incarnation()};
-  if (!logs.contains(name.id)) return absl::DataLossError("a capture log file has the wrong name");
-  const int64_t last_slice = get_slice(get_start_time(*newest));
-  for (const int64_t slice : logs.at(name.id)) {
+  const auto [last_slice, last_size] = *log.file_sizes.rbegin();
+  ASSIGN_OR_RETURN(auto logs, list_logs(disk, kLocalLogDirectory));
+  for (const int64_t slice : logs[name.id]) {
     if (slice < last_slice) log.file_sizes[slice] = get_file_size(disk, name.get_path(slice)).value_or(0);
     if (slice > last_slice) RETURN_IF_ERROR(disk.remove_file(name.get_path(slice)));
   }
-  log.file_sizes[last_slice] = newest->get_offset();
-  return log;
-}
-
-// Also syncs the batches that the previous process wrote but did not sync.
-Status remove_torn_tail(Disk& disk, const RecoveredLog& log) {
-  const auto [slice, size] = *log.file_sizes.rbegin();
-  const std::string path = LogName{kLocalLogDirectory, log.engine.get_incarnation()}.get_path(slice);
-  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, Disk::OpenMode::kExisting));
-  RETURN_IF_ERROR(file->truncate_to(size));
+  ASSIGN_OR_RETURN(const auto file, disk.open_file(name.get_path(last_slice), Disk::OpenMode::kExisting));
+  RETURN_IF_ERROR(file->truncate_to(last_size));
+  // The previous process may not have synced its last batches.
   return file->sync_data();
 }
 
-Task<StatusOr<RecoveredLog>> load_local_log(NodeContext& context) {
-  return run_in_worker(context.loop, WorkerPool::kCapture,
-                       [&context, topology = context.membership.get_view()->get_topology()] {
-                         return replay_newest_file(context.disk, topology);
-                       });
+// Replays the newest local file and positions `source` after it. If that fails, capture begins at `start`.
+Task<StatusOr<RecoveredLog>> load_local_log(NodeContext& context, const SnifferOptions& options,
+                                            PacketSource& source, CaptureStart start) {
+  EventLoop& loop = context.loop;
+  CO_ASSIGN_OR_RETURN(BatchReader reader, co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
+                        return open_newest_file(context.disk);
+                      }));
+  const pb::BatchMetadata last_batch =
+      co_await run_in_worker(loop, WorkerPool::kCapture, [&] { return reader.peek_last_metadata(); });
+  const Future<bool> is_replayed(loop);
+  std::optional<Future<std::deque<BufferedPoll>>> drain;
+  if (source.seek_position(last_batch.ring_position())) {
+    drain = start_task(loop, drain_rings(loop, options, source, last_batch, is_replayed));
+  }
+  const std::shared_ptr<const Topology> topology = context.membership.get_view()->get_topology();
+  StatusOr<RecoveredLog> log =
+      co_await run_in_worker(loop, WorkerPool::kCapture, [&] { return replay_file(reader, topology); });
+  is_replayed.set_value(true);
+  if (drain) co_await drain->wait_until_ready();
+  CO_RETURN_IF_ERROR(log.status());
+
+  const pb::BatchMetadata& replayed = log->engine.get_metadata();
+  if (drain && replayed.sequence() == last_batch.sequence()) {
+    log->buffered_polls = std::move(drain->get_value());
+  } else if (!source.seek_position(replayed.ring_position())) {
+    log->capture_start = start;
+  }
+  co_return log;
 }
 
 bool has_reached_tail(const StatusOr<RecoveredLog>& log, const pb::LogTail& tail) {
@@ -110,24 +129,28 @@ bool has_reached_tail(const StatusOr<RecoveredLog>& log, const pb::LogTail& tail
          log->engine.get_metadata().sequence() >= tail.log_end().sequence();
 }
 
-// Extends the local `log` to the end of the mirror's copy. Fails unless that gives the last state of the
-// previous process, because a state that lacks acknowledged peer updates could attribute packets to the wrong
-// call.
-Task<StatusOr<RecoveredLog>> reconcile_with_mirror(NodeContext& context, StatusOr<RecoveredLog> log) {
+bool is_stale(const pb::LogTail& tail, const RecoveredLog& log) {
+  const Duration tolerance = log.engine.get_incarnation() == tail.incarnation() ? kMaxMirrorLag : 0;
+  return log.engine.get_metadata().end_time() > tail.log_end().time() + tolerance;
+}
+
+// Fails unless the rings or the mirrors show that the result is the last state of the previous process. A
+// state that lacks acknowledged peer updates could attribute packets to the wrong call.
+Task<StatusOr<RecoveredLog>> load_current_log(NodeContext& context, const SnifferOptions& options,
+                                              PacketSource& source, CaptureStart start) {
+  StatusOr<RecoveredLog> log = co_await load_local_log(context, options, source, start);
+  if (log.ok() && !log->capture_start) co_return log;
+
   CO_ASSIGN_OR_RETURN(const MirrorTail mirror, co_await find_mirror_tail(context));
-  if (log.ok()) {
-    const bool is_same_log = log->engine.get_incarnation() == mirror.tail.incarnation();
-    if (log->engine.get_metadata().end_time() >
-        mirror.tail.log_end().time() + (is_same_log ? kMaxMirrorLag : 0)) {
-      co_return absl::FailedPreconditionError("the copy on " + mirror.node + " is stale");
-    }
+  if (log.ok() && is_stale(mirror.tail, *log)) {
+    co_return absl::FailedPreconditionError("the copy on " + mirror.node + " is stale");
   }
   if (has_reached_tail(log, mirror.tail)) co_return log;
 
   const bool has_prefix = log.ok() && log->engine.get_incarnation() == mirror.tail.incarnation();
-  CO_RETURN_IF_ERROR(co_await download_mirror_tail(
-      context, mirror, has_prefix ? log->file_sizes[mirror.tail.file_slice()] : 0));
-  log = co_await load_local_log(context);
+  const uint64_t offset = has_prefix ? log->file_sizes[mirror.tail.file_slice()] : 0;
+  CO_RETURN_IF_ERROR(co_await download_mirror_tail(context, mirror, offset));
+  log = co_await load_local_log(context, options, source, start);
   if (has_reached_tail(log, mirror.tail)) co_return log;
   co_return absl::DataLossError("the copy on " + mirror.node + " is incomplete");
 }
@@ -150,25 +173,30 @@ Status check_continuity(const NodeContext& context, const RecoveredLog& log, con
   return absl::OkStatus();
 }
 
-// Also positions `source`, or sets RecoveredLog::capture_start to `start`.
-Task<StatusOr<RecoveredLog>> resume_log(NodeContext& context, PacketSource& source, CaptureStart start) {
-  StatusOr<RecoveredLog> log = co_await load_local_log(context);
-  const auto seek_after_log = [&] {
-    return log.ok() && source.seek_position(log->engine.get_metadata().ring_position());
-  };
-  if (!seek_after_log()) {
-    log = co_await reconcile_with_mirror(context, std::move(log));
-    if (log.ok() && !seek_after_log()) {
-      const TimeRange downtime{log->engine.get_metadata().end_time(), start.get_cluster_time()};
-      spdlog::warn("the rings no longer hold the packets after {}", format_time(downtime.start));
-      log->engine.get_engine().add_capture_loss({CaptureLoss::Scope::kNodeDown, downtime});
-      log->capture_start = start;
-    }
-  }
-  CO_RETURN_IF_ERROR(log.status());
-  CO_RETURN_IF_ERROR(check_continuity(context, *log, start));
+EngineOptions make_engine_options(const NodeContext& context, const SnifferOptions& options,
+                                  const PacketSource& source, uint64_t incarnation) {
+  return {.node = context.name,
+          .incarnation = incarnation,
+          .hash_key = context.hash_key,
+          .interfaces = source.get_interfaces(),
+          .extra_parent_headers = options.extra_parent_headers,
+          .extra_call_id_suffixes = options.extra_call_id_suffixes,
+          .memory_limit = MemoryLimits(options.memory_budget).engine};
+}
+
+Task<StatusOr<RecoveredLog>> resume_log(NodeContext& context, const SnifferOptions& options,
+                                        PacketSource& source, CaptureStart start) {
+  CO_ASSIGN_OR_RETURN(RecoveredLog log, co_await load_current_log(context, options, source, start));
+  CO_RETURN_IF_ERROR(check_continuity(context, log, start));
   CO_RETURN_IF_ERROR(co_await run_in_worker(context.loop, WorkerPool::kLog,
-                                            [&] { return remove_torn_tail(context.disk, *log); }));
+                                            [&] { return prepare_files(context.disk, log); }));
+  Engine& engine = log.engine.get_engine();
+  engine.update_options(make_engine_options(context, options, source, log.engine.get_incarnation()));
+  if (log.capture_start) {
+    const TimeRange downtime{log.engine.get_metadata().end_time(), start.get_cluster_time()};
+    spdlog::warn("the rings no longer hold the packets after {}", format_time(downtime.start));
+    engine.add_capture_loss({CaptureLoss::Scope::kNodeDown, downtime});
+  }
   co_return log;
 }
 
@@ -176,13 +204,7 @@ RecoveredLog create_log(NodeContext& context, const SnifferOptions& options, con
                         const CaptureStart& start) {
   pb::BatchMetadata metadata;
   metadata.set_end_time(start.get_cluster_time());
-  LoggedEngine engine({.node = context.name,
-                       .incarnation = context.loop.generate_random(),
-                       .hash_key = context.hash_key,
-                       .interfaces = source.get_interfaces(),
-                       .extra_parent_headers = options.extra_parent_headers,
-                       .extra_call_id_suffixes = options.extra_call_id_suffixes,
-                       .memory_limit = MemoryLimits(options.memory_budget).engine},
+  LoggedEngine engine(make_engine_options(context, options, source, context.loop.generate_random()),
                       context.membership.get_view()->get_topology(), std::move(metadata));
   const LogProgress progress = engine.get_progress();
   return {.engine = std::move(engine), .published = progress, .live_start = progress, .capture_start = start};
@@ -197,7 +219,7 @@ Task<RecoveredLog> recover_log(NodeContext& context, const SnifferOptions& optio
   const CaptureStart start{std::max(process_start, source.get_start_time()),
                            context.clock.get_monotonic_offset()};
 
-  StatusOr<RecoveredLog> log = co_await resume_log(context, source, start);
+  StatusOr<RecoveredLog> log = co_await resume_log(context, options, source, start);
   if (log.ok()) {
     spdlog::info("resumed the capture log in {} ms",
                  (loop.get_monotonic_time() - process_start) / kMillisecond);

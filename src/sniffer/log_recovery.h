@@ -14,6 +14,7 @@ struct RecoveredLog {
   std::vector<BatchOutput> outputs;
   std::vector<pb::QueuedPeerUpdate> peer_updates;
   std::vector<FilterUpdate> filter_updates;
+  std::deque<BufferedPoll> buffered_polls;
   std::optional<CaptureStart> capture_start;  // Unset if the source continues after the last batch.
 };
 

@@ -40,7 +40,8 @@ void MirrorSender::request_takeover(Timestamp time) {
 
 pb::CopyActionResponse::Action MirrorSender::get_copy_action(const pb::CopyActionRequest& request) const {
   if (session_ && session_->id == request.session_id()) return pb::CopyActionResponse::KEEP;
-  if (request.incarnation() != log_.get_name().id || request.first_slice() <= get_slice(unreadable_until_)) {
+  if (request.incarnation() != log_.get_name().id ||
+      get_slice_start(request.first_slice()) < unreadable_until_) {
     return pb::CopyActionResponse::TAKE_OVER;
   }
   return request.last_slice() < log_.get_files().begin()->first ? pb::CopyActionResponse::REMOVE

@@ -19,14 +19,16 @@ struct FakeRings {
   std::multimap<Timestamp, ScheduledPacket> packets;  // Past and future.
   std::vector<TimeRange> outages;                     // In which the hook is detached.
   std::set<Endpoint> capture_filters;
+  Duration capacity = kHour;  // Only for PollResult::ring_fill: no packet is dropped.
+  double max_fill = 0;
   Timestamp released_until = Scheduler::kStartTime;
 };
 
 // One process's reader of FakeRings. A position is a true time.
 class FakePacketSource : public PacketSource {
  public:
-  FakePacketSource(FakeRings& rings, Timestamp boot_time)
-      : rings_(rings), boot_time_(boot_time), position_(rings.released_until) {}
+  FakePacketSource(const Scheduler& scheduler, FakeRings& rings, Timestamp boot_time)
+      : scheduler_(scheduler), rings_(rings), boot_time_(boot_time), position_(rings.released_until) {}
 
   const std::vector<CaptureInterface>& get_interfaces() const override { return interfaces_; }
   Timestamp get_start_time() const override { return position_ - boot_time_; }
@@ -51,6 +53,8 @@ class FakePacketSource : public PacketSource {
     if (!observations.empty()) consumer(observations);
     position_ = range.end;
     PollResult result{.watermark = position_ - boot_time_, .position = std::to_string(position_)};
+    result.ring_fill = static_cast<double>(scheduler_.get_time() - rings_.released_until) / rings_.capacity;
+    rings_.max_fill = std::max(rings_.max_fill, result.ring_fill);
     for (const TimeRange& outage : rings_.outages) {
       if (!range.contains(outage.start)) continue;
       result.losses.push_back(
@@ -60,7 +64,7 @@ class FakePacketSource : public PacketSource {
   }
 
   void release_position(std::string_view position) override {
-    rings_.released_until = parse_position(position);
+    rings_.released_until = std::max(rings_.released_until, parse_position(position));
   }
 
   void update_filters(std::span<const FilterUpdate> updates) override {
@@ -76,6 +80,7 @@ class FakePacketSource : public PacketSource {
  private:
   static Timestamp parse_position(std::string_view position) { return std::stoll(std::string(position)); }
 
+  const Scheduler& scheduler_;
   FakeRings& rings_;
   const Timestamp boot_time_;
   const std::vector<CaptureInterface> interfaces_ = {{"eth0"}};

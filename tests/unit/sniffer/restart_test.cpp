@@ -45,6 +45,22 @@ TEST_P(SnifferClusterTest, RestartWithinTwoSecondsKeepsFiltersAndCausesNoTakeove
   EXPECT_EQ(get_store_metric_sum("mirror_takeovers_total"), 0);
 }
 
+TEST_P(SnifferClusterTest, PacketsDrainedDuringTheReplayAreNotLost) {
+  start_cluster();
+  schedule_calls(40 * kSecond);
+  rings["relay"].capacity = 2800 * kMillisecond;
+  run_to_random_phase(32 * kSecond);
+  const uint64_t batch_count = (get_elapsed_time() - 30 * kSecond) / (100 * kMillisecond);
+  get_relay().kill_process();
+  // Finding the last batch takes 0.4 s, and the replay 0.8 s more.
+  get_relay().get_disk().set_latency(400 * kMillisecond / batch_count);
+  cluster.run_for(2 * kSecond);
+  get_relay().start_process();
+  finish_traffic();
+  expect_complete_capture();
+  EXPECT_LT(rings["relay"].max_fill, 1);
+}
+
 TEST_P(SnifferClusterTest, ProxyRestartWithinTwoSecondsLosesNothing) {
   start_cluster();
   schedule_calls(40 * kSecond);

@@ -83,7 +83,8 @@ void SnifferClusterTest::start_cluster(SnifferOptions options) {
   const auto create_roles = [=, this](NodeContext& context) {
     auto roles = std::make_shared<NodeRoles>(FakeStoreClient(context, backend));
     if (rings.contains(context.name)) {
-      roles->source.emplace(rings[context.name], cluster.get_time() - context.loop.get_monotonic_time());
+      roles->source.emplace(cluster, rings[context.name],
+                            cluster.get_time() - context.loop.get_monotonic_time());
       roles->role = make_sniffer_role(context, options, *roles->source, roles->store, publisher_factory);
     } else {
       roles->role = make_mirror_role(context, roles->store, publisher_factory);
