@@ -46,7 +46,9 @@ StatusOr<int> show_split_output(std::filesystem::path path, const ShowOptions& o
   const StatusOr<std::string> text = read_text_file(path.replace_extension(".json"));
   RETURN_IF_ERROR(add_context(text.status(), "show needs the manifest that `callcap split` writes"));
   Json manifest = Json::parse(*text);
-  ASSIGN_OR_RETURN(manifest["signaling"], read_ladder(path.replace_extension(".pcapng")));
+  const StatusOr<Json> ladder = read_ladder(path.replace_extension(".pcapng"));
+  RETURN_IF_ERROR(add_context(ladder.status(), path.string()));
+  manifest["signaling"] = *ladder;
   print_call(manifest, options);
   return 0;
 }

@@ -47,20 +47,29 @@ bool is_explained(const pb::MediaHop& hop, const std::vector<Fault>& faults) {
   });
 }
 
+// Rate limits can confine a destination's ICMP errors to an earlier stream. Returns `hop` if no hop has any.
+const pb::MediaHop& find_quoted_hop(const CallMedia& call, const pb::MediaHop& hop) {
+  const auto quoted = std::ranges::find_if(call.hops, [&](const pb::MediaHop* other) {
+    return other->icmp_error_count() != 0 && other->destination() == hop.destination();
+  });
+  return hop.icmp_error_count() != 0 || quoted == call.hops.end() ? hop : **quoted;
+}
+
 // Errors at the start and end of a stream are normal, because the ports do not open and close at once.
 RangeSet get_unreachable_times(const CallMedia& call, const pb::MediaHop& hop) {
   constexpr uint32_t kMaxTransientSecondCount = 4;
   constexpr Duration kMaxErrorInterval = 2 * kSecond;
   constexpr Duration kMaxTeardownDelay = 500 * kMillisecond;
-  if (hop.icmp_error_count() == 0) return {};
-  TimeRange range = from_proto(hop.icmp_range());
-  const bool are_errors_periodic = range.end - range.start <= hop.icmp_second_count() * kMaxErrorInterval;
+  const pb::MediaHop& quoted = find_quoted_hop(call, hop);
+  if (quoted.icmp_error_count() == 0) return {};
+  TimeRange range = from_proto(quoted.icmp_range());
+  const bool are_errors_periodic = range.end - range.start <= quoted.icmp_second_count() * kMaxErrorInterval;
   const RangeSet open_times = call.collect_active_times([&](const pb::MediaHop& other) {
     return get_address(other.source()) == get_address(hop.destination());
   });
   const bool is_open_later =
       !open_times.get_intersection({range.start + kMaxTeardownDelay, kMaxTimestamp}).is_empty();
-  if (is_open_later && (hop.icmp_second_count() <= kMaxTransientSecondCount || !are_errors_periodic))
+  if (is_open_later && (quoted.icmp_second_count() <= kMaxTransientSecondCount || !are_errors_periodic))
     return {};
   if (!is_open_later) range.end = kMaxTimestamp;  // Rate limits suppress further errors.
   return RangeSet(range) & get_active_times(hop) & call.talk_times;
@@ -70,7 +79,9 @@ std::string describe_misdirection(const CallMedia& call, const pb::MediaHop& hop
   const pb::HopObservation& observation = get_first_observation(hop);
   std::string evidence = fmt::format("{} packets from {} to {}", observation.packet_count(),
                                      describe_endpoint(hop.source()), describe_endpoint(hop.destination()));
-  if (hop.icmp_error_count() != 0) evidence += fmt::format("; {} ICMP errors", hop.icmp_error_count());
+  if (const uint64_t error_count = find_quoted_hop(call, hop).icmp_error_count()) {
+    evidence += fmt::format("; {} ICMP error{}", error_count, error_count == 1 ? "" : "s");
+  }
   if (reports_no_reception(hop))
     evidence += fmt::format("; the {}'s RTCP reports no received stream", get_listener_name(hop.direction()));
   std::set<std::string_view> flags;
@@ -139,8 +150,7 @@ std::optional<Fault> find_icmp_errors(const CallMedia& call, const pb::MediaHop&
   finding.set_message(fmt::format("{} sends the {}'s audio to {}, which ICMP reports as unreachable",
                                   observation.node(), get_speaker_name(hop.direction()),
                                   describe_endpoint(hop.destination())));
-  finding.set_evidence(
-      fmt::format("{} ICMP errors for {} packets", hop.icmp_error_count(), observation.packet_count()));
+  finding.set_evidence(describe_misdirection(call, hop));
   return Fault{finding, get_total_duration(times)};
 }
 

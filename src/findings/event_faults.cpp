@@ -64,6 +64,13 @@ void find_event_faults(const CallMedia& call, std::vector<Fault>& faults) {
                                        describe_endpoint(event.destination())));
     }
     if (event.kind() == "wrong_latch") describe_wrong_latch(event, fault);
+    if (event.kind() == "foreign_stream") {
+      finding.set_message(fmt::format(
+          "another call's RTP arrives on this call's port on {}; it is not in this dump", record.node()));
+    } else if (event.kind() == "foreign_stream_forwarded") {
+      finding.set_message(fmt::format("{} forwards another call's RTP to the {}", record.node(),
+                                      get_listener_name(finding.direction())));
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "base/address.h"
@@ -68,6 +69,7 @@ pb::MediaHop make_hop(const pb::Manifest& manifest, const StreamRecords& records
   for (const pb::Record* record : records) {
     const pb::StreamRecord& stream = record->stream();
     if (hop.direction().empty()) hop.set_direction(get_direction_name(stream));
+    if (hop.codec().empty()) hop.set_codec(absl::AsciiStrToUpper(stream.codec()));
     if (stream.is_encrypted()) hop.set_is_encrypted(true);
     if (hop.media_type().empty()) hop.set_media_type(stream.media_type());
     if (!is_egress(stream) && !stream.sdp_address().empty()) hop.set_sdp_address(stream.sdp_address());
@@ -111,21 +113,49 @@ void infer_directions(std::vector<pb::MediaHop>& hops) {
   }
 }
 
+// A stream from a port that is in no SDP has no codec of its own.
+void infer_codecs(std::vector<pb::MediaHop>& hops) {
+  for (pb::MediaHop& hop : hops) {
+    for (const pb::MediaHop& other : hops) {
+      if (!hop.codec().empty()) break;
+      if (other.ssrc() != hop.ssrc() || other.codec().empty()) continue;
+      hop.set_codec(other.codec());
+      hop.set_media_type(other.media_type());
+      hop.set_is_encrypted(other.is_encrypted());
+    }
+  }
+}
+
+// RTCP that a relay forwards describes another hop, and an early report precedes the first packet.
+bool is_receiver_rtcp(const pb::Record& record, const pb::MediaHop& hop, bool is_destination_a_sender) {
+  constexpr Duration kMinReceptionDuration = 2 * kSecond;
+  const pb::StreamRecord& stream = record.stream();
+  if (stream.range().start() >= hop.range().end() ||
+      stream.range().end() < hop.range().start() + kMinReceptionDuration)
+    return false;
+  if (hop.has_received())
+    return record.node() == hop.received().node() && stream.forwarded_packet_count() == 0;
+  return !is_destination_a_sender ||
+         decode_endpoint(stream.source()).address == decode_endpoint(hop.destination()).address;
+}
+
 // A hop's receiver sends RTCP to the hop's source port or the next one.
 void add_receiver_rtcp(const pb::Manifest& manifest, std::vector<pb::MediaHop>& hops) {
-  std::multimap<Endpoint, const pb::StreamRecord*> reports;
+  std::multimap<Endpoint, const pb::Record*> reports;
+  std::set<std::string_view> senders;
   for (const pb::Record& record : manifest.streams()) {
-    if (record.stream().has_rtcp())
-      reports.emplace(decode_endpoint(record.stream().destination()), &record.stream());
+    senders.insert(record.stream().source());
+    if (record.stream().has_rtcp()) reports.emplace(decode_endpoint(record.stream().destination()), &record);
   }
+  for (const pb::Record& record : manifest.events()) senders.insert(record.event().source());
   for (pb::MediaHop& hop : hops) {
     const Endpoint source = decode_endpoint(hop.source());
     for (auto report = reports.lower_bound(source); report != reports.end(); ++report) {
-      const auto& [destination, stream] = *report;
+      const auto& [destination, record] = *report;
       if (destination.address != source.address || destination.port > source.port + 1) break;
-      if (from_proto(stream->range()).overlaps(from_proto(hop.range())) &&
-          stream->rtcp().report_count() > hop.receiver_rtcp().report_count()) {
-        *hop.mutable_receiver_rtcp() = stream->rtcp();
+      if (is_receiver_rtcp(*record, hop, senders.contains(hop.destination())) &&
+          record->stream().rtcp().report_count() > hop.receiver_rtcp().report_count()) {
+        *hop.mutable_receiver_rtcp() = record->stream().rtcp();
       }
     }
   }
@@ -189,6 +219,7 @@ std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest) {
   join_translated_hops(hops);
   keep_largest_hops(hops);
   infer_directions(hops);
+  infer_codecs(hops);
   add_receiver_rtcp(manifest, hops);
   return sort_hops(hops);
 }

@@ -13,7 +13,7 @@ DATA_DIRECTORY = REPOSITORY / "tests/data/real-stack"
 PORT_REUSE_KINDS = {"wrong_latch", "foreign_stream", "foreign_stream_forwarded"}
 RECORDED_FAULTS = {
     "16ef51621cc6b38e": {"one_way_audio", "media_to_private_address", "icmp_unreachable"},
-    "b1e30350431d84c4": {"one_way_audio", *PORT_REUSE_KINDS},
+    "b1e30350431d84c4": {"one_way_audio", "icmp_unreachable", *PORT_REUSE_KINDS},
     "a13d0f10d0a29cb1": PORT_REUSE_KINDS,
 }
 # The generator causes these as side effects of other features, and does not label them.
@@ -66,17 +66,18 @@ def list_faults(call, faults):
 
 @pytest.mark.parametrize("seed", os.environ.get("CALLCAP_FINDINGS_SEEDS", "1 2").split())
 def test_generated_calls_have_exactly_their_faults(seed, tmp_path):
+    captures_gateways = int(seed) % 2 == 1
     settings = json.loads((REPOSITORY / "tools/scenarios/all_features.json").read_text())
-    scenario = json.dumps(settings | {"seed": int(seed), "capture_gateways": int(seed) % 2 == 1})
+    scenario = json.dumps(settings | {"seed": int(seed), "capture_gateways": captures_gateways})
     run_program("callcap-traffic", "generate", scenario, "--output-directory", tmp_path / "input")
     calls = [json.loads(line) for line in run_program("callcap-traffic", "list", scenario).splitlines()]
     manifests = split_calls(tmp_path / "input", tmp_path / "calls")
     for path in tmp_path.rglob("*.pcap*"):
         path.unlink()
-    expected = set().union(*(list_faults(call, call["faults"]) for call in calls))
+    # Without a sniffer on the gateway, no node sees direct media.
+    observable_calls = [call for call in calls if captures_gateways or "direct_media" not in call["features"]]
+    expected = set().union(*(list_faults(call, call["faults"]) for call in observable_calls))
     reported = set().union(*(list_faults(manifest, manifest["findings"]) for manifest in manifests))
-    print(
-        f"calls={len(calls)} expected={len(expected)} reported={len(reported)} correct={len(expected & reported)}"
-    )
+    print(f"calls={len(calls)} expected={len(expected)} reported={len(reported)}")
     assert expected
     assert reported == expected
