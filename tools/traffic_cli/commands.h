@@ -13,5 +13,7 @@ CLI::App& add_scenario_command(CLI::App& application, const std::string& name, c
 
 void add_generator_commands(CLI::App& application);
 void add_truth_commands(CLI::App& application);
+// The command exits with code 1 if the check does not pass.
+void add_check_command(CLI::App& application);
 
 }  // namespace callcap::traffic

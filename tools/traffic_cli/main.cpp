@@ -23,6 +23,7 @@ int main(int argc, char** argv) {
   application.require_subcommand(1);
   callcap::traffic::add_generator_commands(application);
   callcap::traffic::add_truth_commands(application);
+  callcap::traffic::add_check_command(application);
   try {
     application.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

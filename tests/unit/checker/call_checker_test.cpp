@@ -1,0 +1,249 @@
+#include "checker/call_checker.h"
+
+#include <absl/time/time.h>
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "traffic/observation_stream.h"
+
+namespace callcap::traffic {
+namespace {
+
+using enum Violation;
+using nlohmann::json;
+
+struct Packet {
+  Tap tap;
+  Microseconds time = 0;
+  std::string frame;
+};
+
+std::string encode_words(std::initializer_list<uint64_t> words) {
+  std::string bytes;
+  for (uint64_t word : words) bytes.append(reinterpret_cast<const char*>(&word), 4);
+  return bytes;
+}
+
+std::string add_padding(const std::string& bytes) { return bytes + std::string(-bytes.size() % 4, 0); }
+
+std::string encode_block(uint32_t type, const std::string& body) {
+  return encode_words({type, body.size() + 12}) + body + encode_words({body.size() + 12});
+}
+
+// Starts with the right dump and manifest of call 0, which each test then damages.
+class CallCheckerTest : public testing::Test {
+ protected:
+  CallCheckerTest() {
+    for (ObservationStream stream(model_); stream.get_next_time() != kNever;) {
+      const GeneratedObservation observation = stream.take_observation();
+      (observation.call_index == 0 ? packets_ : foreign_packets_)
+          .push_back({observation.tap, observation.time, std::string(observation.frame)});
+    }
+    manifest_ = {{"state", "sealed"},
+                 {"id", "call0"},
+                 {"call_ids", plan_.call_ids},
+                 {"start", format_time(0)},
+                 {"sealed_at", format_time(plan_.end + 45 * kSecond)},
+                 {"gaps", json::array()},
+                 {"findings", json::array()}};
+  }
+
+  Microseconds to_unix_time(Microseconds time) const { return model_.get_scenario().start_unix_time + time; }
+
+  std::string format_time(Microseconds time) const {
+    return absl::FormatTime(absl::FromUnixMicros(to_unix_time(time)), absl::UTCTimeZone());
+  }
+
+  std::string encode_dump() const {
+    std::string file = encode_block(0x0a0d0d0a, encode_words({0x1a2b3c4d, 1, UINT32_MAX, UINT32_MAX}));
+    for (size_t index = 0; index < model_.get_topology().get_points().size(); ++index) {
+      const std::string name = model_.get_topology().get_point_name(index);
+      file += encode_block(1, encode_words({1, 0, 2 | name.size() << 16}) + add_padding(name));
+    }
+    for (const Packet& packet : packets_) {
+      const uint64_t time = to_unix_time(packet.time);
+      file += encode_block(6, encode_words({static_cast<uint64_t>(packet.tap.point_index), time >> 32, time,
+                                            packet.frame.size(), packet.frame.size()}) +
+                                  add_padding(packet.frame) +
+                                  encode_words({2 | 4 << 16, static_cast<uint64_t>(packet.tap.direction)}));
+    }
+    return file;
+  }
+
+  CheckReport check_dump() {
+    manifest_.emplace("packet_count", packets_.size());
+    return check_call(model_, 0, manifest_.dump(), encode_dump(), options_);
+  }
+
+  void expect_only_violation(Violation violation, uint64_t count = 1) {
+    const CheckReport report = check_dump();
+    EXPECT_FALSE(report.has_passed());
+    EXPECT_EQ(report.violations.size(), 1) << report.format_json();
+    EXPECT_EQ(report.get_violation_count(violation), count) << report.format_json();
+  }
+
+  size_t remove_packets(std::string_view node, Microseconds start, Microseconds end) {
+    return std::erase_if(packets_, [&](const Packet& packet) {
+      return model_.get_topology().get_point_node(packet.tap.point_index).name == node &&
+             start <= packet.time && packet.time <= end;
+    });
+  }
+
+  void add_gap(std::string_view node, Microseconds start, Microseconds end) {
+    manifest_["gaps"].push_back(
+        {{"node", node}, {"start", format_time(start)}, {"end", format_time(end)}, {"reason", "node_down"}});
+  }
+
+  void add_outage(const std::string& node, Microseconds start, Microseconds end) {
+    options_.outages.push_back({node, to_unix_time(start), to_unix_time(end)});
+  }
+
+  const TrafficModel model_{
+      {.proxy_count = 1,
+       .relay_count = 1,
+       .gateway_count = 1,
+       .concurrent_calls = 0,
+       .scripted_calls = {{.features = {Feature::kB2buaXCid, Feature::kFaultSilentGateway}},
+                          {.start = kSecond}}}};
+  const CallPlan plan_ = model_.plan_call(0);
+  std::vector<Packet> packets_;
+  std::vector<Packet> foreign_packets_;
+  json manifest_;
+  CheckOptions options_;
+};
+
+TEST_F(CallCheckerTest, PassesExactDump) {
+  const CheckReport report = check_dump();
+  EXPECT_TRUE(report.has_passed()) << report.format_json();
+  EXPECT_EQ(report.exact_call_count, 1);
+  EXPECT_EQ(report.observation_count, packets_.size());
+  EXPECT_THAT(report.seal_delays, testing::ElementsAre(45 * kSecond));
+}
+
+TEST_F(CallCheckerTest, FindsForeignPacket) {
+  packets_.push_back(foreign_packets_[100]);
+  expect_only_violation(kForeignPacket);
+}
+
+TEST_F(CallCheckerTest, FindsAlteredByte) {
+  packets_[100].frame.back() ^= 1;
+  const CheckReport report = check_dump();
+  EXPECT_EQ(report.get_violation_count(kForeignPacket), 1);
+  EXPECT_EQ(report.get_violation_count(kSilentLoss), 1);
+}
+
+TEST_F(CallCheckerTest, FindsDuplicate) {
+  packets_.push_back(packets_[100]);
+  expect_only_violation(kDuplicate);
+}
+
+TEST_F(CallCheckerTest, FindsPacketReceivedBeforeItWasSent) {
+  const auto received = std::find_if(packets_.begin() + 100, packets_.end(),
+                                     [](const Packet& packet) { return packet.tap.is_second_on_hop; });
+  std::iter_swap(received, received - 1);
+  expect_only_violation(kCausalOrder);
+}
+
+TEST_F(CallCheckerTest, FindsResponseBeforeRequest) {
+  std::swap(packets_[0], packets_[1]);
+  expect_only_violation(kCausalOrder);
+}
+
+TEST_F(CallCheckerTest, FindsWrongDirection) {
+  packets_[0].tap.direction = PacketDirection::kEgress;
+  expect_only_violation(kWrongDirection);
+}
+
+TEST_F(CallCheckerTest, FindsWrongTimestampUnlessGeneratorWasLate) {
+  packets_.back().time += kSecond;
+  expect_only_violation(kWrongTimestamp);
+  options_.max_lateness = kSecond;
+  EXPECT_TRUE(check_dump().has_passed());
+}
+
+TEST_F(CallCheckerTest, FindsSilentLoss) {
+  expect_only_violation(kSilentLoss, remove_packets("relay1", 6 * kSecond, 7 * kSecond));
+}
+
+TEST_F(CallCheckerTest, GapCoversOnlyItsNodeAndTimeRange) {
+  remove_packets("gw1", 6 * kSecond, 7 * kSecond);
+  add_gap("gw1", 6 * kSecond, 7 * kSecond);
+  expect_only_violation(kSilentLoss, remove_packets("relay1", 6 * kSecond, 7 * kSecond) +
+                                         remove_packets("gw1", 7100 * kMillisecond, 8 * kSecond));
+}
+
+TEST_F(CallCheckerTest, LimitsGapShareOutsideOutages) {
+  const size_t removed_count = remove_packets("relay1", 6 * kSecond, 7 * kSecond);
+  add_gap("relay1", 6 * kSecond, 7 * kSecond);
+  const CheckReport report = check_dump();
+  EXPECT_THAT(report.violations, testing::IsEmpty());
+  EXPECT_EQ(report.gap_observation_count, removed_count);
+  EXPECT_FALSE(report.has_passed());
+  add_outage("relay1", 6 * kSecond, 7 * kSecond);
+  EXPECT_TRUE(check_dump().has_passed());
+}
+
+TEST_F(CallCheckerTest, FindsNeedlessGap) {
+  add_gap("relay1", 6 * kSecond, 7 * kSecond);
+  add_outage("relay1", 9 * kSecond, 10 * kSecond);
+  expect_only_violation(kNeedlessGap);
+}
+
+TEST_F(CallCheckerTest, FindsMissingLeg) {
+  manifest_["call_ids"].erase(1);
+  expect_only_violation(kWrongLegs);
+}
+
+TEST_F(CallCheckerTest, SignalingGapHidesLegOnlyInOutage) {
+  manifest_["call_ids"].erase(1);
+  remove_packets("proxy1", 0, 5 * kSecond);
+  add_gap("proxy1", 0, 5 * kSecond);
+  const size_t hidden_count = remove_packets("gw1", 0, kNever);
+  EXPECT_EQ(check_dump().get_violation_count(kSilentLoss), hidden_count);
+  add_outage("proxy1", 0, 5 * kSecond);
+  EXPECT_TRUE(check_dump().has_passed());
+}
+
+TEST_F(CallCheckerTest, FindsLateSeal) {
+  manifest_["sealed_at"] = format_time(plan_.end + 61 * kSecond);
+  expect_only_violation(kLateSeal);
+}
+
+TEST_F(CallCheckerTest, ClassifiesOtherStates) {
+  const std::map<std::string, Violation> expected = {{"not_captured", kShedCall},
+                                                     {"not_found", kMissingCall},
+                                                     {"not_yet_sealed", kLateSeal},
+                                                     {"unavailable", kFetchFailure}};
+  for (const auto& [state, violation] : expected) {
+    manifest_ = {{"state", state}};
+    expect_only_violation(violation);
+  }
+}
+
+TEST_F(CallCheckerTest, FindsWrongPacketCount) {
+  manifest_["packet_count"] = 1;
+  expect_only_violation(kInvalidAnswer);
+}
+
+TEST_F(CallCheckerTest, FindsTruncatedDump) {
+  manifest_["packet_count"] = packets_.size();
+  std::string dump = encode_dump();
+  dump.pop_back();
+  EXPECT_EQ(check_call(model_, 0, manifest_.dump(), dump).get_violation_count(kInvalidAnswer), 1);
+}
+
+TEST_F(CallCheckerTest, ScoresFindings) {
+  EXPECT_EQ(check_dump().findings["one_way_audio"].false_negative_count, 1);
+  manifest_["findings"].push_back({{"kind", "one_way_audio"}, {"direction", "caller_to_callee"}});
+  EXPECT_EQ(check_dump().findings["one_way_audio"].false_positive_count, 1);
+  manifest_["findings"][0]["direction"] = "callee_to_caller";
+  const FindingScore score = check_dump().findings["one_way_audio"];
+  EXPECT_EQ(score.true_positive_count, 1);
+  EXPECT_EQ(score.false_positive_count + score.false_negative_count, 0);
+}
+
+TEST(CheckReportTest, EmptyReportDoesNotPass) { EXPECT_FALSE(CheckReport().has_passed()); }
+
+}  // namespace
+}  // namespace callcap::traffic

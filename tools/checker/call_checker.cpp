@@ -1,0 +1,306 @@
+#include "checker/call_checker.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <set>
+
+#include "checker/expected_dump.h"
+#include "checker/pcapng_reader.h"
+
+namespace callcap::traffic {
+namespace {
+
+// The kinds for which the generator labels every call.
+constexpr std::string_view kScoredFindingKinds[] = {"one_way_audio", "no_audio", "media_not_forwarded",
+                                                    "media_to_private_address"};
+
+class CallChecker {
+ public:
+  CallChecker(const TrafficModel& model, CallIndex index, const CheckOptions& options)
+      : model_(model),
+        topology_(model.get_topology()),
+        options_(options),
+        index_(index),
+        plan_(model.plan_call(index)),
+        start_time_(model.get_scenario().start_unix_time),
+        tolerance_(options.clock_tolerance + model.get_scenario().clock_spread / 2) {}
+
+  const CheckReport& get_report() const { return report_; }
+
+  void add_violation(Violation violation, std::string_view detail) {
+    add_occurrence(report_.violations[violation], 1, detail);
+  }
+
+  void check_answer(const ReportedCall& answer, std::string_view pcapng) {
+    if (answer.state != "sealed") return check_state(answer);
+    report_.dump_digest = std::hash<std::string_view>()(pcapng);
+    const std::vector<DumpedPacket> packets = parse_pcapng(pcapng);
+    if (packets.size() != answer.packet_count) {
+      add_violation(Violation::kInvalidAnswer, fmt::format("packet_count is {}, but the dump has {} packets",
+                                                           answer.packet_count, packets.size()));
+    }
+    expected_ = list_expected_observations(model_, plan_, options_.is_single_file);
+    report_.observation_count = expected_.size();
+    match_packets(packets);
+    check_order();
+    check_losses(answer.gaps);
+    for (const ReportedGap& gap : answer.gaps) check_gap(gap);
+    check_legs(answer.call_ids);
+    check_seal_delay(answer.sealed_at - start_time_ - plan_.end);
+    for (std::string_view kind : kScoredFindingKinds) score_findings(kind, answer);
+    report_.exact_call_count = report_.violations.empty() && report_.missing_observation_count == 0;
+  }
+
+ private:
+  void add_occurrence(Occurrences& occurrences, uint64_t count, std::string_view detail) const {
+    occurrences.count += count;
+    if (std::exchange(occurrences.call_count, 1) == 1) return;
+    occurrences.examples.push_back(format_example(detail));
+    for (std::string_view feature : model_.get_calls()[index_].features.get_names())
+      occurrences.call_counts_by_feature[feature] = 1;
+  }
+
+  std::string format_example(std::string_view detail) const {
+    return fmt::format("call {} {} [{}]: {}", index_, plan_.call_ids[0],
+                       fmt::join(model_.get_calls()[index_].features.get_names(), " "), detail);
+  }
+
+  std::string describe_observation(const ExpectedObservation& observation) const {
+    return fmt::format("{} {} at {:.6f} s {}", topology_.get_point_name(observation.tap.point_index),
+                       observation.tap.direction == PacketDirection::kEgress ? "out" : "in",
+                       to_seconds(observation.time), describe_frame(observation.frame));
+  }
+
+  bool is_missing(size_t index) const { return dump_positions_[index] == kNoObservation; }
+
+  bool is_on_node(const ExpectedObservation& observation, const NodeWindow& window) const {
+    return options_.is_single_file ||
+           topology_.get_point_node(observation.tap.point_index).name == window.node;
+  }
+
+  bool is_inside(const ExpectedObservation& observation, const NodeWindow& window) const {
+    const Microseconds time = start_time_ + observation.time;
+    return time >= window.start && time <= window.end && is_on_node(observation, window);
+  }
+
+  // Like is_inside, but allows for clock error and the generator's lateness.
+  bool may_be_inside(const ExpectedObservation& observation, const NodeWindow& window) const {
+    const Microseconds time = start_time_ + observation.time;
+    return time + tolerance_ + options_.max_lateness >= window.start && time - tolerance_ <= window.end &&
+           is_on_node(observation, window);
+  }
+
+  bool overlaps_outage(const NodeWindow& window) const {
+    return std::ranges::any_of(options_.outages, [&](const NodeWindow& outage) {
+      return outage.start <= window.end + tolerance_ && window.start - tolerance_ <= outage.end &&
+             std::ranges::any_of(model_.list_call_nodes(index_),
+                                 [&](int node) { return topology_.get_nodes()[node].name == outage.node; });
+    });
+  }
+
+  void check_state(const ReportedCall& answer) {
+    const ExpectedObservation first_packet{plan_.packets[0].tap, plan_.packets[0].time};
+    const bool starts_in_outage = std::ranges::any_of(
+        options_.outages, [&](const NodeWindow& outage) { return may_be_inside(first_packet, outage); });
+    if (answer.state == "not_found" && starts_in_outage) {
+      report_.missed_in_outage_call_count = 1;
+      return;
+    }
+    Violation violation = Violation::kFetchFailure;
+    if (answer.state == "not_found") violation = Violation::kMissingCall;
+    if (answer.state == "not_captured") violation = Violation::kShedCall;
+    if (answer.state == "not_yet_sealed") violation = Violation::kLateSeal;
+    add_violation(violation, fmt::format("{}: {}", answer.state, answer.message));
+  }
+
+  void match_packets(const std::vector<DumpedPacket>& packets) {
+    // Retransmissions can have equal bytes, so each key has a linked list of observations.
+    std::map<int, std::string> point_names;
+    absl::flat_hash_map<std::pair<std::string_view, std::string_view>, int> list_heads(expected_.size());
+    std::vector<int> next_equal(expected_.size());
+    for (int index = 0; index < std::ssize(expected_); ++index) {
+      const ExpectedObservation& observation = expected_[index];
+      std::string& name = point_names[observation.tap.point_index];
+      if (name.empty() && !options_.is_single_file)
+        name = topology_.get_point_name(observation.tap.point_index);
+      next_equal[index] = std::exchange(
+          list_heads.try_emplace({name, observation.frame}, kNoObservation).first->second, index);
+    }
+    dump_positions_.assign(expected_.size(), kNoObservation);
+    for (int position = 0; position < std::ssize(packets); ++position) {
+      const DumpedPacket& packet = packets[position];
+      const auto head = list_heads.find({options_.is_single_file ? "" : packet.interface_name, packet.frame});
+      const int index = head == list_heads.end() ? kNoObservation
+                                                 : find_nearest_unmatched(head->second, next_equal, packet);
+      if (index == kNoObservation) {
+        add_violation(head == list_heads.end() ? Violation::kForeignPacket : Violation::kDuplicate,
+                      fmt::format("frame {}: {} at {:.6f} s {}", position + 1, packet.interface_name,
+                                  to_seconds(packet.unix_time - start_time_), describe_frame(packet.frame)));
+        continue;
+      }
+      dump_positions_[index] = position;
+      check_metadata(expected_[index], packet);
+    }
+  }
+
+  int find_nearest_unmatched(int head, const std::vector<int>& next_equal, const DumpedPacket& packet) const {
+    const auto get_distance = [&](int index) {
+      return std::abs(packet.unix_time - start_time_ - expected_[index].time);
+    };
+    int nearest = kNoObservation;
+    for (int index = head; index != kNoObservation; index = next_equal[index]) {
+      if (is_missing(index) && (nearest == kNoObservation || get_distance(index) < get_distance(nearest)))
+        nearest = index;
+    }
+    return nearest;
+  }
+
+  void check_metadata(const ExpectedObservation& observation, const DumpedPacket& packet) {
+    if (!options_.is_single_file && packet.direction != observation.tap.direction) {
+      add_violation(Violation::kWrongDirection, describe_observation(observation));
+    }
+    const Microseconds error = packet.unix_time - start_time_ - observation.time;
+    if (error < -tolerance_ || error > tolerance_ + options_.max_lateness) {
+      add_violation(Violation::kWrongTimestamp,
+                    fmt::format("{} is off by {} us", describe_observation(observation), error));
+    }
+  }
+
+  void check_order() {
+    for (size_t index = 0; index < expected_.size(); ++index) {
+      if (is_missing(index)) continue;
+      for (size_t chain = 0; chain < expected_[index].predecessors.size(); ++chain) {
+        int predecessor = expected_[index].predecessors[chain];
+        while (predecessor != kNoObservation && is_missing(predecessor))
+          predecessor = expected_[predecessor].predecessors[chain];
+        if (predecessor == kNoObservation || dump_positions_[predecessor] < dump_positions_[index]) continue;
+        add_violation(Violation::kCausalOrder,
+                      fmt::format("frame {} ({}) precedes frame {} ({})", dump_positions_[index] + 1,
+                                  describe_observation(expected_[index]), dump_positions_[predecessor] + 1,
+                                  describe_observation(expected_[predecessor])));
+      }
+    }
+  }
+
+  void check_losses(const std::vector<ReportedGap>& gaps) {
+    std::vector<ReportedGap> unexplained_gaps = gaps;
+    std::erase_if(unexplained_gaps, [&](const ReportedGap& gap) { return overlaps_outage(gap.window); });
+    // Messages precede media in expected_, and a message precedes the messages that it causes.
+    for (size_t index = 0; index < expected_.size(); ++index) {
+      const ExpectedObservation& observation = expected_[index];
+      const auto is_in_gap = [&](const ReportedGap& gap) {
+        return is_missing(index) ? may_be_inside(observation, gap.window)
+                                 : is_inside(observation, gap.window);
+      };
+      report_.gap_observation_count += std::ranges::any_of(unexplained_gaps, is_in_gap);
+      if (!is_missing(index)) continue;
+      ++report_.missing_observation_count;
+      if (std::ranges::any_of(gaps, is_in_gap)) {
+        has_signaling_outage_ |=
+            !observation.is_media && std::ranges::any_of(options_.outages, [&](const NodeWindow& outage) {
+              return may_be_inside(observation, outage);
+            });
+      } else if (!has_signaling_outage_) {
+        add_violation(Violation::kSilentLoss, describe_observation(observation));
+      } else {
+        add_occurrence(report_.gaps_by_reason["hidden_by_signaling_gap"], 1,
+                       describe_observation(observation));
+      }
+    }
+  }
+
+  void check_gap(const ReportedGap& gap) {
+    uint64_t missing_count = 0;
+    std::string first_missing;
+    for (size_t index = 0; index < expected_.size(); ++index) {
+      if (!is_missing(index) || !may_be_inside(expected_[index], gap.window)) continue;
+      if (missing_count++ == 0) first_missing = ", without " + describe_observation(expected_[index]);
+    }
+    const std::string detail = fmt::format("{} gap on {} from {:.6f} to {:.6f} s{}", gap.reason,
+                                           gap.window.node, to_seconds(gap.window.start - start_time_),
+                                           to_seconds(gap.window.end - start_time_), first_missing);
+    add_occurrence(report_.gaps_by_reason[gap.reason], missing_count, detail);
+    // An ambiguous packet gives a gap in each candidate call, of which only one lacks it.
+    if (missing_count == 0 && gap.reason != "ambiguous" && !overlaps_outage(gap.window))
+      add_violation(Violation::kNeedlessGap, detail);
+  }
+
+  void check_legs(const std::vector<std::string>& call_ids) {
+    const std::set<std::string> reported(call_ids.begin(), call_ids.end());
+    const std::set<std::string> expected(plan_.call_ids.begin(), plan_.call_ids.end());
+    if (has_signaling_outage_ ? std::ranges::includes(expected, reported)
+                              : reported == expected && call_ids[0] == plan_.call_ids[0])
+      return;
+    add_violation(Violation::kWrongLegs,
+                  fmt::format("call_ids is [{}], expected [{}]", fmt::join(call_ids, ", "),
+                              fmt::join(plan_.call_ids, ", ")));
+  }
+
+  void check_seal_delay(Microseconds delay) {
+    if (!options_.checks_seal_delay) return;
+    report_.seal_delays.push_back(delay);
+    if (delay > kMaxSealDelay + tolerance_ + options_.max_lateness) {
+      add_violation(Violation::kLateSeal, fmt::format("sealed {:.3f} s after its end", to_seconds(delay)));
+    }
+  }
+
+  void score_findings(std::string_view kind, const ReportedCall& answer) {
+    const auto label = std::ranges::find(plan_.faults, kind, &FaultLabel::kind);
+    const bool is_expected = label != plan_.faults.end();
+    FindingScore score;
+    for (const FaultLabel& finding : answer.findings) {
+      if (finding.kind != kind) continue;
+      if (is_expected && (label->node.empty() || label->node == finding.node || options_.is_single_file) &&
+          (label->direction.empty() || label->direction == finding.direction)) {
+        score.true_positive_count = 1;
+      } else {
+        score.false_positive_count = 1;
+        score.examples = {format_example(fmt::format("unexpected finding on node \"{}\" in direction \"{}\"",
+                                                     finding.node, finding.direction))};
+      }
+    }
+    if (is_expected && score.true_positive_count == 0) {
+      score.false_negative_count = 1;
+      score.examples.push_back(format_example(
+          fmt::format("no finding on node \"{}\" in direction \"{}\"", label->node, label->direction)));
+    }
+    if (is_expected || score.false_positive_count > 0) report_.findings[std::string(kind)] = score;
+  }
+
+  const TrafficModel& model_;
+  const Topology& topology_;
+  const CheckOptions& options_;
+  CallIndex index_;
+  CallPlan plan_;
+  Microseconds start_time_;
+  Microseconds tolerance_;
+  std::vector<ExpectedObservation> expected_;
+  std::vector<int> dump_positions_;  // Of each expected observation.
+  // A message was lost in an outage and is inside a gap. Such a gap may hide legs and media on other nodes.
+  bool has_signaling_outage_ = false;
+  CheckReport report_{.call_count = 1};
+};
+
+}  // namespace
+
+CheckReport check_call(const TrafficModel& model, CallIndex index, std::string_view answer_json,
+                       std::string_view pcapng, const CheckOptions& options) {
+  CallChecker checker(model, index, options);
+  try {
+    checker.check_answer(parse_reported_call(answer_json), pcapng);
+  } catch (const std::exception& error) {
+    checker.add_violation(Violation::kInvalidAnswer, error.what());
+  }
+  return checker.get_report();
+}
+
+CheckReport report_failed_call(const TrafficModel& model, CallIndex index, Violation violation,
+                               std::string_view detail) {
+  const CheckOptions options;
+  CallChecker checker(model, index, options);
+  checker.add_violation(violation, detail);
+  return checker.get_report();
+}
+
+}  // namespace callcap::traffic

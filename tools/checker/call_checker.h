@@ -1,0 +1,34 @@
+#pragma once
+
+#include "checker/check_report.h"
+#include "checker/manifest_reader.h"
+#include "traffic/traffic_model.h"
+
+namespace callcap::traffic {
+
+inline constexpr Microseconds kMaxSealDelay = 60 * kSecond;
+
+struct CheckOptions {
+  // The dumps come from write_capture_file, which has no node names or directions.
+  bool is_single_file = false;
+  bool checks_seal_delay = true;
+  // How much later than planned the generator may have sent a packet.
+  Microseconds max_lateness = 0;
+  // The allowed error of a corrected timestamp, in addition to half the scenario's clock spread.
+  Microseconds clock_tolerance = 10 * kMillisecond;
+  // Injected outages. The gaps that overlap an outage of one of the call's nodes are neither needless nor
+  // part of the gap share.
+  std::vector<NodeWindow> outages;
+};
+
+// Compares the product's answer for one call with the ground truth. `answer_json` is the manifest or the JSON
+// of another state, in which case `pcapng` is ignored. Thread-safe. Malformed answers are violations, not
+// exceptions.
+CheckReport check_call(const TrafficModel& model, CallIndex index, std::string_view answer_json,
+                       std::string_view pcapng, const CheckOptions& options = {});
+
+// Returns the report of a call that could not be checked.
+CheckReport report_failed_call(const TrafficModel& model, CallIndex index, Violation violation,
+                               std::string_view detail);
+
+}  // namespace callcap::traffic

@@ -1,0 +1,61 @@
+#include "checker/manifest_reader.h"
+
+#include <absl/time/time.h>
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+namespace callcap::traffic {
+namespace {
+
+using nlohmann::json;
+
+Microseconds parse_time(const json& object, const char* key) {
+  const std::string text = object.at(key);
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) {
+    throw std::runtime_error(fmt::format("{} is \"{}\", which is not an RFC 3339 time", key, text));
+  }
+  return absl::ToUnixMicros(time);
+}
+
+std::string get_optional_text(const json& object, const char* key) {
+  return object.contains(key) && !object[key].is_null() ? object[key] : "";
+}
+
+void parse_manifest(const json& manifest, ReportedCall& call) {
+  call.id = manifest.at("id");
+  call.call_ids = manifest.at("call_ids");
+  call.start = parse_time(manifest, "start");
+  call.sealed_at = parse_time(manifest, "sealed_at");
+  call.packet_count = manifest.at("packet_count");
+  for (const json& gap : manifest.at("gaps")) {
+    call.gaps.push_back(
+        {{gap.at("node"), parse_time(gap, "start"), parse_time(gap, "end")}, gap.at("reason")});
+  }
+  for (const json& finding : manifest.at("findings")) {
+    call.findings.push_back(
+        {finding.at("kind"), get_optional_text(finding, "node"), get_optional_text(finding, "direction")});
+  }
+}
+
+}  // namespace
+
+ReportedCall parse_reported_call(std::string_view json_text) {
+  const json answer = json::parse(json_text);
+  ReportedCall call{answer.at("state"), get_optional_text(answer, "message")};
+  if (call.state == "sealed") parse_manifest(answer, call);
+  if (call.state == "multiple_matches") {
+    for (const json& match : answer.at("calls"))
+      call.matches.push_back({.id = match.at("id"), .start = parse_time(match, "start")});
+  }
+  return call;
+}
+
+size_t find_nearest_call(const std::vector<ReportedCall>& calls, Microseconds start) {
+  return std::ranges::min_element(calls, {},
+                                  [=](const ReportedCall& call) { return std::abs(call.start - start); }) -
+         calls.begin();
+}
+
+}  // namespace callcap::traffic

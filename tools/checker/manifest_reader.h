@@ -1,0 +1,41 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "traffic/call_plan.h"
+
+namespace callcap::traffic {
+
+// A range of Unix time on one node. It includes both ends.
+struct NodeWindow {
+  std::string node;
+  Microseconds start = 0;
+  Microseconds end = 0;
+};
+
+struct ReportedGap {
+  NodeWindow window;
+  std::string reason;
+};
+
+// The part of an answer to GET /v1/calls/{call_id} that the checker uses. Times are Unix times.
+struct ReportedCall {
+  std::string state;
+  std::string message;
+  std::string id;
+  std::vector<std::string> call_ids;
+  Microseconds start = 0;
+  Microseconds sealed_at = 0;
+  uint64_t packet_count = 0;
+  std::vector<ReportedGap> gaps;
+  std::vector<FaultLabel> findings;
+  std::vector<ReportedCall> matches;  // In state multiple_matches.
+};
+
+ReportedCall parse_reported_call(std::string_view json_text);
+
+// Returns the index of the call in `calls` whose start is nearest to `start`. Requires that there is a call.
+size_t find_nearest_call(const std::vector<ReportedCall>& calls, Microseconds start);
+
+}  // namespace callcap::traffic

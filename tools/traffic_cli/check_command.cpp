@@ -1,0 +1,75 @@
+#include <fmt/core.h>
+
+#include <csignal>
+
+#include "checker/cluster_check.h"
+#include "checker/directory_check.h"
+#include "traffic_cli/commands.h"
+
+namespace callcap::traffic {
+namespace {
+
+struct Arguments {
+  std::string dump_directory;
+  ApiAccess access;
+  CallSelection selection;
+  CheckOptions options;
+  std::vector<std::tuple<std::string, double, double>> outages;
+  int thread_count = 4;
+};
+
+void run_check(const TrafficModel& model, Arguments& arguments) {
+  if (arguments.dump_directory.empty() && arguments.access.urls.empty())
+    throw CLI::RequiredError("--dump-directory or --url");
+  std::signal(SIGPIPE, SIG_IGN);
+  for (const auto& [node, start, end] : arguments.outages)
+    arguments.options.outages.push_back({node, from_seconds(start), from_seconds(end)});
+  const CheckReport report =
+      arguments.dump_directory.empty()
+          ? check_cluster(model, select_calls(model, arguments.selection), arguments.access,
+                          arguments.options, arguments.thread_count)
+          : check_dump_directory(model, arguments.dump_directory, arguments.options, arguments.thread_count);
+  fmt::print("{}\n", report.format_json());
+  if (!report.has_passed()) throw CLI::RuntimeError(1);
+}
+
+void add_time_option(CLI::App& command, const std::string& name, Microseconds unit, Microseconds& time,
+                     const std::string& description) {
+  command.add_option_function<double>(
+      name, [unit, &time](double value) { time = std::llround(value * unit); }, description);
+}
+
+}  // namespace
+
+void add_check_command(CLI::App& application) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = add_scenario_command(application, "check", "Compare dumps with the ground truth",
+                                           [=](const TrafficModel& model) { run_check(model, *arguments); });
+  command.add_option("--threads", arguments->thread_count, "Threads, each with its own HTTPS client")
+      ->check(CLI::Range(1, 1000));
+  add_time_option(command, "--clock-tolerance-ms", kMillisecond, arguments->options.clock_tolerance,
+                  "Allowed timestamp error beyond half the clock spread");
+
+  command.option_defaults()->group("Output of callcap split");
+  command.add_option("--dump-directory", arguments->dump_directory)->check(CLI::ExistingDirectory);
+  command.add_flag("--single-file", arguments->options.is_single_file,
+                   "The input came from generate --output-file");
+
+  command.option_defaults()->group("Live cluster");
+  command.add_option("--url", arguments->access.urls)->envname("CALLCAP_URL")->delimiter(',');
+  command.add_option("--token", arguments->access.token)->envname("CALLCAP_TOKEN");
+  command.add_option("--ca-file", arguments->access.ca_file)->envname("CALLCAP_CA_FILE");
+  command.add_option("--node", arguments->selection.node, "Check only the calls of this node");
+  add_time_option(command, "--ended-before-seconds", kSecond, arguments->selection.ended_before,
+                  "Check only the calls that end before this scenario time");
+  command.add_option("--sample", arguments->selection.sample_size, "Check this many random calls");
+  command
+      .add_option("--zipf-exponent", arguments->selection.zipf_exponent,
+                  "Draw the sample from a Zipf distribution")
+      ->needs("--sample");
+  add_time_option(command, "--max-lateness-ms", kMillisecond, arguments->options.max_lateness,
+                  "The value that play printed");
+  command.add_option("--outage", arguments->outages, "An injected outage: NODE START END, in Unix seconds");
+}
+
+}  // namespace callcap::traffic
