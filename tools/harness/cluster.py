@@ -1,0 +1,158 @@
+"""A local cluster that `callcap cluster up` runs in network namespaces."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import tempfile
+import urllib.error
+import urllib.request
+from collections.abc import Container, Iterator, Sequence
+from dataclasses import dataclass
+from email.message import Message
+from pathlib import Path
+from typing import Any
+
+from tools.harness.processes import CALLCAP, Argument, has_exited, run_command, wait_until
+
+JsonObject = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    roles: list[str]
+    namespace: str
+    url: str
+    data_directory: Path
+    pid_file: Path
+    log_file: Path
+    interface_names: list[str]
+
+    def get_pid(self) -> int:
+        return int(self.pid_file.read_text().split()[0])
+
+
+@dataclass(frozen=True)
+class Response:
+    status: int
+    headers: Message
+    body: bytes
+
+
+def parse_node(node: JsonObject) -> Node:
+    return Node(
+        name=node["name"],
+        roles=node["roles"],
+        namespace=node["namespace"],
+        url=node["url"],
+        data_directory=Path(node["data_directory"]),
+        pid_file=Path(node["pid_file"]),
+        log_file=Path(node["log_file"]),
+        interface_names=[interface["name"] for interface in node["interfaces"]],
+    )
+
+
+class Cluster:
+    """A running cluster. `description` is its cluster.json."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.description_file = directory / "cluster.json"
+        self.description: JsonObject = json.loads(self.description_file.read_text())
+        self.nodes = {node["name"]: parse_node(node) for node in self.description["nodes"]}
+        self.token = Path(self.description["token_file"]).read_text().strip()
+        self.client_environment = {
+            "CALLCAP_URL": ",".join(self.description["urls"]),
+            "CALLCAP_TOKEN": self.token,
+            "CALLCAP_CA_FILE": self.description["ca_file"],
+        }
+        self._tls_context = ssl.create_default_context(cafile=self.description["ca_file"])
+
+    def run_client(
+        self, *arguments: Argument, exit_codes: Container[int] = (0,)
+    ) -> subprocess.CompletedProcess[str]:
+        return run_command(CALLCAP, *arguments, exit_codes=exit_codes, environment=self.client_environment)
+
+    def get_resource(self, node_name: str, path: str, token: str | None = None) -> Response:
+        """Sends a GET request to one node, with the administrator's token by default."""
+        headers = {"Authorization": f"Bearer {token or self.token}"}
+        request = urllib.request.Request(self.nodes[node_name].url + path, headers=headers)
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self._tls_context)
+        )
+        try:
+            with opener.open(request, timeout=30) as response:
+                return Response(response.status, response.headers, response.read())
+        except urllib.error.HTTPError as error:
+            return Response(error.code, error.headers, error.read())
+
+    def is_ready(self, node_name: str) -> bool:
+        try:
+            return self.get_resource(node_name, "/readyz").status == 200
+        except OSError:
+            return False
+
+    def kill_node(self, node_name: str) -> None:
+        pid = self.nodes[node_name].get_pid()
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: has_exited(pid), f"{node_name} has exited")
+
+    def destroy_node(self, node_name: str) -> None:
+        """Kills a node and deletes its data."""
+        self.kill_node(node_name)
+        shutil.rmtree(self.nodes[node_name].data_directory)
+
+    def start_node(self, node_name: str) -> None:
+        """Starts a stopped node and waits until it is ready."""
+        run_command(CALLCAP, "cluster", "start-node", node_name, "--directory", self.directory)
+        wait_until(lambda: self.is_ready(node_name), f"{node_name} is ready")
+
+
+def add_service_nodes(topology: JsonObject, index_count: int = 3, store_count: int = 0) -> JsonObject:
+    """Returns `topology` with nodes for the index and store roles, and `store_count` store-only nodes."""
+    indexes = [{"name": f"index{number + 1}", "roles": ["index", "store"]} for number in range(index_count)]
+    stores = [{"name": f"store{number + 1}", "roles": ["store"]} for number in range(store_count)]
+    return {"nodes": topology["nodes"] + indexes + stores}
+
+
+@contextlib.contextmanager
+def defer_interrupts() -> Iterator[None]:
+    """Blocks termination signals, also in child processes, so that cleanup finishes."""
+    previous = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT, signal.SIGTERM, signal.SIGHUP})
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, previous)
+
+
+@contextlib.contextmanager
+def start_cluster(
+    topology: JsonObject, node_options: Sequence[str] = (), log_directory: Path | None = None
+) -> Iterator[Cluster]:
+    """Runs a cluster in a temporary directory. On exit, copies its logs to `log_directory` and removes it."""
+    nodes = [{**node, "options": [*node.get("options", []), *node_options]} for node in topology["nodes"]]
+    with tempfile.TemporaryDirectory(prefix="callcap-") as parent:
+        topology_file = Path(parent) / "topology.json"
+        topology_file.write_text(json.dumps({"nodes": nodes}))
+        directory = Path(parent) / "cluster"
+        try:
+            run_command(CALLCAP, "cluster", "up", "--directory", directory, "--topology", topology_file)
+            yield Cluster(directory)
+        finally:
+            with defer_interrupts():
+                stop_cluster(directory, log_directory)
+
+
+def stop_cluster(directory: Path, log_directory: Path | None) -> None:
+    if not (directory / "cluster.json").exists():
+        return
+    try:
+        for node in Cluster(directory).nodes.values():
+            if log_directory and node.log_file.exists():
+                shutil.copy(node.log_file, log_directory / f"{node.name}.log")
+    finally:
+        run_command(CALLCAP, "cluster", "down", "--directory", directory)

@@ -1,0 +1,30 @@
+"""The frame of the harness's command-line programs."""
+
+import os
+import signal
+import sys
+from collections.abc import Callable
+
+from tools.harness.processes import CALLCAP, CALLCAP_TRAFFIC, HarnessError
+
+
+def report_progress(message: str) -> None:
+    print(f"==> {message}", file=sys.stderr, flush=True)
+
+
+def run_program(main: Callable[[], None]) -> None:
+    """Checks the prerequisites of a local cluster and runs `main`. A termination signal unwinds it."""
+    if os.geteuid() != 0:
+        sys.exit("error: a local cluster needs root, to create network namespaces and load eBPF programs")
+    for binary in (CALLCAP, CALLCAP_TRAFFIC):
+        if not binary.exists():
+            sys.exit(f"error: {binary} does not exist: run `make build`")
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(signal_number, signal.default_int_handler)
+    try:
+        main()
+    except HarnessError as error:
+        sys.exit(f"error: {error}")
+    except KeyboardInterrupt:
+        report_progress("Interrupted. The cluster has been removed.")
+        sys.exit(128 + signal.SIGINT)

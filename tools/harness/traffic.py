@@ -1,0 +1,89 @@
+"""Generates and checks traffic with callcap-traffic."""
+
+import contextlib
+import json
+import time
+from collections.abc import Iterator, Mapping
+from subprocess import Popen
+
+from tools.harness.cluster import Cluster, JsonObject
+from tools.harness.processes import (
+    CALLCAP_TRAFFIC,
+    CORE_COUNT,
+    REPOSITORY_ROOT,
+    Argument,
+    HarnessError,
+    run_command,
+    start_command,
+)
+
+# The time that the generator gets to load its speech and open its sockets.
+STARTUP_SECONDS = 3
+CALLS_PER_THREAD = 250
+
+
+def load_scenario(name: str) -> JsonObject:
+    scenario: JsonObject = json.loads((REPOSITORY_ROOT / "tools" / "scenarios" / f"{name}.json").read_text())
+    return scenario
+
+
+def run_traffic_command(
+    command: str, scenario: JsonObject, *arguments: Argument, environment: Mapping[str, str] | None = None
+) -> JsonObject:
+    """Returns the JSON output of a subcommand. A check that does not pass is not an error."""
+    result = run_command(
+        CALLCAP_TRAFFIC, command, json.dumps(scenario), *arguments, exit_codes=(0, 1), environment=environment
+    )
+    output: JsonObject = json.loads(result.stdout)
+    return output
+
+
+def get_topology(scenario: JsonObject) -> JsonObject:
+    return run_traffic_command("topology", scenario)
+
+
+def list_calls(scenario: JsonObject) -> list[JsonObject]:
+    lines = run_command(CALLCAP_TRAFFIC, "list", json.dumps(scenario)).stdout.splitlines()
+    return [json.loads(line) for line in lines]
+
+
+class Playback:
+    """Traffic that is being sent, or has been sent, to a cluster's interfaces."""
+
+    def __init__(self, cluster: Cluster, scenario: JsonObject, generator: Popen[str]) -> None:
+        self.cluster = cluster
+        self.scenario = scenario
+        self._generator = generator
+        self._result: JsonObject = {}
+
+    def get_elapsed_seconds(self) -> float:
+        return time.time() - float(self.scenario["start_unix_seconds"])
+
+    def sleep_until(self, scenario_seconds: float) -> None:
+        time.sleep(max(0.0, scenario_seconds - self.get_elapsed_seconds()))
+
+    def wait_for_end(self) -> JsonObject:
+        """Returns the generator's report once it has sent the last packet."""
+        if not self._result:
+            output, _ = self._generator.communicate()
+            if self._generator.returncode != 0:
+                raise HarnessError(f"callcap-traffic play exited with {self._generator.returncode}")
+            self._result = json.loads(output)
+        return self._result
+
+    def check_calls(self, *arguments: Argument, client_count: int = min(CORE_COUNT, 8)) -> JsonObject:
+        """Waits for the traffic to end and its calls to be sealed, and returns the checker's report."""
+        options = ("--threads", client_count, "--max-lateness-ms", self.wait_for_end()["max_lateness_ms"])
+        return run_traffic_command(
+            "check", self.scenario, *options, *arguments, environment=self.cluster.client_environment
+        )
+
+
+@contextlib.contextmanager
+def play_traffic(cluster: Cluster, scenario: JsonObject) -> Iterator[Playback]:
+    """Starts `scenario` in the background, and stops it on exit."""
+    scenario = {**scenario, "start_unix_seconds": round(time.time() + STARTUP_SECONDS, 3)}
+    thread_count = min(CORE_COUNT, 1 + scenario.get("concurrent_calls", 0) // CALLS_PER_THREAD)
+    options = ("--cluster", cluster.description_file, "--threads", thread_count)
+    with start_command(CALLCAP_TRAFFIC, "play", json.dumps(scenario), *options) as generator:
+        yield Playback(cluster, scenario, generator)
