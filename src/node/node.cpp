@@ -106,6 +106,7 @@ class Node {
                             [this](pb::NodeStatus& status) { report_process_status(status); }};
     resources.sniffer_options.get_process_cpu_time = get_process_cpu_time;
     roles_.emplace(*context_, resources);
+    peers_->start_serving();
     co_return absl::OkStatus();
   }
 

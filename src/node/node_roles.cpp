@@ -20,7 +20,6 @@ NodeRoles::NodeRoles(NodeContext& context, const RoleResources& resources)
   for (const auto& role : roles_) role->start_serving();
   register_rpc(context.network, kGetNodeStatus,
                [this](pb::Empty /*request*/) -> Task<StatusOr<pb::NodeStatus>> { co_return get_status(); });
-  context.peers.start_serving();
 }
 
 pb::NodeStatus NodeRoles::get_status() const {

@@ -1,0 +1,58 @@
+# Every target installs the Debian packages that it needs.
+
+PYTHON := /usr/bin/python3
+CORE_COUNT := $(shell nproc)
+# A test with a live cluster needs about two cores, and mostly waits for calls to be sealed.
+INTEGRATION_JOB_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 2) / 3 )))
+CTEST := scripts/run-as-root ctest --output-on-failure --parallel $(CORE_COUNT) --test-dir
+
+# $(call build_targets,PRESET,DIRECTORY,TARGETS)
+build_targets = cmake --preset $(1) --log-level WARNING >/dev/null && cmake --build $(2) --target $(3)
+
+.PHONY: build demo bench package test test-packages test-build lint test-unit test-sanitizers test-simulation \
+	test-integration clean
+.NOTPARALLEL:
+
+build:
+	@scripts/install-packages build
+	$(call build_targets,release,build,callcap callcap-traffic)
+
+demo: build
+	@scripts/install-packages demo
+	@scripts/run-as-root $(PYTHON) -m tools.harness.demo
+
+bench: build test-packages
+	scripts/run-as-root $(PYTHON) -m bench.system $(BENCH_OPTIONS)
+
+package: build
+	@scripts/install-packages package
+	cmake --build build --target package
+
+test: lint test-unit test-sanitizers test-simulation test-integration
+
+test-packages:
+	@scripts/install-packages build demo package test
+
+test-build: test-packages
+	$(call build_targets,release,build,all unit_tests benchmarks callcap-simulate)
+
+lint: test-build
+	scripts/lint
+
+test-unit: test-build
+	$(CTEST) build
+
+test-sanitizers: test-packages
+	$(call build_targets,asan,build-asan,unit_tests)
+	$(CTEST) build-asan
+	$(call build_targets,tsan,build-tsan,unit_tests callcap)
+	$(CTEST) build-tsan
+
+test-simulation: test-build
+	$(PYTHON) -m pytest tests/simulation --numprocesses $(CORE_COUNT)
+
+test-integration: test-build
+	scripts/run-as-root $(PYTHON) -m pytest tests/integration --numprocesses $(INTEGRATION_JOB_COUNT) --dist loadfile
+
+clean:
+	rm -rf build build-asan build-tsan build-fuzz

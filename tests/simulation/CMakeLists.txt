@@ -1,0 +1,6 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(callcap-simulate EXCLUDE_FROM_ALL ${sources})
+target_link_libraries(callcap-simulate PRIVATE callcap_checker callcap_node callcap_simulator)
+if(NOT CALLCAP_SANITIZERS)
+  target_link_libraries(callcap-simulate PRIVATE jemalloc)
+endif()

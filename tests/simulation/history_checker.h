@@ -1,0 +1,55 @@
+#pragma once
+
+#include "checker/call_checker.h"
+#include "simulation/fault_injector.h"
+
+namespace callcap {
+
+// A client that looks up and fetches every call throughout a run, and checks the answers against the promises
+// and the generator's truth.
+class HistoryChecker {
+ public:
+  // Starts polling on the client node, whose roles must run.
+  HistoryChecker(SimulatedSystem& system, const traffic::TrafficModel& model, const FaultInjector& faults);
+
+  // The time by which every call must be sealed.
+  Timestamp get_seal_deadline() const;
+  // Fetches every call. Only outages may have left gaps, so late data must have been delivered.
+  void check_final_dumps();
+
+  void add_violation(std::string description);
+  const std::vector<std::string>& get_violations() const { return violations_; }
+  // Of the last check_final_dumps.
+  const traffic::CheckReport& get_report() const { return report_; }
+
+ private:
+  struct CallHistory {
+    traffic::CallIndex index = 0;
+    std::string call_id;
+    TimeRange range;
+    std::optional<pb::Manifest> sealed_manifest;
+    std::map<std::string, uint64_t> dump_hashes;  // By revision.
+    bool has_failed = false;
+  };
+
+  Task<> poll_call(CallHistory& call);
+  // Reports only the first violation of a call.
+  void fail_call(CallHistory& call, const Status& status);
+  Task<Status> check_answer(CallHistory& call, bool is_final);
+  Status check_unsealed_answer(const CallHistory& call, const pb::Manifest* manifest, Timestamp request_time,
+                               bool is_final) const;
+  Status check_dump(CallHistory& call, const pb::Manifest& manifest, const std::string& dump, bool is_final);
+  Task<StatusOr<std::string>> fetch_dump(const pb::Manifest& manifest);
+  bool is_affected(const CallHistory& call, const std::vector<traffic::NodeWindow>& windows) const;
+
+  SimulatedSystem& system_;
+  const traffic::TrafficModel& model_;
+  const FaultInjector& faults_;
+  SimulatedNode& client_;
+  NodeRoles& roles_;
+  std::deque<CallHistory> calls_;
+  std::vector<std::string> violations_;
+  traffic::CheckReport report_;
+};
+
+}  // namespace callcap
