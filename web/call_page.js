@@ -86,9 +86,10 @@ function createFindings({findings, start: callStart}) {
   const formatOffset = (time) => formatDuration(Math.max(0, getSecondsBetween(callStart, time)));
   return findings.filter((finding) => !findings.some((other) => isCausedBy(other, finding))).map((finding) => {
     const kinds = [finding, ...findings.filter((other) => isCausedBy(finding, other))].map(({kind}) => kind);
-    return createHtml('article', {class: `notice finding ${getFindingTone(finding.kind)}`},
-      createHtml('header', {},
-        createHtml('h3', {}, [...new Set(kinds)].map(formatName).join(' · ')),
+    const tone = getFindingTone(finding.kind);
+    return createHtml('details', {class: `notice finding ${tone}`, open: tone === 'bad' || finding === findings[0]},
+      createHtml('summary', {},
+        createHtml('strong', {}, [...new Set(kinds)].map(formatName).join(' · ')),
         createHtml('span', {class: 'muted'},
           `${finding.node}, from ${formatOffset(finding.start)} to ${formatOffset(finding.end)}`)),
       createHtml('p', {}, finding.message),
@@ -122,7 +123,7 @@ function renderSealedCall(manifest, scope) {
     createHeading(manifest,
       [actions.createPlayButton(), actions.createDownloadButton(true), actions.createDownloadButton(false)]),
     actions.output,
-    createFindings(manifest),
+    createHtml('div', {class: 'findings'}, createFindings(manifest)),
     createCard('Media path', manifest.media_path.length ?
       [createMediaDiagram(manifest), createHopTable(manifest.media_path, (hop) => actions.createPlayButton(hop))] :
       createHtml('p', {class: 'empty'}, 'No node saw RTP of this call.')),

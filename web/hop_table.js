@@ -23,11 +23,12 @@ function describeFeedback({icmp_error_count: icmpErrorCount, receiver_rtcp: rtcp
  * @param {(hopNumber: number) => Node | false} createPlayButton
  */
 export function createHopTable(hops, createPlayButton) {
-  const titles = ['Audio of', 'From', 'To', 'Codec', '>Packets', '>Loss', '>Jitter', '>MOS', 'Feedback', ''];
+  const titles = ['#', 'Audio of', 'From', 'To', 'Codec', '>Packets', '>Loss', '>Jitter', '>MOS', 'Feedback', ''];
   return createTable(titles, hops.map((hop, index) => {
     const last = /** @type {HopObservation} */ (hop.received ?? hop.sent);
     const counts = new Set([(hop.sent ?? last).packet_count, last.packet_count]);
     return [
+      createHtml('span', {class: 'muted'}, String(index + 1)),
       createHtml('span', {class: `legend ${hop.direction}`}, hop.direction.split('_')[0]),
       describeEnd(hop.source, hop.sent, hop.sdp_address),
       [...describeEnd(hop.destination, hop.received), ' ', hop.is_broken && createBadge('broken', 'bad')],

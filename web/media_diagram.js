@@ -8,7 +8,7 @@ const BOX_HEIGHT = 56;
 const ROW_HEIGHT = 96;
 const MIN_COLUMN_WIDTH = 350;
 const PREFERRED_WIDTH = 1100;
-const LANE_OFFSET = 11;
+const LANE_OFFSET = 6.5;
 
 /**
  * All hops from one party to another.
@@ -155,8 +155,10 @@ export function createMediaDiagram(manifest) {
   const arrows = edges.map((edge) => {
     const [left, right] = [centers[edge.left], centers[edge.right]];
     const offset = edge.isLeftward ? LANE_OFFSET : -LANE_OFFSET;
-    return drawEdge(edge, {x: left.x + BOX_WIDTH / 2, y: left.y + offset},
-      {x: right.x - BOX_WIDTH / 2, y: right.y + offset}, left.rowCount >= right.rowCount);
+    const spread = 2 * LANE_OFFSET * Math.sign(right.y - left.y);
+    return drawEdge(edge, {x: left.x + BOX_WIDTH / 2, y: left.y + offset + (left.rowCount === 1 ? spread : 0)},
+      {x: right.x - BOX_WIDTH / 2, y: right.y + offset - (right.rowCount === 1 ? spread : 0)},
+      left.rowCount >= right.rowCount);
   });
   return createHtml('div', {class: 'scrollable'},
     createSvg('svg', {class: 'media-diagram', width, height, role: 'img', 'aria-label': 'Media path'}, arrows, parties));

@@ -119,9 +119,10 @@ class LadderBuilder::Implementation final : private MessageSink {
     const auto& [node, interface] = *current_point_;
     LadderMessage* entry = find_or_add_message(
         content, *summary, hash_values(hep.has_value(), node, interface.name, message.direction));
-    if (entry && message.direction == Direction::kEgress) (hep ? entry->hep_node : entry->sender.node) = node;
+    const bool is_sent_here = message.direction == Direction::kEgress ||
+                              (hep && message.source.address == message.destination.address);
+    if (entry && is_sent_here) (hep ? entry->hep_node : entry->sender.node) = node;
     if (entry && message.direction == Direction::kIngress && !hep) entry->receiver.node = node;
-    if (entry && hep && message.source.address.is_host_scoped()) entry->hep_node = node;
     return {hep ? hep->size : summary->size};
   }
 

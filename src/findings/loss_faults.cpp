@@ -107,22 +107,40 @@ std::optional<Fault> find_network_loss(const CallMedia& call, const pb::MediaHop
                          fmt::format("between {} and {}", sender, hop.received().node()));
 }
 
-std::optional<Fault> find_relay_loss(const CallMedia& call, const pb::MediaHop& hop) {
-  if (hop.sent().network_lost_count() == 0 || hop.sent().forwarded_packet_count() == 0) return std::nullopt;
-  pb::HopObservation input;
-  input.set_node(hop.sent().node());
-  int64_t unforwarded_count = 0;
+// Returns how many packets of `hop`'s stream may be absent from it although its relay worked: those that went
+// to another destination, and those that arrived after the call.
+uint64_t count_diverted_packets(const CallMedia& call, const pb::MediaHop& hop) {
+  const TimeRange range = from_proto(hop.range());
+  const Timestamp talk_end = std::clamp(get_enclosing_range(call.talk_times).end, range.start, range.end);
+  uint64_t count = (hop.sent().packet_count() + hop.sent().network_lost_count()) * (range.end - talk_end) /
+                   std::max<Duration>(1, range.end - range.start);
   for (const pb::MediaHop* other : call.hops) {
-    if (other->received().node() != input.node() || other->direction() != hop.direction()) continue;
-    input.set_network_lost_count(input.network_lost_count() + other->received().network_lost_count());
-    unforwarded_count +=
-        static_cast<int64_t>(other->received().packet_count() - other->received().forwarded_packet_count());
+    if (other != &hop && other->sent().node() == hop.sent().node() && other->ssrc() == hop.ssrc() &&
+        other->direction() == hop.direction() && range.contains(other->range().end() - 1)) {
+      count += other->sent().packet_count();
+    }
   }
-  // Packets that went to another destination are missing from this hop too, but the relay did not drop them.
-  pb::HopObservation output = hop.sent();
-  output.set_network_lost_count(std::min<int64_t>(
-      output.network_lost_count(), input.network_lost_count() + std::max<int64_t>(0, unforwarded_count)));
-  return find_added_loss(call, hop, input, output, "inside " + input.node());
+  return count;
+}
+
+std::optional<Fault> find_relay_loss(const CallMedia& call, const pb::MediaHop& hop) {
+  const pb::HopObservation& output = hop.sent();
+  if (output.network_lost_count() == 0 || output.forwarded_packet_count() == 0) return std::nullopt;
+  uint64_t explained_count = count_diverted_packets(call, hop);
+  uint64_t unforwarded_count = 0;
+  for (const pb::MediaHop* other : call.hops) {
+    const pb::HopObservation& input = other->received();
+    if (input.node() != output.node() || other->direction() != hop.direction()) continue;
+    explained_count += input.network_lost_count();
+    unforwarded_count +=
+        input.packet_count() - std::min(input.packet_count(), input.forwarded_packet_count());
+  }
+  pb::HopObservation baseline;
+  baseline.set_node(output.node());
+  baseline.set_network_lost_count(
+      std::max(explained_count,
+               output.network_lost_count() - std::min(output.network_lost_count(), unforwarded_count)));
+  return find_added_loss(call, hop, baseline, output, "inside " + output.node());
 }
 
 }  // namespace

@@ -227,6 +227,12 @@ std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest) {
 RangeSet get_active_times(const pb::HopObservation& observation) {
   RangeSet times;
   for (const pb::TimeRange& range : observation.ranges()) times.add_range(from_proto(range));
+  // Consecutive ranges of a running stream are a packet time apart.
+  constexpr Duration kMaxPacketInterval = 200 * kMillisecond;
+  const RangeSet pauses = times.get_complement(get_enclosing_range(times));
+  for (const TimeRange& pause : pauses.get_ranges()) {
+    if (pause.end - pause.start <= kMaxPacketInterval) times.add_range(pause);
+  }
   return times;
 }
 

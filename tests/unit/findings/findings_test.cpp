@@ -251,6 +251,22 @@ TEST_F(FindingsTest, ReportsLossInsideARelay) {
   EXPECT_THAT(manifest.findings(0).message(), HasSubstr("inside relay"));
 }
 
+TEST_F(FindingsTest, PacketsDroppedAfterTheCallAreNotRelayLoss) {
+  set_period({kFromCaller, kToGateway, kAtGateway}, 0, 30);
+  lose_packets({kToGateway, kAtGateway}, 400);
+  get_stream(kFromCaller).set_forwarded_packet_count(1100);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, AcceptsAStreamThatIsReportedInManyRanges) {
+  remove_streams({kToGateway});
+  for (int index = 0; index < 500; ++index) {
+    add_stream("relay", Direction::kEgress, kRelayCore, kGateway, pb::StreamRecord::CALLER, index * 0.04,
+               index * 0.04 + 0.021);
+  }
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
 TEST_F(FindingsTest, CaptureGapIsNotNetworkLoss) {
   lose_packets({kFromCaller, kToGateway, kFromGateway, kToCaller}, 251);
   add_gap("relay", 5, 10);
