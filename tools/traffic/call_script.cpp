@@ -88,15 +88,18 @@ Microseconds CallScript::move_gateway_media(Microseconds time) {
 Microseconds CallScript::set_hold(bool is_on_hold, Microseconds time) {
   caller_sdp_.direction = attempt_.gateway_sdp.direction = is_on_hold ? "inactive" : "sendrecv";
   time = renegotiate_media("INVITE", true, time).arrival;
-  media_.schedule_change(time, [=](MediaState& state) { state.is_on_hold = is_on_hold; });
+  media_.schedule_change(time, [=](MediaState& state) { state.is_muted = is_on_hold; });
   return time;
 }
 
 Microseconds CallScript::change_media_type(Microseconds time) {
   caller_sdp_.is_fax = attempt_.gateway_sdp.is_fax = call_.has_feature(kT38);
   caller_sdp_.has_video = attempt_.gateway_sdp.has_video = call_.has_feature(kVideo);
-  time = renegotiate_media("INVITE", call_.has_feature(kVideo), time).arrival;
+  // Both parties mute their audio when they detect a fax tone.
+  media_.schedule_change(time, [is_fax = caller_sdp_.is_fax](MediaState& state) { state.is_muted = is_fax; });
+  time = renegotiate_media("INVITE", call_.has_feature(kVideo), time + 100 * kMillisecond).arrival;
   media_.schedule_change(time, [sdp = caller_sdp_](MediaState& state) {
+    state.is_muted = false;
     state.is_fax = sdp.is_fax;
     state.has_video = sdp.has_video;
   });

@@ -40,7 +40,7 @@ class Channel {
     if (kind_ == MediaKind::kRtcp) return true;
     if (call_.has_feature(kFaultNoAudio) || (call_.has_feature(kFaultSilentGateway) && !is_from_caller_))
       return false;
-    return !state.is_on_hold && (kind_ != MediaKind::kVideo || state.has_video);
+    return !state.is_muted && (kind_ != MediaKind::kVideo || state.has_video);
   }
 
   Socket select_socket(const Socket& rtp_socket, bool is_endpoint) const {
