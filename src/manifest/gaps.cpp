@@ -220,16 +220,16 @@ std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end
 
 std::vector<pb::ManifestGap> find_input_gaps(const Call& call, const CallEnd& end,
                                              const CoverageTable& coverage, TimeRange input_range) {
-  GapFinder finder(
-      call, end, coverage,
-      {std::max(call.get_start(), input_range.start), std::min(end.time + kTailDuration, input_range.end)});
+  const TimeRange window = {std::max(call.get_start(), input_range.start),
+                            std::min(end.time + kTailDuration, input_range.end)};
+  GapFinder finder(call, end, coverage, window);
   finder.add_reported_gaps();
   finder.add_coverage_gaps();
   finder.add_binding_gaps();
   if (call.is_start_missed()) {
-    finder.add_call_gap({input_range.start - kInactivityTimeout, call.get_start()}, /*may_hide_leg=*/true,
+    finder.add_call_gap({input_range.start - kInactivityTimeout, window.end}, /*may_hide_leg=*/true,
                         "start_of_input",
-                        "the call is cut off by the start of the input: its first INVITE is missing");
+                        "the call is cut off by the start of the input, which may hide a whole leg");
   }
   if (end.is_open) {
     finder.add_call_gap({input_range.end, input_range.end + kInactivityTimeout}, !call.is_answered(),

@@ -283,7 +283,7 @@ TEST_F(ManifestTest, InputEdgesGiveGapsOnlyToCallsThatTheyCut) {
   records = {leg.make_state("proxy", get_time(2), get_time(30))};
   records[0].mutable_leg_state()->set_is_start_missed(true);
   EXPECT_THAT(get_gaps(),
-              testing::IsSupersetOf({"proxy start_of_input -14400 0", "other start_of_input -14400 0"}));
+              testing::IsSupersetOf({"proxy start_of_input -14400 31", "other start_of_input -14400 31"}));
 }
 
 TEST(ManifestIdTest, ParsesOnlyItsOwnFormat) {
