@@ -25,7 +25,9 @@ struct CaptureLoss {
 };
 
 struct PollResult {
-  // Every observation and loss before this time has been reported. Never decreases.
+  // Every observation and loss before this time has been reported, except that a later kDetached loss can
+  // start up
+  // to a second earlier. Never decreases.
   Timestamp watermark = 0;
   std::vector<CaptureLoss> losses;
   // Opaque read position after this poll, for release_position and seek_position.

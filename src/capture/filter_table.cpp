@@ -1,7 +1,6 @@
 #include "capture/filter_table.h"
 
 #include <arpa/inet.h>
-#include <bpf/bpf.h>
 
 #include <algorithm>
 
@@ -14,14 +13,6 @@ hook::HookEndpoint to_hook_endpoint(const Endpoint& endpoint) {
   hook::HookEndpoint result{.port = htons(endpoint.port)};
   std::memcpy(result.address, endpoint.address.bytes.data(), sizeof(result.address));
   return result;
-}
-
-Endpoint from_hook_endpoint(const hook::HookEndpoint& endpoint) {
-  return {std::bit_cast<IpAddress>(endpoint.address), ntohs(static_cast<uint16_t>(endpoint.port))};
-}
-
-hook::ShedKey make_shed_key(const Endpoint& local, const Endpoint& remote, uint32_t ssrc) {
-  return {to_hook_endpoint(local), to_hook_endpoint(remote), htonl(ssrc)};
 }
 
 uint32_t get_bit_index(const Endpoint& endpoint, uint32_t flag) {
@@ -51,10 +42,10 @@ void FilterTable::apply_updates(std::span<const FilterUpdate> updates, uint64_t 
           remove_flag_reference(update.local, hook::kCaptureFlag);
         break;
       case FilterUpdate::Action::kShed:
-        add_shed_filter({update.local, update.remote, update.ssrc}, now_ns);
+        add_shed_filter(update, now_ns);
         break;
       case FilterUpdate::Action::kRemoveShed:
-        remove_shed_filter({update.local, update.remote, update.ssrc});
+        remove_shed_filter(hash_stream(update));
         break;
     }
   }
@@ -65,38 +56,49 @@ void FilterTable::remove_stale_filters() {
   for (const auto& [bit_index, count] : bit_reference_counts_) entries[bit_index / 8] |= 1 << bit_index % 8;
   std::ranges::copy(entries, state_.filter_entries);
 
-  std::vector<hook::ShedKey> stale_keys;
-  hook::ShedKey key{};
-  for (const void* previous = nullptr; bpf_map_get_next_key(shed_map_descriptor_, previous, &key) == 0;
-       previous = &key) {
-    const ShedStream stream{from_hook_endpoint(key.local), from_hook_endpoint(key.remote), ntohl(key.ssrc)};
-    if (!shed_expiries_ns_.contains(stream)) stale_keys.push_back(key);
+  for (auto& bucket : state_.shed_entries) {
+    for (hook::ShedEntry& entry : bucket) {
+      if (!shed_filters_.contains(entry.stream_hash)) entry = {};
+    }
   }
-  for (const hook::ShedKey& stale_key : stale_keys) bpf_map_delete_elem(shed_map_descriptor_, &stale_key);
 }
 
-void FilterTable::add_shed_filter(const ShedStream& stream, uint64_t now_ns) {
-  const hook::ShedKey key = std::apply(make_shed_key, stream);
-  const uint64_t expiry_ns = now_ns + kShedFilterLifetimeNs;
-  if (bpf_map_update_elem(shed_map_descriptor_, &key, &expiry_ns, BPF_ANY) != 0) return;
-  if (shed_expiries_ns_.insert_or_assign(stream, expiry_ns).second)
-    add_flag_reference(std::get<0>(stream), hook::kShedFlag);
+uint64_t FilterTable::hash_stream(const FilterUpdate& update) const {
+  const hook::HookEndpoint local = to_hook_endpoint(update.local);
+  const hook::HookEndpoint remote = to_hook_endpoint(update.remote);
+  return hook::hash_stream(&local, &remote, htonl(update.ssrc), state_.instance_id);
 }
 
-void FilterTable::remove_shed_filter(const ShedStream& stream) {
-  // The kernel map can hold the filter of an earlier process.
-  const hook::ShedKey key = std::apply(make_shed_key, stream);
-  bpf_map_delete_elem(shed_map_descriptor_, &key);
-  if (shed_expiries_ns_.erase(stream) != 0) remove_flag_reference(std::get<0>(stream), hook::kShedFlag);
+void FilterTable::add_shed_filter(const FilterUpdate& update, uint64_t now_ns) {
+  const uint64_t stream_hash = hash_stream(update);
+  const std::span bucket = state_.shed_entries[stream_hash % hook::kShedBucketCount];
+  auto entry = std::ranges::find(bucket, stream_hash, &hook::ShedEntry::stream_hash);
+  if (entry == bucket.end()) {
+    entry = std::ranges::min_element(bucket, {}, &hook::ShedEntry::expiry_ns);
+    if (entry->expiry_ns > now_ns) return;
+  }
+  *entry = {stream_hash, now_ns + kShedFilterLifetimeNs};
+  if (shed_filters_.insert_or_assign(stream_hash, ShedFilter{update.local, entry->expiry_ns}).second) {
+    add_flag_reference(update.local, hook::kShedFlag);
+  }
+}
+
+void FilterTable::remove_shed_filter(uint64_t stream_hash) {
+  // The bucket can hold the filter of an earlier process.
+  for (hook::ShedEntry& entry : state_.shed_entries[stream_hash % hook::kShedBucketCount]) {
+    if (entry.stream_hash == stream_hash) entry = {};
+  }
+  if (const auto filter = shed_filters_.extract(stream_hash))
+    remove_flag_reference(filter.mapped().local, hook::kShedFlag);
 }
 
 void FilterTable::remove_expired_shed_filters(uint64_t now_ns) {
   next_expiry_scan_ns_ = now_ns + kShedFilterLifetimeNs;
-  std::vector<ShedStream> expired_streams;
-  for (const auto& [stream, expiry_ns] : shed_expiries_ns_) {
-    if (expiry_ns <= now_ns) expired_streams.push_back(stream);
+  std::vector<uint64_t> expired_hashes;
+  for (const auto& [stream_hash, filter] : shed_filters_) {
+    if (filter.expiry_ns <= now_ns) expired_hashes.push_back(stream_hash);
   }
-  for (const ShedStream& stream : expired_streams) remove_shed_filter(stream);
+  for (const uint64_t stream_hash : expired_hashes) remove_shed_filter(stream_hash);
 }
 
 void FilterTable::add_flag_reference(const Endpoint& endpoint, uint32_t flag) {

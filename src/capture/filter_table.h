@@ -4,19 +4,17 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <span>
-#include <tuple>
 
 #include "base/media_filter.h"
 #include "capture/bpf/abi.h"
 
 namespace callcap {
 
-// Writes the per-call filters of the hook. When the shed map is full, further streams are copied.
+// Writes the per-call filters of the hook. A shed stream whose bucket is full is still copied.
 class FilterTable {
  public:
-  // `state` and the descriptor must outlive the object.
-  FilterTable(hook::SharedState& state, int shed_map_descriptor)
-      : state_(state), shed_map_descriptor_(shed_map_descriptor) {}
+  // `state` must outlive the object.
+  explicit FilterTable(hook::SharedState& state) : state_(state) {}
 
   void set_excluded_tcp_ports(std::span<const uint16_t> ports);
   void apply_updates(std::span<const FilterUpdate> updates, uint64_t now_ns);
@@ -24,18 +22,21 @@ class FilterTable {
   void remove_stale_filters();
 
  private:
-  using ShedStream = std::tuple<Endpoint, Endpoint, uint32_t>;  // Local, remote and SSRC.
+  struct ShedFilter {
+    Endpoint local;
+    uint64_t expiry_ns = 0;
+  };
 
-  void add_shed_filter(const ShedStream& stream, uint64_t now_ns);
-  void remove_shed_filter(const ShedStream& stream);
+  uint64_t hash_stream(const FilterUpdate& update) const;
+  void add_shed_filter(const FilterUpdate& update, uint64_t now_ns);
+  void remove_shed_filter(uint64_t stream_hash);
   void remove_expired_shed_filters(uint64_t now_ns);
   void add_flag_reference(const Endpoint& endpoint, uint32_t flag);
   void remove_flag_reference(const Endpoint& endpoint, uint32_t flag);
 
   hook::SharedState& state_;
-  int shed_map_descriptor_;
   absl::flat_hash_set<Endpoint> captured_endpoints_;
-  absl::flat_hash_map<ShedStream, uint64_t> shed_expiries_ns_;
+  absl::flat_hash_map<uint64_t, ShedFilter> shed_filters_;  // By stream hash.
   // The number of filters that need each bit of SharedState::filter_entries.
   absl::flat_hash_map<uint32_t, uint32_t> bit_reference_counts_;
   uint64_t next_expiry_scan_ns_ = 0;

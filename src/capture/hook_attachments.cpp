@@ -11,16 +11,16 @@
 #include <algorithm>
 #include <chrono>
 
-#include "capture/tc_filter.h"
+#include "capture/hook_point.h"
 
 namespace callcap {
 namespace {
 
-// Notifications report every change at once. The interval is for retries and as a safeguard.
-constexpr uint64_t kVerificationIntervalNs = 5'000'000'000;
+// The removal of a tcx link sends no notification. The interval is shorter than the engine's attribution
+// delay.
+constexpr uint64_t kVerificationIntervalNs = 1'000'000'000;
 
 struct Link {
-  int ifindex = 0;
   uint16_t link_type = 0;
   bool is_loopback = false;
 };
@@ -29,19 +29,17 @@ StatusOr<Link> query_link(const FileDescriptor& socket, const std::string& name)
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
   if (name.size() >= IFNAMSIZ || name.find(':') != std::string::npos ||
-      ioctl(socket.get(), SIOCGIFINDEX, &request) != 0) {
+      ioctl(socket.get(), SIOCGIFHWADDR, &request) != 0) {
     return absl::NotFoundError(fmt::format("interface '{}' does not exist", name));
   }
-  const int ifindex = request.ifr_ifindex;
-  if (ioctl(socket.get(), SIOCGIFHWADDR, &request) != 0) return make_system_error(errno, name);
   switch (const unsigned type = request.ifr_hwaddr.sa_family) {
     case ARPHRD_ETHER:
     case ARPHRD_LOOPBACK:
-      return Link{ifindex, kLinkTypeEthernet, type == ARPHRD_LOOPBACK};
+      return Link{kLinkTypeEthernet, type == ARPHRD_LOOPBACK};
     case ARPHRD_NONE:
     case ARPHRD_PPP:
     case ARPHRD_RAWIP:
-      return Link{ifindex, kLinkTypeRawIp, false};
+      return Link{kLinkTypeRawIp, false};
     default:
       return absl::InvalidArgumentError(fmt::format(
           "interface {} has hardware type {}, which is neither Ethernet nor raw IP; capture on the interface "
@@ -119,9 +117,9 @@ Status HookAttachments::attach_program(Attachment& attachment) {
   if (link.link_type != entry.link_type) {
     return absl::FailedPreconditionError(context + " has changed its link type; restart the node");
   }
-  const TcFilter filter{link.ifindex, attachment.is_egress, owner_id_};
+  const HookPoint point(options_.bpf_directory, entry.name, attachment.is_egress);
   hook::AttachedProgram& attached = entry.programs[attachment.is_egress];
-  const bool was_attached = attached.id != 0 && get_attached_program_id(filter) == attached.id;
+  const bool was_attached = attached.id != 0 && point.get_program_id() == attached.id;
   if (was_attached && attached.object_hash == get_hook_object_hash()) return absl::OkStatus();
 
   if (!attachment.program.is_valid()) {
@@ -129,35 +127,40 @@ Status HookAttachments::attach_program(Attachment& attachment) {
                                            attachment.is_egress, link.link_type == kLinkTypeEthernet};
     ASSIGN_OR_RETURN(attachment.program, load_hook_program(maps_, constants));
   }
-  const StatusOr<uint32_t> program_id = attach_tc_filter(filter, attachment.program.get());
-  if (!program_id.ok()) return add_context(program_id.status(), context);
+  RETURN_IF_ERROR(add_context(point.attach_program(attachment.program.get(), options_.allows_tcx), context));
   if (!was_attached) state_.attached_since_ns = get_monotonic_time_ns();
-  attached = {*program_id, get_hook_object_hash()};
+  attached = {point.get_program_id(), get_hook_object_hash()};
   return absl::OkStatus();
 }
 
-Status HookAttachments::attach_interfaces(const std::vector<std::string>& interface_names) {
+Status HookAttachments::attach_interfaces() {
+  const std::vector<std::string>& interface_names = options_.interface_names;
+  verified_ns_ = get_monotonic_time_ns();
   ASSIGN_OR_RETURN(notifications_, subscribe_to_link_changes());
   for (const std::string& name : interface_names) RETURN_IF_ERROR(add_attachments(name));
   for (const CaptureInterface& interface : get_recorded_interfaces(state_)) {
     if (std::ranges::count(interface_names, interface.name) != 0) continue;
-    RETURN_IF_ERROR(detach_tc_filters(interface.name, owner_id_));
+    RETURN_IF_ERROR(detach_interface(options_.bpf_directory, interface.name));
   }
   for (Attachment& attachment : attachments_) RETURN_IF_ERROR(attach_program(attachment));
   return absl::OkStatus();
 }
 
-void HookAttachments::verify_attachments() {
+std::optional<uint64_t> HookAttachments::verify_attachments() {
   const uint64_t now_ns = get_monotonic_time_ns();
-  if (drain_notifications(notifications_) || now_ns >= next_verification_ns_) {
-    next_verification_ns_ = now_ns + kVerificationIntervalNs;
+  std::optional<uint64_t> detached_since_ns;
+  if (drain_notifications(notifications_) || now_ns >= verified_ns_ + kVerificationIntervalNs) {
     Status status;
     for (Attachment& attachment : attachments_) status.Update(attach_program(attachment));
+    const bool is_attached_again = status.ok() && state_.attached_since_ns >= now_ns;
     if (!status.ok() && !is_detached_) spdlog::error("the capture hook is detached: {}", get_message(status));
-    if (status.ok() && state_.attached_since_ns >= now_ns) spdlog::warn("attached the capture hook again");
+    if (is_attached_again) spdlog::warn("attached the capture hook again");
+    if (!is_detached_ && (is_attached_again || !status.ok())) detached_since_ns = verified_ns_;
     is_detached_ = !status.ok();
+    verified_ns_ = now_ns;
   }
   if (is_detached_) state_.attached_since_ns = get_monotonic_time_ns();
+  return detached_since_ns;
 }
 
 }  // namespace callcap

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "base/observation.h"
+#include "capture/kernel_source.h"
 #include "capture/pin_directory.h"
 
 namespace callcap {
@@ -13,13 +13,15 @@ namespace callcap {
 class HookAttachments {
  public:
   // `pinned` must outlive the object.
-  HookAttachments(const PinnedMaps& pinned, uint32_t owner_id)
-      : maps_(pinned.maps), state_(*pinned.state), owner_id_(owner_id) {}
+  HookAttachments(const PinnedMaps& pinned, const KernelSourceOptions& options)
+      : maps_(pinned.maps), state_(*pinned.state), options_(options) {}
 
-  // Attaches this binary's program to `interface_names`, and detaches the hook from all other interfaces.
-  Status attach_interfaces(const std::vector<std::string>& interface_names);
-  // Detects every detachment before the call, and attaches the hook again where it can.
-  void verify_attachments();
+  // Attaches this binary's program to the configured interfaces, and detaches the hook from all other
+  // interfaces.
+  Status attach_interfaces();
+  // Attaches the hook again where it is missing. On finding a new detachment, returns the time of the
+  // previous verification, since which the hook may have been missing.
+  std::optional<uint64_t> verify_attachments();
 
  private:
   struct Attachment {
@@ -34,11 +36,11 @@ class HookAttachments {
 
   const HookMaps& maps_;
   hook::SharedState& state_;
-  uint32_t owner_id_;
+  KernelSourceOptions options_;
   std::vector<Attachment> attachments_;
   FileDescriptor notifications_;
   bool is_detached_ = false;
-  uint64_t next_verification_ns_ = 0;
+  uint64_t verified_ns_ = 0;
 };
 
 // Fails unless every interface exists and has a supported link type.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstring>
 #include <map>
 #include <string>
 
@@ -12,11 +13,10 @@ namespace callcap {
 
 inline constexpr std::array<const char*, hook::kRingCount> kRingMapNames = {"signaling_ring", "media_ring",
                                                                             "unmatched_ring"};
-inline constexpr const char* kShedFilterMapName = "shed_filters";
 inline constexpr const char* kSharedStateMapName = "shared_state";
-inline constexpr std::array kHookMapNames = {kRingMapNames[0],   kRingMapNames[1],   kRingMapNames[2],
-                                             kShedFilterMapName, "signaling_flows",  "flow_probes",
-                                             "verdict_cache",    kSharedStateMapName};
+inline constexpr std::array kHookMapNames = {kRingMapNames[0],   kRingMapNames[1], kRingMapNames[2],
+                                             "signaling_flows",  "flow_probes",    "verdict_cache",
+                                             kSharedStateMapName};
 
 // The maps of the hook, by name.
 using HookMaps = std::map<std::string, FileDescriptor>;
@@ -33,6 +33,15 @@ StatusOr<FileDescriptor> load_hook_program(const HookMaps& maps, const hook::Pro
 
 // Like make_system_error, but names the required capabilities if `error_number` is EPERM.
 Status make_bpf_error(int error_number, std::string_view context);
+
+// libbpf rejects options whose padding is not zero.
+template <typename Options>
+Options make_libbpf_options() {
+  Options options;
+  std::memset(&options, 0, sizeof(options));
+  options.sz = sizeof(options);
+  return options;
+}
 
 // Sends libbpf's warnings, which include expected netlink errors, to the debug log.
 void redirect_libbpf_log();

@@ -7,9 +7,9 @@
 
 #include "capture/filter_table.h"
 #include "capture/hook_attachments.h"
+#include "capture/hook_point.h"
 #include "capture/observation_batch.h"
 #include "capture/ring_reader.h"
-#include "capture/tc_filter.h"
 
 namespace callcap {
 namespace {
@@ -24,8 +24,8 @@ class KernelSource final : public PacketSource {
       : clock_offset_(options.clock_offset),
         directory_(std::move(directory)),
         pinned_(std::move(pinned)),
-        attachments_(pinned_, get_filter_owner_id(options.bpf_directory)),
-        filters_(*pinned_.state, pinned_.maps.at(kShedFilterMapName).get()),
+        attachments_(pinned_, options),
+        filters_(*pinned_.state),
         position_(pinned_.state->released_position),
         start_time_(to_timestamp(position_.watermark_ns)) {}
 
@@ -35,7 +35,7 @@ class KernelSource final : public PacketSource {
       ASSIGN_OR_RETURN(rings_[ring], RingReader::open_ring(pinned_.maps.at(kRingMapNames[ring]).get(),
                                                            pinned_.ring_sizes[ring]));
     }
-    RETURN_IF_ERROR(attachments_.attach_interfaces(options.interface_names));
+    RETURN_IF_ERROR(attachments_.attach_interfaces());
     interfaces_ = get_recorded_interfaces(*pinned_.state);
     return absl::OkStatus();
   }
@@ -60,8 +60,11 @@ class KernelSource final : public PacketSource {
     // Everything that is read after the clock covers at least the time before `now_ns`.
     const uint64_t now_ns = get_monotonic_time_ns();
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    attachments_.verify_attachments();
     PollResult result;
+    if (const std::optional<uint64_t> detached_since_ns = attachments_.verify_attachments()) {
+      result.losses.push_back(
+          {CaptureLoss::Scope::kDetached, {to_timestamp(*detached_since_ns), to_timestamp(now_ns) + 1}});
+    }
     for (size_t ring = 0; ring < rings_.size(); ++ring) read_drops(ring, result);
     drops_read_ns_ = now_ns;
 
@@ -83,7 +86,7 @@ class KernelSource final : public PacketSource {
 
   void release_position(std::string_view encoded) override {
     const std::optional<hook::ReadPosition> position = decode_position(encoded);
-    if (!position || position->watermark_ns < pinned_.state->released_position.watermark_ns) return;
+    if (!position) return;
     pinned_.state->released_position = *position;
     for (size_t ring = 0; ring < rings_.size(); ++ring)
       rings_[ring].release_offset(position->ring_offsets[ring]);
@@ -99,10 +102,14 @@ class KernelSource final : public PacketSource {
     return static_cast<Timestamp>(time_ns / kNanosecondsPerMicrosecond) + clock_offset_;
   }
 
+  // Returns no value for a position of other rings or before the released one.
   std::optional<hook::ReadPosition> decode_position(std::string_view encoded) const {
     if (encoded.size() != sizeof(hook::ReadPosition)) return std::nullopt;
     const auto position = load_unaligned<hook::ReadPosition>(as_bytes(encoded).data());
-    if (position.instance_id != pinned_.state->instance_id) return std::nullopt;
+    const hook::ReadPosition& released = pinned_.state->released_position;
+    if (position.instance_id != released.instance_id || position.watermark_ns < released.watermark_ns) {
+      return std::nullopt;
+    }
     return position;
   }
 
@@ -177,7 +184,7 @@ Status validate_ring_sizes(const RingSizes& sizes) {
 
 Status detach_recorded_interfaces(const PinnedMaps& pinned, const std::filesystem::path& bpf_directory) {
   for (const CaptureInterface& interface : get_recorded_interfaces(*pinned.state)) {
-    RETURN_IF_ERROR(detach_tc_filters(interface.name, get_filter_owner_id(bpf_directory)));
+    RETURN_IF_ERROR(detach_interface(bpf_directory, interface.name));
   }
   return absl::OkStatus();
 }
@@ -215,7 +222,7 @@ Status remove_kernel_hooks(const std::vector<std::string>& interface_names,
     std::filesystem::remove(bpf_directory, error);  // It stays if it is a mount point or has other entries.
   }
   for (const std::string& name : interface_names) {
-    RETURN_IF_ERROR(detach_tc_filters(name, get_filter_owner_id(bpf_directory)));
+    RETURN_IF_ERROR(detach_interface(bpf_directory, name));
   }
   return absl::OkStatus();
 }

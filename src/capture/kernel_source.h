@@ -24,6 +24,8 @@ struct KernelSourceOptions {
   std::vector<uint16_t> excluded_tcp_ports;
   // Added to every CLOCK_MONOTONIC time that the source reports.
   Duration clock_offset = 0;
+  // If false, new attachments are tc filters, as on kernels before 6.6. Tests use it to cover both kinds.
+  bool allows_tcx = true;
 };
 
 // Attaches the tc hook to the interfaces, or atomically replaces the hook of an earlier process and continues

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 
 #include "base/status.h"
 
@@ -14,17 +13,13 @@ struct TcFilter {
   uint32_t owner_id = 0;
 };
 
-// Returns the owner_id of the filters that use the maps in `bpf_directory`, so that several nodes can capture
-// on one interface.
-uint32_t get_filter_owner_id(const std::filesystem::path& bpf_directory);
-
 // Returns zero if the filter does not exist.
 uint32_t get_attached_program_id(const TcFilter& filter);
 
-// Creates the filter or atomically replaces its program. Returns the ID of the program.
-StatusOr<uint32_t> attach_tc_filter(const TcFilter& filter, int program_descriptor);
+// Creates the filter or atomically replaces its program.
+Status attach_tc_filter(const TcFilter& filter, int program_descriptor);
 
-// Removes the filters of both directions. Succeeds if they or the interface do not exist.
-Status detach_tc_filters(const std::string& interface_name, uint32_t owner_id);
+// Succeeds if the filter does not exist.
+Status detach_tc_filter(const TcFilter& filter);
 
 }  // namespace callcap

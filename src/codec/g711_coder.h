@@ -30,10 +30,10 @@ struct G711Parameters {
 
 // Fitted by bench/codec/fit_g711_model.cpp. The values are part of the block format.
 inline constexpr G711Parameters kNoiseParameters = {
-    kNoiseOrder, 0.00658f, 11.7f, {0.54f, 0.0078f, 0, 0}, 0.05f,
-    0.005f,      0.7f,     3.33f, {0.16f, 0.075f, 0.024f}};
+    kNoiseOrder, 0.00658f, 17.5f, {0.54f, 0.016f, 0, 0},  0.0333f,
+    0.0169f,     0.7f,     3.36f, {0.16f, 0.075f, 0.024f}};
 inline constexpr G711Parameters kSpeechParameters = {
-    kSpeechOrder,        0.0437f, 252, {0.72f, 0.622f, 0.577f, 0.413f}, 0.348f, 0.038f, 0.412f, 18.7f,
+    kSpeechOrder,        0.0424f, 163, {0.742f, 0.622f, 0.594f, 0.425f}, 0.348f, 0.0376f, 0.412f, 18.7f,
     {0.176f, 0.0882f, 0}};
 
 // Lossless compression of G.711 samples by linear prediction and rANS. The output is the same on every CPU.

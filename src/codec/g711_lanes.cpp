@@ -37,6 +37,7 @@ constexpr int kMantissaShift = 19;
 
 HWY_INLINE Floats broadcast_value(float value) { return hn::Set(kFloats, value); }
 HWY_INLINE Ints broadcast_value(int32_t value) { return hn::Set(kInts, value); }
+HWY_INLINE Floats get_midpoint(Floats lower, Floats upper) { return (lower + upper) * broadcast_value(0.5f); }
 HWY_INLINE Ints get_low_word(Ints value) { return value & broadcast_value(0xffff); }
 HWY_INLINE Ints get_high_word(Ints value) {
   return hn::BitCast(kInts, hn::ShiftRight<16>(hn::BitCast(kUnsignedInts, value)));
@@ -112,6 +113,9 @@ class Model {
   }
 
   HWY_INLINE Floats get_prediction() const { return prediction_; }
+  HWY_INLINE Floats get_deviation(Floats amplitude) const {
+    return (amplitude - prediction_) * inverse_scale_;
+  }
   HWY_INLINE Floats get_amplitude(Floats deviation) const { return prediction_ + deviation * scale_; }
 
   HWY_INLINE Symbol get_symbol(const G711Parameters& parameters, const Quantizer& quantizer,
@@ -119,9 +123,9 @@ class Model {
     const Ints next_rank = rank + broadcast_value(1);
     const Floats lower_bound = quantizer.get_lower_bound(rank);
     const Floats upper_bound = quantizer.get_lower_bound(next_rank);
-    return {count_slots_below(parameters, (lower_bound - prediction_) * inverse_scale_) + rank,
-            count_slots_below(parameters, (upper_bound - prediction_) * inverse_scale_) + next_rank,
-            (lower_bound + upper_bound) * broadcast_value(0.5f)};
+    return {count_slots_below(parameters, get_deviation(lower_bound)) + rank,
+            count_slots_below(parameters, get_deviation(upper_bound)) + next_rank,
+            get_midpoint(lower_bound, upper_bound)};
   }
 
   HWY_INLINE void add_sample(const G711Parameters& parameters, Floats amplitude) {
@@ -179,15 +183,36 @@ class Model {
 // Writes each sample's first slot to the low word of `intervals`, and its number of slots to the high word.
 template <int kOrder>
 void compute_intervals(const G711Parameters parameters, G711Law law, ByteView ranks, int32_t* intervals) {
+  constexpr size_t kBatchRowCount = 64;
+  const size_t row_count = ranks.size() / kLaneCount;
   const Quantizer quantizer(law);
   for (size_t first_lane = 0; first_lane < kLaneCount; first_lane += kWidth) {
     Model<kOrder> model;
     model.reset_state(parameters);
-    for (size_t index = first_lane; index < ranks.size(); index += kLaneCount) {
-      const Symbol symbol =
-          model.get_symbol(parameters, quantizer, hn::PromoteTo(kInts, hn::LoadU(kBytes, &ranks[index])));
-      hn::StoreU(symbol.start | hn::ShiftLeft<16>(symbol.end - symbol.start), kInts, intervals + index);
-      model.add_sample(parameters, symbol.amplitude);
+    // One loop would have a dependency chain too long for the CPU to overlap its iterations.
+    for (size_t first_row = 0; first_row < row_count; first_row += kBatchRowCount) {
+      const size_t batch_size = std::min(kBatchRowCount, row_count - first_row);
+      const auto get_index = [&](size_t row) { return (first_row + row) * kLaneCount + first_lane; };
+      Floats bounds[2 * kBatchRowCount];
+      Ints slots[2 * kBatchRowCount];
+      for (size_t row = 0; row < batch_size; ++row) {
+        slots[2 * row] = hn::PromoteTo(kInts, hn::LoadU(kBytes, &ranks[get_index(row)]));
+        slots[2 * row + 1] = slots[2 * row] + broadcast_value(1);
+        bounds[2 * row] = quantizer.get_lower_bound(slots[2 * row]);
+        bounds[2 * row + 1] = quantizer.get_lower_bound(slots[2 * row + 1]);
+      }
+      for (size_t row = 0; row < batch_size; ++row) {
+        const Floats amplitude = get_midpoint(bounds[2 * row], bounds[2 * row + 1]);
+        bounds[2 * row] = model.get_deviation(bounds[2 * row]);
+        bounds[2 * row + 1] = model.get_deviation(bounds[2 * row + 1]);
+        model.add_sample(parameters, amplitude);
+      }
+      for (size_t index = 0; index < 2 * batch_size; ++index)
+        slots[index] += count_slots_below(parameters, bounds[index]);
+      for (size_t row = 0; row < batch_size; ++row) {
+        hn::StoreU(slots[2 * row] | hn::ShiftLeft<16>(slots[2 * row + 1] - slots[2 * row]), kInts,
+                   intervals + get_index(row));
+      }
     }
   }
 }
@@ -264,8 +289,10 @@ bool decode_ranks(const G711Parameters parameters, const float* quantiles, G711L
       const Ints slot = get_low_word(state);
       // The predicted rank approximates the slots that the lower ranks have outside the distribution.
       Ints rank = quantizer.get_rank(model.get_prediction());
-      const Ints quantile_index = hn::ShiftRight<kQuantileShift>(slot + (broadcast_value(256) - rank));
-      rank = quantizer.get_rank(model.get_amplitude(hn::GatherIndex(kFloats, quantiles, quantile_index)));
+      for (int guess = 0; guess < (kOrder == kSpeechOrder ? 2 : 1); ++guess) {
+        const Ints quantile_index = hn::ShiftRight<kQuantileShift>(slot + (broadcast_value(256) - rank));
+        rank = quantizer.get_rank(model.get_amplitude(hn::GatherIndex(kFloats, quantiles, quantile_index)));
+      }
       Symbol symbol;
       if (!find_symbol(model, parameters, quantizer, slot, rank, symbol)) return false;
       state = refill_state((symbol.end - symbol.start) * get_high_word(state) + (slot - symbol.start),

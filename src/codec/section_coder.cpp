@@ -11,7 +11,7 @@
 namespace callcap::codec {
 namespace {
 
-constexpr int kTextLevel = 5;
+constexpr int kTextLevel = 3;
 constexpr int kOpaqueLevel = 1;
 
 template <typename T>

@@ -2,6 +2,7 @@
 
 // The layout of the maps and ring records, shared by the hook (C) and the process (C++).
 
+#include <linux/stddef.h>
 #include <linux/types.h>
 
 #ifdef __cplusplus
@@ -18,6 +19,8 @@ enum {
   kInterfaceNameSize = 16,
   kFilterEntryCount = 1 << 19,
   kFilterEntriesPerByte = 4,
+  kShedBucketCount = 1 << 15,
+  kShedBucketSize = 4,
   kPortCount = 1 << 16,
   kMaxRecordSize = 520 * 1024,  // Above the kernel's GSO_MAX_SIZE.
 };
@@ -52,10 +55,9 @@ struct HookEndpoint {
   __u32 port;
 };
 
-struct ShedKey {
-  struct HookEndpoint local;
-  struct HookEndpoint remote;
-  __u32 ssrc;  // In network byte order.
+struct ShedEntry {
+  __u64 stream_hash;
+  __u64 expiry_ns;
 };
 
 struct DropCounter {
@@ -90,20 +92,39 @@ struct SharedState {
   struct ReadPosition released_position;
   struct InterfaceEntry interfaces[kMaxInterfaceCount];
   struct DropCounter drop_counters[kRingCount];
+  struct ShedEntry shed_entries[kShedBucketCount][kShedBucketSize];
   __u8 excluded_tcp_ports[kPortCount / 8];
   __u8 filter_entries[kFilterEntryCount / kFilterEntriesPerByte];
 };
 
 // Consecutive ports of one address have consecutive entries, so a relay's entries stay in the CPU cache.
 // Endpoints of different addresses can share an entry.
-static inline __u32 get_filter_index(const struct HookEndpoint* endpoint) {
+static __always_inline __u32 get_filter_index(const struct HookEndpoint* endpoint) {
   const __u32 folded =
       endpoint->address[0] ^ endpoint->address[1] ^ endpoint->address[2] ^ endpoint->address[3];
   const __u32 first_index = __builtin_bswap32(folded) * 0x9e3779b1u >> 13;
   return (first_index + __builtin_bswap16((__u16)endpoint->port)) % kFilterEntryCount;
 }
 
-static inline __u32 get_filter_shift(__u32 filter_index) { return filter_index % kFilterEntriesPerByte * 2; }
+static __always_inline __u32 get_filter_shift(__u32 filter_index) {
+  return filter_index % kFilterEntriesPerByte * 2;
+}
+
+static __always_inline __u64 mix_hash(__u64 hash, __u64 value) {
+  hash = (hash ^ value) * 0x9e3779b97f4a7c15ull;
+  return hash ^ hash >> 32;
+}
+
+static __always_inline __u64 hash_endpoint(const struct HookEndpoint* endpoint, __u64 seed) {
+  const __u64 hash = mix_hash(seed, (__u64)endpoint->address[0] << 32 | endpoint->address[1]);
+  return mix_hash(mix_hash(hash, (__u64)endpoint->address[2] << 32 | endpoint->address[3]), endpoint->port);
+}
+
+// `ssrc` is in network byte order.
+static __always_inline __u64 hash_stream(const struct HookEndpoint* local, const struct HookEndpoint* remote,
+                                         __u32 ssrc, __u64 seed) {
+  return hash_endpoint(local, hash_endpoint(remote, mix_hash(seed, ssrc)));
+}
 
 #ifdef __cplusplus
 }  // namespace callcap::hook

@@ -11,6 +11,7 @@
 #include "connections.h"
 
 enum {
+  kRtpHeaderSize = 12,
   kMaxVlanCount = 4,
   kMaxExtensionHeaderCount = 4,
   kMaxIpHeaderCount = 4,
@@ -106,30 +107,36 @@ __noinline int skip_gtp(struct __sk_buff* skb, struct Packet* packet, __u32 flag
   return kSignalingRing;
 }
 
-__noinline int is_stream_shed(const struct HookEndpoint* local, const struct HookEndpoint* remote,
-                              __be32 ssrc) {
-  if (!local || !remote) return false;
-  const struct ShedKey key = {*local, *remote, ssrc};
-  const __u64* expiry_ns = bpf_map_lookup_elem(&shed_filters, &key);
-  return expiry_ns && bpf_ktime_get_ns() < *expiry_ns;
+static __always_inline bool is_stream_shed(const struct SharedState* state, const struct HookEndpoint* local,
+                                           const struct HookEndpoint* remote, __be32 ssrc) {
+  const __u64 stream_hash = hash_stream(local, remote, ssrc, state->instance_id);
+  const struct ShedEntry* bucket = state->shed_entries[stream_hash % kShedBucketCount];
+  for (int index = 0; index < kShedBucketSize; ++index) {
+    if (bucket[index].stream_hash == stream_hash) return bpf_ktime_get_ns() < bucket[index].expiry_ns;
+  }
+  return false;
 }
 
-// Applies the per-call filters to a datagram whose payload starts with `chunk`.
+// Applies the per-call filters of `local` to a datagram. `payload` has at least kRtpHeaderSize readable
+// bytes.
+static __always_inline int match_filters(const struct SharedState* state, const struct HookEndpoint* local,
+                                         const struct HookEndpoint* remote, const __u8* payload) {
+  const __u32 flags = get_filter_flags(state, local);
+  const bool is_rtcp = (payload[1] & 0x60) == 0x40;  // RFC 5761: payload types 64 to 95.
+  if ((flags & kShedFlag) && has_rtp_version(payload[0]) && !is_rtcp &&
+      is_stream_shed(state, local, remote, *(const __be32*)(payload + 8))) {
+    return kSkip;
+  }
+  return flags & kCaptureFlag ? kMediaRing : kUnmatchedRing;
+}
+
 __noinline int classify_media(const struct Packet* packet, const struct Chunk* chunk) {
-  enum { kRtpHeaderSize = 12 };
   const struct SharedState* state = get_shared_state();
   if (!packet || !chunk || !state) return kUnmatchedRing;
-  const __u32 source_flags = get_filter_flags(state, &packet->source);
-  const __u32 destination_flags = get_filter_flags(state, &packet->destination);
-  const bool is_rtcp = (chunk->bytes[1] & 0x60) == 0x40;  // RFC 5761: payload types 64 to 95.
-  if (has_rtp_version(chunk->bytes[0]) && !is_rtcp && packet->offset + kRtpHeaderSize <= packet->end) {
-    const __be32 ssrc = chunk->words[2];
-    if ((source_flags & kShedFlag) && is_stream_shed(&packet->source, &packet->destination, ssrc))
-      return kSkip;
-    if ((destination_flags & kShedFlag) && is_stream_shed(&packet->destination, &packet->source, ssrc))
-      return kSkip;
-  }
-  return (source_flags | destination_flags) & kCaptureFlag ? kMediaRing : kUnmatchedRing;
+  const int source_verdict = match_filters(state, &packet->source, &packet->destination, chunk->bytes);
+  const int destination_verdict = match_filters(state, &packet->destination, &packet->source, chunk->bytes);
+  return destination_verdict == kSkip || source_verdict == kUnmatchedRing ? destination_verdict
+                                                                          : source_verdict;
 }
 
 __noinline int classify_udp(struct __sk_buff* skb, struct Packet* packet) {
@@ -241,9 +248,9 @@ __noinline int classify_ipv6(struct __sk_buff* skb, struct Packet* packet) {
   return kSignalingRing;
 }
 
-__noinline int classify_ip(struct __sk_buff* skb, struct Packet* packet) {
+static __always_inline int classify_ip(struct __sk_buff* skb, struct Packet* packet) {
   __u8 first_byte;
-  if (!packet || bpf_skb_load_bytes(skb, packet->offset, &first_byte, sizeof(first_byte))) return kSkip;
+  if (bpf_skb_load_bytes(skb, packet->offset, &first_byte, sizeof(first_byte))) return kSkip;
   if (first_byte >> 4 == 4) return classify_ipv4(skb, packet);
   return first_byte >> 4 == 6 ? classify_ipv6(skb, packet) : kSkip;
 }

@@ -176,21 +176,20 @@ static __always_inline int classify_connection(struct __sk_buff* skb, const stru
   return packet->offset < packet->end ? classify_unknown_connection(skb, packet, flow_hash) : kSkip;
 }
 
-__noinline int classify_tcp(struct __sk_buff* skb, struct Packet* packet) {
+static __always_inline int classify_tcp(struct __sk_buff* skb, struct Packet* packet) {
   const struct SharedState* state = get_shared_state();
   struct tcphdr tcp;
-  if (!packet || !state || !read_header(skb, packet, &tcp, sizeof(tcp))) return kSignalingRing;
+  if (!state || !read_header(skb, packet, &tcp, sizeof(tcp))) return kSignalingRing;
   packet->source.port = tcp.source;
   packet->destination.port = tcp.dest;
   packet->offset += tcp.doff * 4 - sizeof(tcp);
   return classify_connection(skb, packet, state);
 }
 
-__noinline int classify_sctp(struct __sk_buff* skb, struct Packet* packet) {
+static __always_inline int classify_sctp(struct __sk_buff* skb, struct Packet* packet) {
   const struct SharedState* state = get_shared_state();
   __be16 common_header[6];
-  if (!packet || !state || !read_header(skb, packet, common_header, sizeof(common_header)))
-    return kSignalingRing;
+  if (!state || !read_header(skb, packet, common_header, sizeof(common_header))) return kSignalingRing;
   packet->source.port = common_header[0];
   packet->destination.port = common_header[1];
   return classify_connection(skb, packet, state);

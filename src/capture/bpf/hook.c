@@ -5,32 +5,41 @@
 
 #include "classify.h"
 
+enum { kMaxSmallFrameSize = 256 };
+
 const volatile struct ProgramConstants constants;
 
-// True for RTP or RTCP of a captured call in the common framing, which needs no helper call to recognize.
-static __always_inline bool is_captured_media(struct __sk_buff* skb, const struct SharedState* state) {
+// Classifies RTP and RTCP in the common framing without a function call, each of which costs tens of
+// nanoseconds under speculative execution mitigations. Returns kUnmatchedRing if the frame needs
+// classify_frame.
+static __always_inline int match_plain_rtp(struct __sk_buff* skb, const struct SharedState* state) {
   const void* network_header = (void*)(long)skb->data + (constants.is_ethernet ? ETH_HLEN : 0);
   const void* end = (void*)(long)skb->data_end;
   const struct udphdr* udp;
-  struct HookEndpoint local;
+  struct HookEndpoint source;
+  struct HookEndpoint destination;
   if (skb->protocol == bpf_htons(ETH_P_IP)) {
     const struct iphdr* ip = network_header;
     udp = (const struct udphdr*)(ip + 1);
-    if ((const void*)udp > end || ip->ihl != 5 || ip->protocol != IPPROTO_UDP) return false;
-    if (ip->frag_off & bpf_htons(kIpv4MoreFragments | kIpv4FragmentOffset)) return false;
-    set_ipv4_address(&local, constants.is_egress ? ip->saddr : ip->daddr);
+    if ((const void*)udp > end || ip->ihl != 5 || ip->protocol != IPPROTO_UDP) return kUnmatchedRing;
+    if (ip->frag_off & bpf_htons(kIpv4MoreFragments | kIpv4FragmentOffset)) return kUnmatchedRing;
+    set_ipv4_address(&source, ip->saddr);
+    set_ipv4_address(&destination, ip->daddr);
   } else if (skb->protocol == bpf_htons(ETH_P_IPV6)) {
     const struct ipv6hdr* ip = network_header;
     udp = (const struct udphdr*)(ip + 1);
-    if ((const void*)udp > end || ip->nexthdr != IPPROTO_UDP) return false;
-    set_ipv6_address(&local, constants.is_egress ? &ip->saddr : &ip->daddr);
+    if ((const void*)udp > end || ip->nexthdr != IPPROTO_UDP) return kUnmatchedRing;
+    set_ipv6_address(&source, &ip->saddr);
+    set_ipv6_address(&destination, &ip->daddr);
   } else {
-    return false;
+    return kUnmatchedRing;
   }
   const __u8* payload = (const __u8*)(udp + 1);
-  if ((const void*)(payload + 1) > end || !has_rtp_version(payload[0])) return false;
-  local.port = constants.is_egress ? udp->source : udp->dest;
-  return get_filter_flags(state, &local) == kCaptureFlag;
+  if ((const void*)(payload + kRtpHeaderSize) > end || !has_rtp_version(payload[0])) return kUnmatchedRing;
+  source.port = udp->source;
+  destination.port = udp->dest;
+  return constants.is_egress ? match_filters(state, &source, &destination, payload)
+                             : match_filters(state, &destination, &source, payload);
 }
 
 // Rounds `size`, which is at most (2^bit_count - 1) * `unit`, up to a multiple of `unit`. bpf_ringbuf_reserve
@@ -52,18 +61,8 @@ static __always_inline __u64 get_size_class(__u32 size) {
   return kMaxRecordSize;
 }
 
-// Returns false if `ring` has no space.
-static __always_inline bool copy_frame(struct __sk_buff* skb, void* ring, __u64 time_ns, bool is_plain_udp) {
-  const __u64 record_size = get_size_class(sizeof(struct RecordHeader) + skb->len);
-  if (record_size <= sizeof(struct RecordHeader)) return false;
-  struct RecordHeader* record = bpf_ringbuf_reserve(ring, record_size, 0);
-  if (!record) return false;
-  __u64 last_index = *(volatile __u32*)&skb->len - 1ull;
-  barrier_var(last_index);
-  if (last_index >= record_size - sizeof(*record) || bpf_skb_load_bytes(skb, 0, record + 1, last_index + 1)) {
-    bpf_ringbuf_discard(record, BPF_RB_NO_WAKEUP);
-    return false;
-  }
+static __always_inline void submit_record(struct __sk_buff* skb, struct RecordHeader* record, __u64 time_ns,
+                                          bool is_plain_udp) {
   const __u32 vlan_type = skb->vlan_proto == bpf_htons(ETH_P_8021AD) ? kVlan8021Ad : kVlan8021Q;
   *record = (struct RecordHeader){
       .time_ns = time_ns,
@@ -76,6 +75,51 @@ static __always_inline bool copy_frame(struct __sk_buff* skb, void* ring, __u64 
       .udp_segment_size = is_plain_udp ? skb->gso_size : 0,
   };
   bpf_ringbuf_submit(record, BPF_RB_NO_WAKEUP);
+}
+
+// Copies a frame of at most kMaxSmallFrameSize contiguous bytes to the media ring without bpf_skb_load_bytes.
+// Returns false for other frames, and if the ring has no space.
+static __always_inline bool copy_small_media_frame(struct __sk_buff* skb, __u64 time_ns) {
+  const __u8* frame = (void*)(long)skb->data;
+  const __u8* end = (void*)(long)skb->data_end;
+  __u64 last_word_offset = skb->len - sizeof(__u64);
+  barrier_var(last_word_offset);
+  if (last_word_offset > kMaxSmallFrameSize - sizeof(__u64)) return false;
+  if (frame + last_word_offset + sizeof(__u64) > end) return false;
+  const __u64 last_word = *(const __u64*)(frame + last_word_offset);
+
+  const __u64 leading_size = round_up_to_constant(last_word_offset, sizeof(__u64), 5);
+  struct RecordHeader* record =
+      bpf_ringbuf_reserve(&media_ring, sizeof(*record) + leading_size + sizeof(__u64), 0);
+  if (!record) return false;
+  __u64* destination = (__u64*)(record + 1);
+#pragma nounroll
+  for (__u64 offset = 0; offset < leading_size && frame + offset + sizeof(__u64) <= end;
+       offset += sizeof(__u64)) {
+    *destination++ = *(const __u64*)(frame + offset);
+  }
+  // The low bytes of the last word are already copied.
+  *destination = last_word >> (leading_size - last_word_offset) * 8;
+  submit_record(skb, record, time_ns, true);
+  return true;
+}
+
+// Returns false if the ring has no space.
+__noinline int copy_frame(struct __sk_buff* skb, int ring, __u64 time_ns, int is_plain_udp) {
+  void* map = &unmatched_ring;
+  if (ring == kSignalingRing) map = &signaling_ring;
+  if (ring == kMediaRing) map = &media_ring;
+  const __u64 record_size = get_size_class(sizeof(struct RecordHeader) + skb->len);
+  if (record_size <= sizeof(struct RecordHeader)) return false;
+  struct RecordHeader* record = bpf_ringbuf_reserve(map, record_size, 0);
+  if (!record) return false;
+  __u64 last_index = *(volatile __u32*)&skb->len - 1ull;
+  barrier_var(last_index);
+  if (last_index >= record_size - sizeof(*record) || bpf_skb_load_bytes(skb, 0, record + 1, last_index + 1)) {
+    bpf_ringbuf_discard(record, BPF_RB_NO_WAKEUP);
+    return false;
+  }
+  submit_record(skb, record, time_ns, is_plain_udp);
   return true;
 }
 
@@ -85,25 +129,20 @@ static __always_inline bool can_media_overflow(void) {
          bpf_ringbuf_query(&unmatched_ring, BPF_RB_RING_SIZE) / 4 * 3;
 }
 
-__noinline int copy_to_ring(struct __sk_buff* skb, int ring, __u64 time_ns, int is_plain_udp) {
-  void* map = &unmatched_ring;
-  if (ring == kSignalingRing) map = &signaling_ring;
-  if (ring == kMediaRing) map = &media_ring;
-  return copy_frame(skb, map, time_ns, is_plain_udp);
-}
-
 SEC("tc")
 int callcap_hook(struct __sk_buff* skb) {
   struct SharedState* state = get_shared_state();
   if (!state) return TC_ACT_UNSPEC;
-  bool is_plain_udp = is_captured_media(skb, state);
-  const int ring = is_plain_udp ? kMediaRing : classify_frame(skb, constants.is_ethernet, &is_plain_udp);
+  bool is_plain_udp = true;
+  int ring = match_plain_rtp(skb, state);
+  if (ring == kUnmatchedRing) ring = classify_frame(skb, constants.is_ethernet, &is_plain_udp);
   if (ring == kSkip) return TC_ACT_UNSPEC;
 
   const __u64 time_ns = bpf_ktime_get_ns();
-  if (copy_to_ring(skb, ring, time_ns, is_plain_udp)) return TC_ACT_UNSPEC;
+  if (ring == kMediaRing && is_plain_udp && copy_small_media_frame(skb, time_ns)) return TC_ACT_UNSPEC;
+  if (copy_frame(skb, ring, time_ns, is_plain_udp)) return TC_ACT_UNSPEC;
   if (ring != kMediaRing || !can_media_overflow() ||
-      !copy_to_ring(skb, kUnmatchedRing, time_ns, is_plain_udp)) {
+      !copy_frame(skb, kUnmatchedRing, time_ns, is_plain_udp)) {
     count_drop(state, ring, time_ns);
   }
   return TC_ACT_UNSPEC;

@@ -24,15 +24,6 @@ struct {
   __type(value, struct SharedState);
 } shared_state SEC(".maps");
 
-// The value is the expiry time in CLOCK_MONOTONIC nanoseconds.
-struct {
-  __uint(type, BPF_MAP_TYPE_HASH);
-  __uint(map_flags, BPF_F_NO_PREALLOC);
-  __uint(max_entries, 1 << 17);
-  __type(key, struct ShedKey);
-  __type(value, __u64);
-} shed_filters SEC(".maps");
-
 // The hashes of the TCP connections and SCTP associations that have carried signaling. The value is the
 // number of payload bytes since signaling was last recognized.
 struct {
@@ -76,16 +67,6 @@ static __always_inline __u32 get_filter_flags(const struct SharedState* state,
   const __u32 index = get_filter_index(endpoint);
   return state->filter_entries[index / kFilterEntriesPerByte] >> get_filter_shift(index) &
          (kCaptureFlag | kShedFlag);
-}
-
-static __always_inline __u64 mix_hash(__u64 hash, __u64 value) {
-  hash = (hash ^ value) * 0x9e3779b97f4a7c15ull;
-  return hash ^ hash >> 32;
-}
-
-static __always_inline __u64 hash_endpoint(const struct HookEndpoint* endpoint, __u64 seed) {
-  const __u64 hash = mix_hash(seed, (__u64)endpoint->address[0] << 32 | endpoint->address[1]);
-  return mix_hash(mix_hash(hash, (__u64)endpoint->address[2] << 32 | endpoint->address[3]), endpoint->port);
 }
 
 static __always_inline __u64* get_verdict_entry(__u64 hash) {

@@ -2,6 +2,9 @@
 
 // Functions that are not static are verified once, independently of their callers, which keeps the load time
 // short. The verifier requires them to check their pointer parameters for null.
+//
+// Linux 6.1 allows 8 nested calls and 512 bytes of stack, and rounds each frame up to 32 bytes. Newer kernels
+// accept more, so check every change with scripts/test-on-kernel.
 
 #include "maps.h"
 

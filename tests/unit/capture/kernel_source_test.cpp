@@ -5,7 +5,9 @@
 #include <sys/ioctl.h>
 
 #include <atomic>
+#include <numeric>
 
+#include "capture/hook_point.h"
 #include "fragment/internet_checksum.h"
 #include "unit/capture/kernel_source_fixture.h"
 
@@ -48,7 +50,15 @@ class KernelSourceTest : public KernelSourceFixture {
   static constexpr size_t kRingCapacity = kRingSize / 240;
 };
 
-TEST_F(KernelSourceTest, MergesRingsAndInterfacesInTimeOrder) {
+// The parameter is KernelSourceOptions::allows_tcx.
+class AttachmentTest : public KernelSourceTest, public testing::WithParamInterface<bool> {
+ protected:
+  AttachmentTest() { options.allows_tcx = GetParam(); }
+  HookPoint get_ingress_point() const { return {options.bpf_directory, "receiver", false}; }
+};
+INSTANTIATE_TEST_SUITE_P(, AttachmentTest, testing::Bool());
+
+TEST_P(AttachmentTest, MergesRingsAndInterfacesInTimeOrder) {
   options.interface_names = {"receiver", "sender"};
   options.clock_offset = -80 * kMillisecond;
   reopen_source();
@@ -72,8 +82,11 @@ TEST_F(KernelSourceTest, MergesRingsAndInterfacesInTimeOrder) {
 }
 
 TEST_F(KernelSourceTest, CopiesEverySizeExactlyAcrossRingWraps) {
+  capture_media_port();
+  std::string payload(64000, 0);
+  std::iota(payload.begin(), payload.end(), 0x80);
   for (size_t size = 0; size < 64000; size += size < 2100 ? 1 : 509) {
-    const std::string frame = make_udp_frame(1, 2, std::string(size, static_cast<char>(size)));
+    const std::string frame = make_udp_frame(41000, 42000, payload.substr(0, size));
     send_frame(frame);
     ASSERT_TRUE(poll_source().frames == std::vector{frame}) << "payload size " << size;
   }
@@ -90,7 +103,7 @@ TEST_F(KernelSourceTest, StopsAtTheRequestedTime) {
   EXPECT_THAT(poll_source().frames, ElementsAre(make_media_frame(2)));
 }
 
-TEST_F(KernelSourceTest, ConcurrentSendersAndUpgradesLoseNothing) {
+TEST_P(AttachmentTest, ConcurrentSendersAndUpgradesLoseNothing) {
   constexpr uint32_t kSenderCount = 4;
   constexpr uint16_t kFrameCount = 20000;
   options.media_ring_size = options.unmatched_ring_size = size_t{32} << 20;
@@ -132,6 +145,8 @@ TEST_F(KernelSourceTest, ConcurrentSendersAndUpgradesLoseNothing) {
 
 TEST_F(KernelSourceTest, RestartWithAnOldPositionReadsTheUnreleasedPackets) {
   const std::string old_position = poll_source().position;
+  poll_source();
+  EXPECT_FALSE(source->seek_position(old_position)) << "the ring offsets have not changed";
   send_frame(make_media_frame(1));
   const Timestamp released_watermark = poll_source().watermark;
   send_frame(make_media_frame(2));
@@ -187,7 +202,7 @@ TEST_F(KernelSourceTest, UnloggedDropsAreReportedAgainAfterARestart) {
   EXPECT_EQ(polled.frames.size() + polled.dropped_packet_count, 2 * kRingCapacity + 1);
 }
 
-TEST_F(KernelSourceTest, RecreatedInterfaceIsReportedAndAttachedAgain) {
+TEST_P(AttachmentTest, RecreatedInterfaceIsReportedAndAttachedAgain) {
   run_command("ip link delete receiver");
   const Timestamp while_missing = get_separating_time();
   EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_missing));
@@ -202,17 +217,18 @@ TEST_F(KernelSourceTest, RecreatedInterfaceIsReportedAndAttachedAgain) {
   EXPECT_THAT(polled.frames, ElementsAre(make_invite_frame()));
 }
 
-TEST_F(KernelSourceTest, RemovedFilterIsReportedWithOrWithoutARestart) {
-  for (const std::string command :
-       {"tc filter delete dev receiver ingress", "tc qdisc delete dev receiver clsact"}) {
-    for (const bool restarts : {false, true}) {
-      run_command(command);
-      const Timestamp while_detached = get_separating_time();
-      if (restarts) reopen_source();
-      EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_detached));
-      send_frame(make_invite_frame());
-      EXPECT_THAT(poll_source().frames, ElementsAre(make_invite_frame()));
+TEST_P(AttachmentTest, DetachmentIsReportedWithOrWithoutARestart) {
+  for (const bool restarts : {false, true}) {
+    ASSERT_TRUE(get_ingress_point().detach_program().ok());
+    const Timestamp while_detached = get_separating_time();
+    if (restarts) reopen_source();
+    for (int poll_count = 0; !poll_source().has_loss_covering(Scope::kDetached, while_detached);
+         ++poll_count) {
+      ASSERT_LE(poll_count, 10);
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
     }
+    send_frame(make_invite_frame());
+    EXPECT_THAT(poll_source().frames, ElementsAre(make_invite_frame()));
   }
 }
 
@@ -264,13 +280,13 @@ TEST_F(KernelSourceTest, CapturesARawIpInterface) {
             (CaptureInterface{"tunnel", kLinkTypeRawIp}));
 }
 
-TEST_F(KernelSourceTest, RemovalDetachesTheHookAndInvalidatesPositions) {
+TEST_P(AttachmentTest, RemovalDetachesTheHookAndInvalidatesPositions) {
   const std::string position = poll_source().position;
   EXPECT_THAT(get_message(remove_kernel_hooks({}, options.bpf_directory)), HasSubstr("another process"));
   source.reset();
-  run_command("tc filter show dev receiver ingress | grep -q callcap");
+  EXPECT_NE(get_ingress_point().get_program_id(), 0u);
   ASSERT_TRUE(remove_kernel_hooks({"missing"}, options.bpf_directory / "").ok());
-  run_command("! tc filter show dev receiver ingress | grep -q callcap");
+  EXPECT_EQ(get_ingress_point().get_program_id(), 0u);
   EXPECT_FALSE(std::filesystem::exists(options.bpf_directory));
   EXPECT_TRUE(remove_kernel_hooks({"receiver"}, options.bpf_directory).ok());
   reopen_source();
@@ -280,6 +296,7 @@ TEST_F(KernelSourceTest, RemovalDetachesTheHookAndInvalidatesPositions) {
 TEST_F(KernelSourceTest, ErrorsNameTheirCause) {
   run_command("tc qdisc add dev sender ingress");
   options.interface_names = {"sender"};
+  options.allows_tcx = false;
   EXPECT_THAT(get_open_error(), HasSubstr("replace that qdisc with clsact"));
 
   options.bpf_directory = "/sys/fs/bpf/unprivileged";

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "capture/tc_filter.h"
+#include "capture/tcx_link.h"
+
+namespace callcap {
+
+// One direction of one interface, to which the node that owns `bpf_directory` attaches its program. Several
+// nodes can attach to one interface.
+class HookPoint {
+ public:
+  HookPoint(const std::filesystem::path& bpf_directory, const std::string& interface_name, bool is_egress);
+
+  // Returns zero if no program is attached.
+  uint32_t get_program_id() const;
+  // Replaces the attached program atomically, or else creates a tcx link or a tc filter.
+  Status attach_program(int program_descriptor, bool allows_tcx) const;
+  // Succeeds if no program is attached or the interface does not exist.
+  Status detach_program() const;
+
+ private:
+  TcFilter filter_;
+  TcxLink link_;
+};
+
+// Detaches the programs of both directions.
+Status detach_interface(const std::filesystem::path& bpf_directory, const std::string& interface_name);
+
+}  // namespace callcap

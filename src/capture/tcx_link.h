@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/status.h"
+
+namespace callcap {
+
+// Identifies a pinned tcx link. From Linux 6.6, it attaches a program with less overhead than a TcFilter.
+struct TcxLink {
+  int ifindex = 0;
+  bool is_egress = false;
+  std::filesystem::path pin_path;
+};
+
+// Returns zero unless the link exists and is attached to `link.ifindex`.
+uint32_t get_attached_program_id(const TcxLink& link);
+
+// Creates the link or atomically replaces its program. Returns Unimplemented if the kernel has no tcx.
+Status attach_tcx_link(const TcxLink& link, int program_descriptor);
+
+// Succeeds if the link does not exist.
+Status detach_tcx_link(const TcxLink& link);
+
+}  // namespace callcap
