@@ -7,8 +7,6 @@ namespace {
 
 using Timing = BindingMatch::Timing;
 
-// A stream that starts later than this after the end of a binding is unrelated to it.
-constexpr Duration kLingerTime = 5 * kSecond;
 // A stream that starts this close to an answer starts "with" it.
 constexpr Duration kAnswerWindow = 3 * kSecond;
 // Bindings that start closer together than this may share an address instead of reusing it.
@@ -42,13 +40,14 @@ struct Subject {
     return other.id != stream.id && other.key.destination == stream.key.destination &&
            other.key.interface_index == stream.key.interface_index && other.key.vlan == stream.key.vlan &&
            other.key.direction == stream.key.direction && other.last_time > start + kTimeTolerance &&
-           other.first_time <= end + kTimeTolerance;
+           other.first_time <= end + kTimeTolerance && !is_successor(stream, other, 0);
   }
 };
 
 std::optional<Timing> get_timing(const Subject& subject, const MediaBinding& binding) {
   if (subject.start >= binding.range.end) {
-    return subject.start < binding.range.end + kLingerTime ? std::optional(Timing::kEnded) : std::nullopt;
+    return subject.start < binding.range.end + BindingTable::kRetention ? std::optional(Timing::kEnded)
+                                                                        : std::nullopt;
   }
   if (subject.start >= binding.range.start) return Timing::kActive;
   const Duration maximum_pause = subject.stream.key.kind == StreamKind::kRtp ? kTimeTolerance : kSecond;
@@ -225,6 +224,18 @@ BindingMatches match_bindings(const EngineState& state, const Stream& stream, si
   return matches;
 }
 
+bool can_affect_open_verdict(const EngineState& state, const MediaBinding& binding) {
+  const TimeRange window = {binding.call_start - kTimeTolerance,
+                            binding.range.end + BindingTable::kRetention};
+  const auto is_affected = [&](uint32_t index) {
+    return std::ranges::any_of(state.streams.get_slot(index).ranges, [&](const StreamRange& range) {
+      return !range.verdict.is_attributed() && window.contains(range.start);
+    });
+  };
+  return std::ranges::any_of(state.streams.find_slots(binding.local), is_affected) ||
+         std::ranges::any_of(state.streams.find_slots(binding.local_rtcp), is_affected);
+}
+
 Assessment assess_addresses(const EngineState& state, const Stream& stream, size_t range_index,
                             const BindingMatches& matches) {
   const Subject subject{state, stream, range_index};
@@ -240,6 +251,23 @@ Assessment assess_addresses(const EngineState& state, const Stream& stream, size
   // The previous call's peer may have started late, or the present call's peer may have reused its port.
   if (candidates.size() > holders.size() && !is_one_call(candidates)) return make_ambiguity(candidates);
   return assess_local_address(subject, holders);
+}
+
+const MediaBinding* find_same_party_binding(const EngineState& state, const Stream& stream,
+                                            size_t range_index, const BindingMatches& matches) {
+  const Subject subject{state, stream, range_index};
+  const StreamRange& previous = stream.ranges[range_index - 1];
+  if (subject.end < state.now - kSecond / 2 || !previous.verdict.is_attributed()) return nullptr;
+  for (const BindingMatch& match : matches) {
+    const MediaBinding& binding = *match.binding;
+    if (match.timing != Timing::kEnded && !match.is_source && binding.has_peer() &&
+        binding.peer == previous.descriptor.sdp_address && !previous.verdict.is_attributed_to(binding.call) &&
+        binding.range.start > previous.start && is_expected_host(binding, stream.key.source.address) &&
+        !has_competitor(subject, binding, true)) {
+      return &binding;
+    }
+  }
+  return nullptr;
 }
 
 bool has_concurrent_stream(const EngineState& state, const Stream& stream, size_t range_index) {

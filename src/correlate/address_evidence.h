@@ -26,9 +26,18 @@ struct Assessment {
 
 BindingMatches match_bindings(const EngineState& state, const Stream& stream, size_t range_index);
 
+// True if `binding` is evidence about a range that is not attributed. A later evaluation without it could
+// attribute the range to a competing call.
+bool can_affect_open_verdict(const EngineState& state, const MediaBinding& binding);
+
 // Returns the verdict that the addresses and times of a range support by themselves.
 Assessment assess_addresses(const EngineState& state, const Stream& stream, size_t range_index,
                             const BindingMatches& matches);
+
+// For a running stream from behind a NAT: returns a later call's binding for the same SDP address and public
+// host, if no other stream has arrived for it. `range_index` must not be 0.
+const MediaBinding* find_same_party_binding(const EngineState& state, const Stream& stream,
+                                            size_t range_index, const BindingMatches& matches);
 
 // True if another RTP stream with the same addresses and capture point runs at the same time as the range.
 bool has_concurrent_stream(const EngineState& state, const Stream& stream, size_t range_index);

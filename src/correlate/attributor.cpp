@@ -18,6 +18,8 @@ constexpr Duration kMaxProvisionalAge = kMaxPendingTime + 2 * kSecond;
 constexpr Duration kEarlyMediaTime = kSecond;
 // A periodic sender whose watermark is older than this is silent.
 constexpr Duration kSilenceTimeout = 3 * kSecond;
+// An older RTP packet fits too large a share of all sequence numbers to identify a stream.
+constexpr Duration kMaxRequestAge = 10 * kSecond;
 constexpr Duration kDiscardRetention = 10 * kMinute;
 constexpr int64_t kTicksPerSweep = kSecond / kTickInterval;
 // Bounds the chains of forwarded copies that one change or one final evaluation follows.
@@ -25,6 +27,18 @@ constexpr int kMaxHopCount = 8;
 
 bool has_ssrc(const Stream& stream) {
   return stream.key.kind == StreamKind::kRtp || stream.key.kind == StreamKind::kRtcp;
+}
+
+bool has_same_packet_headers(StreamKey left, const StreamKey& right) {
+  left.sequence_space = right.sequence_space;
+  return left == right;
+}
+
+// True if an RTP packet that another node saw at `time` fits the sequence numbers of `stream`.
+bool can_contain_packet(const Stream& stream, uint64_t prefix, Timestamp time) {
+  if (time < stream.last_time - kMaxRequestAge || time > stream.last_time + kTimeTolerance) return false;
+  return prefix == stream.last_prefix ||
+         is_rtp_continuation(prefix, stream.last_prefix, stream.last_time + kTimeTolerance - time);
 }
 
 }  // namespace
@@ -142,14 +156,17 @@ void Attributor::reopen_ranges(Stream& stream, int depth) {
 }
 
 void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& item) {
-  if (item.has_request_time()) return answer_request(sender, item);
+  if (item.has_request()) return answer_request(sender, item);
   const UpstreamAttribution& upstream = state_.peers.add_attribution(sender, item, state_.now);
   const StreamKey peer_key = get_peer_key(item);
   for (const uint32_t index : state_.streams.find_slots(peer_key.destination)) {
     Stream& stream = state_.streams.get_slot(index);
-    if (stream.key.ssrc == peer_key.ssrc &&
-        make_peer_key(stream.key, *state_.topology, state_.now) == peer_key) {
+    const StreamKey key = make_peer_key(stream, *state_.topology, state_.now);
+    if (key == peer_key) {
       apply_attribution(stream, item.attribution(), upstream);
+    } else if (has_same_packet_headers(key, peer_key)) {
+      // The sender may have seen this stream only after the request, and from another first packet.
+      for (StreamRange& range : stream.ranges) range.needs_request = true;
     }
   }
   for (const pb::AttributedRange& range : item.attribution().ranges()) {
@@ -175,18 +192,26 @@ void Attributor::apply_attribution(Stream& stream, const pb::StreamAttribution& 
   reopen_ranges(stream);
 }
 
-void Attributor::answer_request(const std::string& sender, const pb::MediaItem& request) {
-  const StreamKey peer_key = get_peer_key(request);
+void Attributor::answer_request(const std::string& sender, const pb::MediaItem& request_item) {
+  const StreamKey peer_key = get_peer_key(request_item);
+  const pb::AttributionRequest& request = request_item.request();
+  bool has_similar_stream = false;
   for (const uint32_t index : state_.streams.find_slots(peer_key.source)) {
-    const Stream& stream = state_.streams.get_slot(index);
-    if (stream.is_sent && make_peer_key(stream.key, *state_.topology, state_.now) == peer_key) {
-      return send_attribution(stream, stream.find_range_index(request.request_time()), sender);
-    }
+    Stream& stream = state_.streams.get_slot(index);
+    const StreamKey key = make_peer_key(stream, *state_.topology, state_.now);
+    if (!stream.is_sent || !has_same_packet_headers(key, peer_key)) continue;
+    has_similar_stream = true;
+    if (key != peer_key && !can_contain_packet(stream, request.last_rtp_prefix(), request.last_time()))
+      continue;
+    stream.first_sequence_number = peer_key.sequence_space;
+    return send_attribution(stream, stream.find_range_index(request.range_start()), sender);
   }
   // The stream does not pass a capture point of this node, unless the node lost packets or has removed it.
   const TimeRange recent = {state_.now - kStreamIdleTimeout, state_.now};
-  if (!recent.contains(request.request_time()) || state_.peers.get_local_signaling_losses().overlaps(recent))
+  if (has_similar_stream || !recent.contains(request.range_start()) ||
+      state_.peers.get_local_signaling_losses().overlaps(recent)) {
     return;
+  }
   pb::MediaItem item = make_media_item(peer_key);
   item.mutable_attribution()->set_known_until(state_.now);
   state_.add_media_item(sender, item);
@@ -194,7 +219,7 @@ void Attributor::answer_request(const std::string& sender, const pb::MediaItem& 
 
 void Attributor::send_attribution(const Stream& stream, size_t first_range_index,
                                   const std::string& destination) {
-  pb::MediaItem item = make_media_item(make_peer_key(stream.key, *state_.topology, state_.now));
+  pb::MediaItem item = make_media_item(make_peer_key(stream, *state_.topology, state_.now));
   pb::StreamAttribution& attribution = *item.mutable_attribution();
   const auto pending = std::ranges::find(stream.ranges, State::kPending, &StreamRange::state);
   attribution.set_known_until(pending == stream.ranges.end() ? state_.now : pending->start);
@@ -248,9 +273,12 @@ void Attributor::evaluate_stream(Stream& stream, Duration minimum_age) {
 bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) {
   StreamRange& range = stream.ranges[range_index];
   Evaluation evaluation = evaluate_range(state_, stream, range_index);
-  if (evaluation.awaited_node && age >= kRequestAge && !std::exchange(range.has_sent_request, true)) {
-    pb::MediaItem request = make_media_item(make_peer_key(stream.key, *state_.topology, state_.now));
-    request.set_request_time(range.start - kTimeTolerance);
+  if (evaluation.awaited_node && age >= kRequestAge && std::exchange(range.needs_request, false)) {
+    range.has_sent_request = true;
+    pb::MediaItem request = make_media_item(make_peer_key(stream, *state_.topology, state_.now));
+    request.mutable_request()->set_range_start(range.start - kTimeTolerance);
+    request.mutable_request()->set_last_time(stream.last_time);
+    request.mutable_request()->set_last_rtp_prefix(stream.last_prefix);
     state_.add_media_item(*evaluation.awaited_node, request);
   }
   const bool was_pending = range.state == State::kPending;
@@ -289,6 +317,7 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
                               std::min(stream.released_until, stream.get_last_packet_time(range_index) + 1)};
   if (!released.is_empty() && !(verdict.is_attributed() && verdict.has_same_owner(replaced))) {
     for (const LegId& leg : verdict.get_affected_legs()) {
+      if (std::ranges::count(replaced.candidates, leg) > 0) continue;
       report_discarded_packets(
           leg, stream.get_local_endpoint(),
           {range.start, std::min(stream.released_until, stream.get_run_end(range_index) + 1)});

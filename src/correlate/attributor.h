@@ -54,7 +54,7 @@ class Attributor {
   void reopen_ranges(Stream& stream, int depth = 0);
   void apply_attribution(Stream& stream, const pb::StreamAttribution& received,
                          const UpstreamAttribution& upstream);
-  void answer_request(const std::string& sender, const pb::MediaItem& request);
+  void answer_request(const std::string& sender, const pb::MediaItem& request_item);
 
   void evaluate_stream(Stream& stream, Duration minimum_age);
   // Returns true if the range got a new verdict.

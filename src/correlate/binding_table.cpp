@@ -35,9 +35,9 @@ std::optional<MediaBinding> BindingTable::store_binding(const MediaBinding& bind
   return previous;
 }
 
-void BindingTable::expire_bindings(Timestamp now) {
+void BindingTable::expire_bindings(Timestamp now, const std::function<bool(const MediaBinding&)>& is_needed) {
   std::erase_if(entries_, [&](const auto& item) {
-    if (item.second.expiry_time > now) return false;
+    if (item.second.expiry_time > now || is_needed(item.second.binding)) return false;
     remove_from_indexes(item.second.binding);
     return true;
   });

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -46,12 +47,13 @@ MediaBinding make_media_binding(Binding binding);
 // The open and recently ended bindings of one node.
 class BindingTable {
  public:
-  static constexpr Duration kRetention = 20 * kSecond;
+  // A stream that starts later than this after the end of a binding is unrelated to it.
+  static constexpr Duration kRetention = 5 * kSecond;
 
   // Adds `binding` or replaces the one with its id. Returns the previous value, if any.
   std::optional<MediaBinding> store_binding(const MediaBinding& binding, Timestamp now);
-  // Removes the bindings that have neither been open nor changed for kRetention.
-  void expire_bindings(Timestamp now);
+  // Removes the bindings that have neither been open nor changed for kRetention, unless `is_needed`.
+  void expire_bindings(Timestamp now, const std::function<bool(const MediaBinding&)>& is_needed);
 
   // Returns the bindings whose RTP or RTCP address is `local`, by id.
   std::span<const MediaBinding* const> find_bindings(const Endpoint& local) const;

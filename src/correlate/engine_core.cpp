@@ -211,7 +211,8 @@ void EngineCore::finish_slice(int64_t next_slice) {
 }
 
 void EngineCore::expire_tables() {
-  state_.bindings.expire_bindings(state_.now);
+  state_.bindings.expire_bindings(
+      state_.now, [this](const MediaBinding& binding) { return can_affect_open_verdict(state_, binding); });
   state_.peers.expire_entries(state_.now);
   filters_.remove_unused_filters();
   pool_.free_unused_chunks();

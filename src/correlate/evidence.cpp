@@ -87,11 +87,11 @@ class Evaluator {
       const size_t index = source->find_range_index(range_.start);
       const StreamRange& range = source->ranges[index];
       if (is_in_session(source->key.destination)) {
-        const bool is_foreign = range.state != StreamRange::State::kPending &&
-                                range.verdict.kind == Kind::kUnknown &&
-                                precedes_holders(source->get_run_start(index));
+        const bool is_foreign =
+            range.state != StreamRange::State::kPending && !range.verdict.is_attributed() &&
+            !has_holder_among(range.verdict.candidates) && precedes_holders(source->get_run_start(index));
         if (is_foreign) {
-          in_session.add_verdict({Kind::kForeign}, false);
+          in_session.add_verdict({.kind = Kind::kForeign, .candidates = range.verdict.candidates}, false);
         } else {
           in_session.add_range(range);
         }
@@ -117,7 +117,7 @@ class Evaluator {
     const std::string* node = state_.find_remote_owner(stream_.key.source.address, range_.start);
     if (!node || !stream_.is_received || stream_.key.kind == StreamKind::kIcmp) return std::nullopt;
     const UpstreamAttribution* upstream =
-        state_.peers.find_attribution(make_peer_key(stream_.key, *state_.topology, range_.start));
+        state_.peers.find_attribution(make_peer_key(stream_, *state_.topology, range_.start));
     if (upstream && upstream->known_until > range_.start + kTimeTolerance) return apply_upstream(*upstream);
 
     Assessment local = assess_locally();
@@ -214,6 +214,10 @@ class Evaluator {
       // The stream began during this call, and only now has a binding that proves it.
       return addresses_;
     }
+    if (const MediaBinding* binding = find_same_party_binding(state_, stream_, range_index_, matches_)) {
+      result.verdict.add_candidate(binding->call.leg);
+      result.is_final = false;
+    }
     return result;
   }
 
@@ -224,7 +228,7 @@ class Evaluator {
     for (const Endpoint& endpoint : {stream_.key.source, stream_.key.destination}) {
       for (const uint32_t index : state_.streams.find_slots(endpoint)) {
         const Stream& other = state_.streams.get_slot(index);
-        if (is_predecessor(other)) consensus.add_range(other.ranges.back());
+        if (is_successor(other, stream_, range_index_)) consensus.add_range(other.ranges.back());
       }
     }
     std::optional<Assessment> result = consensus.get_result(Evidence::kContinuity);
@@ -232,15 +236,6 @@ class Evaluator {
     if (!has_conflicting_pair(result->verdict)) return result;
     // A gateway can keep one SSRC per port. A relay that forwards a stale sender also forwards the real one.
     return has_concurrent_stream(state_, stream_, range_index_) ? make_conflict(result->verdict) : addresses_;
-  }
-
-  bool is_predecessor(const Stream& other) const {
-    const Duration elapsed = range_.start - other.last_time;
-    return other.id != stream_.id && other.key.kind == StreamKind::kRtp &&
-           other.key.ssrc == stream_.key.ssrc &&
-           (other.key.source == stream_.key.source || other.key.destination == stream_.key.destination) &&
-           other.ranges.back().start < range_.start && elapsed > -kTimeTolerance &&
-           is_rtp_continuation(other.last_prefix, range_.first_prefix, std::max<Duration>(elapsed, 0));
   }
 
   // A sender that changes its SSRC or sequence number keeps its addresses, and its call if that holds them.
@@ -299,6 +294,9 @@ class Evaluator {
     });
   }
   bool is_holder(const Verdict& verdict) const { return verdict.is_attributed() && is_holder(verdict.call); }
+  bool has_holder_among(const std::vector<LegId>& legs) const {
+    return std::ranges::any_of(legs, [&](const LegId& leg) { return is_holder(CallReference{leg, leg}); });
+  }
   bool precedes_holders(Timestamp time) const {
     return std::ranges::all_of(matches_, [&](const BindingMatch& match) {
       return !match.is_current() || time < match.binding->call_start - kTimeTolerance;

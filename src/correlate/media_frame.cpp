@@ -13,9 +13,13 @@ StreamKey make_stream_key(const Observation& observation, const DecodedPacket& p
   if (kind == StreamKind::kRtp || kind == StreamKind::kRtcp) {
     ssrc = load_be32(&packet.payload[kind == StreamKind::kRtp ? 8 : 4]);
   }
-  return {packet.source, packet.destination,          ssrc,
-          packet.vlan,   observation.interface_index, observation.direction,
-          kind};
+  return {.source = packet.source,
+          .destination = packet.destination,
+          .ssrc = ssrc,
+          .vlan = packet.vlan,
+          .interface_index = observation.interface_index,
+          .direction = observation.direction,
+          .kind = kind};
 }
 
 }  // namespace

@@ -20,6 +20,8 @@ constexpr size_t kMinRangeLimit = 4;
 // A larger step in the sequence number starts a range, because the route of the packets may have changed.
 constexpr int kMaxSequenceStep = 16;
 constexpr int kMaxCountedLoss = 3000;
+// The last sequence space takes all further senders, each in a range of its own.
+constexpr uint32_t kSequenceSpaceCount = 4;
 
 bool has_origin(const StreamRange& range, uint32_t stream_index) {
   return std::ranges::any_of(range.origins,
@@ -61,18 +63,26 @@ void MediaRecorder::predict_slots(std::span<const Observation> observations, uin
 bool MediaRecorder::add_predicted_packet(const Observation& observation, uint32_t slot) {
   if (slot == kNoIndex) return false;
   Stream& stream = state_.streams.get_slot(slot);
-  if (!rtp_template::matches_template(stream, observation)) return false;
+  if (!rtp_template::matches_template(stream, observation) ||
+      !is_next_rtp_packet(stream.last_prefix,
+                          load_rtp_prefix(&observation.frame[stream.header_size - kRtpFixedHeaderSize]))) {
+    return false;
+  }
   forget_old_tracks(stream);
   add_templated_packet(stream, observation);
   return true;
 }
 
 void MediaRecorder::add_packet(const Observation& observation, const MediaFrame& frame) {
-  Stream& stream = find_or_add_stream(frame.key);
+  Stream& stream = find_or_add_stream(select_key(frame));
   // A stream has one template in each slice.
   const bool has_template = stream.rtp_track == kNoIndex
                                 ? set_template(stream, observation, frame)
                                 : rtp_template::matches_template(stream, observation);
+  if (stream.key.kind == StreamKind::kRtp && frame.ip_offset) {
+    // The cache holds the most recently used sequence space, so a prediction agrees with select_key.
+    state_.streams.set_header_hash(stream, rtp_template::hash_header(observation, *frame.ip_offset));
+  }
   if (has_template) {
     add_templated_packet(stream, observation);
   } else {
@@ -82,7 +92,7 @@ void MediaRecorder::add_packet(const Observation& observation, const MediaFrame&
 }
 
 StreamId MediaRecorder::add_reassembled_packet(const Observation& observation, const MediaFrame& frame) {
-  Stream& stream = find_or_add_stream(frame.key);
+  Stream& stream = find_or_add_stream(select_key(frame));
   analyze_packet(stream, frame);
   if (StreamRange& range = stream.ranges.back(); range.start == state_.now) {
     range.start = stream.ranges.size() == 1 ? observation.time : std::max(observation.time, stream.last_time);
@@ -95,6 +105,28 @@ void MediaRecorder::start_slice(int64_t slice) {
   slice_start_ = get_slice_start(slice);
   slice_range_count_ = 0;
   copies_.clear_payload_locations();
+}
+
+StreamKey MediaRecorder::select_key(const MediaFrame& frame) const {
+  StreamKey key = frame.key;
+  if (key.kind != StreamKind::kRtp) return key;
+  const uint64_t prefix = load_rtp_prefix(frame.payload.data());
+  enum Fit { kNone, kUnused, kContinuation, kNextPacket };
+  std::pair<Fit, Timestamp> best_rank = {kNone, 0};
+  uint32_t best_space = kSequenceSpaceCount - 1;
+  for (; key.sequence_space < kSequenceSpaceCount; ++key.sequence_space) {
+    const Stream* stream = state_.streams.find_stream(key);
+    std::pair<Fit, Timestamp> rank = {stream ? kNone : kUnused, 0};
+    if (stream && is_rtp_continuation(stream->last_prefix, prefix, state_.now - stream->last_time)) {
+      rank = {is_next_rtp_packet(stream->last_prefix, prefix) ? kNextPacket : kContinuation,
+              stream->last_time};
+    }
+    if (rank <= best_rank) continue;
+    best_rank = rank;
+    best_space = key.sequence_space;
+  }
+  key.sequence_space = best_space;
+  return key;
 }
 
 Stream& MediaRecorder::find_or_add_stream(const StreamKey& key) {
@@ -131,7 +163,6 @@ bool MediaRecorder::set_template(Stream& stream, const Observation& observation,
     ip_offsets_.resize(state_.options.interfaces.size());
     ip_offsets_[interface] = stream.ip_offset;
   }
-  state_.streams.set_header_hash(stream, rtp_template::hash_header(observation, stream.ip_offset));
   return true;
 }
 
@@ -165,8 +196,8 @@ void MediaRecorder::start_rtp_track(Stream& stream, const Observation& observati
 
 void MediaRecorder::analyze_packet(Stream& stream, const MediaFrame& frame) {
   Fingerprint fingerprint;
-  if (stream.key.kind == StreamKind::kRtp && !frame.payload.empty()) {
-    const uint64_t prefix = __builtin_bswap64(load_unaligned<uint64_t>(frame.payload.data()));
+  if (stream.key.kind == StreamKind::kRtp) {
+    const uint64_t prefix = load_rtp_prefix(frame.payload.data());
     follow_sequence(stream, prefix);
     fingerprint =
         Fingerprint::from_packet(prefix, stream.key.ssrc, frame.payload.subspan(kRtpFixedHeaderSize));
@@ -206,8 +237,7 @@ inline void MediaRecorder::finish_packet(Stream& stream, const Observation& obse
 inline void MediaRecorder::follow_sequence(Stream& stream, uint64_t prefix) {
   const int32_t timestamp_delta = get_timestamp_delta(stream.last_prefix, prefix);
   const Duration elapsed = state_.now - stream.last_time;
-  if (stream.needs_new_range || get_sequence_delta(stream.last_prefix, prefix) != 1 ||
-      static_cast<uint32_t>(timestamp_delta) > 0xffff) [[unlikely]] {
+  if (stream.needs_new_range || !is_next_rtp_packet(stream.last_prefix, prefix)) [[unlikely]] {
     return follow_irregular_sequence(stream, prefix);
   }
   // RFC 3550 interarrival jitter. Telephone events repeat a timestamp, and a marker bit follows a pause.
@@ -224,10 +254,13 @@ void MediaRecorder::follow_irregular_sequence(Stream& stream, uint64_t prefix) {
                              is_rtp_continuation(stream.last_prefix, prefix, state_.now - stream.last_time);
   const int step = is_continuous ? get_sequence_delta(stream.last_prefix, prefix) : 1;
   if (step > 0) stream.last_prefix = prefix;
+  if (stream.ranges.empty()) stream.first_sequence_number = prefix >> 32;
   if (!is_continuous || stream.needs_new_range || step > kMaxSequenceStep) start_range(stream, is_continuous);
   // A reordered packet was counted as lost when its successor arrived.
   if (step < 0) --stream.errors.lost_packet_count;
-  if (step > 1 && step <= kMaxCountedLoss) stream.errors.lost_packet_count += step - 1;
+  if (step > 1 && step <= kMaxSequenceStep) stream.errors.lost_packet_count += step - 1;
+  if (step > kMaxSequenceStep && step <= kMaxCountedLoss)
+    stream.ranges.back().skipped_packet_count = step - 1;
 }
 
 void MediaRecorder::start_range(Stream& stream, bool is_continuous) {

@@ -34,6 +34,7 @@ class MediaRecorder {
   void restore_state(const CopyDetector::State& state) { copies_.restore_state(state); }
 
  private:
+  StreamKey select_key(const MediaFrame& frame) const;
   Stream& find_or_add_stream(const StreamKey& key);
   void forget_old_tracks(Stream& stream) const {
     if (stream.last_time < slice_start_) stream.rtp_track = stream.verbatim_track = kNoIndex;

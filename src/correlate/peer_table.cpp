@@ -26,16 +26,19 @@ Verdict parse_verdict(const pb::AttributedRange& range) {
   }
   // The addresses that the receiver sees say nothing about the origin of a forwarded copy.
   if (verdict.kind == Verdict::Kind::kUnknown && range.is_forwarded()) verdict.set_ambiguous();
-  for (const pb::LegId& leg : range.candidates()) verdict.add_candidate(from_proto(leg));
+  if (verdict.is_attributed()) return verdict;
+  for (const pb::LegId& leg : range.candidates()) verdict.insert_candidate(from_proto(leg));
   return verdict;
 }
 
 }  // namespace
 
-StreamKey make_peer_key(const StreamKey& key, const Topology& topology, Timestamp time) {
+StreamKey make_peer_key(const Stream& stream, const Topology& topology, Timestamp time) {
+  const StreamKey& key = stream.key;
   return {.source = get_local_endpoint(key.source, topology, time),
           .destination = get_local_endpoint(key.destination, topology, time),
           .ssrc = key.ssrc,
+          .sequence_space = stream.first_sequence_number,
           .kind = key.kind};
 }
 
@@ -43,6 +46,7 @@ StreamKey get_peer_key(const pb::MediaItem& item) {
   return {.source = decode_endpoint(item.source()),
           .destination = decode_endpoint(item.destination()),
           .ssrc = item.ssrc(),
+          .sequence_space = item.first_sequence_number(),
           .kind = static_cast<StreamKind>(item.stream_kind())};
 }
 
@@ -51,6 +55,7 @@ pb::MediaItem make_media_item(const StreamKey& peer_key) {
   item.set_source(encode_endpoint(peer_key.source));
   item.set_destination(encode_endpoint(peer_key.destination));
   item.set_ssrc(peer_key.ssrc);
+  item.set_first_sequence_number(peer_key.sequence_space);
   item.set_stream_kind(static_cast<uint32_t>(peer_key.kind));
   return item;
 }

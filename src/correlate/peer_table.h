@@ -14,7 +14,7 @@
 namespace callcap {
 
 // Returns the key by which the sending and the receiving node both identify a stream.
-StreamKey make_peer_key(const StreamKey& key, const Topology& topology, Timestamp time);
+StreamKey make_peer_key(const Stream& stream, const Topology& topology, Timestamp time);
 StreamKey get_peer_key(const pb::MediaItem& item);
 pb::MediaItem make_media_item(const StreamKey& peer_key);
 pb::AttributedRange to_proto(const StreamRange& range);

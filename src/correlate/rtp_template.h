@@ -88,7 +88,7 @@ inline log_format::RtpFields load_fields(const PacketState& stream, const uint8_
   const uint8_t* ip = frame + stream.ip_offset;
   const uint8_t* udp = frame + stream.header_size - kUdpAndRtpSize;
   const bool is_ipv4 = udp == ip + kIpv4Size;
-  return {.prefix = __builtin_bswap64(load_unaligned<uint64_t>(udp + 8)),
+  return {.prefix = load_rtp_prefix(udp + 8),
           .ip_id = is_ipv4 ? load_be16(ip + 4) : uint16_t{0},
           .ip_checksum = is_ipv4 ? load_be16(ip + 10) : uint16_t{0},
           .udp_checksum = load_be16(udp + 6)};

@@ -45,4 +45,14 @@ Timestamp Stream::get_run_start(size_t range_index) const {
   return ranges[range_index].is_continuous ? first_time : ranges[range_index].start;
 }
 
+bool is_successor(const Stream& earlier, const Stream& later, size_t range_index) {
+  const StreamRange& range = later.ranges[range_index];
+  const Duration elapsed = range.start - earlier.last_time;
+  return earlier.id != later.id && earlier.key.kind == StreamKind::kRtp &&
+         earlier.key.ssrc == later.key.ssrc &&
+         (earlier.key.source == later.key.source || earlier.key.destination == later.key.destination) &&
+         earlier.first_time < range.start && elapsed > -kTimeTolerance &&
+         is_rtp_continuation(earlier.last_prefix, range.first_prefix, std::max<Duration>(elapsed, 0));
+}
+
 }  // namespace callcap

@@ -21,6 +21,8 @@ struct StreamKey {
   Endpoint destination;
   uint32_t ssrc = 0;
   uint32_t vlan = 0;
+  // Separates senders whose RTP has equal addresses and SSRC but unrelated sequence numbers.
+  uint32_t sequence_space = 0;
   uint16_t interface_index = 0;
   Direction direction = Direction::kUnknown;
   StreamKind kind = StreamKind::kRtp;
@@ -36,13 +38,20 @@ struct StreamKey {
 };
 static_assert(std::has_unique_object_representations_v<StreamKey>);
 
-// The accessors take the first 8 bytes of an RTP header in host byte order.
+// A prefix is the first 8 bytes of an RTP header in host byte order.
+inline uint64_t load_rtp_prefix(const uint8_t* header) {
+  return __builtin_bswap64(load_unaligned<uint64_t>(header));
+}
 inline uint8_t get_payload_type(uint64_t prefix) { return (prefix >> 48) & 0x7f; }
 inline int get_sequence_delta(uint64_t earlier, uint64_t later) {
   return static_cast<int16_t>((later >> 32) - (earlier >> 32));
 }
 inline int32_t get_timestamp_delta(uint64_t earlier, uint64_t later) {
   return static_cast<int32_t>(later - earlier);
+}
+inline bool is_next_rtp_packet(uint64_t earlier, uint64_t later) {
+  return get_sequence_delta(earlier, later) == 1 &&
+         static_cast<uint32_t>(get_timestamp_delta(earlier, later)) <= 0xffff;
 }
 // True if one sender can have sent the prefix `later` at `elapsed` after the prefix `earlier`.
 bool is_rtp_continuation(uint64_t earlier, uint64_t later, Duration elapsed);
@@ -93,6 +102,9 @@ struct StreamRange {
   uint64_t first_prefix = 0;
   StreamCounters start_counters;
   ErrorCounters start_errors;
+  // The sequence numbers missing before the range. They are a loss only if the owner still holds the
+  // addresses.
+  uint16_t skipped_packet_count = 0;
   // Nothing in the packets indicates that their sender differs from the previous range's.
   bool is_continuous = false;
   // The stream reached its range limit, so the range may hold the packets of several senders.
@@ -101,13 +113,15 @@ struct StreamRange {
 
   State state = State::kPending;
   Timestamp next_evaluation_time = 0;
+  bool needs_request = true;  // If the upstream attribution is missing.
   bool has_sent_request = false;
   Verdict verdict;
   MediaDescriptor descriptor;
 
   void serialize(auto& archive) {
-    archive(start, previous_packet_time, first_prefix, start_counters, start_errors, is_continuous, is_mixed,
-            origins, state, next_evaluation_time, has_sent_request, verdict, descriptor);
+    archive(start, previous_packet_time, first_prefix, start_counters, start_errors, skipped_packet_count,
+            is_continuous, is_mixed, origins, state, next_evaluation_time, needs_request, has_sent_request,
+            verdict, descriptor);
   }
 };
 
@@ -146,6 +160,8 @@ struct alignas(64) Stream : PacketState {
   TimeRange icmp_range;
 
   Timestamp first_time = 0;
+  // Identifies the sequence space between nodes: the first sequence number that the receiving node saw.
+  uint16_t first_sequence_number = 0;
   std::vector<StreamRange> ranges;              // By start. Never empty after the first packet.
   absl::InlinedVector<StreamId, 2> dependents;  // The streams that have this one as an origin.
   bool is_queued = false;                       // For evaluation of its ranges.
@@ -169,8 +185,13 @@ struct alignas(64) Stream : PacketState {
     archive(id);
     if (id.generation == 0) return;
     archive(static_cast<PacketState&>(*this), key, errors, reported_loss, reported_jitter, icmp_range,
-            first_time, ranges, dependents, is_queued, released_until, deferred_track_count, shed_until);
+            first_time, first_sequence_number, ranges, dependents, is_queued, released_until,
+            deferred_track_count, shed_until);
   }
 };
+
+// True if a range of `later` continues the RTP of `earlier`, which has stopped, after a change of one
+// address.
+bool is_successor(const Stream& earlier, const Stream& later, size_t range_index);
 
 }  // namespace callcap

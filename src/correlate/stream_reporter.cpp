@@ -56,6 +56,8 @@ void StreamReporter::add_verdict(Stream& stream, size_t range_index, const Bindi
   if (own_match) set_descriptor(stream, range, *own_match);
   if (stream.key.kind != StreamKind::kRtp) return;
 
+  if (own_match && own_match->is_current()) stream.errors.lost_packet_count += range.skipped_packet_count;
+
   if (verdict.is_captured() && stream.is_sent && !(own_match && own_match->has_both_addresses) &&
       holds_address(verdict.call, stream.key) && is_sent_to_foreign_sender(stream, range)) {
     start_event(kWrongLatch, stream, range, verdict.call);

@@ -29,6 +29,10 @@ void Verdict::set_ambiguous() {
 
 void Verdict::add_candidate(const LegId& leg) {
   set_ambiguous();
+  insert_candidate(leg);
+}
+
+void Verdict::insert_candidate(const LegId& leg) {
   const auto position = std::ranges::lower_bound(candidates, leg);
   if (position == candidates.end() || *position != leg) candidates.insert(position, leg);
 }

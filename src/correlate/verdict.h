@@ -46,7 +46,7 @@ struct Verdict {
     kUnknown,     // No known call can own the range.
     kAttributed,  // `call` owns it.
     kAmbiguous,   // It is withheld, with a gap in each of the `candidates`.
-    kForeign,     // The owner is unknown, but it is not the call that holds the range's addresses.
+    kForeign,     // Like kAmbiguous, but the call that holds the range's addresses is not a candidate.
   };
 
   Kind kind = Kind::kUnknown;
@@ -66,6 +66,7 @@ struct Verdict {
   // The legs that get a gap if the packets are missing.
   std::vector<LegId> get_affected_legs() const;
 
+  void insert_candidate(const LegId& leg);
   // These make the verdict ambiguous, and keep its owner or candidates as candidates.
   void add_candidate(const LegId& leg);
   void add_candidates(const Verdict& other);

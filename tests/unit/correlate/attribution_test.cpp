@@ -150,6 +150,22 @@ TEST_P(AttributionTest, StaleSenderIsForwardedIntoNextCall) {
   EXPECT_THAT(get_event_kinds(second), UnorderedElementsAre("foreign_stream", "foreign_stream_forwarded"));
 }
 
+TEST_P(AttributionTest, ForwardedStaleSenderHasSsrcOfNextCall) {
+  reuse_relay_ports();
+  fabric.send_call(1, 4, first, 10);
+  fabric.send_rtp(4, 5.1, {{first.caller, first.access}}, 10, first.id);
+  fabric.send_rtp(5.1, 9, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
+  fabric.start_call(4.79, second);
+  fabric.send_rtp(5.11, 14, get_caller_route(second), 10, second.id, 5);
+  expect_both_calls_exact();
+}
+
+TEST_P(AttributionTest, ReceiverMissesFirstPackets) {
+  fabric.send_call(1, 9, first, 10);
+  fabric.drop_ingress_packets(kGateway, 1.315, 1.4);
+  expect_first_call_exact();
+}
+
 TEST_P(AttributionTest, RelayLatchesToStaleSender) {
   reuse_relay_ports();
   fabric.send_call(1, 4, first, 10);
@@ -223,6 +239,18 @@ TEST_P(AttributionTest, GatewayContinuesSequenceOnEqualAddresses) {
   const CallResult result = fabric.check_call(first);
   EXPECT_EQ(result.foreign_count + result.lost_count + result.withheld_count, 0);
   EXPECT_GT(result.gap_count, 0);
+}
+
+TEST_P(AttributionTest, SenderBehindNatContinuesSequenceOnEqualAddresses) {
+  reuse_relay_ports();
+  add_nat(first, "198.19.1.1", 40001);
+  add_nat(second, "198.19.1.1", 40001);
+  fabric.send_call(1, 4, first, 10);
+  fabric.start_call(4.5, second);
+  fabric.send_rtp(4.82, 22, get_caller_route(second), 10, second.id);
+  fabric.run_until(60);
+  expect_call_with_gaps(fabric, second);
+  EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
 }
 
 TEST_P(AttributionTest, UnknownSenderOnCallPortIsWithheld) {

@@ -116,6 +116,13 @@ void Fabric::send_call(double start, double end, const Call& call, uint32_t ssrc
   end_call(end, call);
 }
 
+void Fabric::drop_ingress_packets(std::string_view address, double start, double end) {
+  std::erase_if(packets_, [&](const auto& entry) {
+    return entry.second.node == address && entry.second.direction == Direction::kIngress &&
+           TimeRange{get_time(start), get_time(end)}.contains(entry.first);
+  });
+}
+
 void Fabric::run_until(double time, const std::function<void(Timestamp)>& after_step) {
   while (now_ < get_time(time)) {
     run_step();

@@ -92,6 +92,9 @@ class Fabric {
   // Sends a whole call, with RTP and RTCP of `ssrc` from the caller and of `ssrc + 1` from the callee.
   void send_call(double start, double end, const Call& call, uint32_t ssrc);
 
+  // Removes packets as a network loss would.
+  void drop_ingress_packets(std::string_view address, double start, double end);
+
   // Runs in steps of 100 ms, and calls `after_step` with the time after each.
   void run_until(double time, const std::function<void(Timestamp)>& after_step = {});
   void finish_input();
