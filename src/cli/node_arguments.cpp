@@ -109,6 +109,10 @@ void NodeArguments::add_capture_options() {
   KernelSourceOptions& capture = options_.capture;
   add_list_option(command_, "--interface", capture.interface_names, "NAME",
                   "Interface to capture; the node owns its addresses");
+  command_
+      .add_option("--interface-namespace", options_.interface_namespace,
+                  "Network namespace of the interfaces, such as /run/netns/voice; needs CAP_SYS_ADMIN")
+      ->type_name("FILE");
   add_list_option(command_, "--advertised-address", advertised_addresses_, "PUBLIC_IP=LOCAL_IP",
                   "Address that SDP gives for a local address behind NAT");
   command_

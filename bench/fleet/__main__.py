@@ -1,0 +1,62 @@
+"""Runs one step of the fleet test on one machine. docs/performance.md lists the steps."""
+
+import argparse
+import json
+import socket
+import sys
+from pathlib import Path
+
+from bench.fleet.clock import measure_clock_offset_ms, serve_time
+from bench.fleet.machine import Machine, list_nodes
+from tools.harness.processes import CALLCAP_TRAFFIC, CORE_COUNT, run_command
+from tools.harness.program import run_program
+
+
+def start_machine(arguments: argparse.Namespace) -> None:
+    nodes = list_nodes(json.loads(arguments.scenario.read_text()), arguments.index_count)
+    machine = Machine(nodes[arguments.machine_index], arguments.host, arguments.directory, arguments.log_directory)
+    machine.issue_certificate(arguments.credentials)
+    if arguments.host == arguments.first_host:
+        machine.start_etcd()
+        machine.start_process("time", sys.executable, "-m", "bench.fleet", arguments.host, "serve-time")
+    machine.start_node(arguments.first_host, arguments.node_options)
+
+
+def play_share(arguments: argparse.Namespace) -> None:
+    result = run_command(
+        CALLCAP_TRAFFIC,
+        "play",
+        arguments.scenario,
+        f"--cluster={arguments.directory}/cluster.json",
+        f"--threads={(CORE_COUNT + 1) // 2}",
+        f"--clock-correction-ms={measure_clock_offset_ms(arguments.first_host)}",
+    )
+    print(result.stdout)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python3 -m bench.fleet", description=__doc__)
+    parser.add_argument("first_host", type=socket.gethostbyname, help="runs etcd and the time server")
+    commands = parser.add_subparsers(required=True)
+
+    start = commands.add_parser("start", help="start this machine's node")
+    start.set_defaults(action=start_machine)
+    play = commands.add_parser("play", help="send this machine's share of the traffic")
+    play.set_defaults(action=play_share)
+    serve = commands.add_parser("serve-time", help="answer the clock probes of `play`; `start` runs it")
+    serve.set_defaults(action=lambda arguments: serve_time(arguments.first_host))
+    for command in (start, play):
+        command.add_argument("--scenario", type=Path, required=True)
+        command.add_argument("--directory", type=Path, required=True, help="for this machine's data")
+    start.add_argument("--machine-index", type=int, required=True)
+    start.add_argument("--host", type=socket.gethostbyname, required=True, help="this machine")
+    start.add_argument("--index-count", type=int, default=3)
+    start.add_argument("--credentials", type=Path, required=True, help="the output of `callcap init`")
+    start.add_argument("--log-directory", type=Path, required=True)
+    start.add_argument("node_options", nargs="*", help="after --, further options for `callcap node`")
+
+    arguments = parser.parse_args()
+    arguments.action(arguments)
+
+
+run_program(main)
