@@ -14,7 +14,9 @@ from tools.harness.program import run_program
 
 def start_machine(arguments: argparse.Namespace) -> None:
     nodes = list_nodes(json.loads(arguments.scenario.read_text()), arguments.index_count)
-    machine = Machine(nodes[arguments.machine_index], arguments.host, arguments.directory, arguments.log_directory)
+    machine = Machine(
+        nodes[arguments.machine_index], arguments.host, arguments.directory, arguments.log_directory
+    )
     machine.issue_certificate(arguments.credentials)
     if arguments.host == arguments.first_host:
         machine.start_etcd()

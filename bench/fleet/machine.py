@@ -63,18 +63,24 @@ class Machine:
         """Creates the node's veth pairs unless they exist, and describes them for `callcap-traffic play`."""
         pairs = [{**interface, "peer": interface["name"]} for interface in self.node["interfaces"]]
         node = {**self.node, "namespace": NODE_NAMESPACE, "interfaces": pairs}
-        (self.directory / "cluster.json").write_text(json.dumps({"hub_namespace": HUB_NAMESPACE, "nodes": [node]}))
+        (self.directory / "cluster.json").write_text(
+            json.dumps({"hub_namespace": HUB_NAMESPACE, "nodes": [node]})
+        )
         if Path("/run/netns", NODE_NAMESPACE).exists():
             return
         for namespace in (NODE_NAMESPACE, HUB_NAMESPACE):
             run_command("ip", "netns", "add", namespace)
         for pair in pairs:
             name = pair["name"]
-            commands = [f"-n {HUB_NAMESPACE} link add name {name} type veth peer name {name} netns {NODE_NAMESPACE}"]
+            commands = [
+                f"-n {HUB_NAMESPACE} link add name {name} type veth peer name {name} netns {NODE_NAMESPACE}"
+            ]
             for namespace in (NODE_NAMESPACE, HUB_NAMESPACE):
                 commands.append(f"-n {namespace} link set dev {name} addrgenmode none arp off multicast off")
                 commands.append(f"-n {namespace} link set dev {name} up")
-            commands += [f"-n {NODE_NAMESPACE} address add {address} dev {name}" for address in pair["addresses"]]
+            commands += [
+                f"-n {NODE_NAMESPACE} address add {address} dev {name}" for address in pair["addresses"]
+            ]
             for command in commands:
                 run_command("ip", *command.split())
 
