@@ -1,2 +1,5 @@
 callcap_add_benchmark(tracker_benchmark SOURCES tracker_benchmark.cpp DEPENDS callcap_signaling)
 target_include_directories(tracker_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+if(NOT CALLCAP_SANITIZERS)
+  target_link_libraries(tracker_benchmark PRIVATE jemalloc)
+endif()

@@ -2,7 +2,7 @@
 // ng.
 
 #include <fmt/core.h>
-#include <malloc.h>
+#include <sys/resource.h>
 
 #include <ctime>
 
@@ -151,7 +151,8 @@ void measure_tracker(double admission_level) {
     if (tick == kWarmupTickCount) totals = {};
     run_tick(tracker, tick, totals);
   }
-  const struct mallinfo2 memory = mallinfo2();
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
   const double start = get_cpu_seconds();
   const size_t checkpoint_size = tracker.save_state().size();
   const double checkpoint_seconds = get_cpu_seconds() - start;
@@ -159,8 +160,8 @@ void measure_tracker(double admission_level) {
   constexpr int kCallCount = kMeasuredTickCount * kCallsPerTick;
   fmt::print("admission level {}: {:.1f}% of a core, {} legs, {} MiB; checkpoint of {} MiB in {:.0f} ms\n",
              admission_level, 100 * totals.cpu_seconds * kSecond / (kMeasuredTickCount * kTickDuration),
-             tracker.get_statistics().leg_count, (memory.uordblks + memory.hblkhd) >> 20,
-             checkpoint_size >> 20, 1000 * checkpoint_seconds);
+             tracker.get_statistics().leg_count, usage.ru_maxrss >> 10, checkpoint_size >> 20,
+             1000 * checkpoint_seconds);
   fmt::print("  per call: {:.1f} us, {} packets, {} records of {} bytes, {} peer items of {} bytes\n",
              1e6 * totals.cpu_seconds / kCallCount, totals.packet_count / kCallCount,
              totals.record_count / kCallCount, totals.record_size / kCallCount,
@@ -170,6 +171,5 @@ void measure_tracker(double admission_level) {
 }  // namespace
 }  // namespace callcap::test_packets
 
-int main() {
-  for (const double admission_level : {1.0, 0.0}) callcap::test_packets::measure_tracker(admission_level);
-}
+// The optional argument is the admission level.
+int main(int argc, char** argv) { callcap::test_packets::measure_tracker(argc > 1 ? std::stod(argv[1]) : 1); }

@@ -49,7 +49,7 @@ void end_local_binding(TrackerState& state, Leg& leg, uint64_t id, Timestamp tim
   });
 }
 
-void send_binding_start(TrackerState& state, Leg& leg, const Binding& binding,
+void send_binding_start(TrackerState& state, const Leg& leg, const Binding& binding,
                         const DerivedBinding& derived) {
   pb::SignalingItem item = make_peer_item(state, leg);
   pb::SignalingItem::BindingStart& start = *item.mutable_binding_start();
@@ -68,7 +68,6 @@ void send_binding_start(TrackerState& state, Leg& leg, const Binding& binding,
   start.set_media_type(binding.media_type);
   start.set_rtp_maps(binding.rtp_maps);
   send_peer_item(state, derived.destination, item, derived.has_watermarks);
-  add_leg_peer(state, leg, derived.destination, true);
   if (derived.has_watermarks) ++state.watermarked_binding_counts[derived.destination];
 }
 
@@ -139,7 +138,7 @@ class BindingUpdate {
       release_watermarks(state_, derived);
       if (derived.destination == kThisNode) {
         end_local_binding(state_, leg_, derived.id, state_.now, leg_.has_sip);
-      } else if (derived.destination != kNoNode) {
+      } else {
         pb::SignalingItem item = make_peer_item(state_, leg_);
         item.set_ended_binding_id(derived.id);
         send_peer_item(state_, derived.destination, item, derived.has_watermarks);
@@ -200,15 +199,15 @@ class BindingUpdate {
 
   void start_binding(Binding binding, DerivedBinding derived, bool is_tapped) {
     derived.id = binding.id;
-    const auto peer = std::ranges::find(leg_.peers, derived.destination, &LegPeer::node);
-    if (peer != leg_.peers.end() && peer->sees_sdp) {
-      derived.destination = kNoNode;
-    } else if (derived.destination == kThisNode) {
+    if (derived.destination == kThisNode) {
       if (!is_tapped) state_.add_expectation(leg_, kThisNode, get_binding_key(state_, binding), false);
       start_local_binding(state_, leg_, std::move(binding));
     } else {
-      // Watermarks from every endpoint to every relay would grow with the square of the cluster size.
-      derived.has_watermarks = leg_.is_transit || !leg_.parents.empty();
+      // Watermarks to or from every endpoint would grow with the square of the cluster size. Its bindings
+      // only
+      // matter when the other node missed the SDP.
+      const bool sees_sdp = add_leg_peer(state_, leg_, derived.destination, true).sees_sdp;
+      derived.has_watermarks = !sees_sdp && (leg_.is_transit || !leg_.parents.empty());
       state_.add_expectation(leg_, derived.destination, get_binding_key(state_, binding), false);
       send_binding_start(state_, leg_, binding, derived);
     }

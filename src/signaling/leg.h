@@ -44,7 +44,7 @@ struct Dialog {
 struct DerivedBinding {
   uint64_t address_hash = 0;
   uint64_t id = 0;
-  NodeId destination = kNoNode;  // kNoNode if the owner of the address sees the SDP itself.
+  NodeId destination = kThisNode;  // The owner of the address.
   bool has_watermarks = false;
 
   void serialize(auto& archive) { archive(address_hash, id, destination, has_watermarks); }

@@ -36,7 +36,8 @@ void remove_leg(TrackerState& state, Leg& leg, bool has_ended) {
 
 void commit_leg(TrackerState& state, Leg& leg) {
   update_bindings(state, leg);
-  if (!leg.is_active()) remove_link_keys(state, leg);
+  // A leg that was joined at its BYE has yet to be forwarded.
+  if (!leg.is_active() && !leg.is_start_missed) remove_link_keys(state, leg);
   update_leg_count(state, leg);
 
   Timestamp time = std::min(get_expiry_time(leg), state.now + kMaxTimerInterval);

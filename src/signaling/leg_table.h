@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <memory>
 #include <queue>
@@ -18,7 +18,7 @@ class LegTable {
   Leg* find_only_leg(uint64_t call_id_hash) const;
   // Starts the timer of `leg` if it is set.
   Leg& insert_leg(Leg leg);
-  void erase_leg(LegId id) { legs_.erase(id); }
+  void erase_leg(LegId id);
 
   // Makes the timer of `leg` expire at `time` or earlier.
   void schedule_timer(Leg& leg, Timestamp time);
@@ -26,14 +26,18 @@ class LegTable {
   Leg* take_expired_timer(Timestamp now);
 
   // In order of id.
-  void visit_legs(const auto& visitor) const {
-    for (const auto& [id, leg] : legs_) visitor(*leg);
-  }
+  std::vector<Leg*> list_legs() const;
 
  private:
   using Timer = std::pair<Timestamp, LegId>;
 
-  absl::btree_map<LegId, std::unique_ptr<Leg>> legs_;
+  struct CallIdUse {
+    uint64_t leg_count = 0;
+    uint64_t tag_hash_sum = 0;  // The tag_hash of the leg if there is one only.
+  };
+
+  absl::flat_hash_map<LegId, std::unique_ptr<Leg>> legs_;
+  absl::flat_hash_map<uint64_t, CallIdUse> call_id_uses_;
   // An entry that differs from its leg's timer is obsolete.
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
 };

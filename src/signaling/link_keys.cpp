@@ -10,8 +10,6 @@ namespace {
 
 using enum LinkRule;
 
-// Shorter identifiers can be equal by chance.
-constexpr size_t kMinIdentifierSize = 6;
 constexpr size_t kMaxKeyCount = 32;
 
 // Sippy with hide_call_id derives the Call-ID of a child from this digest of the parent's.

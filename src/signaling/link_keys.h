@@ -5,6 +5,9 @@
 // The values in an initial INVITE that can link its leg to another.
 namespace callcap::signaling {
 
+// Shorter identifiers can be equal by chance.
+inline constexpr size_t kMinIdentifierSize = 6;
+
 // In order of precedence.
 enum class LinkRule : uint8_t {
   kCallId,

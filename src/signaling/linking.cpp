@@ -15,23 +15,30 @@ constexpr size_t kMaxLegsPerKey = 32;
 // SIP carries a relay's address this soon after the relay allocated it.
 constexpr Duration kRelayReplyWindow = 2 * kSecond;
 
+void remove_from_index(TrackerState& state, const Leg& leg, uint64_t key) {
+  const auto entry = state.legs_by_link_key.find(key);
+  auto& legs = entry->second;
+  *std::ranges::find(legs, &leg) = legs.back();
+  legs.pop_back();
+  if (legs.empty()) state.legs_by_link_key.erase(entry);
+}
+
 void add_link_key(TrackerState& state, Leg& leg, uint64_t key) {
   if (std::ranges::count(leg.link_keys, key) != 0) return;
   if (leg.link_keys.size() == kMaxLinkKeyCount) {
-    state.link_keys.erase({leg.link_keys.back(), leg.id});
+    remove_from_index(state, leg, leg.link_keys.back());
     leg.link_keys.pop_back();
   }
   leg.link_keys.push_back(key);
-  state.link_keys.emplace(key, leg.id);
+  state.legs_by_link_key[key].push_back(&leg);
 }
 
+// In order of id.
 std::vector<Leg*> find_legs(const TrackerState& state, uint64_t key) {
-  std::vector<Leg*> legs;
-  for (auto entry = state.link_keys.lower_bound({key, {}});
-       entry != state.link_keys.end() && entry->first == key; ++entry) {
-    if (legs.size() == kMaxLegsPerKey) return {};
-    legs.push_back(state.legs.find_leg(entry->second));
-  }
+  const auto entry = state.legs_by_link_key.find(key);
+  if (entry == state.legs_by_link_key.end() || entry->second.size() > kMaxLegsPerKey) return {};
+  std::vector<Leg*> legs(entry->second.begin(), entry->second.end());
+  std::ranges::sort(legs, {}, &Leg::id);
   return legs;
 }
 
@@ -106,9 +113,8 @@ uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::st
 }
 
 void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
-  const bool is_sent_here = event.hop.source.node == kThisNode || event.hop.is_tapped;
   for (const LinkKey& key : keys.parent_keys) {
-    Leg* parent = is_sent_here ? find_parent(state, leg, key, event.hop) : nullptr;
+    Leg* parent = event.hop.is_sent_here() ? find_parent(state, leg, key, event.hop) : nullptr;
     if (!parent) continue;
     if (key.rule == kNumber) {
       relate_legs(state, leg, *parent, get_rule_name(key.rule));
@@ -204,7 +210,7 @@ void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view ev
 }
 
 void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
-  const bool is_received_here = event.hop.destination.node == kThisNode || event.hop.is_tapped;
+  const bool is_received_here = event.hop.is_received_here();
   if (!leg.attempts.empty() && !is_received_here) return;
   const InviteKeys keys = extract_invite_keys(state, event);
   if (leg.attempts.empty()) link_new_leg(state, leg, event, keys);
@@ -212,12 +218,25 @@ void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
   for (const uint64_t key : keys.own_keys) add_link_key(state, leg, key);
 }
 
+void link_joined_leg(TrackerState& state, Leg& leg, const SipEvent& event) {
+  // A proxy that masks the Call-ID forwards both tags and the sequence number.
+  const SipMessage& message = event.message;
+  if (std::min(message.from_tag.size(), message.to_tag.size()) < kMinIdentifierSize) return;
+  const auto make_tags_key = [&](const HopEnd& proxy) {
+    return state.make_key(proxy.host, message.from_tag, message.to_tag, message.sequence_number);
+  };
+  const std::vector<Leg*> candidates = find_legs(state, make_tags_key(event.hop.source));
+  if (event.hop.is_sent_here() && candidates.size() == 1)
+    link_legs(state, leg, *candidates[0], get_rule_name(kFromTag));
+  add_link_key(state, leg, make_tags_key(event.hop.destination));
+}
+
 void link_by_dialog(TrackerState& state, Leg& leg, const SipEvent& event) {
   if (!leg.is_active()) return;
   if (event.message.is_request() && event.message.method == SipMethod::kRefer)
     link_by_refer(state, leg, event);
   if (event.description.media.empty()) return;
-  if (event.hop.source.node == kThisNode || event.hop.is_tapped) link_control_sessions(state, leg, event);
+  if (event.hop.is_sent_here()) link_control_sessions(state, leg, event);
   link_direct_media(state, leg, event);
 }
 
@@ -228,14 +247,14 @@ void add_relay_addresses(TrackerState& state, Leg& leg, const std::vector<SdpMed
     // The relay has taken the address from any earlier session.
     for (Leg* previous : find_legs(state, key)) {
       std::erase(previous->link_keys, key);
-      state.link_keys.erase({key, previous->id});
+      remove_from_index(state, *previous, key);
     }
     add_link_key(state, leg, key);
   }
 }
 
 void remove_link_keys(TrackerState& state, Leg& leg) {
-  for (const uint64_t key : std::exchange(leg.link_keys, {})) state.link_keys.erase({key, leg.id});
+  for (const uint64_t key : std::exchange(leg.link_keys, {})) remove_from_index(state, leg, key);
 }
 
 }  // namespace callcap::signaling

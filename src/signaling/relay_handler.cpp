@@ -103,7 +103,7 @@ void RelayHandler::apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, con
     if (transaction.is_rtpproxy && media.rtp.address.is_unspecified())
       media.rtp.address = media.rtcp.address = hop.destination.endpoint.address;
   }
-  if (hop.source.node == kThisNode || hop.is_tapped) add_relay_addresses(state_, leg, reply.media);
+  if (hop.is_sent_here()) add_relay_addresses(state_, leg, reply.media);
   update_side(leg, hop, transaction, get_opposite(transaction.sender), std::move(reply.media));
   commit_control_leg(state_, leg);
 }
@@ -111,8 +111,7 @@ void RelayHandler::apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, con
 Negotiation* RelayHandler::update_side(Leg& leg, const Hop& hop, const Transaction& transaction,
                                        DialogRole facing, std::vector<SdpMedia> media) {
   // The controller of another relay learns the same addresses from SIP.
-  const bool is_redundant =
-      leg.has_sip && (leg.end != 0 || (hop.destination.node != kThisNode && !hop.is_tapped));
+  const bool is_redundant = leg.has_sip && (leg.end != 0 || !hop.is_received_here());
   if (media.empty() || transaction.operation == RelayOperation::kOther || is_redundant) return nullptr;
 
   // The relay has one side for the caller, and one for each callee, which starts as a copy of the latest.

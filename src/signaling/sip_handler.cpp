@@ -38,6 +38,7 @@ void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.is_originated = event.hop.source.node == kThisNode;
   leg.is_start_missed = !message.is_initial_invite();
   leg.is_refusable &= !leg.is_start_missed;
+  if (leg.is_start_missed) link_joined_leg(state, leg, event);
   if (!message.to_tag.empty() && is_from_caller)
     send_reversed_leg(state, leg, event.hop, state.make_id(message.call_id, message.to_tag));
   state.mark_changed(leg);

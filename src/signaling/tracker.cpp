@@ -10,6 +10,7 @@
 #include "signaling/leg_lifetime.h"
 #include "signaling/linking.h"
 #include "signaling/mgcp_handler.h"
+#include "signaling/packet_history.h"
 #include "signaling/relay_handler.h"
 #include "signaling/sip_handler.h"
 
@@ -62,21 +63,14 @@ class Tracker::Implementation : public MessageSink {
 
   void finish_input() {
     extractor_.expire_packets(kMaxTimestamp);
-    state_.legs.visit_legs([&](Leg& leg) { decide_admission(state_, leg); });
-    state_.legs.visit_legs([&](Leg& leg) { flush_leg(state_, leg); });
+    const std::vector<Leg*> legs = state_.legs.list_legs();
+    for (Leg* leg : legs) decide_admission(state_, *leg);
+    for (Leg* leg : legs) flush_leg(state_, *leg);
   }
 
-  void serialize(auto& archive) { archive(extractor_, relays_, gateways_, recent_packets_); }
+  void serialize(auto& archive) { archive(extractor_, relays_, gateways_, history_); }
 
  private:
-  // A packet that an ICMP error may quote.
-  struct RecentPacket {
-    LegId leg;
-    bool is_ambiguous = false;
-
-    void serialize(auto& archive) { archive(leg, is_ambiguous); }
-  };
-
   static MessageResult make_result(size_t size, const Leg* leg) {
     return {size,
             leg ? MessageOwner{MessageOwner::Kind::kCall, leg->id, leg->ancestry.root} : MessageOwner{}};
@@ -114,7 +108,7 @@ class Tracker::Implementation : public MessageSink {
   void handle_packet(const MessageOwner& owner, CapturedPacket packet, bool is_reframed) override {
     const Leg* leg = state_.legs.find_leg(owner.leg);
     if (!leg) return;
-    if (!is_reframed) remember_packet(*leg, packet);
+    if (!is_reframed) history_.add_packet(leg->id, packet, state_.now);
     assign_packet(*leg, std::move(packet),
                   is_reframed ? "re-framed: bytes that are not of this call were removed" : "");
   }
@@ -131,36 +125,20 @@ class Tracker::Implementation : public MessageSink {
       state_.output.packets.push_back({leg.get_identity(), std::move(packet), comment});
   }
 
-  // Covers only what every ICMP error quotes.
-  uint64_t make_packet_key(const DecodedPacket& packet) const {
-    return state_.make_key(std::array{packet.source, packet.destination},
-                           std::array<size_t, 2>{packet.ip_id, packet.payload.size() + packet.missing_size});
-  }
-
-  void remember_packet(const Leg& leg, const CapturedPacket& captured) {
-    DecodedPacket packet;
-    if (decode_first_fragment(captured.link_type, captured.frame, packet) != DecodeResult::kDecoded ||
-        packet.is_fragment())
-      return;
-    recent_packets_.expire_values(state_.now);
-    RecentPacket& entry = recent_packets_.refresh_value(make_packet_key(packet), state_.now);
-    entry = {leg.id, entry.is_ambiguous || (entry.leg != LegId{} && entry.leg != leg.id)};
-  }
-
   const Leg* find_quoted_leg(const DecodedPacket& quoted) {
-    const RecentPacket* recent = recent_packets_.find_value(make_packet_key(quoted));
+    if (!quoted.payload.empty() && !may_be_signaling(quoted)) return nullptr;
     const std::optional<SipMessage> sip =
         quoted.is_udp() ? parse_sip_message(as_text(quoted.payload)) : std::nullopt;
     if (sip && !sip->call_id.empty()) return state_.find_message_leg(*sip);
-    return recent && !recent->is_ambiguous ? state_.legs.find_leg(recent->leg) : nullptr;
+    const std::optional<LegId> id = history_.find_leg(quoted, state_.now);
+    return id ? state_.legs.find_leg(*id) : nullptr;
   }
 
   TrackerState state_;
   MessageExtractor extractor_{*this, state_.options.hash_key};
   RelayHandler relays_{state_};
   MgcpHandler gateways_{state_};
-  // A router reports an unreachable host after 3 seconds of address resolution.
-  ExpiringMap<RecentPacket> recent_packets_{4 * kSecond, kMaxLegCount};
+  PacketHistory history_{state_.options.hash_key};
 };
 
 Tracker::Tracker(TrackerOptions options, std::shared_ptr<const Topology> topology)
@@ -228,7 +206,9 @@ std::vector<std::string> Tracker::get_binding_destinations() const {
 }
 
 Bytes Tracker::save_state() const {
+  constexpr size_t kTypicalLegSize = 1024;
   Bytes bytes;
+  bytes.reserve(implementation_->get_state().legs.size() * kTypicalLegSize);
   ArchiveWriter archive(bytes);
   archive(kStateVersion, *implementation_);
   implementation_->get_state().save_tables(archive);

@@ -115,7 +115,7 @@ void TrackerState::add_loss(const TimeRange& range) {
 void TrackerState::save_tables(ArchiveWriter& archive) const {
   serialize_scalars(*this, archive);
   archive(uint64_t{legs.size()});
-  legs.visit_legs([&](const Leg& leg) { archive(leg); });
+  for (const Leg* leg : legs.list_legs()) archive(*leg);
 }
 
 void TrackerState::restore_tables(ArchiveReader& archive) {
@@ -123,14 +123,14 @@ void TrackerState::restore_tables(ArchiveReader& archive) {
   for (size_t index = 0; index < node_names.size(); ++index) node_ids[node_names[index]] = index;
   uint64_t leg_count = 0;
   for (archive(leg_count); leg_count > 0 && !archive.has_failed(); --leg_count) {
-    Leg leg;
-    archive(leg);
-    for (const uint64_t key : leg.link_keys) link_keys.emplace(key, leg.id);
+    Leg restored;
+    archive(restored);
+    Leg& leg = legs.insert_leg(std::move(restored));
+    for (const uint64_t key : leg.link_keys) legs_by_link_key[key].push_back(&leg);
     if (leg.is_counted) ++active_leg_counts[leg.ancestry.root];
     for (const DerivedBinding& binding : leg.derived_bindings) {
       if (binding.has_watermarks) ++watermarked_binding_counts[binding.destination];
     }
-    legs.insert_leg(std::move(leg));
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/inlined_vector.h>
 
 #include <map>
 
@@ -29,6 +29,8 @@ struct Hop {
   bool is_tapped = false;
   bool is_hep_copy = false;
 
+  bool is_sent_here() const { return source.node == kThisNode || is_tapped; }
+  bool is_received_here() const { return destination.node == kThisNode || is_tapped; }
   Hop get_reverse() const { return {destination, source, is_tapped, is_hep_copy}; }
 };
 
@@ -48,7 +50,7 @@ struct TrackerState {
 
   // Derived from `legs` and `node_names`.
   absl::flat_hash_map<std::string, NodeId> node_ids = {{options.node, kThisNode}};
-  absl::btree_set<std::pair<uint64_t, LegId>> link_keys;
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<Leg*, 2>> legs_by_link_key;
   absl::flat_hash_map<LegId, uint32_t> active_leg_counts;  // By root.
   std::map<NodeId, uint32_t> watermarked_binding_counts;
 

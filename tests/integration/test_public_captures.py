@@ -1,6 +1,6 @@
 """Runs `callcap split` on third-party captures, and explains every difference from what tshark finds.
 
-The captures cannot be redistributed. CALLCAP_PUBLIC_CAPTURES names the directory that holds them and expected.json.
+The captures cannot be redistributed. CALLCAP_PUBLIC_CAPTURES names their directory.
 """
 
 import json
@@ -19,7 +19,7 @@ LABELS = json.loads((DIRECTORY / "expected.json").read_text())["files"]
 
 # The number of frames in a file's dumps beyond those that tshark assigns to a call, by cause.
 ADDITIONAL_FRAMES = {
-    "alwishariff-vega.pcap": {"media before the first captured SDP": 759, "T.38 to the previous audio port": 292},
+    "alwishariff-vega.pcap": {"media before the first SDP": 759, "T.38 to the previous audio port": 292},
     "goffinet-private-test-sip-2.pcapng": {"first IP fragment": 1},
     "heplify-FAX-Call-t38-CA-TDM-SIP-FB-1.pcap": {"media that tshark assigns to H.248": 4109,
                                                   "responses to BYE with a wrong Call-ID": 2},
@@ -27,7 +27,7 @@ ADDITIONAL_FRAMES = {
                                            "MGCP call and its media": 14},
     "heplify-sip_sctp.pcap": {"first SCTP fragment": 1},
     "heplify-sip_tcp_websocket.pcap": {"TCP segments that complete no message": 4},
-    "open5gs-volte.pcapng": {"IP fragments and TCP segments that complete no message or repeat in a tunnel": 18},
+    "open5gs-volte.pcapng": {"IP fragments and TCP segments that complete no message or are repeated": 18},
     "sipnab-Asterisk_ZFONE_XLITE.pcap": {"ZRTP and the media after it": 997},
     "sipnab-sip-rtp-g711.pcap.gz": {"datagrams from a media port to itself": 3},
     "sngrep-ipv6frag.pcap": {"first IP fragments": 2},
@@ -65,4 +65,5 @@ def test_calls_match_tshark(file_name, tmp_path):
     assert dumped <= Counter(frames), "a frame was altered or is in two dumps"
     tshark_count = sum(call[key] for call in calls.values() for key in TSHARK_COUNTS)
     assert dumped.total() == tshark_count + sum(ADDITIONAL_FRAMES.get(file_name, {}).values())
-    assert {gap["reason"] for manifest, _ in dumps for gap in manifest["gaps"]} <= {"start_of_input", "end_of_input"}
+    gap_reasons = {gap["reason"] for manifest, _ in dumps for gap in manifest["gaps"]}
+    assert gap_reasons <= {"start_of_input", "end_of_input"}

@@ -38,15 +38,24 @@ TEST_F(DialogTest, RelayWithoutControlLearnsBothSidesFromOfferToBye) {
 TEST_F(DialogTest, EveryExpectedBindingHasReceipt) {
   offer_call();
   answer_call();
-  std::set<uint32_t> expected_keys;
+  std::set<std::pair<std::string, uint32_t>> expected;
   for (const pb::Record& record : get_records("proxy", pb::Record::kExpectation)) {
-    EXPECT_EQ(record.expectation().expected_node(), record.expectation().sees_sip() ? "gateway" : "relay");
-    expected_keys.insert(record.expectation().binding_key());
+    EXPECT_EQ(record.expectation().sees_sip(), record.expectation().binding_key() == 0);
+    expected.emplace(record.expectation().expected_node(), record.expectation().binding_key());
   }
-  ASSERT_EQ(expected_keys.size(), 3u);
-  for (const pb::Record& record : get_records("relay", pb::Record::kReceipt))
-    EXPECT_EQ(expected_keys.erase(record.receipt().binding_key()), 1u);
-  EXPECT_THAT(expected_keys, ElementsAre(0));
+  ASSERT_EQ(expected.size(), 4u);
+  for (const char* node : {"relay", "gateway"}) {
+    for (const pb::Record& record : get_records(node, pb::Record::kReceipt))
+      EXPECT_EQ(expected.erase({node, record.receipt().binding_key()}), 1u);
+  }
+  EXPECT_THAT(expected, ElementsAre(testing::Pair("gateway", 0)));
+}
+
+TEST_F(DialogTest, GatewayThatMissedSetupLearnsBindingFromProxy) {
+  nodes["gateway"].is_capturing = false;
+  offer_call();
+  answer_call();
+  EXPECT_THAT(get_open_bindings("gateway"), ElementsAre("6000-30002"));
 }
 
 TEST_F(DialogTest, FailedAttemptEndsOnlyItsOwnBinding) {

@@ -57,6 +57,13 @@ TEST_F(LinkingTest, SingleCaptureLinksAcrossBorderControllerWithTwoAddresses) {
   }
 }
 
+TEST_F(LinkingTest, MaskedLegThatIsJoinedAtByeLinksByBothTags) {
+  const TestDialog masked{kGatewayHop, "masked", incoming.from_tag};
+  send_request(incoming, "BYE");
+  send_request(masked, "BYE");
+  EXPECT_THAT(get_links("proxy", masked), ElementsAre("PARENT a from_tag"));
+}
+
 TEST_F(LinkingTest, EveryNodeLearnsRoot) {
   outgoing = {kGatewayHop, "a_leg2"};
   offer_call();

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "base/leg_id.h"
+#include "protocol/captured_packet.h"
+#include "protocol/expiring_map.h"
+#include "protocol/frame.h"
+
+namespace callcap::signaling {
+
+// The legs of recent signaling packets, for the ICMP errors that quote too little to show a Call-ID.
+class PacketHistory {
+ public:
+  explicit PacketHistory(uint64_t hash_key) : hash_key_(hash_key) {}
+
+  void add_packet(const LegId& leg, const CapturedPacket& captured, Timestamp now);
+  // Returns nothing unless the packets that match `quoted` are all of one leg.
+  std::optional<LegId> find_leg(const DecodedPacket& quoted, Timestamp now);
+
+  void serialize(auto& archive) { archive(unindexed_, index_); }
+
+ private:
+  // A router reports an unreachable host after 3 seconds of address resolution.
+  static constexpr Duration kLifetime = 4 * kSecond;
+  static constexpr size_t kCapacity = 500'000;
+
+  struct Entry {
+    uint64_t key = 0;
+    Timestamp time = 0;
+    LegId leg;
+  };
+  struct Owner {
+    LegId leg;
+    bool is_ambiguous = false;
+
+    void serialize(auto& archive) { archive(leg, is_ambiguous); }
+  };
+
+  uint64_t make_key(const DecodedPacket& packet) const;
+
+  uint64_t hash_key_;
+  std::deque<Entry> unindexed_;  // Such errors are rare, so only a lookup updates the index.
+  ExpiringMap<Owner> index_{kLifetime, kCapacity};
+};
+
+}  // namespace callcap::signaling
