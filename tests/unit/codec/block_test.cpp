@@ -20,6 +20,15 @@ size_t expect_round_trip(std::span<const Fragment> fragments) {
   return block.size();
 }
 
+std::vector<Fragment> make_call_with_every_section() {
+  std::vector<Fragment> fragments;
+  for (const SampleAudio audio :
+       {SampleAudio::kMuLaw, SampleAudio::kALaw, SampleAudio::kEncrypted, SampleAudio::kDigitalSilence}) {
+    std::ranges::move(make_sample_call(audio, 30), std::back_inserter(fragments));
+  }
+  return fragments;
+}
+
 // Applies one random change that keeps the track valid.
 void mutate_track(Track& track, size_t payloads_size, std::mt19937& random) {
   if (track.packets.empty()) return;
@@ -117,6 +126,11 @@ TEST(BlockTest, RejectsEveryTruncationAndAnUnknownVersion) {
   }
   block[0] = 9;
   EXPECT_EQ(get_message(decode_block(block).status()), "block has format version 9, expected 1");
+}
+
+TEST(BlockTest, DecodesTheCommittedVersion1Block) {
+  const std::string block = read_text_file("tests/data/block_v1.bin").value();
+  EXPECT_TRUE(have_same_content(decode_block(as_bytes(block)).value(), make_call_with_every_section()));
 }
 
 }  // namespace

@@ -1,0 +1,2 @@
+callcap_add_benchmark(payload_coding_benchmark
+  SOURCES payload_coding_benchmark.cpp context_model.cpp pitch_model.cpp DEPENDS callcap_codec_corpus)
