@@ -95,7 +95,9 @@ void split_legs(RecordSpan records, std::vector<CallLeg>& legs) {
         *std::ranges::upper_bound(legs.begin() + first_index, legs.end() - 1, get_scope_time(*record), {},
                                   [](const CallLeg& entry) { return entry.scope.end; });
     leg.records.push_back(record);
-    if (leg.call_id.empty() && record->has_shed()) leg.call_id = record->shed().call_id();
+    if (leg.call_id.empty()) {
+      leg.call_id = record->has_shed() ? record->shed().call_id() : record->expectation().call_id();
+    }
   }
 }
 

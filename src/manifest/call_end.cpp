@@ -6,6 +6,9 @@
 namespace callcap {
 namespace {
 
+// Media normally stops within this time after the signaling that ends a call.
+constexpr Duration kMediaTrailDuration = 5 * kSecond;
+
 class CallEndFinder {
  public:
   CallEndFinder(const Call& call, const CoverageTable& coverage) : call_(call), coverage_(coverage) {
@@ -15,9 +18,13 @@ class CallEndFinder {
       last_media_ = std::max(last_media_, get_slice_start(fragment.slice()) + fragment.last_media_offset());
       media_nodes_.insert(record->node());
     }
-    // Withheld packets are not silence.
-    for (const pb::Record* record : call.get_records(pb::Record::kGap)) {
-      last_media_ = std::max(last_media_, record->gap().range().end());
+    // Withheld packets are not silence. A gap of a node that saw the end says nothing about the end.
+    for (const CallLeg& leg : call.legs) {
+      for (const pb::Record* record : leg.records) {
+        if (record->has_gap() && !has_ended_on(leg, record->node())) {
+          last_media_ = std::max(last_media_, record->gap().range().end());
+        }
+      }
     }
   }
 
@@ -44,11 +51,17 @@ class CallEndFinder {
     return state.answered_at() != 0 || state.is_start_missed();
   }
 
+  static bool has_ended_on(const CallLeg& leg, const std::string& node) {
+    return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+      return record->node() == node && record->leg_state().end() != 0;
+    });
+  }
+
   // Infers the end of a leg on a node that has published none.
   CallEnd infer_end(const CallLeg& leg, const pb::Record& record) const {
     const pb::LegRecord& state = record.leg_state();
-    const Timestamp observed_until =
-        CallCoverage(coverage_, record.node(), state.start(), call_.get_shards()).get_observed_until();
+    const CallCoverage coverage(coverage_, record.node(), state.start(), call_.get_shards());
+    const Timestamp observed_until = coverage.get_observed_until();
     const Timestamp last_activity = std::max(record.time(), last_media_);
 
     if (const pb::LegRecord* ended = find_ending_state(leg, record)) {
@@ -61,7 +74,11 @@ class CallEndFinder {
       return {last_activity, "media_timeout"};
     }
     const Timestamp deadline = last_activity + (has_dialog(state) ? kInactivityTimeout : kRingingTimeout);
-    if (observed_until < deadline) return {.time = std::max(observed_until, last_activity), .is_open = true};
+    // The end may be in the first range, since the last activity, in which the node missed signaling.
+    const RangeSet missed = coverage.get_signaling_ranges().get_complement(
+        {std::max(record.time(), last_activity - kMediaTrailDuration), deadline});
+    if (!missed.is_empty())
+      return {.time = std::max(missed.get_ranges().front().start, last_activity), .is_open = true};
     if (!has_dialog(state)) return {deadline, "ringing_timeout"};
     return {deadline, is_on_hold() ? "hold_timeout" : "dialog_timeout"};
   }

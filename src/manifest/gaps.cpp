@@ -157,7 +157,8 @@ class GapFinder {
       const bool includes_start =
           outage.end == window_.start &&
           !coverage.get_signaling_ranges().contains_range({window_.start, window_.start + 1});
-      if (is_before_first_capture && !includes_start && !call_.is_start_missed()) continue;
+      const bool explains_missed_start = call_.is_start_missed() && missing.get_ranges().size() == 1;
+      if (is_before_first_capture && !includes_start && !explains_missed_start) continue;
       add_uncovered_range(node, outage);
       const bool is_call_incomplete = lookback > kRetryInterval;
       const Timestamp hidden_end = is_call_incomplete ? get_hidden_end(!call_.is_answered()) : window_.start;

@@ -193,6 +193,14 @@ TEST_F(ManifestTest, CallsWithoutMediaHaveExplicitTimeouts) {
   EXPECT_EQ(describe_end(), "hold_timeout 14410");
 }
 
+TEST_F(ManifestTest, CallWhoseEndMayBeInASignalingOutageEndsThere) {
+  records = {leg.make_state("proxy")};
+  set_coverage("proxy", {{-1000, 10}, {13, 1000}});
+  EXPECT_EQ(describe_end(), "capture_lost 10");
+  add_answered_call(30);
+  EXPECT_EQ(describe_end(), "media_timeout 30");
+}
+
 TEST_F(ManifestTest, ByeThatBypassesTheProxyEndsTheCall) {
   add_answered_call(0);
   add_bye(30, {"gateway"});
