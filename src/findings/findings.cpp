@@ -95,6 +95,7 @@ std::optional<Fault> find_silent_party(const CallMedia& call, const char* direct
   finding.set_evidence(
       fmt::format("0 packets in {} without hold or capture gap", describe_duration(duration)));
   locate_silent_party(call, finding);
+  if (finding.node().empty()) return std::nullopt;  // No node is known to be on the media path.
   return Fault{finding, duration};
 }
 

@@ -2,15 +2,12 @@
 
 import ctypes
 import json
-import os
 import shutil
 import socket
 import struct
-import subprocess
 import time
 import wave
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from urllib.parse import quote
 
 import pytest
@@ -19,7 +16,9 @@ from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
-from test_real_stack import CALLCAP, DATA_DIRECTORY, read_pcap, read_pcapng
+from test_real_stack import DATA_DIRECTORY, read_pcap, read_pcapng
+
+from tools.harness.cluster import add_service_nodes, start_cluster
 
 RECORDING = DATA_DIRECTORY / "a-serial-failover"
 ONE_WAY_CALL_ID = "16ef51621cc6b38e"
@@ -28,10 +27,7 @@ MARKUP = "<img/src=x/onerror=alert(1)>"
 HOSTILE_CALL_ID = f"../../{MARKUP}+%2F?#"
 HOSTILE_REASON = f"{MARKUP}\x1b[2J"
 
-pytestmark = [
-    pytest.mark.skipif(os.geteuid() != 0, reason="a live cluster needs root"),
-    pytest.mark.xdist_group("clients"),
-]
+pytestmark = pytest.mark.live
 
 
 def open_packet_socket(namespace, interface):
@@ -84,46 +80,23 @@ def replay_recording(description):
 
 
 class Client:
-    def __init__(self, description):
-        self.url = description["urls"][0]
-        self.token = Path(description["token_file"]).read_text().strip()
-        self.environment = {
-            "CALLCAP_URL": ",".join(description["urls"]),
-            "CALLCAP_TOKEN": self.token,
-            "CALLCAP_CA_FILE": description["ca_file"],
-        }
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.url = cluster.description["urls"][0]
+        self.token = cluster.token
 
-    def run_command(self, *arguments, exit_code=0, cwd=None):
-        result = subprocess.run(
-            [CALLCAP, *arguments],
-            env=self.environment,
-            cwd=cwd,
-            capture_output=True,
-            encoding="latin-1",
-            timeout=180,
-        )
-        assert result.returncode == exit_code, result.stderr
+    def run_command(self, *arguments, exit_code=0):
+        result = self.cluster.run_client(*arguments, exit_codes=[exit_code])
         return result.stdout if exit_code == 0 else result.stderr
 
 
 @pytest.fixture(scope="module")
-def client(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("clients")
-    topology = json.loads((RECORDING / "topology.json").read_text())
-    topology["nodes"] += [{"name": f"index{number}", "interfaces": []} for number in (1, 2, 3)]
-    (directory / "topology.json").write_text(json.dumps(topology))
-    options = ["--directory", directory / "cluster"]
-    try:
-        subprocess.run(
-            [CALLCAP, "cluster", "up", *options, "--topology", directory / "topology.json"], check=True
-        )
-        description = json.loads((directory / "cluster/cluster.json").read_text())
-        replay_recording(description)
-        client = Client(description)
-        client.run_command("fetch", LAST_CALL_ID, "--wait", "-o", "/dev/null")
-        yield client
-    finally:
-        subprocess.run([CALLCAP, "cluster", "down", *options], check=True)
+def client():
+    with start_cluster(add_service_nodes(json.loads((RECORDING / "topology.json").read_text()))) as cluster:
+        replay_recording(cluster.description)
+        for call_id in (HOSTILE_CALL_ID, ONE_WAY_CALL_ID, LAST_CALL_ID):
+            cluster.run_client("fetch", call_id, "--wait", "-o", "/dev/null")
+        yield Client(cluster)
 
 
 class Browser(webdriver.Chrome):
@@ -181,7 +154,7 @@ def test_commands_lead_from_a_search_to_the_cause(client, tmp_path):
     assert client.run_command("search", "--on", "last tuesday", "--to", "000*") == ""
     report = client.run_command("show", call["id"])
     assert "one_way_audio at relay1" in report and "offer (asymmetric)" in report
-    client.run_command("fetch", f" {ONE_WAY_CALL_ID} ", cwd=tmp_path)
+    client.run_command("fetch", f" {ONE_WAY_CALL_ID} ", "-o", tmp_path)
     assert f"{len(list(read_pcapng(tmp_path / (call['id'] + '.pcapng'))))} packets" in report
 
 
@@ -203,7 +176,7 @@ def test_audio_has_speech_on_both_channels(client, tmp_path):
 
 
 def test_failed_fetch_leaves_no_file(client, tmp_path):
-    assert "retained since" in client.run_command("fetch", "unknown", exit_code=4, cwd=tmp_path)
+    assert "retained since" in client.run_command("fetch", "unknown", "-o", tmp_path, exit_code=4)
     assert list(tmp_path.iterdir()) == []
 
 
@@ -213,15 +186,16 @@ def test_hostile_text_stays_text_in_the_terminal_and_file_names(client, tmp_path
     assert "\x1b" not in report + client.run_command("search") + client.run_command(
         "show", HOSTILE_CALL_ID, "--json"
     )
-    client.run_command("fetch", HOSTILE_CALL_ID, cwd=tmp_path)
+    client.run_command("fetch", HOSTILE_CALL_ID, "-o", tmp_path)
     [path] = tmp_path.iterdir()
     assert path.stem.replace("-", "").isalnum()
 
 
 def test_kept_call_has_the_same_dump(client):
-    dump = client.run_command("fetch", LAST_CALL_ID, "-o", "-")
+    path = f"/v1/calls/{LAST_CALL_ID}/pcapng"
+    response = client.cluster.get_resource("index1", path)
     client.run_command("keep", LAST_CALL_ID)
-    assert client.run_command("fetch", LAST_CALL_ID, "-o", "-") == dump
+    assert response.status == 200 and client.cluster.get_resource("index2", path).body == response.body
 
 
 def test_page_leads_from_a_search_to_the_cause_and_the_file(client, browser, tmp_path):

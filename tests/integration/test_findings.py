@@ -2,14 +2,13 @@
 
 import json
 import os
-import subprocess
-from pathlib import Path
 
 import pytest
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-BUILD_DIRECTORY = Path(os.environ.get("CALLCAP_BUILD_DIRECTORY", REPOSITORY / "build"))
-DATA_DIRECTORY = REPOSITORY / "tests/data/real-stack"
+from tools.harness.processes import CALLCAP, CALLCAP_TRAFFIC, REPOSITORY_ROOT, run_command
+from tools.harness.traffic import list_calls, load_scenario
+
+DATA_DIRECTORY = REPOSITORY_ROOT / "tests/data/real-stack"
 PORT_REUSE_KINDS = {"wrong_latch", "foreign_stream", "foreign_stream_forwarded"}
 RECORDED_FAULTS = {
     "16ef51621cc6b38e": {"one_way_audio", "media_to_private_address", "icmp_unreachable"},
@@ -20,14 +19,8 @@ RECORDED_FAULTS = {
 UNLABELLED_KINDS = {"icmp_unreachable", "packet_loss", *PORT_REUSE_KINDS}
 
 
-def run_program(name, *arguments):
-    return subprocess.run(
-        [BUILD_DIRECTORY / name, *arguments], stdout=subprocess.PIPE, text=True, check=True
-    ).stdout
-
-
 def split_calls(source, output_directory):
-    run_program("callcap", "split", source, "--output-directory", output_directory)
+    run_command(CALLCAP, "split", source, "--output-directory", output_directory)
     return [json.loads(path.read_text()) for path in output_directory.glob("*.json")]
 
 
@@ -40,7 +33,7 @@ def test_recorded_calls_have_exactly_their_faults(scenario, tmp_path):
     for manifest in manifests:
         expected_kinds = RECORDED_FAULTS.get(manifest["call_ids"][0], set())
         assert {finding["kind"] for finding in manifest["findings"]} == expected_kinds, manifest["call_ids"]
-        report = run_program("callcap", "show", tmp_path / f"{manifest['id']}.pcapng")
+        report = run_command(CALLCAP, "show", tmp_path / f"{manifest['id']}.pcapng").stdout
         assert all(text in report for text in ("proxy1", "INVITE", "offer", "BYE"))
         if "one_way_audio" in expected_kinds:
             finding = manifest["findings"][0]
@@ -67,10 +60,9 @@ def list_faults(call, faults):
 @pytest.mark.parametrize("seed", os.environ.get("CALLCAP_FINDINGS_SEEDS", "1 2").split())
 def test_generated_calls_have_exactly_their_faults(seed, tmp_path):
     captures_gateways = int(seed) % 2 == 1
-    settings = json.loads((REPOSITORY / "tools/scenarios/all_features.json").read_text())
-    scenario = json.dumps(settings | {"seed": int(seed), "capture_gateways": captures_gateways})
-    run_program("callcap-traffic", "generate", scenario, "--output-directory", tmp_path / "input")
-    calls = [json.loads(line) for line in run_program("callcap-traffic", "list", scenario).splitlines()]
+    scenario = load_scenario("all_features") | {"seed": int(seed), "capture_gateways": captures_gateways}
+    run_command(CALLCAP_TRAFFIC, "generate", json.dumps(scenario), "--output-directory", tmp_path / "input")
+    calls = list_calls(scenario)
     manifests = split_calls(tmp_path / "input", tmp_path / "calls")
     for path in tmp_path.rglob("*.pcap*"):
         path.unlink()
