@@ -55,9 +55,9 @@ def test_invalid_token_is_refused(playback, call_ids):
     assert playback.cluster.get_resource("index3", f"/v1/calls/{quote(call_ids[0])}", "invalid").status == 401
 
 
-def test_every_call_is_right_and_sealed_in_time(playback):
+def test_every_call_is_right_and_sealed_in_time(playback, tmp_path):
     assert playback.wait_for_end()["failed_send_count"] == 0
-    report = playback.check_calls()
+    report = playback.check_calls("--failure-directory", tmp_path)
     assert_passed(report)
     assert report["observation_count"] == playback.wait_for_end()["observation_count"]
 

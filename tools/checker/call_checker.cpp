@@ -131,8 +131,8 @@ class CallChecker {
     for (int position = 0; position < std::ssize(packets); ++position) {
       const DumpedPacket& packet = packets[position];
       const auto head = list_heads.find({options_.is_single_file ? "" : packet.interface_name, packet.frame});
-      const int index = head == list_heads.end() ? kNoObservation
-                                                 : find_nearest_unmatched(head->second, next_equal, packet);
+      const int index =
+          head == list_heads.end() ? kNoObservation : find_unmatched(head->second, next_equal, packet);
       if (index == kNoObservation) {
         add_violation(head == list_heads.end() ? Violation::kForeignPacket : Violation::kDuplicate,
                       fmt::format("frame {}: {} at {:.6f} s {}", position + 1, packet.interface_name,
@@ -144,16 +144,17 @@ class CallChecker {
     }
   }
 
-  int find_nearest_unmatched(int head, const std::vector<int>& next_equal, const DumpedPacket& packet) const {
-    const auto get_distance = [&](int index) {
-      return std::abs(packet.unix_time - start_time_ - expected_[index].time);
+  // Returns the earliest unmatched observation of a list, preferring those whose time `packet` can have.
+  int find_unmatched(int head, const std::vector<int>& next_equal, const DumpedPacket& packet) const {
+    const auto get_rank = [&](int index) {
+      const Microseconds time = start_time_ + expected_[index].time;
+      return std::pair(time + tolerance_ + options_.max_lateness < packet.unix_time, time);
     };
-    int nearest = kNoObservation;
+    int best = kNoObservation;
     for (int index = head; index != kNoObservation; index = next_equal[index]) {
-      if (is_missing(index) && (nearest == kNoObservation || get_distance(index) < get_distance(nearest)))
-        nearest = index;
+      if (is_missing(index) && (best == kNoObservation || get_rank(index) < get_rank(best))) best = index;
     }
-    return nearest;
+    return best;
   }
 
   void check_metadata(const ExpectedObservation& observation, const DumpedPacket& packet) {
@@ -221,8 +222,12 @@ class CallChecker {
                                            gap.window.node, to_seconds(gap.window.start - start_time_),
                                            to_seconds(gap.window.end - start_time_), first_missing);
     add_occurrence(report_.gaps_by_reason[gap.reason], missing_count, detail);
-    // An ambiguous packet gives a gap in each candidate call, of which only one lacks it.
-    if (missing_count == 0 && gap.reason != "ambiguous" && !overlaps_outage(gap.window))
+    // An ambiguous packet gives a gap in each candidate call, of which only one lacks it. A call without a
+    // BYE might continue after the end of a capture file.
+    const bool is_unavoidable =
+        gap.reason == "ambiguous" ||
+        (gap.reason == "end_of_input" && model_.get_calls()[index_].has_feature(Feature::kMissingBye));
+    if (missing_count == 0 && !is_unavoidable && !overlaps_outage(gap.window))
       add_violation(Violation::kNeedlessGap, detail);
   }
 
@@ -275,6 +280,7 @@ class CallChecker {
   CallPlan plan_;
   Microseconds start_time_;
   Microseconds tolerance_;
+
   std::vector<ExpectedObservation> expected_;
   std::vector<int> dump_positions_;  // Of each expected observation.
   // A message was lost in an outage and is inside a gap. Such a gap may hide legs and media on other nodes.
@@ -292,6 +298,8 @@ CheckReport check_call(const TrafficModel& model, CallIndex index, std::string_v
   } catch (const std::exception& error) {
     checker.add_violation(Violation::kInvalidAnswer, error.what());
   }
+  if (options.on_violation && !checker.get_report().violations.empty())
+    options.on_violation(index, answer_json, pcapng);
   return checker.get_report();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "checker/check_report.h"
 #include "checker/manifest_reader.h"
 #include "traffic/traffic_model.h"
@@ -19,6 +21,8 @@ struct CheckOptions {
   // Injected outages. The gaps that overlap an outage of one of the call's nodes are neither needless nor
   // part of the gap share.
   std::vector<NodeWindow> outages;
+  // If set, receives the answer of each call that has a violation, on the thread that checks it.
+  std::function<void(CallIndex, std::string_view answer_json, std::string_view pcapng)> on_violation;
 };
 
 // Compares the product's answer for one call with the ground truth. `answer_json` is the manifest or the JSON

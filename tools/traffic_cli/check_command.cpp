@@ -1,9 +1,11 @@
 #include <fmt/core.h>
 
+#include <atomic>
 #include <csignal>
 
 #include "checker/cluster_check.h"
 #include "checker/directory_check.h"
+#include "traffic/files.h"
 #include "traffic_cli/commands.h"
 
 namespace callcap::traffic {
@@ -11,6 +13,7 @@ namespace {
 
 struct Arguments {
   std::string dump_directory;
+  std::string failure_directory;
   ApiAccess access;
   CallSelection selection;
   CheckOptions options;
@@ -18,10 +21,20 @@ struct Arguments {
   int thread_count = 4;
 };
 
+void save_failure(const std::string& directory, CallIndex index, std::string_view answer_json,
+                  std::string_view pcapng) {
+  constexpr int kMaxSavedCallCount = 20;
+  static std::atomic<int> saved_call_count = 0;
+  if (directory.empty() || saved_call_count++ >= kMaxSavedCallCount) return;
+  create_file(fmt::format("{}/call{}.json", directory, index)) << answer_json << std::flush;
+  create_file(fmt::format("{}/call{}.pcapng", directory, index)) << pcapng << std::flush;
+}
+
 void run_check(const TrafficModel& model, Arguments& arguments) {
   if (arguments.dump_directory.empty() && arguments.access.urls.empty())
     throw CLI::RequiredError("--dump-directory or --url");
   std::signal(SIGPIPE, SIG_IGN);
+  arguments.options.on_violation = std::bind_front(save_failure, arguments.failure_directory);
   for (const auto& [node, start, end] : arguments.outages)
     arguments.options.outages.push_back({node, from_seconds(start), from_seconds(end)});
   const CheckReport report =
@@ -49,6 +62,9 @@ void add_check_command(CLI::App& application) {
       ->check(CLI::Range(1, 1000));
   add_time_option(command, "--clock-tolerance-ms", kMillisecond, arguments->options.clock_tolerance,
                   "Allowed timestamp error beyond half the clock spread");
+
+  command.add_option("--failure-directory", arguments->failure_directory,
+                     "Save the first wrong dumps and their manifests here");
 
   command.option_defaults()->group("Output of callcap split");
   command.add_option("--dump-directory", arguments->dump_directory)->check(CLI::ExistingDirectory);

@@ -1,0 +1,1 @@
+"""The system benchmark. docs/testing.md describes its method."""

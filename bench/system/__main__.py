@@ -1,0 +1,127 @@
+"""Measures disk use, CPU time, fetch latency and seal delay of a local cluster, beside other tools."""
+
+import argparse
+import functools
+import json
+import secrets
+from pathlib import Path
+
+from bench.system.callcap_run import measure_callcap
+from bench.system.measurement import Measurement, create_interfaces, measure_uncaptured_generator
+from bench.system.peer_runs import (
+    build_pcapsipdump_command,
+    build_voipmonitor_command,
+    measure_tcpdump,
+    run_capture,
+)
+from tools.harness.cluster import JsonObject
+from tools.harness.processes import CORE_COUNT, HarnessError
+from tools.harness.program import report_progress, run_program
+from tools.harness.traffic import get_topology
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python3 -m bench.system", description=__doc__)
+    parser.add_argument("--calls", type=int, default=min(1000, 150 * CORE_COUNT), help="concurrent calls")
+    parser.add_argument("--seconds", type=int, default=60, help="duration of the traffic")
+    parser.add_argument("--relays", type=int, default=2, help="number of relays")
+    parser.add_argument("--relay-only", action="store_true", help="G.711 only, with no capture on gateways")
+    parser.add_argument("--clients", type=int, default=min(8, CORE_COUNT), help="concurrent fetch clients")
+    parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
+    parser.add_argument("--no-tcpdump", action="store_true", help="skip the tcpdump baseline")
+    parser.add_argument("--pcapsipdump", type=Path, metavar="BINARY", help="also measure pcapsipdump")
+    parser.add_argument("--voipmonitor", type=Path, metavar="BINARY", help="also measure VoIPmonitor")
+    parser.add_argument("--output-file", type=Path, help="write all figures as JSON")
+    return parser.parse_args()
+
+
+def build_scenario(arguments: argparse.Namespace) -> JsonObject:
+    return {
+        "seed": arguments.seed,
+        "concurrent_calls": arguments.calls,
+        "duration_seconds": arguments.seconds,
+        "relays": arguments.relays,
+        "clock_spread_ms": 80,
+        "capture_gateways": not arguments.relay_only,
+        "mix": {"g729": 0, "srtp": 0} if arguments.relay_only else {},
+    }
+
+
+def measure_correlating_peers(arguments: argparse.Namespace, scenario: JsonObject) -> list[Measurement]:
+    """These tools record media only where they also see its SIP, so they get only the gateways' traffic."""
+    builders = {
+        name: functools.partial(build_command, binary.resolve())
+        for name, binary, build_command in (
+            ("pcapsipdump", arguments.pcapsipdump, build_pcapsipdump_command),
+            ("VoIPmonitor", arguments.voipmonitor, build_voipmonitor_command),
+        )
+        if binary
+    }
+    if not builders:
+        return []
+    scenario = {**scenario, "capture_gateways": True}
+    topology = {"nodes": [node for node in get_topology(scenario)["nodes"] if node["role"] == "gateway"]}
+    report_progress("Sending the gateways' traffic with no capture")
+    uncaptured_seconds = measure_uncaptured_generator(topology, scenario)
+    measurements = []
+    for name, builder in builders.items():
+        report_progress(f"Capturing the gateways' traffic with {name}")
+        with create_interfaces(topology) as cluster:
+            measurements.append(run_capture(name, builder, cluster, scenario, uncaptured_seconds))
+    return measurements
+
+
+def print_comparison(results: list[JsonObject]) -> None:
+    print(f"\n{'':20}  disk bytes/wire byte  observations/CPU-second  process ns  kernel ns")
+    for result in results:
+        dropped = f"  ({result['dropped_count']:,} dropped)" if result.get("dropped_count") else ""
+        print(
+            f"{result['tool']:20}  {result['disk_bytes_per_wire_byte']:20.3f}"
+            f"  {result['observations_per_cpu_second']:23,.0f}"
+            f"  {result['process_nanoseconds']:10.0f}  {result['kernel_nanoseconds']:9.0f}{dropped}"
+        )
+    print("Only callcap's figures include an index and redundancy.\n")
+
+
+def print_callcap_details(result: JsonObject) -> None:
+    check, generator = result["check"], result["generator"]
+    lines = {
+        "Traffic": f"{generator['observation_count']:,}  observations, {generator['wire_bytes']:,} bytes",
+        "Disk": ", ".join(f"{name} {size / 1e6:,.1f} MB" for name, size in result["disk_bytes"].items())
+        + f" (not counted) on {result['node_count']} nodes",
+        "Busiest relay": f"{result['busiest_relay_cores']:.2f} cores without the hook, "
+        f"{result['busiest_relay_memory_bytes'] / 2**20:,.0f} MiB resident",
+        "Check": f"{check['exact_call_count']:,} of {check['call_count']:,} calls exact, "
+        f"{check['gap_share']:.4%} of observations in gaps",
+    }
+    for label, key, scale in (("Fetch ms", "fetch_seconds", 1000), ("Seal delay s", "seal_delay_seconds", 1)):
+        lines[label] = ", ".join(f"{name} {scale * value:.1f}" for name, value in (check[key] or {}).items())
+    for label, text in lines.items():
+        print(f"{label:16}{text}")
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    scenario = build_scenario(arguments)
+    topology = get_topology(scenario)
+    print(f"{arguments.calls:,} calls for {arguments.seconds} s, seed {arguments.seed}", flush=True)
+    report_progress("Sending the traffic with no capture")
+    uncaptured_seconds = measure_uncaptured_generator(topology, scenario)
+    report_progress("Capturing the traffic with callcap")
+    measurements = [measure_callcap(scenario, uncaptured_seconds, arguments.clients)]
+    if not arguments.no_tcpdump:
+        report_progress("Capturing the traffic with tcpdump")
+        measurements += measure_tcpdump(topology, scenario, uncaptured_seconds)
+    measurements += measure_correlating_peers(arguments, scenario)
+
+    results = [measurement.summarize_costs() for measurement in measurements]
+    if arguments.output_file:
+        arguments.output_file.write_text(json.dumps({"scenario": scenario, "results": results}, indent=1))
+    print_comparison(results)
+    print_callcap_details(results[0])
+    if not results[0]["check"]["passed"]:
+        raise HarnessError(f"the run does not count:\n{json.dumps(results[0]['check'], indent=1)}")
+
+
+if __name__ == "__main__":
+    run_program(main)
