@@ -7,7 +7,18 @@ constexpr int kMaxBucketDepth = 32;
 
 }  // namespace
 
-CopyDetector::Matches CopyDetector::find_equal_packets(const Fingerprint& fingerprint) const {
+void CopyDetector::update_buckets() {
+  const auto count = std::min<uint64_t>(std::exchange(unindexed_count_, 0), get_packet_count());
+  for (uint16_t position = next_position_ - count, end = next_position_; position != end; ++position) {
+    Packet& packet = packets_[position % kCapacity];
+    packet.previous_in_bucket =
+        std::exchange(packet_buckets_[packet.fingerprint.packet_hash % kBucketCount], position);
+    payload_buckets_[packet.fingerprint.payload_hash % kBucketCount] = position;
+  }
+}
+
+CopyDetector::Matches CopyDetector::find_equal_packets(const Fingerprint& fingerprint) {
+  update_buckets();
   Matches matches;
   const uint32_t bucket = fingerprint.packet_hash % kBucketCount;
   uint16_t position = packet_buckets_[bucket];
@@ -21,7 +32,8 @@ CopyDetector::Matches CopyDetector::find_equal_packets(const Fingerprint& finger
   return matches;
 }
 
-const CopyDetector::Packet* CopyDetector::find_equal_payload(const Fingerprint& fingerprint) const {
+const CopyDetector::Packet* CopyDetector::find_equal_payload(const Fingerprint& fingerprint) {
+  update_buckets();
   if (fingerprint.payload_hash == 0) return nullptr;
   const Packet* packet = find_packet(payload_buckets_[fingerprint.payload_hash % kBucketCount]);
   return packet && packet->fingerprint.has_same_payload(fingerprint) ? packet : nullptr;

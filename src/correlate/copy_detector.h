@@ -70,11 +70,9 @@ class CopyDetector {
   uint16_t add_packet(const Fingerprint& fingerprint, uint32_t stream_index, uint16_t previous_position,
                       LogEncoder::PayloadLocation location) {
     const uint16_t position = next_position_++;
-    const uint16_t previous_in_bucket =
-        std::exchange(packet_buckets_[fingerprint.packet_hash % kBucketCount], position);
-    payload_buckets_[fingerprint.payload_hash % kBucketCount] = position;
-    packets_[position % kCapacity] = {location.data, location.ordinal,  fingerprint,
-                                      stream_index,  previous_position, previous_in_bucket};
+    packets_[position % kCapacity] = {location.data, location.ordinal, fingerprint, stream_index,
+                                      previous_position};
+    ++unindexed_count_;
     ++recent_count_;
     return position;
   }
@@ -92,10 +90,10 @@ class CopyDetector {
   }
 
   // Returns the packets with the same header and payload, the most recent first.
-  Matches find_equal_packets(const Fingerprint& fingerprint) const;
+  Matches find_equal_packets(const Fingerprint& fingerprint);
   // Returns the most recent packet with the same payload, or null if there is none or the payload is
   // constant.
-  const Packet* find_equal_payload(const Fingerprint& fingerprint) const;
+  const Packet* find_equal_payload(const Fingerprint& fingerprint);
 
   // Forgets the packets that were added before the previous call.
   void expire_packets();
@@ -109,6 +107,8 @@ class CopyDetector {
   static constexpr uint32_t kBucketCount = 1 << 14;
   static constexpr int kMaxStreamDepth = 12;
 
+  // A search first adds the new packets to the buckets, which costs less in bulk than in add_packet.
+  void update_buckets();
   uint32_t get_packet_count() const { return std::min(older_count_ + recent_count_, kCapacity); }
   uint16_t get_age(uint16_t position) const { return next_position_ - 1 - position; }
   const Packet* find_packet(uint16_t position) const {
@@ -121,6 +121,7 @@ class CopyDetector {
   uint16_t next_position_ = 0;
   uint32_t recent_count_ = 0;  // Added since the last expire_packets.
   uint32_t older_count_ = 0;
+  uint64_t unindexed_count_ = 0;
 };
 
 }  // namespace callcap

@@ -55,7 +55,24 @@ class Evaluator {
     if (stream_.key.kind != StreamKind::kRtp) result = assess_related_streams();
     if (!result)
       result = range_.is_continuous && range_index_ > 0 ? assess_previous_range() : assess_predecessor();
+    if (!result) result = assess_copies();
     return result.value_or(addresses_);
+  }
+
+  // A stream to a port that is in no SDP belongs to the call on whose addresses the node forwards it.
+  std::optional<Assessment> assess_copies() const {
+    if (!matches_.empty()) return std::nullopt;
+    Consensus consensus;
+    for (const StreamId id : stream_.dependents) {
+      const Stream* copy = state_.streams.find_stream(id);
+      if (!copy || copy->key.kind == StreamKind::kIcmp) continue;
+      const StreamRange& range = copy->find_range(range_.start + kTimeTolerance);
+      if (range.verdict.evidence == Evidence::kBothAddresses && range.origins.size() == 1 &&
+          range.origins[0].stream == stream_.id && range.origins[0].has_equal_header) {
+        consensus.add_range(range);
+      }
+    }
+    return consensus.get_result(Evidence::kForwardedOriginal);
   }
 
   std::optional<Assessment> assess_mixed_range() const {

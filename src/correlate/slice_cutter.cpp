@@ -166,12 +166,12 @@ class SliceCutter::Cut {
         std::exchange(time_, packet.time) == packet.time ? node_rank_ + (node_rank_ < UINT16_MAX) : 0;
     if (!target.builder || target.is_deferred) unranked_time_ = packet.time;
     if (!target.builder) return;
-    PacketRecord record = packet.make_record();
+    // Building the record in place avoids a copy that would stall on store forwarding.
+    PacketRecord& record = target.packets.emplace_back() = packet.make_record();
     record.time_offset = packet.time - range_.start;
     record.tie_rank = target.builder->get_tie_rank(packet.time, node_rank_);
     if (packet.time == unranked_time_) record.tie_rank = node_rank_;
     record.payload_offset = store_payload(packet, target);
-    target.packets.push_back(record);
   }
 
   FragmentBuilder& defer_track(StreamId stream) {

@@ -6,10 +6,10 @@
 namespace callcap {
 
 std::string_view get_evidence_name(Evidence evidence) {
-  static constexpr std::array<std::string_view, 10> kNames = {
-      "none",           "forwarded_copy",    "upstream",    "continuity",
-      "both_addresses", "signaling_address", "only_stream", "source_address",
-      "related_stream", "quoted_packet",
+  static constexpr std::array<std::string_view, 11> kNames = {
+      "none",           "forwarded_copy",    "upstream",           "continuity",
+      "both_addresses", "signaling_address", "only_stream",        "source_address",
+      "related_stream", "quoted_packet",     "forwarded_original",
   };
   return kNames.at(static_cast<size_t>(evidence));
 }

@@ -35,6 +35,7 @@ enum class Evidence : uint8_t {
   kSourceAddress,
   kRelatedStream,
   kQuotedPacket,
+  kForwardedOriginal,
 };
 
 std::string_view get_evidence_name(Evidence evidence);

@@ -85,10 +85,21 @@ TEST_P(AttributionTest, MediaAddressDiffersFromSignalingAddress) {
   expect_first_call_exact();
 }
 
+TEST_P(AttributionTest, RelayPortsThatAreInNoSdp) {
+  fabric.start_call(1, first);
+  first.access.port = 999;
+  first.caller_public.port = 999;
+  fabric.send_rtp(1.32, 9, get_caller_route(first), 10, first.id);
+  fabric.send_rtp(1.32, 9, get_callee_route(first), 11, first.id);
+  expect_first_call_exact();
+}
+
 TEST_P(AttributionTest, NatRebinding) {
   add_nat(first, "198.19.1.1", 40001);
   fabric.start_call(1, first);
-  fabric.send_rtp(1.32, 8, get_caller_route(first), 10, first.id);
+  fabric.send_rtp(1.32, 2, get_caller_route(first), 10, first.id);
+  first.caller_public.port += 2;
+  fabric.send_rtp(2, 8, get_caller_route(first), 10, first.id);
   first.caller_public = make_endpoint("198.19.1.77", 41000);
   fabric.send_rtp(8, 14, get_caller_route(first), 10, first.id);
   expect_first_call_exact();
