@@ -47,9 +47,9 @@ def measure_disk_bytes(directories: Iterable[Path]) -> int:
 
 @contextlib.contextmanager
 def create_interfaces(topology: JsonObject) -> Iterator[Cluster]:
-    """Creates the namespaces and interfaces of `topology` without starting callcap nodes."""
-    nodes = [{**node, "autostart": False} for node in add_service_nodes(topology)["nodes"]]
-    with start_cluster({"nodes": nodes}) as cluster:
+    """Creates the namespaces and interfaces of `topology` without starting its nodes."""
+    nodes = [{**node, "autostart": False} for node in topology["nodes"]]
+    with start_cluster(add_service_nodes({"nodes": nodes})) as cluster:
         yield cluster
 
 

@@ -7,13 +7,10 @@
 
 #include "checker/expected_dump.h"
 #include "checker/pcapng_reader.h"
+#include "traffic/fault_labels.h"
 
 namespace callcap::traffic {
 namespace {
-
-// The kinds for which the generator labels every call.
-constexpr std::string_view kScoredFindingKinds[] = {"one_way_audio", "no_audio", "media_not_forwarded",
-                                                    "media_to_private_address"};
 
 class CallChecker {
  public:
@@ -48,7 +45,7 @@ class CallChecker {
     for (const ReportedGap& gap : answer.gaps) check_gap(gap);
     check_legs(answer.call_ids);
     check_seal_delay(answer.sealed_at - start_time_ - plan_.end);
-    for (std::string_view kind : kScoredFindingKinds) score_findings(kind, answer);
+    for (std::string_view kind : kLabelledFindingKinds) score_findings(kind, answer);
     report_.exact_call_count = report_.violations.empty() && report_.missing_observation_count == 0;
   }
 

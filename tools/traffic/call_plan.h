@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -56,6 +57,8 @@ struct CallBuilder {
   const CallOutline& outline;
   Random random{outline.seed};
   CallPlan plan;
+  // The caller of the relay port's previous call, if the relay mistakes it for this call's caller.
+  std::optional<Socket> latched_stale_sender;
 
   bool has_feature(Feature feature) const { return outline.has_feature(feature); }
   // These return the socket of a node in the address family of the call.

@@ -48,6 +48,7 @@ Transaction CallScript::start_transaction(std::string_view method, bool is_from_
 
 void CallScript::play_call() {
   if (Microseconds time = set_up_call(); time != kNever) {
+    if (call_.has_feature(kSilenceSuppression)) suppress_silence(time);
     const Microseconds talk_time = std::min(call_.hangup_time - call_.setup_end, kSessionRefreshInterval);
     time = change_call(
         std::max(time, call_.setup_end + builder_.random.draw_integer(talk_time / 5, talk_time / 3)));
@@ -57,7 +58,6 @@ void CallScript::play_call() {
     hang_up(std::max(time, call_.hangup_time));
   }
   media_.build_flows(initial_media_, builder_);
-  label_faults();
 }
 
 Delivery CallScript::renegotiate_media(std::string_view method, bool is_from_caller, Microseconds time) {
@@ -198,24 +198,10 @@ void CallScript::stop_media(Microseconds caller_time, Microseconds relay_time, M
   media_.schedule_change(gateway_time, [](MediaState& state) { state.gateway.is_sending = false; });
 }
 
-void CallScript::label_faults() {
-  const std::string& relay = builder_.topology.get_nodes()[call_.relay].name;
-  std::vector<FaultLabel>& faults = builder_.plan.faults;
-  if (call_.has_feature(kFaultNoAudio)) faults = {{"no_audio"}};
-  if (call_.has_feature(kFaultSilentGateway)) faults = {{"one_way_audio", "", "callee_to_caller"}};
-  if (call_.has_feature(kFaultNotForwarded)) {
-    faults = {{"one_way_audio", relay, "caller_to_callee"},
-              {"media_not_forwarded", relay, "caller_to_callee"}};
-  }
-  if (!call_.has_feature(kFaultPrivateAddress)) return;
-  faults = {{"one_way_audio", relay, "callee_to_caller"},
-            {"media_to_private_address", relay, "callee_to_caller"}};
-  // The router has no route to the private address, and limits the rate of its errors.
-  constexpr uint32_t kPacketsPerError = 200;
-  for (const MediaFlow& flow : builder_.plan.flows) {
-    if (flow.path.back().hop.destination != initial_media_.caller_target) continue;
-    for (uint32_t index = flow.first_index; index < flow.end_index; index += kPacketsPerError)
-      builder_.send_icmp_error({kRouterHost}, flow, index);
+void CallScript::suppress_silence(Microseconds time) {
+  for (bool is_silent = true; time < call_.hangup_time; is_silent = !is_silent) {
+    time += builder_.random.draw_integer(300 * kMillisecond, 6 * kSecond);
+    media_.schedule_change(time, [=](MediaState& state) { state.is_caller_silent = is_silent; });
   }
 }
 

@@ -50,7 +50,7 @@ class CallScript {
   Microseconds change_call(Microseconds time);
   void hang_up(Microseconds time);
   void stop_media(Microseconds caller_time, Microseconds relay_time, Microseconds gateway_time);
-  void label_faults();
+  void suppress_silence(Microseconds time);
 
   CallBuilder& builder_;
   const CallOutline& call_;

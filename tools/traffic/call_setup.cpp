@@ -118,17 +118,20 @@ void CallScript::start_gateway_media(const Attempt& attempt, Microseconds time) 
 }
 
 void CallScript::start_caller_media(const Attempt& attempt, const Delivery& gateway_sdp) {
+  Socket target = attempt.gateway_sdp.socket;
+  if (call_.has_feature(kFaultLostBetweenNodes)) target.point_index = kNotCaptured;
   const Microseconds first_packet_time = gateway_sdp.arrival + call_.access_delay;
   media_.schedule_change(call_.has_feature(kDirectMedia) ? first_packet_time : gateway_sdp.relay_update,
-                         [target = attempt.gateway_sdp.socket,
-                          is_dropped = call_.has_feature(kFaultNotForwarded)](MediaState& state) {
+                         [target, is_dropped = call_.has_feature(kFaultNotForwarded)](MediaState& state) {
                            state.gateway_target = target;
                            state.forwards_to_gateway = !is_dropped;
                          });
   media_.schedule_change(first_packet_time, [](MediaState& state) { state.caller.is_sending = true; });
   if (call_.has_feature(kFaultPrivateAddress)) return;
   media_.schedule_change(first_packet_time + 2 * kAudioPeriod,
-                         [](MediaState& state) { state.caller_target = state.caller.socket; });
+                         [sender = builder_.latched_stale_sender](MediaState& state) {
+                           state.caller_target = sender.value_or(state.caller.socket);
+                         });
 }
 
 void CallScript::cancel_fork(Attempt& attempt, Microseconds time) {

@@ -33,11 +33,15 @@ enum class Feature : uint8_t {
   kG729,
   kSrtp,
   kDtlsSrtp,
+  kTranscoding,
+  kIdenticalRtp,
+  kSilenceSuppression,
   kB2buaXCid,
   kB2buaSuffix,
   kB2buaIcid,
   kB2buaSessionId,
   kB2buaMediaAddress,
+  kB2buaConstantIcid,
   kRtpproxy,
   kHiddenRelayControl,
   kDirectMedia,
@@ -64,6 +68,10 @@ enum class Feature : uint8_t {
   kFaultNotForwarded,
   kFaultSilentGateway,
   kFaultNoAudio,
+  kFaultLostBetweenNodes,
+  kFaultPortUnreachable,
+  kFaultWrongLatch,
+  kFaultPacketLoss,
   kCount,
 };
 
@@ -89,13 +97,16 @@ class FeatureSet {
   uint64_t bits_ = 0;
 };
 
-inline constexpr FeatureSet kB2buaFeatures = {Feature::kB2buaXCid, Feature::kB2buaSuffix, Feature::kB2buaIcid,
-                                              Feature::kB2buaSessionId, Feature::kB2buaMediaAddress};
+inline constexpr FeatureSet kB2buaFeatures = {Feature::kB2buaXCid,         Feature::kB2buaSuffix,
+                                              Feature::kB2buaIcid,         Feature::kB2buaSessionId,
+                                              Feature::kB2buaMediaAddress, Feature::kB2buaConstantIcid};
 inline constexpr FeatureSet kChangeFeatures = {Feature::kReinvite,    Feature::kHold, Feature::kUpdate,
                                                Feature::kTransfer,    Feature::kT38,  Feature::kVideo,
                                                Feature::kNatRebinding};
-inline constexpr FeatureSet kFaultFeatures = {Feature::kFaultPrivateAddress, Feature::kFaultNotForwarded,
-                                              Feature::kFaultSilentGateway, Feature::kFaultNoAudio};
+inline constexpr FeatureSet kFaultFeatures = {Feature::kFaultPrivateAddress,   Feature::kFaultNotForwarded,
+                                              Feature::kFaultSilentGateway,    Feature::kFaultNoAudio,
+                                              Feature::kFaultLostBetweenNodes, Feature::kFaultPortUnreachable,
+                                              Feature::kFaultWrongLatch,       Feature::kFaultPacketLoss};
 inline constexpr FeatureSet kUnansweredFeatures = {Feature::kRejected, Feature::kCancelled};
 inline constexpr FeatureSet kEncryptionFeatures = {Feature::kSrtp, Feature::kDtlsSrtp};
 

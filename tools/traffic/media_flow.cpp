@@ -120,6 +120,39 @@ void simulate_encryption(MediaKind kind, uint32_t packet_index, Random& random, 
   append_random_bytes(payload, random, kAuthenticationTagSize);
 }
 
+void append_payload(const MediaFlow& flow, const SpeechSynthesizer& speech, uint32_t packet_index,
+                    std::string& payload) {
+  const MediaSource& source = flow.source;
+  Random random = make_random(source, packet_index, kPayload);
+  switch (source.kind) {
+    case MediaKind::kAudio:
+      append_audio(flow, speech, packet_index, random, payload);
+      break;
+    case MediaKind::kRtcp:
+      append_rtcp(source, packet_index, random, payload);
+      break;
+    case MediaKind::kVideo:
+      append_video(flow, packet_index, random, payload);
+      break;
+    case MediaKind::kFax:
+      append_fax(flow, packet_index, random, payload);
+      break;
+  }
+  if (source.is_encrypted) simulate_encryption(source.kind, packet_index, random, payload);
+}
+
+// Returns a flow without a path that has the payloads of `flow` after transcoding.
+MediaFlow transcode_flow(const MediaFlow& flow) {
+  MediaSource source = flow.source;
+  source.codec = source.codec == AudioCodec::kPcmu ? AudioCodec::kPcma : AudioCodec::kPcmu;
+  source.ssrc = mix_seed(source.ssrc, source.first_sequence);
+  source.peer_ssrc = mix_seed(source.peer_ssrc, source.peer_first_sequence);
+  source.first_sequence = source.ssrc >> 16;
+  source.peer_first_sequence = source.peer_ssrc >> 16;
+  source.first_timestamp = 0;
+  return {.source = source, .skipped_count = flow.skipped_count};
+}
+
 }  // namespace
 
 uint32_t MediaSource::get_index_at(Microseconds time) const {
@@ -150,22 +183,11 @@ void MediaFlow::build_frame(const SpeechSynthesizer& speech, uint32_t packet_ind
                             bool is_checksum_offloaded, std::string& frame) const {
   thread_local std::string payload;
   payload.clear();
-  Random random = make_random(source, packet_index, kPayload);
-  switch (source.kind) {
-    case MediaKind::kAudio:
-      append_audio(*this, speech, packet_index, random, payload);
-      break;
-    case MediaKind::kRtcp:
-      append_rtcp(source, packet_index, random, payload);
-      break;
-    case MediaKind::kVideo:
-      append_video(*this, packet_index, random, payload);
-      break;
-    case MediaKind::kFax:
-      append_fax(*this, packet_index, random, payload);
-      break;
+  if (path[hop_index].is_transcoded) {
+    append_payload(transcode_flow(*this), speech, packet_index, payload);
+  } else {
+    append_payload(*this, speech, packet_index, payload);
   }
-  if (source.is_encrypted) simulate_encryption(source.kind, packet_index, random, payload);
 
   const IdentificationPattern& pattern = path[hop_index].identification;
   const uint16_t identification =

@@ -54,6 +54,8 @@ struct MediaHop {
   Hop hop;
   Microseconds delay = 0;
   IdentificationPattern identification;
+  bool is_transcoded =
+      false;  // The sender converts between PCMU and PCMA and starts an RTP session of its own.
 };
 
 // The packets [first_index, end_index) of one source, which all take one path. A relay forwards between hops.

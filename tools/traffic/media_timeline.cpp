@@ -8,7 +8,8 @@ namespace {
 using enum Feature;
 
 constexpr uint32_t kConstantSsrc = 0xdee0ee8f;
-constexpr double kNetworkLossProbability = 0.01;
+constexpr double kNetworkLossProbability = 0.003;
+constexpr double kFaultLossProbability = 0.12;
 // A NAT maps the RTP and RTCP ports independently.
 constexpr int kNatRtcpPortOffset = -10'999;
 
@@ -40,6 +41,7 @@ class Channel {
     if (kind_ == MediaKind::kRtcp) return true;
     if (call_.has_feature(kFaultNoAudio) || (call_.has_feature(kFaultSilentGateway) && !is_from_caller_))
       return false;
+    if (kind_ == MediaKind::kAudio && is_from_caller_ && state.is_caller_silent) return false;
     return !state.is_muted && (kind_ != MediaKind::kVideo || state.has_video);
   }
 
@@ -78,14 +80,17 @@ class Channel {
     source.max_jitter =
         std::llround(is_caller ? random.draw_log_uniform(400, 15'000) : random.draw_log_uniform(100, 1500));
     source.is_encrypted = call_.features.contains_any(kEncryptionFeatures);
+    if (is_caller && call_.has_feature(kIdenticalRtp)) random = Random(generation);
     source.ssrc =
         is_caller && call_.has_feature(kEqualSsrc) ? kConstantSsrc + generation : random.draw_bits();
     source.first_timestamp = random.draw_bits();
     source.first_sequence = random.draw_bits();
     source.voice = draw_voice(random);
-    if (call_.has_feature(kPcma)) source.codec = AudioCodec::kPcma;
+    if (call_.has_feature(kPcma) || (call_.has_feature(kTranscoding) && !is_caller))
+      source.codec = AudioCodec::kPcma;
     if (call_.has_feature(kG729)) source.codec = AudioCodec::kG729;
     if (is_caller && call_.has_feature(kNetworkLoss)) source.loss_probability = kNetworkLossProbability;
+    if (is_caller && call_.has_feature(kFaultPacketLoss)) source.loss_probability = kFaultLossProbability;
     if (is_caller && call_.has_feature(kDtmf)) source.first_event_index = random.draw_integer(20, 200);
     return source;
   }
@@ -103,8 +108,9 @@ class Channel {
       source.peer_ssrc = peer.ssrc;
       source.peer_first_sequence = peer.first_sequence;
       source.has_report_block = !call_.features.contains_any(
-          is_from_caller_ ? FeatureSet{kFaultNoAudio, kFaultPrivateAddress, kFaultSilentGateway}
-                          : FeatureSet{kFaultNoAudio, kFaultNotForwarded});
+          is_from_caller_
+              ? FeatureSet{kFaultNoAudio, kFaultPrivateAddress, kFaultSilentGateway}
+              : FeatureSet{kFaultNoAudio, kFaultNotForwarded, kFaultLostBetweenNodes, kFaultPortUnreachable});
     }
     return source;
   }
@@ -131,7 +137,8 @@ class Channel {
     flow_.path.clear();
     for (const Hop& hop : hops_) {
       const Microseconds delay = hop.source.point_index == kNotCaptured ? 0 : builder_.scenario.hop_delay;
-      flow_.path.push_back({hop, delay, choose_identification(hop)});
+      flow_.path.push_back(
+          {hop, delay, choose_identification(hop), !flow_.path.empty() && call_.has_feature(kTranscoding)});
     }
   }
 

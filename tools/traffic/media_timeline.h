@@ -24,7 +24,8 @@ struct MediaState {
   Socket gateway_target;
   bool forwards_to_gateway = false;
   bool forwards_to_caller = true;
-  bool is_muted = false;  // Stops RTP but not RTCP.
+  bool is_muted = false;          // Stops RTP but not RTCP.
+  bool is_caller_silent = false;  // Stops the caller's audio.
   bool is_fax = false;
   bool has_video = false;
 };

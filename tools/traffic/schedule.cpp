@@ -80,6 +80,7 @@ void allocate_ports(std::vector<CallOutline>& calls) {
     call.relay_core_port = allocate_port(core_pools[call.relay]).port;
     const PortPool::Lease previous = allocate_port(access_pools[call.relay]);
     call.relay_access_port = previous.port;
+    call.previous_port_user = previous.call_index;
     if (previous.call_index != kNoCall) calls[previous.call_index].next_port_user = index;
   }
 }
@@ -167,6 +168,7 @@ class CallSampler {
     call.seed = random_.draw_bits();
     call.call_id_seed = random_.draw_bits();
     call.features = resolve_conflicts(script.features, scenario_.proxy_count);
+    if (!scenario_.captures_gateways) call.features.erase({kFaultLostBetweenNodes});
     call.start = script.start;
     draw_nodes(call);
     draw_times(call, script.talk_time, hangup_deadline);

@@ -26,6 +26,7 @@ struct CallOutline {
   Microseconds release_time = 0;       // When its ports become idle.
   Microseconds access_delay = 0;       // One way, between the caller and the fabric.
   CallIndex next_port_user = kNoCall;  // The next call on relay_access_port.
+  CallIndex previous_port_user = kNoCall;
   bool is_scripted = false;
   uint16_t customer_index = 0;
   uint16_t edge_proxy = 0;  // This field and the next three are node indexes.

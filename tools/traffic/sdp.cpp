@@ -35,8 +35,9 @@ std::string format_transport_attributes(const CallOutline& call, const SessionDe
   return text;
 }
 
-std::string format_audio(const CallOutline& call, bool is_offer, int port) {
-  const bool is_pcmu = !call.features.contains_any({kPcma, kG729});
+std::string format_audio(const CallOutline& call, bool is_offer, bool is_rewritten, int port) {
+  const bool is_pcma = call.has_feature(kPcma) || (call.has_feature(kTranscoding) && !is_rewritten);
+  const bool is_pcmu = !is_pcma && !call.has_feature(kG729);
   std::string payload_types;
   std::string attributes;
   const auto add_codec = [&](AudioCodec codec, std::string_view name) {
@@ -44,7 +45,7 @@ std::string format_audio(const CallOutline& call, bool is_offer, int port) {
     attributes += fmt::format("a=rtpmap:{} {}/8000\r\n", static_cast<int>(codec), name);
   };
   if (is_offer || is_pcmu) add_codec(AudioCodec::kPcmu, "PCMU");
-  if (is_offer || call.has_feature(kPcma)) add_codec(AudioCodec::kPcma, "PCMA");
+  if (is_offer || is_pcma) add_codec(AudioCodec::kPcma, "PCMA");
   if (call.has_feature(kG729)) add_codec(AudioCodec::kG729, "G729");
   return fmt::format(
       "m=audio {0} {1} {2}{4}\r\n{3}a=rtpmap:{4} telephone-event/8000\r\na=fmtp:{4} 0-15\r\na=ptime:20\r\n",
@@ -64,7 +65,7 @@ std::string format_sdp(const CallOutline& call, const SessionDescription& descri
                       "a=T38FaxRateManagement:transferredTCF\r\na=T38FaxUdpEC:t38UDPRedundancy\r\n",
                       socket.port);
   }
-  text += format_audio(call, description.is_offer, socket.port);
+  text += format_audio(call, description.is_offer, is_rewritten, socket.port);
   text += format_transport_attributes(call, description, socket.port, is_rewritten);
   if (description.has_video) {
     text +=

@@ -31,14 +31,16 @@ void start_child_leg(CallBuilder& builder, SipRoute& route, int attempt_number) 
                            ? fmt::format("{}-b2b_{}", parent_call_id, attempt_number)
                            : builder.random.draw_hex(32);
   hop.dialog.from_tag = builder.random.draw_hex(12);
-  if (builder.has_feature(kB2buaXCid)) hop.link_headers = fmt::format("X-CID: {}\r\n", parent_call_id);
+  if (builder.outline.features.contains_any({kB2buaXCid, kB2buaConstantIcid}))
+    hop.link_headers = fmt::format("X-CID: {}\r\n", parent_call_id);
   builder.plan.call_ids.push_back(hop.dialog.call_id);
 }
 
 // Returns the headers that the caller sends and a B2BUA copies.
 std::string format_end_to_end_headers(CallBuilder& builder) {
-  const std::string identifier = builder.random.draw_hex(32);
-  if (builder.has_feature(kB2buaIcid)) {
+  const std::string identifier =
+      builder.has_feature(kB2buaConstantIcid) ? "1234bc9876e" : builder.random.draw_hex(32);
+  if (builder.outline.features.contains_any({kB2buaIcid, kB2buaConstantIcid})) {
     return fmt::format("P-Charging-Vector: icid-value={};icid-generated-at=pcscf.carrier.example\r\n",
                        identifier);
   }

@@ -1,6 +1,7 @@
 #include "traffic/traffic_model.h"
 
 #include "traffic/call_script.h"
+#include "traffic/fault_labels.h"
 #include "traffic/sip_route.h"
 
 namespace callcap::traffic {
@@ -40,22 +41,42 @@ TrafficModel::TrafficModel(Scenario scenario)
 
 CallPlan TrafficModel::plan_call(CallIndex index) const {
   CallBuilder builder{scenario_, topology_, calls_.at(index)};
+  if (builder.has_feature(Feature::kFaultWrongLatch))
+    builder.latched_stale_sender = find_stale_sender(builder);
   CallScript(builder).play_call();
+  label_faults(builder);
   if (builder.has_feature(Feature::kStaleSender) && !builder.has_feature(Feature::kDirectMedia))
     forward_stale_media(builder);
   return std::move(builder.plan);
+}
+
+std::vector<MediaFlow> TrafficModel::plan_isolated_flows(CallIndex index) const {
+  if (index == kNoCall) return {};
+  CallBuilder builder{scenario_, topology_, calls_[index]};
+  CallScript(builder).play_call();
+  return std::move(builder.plan.flows);
+}
+
+// Returns the sender of the previous call that still sends to the call's relay port after the answer.
+std::optional<Socket> TrafficModel::find_stale_sender(const CallBuilder& builder) const {
+  const CallOutline& call = builder.outline;
+  for (const MediaFlow& flow : plan_isolated_flows(call.previous_port_user)) {
+    const Hop& hop = flow.path[0].hop;
+    if (hop.destination == builder.get_access_socket(call.relay, call.relay_access_port) &&
+        flow.source.get_send_time(flow.end_index - 1) > call.setup_end + kSecond) {
+      return hop.source;
+    }
+  }
+  return std::nullopt;
 }
 
 // The relay answers a sender that outlives its call with an ICMP error. When the port has a new call, it
 // forwards the sender's packets to that call's gateway.
 void TrafficModel::forward_stale_media(CallBuilder& builder) const {
   const CallOutline& call = builder.outline;
-  std::vector<MediaFlow> next_flows;
-  if (call.next_port_user != kNoCall) {
-    CallBuilder next{scenario_, topology_, calls_[call.next_port_user]};
-    CallScript(next).play_call();
-    next_flows = std::move(next.plan.flows);
-  }
+  std::vector<MediaFlow> next_flows = plan_isolated_flows(call.next_port_user);
+  std::erase_if(next_flows,
+                [](const MediaFlow& flow) { return flow.path.size() == 1 || flow.path[1].is_transcoded; });
   std::vector<MediaFlow> flows;
   for (MediaFlow& flow : builder.plan.flows) {
     const Socket relay_socket = flow.path[0].hop.destination;
@@ -72,8 +93,7 @@ void TrafficModel::forward_stale_media(CallBuilder& builder) const {
       if (prefix.first_index < prefix.end_index) flows.push_back(std::move(prefix));
     };
     for (const MediaFlow& next : next_flows) {
-      if (flow.path.size() > 1 || next.path.size() == 1 || next.path[0].hop.destination != relay_socket)
-        continue;
+      if (flow.path.size() > 1 || next.path[0].hop.destination != relay_socket) continue;
       split_flow(next.source.get_send_time(next.first_index), nullptr);
       split_flow(next.source.get_send_time(next.end_index - 1), &next.path[1]);
     }

@@ -31,6 +31,9 @@ class TrafficModel {
                          std::string& frame) const;
 
  private:
+  // Returns the flows that a call has when no other call affects it, or none for kNoCall.
+  std::vector<MediaFlow> plan_isolated_flows(CallIndex index) const;
+  std::optional<Socket> find_stale_sender(const CallBuilder& builder) const;
   void forward_stale_media(CallBuilder& builder) const;
 
   Scenario scenario_;
