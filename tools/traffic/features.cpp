@@ -110,7 +110,7 @@ constexpr Rule kRules[] = {
     {{kDirectMedia}, {kTranscoding, kFaultLostBetweenNodes, kFaultWrongLatch}},
     {{kIpv6}, {kNat, kNatRebinding, kFaultPrivateAddress}},
     {kFaultFeatures, kChangeFeatures},
-    {kFaultFeatures, {kStaleSender, kMissingBye}},
+    {kFaultFeatures, {kStaleSender, kMissingBye, kSilenceSuppression}},
     {{kLateOffer}, {kEarlyMedia, kMediaBeforeSdp, kB2buaMediaAddress, kTranscoding}},
     {{kTransfer}, kB2buaFeatures},
     {{kCancelRace}, {kMediaBeforeSdp, kDtlsSrtp}},
