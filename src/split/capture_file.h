@@ -4,7 +4,7 @@
 
 #include "split/capture_format.h"
 
-struct gzFile_s;
+struct gzFile_s;  // NOLINT(readability-identifier-naming): declared by zlib.
 
 namespace callcap {
 

@@ -75,7 +75,7 @@ Task<bool> is_orphan(NodeContext& context, Catalog& catalog, ChunkId id) {
   *request.add_queries()->mutable_chunk() = to_proto(id);
   const StatusOr<pb::CheckChunksResponse> response =
       co_await context.peers.call_rpc(segment.holders(id.index), kCheckChunks, request, kCheckTimeout);
-  co_return response.ok() && response->states_size() == 1 && response->states(0).exists() &&
+  co_return response.ok() && response->states_size() == 1 &&
       response->states(0).valid_size() >= segment.chunk_size();
 }
 

@@ -27,7 +27,8 @@ StatusOr<VerifiedPieces> read_verified_pieces(File& file, const ChunkId& id, uin
     ASSIGN_OR_RETURN(bytes, file.read_at(stripe_offset, first_size));
   }
   const ValidPrefix prefix = find_valid_prefix(id, stripe_offset, bytes.get_view());
-  if (prefix.size == 0) return absl::DataLossError(fmt::format("no valid piece at offset {}", stripe_offset));
+  if (prefix.size == 0)
+    return absl::OutOfRangeError(fmt::format("no valid piece at offset {}", stripe_offset));
   return VerifiedPieces{bytes.get_subrange(0, prefix.size), prefix.last_piece_offset};
 }
 
@@ -81,7 +82,7 @@ Task<> ChunkStore::load_file_sizes() {
       continue;
     }
     set_file_size(*chunk, std::max(chunk->file_size, *size));
-    if (!chunk->is_exact) chunk->valid.size = *size;
+    if (!chunk->is_exact) chunk->valid.size = std::min(chunk->valid.size, *size);
   }
 }
 
@@ -157,26 +158,28 @@ Task<> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
   // A lack of file descriptors or memory says nothing about the chunk.
   if (absl::IsResourceExhausted(file.status())) co_return;
 
+  const uint64_t end = expected.is_exact ? expected.valid.size : kUnknownSize;
   ValidPrefix valid;
   Status status = file.status();
-  while (status.ok() && valid.size < expected.valid.size) {
+  while (status.ok() && valid.size < end) {
     const StatusOr<VerifiedPieces> pieces = co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&] {
-      return read_verified_pieces(**file, id, valid.size,
-                                  std::min(kVerifyReadSize, expected.valid.size - valid.size));
+      return read_verified_pieces(**file, id, valid.size, std::min(kVerifyReadSize, end - valid.size));
     });
     status = pieces.status();
     if (!status.ok()) break;
     valid = {valid.size + pieces->bytes.size(), valid.size + pieces->last_piece_offset};
     co_await sleep_for(context_.loop, pieces->bytes.size() * kSecond / bytes_per_second);
   }
-  if (!chunk->is_exact) {
-    chunk->valid = valid;
-    chunk->is_exact = true;
-  } else if (expected.is_exact && !status.ok() && valid.size < chunk->valid.size) {
+  const bool is_superseded =
+      chunk->is_exact != expected.is_exact || (chunk->is_exact && chunk->valid.size <= valid.size);
+  if (status.ok() || is_superseded) co_return;
+  if (expected.is_exact) {
     spdlog::warn("{} is damaged: {}", get_chunk_path(chunk->name), get_message(status));
     ++damaged_chunk_count_;
-    chunk->valid = valid;
   }
+  chunk->valid = valid;
+  chunk->has_read_error = !absl::IsOutOfRange(status) && !absl::IsNotFound(status);
+  chunk->is_exact = !chunk->has_read_error;
 }
 
 Task<ChunkId> ChunkStore::take_suspect_chunk() {
@@ -192,6 +195,7 @@ pb::ChunkState ChunkStore::check_chunk(const pb::CheckChunksRequest::Query& quer
   chunk->last_reference = context_.clock.get_time();
   if (query.needs_exact_size() && !chunk->is_exact) mark_suspect(chunk->name.id);
   state.set_exists(true);
+  state.set_has_read_error(chunk->has_read_error);
   state.set_valid_size(chunk->valid.size);
   state.set_last_stripe_offset(chunk->valid.last_piece_offset);
   return state;

@@ -15,8 +15,9 @@ class ChunkStore {
   struct Chunk {
     ChunkName name;
     uint64_t file_size = 0;
-    ValidPrefix valid;  // Only an upper bound on the size unless `is_exact`.
+    ValidPrefix valid;  // See pb::ChunkState for this and the next two fields.
     bool is_exact = false;
+    bool has_read_error = false;
     bool is_busy = false;          // The file is being modified.
     Timestamp last_reference = 0;  // When the catalog was last known to name this node as the holder.
   };

@@ -159,7 +159,13 @@ Task<bool> SegmentAuditor::delete_if_chunks_expired(const AuditedSegment& audite
 Task<> SegmentAuditor::recover_size(AuditedSegment& audited) {
   const pb::Segment& segment = audited.entry.segment;
   if (!is_recovery_due(segment)) co_return;
-  const std::optional<uint64_t> size = infer_chunk_size(segment, audited.reports);
+  ChunkReports reports = audited.reports;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    // An unreachable decommissioned holder is not expected to return, so its chunk counts as absent.
+    if (!reports[index] && !is_active_holder(segment.holders(index)))
+      reports[index].emplace().set_is_exact(true);
+  }
+  const std::optional<uint64_t> size = infer_chunk_size(segment, reports);
   if (!size || (segment.state() == pb::Segment::RECOVERED && *size == segment.chunk_size())) co_return;
   SegmentEntry recovered = audited.entry;
   recovered.segment.set_state(pb::Segment::RECOVERED);

@@ -13,19 +13,30 @@ size_t count_intact_chunks(const pb::Segment& segment, const ChunkReports& repor
 }
 
 std::optional<uint64_t> infer_chunk_size(const pb::Segment& segment, const ChunkReports& reports) {
-  std::vector<uint64_t> sizes;
-  // A writer starts a stripe only after all holders have synced the previous one.
-  uint64_t acknowledged_size = 0;
+  std::vector<const pb::ChunkState*> known;
   for (const std::optional<pb::ChunkState>& report : reports) {
-    if (!report) continue;
+    if (!report || report->has_read_error()) continue;
     if (!report->is_exact()) return std::nullopt;
-    sizes.push_back(report->valid_size());
-    acknowledged_size = std::max(acknowledged_size, report->last_stripe_offset());
+    known.push_back(&*report);
   }
-  if (sizes.size() < segment.data_chunk_count()) return std::nullopt;
-  std::ranges::sort(sizes, std::greater());
-  const uint64_t size = sizes[segment.data_chunk_count() - 1];
-  return size >= acknowledged_size ? std::optional(size) : std::nullopt;
+  const size_t data_count = segment.data_chunk_count();
+  if (known.size() < data_count) return std::nullopt;
+  std::ranges::sort(known, std::greater(), &pb::ChunkState::valid_size);
+  const pb::ChunkState& longest = *known.front();
+  const uint64_t size = known[data_count - 1]->valid_size();
+  if (size == longest.valid_size()) return size;
+  // A writer starts a stripe only after all holders have synced the previous one.
+  if (size < longest.last_stripe_offset()) return std::nullopt;
+
+  // The last stripe is omitted if the unknown chunks cannot complete it, or if two chunks end just before it
+  // and so show that it was not acknowledged. An empty chunk shows nothing, because its disk may have been
+  // replaced.
+  const size_t shorter_count =
+      known.size() - std::ranges::count(known, longest.valid_size(), &pb::ChunkState::valid_size);
+  const bool is_unacknowledged =
+      size > 0 && std::ranges::count(known, size, &pb::ChunkState::valid_size) >= 2;
+  return reports.size() - shorter_count < data_count || is_unacknowledged ? std::optional(size)
+                                                                          : std::nullopt;
 }
 
 }  // namespace callcap

@@ -15,7 +15,7 @@ bool is_chunk_intact(const pb::Segment& segment, const std::optional<pb::ChunkSt
 size_t count_intact_chunks(const pb::Segment& segment, const ChunkReports& reports);
 
 // Returns the end of the last stripe that can be reconstructed. Returns nothing if the reports do not yet
-// determine it, or if they prove that a later stripe was acknowledged.
+// determine it, or if a later stripe may have been acknowledged.
 std::optional<uint64_t> infer_chunk_size(const pb::Segment& segment, const ChunkReports& reports);
 
 }  // namespace callcap

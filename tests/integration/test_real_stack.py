@@ -37,7 +37,8 @@ def read_pcap(path):
 
 
 def encode_pcap(packets):
-    records = [struct.pack("<4I", *divmod(time, 10**6), len(frame), len(frame)) + frame for _, time, frame in packets]
+    records = [struct.pack("<4I", *divmod(time, 10**6), len(frame), len(frame)) + frame
+               for _, time, frame in packets]
     return struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 262144, 1) + b"".join(records)
 
 
@@ -67,7 +68,8 @@ def read_dumps(directory):
     for path in directory.glob("*.json"):
         manifest = json.loads(path.read_text())
         packets = list(read_pcapng(path.with_suffix(".pcapng")))
-        assert (manifest["id"], manifest["state"], manifest["packet_count"]) == (path.stem, "sealed", len(packets))
+        assert (manifest["id"], manifest["state"]) == (path.stem, "sealed")
+        assert manifest["packet_count"] == len(packets)
         assert manifest["call_ids"][0] not in dumps
         dumps[manifest["call_ids"][0]] = Dump(manifest, packets)
     return dumps
@@ -121,9 +123,10 @@ class Recording:
             foreign = actual - required - reframed - Counter(map(get_key, self.optional[call]))
             for kind, keys in ("missing", required - actual), ("foreign", foreign):
                 if keys:
-                    differences.append(f"{call}: {keys.total()} {kind}: {[frame_numbers[key] for key in keys][:6]}")
+                    examples = [frame_numbers[key] for key in keys][:6]
+                    differences.append(f"{call}: {keys.total()} {kind}, such as {examples}")
             if reframed.total() != len(self.shared_segments[call]):
-                differences.append(f"{call}: {reframed.total()} re-framed, not {len(self.shared_segments[call])}")
+                differences.append(f"{call}: {reframed.total()} re-framed segments")
             content = b"".join(packet.frame for packet in packets)
             found_ids = [text for text in sum(self.call_ids.values(), []) if text.encode() in content]
             if not sorted(call_ids) == sorted(found_ids) == sorted(manifest["call_ids"]):
@@ -155,8 +158,8 @@ def test_every_call_is_exact_with_shifted_clocks(scenario, offsets_ms, tmp_path)
     true_times = defaultdict(list)
     for packet in recording.packets:
         true_times[get_interface_and_frame(packet)].append(packet.time)
-    errors = [packet.time - true_times[get_interface_and_frame(packet)].pop(0)
-              for dump in dumps.values() for packet in dump.packets if get_interface_and_frame(packet) in true_times]
+    errors = [packet.time - times.pop(0) for dump in dumps.values() for packet in dump.packets
+              if (times := true_times[get_interface_and_frame(packet)])]
     assert max(errors) - min(errors) < 100
 
 
@@ -171,7 +174,8 @@ def test_call_id_of_any_leg_selects_one_call(tmp_path):
     recording = Recording("d2-masked-call-id-no-header")
     root_id, masked_id = recording.call_ids["call2"]
     expected = split_calls(recording.directory, tmp_path / "all")[root_id]
-    assert split_calls(recording.directory, tmp_path / "one", "--call-id", f" {masked_id}\r\n") == {root_id: expected}
+    dumps = split_calls(recording.directory, tmp_path / "one", "--call-id", f" {masked_id}\r\n")
+    assert dumps == {root_id: expected}
 
     result = run_split(recording.directory, tmp_path / "none", "--call-id", "unknown")
     assert result.returncode == 4 and b'"unknown"' in result.stderr
@@ -189,13 +193,15 @@ def find_silent_losses(recording, call, dump):
     return [(packet.interface, packet.time) for packet in missing if not is_in_gap(packet)]
 
 
-@pytest.mark.parametrize("cut_nodes", [{"proxy1", "relay1", "gw1", "gw2"}, {"relay1"}], ids=["all", "relay"])
+@pytest.mark.parametrize("cut_nodes", [{"proxy1", "relay1", "gw1", "gw2"}, {"relay1"}],
+                         ids=["all", "relay"])
 @pytest.mark.parametrize("reason", ["start_of_input", "end_of_input"])
 def test_call_that_is_cut_off_has_gap(reason, cut_nodes, tmp_path):
     recording = Recording("d1-masked-call-id-x-cid")
     middle = statistics.median_low(packet.time for packet in recording.required["call1"])
     source = recording.write_copy(tmp_path / "input", lambda node, packets: [
-        packet for packet in packets if node not in cut_nodes or (packet.time < middle) == (reason == "end_of_input")])
+        packet for packet in packets
+        if node not in cut_nodes or (packet.time < middle) == (reason == "end_of_input")])
     dumps = split_calls(source, tmp_path / "output")
     dump = dumps[recording.call_ids["call1"][0]]
     assert reason in [gap["reason"] for gap in dump.manifest["gaps"]]
@@ -203,7 +209,7 @@ def test_call_that_is_cut_off_has_gap(reason, cut_nodes, tmp_path):
     assert find_silent_losses(recording, "call1", dump) == []
 
 
-@pytest.mark.parametrize("kept_size, message", [(50_001, b"the file is truncated"), (0, b"the file is empty")])
+@pytest.mark.parametrize("kept_size, message", [(50_001, b"is truncated"), (0, b"is empty")])
 def test_damaged_file_gives_calls_with_gaps_and_warning(kept_size, message, tmp_path):
     recording = Recording("d1-masked-call-id-x-cid")
     source = shutil.copytree(recording.directory, tmp_path / "input")

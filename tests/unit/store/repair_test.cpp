@@ -214,6 +214,50 @@ TEST(StoreRepairTest, PausedWriterDoesNotExtendRecoveredSegment) {
   }
 }
 
+void inject_random_fault(StoreCluster& cluster, SimulatedNode& node) {
+  switch (cluster.generate_uniform(0, 4)) {
+    case 0:
+      return node.kill_process();
+    case 1:
+      return node.lose_power();
+    case 2:
+      return node.set_paused(true);
+    case 3:
+      return cluster.set_node_isolated(node.get_info().name(), true);
+    default:
+      return node.get_disk().set_error(absl::InternalError("Input/output error"));
+  }
+}
+
+void end_fault(StoreCluster& cluster, SimulatedNode& node) {
+  node.get_disk().set_error(absl::OkStatus());
+  cluster.set_node_isolated(node.get_info().name(), false);
+  node.set_paused(false);
+  if (!node.is_running()) node.start_process();
+}
+
+// One disk is lost, while two nodes at a time have temporary faults. Isolated nodes still reach the catalog.
+TEST(StoreRepairTest, ConvergesAfterRandomFaults) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    StoreCluster cluster(8, {.seed = seed, .retention = kRetention});
+    const int disk_loss_round = cluster.generate_uniform(0, 5);
+    for (int round = 0; round < 6; ++round) {
+      cluster.start_slice(8);
+      cluster.run_for(cluster.generate_uniform(1400 * kMillisecond, 1404 * kMillisecond));
+      const std::array indexes = {cluster.generate_uniform(0, 7), cluster.generate_uniform(0, 7)};
+      if (round == disk_loss_round) restart_with_disk(cluster.get_store(cluster.generate_uniform(0, 7)), {});
+      for (const size_t index : indexes) inject_random_fault(cluster, cluster.get_store(index));
+      cluster.write_slices(2, 8);
+      cluster.run_for(cluster.generate_uniform(0, 100 * kSecond));
+      for (const size_t index : indexes) end_fault(cluster, cluster.get_store(index));
+    }
+    cluster.run_for(kRepairDuration);
+    EXPECT_TRUE(cluster.are_all_readable());
+    EXPECT_TRUE(is_fully_redundant(cluster));
+  }
+}
+
 TEST(StoreExpiryTest, ExpiresOnlyAfterRetentionDespiteRestartsAndKeepsKeptBlocks) {
   constexpr Duration kShortRetention = 2 * kMinute;
   for (uint64_t seed = 1; seed <= 10; ++seed) {
@@ -263,6 +307,16 @@ TEST(SegmentHealthTest, InfersSizeOnlyFromSufficientReports) {
   };
   EXPECT_EQ(infer_chunk_size(segment, {make_report(4), make_report(3), make_report(3), make_report(3)}), 300);
   EXPECT_EQ(infer_chunk_size(segment, {make_report(4), make_report(4), make_report(1), std::nullopt}), 400);
+  EXPECT_EQ(infer_chunk_size(segment, {make_report(4), make_report(3), make_report(3), std::nullopt}), 300);
+  EXPECT_EQ(infer_chunk_size(segment, {make_report(4), make_report(3), std::nullopt, std::nullopt}),
+            std::nullopt);
+  EXPECT_EQ(infer_chunk_size(segment, {make_report(1), make_report(0), make_report(0), std::nullopt}),
+            std::nullopt);
+  pb::ChunkState unreadable;
+  unreadable.set_has_read_error(true);
+  EXPECT_EQ(infer_chunk_size(segment, {make_report(1), make_report(0), unreadable, unreadable}),
+            std::nullopt);
+  EXPECT_EQ(infer_chunk_size(segment, {make_report(1), make_report(1), unreadable, unreadable}), 100);
   EXPECT_EQ(infer_chunk_size(segment, {make_report(4), make_report(0), std::nullopt, std::nullopt}),
             std::nullopt);
   EXPECT_EQ(infer_chunk_size(segment, {make_report(4), std::nullopt, std::nullopt, std::nullopt}),
