@@ -104,7 +104,7 @@ ApiResult route_request(ApiBackend& backend, const HttpRequest& request) {
 
 HttpResponse handle_request(ApiBackend& backend, const HttpRequest& request) {
   ApiResult result = route_request(backend, request);
-  HttpResponse response = result.ok() ? *std::move(result) : make_error_response(result.status());
+  HttpResponse response = result.ok() ? std::move(*result) : make_error_response(result.status());
   ++backend.counters.request_count;
   if (!result.ok() && response.status == 503) ++backend.counters.unavailable_count;
   if (response.status == 401) response.headers["WWW-Authenticate"] = "Bearer";

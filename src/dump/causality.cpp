@@ -36,7 +36,7 @@ std::vector<Transit> find_shortest_transits(std::span<const PacketQueue> queues)
 
 }  // namespace
 
-void PacketMatcher::match_packets(std::span<PacketQueue> queues) {
+void PacketMatcher::match_packets(std::span<PacketQueue> queues, bool allows_translation) {
   // Unlike clear(), this keeps the table's memory.
   last_candidates_.erase(last_candidates_.begin(), last_candidates_.end());
   candidates_.clear();
@@ -51,24 +51,42 @@ void PacketMatcher::match_packets(std::span<PacketQueue> queues) {
   // Identities are matched independently, so the order of iteration has no effect.
   for (const auto& [identity, last] : last_candidates_) {
     if (candidates_[last].previous == kNoCandidate) continue;
-    sent_.clear();
-    received_.clear();
+    group_.clear();
     for (uint32_t index = last; index != kNoCandidate; index = candidates_[index].previous) {
-      const Candidate& candidate = candidates_[index];
-      (candidate.packet->track->direction == Direction::kEgress ? sent_ : received_).push_back(candidate);
+      group_.push_back(candidates_[index]);
     }
-    match_identical_packets(queues);
+    match_group(queues, allows_translation);
   }
+}
+
+// One identity can appear on several hops, because a relay may use the same ports on both of its sides.
+void PacketMatcher::match_group(std::span<PacketQueue> queues, bool allows_translation) {
+  const auto get_addresses = [](const Candidate& candidate) { return candidate.packet->address_hash; };
+  std::ranges::sort(group_, {}, get_addresses);
+  unmatched_.clear();
+  for (auto first = group_.begin(); first != group_.end();) {
+    const auto last = std::ranges::upper_bound(first, group_.end(), get_addresses(*first), {}, get_addresses);
+    if (!match_copies(queues, {first, last})) unmatched_.insert(unmatched_.end(), first, last);
+    first = last;
+  }
+  if (allows_translation && !unmatched_.empty()) match_copies(queues, unmatched_);
 }
 
 // Pairs copies in order. A copy that was lost, or that only one node captured, is skipped because its
 // successor fits better.
-void PacketMatcher::match_identical_packets(std::span<PacketQueue> queues) {
-  const auto get_time = [](const Candidate& candidate) { return candidate.packet->time; };
-  for (std::vector<Candidate>* copies : {&sent_, &received_}) {
-    if (copies->size() < 2) continue;
-    std::ranges::reverse(*copies);
-    std::ranges::stable_sort(*copies, {}, get_time);
+bool PacketMatcher::match_copies(std::span<PacketQueue> queues, std::span<const Candidate> copies) {
+  sent_.clear();
+  received_.clear();
+  for (const Candidate& copy : copies)
+    (copy.packet->track->direction == Direction::kEgress ? sent_ : received_).push_back(copy);
+  if (sent_.empty() || received_.empty()) return false;
+  const auto get_time = [](const Candidate& copy) { return copy.packet->time; };
+  if (copies.size() > 2) {
+    const auto get_order = [](const Candidate& copy) {
+      return std::tuple(copy.packet->time, copy.queue, copy.packet);
+    };
+    std::ranges::sort(sent_, {}, get_order);
+    std::ranges::sort(received_, {}, get_order);
   }
   std::span<const Candidate> sent = sent_;
   std::span<const Candidate> received = received_;
@@ -88,9 +106,10 @@ void PacketMatcher::match_identical_packets(std::span<PacketQueue> queues) {
     sent = sent.subspan(1);
     received = received.subspan(1);
   }
+  return true;
 }
 
-void raise_offsets(std::span<PacketQueue> queues) {
+bool raise_offsets(std::span<PacketQueue> queues) {
   const std::vector<Transit> transits = find_shortest_transits(queues);
   std::vector<Duration> offsets;
   for (const PacketQueue& queue : queues) offsets.push_back(queue.offset);
@@ -105,8 +124,9 @@ void raise_offsets(std::span<PacketQueue> queues) {
       has_changed = true;
     }
   }
-  if (has_changed) return;
+  if (has_changed) return false;
   for (size_t index = 0; index < queues.size(); ++index) queues[index].offset = offsets[index];
+  return true;
 }
 
 }  // namespace callcap

@@ -14,8 +14,9 @@ inline constexpr Duration kMaxMatchDistance = kSecond;
 // Pairs each received packet with its observation on the sending node.
 class PacketMatcher {
  public:
-  // Sets sender_queue and sender_index of every packet in `queues`.
-  void match_packets(std::span<PacketQueue> queues);
+  // Sets sender_queue and sender_index of every packet in `queues`. With `allows_translation`, observations
+  // that differ in their IP addresses match if neither has a counterpart with equal addresses.
+  void match_packets(std::span<PacketQueue> queues, bool allows_translation);
 
  private:
   struct Candidate {
@@ -24,17 +25,22 @@ class PacketMatcher {
     uint32_t previous;  // Index of the previous candidate with the same identity.
   };
 
-  void match_identical_packets(std::span<PacketQueue> queues);
+  void match_group(std::span<PacketQueue> queues, bool allows_translation);
+  // Returns false unless `copies` has both a sent and a received packet.
+  bool match_copies(std::span<PacketQueue> queues, std::span<const Candidate> copies);
 
   // Kept between calls only to reuse their memory.
   absl::flat_hash_map<uint64_t, uint32_t> last_candidates_;
   std::vector<Candidate> candidates_;
+  std::vector<Candidate> group_;
+  std::vector<Candidate> unmatched_;
   std::vector<Candidate> sent_;
   std::vector<Candidate> received_;
 };
 
 // Raises the offsets of `queues` by the least amounts with which no matched packet is received before it is
-// sent. Leaves them unchanged if no such amounts exist, as when a clock's error changes within the queues.
-void raise_offsets(std::span<PacketQueue> queues);
+// sent. Leaves them unchanged and returns false if no such amounts exist, as when a clock's error changes
+// within the queues.
+bool raise_offsets(std::span<PacketQueue> queues);
 
 }  // namespace callcap

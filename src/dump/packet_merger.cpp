@@ -38,10 +38,13 @@ void PacketMerger::enqueue_track(const SelectedTrack& selected) {
   std::vector<QueuedPacket>& packets =
       queues_[std::ranges::lower_bound(nodes, fragment->node) - nodes.begin()].packets;
   const bool is_matchable = queues_.size() > 1 && track->direction != Direction::kUnknown;
+  uint64_t address_hash = 0;
   for (const PacketRecord& record : std::span(track->packets).first(packet_count)) {
     const auto view = is_matchable ? view_packet(*fragment, *track, record) : std::nullopt;
+    if (view && (address_hash == 0 || track->header.empty())) address_hash = hash_packet_addresses(*view);
     packets.push_back({.time = get_slice_start(fragment->slice) + record.time_offset,
                        .identity = view ? hash_packet_content(*view) : 0,
+                       .address_hash = address_hash,
                        .fragment = fragment,
                        .track = track,
                        .record = &record});
@@ -57,8 +60,11 @@ void PacketMerger::enqueue_track(const SelectedTrack& selected) {
 }
 
 void PacketMerger::update_offsets() {
-  matcher_.match_packets(queues_);
-  raise_offsets(queues_);
+  // Matches across address translation are a guess, which is withdrawn if it contradicts the other matches.
+  for (const bool allows_translation : {true, false}) {
+    matcher_.match_packets(queues_, allows_translation);
+    if (raise_offsets(queues_)) break;
+  }
   if (last_time_ != 0) return;
   // Nothing has been merged yet, so all times can still move: the median node keeps its own.
   std::vector<Duration> offsets;

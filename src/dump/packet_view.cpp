@@ -55,9 +55,12 @@ uint64_t hash_packet_content(const PacketView& packet) {
   return (ip.protocol == kProtocolTcp ? hash_integer(packet.tcp_position) : hash_bytes(ip.payload)) + ports;
 }
 
+uint64_t hash_packet_addresses(const PacketView& packet) {
+  return hash_bytes(packet.ip.source.address.bytes, hash_bytes(packet.ip.destination.address.bytes));
+}
+
 uint64_t hash_packet_on_hop(const PacketView& packet) {
-  const uint64_t hash = hash_integer(hash_packet_content(packet)) + packet.ip.payload.size();
-  return hash_bytes(packet.ip.source.address.bytes, hash_bytes(packet.ip.destination.address.bytes, hash));
+  return hash_integer(hash_packet_content(packet), hash_packet_addresses(packet)) + packet.ip.payload.size();
 }
 
 }  // namespace callcap

@@ -21,6 +21,8 @@ std::optional<PacketView> view_packet(const Fragment& fragment, const Track& tra
 // translated addresses and TCP segmentation offload.
 uint64_t hash_packet_content(const PacketView& packet);
 
+uint64_t hash_packet_addresses(const PacketView& packet);
+
 // Like hash_packet_content, but the IP addresses and the size count too.
 uint64_t hash_packet_on_hop(const PacketView& packet);
 

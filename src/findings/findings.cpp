@@ -68,6 +68,10 @@ std::string find_media_node(const pb::Manifest& manifest) {
   for (const pb::ManifestLeg& leg : manifest.legs()) {
     if (!leg.state().media_nodes().empty()) return leg.state().media_nodes(0);
   }
+  // A tap owns no address, but RTCP or STUN shows that it is on the media path.
+  for (const pb::Record& record : manifest.streams()) {
+    if (record.stream().direction() == 0 && manifest.media_path().empty()) return record.node();
+  }
   return "";
 }
 

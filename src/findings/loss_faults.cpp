@@ -32,19 +32,36 @@ bool has_capture_directions(const pb::Manifest& manifest, const std::string& nod
   });
 }
 
+// True if the opposite direction passes through a relay at the destination of `hop`, and a tap sees both of
+// that relay's sides.
+bool is_tapped_relay(const CallMedia& call, const pb::MediaHop& hop) {
+  return std::ranges::any_of(call.hops, [&](const pb::MediaHop* output) {
+    return output->source() == hop.destination() &&
+           std::ranges::any_of(call.hops, [&](const pb::MediaHop* input) {
+             return input->ssrc() == output->ssrc() && input->direction() == output->direction() &&
+                    input->source() != output->source() && input->destination() != output->destination() &&
+                    call.is_sustained(
+                        get_total_duration(get_active_times(*input) & get_active_times(*output)));
+           });
+  });
+}
+
 std::optional<Fault> find_unforwarded_media(const CallMedia& call, const pb::MediaHop& hop) {
-  if (!hop.has_received() || hop.direction().empty() || !is_received_by_relay(call, hop)) return std::nullopt;
+  if (!hop.has_received() || hop.direction().empty()) return std::nullopt;
   const std::string& node = hop.received().node();
+  const bool is_tap = !has_capture_directions(call.manifest, node);
   const RangeSet sending_times = call.collect_active_times([&](const pb::MediaHop& other) {
-    return other.sent().node() == node && (other.direction().empty() || other.direction() == hop.direction());
+    return (is_tap ? other.destination() != hop.destination() : other.sent().node() == node) &&
+           (other.direction().empty() || other.direction() == hop.direction());
   });
   const RangeSet times = (get_active_times(hop.received()) & call.talk_times) - sending_times -
                          get_gap_times(call.manifest, node);
-  if (!call.is_sustained(get_total_duration(times)) || !has_capture_directions(call.manifest, node))
-    return std::nullopt;
+  if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
+  if (is_tap ? !is_tapped_relay(call, hop) : !is_received_by_relay(call, hop)) return std::nullopt;
   pb::Finding finding = make_hop_finding("media_not_forwarded", hop, node, get_enclosing_range(times));
-  finding.set_message(
-      fmt::format("the {}'s audio enters {} and does not leave it", get_speaker_name(hop.direction()), node));
+  finding.set_message(fmt::format("the {}'s audio enters {} and does not leave it",
+                                  get_speaker_name(hop.direction()),
+                                  is_tap ? "the relay at " + describe_endpoint(hop.destination()) : node));
   finding.set_evidence(fmt::format("{} packets from {} arrived at {}, and {} were forwarded",
                                    hop.received().packet_count(), describe_endpoint(hop.source()),
                                    describe_endpoint(hop.destination()),

@@ -43,14 +43,14 @@ def test_recorded_calls_have_exactly_their_faults(scenario, tmp_path):
             assert f"callee_to_caller, hop {hop['source']} -> {hop['destination']}" in report
 
 
-def list_faults(call, faults):
+def list_faults(call, faults, has_nodes):
     return {
         (
             call["call_ids"][0],
             call["to"],
             fault["kind"],
             "" if fault["kind"] == "no_audio" else fault["direction"],
-            "" if fault["kind"].endswith("_audio") else fault["node"],
+            fault["node"] if has_nodes and not fault["kind"].endswith("_audio") else "",
         )
         for fault in faults
         if fault["kind"] not in UNLABELLED_KINDS
@@ -58,18 +58,22 @@ def list_faults(call, faults):
 
 
 @pytest.mark.parametrize("seed", os.environ.get("CALLCAP_FINDINGS_SEEDS", "1 2").split())
-def test_generated_calls_have_exactly_their_faults(seed, tmp_path):
+@pytest.mark.parametrize("has_nodes", [True, False], ids=["per_node", "single_file"])
+def test_generated_calls_have_exactly_their_faults(seed, has_nodes, tmp_path):
     captures_gateways = int(seed) % 2 == 1
     scenario = load_scenario("all_features") | {"seed": int(seed), "capture_gateways": captures_gateways}
-    run_command(CALLCAP_TRAFFIC, "generate", json.dumps(scenario), "--output-directory", tmp_path / "input")
+    option, name = ("--output-directory", "input") if has_nodes else ("--output-file", "input.pcap")
+    run_command(CALLCAP_TRAFFIC, "generate", json.dumps(scenario), option, tmp_path / name)
     calls = list_calls(scenario)
-    manifests = split_calls(tmp_path / "input", tmp_path / "calls")
+    manifests = split_calls(tmp_path / name, tmp_path / "calls")
     for path in tmp_path.rglob("*.pcap*"):
         path.unlink()
     # Without a sniffer on the gateway, no node sees direct media.
     observable_calls = [call for call in calls if captures_gateways or "direct_media" not in call["features"]]
-    expected = set().union(*(list_faults(call, call["faults"]) for call in observable_calls))
-    reported = set().union(*(list_faults(manifest, manifest["findings"]) for manifest in manifests))
+    expected = set().union(*(list_faults(call, call["faults"], has_nodes) for call in observable_calls))
+    reported = set().union(
+        *(list_faults(manifest, manifest["findings"], has_nodes) for manifest in manifests)
+    )
     print(f"calls={len(calls)} expected={len(expected)} reported={len(reported)}")
     assert expected
     assert reported == expected

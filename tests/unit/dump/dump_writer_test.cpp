@@ -116,6 +116,43 @@ TEST(DumpWriter, MatchesRepeatedIdenticalPacketsInOrder) {
   EXPECT_EQ(parse_pcapng(call.write_dump({.deduplicate = true})).packets.size(), 3);
 }
 
+// Host 1 is outside the fabric, and so is the host after the last hop.
+ParsedDump relay_with_ports(const std::vector<uint16_t>& hop_ports,
+                            const std::map<uint8_t, Duration>& clock_errors) {
+  TestCall call;
+  call.clock_errors = clock_errors;
+  for (uint32_t index = 0; index < 300; ++index) {
+    for (uint8_t source = 1; source <= static_cast<uint8_t>(hop_ports.size()); ++source) {
+      Bytes frame = make_udp_frame(source, source + 1, make_rtp_payload(1, index));
+      for (const size_t port_offset : {34, 36}) store_be16(&frame[port_offset], hop_ports[source - 1]);
+      const Duration offset = index * 20 * kMillisecond + source * 300;
+      if (source > 1) call.observe_frame(source, Direction::kEgress, offset, frame);
+      if (source < hop_ports.size()) call.observe_frame(source + 1, Direction::kIngress, offset + 200, frame);
+    }
+  }
+  return parse_pcapng(call.write_dump());
+}
+
+TEST(DumpWriter, DistinguishesHopsWithEqualPorts) {
+  for (const uint16_t middle_port : {23000, 23002}) {
+    for (const Duration error : {-30 * kMillisecond, Duration{0}, 30 * kMillisecond}) {
+      ParsedDump dump = relay_with_ports({23000, middle_port, 23000}, {{3, error}});
+      std::erase_if(dump.packets, [](const DumpedPacket& packet) { return packet.frame[29] != 2; });
+      ASSERT_EQ(dump.packets.size(), 600);
+      expect_causal_order(dump);
+    }
+  }
+}
+
+TEST(DumpWriter, MatchesAPacketAcrossAddressTranslation) {
+  TestCall call;
+  Bytes frame = make_udp_frame(1, 2, "INVITE");
+  call.observe_frame(1, Direction::kEgress, 40 * kMillisecond, frame);
+  frame[27] = frame[31] = 19;
+  call.observe_frame(2, Direction::kIngress, 0, frame);
+  EXPECT_EQ(parse_pcapng(call.write_dump()).packets.at(0).direction, Direction::kEgress);
+}
+
 TEST(DumpWriter, MarksEveryGapOnAPacket) {
   TestCall call;
   call.send_packet(1, 2, 0, "INVITE");
