@@ -60,7 +60,7 @@ std::set<std::string> list_coverage_keys(const Call& call, const std::set<std::s
 }
 
 bool is_ready_to_seal(const Call& call, const CallEnd& end, const CoverageSnapshot& coverage) {
-  if (!call.get_records(pb::Record::kShed).empty()) return false;
+  if (call.find_refusal()) return false;
   // Coverage that is missing on unsettled replicas may be missing only because the index was down.
   if (coverage.time >= end.time + kSealTimeout && !(call.get_shards() & ~coverage.settled_shards))
     return true;

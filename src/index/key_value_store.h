@@ -26,7 +26,7 @@ struct Mutation {
   std::string value;  // For kDeleteRange, the end of the range.
 };
 
-// An ordered map on disk. Methods block and are thread-safe.
+// An ordered map on disk. Methods block and are thread-safe. Corrupt data gives DataLoss.
 class KeyValueStore {
  public:
   // Returns false to end the scan.
@@ -45,9 +45,13 @@ class KeyValueStore {
   // Removes the deleted values of `range` from the disk.
   virtual Status purge_range(const KeyRange& range) = 0;
   virtual uint64_t get_disk_size() = 0;
+
+  // Makes the store empty. Its files stay on disk until remove_quarantined_data, unless older ones still are.
+  virtual Status quarantine_data() = 0;
+  virtual Status remove_quarantined_data() = 0;
 };
 
-// Creates `directory` if it is missing.
+// Creates `directory` if it is missing. If the store is too corrupt to open, its methods return DataLoss.
 StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::filesystem::path& directory);
 
 }  // namespace callcap

@@ -27,12 +27,20 @@ PeerRepair::PeerRepair(NodeContext& context, Replica& replica, std::string peer)
       cursor_(find_or_add_cursor(replica.get_progress(), std::move(peer))),
       last_round_time_(context.loop.get_monotonic_time()) {}
 
+template <typename Function>
+Task<std::invoke_result_t<Function>> PeerRepair::read_store(Function function) {
+  auto result = co_await run_in_worker(context_.loop, WorkerPool::kDisk, std::move(function));
+  replica_.check_corruption(result.status());
+  co_return result;
+}
+
 // A row moves from the peer's write buffer to its table and change log, so this order misses none.
 Task<Status> PeerRepair::run_round() {
   const Timestamp start_time = context_.loop.get_monotonic_time();
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   const ShardMask shards = layout->get_shards(context_.name) & layout->get_shards(cursor_.peer());
   epoch_ = layout->map.epoch();
+  generation_ = replica_.get_generation();
   cursor_.set_shards(cursor_.shards() & shards);
   synchronized_shards_ = get_synchronized_shards();
   authoritative_shards_ = get_authoritative_shards();
@@ -78,14 +86,15 @@ Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::repair_source(pb::ListDigest
     // Once the peer has this epoch, it acknowledges no write to a client that is unaware of this replica.
     if (listing.state().epoch() != epoch_)
       co_return absl::AbortedError("the peer has another shard map epoch");
-    CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys,
-                        co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&] {
+    CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys, co_await read_store([&] {
                           return replica_.get_store().find_differing_keys(listing);
                         }));
     for (size_t offset = 0; offset < keys.size(); offset += kCopiedRowCount) {
       CO_RETURN_IF_ERROR(co_await copy_rows(
           std::span(keys).subspan(offset, std::min(kCopiedRowCount, keys.size() - offset))));
     }
+    if (replica_.get_generation() != generation_)
+      co_return absl::AbortedError("the local tables were replaced");
     if (source == pb::ListDigestsRequest::CHANGE_LOG) cursor_.set_log_position(listing.log_position());
     request.set_start_key(listing.next_key());
     has_more = listing.has_more();
@@ -100,8 +109,7 @@ Task<Status> PeerRepair::copy_rows(std::span<const std::string> keys) {
   request.mutable_selection()->mutable_keys()->Assign(keys.begin(), keys.end());
   CO_ASSIGN_OR_RETURN(const auto response, co_await context_.peers.call_rpc(cursor_.peer(), kReadRows,
                                                                             request, kRepairRpcTimeout));
-  CO_ASSIGN_OR_RETURN(const pb::RowBatch missing,
-                      co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&] {
+  CO_ASSIGN_OR_RETURN(const pb::RowBatch missing, co_await read_store([&] {
                         return replica_.get_store().find_missing_values(response);
                       }));
   if (missing.rows().empty()) co_return absl::OkStatus();

@@ -24,6 +24,8 @@ class PeerRepair {
   uint64_t get_repaired_row_count() const { return repaired_row_count_; }
 
  private:
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> read_store(Function function);
   Task<Status> compare_tables(ShardMask shards);
   // Returns the peer's first response.
   Task<StatusOr<pb::ListDigestsResponse>> repair_source(pb::ListDigestsRequest::Source source,
@@ -33,7 +35,8 @@ class PeerRepair {
   NodeContext& context_;
   Replica& replica_;
   pb::RepairCursor& cursor_;
-  uint64_t epoch_ = 0;  // Of the running round.
+  uint64_t epoch_ = 0;  // At the start of the running round, as is `generation_`.
+  uint64_t generation_ = 0;
   ShardMask synchronized_shards_ = 0;
   ShardMask authoritative_shards_ = 0;
   Timestamp last_round_time_;

@@ -1,6 +1,6 @@
 #include "index/replica.h"
 
-#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "index/rpc_methods.h"
 
@@ -29,6 +29,8 @@ Task<> Replica::retry_until_success(std::function<Status()> job) {
   while (true) {
     maintenance_status_ = co_await run_in_worker(context_.loop, WorkerPool::kIndex, job);
     if (maintenance_status_.ok()) co_return;
+    check_corruption(maintenance_status_);
+    co_await quarantine_corrupt_tables();
     co_await sleep_for(context_.loop, kMaintenanceInterval);
   }
 }
@@ -57,7 +59,7 @@ Task<std::invoke_result_t<Function>> Replica::answer_query(uint64_t request_epoc
                                                            Function function) {
   pb::ReplicaState state = make_state(request_epoch);
   auto response = co_await run_in_worker(context_.loop, pool, std::move(function));
-  if (absl::IsDataLoss(response.status())) read_status_ = response.status();
+  check_corruption(response.status());
   state.set_current_shards(state.current_shards() & current_shards_);
   if (response.ok()) *response->mutable_state() = std::move(state);
   co_return response;
@@ -107,7 +109,32 @@ std::shared_ptr<const ShardLayout> Replica::get_layout() {
   return layout;
 }
 
+void Replica::check_corruption(const Status& status) {
+  if (absl::IsDataLoss(status)) corruption_status_ = status;
+}
+
+void Replica::forget_progress() {
+  ++generation_;
+  current_shards_ = 0;
+  is_quarantine_released_ = false;
+  progress_.set_initialized_shards(0);
+  for (pb::RepairCursor& cursor : *progress_.mutable_cursors()) cursor.set_shards(0);
+}
+
+Task<> Replica::quarantine_corrupt_tables() {
+  if (corruption_status_.ok() || context_.is_standalone) co_return;
+  spdlog::error("copying the index from its other replicas: {}", get_message(corruption_status_));
+  forget_progress();
+  maintenance_status_ = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [this] {
+    return rows_.quarantine_tables(context_.clock.get_time());
+  });
+  // A repair that ran meanwhile may have compared with the old tables.
+  forget_progress();
+  if (maintenance_status_.ok()) corruption_status_ = absl::OkStatus();
+}
+
 void Replica::add_current_shards(ShardMask shards) {
+  if (!corruption_status_.ok()) return;
   if (current_shards_ == 0) last_interruption_time_ = context_.loop.get_monotonic_time();
   current_shards_ |= shards & assigned_shards_;
   progress_.set_initialized_shards(progress_.initialized_shards() | current_shards_);
@@ -167,6 +194,8 @@ Task<> Replica::maintain_store() {
   while (true) {
     co_await sleep_for(context_.loop, kMaintenanceInterval);
     maintenance_status_ = co_await run_maintenance_step();
+    check_corruption(maintenance_status_);
+    co_await quarantine_corrupt_tables();
   }
 }
 
@@ -175,10 +204,12 @@ Task<Status> Replica::run_maintenance_step() {
   for (bool has_more = true; has_more;) {
     const pb::RepairProgress progress = progress_;
     const ShardMask removed_shards = progress.stored_shards() & removable_shards_ & ~assigned_shards_;
+    const bool is_quarantine_released = std::exchange(is_quarantine_released_, false);
     uint64_t disk_size = 0;
     CO_ASSIGN_OR_RETURN(
         has_more, co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&]() -> StatusOr<bool> {
           disk_size = store_.get_disk_size();
+          if (is_quarantine_released) RETURN_IF_ERROR(store_.remove_quarantined_data());
           RETURN_IF_ERROR(rows_.save_progress(progress));
           if (removed_shards != 0) RETURN_IF_ERROR(rows_.remove_shards(removed_shards));
           ASSIGN_OR_RETURN(const bool has_expired, rows_.remove_expired_data(context_.clock.get_time()));
@@ -208,7 +239,7 @@ Task<> Replica::purge_erased_ranges() {
 }
 
 void Replica::report_status(pb::NodeStatus& status) const {
-  for (const Status* error : {&write_status_, &read_status_, &maintenance_status_}) {
+  for (const Status* error : {&write_status_, &corruption_status_, &maintenance_status_}) {
     if (error->ok()) continue;
     status.set_is_ready(false);
     status.add_problems("index storage failed: " + get_message(*error));

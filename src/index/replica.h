@@ -26,7 +26,15 @@ class Replica {
   // The data of `shards` is removed if this node is not one of their replicas.
   void set_removable_shards(ShardMask shards) { removable_shards_ = shards; }
 
+  // Permits the removal of quarantined tables, because other replicas have all of this node's shards.
+  void release_quarantined_tables() { is_quarantine_released_ = true; }
+
   RowStore& get_store() { return rows_; }
+  // If `status` is DataLoss, the replica stops counting and starts again with empty tables, unless it is the
+  // only one.
+  void check_corruption(const Status& status);
+  // Changes when the replica forgets its progress.
+  uint64_t get_generation() const { return generation_; }
   // Changes are saved in the background.
   pb::RepairProgress& get_progress() { return progress_; }
   void report_status(pb::NodeStatus& status) const;
@@ -39,6 +47,8 @@ class Replica {
   template <typename Function>
   Task<std::invoke_result_t<Function>> answer_query(uint64_t request_epoch, WorkerPool pool,
                                                     Function function);
+  void forget_progress();
+  Task<> quarantine_corrupt_tables();
   Task<> commit_batches();
   Task<> detect_pauses();
   Task<> maintain_store();
@@ -53,6 +63,8 @@ class Replica {
   ShardMask assigned_shards_ = 0;
   ShardMask current_shards_ = 0;
   ShardMask removable_shards_ = 0;
+  uint64_t generation_ = 0;
+  bool is_quarantine_released_ = false;
   // Monotonic times.
   Timestamp last_tick_time_ = 0;
   Timestamp last_interruption_time_ = 0;
@@ -63,7 +75,7 @@ class Replica {
   Condition work_queued_;
   std::vector<KeyRange> erased_ranges_;
   Status write_status_;
-  Status read_status_;
+  Status corruption_status_;
   Status maintenance_status_;
   uint64_t written_byte_count_ = 0;
   uint64_t disk_size_ = 0;

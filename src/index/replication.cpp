@@ -110,7 +110,12 @@ void Replication::update_shard_states() {
   }
   CurrentShards reachable = get_reachable_nodes();
   ShardMask fully_replicated = kAllShards;
-  for (const auto& [node, shards] : layout->node_shards) fully_replicated &= ~shards | reachable[node];
+  ShardMask available = 0;
+  for (const auto& [node, shards] : layout->node_shards) {
+    fully_replicated &= ~shards | reachable[node];
+    available |= reachable[node];
+  }
+  if (!(replica_.get_assigned_shards() & ~available)) replica_.release_quarantined_tables();
   replica_.set_removable_shards(fully_replicated & ~replica_.get_assigned_shards());
 }
 

@@ -1,9 +1,11 @@
-#include <fmt/format.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
+
+#include <mutex>
+#include <shared_mutex>
 
 #include "base/files.h"
 #include "index/key_value_store.h"
@@ -17,9 +19,8 @@ Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
   const std::string message = "index tables: " + status.ToString();
   if (status.IsNoSpace()) return absl::ResourceExhaustedError(message);
-  if (!status.IsCorruption()) return absl::InternalError(message);
-  return absl::DataLossError(message +
-                             "; remove the node's index directory to copy it from the other replicas");
+  return status.IsCorruption() || status.IsPathNotFound() ? absl::DataLossError(message)
+                                                          : absl::InternalError(message);
 }
 
 rocksdb::Options make_options() {
@@ -57,9 +58,20 @@ rocksdb::Options make_options() {
 
 class RocksDbStore : public KeyValueStore {
  public:
-  explicit RocksDbStore(rocksdb::DB* database) : database_(database) {}
+  explicit RocksDbStore(const std::filesystem::path& directory)
+      : directory_(directory), quarantine_directory_(directory.string() + ".corrupt") {}
+
+  Status open_database() {
+    rocksdb::DB* database = nullptr;
+    open_status_ = make_directories(directory_);
+    if (open_status_.ok())
+      open_status_ = convert_status(rocksdb::DB::Open(make_options(), directory_, &database));
+    database_.reset(database);
+    return open_status_;
+  }
 
   Status write_batch(const std::vector<Mutation>& mutations) override {
+    ASSIGN_OR_RETURN(const auto lock, lock_database());
     rocksdb::WriteBatch batch;
     for (const Mutation& mutation : mutations) {
       switch (mutation.kind) {
@@ -80,12 +92,14 @@ class RocksDbStore : public KeyValueStore {
   }
 
   Status sync_data() override {
+    ASSIGN_OR_RETURN(const auto lock, lock_database());
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
     return resume_after_error(database_->Flush(options));
   }
 
   StatusOr<std::optional<std::string>> get_value(std::string_view key) override {
+    ASSIGN_OR_RETURN(const auto lock, lock_database());
     std::optional<std::string> value(std::in_place);
     const rocksdb::Status status = database_->Get(rocksdb::ReadOptions(), key, &*value);
     if (status.IsNotFound()) return std::optional<std::string>();
@@ -94,6 +108,7 @@ class RocksDbStore : public KeyValueStore {
   }
 
   Status scan_range(const KeyRange& range, const Visitor& visitor) override {
+    ASSIGN_OR_RETURN(const auto lock, lock_database());
     const rocksdb::Slice upper_bound(range.end);
     rocksdb::ReadOptions options;
     options.iterate_upper_bound = &upper_bound;
@@ -107,6 +122,7 @@ class RocksDbStore : public KeyValueStore {
   }
 
   Status purge_range(const KeyRange& range) override {
+    ASSIGN_OR_RETURN(const auto lock, lock_database());
     const rocksdb::Slice start(range.start);
     const rocksdb::Slice end(range.end);
     rocksdb::CompactRangeOptions options;
@@ -117,27 +133,56 @@ class RocksDbStore : public KeyValueStore {
 
   uint64_t get_disk_size() override {
     uint64_t size = 0;
-    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
+    if (const auto lock = lock_database(); lock.ok())
+      database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
     return size;
   }
 
+  Status quarantine_data() override {
+    const std::lock_guard lock(mutex_);
+    database_.reset();
+    open_status_ = absl::DataLossError("index tables: cannot move the corrupt files");
+    std::error_code error;
+    if (std::filesystem::exists(quarantine_directory_, error)) {
+      std::filesystem::remove_all(directory_, error);
+    } else {
+      std::filesystem::rename(directory_, quarantine_directory_, error);
+    }
+    return error ? make_system_error(error.value(), directory_.native()) : open_database();
+  }
+
+  Status remove_quarantined_data() override {
+    std::error_code error;
+    std::filesystem::remove_all(quarantine_directory_, error);
+    return error ? make_system_error(error.value(), quarantine_directory_.native()) : absl::OkStatus();
+  }
+
  private:
+  StatusOr<std::shared_lock<std::shared_mutex>> lock_database() {
+    std::shared_lock lock(mutex_);
+    RETURN_IF_ERROR(open_status_);
+    return lock;
+  }
+
   // RocksDB stays read-only after an I/O error until it is resumed.
   Status resume_after_error(const rocksdb::Status& status) {
     if (status.IsIOError()) database_->Resume();
     return convert_status(status);
   }
 
+  std::filesystem::path directory_;
+  std::filesystem::path quarantine_directory_;
+  std::shared_mutex mutex_;  // Held exclusively to change the next two members.
+  Status open_status_;
   std::unique_ptr<rocksdb::DB> database_;
 };
 
 }  // namespace
 
 StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::filesystem::path& directory) {
-  RETURN_IF_ERROR(make_directories(directory));
-  rocksdb::DB* database = nullptr;
-  RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(make_options(), directory, &database)));
-  return std::unique_ptr<KeyValueStore>(std::make_unique<RocksDbStore>(database));
+  auto store = std::make_unique<RocksDbStore>(directory);
+  if (Status status = store->open_database(); !status.ok() && !absl::IsDataLoss(status)) return status;
+  return std::unique_ptr<KeyValueStore>(std::move(store));
 }
 
 }  // namespace callcap

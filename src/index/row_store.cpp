@@ -110,6 +110,11 @@ Status RowStore::trim_journal() {
   return absl::OkStatus();
 }
 
+Status RowStore::quarantine_tables(Timestamp now) {
+  RETURN_IF_ERROR(store_.quarantine_data());
+  return table_.open_table(now).status();
+}
+
 Status RowStore::save_progress(const pb::RepairProgress& progress) {
   return store_.write_batch({{Mutation::Kind::kPut, make_progress_key(), progress.SerializeAsString()}});
 }

@@ -26,6 +26,8 @@ class RowStore {
   StatusOr<bool> flush_due_rows(Timestamp now);
   StatusOr<bool> remove_expired_data(Timestamp now) { return table_.remove_expired_data(now); }
   Status trim_journal();
+  // Continues with empty tables.
+  Status quarantine_tables(Timestamp now);
   Status save_progress(const pb::RepairProgress& progress);
   Status remove_shards(ShardMask shards);
   std::vector<KeyRange> take_erased_ranges() { return table_.take_erased_ranges(); }

@@ -68,7 +68,8 @@ StatusOr<std::vector<std::string>> RowTable::open_table(Timestamp now) {
     return absl::FailedPreconditionError(fmt::format(
         "the index has format version {}, and this release reads version {}", *version, kFormatVersion));
   }
-  log_position_ = now;
+  markers_.clear();
+  log_position_ = std::max(now, log_position_.load());
   RETURN_IF_ERROR(store_.scan_range({make_log_key(now), make_log_key(kMaxTimestamp)},
                                     [&](std::string_view key, std::string_view) {
                                       log_position_ = decode_key_integer(key, 1);

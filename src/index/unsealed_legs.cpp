@@ -20,7 +20,7 @@ void UnsealedLegs::apply_row(const pb::Row& row, Timestamp now) {
   if (records.empty()) return;
   const LegId id = parse_leg_key(row.key());
   RangeSet finished;
-  bool has_parent = false;
+
   const std::lock_guard lock(mutex_);
   for (const pb::Record& record : records) {
     if (record.has_seal()) {
@@ -30,15 +30,14 @@ void UnsealedLegs::apply_row(const pb::Row& row, Timestamp now) {
     } else if (record.has_deletion()) {
       finished.add_range({record.time(), record.deletion().end()});
     } else if (record.has_link()) {
-      has_parent |= record.link().relation() == pb::LinkRecord::PARENT;
+      if (record.link().relation() == pb::LinkRecord::PARENT) add_record(id, record, now);
     } else {
-      add_start(id, record, now);
+      add_record(id, record, now);
     }
   }
   const auto entry = legs_.find(id);
-  if (entry == legs_.end()) return;
+  if (entry == legs_.end() || finished.is_empty()) return;
   Leg& leg = entry->second;
-  leg.has_parent |= has_parent;
   std::erase_if(leg.starts,
                 [&](const Start& start) { return finished.contains_range({start.time, start.time + 1}); });
   if (leg.starts.empty()) legs_.erase(entry);
@@ -51,10 +50,13 @@ void UnsealedLegs::confirm_stored_row(const pb::Row& row) {
   }
 }
 
-void UnsealedLegs::add_start(const LegId& id, const pb::Record& record, Timestamp now) {
+void UnsealedLegs::add_record(const LegId& id, const pb::Record& record, Timestamp now) {
   if (legs_.size() >= kMaxLegCount) return;
   Leg& leg = legs_[id];
   leg.updated_at = now;
+  leg.due_time = std::min(leg.due_time, record.time() + kTailDuration);
+  leg.has_parent |= record.has_link();
+  if (record.has_link()) return;
   if (record.leg_state().end() != 0) leg.end = std::min(leg.end, record.leg_state().end());
   const Timestamp start_time = get_scope_time(record);
   auto start = std::ranges::find(leg.starts, start_time, &Start::time);
@@ -62,7 +64,6 @@ void UnsealedLegs::add_start(const LegId& id, const pb::Record& record, Timestam
   if (record.time() < start->record_time) return;
   start->record_time = record.time();
   start->terms = join_terms(make_search_entry(record));
-  leg.due_time = std::min(leg.due_time, record.time() + kTailDuration);
 }
 
 std::vector<LegId> UnsealedLegs::find_due_legs(Timestamp now, ShardMask shards,

@@ -52,7 +52,7 @@ class UnsealedLegs {
     std::vector<Start> starts;
   };
 
-  void add_start(const LegId& id, const pb::Record& record, Timestamp now);
+  void add_record(const LegId& id, const pb::Record& record, Timestamp now);
 
   mutable std::mutex mutex_;
   absl::flat_hash_map<LegId, Leg> legs_;

@@ -223,6 +223,22 @@ bool Call::is_answered() const {
                              [](const pb::Record* record) { return record->leg_state().answered_at() != 0; });
 }
 
+const pb::Record* Call::find_refusal() const {
+  Timestamp answered_at = kMaxTimestamp;
+  for (const pb::Record* record : get_root().states) {
+    if (record->leg_state().answered_at() != 0)
+      answered_at = std::min(answered_at, record->leg_state().answered_at());
+  }
+  const pb::Record* refusal = nullptr;
+  for (const CallLeg& leg : legs) {
+    if (leg.start > answered_at) continue;
+    for (const pb::Record* record : leg.records) {
+      if (record->has_shed() && (!refusal || record->time() < refusal->time())) refusal = record;
+    }
+  }
+  return refusal;
+}
+
 bool Call::is_start_missed() const {
   return std::ranges::all_of(get_root().states,
                              [](const pb::Record* record) { return record->leg_state().is_start_missed(); });

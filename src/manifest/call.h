@@ -32,6 +32,8 @@ struct Call {
   std::set<std::string> get_nodes() const;
   std::vector<const pb::Record*> get_records(pb::Record::FactCase fact) const;
   bool is_answered() const;
+  // The earliest ShedRecord, except those of legs that joined the call after it was answered. Null if none.
+  const pb::Record* find_refusal() const;
   // True if no node saw the first INVITE of the root leg.
   bool is_start_missed() const;
 };

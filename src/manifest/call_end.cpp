@@ -18,11 +18,15 @@ class CallEndFinder {
       last_media_ = std::max(last_media_, get_slice_start(fragment.slice()) + fragment.last_media_offset());
       media_nodes_.insert(record->node());
     }
+    for (const pb::Record* record : call.get_records(pb::Record::kLegState)) {
+      if (has_dialog(record->leg_state()))
+        last_dialog_end_ = std::max(last_dialog_end_, record->leg_state().end());
+    }
     // Withheld packets are not silence. A gap of a node that saw the end says nothing about the end.
     for (const CallLeg& leg : call.legs) {
       for (const pb::Record* record : leg.records) {
         if (record->has_gap() && !has_ended_on(leg, record->node())) {
-          last_media_ = std::max(last_media_, record->gap().range().end());
+          last_gap_ = std::max(last_gap_, record->gap().range().end());
         }
       }
     }
@@ -42,7 +46,7 @@ class CallEndFinder {
     }
     if (end.time == 0) end = {.time = std::max(call_.get_start(), last_media_), .is_open = true};
     if (end.is_open) end.reason = "capture_lost";
-    end.last_media = last_media_;
+    end.last_media = std::max(last_media_, last_gap_);
     return end;
   }
 
@@ -62,13 +66,17 @@ class CallEndFinder {
     const pb::LegRecord& state = record.leg_state();
     const CallCoverage coverage(coverage_, record.node(), state.start(), call_.get_shards());
     const Timestamp observed_until = coverage.get_observed_until();
-    const Timestamp last_activity = std::max(record.time(), last_media_);
+    const Timestamp last_activity =
+        std::max({record.time(), last_media_, std::min(last_gap_, observed_until)});
 
     if (const pb::LegRecord* ended = find_ending_state(leg, record)) {
       if (observed_until <= ended->end()) return {ended->end(), ended->end_reason()};
       if (!has_other_open_endpoint(leg, record))
         return {std::max(ended->end(), last_media_), ended->end_reason()};
     }
+    // Another leg's BYE, while this node was down, probably ended this leg too.
+    if (last_dialog_end_ >= std::max(observed_until, record.time()))
+      return {.time = last_dialog_end_, .is_open = true};
     if (has_dialog(state) && !is_on_hold() && observed_until > last_activity &&
         is_silent_after(last_activity)) {
       return {last_activity, "media_timeout"};
@@ -126,6 +134,8 @@ class CallEndFinder {
   const Call& call_;
   const CoverageTable& coverage_;
   Timestamp last_media_ = 0;
+  Timestamp last_gap_ = 0;
+  Timestamp last_dialog_end_ = 0;
   std::set<std::string_view> media_nodes_;
 };
 

@@ -28,12 +28,21 @@ class GapFinder {
   void add_reported_gaps() {
     for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
       const pb::GapRecord& gap = record->gap();
+      const auto node = nodes_.find(record->node());
+      if (gap.log_end() != 0 && node != nodes_.end() &&
+          node->second.get_captured_ranges().contains_range({gap.log_end(), gap.log_end() + 1})) {
+        continue;
+      }
       const Timestamp start = gap.range().start();
       add_gap(record->node(), {start, std::max(gap.range().end(), start + 1)}, gap.reason(), gap.message());
     }
-    for (const pb::Record* record : call_.get_records(pb::Record::kShed)) {
-      add_call_gap(window_, /*may_hide_leg=*/false, "shed",
-                   fmt::format("{} shed the call: {}", record->node(), record->shed().reason()));
+    for (const CallLeg& leg : call_.legs) {
+      for (const pb::Record* record : leg.records) {
+        if (!record->has_shed()) continue;
+        // No node reports the end of a leg that it shed.
+        add_call_gap({leg.start, get_hidden_end(leg.states.empty())}, /*may_hide_leg=*/false, "shed",
+                     fmt::format("{} shed a leg of the call: {}", record->node(), record->shed().reason()));
+      }
     }
   }
 

@@ -139,9 +139,9 @@ pb::Manifest build_manifest(const Call& call, const CallEnd& end, const Coverage
   if (sealed_at != 0)
     return build_sealed_manifest(call, end, coverage, find_live_gaps(call, end, coverage), sealed_at);
   pb::Manifest manifest = describe_call(call, end);
-  if (const auto shed = call.get_records(pb::Record::kShed); !shed.empty()) {
+  if (const pb::Record* refusal = call.find_refusal()) {
     manifest.set_state(pb::Manifest::NOT_CAPTURED);
-    *manifest.mutable_shed() = **std::ranges::min_element(shed, {}, &pb::Record::time);
+    *manifest.mutable_shed() = *refusal;
   }
   return manifest;
 }

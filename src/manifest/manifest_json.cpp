@@ -60,6 +60,15 @@ Json make_attempt_json(const pb::Attempt& attempt) {
   return json;
 }
 
+std::vector<std::string> list_call_ids(const pb::Manifest& manifest) {
+  std::vector<std::string> call_ids;
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    const std::string& call_id = leg.state().call_id();
+    if (!call_id.empty() && !std::ranges::count(call_ids, call_id)) call_ids.push_back(call_id);
+  }
+  return call_ids;
+}
+
 Json make_leg_json(const pb::ManifestLeg& leg) {
   const pb::LegRecord& state = leg.state();
   Json json;
@@ -173,8 +182,7 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["id"] = manifest.id();
   json["state"] = get_state_name(manifest.state());
   json["revision"] = manifest.revision();
-  json["call_ids"] =
-      make_array_json(manifest.legs(), [](const pb::ManifestLeg& leg) { return leg.state().call_id(); });
+  json["call_ids"] = list_call_ids(manifest);
   json["from"] = root.from_number();
   json["to"] = root.to_number();
   json["final_status"] = root.final_status();

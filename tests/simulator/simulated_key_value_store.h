@@ -59,7 +59,20 @@ class SimulatedKeyValueStore : public KeyValueStore {
   Status purge_range(const KeyRange& /*range*/) override { return sync_data(); }
   uint64_t get_disk_size() override { return disk_size_; }
 
+  Status quarantine_data() override {
+    if (disk_.open_file(kPath, Disk::OpenMode::kExisting).ok() &&
+        !disk_.open_file(kQuarantinePath, Disk::OpenMode::kExisting).ok()) {
+      RETURN_IF_ERROR(disk_.rename_file(kPath, kQuarantinePath));
+    }
+    entries_.clear();
+    is_loaded_ = true;
+    return sync_data();
+  }
+
+  Status remove_quarantined_data() override { return disk_.remove_file(kQuarantinePath); }
+
  private:
+  static constexpr const char* kQuarantinePath = "index/tables.corrupt/snapshot";
   static constexpr uint32_t kFileVersion = 1;
 
   Status load_entries() {

@@ -118,6 +118,20 @@ TEST_F(ReplicationTest, CorruptJournalIsRepairedFromPeers) {
   expect_complete_calls("call", 20);
 }
 
+TEST_F(ReplicationTest, CorruptTablesAreCopiedFromPeers) {
+  start_cluster();
+  publish_calls("call", 20);
+  cluster->run_for(2 * kMinute);
+  for (const char* node : {"index1", "index2", "index3"}) {
+    get_node(node).kill_process();
+    get_node(node).get_disk().flip_bit(SimulatedKeyValueStore::kPath, 1000);
+    get_node(node).start_process();
+    wait_until_ready(node);
+  }
+  expect_complete_calls("call", 20);
+  EXPECT_THAT(get_node("index1").get_disk().list_files("index/tables.corrupt").value(), testing::IsEmpty());
+}
+
 TEST_F(ReplicationTest, AllShardsMoveToNewNodesWhileCallsArrive) {
   start_cluster();
   ASSERT_TRUE(run_task(get_client().put_entry({.key = "key", .value = "value"})).ok());

@@ -108,6 +108,27 @@ TEST_F(StorageTest, RefusesAnUnknownFormatVersion) {
   EXPECT_THAT(get_message(open_store()), testing::HasSubstr("format version 99"));
 }
 
+TEST_F(StorageTest, CorruptFilesGiveDataLossUntilTheyAreQuarantined) {
+  for (const char* name : {"CURRENT", "MANIFEST-000005", "000009.sst"}) {
+    SCOPED_TRACE(name);
+    const std::filesystem::path tables = directory / name;
+    std::filesystem::copy("tests/data/index-v1/tables", tables);
+    std::string content = read_text_file(tables / name).value();
+    content[3] ^= 1;
+    ASSERT_TRUE(write_text_file(tables / name, content).ok());
+    store = open_rocksdb_store(tables).value();
+    const auto scan_store = [&] {
+      return store->scan_range({"a", "z"}, [](std::string_view, std::string_view) { return true; });
+    };
+    EXPECT_TRUE(absl::IsDataLoss(scan_store()));
+    ASSERT_TRUE(store->quarantine_data().ok());
+    EXPECT_TRUE(scan_store().ok());
+    EXPECT_TRUE(std::filesystem::exists(tables.string() + ".corrupt"));
+    ASSERT_TRUE(store->remove_quarantined_data().ok());
+    EXPECT_FALSE(std::filesystem::exists(tables.string() + ".corrupt"));
+  }
+}
+
 TEST_F(StorageTest, DeletionLeavesNoTraceInAnyFile) {
   ASSERT_TRUE(open_store().ok());
   const std::string number = "4917263058";

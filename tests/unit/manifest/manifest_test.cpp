@@ -237,6 +237,18 @@ TEST_F(ManifestTest, LossesLostStateAndMissingReceiptsGiveGaps) {
                           "relay state_lost 25 67"));
 }
 
+TEST_F(ManifestTest, GapFromTheEndOfAMirroredLogIsVoidOnceTheOwnerContinues) {
+  add_answered_call(30);
+  add_bye(30);
+  pb::GapRecord& gap = *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_gap();
+  *gap.mutable_range() = to_proto(TimeRange{get_time(8), get_time(10)});
+  gap.set_reason("ambiguous");
+  gap.set_log_end(get_time(10));
+  EXPECT_THAT(build_single_manifest().gaps(), IsEmpty());
+  set_coverage("relay", {{0, 10}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay ambiguous 8 10"));
+}
+
 TEST_F(ManifestTest, ProxyOutageAfterTheAnswerAffectsOnlyTheCallsNodes) {
   add_answered_call(30);
   add_bye(30, {"gateway"});
@@ -277,6 +289,24 @@ TEST_F(ManifestTest, ShedCallIsNotCapturedUnlessAlreadySealed) {
   EXPECT_EQ(build_manifests(0).at(0).state(), pb::Manifest::NOT_CAPTURED);
   EXPECT_EQ(build_manifests(0).at(0).shed().node(), "relay");
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay shed 0 67"));
+}
+
+TEST_F(ManifestTest, ShedLegThatJoinsAnAnsweredCallIsAGap) {
+  add_answered_call(30);
+  add_bye(30);
+  const TestLeg joining{"replacement", get_time(20)};
+  records.insert(records.end(), {joining.make_shed("other"), joining.make_link(pb::LinkRecord::PARENT, leg)});
+  EXPECT_EQ(build_manifests(0).at(0).state(), pb::Manifest::NOT_YET_SEALED);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other shed 20 14430"));
+}
+
+TEST_F(ManifestTest, ByeOfAChildLegEndsTheCallOfADeadProxyDespiteLaterMedia) {
+  const TestLeg child{"child", get_time(1)};
+  records = {leg.make_state("proxy", get_time(2)), leg.make_link(pb::LinkRecord::CHILD, child),
+             child.make_state("gateway", get_time(2), get_time(30)),
+             leg.make_fragment("relay", get_time(50))};
+  set_coverage("proxy", {{-1000, 10}});
+  EXPECT_EQ(describe_end(), "capture_lost 30");
 }
 
 TEST_F(ManifestTest, InputEdgesGiveGapsOnlyToCallsThatTheyCut) {
