@@ -17,6 +17,7 @@ constexpr uint64_t kMaxSegmentDataSize = uint64_t{1} << 30;
 constexpr Duration kAppendTimeout = 15 * kSecond;
 // How long the last holders of a stripe may lag behind the others. Doubles with each attempt.
 constexpr Duration kStragglerTimeout = kSecond;
+constexpr Duration kErrorLifetime = 30 * kSecond;
 constexpr int kMaxAttemptCount = 4;
 constexpr Duration kMaxHolderBackoff = 10 * kMinute;
 
@@ -44,6 +45,10 @@ SegmentWriter::PendingLocation SegmentWriter::add_block(SharedBytes block) {
   queue_changed_.notify_all();
   if (!std::exchange(is_processing_, true)) context_.loop.spawn_task(process_queue());
   return location;
+}
+
+Status SegmentWriter::get_recent_error() const {
+  return context_.clock.get_time() < last_stripe_time_ + kErrorLifetime ? last_status_ : absl::OkStatus();
 }
 
 Task<> SegmentWriter::process_queue() {
@@ -80,6 +85,7 @@ Task<> SegmentWriter::commit_next_stripe() {
     locations = co_await write_stripe(blocks, kStragglerTimeout << attempt);
   }
   last_status_ = locations.status();
+  last_stripe_time_ = context_.clock.get_time();
   for (size_t index = 0; index < results.size(); ++index) {
     if (locations.ok()) {
       results[index].set_value(std::move((*locations)[index]));

@@ -22,8 +22,8 @@ class SegmentWriter {
   // Blocks added before the caller next suspends share a stripe. The caller bounds the queued bytes.
   PendingLocation add_block(SharedBytes block);
 
-  // The result of the most recent stripe.
-  const Status& get_last_status() const { return last_status_; }
+  // The error of the most recent stripe, unless it is so old that senders have stopped retrying here.
+  Status get_recent_error() const;
   uint64_t get_retry_count() const { return retry_count_; }
 
  private:
@@ -57,6 +57,7 @@ class SegmentWriter {
   bool is_processing_ = false;
   std::optional<OpenSegment> open_;
   Status last_status_;
+  Timestamp last_stripe_time_ = 0;
   uint64_t retry_count_ = 0;
 };
 

@@ -112,7 +112,7 @@ class StoreRole final : public Role {
           "use --standalone");
     }
     add_problem(inventory_status_.ok() ? chunks_.check_free_space(0) : inventory_status_);
-    add_problem(writer_.get_last_status());
+    add_problem(writer_.get_recent_error());
     if (is_cluster_storage_full(*view)) {
       status.add_problems(
           "store: the cluster's disks are full, so new calls are shed; add disks or lower --retention");

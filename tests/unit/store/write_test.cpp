@@ -68,8 +68,12 @@ TEST(StoreWriteTest, AcknowledgesNothingThatIsNotCatalogued) {
   EXPECT_THAT(get_message(cluster.get_writes().front().location.value().status()), HasSubstr("no quorum"));
   EXPECT_EQ(cluster.get_used_disk_size(), 0);
 
+  EXPECT_THAT(cluster.get_status(cluster.get_store(0)).problems(), Contains(HasSubstr("no quorum")));
+
   cluster.get_writes().clear();
   cluster.get_catalog().set_error(absl::OkStatus());
+  cluster.run_for(30 * kSecond);
+  EXPECT_THAT(cluster.get_status(cluster.get_store(0)).problems(), testing::IsEmpty());
   cluster.write_slices(1, 5);
   EXPECT_TRUE(cluster.are_all_readable());
 }
