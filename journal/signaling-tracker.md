@@ -47,5 +47,11 @@ two faults of that design:
 
 Requiring the child's sender to be the parent's receiver split calls in two public captures, whose border controllers
 have an address on each side: one file gave 6 calls instead of 2. Strong identifiers now link across that, if the legs
-share neither a sender nor a receiver. The remaining risk is two outside peers that send one identifier to two
-different proxies in the same capture. With a topology, the relaxation does not apply.
+share neither a sender nor a receiver. The guess that two outside peers would rarely send one identifier to two
+different proxies was wrong: generated callers with a constant `icid-value` were merged. A value that is merely equal
+now needs equal numbers too. With a topology, the relaxation does not apply.
+
+## Port evidence after a loss
+
+In the simulation, a proxy missed a call's final response during a power loss, kept the leg, and made it the parent of
+the next call on the same relay port. An address now links only if no signaling was lost since it was learned.

@@ -24,7 +24,6 @@ struct CapturedPacket {
             link_type,
             tie_rank};
   }
-  Observation get_observation() const { return {time, frame, truncated_size, interface_index, direction}; }
 
   void serialize(auto& archive) {
     archive(time, frame, truncated_size, interface_index, direction, link_type, tie_rank);

@@ -327,7 +327,7 @@ std::optional<IcmpError> decode_icmp_error(ByteView frame, const DecodedPacket& 
   const uint8_t type = frame[packet.transport_offset];
   const bool is_error =
       is_ipv4 ? (type >= 3 && type <= 5) || type == 11 || type == 12 : type >= 1 && type <= 4;
-  IcmpError error{type, frame[packet.transport_offset + 1], type == (is_ipv4 ? 3 : 1)};
+  IcmpError error;
   if (!is_error ||
       decode_first_fragment(kLinkTypeRawIp, packet.payload, error.quoted) != DecodeResult::kDecoded) {
     return std::nullopt;

@@ -49,9 +49,6 @@ DecodeResult decode_frame(uint16_t link_type, ByteView frame, DecodedPacket& pac
 DecodeResult decode_first_fragment(uint16_t link_type, ByteView frame, DecodedPacket& packet);
 
 struct IcmpError {
-  uint8_t type = 0;
-  uint8_t code = 0;
-  bool is_unreachable = false;
   DecodedPacket quoted;  // From decode_first_fragment on the ICMP payload.
 };
 

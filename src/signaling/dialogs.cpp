@@ -171,6 +171,10 @@ class DialogUpdate {
     std::erase_if(leg_.negotiations,
                   [&](const Negotiation& negotiation) { return negotiation.tag_hash == event_.tag_hash; });
     leg_.end_reason = EndReason::kBye;
+    // Only the caller may end an early dialog, and other forks then go on.
+    const bool may_lack_answer =
+        event_.requester == DialogRole::kCallee || leg_.start < state_.signaling_loss_end;
+    if (leg_.answered_at == 0 && leg_.has_pending_attempt() && may_lack_answer) mark_answered(200);
     for (Attempt& attempt : leg_.attempts) start_timeout(attempt);
   }
 

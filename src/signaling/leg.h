@@ -103,6 +103,7 @@ struct Leg {
   Timestamp end = 0;
   Timestamp last_signaling_time = 0;
   Timestamp last_media_time = 0;
+  Timestamp relay_allocation_time = 0;  // Of the latest address from a control session. 0 after its deletion.
   EndReason end_reason = EndReason::kNoResponse;
   uint16_t final_status = 0;
   bool has_sip = false;
@@ -147,11 +148,12 @@ struct Leg {
 
   void serialize(auto& archive) {
     archive(id, call_id, from_tag, from_number, to_number, call_start, start, answered_at, end,
-            last_signaling_time, last_media_time, end_reason, final_status, has_sip, has_outside_controller,
-            is_entry, is_originated, is_transit, is_start_missed, attempts, dialogs, negotiations, holds,
-            ancestry, parents, children, link_keys, peers, admission, is_refusable, is_counted, refusing_node,
-            refusal_reason, derived_bindings, local_bindings, ended_binding_ids, expectations, media_nodes,
-            gaps, published_relay_flags, unpublished_change_time, publication_deadline, timer);
+            last_signaling_time, last_media_time, relay_allocation_time, end_reason, final_status, has_sip,
+            has_outside_controller, is_entry, is_originated, is_transit, is_start_missed, attempts, dialogs,
+            negotiations, holds, ancestry, parents, children, link_keys, peers, admission, is_refusable,
+            is_counted, refusing_node, refusal_reason, derived_bindings, local_bindings, ended_binding_ids,
+            expectations, media_nodes, gaps, published_relay_flags, unpublished_change_time,
+            publication_deadline, timer);
   }
 };
 

@@ -69,7 +69,7 @@ void run_leg_timers(TrackerState& state, Timestamp time) {
     state.now = std::max(state.now, std::exchange(leg->timer, 0));
     expire_attempts(state, *leg);
     if (get_expiry_time(*leg) <= state.now) {
-      remove_leg(state, *leg, is_unanswered(*leg));
+      remove_leg(state, *leg, is_unanswered(*leg) && leg->start >= state.signaling_loss_end);
       continue;
     }
     if (leg->publication_deadline != 0 && leg->publication_deadline <= state.now) flush_leg(state, *leg);

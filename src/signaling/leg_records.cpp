@@ -68,6 +68,7 @@ void publish_expectations(TrackerState& state, Leg& leg) {
     fact.mutable_range()->set_start(time);
     fact.set_binding_key(expectation.binding_key);
     fact.set_sees_sip(expectation.sees_sip);
+    if (expectation.sees_sip && !leg.has_sip) fact.set_call_id(escape_invalid_utf8(leg.call_id));
   }
 }
 

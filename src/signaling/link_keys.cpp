@@ -30,8 +30,8 @@ class KeyExtractor {
     const SipMessage& message = event_.message;
     add_call_id(message.call_id);
     add_from_tag(message.from_tag);
-    if (const std::string_view number = get_number_suffix(message.from); !number.empty()) {
-      add_carried_value(kNumber, number, get_number_suffix(message.to));
+    if (const std::string_view number = get_number_suffix(get_sip_user(message.from)); !number.empty()) {
+      add_carried_value(kNumber, number, get_number_suffix(get_sip_user(message.to)));
     }
     add_media_address();
     std::string_view headers = message.headers;
@@ -135,9 +135,8 @@ uint64_t make_relay_key(const TrackerState& state, const Endpoint& address) {
   return state.make_key(kRelaySession, address);
 }
 
-std::string_view get_number_suffix(std::string_view header_value) {
+std::string_view get_number_suffix(std::string_view user) {
   constexpr size_t kSuffixSize = 7;
-  const std::string_view user = get_sip_user(header_value);
   return user.substr(user.size() - std::min(user.size(), kSuffixSize));
 }
 

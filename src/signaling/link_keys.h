@@ -45,6 +45,6 @@ InviteKeys extract_invite_keys(const TrackerState& state, const SipEvent& event)
 // The key of the leg whose control session allocated `address`.
 uint64_t make_relay_key(const TrackerState& state, const Endpoint& address);
 // Only the last digits count, because hops rewrite prefixes.
-std::string_view get_number_suffix(std::string_view header_value);
+std::string_view get_number_suffix(std::string_view user);
 
 }  // namespace callcap::signaling

@@ -79,15 +79,34 @@ bool may_continue_route(const Leg& leg, const Hop& hop) {
          });
 }
 
+// False if the relay may have given the leg's addresses to another call.
+bool holds_relay_addresses(const TrackerState& state, const Leg& leg) {
+  return leg.is_active() && leg.relay_allocation_time > state.signaling_loss_end;
+}
+
+// Two outside peers may send the same constant to two hosts, which looks like a B2BUA with two addresses.
+bool is_corroborated(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key,
+                     const Hop& hop) {
+  const bool is_shared_value =
+      (key.rule >= kIcid && key.rule <= kCiscoGuid) ||
+      (key.rule == kParentHeader && key.key != state.make_key(kCallId, parent.call_id));
+  return !is_shared_value || has_received_invite(parent, hop.source.host, false) ||
+         (get_number_suffix(child.from_number) == get_number_suffix(parent.from_number) &&
+          get_number_suffix(child.to_number) == get_number_suffix(parent.to_number));
+}
+
 bool may_be_parent(const TrackerState& state, const Leg& candidate, LinkRule rule, const Hop& hop) {
+  if (!candidate.has_sip || !candidate.is_active()) return false;
   if (rule == kRelaySession) {
-    return candidate.has_sip &&
-           (candidate.has_pending_attempt() || state.now < candidate.last_signaling_time + kRelayReplyWindow);
+    return holds_relay_addresses(state, candidate) &&
+           (candidate.has_pending_attempt() ||
+            state.now < candidate.relay_allocation_time + kRelayReplyWindow);
   }
-  // A shared value is unique only if no INVITE with the same value can have been missed.
-  const bool follows_loss = candidate.start < state.signaling_loss_end &&
-                            state.now < state.signaling_loss_end + kTransactionTimeout;
-  if (rule > kRelaySession && follows_loss) return false;
+  // A loss may hide the end of the candidate, whose port is then reused, or another INVITE with the same
+  // value.
+  const bool is_in_doubt =
+      rule == kMediaAddress || state.now < state.signaling_loss_end + kTransactionTimeout;
+  if (rule > kRelaySession && candidate.start < state.signaling_loss_end && is_in_doubt) return false;
   if (rule >= kFromTag) return has_received_invite(candidate, hop.source.host, true);
   return has_received_invite(candidate, hop.source.host, rule == kCallId || rule == kPrefixedFromTag) ||
          may_continue_route(candidate, hop);
@@ -105,11 +124,13 @@ Leg* find_parent(const TrackerState& state, const Leg& child, const LinkKey& key
                                 !leg->has_pending_attempt() && latest->has_pending_attempt();
     return leg->ancestry.root == latest->ancestry.root || is_earlier_use;
   };
-  return std::ranges::all_of(candidates, is_compatible) ? latest : nullptr;
+  return std::ranges::all_of(candidates, is_compatible) && is_corroborated(state, child, *latest, key, hop)
+             ? latest
+             : nullptr;
 }
 
 uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::string_view target) {
-  return state.make_key("transfer", transferee, get_number_suffix(target));
+  return state.make_key("transfer", transferee, get_number_suffix(get_sip_user(target)));
 }
 
 void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
@@ -171,7 +192,8 @@ void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event)
     const uint64_t key = make_relay_key(state, media.rtp);
     if (std::ranges::count(leg.link_keys, key) != 0) continue;
     for (Leg* session : find_legs(state, key)) {
-      const bool is_current = session->last_signaling_time + kRelayReplyWindow > leg.start;
+      const bool is_current = holds_relay_addresses(state, *session) &&
+                              session->last_signaling_time + kRelayReplyWindow > leg.start;
       if (!session->has_sip && is_current) link_legs(state, *session, leg, get_rule_name(kRelaySession));
     }
   }
@@ -196,7 +218,8 @@ void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event) {
     if (others.size() != 1 || find_legs(state, make_pair_key(is_child)).size() != 1) continue;
     Leg& child = is_child ? leg : *others[0];
     Leg& parent = is_child ? *others[0] : leg;
-    if (parent.start <= child.start && child.start <= parent.answered_at)
+    if (state.signaling_loss_end <= parent.start && parent.start <= child.start &&
+        child.start <= parent.answered_at)
       link_legs(state, child, parent, get_rule_name(kMediaAddress));
   }
 }
@@ -244,6 +267,7 @@ void add_relay_addresses(TrackerState& state, Leg& leg, const std::vector<SdpMed
   for (const SdpMedia& section : media) {
     if (section.rtp.port == 0 || section.rtp.address.is_unspecified()) continue;
     const uint64_t key = make_relay_key(state, section.rtp);
+    leg.relay_allocation_time = state.now;
     // The relay has taken the address from any earlier session.
     for (Leg* previous : find_legs(state, key)) {
       std::erase(previous->link_keys, key);

@@ -151,6 +151,7 @@ void RelayHandler::delete_session(Leg& leg, const Hop& hop, uint64_t tag_hash) c
                                         &Negotiation::origin);
   const bool is_earlier_fork = tag_hash != 0 && latest != leg.negotiations.rend() && latest->tag_hash != 0 &&
                                latest->tag_hash != tag_hash;
+  if (!is_earlier_fork) leg.relay_allocation_time = 0;
   std::erase_if(leg.negotiations, [&](const Negotiation& side) {
     return is_earlier_fork ? side.origin == callee_origin && side.tag_hash == tag_hash
                            : side.origin == caller_origin || side.origin == callee_origin;

@@ -23,7 +23,7 @@ ADDITIONAL_FRAMES = {
     "goffinet-private-test-sip-2.pcapng": {"first IP fragment": 1},
     "heplify-FAX-Call-t38-CA-TDM-SIP-FB-1.pcap": {"media that tshark assigns to H.248": 4109,
                                                   "responses to BYE with a wrong Call-ID": 2},
-    "heplify-rtp_rtcp_sip_ipv4_udp.pcap": {"media that the relay forwards from ports in no SDP": 556,
+    "heplify-rtp_rtcp_sip_ipv4_udp.pcap": {"media on the far side of the relay, in no SDP": 1453,
                                            "MGCP call and its media": 14},
     "heplify-sip_sctp.pcap": {"first SCTP fragment": 1},
     "heplify-sip_tcp_websocket.pcap": {"TCP segments that complete no message": 4},

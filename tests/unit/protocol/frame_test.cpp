@@ -127,7 +127,6 @@ TEST(FrameTest, IcmpErrorGivesPortsOfQuotedFirstFragment) {
     const auto error =
         decode_icmp_error(as_bytes(frame), decode_valid_frame(kLinkTypeRawIp, as_bytes(frame)));
     ASSERT_TRUE(error);
-    EXPECT_TRUE(error->is_unreachable);
     EXPECT_EQ(error->quoted.source, flow.source);
     EXPECT_EQ(error->quoted.destination, flow.destination);
   }

@@ -44,6 +44,7 @@ TEST_F(ControlTest, RelayDerivesBindingsAndReceiptsFromNgAlone) {
   EXPECT_EQ(count_packets("relay", incoming), 11u);
   EXPECT_EQ(get_records("relay", pb::Record::kReceipt).size(), 3u);
   EXPECT_THAT(get_records("relay", pb::Record::kLegState), IsEmpty());
+  EXPECT_EQ(get_records("relay", pb::Record::kExpectation).at(0).expectation().call_id(), "a");
   EXPECT_EQ(get_leg_state("tap", incoming).end_reason(), "relay_delete");
   const std::vector<pb::Record> events = get_records("relay", pb::Record::kEvent);
   ASSERT_EQ(events.size(), 1u);
@@ -85,6 +86,25 @@ TEST_F(ControlTest, RelaySessionLinksToLatestHolderOfPort) {
   const TestDialog child{kGatewayHop, "b"};
   send_invite(child, format_sdp("198.18.1.9:30002"));
   EXPECT_THAT(get_links("proxy", child), ElementsAre("PARENT a relay_session"));
+}
+
+TEST_F(ControlTest, RelayAddressLinksNothingAfterDeletionOrCaptureLoss) {
+  for (const std::string call_id : {"deleted", "lost"}) {
+    const TestDialog stale{.flow = kCallerHop, .call_id = call_id, .to_tag = ""};
+    send_invite(stale);
+    send_response(stale, 100);
+    exchange_sdp(*this, stale, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+    if (call_id == "lost") {
+      nodes["proxy"].tracker->add_signaling_loss({now, now + kSecond});
+    } else {
+      send_datagram(kControlHop,
+                    format_ng("1", {"command", "delete", "call-id", call_id, "from-tag", stale.from_tag}));
+    }
+    advance_time(kMinute);
+    const TestDialog other{kGatewayHop, "after-" + call_id, "tag"};
+    send_invite(other, format_sdp("198.18.1.9:30002"));
+    EXPECT_THAT(get_links("proxy", other), testing::Each(testing::StartsWith("RELATED")));
+  }
 }
 
 TEST_F(ControlTest, SessionWithSubstitutedCallIdJoinsSipLeg) {

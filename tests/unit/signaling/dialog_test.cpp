@@ -224,6 +224,14 @@ TEST_F(DialogTest, ByeThatProxyMissedEndsItsBinding) {
   EXPECT_FALSE(get_open_bindings("relay").contains("30002-6000"));
 }
 
+TEST_F(DialogTest, ByeEndsLegWhoseAnswerWasLost) {
+  offer_call();
+  nodes["proxy"].tracker->add_signaling_loss({now, now + kMillisecond});
+  send_request(incoming, "BYE");
+  const Timestamp end = now;
+  EXPECT_EQ(get_leg_state("proxy", incoming).end(), end);
+}
+
 TEST_F(DialogTest, RepeatedPeerItemsDoNotReopenBindings) {
   offer_call();
   answer_call();

@@ -91,6 +91,26 @@ TEST_F(LinkingTest, OutsidePeerCannotJoinAnotherCall) {
   }
 }
 
+TEST_F(LinkingTest, SingleCaptureDoesNotJoinPeersThatSendOneConstantToTwoHosts) {
+  incoming.headers = "P-Charging-Vector: icid-value=constant\r\nX-CID: constant\r\n";
+  send_invite(incoming);
+  const TestDialog other{.flow = make_flow("198.19.0.1:5060", "198.19.0.2:5060"),
+                         .call_id = "b",
+                         .headers = incoming.headers + "To: <sip:442012345678@host>\r\n"};
+  send_invite(other);
+  EXPECT_THAT(get_links("tap", other), IsEmpty());
+}
+
+TEST_F(LinkingTest, MediaAddressOfLegWhoseEndMayBeLostLinksNothing) {
+  send_invite(incoming, format_sdp("198.18.1.9:30002"));
+  send_response(incoming, 100);
+  nodes["proxy"].tracker->add_signaling_loss({now, now + kSecond});
+  advance_time(kMinute);
+  const TestDialog other{kGatewayHop, "b"};
+  send_invite(other, format_sdp("198.18.1.9:30002"));
+  EXPECT_THAT(get_links("proxy", other), ElementsAre("RELATED a numbers_and_time"));
+}
+
 TEST_F(LinkingTest, ConstantHeaderYieldsToNextRule) {
   incoming.headers = "P-Charging-Vector: icid-value=constant\r\n";
   send_invite(incoming);
