@@ -38,8 +38,11 @@ void LogPublisher::submit_output(BatchOutput output) {
     defer_output(std::move(output));
   }
   received_.advance_to(progress);
-  // Once a later slice is emitted, the log holds every batch that the replay of the range needs.
-  if (!is_replaying_ && !deferred_ranges_.empty() && received_.time > deferred_ranges_.front().end.time) {
+  if (is_replaying_ || deferred_ranges_.empty()) return;
+  // Once a later slice is emitted, the log holds every batch that the replay needs. The replay's coverage and
+  // receipts must also follow the part of the range's output that was not deferred.
+  const LogProgress& end = deferred_ranges_.front().end;
+  if (received_.time > end.time && pipeline_.poll_progress().sequence >= end.sequence) {
     context_.loop.spawn_task(replay_first_range());
   }
 }
@@ -55,13 +58,23 @@ void LogPublisher::defer_output(BatchOutput output) {
   if (!std::exchange(is_deferring_, true)) {
     spdlog::warn("the stores or the index are not keeping up: output after {} stays in the capture log",
                  format_time(received_.time));
-    deferred_ranges_.push_back({received_, received_});
+    deferred_ranges_.push_back({received_, received_, LogReplay::Records::kReceiptsOnly});
   }
-  deferred_ranges_.back().end.advance_to(output.progress);
+  DeferredRange& range = deferred_ranges_.back();
+  range.end.advance_to(output.progress);
+  // A late binding releases packets from before the range, which the replay could not give again.
+  std::erase_if(output.fragments, [&](const PendingFragment& fragment) {
+    return fragment.record.fragment().slice() >= get_slice(range.start.time);
+  });
+  if (!output.fragments.empty()) pipeline_.submit_output({.fragments = std::move(output.fragments)});
+
+  if (publisher_.get_backlog_size() >= kMaxPublisherBacklog) {
+    range.records = LogReplay::Records::kAll;
+    return;
+  }
   // While only the stores are stalled, lookups must still find new and shed calls.
-  if (publisher_.get_backlog_size() >= kMaxPublisherBacklog) return;
   for (pb::Record& record : output.records) {
-    if (!record.has_receipt()) publisher_.publish_record(std::move(record));
+    if (!record.has_receipt()) pipeline_.publish_record(std::move(record));
   }
 }
 
@@ -70,7 +83,7 @@ Task<> LogPublisher::replay_first_range() {
   co_await log_.wait_for_pending_writes();
   const DeferredRange range = deferred_ranges_.front();
   replay_.emplace(context_, store_, publisher_, log_.get_name(), log_.get_file_slices(), range.start);
-  if (co_await replay_->publish_until(range.end)) {
+  if (co_await replay_->publish_until(range.end, range.records)) {
     spdlog::info("published {} to {} from the capture log", format_time(range.start.time),
                  format_time(range.end.time));
   } else {

@@ -27,6 +27,7 @@ class LogPublisher {
   struct DeferredRange {
     LogProgress start;
     LogProgress end;
+    LogReplay::Records records = LogReplay::Records::kAll;
   };
 
   bool has_capacity() const;

@@ -26,7 +26,7 @@ LogReplay::LogReplay(NodeContext& context, StoreClient& store, Publisher& publis
     unread_files_.erase(unread_files_.begin(), std::prev(later_files));
 }
 
-Task<bool> LogReplay::publish_until(LogProgress end) {
+Task<bool> LogReplay::publish_until(LogProgress end, Records records) {
   EventLoop& loop = context_.loop;
   LogProgress submitted = start_;
   while (!submitted.has_reached(end)) {
@@ -42,6 +42,8 @@ Task<bool> LogReplay::publish_until(LogProgress end) {
         output->coverage ? output->coverage->range().start() : output->progress.time;
     if (output_start > submitted.time) readable_until_.limit_to(submitted);
     submitted.advance_to(output->progress);
+    if (records == Records::kReceiptsOnly)
+      std::erase_if(output->records, std::not_fn(&pb::Record::has_receipt));
     pipeline_.submit_output(*std::move(output));
   }
   co_await run_in_worker(loop, WorkerPool::kCompute, [this] {
@@ -106,7 +108,7 @@ void LogReplay::open_next_file() {
 Task<> publish_closed_log(NodeContext& context, StoreClient& store, std::unique_ptr<Publisher> publisher,
                           LogName log, FileSlices files, LogProgress published) {
   LogReplay replay(context, store, *publisher, std::move(log), std::move(files), published);
-  co_await replay.publish_until(kEndOfLog);
+  co_await replay.publish_until(kEndOfLog, LogReplay::Records::kAll);
 }
 
 }  // namespace callcap

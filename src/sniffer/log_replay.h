@@ -8,13 +8,15 @@ namespace callcap {
 // sniffer, a sniffer that dropped output from memory, and a mirror. Used on the event loop only.
 class LogReplay {
  public:
+  enum class Records { kAll, kReceiptsOnly };
+
   // The output up to `start` is already published.
   LogReplay(NodeContext& context, StoreClient& store, Publisher& publisher, LogName log, FileSlices files,
             LogProgress start);
 
   // Returns once the readable output up to `end` is acknowledged, with false if part of the range was
   // unreadable. That part gets no coverage. Call it once.
-  Task<bool> publish_until(LogProgress end);
+  Task<bool> publish_until(LogProgress end, Records records);
   // How far the output is acknowledged. Stops before an unreadable part, which another copy must supply.
   LogProgress poll_progress();
 

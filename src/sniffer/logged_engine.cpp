@@ -81,6 +81,10 @@ StatusOr<std::pair<ImmediateOutput, BatchOutput>> LoggedEngine::replay_batch(con
 BatchOutput LoggedEngine::finish_input() {
   engine_->finish_input();
   take_immediate_output();
+  // A copy of the log that continues further may still resolve these streams.
+  for (pb::Record& record : output_.records) {
+    if (record.has_gap()) record.mutable_gap()->set_log_end(metadata_.end_time());
+  }
   complete_until_ = metadata_.end_time();
   return finish_batch(metadata_);
 }

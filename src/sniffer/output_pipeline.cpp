@@ -27,7 +27,7 @@ void OutputPipeline::submit_output(BatchOutput output) {
     if (record.has_receipt()) {
       batch.receipts.push_back(std::move(record));
     } else {
-      last_item_ = publisher_.publish_record(std::move(record));
+      publish_record(std::move(record));
     }
   }
   for (PendingFragment& fragment : output.fragments) {
@@ -52,7 +52,7 @@ Task<> OutputPipeline::store_fragment(PendingFragment fragment, StoringBatch& ba
     *fragment.record.mutable_gap() = make_refusal_gap(slice, location.status());
   }
   unstored_size_ -= fragment.get_size();
-  last_item_ = publisher_.publish_record(std::move(fragment.record));
+  publish_record(std::move(fragment.record));
   --batch.unstored_count;
   publish_stored_batches();
 }
@@ -60,7 +60,7 @@ Task<> OutputPipeline::store_fragment(PendingFragment fragment, StoringBatch& ba
 void OutputPipeline::publish_stored_batches() {
   for (; !storing_.empty() && storing_.front().unstored_count == 0; storing_.pop_front()) {
     StoringBatch& batch = storing_.front();
-    for (pb::Record& receipt : batch.receipts) last_item_ = publisher_.publish_record(std::move(receipt));
+    for (pb::Record& receipt : batch.receipts) publish_record(std::move(receipt));
     if (batch.coverage) last_item_ = publisher_.publish_coverage(*std::move(batch.coverage));
     publishing_.push_back({batch.progress, last_item_});
   }

@@ -17,6 +17,7 @@ class OutputPipeline {
       : loop_(loop), store_(store), publisher_(publisher), acknowledged_(start) {}
 
   void submit_output(BatchOutput output);
+  void publish_record(pb::Record record) { last_item_ = publisher_.publish_record(std::move(record)); }
 
   // How far the stores and the index have acknowledged the output.
   LogProgress poll_progress();

@@ -78,6 +78,22 @@ TEST_P(SnifferClusterTest, StoreOutageKeepsMemoryBoundedAndLosesNothing) {
   EXPECT_LE(get_relay().get_disk().get_file_sizes().size(), 2U);
 }
 
+TEST_P(SnifferClusterTest, BindingThatArrivesLateDuringAStoreOutageLosesNothing) {
+  start_cluster();
+  schedule_calls(60 * kSecond);
+  // The relay drops its output from 34 s on, and later replays the file that starts at 30 s.
+  cluster.run_for(21 * kSecond);
+  backend.nodes_without_store = {"relay"};
+  cluster.run_for(8 * kSecond);
+  cluster.set_link_blocked("proxy", "relay", true);
+  cluster.run_for(5500 * kMillisecond);
+  cluster.set_link_blocked("proxy", "relay", false);
+  cluster.run_for(15 * kSecond);
+  backend.nodes_without_store.clear();
+  finish_traffic();
+  expect_complete_capture();
+}
+
 TEST_P(SnifferClusterTest, IndexOutageWithRestartLosesNothing) {
   start_cluster();
   schedule_calls(140 * kSecond);

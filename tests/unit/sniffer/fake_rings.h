@@ -12,6 +12,7 @@ struct ScheduledPacket {
   Bytes frame;
   Direction direction = Direction::kIngress;
   Timestamp call_start = 0;
+  uint64_t call_id_hash = 0;
 };
 
 // The kernel state of one machine, which outlives its processes. Times are true time.

@@ -64,6 +64,18 @@ std::optional<size_t> find_coverage(const FakeBackend& backend, const std::strin
   return std::nullopt;
 }
 
+// Returns the index of the relay's first receipt, by call_id_hash.
+std::map<uint64_t, size_t> find_receipts(const FakeBackend& backend) {
+  std::map<uint64_t, size_t> receipts;
+  for (size_t item = 0; item < backend.items.size(); ++item) {
+    const auto* record = std::get_if<pb::Record>(&backend.items[item]);
+    if (record && record->has_receipt() && record->node() == "relay") {
+      receipts.try_emplace(record->leg().call_id_hash(), item);
+    }
+  }
+  return receipts;
+}
+
 std::vector<TimeRange> get_gap_ranges(const FakeBackend& backend, const std::string& node) {
   std::vector<TimeRange> ranges;
   for (const FakeBackend::Item& item : backend.items) {
@@ -115,12 +127,14 @@ void SnifferClusterTest::schedule_calls(Duration duration) {
 }
 
 void SnifferClusterTest::schedule_call(int index, Timestamp start) {
+  const std::string call_id = fmt::format("call{}@example.com", index);
   const auto add_packet = [&](const char* node, Duration offset, bool is_ingress, const Endpoint& local,
                               const Endpoint& remote, ByteView payload) {
     rings[node].packets.emplace(
         start + offset,
         ScheduledPacket{make_udp_frame(is_ingress ? remote : local, is_ingress ? local : remote, payload),
-                        is_ingress ? Direction::kIngress : Direction::kEgress, start});
+                        is_ingress ? Direction::kIngress : Direction::kEgress, start,
+                        hash_call_id(call_id, get_relay().get_context().hash_key)});
   };
   const Endpoint caller_media = make_endpoint(kCallerAddress, 10000 + 2 * index);
   const Endpoint relay_media = make_endpoint(kRelayAddress, 30000 + 2 * index);
@@ -129,8 +143,8 @@ void SnifferClusterTest::schedule_call(int index, Timestamp start) {
                                      {SipStep::kAck, 40 * kMillisecond},
                                      {SipStep::kBye, kCallDuration},
                                      {SipStep::kByeResponse, kCallDuration + kMillisecond}}) {
-    const std::string message = make_sip_message(fmt::format("call{}@example.com", index), step,
-                                                 is_request(step) ? caller_media : relay_media);
+    const std::string message =
+        make_sip_message(call_id, step, is_request(step) ? caller_media : relay_media);
     add_packet("proxy", offset, is_request(step), make_endpoint(kProxyAddress, 5060),
                make_endpoint(kCallerAddress, 5060), as_bytes(message));
   }
@@ -192,12 +206,19 @@ double SnifferClusterTest::get_store_metric_sum(std::string_view name) {
 CaptureAudit SnifferClusterTest::audit_capture(const std::string& node) {
   const std::map<Bytes, size_t> stored = find_stored_frames(backend, node);
   const std::vector<TimeRange> gaps = get_gap_ranges(backend, node);
+  const std::map<uint64_t, size_t> receipts = find_receipts(backend);
   CaptureAudit audit{.gap_record_count = gaps.size()};
   std::vector<Duration> silent_loss_times;
   for (const auto& [time, packet] : rings[node].packets) {
     const Duration elapsed = time - Scheduler::kStartTime;
     const auto entry = stored.find(packet.frame);
-    const std::optional<size_t> coverage_item = find_coverage(backend, node, time, packet.call_start);
+    std::optional<size_t> coverage_item = find_coverage(backend, node, time, packet.call_start);
+    // As in the index, the relay's coverage counts for a call only together with its receipt.
+    if (coverage_item && node == "relay") {
+      const auto receipt = receipts.find(packet.call_id_hash);
+      coverage_item =
+          receipt == receipts.end() ? std::nullopt : std::optional(std::max(*coverage_item, receipt->second));
+    }
     if (entry == stored.end()) audit.missing_times.push_back(elapsed);
     if (!coverage_item ||
         std::ranges::any_of(gaps, [&](const TimeRange& gap) { return gap.contains(time); })) {
