@@ -154,10 +154,25 @@ bool has_competitor(const Subject& subject, const MediaBinding& binding, bool re
   });
 }
 
+// True if the call of `binding` may have ended without a BYE, and a call whose bindings are missing has its
+// port.
+bool can_be_stale(const Subject& subject, const MediaBinding& binding) {
+  return subject.start > binding.range.start + kAnswerWindow &&
+         !subject.state.peers.has_all_bindings({binding.range.start, subject.start}) &&
+         !subject.has_rtp_stream(binding.local, [&](const Stream& other) {
+           return other.last_time > subject.start + kTimeTolerance &&
+                  other.find_range(subject.start).verdict.is_attributed_to(binding.call);
+         });
+}
+
 Evidence find_corroboration(const Subject& subject, const BindingMatch& match) {
   const MediaBinding& binding = *match.binding;
   if (!subject.state.peers.is_fully_observed(binding, subject.start)) return Evidence::kNone;
-  if (is_expected_host(binding, subject.get_remote(match).address)) {
+  const IpAddress& remote_host = subject.get_remote(match).address;
+  const bool is_nat_of_peer =
+      binding.has_peer() && remote_host == binding.signaling_address && remote_host != binding.peer.address;
+  if (!is_nat_of_peer && can_be_stale(subject, binding)) return Evidence::kNone;
+  if (is_expected_host(binding, remote_host)) {
     return match.is_source || !has_competitor(subject, binding, true) ? Evidence::kSignalingAddress
                                                                       : Evidence::kNone;
   }

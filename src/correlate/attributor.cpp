@@ -20,8 +20,6 @@ constexpr Duration kEarlyMediaTime = kSecond;
 constexpr Duration kSilenceTimeout = 3 * kSecond;
 // An older RTP packet fits too large a share of all sequence numbers to identify a stream.
 constexpr Duration kMaxRequestAge = 10 * kSecond;
-constexpr Duration kDiscardRetention = 10 * kMinute;
-constexpr int64_t kTicksPerSweep = kSecond / kTickInterval;
 // Bounds the chains of forwarded copies that one change or one final evaluation follows.
 constexpr int kMaxHopCount = 8;
 
@@ -85,8 +83,10 @@ void Attributor::report_discarded_packets(const LegId& leg, const Endpoint& endp
 void Attributor::update_identity(const MediaBinding& previous, const MediaBinding& binding) {
   for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
     for (const uint32_t index : state_.streams.find_slots(endpoint)) {
-      for (StreamRange& range : state_.streams.get_slot(index).ranges) {
+      Stream& stream = state_.streams.get_slot(index);
+      for (StreamRange& range : stream.ranges) {
         if (!range.verdict.is_attributed_to(previous.call)) continue;
+        stream.needs_shed_filter |= binding.is_shed;
         range.verdict.call.root = binding.call.root;
         range.verdict.is_shed |= binding.is_shed;
       }
@@ -281,6 +281,10 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
     request.mutable_request()->set_last_rtp_prefix(stream.last_prefix);
     state_.add_media_item(*evaluation.awaited_node, request);
   }
+  if (range.has_lost_evidence && evaluation.verdict.evidence != Evidence::kUpstream) {
+    const Verdict unsafe = std::exchange(evaluation.verdict, range.verdict);
+    if (range.verdict.kind != Verdict::Kind::kForeign) evaluation.verdict.add_candidates(unsafe);
+  }
   const bool was_pending = range.state == State::kPending;
   if (was_pending && !evaluation.is_final && evaluation.verdict.kind == Verdict::Kind::kAmbiguous &&
       age < kMaxPendingTime) {
@@ -325,6 +329,7 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
   }
   const bool was_provisional = range.state == State::kProvisional;
   range.verdict = std::move(verdict);
+  stream.needs_shed_filter |= range.verdict.is_shed;
   reporter_.add_verdict(stream, range_index, evaluation.matches);
   if (range.verdict.is_captured() && !range.is_continuous && stream.key.kind != StreamKind::kIcmp) {
     filters_.capture_endpoint(stream.get_local_endpoint(), range.verdict.call.leg,
@@ -333,52 +338,6 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
   if (!was_provisional) return;
   for (const StreamId id : stream.dependents) {
     if (Stream* dependent = state_.streams.find_stream(id)) reopen_ranges(*dependent);
-  }
-}
-
-void Attributor::retire_ranges() {
-  const Timestamp horizon = state_.now - kStreamIdleTimeout;
-  const auto phase = static_cast<uint32_t>(state_.now / kTickInterval % kTicksPerSweep);
-  if (phase == 0) {
-    reporter_.report_events(false);
-    discards_.expire_streams(state_.now - kDiscardRetention);
-  }
-  for (uint32_t index = phase; index < state_.streams.get_slot_count(); index += kTicksPerSweep) {
-    Stream& stream = state_.streams.get_slot(index);
-    if (stream.ranges.empty()) continue;
-    filters_.update_shed_filter(stream);
-    if (stream.deferred_track_count > 0) continue;
-    while (stream.ranges.size() > 1 && stream.ranges[1].start < horizon &&
-           stream.ranges[1].state != State::kPending) {
-      retire_first_range(stream);
-    }
-    if (stream.ranges.size() == 1 && std::max(stream.last_time, stream.shed_until) < horizon) {
-      retire_first_range(stream);
-    }
-  }
-}
-
-void Attributor::retire_first_range(Stream& stream) {
-  std::vector<StreamRange>& ranges = stream.ranges;
-  if (ranges.size() > 1 && ranges[0].verdict.is_attributed() &&
-      ranges[0].verdict.has_same_owner(ranges[1].verdict)) {
-    ranges[0].origins = std::move(ranges[1].origins);
-    ranges.erase(ranges.begin() + 1);
-    return;
-  }
-  reporter_.report_first_range(stream);
-  if (!ranges[0].verdict.is_attributed()) {
-    discards_.add_stream(stream.key, {ranges[0].start, stream.get_last_packet_time(0) + 1});
-  }
-  ranges.erase(ranges.begin());
-  if (ranges.empty()) state_.streams.remove_stream(stream);
-}
-
-void Attributor::remove_all_streams() {
-  reporter_.report_events(true);
-  for (uint32_t index = 0; index < state_.streams.get_slot_count(); ++index) {
-    Stream& stream = state_.streams.get_slot(index);
-    while (!stream.ranges.empty()) retire_first_range(stream);
   }
 }
 

@@ -1,38 +1,31 @@
 #pragma once
 
-#include "correlate/discard_history.h"
 #include "correlate/evidence.h"
-#include "correlate/filter_manager.h"
-#include "correlate/stream_reporter.h"
+#include "correlate/stream_sweeper.h"
 
 namespace callcap {
 
 // A range is not pending at this age, even if evidence is still missing.
 inline constexpr Duration kMaxPendingTime = 6 * kSecond;
-// A stream is reported and removed after this time without a packet. Its slices have all been cut by then.
-inline constexpr Duration kStreamIdleTimeout = 15 * kSecond;
 
-// Drives the life cycle of stream ranges: splits them when evidence changes, decides when to evaluate them,
-// exchanges their verdicts with other nodes, and retires them.
+// Splits stream ranges when evidence changes, decides when to evaluate them, and exchanges their verdicts
+// with other nodes.
 class Attributor {
  public:
   // The arguments must outlive the attributor.
-  Attributor(EngineState& state, FilterManager& filters)
-      : state_(state), filters_(filters), reporter_(state) {}
+  Attributor(EngineState& state, FilterManager& filters, StreamReporter& reporter,
+             const DiscardHistory& discards)
+      : state_(state), filters_(filters), reporter_(reporter), discards_(discards) {}
 
   void add_binding(const MediaBinding& binding);
   void add_media_item(const std::string& sender, const pb::MediaItem& item);
 
-  // Call both at every tick.
+  // Call it at every tick.
   void evaluate_ranges();
-  void retire_ranges();
-
-  // Gives every range a final verdict from the evidence that is present.
+  // Gives every pending range a verdict from the evidence that is present.
   void finalize_ranges();
-  // Reports and removes every stream.
-  void remove_all_streams();
 
-  void serialize(auto& archive) { archive(reporter_, discards_, changes_); }
+  void serialize(auto& archive) { archive(changes_); }
 
  private:
   // The start or end of a binding, which takes effect when the engine's time reaches it.
@@ -61,12 +54,11 @@ class Attributor {
   bool update_range(Stream& stream, size_t range_index, Duration age);
   void set_verdict(Stream& stream, size_t range_index, Evaluation& evaluation);
   void send_attribution(const Stream& stream, size_t first_range_index, const std::string& destination);
-  void retire_first_range(Stream& stream);
 
   EngineState& state_;
   FilterManager& filters_;
-  StreamReporter reporter_;
-  DiscardHistory discards_;
+  StreamReporter& reporter_;
+  const DiscardHistory& discards_;
   std::vector<BindingChange> changes_;
 };
 

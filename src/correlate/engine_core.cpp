@@ -68,6 +68,7 @@ size_t EngineCore::add_block(std::span<const Observation> observations, bool enf
       decode_observation(observation, enforces_limits);
   }
   state_.statistics.observation_count += count;
+  state_.last_packet_time = state_.now;
   return count;
 }
 
@@ -199,7 +200,7 @@ void EngineCore::run_tick(Timestamp time) {
   attributor_.evaluate_ranges();
   filters_.report_exposures(time - kAttributionDelay);
   cutter_.cut_due_slices();
-  attributor_.retire_ranges();
+  sweeper_.sweep_streams();
   if (time % kSliceDuration == kSecond) expire_tables();
   if (time % kSecond == 0) watermarks_.queue_watermarks();
 }
@@ -238,7 +239,7 @@ void EngineCore::finish_input() {
   const int64_t next_slice = get_slice(state_.now) + 1;
   finish_slice(next_slice);
   cutter_.cut_all_slices();
-  attributor_.remove_all_streams();
+  sweeper_.remove_all_streams();
   recorder_.restore_state({});
   complete_until_ = std::exchange(state_.now, get_slice_start(next_slice));
 }
@@ -265,16 +266,14 @@ EngineStatistics EngineCore::get_statistics() const {
 
 void EngineCore::save_state(Bytes& output) const {
   ArchiveWriter archive(output);
-  archive(state_.now, state_.streams, state_.bindings, state_.peers, state_.statistics, filters_, attributor_,
-          cutter_, watermarks_, recorder_.save_state(), std::string(as_text(tracker_->save_state())));
+  archive(*this, recorder_.save_state(), std::string(as_text(tracker_->save_state())));
 }
 
 Status EngineCore::restore_state(ByteView input) {
   ArchiveReader archive(input);
   CopyDetector::State copies;
   std::string tracker_state;
-  archive(state_.now, state_.streams, state_.bindings, state_.peers, state_.statistics, filters_, attributor_,
-          cutter_, watermarks_, copies, tracker_state);
+  archive(*this, copies, tracker_state);
   if (archive.has_failed()) return absl::DataLossError("the engine checkpoint is truncated");
   state_.streams.rebuild_indexes();
   state_.bindings.rebuild_indexes();

@@ -32,6 +32,10 @@ class EngineCore {
   void save_state(Bytes& output) const;
   Status restore_state(ByteView input);
 
+  void serialize(auto& archive) {
+    archive(state_, filters_, reporter_, discards_, attributor_, cutter_, watermarks_);
+  }
+
   EngineOptions& get_options() { return state_.options; }
   LogEncoder& get_log() { return log_; }
   Tracker& get_tracker() { return *tracker_; }
@@ -60,7 +64,10 @@ class EngineCore {
   LogEncoder log_{pool_};
   MediaRecorder recorder_{state_, log_};
   FilterManager filters_{state_};
-  Attributor attributor_{state_, filters_};
+  StreamReporter reporter_{state_};
+  DiscardHistory discards_;
+  Attributor attributor_{state_, filters_, reporter_, discards_};
+  StreamSweeper sweeper_{state_, filters_, reporter_, discards_};
   SliceCutter cutter_{state_, pool_};
   WatermarkSender watermarks_{state_};
   std::map<log_format::TrackDefinition, uint32_t> signaling_tracks_;  // In the log of the current slice.

@@ -17,6 +17,7 @@ struct EngineState {
   EngineOptions options;
   std::shared_ptr<const Topology> topology;
   Timestamp now = 0;
+  Timestamp last_packet_time = 0;
   StreamTable streams;
   BindingTable bindings;
   PeerTable peers;
@@ -32,6 +33,8 @@ struct EngineState {
   pb::Record& add_record(const LegId& leg, Timestamp time);
   void add_gap(const LegId& leg, const TimeRange& range, std::string_view reason, std::string message);
   void add_media_item(const std::string& destination, const pb::MediaItem& item);
+
+  void serialize(auto& archive) { archive(now, last_packet_time, streams, bindings, peers, statistics); }
 };
 
 // Returns "<source> to <destination>".

@@ -124,7 +124,10 @@ class Evaluator {
     }
     std::optional<Assessment> result = elsewhere.get_result(Evidence::kForwardedCopy);
     if (!result || !has_holder() || is_holder(result->verdict)) return result;
-    if (result->verdict.kind == Kind::kUnknown && has_only_new_origins()) return std::nullopt;
+    // A stream that is older than this call cannot have the sequence numbers of this call's by coincidence.
+    if (result->verdict.is_attributed() && !has_only_new_origins()) return result;
+    if (result->verdict.kind == Kind::kUnknown && find_current_pair() && has_only_new_origins())
+      return std::nullopt;
     result->verdict.add_candidates(addresses_.verdict);
     result->is_final = false;
     return result;

@@ -6,6 +6,8 @@ namespace callcap {
 namespace {
 
 constexpr Duration kAttributionRetention = 20 * kSecond;
+// An endpoint sends no periodic watermark. While other bindings are missing, its own may be too.
+constexpr Duration kEndpointBindingValidity = kSecond;
 constexpr Duration kPeerRetention = kHour;
 
 Endpoint get_local_endpoint(const Endpoint& endpoint, const Topology& topology, Timestamp time) {
@@ -126,7 +128,14 @@ bool PeerTable::is_confirmed(const MediaBinding& binding, Timestamp time) const 
       peer->second.watermark < std::min(time + kTimeTolerance, binding.range.end)) {
     return false;
   }
-  return !get_losses(binding.sender).overlaps({std::max(binding.range.start, time), time + 1});
+  const bool is_endpoint = peer != peers_.end() && !peer->second.is_periodic;
+  if (is_endpoint &&
+      time > std::max(peer->second.watermark, binding.range.start) + kEndpointBindingValidity &&
+      !has_all_bindings({binding.range.start, time})) {
+    return false;
+  }
+  // A stream that appears directly after a loss can have started during it.
+  return !get_losses(binding.sender).overlaps({std::max(binding.range.start, time - kSecond), time + 1});
 }
 
 bool PeerTable::is_fully_observed(const MediaBinding& binding, Timestamp time) const {

@@ -85,8 +85,9 @@ struct MediaDescriptor {
   std::string media_type;
   Endpoint sdp_address;
   bool is_encrypted = false;
+  bool is_signaled = false;  // A current binding has both addresses.
 
-  void serialize(auto& archive) { archive(codec, media_type, sdp_address, is_encrypted); }
+  void serialize(auto& archive) { archive(codec, media_type, sdp_address, is_encrypted, is_signaled); }
 };
 
 // Consecutive packets of a stream that get one verdict. A range ends at the start of the next one.
@@ -115,13 +116,15 @@ struct StreamRange {
   Timestamp next_evaluation_time = 0;
   bool needs_request = true;  // If the upstream attribution is missing.
   bool has_sent_request = false;
+  // A stream that may have prevented an attribution is no longer known, so local evidence is incomplete.
+  bool has_lost_evidence = false;
   Verdict verdict;
   MediaDescriptor descriptor;
 
   void serialize(auto& archive) {
     archive(start, previous_packet_time, first_prefix, start_counters, start_errors, skipped_packet_count,
             is_continuous, is_mixed, origins, state, next_evaluation_time, needs_request, has_sent_request,
-            verdict, descriptor);
+            has_lost_evidence, verdict, descriptor);
   }
 };
 
@@ -144,7 +147,7 @@ struct PacketState {
   bool is_received = false;  // Both flags are set if the direction is unknown.
   bool is_sent = false;
   bool needs_new_range = true;
-  bool has_shed_filter = false;
+  bool needs_shed_filter = false;                            // Some range belongs to a shed call.
   std::array<uint8_t, log_format::kMaxHeaderSize> header{};  // The template of `rtp_track`.
 };
 
@@ -167,6 +170,7 @@ struct alignas(64) Stream : PacketState {
   bool is_queued = false;                       // For evaluation of its ranges.
   Timestamp released_until = 0;                 // Some packets before this time are no longer buffered.
   uint32_t deferred_track_count = 0;
+  bool has_shed_filter = false;
   Timestamp shed_until = 0;  // A shed filter may have hidden packets before this time.
 
   const Endpoint& get_local_endpoint() const { return is_received ? key.destination : key.source; }
@@ -186,7 +190,7 @@ struct alignas(64) Stream : PacketState {
     if (id.generation == 0) return;
     archive(static_cast<PacketState&>(*this), key, errors, reported_loss, reported_jitter, icmp_range,
             first_time, first_sequence_number, ranges, dependents, is_queued, released_until,
-            deferred_track_count, shed_until);
+            deferred_track_count, has_shed_filter, shed_until);
   }
 };
 

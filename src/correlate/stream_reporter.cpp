@@ -15,6 +15,7 @@ void set_descriptor(Stream& stream, StreamRange& range, const BindingMatch& matc
   const MediaBinding& binding = *match.binding;
   range.descriptor.media_type = binding.media_type;
   range.descriptor.is_encrypted = binding.is_encrypted;
+  range.descriptor.is_signaled = match.has_both_addresses && match.is_current();
   if (!match.has_both_addresses) {
     range.descriptor.sdp_address = stream.key.kind == StreamKind::kRtcp ? binding.peer_rtcp : binding.peer;
   }
@@ -132,6 +133,17 @@ void StreamReporter::report_events(bool is_final) {
   });
 }
 
+void StreamReporter::report_unsignaled_receiver(const Stream& stream) {
+  const StreamRange& range = stream.ranges.front();
+  const std::string* receiver = state_.find_remote_owner(stream.key.destination.address, range.start);
+  if (!receiver || !stream.is_sent || range.descriptor.is_signaled) return;
+  pb::ExpectationRecord& record =
+      *state_.add_record(range.verdict.call.leg, range.start).mutable_expectation();
+  record.set_expected_node(*receiver);
+  *record.mutable_range() =
+      to_proto(TimeRange{range.start - kTimeTolerance, stream.get_last_packet_time(0) + kTimeTolerance});
+}
+
 void StreamReporter::report_first_range(const Stream& stream) {
   const StreamRange& range = stream.ranges.front();
   const bool is_last = stream.ranges.size() == 1;
@@ -140,6 +152,7 @@ void StreamReporter::report_first_range(const Stream& stream) {
   const uint32_t packet_count = counters.packet_count - range.start_counters.packet_count;
   if (!range.verdict.is_captured() || stream.key.kind == StreamKind::kIcmp || packet_count == 0) return;
 
+  report_unsignaled_receiver(stream);
   pb::StreamRecord& record = *state_.add_record(range.verdict.call.leg, range.start).mutable_stream();
   record.set_interface(state_.options.interfaces[stream.key.interface_index].name);
   if (stream.is_sent != stream.is_received) {

@@ -33,6 +33,8 @@ class StreamReporter {
   void start_event(std::string_view kind, const Stream& stream, const StreamRange& range,
                    const CallReference& call);
   bool is_sent_to_foreign_sender(const Stream& stream, const StreamRange& range) const;
+  // Makes a node that no SDP of the call names an expected node, because the stream goes to it.
+  void report_unsignaled_receiver(const Stream& stream);
   bool holds_address(const CallReference& call, const StreamKey& key) const;
 
   EngineState& state_;

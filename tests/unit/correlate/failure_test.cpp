@@ -102,6 +102,23 @@ TEST(FailureTest, OpenBindingOfDeadProxyTakesNoLaterCall) {
   EXPECT_EQ(result.lost_count, 0);
 }
 
+TEST(FailureTest, CallWithoutByeTakesNoCallOfDeadProxy) {
+  Fabric fabric;
+  fabric.send_call(0, 2, make_carrier_call(3), 30);
+  fabric.get_node(kProxy).outage = get_range(3, 30);
+  Call first = make_carrier_call(1);
+  first.proxy = kOtherProxy;
+  Call second = make_carrier_call(2);
+  second.access = first.access;
+  second.core = first.core;
+  fabric.start_call(1, first);
+  fabric.send_rtp(1.32, 6, get_callee_route(first), 10, first.id);
+  fabric.send_call(7, 20, second, 20);
+  fabric.run_until(60);
+  const CallResult result = fabric.check_call(first);
+  EXPECT_EQ(result.foreign_count + result.lost_count + result.withheld_count, 0);
+}
+
 TEST(FailureTest, GatewayWaitsForAttributionFromRelay) {
   for (const double partition_end : {9, 40, 1000}) {
     Fabric fabric;
@@ -133,6 +150,49 @@ TEST(FailureTest, StreamsContinueAfterRelayOutage) {
   expect_call_with_gaps(fabric, second);
   EXPECT_EQ(fabric.check_call(first).withheld_count, 25 * 200 + 5 * 4);
   EXPECT_EQ(fabric.check_call(second).withheld_count, 484 * 4 + 2 * 4);
+}
+
+TEST(FailureTest, PortsReusedDuringRelayOutageWaitForBindings) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = first;
+  second.id = "call2";
+  fabric.get_node(kRelay).outage = get_range(5, 15);
+  fabric.get_node(kProxy).partition = fabric.get_node(kGateway).partition = get_range(5, 18);
+  fabric.send_call(1, 8, first, 10);
+  fabric.send_call(9, 30, second, 20);
+  fabric.run_until(60);
+  expect_call_with_gaps(fabric, first);
+  expect_call_with_gaps(fabric, second);
+}
+
+TEST(FailureTest, ExpiryOfCompetingStreamAttributesNothing) {
+  Fabric fabric;
+  fabric.send_call(0, 2, make_carrier_call(2), 20);
+  fabric.get_node(kProxy).outage = get_range(3, 100);
+  Call call = make_carrier_call(1);
+  call.proxy = kOtherProxy;
+  fabric.send_call(4, 8, call, 10);
+  fabric.send_rtp(5, 7, {{{call.caller.address, 999}, call.access}}, 66, "");
+  fabric.run_until(110);
+  EXPECT_EQ(fabric.check_call(call).foreign_count, 0);
+}
+
+TEST(FailureTest, StaleStreamForwardedToAnotherNodeIsExpectedThere) {
+  Fabric fabric;
+  const Call first = make_carrier_call(1);
+  Call second = make_call(2);
+  second.access = first.access;
+  fabric.send_call(1, 4, first, 10);
+  fabric.send_rtp(4, 5.1, {{first.caller, first.access}}, 10, first.id);
+  fabric.send_call(4.79, 14, second, 20);
+  fabric.send_rtp(5.1, 11, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
+  fabric.run_until(40);
+  const pb::ExpectationRecord expectation =
+      fabric.get_records(first, kRelay, pb::Record::kExpectation).back().expectation();
+  EXPECT_EQ(expectation.expected_node(), kGateway);
+  EXPECT_LT(expectation.range().start(), get_time(5.1));
+  EXPECT_GT(expectation.range().end(), get_time(11));
 }
 
 TEST(FailureTest, UnmatchedRingLossAffectsOnlyCallsWithoutFilter) {

@@ -1,0 +1,100 @@
+#include "correlate/stream_sweeper.h"
+
+#include <algorithm>
+
+namespace callcap {
+namespace {
+
+using State = StreamRange::State;
+
+constexpr Duration kDiscardRetention = 10 * kMinute;
+constexpr int64_t kTicksPerSweep = kSecond / kTickInterval;
+// A range stays this much longer as evidence for provisional ranges. Its record still precedes the call's
+// seal.
+constexpr Duration kEvidenceRetention = 15 * kSecond;
+
+bool can_merge_first_ranges(const Stream& stream) {
+  const std::vector<StreamRange>& ranges = stream.ranges;
+  return ranges.size() > 1 && ranges[0].verdict.is_attributed() &&
+         ranges[0].verdict.has_same_owner(ranges[1].verdict);
+}
+
+}  // namespace
+
+void StreamSweeper::sweep_streams() {
+  // A stream is not idle while the node cannot see it.
+  const bool has_loss =
+      state_.peers.get_local_signaling_losses().overlaps({state_.now - kSecond, state_.now + 1});
+  const Timestamp last_observed_time = has_loss ? state_.last_packet_time : state_.now;
+  const auto phase = static_cast<uint32_t>(state_.now / kTickInterval % kTicksPerSweep);
+  if (phase == 0) {
+    reporter_.report_events(false);
+    discards_.expire_streams(state_.now - kDiscardRetention);
+  }
+  for (uint32_t index = phase; index < state_.streams.get_slot_count(); index += kTicksPerSweep) {
+    Stream& stream = state_.streams.get_slot(index);
+    if (stream.needs_shed_filter) filters_.update_shed_filter(stream);
+    while (can_retire_first_range(stream, last_observed_time - kStreamIdleTimeout))
+      retire_first_range(stream);
+  }
+}
+
+void StreamSweeper::remove_all_streams() {
+  reporter_.report_events(true);
+  for (uint32_t index = 0; index < state_.streams.get_slot_count(); ++index) {
+    Stream& stream = state_.streams.get_slot(index);
+    while (!stream.ranges.empty()) retire_first_range(stream);
+  }
+}
+
+std::vector<StreamRange*> StreamSweeper::find_dependent_ranges(const Stream& stream) const {
+  const TimeRange window = {stream.ranges[0].start - kSecond, stream.get_last_packet_time(0) + kSecond};
+  std::vector<StreamRange*> result;
+  const auto add_ranges = [&](Stream* other, bool includes_unknown) {
+    if (!other || other == &stream) return;
+    for (StreamRange& range : other->ranges) {
+      const bool is_included = range.verdict.kind != Verdict::Kind::kUnknown || includes_unknown;
+      if (is_included && !range.verdict.is_attributed() && window.contains(range.start))
+        result.push_back(&range);
+    }
+  };
+  for (const StreamId id : stream.dependents) add_ranges(state_.streams.find_stream(id), true);
+  if (stream.key.kind != StreamKind::kRtp || stream.ranges[0].verdict.kind == Verdict::Kind::kUnknown)
+    return result;
+  for (const Endpoint& endpoint : {stream.key.source, stream.key.destination}) {
+    for (const uint32_t index : state_.streams.find_slots(endpoint))
+      add_ranges(&state_.streams.get_slot(index), false);
+  }
+  return result;
+}
+
+bool StreamSweeper::can_retire_first_range(const Stream& stream, Timestamp horizon) const {
+  if (stream.ranges.empty()) return false;
+  const bool is_last = stream.ranges.size() == 1;
+  const Timestamp end = is_last ? std::max(stream.last_time, stream.shed_until) : stream.ranges[1].start;
+  if (end >= horizon || stream.deferred_track_count > 0 ||
+      (!is_last && stream.ranges[1].state == State::kPending))
+    return false;
+  return end < horizon - kEvidenceRetention || can_merge_first_ranges(stream) ||
+         std::ranges::count(find_dependent_ranges(stream), State::kProvisional, &StreamRange::state) == 0;
+}
+
+void StreamSweeper::retire_first_range(Stream& stream) {
+  std::vector<StreamRange>& ranges = stream.ranges;
+  if (can_merge_first_ranges(stream)) {
+    ranges[0].origins = std::move(ranges[1].origins);
+    ranges.erase(ranges.begin() + 1);
+    return;
+  }
+  reporter_.report_first_range(stream);
+  for (StreamRange* dependent : find_dependent_ranges(stream)) dependent->has_lost_evidence = true;
+  if (ranges.size() > 1 && ranges[1].is_continuous && ranges[1].verdict.kind != Verdict::Kind::kUnknown) {
+    ranges[1].has_lost_evidence = true;
+  }
+  if (!ranges[0].verdict.is_attributed())
+    discards_.add_stream(stream.key, {ranges[0].start, stream.get_last_packet_time(0) + 1});
+  ranges.erase(ranges.begin());
+  if (ranges.empty()) state_.streams.remove_stream(stream);
+}
+
+}  // namespace callcap
