@@ -86,7 +86,7 @@ def print_comparison(results: list[JsonObject]) -> None:
 def print_callcap_details(result: JsonObject) -> None:
     check, generator = result["check"], result["generator"]
     lines = {
-        "Traffic": f"{generator['observation_count']:,}  observations, {generator['wire_bytes']:,} bytes",
+        "Traffic": f"{generator['observation_count']:,} observations, {generator['wire_bytes']:,} bytes",
         "Disk": ", ".join(f"{name} {size / 1e6:,.1f} MB" for name, size in result["disk_bytes"].items())
         + f" (not counted) on {result['node_count']} nodes",
         "Busiest relay": f"{result['busiest_relay_cores']:.2f} cores without the hook, "

@@ -104,6 +104,14 @@ void reuse_call_ids(std::vector<CallOutline>& calls) {
   }
 }
 
+// Removes the features whose effect only a gateway can observe.
+void erase_gateway_only_features(FeatureSet& features) {
+  features.erase({kFaultLostBetweenNodes});
+  if (!features.contains(kDirectMedia)) return;
+  features.erase(kFaultFeatures);
+  features.erase({kMissingBye});
+}
+
 class CallSampler {
  public:
   explicit CallSampler(const Scenario& scenario)
@@ -168,7 +176,7 @@ class CallSampler {
     call.seed = random_.draw_bits();
     call.call_id_seed = random_.draw_bits();
     call.features = resolve_conflicts(script.features, scenario_.proxy_count);
-    if (!scenario_.captures_gateways) call.features.erase({kFaultLostBetweenNodes});
+    if (!scenario_.captures_gateways) erase_gateway_only_features(call.features);
     call.start = script.start;
     draw_nodes(call);
     draw_times(call, script.talk_time, hangup_deadline);

@@ -41,7 +41,7 @@ struct CallOutline {
   bool has_feature(Feature feature) const { return features.contains(feature); }
 };
 
-// Returns all calls of `scenario` in order of start time. Takes about a microsecond and 100 bytes per call.
+// Returns all calls of `scenario` in order of start time. Takes about 3 us and 100 bytes per call.
 std::vector<CallOutline> schedule_calls(const Scenario& scenario);
 
 }  // namespace callcap::traffic
