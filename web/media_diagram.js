@@ -60,7 +60,7 @@ function collectEdges(manifest, nodesByHost) {
     const edge = getEdge(hop.source, hop.destination, hop.direction);
     const observation = hop.received ?? hop.sent;
     edge.isBroken ||= hop.is_broken;
-    edge.packetCount += observation?.packet_count ?? 0;
+    edge.packetCount += Math.max(hop.sent?.packet_count ?? 0, hop.received?.packet_count ?? 0);
     edge.lossPercent = Math.max(edge.lossPercent, observation?.loss_percent ?? 0);
   }
   // A party that sends nothing has no hop, but the finding says where the hop should be.

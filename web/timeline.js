@@ -52,11 +52,13 @@ export function createTimeline(manifest) {
   const legRows = manifest.legs.map((leg, index) => makeLegRow(leg, index, manifest.end ?? manifest.start));
   const rows = [...legRows, ...makeNodeRows(manifest)];
   const allBars = rows.flatMap((row) => row.bars);
-  const duration = Math.max(0.5, ...allBars.map((bar) => getSecondsBetween(manifest.start, bar.end)));
+  // A gap can extend far beyond the call, so only its start must be visible.
+  const duration = 1.02 * Math.max(0.5,
+    ...allBars.map((bar) => getSecondsBetween(manifest.start, bar.className === 'gap' ? bar.start : bar.end)));
   /** @type {(element: HTMLElement, start: number, end?: number) => HTMLElement} */
   const positionElement = (element, start, end) => {
     element.style.left = `${100 * start / duration}%`;
-    if (end !== undefined) element.style.width = `${100 * (end - start) / duration}%`;
+    if (end !== undefined) element.style.width = `${100 * (Math.min(end, duration) - start) / duration}%`;
     return element;
   };
   /** @param {Bar} bar */

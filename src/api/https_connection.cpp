@@ -8,6 +8,8 @@ namespace {
 // Long enough for Wireshark to start at the other end of a pipe.
 constexpr std::chrono::milliseconds kWriteTimeout = std::chrono::seconds(30);
 constexpr std::chrono::milliseconds kCloseTimeout{250};
+// Without it, every 16 KiB TLS record costs a system call and a wakeup of the client.
+constexpr long kWriteBufferSize = 272 << 10;
 
 }  // namespace
 
@@ -15,8 +17,12 @@ HttpsConnection::HttpsConnection(FileDescriptor socket, SSL_CTX& context, int st
     : socket_(std::move(socket)), stop_event_(stop_event), session_(SSL_new(&context)) {
   const int timeout_ms = kWriteTimeout.count();
   setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
-  has_failed_ = !session_ || SSL_set_fd(session_.get(), socket_.get()) != 1;
-  if (!has_failed_) SSL_set_accept_state(session_.get());
+  BIO* input = BIO_new_socket(socket_.get(), BIO_NOCLOSE);
+  BIO* buffer = BIO_new(BIO_f_buffer());
+  CALLCAP_CHECK(session_ && input && buffer && BIO_set_write_buffer_size(buffer, kWriteBufferSize) == 1 &&
+                BIO_up_ref(input) == 1);
+  SSL_set_bio(session_.get(), input, BIO_push(buffer, input));
+  SSL_set_accept_state(session_.get());
 }
 
 void HttpsConnection::start_request(std::chrono::microseconds timeout, size_t max_size) {
@@ -68,8 +74,13 @@ ssize_t HttpsConnection::read(char* destination, size_t size) {
 }
 
 ssize_t HttpsConnection::write(const char* source, size_t size) {
-  return run_tls_operation([&] { return SSL_write(session_.get(), source, static_cast<int>(size)); },
-                           Deadline::clock::now() + kWriteTimeout);
+  const Deadline deadline = Deadline::clock::now() + kWriteTimeout;
+  const ssize_t result =
+      run_tls_operation([&] { return SSL_write(session_.get(), source, static_cast<int>(size)); }, deadline);
+  BIO* buffer = SSL_get_wbio(session_.get());
+  while (!has_failed_ && BIO_flush(buffer) <= 0)
+    has_failed_ = !BIO_should_retry(buffer) || !wait_for_socket(POLLOUT, deadline);
+  return has_failed_ ? -1 : result;
 }
 
 void HttpsConnection::get_remote_ip_and_port(std::string& address, int& /*port*/) const {

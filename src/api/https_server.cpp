@@ -16,7 +16,7 @@ namespace {
 
 constexpr size_t kMaxConnectionCount = 512;
 constexpr size_t kMaxRequestSize = size_t{32} << 10;
-constexpr size_t kChunkSize = size_t{64} << 10;
+constexpr size_t kChunkSize = size_t{256} << 10;
 
 using TlsContext = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 
@@ -24,7 +24,6 @@ StatusOr<TlsContext> create_tls_context(const ApiOptions& options) {
   TlsContext context(SSL_CTX_new(TLS_server_method()));
   RETURN_IF_ERROR(check_openssl(context != nullptr, "cannot create a TLS context"));
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
-  SSL_CTX_set_mode(context.get(), SSL_MODE_ENABLE_PARTIAL_WRITE);
   RETURN_IF_ERROR(
       check_openssl(SSL_CTX_use_certificate_chain_file(context.get(), options.certificate_file.c_str()) == 1,
                     "cannot load " + options.certificate_file.string()));

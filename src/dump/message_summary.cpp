@@ -23,6 +23,12 @@ std::string make_sip_label(const SipMessage& message) {
 std::string make_relay_label(const RelayMessage& message) {
   if (!message.error.empty()) return "error: " + message.error;
   if (message.command.empty()) return "reply";
+  // rtpproxy's commands are single letters.
+  if (message.command.size() == 1 && message.operation != RelayOperation::kOther) {
+    constexpr std::array kOperationNames = {"", "offer", "answer", "delete"};
+    return fmt::format("{} ({})", kOperationNames.at(static_cast<size_t>(message.operation)),
+                       message.command);
+  }
   return message.flags.empty() ? message.command
                                : fmt::format("{} ({})", message.command, fmt::join(message.flags, ", "));
 }

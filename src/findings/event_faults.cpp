@@ -33,7 +33,6 @@ std::vector<pb::Record> merge_events(const pb::Manifest& manifest) {
 }
 
 void describe_wrong_latch(const pb::EventRecord& event, Fault& fault) {
-  constexpr Duration kUsualPacketTime = 20 * kMillisecond;
   pb::Finding& finding = fault.finding;
   fault.lost_audio = std::min<Duration>(event.range().end() - event.range().start(),
                                         event.packet_count() * kUsualPacketTime);

@@ -5,6 +5,8 @@
 // The rules behind add_findings.
 namespace callcap::faults {
 
+inline constexpr Duration kUsualPacketTime = 20 * kMillisecond;
+
 // What the rules need to know about a call.
 struct CallMedia {
   // `call` has its media path and must outlive this object.

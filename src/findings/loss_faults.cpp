@@ -25,6 +25,22 @@ bool is_received_by_relay(const CallMedia& call, const pb::MediaHop& hop) {
   });
 }
 
+// A stream is active also while silence suppression pauses it, so the packet counts must confirm that about
+// its share of packets went missing during `times`. Packets after the end of the call go missing
+// legitimately.
+bool is_confirmed_by_counts(const CallMedia& call, const pb::HopObservation& observation,
+                            const RangeSet& times, uint64_t downstream_count) {
+  constexpr double kMinShareOfMeanRate = 0.25;
+  const double share =
+      static_cast<double>(get_total_duration(times)) / get_total_duration(get_active_times(observation));
+  const Duration late_duration =
+      get_enclosing_range(get_active_times(observation)).end - get_enclosing_range(call.talk_times).end;
+  const int64_t missing_count = static_cast<int64_t>(observation.packet_count() - downstream_count) -
+                                std::max<Duration>(0, late_duration) / kUsualPacketTime;
+  return missing_count >=
+         std::max<double>(kMinReportedLostCount, kMinShareOfMeanRate * share * observation.packet_count());
+}
+
 // A tap reports packets in both directions as received.
 bool has_capture_directions(const pb::Manifest& manifest, const std::string& node) {
   return std::ranges::none_of(manifest.streams(), [&](const pb::Record& record) {
@@ -38,8 +54,8 @@ bool is_tapped_relay(const CallMedia& call, const pb::MediaHop& hop) {
   return std::ranges::any_of(call.hops, [&](const pb::MediaHop* output) {
     return output->source() == hop.destination() &&
            std::ranges::any_of(call.hops, [&](const pb::MediaHop* input) {
-             return input->ssrc() == output->ssrc() && input->direction() == output->direction() &&
-                    input->source() != output->source() && input->destination() != output->destination() &&
+             return input->direction() == output->direction() && input->source() != output->source() &&
+                    input->destination() != output->destination() &&
                     call.is_sustained(
                         get_total_duration(get_active_times(*input) & get_active_times(*output)));
            });
@@ -57,6 +73,8 @@ std::optional<Fault> find_unforwarded_media(const CallMedia& call, const pb::Med
   const RangeSet times = (get_active_times(hop.received()) & call.talk_times) - sending_times -
                          get_gap_times(call.manifest, node);
   if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
+  if (!is_confirmed_by_counts(call, hop.received(), times, hop.received().forwarded_packet_count()))
+    return std::nullopt;
   if (is_tap ? !is_tapped_relay(call, hop) : !is_received_by_relay(call, hop)) return std::nullopt;
   pb::Finding finding = make_hop_finding("media_not_forwarded", hop, node, get_enclosing_range(times));
   finding.set_message(fmt::format("the {}'s audio enters {} and does not leave it",
@@ -85,6 +103,7 @@ std::optional<Fault> find_undelivered_media(const CallMedia& call, const pb::Med
   const RangeSet times = (get_active_times(hop.sent()) & call.talk_times) - get_active_times(hop.received()) -
                          get_gap_times(call.manifest, receiver);
   if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
+  if (!is_confirmed_by_counts(call, hop.sent(), times, hop.received().packet_count())) return std::nullopt;
   pb::Finding finding =
       make_hop_finding("media_lost_between_nodes", hop, receiver, get_enclosing_range(times));
   finding.set_message(fmt::format("the {}'s audio leaves {} and does not reach {}",

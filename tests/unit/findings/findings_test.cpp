@@ -171,6 +171,7 @@ TEST_F(FindingsTest, ReportsARelayThatIgnoresNatRebinding) {
 }
 
 TEST_F(FindingsTest, ReportsAudioThatARelayDoesNotForward) {
+  get_stream(kFromCaller).set_forwarded_packet_count(0);
   remove_streams({kToGateway, kAtGateway});
   EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay caller_to_callee",
                                            "media_not_forwarded relay caller_to_callee"));
@@ -199,6 +200,19 @@ TEST_F(FindingsTest, ReportsAudioThatDoesNotResumeAfterHold) {
 
 TEST_F(FindingsTest, AcceptsSilenceSuppression) {
   set_period({kFromCaller, kToGateway, kAtGateway}, 1, 2);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, AcceptsSilenceSuppressionWhileMediaMoves) {
+  set_period({kToGateway, kAtGateway}, 0, 5);
+  add_stream("relay", Direction::kEgress, kRelayCore, "198.18.1.4:6000", pb::StreamRecord::CALLER, 19, 20);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, AcceptsASilentPartyThatResumesAfterTheCall) {
+  set_period({kFromCaller, kToGateway, kAtGateway}, 0, 5);
+  *get_stream(kFromCaller).mutable_range() = make_range(0, 24);
+  get_stream(kFromCaller).set_packet_count(400);
   EXPECT_THAT(list_findings(), IsEmpty());
 }
 
