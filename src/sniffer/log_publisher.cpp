@@ -73,9 +73,7 @@ void LogPublisher::defer_output(BatchOutput output) {
     return;
   }
   // While only the stores are stalled, lookups must still find new and shed calls.
-  for (pb::Record& record : output.records) {
-    if (!record.has_receipt()) pipeline_.publish_record(std::move(record));
-  }
+  for (pb::Record& record : output.records) pipeline_.publish_record(std::move(record));
 }
 
 Task<> LogPublisher::replay_first_range() {

@@ -42,8 +42,7 @@ Task<bool> LogReplay::publish_until(LogProgress end, Records records) {
         output->coverage ? output->coverage->range().start() : output->progress.time;
     if (output_start > submitted.time) readable_until_.limit_to(submitted);
     submitted.advance_to(output->progress);
-    if (records == Records::kReceiptsOnly)
-      std::erase_if(output->records, std::not_fn(&pb::Record::has_receipt));
+    if (records == Records::kReceiptsOnly) output->records.clear();
     pipeline_.submit_output(*std::move(output));
   }
   co_await run_in_worker(loop, WorkerPool::kCompute, [this] {

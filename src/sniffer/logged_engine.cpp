@@ -68,6 +68,7 @@ ImmediateOutput LoggedEngine::take_immediate_output() {
 BatchOutput LoggedEngine::finish_batch(pb::BatchMetadata metadata) {
   metadata_ = std::move(metadata);
   output_.coverage = take_coverage();
+  delay_receipts();
   output_.progress = get_progress();
   return std::exchange(output_, {});
 }
@@ -108,6 +109,22 @@ std::optional<pb::Coverage> LoggedEngine::take_coverage() {
   remove_losses_before(range.end, state_);
   covered_until_ = range.end;
   return coverage;
+}
+
+// A receipt makes earlier coverage count for its binding, but the engine releases the packets that waited for
+// the binding up to kAttributionDelay later. So it is held until the coverage includes its arrival.
+void LoggedEngine::delay_receipts() {
+  for (pb::Record& record : std::exchange(output_.records, {})) {
+    if (record.has_receipt()) {
+      pending_receipts_.emplace_back(metadata_.end_time(), std::move(record));
+    } else {
+      output_.records.push_back(std::move(record));
+    }
+  }
+  while (!pending_receipts_.empty() && pending_receipts_.front().first <= covered_until_) {
+    output_.receipts.push_back(std::move(pending_receipts_.front().second));
+    pending_receipts_.pop_front();
+  }
 }
 
 LogBatch LoggedEngine::save_checkpoint() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "correlate/engine.h"
 #include "sniffer/log_format.h"
 #include "sniffer/log_progress.h"
@@ -19,6 +21,8 @@ struct BatchOutput {
   LogProgress progress;  // Reached once this and all earlier outputs are acknowledged.
   std::vector<PendingFragment> fragments;
   std::vector<pb::Record> records;
+  // These claim that nothing is missing.
+  std::vector<pb::Record> receipts;
   std::optional<pb::Coverage> coverage;
 };
 
@@ -61,11 +65,13 @@ class LoggedEngine {
  private:
   LoggedEngine() = default;
   std::optional<pb::Coverage> take_coverage();
+  void delay_receipts();
 
   std::unique_ptr<Engine> engine_;
   pb::BatchMetadata metadata_;
   pb::LogCheckpoint state_;  // Without peer updates.
   BatchOutput output_;
+  std::deque<std::pair<Timestamp, pb::Record>> pending_receipts_;  // With the end time of their batch.
   Timestamp complete_until_ = 0;
   Timestamp covered_until_ = 0;
 };

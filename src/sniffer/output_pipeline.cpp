@@ -22,14 +22,9 @@ void OutputPipeline::submit_output(BatchOutput output) {
   StoringBatch& batch = storing_.emplace_back(StoringBatch{.progress = output.progress,
                                                            .submitted_at = loop_.get_monotonic_time(),
                                                            .unstored_count = output.fragments.size() + 1,
+                                                           .receipts = std::move(output.receipts),
                                                            .coverage = std::move(output.coverage)});
-  for (pb::Record& record : output.records) {
-    if (record.has_receipt()) {
-      batch.receipts.push_back(std::move(record));
-    } else {
-      publish_record(std::move(record));
-    }
-  }
+  for (pb::Record& record : output.records) publish_record(std::move(record));
   for (PendingFragment& fragment : output.fragments) {
     loop_.spawn_task(store_fragment(std::move(fragment), batch));
   }

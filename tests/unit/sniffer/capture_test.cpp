@@ -94,6 +94,17 @@ TEST_P(SnifferClusterTest, BindingThatArrivesLateDuringAStoreOutageLosesNothing)
   expect_complete_capture();
 }
 
+TEST_P(SnifferClusterTest, ReceiptOfALateBindingFollowsItsFragments) {
+  start_cluster();
+  schedule_calls(40 * kSecond);
+  cluster.run_for(28 * kSecond);
+  cluster.set_link_blocked("proxy", "relay", true);
+  cluster.run_for(5 * kSecond);
+  cluster.set_link_blocked("proxy", "relay", false);
+  finish_traffic();
+  expect_complete_capture();
+}
+
 TEST_P(SnifferClusterTest, IndexOutageWithRestartLosesNothing) {
   start_cluster();
   schedule_calls(140 * kSecond);

@@ -31,7 +31,7 @@ class MirrorTest : public SnifferClusterTest {
 INSTANTIATE_TEST_SUITE_P(Seeds, MirrorTest, ::testing::Range(1, 9));
 
 TEST_P(MirrorTest, PublishesAndRemovesTheLogOfADestroyedNode) {
-  cluster.run_for(GetParam() * kSecond);
+  cluster.run_for(GetParam() % 10 * kSecond);
   expect_bounded_loss_on_destruction();
   EXPECT_EQ(get_store_metric_sum("mirror_takeovers_total"), 1);
   cluster.get_node("proxy").kill_process();
