@@ -64,8 +64,7 @@ bool is_ready_to_seal(const Call& call, const CallEnd& end, const CoverageSnapsh
   // Coverage that is missing on unsettled replicas may be missing only because the index was down.
   if (coverage.time >= end.time + kSealTimeout && !(call.get_shards() & ~coverage.settled_shards))
     return true;
-  return !end.is_open &&
-         is_published_until(coverage.table, call.get_nodes(), call.get_shards(), end.time + kTailDuration);
+  return is_published_until(coverage.table, call.get_nodes(), call.get_shards(), end.time + kTailDuration);
 }
 
 pb::Record make_seal_record(const CallLeg& leg, const pb::Manifest& manifest) {

@@ -109,7 +109,8 @@ Timestamp Sealer::schedule_call(const LegId& leg, const EvaluatedCall& call) {
     ended_calls_[leg] = {call.end.time, call.nodes, call.shards};
     return call.end.time + kTailDuration;
   }
-  Timestamp due_time = std::min(now + kOpenCallCheckInterval, call.end.time + kSealTimeout);
+  Timestamp due_time =
+      std::min(now + kOpenCallCheckInterval, std::max(call.end.time + kTailDuration, now + kRetryDelay));
   if (now < call.end.last_media + kSealTimeout) {
     due_time = std::min(due_time, std::max(call.end.last_media + kTailDuration, now + kRetryDelay));
   }

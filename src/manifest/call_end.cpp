@@ -37,8 +37,8 @@ class CallEndFinder {
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.states) {
         const pb::LegRecord& state = record->leg_state();
-        CallEnd state_end =
-            state.end() != 0 ? CallEnd{state.end(), state.end_reason()} : infer_end(leg, *record);
+        CallEnd state_end = state.end() != 0 ? CallEnd{find_first_end(leg, *record), state.end_reason()}
+                                             : infer_end(leg, *record);
         const bool is_open = end.is_open || state_end.is_open;
         if (state_end.time > end.time) end = std::move(state_end);
         end.is_open = is_open;
@@ -59,6 +59,27 @@ class CallEndFinder {
     return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
       return record->node() == node && record->leg_state().end() != 0;
     });
+  }
+
+  // A node that missed the final message can take its retransmission for the end.
+  Timestamp find_first_end(const CallLeg& leg, const pb::Record& record) const {
+    const Timestamp end = record.leg_state().end();
+    Timestamp missed_end = 0;
+    for (const CallLeg& other_leg : call_.legs) {
+      for (const pb::Record* other : other_leg.states) {
+        const pb::LegRecord& state = other->leg_state();
+        const bool is_same_outcome =
+            has_dialog(state) || (&other_leg == &leg && record.leg_state().answered_at() == 0);
+        if (!is_same_outcome || !TimeRange{end - kTailDuration, end - kSecond}.contains(state.end()))
+          continue;
+        const CallCoverage coverage(coverage_, record.node(), kMaxTimestamp, 0);
+        const bool was_missed =
+            coverage.get_observed_until() > end &&
+            !coverage.get_signaling_ranges().contains_range({state.end(), state.end() + 1});
+        if (was_missed) missed_end = std::max(missed_end, state.end());
+      }
+    }
+    return missed_end != 0 ? missed_end : end;
   }
 
   // Infers the end of a leg on a node that has published none.
@@ -97,7 +118,8 @@ class CallEndFinder {
     for (const CallLeg* candidate_leg : {&leg, &call_.get_root()}) {
       for (const pb::Record* candidate : candidate_leg->states) {
         const pb::LegRecord& state = candidate->leg_state();
-        if (state.end() < record.time()) continue;
+        const Duration retransmission_margin = record.leg_state().is_start_missed() ? kTailDuration : 0;
+        if (state.end() < record.time() - retransmission_margin) continue;
         const bool is_upstream = state.start() < record.leg_state().start();
         if (has_dialog(state) || (is_upstream && !has_dialog(record.leg_state()))) return &state;
       }

@@ -201,6 +201,15 @@ TEST_F(ManifestTest, CallWhoseEndMayBeInASignalingOutageEndsThere) {
   EXPECT_EQ(describe_end(), "media_timeout 30");
 }
 
+TEST_F(ManifestTest, RetransmittedByeAfterAnOutageDoesNotDelayTheEnd) {
+  add_answered_call(30);
+  add_bye(30, {"gateway"});
+  add_bye(61, {"proxy"});
+  EXPECT_EQ(describe_end(), "bye 61");
+  set_coverage("proxy", {{-1000, 25}, {50, 1000}});
+  EXPECT_EQ(describe_end(), "bye 30");
+}
+
 TEST_F(ManifestTest, ByeThatBypassesTheProxyEndsTheCall) {
   add_answered_call(0);
   add_bye(30, {"gateway"});
