@@ -14,7 +14,7 @@ using namespace faults;
 
 // Silence suppression can leave a party without packets for this long from the answer.
 constexpr Duration kMinSilentCallDuration = 2 * kSecond;
-// The same for a party that sent audio before a hold.
+// The same for a party that sent audio before the answer or a hold.
 constexpr Duration kMinSilentResumeDuration = 10 * kSecond;
 // Audio is broken if half of it or this much is lost.
 constexpr Duration kBrokenAudioDuration = 5 * kSecond;
@@ -81,7 +81,7 @@ std::optional<Fault> find_silent_party(const CallMedia& call, const char* direct
   const char* opposite = std::string_view(direction) == kCallerToCallee ? kCalleeToCaller : kCallerToCallee;
   const std::string media_node = find_media_node(call.manifest);
   RangeSet silence;
-  bool has_sent = false;
+  bool has_sent = may_send_media(call, direction, {0, get_enclosing_range(call.talk_times).start});
   for (const TimeRange& period : call.talk_times.get_ranges()) {
     if (may_send_media(call, direction, period)) {
       has_sent = true;

@@ -199,6 +199,8 @@ TEST_F(FindingsTest, ReportsAudioThatDoesNotResumeAfterHold) {
 }
 
 TEST_F(FindingsTest, AcceptsSilenceSuppression) {
+  set_period({kFromCaller, kToGateway, kAtGateway}, -3, -1);
+  EXPECT_THAT(list_findings(), IsEmpty());
   set_period({kFromCaller, kToGateway, kAtGateway}, 1, 2);
   EXPECT_THAT(list_findings(), IsEmpty());
 }
