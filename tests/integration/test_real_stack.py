@@ -13,9 +13,9 @@ from pathlib import Path
 
 import pytest
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-CALLCAP = Path(os.environ.get("CALLCAP_BUILD_DIRECTORY", REPOSITORY / "build")) / "callcap"
-DATA_DIRECTORY = REPOSITORY / "tests/data/real-stack"
+from tools.harness.processes import CALLCAP, REPOSITORY_ROOT
+
+DATA_DIRECTORY = REPOSITORY_ROOT / "tests/data/real-stack"
 SCENARIOS = sorted(path.parent.name for path in DATA_DIRECTORY.glob("*/expected.json"))
 PCAP_HEADER_SIZE = 24
 # Frames that hold no plaintext of a call. A dump may omit them.
