@@ -178,8 +178,9 @@ Evidence find_corroboration(const Subject& subject, const BindingMatch& match) {
   }
   if (match.timing == Timing::kEnded) return Evidence::kNone;
   if (match.is_source) return Evidence::kSourceAddress;
-  const bool starts_with_answer =
-      binding.has_peer() && std::abs(subject.start - binding.range.start) < kAnswerWindow;
+  const bool starts_with_answer = binding.has_peer() &&
+                                  std::abs(subject.start - binding.range.start) < kAnswerWindow &&
+                                  !subject.state.peers.follows_local_loss(subject.start);
   return subject.stream.key.kind == StreamKind::kRtp && starts_with_answer &&
                  !has_competitor(subject, binding, false)
              ? Evidence::kOnlyStream

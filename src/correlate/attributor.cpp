@@ -13,6 +13,7 @@ using State = StreamRange::State;
 constexpr Duration kHindsight = kSecond;
 constexpr Duration kRequestAge = 1800 * kMillisecond;
 constexpr Duration kMaxProvisionalAge = kMaxPendingTime + 2 * kSecond;
+constexpr Duration kSpeculativeAge = kMinute;
 
 // Media can precede the SDP that announces it by this time without being attributed to the previous call.
 constexpr Duration kEarlyMediaTime = kSecond;
@@ -25,6 +26,16 @@ constexpr int kMaxHopCount = 8;
 
 bool has_ssrc(const Stream& stream) {
   return stream.key.kind == StreamKind::kRtp || stream.key.kind == StreamKind::kRtcp;
+}
+
+// True if the packets of an unattributed range are worth keeping for a binding that is delayed.
+bool can_binding_arrive(const EngineState& state, const Stream& stream, const StreamRange& range,
+                        Duration age) {
+  if (state.peers.has_silent_sender(std::max(range.start, state.now - kSilenceTimeout))) return true;
+  if (!has_ssrc(stream) && range.verdict.kind == Verdict::Kind::kUnknown) return age < kAttributionDelay;
+  // A node that has sent no binding recently is not known to be silent.
+  const bool has_spare_memory = state.deferred_byte_count < state.options.memory_limit / 64;
+  return age < (has_spare_memory ? kSpeculativeAge : kMaxProvisionalAge);
 }
 
 bool has_same_packet_headers(StreamKey left, const StreamKey& right) {
@@ -292,10 +303,7 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
   }
   const bool is_changed = was_pending || !evaluation.verdict.has_same_owner(range.verdict);
   if (is_changed) set_verdict(stream, range_index, evaluation);
-  const bool is_unrelated = !has_ssrc(stream) && range.verdict.kind == Verdict::Kind::kUnknown;
-  const bool can_change = age < (is_unrelated ? kAttributionDelay : kMaxProvisionalAge) ||
-                          evaluation.awaited_node ||
-                          state_.peers.has_silent_sender(std::max(range.start, state_.now - kSilenceTimeout));
+  const bool can_change = evaluation.awaited_node || can_binding_arrive(state_, stream, range, age);
   range.state = evaluation.is_final || !can_change ? State::kFinal : State::kProvisional;
   range.next_evaluation_time = state_.now + kSecond;
   return is_changed;

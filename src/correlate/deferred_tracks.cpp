@@ -48,7 +48,7 @@ OwnershipSummary summarize_ownership(const Stream& stream, const TimeRange& time
 
 void DeferredTracks::add_track(DeferredTrack track) {
   ++state_.streams.find_stream(track.stream)->deferred_track_count;
-  byte_count_ += track.get_byte_count();
+  state_.deferred_byte_count += track.get_byte_count();
   blocking_tracks_.push_back(std::move(track));
 }
 
@@ -73,9 +73,9 @@ void DeferredTracks::resolve_tracks(size_t byte_limit) {
       retained_tracks_.push_back(std::move(track));
     }
   }
-  if (state_.now % kSecond == 0 || byte_count_ > byte_limit) {
+  if (state_.now % kSecond == 0 || state_.deferred_byte_count > byte_limit) {
     for (DeferredTrack& track : std::exchange(retained_tracks_, {})) {
-      if (byte_count_ > byte_limit || track.range.end + kMaxRetention < state_.now ||
+      if (state_.deferred_byte_count > byte_limit || track.range.end + kMaxRetention < state_.now ||
           is_resolved(summarize_track(track))) {
         release_track(track, fragments);
       } else {
@@ -103,16 +103,42 @@ void DeferredTracks::report_gaps(DeferredTrack& deferred) {
   for (const auto& [key, range] : gaps) {
     const auto& [leg, is_attributed] = key;
     deferred.reported_legs.push_back(leg);
-    state_.add_gap(leg, range, is_attributed ? "late_binding" : "ambiguous",
-                   "Packets from " + format_addresses(stream.key) +
-                       (is_attributed ? " were lost in a restart before their binding arrived"
-                                      : " were withheld because the evidence does not identify one call"));
+    state_
+        .add_gap(leg, range, is_attributed ? "late_binding" : "ambiguous",
+                 "Packets from " + format_addresses(stream.key) +
+                     (is_attributed ? " were lost in a restart before their binding arrived"
+                                    : " were withheld because the evidence does not identify one call"))
+        .set_key(get_gap_key(deferred));
   }
 }
 
+uint64_t DeferredTracks::get_gap_key(const DeferredTrack& deferred) const {
+  const auto key =
+      std::bit_cast<std::array<uint8_t, sizeof(StreamKey)>>(state_.streams.find_stream(deferred.stream)->key);
+  return hash_bytes(key,
+                    hash_text(state_.options.node, hash_integer(deferred.range.start, deferred.range.end))) |
+         1;
+}
+
+void DeferredTracks::resolve_gaps(const DeferredTrack& deferred, FragmentSets& fragments) {
+  if (deferred.reported_legs.empty()) return;
+  const Verdict* owner =
+      summarize_ownership(*state_.streams.find_stream(deferred.stream), deferred.range).sole_owner;
+  if (!owner) return;
+  const uint64_t key = get_gap_key(deferred);
+  for (const LegId& leg : deferred.reported_legs) {
+    if (owner->is_attributed_to({leg, leg})) continue;
+    pb::GapRecord& gap = state_.add_gap(leg, deferred.range, "ambiguous", "");
+    gap.set_key(key);
+    gap.set_is_resolved(true);
+  }
+  fragments[get_slice(deferred.range.start)].get_builder(owner->call).resolved_gap_keys.push_back(key);
+}
+
 void DeferredTracks::release_track(DeferredTrack& deferred, FragmentSets& fragments) {
+  if (!deferred.track.packets.empty()) resolve_gaps(deferred, fragments);
   report_gaps(deferred);
-  byte_count_ -= deferred.get_byte_count();
+  state_.deferred_byte_count -= deferred.get_byte_count();
   Stream& stream = *state_.streams.find_stream(deferred.stream);
   --stream.deferred_track_count;
   stream.released_until = std::max(stream.released_until, deferred.range.end);
@@ -135,7 +161,8 @@ Timestamp DeferredTracks::get_blocked_time() const {
 }
 
 void DeferredTracks::recompute_byte_count() {
-  byte_count_ = (blocking_tracks_.size() + retained_tracks_.size()) * DeferredTrack{}.get_byte_count();
+  state_.deferred_byte_count =
+      (blocking_tracks_.size() + retained_tracks_.size()) * DeferredTrack{}.get_byte_count();
 }
 
 }  // namespace callcap

@@ -45,7 +45,6 @@ class DeferredTracks {
 
   // Returns the start of the first slice with a track that blocks coverage, or kMaxTimestamp.
   Timestamp get_blocked_time() const;
-  size_t get_byte_count() const { return byte_count_; }
 
   void serialize(auto& archive) { archive(blocking_tracks_, retained_tracks_); }
   // Call it after the object was read from an archive.
@@ -54,13 +53,15 @@ class DeferredTracks {
  private:
   using FragmentSets = std::map<int64_t, FragmentSet>;
 
+  uint64_t get_gap_key(const DeferredTrack& deferred) const;
+  // Voids the gaps that were reported for a track that now has a sole owner.
+  void resolve_gaps(const DeferredTrack& deferred, FragmentSets& fragments);
   void report_gaps(DeferredTrack& deferred);
   void release_track(DeferredTrack& deferred, FragmentSets& fragments);
 
   EngineState& state_;
   std::vector<DeferredTrack> blocking_tracks_;
   std::vector<DeferredTrack> retained_tracks_;
-  size_t byte_count_ = 0;
 };
 
 }  // namespace callcap

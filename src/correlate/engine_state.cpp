@@ -13,12 +13,13 @@ pb::Record& EngineState::add_record(const LegId& leg, Timestamp time) {
   return output.records.emplace_back(make_record(leg, options.node, time));
 }
 
-void EngineState::add_gap(const LegId& leg, const TimeRange& range, std::string_view reason,
-                          std::string message) {
+pb::GapRecord& EngineState::add_gap(const LegId& leg, const TimeRange& range, std::string_view reason,
+                                    std::string message) {
   pb::GapRecord& gap = *add_record(leg, range.start).mutable_gap();
   *gap.mutable_range() = to_proto(range);
   gap.set_reason(std::string(reason));
   gap.set_message(std::move(message));
+  return gap;
 }
 
 void EngineState::add_media_item(const std::string& destination, const pb::MediaItem& item) {

@@ -21,6 +21,7 @@ struct EngineState {
   StreamTable streams;
   BindingTable bindings;
   PeerTable peers;
+  size_t deferred_byte_count = 0;
 
   EngineStatistics statistics;
   EngineOutput output;
@@ -31,7 +32,8 @@ struct EngineState {
 
   // Appends a record whose fact the caller sets.
   pb::Record& add_record(const LegId& leg, Timestamp time);
-  void add_gap(const LegId& leg, const TimeRange& range, std::string_view reason, std::string message);
+  pb::GapRecord& add_gap(const LegId& leg, const TimeRange& range, std::string_view reason,
+                         std::string message);
   void add_media_item(const std::string& destination, const pb::MediaItem& item);
 
   void serialize(auto& archive) { archive(now, last_packet_time, streams, bindings, peers, statistics); }

@@ -124,9 +124,11 @@ class Evaluator {
     }
     std::optional<Assessment> result = elsewhere.get_result(Evidence::kForwardedCopy);
     if (!result || !has_holder() || is_holder(result->verdict)) return result;
+    const Timestamp origin_start = get_earliest_origin_start();
     // A stream that is older than this call cannot have the sequence numbers of this call's by coincidence.
-    if (result->verdict.is_attributed() && !has_only_new_origins()) return result;
-    if (result->verdict.kind == Kind::kUnknown && find_current_pair() && has_only_new_origins())
+    if (result->verdict.is_attributed() && precedes_holders(origin_start)) return result;
+    if (result->verdict.kind == Kind::kUnknown && find_current_pair() && !precedes_holders(origin_start) &&
+        !state_.peers.follows_local_loss(origin_start))
       return std::nullopt;
     result->verdict.add_candidates(addresses_.verdict);
     result->is_final = false;
@@ -338,11 +340,13 @@ class Evaluator {
     return has_holder() && !is_holder(range.verdict) &&
            std::ranges::any_of(state_.bindings.find_bindings(source.key.destination), is_own_binding);
   }
-  bool has_only_new_origins() const {
-    return std::ranges::all_of(range_.origins, [&](const Origin& origin) {
+  Timestamp get_earliest_origin_start() const {
+    Timestamp start = range_.start;
+    for (const Origin& origin : range_.origins) {
       const Stream* source = state_.streams.find_stream(origin.stream);
-      return !source || !precedes_holders(source->get_run_start(source->find_range_index(range_.start)));
-    });
+      if (source) start = std::min(start, source->get_run_start(source->find_range_index(range_.start)));
+    }
+    return start;
   }
 
   const EngineState& state_;

@@ -60,6 +60,7 @@ void FragmentSet::allocate_buffers(BufferPool& pool) {
 
 void FragmentSet::emit_fragments(const EngineOptions& options, int64_t slice, EngineOutput& output) {
   for (FragmentBuilder& builder : builders_) {
+    if (builder.tracks.empty()) continue;
     EmittedFragment& emitted = output.fragments.emplace_back();
     emitted.fragment = {.leg = builder.call.leg,
                         .node = options.node,
@@ -69,6 +70,8 @@ void FragmentSet::emit_fragments(const EngineOptions& options, int64_t slice, En
                         .payloads = builder.share_payloads()};
     emitted.placement_key = builder.call.root.call_id_hash;
     emitted.record = make_fragment_record(emitted.fragment);
+    for (const uint64_t key : builder.resolved_gap_keys)
+      emitted.record.mutable_fragment()->add_resolved_gap_keys(key);
   }
 }
 

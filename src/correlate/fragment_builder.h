@@ -45,6 +45,7 @@ class alignas(64) FragmentBuilder {
   std::vector<Track> tracks;
   CallReference call;
   size_t expected_payload_size = 0;
+  std::vector<uint64_t> resolved_gap_keys;
 };
 
 // The fragments of one slice under construction, one per leg.

@@ -42,6 +42,10 @@ class PeerTable {
   bool is_confirmed(const MediaBinding& binding, Timestamp time) const;
   // True if the sender of `binding` missed no signaling between the binding's start and `time`.
   bool is_fully_observed(const MediaBinding& binding, Timestamp time) const;
+  // True if a stream that was first seen at `time` can have started earlier.
+  bool follows_local_loss(Timestamp time) const {
+    return local_losses_.overlaps({time - kSecond / 2, time + 1});
+  }
   // True if some node that sends bindings here has not delivered those before `time`.
   bool has_silent_sender(Timestamp time) const { return earliest_watermark_ < time; }
   // True if no binding that started in `range` can be missing.

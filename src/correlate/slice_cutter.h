@@ -26,7 +26,7 @@ class SliceCutter {
 
   // Every packet of a known call before this time has a fragment or a gap.
   Timestamp get_complete_until() const;
-  size_t get_byte_count() const { return byte_count_ + deferred_.get_byte_count(); }
+  size_t get_byte_count() const { return byte_count_ + state_.deferred_byte_count; }
 
   void serialize(auto& archive) { archive(deferred_); }
   // Call it after the engine was read from an archive.

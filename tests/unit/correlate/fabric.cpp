@@ -175,11 +175,13 @@ CallResult Fabric::check_call(const Call& call) const {
   CallResult result;
   for (const auto& [name, node] : nodes_) {
     std::set<std::pair<Timestamp, Bytes>> missing;
+    std::set<uint64_t> resolved_keys;
     for (const auto& [time, packet] : packets_) {
       if (packet.node == name && packet.owner == call.id && time < now_) missing.emplace(time, packet.frame);
     }
     for (const auto& [fragment, placement_key, record] : node.fragments) {
       if (fragment.leg != get_leg(call)) continue;
+      for (const uint64_t key : record.fragment().resolved_gap_keys()) resolved_keys.insert(key);
       for (const Track& track : fragment.tracks) {
         EXPECT_EQ(std::ranges::count(fragment.tracks, track.key, &Track::key), 1);
         for (const PacketRecord& packet : track.packets) {
@@ -192,8 +194,12 @@ CallResult Fabric::check_call(const Call& call) const {
       }
     }
     std::vector<TimeRange> gaps;
-    for (const pb::Record& record : get_records(call, name, pb::Record::kGap)) {
-      gaps.push_back(from_proto(record.gap().range()));
+    const std::vector<pb::Record> gap_records = get_records(call, name, pb::Record::kGap);
+    for (const pb::Record& record : gap_records) {
+      if (record.gap().is_resolved()) resolved_keys.insert(record.gap().key());
+    }
+    for (const pb::Record& record : gap_records) {
+      if (!resolved_keys.contains(record.gap().key())) gaps.push_back(from_proto(record.gap().range()));
     }
     result.gap_count += gaps.size();
     for (const pb::Loss& loss : node.losses) gaps.push_back(from_proto(loss.range()));

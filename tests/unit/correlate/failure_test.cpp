@@ -30,6 +30,20 @@ TEST(FailureTest, DeferredMediaIsRecoveredAfterPartition) {
   EXPECT_EQ(fabric.get_node(kRelay).engine->get_statistics().active_stream_count, 0);
 }
 
+TEST(FailureTest, GapsOfPartitionAreResolvedWhenBindingsArrive) {
+  Fabric fabric;
+  fabric.get_node(kProxy).partition = get_range(3, 45);
+  std::vector<Call> calls(5, make_carrier_call(1));
+  for (int index = 0; index < 5; ++index) {
+    calls[index].id += std::to_string(index);
+    fabric.send_call(index * 9, index * 9 + 8, calls[index], 10 * index);
+  }
+  fabric.run_until(40);
+  EXPECT_GT(fabric.check_call(calls[0]).gap_count, 0);
+  fabric.run_until(80);
+  for (const Call& call : calls) expect_exact_call(fabric, call);
+}
+
 TEST(FailureTest, LateBindingOfDiscardedMediaGivesGap) {
   for (const double end : {20, 110}) {
     Fabric fabric;
@@ -133,7 +147,7 @@ TEST(FailureTest, GatewayWaitsForAttributionFromRelay) {
     fabric.run_until(60);
     const CallResult result = fabric.check_call(second);
     EXPECT_EQ(result.foreign_count + result.lost_count, 0);
-    EXPECT_EQ(result.gap_count > 0, partition_end > 9);
+    EXPECT_EQ(result.gap_count > 0, partition_end > 40);
     EXPECT_EQ(result.withheld_count > 0, partition_end > 40);
   }
 }

@@ -105,6 +105,20 @@ TEST_P(SnifferClusterTest, ReceiptOfALateBindingFollowsItsFragments) {
   expect_complete_capture();
 }
 
+TEST_P(SnifferClusterTest, PartitionedRelayDeliversTheCallsWhoseBindingsArriveLate) {
+  start_cluster();
+  schedule_calls(60 * kSecond);
+  run_to_random_phase(20 * kSecond);
+  cluster.set_node_isolated("relay", true);
+  backend.nodes_without_store = backend.nodes_without_index = {"relay"};
+  run_to_random_phase(30 * kSecond);
+  cluster.set_node_isolated("relay", false);
+  cluster.run_for(GetParam() * kSecond);
+  backend.nodes_without_store = backend.nodes_without_index = {};
+  finish_traffic();
+  EXPECT_THAT(audit_capture("relay").missing_times, IsEmpty());
+}
+
 TEST_P(SnifferClusterTest, IndexOutageWithRestartLosesNothing) {
   start_cluster();
   schedule_calls(140 * kSecond);
