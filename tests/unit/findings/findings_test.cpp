@@ -199,9 +199,14 @@ TEST_F(FindingsTest, ReportsAudioThatDoesNotResumeAfterHold) {
 }
 
 TEST_F(FindingsTest, AcceptsSilenceSuppression) {
-  set_period({kFromCaller, kToGateway, kAtGateway}, -3, -1);
-  EXPECT_THAT(list_findings(), IsEmpty());
   set_period({kFromCaller, kToGateway, kAtGateway}, 1, 2);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, ReportsSilenceAfterEarlyMediaOnlyIfItIsLong) {
+  set_period({kFromCaller, kToGateway, kAtGateway}, -3, -1);
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay caller_to_callee"));
+  leg.set_end(make_range(0, 8).end());
   EXPECT_THAT(list_findings(), IsEmpty());
 }
 
