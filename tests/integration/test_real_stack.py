@@ -9,7 +9,6 @@ import struct
 import subprocess
 from collections import Counter, defaultdict, namedtuple
 from datetime import datetime, timedelta
-from pathlib import Path
 
 import pytest
 
@@ -184,7 +183,7 @@ def test_call_id_of_any_leg_selects_one_call(tmp_path):
 
 def find_silent_losses(recording, call, dump):
     def is_in_gap(packet):
-        time = (datetime(1970, 1, 1) + timedelta(microseconds=packet.time)).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+        time = (datetime(1970, 1, 1) + timedelta(microseconds=packet.time)).strftime("%FT%T.%fZ")
         node = packet.interface.split("/")[0]
         return any(gap["node"] == node and gap["start"] <= time <= gap["end"] for gap in dump.manifest["gaps"])
 
