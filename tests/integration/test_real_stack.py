@@ -185,7 +185,8 @@ def find_silent_losses(recording, call, dump):
     def is_in_gap(packet):
         time = (datetime(1970, 1, 1) + timedelta(microseconds=packet.time)).strftime("%FT%T.%fZ")
         node = packet.interface.split("/")[0]
-        return any(gap["node"] == node and gap["start"] <= time <= gap["end"] for gap in dump.manifest["gaps"])
+        return any(gap["node"] == node and gap["start"] <= time <= gap["end"]
+                   for gap in dump.manifest["gaps"])
 
     missing = set(recording.required[call]) - set(dump.packets)
     assert missing, "the input should lack packets of the call"
