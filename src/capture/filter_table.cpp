@@ -71,7 +71,7 @@ uint64_t FilterTable::hash_stream(const FilterUpdate& update) const {
 
 void FilterTable::add_shed_filter(const FilterUpdate& update, uint64_t now_ns) {
   const uint64_t stream_hash = hash_stream(update);
-  const std::span bucket = state_.shed_entries[stream_hash % hook::kShedBucketCount];
+  const std::span bucket = state_.shed_entries[hook::get_shed_bucket_index(stream_hash)];
   auto entry = std::ranges::find(bucket, stream_hash, &hook::ShedEntry::stream_hash);
   if (entry == bucket.end()) {
     entry = std::ranges::min_element(bucket, {}, &hook::ShedEntry::expiry_ns);
@@ -85,7 +85,7 @@ void FilterTable::add_shed_filter(const FilterUpdate& update, uint64_t now_ns) {
 
 void FilterTable::remove_shed_filter(uint64_t stream_hash) {
   // The bucket can hold the filter of an earlier process.
-  for (hook::ShedEntry& entry : state_.shed_entries[stream_hash % hook::kShedBucketCount]) {
+  for (hook::ShedEntry& entry : state_.shed_entries[hook::get_shed_bucket_index(stream_hash)]) {
     if (entry.stream_hash == stream_hash) entry = {};
   }
   if (const auto filter = shed_filters_.extract(stream_hash))

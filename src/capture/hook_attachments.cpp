@@ -12,6 +12,7 @@
 #include <chrono>
 
 #include "capture/hook_point.h"
+#include "capture/network_namespace.h"
 
 namespace callcap {
 namespace {
@@ -142,16 +143,21 @@ Status HookAttachments::attach_interfaces() {
     if (std::ranges::count(interface_names, interface.name) != 0) continue;
     RETURN_IF_ERROR(detach_interface(options_.bpf_directory, interface.name));
   }
-  for (Attachment& attachment : attachments_) RETURN_IF_ERROR(attach_program(attachment));
-  return absl::OkStatus();
+  return attach_programs();
+}
+
+Status HookAttachments::attach_programs() {
+  ASSIGN_OR_RETURN(const auto scope, NetworkNamespaceScope::enter_namespace(options_.network_namespace));
+  Status status;
+  for (Attachment& attachment : attachments_) status.Update(attach_program(attachment));
+  return status;
 }
 
 std::optional<uint64_t> HookAttachments::verify_attachments() {
   const uint64_t now_ns = get_monotonic_time_ns();
   std::optional<uint64_t> detached_since_ns;
   if (drain_notifications(notifications_) || now_ns >= verified_ns_ + kVerificationIntervalNs) {
-    Status status;
-    for (Attachment& attachment : attachments_) status.Update(attach_program(attachment));
+    const Status status = attach_programs();
     const bool is_attached_again = status.ok() && state_.attached_since_ns >= now_ns;
     if (!status.ok() && !is_detached_) spdlog::error("the capture hook is detached: {}", get_message(status));
     if (is_attached_again) spdlog::warn("attached the capture hook again");

@@ -33,6 +33,7 @@ class HookAttachments {
   StatusOr<size_t> find_or_add_interface(const CaptureInterface& interface);
   Status add_attachments(const std::string& interface_name);
   Status attach_program(Attachment& attachment);
+  Status attach_programs();
 
   const HookMaps& maps_;
   hook::SharedState& state_;

@@ -8,6 +8,7 @@
 #include "capture/filter_table.h"
 #include "capture/hook_attachments.h"
 #include "capture/hook_point.h"
+#include "capture/network_namespace.h"
 #include "capture/observation_batch.h"
 #include "capture/ring_reader.h"
 
@@ -195,6 +196,7 @@ StatusOr<std::unique_ptr<PacketSource>> open_kernel_source(const KernelSourceOpt
   const RingSizes ring_sizes = {options.signaling_ring_size, options.media_ring_size,
                                 options.unmatched_ring_size};
   RETURN_IF_ERROR(validate_ring_sizes(ring_sizes));
+  ASSIGN_OR_RETURN(const auto scope, NetworkNamespaceScope::enter_namespace(options.network_namespace));
   RETURN_IF_ERROR(validate_interfaces(options.interface_names));
   ASSIGN_OR_RETURN(PinDirectory directory, PinDirectory::open_directory(options.bpf_directory));
   ASSIGN_OR_RETURN(std::optional<PinnedMaps> pinned, directory.open_maps());
@@ -212,7 +214,9 @@ StatusOr<std::unique_ptr<PacketSource>> open_kernel_source(const KernelSourceOpt
 }
 
 Status remove_kernel_hooks(const std::vector<std::string>& interface_names,
-                           const std::filesystem::path& bpf_directory) {
+                           const std::filesystem::path& bpf_directory,
+                           const std::filesystem::path& network_namespace) {
+  ASSIGN_OR_RETURN(const auto scope, NetworkNamespaceScope::enter_namespace(network_namespace));
   std::error_code error;
   if (std::filesystem::exists(bpf_directory, error)) {
     ASSIGN_OR_RETURN(const PinDirectory directory, PinDirectory::open_directory(bpf_directory));

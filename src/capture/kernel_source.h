@@ -12,6 +12,8 @@ namespace callcap {
 
 struct KernelSourceOptions {
   std::vector<std::string> interface_names;
+  // The network namespace of the interfaces. Empty for that of the calling threads.
+  std::filesystem::path network_namespace;
   // A directory on a bpffs, created if necessary, that holds this node's rings between processes.
   std::filesystem::path bpf_directory;
   // In bytes, each a power of two from 64 KiB to 2 GiB. A G.711 observation takes 240 bytes. Changing a size
@@ -29,13 +31,14 @@ struct KernelSourceOptions {
 };
 
 // Attaches the tc hook to the interfaces, or atomically replaces the hook of an earlier process and continues
-// with its rings. The hook stays attached after the source is destroyed. Every thread that uses the source
-// must be in the network namespace of the interfaces. Needs CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON.
+// with its rings. The hook stays attached after the source is destroyed.
+// Needs CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON.
 StatusOr<std::unique_ptr<PacketSource>> open_kernel_source(const KernelSourceOptions& options);
 
 // Detaches the hooks that belong to `bpf_directory`, from `interface_names` and from every interface recorded
 // in the directory, and frees the rings. Succeeds if there are none. Fails while a source uses the directory.
 Status remove_kernel_hooks(const std::vector<std::string>& interface_names,
-                           const std::filesystem::path& bpf_directory);
+                           const std::filesystem::path& bpf_directory,
+                           const std::filesystem::path& network_namespace = {});
 
 }  // namespace callcap

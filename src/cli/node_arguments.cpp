@@ -110,7 +110,7 @@ void NodeArguments::add_capture_options() {
   add_list_option(command_, "--interface", capture.interface_names, "NAME",
                   "Interface to capture; the node owns its addresses");
   command_
-      .add_option("--interface-namespace", options_.interface_namespace,
+      .add_option("--interface-namespace", capture.network_namespace,
                   "Network namespace of the interfaces, such as /run/netns/voice; needs CAP_SYS_ADMIN")
       ->type_name("FILE");
   add_list_option(command_, "--advertised-address", advertised_addresses_, "PUBLIC_IP=LOCAL_IP",

@@ -35,7 +35,7 @@ Status check_config(NodeArguments& arguments) {
 
 Status remove_hooks(NodeArguments& arguments) {
   ASSIGN_OR_RETURN(const KernelSourceOptions options, arguments.resolve_hook_options());
-  return remove_kernel_hooks(options.interface_names, options.bpf_directory);
+  return remove_kernel_hooks(options.interface_names, options.bpf_directory, options.network_namespace);
 }
 
 }  // namespace

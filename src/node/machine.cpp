@@ -1,9 +1,7 @@
 #include "node/machine.h"
 
-#include <fcntl.h>
 #include <ifaddrs.h>
 #include <netinet/in.h>
-#include <sched.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/utsname.h>
@@ -12,8 +10,6 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
-
-#include "base/file_descriptor.h"
 
 namespace callcap {
 
@@ -42,13 +38,6 @@ StatusOr<std::set<IpAddress>> list_interface_addresses(const std::vector<std::st
   freeifaddrs(first);
   std::erase_if(addresses, [](const IpAddress& address) { return address.is_host_scoped(); });
   return addresses;
-}
-
-Status enter_network_namespace(const std::string& path) {
-  if (path.empty()) return absl::OkStatus();
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.is_valid() && setns(file.get(), CLONE_NEWNET) == 0) return absl::OkStatus();
-  return make_system_error(errno, "cannot enter the network namespace " + path);
 }
 
 Duration get_process_cpu_time() {

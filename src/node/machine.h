@@ -14,9 +14,6 @@ std::string get_host_name();
 // Returns the addresses of the interfaces, except those that every machine has.
 StatusOr<std::set<IpAddress>> list_interface_addresses(const std::vector<std::string>& interface_names);
 
-// Moves the calling thread to the network namespace that `path` names. Does nothing if `path` is empty.
-Status enter_network_namespace(const std::string& path);
-
 Duration get_process_cpu_time();
 // Excludes the capture rings and mapped files.
 uint64_t get_resident_memory_size();

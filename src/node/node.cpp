@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "api/api_server.h"
+#include "capture/network_namespace.h"
 #include "cluster/credentials.h"
 #include "cluster/etcd_membership.h"
 #include "cluster/local_membership.h"
@@ -58,9 +59,7 @@ class Node {
     RETURN_IF_ERROR(check_identity(*disk_, options_, credentials_.hash_key));
     ASSIGN_OR_RETURN(listener_, open_tls_network(loop_, options_.rpc_endpoint, credentials_.files));
     if (options_.is_sniffer) {
-      ASSIGN_OR_RETURN(packet_source_, call_in_interface_namespace([this] {
-                         return open_kernel_source(get_capture_options(options_));
-                       }));
+      ASSIGN_OR_RETURN(packet_source_, open_kernel_source(get_capture_options(options_)));
     }
     if (options_.is_index) {
       ASSIGN_OR_RETURN(index_store_, open_rocksdb_store(options_.data_directory / kIndexTableDirectory));
@@ -93,21 +92,7 @@ class Node {
     return etcd_membership_ ? static_cast<Membership&>(*etcd_membership_) : local_membership_;
   }
 
-  template <typename Function>
-  std::invoke_result_t<Function> call_in_interface_namespace(Function function) const {
-    const auto policy = options_.interface_namespace.empty() ? std::launch::deferred : std::launch::async;
-    return std::async(policy,
-                      [&]() -> std::invoke_result_t<Function> {
-                        RETURN_IF_ERROR(enter_network_namespace(options_.interface_namespace));
-                        return function();
-                      })
-        .get();
-  }
-
   Task<Status> start_roles() {
-    CO_RETURN_IF_ERROR(co_await run_in_worker(loop_, WorkerPool::kCapture, [this] {
-      return enter_network_namespace(options_.interface_namespace);
-    }));
     CO_RETURN_IF_ERROR(co_await update_registration());
     if (etcd_membership_) co_await etcd_membership_->load_state();
     loop_.spawn_task(maintain_registration());
@@ -138,9 +123,10 @@ class Node {
     ASSIGN_OR_RETURN(const DiskSpace space, disk_->get_space());
     set_disk_space(node, registration_, space);
     if (!options_.is_sniffer) return node;
-    ASSIGN_OR_RETURN(const std::set<IpAddress> addresses, call_in_interface_namespace([this] {
-                       return list_interface_addresses(options_.capture.interface_names);
-                     }));
+    ASSIGN_OR_RETURN(const auto scope,
+                     NetworkNamespaceScope::enter_namespace(options_.capture.network_namespace));
+    ASSIGN_OR_RETURN(const std::set<IpAddress> addresses,
+                     list_interface_addresses(options_.capture.interface_names));
     for (const IpAddress& address : addresses) node.add_addresses()->set_address(format_ip_address(address));
     for (const auto& [public_address, local_address] : options_.advertised_addresses) {
       if (!addresses.contains(local_address)) continue;

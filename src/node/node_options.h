@@ -24,7 +24,6 @@ struct NodeOptions {
   std::map<IpAddress, IpAddress> advertised_addresses;  // From the public to the local address.
   Duration retention = 30 * kDay;
   Duration clock_offset = 0;
-  std::filesystem::path interface_namespace;  // Empty if the interfaces are in the namespace of the process.
   KernelSourceOptions capture;
   SnifferOptions sniffer;
 };

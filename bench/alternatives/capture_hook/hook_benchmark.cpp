@@ -1,5 +1,6 @@
 // Measures the CPU time that each capture method adds to a frame that crosses a veth pair. Every method has
-// its own pair, and the methods take turns, so that they all see the same machine noise. Needs root.
+// its own pair, and the methods take turns, so that they all see the same machine noise. Needs root. The
+// optional argument is the number of sending threads.
 
 #include <arpa/inet.h>
 #include <bpf/bpf.h>
@@ -8,6 +9,7 @@
 
 #include <algorithm>
 #include <random>
+#include <thread>
 
 #include "capture/kernel_source.h"
 #include "capture/ring_reader.h"
@@ -166,7 +168,16 @@ void send_messages(const FileDescriptor& sender, std::span<mmsghdr> messages) {
   }
 }
 
-void run_benchmark() {
+void send_in_parallel(const FileDescriptor& sender, std::span<mmsghdr> messages, size_t thread_count) {
+  const size_t share = messages.size() / thread_count;
+  std::vector<std::jthread> threads;
+  for (; threads.size() + 1 < thread_count; messages = messages.subspan(share)) {
+    threads.emplace_back(send_messages, std::cref(sender), messages.first(share));
+  }
+  send_messages(sender, messages);
+}
+
+void run_benchmark(size_t thread_count) {
   std::vector<std::string> stream_frames(kStreamCount);
   std::vector<iovec> vectors(kStreamCount);
   std::vector<mmsghdr> messages(kStreamCount);
@@ -181,7 +192,8 @@ void run_benchmark() {
   std::vector<double> baseline_ns;
   for (size_t round = 0; round < kRoundCount; ++round) {
     for (Method& method : methods) {
-      const double send_ns = measure_ns_per_frame([&] { send_messages(method.sender, messages); });
+      const double send_ns =
+          measure_ns_per_frame([&] { send_in_parallel(method.sender, messages, thread_count); });
       if (&method == &methods.front()) baseline_ns.push_back(send_ns);
       method.added_ns.push_back(send_ns - baseline_ns.back());
       method.drain_ns.push_back(measure_ns_per_frame([&] { method.captured_count += method.drain(); }));
@@ -198,10 +210,10 @@ void run_benchmark() {
 }  // namespace
 }  // namespace callcap
 
-int main() {
+int main(int argument_count, char** arguments) {
   if (!callcap::enter_test_namespaces()) {
     fmt::print(stderr, "creating a network namespace needs root\n");
     return 1;
   }
-  callcap::run_benchmark();
+  callcap::run_benchmark(argument_count > 1 ? std::max(1, std::atoi(arguments[1])) : 1);
 }

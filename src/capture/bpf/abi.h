@@ -19,7 +19,7 @@ enum {
   kInterfaceNameSize = 16,
   kFilterEntryCount = 1 << 19,
   kFilterEntriesPerByte = 4,
-  kShedBucketCount = 1 << 15,
+  kShedBucketBits = 15,
   kShedBucketSize = 4,
   kPortCount = 1 << 16,
   kMaxRecordSize = 520 * 1024,  // Above the kernel's GSO_MAX_SIZE.
@@ -92,7 +92,7 @@ struct SharedState {
   struct ReadPosition released_position;
   struct InterfaceEntry interfaces[kMaxInterfaceCount];
   struct DropCounter drop_counters[kRingCount];
-  struct ShedEntry shed_entries[kShedBucketCount][kShedBucketSize];
+  struct ShedEntry shed_entries[1 << kShedBucketBits][kShedBucketSize];
   __u8 excluded_tcp_ports[kPortCount / 8];
   __u8 filter_entries[kFilterEntryCount / kFilterEntriesPerByte];
 };
@@ -124,6 +124,11 @@ static __always_inline __u64 hash_endpoint(const struct HookEndpoint* endpoint, 
 static __always_inline __u64 hash_stream(const struct HookEndpoint* local, const struct HookEndpoint* remote,
                                          __u32 ssrc, __u64 seed) {
   return hash_endpoint(local, hash_endpoint(remote, mix_hash(seed, ssrc)));
+}
+
+// The high bits of a multiplicative hash are the best distributed.
+static __always_inline __u64 get_shed_bucket_index(__u64 stream_hash) {
+  return stream_hash >> (64 - kShedBucketBits);
 }
 
 #ifdef __cplusplus

@@ -13,6 +13,7 @@
 enum {
   kRtpHeaderSize = 12,
   kMaxVlanCount = 4,
+  kMaxMplsLabelCount = 4,
   kMaxExtensionHeaderCount = 4,
   kMaxIpHeaderCount = 4,
   kIpv4MoreFragments = 0x2000,
@@ -34,6 +35,16 @@ static __always_inline void set_ipv6_address(struct HookEndpoint* endpoint, cons
 static __always_inline bool has_rtp_version(__u8 first_byte) { return first_byte >> 6 == 2; }
 
 // The skip_* functions advance packet->offset to an IP header and return kEncapsulated, or return a verdict.
+static __always_inline int skip_mpls(struct __sk_buff* skb, struct Packet* packet) {
+  enum { kBottomOfStack = 0x100 };
+  for (int count = 0; count < kMaxMplsLabelCount; ++count) {
+    __be32 label;
+    if (!read_header(skb, packet, &label, sizeof(label))) return kSkip;
+    if (label & bpf_htonl(kBottomOfStack)) return kEncapsulated;
+  }
+  return kSignalingRing;
+}
+
 __noinline int skip_ethernet(struct __sk_buff* skb, struct Packet* packet) {
   enum { kPppoeAndPppSize = 8 };
   if (!packet) return kSkip;
@@ -47,6 +58,8 @@ __noinline int skip_ethernet(struct __sk_buff* skb, struct Packet* packet) {
       case ETH_P_QINQ1:
         packet->offset += sizeof(__be16);
         continue;
+      case ETH_P_MPLS_UC:
+        return skip_mpls(skb, packet);
       case ETH_P_PPP_SES:
         packet->offset += kPppoeAndPppSize;
         return kEncapsulated;
@@ -110,7 +123,7 @@ __noinline int skip_gtp(struct __sk_buff* skb, struct Packet* packet, __u32 flag
 static __always_inline bool is_stream_shed(const struct SharedState* state, const struct HookEndpoint* local,
                                            const struct HookEndpoint* remote, __be32 ssrc) {
   const __u64 stream_hash = hash_stream(local, remote, ssrc, state->instance_id);
-  const struct ShedEntry* bucket = state->shed_entries[stream_hash % kShedBucketCount];
+  const struct ShedEntry* bucket = state->shed_entries[get_shed_bucket_index(stream_hash)];
   for (int index = 0; index < kShedBucketSize; ++index) {
     if (bucket[index].stream_hash == stream_hash) return bpf_ktime_get_ns() < bucket[index].expiry_ns;
   }
@@ -140,7 +153,13 @@ __noinline int classify_media(const struct Packet* packet, const struct Chunk* c
 }
 
 __noinline int classify_udp(struct __sk_buff* skb, struct Packet* packet) {
-  enum { kVxlanSize = 8, kVxlanFlags = 0x08, kGtpVersion1 = 0x30, kGtpUserData = 0xff };
+  enum {
+    kVxlanSize = 8,
+    kVxlanFlags = 0x08,
+    kVxlanGroupPolicyFlag = 0x80,
+    kGtpVersion1 = 0x30,
+    kGtpUserData = 0xff
+  };
   struct udphdr udp;
   if (!packet || !read_header(skb, packet, &udp, sizeof(udp))) return kSignalingRing;
   packet->source.port = udp.source;
@@ -148,9 +167,11 @@ __noinline int classify_udp(struct __sk_buff* skb, struct Packet* packet) {
   struct Chunk chunk = {};
   load_chunk(skb, packet->offset, packet->end, &chunk);
   const __u16 port = bpf_ntohs(udp.dest);
-  if ((port == kVxlanPort || port == kLinuxVxlanPort) && chunk.bytes[0] == kVxlanFlags) {
+  if ((port == kVxlanPort || port == kLinuxVxlanPort) &&
+      (chunk.bytes[0] & ~kVxlanGroupPolicyFlag) == kVxlanFlags) {
     packet->offset += kVxlanSize;
-    return skip_ethernet(skb, packet);
+    // These ports are also in the media range of some gateways.
+    if (skip_ethernet(skb, packet) == kEncapsulated) return kEncapsulated;
   }
   if (port == kGtpPort && (chunk.bytes[0] & 0xf0) == kGtpVersion1 && chunk.bytes[1] == kGtpUserData) {
     return skip_gtp(skb, packet, chunk.bytes[0]);
@@ -182,6 +203,8 @@ __noinline int classify_transport(struct __sk_buff* skb, struct Packet* packet) 
       return classify_icmp(skb, packet);
     case IPPROTO_GRE:
       return skip_gre(skb, packet);
+    case IPPROTO_AH:
+      return kSignalingRing;
     case IPPROTO_IPIP:
     case IPPROTO_IPV6:
       return kEncapsulated;

@@ -1,6 +1,7 @@
 #include <bpf/bpf.h>
 
 #include "capture/ring_reader.h"
+#include "split/capture_file.h"
 #include "unit/capture/kernel_source_fixture.h"
 
 namespace callcap {
@@ -195,6 +196,32 @@ TEST_F(ClassificationTest, FragmentsFollowTheirFirstFragment) {
   EXPECT_EQ(classify_frame(ipv6_rest), "unmatched_ring");
 }
 
+TEST_F(ClassificationTest, KeepsMediaOnAVxlanPort) {
+  EXPECT_EQ(classify_frame(make_udp_frame(41000, 8472, std::string(60, 8))), "unmatched_ring");
+}
+
+TEST_F(ClassificationTest, ClassifiesTheRecordedKamailioAndRtpengineTraffic) {
+  const std::set<uint16_t> signaling_ports = {2223, 5060, 9060};
+  std::map<std::string, size_t> counts;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator("tests/data/real-stack")) {
+    if (entry.path().extension() != ".pcap") continue;
+    const PacketBatch batch = CaptureFile::open_file(entry.path())->read_batch().value();
+    for (const Observation& packet : batch.packets) {
+      const std::string frame(as_text(packet.frame));
+      const uint8_t* ip = &packet.frame[ETH_HLEN];
+      const bool starts_datagram = ip[0] == 0x45 && ip[9] == IPPROTO_UDP && (load_be16(ip + 6) & 0x1fff) == 0;
+      if (!starts_datagram || frame.find(" OPTIONS\r\n") != std::string::npos) continue;
+      const bool is_signaling =
+          signaling_ports.contains(load_be16(ip + 20)) || signaling_ports.contains(load_be16(ip + 22));
+      const std::string ring_name = classify_frame(frame);
+      ASSERT_EQ(ring_name, is_signaling ? "signaling_ring" : "unmatched_ring")
+          << entry.path() << testing::PrintToString(frame);
+      ++counts[ring_name];
+    }
+  }
+  EXPECT_GT(counts["signaling_ring"], 500u);
+}
+
 TEST_F(ClassificationTest, ClassifiesTunnelsByTheirInnerPacket) {
   update_filter({Action::kCapture, make_endpoint(kDestinationIpv4, 42000)});
   for (const auto& [payload, expected_ring] :
@@ -206,6 +233,7 @@ TEST_F(ClassificationTest, ClassifiesTunnelsByTheirInnerPacket) {
         {"802.1ad", make_ethernet(ETH_P_8021AD, encode_be32(0x00008100) + encode_be32(0x00650800) + ip)},
         {"PPPoE", make_ethernet(ETH_P_PPP_SES, encode_be32(0x11000001) + encode_be16(ip.size() + 2) +
                                                    encode_be16(0x21) + ip)},
+        {"MPLS", make_ethernet(ETH_P_MPLS_UC, encode_be32(0x10040) + encode_be32(0x11140) + ip)},
         {"IP in IP", make_ipv4_frame(IPPROTO_IPIP, ip)},
         {"IPv6 options", make_ipv6_frame(IPPROTO_DSTOPTS, encode_be32(0x04000104) + encode_be32(0) + ip)},
         {"GRE", make_ipv4_frame(IPPROTO_GRE, encode_be32(0x20000800) + encode_be32(1) + ip)},

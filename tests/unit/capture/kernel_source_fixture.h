@@ -1,6 +1,7 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <poll.h>
 
 #include <set>
 #include <thread>
@@ -34,11 +35,19 @@ class KernelSourceFixture : public testing::Test {
 
   void SetUp() override {
     if (!enter_test_namespaces()) GTEST_SKIP() << "creating a network namespace needs root";
+    ASSERT_EQ(sched_getaffinity(0, sizeof(allowed_cpus), &allowed_cpus), 0);
+    cpu_set_t current_cpu{};
+    CPU_SET(sched_getcpu(), &current_cpu);
+    ASSERT_EQ(sched_setaffinity(0, sizeof(current_cpu), &current_cpu), 0);
+    marker_receiver = FileDescriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, htons(ETH_P_802_EX1)));
     create_veth_pair();
     sender = open_packet_socket("sender");
     ASSERT_NO_FATAL_FAILURE(reopen_source());
     poll_source();
   }
+
+  void TearDown() override { unpin_thread(); }
+  void unpin_thread() const { sched_setaffinity(0, sizeof(allowed_cpus), &allowed_cpus); }
 
   void reopen_source() {
     source.reset();
@@ -55,8 +64,22 @@ class KernelSourceFixture : public testing::Test {
     return time + options.clock_offset;
   }
 
-  void send_frame(const std::string& frame) const {
+  void enqueue_frame(const std::string& frame) const {
     ASSERT_EQ(send(sender.get(), frame.data(), frame.size(), 0), std::ssize(frame));
+  }
+
+  // The kernel may defer reception. The thread is pinned to one CPU, whose receive queue keeps the order, so
+  // all earlier frames have passed the hook once a marker frame arrives.
+  void wait_for_reception() const {
+    enqueue_frame(frames::make_ethernet(ETH_P_802_EX1, "marker"));
+    pollfd request{marker_receiver.get(), POLLIN};
+    ASSERT_EQ(poll(&request, 1, /*timeout=*/60'000), 1);
+    ASSERT_GE(recv(marker_receiver.get(), nullptr, 0, 0), 0);
+  }
+
+  void send_frame(const std::string& frame) const {
+    enqueue_frame(frame);
+    wait_for_reception();
   }
 
   PolledPackets poll_without_release(Timestamp until = kMaxTimestamp) {
@@ -87,6 +110,8 @@ class KernelSourceFixture : public testing::Test {
                               .excluded_tcp_ports = {7400}};
   std::unique_ptr<PacketSource> source;
   FileDescriptor sender;
+  FileDescriptor marker_receiver;
+  cpu_set_t allowed_cpus{};
 };
 
 }  // namespace callcap

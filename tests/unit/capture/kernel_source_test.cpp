@@ -1,8 +1,10 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <linux/if_tun.h>
 #include <netinet/udp.h>
 #include <sys/ioctl.h>
+#include <sys/syscall.h>
 
 #include <atomic>
 #include <numeric>
@@ -32,11 +34,11 @@ class KernelSourceTest : public KernelSourceFixture {
   void send_media_frames(size_t count) {
     for (size_t index = 0; index < count; ++index) send_frame(make_media_frame(index));
   }
-  // Restarts the source as if the attached program were that of another release.
+  // Restarts the source as if the egress program were that of another release.
   void upgrade_program() {
     source.reset();
     const PinnedMaps pinned = **PinDirectory::open_directory(options.bpf_directory)->open_maps();
-    hook::AttachedProgram& program = pinned.state->interfaces[0].programs[0];
+    hook::AttachedProgram& program = pinned.state->interfaces[0].programs[1];
     const uint64_t old_id = program.id;
     program.object_hash = 0;
     reopen_source();
@@ -106,6 +108,7 @@ TEST_F(KernelSourceTest, StopsAtTheRequestedTime) {
 TEST_P(AttachmentTest, ConcurrentSendersAndUpgradesLoseNothing) {
   constexpr uint32_t kSenderCount = 4;
   constexpr uint16_t kFrameCount = 20000;
+  options.interface_names = {"sender"};
   options.media_ring_size = options.unmatched_ring_size = size_t{32} << 20;
   reopen_source();
   capture_media_port();
@@ -114,8 +117,9 @@ TEST_P(AttachmentTest, ConcurrentSendersAndUpgradesLoseNothing) {
   std::vector<std::jthread> senders;
   for (uint32_t ssrc = 0; ssrc < kSenderCount; ++ssrc) {
     senders.emplace_back([&, ssrc] {
+      unpin_thread();
       for (uint16_t index = 0; index < kFrameCount; ++index) {
-        send_frame(make_udp_frame(41000, 42000 + index % 2, make_rtp(ssrc, index)));
+        enqueue_frame(make_udp_frame(41000, 42000 + index % 2, make_rtp(ssrc, index)));
         if (index % 50 == 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
       }
       ++finished_count;
@@ -246,6 +250,7 @@ TEST_F(KernelSourceTest, SplitsALoopbackAggregateIntoDatagramsSeenOnce) {
   ASSERT_EQ(setsockopt(udp.get(), SOL_UDP, UDP_SEGMENT, &segment_size, sizeof(segment_size)), 0);
   const std::string aggregate = payloads[0] + payloads[1] + payloads[2];
   ASSERT_EQ(send(udp.get(), aggregate.data(), aggregate.size(), 0), std::ssize(aggregate));
+  wait_for_reception();
 
   const PolledPackets polled = poll_source();
   ASSERT_EQ(polled.frames.size(), payloads.size());
@@ -291,6 +296,38 @@ TEST_P(AttachmentTest, RemovalDetachesTheHookAndInvalidatesPositions) {
   EXPECT_TRUE(remove_kernel_hooks({"receiver"}, options.bpf_directory).ok());
   reopen_source();
   EXPECT_FALSE(source->seek_position(position));
+}
+
+TEST_P(AttachmentTest, NeedsOnlyTheDocumentedCapabilities) {
+  options.bpf_directory += "_restricted";
+  std::jthread([&] {
+    __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
+    const uint32_t high_mask = CAP_TO_MASK(CAP_BPF) | CAP_TO_MASK(CAP_PERFMON);
+    const __user_cap_data_struct sets[] = {{CAP_TO_MASK(CAP_NET_ADMIN), CAP_TO_MASK(CAP_NET_ADMIN)},
+                                           {high_mask, high_mask}};
+    ASSERT_EQ(syscall(SYS_capset, &header, sets), 0);
+    ASSERT_NO_FATAL_FAILURE(reopen_source());
+    ASSERT_NO_FATAL_FAILURE(upgrade_program());
+    send_frame(make_invite_frame());
+    EXPECT_THAT(poll_source().frames, ElementsAre(make_invite_frame()));
+    source.reset();
+    EXPECT_TRUE(remove_kernel_hooks({}, options.bpf_directory).ok());
+  }).join();
+}
+
+TEST_P(AttachmentTest, CapturesInAnotherNetworkNamespace) {
+  const FileDescriptor interface_namespace(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+  options.network_namespace = "/proc/self/fd/" + std::to_string(interface_namespace.get());
+  options.bpf_directory += "_outside";
+  ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+  ASSERT_NO_FATAL_FAILURE(reopen_source());
+  poll_source();
+  std::this_thread::sleep_for(std::chrono::seconds(1));  // The next poll verifies the attachment.
+  send_frame(make_invite_frame());
+  const PolledPackets polled = poll_source();
+  EXPECT_THAT(polled.losses, IsEmpty());
+  EXPECT_THAT(polled.frames, ElementsAre(make_invite_frame()));
+  EXPECT_EQ(if_nametoindex("receiver"), 0u);
 }
 
 TEST_F(KernelSourceTest, ErrorsNameTheirCause) {
