@@ -11,6 +11,7 @@ using Timing = BindingMatch::Timing;
 constexpr Duration kAnswerWindow = 3 * kSecond;
 // Bindings that start closer together than this may share an address instead of reusing it.
 constexpr Duration kMinReuseInterval = 500 * kMillisecond;
+constexpr Duration kMaxStaleTime = 5 * kSecond;
 // With more matches, the address is shared by many calls, and only the matches of both addresses count.
 constexpr size_t kMaxMatchCount = 64;
 
@@ -273,9 +274,13 @@ const MediaBinding* find_same_party_binding(const EngineState& state, const Stre
                                             size_t range_index, const BindingMatches& matches) {
   const Subject subject{state, stream, range_index};
   const StreamRange& previous = stream.ranges[range_index - 1];
-  if (subject.end < state.now - kSecond / 2 || !previous.verdict.is_attributed()) return nullptr;
+  if (!previous.verdict.is_attributed()) return nullptr;
   for (const BindingMatch& match : matches) {
     const MediaBinding& binding = *match.binding;
+    // A stale sender stops early in the next call.
+    if (subject.end + kSecond / 2 <
+        std::min({state.now, binding.range.end, binding.range.start + kMaxStaleTime}))
+      continue;
     if (match.timing != Timing::kEnded && !match.is_source && binding.has_peer() &&
         binding.peer == previous.descriptor.sdp_address && !previous.verdict.is_attributed_to(binding.call) &&
         binding.range.start > previous.start && is_expected_host(binding, stream.key.source.address) &&

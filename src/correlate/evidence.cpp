@@ -100,7 +100,7 @@ class Evaluator {
     Consensus elsewhere;
     for (const Origin& origin : range_.origins) {
       const Stream* source = state_.streams.find_stream(origin.stream);
-      if (!source) continue;
+      if (!source || !is_plausible_origin(origin, *source)) continue;
       const size_t index = source->find_range_index(range_.start);
       const StreamRange& range = source->ranges[index];
       if (is_in_session(source->key.destination)) {
@@ -124,6 +124,9 @@ class Evaluator {
     }
     std::optional<Assessment> result = elsewhere.get_result(Evidence::kForwardedCopy);
     if (!result || !has_holder() || is_holder(result->verdict)) return result;
+    if (const auto own = assess_predecessor();
+        own && own->verdict.evidence == Evidence::kContinuity && stream_.is_received)
+      return own;
     const Timestamp origin_start = get_earliest_origin_start();
     // A stream that is older than this call cannot have the sequence numbers of this call's by coincidence.
     if (result->verdict.is_attributed() && precedes_holders(origin_start)) return result;
@@ -201,7 +204,7 @@ class Evaluator {
     if (!result || !result->verdict.is_attributed()) return std::nullopt;
     if (!has_holder() || is_holder(result->verdict)) return result;
     if (stream_.key.kind != StreamKind::kRtcp) return std::nullopt;
-    return has_pair ? make_conflict(result->verdict) : result;
+    return addresses_.verdict.is_attributed() ? make_conflict(result->verdict) : result;
   }
 
   bool is_related_stream(const Stream& rtp) const {
@@ -325,6 +328,17 @@ class Evaluator {
     });
   }
 
+  // RTP that continues its own sequence does not become an exact copy of another stream, except by
+  // coincidence.
+  bool is_plausible_origin(const Origin& origin, const Stream& source) const {
+    if (stream_.key.kind != StreamKind::kRtp || !origin.has_equal_header || !range_.is_continuous ||
+        range_index_ == 0)
+      return true;
+    const StreamRange& previous = stream_.ranges[range_index_ - 1];
+    if (previous.verdict.evidence != Evidence::kForwardedCopy) return !previous.verdict.is_attributed();
+    return std::ranges::count(previous.origins, origin.stream, &Origin::stream) > 0 ||
+           (!stream_.is_received && is_in_session(source.key.destination));
+  }
   // True if `endpoint` is an address of a call that holds an address of the range.
   bool is_in_session(const Endpoint& endpoint) const {
     return std::ranges::any_of(state_.bindings.find_bindings(endpoint), [&](const MediaBinding* binding) {

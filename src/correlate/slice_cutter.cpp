@@ -9,7 +9,7 @@ namespace callcap {
 namespace {
 
 // One tick cuts this much of a slice's log, or more if that is needed to finish in kMaxTicksPerCut.
-constexpr size_t kBytesPerTick = 48 << 20;
+constexpr size_t kBytesPerTick = 16 << 20;
 constexpr size_t kMaxTicksPerCut = 16;
 
 constexpr uint32_t kFirstIpFragmentKey = 2 * log_format::kMaxTrackCount;

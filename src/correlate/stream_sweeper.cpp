@@ -82,7 +82,7 @@ bool StreamSweeper::can_retire_first_range(const Stream& stream, Timestamp horiz
 void StreamSweeper::retire_first_range(Stream& stream) {
   std::vector<StreamRange>& ranges = stream.ranges;
   if (can_merge_first_ranges(stream)) {
-    ranges[0].origins = std::move(ranges[1].origins);
+    if (ranges[1].verdict.evidence != Evidence::kContinuity) ranges[0].origins = std::move(ranges[1].origins);
     ranges.erase(ranges.begin() + 1);
     return;
   }
