@@ -50,6 +50,7 @@ class IndexBenchmark {
     measure_queries();
     measure_restart(0);
     measure_restart(2 * options_.phase_seconds);
+    measure_empty_restart();
   }
 
  private:
@@ -173,14 +174,16 @@ class IndexBenchmark {
     publisher_node_->run_on_loop([&] { publisher.reset(); });
   }
 
+  static double get_metric(BenchmarkNode& node, std::string_view name) {
+    const pb::NodeStatus status = node.get_status();
+    return std::find_if(status.metrics().begin(), status.metrics().end(),
+                        [&](const pb::Metric& metric) { return metric.name() == name; })
+        ->value();
+  }
+
   double get_largest_metric(std::string_view name) const {
     double value = 0;
-    for (const auto& node : index_nodes_) {
-      const pb::NodeStatus status = node->get_status();
-      for (const pb::Metric& metric : status.metrics()) {
-        if (metric.name() == name) value = std::max(value, metric.value());
-      }
-    }
+    for (const auto& node : index_nodes_) value = std::max(value, get_metric(*node, name));
     return value;
   }
 
@@ -241,17 +244,30 @@ class IndexBenchmark {
                     [&](const TestLeg& leg) { search_number(leg.to_number.substr(0, 5) + "*"); });
   }
 
-  void measure_restart(int outage_seconds) {
+  // Runs `during_outage` while the last index node is stopped. Returns the time of its start.
+  double restart_node(const std::function<void()>& during_outage) {
     std::unique_ptr<BenchmarkNode>& node = index_nodes_.back();
     const pb::NodeInfo info = node->get_info();
     node.reset();
-    sleep_seconds(outage_seconds);
     evict_page_cache();
+    during_outage();
     const double start = get_seconds();
     node = std::make_unique<BenchmarkNode>(directory_ / info.name(), true,
                                            decode_endpoint(info.rpc_endpoint()).port);
     node->start_node(cluster_nodes_);
-    wait_until_ready(*node);
+    return start;
+  }
+
+  void measure_empty_restart() {
+    restart_node([this] { std::filesystem::remove_all(directory_ / kIndexNodes.back() / "index"); });
+    sleep_seconds(options_.phase_seconds);
+    fmt::print("empty disk: {:.0f} rows copied per second\n",
+               get_metric(*index_nodes_.back(), "index_repaired_rows_total") / options_.phase_seconds);
+  }
+
+  void measure_restart(int outage_seconds) {
+    const double start = restart_node([&] { sleep_seconds(outage_seconds); });
+    wait_until_ready(*index_nodes_.back());
     fmt::print(
         "restart after {} s: caught up in {:.1f} s, {:.0f} rows repaired, longest seal delay {:.1f} s\n",
         outage_seconds, get_seconds() - start, get_largest_metric("index_repaired_rows_total"),

@@ -39,7 +39,9 @@ Status make_quorum_error(const ShardLayout& layout, ShardMask failed_shards,
 MergedRow merge_copies(const std::string& key, const std::vector<std::string_view>& copies) {
   if (std::ranges::count(copies, copies.front()) == std::ssize(copies))
     return {.values = std::string(copies.front())};
-  MergedRow row{.values = merge_values(key, fmt::to_string(fmt::join(copies, "")))};
+  std::string concatenated;
+  for (const std::string_view copy : copies) concatenated += copy;
+  MergedRow row{.values = merge_values(key, concatenated)};
   std::string common = row.values;
   for (const std::string_view copy : copies) common = subtract_values(common, subtract_values(common, copy));
   row.unreplicated_values = subtract_values(row.values, common);

@@ -43,7 +43,9 @@ Duration Replication::get_poll_interval() const {
 Task<> Replication::exchange_states(std::string name, Peer& peer) {
   while (true) {
     pb::ExchangeStateRequest request;
-    *request.mutable_shard_map() = replica_.get_layout()->map;
+    const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
+    request.mutable_shard_map()->set_epoch(layout->map.epoch());
+    if (!peer.state || peer.state->epoch() < layout->map.epoch()) *request.mutable_shard_map() = layout->map;
     StatusOr<pb::ReplicaState> state =
         co_await context_.peers.call_rpc(name, kExchangeState, request, kStateTimeout);
     peer.state.reset();
@@ -123,9 +125,12 @@ void Replication::update_shard_states() {
 Task<> Replication::update_shard_map() {
   const CurrentShards reachable = get_reachable_nodes();
   if (reachable.begin()->first != context_.name) co_return;
+  const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
+  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  if (std::tie(layout, view, reachable) == inputs_without_moves_) co_return;
   const std::optional<pb::ShardMap> map =
-      plan_shard_map(replica_.get_layout()->map, *context_.membership.get_view(), reachable,
-                     context_.is_standalone ? 1 : kReplicaCount);
+      plan_shard_map(layout->map, *view, reachable, context_.is_standalone ? 1 : kReplicaCount);
+  if (!map) inputs_without_moves_ = {layout, view, reachable};
   if (!map || !(co_await context_.membership.update_shard_map(*map)).ok()) co_return;
   replica_.update_layout(*map);
   spdlog::info("stored the index shard map of epoch {}", map->epoch());

@@ -37,6 +37,9 @@ class Replication {
   NodeContext& context_;
   Replica& replica_;
   std::map<std::string, Peer> peers_;
+  // The latest inputs for which plan_shard_map returned nothing.
+  std::tuple<std::shared_ptr<const ShardLayout>, std::shared_ptr<const ClusterView>, CurrentShards>
+      inputs_without_moves_;
 };
 
 }  // namespace callcap

@@ -12,6 +12,8 @@ constexpr Duration kRetryDelay = 2 * kSecond;
 // Below kTailDuration, so that a call that ends directly after one check is checked again in time.
 constexpr Duration kOpenCallCheckInterval = 30 * kSecond;
 constexpr Duration kPromisedSealDelay = 60 * kSecond;
+// Per round, so that the backlog of a hot shard does not delay the others.
+constexpr size_t kMaxLegCountPerShard = 2048;
 constexpr size_t kBatchLegCount = 128;
 constexpr size_t kConcurrentBatchCount = 4;
 
@@ -44,9 +46,11 @@ Task<> Sealer::seal_due_calls() {
   if (legs.empty()) co_return;
   const StatusOr<CoverageSnapshot> coverage = co_await read_recent_coverage();
   if (!coverage.ok()) co_return;
+  std::array<size_t, kShardCount> leg_counts{};
   std::erase_if(legs, [&](const LegId& leg) {
     const auto call = ended_calls_.find(leg);
-    return call != ended_calls_.end() && is_waiting(call->second, *coverage);
+    if (call != ended_calls_.end() && is_waiting(call->second, *coverage)) return true;
+    return ++leg_counts[get_shard(leg.call_id_hash)] > kMaxLegCountPerShard;
   });
 
   TaskGroup<Status> batches(context_.loop);
