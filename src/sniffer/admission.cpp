@@ -8,6 +8,8 @@
 namespace callcap {
 namespace {
 
+constexpr double kUnlimited = std::numeric_limits<double>::infinity();
+
 // Load is averaged over one slice, because emitting and storing a slice is a burst of work.
 constexpr size_t kWindowSampleCount = kSliceDuration / AdmissionController::kSampleInterval + 1;
 // The rings count as full only if they stay full for this many samples, so that a stall sheds nothing.
@@ -25,6 +27,15 @@ constexpr double kLevelStepCount = 64;
 constexpr double kCallLimitThreshold = 0.5;
 constexpr double kCallLimitSlack = 16;
 
+// A call's media follows its admission by up to this many samples, so a burst of calls is admitted before its
+// load can be measured. Until then, each counts as a relayed G.711 call.
+constexpr size_t kBurstSampleCount = 10 * kSecond / AdmissionController::kSampleInterval;
+constexpr double kNominalObservationRate = 200;
+constexpr double kNominalCores = 100e-6;
+constexpr double kNominalMemorySize = 130'000;
+// A node with fewer observations per call and second carries only signaling.
+constexpr double kMinMediaObservationRate = 30;
+
 }  // namespace
 
 Admission AdmissionController::update_admission(const LoadSample& sample) {
@@ -36,12 +47,9 @@ Admission AdmissionController::update_admission(const LoadSample& sample) {
     admission = {.call_limit = *options_.max_concurrent_calls, .reason = "call_limit"};
   }
   const Utilization load = get_load_utilization();
-  if (load.value > kCallLimitThreshold) {
-    double call_count_sum = 0;
-    for (const LoadSample& past : samples_) call_count_sum += past.active_call_count;
-    const auto capacity =
-        static_cast<uint64_t>(call_count_sum / samples_.size() / load.value + kCallLimitSlack);
-    if (capacity < admission.call_limit) admission = {.call_limit = capacity, .reason = load.reason};
+  if (const double capacity = std::min(estimate_capacity(load.value), update_burst_limit(load.value));
+      capacity < static_cast<double>(admission.call_limit)) {
+    admission = {.call_limit = static_cast<uint64_t>(capacity), .reason = load.reason};
   }
   const Utilization highest = std::max(load, get_backlog_utilization());
   if (highest.value > kSheddingThreshold) {
@@ -50,6 +58,33 @@ Admission AdmissionController::update_admission(const LoadSample& sample) {
     admission.reason = highest.reason;
   }
   return admission;
+}
+
+double AdmissionController::get_average_call_count() const {
+  double call_count_sum = 0;
+  for (const LoadSample& sample : samples_) call_count_sum += sample.active_call_count;
+  return call_count_sum / samples_.size();
+}
+
+double AdmissionController::estimate_capacity(double load) const {
+  return load > kCallLimitThreshold ? get_average_call_count() / load + kCallLimitSlack : kUnlimited;
+}
+
+double AdmissionController::update_burst_limit(double load) {
+  const LoadSample& first = samples_.front();
+  const LoadSample& last = samples_.back();
+  const double nominal_capacity =
+      std::min({options_.cpu_budget.value_or(kUnlimited) / kNominalCores,
+                options_.max_observation_rate.value_or(kUnlimited) / kNominalObservationRate,
+                MemoryLimits(options_.memory_budget).engine / kNominalMemorySize});
+  burst_limits_.push_back(last.active_call_count + std::max(0.0, 1 - load) * nominal_capacity +
+                          kCallLimitSlack);
+  if (burst_limits_.size() > kBurstSampleCount) burst_limits_.pop_front();
+
+  const double call_seconds = get_average_call_count() * (last.capture_time - first.capture_time) / kSecond;
+  const bool carries_media =
+      last.observation_count - first.observation_count > kMinMediaObservationRate * call_seconds;
+  return carries_media ? burst_limits_.front() : kUnlimited;
 }
 
 AdmissionController::Utilization AdmissionController::get_load_utilization() const {

@@ -65,9 +65,14 @@ class AdmissionController {
   // Resources whose use is proportional to the number of admitted calls.
   Utilization get_load_utilization() const;
   Utilization get_backlog_utilization() const;
+  double get_average_call_count() const;
+  // These return a limit on concurrent calls. `load` is the value of get_load_utilization.
+  double estimate_capacity(double load) const;
+  double update_burst_limit(double load);
 
   const SnifferOptions options_;
   std::deque<LoadSample> samples_;
+  std::deque<double> burst_limits_;
 };
 
 }  // namespace callcap

@@ -36,6 +36,8 @@ class LoadModel {
     return shed_count / offered_count;
   }
 
+  Duration ringing_time = 0;
+  int observations_per_step = 20;
   LoadSample sample;
   Admission admission;
   size_t max_call_count = 0;
@@ -46,7 +48,11 @@ class LoadModel {
     sample.capture_time += kStep;
     call_ends_.erase(call_ends_.begin(), call_ends_.lower_bound(sample.time));
     sample.active_call_count = call_ends_.size();
-    sample.observation_count += 20 * sample.active_call_count;
+    call_counts_.push_back(sample.active_call_count);
+    const size_t delay = std::min<size_t>(ringing_time / kStep, call_counts_.size() - 1);
+    const uint64_t answered_count = std::min(sample.active_call_count, call_counts_.rbegin()[delay]);
+    // A quarter of the ringing calls have early media.
+    sample.observation_count += observations_per_step * (3 * answered_count + sample.active_call_count) / 4;
     sample.process_cpu_time = sample.observation_count * cpu_ns_ / 1000;
     sample.capture_busy_time = sample.process_cpu_time / 3;
     sample.engine_memory_size = sample.active_call_count * 160'000;
@@ -57,6 +63,7 @@ class LoadModel {
   int cpu_ns_;
   std::mt19937_64 random_{1};
   std::multiset<Timestamp> call_ends_;
+  std::vector<uint64_t> call_counts_;
 };
 
 TEST(AdmissionTest, DefaultsAdmitTenThousandCalls) {
@@ -84,6 +91,19 @@ TEST(AdmissionTest, EachBudgetHoldsUnderOverloadAndRecovers) {
       EXPECT_EQ(model.offer_calls(500, kMinute), 0);
     }
   }
+}
+
+TEST(AdmissionTest, BurstOfRingingCallsDoesNotExceedTheBudget) {
+  LoadModel model({.max_observation_rate = 200'000}, 1000);
+  model.ringing_time = 5 * kSecond;
+  model.offer_calls(100'000, 30 * kSecond);
+  EXPECT_LE(model.max_call_count, 1200U);
+}
+
+TEST(AdmissionTest, BurstOfCallsWithoutMediaIsAdmitted) {
+  LoadModel model({.max_observation_rate = 200'000}, 1000);
+  model.observations_per_step = 1;
+  EXPECT_EQ(model.offer_calls(100'000, 3 * kSecond), 0);
 }
 
 TEST(AdmissionTest, CatchingUpAfterAStallShedsNothing) {

@@ -174,7 +174,7 @@ SimulatedNode& SnifferClusterTest::find_relay_mirror() {
     for (const auto& [id, files] : logs) {
       auto reader = BatchReader::open_file(disk, LogName{"mirror-log", id}.get_path(*files.rbegin()));
       if (!reader.ok() || reader->get_checkpoint().metadata.checkpoint().node() != "relay") continue;
-      for (auto batch = reader->read_next(); batch.ok(); batch = reader->read_next()) {
+      for (StatusOr<LogBatch> batch = reader->get_checkpoint(); batch.ok(); batch = reader->read_next()) {
         newest = std::max(newest, {batch->metadata.sequence(), name});
       }
     }
