@@ -24,6 +24,8 @@ StatusOr<TlsContext> create_tls_context(const ApiOptions& options) {
   TlsContext context(SSL_CTX_new(TLS_server_method()));
   RETURN_IF_ERROR(check_openssl(context != nullptr, "cannot create a TLS context"));
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
+  // Encryption is a quarter of a download's time on its thread. Every TLS 1.3 client has this cheapest suite.
+  SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256");
   RETURN_IF_ERROR(
       check_openssl(SSL_CTX_use_certificate_chain_file(context.get(), options.certificate_file.c_str()) == 1,
                     "cannot load " + options.certificate_file.string()));

@@ -19,6 +19,7 @@ from selenium.webdriver.support.wait import WebDriverWait
 from test_real_stack import DATA_DIRECTORY, read_pcap, read_pcapng
 
 from tools.harness.cluster import add_service_nodes, start_cluster
+from tools.harness.processes import wait_until
 
 RECORDING = DATA_DIRECTORY / "a-serial-failover"
 ONE_WAY_CALL_ID = "16ef51621cc6b38e"
@@ -254,3 +255,18 @@ def test_signaling_token_gets_no_media_and_can_be_revoked(client, browser):
     client.run_command("token", "revoke", "ana")
     browser.refresh()
     browser.wait_for_element("h1", "Sign in")
+
+
+# The remaining tests modify the cluster, so they come last.
+def test_deleted_call_is_gone_even_if_it_was_kept(client):
+    call = json.loads(client.run_command("show", LAST_CALL_ID, "--json"))
+    client.run_command("keep", call["id"])
+    client.run_command("delete", call["id"])
+    client.run_command("show", LAST_CALL_ID, exit_code=4)
+    assert call["id"] not in client.run_command("search")
+
+
+def test_decommissioned_node_is_marked_in_the_status(client):
+    assert "gw9" in client.run_command("decommission", "gw9", exit_code=1)
+    client.run_command("decommission", "gw1")
+    wait_until(lambda: "decommissioned" in client.run_command("status"), "gw1 is decommissioned")
