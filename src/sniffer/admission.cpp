@@ -47,10 +47,12 @@ Admission AdmissionController::update_admission(const LoadSample& sample) {
     admission = {.call_limit = *options_.max_concurrent_calls, .reason = "call_limit"};
   }
   const Utilization load = get_load_utilization();
-  if (const double capacity = std::min(estimate_capacity(load.value), update_burst_limit(load.value));
-      capacity < static_cast<double>(admission.call_limit)) {
-    admission = {.call_limit = static_cast<uint64_t>(capacity), .reason = load.reason};
-  }
+  const auto apply_limit = [&](double call_limit, const char* reason) {
+    if (call_limit >= static_cast<double>(admission.call_limit)) return;
+    admission = {.call_limit = static_cast<uint64_t>(call_limit), .reason = reason};
+  };
+  apply_limit(estimate_capacity(load.value), load.reason);
+  apply_limit(update_burst_limit(load.value), get_nominal_call_utilization().reason);
   const Utilization highest = std::max(load, get_backlog_utilization());
   if (highest.value > kSheddingThreshold) {
     const double level = std::max(0.0, (1 - highest.value) / (1 - kSheddingThreshold));
@@ -73,10 +75,7 @@ double AdmissionController::estimate_capacity(double load) const {
 double AdmissionController::update_burst_limit(double load) {
   const LoadSample& first = samples_.front();
   const LoadSample& last = samples_.back();
-  const double nominal_capacity =
-      std::min({options_.cpu_budget.value_or(kUnlimited) / kNominalCores,
-                options_.max_observation_rate.value_or(kUnlimited) / kNominalObservationRate,
-                MemoryLimits(options_.memory_budget).engine / kNominalMemorySize});
+  const double nominal_capacity = 1 / get_nominal_call_utilization().value;
   burst_limits_.push_back(last.active_call_count + std::max(0.0, 1 - load) * nominal_capacity +
                           kCallLimitSlack);
   if (burst_limits_.size() > kBurstSampleCount) burst_limits_.pop_front();
@@ -85,6 +84,13 @@ double AdmissionController::update_burst_limit(double load) {
   const bool carries_media =
       last.observation_count - first.observation_count > kMinMediaObservationRate * call_seconds;
   return carries_media ? burst_limits_.front() : kUnlimited;
+}
+
+AdmissionController::Utilization AdmissionController::get_nominal_call_utilization() const {
+  return std::max<Utilization>(
+      {{kNominalCores / options_.cpu_budget.value_or(kUnlimited), "cpu_budget"},
+       {kNominalObservationRate / options_.max_observation_rate.value_or(kUnlimited), "observation_rate"},
+       {kNominalMemorySize / MemoryLimits(options_.memory_budget).engine, "memory_budget"}});
 }
 
 AdmissionController::Utilization AdmissionController::get_load_utilization() const {

@@ -1,0 +1,37 @@
+# Capture log I/O and batch interval
+
+A 2,000-call relay writes about 36 MB/s of log, and its mirror writes it again. All figures are from one shared 32-core
+virtual machine with ext4 on a virtio disk.
+
+## Buffered against direct I/O
+
+`log_io_benchmark` writes and syncs files of 50 batches and removes them. The table gives the writing thread's CPU
+microseconds per batch in two runs, at a load average of 3. Journal and kernel worker threads are not counted.
+
+| Method | 400 KiB | 2,000 KiB | 4,000 KiB | 8,000 KiB |
+|---|---|---|---|---|
+| Buffered | 386, 350 | 1,259, 1,269 | 3,686, 4,392 | 10,033, 6,796 |
+| **Direct** | 125, 122 | 236, 222 | 425, 371 | 519, 800 |
+| Direct, recycled files | 70, 135 | 155, 224 | 217, 289 | 543, 696 |
+| Direct, from huge pages | 102, 137 | 111, 245 | 254, 417 | 205, 216 |
+
+At the default 100 ms (4,000 KiB, 40,000 observations), buffered I/O costs about 100 ns per observation and copy, and
+direct I/O 10 ns. I expected recycling to matter, because every append changes the file size. It saves 2 to 5 ns per
+observation and would leave old packets on the disk, so files are deleted. Huge pages gain no more at that size.
+
+## Batch interval against loss window
+
+A live cluster with a 2,000-call relay, one 30 s run per interval, at a load average of 52 to 63. The loss window is the age
+of the newest batch in the mirror's file, sampled about 220 times at random instants. CPU is in milliseconds per second.
+Both nodes also store segments, and each writes two logs.
+
+| Interval | Loss window p50, p99, maximum (ms) | Relay: log threads, event loop | Mirror: log threads, event loop |
+|---|---|---|---|
+| 20 ms | 19, 195, 247 | 25.6, 114 | 24.9, 95 |
+| 50 ms | 44, 241, 288 | 13.1, 85 | 13.8, 73 |
+| **100 ms** | 71, 191, 262 | 9.4, 82 | 10.6, 72 |
+| 200 ms | 130, 241, 264 | 9.4, 83 | 10.8, 72 |
+
+Nothing is gained beyond 100 ms, and 20 ms costs 85 ms/s more. The tail does not depend on the interval, so it comes from
+stalls, probably the slice cut and the checkpoint on an oversubscribed machine. The worst sample misses the 250 ms target.
+In one actual destruction, the gap began 45 ms before the kill.
