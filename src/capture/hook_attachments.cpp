@@ -31,7 +31,8 @@ StatusOr<Link> query_link(const FileDescriptor& socket, const std::string& name)
   name.copy(request.ifr_name, IFNAMSIZ - 1);
   if (name.size() >= IFNAMSIZ || name.find(':') != std::string::npos ||
       ioctl(socket.get(), SIOCGIFHWADDR, &request) != 0) {
-    return absl::NotFoundError(fmt::format("interface '{}' does not exist", name));
+    return absl::NotFoundError(
+        fmt::format("interface '{}' does not exist; `ip link` lists the interfaces", name));
   }
   switch (const unsigned type = request.ifr_hwaddr.sa_family) {
     case ARPHRD_ETHER:

@@ -172,6 +172,10 @@ class KernelSource final : public PacketSource {
   ObservationBatch batch_;
 };
 
+RingSizes get_ring_sizes(const KernelSourceOptions& options) {
+  return {options.signaling_ring_size, options.media_ring_size, options.unmatched_ring_size};
+}
+
 Status validate_ring_sizes(const RingSizes& sizes) {
   for (size_t ring = 0; ring < sizes.size(); ++ring) {
     if (std::has_single_bit(sizes[ring]) && sizes[ring] >= kMinRingSize && sizes[ring] <= kMaxRingSize)
@@ -192,12 +196,16 @@ Status detach_recorded_interfaces(const PinnedMaps& pinned, const std::filesyste
 
 }  // namespace
 
-StatusOr<std::unique_ptr<PacketSource>> open_kernel_source(const KernelSourceOptions& options) {
-  const RingSizes ring_sizes = {options.signaling_ring_size, options.media_ring_size,
-                                options.unmatched_ring_size};
-  RETURN_IF_ERROR(validate_ring_sizes(ring_sizes));
+Status validate_kernel_source_options(const KernelSourceOptions& options) {
+  RETURN_IF_ERROR(validate_ring_sizes(get_ring_sizes(options)));
   ASSIGN_OR_RETURN(const auto scope, NetworkNamespaceScope::enter_namespace(options.network_namespace));
-  RETURN_IF_ERROR(validate_interfaces(options.interface_names));
+  return validate_interfaces(options.interface_names);
+}
+
+StatusOr<std::unique_ptr<PacketSource>> open_kernel_source(const KernelSourceOptions& options) {
+  RETURN_IF_ERROR(validate_kernel_source_options(options));
+  const RingSizes ring_sizes = get_ring_sizes(options);
+  ASSIGN_OR_RETURN(const auto scope, NetworkNamespaceScope::enter_namespace(options.network_namespace));
   ASSIGN_OR_RETURN(PinDirectory directory, PinDirectory::open_directory(options.bpf_directory));
   ASSIGN_OR_RETURN(std::optional<PinnedMaps> pinned, directory.open_maps());
   if (pinned && pinned->ring_sizes != ring_sizes) {

@@ -30,6 +30,9 @@ struct KernelSourceOptions {
   bool allows_tcx = true;
 };
 
+// Checks the ring sizes and the interfaces, as open_kernel_source does, without its capabilities.
+Status validate_kernel_source_options(const KernelSourceOptions& options);
+
 // Attaches the tc hook to the interfaces, or atomically replaces the hook of an earlier process and continues
 // with its rings. The hook stays attached after the source is destroyed.
 // Needs CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON.

@@ -116,6 +116,10 @@ void NodeArguments::add_capture_options() {
   add_list_option(command_, "--advertised-address", advertised_addresses_, "PUBLIC_IP=LOCAL_IP",
                   "Address that SDP gives for a local address behind NAT");
   command_
+      .add_option("--hep-listen", hep_endpoint_,
+                  "Address on a captured interface at which to receive HEP over UDP and TCP")
+      ->type_name("IP:PORT");
+  command_
       .add_option("--bpf-directory", capture.bpf_directory,
                   "Directory for the pinned rings (default: /sys/fs/bpf/callcap/NAME)")
       ->type_name("DIR");
@@ -224,6 +228,11 @@ Status NodeArguments::resolve_capture() {
   if (options_.is_sniffer == capture.interface_names.empty()) {
     return absl::InvalidArgumentError(options_.is_sniffer ? "the sniffer role needs at least one --interface"
                                                           : "--interface needs the sniffer role in --roles");
+  }
+  if (!hep_endpoint_.empty()) {
+    if (!options_.is_sniffer)
+      return absl::InvalidArgumentError("--hep-listen needs the sniffer role in --roles");
+    ASSIGN_OR_RETURN(options_.hep_endpoint, parse_listen_endpoint("--hep-listen", hep_endpoint_));
   }
   for (const std::string& text : advertised_addresses_) {
     const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('=', 1));

@@ -34,6 +34,7 @@ class NodeArguments {
   std::vector<std::string> etcd_urls_;
   std::string rpc_endpoint_;
   std::string http_endpoint_;
+  std::string hep_endpoint_;
   std::vector<std::string> advertised_addresses_;
   int64_t clock_offset_ms_ = 0;
 };

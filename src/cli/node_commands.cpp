@@ -4,8 +4,8 @@
 
 #include "cli/commands.h"
 #include "cli/node_arguments.h"
-#include "cluster/credentials.h"
 #include "node/node.h"
+#include "node/node_environment.h"
 
 namespace callcap {
 namespace {
@@ -28,7 +28,7 @@ Status run_node_with_log(NodeArguments& arguments) {
 
 Status check_config(NodeArguments& arguments) {
   ASSIGN_OR_RETURN(const NodeOptions options, arguments.resolve_options());
-  RETURN_IF_ERROR(load_node_credentials(options.credentials_directory).status());
+  RETURN_IF_ERROR(check_node_environment(options));
   fmt::print("The configuration of node {} is valid.\n", options.name);
   return absl::OkStatus();
 }

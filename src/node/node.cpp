@@ -11,7 +11,9 @@
 #include "cluster/local_membership.h"
 #include "cluster/registration.h"
 #include "cluster/synchronized_clock.h"
+#include "node/hep_listener.h"
 #include "node/machine.h"
+#include "node/node_environment.h"
 #include "node/node_roles.h"
 #include "runtime/blocking_wait.h"
 #include "runtime/posix_disk.h"
@@ -60,6 +62,11 @@ class Node {
     ASSIGN_OR_RETURN(listener_, open_tls_network(loop_, options_.rpc_endpoint, credentials_.files));
     if (options_.is_sniffer) {
       ASSIGN_OR_RETURN(packet_source_, open_kernel_source(get_capture_options(options_)));
+    }
+    if (options_.hep_endpoint) {
+      ASSIGN_OR_RETURN(const auto scope,
+                       NetworkNamespaceScope::enter_namespace(options_.capture.network_namespace));
+      ASSIGN_OR_RETURN(hep_listener_, HepListener::open_sockets(loop_, *options_.hep_endpoint));
     }
     if (options_.is_index) {
       ASSIGN_OR_RETURN(index_store_, open_rocksdb_store(options_.data_directory / kIndexTableDirectory));
@@ -170,6 +177,7 @@ class Node {
   EpollLoop loop_;
   std::unique_ptr<Disk> disk_;
   ListeningNetwork listener_;
+  std::unique_ptr<HepListener> hep_listener_;
   std::unique_ptr<PacketSource> packet_source_;
   std::unique_ptr<KeyValueStore> index_store_;
   LocalMembership local_membership_;
@@ -192,6 +200,7 @@ Status run_node(const NodeOptions& options) {
   sigaddset(&stop_signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
 
+  RETURN_IF_ERROR(check_node_environment(options));
   ASSIGN_OR_RETURN(NodeCredentials credentials, load_node_credentials(options.credentials_directory));
   Node node(options, std::move(credentials));
   RETURN_IF_ERROR(node.open_resources());

@@ -1,7 +1,9 @@
 #include "runtime/socket.h"
 
+#include <linux/filter.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
 
 namespace callcap {
@@ -11,6 +13,7 @@ namespace {
 // instead of waiting for TCP's retransmission backoff.
 constexpr int kUnacknowledgedTimeoutMs = 6000;
 constexpr int kKeepaliveIdleSeconds = 120;
+constexpr Duration kAcceptRetryDelay = 100 * kMillisecond;
 
 union SocketAddress {
   sockaddr generic;
@@ -29,8 +32,8 @@ SocketAddress make_socket_address(const Endpoint& endpoint) {
   return address;
 }
 
-FileDescriptor create_socket(const SocketAddress& address) {
-  return FileDescriptor(socket(address.generic.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+FileDescriptor create_socket(const SocketAddress& address, int type = SOCK_STREAM) {
+  return FileDescriptor(socket(address.generic.sa_family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
 void set_option(const FileDescriptor& socket, int level, int name, int value) {
@@ -68,9 +71,26 @@ StatusOr<FileDescriptor> start_connection(const Endpoint& destination) {
   return socket;
 }
 
-FileDescriptor accept_connection(int listener) {
-  return configure_connection(
-      FileDescriptor(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
+FileDescriptor accept_connection(EpollLoop& loop, int listener) {
+  FileDescriptor socket(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket.is_valid() && (errno == EMFILE || errno == ENFILE)) {
+    loop.set_watched_events(listener, 0);
+    loop.start_timer(kAcceptRetryDelay, [&loop, listener] { loop.set_watched_events(listener, EPOLLIN); });
+  }
+  return configure_connection(std::move(socket));
+}
+
+StatusOr<FileDescriptor> open_discarding_udp_socket(const Endpoint& endpoint) {
+  const SocketAddress address = make_socket_address(endpoint);
+  FileDescriptor socket = create_socket(address, SOCK_DGRAM);
+  sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &drop_packet};
+  if (!socket.is_valid() ||
+      setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)) != 0 ||
+      bind(socket.get(), &address.generic, sizeof(address)) != 0) {
+    return make_system_error(errno, "cannot bind a UDP socket to " + format_endpoint(endpoint));
+  }
+  return socket;
 }
 
 uint16_t get_local_port(int socket) {

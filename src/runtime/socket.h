@@ -3,15 +3,19 @@
 #include "base/address.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
+#include "runtime/epoll_loop.h"
 
-// Non-blocking TCP sockets for RPC.
+// Non-blocking sockets.
 namespace callcap {
 
 StatusOr<FileDescriptor> open_listener(const Endpoint& endpoint);
 // Returns before the connection is established.
 StatusOr<FileDescriptor> start_connection(const Endpoint& destination);
-// Returns an invalid descriptor and sets errno on failure.
-FileDescriptor accept_connection(int listener);
+// Returns an invalid descriptor on failure. If the process has no descriptor left, `loop` stops watching
+// `listener` for a short time.
+FileDescriptor accept_connection(EpollLoop& loop, int listener);
+// The kernel drops the datagrams that the socket receives, and sends no ICMP error for them.
+StatusOr<FileDescriptor> open_discarding_udp_socket(const Endpoint& endpoint);
 uint16_t get_local_port(int socket);
 
 }  // namespace callcap

@@ -21,6 +21,17 @@ StatusOr<TlsContext> create_tls_context(const TlsFiles& files) {
   return owner;
 }
 
+Status verify_tls_files(const TlsFiles& files) {
+  ASSIGN_OR_RETURN(const TlsContext context, create_tls_context(files));
+  const OpenSslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+  X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context.get()),
+                      SSL_CTX_get0_certificate(context.get()), nullptr);
+  if (X509_verify_cert(verifier.get()) > 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(files.certificate_file.string() + " fails verification with " +
+                                    files.ca_file.string() + ": " +
+                                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
+}
+
 TlsHandshake::TlsHandshake(SSL_CTX& context, TlsSide side) : ssl_(SSL_new(&context)) {
   SSL_set_app_data(ssl_.get(), this);
   SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));

@@ -14,6 +14,8 @@ enum class TlsSide { kClient, kServer };
 
 // The context requires TLS 1.3 and a peer certificate that the CA has signed.
 StatusOr<TlsContext> create_tls_context(const TlsFiles& files);
+// Fails unless the key matches the certificate, and peers with the same CA file would accept it now.
+Status verify_tls_files(const TlsFiles& files);
 
 // Runs OpenSSL's handshake in memory, to authenticate the peer and obtain the traffic secrets.
 class TlsHandshake {

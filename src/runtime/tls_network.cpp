@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kMaxAcceptedConnectionCount = 16384;
 constexpr Duration kIdleTimeout = 5 * kMinute;
-constexpr Duration kAcceptRetryDelay = 100 * kMillisecond;
 
 class TlsNetwork : public Network {
  public:
@@ -109,11 +108,7 @@ class TlsNetwork : public Network {
   }
 
   void accept_client() {
-    FileDescriptor socket = accept_connection(listener_.get());
-    if (!socket.is_valid() && (errno == EMFILE || errno == ENFILE)) {
-      loop_.set_watched_events(listener_.get(), 0);
-      loop_.start_timer(kAcceptRetryDelay, [this] { loop_.set_watched_events(listener_.get(), EPOLLIN); });
-    }
+    FileDescriptor socket = accept_connection(loop_, listener_.get());
     if (!socket.is_valid() || clients_.size() >= kMaxAcceptedConnectionCount) return;
     const uint64_t client_id = next_client_id_++;
     auto& connection = clients_[client_id];
