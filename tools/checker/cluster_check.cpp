@@ -117,7 +117,8 @@ std::vector<CallIndex> select_calls(const TrafficModel& model, const CallSelecti
   for (CallIndex index = 0; index < outlines.size(); ++index) {
     const bool is_on_node =
         selection.node.empty() || std::ranges::count(model.list_call_nodes(index), node_index) > 0;
-    if (is_on_node && outlines[index].hangup_time < selection.ended_before) calls.push_back(index);
+    const Microseconds end = outlines[index].hangup_time;
+    if (is_on_node && end >= selection.ended_after && end < selection.ended_before) calls.push_back(index);
   }
   if (selection.sample_size > 0 && !calls.empty()) {
     std::ranges::sort(calls, {}, [&](CallIndex index) { return outlines[index].seed; });

@@ -12,6 +12,7 @@ struct ApiAccess {
 
 struct CallSelection {
   std::string node;  // If not empty, only the calls that this node carries.
+  Microseconds ended_after = 0;
   Microseconds ended_before = kNever;
   size_t sample_size = 0;  // 0 selects every call.
   // With 0 a sample has distinct calls. Otherwise it is drawn with replacement from a Zipf distribution.

@@ -41,4 +41,17 @@ CheckReport check_dump_directory(const TrafficModel& model, const std::filesyste
   return report;
 }
 
+CheckReport check_history_directory(const TrafficModel& model, const std::filesystem::path& history_directory,
+                                    const CheckOptions& options, int thread_count) {
+  std::vector<std::filesystem::path> manifest_files;
+  for (const auto& entry : std::filesystem::directory_iterator(history_directory)) {
+    if (entry.path().extension() == ".json") manifest_files.push_back(entry.path());
+  }
+  return check_in_parallel(manifest_files.size(), thread_count, [&](size_t index, int) {
+    const std::filesystem::path& file = manifest_files[index];
+    return check_call(model, std::stoul(file.filename()), read_file(file),
+                      read_file(std::filesystem::path(file).replace_extension(".pcapng")), options);
+  });
+}
+
 }  // namespace callcap::traffic

@@ -10,4 +10,8 @@ namespace callcap::traffic {
 CheckReport check_dump_directory(const TrafficModel& model, const std::filesystem::path& dump_directory,
                                  CheckOptions options, int thread_count);
 
+// Checks each pair of files `<call index>-<revision>.json` and `.pcapng`, which a client has recorded.
+CheckReport check_history_directory(const TrafficModel& model, const std::filesystem::path& history_directory,
+                                    const CheckOptions& options, int thread_count);
+
 }  // namespace callcap::traffic

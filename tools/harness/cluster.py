@@ -3,12 +3,14 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
 import subprocess
 import tempfile
 import urllib.error
+import urllib.parse
 import urllib.request
 from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass
@@ -41,6 +43,10 @@ class Response:
     status: int
     headers: Message
     body: bytes
+
+
+def get_call_path(call_id: str) -> str:
+    return "/v1/calls/" + urllib.parse.quote(call_id, safe="")
 
 
 def parse_node(node: JsonObject) -> Node:
@@ -89,6 +95,11 @@ class Cluster:
                 return Response(response.status, response.headers, response.read())
         except urllib.error.HTTPError as error:
             return Response(error.code, error.headers, error.read())
+
+    def get_metrics(self, node_name: str) -> dict[str, float]:
+        """Returns a node's metrics, without the prefix `callcap_`."""
+        text = self.get_resource(node_name, "/metrics").body.decode()
+        return {name: float(value) for name, value in re.findall(r"^callcap_(\S+) (\S+)$", text, re.MULTILINE)}
 
     def is_ready(self, node_name: str) -> bool:
         try:

@@ -13,6 +13,7 @@ namespace {
 
 struct Arguments {
   std::string dump_directory;
+  std::string history_directory;
   std::string failure_directory;
   ApiAccess access;
   CallSelection selection;
@@ -30,18 +31,24 @@ void save_failure(const std::string& directory, CallIndex index, std::string_vie
   create_file(fmt::format("{}/call{}.pcapng", directory, index)) << pcapng << std::flush;
 }
 
+CheckReport check_source(const TrafficModel& model, const Arguments& arguments) {
+  if (!arguments.dump_directory.empty())
+    return check_dump_directory(model, arguments.dump_directory, arguments.options, arguments.thread_count);
+  if (!arguments.history_directory.empty())
+    return check_history_directory(model, arguments.history_directory, arguments.options,
+                                   arguments.thread_count);
+  if (arguments.access.urls.empty())
+    throw CLI::RequiredError("--dump-directory, --history-directory or --url");
+  return check_cluster(model, select_calls(model, arguments.selection), arguments.access, arguments.options,
+                       arguments.thread_count);
+}
+
 void run_check(const TrafficModel& model, Arguments& arguments) {
-  if (arguments.dump_directory.empty() && arguments.access.urls.empty())
-    throw CLI::RequiredError("--dump-directory or --url");
   std::signal(SIGPIPE, SIG_IGN);
   arguments.options.on_violation = std::bind_front(save_failure, arguments.failure_directory);
   for (const auto& [node, start, end] : arguments.outages)
     arguments.options.outages.push_back({node, from_seconds(start), from_seconds(end)});
-  const CheckReport report =
-      arguments.dump_directory.empty()
-          ? check_cluster(model, select_calls(model, arguments.selection), arguments.access,
-                          arguments.options, arguments.thread_count)
-          : check_dump_directory(model, arguments.dump_directory, arguments.options, arguments.thread_count);
+  const CheckReport report = check_source(model, arguments);
   fmt::print("{}\n", report.format_json());
   if (!report.has_passed()) throw CLI::RuntimeError(1);
 }
@@ -72,10 +79,16 @@ void add_check_command(CLI::App& application) {
                    "The input came from generate --output-file");
 
   command.option_defaults()->group("Live cluster");
+  command
+      .add_option("--history-directory", arguments->history_directory,
+                  "Check recorded answers instead of fetching")
+      ->check(CLI::ExistingDirectory);
   command.add_option("--url", arguments->access.urls)->envname("CALLCAP_URL")->delimiter(',');
   command.add_option("--token", arguments->access.token)->envname("CALLCAP_TOKEN");
   command.add_option("--ca-file", arguments->access.ca_file)->envname("CALLCAP_CA_FILE");
   command.add_option("--node", arguments->selection.node, "Check only the calls of this node");
+  add_time_option(command, "--ended-after-seconds", kSecond, arguments->selection.ended_after,
+                  "Check only the calls that end at or after this scenario time");
   add_time_option(command, "--ended-before-seconds", kSecond, arguments->selection.ended_before,
                   "Check only the calls that end before this scenario time");
   command.add_option("--sample", arguments->selection.sample_size, "Check this many random calls");
