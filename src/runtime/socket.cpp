@@ -71,13 +71,18 @@ StatusOr<FileDescriptor> start_connection(const Endpoint& destination) {
   return socket;
 }
 
+FileDescriptor accept_connection(int listener) {
+  return configure_connection(
+      FileDescriptor(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
+}
+
 FileDescriptor accept_connection(EpollLoop& loop, int listener) {
-  FileDescriptor socket(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  FileDescriptor socket = accept_connection(listener);
   if (!socket.is_valid() && (errno == EMFILE || errno == ENFILE)) {
     loop.set_watched_events(listener, 0);
     loop.start_timer(kAcceptRetryDelay, [&loop, listener] { loop.set_watched_events(listener, EPOLLIN); });
   }
-  return configure_connection(std::move(socket));
+  return socket;
 }
 
 StatusOr<FileDescriptor> open_discarding_udp_socket(const Endpoint& endpoint) {

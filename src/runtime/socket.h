@@ -11,8 +11,9 @@ namespace callcap {
 StatusOr<FileDescriptor> open_listener(const Endpoint& endpoint);
 // Returns before the connection is established.
 StatusOr<FileDescriptor> start_connection(const Endpoint& destination);
-// Returns an invalid descriptor on failure. If the process has no descriptor left, `loop` stops watching
-// `listener` for a short time.
+// Returns an invalid descriptor and sets errno on failure.
+FileDescriptor accept_connection(int listener);
+// As above. If the process has no descriptor left, `loop` stops watching `listener` for a short time.
 FileDescriptor accept_connection(EpollLoop& loop, int listener);
 // The kernel drops the datagrams that the socket receives, and sends no ICMP error for them.
 StatusOr<FileDescriptor> open_discarding_udp_socket(const Endpoint& endpoint);

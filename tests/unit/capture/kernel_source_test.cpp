@@ -344,7 +344,7 @@ TEST_F(KernelSourceTest, ErrorsNameTheirCause) {
   options.bpf_directory = "/proc/node";
   EXPECT_THAT(get_open_error(), HasSubstr("'/proc/node' is not on a bpffs"));
   options.interface_names = {"eth9"};
-  EXPECT_EQ(get_open_error(), "interface 'eth9' does not exist");
+  EXPECT_EQ(get_open_error(), "interface 'eth9' does not exist; `ip link` lists the interfaces");
   options.media_ring_size = 100000;
   EXPECT_THAT(get_open_error(), HasSubstr("media_ring_size is 100000"));
 }
