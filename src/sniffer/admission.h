@@ -63,6 +63,7 @@ class AdmissionController {
   };
 
   // Resources whose use is proportional to the number of admitted calls.
+  Utilization get_nominal_call_utilization() const;
   Utilization get_load_utilization() const;
   Utilization get_backlog_utilization() const;
   double get_average_call_count() const;
