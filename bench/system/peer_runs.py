@@ -67,6 +67,8 @@ def run_capture(
     with contextlib.ExitStack() as stack:
         processes = {}
         for namespace, interface, directory in list_output_directories(cluster):
+            if run_command("ip", "-netns", namespace, "route", "show", "default").stdout:
+                raise HarnessError(f"namespace {namespace} has a default route, which {tool} must not get")
             directory.mkdir(parents=True)
             command = ("ip", "netns", "exec", namespace, *build_command(interface, directory))
             log_file = Path(f"{directory}.log")
