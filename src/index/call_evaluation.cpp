@@ -62,7 +62,7 @@ std::set<std::string> list_coverage_keys(const Call& call, const std::set<std::s
 bool is_ready_to_seal(const Call& call, const CallEnd& end, const CoverageSnapshot& coverage) {
   if (call.find_refusal()) return false;
   // Coverage that is missing on unsettled replicas may be missing only because the index was down.
-  if (coverage.time >= end.time + kSealTimeout && !(call.get_shards() & ~coverage.settled_shards))
+  if (coverage.time >= end.time + kSealTimeout && !(call.get_shards() & ~coverage.rows.settled_shards))
     return true;
   return is_published_until(coverage.table, call.get_nodes(), call.get_shards(), end.time + kTailDuration);
 }
@@ -109,6 +109,17 @@ void complete_evaluation(const RowSet& legs, const Call& call, const CoverageSna
   if (result.is_final()) result.required_writes = list_required_writes(legs, call, result.manifest);
 }
 
+std::string truncate_coverage(const std::string& key, std::string_view values, Timestamp end) {
+  std::string truncated;
+  for (const std::string_view value : split_values(values)) {
+    auto entry = parse_message<pb::Coverage>(value);
+    if (entry.range().start() >= end) continue;
+    entry.mutable_range()->set_end(std::min(entry.range().end(), end));
+    append_value(truncated, entry.SerializeAsString());
+  }
+  return merge_values(key, truncated);
+}
+
 TimeRange get_membership(const pb::NodeInfo& node) {
   TimeRange range = {node.registered_at(), node.is_decommissioned() ? 0 : kMaxTimestamp};
   for (const pb::OwnedAddress& address : node.addresses())
@@ -117,6 +128,18 @@ TimeRange get_membership(const pb::NodeInfo& node) {
 }
 
 }  // namespace
+
+std::vector<pb::Row> CoverageSnapshot::get_unreplicated_rows(Timestamp end) const {
+  std::vector<pb::Row> result = rows.get_unreplicated_rows();
+  std::erase_if(result, [&](const pb::Row& row) {
+    const MergedRow& merged = rows.rows.at(row.key());
+    const std::string expected = truncate_coverage(row.key(), merged.values, end);
+    return std::ranges::all_of(merged.copies, [&](const std::string& copy) {
+      return truncate_coverage(row.key(), copy, end) == expected;
+    });
+  });
+  return result;
+}
 
 CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& coverage, Duration retention) {
   CallEvaluation evaluation;

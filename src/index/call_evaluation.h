@@ -12,9 +12,12 @@ struct CoverageSnapshot {
   Timestamp time = 0;          // When the read started.
   std::set<std::string> keys;  // The rows that were requested.
   ShardMask shards = 0;        // The shards whose quorum was read.
-  ShardMask settled_shards = 0;
+
   CoverageTable table;
-  std::vector<pb::Row> unreplicated_rows;
+  RowSet rows;
+
+  // Returns the values to write back for the rows in which the replicas differ before `end`.
+  std::vector<pb::Row> get_unreplicated_rows(Timestamp end) const;
 };
 
 struct LegScope {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "manifest/timeouts.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -16,14 +17,14 @@ constexpr int kMaxRoundCount = 8;
 
 Task<StatusOr<CoverageSnapshot>> ManifestReader::read_coverage(std::set<std::string> keys, ShardMask shards) {
   const Timestamp time = context_.clock.get_time();
-  const RowSet rows = co_await quorum_.read_keys({keys.begin(), keys.end()}, shards);
+  RowSet rows = co_await quorum_.read_keys({keys.begin(), keys.end()}, shards);
   if (rows.failures.shards == shards) co_return rows.failures.error;
   co_return CoverageSnapshot{.time = time,
                              .keys = std::move(keys),
                              .shards = shards & ~rows.failures.shards,
-                             .settled_shards = rows.settled_shards,
+
                              .table = make_coverage_table(rows, *context_.membership.get_view()),
-                             .unreplicated_rows = rows.get_unreplicated_rows()};
+                             .rows = std::move(rows)};
 }
 
 Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys) {
@@ -75,8 +76,11 @@ Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(
 }
 
 Task<> ManifestReader::write_results(std::vector<EvaluatedCall>& calls, const CoverageSnapshot& coverage) {
-  if (std::ranges::none_of(calls, &EvaluatedCall::is_final)) co_return;
-  std::vector<pb::Row> rows = coverage.unreplicated_rows;
+  Timestamp window_end = 0;
+  for (const EvaluatedCall& call : calls) {
+    if (call.is_final()) window_end = std::max(window_end, call.end.time + kTailDuration);
+  }
+  std::vector<pb::Row> rows = coverage.get_unreplicated_rows(window_end);
   for (EvaluatedCall& call : calls) std::ranges::move(call.required_writes, std::back_inserter(rows));
   const ShardFailures failures = co_await quorum_.write_rows(std::move(rows), coverage.shards);
   for (EvaluatedCall& call : calls) {

@@ -41,7 +41,7 @@ MergedRow merge_copies(const std::string& key, const std::vector<std::string_vie
     return {.values = std::string(copies.front())};
   std::string concatenated;
   for (const std::string_view copy : copies) concatenated += copy;
-  MergedRow row{.values = merge_values(key, concatenated)};
+  MergedRow row{.values = merge_values(key, concatenated), .copies = {copies.begin(), copies.end()}};
   std::string common = row.values;
   for (const std::string_view copy : copies) common = subtract_values(common, subtract_values(common, copy));
   row.unreplicated_values = subtract_values(row.values, common);

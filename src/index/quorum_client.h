@@ -22,6 +22,7 @@ struct MergedRow {
   std::string values;
   // Those of `values` that an answering replica lacks. Write them back before an answer relies on them.
   std::string unreplicated_values;
+  std::vector<std::string> copies;  // Of each answering replica, if they differ.
   bool is_oversized = false;
 };
 

@@ -75,7 +75,8 @@ Task<StatusOr<CoverageSnapshot>> Sealer::read_recent_coverage() {
   CO_ASSIGN_OR_RETURN(CoverageSnapshot coverage, co_await reader_.read_coverage(std::move(keys), kAllShards));
   // Done here once, instead of for each batch.
   const ShardFailures failures =
-      co_await quorum_.write_rows(std::exchange(coverage.unreplicated_rows, {}), coverage.shards);
+      co_await quorum_.write_rows(coverage.rows.get_unreplicated_rows(), coverage.shards);
+  coverage.rows.rows.clear();
   coverage.shards &= ~failures.shards;
   co_return coverage;
 }

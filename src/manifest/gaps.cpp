@@ -26,8 +26,10 @@ class GapFinder {
   }
 
   void add_reported_gaps() {
+    const std::set<uint64_t> resolved_keys = find_resolved_gap_keys();
     for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
       const pb::GapRecord& gap = record->gap();
+      if (gap.key() != 0 && resolved_keys.contains(gap.key())) continue;
       const auto node = nodes_.find(record->node());
       if (gap.log_end() != 0 && node != nodes_.end() &&
           node->second.get_captured_ranges().contains_range({gap.log_end(), gap.log_end() + 1})) {
@@ -117,6 +119,17 @@ class GapFinder {
     for (const pb::ManifestGap& gap : nodes_.at(node).find_gaps(range)) {
       add_gap(node, from_proto(gap.range()), gap.reason(), gap.message());
     }
+  }
+
+  std::set<uint64_t> find_resolved_gap_keys() const {
+    std::set<uint64_t> keys;
+    for (const CallLeg& leg : call_.legs) {
+      for (const pb::Record* record : leg.records) {
+        if (record->gap().is_resolved()) keys.insert(record->gap().key());
+        for (const uint64_t key : record->fragment().resolved_gap_keys()) keys.insert(key);
+      }
+    }
+    return keys;
   }
 
   std::set<std::string> find_signaling_nodes() const {

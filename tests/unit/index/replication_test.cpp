@@ -16,6 +16,24 @@ TEST_F(ReplicationTest, LookupDoesNotWaitForAPausedReplica) {
   EXPECT_LT(cluster->get_time() - start, 20 * kMillisecond);
 }
 
+TEST_F(ReplicationTest, LookupWritesBackOnlyTheCoverageThatItsAnswerNeeds) {
+  start_cluster();
+  publish_calls("old", 1);
+  cluster->run_for(kMinute);
+  cluster->set_link_blocked("relay", "index1", true);
+  for (const char* peer : {"index2", "index3"}) cluster->set_link_blocked("index1", peer, true);
+  cluster->set_link_blocked("client", "index3", true);
+  cluster->run_for(10 * kSecond);
+  get_node("index1").get_disk().set_capacity(0);
+  expect_complete_calls("old", 1);
+
+  publish_calls("new", 1);
+  cluster->run_for(kMinute);
+  EXPECT_TRUE(absl::IsUnavailable(find_calls("new0").status()));
+  get_node("index1").get_disk().set_capacity(uint64_t{1} << 30);
+  expect_complete_calls("new", 1);
+}
+
 TEST_F(ReplicationTest, PublisherAcknowledgesOnlyAQuorum) {
   start_cluster();
   get_node("index1").kill_process();

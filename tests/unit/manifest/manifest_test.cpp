@@ -258,6 +258,21 @@ TEST_F(ManifestTest, GapFromTheEndOfAMirroredLogIsVoidOnceTheOwnerContinues) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay ambiguous 8 10"));
 }
 
+TEST_F(ManifestTest, ResolvedGapsAreVoid) {
+  add_answered_call(30);
+  add_bye(30);
+  for (const int key : {1, 2, 3}) {
+    pb::GapRecord& gap = *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_gap();
+    *gap.mutable_range() = to_proto(TimeRange{get_time(key), get_time(key + 1)});
+    gap.set_reason("ambiguous");
+    gap.set_key(key);
+  }
+  records.push_back(records.back());
+  records.back().mutable_gap()->set_is_resolved(true);
+  records.emplace_back(leg.make_fragment("relay", get_time(1))).mutable_fragment()->add_resolved_gap_keys(1);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay ambiguous 2 3"));
+}
+
 TEST_F(ManifestTest, ProxyOutageAfterTheAnswerAffectsOnlyTheCallsNodes) {
   add_answered_call(30);
   add_bye(30, {"gateway"});
