@@ -46,6 +46,17 @@ KernelSourceOptions get_capture_options(const NodeOptions& options) {
   return capture;
 }
 
+void report_network_statistics(const NetworkStatistics& statistics, pb::NodeStatus& status) {
+  add_metric(status, "rpc_requests_total", "Requests sent to other nodes.", statistics.request_count);
+  add_metric(status, "rpc_control_bytes_total", "Bytes sent to other nodes, without packet data.",
+             statistics.control_byte_count);
+  add_metric(status, "rpc_data_bytes_total", "Bytes of packet data sent to other nodes.",
+             statistics.attachment_byte_count);
+  add_metric(status, "rpc_handshakes_total", "TLS handshakes with other nodes.", statistics.handshake_count);
+  add_metric(status, "rpc_connections", "Open connections with other nodes.",
+             statistics.open_connection_count);
+}
+
 // Owns the real resources of a node, in the order of their dependencies.
 class Node {
  public:
@@ -165,6 +176,7 @@ class Node {
                static_cast<double>(get_process_cpu_time()) / kSecond);
     add_metric(status, "process_memory_bytes", "Resident memory of the process, without the capture rings.",
                get_resident_memory_size());
+    report_network_statistics(*listener_.statistics, status);
     if (!etcd_membership_) return;
     const Status& connection = etcd_membership_->get_connection_status();
     add_metric(status, "etcd_connected", "1 if the node follows the cluster state in etcd.", connection.ok());

@@ -28,12 +28,18 @@ StatusOr<size_t> check_transfer(ssize_t result) {
 
 }  // namespace
 
-TlsConnection::TlsConnection(EpollLoop& loop, SSL_CTX& context, FileDescriptor socket, TlsSide side)
-    : loop_(loop), socket_(std::move(socket)), handshake_(std::in_place, context, side) {
+TlsConnection::TlsConnection(EpollLoop& loop, SSL_CTX& context, NetworkStatistics& statistics,
+                             FileDescriptor socket, TlsSide side)
+    : loop_(loop),
+      statistics_(statistics),
+      socket_(std::move(socket)),
+      handshake_(std::in_place, context, side) {
+  ++statistics_.open_connection_count;
   CALLCAP_CHECK(handshake_->process_record({}, unsent_output_).ok());
 }
 
 TlsConnection::~TlsConnection() {
+  --statistics_.open_connection_count;
   loop_.cancel_timer(handshake_timer_);
   if (socket_.is_valid()) loop_.unwatch_descriptor(socket_.get());
 }
@@ -50,6 +56,9 @@ void TlsConnection::start_io(FrameHandler on_frame, CloseHandler on_close) {
 Status TlsConnection::send_frame(RpcFrame frame) {
   const uint64_t request_id = frame.request_id;
   ASSIGN_OR_RETURN(std::vector<SharedBytes> pieces, encode_rpc_frame(std::move(frame)));
+  statistics_.control_byte_count += pieces.front().size();
+  for (const SharedBytes& piece : std::span(pieces).subspan(1))
+    statistics_.attachment_byte_count += piece.size();
   outgoing_frames_.push_back({request_id, std::move(pieces)});
   if (!is_watching_output_ && !std::exchange(is_flush_posted_, true)) {
     loop_.post_callback([weak_self = weak_from_this()] {
@@ -121,6 +130,7 @@ Status TlsConnection::continue_handshake(ByteView record) {
   send_cipher_.emplace(handshake_->get_send_secret());
   receive_cipher_.emplace(handshake_->get_receive_secret());
   handshake_.reset();
+  ++statistics_.handshake_count;
   loop_.cancel_timer(handshake_timer_);
   return absl::OkStatus();
 }

@@ -14,7 +14,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   using FrameHandler = std::function<void(RpcFrame)>;
   using CloseHandler = std::function<void(const Status&)>;
 
-  TlsConnection(EpollLoop& loop, SSL_CTX& context, FileDescriptor socket, TlsSide side);
+  TlsConnection(EpollLoop& loop, SSL_CTX& context, NetworkStatistics& statistics, FileDescriptor socket,
+                TlsSide side);
   ~TlsConnection();
 
   // Starts the handshake. Either handler may destroy the connection.
@@ -44,6 +45,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   Status send_bytes(ByteView bytes);
 
   EpollLoop& loop_;
+  NetworkStatistics& statistics_;
   FileDescriptor socket_;
   FrameHandler on_frame_;
   CloseHandler on_close_;

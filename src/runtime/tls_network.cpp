@@ -14,8 +14,13 @@ constexpr Duration kIdleTimeout = 5 * kMinute;
 
 class TlsNetwork : public Network {
  public:
-  TlsNetwork(EpollLoop& loop, TlsContext context, FileDescriptor listener, const Endpoint& endpoint)
-      : loop_(loop), context_(std::move(context)), listener_(std::move(listener)), endpoint_(endpoint) {
+  TlsNetwork(EpollLoop& loop, TlsContext context, NetworkStatistics& statistics, FileDescriptor listener,
+             const Endpoint& endpoint)
+      : loop_(loop),
+        context_(std::move(context)),
+        statistics_(statistics),
+        listener_(std::move(listener)),
+        endpoint_(endpoint) {
     loop_.watch_descriptor(listener_.get(), EPOLLIN, [this](uint32_t /*events*/) { accept_client(); });
     loop_.spawn_task(close_idle_channels());
   }
@@ -61,6 +66,7 @@ class TlsNetwork : public Network {
     CO_RETURN_IF_ERROR(channel->connection->send_frame(std::move(frame)));
     channel->pending_responses.emplace(request_id, response);
     channel->is_recently_used = true;
+    ++statistics_.request_count;
 
     StatusOr<Message> result = co_await wait_for_response(response, timeout);
     if (const auto entry = channels_.find(key); !response.is_ready() && entry != channels_.end()) {
@@ -75,7 +81,7 @@ class TlsNetwork : public Network {
     ASSIGN_OR_RETURN(FileDescriptor socket, start_connection(key.first));
     Channel& channel = channels_[key];
     channel.connection =
-        std::make_shared<TlsConnection>(loop_, *context_, std::move(socket), TlsSide::kClient);
+        std::make_shared<TlsConnection>(loop_, *context_, statistics_, std::move(socket), TlsSide::kClient);
     channel.connection->start_io([this, key](RpcFrame frame) { complete_request(key, std::move(frame)); },
                                  [this, key](const Status& status) { fail_channel(key, status); });
     return &channel;
@@ -112,7 +118,8 @@ class TlsNetwork : public Network {
     if (!socket.is_valid() || clients_.size() >= kMaxAcceptedConnectionCount) return;
     const uint64_t client_id = next_client_id_++;
     auto& connection = clients_[client_id];
-    connection = std::make_shared<TlsConnection>(loop_, *context_, std::move(socket), TlsSide::kServer);
+    connection =
+        std::make_shared<TlsConnection>(loop_, *context_, statistics_, std::move(socket), TlsSide::kServer);
     connection->start_io(
         [this, client_id](RpcFrame frame) { loop_.spawn_task(serve_request(client_id, std::move(frame))); },
         [this, client_id](const Status& /*status*/) { clients_.erase(client_id); });
@@ -137,6 +144,7 @@ class TlsNetwork : public Network {
 
   EpollLoop& loop_;
   TlsContext context_;
+  NetworkStatistics& statistics_;
   FileDescriptor listener_;
   Endpoint endpoint_;
   absl::flat_hash_map<ChannelKey, Channel> channels_;
@@ -152,9 +160,10 @@ StatusOr<ListeningNetwork> open_tls_network(EpollLoop& loop, const Endpoint& end
   ASSIGN_OR_RETURN(TlsContext context, create_tls_context(files));
   ASSIGN_OR_RETURN(FileDescriptor listener, open_listener(endpoint));
   const Endpoint bound_endpoint{endpoint.address, get_local_port(listener.get())};
-  return ListeningNetwork{
-      std::make_unique<TlsNetwork>(loop, std::move(context), std::move(listener), bound_endpoint),
-      bound_endpoint};
+  auto statistics = std::make_unique<NetworkStatistics>();
+  auto network = std::make_unique<TlsNetwork>(loop, std::move(context), *statistics, std::move(listener),
+                                              bound_endpoint);
+  return ListeningNetwork{std::move(statistics), std::move(network), bound_endpoint};
 }
 
 }  // namespace callcap

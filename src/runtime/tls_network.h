@@ -13,7 +13,17 @@ struct TlsFiles {
   std::filesystem::path key_file;
 };
 
+// Counts of the traffic with other nodes, since the start.
+struct NetworkStatistics {
+  uint64_t request_count = 0;
+  uint64_t control_byte_count = 0;  // Sent in requests and responses, without attachments.
+  uint64_t attachment_byte_count = 0;
+  uint64_t handshake_count = 0;
+  uint64_t open_connection_count = 0;
+};
+
 struct ListeningNetwork {
+  std::unique_ptr<NetworkStatistics> statistics;  // Read on the event loop only.
   std::unique_ptr<Network> network;
   Endpoint endpoint;  // With the port that the kernel chose, if the requested port was 0.
 };

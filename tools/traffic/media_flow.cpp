@@ -37,7 +37,8 @@ void append_rtp_header(const MediaFlow& flow, uint32_t packet_index, int payload
                        uint32_t timestamp_offset, std::string& payload) {
   append_integer(payload, 0x8000 | has_marker << 7 | payload_type, 2);
   append_integer(payload, flow.source.first_sequence + packet_index - flow.skipped_count, 2);
-  append_integer(payload, flow.source.first_timestamp + timestamp_offset, 4);
+  const uint32_t packet_rate_divisor = std::lround(flow.source.period / kAudioPeriod);
+  append_integer(payload, flow.source.first_timestamp + timestamp_offset * packet_rate_divisor, 4);
   append_integer(payload, flow.source.ssrc, 4);
 }
 

@@ -76,7 +76,7 @@ class Channel {
   MediaSource make_party_source(bool is_caller, int generation) const {
     Random random(mix_seed(~call_.seed, 2 * generation + is_caller));
     MediaSource source{.seed = random.draw_bits()};
-    source.period = kAudioPeriod * (1 + 30e-6 * random.draw_normal());
+    source.period = kAudioPeriod * builder_.scenario.packet_rate_divisor * (1 + 30e-6 * random.draw_normal());
     source.max_jitter =
         std::llround(is_caller ? random.draw_log_uniform(400, 15'000) : random.draw_log_uniform(100, 1500));
     source.is_encrypted = call_.features.contains_any(kEncryptionFeatures);

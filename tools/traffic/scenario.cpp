@@ -83,6 +83,7 @@ Scenario parse_scenario(std::string_view json_text) {
   reader.read_time("drain_seconds", kSecond, scenario.drain_time);
   reader.read_time("mean_talk_seconds", kSecond, scenario.mean_talk_time);
   reader.read_time("max_talk_seconds", kSecond, scenario.max_talk_time);
+  reader.read_number("packet_rate_divisor", scenario.packet_rate_divisor, 1, 100);
   reader.read_number("udp_flood_rate", scenario.udp_flood_rate, 0, 1e7);
   reader.read_number("options_flood_rate", scenario.options_flood_rate, 0, 1e6);
   reader.read_value("speech_directory", scenario.speech_directory);

@@ -35,6 +35,8 @@ struct Scenario {
   Microseconds drain_time = 3 * kSecond;  // Random calls hang up within this time after `duration`.
   Microseconds mean_talk_time = 40 * kSecond;
   Microseconds max_talk_time = 3600 * kSecond;
+  // Divides the RTP packet rate, so that one machine can carry the calls of many.
+  int packet_rate_divisor = 1;
   FeatureMix mix = get_default_mix();
   std::vector<ScriptedCall> scripted_calls;
 

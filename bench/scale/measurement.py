@@ -1,0 +1,123 @@
+"""Runs one local cluster under load and measures its nodes."""
+
+import contextlib
+import json
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from tools.harness.cluster import Cluster, JsonObject, start_cluster
+from tools.harness.processes import get_cpu_seconds
+from tools.harness.program import report_progress
+from tools.harness.traffic import get_topology, play_traffic
+
+# The shares of the roles in a fleet of 400 machines. The other nodes are relays.
+INDEX_SHARE = 9 / 400
+PROXY_SHARE = 24 / 400
+GATEWAY_SHARE = 120 / 400
+RING_OPTIONS = ("--signaling-ring-size=2MiB", "--media-ring-size=1MiB", "--unmatched-ring-size=512KiB")
+RAMP_SECONDS = 15
+
+
+@dataclass(frozen=True)
+class Workload:
+    calls_per_node: int
+    packet_rate_divisor: int
+    warmup_seconds: int
+    measured_seconds: int
+    seed: int
+
+
+@dataclass(frozen=True)
+class Sample:
+    monotonic_seconds: float
+    status_seconds: float
+    etcd_cpu_seconds: float
+    nodes: dict[str, JsonObject]
+
+
+def count_index_nodes(node_count: int) -> int:
+    return max(3, round(node_count * INDEX_SHARE))
+
+
+def build_scenario(node_count: int, workload: Workload) -> JsonObject:
+    proxy_count = max(2, round(node_count * PROXY_SHARE))
+    gateway_count = round(node_count * GATEWAY_SHARE)
+    sniffer_count = node_count - count_index_nodes(node_count)
+    return {
+        "seed": workload.seed,
+        "proxies": proxy_count,
+        "relays": sniffer_count - proxy_count - gateway_count,
+        "gateways": gateway_count,
+        "concurrent_calls": workload.calls_per_node * sniffer_count,
+        "packet_rate_divisor": workload.packet_rate_divisor,
+        "ramp_seconds": RAMP_SECONDS,
+        "duration_seconds": workload.warmup_seconds + workload.measured_seconds + 10,
+        "clock_spread_ms": 80,
+        "hop_delay_ms": 20,
+    }
+
+
+def build_topology(node_count: int, scenario: JsonObject) -> JsonObject:
+    numbers = range(1, count_index_nodes(node_count) + 1)
+    indexes = [{"name": f"index{number}", "roles": ["index"]} for number in numbers]
+    return {"nodes": indexes + get_topology(scenario)["nodes"]}
+
+
+def take_sample(cluster: Cluster) -> Sample:
+    start = time.monotonic()
+    nodes = json.loads(cluster.run_client("status", "--json").stdout)["nodes"]
+    etcd_pid = int(Path(cluster.description["etcd"]["pid_file"]).read_text())
+    return Sample(
+        start, time.monotonic() - start, get_cpu_seconds(etcd_pid), {node["name"]: node for node in nodes}
+    )
+
+
+def summarize_role(first: Sample, last: Sample, role: str) -> dict[str, float]:
+    """Returns the mean of each metric over the nodes with `role`. A counter becomes a rate per second."""
+    names = [name for name, node in last.nodes.items() if role in node["roles"]]
+    pairs = [(first.nodes[name]["metrics"], last.nodes[name]["metrics"]) for name in names]
+    pairs = [pair for pair in pairs if all(pair)]
+    seconds = last.monotonic_seconds - first.monotonic_seconds
+    means = {"node_count": float(len(names))}
+    for before, after in pairs:
+        for name, value in after.items():
+            if name.endswith("_total"):
+                name, value = name.removesuffix("total") + "per_second", (value - before[name]) / seconds
+            means[name] = means.get(name, 0) + value / len(pairs)
+    return means
+
+
+def summarize_samples(first: Sample, last: Sample) -> JsonObject:
+    sniffer, index = (summarize_role(first, last, role) for role in ("sniffer", "index"))
+    seconds = last.monotonic_seconds - first.monotonic_seconds
+    etcd_cores = (last.etcd_cpu_seconds - first.etcd_cpu_seconds) / seconds
+    node_cores = sum(role["node_count"] * role["process_cpu_seconds_per_second"] for role in (sniffer, index))
+    observation_rate = sniffer["node_count"] * sniffer["sniffer_observations_per_second"]
+    return {
+        "sniffer": sniffer,
+        "index": index,
+        "cluster": {
+            "etcd_cores": etcd_cores,
+            "cpu_seconds_per_observation": (node_cores + etcd_cores) / observation_rate,
+            "status_seconds": max(first.status_seconds, last.status_seconds),
+            "nodes_with_problems": sum(bool(node["problems"]) for node in last.nodes.values()),
+        },
+        "problems": Counter(problem for node in last.nodes.values() for problem in node["problems"]),
+    }
+
+
+def measure_cluster(node_count: int, workload: Workload, log_directory: Path | None) -> JsonObject:
+    scenario = build_scenario(node_count, workload)
+    report_progress(f"Starting {node_count} nodes")
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(
+            start_cluster(build_topology(node_count, scenario), RING_OPTIONS, log_directory)
+        )
+        report_progress(f"Playing {scenario['concurrent_calls']} concurrent calls")
+        playback = stack.enter_context(play_traffic(cluster, scenario))
+        playback.sleep_until(workload.warmup_seconds)
+        first = take_sample(cluster)
+        playback.sleep_until(workload.warmup_seconds + workload.measured_seconds)
+        return summarize_samples(first, take_sample(cluster))
