@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "records/conversions.h"
-
 namespace callcap {
 namespace {
 
@@ -19,8 +17,6 @@ constexpr Duration kSpeculativeAge = kMinute;
 constexpr Duration kEarlyMediaTime = kSecond;
 // A periodic sender whose watermark is older than this is silent.
 constexpr Duration kSilenceTimeout = 3 * kSecond;
-// An older RTP packet fits too large a share of all sequence numbers to identify a stream.
-constexpr Duration kMaxRequestAge = 10 * kSecond;
 // Bounds the chains of forwarded copies that one change or one final evaluation follows.
 constexpr int kMaxHopCount = 8;
 
@@ -38,18 +34,6 @@ bool can_binding_arrive(const EngineState& state, const Stream& stream, const St
   return age < (has_spare_memory ? kSpeculativeAge : kMaxProvisionalAge);
 }
 
-bool has_same_packet_headers(StreamKey left, const StreamKey& right) {
-  left.sequence_space = right.sequence_space;
-  return left == right;
-}
-
-// True if an RTP packet that another node saw at `time` fits the sequence numbers of `stream`.
-bool can_contain_packet(const Stream& stream, uint64_t prefix, Timestamp time) {
-  if (time < stream.last_time - kMaxRequestAge || time > stream.last_time + kTimeTolerance) return false;
-  return prefix == stream.last_prefix ||
-         is_rtp_continuation(prefix, stream.last_prefix, stream.last_time + kTimeTolerance - time);
-}
-
 }  // namespace
 
 void Attributor::add_binding(const MediaBinding& binding) {
@@ -58,13 +42,21 @@ void Attributor::add_binding(const MediaBinding& binding) {
   if (!is_new && (previous->call.root != binding.call.root || previous->is_shed != binding.is_shed)) {
     update_identity(*previous, binding);
   }
+  const bool is_duplicate =
+      is_new &&
+      std::ranges::any_of(state_.bindings.find_bindings(binding.local), [&](const MediaBinding* other) {
+        return other->id != binding.id && other->peer == binding.peer &&
+               other->local_rtcp == binding.local_rtcp && other->call.is_same_call(binding.call) &&
+               std::abs(other->range.start - binding.range.start) < kTimeTolerance;
+      });
   const bool has_ended = binding.range.end < (previous ? previous->range.end : kMaxTimestamp);
   const Timestamp earliest_media_time =
       std::max(binding.call_start - kTimeTolerance, binding.range.start - kEarlyMediaTime);
   for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
     if (has_ended) changes_.push_back({binding.range.end, 0, endpoint, binding.call, true});
     if (is_new) {
-      changes_.push_back({binding.range.start, earliest_media_time, endpoint, binding.call, false});
+      changes_.push_back(
+          {binding.range.start, earliest_media_time, endpoint, binding.call, false, is_duplicate});
     }
     if (is_new && !binding.is_shed) {
       filters_.capture_endpoint(endpoint, binding.call.leg, earliest_media_time);
@@ -111,6 +103,8 @@ void Attributor::apply_change(const BindingChange& change) {
     if (change.is_end) {
       // Without an SSRC, nothing would distinguish the next call's first packets.
       if (!has_ssrc(stream)) split_range(stream, change.time);
+    } else if (change.is_duplicate) {
+      reopen_ranges(stream);
     } else if (!stream.find_range(change.time).verdict.is_attributed_to(change.call)) {
       const size_t range_index = stream.find_range_index(change.time);
       const bool is_running = stream.key.kind == StreamKind::kRtp &&
@@ -166,80 +160,6 @@ void Attributor::reopen_ranges(Stream& stream, int depth) {
   }
 }
 
-void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& item) {
-  if (item.has_request()) return answer_request(sender, item);
-  const UpstreamAttribution& upstream = state_.peers.add_attribution(sender, item, state_.now);
-  const StreamKey peer_key = get_peer_key(item);
-  for (const uint32_t index : state_.streams.find_slots(peer_key.destination)) {
-    Stream& stream = state_.streams.get_slot(index);
-    const StreamKey key = make_peer_key(stream, *state_.topology, state_.now);
-    if (key == peer_key) {
-      apply_attribution(stream, item.attribution(), upstream);
-    } else if (has_same_packet_headers(key, peer_key)) {
-      // The sender may have seen this stream only after the request, and from another first packet.
-      for (StreamRange& range : stream.ranges) range.needs_request = true;
-    }
-  }
-  for (const pb::AttributedRange& range : item.attribution().ranges()) {
-    if (!range.has_leg() || range.is_shed()) continue;
-    report_removed_streams(from_proto(range.leg()), peer_key.destination,
-                           {range.start(), item.attribution().known_until()});
-  }
-}
-
-void Attributor::apply_attribution(Stream& stream, const pb::StreamAttribution& received,
-                                   const UpstreamAttribution& upstream) {
-  for (const pb::AttributedRange& range : received.ranges()) {
-    const auto entry = upstream.verdicts.find(range.start());
-    if (entry == upstream.verdicts.end() || entry->second.kind == Verdict::Kind::kUnknown) continue;
-    const size_t index = stream.find_range_index(range.start() + kTimeTolerance);
-    // The owner changed without a discontinuity in the packets, so the time of the change is uncertain here.
-    if (stream.get_run_start(index) < range.start() - kTimeTolerance &&
-        !stream.ranges[index].verdict.has_same_owner(entry->second)) {
-      split_range(stream, range.start() - kTimeTolerance);
-      split_range(stream, range.start() + kTimeTolerance);
-    }
-  }
-  reopen_ranges(stream);
-}
-
-void Attributor::answer_request(const std::string& sender, const pb::MediaItem& request_item) {
-  const StreamKey peer_key = get_peer_key(request_item);
-  const pb::AttributionRequest& request = request_item.request();
-  bool has_similar_stream = false;
-  for (const uint32_t index : state_.streams.find_slots(peer_key.source)) {
-    Stream& stream = state_.streams.get_slot(index);
-    const StreamKey key = make_peer_key(stream, *state_.topology, state_.now);
-    if (!stream.is_sent || !has_same_packet_headers(key, peer_key)) continue;
-    has_similar_stream = true;
-    if (key != peer_key && !can_contain_packet(stream, request.last_rtp_prefix(), request.last_time()))
-      continue;
-    stream.first_sequence_number = peer_key.sequence_space;
-    return send_attribution(stream, stream.find_range_index(request.range_start()), sender);
-  }
-  // The stream does not pass a capture point of this node, unless the node lost packets or has removed it.
-  const TimeRange recent = {state_.now - kStreamIdleTimeout, state_.now};
-  if (has_similar_stream || !recent.contains(request.range_start()) ||
-      state_.peers.get_local_signaling_losses().overlaps(recent)) {
-    return;
-  }
-  pb::MediaItem item = make_media_item(peer_key);
-  item.mutable_attribution()->set_known_until(state_.now);
-  state_.add_media_item(sender, item);
-}
-
-void Attributor::send_attribution(const Stream& stream, size_t first_range_index,
-                                  const std::string& destination) {
-  pb::MediaItem item = make_media_item(make_peer_key(stream, *state_.topology, state_.now));
-  pb::StreamAttribution& attribution = *item.mutable_attribution();
-  const auto pending = std::ranges::find(stream.ranges, State::kPending, &StreamRange::state);
-  attribution.set_known_until(pending == stream.ranges.end() ? state_.now : pending->start);
-  for (const StreamRange& range : std::span(stream.ranges).subspan(first_range_index)) {
-    if (range.state != State::kPending) *attribution.add_ranges() = to_proto(range);
-  }
-  state_.add_media_item(destination, item);
-}
-
 void Attributor::evaluate_ranges() {
   std::erase_if(changes_, [&](const BindingChange& change) {
     if (change.time > state_.now) return false;
@@ -286,11 +206,7 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
   Evaluation evaluation = evaluate_range(state_, stream, range_index);
   if (evaluation.awaited_node && age >= kRequestAge && std::exchange(range.needs_request, false)) {
     range.has_sent_request = true;
-    pb::MediaItem request = make_media_item(make_peer_key(stream, *state_.topology, state_.now));
-    request.mutable_request()->set_range_start(range.start - kTimeTolerance);
-    request.mutable_request()->set_last_time(stream.last_time);
-    request.mutable_request()->set_last_rtp_prefix(stream.last_prefix);
-    state_.add_media_item(*evaluation.awaited_node, request);
+    send_request(stream, range, *evaluation.awaited_node);
   }
   if (range.has_lost_evidence && evaluation.verdict.evidence != Evidence::kUpstream) {
     const Verdict unsafe = std::exchange(evaluation.verdict, range.verdict);

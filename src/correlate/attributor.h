@@ -35,8 +35,11 @@ class Attributor {
     Endpoint endpoint;
     CallReference call;
     bool is_end = false;
+    bool is_duplicate = false;  // Another node has already reported the same start.
 
-    void serialize(auto& archive) { archive(time, earliest_media_time, endpoint, call, is_end); }
+    void serialize(auto& archive) {
+      archive(time, earliest_media_time, endpoint, call, is_end, is_duplicate);
+    }
   };
 
   void report_removed_streams(const LegId& leg, const Endpoint& endpoint, const TimeRange& window);
@@ -47,6 +50,7 @@ class Attributor {
   void reopen_ranges(Stream& stream, int depth = 0);
   void apply_attribution(Stream& stream, const pb::StreamAttribution& received,
                          const UpstreamAttribution& upstream);
+  void send_request(const Stream& stream, const StreamRange& range, const std::string& sender);
   void answer_request(const std::string& sender, const pb::MediaItem& request_item);
 
   void evaluate_stream(Stream& stream, Duration minimum_age);

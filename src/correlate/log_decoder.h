@@ -37,6 +37,8 @@ class LogDecoder {
 
   LogDecoder() { payloads_.reserve(log_format::kCopyWindow); }
 
+  uint32_t get_rtp_count() const { return rtp_count_; }
+
   // Decodes one entry and passes it to `visitor.add_track(track, definition, header)`,
   // `visitor.add_packet(packet)` or `visitor.add_control(type, body)`. An invalid entry makes `reader` fail.
   [[gnu::always_inline]] void decode_entry(ByteReader& reader, auto& visitor) {

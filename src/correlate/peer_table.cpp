@@ -62,6 +62,10 @@ pb::MediaItem make_media_item(const StreamKey& peer_key) {
   return item;
 }
 
+uint32_t get_receipt_key(const StreamKey& key) {
+  return static_cast<uint32_t>(hash_integer(key.ssrc, key.destination.port)) | 1;
+}
+
 pb::AttributedRange to_proto(const StreamRange& range) {
   const Verdict& verdict = range.verdict;
   pb::AttributedRange result;
@@ -69,6 +73,7 @@ pb::AttributedRange to_proto(const StreamRange& range) {
   result.set_kind(static_cast<pb::AttributedRange::Kind>(verdict.kind));
   result.set_is_forwarded(!range.origins.empty());
   result.set_sender(static_cast<uint32_t>(verdict.sender));
+  result.set_needs_receipt(verdict.is_captured() && !range.descriptor.is_signaled);
   result.set_is_shed(verdict.is_shed);
   if (verdict.is_attributed()) *result.mutable_leg() = to_proto(verdict.call.leg);
   if (verdict.call.root != verdict.call.leg) *result.mutable_root() = to_proto(verdict.call.root);

@@ -17,6 +17,8 @@ namespace callcap {
 StreamKey make_peer_key(const Stream& stream, const Topology& topology, Timestamp time);
 StreamKey get_peer_key(const pb::MediaItem& item);
 pb::MediaItem make_media_item(const StreamKey& peer_key);
+// The ExpectationRecord.binding_key that stands for the attribution of a stream.
+uint32_t get_receipt_key(const StreamKey& key);
 pb::AttributedRange to_proto(const StreamRange& range);
 
 // The attribution of a stream by the node that sends it.

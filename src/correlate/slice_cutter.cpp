@@ -95,6 +95,7 @@ class SliceCutter::Cut {
       }
       CALLCAP_CHECK(!reader.has_failed());
       scatter_block();
+      release_chunks();
     }
     return true;
   }
@@ -144,6 +145,14 @@ class SliceCutter::Cut {
     uint32_t track_index : 31 = 0;
     bool is_deferred : 1 = false;
   };
+
+  // Returns the chunks that no later copy can refer to, so that the log of the current slice reuses them.
+  void release_chunks() {
+    chunk_end_ordinals_.push_back(decoder_.get_rtp_count());
+    while (chunk_end_ordinals_[released_chunk_count_] + log_format::kCopyWindow < decoder_.get_rtp_count()) {
+      input_.log.chunks[released_chunk_count_++] = {};
+    }
+  }
 
   // Each pass prefetches the memory that the next one uses.
   void scatter_block() {
@@ -210,7 +219,7 @@ class SliceCutter::Cut {
   }
 
   EngineState& state_;
-  const BufferedSlice& input_;
+  BufferedSlice& input_;
   const TimeRange range_;
   std::vector<Target> targets_;  // By log track.
   FragmentSet fragments_;
@@ -220,6 +229,8 @@ class SliceCutter::Cut {
   std::array<LoggedPacket, LogDecoder::kTagLifetime> block_;
   size_t block_size_ = 0;
   size_t chunk_index_ = 0;
+  std::vector<uint32_t> chunk_end_ordinals_;
+  size_t released_chunk_count_ = 0;
   Timestamp time_ = -1;
   uint16_t node_rank_ = 0;
   // The time of the last packet that can join a call without passing through the call's builder here.

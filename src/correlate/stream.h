@@ -85,7 +85,7 @@ struct MediaDescriptor {
   std::string media_type;
   Endpoint sdp_address;
   bool is_encrypted = false;
-  bool is_signaled = false;  // A current binding has both addresses.
+  bool is_signaled = false;  // The call's binding has both addresses.
 
   void serialize(auto& archive) { archive(codec, media_type, sdp_address, is_encrypted, is_signaled); }
 };

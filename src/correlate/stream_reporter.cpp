@@ -15,7 +15,7 @@ void set_descriptor(Stream& stream, StreamRange& range, const BindingMatch& matc
   const MediaBinding& binding = *match.binding;
   range.descriptor.media_type = binding.media_type;
   range.descriptor.is_encrypted = binding.is_encrypted;
-  range.descriptor.is_signaled = match.has_both_addresses && match.is_current();
+  range.descriptor.is_signaled = match.has_both_addresses && !match.is_superseded;
   if (!match.has_both_addresses) {
     range.descriptor.sdp_address = stream.key.kind == StreamKind::kRtcp ? binding.peer_rtcp : binding.peer;
   }
@@ -140,6 +140,7 @@ void StreamReporter::report_unsignaled_receiver(const Stream& stream) {
   pb::ExpectationRecord& record =
       *state_.add_record(range.verdict.call.leg, range.start).mutable_expectation();
   record.set_expected_node(*receiver);
+  record.set_binding_key(get_receipt_key(stream.key));
   *record.mutable_range() =
       to_proto(TimeRange{range.start - kTimeTolerance, stream.get_last_packet_time(0) + kTimeTolerance});
 }

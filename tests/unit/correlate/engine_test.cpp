@@ -136,6 +136,23 @@ TEST(EngineTest, RelayStoresForwardedPayloadOnce) {
   EXPECT_EQ(relay.fragments.back().fragment.payloads.size(), 500 * 160 + 4 * 74);
 }
 
+TEST(EngineTest, LargeSliceIsCutOverSeveralTicks) {
+  Fabric fabric(Fabric::Layout::kSingleFile);
+  for (int number = 1; number <= 20; ++number) {
+    const Call call = make_call(number);
+    fabric.start_call(0, call);
+    for (uint32_t index = 0; index < 2000; ++index) {
+      fabric.send_udp(1 + index * 0.001, get_caller_route(call), make_rtp_packet(number, index, number, 500),
+                      call.id);
+    }
+  }
+  fabric.run_until(7);
+  EXPECT_EQ(fabric.get_node(kRelay).complete_times.back(), get_time(0));
+  fabric.run_until(8);
+  EXPECT_EQ(fabric.get_node(kRelay).complete_times.back(), get_time(5));
+  for (const int number : {1, 20}) expect_exact_call(fabric, make_call(number));
+}
+
 TEST(EngineTest, StreamRecordsHoldStatisticsAndEvidence) {
   Fabric fabric;
   Call call = make_call(1);

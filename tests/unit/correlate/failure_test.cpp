@@ -205,6 +205,8 @@ TEST(FailureTest, StaleStreamForwardedToAnotherNodeIsExpectedThere) {
   const pb::ExpectationRecord expectation =
       fabric.get_records(first, kRelay, pb::Record::kExpectation).back().expectation();
   EXPECT_EQ(expectation.expected_node(), kGateway);
+  EXPECT_EQ(expectation.binding_key(),
+            fabric.get_records(first, kGateway, pb::Record::kReceipt).at(0).receipt().binding_key());
   EXPECT_LT(expectation.range().start(), get_time(5.1));
   EXPECT_GT(expectation.range().end(), get_time(11));
 }
