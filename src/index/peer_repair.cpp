@@ -38,6 +38,7 @@ Task<std::invoke_result_t<Function>> PeerRepair::read_store(Function function) {
 Task<Status> PeerRepair::run_round() {
   const Timestamp start_time = context_.loop.get_monotonic_time();
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
+  if (layout->map.epoch() == 0) co_return absl::AbortedError("the shard map is not known yet");
   const ShardMask shards = layout->get_shards(context_.name) & layout->get_shards(cursor_.peer());
   epoch_ = layout->map.epoch();
   generation_ = replica_.get_generation();
@@ -89,16 +90,21 @@ Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::repair_source(pb::ListDigest
     CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys, co_await read_store([&] {
                           return replica_.get_store().find_differing_keys(listing);
                         }));
+    std::vector<Task<Status>> copies;
     for (size_t offset = 0; offset < keys.size(); offset += kCopiedRowCount) {
-      CO_RETURN_IF_ERROR(co_await copy_rows(
-          std::span(keys).subspan(offset, std::min(kCopiedRowCount, keys.size() - offset))));
+      copies.push_back(
+          copy_rows(std::span(keys).subspan(offset, std::min(kCopiedRowCount, keys.size() - offset))));
     }
+    for (const Status& status : co_await wait_for_all(context_.loop, std::move(copies)))
+      CO_RETURN_IF_ERROR(status);
     if (replica_.get_generation() != generation_)
       co_return absl::AbortedError("the local tables were replaced");
     if (source == pb::ListDigestsRequest::CHANGE_LOG) cursor_.set_log_position(listing.log_position());
     request.set_start_key(listing.next_key());
     has_more = listing.has_more();
     if (!first.has_state()) first = std::move(listing);
+    // Later entries are left to the next round, so that a round ends however fast the log grows.
+    if (source == pb::ListDigestsRequest::CHANGE_LOG) has_more &= cursor_.log_position() < first.log_end();
   }
   co_return first;
 }

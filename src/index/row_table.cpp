@@ -274,6 +274,7 @@ StatusOr<pb::ListDigestsResponse> RowTable::list_changes(ShardMask shards, Times
   }
   pb::ListDigestsResponse response;
   response.set_log_position(last_position);
+  response.set_log_end(last_position);
   size_t scanned_count = 0;
   RETURN_IF_ERROR(store_.scan_range({make_log_key(log_position + 1), make_log_key(last_position + 1)},
                                     [&](std::string_view key, std::string_view value) {

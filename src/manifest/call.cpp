@@ -73,6 +73,20 @@ Timestamp find_scope_end(const CallLeg& leg, Timestamp next_start) {
   return next_start - std::clamp<Duration>((next_start - last_activity) / 2, 0, kScopeMargin);
 }
 
+// True if `record` shows that a relay started another session with the LegId after `leg` was over. That
+// call's proxy may be unable to publish a LegRecord.
+bool is_reuse_on_relay(const CallLeg& leg, const pb::Record& record) {
+  if (record.expectation().call_id().empty() || leg.states.empty()) return false;
+  Timestamp last_end = 0;
+  Duration retry_window = kTailDuration;
+  for (const pb::Record* other : leg.states) {
+    if (other->leg_state().end() == 0) return false;
+    last_end = std::max(last_end, other->leg_state().end());
+    if (other->leg_state().answered_at() != 0) retry_window = kSecond;
+  }
+  return record.time() > last_end + retry_window;
+}
+
 // Appends the legs of `records`, which have one LegId.
 void split_legs(RecordSpan records, std::vector<CallLeg>& legs) {
   const size_t first_index = legs.size();
@@ -90,10 +104,20 @@ void split_legs(RecordSpan records, std::vector<CallLeg>& legs) {
     leg.states.push_back(record);
     leg.call_id = state.call_id();
   }
+  const auto find_leg = [&](const pb::Record* record) {
+    return std::ranges::upper_bound(legs.begin() + first_index, legs.end() - 1, get_scope_time(*record), {},
+                                    [](const CallLeg& entry) { return entry.scope.end; });
+  };
   for (const pb::Record* record : records) {
-    CallLeg& leg =
-        *std::ranges::upper_bound(legs.begin() + first_index, legs.end() - 1, get_scope_time(*record), {},
-                                  [](const CallLeg& entry) { return entry.scope.end; });
+    const auto leg = find_leg(record);
+    if (!is_reuse_on_relay(*leg, *record)) continue;
+    const Timestamp boundary = record->time() - kScopeMargin;
+    legs.insert(
+        leg + 1,
+        {.id = id, .start = record->time(), .scope = {boundary, std::exchange(leg->scope.end, boundary)}});
+  }
+  for (const pb::Record* record : records) {
+    CallLeg& leg = *find_leg(record);
     leg.records.push_back(record);
     if (leg.call_id.empty()) {
       leg.call_id = record->has_shed() ? record->shed().call_id() : record->expectation().call_id();

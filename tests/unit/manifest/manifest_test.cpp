@@ -164,6 +164,20 @@ TEST_F(ManifestTest, ReusedCallIdAndTagGiveSeparateCalls) {
   EXPECT_NE(manifests[0].id(), manifests[1].id());
 }
 
+TEST_F(ManifestTest, ReuseThatOnlyARelayReportsIsASeparateCall) {
+  add_answered_call(30);
+  add_bye(30);
+  const TestLeg reuse{leg.call_id, get_time(35)};
+  records.push_back(reuse.make_fragment("relay", get_time(36), 7));
+  records.emplace_back(reuse.make_expectation("relay", "proxy", 0))
+      .mutable_expectation()
+      ->set_call_id(leg.call_id);
+  const std::vector<pb::Manifest> manifests = build_manifests();
+  ASSERT_EQ(manifests.size(), 2u);
+  EXPECT_EQ(manifests[0].packet_count(), 1500u);
+  EXPECT_EQ(manifests[1].legs(0).state().call_id(), leg.call_id);
+}
+
 TEST_F(ManifestTest, RetryOnAnotherNodeContinuesTheCall) {
   const TestLeg retry{leg.call_id, get_time(3)};
   records = {leg.make_state("proxy", 0, get_time(1)), retry.make_state("gateway", get_time(4), get_time(50))};
