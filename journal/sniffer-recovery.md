@@ -37,11 +37,13 @@ Three wrong assumptions about replay were found by seeded tests, a live partitio
 - A receipt cannot be published when the engine emits it. The packets that waited for the binding follow up to 2 s later,
   and until then the receipt made old coverage count. One seed in 100 showed it.
 - The gaps that a takeover derives from the end of its copy are not final, because the owner may be alive. They carry the
-  copy's end time, and later coverage voids them.
+  copy's end time, and later coverage voids them. My first version did so for every slice, and silently lost 68 RTCP
+  observations when the owner returned with an empty disk and had only the last file. It now applies to the last slice.
 
 One window remains. A takeover's coverage includes media whose binding reached the owner only after the copy ended. It
 does not count without the receipt, which the owner publishes after it has stored that media from its live output. If the
-owner is still replaying an older range that holds the media, the call briefly shows no gap for it.
+owner is still replaying an older range that holds the media, the call briefly shows no gap for it. The same can happen
+when late fragments are dropped during an outage because the memory limit is reached.
 
 ## Admission
 

@@ -62,9 +62,12 @@ void LogPublisher::defer_output(BatchOutput output) {
   }
   DeferredRange& range = deferred_ranges_.back();
   range.end.advance_to(output.progress);
-  // A late binding releases packets from before the range, which the replay could not give again.
+  // A late binding releases packets of slices that are already covered. The replay could not give those from
+  // before the range again, and would give the others only after their coverage.
+  const Timestamp retained_until =
+      pipeline_.get_unstored_size() < memory_limit_ ? received_.time : range.start.time;
   std::erase_if(output.fragments, [&](const PendingFragment& fragment) {
-    return fragment.record.fragment().slice() >= get_slice(range.start.time);
+    return fragment.record.fragment().slice() >= get_slice(retained_until);
   });
   if (!output.fragments.empty()) pipeline_.submit_output({.fragments = std::move(output.fragments)});
 

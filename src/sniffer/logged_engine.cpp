@@ -82,9 +82,13 @@ StatusOr<std::pair<ImmediateOutput, BatchOutput>> LoggedEngine::replay_batch(con
 BatchOutput LoggedEngine::finish_input() {
   engine_->finish_input();
   take_immediate_output();
-  // A copy of the log that continues further may still resolve these streams.
+  // A copy of the log that continues further emits the last slice again and may resolve its streams. It need
+  // not hold the packets of earlier slices, so their gaps are final.
+  const Timestamp last_slice_start = get_slice_start(get_slice(metadata_.end_time()));
   for (pb::Record& record : output_.records) {
-    if (record.has_gap()) record.mutable_gap()->set_log_end(metadata_.end_time());
+    if (record.has_gap() && record.gap().range().start() >= last_slice_start) {
+      record.mutable_gap()->set_log_end(metadata_.end_time());
+    }
   }
   complete_until_ = metadata_.end_time();
   return finish_batch(metadata_);
