@@ -5,56 +5,21 @@ import json
 import os
 import shutil
 import statistics
-import struct
 import subprocess
 from collections import Counter, defaultdict, namedtuple
 from datetime import datetime, timedelta
 
 import pytest
+from capture_files import encode_pcap, read_pcap, read_pcapng
 
 from tools.harness.processes import CALLCAP, REPOSITORY_ROOT
 
 DATA_DIRECTORY = REPOSITORY_ROOT / "tests/data/real-stack"
 SCENARIOS = sorted(path.parent.name for path in DATA_DIRECTORY.glob("*/expected.json"))
-PCAP_HEADER_SIZE = 24
 # Frames that hold no plaintext of a call. A dump may omit them.
 OPTIONAL_CATEGORIES = {"tcp_control", "tls_control", "tls_sip"}
 
-Packet = namedtuple("Packet", "interface time frame")
 Dump = namedtuple("Dump", "manifest packets")
-
-
-def read_pcap(path):
-    content = path.read_bytes()
-    fraction_divisor = {0xA1B2C3D4: 1, 0xA1B23C4D: 1000}[int.from_bytes(content[:4], "little")]
-    offset = PCAP_HEADER_SIZE
-    while offset < len(content):
-        seconds, fraction, size, _ = struct.unpack_from("<4I", content, offset)
-        offset += 16 + size
-        time = seconds * 10**6 + fraction // fraction_divisor
-        yield Packet(f"{path.parent.name}/{path.stem}", time, content[offset - size:offset])
-
-
-def encode_pcap(packets):
-    records = [struct.pack("<4I", *divmod(time, 10**6), len(frame), len(frame)) + frame
-               for _, time, frame in packets]
-    return struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 262144, 1) + b"".join(records)
-
-
-def read_pcapng(path):
-    content = path.read_bytes()
-    interfaces = []
-    offset = 0
-    while offset < len(content):
-        block_type, block_size = struct.unpack_from("<2I", content, offset)
-        if block_type == 1:
-            option, name_size = struct.unpack_from("<2H", content, offset + 16)
-            assert option == 2
-            interfaces.append(content[offset + 20:offset + 20 + name_size].decode())
-        elif block_type == 6:
-            index, high, low, size = struct.unpack_from("<4I", content, offset + 8)
-            yield Packet(interfaces[index], high << 32 | low, content[offset + 28:offset + 28 + size])
-        offset += block_size
 
 
 def run_split(source, output_directory, *arguments, **options):

@@ -1,0 +1,1 @@
+"""Runs Kamailio, rtpengine and SIPp in network namespaces, and labels their packets."""
