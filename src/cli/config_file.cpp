@@ -1,6 +1,7 @@
 #include "cli/config_file.h"
 
-#include <fmt/core.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <toml++/toml.h>
 
 #include "base/files.h"
@@ -36,18 +37,26 @@ Status apply_setting(CLI::App& command, std::string name, const toml::node& valu
   return absl::InvalidArgumentError(error.what());
 }
 
+StatusOr<toml::table> parse_settings(const std::string& path, const std::string& text) try {
+  return toml::parse(text);
+} catch (const toml::parse_error& error) {
+  const std::vector<std::string> lines = absl::StrSplit(text, '\n');
+  const size_t line_number = std::clamp<size_t>(error.source().begin.line, 1, lines.size());
+  return absl::InvalidArgumentError(
+      fmt::format("{}:{}: {:?} is not TOML, which has the form key = \"value\": {}", path, line_number,
+                  lines[line_number - 1].substr(0, 80), error.description()));
+}
+
 }  // namespace
 
-Status apply_config_file(CLI::App& command, const std::string& path) try {
+Status apply_config_file(CLI::App& command, const std::string& path) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
-  for (const auto& [key, value] : toml::parse(text)) {
+  ASSIGN_OR_RETURN(const toml::table settings, parse_settings(path, text));
+  for (const auto& [key, value] : settings) {
     RETURN_IF_ERROR(add_context(apply_setting(command, std::string(key.str()), value),
                                 fmt::format("{}:{}: {}", path, key.source().begin.line, key.str())));
   }
   return absl::OkStatus();
-} catch (const toml::parse_error& error) {
-  return absl::InvalidArgumentError(
-      fmt::format("{}:{}: {}", path, error.source().begin.line, error.description()));
 }
 
 }  // namespace callcap

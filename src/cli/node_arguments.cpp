@@ -1,62 +1,15 @@
 #include "cli/node_arguments.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
 #include "cli/config_file.h"
+#include "cli/option_types.h"
 #include "cluster/credentials.h"
 #include "node/machine.h"
 
 namespace callcap {
 namespace {
-
-using Units = std::map<std::string, double>;
-
-// Converts a positive number with a unit, such as "1.5 GiB", to an integer. `expected_form` describes it for
-// errors.
-CLI::Validator make_unit_converter(const Units& units, const std::string& expected_form) {
-  const auto convert = [=](std::string& text) {
-    char* unit_start = nullptr;
-    const double number = std::strtod(text.c_str(), &unit_start);
-    const auto unit = units.find(absl::AsciiStrToLower(absl::StripAsciiWhitespace(unit_start)));
-    const double value = unit == units.end() ? 0 : number * unit->second;
-    if (!(value >= 1 && value <= 1e18)) return fmt::format("'{}' is not {}", text, expected_form);
-    text = std::to_string(std::llround(value));
-    return std::string();
-  };
-  return {convert, ""};
-}
-
-template <typename T>
-CLI::Option* add_size_option(CLI::App& command, const char* name, T& size, const char* description) {
-  const Units units = {{"", 1},       {"b", 1},        {"kb", 1e3},     {"mb", 1e6},     {"gb", 1e9},
-                       {"tb", 1e12},  {"kib", 0x1p10}, {"mib", 0x1p20}, {"gib", 0x1p30}, {"tib", 0x1p40},
-                       {"k", 0x1p10}, {"m", 0x1p20},   {"g", 0x1p30},   {"t", 0x1p40}};
-  return command.add_option(name, size, description)
-      ->transform(make_unit_converter(units, "a size such as 512MiB or 2GiB"))
-      ->type_name("SIZE")
-      ->default_str(size >> 30 > 0 ? fmt::format("{}GiB", size >> 30) : fmt::format("{}MiB", size >> 20));
-}
-
-CLI::Option* add_duration_option(CLI::App& command, const char* name, Duration& duration,
-                                 const char* description) {
-  const Units units = {{"ms", kMillisecond}, {"s", kSecond}, {"min", kMinute}, {"h", kHour}, {"d", kDay}};
-  return command.add_option(name, duration, description)
-      ->transform(make_unit_converter(units, "a duration with one of the units ms, s, min, h or d"))
-      ->type_name("DURATION")
-      ->default_str(duration >= kDay ? fmt::format("{}d", duration / kDay)
-                                     : fmt::format("{}ms", duration / kMillisecond));
-}
-
-// The option may be repeated or have comma-separated values.
-CLI::Option* add_list_option(CLI::App& command, const char* name, std::vector<std::string>& values,
-                             const char* type_name, const char* description) {
-  return command.add_option(name, values, description)
-      ->delimiter(',')
-      ->type_name(type_name)
-      ->transform([](const std::string& value) { return std::string(absl::StripAsciiWhitespace(value)); });
-}
 
 StatusOr<Endpoint> parse_listen_endpoint(std::string_view option, const std::string& text) {
   if (const std::optional<Endpoint> endpoint = parse_endpoint(text)) return *endpoint;
@@ -99,10 +52,11 @@ void NodeArguments::add_node_options() {
       .add_option("--failure-domain", options_.failure_domain,
                   "Nodes that can fail together share it (default: the host name)")
       ->type_name("NAME");
-  add_duration_option(command_, "--retention", options_.retention,
+  add_duration_option(command_, "--retention", options_.retention, kMinute, 36500 * kDay,
                       "Age at which calls expire; the same on all nodes");
   command_.add_option("--test-clock-offset-ms", clock_offset_ms_, "Shift every clock that the node reads")
-      ->type_name("N");
+      ->type_name("N")
+      ->check(make_pattern_validator(R"([-+]?\d{1,12})", "an integer of at most 12 digits"));
 }
 
 void NodeArguments::add_capture_options() {
@@ -129,17 +83,20 @@ void NodeArguments::add_capture_options() {
                   "Ring for the media of known calls; a power of two");
   add_size_option(command_, "--unmatched-ring-size", capture.unmatched_ring_size,
                   "Ring for all other traffic; a power of two");
-  add_duration_option(command_, "--batch-interval", options_.sniffer.batch_interval,
+  add_duration_option(command_, "--batch-interval", options_.sniffer.batch_interval, kMillisecond, kSecond,
                       "Interval at which the capture log is synced and mirrored");
   add_list_option(command_, "--parent-header", options_.sniffer.extra_parent_headers, "NAME",
-                  "Additional SIP header that holds the parent leg's Call-ID");
+                  "Additional SIP header that holds the parent leg's Call-ID")
+      ->check(make_pattern_validator(R"([-\w.!%*+`'~]+)", "a header name such as X-Original-Call-ID"));
   add_list_option(command_, "--call-id-suffix", options_.sniffer.extra_call_id_suffixes, "SUFFIX",
-                  "Additional suffix that a B2BUA appends to the parent leg's Call-ID");
+                  "Additional suffix that a B2BUA appends to the parent leg's Call-ID")
+      ->check(make_pattern_validator("[!-~]+", "a suffix such as -out"));
 }
 
 void NodeArguments::add_budget_options() {
   SnifferOptions& sniffer = options_.sniffer;
-  const CLI::Validator positive = CLI::Range(0.001, 1e12).description("");
+  const CLI::Validator positive =
+      make_pattern_validator(R"((?=[0.]*[1-9])\d*\.?\d+(e\+?\d\d?)?)", "a positive number such as 3.5");
   command_.add_option("--cpu-budget", sniffer.cpu_budget, "CPU cores for the process")
       ->type_name("CORES")
       ->check(positive);
@@ -148,7 +105,7 @@ void NodeArguments::add_budget_options() {
   add_size_option(command_, "--disk-budget", sniffer.disk_budget, "Capture log on the local disk");
   command_.add_option("--max-concurrent-calls", sniffer.max_concurrent_calls, "Calls captured at one time")
       ->type_name("N")
-      ->check(positive);
+      ->check(make_pattern_validator(R"([1-9]\d{0,11})", "a positive integer"));
   command_
       .add_option("--max-observation-rate", sniffer.max_observation_rate, "Observations captured per second")
       ->type_name("N")
@@ -216,6 +173,9 @@ Status NodeArguments::resolve_addresses() {
   }
   if (!http_endpoint_.empty()) {
     ASSIGN_OR_RETURN(options_.http_endpoint, parse_listen_endpoint("--http-listen", http_endpoint_));
+    if (options_.http_endpoint == options_.rpc_endpoint && options_.rpc_endpoint.port != 0)
+      return absl::InvalidArgumentError("--http-listen '" + http_endpoint_ +
+                                        "' needs another port than --listen");
   }
   for (const std::string& url : etcd_urls_) {
     ASSIGN_OR_RETURN(options_.etcd_urls.emplace_back(), parse_etcd_url(url));

@@ -81,7 +81,7 @@ Status add_interface(LocalProcess& node, const Json& definition, std::string pee
   return absl::OkStatus();
 }
 
-StatusOr<LocalProcess> make_node_process(const ClusterLayout& layout, int slot, const Json& definition) {
+StatusOr<LocalProcess> make_node_process(const ClusterLayout& layout, int slot, const Json& definition) try {
   const size_t node_index = layout.nodes.size();
   const std::string name = definition.at("name");
   RETURN_IF_ERROR(check_node_name(name));
@@ -116,6 +116,8 @@ StatusOr<LocalProcess> make_node_process(const ClusterLayout& layout, int slot, 
   for (const std::string& argument : definition.value("options", Strings()))
     node.arguments.push_back(argument);
   return node;
+} catch (const Json::exception& error) {
+  return absl::InvalidArgumentError(fmt::format("node {}: {}", definition.dump(), error.what()));
 }
 
 Status add_nodes(ClusterLayout& layout, int slot, std::string_view topology) try {

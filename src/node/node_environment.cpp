@@ -1,6 +1,6 @@
 #include "node/node_environment.h"
 
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "capture/network_namespace.h"
 #include "cluster/credentials.h"
@@ -10,9 +10,16 @@
 namespace callcap {
 namespace {
 
-Status check_hep_address(const IpAddress& address, const KernelSourceOptions& capture) {
-  ASSIGN_OR_RETURN(const auto scope, NetworkNamespaceScope::enter_namespace(capture.network_namespace));
-  ASSIGN_OR_RETURN(const std::set<IpAddress> addresses, list_interface_addresses(capture.interface_names));
+Status check_data_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::file_status status = std::filesystem::status(path, error);
+  if (!path.empty() && (!exists(status) || is_directory(status))) return absl::OkStatus();
+  return absl::InvalidArgumentError("--data-directory '" + path.string() + "' is not a directory");
+}
+
+// `addresses` are those of the captured interfaces.
+Status check_hep_address(const IpAddress& address, const KernelSourceOptions& capture,
+                         const std::set<IpAddress>& addresses) {
   const bool is_captured = address.is_host_scoped() ? std::ranges::count(capture.interface_names, "lo") > 0
                                                     : addresses.contains(address);
   if (is_captured) return absl::OkStatus();
@@ -25,13 +32,23 @@ Status check_hep_address(const IpAddress& address, const KernelSourceOptions& ca
 }  // namespace
 
 Status check_node_environment(const NodeOptions& options) {
+  RETURN_IF_ERROR(check_data_directory(options.data_directory));
   ASSIGN_OR_RETURN(const NodeCredentials credentials, load_node_credentials(options.credentials_directory));
   RETURN_IF_ERROR(add_context(verify_tls_files(credentials.files),
                               "--credentials needs new files from `callcap issue-certificate`"));
   if (!options.is_sniffer) return absl::OkStatus();
   RETURN_IF_ERROR(validate_kernel_source_options(options.capture));
-  return options.hep_endpoint ? check_hep_address(options.hep_endpoint->address, options.capture)
-                              : absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto scope,
+                   NetworkNamespaceScope::enter_namespace(options.capture.network_namespace));
+  ASSIGN_OR_RETURN(const std::set<IpAddress> addresses,
+                   list_interface_addresses(options.capture.interface_names));
+  for (const auto& [public_address, local_address] : options.advertised_addresses) {
+    if (addresses.contains(local_address)) continue;
+    spdlog::warn("--advertised-address has no effect until a captured interface has the address {}",
+                 format_ip_address(local_address));
+  }
+  if (!options.hep_endpoint) return absl::OkStatus();
+  return check_hep_address(options.hep_endpoint->address, options.capture, addresses);
 }
 
 }  // namespace callcap
