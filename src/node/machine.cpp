@@ -3,13 +3,17 @@
 #include <ifaddrs.h>
 #include <netinet/in.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+
+#include "base/file_descriptor.h"
 
 namespace callcap {
 
@@ -60,6 +64,18 @@ void configure_process() {
   }
   std::signal(SIGPIPE, SIG_IGN);
   umask(0077);
+}
+
+void notify_service_manager() {
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (!path) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t path_size = std::string_view(path).copy(address.sun_path, sizeof(address.sun_path));
+  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
+  constexpr std::string_view kMessage = "READY=1";
+  const FileDescriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sendto(sender.get(), kMessage.data(), kMessage.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+         offsetof(sockaddr_un, sun_path) + path_size);
 }
 
 }  // namespace callcap

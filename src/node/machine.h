@@ -21,4 +21,7 @@ uint64_t get_resident_memory_size();
 // Raises the limit on open files, ignores SIGPIPE and makes new files private.
 void configure_process();
 
+// Tells systemd that startup has finished, if it started the process (sd_notify(3)).
+void notify_service_manager();
+
 }  // namespace callcap

@@ -216,6 +216,8 @@ Status run_node(const NodeOptions& options) {
   ASSIGN_OR_RETURN(NodeCredentials credentials, load_node_credentials(options.credentials_directory));
   Node node(options, std::move(credentials));
   RETURN_IF_ERROR(node.open_resources());
+  // A cluster's node may now wait for other nodes, which must not block `systemctl start`.
+  if (!options.is_standalone) notify_service_manager();
   std::future<Status> startup = node.start_loop();
   while (startup.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
     if (const timespec no_timeout{}; sigtimedwait(&stop_signals, nullptr, &no_timeout) > 0)
@@ -223,6 +225,7 @@ Status run_node(const NodeOptions& options) {
   }
   RETURN_IF_ERROR(startup.get());
   RETURN_IF_ERROR(node.start_api());
+  notify_service_manager();
   spdlog::info("node {} started", options.name);
   int signal_number = 0;
   sigwait(&stop_signals, &signal_number);

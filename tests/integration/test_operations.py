@@ -1,0 +1,198 @@
+"""Performs the procedures of docs/deployment.md in order, on one hand-started cluster that captures calls."""
+
+import contextlib
+import json
+import re
+import shutil
+
+import pytest
+from manual import get_documented_commands
+from voice_stack.direct_calls import DirectCalls
+from voice_stack.hosts import create_host
+
+from tools.harness.processes import BUILD_DIRECTORY, CALLCAP, REPOSITORY_ROOT, run_command, wait_until
+
+pytestmark = pytest.mark.live
+
+ETCD_MEMBERS = ["etcd1", "etcd2", "etcd3"]
+ADDRESSES = {name: f"198.18.0.{index + 1}"
+             for index, name in enumerate([*ETCD_MEMBERS, "index1", "index2", "index3", "index4", "gateway"])}
+ISSUE_COMMAND, ETCD_COMMAND = get_documented_commands("A cluster")
+
+
+class Deployment:
+    def __init__(self, stack, directory):
+        self.host = create_host(stack, directory / "gateway")
+        self.host.run_ip_commands(*(f"address add {address} dev lo" for address in ADDRESSES.values()))
+        self.bpf_directory = self.host.mount_bpf_filesystem()
+        self.calls = DirectCalls(self.host)
+        self.credentials = directory / "credentials"
+        self.processes = {}
+        run_command(CALLCAP, "init", self.credentials)
+        for name in *ETCD_MEMBERS, "index1", "index2", "index3", "gateway":
+            self.issue_certificate(name)
+            self.start_process(name)
+        self.wait_until_healthy()
+
+    def issue_certificate(self, name):
+        command = ISSUE_COMMAND.replace("/root/callcap-credentials", str(self.credentials))
+        run_command("env", "-C", self.host.directory, f"PATH={BUILD_DIRECTORY}", f"NAME={name}",
+                    f"IP={ADDRESSES[name]}", "/bin/sh", "-c", command)
+
+    def start_process(self, name):
+        address = ADDRESSES[name]
+        roles = ["index,store"]
+        if name == "gateway":
+            roles = ["sniffer,store", "--interface", "eth0", "--bpf-directory", self.bpf_directory]
+        command = [f"NAME={name}", f"IP={address}", "sh", "-c", "exec " + ETCD_COMMAND]
+        if name not in ETCD_MEMBERS:
+            command = [CALLCAP, "node", "--name", name, "--roles", *roles, "--credentials", ".",
+                       "--data-directory", "data", "--failure-domain", name,
+                       "--etcd", ",".join(f"https://{ADDRESSES[member]}:2379" for member in ETCD_MEMBERS),
+                       "--listen", f"{address}:7100", "--http-listen", f"{address}:7443"]
+        self.processes[name] = self.host.start_command(name, "env", "-C", name, *command)
+
+    def stop_process(self, name, deletes_data=False):
+        process = self.processes.pop(name)
+        if name in ETCD_MEMBERS:
+            process.kill()
+            process.wait()
+        else:
+            process.terminate()
+            assert process.wait(timeout=60) == 0
+        if deletes_data:
+            shutil.rmtree(self.host.directory / name / "data")
+
+    def get_resource(self, name, path):
+        """Returns the body of a successful response, or None."""
+        directory, port = self.host.directory / name, 2379 if name in ETCD_MEMBERS else 7443
+        result = self.host.run_command(
+            "curl", "--fail", "--noproxy", "*", "--max-time", 10, "--oauth2-bearer", self.get_admin_token(),
+            "--cacert", directory / "ca.pem", "--cert", directory / "cert.pem",
+            "--key", directory / "key.pem", f"https://{ADDRESSES[name]}:{port}{path}", exit_codes=range(100))
+        return None if result.returncode else result.stdout
+
+    def get_admin_token(self):
+        return (self.credentials / "admin.token").read_text().strip()
+
+    def run_client(self, *arguments, token=None, **options):
+        return self.host.run_command(CALLCAP, *arguments, **options, environment={
+            "CALLCAP_URL": ",".join(f"https://{ADDRESSES[f'index{number}']}:7443" for number in (1, 2, 3)),
+            "CALLCAP_CA_FILE": f"{self.credentials}/ca.pem",
+            "CALLCAP_TOKEN": token or self.get_admin_token()})
+
+    def wait_until_ready(self, name):
+        path = "/health" if name in ETCD_MEMBERS else "/readyz"
+        wait_until(lambda: self.get_resource(name, path) is not None, f"{name} is ready")
+
+    def wait_until_healthy(self):
+        for name in self.processes:
+            self.wait_until_ready(name)
+        try:
+            wait_until(lambda: json.loads(self.run_client("status", "--json").stdout)["is_healthy"],
+                       "the cluster is healthy")
+        finally:
+            print(self.run_client("status").stdout)
+
+    def reissue_certificates(self, names):
+        self.calls.start_call(talk_ms=8000)
+        for name in list(names):
+            self.issue_certificate(name)
+            self.stop_process(name)
+            self.start_process(name)
+            self.wait_until_ready(name)
+        self.wait_until_healthy()
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory):
+    with contextlib.ExitStack() as stack:
+        yield Deployment(stack, tmp_path_factory.mktemp("operations"))
+
+
+def test_monitoring_uses_existing_metrics(deployment, tmp_path):
+    metrics = set()
+    for name in "gateway", "index1":
+        text = deployment.get_resource(name, "/metrics")
+        metrics.update(re.findall(r"^callcap_\w+", text, re.MULTILINE))
+        (tmp_path / name).write_text(text)
+        run_command("sh", "-c", f"promtool check metrics < {tmp_path / name}")
+    directory = REPOSITORY_ROOT / "packaging/monitoring"
+    for name in "alerts.yml", "dashboard.json":
+        used_metrics = set(re.findall(r"callcap_\w+", (directory / name).read_text()))
+        assert used_metrics and used_metrics - metrics == set()
+
+    rules = [{"record": f"panel{panel['id']}", "expr": target["expr"].replace("$__rate_interval", "1m")}
+             for panel in json.loads((directory / "dashboard.json").read_text())["panels"]
+             for target in panel["targets"]]
+    (tmp_path / "panels.yml").write_text(json.dumps({"groups": [{"name": "panels", "rules": rules}]}))
+    run_command("promtool", "check", "rules", tmp_path / "panels.yml")
+
+
+def test_node_joins_while_etcd_member_is_down(deployment):
+    deployment.calls.start_call(talk_ms=8000)
+    deployment.stop_process("etcd1")
+    deployment.issue_certificate("index4")
+    deployment.start_process("index4")
+    deployment.wait_until_healthy()
+    wait_until(lambda: "index4" in deployment.run_client("status").stdout, "status lists index4")
+    deployment.start_process("etcd1")
+    deployment.wait_until_ready("etcd1")
+
+
+def test_nodes_restore_emptied_etcd(deployment):
+    deployment.calls.start_call(talk_ms=8000)
+    for name in ETCD_MEMBERS:
+        deployment.stop_process(name, deletes_data=True)
+    wait_until(lambda: "etcd at" in deployment.run_client("status").stdout, "status reports the outage")
+    deployment.stop_process("gateway")
+    deployment.start_process("gateway")
+    deployment.wait_until_ready("gateway")
+    for name in ETCD_MEMBERS:
+        deployment.start_process(name)
+    deployment.wait_until_healthy()
+
+
+def test_admin_token_rotation(deployment):
+    old_token = deployment.get_admin_token()
+    user_token = deployment.run_client("token", "create", "alice", "--scope", "media").stdout
+    (deployment.credentials / "admin.token").unlink()
+    run_command(CALLCAP, "init", deployment.credentials)
+    deployment.reissue_certificates(name for name in deployment.processes if name not in ETCD_MEMBERS)
+    assert "token" in deployment.run_client("status", token=old_token, exit_codes=(1,)).stderr
+    deployment.run_client("status", token=user_token)
+
+
+def test_authority_rotation(deployment, tmp_path):
+    old, new = deployment.credentials, shutil.copytree(deployment.credentials, tmp_path / "new")
+    (new / "ca.pem").unlink()
+    run_command(CALLCAP, "init", new)
+    old_certificate, new_certificate = (old / "ca.pem").read_text(), (new / "ca.pem").read_text()
+    for deployment.credentials, trusted_certificates in (
+            (old, old_certificate + new_certificate), (new, new_certificate + old_certificate),
+            (new, new_certificate)):
+        (deployment.credentials / "ca.pem").write_text(trusted_certificates)
+        deployment.reissue_certificates(deployment.processes)
+    (old / "ca.pem").write_text(old_certificate)
+    result = deployment.run_client("status", "--ca-file", old / "ca.pem", exit_codes=(1,))
+    assert "certificate" in result.stderr
+
+
+def test_node_replacement(deployment):
+    deployment.calls.start_call(talk_ms=3000)
+    deployment.stop_process("index2", deletes_data=True)
+    deployment.start_process("index2")
+    deployment.wait_until_healthy()
+
+
+def test_node_removal(deployment):
+    deployment.run_client("decommission", "index1")
+    deployment.wait_until_healthy()
+    deployment.stop_process("index1", deletes_data=True)
+    deployment.wait_until_healthy()
+
+
+def test_calls_are_exact_after_another_node_fails(deployment):
+    deployment.calls.assert_dumps_match_tcpdump(deployment.run_client)
+    deployment.stop_process("index3")
+    deployment.calls.assert_dumps_match_tcpdump(deployment.run_client)

@@ -1,0 +1,67 @@
+"""Runs a standalone node with the commands of docs/deployment.md, outside the checkout."""
+
+import contextlib
+import functools
+import signal
+import struct
+import sys
+
+import pytest
+from manual import get_documented_commands
+from voice_stack.direct_calls import CALLEE_ADDRESS, DirectCalls
+from voice_stack.hosts import create_host
+
+from tools.harness.processes import BUILD_DIRECTORY, CALLCAP
+
+pytestmark = pytest.mark.live
+
+SEND_FILE_OVER_TCP = ("import socket, sys; "
+                      "socket.create_connection((sys.argv[1], 9060), 60).sendfile(open(sys.argv[2], 'rb'))")
+
+
+def encode_hep(source, destination, payload):
+    chunks = {1: b"\x02", 2: b"\x06", 3: bytes([198, 18, 8, source]), 4: bytes([198, 18, 8, destination]),
+              7: b"\x13\xc5", 8: b"\x13\xc5", 11: b"\x01", 15: payload}
+    body = b"".join(struct.pack("!3H", 0, kind, 6 + len(value)) + value for kind, value in chunks.items())
+    return b"HEP3" + struct.pack("!H", 6 + len(body)) + body
+
+
+def send_rejected_call_as_hep(host, call_id):
+    headers = (f"\r\nVia: SIP/2.0/TLS 198.18.8.1;branch=z9hG4bK1\r\nCall-ID: {call_id}\r\nCSeq: 1 INVITE\r\n"
+               "From: <sip:101@198.18.8.1>;tag=a\r\nContent-Length: 0\r\nTo: <sip:102@198.18.8.2>")
+    # More than the socket buffers hold, so the call arrives only if the node reads the connection.
+    padding = encode_hep(1, 2, bytes(1000)) * 8000
+    (host.directory / "hep").write_bytes(
+        padding + encode_hep(1, 2, f"INVITE sip:102@198.18.8.2 SIP/2.0{headers}\r\n\r\n".encode())
+        + encode_hep(2, 1, f"SIP/2.0 486 Busy Here{headers};tag=b\r\n\r\n".encode()))
+    host.run_command(sys.executable, "-c", SEND_FILE_OVER_TCP, CALLEE_ADDRESS, host.directory / "hep")
+
+
+def test_standalone_node_captures_calls_across_restarts(tmp_path):
+    with contextlib.ExitStack() as stack:
+        host = create_host(stack, tmp_path / "standalone")
+        calls = DirectCalls(host)
+        (host.directory / "build").symlink_to(BUILD_DIRECTORY)
+        [script] = get_documented_commands("Without the package")
+        setup, program, options = script.rpartition("build/callcap")
+        assert host.start_command("setup", "sh", "-ec", setup).wait() == 0
+        command = (f"exec {program}{options.rstrip()} --bpf-directory {host.mount_bpf_filesystem()} "
+                   f"--hep-listen {CALLEE_ADDRESS}:9060")
+        run_client = functools.partial(host.run_command, CALLCAP, environment={
+            "CALLCAP_URL": "https://127.0.0.1:7443",
+            "CALLCAP_CA_FILE": f"{host.directory}/credentials/ca.pem",
+            "CALLCAP_TOKEN": (host.directory / "credentials/admin.token").read_text()})
+
+        node = host.start_command("node", "sh", "-c", command)
+        host.wait_for_port(7443)
+        calls.start_call(talk_ms=10_000)
+        for signal_number, expected_exit_code in (signal.SIGTERM, 0), (signal.SIGKILL, -signal.SIGKILL):
+            node.send_signal(signal_number)
+            assert node.wait(timeout=60) == expected_exit_code
+            node = host.start_command("node", "sh", "-c", command)
+            host.wait_for_port(7443)
+        send_rejected_call_as_hep(calls.caller, "hep-over-tcp")
+
+        calls.assert_dumps_match_tcpdump(run_client)
+        run_client("fetch", "hep-over-tcp", "--wait", "-o", tmp_path / "hep.pcapng")
+        assert "486 Busy Here" in run_client("show", "hep-over-tcp").stdout
