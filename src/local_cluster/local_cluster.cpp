@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 #include <httplib.h>
+#include <linux/capability.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <sstream>
@@ -26,9 +28,14 @@ volatile std::sig_atomic_t is_interrupted = 0;
 std::string read_boot_id() { return read_text_file("/proc/sys/kernel/random/boot_id").value_or(""); }
 
 Status check_privileges() {
-  if (geteuid() == 0) return absl::OkStatus();
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
+  __user_cap_data_struct capabilities[_LINUX_CAPABILITY_U32S_3]{};
+  syscall(SYS_capget, &header, capabilities);
+  constexpr uint32_t kRequired = 1U << CAP_SYS_ADMIN | 1U << CAP_NET_ADMIN;
+  if ((capabilities[0].effective & kRequired) == kRequired) return absl::OkStatus();
   return absl::PermissionDeniedError(
-      "a local cluster needs root, for network namespaces and eBPF; run the command with sudo");
+      "a local cluster needs root with CAP_SYS_ADMIN and CAP_NET_ADMIN, for network namespaces and eBPF; "
+      "use sudo, and in a container also its --privileged option");
 }
 
 // Returns NotFound if no cluster is up in `directory`.

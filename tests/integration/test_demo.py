@@ -51,3 +51,10 @@ def test_interrupted_demo_removes_its_cluster(tmp_path):
     assert all(has_exited(pid) for pid in pids)
     assert list(tmp_path.iterdir()) == []
     assert str(tmp_path) not in Path("/proc/mounts").read_text()
+
+
+@pytest.mark.parametrize("capability", ["sys_admin", "net_admin"])
+def test_demo_names_missing_capability(tmp_path, capability):
+    result = run_command("setpriv", f"--bounding-set=-{capability}", *DEMO_COMMAND, exit_codes=(1,))
+    assert f"CAP_{capability.upper()}" in result.stderr and "Traceback" not in result.stderr
+    assert list(tmp_path.iterdir()) == []

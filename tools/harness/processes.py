@@ -26,9 +26,16 @@ def run_command(
 ) -> subprocess.CompletedProcess[str]:
     """Runs `command` with `environment` added, and raises HarnessError unless it exits with `exit_codes`."""
     arguments = [str(argument) for argument in command]
-    result = subprocess.run(
-        arguments, capture_output=True, text=True, env={**os.environ, **(environment or {})}
-    )
+    pipe, variables = subprocess.PIPE, {**os.environ, **(environment or {})}
+    with subprocess.Popen(arguments, stdout=pipe, stderr=pipe, text=True, env=variables) as process:
+        try:
+            output = process.communicate()
+        except KeyboardInterrupt:
+            # subprocess.run would send SIGKILL, which leaves `callcap cluster up` no time for its cleanup.
+            process.terminate()
+            process.communicate()
+            raise
+    result = subprocess.CompletedProcess(arguments, process.returncode, *output)
     if result.returncode not in exit_codes:
         raise HarnessError(f"{shlex.join(arguments)} exited with {result.returncode}:\n{result.stderr}")
     return result

@@ -7,9 +7,18 @@ from collections.abc import Callable
 
 from tools.harness.processes import CALLCAP, CALLCAP_TRAFFIC, HarnessError
 
+TERMINATION_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+
 
 def report_progress(message: str) -> None:
     print(f"==> {message}", file=sys.stderr, flush=True)
+
+
+def raise_interrupt_once(*_: object) -> None:
+    """Discards further signals, so that a second Ctrl-C does not abort the cleanup."""
+    for signal_number in TERMINATION_SIGNALS:
+        signal.signal(signal_number, lambda *_: None)
+    raise KeyboardInterrupt
 
 
 def run_program(main: Callable[[], None]) -> None:
@@ -19,8 +28,8 @@ def run_program(main: Callable[[], None]) -> None:
     for binary in (CALLCAP, CALLCAP_TRAFFIC):
         if not binary.exists():
             sys.exit(f"error: {binary} does not exist: run `make build`")
-    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-        signal.signal(signal_number, signal.default_int_handler)
+    for signal_number in TERMINATION_SIGNALS:
+        signal.signal(signal_number, raise_interrupt_once)
     try:
         main()
     except HarnessError as error:

@@ -28,7 +28,7 @@ int open_socket(const std::string& network_namespace) {
     if (result != 0) throw_system_error("cannot enter network namespace " + network_namespace);
   }
   const int descriptor = socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0);
-  if (descriptor < 0) throw_system_error("cannot open a packet socket");
+  if (descriptor < 0) throw_system_error("cannot open a packet socket, which needs CAP_NET_RAW");
   return descriptor;
 }
 
