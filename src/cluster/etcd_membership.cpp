@@ -140,9 +140,20 @@ Task<> EtcdMembership::write_back_state() {
     if (status.ok())
       status = co_await put_value(kNodePrefix + local_node_.name(),
                                   view_->find_node(local_node_.name())->SerializeAsString());
+    if (status.ok() && local_node_.is_index()) status = co_await restore_missing_node();
     co_await sleep_for(loop_, kRetryDelay);
     if (status.ok()) co_await changed_.wait_until([&] { return change_count_ != change_count; });
   }
+}
+
+// A node that is down or decommissioned cannot write its entry back to an emptied etcd. Only one entry is
+// restored per call, because the running nodes restore theirs meanwhile.
+Task<Status> EtcdMembership::restore_missing_node() {
+  for (const pb::NodeInfo& node : view_->get_nodes()) {
+    const std::string key = kNodePrefix + node.name();
+    if (entries_[key].revision == 0) co_return co_await put_value(key, node.SerializeAsString());
+  }
+  co_return absl::OkStatus();
 }
 
 // Writes `value` unless etcd has it. Fails if etcd has a change to `key` that this node has not seen.

@@ -37,6 +37,7 @@ class EtcdMembership : public Membership {
   void update_view();
   Task<> maintain_view();
   Task<> write_back_state();
+  Task<Status> restore_missing_node();
   Task<Status> put_value(std::string key, std::string value);
 
   EventLoop& loop_;
