@@ -23,7 +23,14 @@ ISSUE_COMMAND, ETCD_COMMAND = get_documented_commands("A cluster")
 class Deployment:
     def __init__(self, stack, directory):
         self.host = create_host(stack, directory / "gateway")
-        self.host.run_ip_commands(*(f"address add {address} dev lo" for address in ADDRESSES.values()))
+        self.host.run_ip_commands("link add lan up address 02:00:00:00:00:01 type bridge")
+        # etcd compares a peer's source address with its certificate, so each member needs its own host.
+        self.etcd_hosts = {name: create_host(stack, directory / name) for name in ETCD_MEMBERS}
+        for name, address in ADDRESSES.items():
+            if name in ETCD_MEMBERS:
+                self.etcd_hosts[name].join_bridge(self.host, "lan", address)
+            else:
+                self.host.run_ip_commands(f"address add {address}/24 dev lan")
         self.bpf_directory = self.host.mount_bpf_filesystem()
         self.calls = DirectCalls(self.host)
         self.credentials = directory / "credentials"
@@ -50,7 +57,8 @@ class Deployment:
                        "--data-directory", "data", "--failure-domain", name,
                        "--etcd", ",".join(f"https://{ADDRESSES[member]}:2379" for member in ETCD_MEMBERS),
                        "--listen", f"{address}:7100", "--http-listen", f"{address}:7443"]
-        self.processes[name] = self.host.start_command(name, "env", "-C", name, *command)
+        host = self.etcd_hosts.get(name, self.host)
+        self.processes[name] = host.start_command(name, "env", "-C", self.host.directory / name, *command)
 
     def stop_process(self, name, deletes_data=False):
         process = self.processes.pop(name)
@@ -140,19 +148,6 @@ def test_node_joins_while_etcd_member_is_down(deployment):
     deployment.wait_until_ready("etcd1")
 
 
-def test_nodes_restore_emptied_etcd(deployment):
-    deployment.calls.start_call(talk_ms=8000)
-    for name in ETCD_MEMBERS:
-        deployment.stop_process(name, deletes_data=True)
-    wait_until(lambda: "etcd at" in deployment.run_client("status").stdout, "status reports the outage")
-    deployment.stop_process("gateway")
-    deployment.start_process("gateway")
-    deployment.wait_until_ready("gateway")
-    for name in ETCD_MEMBERS:
-        deployment.start_process(name)
-    deployment.wait_until_healthy()
-
-
 def test_admin_token_rotation(deployment):
     old_token = deployment.get_admin_token()
     user_token = deployment.run_client("token", "create", "alice", "--scope", "media").stdout
@@ -178,18 +173,36 @@ def test_authority_rotation(deployment, tmp_path):
     assert "certificate" in result.stderr
 
 
+def test_node_removal(deployment):
+    deployment.run_client("decommission", "index1")
+    deployment.wait_until_healthy()
+    deployment.stop_process("index1", deletes_data=True)
+    deployment.wait_until_healthy()
+
+
+def test_nodes_restore_emptied_etcd(deployment):
+    deployment.calls.start_call(talk_ms=8000)
+    for name in ETCD_MEMBERS:
+        deployment.stop_process(name, deletes_data=True)
+    wait_until(lambda: "etcd at" in deployment.run_client("status").stdout, "status reports the outage")
+    deployment.stop_process("gateway")
+    deployment.start_process("gateway")
+    deployment.wait_until_ready("gateway")
+    for name in ETCD_MEMBERS:
+        deployment.start_process(name)
+    deployment.wait_until_healthy()
+
+
 def test_node_replacement(deployment):
     deployment.calls.start_call(talk_ms=3000)
     deployment.stop_process("index2", deletes_data=True)
     deployment.start_process("index2")
     deployment.wait_until_healthy()
 
-
-def test_node_removal(deployment):
-    deployment.run_client("decommission", "index1")
-    deployment.wait_until_healthy()
-    deployment.stop_process("index1", deletes_data=True)
-    deployment.wait_until_healthy()
+    def get_node_states():
+        status = json.loads(deployment.get_resource("index2", "/v1/status"))
+        return {node["name"]: node["state"] for node in status["nodes"]}
+    wait_until(lambda: get_node_states().get("index1") == "decommissioned", "index2 has read index1's entry")
 
 
 def test_calls_are_exact_after_another_node_fails(deployment):

@@ -11,7 +11,7 @@ from manual import get_documented_commands
 from voice_stack.direct_calls import CALLEE_ADDRESS, DirectCalls
 from voice_stack.hosts import create_host
 
-from tools.harness.processes import BUILD_DIRECTORY, CALLCAP
+from tools.harness.processes import BUILD_DIRECTORY, CALLCAP, wait_until
 
 pytestmark = pytest.mark.live
 
@@ -30,7 +30,8 @@ def send_rejected_call_as_hep(host, call_id):
     headers = (f"\r\nVia: SIP/2.0/TLS 198.18.8.1;branch=z9hG4bK1\r\nCall-ID: {call_id}\r\nCSeq: 1 INVITE\r\n"
                "From: <sip:101@198.18.8.1>;tag=a\r\nContent-Length: 0\r\nTo: <sip:102@198.18.8.2>")
     # More than the socket buffers hold, so the call arrives only if the node reads the connection.
-    padding = encode_hep(1, 2, bytes(1000)) * 8000
+    keep_alive = b"OPTIONS sip:198.18.8.2 SIP/2.0\r\nSubject: " + b"x" * 1000 + b"\r\n\r\n"
+    padding = encode_hep(1, 2, keep_alive) * 8000
     (host.directory / "hep").write_bytes(
         padding + encode_hep(1, 2, f"INVITE sip:102@198.18.8.2 SIP/2.0{headers}\r\n\r\n".encode())
         + encode_hep(2, 1, f"SIP/2.0 486 Busy Here{headers};tag=b\r\n\r\n".encode()))
@@ -54,6 +55,7 @@ def test_standalone_node_captures_calls_across_restarts(tmp_path):
 
         node = host.start_command("node", "sh", "-c", command)
         host.wait_for_port(7443)
+        wait_until(lambda: "1 of 1 nodes ready" in run_client("status").stdout, "the node is ready")
         calls.start_call(talk_ms=10_000)
         for signal_number, expected_exit_code in (signal.SIGTERM, 0), (signal.SIGKILL, -signal.SIGKILL):
             node.send_signal(signal_number)
