@@ -14,6 +14,7 @@ using log_format::ControlType;
 // Covers the log entries and the fields of every serialize function.
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kCheckpointHeaderSize = 8;
+constexpr size_t kCheckpointBytesPerStream = 1024;  // An estimate.
 
 struct Admission {
   double level = 0;
@@ -206,6 +207,7 @@ std::string Engine::save_checkpoint() const {
   ArchiveWriter archive(options);
   serialize_options(archive, implementation_->get_options());
   Bytes checkpoint(kCheckpointHeaderSize);
+  checkpoint.reserve(kCheckpointBytesPerStream * get_statistics().active_stream_count);
   ByteWriter(checkpoint).write_sized_bytes(options);
   implementation_->save_state(checkpoint);
   store_unaligned(&checkpoint[0], kFormatVersion);

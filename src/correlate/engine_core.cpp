@@ -193,12 +193,13 @@ void EngineCore::advance_time(Timestamp time) {
 void EngineCore::run_tick(Timestamp time) {
   if (get_slice(time) != get_slice(state_.now)) finish_slice(get_slice(time));
   state_.now = time;
-  if (time % kSliceDuration == 0) refresh_legs();
+  refresh_legs();
   tracker_->advance_time(time);
   drain_tracker();
   recorder_.expire_recent_packets();
   attributor_.evaluate_ranges();
   filters_.report_exposures(time - kAttributionDelay);
+  filters_.remove_unused_filters();
   cutter_.cut_due_slices();
   sweeper_.sweep_streams();
   if (time % kSliceDuration == kSecond) expire_tables();
@@ -215,13 +216,15 @@ void EngineCore::expire_tables() {
   state_.bindings.expire_bindings(
       state_.now, [this](const MediaBinding& binding) { return can_affect_open_verdict(state_, binding); });
   state_.peers.expire_entries(state_.now);
-  filters_.remove_unused_filters();
   pool_.free_unused_chunks();
 }
 
 void EngineCore::refresh_legs() {
-  for (const std::string& node : tracker_->get_binding_destinations()) watermarks_.add_destination(node);
-  for (uint32_t index = 0; index < state_.streams.get_slot_count(); ++index) {
+  const auto phase = static_cast<uint32_t>(state_.now / kTickInterval % kTicksPerSlice);
+  if (phase == 0) {
+    for (const std::string& node : tracker_->get_binding_destinations()) watermarks_.add_destination(node);
+  }
+  for (uint32_t index = phase; index < state_.streams.get_slot_count(); index += kTicksPerSlice) {
     const Stream& stream = state_.streams.get_slot(index);
     if (stream.ranges.empty() || stream.last_time < state_.now - kSliceDuration) continue;
     const Verdict& verdict = stream.ranges.back().verdict;

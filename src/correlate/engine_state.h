@@ -11,6 +11,7 @@ namespace callcap {
 
 // The engine does its periodic work at the multiples of this interval, so a replay repeats it exactly.
 inline constexpr Duration kTickInterval = 100 * kMillisecond;
+inline constexpr int64_t kTicksPerSlice = kSliceDuration / kTickInterval;
 
 // The tables and the output that the parts of one engine share.
 struct EngineState {

@@ -53,11 +53,17 @@ bool FilterManager::is_endpoint_in_use(const Endpoint& endpoint) const {
 }
 
 void FilterManager::remove_unused_filters() {
-  absl::erase_if(installation_times_, [&](const auto& entry) {
-    if (is_endpoint_in_use(entry.first)) return false;
-    state_.output.filter_updates.push_back({FilterUpdate::Action::kRemoveCapture, entry.first});
-    return true;
-  });
+  auto entry = installation_times_.lower_bound(next_checked_endpoint_);
+  for (size_t count = installation_times_.size() / kTicksPerSlice + 1;
+       count > 0 && entry != installation_times_.end(); --count) {
+    if (is_endpoint_in_use(entry->first)) {
+      ++entry;
+      continue;
+    }
+    state_.output.filter_updates.push_back({FilterUpdate::Action::kRemoveCapture, entry->first});
+    entry = installation_times_.erase(entry);
+  }
+  next_checked_endpoint_ = entry == installation_times_.end() ? Endpoint{} : entry->first;
 }
 
 void FilterManager::emit_all_filters() {

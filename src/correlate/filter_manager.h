@@ -21,6 +21,7 @@ class FilterManager {
   void report_exposures(Timestamp time);
   // No gap that report_exposures has yet to emit starts before the result.
   Timestamp get_reported_until() const;
+  // Call it at every tick. It checks each filter about once per slice.
   void remove_unused_filters();
   void emit_all_filters();
 
@@ -29,7 +30,9 @@ class FilterManager {
   // Removes the shed filter of `stream` because `binding` reuses one of its addresses.
   void yield_shed_filter(Stream& stream, const MediaBinding& binding);
 
-  void serialize(auto& archive) { archive(installation_times_, exposures_, unmatched_losses_); }
+  void serialize(auto& archive) {
+    archive(installation_times_, next_checked_endpoint_, exposures_, unmatched_losses_);
+  }
 
  private:
   // A time in which media of `leg` can have gone to the unmatched ring.
@@ -43,6 +46,7 @@ class FilterManager {
 
   EngineState& state_;
   absl::btree_map<Endpoint, Timestamp> installation_times_;
+  Endpoint next_checked_endpoint_;
   std::vector<Exposure> exposures_;
   LossHistory unmatched_losses_;
 };

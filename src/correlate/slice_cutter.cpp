@@ -175,7 +175,6 @@ class SliceCutter::Cut {
         std::exchange(time_, packet.time) == packet.time ? node_rank_ + (node_rank_ < UINT16_MAX) : 0;
     if (!target.builder || target.is_deferred) unranked_time_ = packet.time;
     if (!target.builder) return;
-    // Building the record in place avoids a copy that would stall on store forwarding.
     PacketRecord& record = target.packets.emplace_back() = packet.make_record();
     record.time_offset = packet.time - range_.start;
     record.tie_rank = target.builder->get_tie_rank(packet.time, node_rank_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <string>
 #include <type_traits>
 #include <vector>
@@ -16,20 +17,45 @@ class ArchiveWriter {
  public:
   explicit ArchiveWriter(Bytes& output) : writer_(output) {}
 
-  void operator()(const auto&... values) { (write_value(values), ...); }
+  void operator()(const auto&... values) {
+    ++depth_;
+    (write_value(values), ...);
+    if (--depth_ == 0) flush_buffer();
+  }
 
  private:
+  // Appending each small field to the output separately costs several times more than copying it here.
+  template <typename T>
+  void write_fixed(const T& value) {
+    static_assert(sizeof(T) <= kBufferSize);
+    if (kBufferSize - buffered_size_ < sizeof(T)) flush_buffer();
+    std::memcpy(&buffer_[buffered_size_], &value, sizeof(T));
+    buffered_size_ += sizeof(T);
+  }
+  void write_size(size_t size) {
+    if (size < 0x80) return write_fixed(static_cast<uint8_t>(size));
+    flush_buffer();
+    writer_.write_varint(size);
+  }
+  void flush_buffer() {
+    writer_.write_bytes({buffer_.data(), buffered_size_});
+    buffered_size_ = 0;
+  }
+
   template <typename T>
   void write_value(const T& value) {
     if constexpr (requires(T& object) { object.serialize(*this); }) {
       const_cast<T&>(value).serialize(*this);
     } else if constexpr (std::is_trivially_copyable_v<T>) {
       static_assert(std::has_unique_object_representations_v<T> || std::is_floating_point_v<T>);
-      writer_.write_fixed(value);
+      write_fixed(value);
     } else if constexpr (std::is_same_v<T, std::string>) {
-      writer_.write_sized_bytes(as_bytes(value));
+      write_size(value.size());
+      if (value.empty()) return;
+      flush_buffer();
+      writer_.write_bytes(as_bytes(value));
     } else {
-      writer_.write_varint(value.size());
+      write_size(value.size());
       for (const auto& element : value) write_value(element);
     }
   }
@@ -38,7 +64,12 @@ class ArchiveWriter {
     (*this)(entry.first, entry.second);
   }
 
+  static constexpr size_t kBufferSize = 1024;
+
   ByteWriter writer_;
+  std::array<uint8_t, kBufferSize> buffer_;
+  size_t buffered_size_ = 0;
+  int depth_ = 0;
 };
 
 // Reads into default-constructed objects. After an error, has_failed() is true and every value is zero.

@@ -1,0 +1,38 @@
+# The engine's packet path
+
+## Problem
+
+A relay with 2,000 calls gives the engine 400,000 observations per second. Each must be logged at once, but its call is
+known only seconds later. The budget was 100 ns per observation and about 450 MiB.
+
+## Design
+
+The log batch is the packet buffer, so a payload is copied twice: into the log, and into its fragment when the slice is
+cut. Per-stream buffers would need a third copy to join a call's streams, and were not built. The log takes 94.4 bytes per
+214-byte G.711 observation on a relay: a 14-byte entry and half a payload.
+
+## Measurements
+
+`engine_benchmark` at 2,000 calls, in thread CPU time, three runs each. The machine had a load average of 15 to 50 on 32
+cores, so only rows that were run alternately compare well.
+
+| Change | Before, ns per observation | After | Alternated |
+|---|---|---|---|
+| Prefetch ahead of the log's write and read positions | 153, 160, 188 | 178, 136, 116 | No |
+| Cut in blocks of 64 packets, prefetching their destinations | 178, 136, 116 | 154, 150, 143 | No |
+| Index recent packets by hash only when a search needs it | 116, 143, 152 | 98, 93, 103 | Yes |
+| Build each packet record in place | 107, 132, 102 | 123, 135, 109 | Yes |
+
+Only the deferred index is a clear gain. The profile had charged 16% of all time to the copy of the packet record, but
+removing the copy gained nothing, so the stall was a cache miss and not store forwarding.
+
+Cutting 16 MiB of log per 100 ms tick instead of 48 MiB shortened the longest engine call from 50-60 ms to 22-39 ms.
+Buffering small fields and reserving the output halved the time of an 8 MB checkpoint, from 31 ms to 16 ms in one pair of
+runs.
+
+## Misses
+
+With the load average above 100, the final code took 104 to 163 ns per observation at 2,000 calls and 169 to 229 ns at
+10,000, where the longest call was 174 to 267 ms. The cut's scattered writes are half of the profile there. The benchmark
+process peaks at 565 to 585 MiB at 2,000 calls, including its proxy engine: the log of 7 to 8 s and the fragments of one
+slice exist at the same time.
