@@ -39,6 +39,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} is down or not ready. `callcap status` gives the reason."}
+      - alert: CallcapEtcdUnreachable
+        expr: callcap_etcd_connected == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot reach etcd, so it misses new nodes and addresses."}
       - alert: CallcapPacketsDropped
         expr: increase(callcap_sniffer_dropped_packets_total[5m]) > 0
         labels: {severity: warning}

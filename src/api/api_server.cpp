@@ -65,7 +65,12 @@ StatusOr<pb::Token> authenticate_request(ApiBackend& backend, const HttpRequest&
   }
   std::string secret = request.authorization.substr(kScheme.size());
   absl::StripAsciiWhitespace(&secret);
-  return backend.run_on_loop([&] { return backend.tokens.authenticate_secret(secret); });
+  // Monitoring must keep working during an outage of the index.
+  const bool is_scrape = request.path.size() == 1 && request.path[0] == "metrics";
+  return backend.run_on_loop([&] {
+    return is_scrape ? backend.tokens.authenticate_scraper(secret)
+                     : backend.tokens.authenticate_secret(secret);
+  });
 }
 
 std::optional<HttpResponse> serve_public_resource(ApiBackend& backend, const std::string& name) {

@@ -58,6 +58,16 @@ Task<StatusOr<pb::Token>> TokenStore::authenticate_secret(std::string secret) {
   co_return token;
 }
 
+Task<StatusOr<pb::Token>> TokenStore::authenticate_scraper(std::string secret) {
+  const std::string hash = hash_token(secret);
+  const StatusOr<pb::Token> token = co_await authenticate_secret(std::move(secret));
+  if (token.ok()) scraper_tokens_[hash] = *token;
+  if (absl::IsUnauthenticated(token.status())) scraper_tokens_.erase(hash);
+  const auto accepted = scraper_tokens_.find(hash);
+  if (accepted == scraper_tokens_.end()) co_return token.status();
+  co_return accepted->second;
+}
+
 Task<StatusOr<std::string>> TokenStore::create_token(pb::Token token) {
   CO_RETURN_IF_ERROR(check_token_name(token.name()));
   CO_ASSIGN_OR_RETURN(const std::vector<StoredToken> existing, co_await load_tokens());

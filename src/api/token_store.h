@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "cluster/catalog.h"
 #include "proto/access.pb.h"
 
@@ -8,8 +10,8 @@ namespace callcap {
 std::string get_scope_name(pb::Token::Scope scope);
 StatusOr<pb::Token::Scope> parse_scope(std::string_view name);
 
-// API tokens. Only hashes of their secrets are stored, and nothing is cached, so a revocation applies on all
-// nodes at once. Its tasks run on the event loop.
+// API tokens. Only hashes of their secrets are stored, and each use reads the catalog, so a revocation
+// applies on all nodes at once. Its tasks run on the event loop.
 class TokenStore {
  public:
   // The token with `admin_token_hash` is named "admin". It works without the catalog and cannot be revoked.
@@ -18,6 +20,8 @@ class TokenStore {
 
   // Returns Unauthenticated for an unknown or revoked secret.
   Task<StatusOr<pb::Token>> authenticate_secret(std::string secret);
+  // As above, but while the catalog is unavailable it repeats its last acceptance of `secret`.
+  Task<StatusOr<pb::Token>> authenticate_scraper(std::string secret);
   // Returns the secret.
   Task<StatusOr<std::string>> create_token(pb::Token token);
   // Sorted by name. Includes revoked tokens.
@@ -34,6 +38,7 @@ class TokenStore {
 
   Catalog& catalog_;
   std::string admin_token_hash_;
+  std::map<std::string, pb::Token> scraper_tokens_;  // By hash. At most one entry per created token.
 };
 
 }  // namespace callcap

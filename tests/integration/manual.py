@@ -5,8 +5,8 @@ import re
 from tools.harness.processes import REPOSITORY_ROOT
 
 
-def get_documented_commands(heading):
-    """Returns the shell code blocks of the section `heading`."""
+def get_code_blocks(heading):
+    """Returns the code blocks of the section `heading`."""
     text = (REPOSITORY_ROOT / "docs/deployment.md").read_text()
     section = text.split(f"# {heading}\n")[1].split("\n##")[0]
-    return re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
+    return re.findall(r"```\w+\n(.*?)```", section, re.DOTALL)

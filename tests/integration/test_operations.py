@@ -6,7 +6,7 @@ import re
 import shutil
 
 import pytest
-from manual import get_documented_commands
+from manual import get_code_blocks
 from voice_stack.direct_calls import DirectCalls
 from voice_stack.hosts import create_host
 
@@ -17,7 +17,7 @@ pytestmark = pytest.mark.live
 ETCD_MEMBERS = ["etcd1", "etcd2", "etcd3"]
 ADDRESSES = {name: f"198.18.0.{index + 1}"
              for index, name in enumerate([*ETCD_MEMBERS, "index1", "index2", "index3", "index4", "gateway"])}
-ISSUE_COMMAND, ETCD_COMMAND = get_documented_commands("A cluster")
+ISSUE_COMMAND, ETCD_COMMAND = get_code_blocks("A cluster")
 
 
 class Deployment:
@@ -135,6 +135,19 @@ def test_monitoring_uses_existing_metrics(deployment, tmp_path):
              for target in panel["targets"]]
     (tmp_path / "panels.yml").write_text(json.dumps({"groups": [{"name": "panels", "rules": rules}]}))
     run_command("promtool", "check", "rules", tmp_path / "panels.yml")
+
+
+def test_prometheus_scrapes_nodes(deployment, tmp_path):
+    token = deployment.run_client("token", "create", "prometheus", "--scope", "signaling").stdout
+    (tmp_path / "callcap.token").write_text(token)
+    (tmp_path / "prometheus.yml").write_text(get_code_blocks("Monitoring")[0])
+    shutil.copy(deployment.credentials / "ca.pem", tmp_path)
+    shutil.copy(REPOSITORY_ROOT / "packaging/monitoring/alerts.yml", tmp_path)
+    deployment.host.start_command("prometheus", "prometheus", f"--config.file={tmp_path}/prometheus.yml",
+                                  f"--storage.tsdb.path={tmp_path}/data")
+    query = ("promtool", "query", "instant", "http://127.0.0.1:9090", "sum(callcap_ready)")
+    wait_until(lambda: "=> 2 " in deployment.host.run_command(*query, exit_codes=(0, 1)).stdout,
+               "Prometheus has scraped both nodes")
 
 
 def test_node_joins_while_etcd_member_is_down(deployment):

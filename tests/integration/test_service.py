@@ -6,7 +6,7 @@ import os
 from pathlib import Path
 
 import pytest
-from manual import get_documented_commands
+from manual import get_code_blocks
 from voice_stack.direct_calls import DirectCalls
 from voice_stack.hosts import Host
 
@@ -34,7 +34,7 @@ def get_service_property(name):
 def install_as_documented():
     """Returns the environment of the shell that ran the commands."""
     Path("/etc/apt/apt.conf.d/assume-yes").write_text("APT::Get::Assume-Yes true;")
-    run_shell("editor() { :; }\n" + get_documented_commands("One machine")[0] + "env -0 > /tmp/environment")
+    run_shell("editor() { :; }\n" + get_code_blocks("One machine")[0] + "env -0 > /tmp/environment")
     return dict(entry.split("=", 1) for entry in Path("/tmp/environment").read_text().split("\0")[:-1])
 
 
@@ -68,7 +68,7 @@ def test_service_from_installation_to_removal(calls):
     assert "interface 'eth9' does not exist" in run_shell("journalctl --unit callcap")
 
     assert "callcap_hook" in run_shell("bpftool net")
-    run_shell(get_documented_commands("Uninstalling")[0])
+    run_shell(get_code_blocks("Uninstalling")[0])
     assert "callcap" not in run_shell("bpftool net; ls /sys/fs/bpf")
     wait_until(lambda: "ringbuf" not in run_shell("bpftool map"), "the kernel has freed the rings")
     assert any(Path("/var/lib/callcap").iterdir())

@@ -7,7 +7,7 @@ import struct
 import sys
 
 import pytest
-from manual import get_documented_commands
+from manual import get_code_blocks
 from voice_stack.direct_calls import CALLEE_ADDRESS, DirectCalls
 from voice_stack.hosts import create_host
 
@@ -43,7 +43,7 @@ def test_standalone_node_captures_calls_across_restarts(tmp_path):
         host = create_host(stack, tmp_path / "standalone")
         calls = DirectCalls(host)
         (host.directory / "build").symlink_to(BUILD_DIRECTORY)
-        [script] = get_documented_commands("Without the package")
+        [script] = get_code_blocks("Without the package")
         setup, program, options = script.rpartition("build/callcap")
         assert host.start_command("setup", "sh", "-ec", setup).wait() == 0
         command = (f"exec {program}{options.rstrip()} --bpf-directory {host.mount_bpf_filesystem()} "

@@ -18,6 +18,21 @@ TEST_F(ApiTest, GivesNothingWithoutAValidToken) {
     EXPECT_EQ(send_request("GET", target, "wrong").status, 200) << target;
 }
 
+TEST_F(ApiTest, ServesOnlyMetricsToAKnownScraperWhileTheIndexIsUnavailable) {
+  const std::string valid = request_json("/v1/tokens/ana?scope=signaling", 200, "POST")["token"];
+  const std::string revoked = request_json("/v1/tokens/ben?scope=signaling", 200, "POST")["token"];
+  for (const std::string& token : {valid, revoked})
+    EXPECT_EQ(send_request("GET", "/metrics", token).status, 200);
+  request_json("/v1/tokens/ben", 200, "DELETE");
+  EXPECT_EQ(send_request("GET", "/metrics", revoked).status, 401);
+
+  run_on_loop([&] { index.catalog.set_error(absl::UnavailableError("no quorum")); });
+  EXPECT_EQ(send_request("GET", "/metrics", valid).status, 200);
+  EXPECT_EQ(send_request("GET", "/v1/calls", valid).status, 503);
+  EXPECT_EQ(send_request("GET", "/metrics", revoked).status, 503);
+  EXPECT_EQ(send_request("GET", "/metrics", "wrong").status, 503);
+}
+
 TEST_F(ApiTest, EnforcesScopesAndRevocation) {
   const std::string full_dump = add_call(TestCall());
   const std::string signaling = request_json("/v1/tokens/ana?scope=signaling", 200, "POST")["token"];
