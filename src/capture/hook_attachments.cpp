@@ -20,6 +20,7 @@ namespace {
 // The removal of a tcx link sends no notification. The interval is shorter than the engine's attribution
 // delay.
 constexpr uint64_t kVerificationIntervalNs = 1'000'000'000;
+constexpr std::chrono::milliseconds kPeriodicCheckTimeout{500};
 
 struct Link {
   uint16_t link_type = 0;
@@ -58,13 +59,6 @@ StatusOr<FileDescriptor> subscribe_to_link_changes() {
     return make_system_error(errno, "cannot subscribe to rtnetlink notifications");
   }
   return netlink;
-}
-
-// Returns true if there was a notification, or if some were lost.
-bool drain_notifications(const FileDescriptor& netlink) {
-  bool has_notification = false;
-  while (recv(netlink.get(), nullptr, 0, MSG_TRUNC) >= 0 || errno == ENOBUFS) has_notification = true;
-  return has_notification;
 }
 
 }  // namespace
@@ -112,6 +106,13 @@ Status HookAttachments::add_attachments(const std::string& interface_name) {
   return absl::OkStatus();
 }
 
+bool HookAttachments::is_attached(const Attachment& attachment) const {
+  const hook::InterfaceEntry& entry = state_.interfaces[attachment.interface_index];
+  const uint32_t program_id = entry.programs[attachment.is_egress].id;
+  return program_id != 0 &&
+         HookPoint(options_.bpf_directory, entry.name, attachment.is_egress).get_program_id() == program_id;
+}
+
 Status HookAttachments::attach_program(Attachment& attachment) {
   hook::InterfaceEntry& entry = state_.interfaces[attachment.interface_index];
   ASSIGN_OR_RETURN(const Link link, query_link(notifications_, entry.name));
@@ -121,7 +122,8 @@ Status HookAttachments::attach_program(Attachment& attachment) {
   }
   const HookPoint point(options_.bpf_directory, entry.name, attachment.is_egress);
   hook::AttachedProgram& attached = entry.programs[attachment.is_egress];
-  const bool was_attached = attached.id != 0 && point.get_program_id() == attached.id;
+  attachment.ifindex = static_cast<int>(if_nametoindex(entry.name));
+  const bool was_attached = is_attached(attachment);
   if (was_attached && attached.object_hash == get_hook_object_hash()) return absl::OkStatus();
 
   if (!attachment.program.is_valid()) {
@@ -154,10 +156,50 @@ Status HookAttachments::attach_programs() {
   return status;
 }
 
+bool HookAttachments::drain_notifications() {
+  static_assert(offsetof(ifinfomsg, ifi_index) == offsetof(tcmsg, tcm_ifindex));
+  struct {
+    nlmsghdr header;
+    ifinfomsg link;
+  } notification{};
+  bool is_relevant = false;
+  while (true) {
+    if (recv(notifications_.get(), &notification, sizeof(notification), 0) >= 0) {
+      is_relevant |= is_detached_ ||
+                     std::ranges::count(attachments_, notification.link.ifi_index, &Attachment::ifindex) > 0;
+    } else if (errno == ENOBUFS) {
+      is_relevant = true;
+    } else {
+      return is_relevant;
+    }
+  }
+}
+
+bool HookAttachments::has_periodic_check_failed(uint64_t now_ns) {
+  std::chrono::milliseconds timeout{0};
+  if (!periodic_check_.valid()) {
+    if (now_ns < verified_ns_ + kVerificationIntervalNs) return false;
+    if (is_detached_) return true;
+    check_start_ns_ = now_ns;
+    timeout = kPeriodicCheckTimeout;
+    periodic_check_ = std::async(std::launch::async, [this] {
+      const auto scope = NetworkNamespaceScope::enter_namespace(options_.network_namespace);
+      return scope.ok() && std::ranges::all_of(attachments_, [&](const Attachment& attachment) {
+               return is_attached(attachment);
+             });
+    });
+  }
+  if (periodic_check_.wait_for(timeout) != std::future_status::ready) return false;
+  if (!periodic_check_.get()) return true;
+  verified_ns_ = check_start_ns_;
+  return false;
+}
+
 std::optional<uint64_t> HookAttachments::verify_attachments() {
   const uint64_t now_ns = get_monotonic_time_ns();
   std::optional<uint64_t> detached_since_ns;
-  if (drain_notifications(notifications_) || now_ns >= verified_ns_ + kVerificationIntervalNs) {
+  if (drain_notifications() || has_periodic_check_failed(now_ns)) {
+    if (periodic_check_.valid()) periodic_check_.get();
     const Status status = attach_programs();
     const bool is_attached_again = status.ok() && state_.attached_since_ns >= now_ns;
     if (!status.ok() && !is_detached_) spdlog::error("the capture hook is detached: {}", get_message(status));

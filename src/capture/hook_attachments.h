@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <string>
 #include <vector>
 
@@ -20,13 +21,16 @@ class HookAttachments {
   // interfaces.
   Status attach_interfaces();
   // Attaches the hook again where it is missing. On finding a new detachment, returns the time of the
-  // previous verification, since which the hook may have been missing.
+  // previous verification, since which the hook may have been missing. Verification needs the kernel's
+  // global RTNL lock, which unrelated work can hold for minutes. Unless one of the node's interfaces has
+  // changed, this function stops waiting for it after a timeout, and a later call returns the result.
   std::optional<uint64_t> verify_attachments();
 
  private:
   struct Attachment {
     size_t interface_index = 0;
     bool is_egress = false;
+    int ifindex = 0;
     FileDescriptor program;  // Loaded when first needed.
   };
 
@@ -34,6 +38,10 @@ class HookAttachments {
   Status add_attachments(const std::string& interface_name);
   Status attach_program(Attachment& attachment);
   Status attach_programs();
+  bool is_attached(const Attachment& attachment) const;
+  // Returns true if a notification may concern the node's interfaces.
+  bool drain_notifications();
+  bool has_periodic_check_failed(uint64_t now_ns);
 
   const HookMaps& maps_;
   hook::SharedState& state_;
@@ -42,6 +50,9 @@ class HookAttachments {
   FileDescriptor notifications_;
   bool is_detached_ = false;
   uint64_t verified_ns_ = 0;
+  uint64_t check_start_ns_ = 0;
+  // True if all programs are attached. Its thread reads the other members, so it is destroyed first.
+  std::future<bool> periodic_check_;
 };
 
 // Fails unless every interface exists and has a supported link type.

@@ -18,14 +18,17 @@ void visit_ranges(const Stream& stream, const TimeRange& time_range, const auto&
   }
 }
 
-void append_packet(const DeferredTrack& deferred, PacketRecord packet, FragmentBuilder& builder) {
+void append_packet(const DeferredTrack& deferred, PacketRecord packet, size_t track_packet_count,
+                   FragmentBuilder& builder) {
   // A builder gets all packets of one deferred track before any of the next.
   if (builder.tracks.empty() || builder.tracks.back().key != deferred.track.key) {
     builder.tracks.push_back(deferred.track);
+    builder.partial_track_keys.push_back(deferred.track.key);
   }
   packet.payload_offset = builder.append_payload(
       deferred.payloads.get_view().subspan(packet.payload_offset, packet.payload_size));
   builder.tracks.back().packets.push_back(packet);
+  if (builder.tracks.back().packets.size() == track_packet_count) builder.partial_track_keys.pop_back();
 }
 
 }  // namespace
@@ -143,10 +146,11 @@ void DeferredTracks::release_track(DeferredTrack& deferred, FragmentSets& fragme
   --stream.deferred_track_count;
   stream.released_until = std::max(stream.released_until, deferred.range.end);
   const int64_t slice = get_slice(deferred.range.start);
-  for (const PacketRecord& packet : std::exchange(deferred.track.packets, {})) {
+  const std::vector<PacketRecord> packets = std::exchange(deferred.track.packets, {});
+  for (const PacketRecord& packet : packets) {
     const Verdict& verdict = stream.find_range(get_slice_start(slice) + packet.time_offset).verdict;
     if (verdict.is_captured()) {
-      append_packet(deferred, packet, fragments[slice].get_builder(verdict.call));
+      append_packet(deferred, packet, packets.size(), fragments[slice].get_builder(verdict.call));
     } else {
       ++(verdict.candidates.empty() ? state_.statistics.discarded_packet_count
                                     : state_.statistics.ambiguous_packet_count);

@@ -72,6 +72,8 @@ void FragmentSet::emit_fragments(const EngineOptions& options, int64_t slice, En
     emitted.record = make_fragment_record(emitted.fragment);
     for (const uint64_t key : builder.resolved_gap_keys)
       emitted.record.mutable_fragment()->add_resolved_gap_keys(key);
+    for (const uint32_t key : builder.partial_track_keys)
+      emitted.record.mutable_fragment()->add_partial_track_keys(key);
   }
 }
 

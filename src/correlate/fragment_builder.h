@@ -46,6 +46,7 @@ class alignas(64) FragmentBuilder {
   CallReference call;
   size_t expected_payload_size = 0;
   std::vector<uint64_t> resolved_gap_keys;
+  std::vector<uint32_t> partial_track_keys;
 };
 
 // The fragments of one slice under construction, one per leg.

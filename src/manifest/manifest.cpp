@@ -18,7 +18,44 @@ using TrackId = std::tuple<int64_t, std::string_view, LegId, uint64_t, uint32_t>
 struct TrackSource {
   uint32_t packet_count = 0;
   const pb::Record* record = nullptr;
+
+  std::pair<uint32_t, bool> get_rank() const { return {packet_count, record->fragment().is_kept()}; }
 };
+
+TrackId get_track_id(const pb::Record& record, int index) {
+  const pb::FragmentRecord& fragment = record.fragment();
+  return {fragment.slice(), record.node(), from_proto(record.leg()), fragment.incarnation(),
+          fragment.track_keys(index)};
+}
+
+// A takeover decides with less evidence than the node itself, so the two may give one media track to
+// different legs of the call. The longest copy counts.
+void remove_copies_in_other_legs(std::map<TrackId, TrackSource>& tracks) {
+  std::map<TrackId, std::map<TrackId, TrackSource>::iterator> longest_copies;
+  for (auto next = tracks.begin(); next != tracks.end();) {
+    auto copy = next++;
+    const auto& [slice, node, leg, incarnation, key] = copy->first;
+    if (key % 2 != 0 || std::ranges::count(copy->second.record->fragment().partial_track_keys(), key) > 0)
+      continue;
+    const auto [longest, is_first] =
+        longest_copies.try_emplace({slice, node, LegId{}, incarnation, key}, copy);
+    if (is_first) continue;
+    if (copy->second.get_rank() > longest->second->second.get_rank()) std::swap(copy, longest->second);
+    tracks.erase(copy);
+  }
+}
+
+// Returns `record` without the tracks that were removed from its leg.
+pb::Record copy_selected_tracks(const pb::Record& record, const std::map<TrackId, TrackSource>& tracks) {
+  pb::Record copy = record;
+  pb::FragmentRecord& fragment = *copy.mutable_fragment();
+  for (int index = std::min(fragment.track_keys_size(), fragment.track_packet_counts_size()); index-- > 0;) {
+    if (tracks.contains(get_track_id(record, index))) continue;
+    fragment.mutable_track_keys()->erase(fragment.track_keys().begin() + index);
+    fragment.mutable_track_packet_counts()->erase(fragment.track_packet_counts().begin() + index);
+  }
+  return copy;
+}
 
 std::map<TrackId, TrackSource> select_tracks(const Call& call) {
   std::map<TrackId, TrackSource> tracks;
@@ -26,15 +63,12 @@ std::map<TrackId, TrackSource> select_tracks(const Call& call) {
     const pb::FragmentRecord& fragment = record->fragment();
     const int track_count = std::min(fragment.track_keys_size(), fragment.track_packet_counts_size());
     for (int index = 0; index < track_count; ++index) {
-      TrackSource& source = tracks[{fragment.slice(), record->node(), from_proto(record->leg()),
-                                    fragment.incarnation(), fragment.track_keys(index)}];
-      const uint32_t packet_count = fragment.track_packet_counts(index);
-      if (!source.record || std::pair(packet_count, fragment.is_kept()) >
-                                std::pair(source.packet_count, source.record->fragment().is_kept())) {
-        source = {packet_count, record};
-      }
+      const TrackSource candidate{fragment.track_packet_counts(index), record};
+      TrackSource& source = tracks[get_track_id(*record, index)];
+      if (!source.record || candidate.get_rank() > source.get_rank()) source = candidate;
     }
   }
+  if (call.legs.size() > 1) remove_copies_in_other_legs(tracks);
   return tracks;
 }
 
@@ -108,7 +142,8 @@ pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const C
   std::set<const pb::Record*> listed;
   for (const auto& [id, source] : tracks) {
     manifest.set_packet_count(manifest.packet_count() + source.packet_count);
-    if (listed.insert(source.record).second) *manifest.add_fragments() = *source.record;
+    if (listed.insert(source.record).second)
+      *manifest.add_fragments() = copy_selected_tracks(*source.record, tracks);
   }
   manifest.set_revision(compute_revision(manifest, tracks));
 

@@ -127,6 +127,29 @@ TEST_F(ManifestTest, RevisionFollowsTracksAndGapsButNotLocations) {
   EXPECT_NE(build_single_manifest().revision(), longer.revision());
 }
 
+TEST_F(ManifestTest, MediaTrackInTwoLegsCountsOnceUnlessItIsDivided) {
+  const TestLeg child{"child", get_time(1)};
+  records = {leg.make_state("proxy", get_time(2), get_time(9)),
+             child.make_state("proxy", get_time(2), get_time(9)),
+             child.make_link(pb::LinkRecord::PARENT, leg)};
+  for (const auto& [owner, packet_count] : {std::pair(leg, 250), std::pair(child, 20)}) {
+    pb::FragmentRecord& fragment =
+        *records.emplace_back(owner.make_fragment("relay", get_time(5), packet_count)).mutable_fragment();
+    fragment.set_track_keys(0, 2);
+    fragment.add_track_keys(1);
+    fragment.add_track_packet_counts(3);
+  }
+  const pb::Manifest manifest = build_single_manifest();
+  EXPECT_EQ(manifest.packet_count(), 250u + 3 + 3);
+  ASSERT_EQ(manifest.fragments_size(), 2);
+  EXPECT_EQ(
+      manifest.fragments(0).fragment().track_keys_size() + manifest.fragments(1).fragment().track_keys_size(),
+      3);
+
+  for (pb::Record& record : std::span(records).last(2)) record.mutable_fragment()->add_partial_track_keys(2);
+  EXPECT_EQ(build_single_manifest().packet_count(), 250u + 20 + 3 + 3);
+}
+
 TEST_F(ManifestTest, LegWithTwoParentsDoesNotMergeCalls) {
   const TestLeg second{"second", get_time(0)};
   const TestLeg child{"child", get_time(1)};
