@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "store/schedule.h"
-#include "store/segment_catalog.h"
+#include "store/segment_auditor.h"
 #include "store/store_rpc.h"
 
 namespace callcap {
@@ -12,7 +12,6 @@ namespace {
 using SharedChunk = std::shared_ptr<ChunkStore::Chunk>;
 
 constexpr uint64_t kMinScrubBytesPerSecond = uint64_t{1} << 20;
-constexpr uint64_t kMaxScrubBytesPerSecond = uint64_t{32} << 20;
 constexpr Duration kMaxScrubPassDuration = 15 * kDay;
 // A chunk that this many audits did not ask about may be an orphan.
 constexpr int kOrphanAuditCount = 6;
@@ -33,8 +32,12 @@ Task<> remove_or_warn(ChunkStore& chunks, SharedChunk chunk) {
   if (!status.ok()) spdlog::warn("cannot remove {}: {}", get_chunk_path(chunk->name), get_message(status));
 }
 
-Task<> verify_suspect_chunks(ChunkStore& chunks) {
-  while (true) co_await chunks.verify_chunk(co_await chunks.take_suspect_chunk(), kMaxScrubBytesPerSecond);
+Task<> verify_suspect_chunks(NodeContext& context, ChunkStore& chunks) {
+  while (true) {
+    const ChunkId id = co_await chunks.take_suspect_chunk();
+    if (co_await chunks.verify_chunk(id, kMaxScrubBytesPerSecond))
+      request_segment_audit(context, id.segment_id);
+  }
 }
 
 Task<> scrub_chunks(NodeContext& context, ChunkStore& chunks) {
@@ -46,7 +49,8 @@ Task<> scrub_chunks(NodeContext& context, ChunkStore& chunks) {
     for (size_t step = 0; step < pass.size(); ++step) {
       const uint64_t rate = std::clamp(chunks.get_stored_size() / pass_seconds, kMinScrubBytesPerSecond,
                                        kMaxScrubBytesPerSecond);
-      co_await chunks.verify_chunk(pass[(first_index + step) % pass.size()]->name.id, rate);
+      const ChunkId id = pass[(first_index + step) % pass.size()]->name.id;
+      if (co_await chunks.verify_chunk(id, rate)) request_segment_audit(context, id.segment_id);
     }
     co_await sleep_for(context.loop, get_segment_duration(context.retention));
   }
@@ -101,7 +105,7 @@ Task<> remove_orphan_chunks(NodeContext& context, Catalog& catalog, ChunkStore& 
 }  // namespace
 
 void start_chunk_maintenance(NodeContext& context, Catalog& catalog, ChunkStore& chunks) {
-  context.loop.spawn_task(verify_suspect_chunks(chunks));
+  context.loop.spawn_task(verify_suspect_chunks(context, chunks));
   context.loop.spawn_task(scrub_chunks(context, chunks));
   context.loop.spawn_task(remove_expired_chunks(context, chunks));
   context.loop.spawn_task(remove_orphan_chunks(context, catalog, chunks));

@@ -53,20 +53,24 @@ Task<Status> ChunkStore::load_inventory() {
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> file_names,
                       co_await run_in_worker(context_.loop, WorkerPool::kDisk,
                                              [&] { return context_.disk.list_files(kChunkDirectory); }));
-  Timestamp newest_time = 0;
   for (const std::string& file_name : file_names) {
-    const std::optional<ChunkName> name = parse_chunk_name(file_name);
-    if (!name) continue;
-    add_chunk(*name, std::nullopt);
-    if (name->retention_start != kMaxTimestamp) newest_time = std::max(newest_time, name->retention_start);
-  }
-  // A chunk that was open when this disk was last written may lack pieces without being a page shorter.
-  const TimeRange open_range = {newest_time - 2 * get_segment_duration(context_.retention), newest_time + 1};
-  for (const auto& [id, chunk] : inventory_) {
-    if (open_range.contains(chunk->name.retention_start)) mark_suspect(id);
+    if (const std::optional<ChunkName> name = parse_chunk_name(file_name)) add_chunk(*name, std::nullopt);
   }
   co_await refresh_disk_space();
   co_return absl::OkStatus();
+}
+
+Task<> ChunkStore::verify_recent_chunks() {
+  Timestamp newest_time = 0;
+  for (const auto& [id, chunk] : inventory_) {
+    const Timestamp time = chunk->name.retention_start;
+    if (time != kMaxTimestamp) newest_time = std::max(newest_time, time);
+  }
+  const TimeRange open_range = {newest_time - 2 * get_segment_duration(context_.retention), newest_time + 1};
+  for (const auto& [id, chunk] : Inventory(inventory_)) {
+    if (open_range.contains(chunk->name.retention_start) && !chunk->is_exact)
+      co_await verify_chunk(id, kMaxScrubBytesPerSecond);
+  }
 }
 
 Task<> ChunkStore::load_file_sizes() {
@@ -91,11 +95,14 @@ Task<Status> ChunkStore::append_piece(pb::AppendPieceRequest request, SharedByte
   const ChunkName name{from_proto(request.chunk()), request.retention_start()};
   const uint64_t offset = request.stripe_offset();
   std::shared_ptr<Chunk> chunk = find_chunk(name.id);
-  if (!chunk && offset == 0) chunk = add_chunk(name, ValidPrefix{});
+  if (!chunk && offset == 0) {
+    chunk = add_chunk(name, ValidPrefix{});
+    chunk->is_appendable = true;
+  }
   const auto check_continuity = [&] {
-    if (chunk && chunk->is_exact && chunk->valid.size == offset) return absl::OkStatus();
+    if (chunk && chunk->is_appendable && chunk->valid.size == offset) return absl::OkStatus();
     return absl::FailedPreconditionError(
-        fmt::format("{} is not known to end at offset {}", get_chunk_path(name), offset));
+        fmt::format("{} is closed or does not end at offset {}", get_chunk_path(name), offset));
   };
   CO_RETURN_IF_ERROR(check_continuity());
   auto cached = append_files_.extract(name.id);
@@ -149,14 +156,14 @@ Task<StatusOr<SharedBytes>> ChunkStore::read_pieces(ChunkId id, uint64_t stripe_
   });
 }
 
-Task<> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
+Task<bool> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
   const std::shared_ptr<Chunk> chunk = find_chunk(id);
-  if (!chunk || (chunk->is_exact && chunk->valid.size == 0)) co_return;
+  if (!chunk || (chunk->is_exact && chunk->valid.size == 0)) co_return false;
   const Chunk expected = *chunk;
   const StatusOr<std::shared_ptr<File>> file = co_await run_in_worker(
       context_.loop, WorkerPool::kDisk, [&] { return open_chunk(context_.disk, expected.name); });
   // A lack of file descriptors or memory says nothing about the chunk.
-  if (absl::IsResourceExhausted(file.status())) co_return;
+  if (absl::IsResourceExhausted(file.status())) co_return false;
 
   const uint64_t end = expected.is_exact ? expected.valid.size : kUnknownSize;
   ValidPrefix valid;
@@ -172,7 +179,9 @@ Task<> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
   }
   const bool is_superseded =
       chunk->is_exact != expected.is_exact || (chunk->is_exact && chunk->valid.size <= valid.size);
-  if (status.ok() || is_superseded) co_return;
+  if (status.ok() || is_superseded) co_return false;
+  // The size of a file includes the padding of its last page.
+  const bool is_damaged = expected.is_exact || round_up(valid.size, kDiskAlignment) < expected.valid.size;
   if (expected.is_exact) {
     spdlog::warn("{} is damaged: {}", get_chunk_path(chunk->name), get_message(status));
     ++damaged_chunk_count_;
@@ -180,6 +189,8 @@ Task<> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
   chunk->valid = valid;
   chunk->has_read_error = !absl::IsOutOfRange(status) && !absl::IsNotFound(status);
   chunk->is_exact = !chunk->has_read_error;
+  chunk->is_appendable = false;
+  co_return is_damaged;
 }
 
 Task<ChunkId> ChunkStore::take_suspect_chunk() {
@@ -193,8 +204,12 @@ pb::ChunkState ChunkStore::check_chunk(const pb::CheckChunksRequest::Query& quer
   state.set_is_exact(!chunk || chunk->is_exact);
   if (!chunk) return state;
   chunk->last_reference = context_.clock.get_time();
-  if (query.needs_exact_size() && !chunk->is_exact) mark_suspect(chunk->name.id);
+  if (query.needs_final_size()) {
+    chunk->is_appendable = false;
+    if (!chunk->is_exact) mark_suspect(chunk->name.id);
+  }
   state.set_exists(true);
+  state.set_is_appendable(chunk->is_appendable);
   state.set_has_read_error(chunk->has_read_error);
   state.set_valid_size(chunk->valid.size);
   state.set_last_stripe_offset(chunk->valid.last_piece_offset);

@@ -9,15 +9,18 @@
 
 namespace callcap {
 
+inline constexpr uint64_t kMaxScrubBytesPerSecond = uint64_t{32} << 20;
+
 // The chunk files on this node's disk, with an inventory in memory. Used on the event loop only.
 class ChunkStore {
  public:
   struct Chunk {
     ChunkName name;
     uint64_t file_size = 0;
-    ValidPrefix valid;  // See pb::ChunkState for this and the next two fields.
+    ValidPrefix valid;  // See pb::ChunkState for this and the next three fields.
     bool is_exact = false;
     bool has_read_error = false;
+    bool is_appendable = false;
     bool is_busy = false;          // The file is being modified.
     Timestamp last_reference = 0;  // When the catalog was last known to name this node as the holder.
   };
@@ -27,6 +30,9 @@ class ChunkStore {
 
   // Lists the chunk files. Must succeed before any other method is called.
   Task<Status> load_inventory();
+  // Verifies the chunks that may have been open when this disk was last written. They can lack pieces without
+  // being a page shorter.
+  Task<> verify_recent_chunks();
   // Reads the sizes of the listed files, which takes minutes on a full hard disk. Until then a chunk is
   // presumed complete.
   Task<> load_file_sizes();
@@ -43,8 +49,9 @@ class ChunkStore {
   // Returns the verified pieces, with their headers, from `stripe_offset`: the first, and all others within
   // `size` bytes.
   Task<StatusOr<SharedBytes>> read_pieces(ChunkId id, uint64_t stripe_offset, size_t size);
-  // Reads the whole chunk at `bytes_per_second` and makes its valid prefix exact.
-  Task<> verify_chunk(ChunkId id, uint64_t bytes_per_second);
+  // Reads the whole chunk at `bytes_per_second` and makes its valid prefix exact. Returns true if that
+  // revealed damage.
+  Task<bool> verify_chunk(ChunkId id, uint64_t bytes_per_second);
   // Waits for a chunk that needs verification ahead of the regular scrub.
   Task<ChunkId> take_suspect_chunk();
   pb::ChunkState check_chunk(const pb::CheckChunksRequest::Query& query);

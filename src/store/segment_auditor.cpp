@@ -12,6 +12,8 @@
 namespace callcap {
 namespace {
 
+constexpr RpcMethod<pb::Empty, pb::Empty> kRequestAudit{"repair.request_audit"};
+constexpr uint64_t kMaxId = std::numeric_limits<uint64_t>::max();
 constexpr Duration kCheckTimeout = 5 * kSecond;
 constexpr size_t kConcurrentRepairCount = 2;
 // Replaces the repair delay for a segment that would not survive another failure.
@@ -26,21 +28,62 @@ std::map<std::string_view, size_t> count_chunks_by_domain(const ClusterView& vie
   return counts;
 }
 
+// These nodes divide the segment IDs evenly, in this order.
+std::vector<std::string> list_auditors(const ClusterView& view) {
+  std::vector<std::string> auditors;
+  for (const pb::NodeInfo& node : view.get_nodes()) {
+    if (is_active_store(node)) auditors.push_back(node.name());
+  }
+  return auditors;
+}
+
 }  // namespace
+
+void request_segment_audit(NodeContext& context, uint64_t segment_id) {
+  const std::vector<std::string> auditors = list_auditors(*context.membership.get_view());
+  if (auditors.empty()) return;
+  const size_t rank = std::min((segment_id - 1) / (kMaxId / auditors.size()), auditors.size() - 1);
+  start_task(context.loop, context.peers.call_rpc(auditors[rank], kRequestAudit, {}, kCheckTimeout));
+}
+
+Task<> request_all_audits(NodeContext& context) {
+  std::vector<Task<StatusOr<pb::Empty>>> requests;
+  for (const std::string& node : list_auditors(*context.membership.get_view()))
+    requests.push_back(context.peers.call_rpc(node, kRequestAudit, {}, kCheckTimeout));
+  co_await wait_for_all(context.loop, std::move(requests));
+}
+
+void SegmentAuditor::start_serving() {
+  register_rpc(context_.network, kRequestAudit, [this](pb::Empty request) -> Task<StatusOr<pb::Empty>> {
+    ++request_count_;
+    audit_requested_.notify_all();
+    co_return request;
+  });
+  context_.loop.spawn_task(run_audits());
+}
+
+bool SegmentAuditor::is_audit_pending() const {
+  return served_request_count_ < request_count_ ||
+         audited_stores_ != list_auditors(*context_.membership.get_view());
+}
 
 Task<> SegmentAuditor::run_audits() {
   view_ = context_.membership.get_view();
-  co_await sleep_for(context_.loop, get_interval() / 2 + context_.loop.generate_random() % get_interval());
   while (true) {
-    const bool has_progress = co_await audit_segments();
-    co_await sleep_for(context_.loop, has_progress ? get_interval() / 16 : get_interval());
+    // The random part separates the audits of nodes that received the same request.
+    const Duration min_delay = get_interval() / 32 + context_.loop.generate_random() % (get_interval() / 16);
+    co_await sleep_for(context_.loop, min_delay);
+    if (co_await audit_segments()) continue;
+    const Duration delay = get_interval() * 7 / 8 + context_.loop.generate_random() % (get_interval() / 8);
+    co_await audit_requested_.wait_until([this] { return is_audit_pending(); }, delay);
   }
 }
 
-// Returns true if a chunk was rebuilt.
+// Returns true if the next audit should follow soon.
 Task<bool> SegmentAuditor::audit_segments() {
   view_ = context_.membership.get_view();
   audit_start_ = context_.clock.get_time();
+  const uint64_t request_count = request_count_;
   const size_t domain_count = count_store_domains(*view_);
   StatusOr<std::vector<AuditedSegment>> segments = co_await scan_assigned_segments();
   if (!segments.ok()) co_return false;
@@ -65,28 +108,40 @@ Task<bool> SegmentAuditor::audit_segments() {
     statistics.unreadable_count += intact_count < segment.data_chunk_count();
     const bool can_spread =
         count_chunks_by_domain(*view_, segment).size() < std::min(get_chunk_count(segment), domain_count);
+    statistics.unrepaired_count += has_lost_chunk(audited) || (can_spread && unreachable_since_.empty());
     if (segment.state() == pb::Segment::OPEN || !(needs_repair || can_spread)) continue;
     queue.insert(intact_count == segment.data_chunk_count() ? queue.begin() : queue.end(), &audited);
   }
   statistics_ = statistics;
+  served_request_count_ = request_count;
+  audited_stores_ = list_auditors(*view_);
+  const bool has_new_interruption = select_interrupted_segments(*segments);
 
   std::vector<Task<size_t>> workers;
   while (workers.size() < kConcurrentRepairCount)
     workers.push_back(repair_segments(queue, context_.clock.get_time() + get_interval()));
   const std::vector<size_t> rebuilt_counts = co_await wait_for_all(context_.loop, std::move(workers));
-  co_return std::reduce(rebuilt_counts.begin(), rebuilt_counts.end()) > 0;
+  co_return has_new_interruption || std::reduce(rebuilt_counts.begin(), rebuilt_counts.end()) > 0;
 }
 
-// The active store nodes divide the segment IDs evenly. Each also covers its unreachable successors.
-Task<StatusOr<std::vector<SegmentAuditor::AuditedSegment>>> SegmentAuditor::scan_assigned_segments() {
-  std::vector<std::string> auditors;
-  for (const pb::NodeInfo& node : view_->get_nodes()) {
-    if (is_active_store(node)) auditors.push_back(node.name());
+// The next audit closes the chunks of these segments and recovers their size. A stripe needs every holder, so
+// the writer cannot acknowledge another. Returns true if one was not selected before.
+bool SegmentAuditor::select_interrupted_segments(const std::vector<AuditedSegment>& segments) {
+  const std::set<uint64_t> previous_ids = std::exchange(interrupted_segment_ids_, {});
+  for (const auto& [entry, reports] : segments) {
+    if (entry.segment.state() != pb::Segment::OPEN) continue;
+    if (is_write_interrupted(reports) || has_decommissioned_holder(entry.segment))
+      interrupted_segment_ids_.insert(entry.segment.id());
   }
+  return !std::ranges::includes(previous_ids, interrupted_segment_ids_);
+}
+
+// An auditor also covers its unreachable successors.
+Task<StatusOr<std::vector<SegmentAuditor::AuditedSegment>>> SegmentAuditor::scan_assigned_segments() {
+  const std::vector<std::string> auditors = list_auditors(*view_);
   std::vector<AuditedSegment> segments;
   size_t rank = std::ranges::find(auditors, context_.name) - auditors.begin();
   if (rank == auditors.size()) co_return segments;
-  constexpr uint64_t kMaxId = std::numeric_limits<uint64_t>::max();
   const uint64_t range_size = kMaxId / auditors.size();
   do {
     const uint64_t last_id = rank + 1 == auditors.size() ? kMaxId : (rank + 1) * range_size;
@@ -117,7 +172,7 @@ Task<> SegmentAuditor::collect_reports(std::vector<AuditedSegment>& segments) {
       Check& check = checks[entry.segment.holders(index)];
       pb::CheckChunksRequest::Query& query = *check.request.add_queries();
       *query.mutable_chunk() = to_proto(ChunkId{entry.segment.id(), index});
-      query.set_needs_exact_size(is_recovery_due(entry.segment));
+      query.set_needs_final_size(is_recovery_due(entry.segment));
       check.reports.push_back(&reports[index]);
     }
   }
@@ -257,12 +312,26 @@ std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegmen
 bool SegmentAuditor::is_degraded(const AuditedSegment& audited) const {
   const pb::Segment& segment = audited.entry.segment;
   return count_intact_chunks(segment, audited.reports) < get_chunk_count(segment) ||
-         !std::ranges::all_of(
-             segment.holders(), [&](const std::string& holder) { return is_active_holder(holder); });
+         has_decommissioned_holder(segment);
+}
+
+bool SegmentAuditor::has_decommissioned_holder(const pb::Segment& segment) const {
+  return !std::ranges::all_of(segment.holders(),
+                              [&](const std::string& holder) { return is_active_holder(holder); });
+}
+
+bool SegmentAuditor::has_lost_chunk(const AuditedSegment& audited) const {
+  const auto& [entry, reports] = audited;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (!reports[index] && is_active_holder(entry.segment.holders(index))) continue;
+    if (!is_chunk_intact(entry.segment, reports[index])) return true;
+  }
+  return entry.segment.state() == pb::Segment::OPEN && is_write_interrupted(reports);
 }
 
 bool SegmentAuditor::is_recovery_due(const pb::Segment& segment) const {
-  return segment.state() != pb::Segment::CLOSED &&
+  if (segment.state() != pb::Segment::OPEN) return segment.state() == pb::Segment::RECOVERED;
+  return interrupted_segment_ids_.contains(segment.id()) ||
          audit_start_ > segment.write_deadline() + kSegmentRecoveryDelay;
 }
 

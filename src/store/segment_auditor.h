@@ -2,8 +2,10 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "cluster/node_context.h"
+#include "runtime/synchronization.h"
 #include "store/segment_catalog.h"
 #include "store/segment_health.h"
 
@@ -19,13 +21,19 @@ class SegmentAuditor {
     uint64_t segment_count = 0;
     uint64_t degraded_count = 0;    // With a chunk that is damaged, unreachable or on a decommissioned node.
     uint64_t unreadable_count = 0;  // With fewer intact chunks than data chunks.
+    // With a chunk that is missing, of unknown size or needlessly in the failure domain of another, for a
+    // reason other than an unreachable holder.
+    uint64_t unrepaired_count = 0;
   };
 
-  SegmentAuditor(NodeContext& context, Catalog& catalog) : context_(context), catalog_(catalog) {}
+  SegmentAuditor(NodeContext& context, Catalog& catalog)
+      : context_(context), catalog_(catalog), audit_requested_(context.loop) {}
 
-  // Never finishes.
-  Task<> run_audits();
+  void start_serving();
 
+  // True from a request for an audit, this node's start or a change of the store nodes, until the statistics
+  // reflect it.
+  bool is_audit_pending() const;
   const Statistics& get_statistics() const { return statistics_; }
 
  private:
@@ -34,7 +42,9 @@ class SegmentAuditor {
     ChunkReports reports;
   };
 
+  Task<> run_audits();
   Task<bool> audit_segments();
+  bool select_interrupted_segments(const std::vector<AuditedSegment>& segments);
   Task<StatusOr<std::vector<AuditedSegment>>> scan_assigned_segments();
   Task<> collect_reports(std::vector<AuditedSegment>& segments);
   Task<bool> delete_if_chunks_expired(const AuditedSegment& audited);
@@ -43,6 +53,8 @@ class SegmentAuditor {
   Task<Status> rebuild_on_node(SegmentEntry& entry, size_t index, std::string node);
   std::vector<std::string> choose_repair_nodes(const AuditedSegment& audited, size_t index) const;
   bool is_degraded(const AuditedSegment& audited) const;
+  bool has_decommissioned_holder(const pb::Segment& segment) const;
+  bool has_lost_chunk(const AuditedSegment& audited) const;
   bool is_recovery_due(const pb::Segment& segment) const;
   bool is_active_holder(const std::string& name) const;
   Duration get_interval() const;
@@ -52,7 +64,17 @@ class SegmentAuditor {
   std::shared_ptr<const ClusterView> view_;  // Of the current audit.
   Timestamp audit_start_ = 0;
   std::map<std::string, Timestamp> unreachable_since_;
+  std::set<uint64_t> interrupted_segment_ids_;
   Statistics statistics_;
+  std::vector<std::string> audited_stores_;  // The active store nodes that `statistics_` assumes.
+  Condition audit_requested_;
+  uint64_t request_count_ = 1;
+  uint64_t served_request_count_ = 0;
 };
+
+// Asks the auditor of a segment for an early audit. If the request fails, its regular audit follows.
+void request_segment_audit(NodeContext& context, uint64_t segment_id);
+// The same for all auditors.
+Task<> request_all_audits(NodeContext& context);
 
 }  // namespace callcap

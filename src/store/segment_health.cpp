@@ -12,6 +12,11 @@ size_t count_intact_chunks(const pb::Segment& segment, const ChunkReports& repor
   return std::ranges::count_if(reports, [&](const auto& report) { return is_chunk_intact(segment, report); });
 }
 
+bool is_write_interrupted(const ChunkReports& reports) {
+  return std::ranges::any_of(reports, [](const auto& report) { return report && report->exists(); }) &&
+         !std::ranges::all_of(reports, [](const auto& report) { return report && report->is_appendable(); });
+}
+
 std::optional<uint64_t> infer_chunk_size(const pb::Segment& segment, const ChunkReports& reports) {
   std::vector<const pb::ChunkState*> known;
   for (const std::optional<pb::ChunkState>& report : reports) {

@@ -13,6 +13,8 @@ using ChunkReports = std::vector<std::optional<pb::ChunkState>>;
 
 bool is_chunk_intact(const pb::Segment& segment, const std::optional<pb::ChunkState>& report);
 size_t count_intact_chunks(const pb::Segment& segment, const ChunkReports& reports);
+// True if a chunk of an open segment has been written, and another cannot be confirmed to accept appends.
+bool is_write_interrupted(const ChunkReports& reports);
 
 // Returns the end of the last stripe that can be reconstructed. Returns nothing if the reports do not yet
 // determine it, or if a later stripe may have been acknowledged.

@@ -54,9 +54,13 @@ class StoreRole final : public Role {
     co_await rebuilder_.remove_temporary_file();
     register_chunk_handlers();
     context_.loop.spawn_task(sample_disk_usage());
-    context_.loop.spawn_task(auditor_.run_audits());
+    auditor_.start_serving();
     start_chunk_maintenance(context_, catalog_, chunks_);
+    co_await chunks_.verify_recent_chunks();
     co_await chunks_.load_file_sizes();
+    // Only the auditors can tell whether this disk is old or was replaced.
+    co_await request_all_audits(context_);
+    is_inventory_verified_ = true;
   }
 
   void register_chunk_handlers() {
@@ -120,6 +124,11 @@ class StoreRole final : public Role {
     if (const uint64_t count = auditor_.get_statistics().unreadable_count; count > 0) {
       status.add_problems(fmt::format("store: {} segments have too few intact and reachable chunks", count));
     }
+    if (const uint64_t count = auditor_.get_statistics().unrepaired_count; count > 0)
+      status.add_problems(fmt::format("store: {} segments lack redundancy until they are repaired", count));
+    if (!is_inventory_verified_ || auditor_.is_audit_pending())
+      status.add_problems(
+          "store: verifying redundancy, because a node started, left or found a damaged chunk");
   }
 
   void report_metrics(pb::NodeStatus& status) const {
@@ -166,6 +175,7 @@ class StoreRole final : public Role {
   SliceCollector collector_;
   SegmentAuditor auditor_;
   Status inventory_status_ = absl::UnavailableError("listing the chunk files");
+  bool is_inventory_verified_ = false;
   std::deque<uint64_t> appended_sizes_;
 };
 

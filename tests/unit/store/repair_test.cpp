@@ -133,6 +133,45 @@ TEST(StoreRepairTest, RepairsEmptyAndOldDisks) {
   }
 }
 
+bool is_healthy(StoreCluster& cluster) {
+  return std::ranges::all_of(cluster.get_nodes(), [&](const auto& entry) {
+    return cluster.get_status(*entry.second).problems().empty();
+  });
+}
+
+// The segments are open, and their writers have nothing more to write.
+TEST(StoreRepairTest, ReportsProblemUntilOldEmptyOrDamagedDiskIsRepaired) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    StoreCluster cluster(10, {.seed = seed});
+    cluster.write_slices(1, 10);
+    SimulatedNode& node = cluster.get_store(0);
+    std::array<SimulatedDisk::Snapshot, 3> disks = {node.get_disk().take_snapshot()};
+    cluster.write_slices(2, 10);
+    disks[1] = node.get_disk().take_snapshot();
+    for (auto& [path, content] : disks[1]) content[kPieceHeaderSize] ^= 1;
+    ASSERT_TRUE(is_healthy(cluster));
+
+    restart_with_disk(node, disks[seed % disks.size()]);
+    ASSERT_TRUE(cluster.run_until([&] { return is_healthy(cluster); }, 15 * kSecond));
+    for (const size_t index : {1, 2}) cluster.get_store(index).lose_power();
+    ASSERT_TRUE(cluster.are_all_readable());
+  }
+}
+
+TEST(StoreRepairTest, RepairsChunkSoonAfterFailedRead) {
+  StoreCluster cluster(5);
+  cluster.write_slices(2, 1);
+  const pb::Segment segment = cluster.get_segments().at(0);
+  const std::string path = get_chunk_path({{segment.id(), 0}, get_retention_start(segment)});
+  cluster.get_node(segment.holders(0)).get_disk().flip_bit(path, 8 * kPieceHeaderSize);
+  ASSERT_TRUE(cluster.are_all_readable());
+  cluster.run_for(5 * kSecond);
+  EXPECT_TRUE(is_fully_redundant(cluster));
+  cluster.write_slices(1, 1);
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
 TEST(StoreRepairTest, FindsAndRepairsFlippedBits) {
   for (const bool is_read_first : {false, true}) {
     StoreCluster cluster(12, {.retention = kRetention});
