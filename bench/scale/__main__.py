@@ -1,15 +1,18 @@
 """Runs local clusters of several sizes with the same load per node, and prints the cost of a node."""
 
 import argparse
+import ctypes
 import json
-import resource
 import secrets
 from pathlib import Path
 
+from bench.scale.loopback_cluster import ADDRESS, SCALE_NODE
 from bench.scale.measurement import Workload, measure_cluster
 from tools.harness.cluster import JsonObject
+from tools.harness.processes import HarnessError, run_command
 from tools.harness.program import run_program
 
+CLONE_NEWNET = 0x40000000
 # Each has a label, a key and a factor.
 NODE_ROWS = (
     ("CPU, ms/s", "process_cpu_seconds_per_second", 1e3),
@@ -48,11 +51,18 @@ def print_table(results: dict[int, JsonObject]) -> None:
             print(f"{f'{group}: {label}':36}{values}")
 
 
+def enter_new_network_namespace() -> None:
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        raise HarnessError("cannot create a network namespace")
+    run_command("ip", "link", "set", "dev", "lo", "up")
+    run_command("ip", "address", "add", ADDRESS, "dev", "lo")
+
+
 def main() -> None:
     arguments = parse_arguments()
-    # The generator opens two sockets per interface and thread.
-    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    if not SCALE_NODE.exists():
+        raise HarnessError(f"{SCALE_NODE} does not exist: run `ninja -C build scale_node`")
+    enter_new_network_namespace()
     workload = Workload(
         arguments.calls_per_node,
         arguments.packet_rate_divisor,

@@ -1,22 +1,20 @@
 """Runs one local cluster under load and measures its nodes."""
 
-import contextlib
-import json
+import tempfile
 import time
 from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-from tools.harness.cluster import Cluster, JsonObject, start_cluster
-from tools.harness.processes import get_cpu_seconds
+from bench.scale.loopback_cluster import LoopbackCluster, start_loopback_cluster
+from tools.harness.cluster import JsonObject
+from tools.harness.processes import HarnessError, get_cpu_seconds
 from tools.harness.program import report_progress
-from tools.harness.traffic import get_topology, play_traffic
 
 # The shares of the roles in a fleet of 400 machines. The other nodes are relays.
 INDEX_SHARE = 9 / 400
 PROXY_SHARE = 24 / 400
 GATEWAY_SHARE = 120 / 400
-RING_OPTIONS = ("--signaling-ring-size=2MiB", "--media-ring-size=1MiB", "--unmatched-ring-size=512KiB")
 RAMP_SECONDS = 15
 
 
@@ -53,32 +51,23 @@ def build_scenario(node_count: int, workload: Workload) -> JsonObject:
         "concurrent_calls": workload.calls_per_node * sniffer_count,
         "packet_rate_divisor": workload.packet_rate_divisor,
         "ramp_seconds": RAMP_SECONDS,
-        "duration_seconds": workload.warmup_seconds + workload.measured_seconds + 10,
-        "clock_spread_ms": 80,
-        "hop_delay_ms": 20,
+        "duration_seconds": workload.warmup_seconds + workload.measured_seconds,
     }
 
 
-def build_topology(node_count: int, scenario: JsonObject) -> JsonObject:
-    numbers = range(1, count_index_nodes(node_count) + 1)
-    indexes = [{"name": f"index{number}", "roles": ["index"]} for number in numbers]
-    return {"nodes": indexes + get_topology(scenario)["nodes"]}
-
-
-def take_sample(cluster: Cluster) -> Sample:
+def take_sample(cluster: LoopbackCluster, due_seconds: float) -> Sample:
+    time.sleep(max(0.0, due_seconds - time.monotonic()))
     start = time.monotonic()
-    nodes = json.loads(cluster.run_client("status", "--json").stdout)["nodes"]
-    etcd_pid = int(Path(cluster.description["etcd"]["pid_file"]).read_text())
-    return Sample(
-        start, time.monotonic() - start, get_cpu_seconds(etcd_pid), {node["name"]: node for node in nodes}
-    )
+    nodes = {node["name"]: node for node in cluster.get_nodes() if node["metrics"]}
+    if missing_count := len(cluster.processes) - 1 - len(nodes):
+        raise HarnessError(f"{missing_count} nodes did not answer: lower --calls-per-node")
+    return Sample(start, time.monotonic() - start, get_cpu_seconds(cluster.processes["etcd"].pid), nodes)
 
 
 def summarize_role(first: Sample, last: Sample, role: str) -> dict[str, float]:
     """Returns the mean of each metric over the nodes with `role`. A counter becomes a rate per second."""
     names = [name for name, node in last.nodes.items() if role in node["roles"]]
     pairs = [(first.nodes[name]["metrics"], last.nodes[name]["metrics"]) for name in names]
-    pairs = [pair for pair in pairs if all(pair)]
     seconds = last.monotonic_seconds - first.monotonic_seconds
     means = {"node_count": float(len(names))}
     for before, after in pairs:
@@ -111,13 +100,10 @@ def summarize_samples(first: Sample, last: Sample) -> JsonObject:
 def measure_cluster(node_count: int, workload: Workload, log_directory: Path | None) -> JsonObject:
     scenario = build_scenario(node_count, workload)
     report_progress(f"Starting {node_count} nodes")
-    with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(
-            start_cluster(build_topology(node_count, scenario), RING_OPTIONS, log_directory)
-        )
+    with tempfile.TemporaryDirectory(prefix="callcap-") as name, start_loopback_cluster(
+        Path(name), log_directory or Path(name), scenario, count_index_nodes(node_count)
+    ) as cluster:
         report_progress(f"Playing {scenario['concurrent_calls']} concurrent calls")
-        playback = stack.enter_context(play_traffic(cluster, scenario))
-        playback.sleep_until(workload.warmup_seconds)
-        first = take_sample(cluster)
-        playback.sleep_until(workload.warmup_seconds + workload.measured_seconds)
-        return summarize_samples(first, take_sample(cluster))
+        warmup_end = cluster.start_traffic() + workload.warmup_seconds
+        first = take_sample(cluster, warmup_end)
+        return summarize_samples(first, take_sample(cluster, warmup_end + workload.measured_seconds))

@@ -13,7 +13,10 @@ namespace {
 using Json = nlohmann::ordered_json;
 using MetricTotals = std::map<std::string, double>;
 
-constexpr Duration kNodeStatusTimeout = kSecond;
+// The first status of a large cluster needs a TLS handshake with every node, so a node counts as down only
+// when no other has answered for kStatusSilenceTimeout.
+constexpr Duration kNodeStatusTimeout = 5 * kSecond;
+constexpr Duration kStatusSilenceTimeout = kSecond;
 constexpr size_t kMaxOutageCountPerNode = 10;
 
 struct ClusterReport {
@@ -30,14 +33,23 @@ StatusOr<pb::NodeStatus> get_own_status(ApiBackend& backend) {
   return backend.run_on_loop([&] { return request_node_status(backend.node, backend.node.name); });
 }
 
+using IndexedStatus = std::pair<size_t, StatusOr<pb::NodeStatus>>;
+
+Task<IndexedStatus> request_indexed_status(NodeContext& context, size_t index, std::string node) {
+  co_return IndexedStatus(index, co_await request_node_status(context, node));
+}
+
 Task<ClusterReport> collect_report(ApiBackend& backend) {
   ClusterReport report;
   report.view = backend.node.membership.get_view();
   const auto coverage = start_task(backend.node.loop, backend.index.get_coverage());
-  std::vector<Task<StatusOr<pb::NodeStatus>>> requests;
-  for (const pb::NodeInfo& node : report.view->get_nodes())
-    requests.push_back(request_node_status(backend.node, node.name()));
-  report.statuses = co_await wait_for_all(backend.node.loop, std::move(requests));
+  TaskGroup<IndexedStatus> requests(backend.node.loop);
+  for (const pb::NodeInfo& node : report.view->get_nodes()) {
+    requests.add_task(request_indexed_status(backend.node, report.statuses.size(), node.name()));
+    report.statuses.emplace_back(absl::DeadlineExceededError(node.name() + ": timed out"));
+  }
+  while (auto response = co_await requests.take_next(kStatusSilenceTimeout))
+    report.statuses[response->first] = std::move(response->second);
   co_await coverage.wait_until_ready();
   report.coverage = std::move(coverage.get_value());
   co_return report;

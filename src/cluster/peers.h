@@ -17,7 +17,7 @@ class Peers {
   Task<StatusOr<Response>> call_rpc(std::string node, RpcMethod<Request, Response> method,
                                     const std::type_identity_t<Request>& request, Duration timeout) {
     return internal::decode_response<Response>(
-        send_request(std::move(node), method.name, internal::encode_message(request), timeout));
+        send_request(std::move(node), method.name, internal::encode_request(method, request), timeout));
   }
 
   // True from a request to `node` that timed out or was Unavailable until `node` answers a request or a

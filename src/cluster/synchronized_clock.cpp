@@ -19,6 +19,11 @@ constexpr Duration kProbeTimeout = kSecond;
 // Short, because a restarting sniffer's rings fill until the clock is known.
 constexpr Duration kRestartProbeTimeout = 200 * kMillisecond;
 constexpr Duration kInitialRetryDelay = 100 * kMillisecond;
+// Only a node's first start waits for kTargetInitialError.
+constexpr int kMinRefinementCount = 4;
+constexpr int kMaxRefinementCount = 16;
+constexpr Duration kRefinementInterval = 250 * kMillisecond;
+constexpr Duration kTargetInitialError = 5 * kMillisecond;
 // Assumed error of the saved wall offset, when no reference answers.
 constexpr Duration kWallClockError = 100 * kMillisecond;
 // Cluster time steps forward, instead of slewing, when it is this far behind.
@@ -107,13 +112,7 @@ Task<bool> SynchronizedClock::try_initialize(size_t min_reference_count) {
   const std::vector<std::optional<Sample>> samples = co_await probe_references(references);
   for (size_t index = 0; index < samples.size(); ++index) {
     if (!samples[index] || !samples[index]->cluster_offset) continue;
-    // The first round trip included a TLS handshake.
-    Sample best = *samples[index];
-    for (int repetition = 0; repetition < 4; ++repetition) {
-      const std::optional<Sample> sample = co_await probe_reference(references[index]);
-      if (!sample || !sample->cluster_offset) break;
-      if (sample->error < best.error) best = *sample;
-    }
+    const Sample best = co_await refine_sample(references[index], *samples[index]);
     adjust_offset(*best.cluster_offset, best.error, 0);
     co_return true;
   }
@@ -125,6 +124,22 @@ Task<bool> SynchronizedClock::try_initialize(size_t min_reference_count) {
     co_return false;
   adjust_offset(*median, 0, 0);
   co_return true;
+}
+
+// The round trip of `best` included a TLS handshake. When many nodes start at once, the next ones are slow
+// too, and slewing removes their error at only kFollowerRatePpm.
+Task<SynchronizedClock::Sample> SynchronizedClock::refine_sample(pb::NodeInfo reference, Sample best) {
+  const int max_probe_count = saved_wall_offset_ ? kMinRefinementCount : kMaxRefinementCount;
+  for (int probe_count = 0; probe_count < max_probe_count; ++probe_count) {
+    if (probe_count >= kMinRefinementCount) {
+      if (best.error <= kTargetInitialError) break;
+      co_await sleep_for(loop_, kRefinementInterval);
+    }
+    const std::optional<Sample> sample = co_await probe_reference(reference);
+    if (!sample && saved_wall_offset_) break;
+    if (sample && sample->cluster_offset && sample->error < best.error) best = *sample;
+  }
+  co_return best;
 }
 
 Task<> SynchronizedClock::follow_references() {

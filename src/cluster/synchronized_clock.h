@@ -50,6 +50,7 @@ class SynchronizedClock : public ClusterClock {
   Task<std::optional<Sample>> probe_reference(pb::NodeInfo reference);
   Task<std::vector<std::optional<Sample>>> probe_references(std::vector<pb::NodeInfo> references);
   Task<bool> try_initialize(size_t min_reference_count);
+  Task<Sample> refine_sample(pb::NodeInfo reference, Sample best);
   Task<> follow_references();
   Task<bool> follow_leader();
   Task<> follow_wall_clocks();

@@ -12,10 +12,10 @@ namespace {
 // Each change of a node's published clock offset starts a new coverage entry.
 constexpr Duration kClockOffsetTolerance = 2 * kMillisecond;
 
-// Grows with the number of index nodes, which bounds the request rate of a publisher.
-Duration get_batch_interval(const ShardLayout& layout) {
-  return std::clamp<Duration>(layout.node_shards.size() * 50 * kMillisecond, 250 * kMillisecond, kSecond);
-}
+// A round sends a request to every index node. Records that decide the answer to a lookup start one after
+// kBatchInterval. The others wait for the next coverage, without which no call is sealed.
+constexpr Duration kBatchInterval = kSecond;
+constexpr Duration kMaxRecordDelay = 5 * kSecond;
 
 // Shared with the background tasks, which can outlive the publisher.
 struct PublisherState {
@@ -27,11 +27,19 @@ struct PublisherState {
     round_started.notify_all();
   }
 
+  void close_batches() {
+    close_time = kMaxTimestamp;
+    queue.close_batches(context.loop.get_monotonic_time());
+    queue.release_coverage(context.loop.get_monotonic_time());
+    start_round();
+  }
+
   NodeContext& context;
   ShardLayoutCache layouts;
   PublishQueue queue;
   Condition round_started;
   uint64_t round = 0;
+  Timestamp close_time = kMaxTimestamp;  // When the records added since close_batches are due, if any.
   bool is_stopped = false;
 };
 
@@ -44,7 +52,7 @@ Task<bool> send_batches(PublisherState& state, const std::string& node, ShardMas
   pb::WriteRowsRequest request;
   request.set_epoch(layout->map.epoch());
   for (const auto& batch : delivery.batches) request.add_batches(batch->bytes);
-  const auto response = co_await state.context.peers.call_rpc(node, kWriteRows, request, kIndexRpcTimeout);
+  const auto response = co_await state.context.peers.call_rpc(node, kPublishRows, request, kIndexRpcTimeout);
   if (!response.ok()) co_return false;
 
   state.layouts.update_layout(response->state().shard_map());
@@ -68,8 +76,9 @@ Task<> run_batch_timer(std::shared_ptr<PublisherState> state) {
   EventLoop& loop = state->context.loop;
   std::set<std::string> cursor_nodes;
   while (!state->is_stopped) {
-    co_await sleep_for(loop, get_batch_interval(*state->layouts.get_layout()));
-    state->queue.close_batches(loop.get_monotonic_time());
+    co_await sleep_for(loop, kBatchInterval);
+    if (state->close_time == kMaxTimestamp || state->close_time <= loop.get_monotonic_time())
+      state->close_batches();
     state->queue.release_coverage(loop.get_monotonic_time());
     const std::shared_ptr<const ShardLayout> layout = state->layouts.get_layout();
     for (const auto& [node, shards] : layout->node_shards) {
@@ -89,6 +98,9 @@ class QuorumPublisher : public Publisher {
   uint64_t publish_record(pb::Record record) override {
     if (record.leg_state().is_transit()) sip_role_ = pb::Coverage::TRANSIT;
     if (record.leg_state().answered_at() != 0) sip_role_ = std::max(sip_role_, pb::Coverage::ENDPOINT);
+    const bool is_urgent = record.has_leg_state() || record.has_link() || record.has_shed();
+    state_->close_time = std::min(
+        state_->close_time, state_->context.loop.get_monotonic_time() + (is_urgent ? 0 : kMaxRecordDelay));
     return state_->queue.add_record(std::move(record));
   }
 
@@ -97,7 +109,10 @@ class QuorumPublisher : public Publisher {
       clock_offset_ = coverage.clock_offset();
     coverage.set_clock_offset(*clock_offset_);
     coverage.set_sip_role(sip_role_);
-    return state_->queue.add_coverage(std::move(coverage), state_->context.loop.get_monotonic_time());
+    const uint64_t sequence =
+        state_->queue.add_coverage(std::move(coverage), state_->context.loop.get_monotonic_time());
+    state_->close_batches();
+    return sequence;
   }
 
   uint64_t get_acknowledged_sequence() const override { return state_->queue.get_acknowledged_sequence(); }

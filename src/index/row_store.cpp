@@ -70,7 +70,14 @@ void RowStore::apply_batch(std::string_view batch, Timestamp journal_file_id, Ti
     if (!is_valid_row_key(row.key())) continue;
     if (get_table(row.key()) == Table::kLegs) unsealed_legs_.apply_row(row, now);
     buffer_.add_row(row, journal_file_id, now);
+    if (get_table(row.key()) == Table::kCoverage) coverage_cache_.invalidate_row(row.key());
   }
+}
+
+StatusOr<bool> RowStore::remove_expired_data(Timestamp now) {
+  StatusOr<bool> has_more = table_.remove_expired_data(now);
+  coverage_cache_.invalidate_all_rows();
+  return has_more;
 }
 
 StatusOr<bool> RowStore::flush_due_rows(Timestamp now) {
@@ -112,6 +119,7 @@ Status RowStore::trim_journal() {
 
 Status RowStore::quarantine_tables(Timestamp now) {
   RETURN_IF_ERROR(store_.quarantine_data());
+  coverage_cache_.invalidate_all_rows();
   return table_.open_table(now).status();
 }
 
@@ -160,7 +168,9 @@ StatusOr<pb::ReadRowsResponse> RowStore::read_rows(const pb::RowSelection& selec
     return read_range({selection.range_start(), selection.range_end()}, selection.row_limit());
   pb::ReadRowsResponse response;
   for (const std::string& key : selection.keys()) {
-    ASSIGN_OR_RETURN(pb::Row row, read_row(key));
+    const auto read = [&] { return read_row(key); };
+    ASSIGN_OR_RETURN(pb::Row row,
+                     get_table(key) == Table::kCoverage ? coverage_cache_.get_row(key, read) : read());
     if (row.is_oversized() || !row.values().empty()) *response.add_rows() = std::move(row);
   }
   return response;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "index/journal.h"
+#include "index/row_cache.h"
 #include "index/row_table.h"
 #include "index/unsealed_legs.h"
 #include "index/write_buffer.h"
@@ -24,7 +25,7 @@ class RowStore {
 
   // Maintenance. Each bool result is true if there may be more to do.
   StatusOr<bool> flush_due_rows(Timestamp now);
-  StatusOr<bool> remove_expired_data(Timestamp now) { return table_.remove_expired_data(now); }
+  StatusOr<bool> remove_expired_data(Timestamp now);
   Status trim_journal();
   // Continues with empty tables.
   Status quarantine_tables(Timestamp now);
@@ -56,6 +57,8 @@ class RowStore {
   Journal journal_;
   WriteBuffer buffer_;
   RowTable table_;
+  // Every sealer reads the coverage of all sniffers from all replicas in each round.
+  mutable RowCache coverage_cache_;
   UnsealedLegs unsealed_legs_;
   Timestamp last_replayed_file_id_ = 0;
   Timestamp first_retained_file_id_ = 0;

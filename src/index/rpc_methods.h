@@ -6,6 +6,8 @@
 namespace callcap {
 
 inline constexpr RpcMethod<pb::WriteRowsRequest, pb::WriteRowsResponse> kWriteRows{"index.write_rows"};
+inline constexpr RpcMethod<pb::WriteRowsRequest, pb::WriteRowsResponse> kPublishRows{kWriteRows.name,
+                                                                                     RpcDelivery::kDeferred};
 inline constexpr RpcMethod<pb::ReadRowsRequest, pb::ReadRowsResponse> kReadRows{"index.read_rows"};
 inline constexpr RpcMethod<pb::SearchRequest, pb::SearchResponse> kSearchCalls{"index.search_calls"};
 inline constexpr RpcMethod<pb::ListDigestsRequest, pb::ListDigestsResponse> kListDigests{

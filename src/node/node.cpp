@@ -60,8 +60,12 @@ void report_network_statistics(const NetworkStatistics& statistics, pb::NodeStat
 // Owns the real resources of a node, in the order of their dependencies.
 class Node {
  public:
-  Node(const NodeOptions& options, NodeCredentials credentials)
-      : options_(options), credentials_(std::move(credentials)), loop_(options.clock_offset) {}
+  Node(const NodeOptions& options, NodeCredentials credentials, InjectedCapture capture)
+      : options_(options),
+        credentials_(std::move(credentials)),
+        loop_(options.clock_offset),
+        packet_source_(std::move(capture.source)),
+        injected_addresses_(std::move(capture.addresses)) {}
   ~Node() {
     api_server_.reset();
     loop_.request_stop();
@@ -71,7 +75,7 @@ class Node {
     ASSIGN_OR_RETURN(disk_, open_posix_disk(options_.data_directory));
     RETURN_IF_ERROR(check_identity(*disk_, options_, credentials_.hash_key));
     ASSIGN_OR_RETURN(listener_, open_tls_network(loop_, options_.rpc_endpoint, credentials_.files));
-    if (options_.is_sniffer) {
+    if (options_.is_sniffer && !packet_source_) {
       ASSIGN_OR_RETURN(packet_source_, open_kernel_source(get_capture_options(options_)));
     }
     if (options_.hep_endpoint) {
@@ -144,7 +148,8 @@ class Node {
     ASSIGN_OR_RETURN(const auto scope,
                      NetworkNamespaceScope::enter_namespace(options_.capture.network_namespace));
     ASSIGN_OR_RETURN(const std::set<IpAddress> addresses,
-                     list_interface_addresses(options_.capture.interface_names));
+                     injected_addresses_.empty() ? list_interface_addresses(options_.capture.interface_names)
+                                                 : injected_addresses_);
     for (const IpAddress& address : addresses) node.add_addresses()->set_address(format_ip_address(address));
     for (const auto& [public_address, local_address] : options_.advertised_addresses) {
       if (!addresses.contains(local_address)) continue;
@@ -191,6 +196,7 @@ class Node {
   ListeningNetwork listener_;
   std::unique_ptr<HepListener> hep_listener_;
   std::unique_ptr<PacketSource> packet_source_;
+  std::set<IpAddress> injected_addresses_;
   std::unique_ptr<KeyValueStore> index_store_;
   LocalMembership local_membership_;
   std::optional<EtcdMembership> etcd_membership_;
@@ -204,7 +210,7 @@ class Node {
 
 }  // namespace
 
-Status run_node(const NodeOptions& options) {
+Status run_node(const NodeOptions& options, InjectedCapture capture) {
   configure_process();
   sigset_t stop_signals;
   sigemptyset(&stop_signals);
@@ -214,7 +220,7 @@ Status run_node(const NodeOptions& options) {
 
   RETURN_IF_ERROR(check_node_environment(options));
   ASSIGN_OR_RETURN(NodeCredentials credentials, load_node_credentials(options.credentials_directory));
-  Node node(options, std::move(credentials));
+  Node node(options, std::move(credentials), std::move(capture));
   RETURN_IF_ERROR(node.open_resources());
   // A cluster's node may now wait for other nodes, which must not block `systemctl start`.
   if (!options.is_standalone) notify_service_manager();

@@ -1,6 +1,5 @@
 #include "runtime/epoll_loop.h"
 
-#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/random.h>
 
@@ -12,15 +11,15 @@
 namespace callcap {
 namespace {
 
+// Longer than a sniffer's poll interval, so that a sniffer needs no additional wakeup.
+constexpr Duration kDeferredPollInterval = 110 * kMillisecond;
+constexpr Duration kTimerSlack = 100 * kMillisecond;
+constexpr Duration kMinDelayWithSlack = kSecond;
+
 Timestamp read_clock(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
   return time.tv_sec * kSecond + time.tv_nsec / 1000;
-}
-
-void control_epoll(int epoll, int operation, int descriptor, uint32_t events) {
-  epoll_event event{.events = events, .data = {.fd = descriptor}};
-  CALLCAP_CHECK(epoll_ctl(epoll, operation, descriptor, &event) == 0);
 }
 
 }  // namespace
@@ -29,6 +28,7 @@ EpollLoop::EpollLoop(Duration clock_offset)
     : clock_offset_(clock_offset),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      deferred_epoll_(epoll_create1(EPOLL_CLOEXEC)),
       // In the order of WorkerPool. Compute threads yield to capture when CPUs are scarce.
       pools_{std::make_unique<ThreadPool>("capture", 1),
              std::make_unique<ThreadPool>("log", 8),
@@ -62,7 +62,7 @@ void EpollLoop::post_callback(Callback callback) {
 
 EventLoop::TimerId EpollLoop::start_timer(Duration delay, Callback callback) {
   const TimerId timer{get_monotonic_time() + std::max<Duration>(delay, 0), next_timer_sequence_++};
-  timers_.emplace(timer, std::move(callback));
+  timers_.emplace(timer, Timer{std::move(callback), delay >= kMinDelayWithSlack ? kTimerSlack : 0});
   return timer;
 }
 
@@ -78,26 +78,44 @@ void EpollLoop::post_job(WorkerPool pool, Callback job, Callback completion) {
       });
 }
 
+void EpollLoop::control_epoll(int operation, int descriptor) {
+  const Watch& watch = watches_.at(descriptor);
+  epoll_event event{.events = watch.events, .data = {.fd = descriptor}};
+  const FileDescriptor& epoll = watch.is_deferred ? deferred_epoll_ : epoll_;
+  CALLCAP_CHECK(epoll_ctl(epoll.get(), operation, descriptor, &event) == 0);
+}
+
 void EpollLoop::watch_descriptor(int descriptor, uint32_t events, EventHandler handler) {
-  handlers_[descriptor] = std::make_shared<EventHandler>(std::move(handler));
-  control_epoll(epoll_.get(), EPOLL_CTL_ADD, descriptor, events);
+  watches_[descriptor] = {std::make_shared<EventHandler>(std::move(handler)), events};
+  control_epoll(EPOLL_CTL_ADD, descriptor);
 }
 
 void EpollLoop::set_watched_events(int descriptor, uint32_t events) {
-  control_epoll(epoll_.get(), EPOLL_CTL_MOD, descriptor, events);
+  watches_.at(descriptor).events = events;
+  control_epoll(EPOLL_CTL_MOD, descriptor);
+}
+
+void EpollLoop::set_deferred(int descriptor, bool is_deferred) {
+  Watch& watch = watches_.at(descriptor);
+  if (watch.is_deferred == is_deferred) return;
+  control_epoll(EPOLL_CTL_DEL, descriptor);
+  watch.is_deferred = is_deferred;
+  control_epoll(EPOLL_CTL_ADD, descriptor);
 }
 
 void EpollLoop::unwatch_descriptor(int descriptor) {
-  control_epoll(epoll_.get(), EPOLL_CTL_DEL, descriptor, 0);
-  handlers_.erase(descriptor);
+  control_epoll(EPOLL_CTL_DEL, descriptor);
+  watches_.erase(descriptor);
 }
 
 void EpollLoop::run_until_stopped() {
   while (!is_stopping_) {
     // Input comes before timers, so that after a pause a response that has arrived wins over its timeout.
-    poll_descriptors();
+    wait_for_events();
+    const TimerId limit{get_monotonic_time(), next_timer_sequence_};
+    poll_deferred_descriptors(limit.first);
     run_posted_callbacks();
-    run_due_timers();
+    run_due_timers(limit);
   }
   for (auto& pool : pools_) pool.reset();
   destroy_tasks();
@@ -111,34 +129,55 @@ void EpollLoop::request_stop() {
   post_callback([this] { is_stopping_ = true; });
 }
 
-void EpollLoop::poll_descriptors() {
-  Duration timeout = kMinute;
-  if (!timers_.empty())
-    timeout = std::clamp<Duration>(timers_.begin()->first.first - get_monotonic_time(), 0, timeout);
+Timestamp EpollLoop::get_wakeup_time() const {
+  Timestamp wakeup_time = next_deferred_poll_time_;
+  for (const auto& [id, timer] : timers_) {
+    if (id.first >= wakeup_time) break;
+    wakeup_time = std::min(wakeup_time, id.first + timer.slack);
+  }
+  return wakeup_time;
+}
+
+void EpollLoop::wait_for_events() {
+  Duration timeout = std::max<Duration>(get_wakeup_time() - get_monotonic_time(), 0);
   {
     const std::lock_guard lock(mutex_);
     if (!posted_callbacks_.empty()) timeout = 0;
     needs_wakeup_ = timeout > 0;
   }
-  std::array<epoll_event, 128> events;
+  events_.resize(watches_.size());
   const int timeout_ms = static_cast<int>((timeout + kMillisecond - 1) / kMillisecond);
-  const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), timeout_ms);
+  int event_count = epoll_wait(epoll_.get(), events_.data(), events_.size(), timeout_ms);
+  // The wait fails with EINTR when the process continues after SIGSTOP.
+  if (event_count < 0) event_count = epoll_wait(epoll_.get(), events_.data(), events_.size(), 0);
   if (timeout > 0) {
     const std::lock_guard lock(mutex_);
     needs_wakeup_ = false;
   }
+  dispatch_events(event_count);
+}
+
+void EpollLoop::poll_deferred_descriptors(Timestamp now) {
+  const bool is_timer_due = !timers_.empty() && timers_.begin()->first.first <= now;
+  if (!is_timer_due && now < next_deferred_poll_time_) return;
+  next_deferred_poll_time_ = now + kDeferredPollInterval;
+  dispatch_events(epoll_wait(deferred_epoll_.get(), events_.data(), events_.size(), 0));
+}
+
+void EpollLoop::dispatch_events(int event_count) {
   for (int index = 0; index < event_count; ++index) {
-    const epoll_event event = events[index];
-    const auto entry = handlers_.find(int{event.data.fd});
-    if (entry == handlers_.end()) continue;
-    const std::shared_ptr<EventHandler> handler = entry->second;  // The handler may unwatch its descriptor.
+    const epoll_event event = events_[index];
+    const auto entry = watches_.find(int{event.data.fd});
+    if (entry == watches_.end()) continue;
+    // The handler may unwatch its descriptor.
+    const std::shared_ptr<EventHandler> handler = entry->second.handler;
     (*handler)(event.events);
   }
 }
 
-void EpollLoop::run_due_timers() {
-  const TimerId limit{get_monotonic_time(), next_timer_sequence_};
-  while (!timers_.empty() && timers_.begin()->first < limit) timers_.extract(timers_.begin()).mapped()();
+void EpollLoop::run_due_timers(TimerId limit) {
+  while (!timers_.empty() && timers_.begin()->first < limit)
+    timers_.extract(timers_.begin()).mapped().callback();
 }
 
 void EpollLoop::run_posted_callbacks() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
 
 #include <array>
 #include <functional>
@@ -11,7 +12,7 @@
 
 namespace callcap {
 
-// The event loop of a real node.
+// The event loop of a real node. To share wakeups, a timer of a second or more may fire up to 0.1 s late.
 class EpollLoop : public EventLoop {
  public:
   using EventHandler = std::function<void(uint32_t events)>;
@@ -30,6 +31,8 @@ class EpollLoop : public EventLoop {
   // Level-triggered. `events` is a mask of EPOLLIN and EPOLLOUT. A handler may be called spuriously.
   void watch_descriptor(int descriptor, uint32_t events, EventHandler handler);
   void set_watched_events(int descriptor, uint32_t events);
+  // A deferred descriptor does not wake the loop. It is polled before any timer fires, and every 0.11 s.
+  void set_deferred(int descriptor, bool is_deferred);
   void unwatch_descriptor(int descriptor);
 
   // Runs on the calling thread until request_stop. Then waits for running jobs and destroys all coroutines.
@@ -38,15 +41,32 @@ class EpollLoop : public EventLoop {
   void request_stop();
 
  private:
-  void poll_descriptors();
-  void run_due_timers();
+  struct Watch {
+    std::shared_ptr<EventHandler> handler;
+    uint32_t events = 0;
+    bool is_deferred = false;
+  };
+  struct Timer {
+    Callback callback;
+    Duration slack = 0;
+  };
+
+  void control_epoll(int operation, int descriptor);
+  Timestamp get_wakeup_time() const;
+  void wait_for_events();
+  void poll_deferred_descriptors(Timestamp now);
+  void dispatch_events(int event_count);
+  void run_due_timers(TimerId limit);
   void run_posted_callbacks();
 
   Duration clock_offset_;
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
-  absl::flat_hash_map<int, std::shared_ptr<EventHandler>> handlers_;
-  std::map<TimerId, Callback> timers_;
+  FileDescriptor deferred_epoll_;
+  Timestamp next_deferred_poll_time_ = 0;
+  absl::flat_hash_map<int, Watch> watches_;
+  std::vector<epoll_event> events_;
+  std::map<TimerId, Timer> timers_;
   uint64_t next_timer_sequence_ = 0;
   bool is_stopping_ = false;
 

@@ -14,11 +14,16 @@ namespace callcap {
 
 inline constexpr size_t kMaxMessageSize = size_t{256} << 20;
 
+// Waking a thread costs more than handling a small message. A deferred message waits, for up to 0.11 s, until
+// its receiver wakes for another reason.
+enum class RpcDelivery { kImmediate, kDeferredResponse, kDeferred };
+
 // A request or response. Attachments carry bulk data without copies. A received attachment has its own
 // allocation, aligned as by Buffer.
 struct Message {
   std::string body;
   std::vector<SharedBytes> attachments;
+  RpcDelivery delivery = RpcDelivery::kImmediate;  // Set by the sender of a request.
 };
 
 // Request and response RPC between nodes, over mutual TLS. Used on the event loop only.
@@ -26,7 +31,7 @@ struct Message {
 // Requests may be handled in any order. A failed request may or may not have been handled, so handlers must
 // be idempotent. Transport errors are Unavailable and DeadlineExceeded; a handler's error reaches the caller
 // as is. A method is named "<service>.<operation>". Requests with attachments use one connection per service,
-// so bulk data never delays a small request or another service.
+// so bulk data never delays a small request or another service. Deferred requests of up to 1 MiB share one.
 class Network {
  public:
   using Handler = std::function<Task<StatusOr<Message>>(Message request)>;
@@ -59,6 +64,7 @@ struct WithAttachments {
 template <typename Request, typename Response>
 struct RpcMethod {
   const char* name;
+  RpcDelivery delivery = RpcDelivery::kImmediate;
 };
 
 namespace internal {
@@ -70,6 +76,12 @@ Message encode_message(const Body& body) {
 template <typename Body>
 Message encode_message(const WithAttachments<Body>& value) {
   return {value.body.SerializeAsString(), value.attachments};
+}
+template <typename Request, typename Response>
+Message encode_request(RpcMethod<Request, Response> method, const Request& request) {
+  Message message = encode_message(request);
+  message.delivery = method.delivery;
+  return message;
 }
 template <typename Body>
 bool decode_message(Message& message, Body& body) {
@@ -97,7 +109,7 @@ Task<StatusOr<Response>> call_rpc(Network& network, const Endpoint& destination,
                                   RpcMethod<Request, Response> method,
                                   const std::type_identity_t<Request>& request, Duration timeout) {
   return internal::decode_response<Response>(
-      network.send_request(destination, method.name, internal::encode_message(request), timeout));
+      network.send_request(destination, method.name, internal::encode_request(method, request), timeout));
 }
 
 // `handler` has the signature Task<StatusOr<Response>>(Request).

@@ -27,6 +27,7 @@ class RpcFrameDecoder {
   MutableByteView get_input_buffer() const { return buffer_.get_view().subspan(filled_size_); }
   // Reports that `size` bytes were written to the input buffer. Returns the frame that they complete, if any.
   StatusOr<std::optional<RpcFrame>> commit_input(size_t size);
+  bool has_partial_frame() const { return section_ != Section::kHeader || filled_size_ > 0; }
 
  private:
   enum class Section { kHeader, kMetadata, kAttachment };

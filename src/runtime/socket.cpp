@@ -12,7 +12,9 @@ namespace {
 // Closes a connection whose data stays unacknowledged, so that a new one replaces it when a partition heals,
 // instead of waiting for TCP's retransmission backoff.
 constexpr int kUnacknowledgedTimeoutMs = 6000;
-constexpr int kKeepaliveIdleSeconds = 120;
+// Keeps the neighbor and firewall state of a rarely used connection valid, so its next request is not
+// delayed.
+constexpr int kKeepaliveIdleSeconds = 25;
 constexpr Duration kAcceptRetryDelay = 100 * kMillisecond;
 
 union SocketAddress {
@@ -96,6 +98,15 @@ StatusOr<FileDescriptor> open_discarding_udp_socket(const Endpoint& endpoint) {
     return make_system_error(errno, "cannot bind a UDP socket to " + format_endpoint(endpoint));
   }
   return socket;
+}
+
+IpAddress get_peer_address(int socket) {
+  SocketAddress address{.ipv6 = {}};
+  socklen_t size = sizeof(address);
+  getpeername(socket, &address.generic, &size);
+  return address.generic.sa_family == AF_INET
+             ? IpAddress::from_ipv4(reinterpret_cast<const uint8_t*>(&address.ipv4.sin_addr))
+             : IpAddress::from_ipv6(address.ipv6.sin6_addr.s6_addr);
 }
 
 uint16_t get_local_port(int socket) {

@@ -18,5 +18,6 @@ FileDescriptor accept_connection(EpollLoop& loop, int listener);
 // The kernel drops the datagrams that the socket receives, and sends no ICMP error for them.
 StatusOr<FileDescriptor> open_discarding_udp_socket(const Endpoint& endpoint);
 uint16_t get_local_port(int socket);
+IpAddress get_peer_address(int socket);
 
 }  // namespace callcap

@@ -54,7 +54,8 @@ void TlsConnection::start_io(FrameHandler on_frame, CloseHandler on_close) {
 }
 
 Status TlsConnection::send_frame(RpcFrame frame) {
-  const uint64_t request_id = frame.request_id;
+  // A response has an ID of the peer, which can equal that of a request of this node.
+  const uint64_t request_id = frame.method.empty() ? 0 : frame.request_id;
   ASSIGN_OR_RETURN(std::vector<SharedBytes> pieces, encode_rpc_frame(std::move(frame)));
   statistics_.control_byte_count += pieces.front().size();
   for (const SharedBytes& piece : std::span(pieces).subspan(1))
@@ -90,6 +91,9 @@ void TlsConnection::handle_events(uint32_t events) {
   if (has_output != std::exchange(is_watching_output_, has_output)) {
     loop_.set_watched_events(socket_.get(), has_output ? EPOLLIN | EPOLLOUT : EPOLLIN);
   }
+  const bool is_transferring =
+      handshake_ || has_output || !partial_record_.empty() || decoder_.has_partial_frame();
+  loop_.set_deferred(socket_.get(), is_input_deferred_ && !is_transferring);
 }
 
 void TlsConnection::close_connection(const Status& status) {

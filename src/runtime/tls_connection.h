@@ -23,8 +23,10 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
 
   // Queues `frame`. Frames queued in one iteration of the loop are sent together.
   Status send_frame(RpcFrame frame);
-  // Removes a queued frame unless its transmission has begun.
+  // Removes a queued request unless its transmission has begun.
   void cancel_frame(uint64_t request_id);
+  // From now on, the start of an incoming frame does not wake the loop.
+  void defer_input() { is_input_deferred_ = true; }
 
  private:
   struct OutgoingFrame {
@@ -59,6 +61,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   std::optional<TlsRecordCipher> send_cipher_;
   std::deque<OutgoingFrame> outgoing_frames_;
   Bytes unsent_output_;
+  bool is_input_deferred_ = false;
   bool is_flush_posted_ = false;
   bool is_watching_output_ = true;
 };

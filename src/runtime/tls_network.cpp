@@ -9,8 +9,26 @@
 namespace callcap {
 namespace {
 
-constexpr size_t kMaxAcceptedConnectionCount = 16384;
-constexpr Duration kIdleTimeout = 5 * kMinute;
+constexpr size_t kMaxConnectionCount = 16384;
+constexpr size_t kMaxSharedAttachmentSize = size_t{1} << 20;
+// Both ends stop using an idle connection well before either closes it, so closing fails no request.
+constexpr Duration kReuseTimeout = 20 * kMinute;
+constexpr Duration kCloseDelay = 5 * kMinute;
+
+// The first frame of a connection. The body is the sender's listening endpoint, and the attachment the
+// channel.
+constexpr char kHelloMethod[] = "connection.hello";
+// Both ends send requests on these two channels. The other channels are named after a service.
+constexpr char kImmediateChannel[] = "immediate";
+constexpr char kDeferredChannel[] = "deferred";
+
+std::string choose_channel(const std::string& method, const Message& request) {
+  size_t attachment_size = 0;
+  for (const SharedBytes& attachment : request.attachments) attachment_size += attachment.size();
+  if (request.delivery == RpcDelivery::kDeferred && attachment_size <= kMaxSharedAttachmentSize)
+    return kDeferredChannel;
+  return request.attachments.empty() ? kImmediateChannel : method.substr(0, method.find('.'));
+}
 
 class TlsNetwork : public Network {
  public:
@@ -22,14 +40,14 @@ class TlsNetwork : public Network {
         listener_(std::move(listener)),
         endpoint_(endpoint) {
     loop_.watch_descriptor(listener_.get(), EPOLLIN, [this](uint32_t /*events*/) { accept_client(); });
-    loop_.spawn_task(close_idle_channels());
+    loop_.spawn_task(close_idle_connections());
   }
   ~TlsNetwork() override { loop_.unwatch_descriptor(listener_.get()); }
 
   Task<StatusOr<Message>> send_request(Endpoint destination, std::string method, Message request,
                                        Duration timeout) override {
     if (destination == endpoint_) return send_local_request(std::move(method), std::move(request), timeout);
-    ChannelKey key{destination, request.attachments.empty() ? "" : method.substr(0, method.find('.'))};
+    ChannelKey key{destination, choose_channel(method, request)};
     return send_remote_request(
         std::move(key),
         {.request_id = next_request_id_++, .method = std::move(method), .message = std::move(request)},
@@ -38,13 +56,15 @@ class TlsNetwork : public Network {
 
  private:
   using Response = Future<StatusOr<Message>>;
-  // The destination, and the service for requests with attachments.
+  // The peer's listening endpoint and the name of the channel.
   using ChannelKey = std::pair<Endpoint, std::string>;
 
-  struct Channel {
-    std::shared_ptr<TlsConnection> connection;
+  struct Connection {
+    std::shared_ptr<TlsConnection> stream;
+    IpAddress peer_address;
+    Timestamp last_frame_time = 0;
     absl::flat_hash_map<uint64_t, Response> pending_responses;
-    bool is_recently_used = false;
+    size_t running_handler_count = 0;
   };
 
   static Task<StatusOr<Message>> wait_for_response(Response response, Duration timeout) {
@@ -62,33 +82,91 @@ class TlsNetwork : public Network {
   Task<StatusOr<Message>> send_remote_request(ChannelKey key, RpcFrame frame, Duration timeout) {
     const uint64_t request_id = frame.request_id;
     const Response response(loop_);
-    CO_ASSIGN_OR_RETURN(Channel* const channel, open_channel(key));
-    CO_RETURN_IF_ERROR(channel->connection->send_frame(std::move(frame)));
-    channel->pending_responses.emplace(request_id, response);
-    channel->is_recently_used = true;
+    CO_ASSIGN_OR_RETURN(const uint64_t connection_id, open_channel(key));
+    Connection* connection = find_connection(connection_id);
+    if (frame.message.delivery != RpcDelivery::kImmediate && key.second != kImmediateChannel)
+      connection->stream->defer_input();
+    CO_RETURN_IF_ERROR(send_frame(*connection, std::move(frame)));
+    connection->pending_responses.emplace(request_id, response);
     ++statistics_.request_count;
 
     StatusOr<Message> result = co_await wait_for_response(response, timeout);
-    if (const auto entry = channels_.find(key); !response.is_ready() && entry != channels_.end()) {
-      entry->second.pending_responses.erase(request_id);
-      entry->second.connection->cancel_frame(request_id);
+    connection = find_connection(connection_id);
+    if (connection && !response.is_ready()) {
+      connection->pending_responses.erase(request_id);
+      connection->stream->cancel_frame(request_id);
     }
     co_return result;
   }
 
-  StatusOr<Channel*> open_channel(const ChannelKey& key) {
-    if (const auto entry = channels_.find(key); entry != channels_.end()) return &entry->second;
-    ASSIGN_OR_RETURN(FileDescriptor socket, start_connection(key.first));
-    Channel& channel = channels_[key];
-    channel.connection =
-        std::make_shared<TlsConnection>(loop_, *context_, statistics_, std::move(socket), TlsSide::kClient);
-    channel.connection->start_io([this, key](RpcFrame frame) { complete_request(key, std::move(frame)); },
-                                 [this, key](const Status& status) { fail_channel(key, status); });
-    return &channel;
+  Connection* find_connection(uint64_t connection_id) {
+    const auto entry = connections_.find(connection_id);
+    return entry == connections_.end() ? nullptr : &entry->second;
   }
 
-  void complete_request(const ChannelKey& key, RpcFrame frame) {
-    const auto pending = channels_.at(key).pending_responses.extract(frame.request_id);
+  Status send_frame(Connection& connection, RpcFrame frame) {
+    connection.last_frame_time = loop_.get_monotonic_time();
+    return connection.stream->send_frame(std::move(frame));
+  }
+
+  // Returns the ID of the channel's connection.
+  StatusOr<uint64_t> open_channel(const ChannelKey& key) {
+    uint64_t& connection_id = channels_[key];
+    const Connection* connection = find_connection(connection_id);
+    if (connection && loop_.get_monotonic_time() < connection->last_frame_time + kReuseTimeout)
+      return connection_id;
+    ASSIGN_OR_RETURN(FileDescriptor socket, start_connection(key.first));
+    connection_id = add_connection(std::move(socket), key.first.address, TlsSide::kClient);
+    RETURN_IF_ERROR(send_frame(
+        connections_.at(connection_id),
+        {.method = kHelloMethod, .message = {encode_endpoint(endpoint_), {SharedBytes(key.second)}}}));
+    return connection_id;
+  }
+
+  void accept_client() {
+    FileDescriptor socket = accept_connection(loop_, listener_.get());
+    if (!socket.is_valid() || connections_.size() >= kMaxConnectionCount) return;
+    const IpAddress peer_address = get_peer_address(socket.get());
+    add_connection(std::move(socket), peer_address, TlsSide::kServer);
+  }
+
+  uint64_t add_connection(FileDescriptor socket, const IpAddress& peer_address, TlsSide side) {
+    const uint64_t connection_id = next_connection_id_++;
+    const auto stream =
+        std::make_shared<TlsConnection>(loop_, *context_, statistics_, std::move(socket), side);
+    connections_[connection_id] = {stream, peer_address, loop_.get_monotonic_time()};
+    stream->start_io(
+        [this, connection_id](RpcFrame frame) { receive_frame(connection_id, std::move(frame)); },
+        [this, connection_id](const Status& status) { fail_connection(connection_id, status); });
+    return connection_id;
+  }
+
+  void receive_frame(uint64_t connection_id, RpcFrame frame) {
+    Connection& connection = connections_.at(connection_id);
+    connection.last_frame_time = loop_.get_monotonic_time();
+    if (frame.method.empty()) {
+      complete_request(connection, std::move(frame));
+    } else if (frame.method == kHelloMethod) {
+      receive_hello(connection_id, frame.message);
+    } else {
+      loop_.spawn_task(serve_request(connection_id, std::move(frame)));
+    }
+  }
+
+  // The new connection replaces the channel's previous one, which may lead to a machine that has rebooted.
+  void receive_hello(uint64_t connection_id, const Message& hello) {
+    if (hello.attachments.empty()) return;
+    const Connection& connection = connections_.at(connection_id);
+    const Endpoint peer = decode_endpoint(hello.body);
+    const std::string channel(as_text(hello.attachments[0].get_view()));
+    if (channel == kDeferredChannel) connection.stream->defer_input();
+    if (peer.address == connection.peer_address &&
+        (channel == kImmediateChannel || channel == kDeferredChannel))
+      channels_[{peer, channel}] = connection_id;
+  }
+
+  static void complete_request(Connection& connection, RpcFrame frame) {
+    const auto pending = connection.pending_responses.extract(frame.request_id);
     if (!pending) return;
     if (frame.status_code == absl::StatusCode::kOk) {
       pending.mapped().set_value(std::move(frame.message));
@@ -97,48 +175,41 @@ class TlsNetwork : public Network {
     }
   }
 
-  void fail_channel(const ChannelKey& key, const Status& status) {
-    const auto channel = channels_.extract(key);
-    for (const auto& [request_id, response] : channel.mapped().pending_responses) {
+  void fail_connection(uint64_t connection_id, const Status& status) {
+    const auto connection = connections_.extract(connection_id);
+    for (const auto& [request_id, response] : connection.mapped().pending_responses) {
       response.set_value(absl::UnavailableError(status.message()));
     }
   }
 
-  Task<> close_idle_channels() {
+  Task<> close_idle_connections() {
     while (true) {
-      co_await sleep_for(loop_, kIdleTimeout);
-      absl::erase_if(channels_, [](auto& entry) {
-        return !std::exchange(entry.second.is_recently_used, false) && entry.second.pending_responses.empty();
+      co_await sleep_for(loop_, kCloseDelay);
+      const Timestamp threshold = loop_.get_monotonic_time() - kReuseTimeout - kCloseDelay;
+      absl::erase_if(connections_, [&](const auto& entry) {
+        const Connection& connection = entry.second;
+        return connection.last_frame_time < threshold && connection.pending_responses.empty() &&
+               connection.running_handler_count == 0;
       });
+      absl::erase_if(channels_, [&](const auto& entry) { return !connections_.contains(entry.second); });
     }
   }
 
-  void accept_client() {
-    FileDescriptor socket = accept_connection(loop_, listener_.get());
-    if (!socket.is_valid() || clients_.size() >= kMaxAcceptedConnectionCount) return;
-    const uint64_t client_id = next_client_id_++;
-    auto& connection = clients_[client_id];
-    connection =
-        std::make_shared<TlsConnection>(loop_, *context_, statistics_, std::move(socket), TlsSide::kServer);
-    connection->start_io(
-        [this, client_id](RpcFrame frame) { loop_.spawn_task(serve_request(client_id, std::move(frame))); },
-        [this, client_id](const Status& /*status*/) { clients_.erase(client_id); });
-  }
-
-  Task<> serve_request(uint64_t client_id, RpcFrame request) {
+  Task<> serve_request(uint64_t connection_id, RpcFrame request) {
+    ++connections_.at(connection_id).running_handler_count;
     StatusOr<Message> result =
         co_await dispatch_request(std::move(request.method), std::move(request.message));
-    const auto client = clients_.find(client_id);
-    if (client == clients_.end()) co_return;
-    TlsConnection& connection = *client->second;
+    Connection* connection = find_connection(connection_id);
+    if (!connection) co_return;
+    --connection->running_handler_count;
     const Status status =
-        result.ok() ? connection.send_frame({.request_id = request.request_id, .message = std::move(*result)})
-                    : result.status();
+        result.ok()
+            ? send_frame(*connection, {.request_id = request.request_id, .message = std::move(*result)})
+            : result.status();
     if (status.ok()) co_return;
-    connection
-        .send_frame({.request_id = request.request_id,
-                     .status_code = status.code(),
-                     .message = {get_message(status)}})
+    send_frame(
+        *connection,
+        {.request_id = request.request_id, .status_code = status.code(), .message = {get_message(status)}})
         .IgnoreError();
   }
 
@@ -147,10 +218,10 @@ class TlsNetwork : public Network {
   NetworkStatistics& statistics_;
   FileDescriptor listener_;
   Endpoint endpoint_;
-  absl::flat_hash_map<ChannelKey, Channel> channels_;
-  absl::flat_hash_map<uint64_t, std::shared_ptr<TlsConnection>> clients_;
+  absl::flat_hash_map<uint64_t, Connection> connections_;
+  absl::flat_hash_map<ChannelKey, uint64_t> channels_;  // To the ID of a connection, which may have closed.
   uint64_t next_request_id_ = 1;
-  uint64_t next_client_id_ = 1;
+  uint64_t next_connection_id_ = 1;
 };
 
 }  // namespace

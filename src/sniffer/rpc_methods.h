@@ -7,11 +7,12 @@
 namespace callcap {
 
 inline constexpr RpcMethod<WithAttachments<pb::MirrorWriteRequest>, pb::MirrorWriteResponse> kWriteMirror{
-    "mirror.write"};
+    "mirror.write", RpcDelivery::kDeferredResponse};
 inline constexpr RpcMethod<pb::LogTailRequest, pb::LogTail> kGetLogTail{"mirror.get_tail"};
 inline constexpr RpcMethod<pb::MirrorReadRequest, WithAttachments<pb::Empty>> kReadMirror{"mirror.read"};
 inline constexpr RpcMethod<pb::CopyActionRequest, pb::CopyActionResponse> kGetCopyAction{
     "sniffer.get_copy_action"};
-inline constexpr RpcMethod<pb::PeerDeliveryRequest, pb::Empty> kDeliverPeerUpdates{"sniffer.deliver_updates"};
+inline constexpr RpcMethod<pb::PeerDeliveryRequest, pb::Empty> kDeliverPeerUpdates{"sniffer.deliver_updates",
+                                                                                   RpcDelivery::kDeferred};
 
 }  // namespace callcap

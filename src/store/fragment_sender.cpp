@@ -8,6 +8,9 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxBatchSize = size_t{4} << 20;
+// Small batches are sent together, to share a wakeup.
+constexpr size_t kBurstSize = size_t{1} << 20;
+constexpr size_t kMaxBurstBatchCount = 32;
 constexpr size_t kMaxAttemptCount = 4;
 // A third concurrent copy would only add to a general overload.
 constexpr size_t kMaxConcurrentAttemptCount = 2;
@@ -106,8 +109,13 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::send_in_batch(BatchKey key, ui
 }
 
 Task<> FragmentSender::send_batch(BatchKey key, std::shared_ptr<Batch> batch, Duration send_window) {
-  send_phase_ += kSendPhaseStep;
-  co_await sleep_for(context_.loop, kBatchingDelay + (send_window * send_phase_ >> 16));
+  co_await sleep_for(context_.loop, kBatchingDelay);
+  if (burst_size_ >= kBurstSize) {
+    burst_size_ = 0;
+    send_phase_ += kSendPhaseStep;
+  }
+  burst_size_ += std::max(batch->size, kBurstSize / kMaxBurstBatchCount);
+  co_await sleep_for(context_.loop, send_window * send_phase_ >> 16);
   if (const auto entry = open_batches_.find(key); entry != open_batches_.end() && entry->second == batch) {
     open_batches_.erase(entry);
   }

@@ -39,6 +39,7 @@ class FragmentSender {
   std::optional<EncoderRanking> ranking_;
   std::map<BatchKey, std::shared_ptr<Batch>> open_batches_;
   uint16_t send_phase_ = 0;  // The position of the latest batch in its send window, in units of 2^-16.
+  size_t burst_size_ = 0;    // Of the batches that have `send_phase_`.
 };
 
 }  // namespace callcap

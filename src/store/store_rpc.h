@@ -10,16 +10,16 @@ namespace callcap {
 using ChunkBytes = WithAttachments<pb::Empty>;
 
 inline constexpr RpcMethod<WithAttachments<pb::WriteFragmentsRequest>, pb::WriteFragmentsResponse>
-    kWriteFragments{"store.write_fragments"};
+    kWriteFragments{"store.write_fragments", RpcDelivery::kDeferred};
 inline constexpr RpcMethod<WithAttachments<pb::AppendPieceRequest>, pb::Empty> kAppendPiece{
-    "store.append_piece"};
+    "store.append_piece", RpcDelivery::kDeferred};
 // Returns exactly the requested bytes, unverified.
 inline constexpr RpcMethod<pb::ReadChunkRequest, ChunkBytes> kReadChunkRange{"store.read_range"};
 // See ChunkStore::read_pieces. The request has an empty attachment, which gives it a separate connection.
 inline constexpr RpcMethod<WithAttachments<pb::ReadChunkRequest>, ChunkBytes> kReadPieces{
     "repair.read_pieces"};
 inline constexpr RpcMethod<pb::CheckChunksRequest, pb::CheckChunksResponse> kCheckChunks{
-    "repair.check_chunks"};
+    "repair.check_chunks", RpcDelivery::kDeferred};
 inline constexpr RpcMethod<pb::RebuildChunkRequest, pb::Empty> kRebuildChunk{"repair.rebuild_chunk"};
 
 template <typename T>

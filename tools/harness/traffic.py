@@ -83,8 +83,7 @@ class Playback:
 def play_traffic(cluster: Cluster, scenario: JsonObject) -> Iterator[Playback]:
     """Starts `scenario` in the background, and stops it on exit."""
     scenario = {**scenario, "start_unix_seconds": round(time.time() + STARTUP_SECONDS, 3)}
-    calls_per_thread = CALLS_PER_THREAD * scenario.get("packet_rate_divisor", 1)
-    thread_count = min(CORE_COUNT, 1 + scenario.get("concurrent_calls", 0) // calls_per_thread)
+    thread_count = min(CORE_COUNT, 1 + scenario.get("concurrent_calls", 0) // CALLS_PER_THREAD)
     options = ("--cluster", cluster.description_file, "--threads", thread_count)
     with start_command(CALLCAP_TRAFFIC, "play", json.dumps(scenario), *options) as generator:
         yield Playback(cluster, scenario, generator)

@@ -1,0 +1,134 @@
+"""A cluster of scale_node processes that share one address, in the network namespace of this process."""
+
+import contextlib
+import json
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from subprocess import Popen
+
+from tools.harness.cluster import JsonObject
+from tools.harness.processes import (
+    BUILD_DIRECTORY,
+    CALLCAP,
+    Argument,
+    HarnessError,
+    run_command,
+    start_command,
+    wait_until,
+)
+from tools.harness.traffic import get_topology
+
+SCALE_NODE = BUILD_DIRECTORY / "scale_node"
+ADDRESS = "198.19.0.1"
+ETCD_URL = f"https://{ADDRESS}:2379"
+API_ENDPOINT = f"{ADDRESS}:7443"
+FIRST_RPC_PORT = 10_000
+SPEECH_DIRECTORY = Path("/usr/share/asterisk/sounds")
+
+
+class LoopbackCluster:
+    def __init__(self, directory: Path, log_directory: Path, stack: contextlib.ExitStack) -> None:
+        self.processes: dict[str, Popen[str]] = {}
+        self._directory = directory
+        self._credentials = directory / "node-credentials"
+        self._log_directory = log_directory
+        self._stack = stack
+
+    def _start_process(self, name: str, *command: Argument) -> None:
+        log_file = self._log_directory / f"{name}.log"
+        self.processes[name] = self._stack.enter_context(start_command(*command, log_file=log_file))
+
+    def start_etcd(self) -> None:
+        run_command(CALLCAP, "init", self._directory / "credentials")
+        run_command(
+            CALLCAP,
+            "issue-certificate",
+            f"--credentials={self._directory}/credentials",
+            "--name=node",
+            f"--address={ADDRESS}",
+            f"--output-directory={self._credentials}",
+        )
+        self._start_process(
+            "etcd",
+            "etcd",
+            f"--data-dir={self._directory}/etcd",
+            f"--listen-client-urls={ETCD_URL}",
+            f"--advertise-client-urls={ETCD_URL}",
+            "--client-cert-auth",
+            f"--trusted-ca-file={self._credentials}/ca.pem",
+            f"--cert-file={self._credentials}/cert.pem",
+            f"--key-file={self._credentials}/key.pem",
+        )
+
+    def start_node(self, name: str, scenario: JsonObject, *options: str) -> None:
+        self._start_process(
+            name,
+            SCALE_NODE,
+            "node",
+            f"--name={name}",
+            f"--failure-domain={name}",
+            f"--credentials={self._credentials}",
+            f"--data-directory={self._directory / name}",
+            f"--etcd={ETCD_URL}",
+            f"--listen={ADDRESS}:{FIRST_RPC_PORT + len(self.processes)}",
+            f"--scenario={json.dumps(scenario)}",
+            f"--start-file={self._directory}/start",
+            *options,
+        )
+
+    def get_nodes(self) -> list[JsonObject]:
+        """Returns the nodes of `callcap status`, or none if the command fails."""
+        environment = {
+            "CALLCAP_URL": f"https://{API_ENDPOINT}",
+            "CALLCAP_TOKEN": (self._directory / "credentials" / "admin.token").read_text().strip(),
+            "CALLCAP_CA_FILE": f"{self._credentials}/ca.pem",
+        }
+        result = run_command(CALLCAP, "status", "--json", exit_codes=(0, 1), environment=environment)
+        nodes: list[JsonObject] = json.loads(result.stdout or "{}").get("nodes", [])
+        return nodes
+
+    def is_ready(self) -> bool:
+        for name, process in self.processes.items():
+            if process.poll() is not None:
+                raise HarnessError(f"{name} exited:\n{(self._log_directory / f'{name}.log').read_text()}")
+        time.sleep(1)  # A status costs one request per node.
+        return sum(node["state"] == "ready" for node in self.get_nodes()) == len(self.processes) - 1
+
+    def start_traffic(self) -> float:
+        """Returns the monotonic time at which the scenario starts."""
+        start_seconds = time.monotonic() + 1
+        temporary_file = self._directory / "start.tmp"
+        temporary_file.write_text(str(round(start_seconds * 1e6)))
+        temporary_file.rename(self._directory / "start")
+        return start_seconds
+
+
+def copy_speech_sample(directory: Path) -> str:
+    """Returns a speech directory with one prompt per speaker, because every node loads its own copy."""
+    for prompt in SPEECH_DIRECTORY.glob("*/agent-pass.wav"):
+        (directory / prompt.parent.name).mkdir(parents=True)
+        shutil.copy(prompt, directory / prompt.parent.name)
+    return str(directory)
+
+
+@contextlib.contextmanager
+def start_loopback_cluster(
+    directory: Path, log_directory: Path, scenario: JsonObject, index_count: int
+) -> Iterator[LoopbackCluster]:
+    scenario = {**scenario, "speech_directory": copy_speech_sample(directory / "speech")}
+    with contextlib.ExitStack() as stack:
+        cluster = LoopbackCluster(directory, log_directory, stack)
+        try:
+            cluster.start_etcd()
+            cluster.start_node("index1", scenario, "--roles=index", f"--http-listen={API_ENDPOINT}")
+            for number in range(2, index_count + 1):
+                cluster.start_node(f"index{number}", scenario, "--roles=index")
+            for node in get_topology(scenario)["nodes"]:
+                cluster.start_node(node["name"], scenario, "--roles=sniffer,store", "--interface=lo")
+            wait_until(cluster.is_ready, "all nodes are ready", timeout_seconds=600)
+            yield cluster
+        finally:
+            for process in cluster.processes.values():
+                process.kill()
