@@ -28,9 +28,10 @@ journal are replayed. The first design's extra bytes are garbage that a later co
 - A restart took 82 s at 1,500 calls/s and repaired 312,093 rows, because the replica refused writes while it replayed.
   It now takes them during the replay: 18 s and 2,240 rows at 375 calls/s. At 1,500 calls/s and a load average near 55,
   the same code had not caught up after 2 minutes. Repair then copied rows serially, and followed the change log for as
-  long as it grew. Both are changed.
+  long as it grew. Both are changed. The next run caught up in 145 s, at a load average near 70, so the gain is not
+  established.
 - Lookup p99 was 319 ms at 1,500 calls/s. One suspected cause is that replicas differ in their newest coverage after
   every slice, so a lookup wrote it back and waited behind the slice's records. A lookup now writes back only coverage
-  inside its call's window.
+  inside its call's window. The next run had a p99 of 321 ms, so that was not the main cause, which is still unknown.
 - Search keys are written with the row, 2 s after the seal, and the call had already left the list of unsealed legs. A
   test that searched every second found the call missing in between.
