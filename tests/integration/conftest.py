@@ -2,7 +2,7 @@ import os
 
 import pytest
 
-pytest.register_assert_rewrite("assertions", "voice_stack")
+pytest.register_assert_rewrite("assertions", "fault_support", "voice_stack")
 
 
 def pytest_runtest_setup(item):

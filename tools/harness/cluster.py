@@ -12,7 +12,7 @@ import tempfile
 import urllib.error
 import urllib.parse
 import urllib.request
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from email.message import Message
 from pathlib import Path
@@ -65,11 +65,13 @@ def parse_node(node: JsonObject) -> Node:
 class Cluster:
     """A running cluster. `description` is its cluster.json."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, binary: Path = CALLCAP) -> None:
         self.directory = directory
+        self.binary = binary
         self.description_file = directory / "cluster.json"
         self.description: JsonObject = json.loads(self.description_file.read_text())
         self.nodes = {node["name"]: parse_node(node) for node in self.description["nodes"]}
+        self.etcd = parse_node(self.description["etcd"])
         self.token = Path(self.description["token_file"]).read_text().strip()
         self.client_environment = {
             "CALLCAP_URL": ",".join(self.description["urls"]),
@@ -99,7 +101,7 @@ class Cluster:
     def get_metrics(self, node_name: str) -> dict[str, float]:
         """Returns a node's metrics, without the prefix `callcap_`."""
         text = self.get_resource(node_name, "/metrics").body.decode()
-        return {name: float(value) for name, value in re.findall(r"^callcap_(\S+) (\S+)$", text, re.MULTILINE)}
+        return {name: float(value) for name, value in re.findall(r"(?m)^callcap_(\S+) (\S+)$", text)}
 
     def is_ready(self, node_name: str) -> bool:
         try:
@@ -107,9 +109,10 @@ class Cluster:
         except OSError:
             return False
 
-    def kill_node(self, node_name: str) -> None:
-        pid = self.nodes[node_name].get_pid()
-        os.kill(pid, signal.SIGKILL)
+    def kill_node(self, node_name: str, signal_number: int = signal.SIGKILL) -> None:
+        """Ends a node, or etcd, and waits until it has exited."""
+        pid = (self.etcd if node_name == self.etcd.name else self.nodes[node_name]).get_pid()
+        os.kill(pid, signal_number)
         wait_until(lambda: has_exited(pid), f"{node_name} has exited")
 
     def destroy_node(self, node_name: str) -> None:
@@ -117,9 +120,15 @@ class Cluster:
         self.kill_node(node_name)
         shutil.rmtree(self.nodes[node_name].data_directory)
 
-    def start_node(self, node_name: str) -> None:
+    def start_process(self, name: str, environment: Mapping[str, str] | None = None) -> None:
+        """Starts a stopped node, or etcd."""
+        run_command(
+            self.binary, "cluster", "start-node", name, "--directory", self.directory, environment=environment
+        )
+
+    def start_node(self, node_name: str, environment: Mapping[str, str] | None = None) -> None:
         """Starts a stopped node and waits until it is ready."""
-        run_command(CALLCAP, "cluster", "start-node", node_name, "--directory", self.directory)
+        self.start_process(node_name, environment)
         wait_until(lambda: self.is_ready(node_name), f"{node_name} is ready")
 
 
@@ -142,7 +151,10 @@ def defer_interrupts() -> Iterator[None]:
 
 @contextlib.contextmanager
 def start_cluster(
-    topology: JsonObject, node_options: Sequence[str] = (), log_directory: Path | None = None
+    topology: JsonObject,
+    node_options: Sequence[str] = (),
+    log_directory: Path | None = None,
+    binary: Path = CALLCAP,
 ) -> Iterator[Cluster]:
     """Runs a cluster in a temporary directory. On exit, copies its logs to `log_directory` and removes it."""
     nodes = [{**node, "options": [*node.get("options", []), *node_options]} for node in topology["nodes"]]
@@ -151,8 +163,8 @@ def start_cluster(
         topology_file.write_text(json.dumps({"nodes": nodes}))
         directory = Path(parent) / "cluster"
         try:
-            run_command(CALLCAP, "cluster", "up", "--directory", directory, "--topology", topology_file)
-            yield Cluster(directory)
+            run_command(binary, "cluster", "up", "--directory", directory, "--topology", topology_file)
+            yield Cluster(directory, binary)
         finally:
             with defer_interrupts():
                 stop_cluster(directory, log_directory)

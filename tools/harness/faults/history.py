@@ -1,0 +1,136 @@
+"""Clients that look up and fetch calls during a run, and record every request and answer."""
+
+import contextlib
+import hashlib
+import http.client
+import json
+import random
+import threading
+import time
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+from tools.harness.cluster import Cluster, JsonObject, get_call_path
+
+CLIENT_COUNT = 3
+REQUEST_INTERVAL_SECONDS = 0.25
+# Like `callcap fetch`, a client also asks the next node if the previous one is slow.
+HEDGE_DELAY_SECONDS = 0.5
+# A request to a paused node occupies a thread until its timeout.
+MAX_PENDING_REQUEST_COUNT = 400
+
+
+@dataclass(frozen=True)
+class Call:
+    """The generator's truth about a call. Times are Unix seconds."""
+
+    index: int
+    call_id: str
+    start: float
+    end: float
+    nodes: tuple[str, ...]
+
+
+@dataclass
+class Exchange:
+    """One request and its answer. `state` is "unavailable" also after a transport error."""
+
+    call: Call
+    node_name: str
+    start: float
+    end: float = 0
+    state: str = "unavailable"
+    answer: JsonObject = field(default_factory=dict)
+    revision: str = ""
+    dump_digest: str = ""
+
+
+@dataclass(frozen=True)
+class Operation:
+    """A lookup or fetch as the user sees it: the first useful answer of any node."""
+
+    start: float
+    result: Exchange
+
+
+class History:
+    """Thread-safe. Saves the manifest and dump of each revision in `dump_directory`."""
+
+    def __init__(self, cluster: Cluster, dump_directory: Path) -> None:
+        self.exchanges: list[Exchange] = []
+        self.operations: list[Operation] = []
+        self.dump_directory = dump_directory
+        self._cluster = cluster
+        self._node_names = [node.name for node in cluster.nodes.values() if "index" in node.roles]
+        self._executor = ThreadPoolExecutor(MAX_PENDING_REQUEST_COUNT)
+        self._is_stopping = threading.Event()
+        self._clients: list[Future[None]] = []
+        dump_directory.mkdir()
+
+    def get_dump_file(self, exchange: Exchange) -> Path:
+        return self.dump_directory / f"{exchange.call.index}-{exchange.revision}.pcapng"
+
+    def start_clients(self, calls: list[Call]) -> None:
+        """Each client requests its share of `calls` repeatedly, from the start of each call."""
+        for index in range(CLIENT_COUNT):
+            self._clients.append(self._executor.submit(self._run_client, calls[index::CLIENT_COUNT]))
+
+    def stop_clients(self) -> None:
+        self._is_stopping.set()
+        for client in self._clients:
+            client.result()
+
+    def write_exchanges(self, output_file: Path) -> None:
+        output_file.write_text("".join(json.dumps(asdict(exchange)) + "\n" for exchange in self.exchanges))
+
+    def look_up_call(self, call: Call) -> Exchange:
+        return self._run_operation(call, "")
+
+    def fetch_call(self, call: Call) -> None:
+        lookup = self.look_up_call(call)
+        fetch = self._run_operation(call, "/pcapng")
+        if fetch.dump_digest and lookup.revision == fetch.revision:
+            self.get_dump_file(fetch).with_suffix(".json").write_text(json.dumps(lookup.answer))
+
+    def _run_client(self, calls: list[Call]) -> None:
+        while not self._is_stopping.wait(REQUEST_INTERVAL_SECONDS):
+            if started_calls := [call for call in calls if call.start < time.time()]:
+                self.fetch_call(random.choice(started_calls))
+
+    def _run_operation(self, call: Call, path_suffix: str) -> Exchange:
+        start = time.time()
+        node_names = random.sample(self._node_names, len(self._node_names))
+        pending: set[Future[Exchange]] = set()
+        while True:
+            if node_names:
+                pending.add(self._executor.submit(self._send_request, call, node_names.pop(), path_suffix))
+            finished, pending = wait(pending, HEDGE_DELAY_SECONDS, FIRST_COMPLETED)
+            results = [future.result() for future in finished]
+            answers = [result for result in results if result.state != "unavailable"]
+            if answers or not (pending or node_names):
+                exchange = (answers or results)[0]
+                self.operations.append(Operation(start, exchange))
+                return exchange
+
+    def _send_request(self, call: Call, node_name: str, path_suffix: str) -> Exchange:
+        exchange = Exchange(call, node_name, time.time())
+        try:
+            response = self._cluster.get_resource(node_name, get_call_path(call.call_id) + path_suffix)
+        except (OSError, http.client.HTTPException) as error:
+            exchange.answer = {"message": repr(error)}
+        else:
+            if path_suffix and response.status == 200:
+                exchange.state, exchange.revision = "sealed", response.headers["Callcap-Revision"]
+                exchange.dump_digest = hashlib.sha256(response.body).hexdigest()
+                with contextlib.suppress(FileExistsError), self.get_dump_file(exchange).open("xb") as file:
+                    file.write(response.body)
+            else:
+                exchange.answer = json.loads(response.body)
+                exchange.state = exchange.answer["state"]
+                exchange.revision = exchange.answer.get("revision", "")
+                for unchecked_key in ("streams", "media_path", "events", "legs"):
+                    exchange.answer.pop(unchecked_key, None)
+        exchange.end = time.time()
+        self.exchanges.append(exchange)
+        return exchange

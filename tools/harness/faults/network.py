@@ -1,0 +1,95 @@
+"""Faults of a node's management network and capture interfaces."""
+
+import contextlib
+import ctypes
+import fcntl
+import json
+import socket
+import struct
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+
+from tools.harness.cluster import Cluster, JsonObject
+from tools.harness.processes import run_command
+
+CLONE_NEWNET = 0x40000000
+SIOCSIFFLAGS = 0x8914
+IFF_UP = 1
+
+
+def run_ip(namespace: str, arguments: str) -> str:
+    return run_command("ip", "-netns", namespace, *arguments.split()).stdout
+
+
+def open_udp_socket(namespace: str) -> socket.socket:
+    def enter_and_open() -> socket.socket:
+        with open(f"/run/netns/{namespace}") as file:
+            if ctypes.CDLL(None, use_errno=True).setns(file.fileno(), CLONE_NEWNET) != 0:
+                raise OSError(ctypes.get_errno(), f"cannot enter network namespace {namespace}")
+        return socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+
+    with ThreadPoolExecutor(1) as executor:
+        return executor.submit(enter_and_open).result()
+
+
+def get_node_description(cluster: Cluster, node_name: str) -> JsonObject:
+    description: JsonObject = cluster.description["nodes"][list(cluster.nodes).index(node_name)]
+    return description
+
+
+def get_peer_name(cluster: Cluster, node_name: str, interface_name: str) -> str:
+    """Returns the name of a capture interface's veth peer in the hub namespace."""
+    interfaces = get_node_description(cluster, node_name)["interfaces"]
+    return next(str(interface["peer"]) for interface in interfaces if interface["name"] == interface_name)
+
+
+def set_link_state(cluster: Cluster, node_name: str, is_up: bool) -> float:
+    """Connects or disconnects the node's management link. Returns the Unix time of the change."""
+    peer_name = get_node_description(cluster, node_name)["management_peer"]
+    with open_udp_socket(cluster.description["hub_namespace"]) as control:
+        change_time = time.time()
+        fcntl.ioctl(control, SIOCSIFFLAGS, struct.pack("16sH22x", peer_name.encode(), IFF_UP * is_up))
+    return change_time
+
+
+@contextlib.contextmanager
+def partition_node(
+    cluster: Cluster, node_name: str, hooks: tuple[str, ...] = ("input", "output")
+) -> Iterator[None]:
+    """Drops the traffic with etcd and the other nodes at the netfilter `hooks`. Clients still connect."""
+    peers = [node for node in cluster.description["nodes"] if node["name"] != node_name]
+    addresses = ", ".join(peer["management_address"] for peer in [*peers, cluster.description["etcd"]])
+    commands = ["add table ip partition"]
+    for hook in hooks:
+        field = {"input": "saddr", "output": "daddr"}[hook]
+        commands.append(f"add chain ip partition {hook} {{ type filter hook {hook} priority 0; }}")
+        commands.append(f"add rule ip partition {hook} ip {field} {{ {addresses} }} drop")
+    nft = ("ip", "netns", "exec", cluster.nodes[node_name].namespace, "nft")
+    run_command(*nft, "; ".join(commands))
+    yield
+    run_command(*nft, "delete table ip partition")
+
+
+@contextlib.contextmanager
+def remove_interface(cluster: Cluster, node_name: str, interface_name: str) -> Iterator[None]:
+    """Deletes a capture interface. On exit, creates one with the same name and addresses."""
+    namespace, hub_namespace = cluster.nodes[node_name].namespace, cluster.description["hub_namespace"]
+    peer_name = get_peer_name(cluster, node_name, interface_name)
+    addresses = json.loads(run_ip(namespace, f"-json address show dev {interface_name}"))[0]["addr_info"]
+    run_ip(namespace, f"link delete dev {interface_name}")
+    yield
+    run_ip(hub_namespace, f"link add name {peer_name} type veth peer name {interface_name} netns {namespace}")
+    for address in addresses:
+        run_ip(namespace, f"address add {address['local']} dev {interface_name}")
+    for link_namespace, name in ((hub_namespace, peer_name), (namespace, interface_name)):
+        run_ip(link_namespace, f"link set dev {name} addrgenmode none arp off multicast off")
+        run_ip(link_namespace, f"link set dev {name} up")
+
+
+def connect_hosts(*ends: tuple[str, str, str]) -> None:
+    """Lets sockets use a veth pair. Each of `ends` has a namespace, an interface and an address in a /24."""
+    for namespace, name, address in ends:
+        # Without ARP, the kernel sends each frame to the interface's own MAC address.
+        run_ip(namespace, f"link set dev {name} address 02:00:00:00:00:02 arp off up")
+        run_ip(namespace, f"address add {address}/24 dev {name}")

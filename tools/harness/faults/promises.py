@@ -1,0 +1,124 @@
+"""Checks a recorded history against the promises in docs/guarantees.md."""
+
+import struct
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from datetime import datetime
+from pathlib import Path
+
+from tools.harness.cluster import JsonObject
+from tools.harness.faults.history import Call, Exchange, Operation
+
+MAX_SEAL_SECONDS = 60
+MAX_FETCH_SECONDS = 5
+# A call is in the index this long after its start.
+MAX_INDEX_LAG_SECONDS = 10
+# A `not_found` answer names a node whose records lag by more than this.
+MAX_UNREPORTED_LAG_SECONDS = 20
+CLOCK_TOLERANCE_SECONDS = 0.1
+ENHANCED_PACKET_BLOCK = 6
+
+
+@dataclass(frozen=True)
+class Fault:
+    """Times are Unix seconds. Only a fault that `loses_packets` may leave a permanent gap."""
+
+    name: str
+    node_name: str
+    start: float
+    end: float
+    loses_packets: bool
+
+    def affects_call(self, call: Call) -> bool:
+        is_overlapping = self.end >= call.start and self.start <= call.end + MAX_SEAL_SECONDS
+        return is_overlapping and self.node_name in call.nodes
+
+
+@dataclass(frozen=True)
+class Violation:
+    kind: str
+    detail: str
+
+
+def parse_time(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()
+
+
+def count_frames(dump_file: Path) -> Counter[bytes]:
+    dump = dump_file.read_bytes()
+    frames: Counter[bytes] = Counter()
+    offset = 0
+    while offset < len(dump):
+        block_type, block_size = struct.unpack_from("<II", dump, offset)
+        if block_type == ENHANCED_PACKET_BLOCK:
+            (frame_size,) = struct.unpack_from("<I", dump, offset + 20)
+            frames.update(struct.unpack_from(f"{frame_size}s", dump, offset + 28))
+        offset += block_size
+    return frames
+
+
+def make_violation(kind: str, exchange: Exchange) -> Violation:
+    request = f"{exchange.node_name} from {exchange.start:.3f} to {exchange.end:.3f}"
+    return Violation(kind, f"{exchange.call}: {request}: {exchange.state}: {exchange.answer.get('message')}")
+
+
+@dataclass(frozen=True)
+class HistoryChecker:
+    """`lateness_seconds` is how much later than planned the generator may have sent a packet."""
+
+    faults: list[Fault]
+    lateness_seconds: float
+    get_dump_file: Callable[[Exchange], Path]
+
+    def find_violations(self, operations: list[Operation], exchanges: list[Exchange]) -> Iterator[Violation]:
+        for operation in operations:
+            if operation.result.state == "unavailable":
+                yield make_violation("unavailable", operation.result)
+            elif operation.result.end - operation.start > MAX_FETCH_SECONDS:
+                yield make_violation("slow_answer", operation.result)
+        exchanges_by_call = defaultdict(list)
+        for exchange in exchanges:
+            if exchange.state != "unavailable":
+                exchanges_by_call[exchange.call].append(exchange)
+        for call_exchanges in exchanges_by_call.values():
+            for exchange in call_exchanges:
+                kinds = {self._check_answer(exchange)}
+                kinds.update(self._compare_answers(other, exchange) for other in call_exchanges)
+                yield from (make_violation(kind, exchange) for kind in kinds if kind)
+
+    def _check_answer(self, exchange: Exchange) -> str | None:
+        call = exchange.call
+        is_affected = any(fault.affects_call(call) for fault in self.faults)
+        request_time = exchange.start - self.lateness_seconds
+        if exchange.state == "not_yet_sealed":
+            if "not yet sealed" not in exchange.answer["message"]:
+                return "invalid_answer"
+            return "late_seal" if request_time > call.end + MAX_SEAL_SECONDS else None
+        if exchange.state == "not_found":
+            max_lag = MAX_UNREPORTED_LAG_SECONDS if is_affected else MAX_INDEX_LAG_SECONDS
+            is_explained = any(self._may_hide_call(outage, call) for outage in exchange.answer["outages"])
+            is_overdue = request_time > call.start + max_lag
+            return "wrong_not_found" if is_overdue and not (is_affected and is_explained) else None
+        if exchange.state == "sealed" and exchange.end < call.end and not is_affected:
+            return "early_seal"
+        return None
+
+    def _may_hide_call(self, outage: JsonObject, call: Call) -> bool:
+        # An outage has no start if the node has never published coverage.
+        start = parse_time(outage["start"]) if outage["start"] else 0
+        start -= self.lateness_seconds + CLOCK_TOLERANCE_SECONDS
+        end = parse_time(outage["end"]) + CLOCK_TOLERANCE_SECONDS
+        return outage["node"] in call.nodes and start <= call.start <= end
+
+    def _compare_answers(self, first: Exchange, second: Exchange) -> str | None:
+        are_dumps = first.dump_digest and second.dump_digest
+        if are_dumps and first.revision == second.revision:
+            return "changed_dump" if first.dump_digest != second.dump_digest else None
+        if first.end >= second.start or first.state == "not_found":
+            return None
+        if second.state == "not_found" or first.state not in ("not_yet_sealed", second.state):
+            return "state_regression"
+        if are_dumps and count_frames(self.get_dump_file(first)) - count_frames(self.get_dump_file(second)):
+            return "shrunk_dump"
+        return None
