@@ -1,5 +1,6 @@
 #include "capture/hook_object.h"
 
+#include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
@@ -16,6 +17,10 @@ namespace {
 alignas(8) constexpr uint8_t kHookObject[] = {
 #include "hook.bpf.inc"
 };
+
+constexpr const char* kBufferArrayName = "ring_buffers";
+constexpr std::array kObjectMapNames = {kBufferArrayName, "signaling_flows", "flow_probes", "verdict_cache",
+                                        kSharedStateMapName};
 
 using BpfObject = std::unique_ptr<bpf_object, decltype(&bpf_object__close)>;
 
@@ -43,6 +48,24 @@ StatusOr<FileDescriptor> duplicate_descriptor(int descriptor) {
   return copy;
 }
 
+Status add_ring_buffers(const RingSizes& ring_sizes, HookMaps& maps) {
+  std::array<uint32_t, hook::kBufferCount> indexes;
+  std::array<int, hook::kBufferCount> buffers;
+  for (uint32_t index = 0; index < hook::kBufferCount; ++index) {
+    const std::string name = get_buffer_map_name(index);
+    const auto size = static_cast<uint32_t>(get_buffer_size(ring_sizes, index));
+    indexes[index] = index;
+    buffers[index] = bpf_map_create(BPF_MAP_TYPE_RINGBUF, name.c_str(), 0, 0, size, nullptr);
+    if (buffers[index] < 0) return make_bpf_error(-buffers[index], "cannot create BPF map " + name);
+    maps[name] = FileDescriptor(buffers[index]);
+  }
+  // Each system call that updates an array of maps waits for an RCU grace period.
+  uint32_t count = hook::kBufferCount;
+  const int result =
+      bpf_map_update_batch(maps.at(kBufferArrayName).get(), indexes.data(), buffers.data(), &count, nullptr);
+  return result < 0 ? make_bpf_error(-result, "cannot register the ring buffers") : absl::OkStatus();
+}
+
 }  // namespace
 
 void redirect_libbpf_log() {
@@ -57,20 +80,33 @@ Status make_bpf_error(int error_number, std::string_view context) {
 
 uint64_t get_hook_object_hash() { return hash_bytes(kHookObject); }
 
+std::string get_buffer_map_name(size_t buffer_index) {
+  if (buffer_index < hook::kMediaRing) return kRingNames[buffer_index];
+  return fmt::format("{}_{}", kRingNames[hook::kMediaRing], buffer_index - hook::kMediaRing);
+}
+
+size_t get_buffer_size(const RingSizes& ring_sizes, size_t buffer_index) {
+  return buffer_index < hook::kMediaRing ? ring_sizes[buffer_index]
+                                         : ring_sizes[hook::kMediaRing] / hook::kMediaShardCount;
+}
+
+std::vector<std::string> list_hook_map_names() {
+  std::vector<std::string> names(kObjectMapNames.begin(), kObjectMapNames.end());
+  for (size_t index = 0; index < hook::kBufferCount; ++index) names.push_back(get_buffer_map_name(index));
+  return names;
+}
+
 StatusOr<HookMaps> create_hook_maps(const RingSizes& ring_sizes) {
   ASSIGN_OR_RETURN(const BpfObject object, open_object());
   bpf_program__set_autoload(bpf_object__next_program(object.get(), nullptr), false);
-  for (size_t ring = 0; ring < ring_sizes.size(); ++ring) {
-    bpf_map__set_max_entries(bpf_object__find_map_by_name(object.get(), kRingMapNames[ring]),
-                             static_cast<uint32_t>(ring_sizes[ring]));
-  }
   if (const int result = bpf_object__load(object.get()); result < 0) {
     return make_bpf_error(-result, "cannot create the BPF maps (needs Linux 6.1 with CONFIG_BPF_SYSCALL)");
   }
   HookMaps maps;
-  for (const char* name : kHookMapNames) {
+  for (const char* name : kObjectMapNames) {
     ASSIGN_OR_RETURN(maps[name], duplicate_descriptor(bpf_object__find_map_fd_by_name(object.get(), name)));
   }
+  RETURN_IF_ERROR(add_ring_buffers(ring_sizes, maps));
   return maps;
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 #include "base/status.h"
@@ -11,18 +13,24 @@
 
 namespace callcap {
 
-inline constexpr std::array<const char*, hook::kRingCount> kRingMapNames = {"signaling_ring", "media_ring",
-                                                                            "unmatched_ring"};
+inline constexpr std::array<const char*, hook::kRingCount> kRingNames = {"signaling_ring", "unmatched_ring",
+                                                                         "media_ring"};
 inline constexpr const char* kSharedStateMapName = "shared_state";
-inline constexpr std::array kHookMapNames = {kRingMapNames[0],   kRingMapNames[1], kRingMapNames[2],
-                                             "signaling_flows",  "flow_probes",    "verdict_cache",
-                                             kSharedStateMapName};
 
 // The maps of the hook, by name.
 using HookMaps = std::map<std::string, FileDescriptor>;
 using RingSizes = std::array<size_t, hook::kRingCount>;
 
-// Creates the maps that the embedded BPF object defines.
+// `buffer_index` is below hook::kBufferCount.
+std::string get_buffer_map_name(size_t buffer_index);
+size_t get_buffer_size(const RingSizes& ring_sizes, size_t buffer_index);
+inline size_t get_ring_of_buffer(size_t buffer_index) {
+  return std::min<size_t>(buffer_index, hook::kMediaRing);
+}
+
+std::vector<std::string> list_hook_map_names();
+
+// Creates the ring buffers and the maps that the embedded BPF object defines.
 StatusOr<HookMaps> create_hook_maps(const RingSizes& ring_sizes);
 
 // Identifies the embedded BPF object, so that an unchanged program is not verified again.

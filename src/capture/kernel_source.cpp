@@ -32,9 +32,10 @@ class KernelSource final : public PacketSource {
 
   Status start_capture(const KernelSourceOptions& options) {
     filters_.set_excluded_tcp_ports(options.excluded_tcp_ports);
-    for (size_t ring = 0; ring < rings_.size(); ++ring) {
-      ASSIGN_OR_RETURN(rings_[ring], RingReader::open_ring(pinned_.maps.at(kRingMapNames[ring]).get(),
-                                                           pinned_.ring_sizes[ring]));
+    for (size_t index = 0; index < buffers_.size(); ++index) {
+      ASSIGN_OR_RETURN(buffers_[index],
+                       RingReader::open_ring(pinned_.maps.at(get_buffer_map_name(index)).get(),
+                                             get_buffer_size(pinned_.ring_sizes, index)));
     }
     RETURN_IF_ERROR(attachments_.attach_interfaces());
     interfaces_ = get_recorded_interfaces(*pinned_.state);
@@ -47,12 +48,12 @@ class KernelSource final : public PacketSource {
   bool seek_position(std::string_view encoded) override {
     const std::optional<hook::ReadPosition> position = decode_position(encoded);
     if (!position) return false;
-    for (size_t ring = 0; ring < rings_.size(); ++ring) {
-      if (!rings_[ring].contains_offset(position->ring_offsets[ring])) return false;
+    for (size_t index = 0; index < buffers_.size(); ++index) {
+      if (!buffers_[index].contains_offset(position->buffer_offsets[index])) return false;
     }
     position_ = *position;
-    for (size_t ring = 0; ring < rings_.size(); ++ring)
-      rings_[ring].seek_offset(position_.ring_offsets[ring]);
+    for (size_t index = 0; index < buffers_.size(); ++index)
+      buffers_[index].seek_offset(position_.buffer_offsets[index]);
     drops_read_ns_ = 0;
     return true;
   }
@@ -66,7 +67,7 @@ class KernelSource final : public PacketSource {
       result.losses.push_back(
           {CaptureLoss::Scope::kDetached, {to_timestamp(*detached_since_ns), to_timestamp(now_ns) + 1}});
     }
-    for (size_t ring = 0; ring < rings_.size(); ++ring) read_drops(ring, result);
+    for (size_t ring = 0; ring < hook::kRingCount; ++ring) read_drops(ring, result);
     drops_read_ns_ = now_ns;
 
     const Timestamp previous_watermark = to_timestamp(position_.watermark_ns);
@@ -78,10 +79,10 @@ class KernelSource final : public PacketSource {
     const TimeRange detached{previous_watermark,
                              std::min(result.watermark, to_timestamp(pinned_.state->attached_since_ns) + 1)};
     if (!detached.is_empty()) result.losses.push_back({CaptureLoss::Scope::kDetached, detached});
-    for (size_t ring = 0; ring < rings_.size(); ++ring)
-      position_.ring_offsets[ring] = rings_[ring].get_read_offset();
+    for (size_t index = 0; index < buffers_.size(); ++index)
+      position_.buffer_offsets[index] = buffers_[index].get_read_offset();
     result.position.assign(reinterpret_cast<const char*>(&position_), sizeof(position_));
-    result.ring_fill = std::max(rings_[hook::kSignalingRing].get_fill(), rings_[hook::kMediaRing].get_fill());
+    result.ring_fill = std::max(buffers_[hook::kSignalingRing].get_fill(), get_media_ring_fill());
     return result;
   }
 
@@ -89,8 +90,9 @@ class KernelSource final : public PacketSource {
     const std::optional<hook::ReadPosition> position = decode_position(encoded);
     if (!position) return;
     pinned_.state->released_position = *position;
-    for (size_t ring = 0; ring < rings_.size(); ++ring)
-      rings_[ring].release_offset(position->ring_offsets[ring]);
+    for (size_t index = 0; index < buffers_.size(); ++index)
+      buffers_[index].release_offset(position->buffer_offsets[index]);
+    std::ranges::fill(pinned_.state->full_shard_counts, 0);
   }
 
   void update_filters(std::span<const FilterUpdate> updates) override {
@@ -101,6 +103,12 @@ class KernelSource final : public PacketSource {
  private:
   Timestamp to_timestamp(uint64_t time_ns) const {
     return static_cast<Timestamp>(time_ns / kNanosecondsPerMicrosecond) + clock_offset_;
+  }
+
+  double get_media_ring_fill() const {
+    double sum = 0;
+    for (const RingReader& shard : std::span(buffers_).subspan(hook::kMediaRing)) sum += shard.get_fill();
+    return sum / double{hook::kMediaShardCount};
   }
 
   // Returns no value for a position of other rings or before the released one.
@@ -141,20 +149,27 @@ class KernelSource final : public PacketSource {
   // than the watermark. Both are earlier than its reservation, so raising its time to theirs still gives an
   // instant at which the packet was in the hook.
   void merge_rings(uint64_t limit_ns, const Consumer& consumer) {
-    for (RingReader& ring : rings_) ring.refresh_end_offset();
+    for (RingReader& buffer : buffers_) buffer.refresh_end_offset();
+    if (std::ranges::any_of(buffers_, &RingReader::is_record_busy)) return;
+    // A key holds a buffer's index below the time of its next record, so the minimum needs no branch.
+    constexpr uint64_t kKeyScale = std::bit_ceil(size_t{hook::kBufferCount});
+    const auto get_key = [&](size_t index) {
+      const hook::RecordHeader* record = buffers_[index].get_record();
+      return (record ? std::min<uint64_t>(record->time_ns, limit_ns) : limit_ns) * kKeyScale + index;
+    };
+    std::array<uint64_t, hook::kBufferCount> keys;
+    for (size_t index = 0; index < keys.size(); ++index) keys[index] = get_key(index);
     while (true) {
-      RingReader* oldest_ring = nullptr;
-      uint64_t oldest_time_ns = limit_ns;
-      for (RingReader& ring : rings_) {
-        if (ring.is_record_busy()) return;
-        if (ring.get_record() == nullptr || ring.get_record()->time_ns >= oldest_time_ns) continue;
-        oldest_ring = &ring;
-        oldest_time_ns = ring.get_record()->time_ns;
-      }
-      position_.watermark_ns = std::max<uint64_t>(position_.watermark_ns, oldest_time_ns);
+      uint64_t oldest_key = UINT64_MAX;
+      for (const uint64_t key : keys) oldest_key = std::min(oldest_key, key);
+      position_.watermark_ns = std::max<uint64_t>(position_.watermark_ns, oldest_key / kKeyScale);
       if (position_.watermark_ns >= limit_ns) return;
-      batch_.add_record(*oldest_ring->get_record(), to_timestamp(position_.watermark_ns));
-      oldest_ring->skip_record();
+      const size_t index = oldest_key % kKeyScale;
+      RingReader& buffer = buffers_[index];
+      batch_.add_record(*buffer.get_record(), to_timestamp(position_.watermark_ns));
+      buffer.skip_record();
+      if (buffer.is_record_busy()) return;
+      keys[index] = get_key(index);
       if (batch_.is_full()) batch_.flush_observations(consumer);
     }
   }
@@ -167,13 +182,13 @@ class KernelSource final : public PacketSource {
   hook::ReadPosition position_;
   Timestamp start_time_;
   uint64_t drops_read_ns_ = 0;
-  std::array<RingReader, hook::kRingCount> rings_;
+  std::array<RingReader, hook::kBufferCount> buffers_;
   std::vector<CaptureInterface> interfaces_;
   ObservationBatch batch_;
 };
 
 RingSizes get_ring_sizes(const KernelSourceOptions& options) {
-  return {options.signaling_ring_size, options.media_ring_size, options.unmatched_ring_size};
+  return {options.signaling_ring_size, options.unmatched_ring_size, options.media_ring_size};
 }
 
 Status validate_ring_sizes(const RingSizes& sizes) {
@@ -181,8 +196,7 @@ Status validate_ring_sizes(const RingSizes& sizes) {
     if (std::has_single_bit(sizes[ring]) && sizes[ring] >= kMinRingSize && sizes[ring] <= kMaxRingSize)
       continue;
     return absl::InvalidArgumentError(fmt::format("{}_size is {}, but must be a power of two from {} to {}",
-                                                  kRingMapNames[ring], sizes[ring], kMinRingSize,
-                                                  kMaxRingSize));
+                                                  kRingNames[ring], sizes[ring], kMinRingSize, kMaxRingSize));
   }
   return absl::OkStatus();
 }

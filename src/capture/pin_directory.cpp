@@ -55,7 +55,7 @@ StatusOr<PinDirectory> PinDirectory::open_directory(const std::filesystem::path&
 
 StatusOr<std::optional<PinnedMaps>> PinDirectory::open_maps() const {
   PinnedMaps pinned;
-  for (const char* name : kHookMapNames) {
+  for (const std::string& name : list_hook_map_names()) {
     const std::string path = path_ / name;
     const int result = bpf_obj_get(path.c_str());
     if (result == -ENOENT) return std::nullopt;
@@ -66,9 +66,10 @@ StatusOr<std::optional<PinnedMaps>> PinDirectory::open_maps() const {
   if (state_info.value_size != sizeof(hook::SharedState)) return std::nullopt;
   ASSIGN_OR_RETURN(pinned.state, map_shared_state(pinned.maps));
   if (pinned.state->abi_version != hook::kAbiVersion) return std::nullopt;
-  for (size_t ring = 0; ring < hook::kRingCount; ++ring) {
-    ASSIGN_OR_RETURN(const bpf_map_info ring_info, get_map_info(pinned.maps.at(kRingMapNames[ring])));
-    pinned.ring_sizes[ring] = ring_info.max_entries;
+  for (size_t index = 0; index < hook::kBufferCount; ++index) {
+    ASSIGN_OR_RETURN(const bpf_map_info buffer_info,
+                     get_map_info(pinned.maps.at(get_buffer_map_name(index))));
+    pinned.ring_sizes[get_ring_of_buffer(index)] += buffer_info.max_entries;
   }
   return pinned;
 }
@@ -94,7 +95,7 @@ StatusOr<PinnedMaps> PinDirectory::create_maps(const RingSizes& ring_sizes, uint
 }
 
 Status PinDirectory::remove_maps() const {
-  for (const char* name : kHookMapNames) {
+  for (const std::string& name : list_hook_map_names()) {
     std::error_code error;
     std::filesystem::remove(path_ / name, error);
     if (error) return make_bpf_error(error.value(), fmt::format("cannot remove {}", (path_ / name).string()));

@@ -10,9 +10,13 @@ namespace callcap::hook {
 #endif
 
 // Increment kAbiVersion with every change to this file or to a map definition.
-enum { kAbiVersion = 1 };
+enum { kAbiVersion = 2 };
 
-enum { kSignalingRing, kMediaRing, kUnmatchedRing, kRingCount };
+enum { kSignalingRing, kUnmatchedRing, kMediaRing, kRingCount };
+
+// The media ring consists of kMediaShardCount BPF ring buffers, so that CPUs rarely share a lock or a cache
+// line. Each other ring is one buffer. A buffer's index is that of its ring plus that of its shard.
+enum { kMediaShardCount = 16, kBufferCount = kMediaRing + (int)kMediaShardCount };
 
 enum {
   kMaxInterfaceCount = 64,
@@ -69,7 +73,7 @@ struct DropCounter {
 struct ReadPosition {
   __u64 instance_id;
   __u64 watermark_ns;
-  __u64 ring_offsets[kRingCount];
+  __u64 buffer_offsets[kBufferCount];
   __u64 drop_counts[kRingCount];
 };
 
@@ -93,6 +97,8 @@ struct SharedState {
   struct InterfaceEntry interfaces[kMaxInterfaceCount];
   struct DropCounter drop_counters[kRingCount];
   struct ShedEntry shed_entries[1 << kShedBucketBits][kShedBucketSize];
+  // By a CPU's own shard: how many consecutive shards, starting there, were full since the last release.
+  __u8 full_shard_counts[kMediaShardCount];
   __u8 excluded_tcp_ports[kPortCount / 8];
   __u8 filter_entries[kFilterEntryCount / kFilterEntriesPerByte];
 };

@@ -6,6 +6,8 @@
 #include "classify.h"
 
 enum { kMaxSmallFrameSize = 256 };
+// A shard that refuses a larger frame can still have much space.
+enum { kMaxOrdinaryFrameSize = 1500 };
 
 const volatile struct ProgramConstants constants;
 
@@ -77,9 +79,11 @@ static __always_inline void submit_record(struct __sk_buff* skb, struct RecordHe
   bpf_ringbuf_submit(record, BPF_RB_NO_WAKEUP);
 }
 
-// Copies a frame of at most kMaxSmallFrameSize contiguous bytes to the media ring without bpf_skb_load_bytes.
-// Returns false for other frames, and if the ring has no space.
-static __always_inline bool copy_small_media_frame(struct __sk_buff* skb, __u64 time_ns) {
+// Copies a frame of at most kMaxSmallFrameSize contiguous bytes without bpf_skb_load_bytes. Returns false for
+// other frames, and if the buffer has no space.
+static __always_inline bool copy_small_udp_frame(struct __sk_buff* skb, __u32 buffer_index, __u64 time_ns) {
+  void* buffer = bpf_map_lookup_elem(&ring_buffers, &buffer_index);
+  if (!buffer) return false;
   const __u8* frame = (void*)(long)skb->data;
   const __u8* end = (void*)(long)skb->data_end;
   __u64 last_word_offset = skb->len - sizeof(__u64);
@@ -90,7 +94,7 @@ static __always_inline bool copy_small_media_frame(struct __sk_buff* skb, __u64 
 
   const __u64 leading_size = round_up_to_constant(last_word_offset, sizeof(__u64), 5);
   struct RecordHeader* record =
-      bpf_ringbuf_reserve(&media_ring, sizeof(*record) + leading_size + sizeof(__u64), 0);
+      bpf_ringbuf_reserve(buffer, sizeof(*record) + leading_size + sizeof(__u64), 0);
   if (!record) return false;
   __u64* destination = (__u64*)(record + 1);
 #pragma nounroll
@@ -104,14 +108,13 @@ static __always_inline bool copy_small_media_frame(struct __sk_buff* skb, __u64 
   return true;
 }
 
-// Returns false if the ring has no space.
-__noinline int copy_frame(struct __sk_buff* skb, int ring, __u64 time_ns, int is_plain_udp) {
-  void* map = &unmatched_ring;
-  if (ring == kSignalingRing) map = &signaling_ring;
-  if (ring == kMediaRing) map = &media_ring;
+// Returns false if the buffer has no space.
+__noinline int copy_frame(struct __sk_buff* skb, __u32 buffer_index, __u64 time_ns, int is_plain_udp) {
+  void* buffer = bpf_map_lookup_elem(&ring_buffers, &buffer_index);
+  if (!buffer) return false;
   const __u64 record_size = get_size_class(sizeof(struct RecordHeader) + skb->len);
   if (record_size <= sizeof(struct RecordHeader)) return false;
-  struct RecordHeader* record = bpf_ringbuf_reserve(map, record_size, 0);
+  struct RecordHeader* record = bpf_ringbuf_reserve(buffer, record_size, 0);
   if (!record) return false;
   __u64 last_index = *(volatile __u32*)&skb->len - 1ull;
   barrier_var(last_index);
@@ -125,8 +128,38 @@ __noinline int copy_frame(struct __sk_buff* skb, int ring, __u64 time_ns, int is
 
 // Media overflows into the unmatched ring, but leaves the last quarter of it for new calls.
 static __always_inline bool can_media_overflow(void) {
-  return bpf_ringbuf_query(&unmatched_ring, BPF_RB_AVAIL_DATA) <
-         bpf_ringbuf_query(&unmatched_ring, BPF_RB_RING_SIZE) / 4 * 3;
+  const __u32 buffer_index = kUnmatchedRing;
+  void* buffer = bpf_map_lookup_elem(&ring_buffers, &buffer_index);
+  return buffer &&
+         bpf_ringbuf_query(buffer, BPF_RB_AVAIL_DATA) < bpf_ringbuf_query(buffer, BPF_RB_RING_SIZE) / 4 * 3;
+}
+
+static __always_inline __u32 get_media_buffer_index(__u32 shard) {
+  return kMediaRing + shard % kMediaShardCount;
+}
+
+// Uses the first shard with space, starting at `own_shard`, so one CPU can fill the whole media ring. Returns
+// false if the frame is dropped.
+__noinline int copy_to_free_shard(struct __sk_buff* skb, __u32 own_shard, __u64 time_ns, int is_plain_udp) {
+  struct SharedState* state = get_shared_state();
+  if (!state) return false;
+  __u8* full_shard_count = &state->full_shard_counts[own_shard % kMediaShardCount];
+  const __u32 first_distance = *full_shard_count;
+#pragma unroll
+  for (__u32 distance = 0; distance < kMediaShardCount; ++distance) {
+    if (distance < first_distance) continue;
+    if (copy_frame(skb, get_media_buffer_index(own_shard + distance), time_ns, is_plain_udp)) return true;
+    if (skb->len <= kMaxOrdinaryFrameSize) *full_shard_count = distance + 1;
+  }
+  return can_media_overflow() && copy_frame(skb, kUnmatchedRing, time_ns, is_plain_udp);
+}
+
+static __always_inline bool copy_media_frame(struct __sk_buff* skb, struct SharedState* state, __u64 time_ns,
+                                             bool is_plain_udp) {
+  const __u32 own_shard = bpf_get_smp_processor_id() % kMediaShardCount;
+  const __u32 buffer_index = get_media_buffer_index(own_shard + state->full_shard_counts[own_shard]);
+  if (is_plain_udp && copy_small_udp_frame(skb, buffer_index, time_ns)) return true;
+  return copy_to_free_shard(skb, own_shard, time_ns, is_plain_udp);
 }
 
 SEC("tc")
@@ -139,11 +172,8 @@ int callcap_hook(struct __sk_buff* skb) {
   if (ring == kSkip) return TC_ACT_UNSPEC;
 
   const __u64 time_ns = bpf_ktime_get_ns();
-  if (ring == kMediaRing && is_plain_udp && copy_small_media_frame(skb, time_ns)) return TC_ACT_UNSPEC;
-  if (copy_frame(skb, ring, time_ns, is_plain_udp)) return TC_ACT_UNSPEC;
-  if (ring != kMediaRing || !can_media_overflow() ||
-      !copy_frame(skb, kUnmatchedRing, time_ns, is_plain_udp)) {
-    count_drop(state, ring, time_ns);
-  }
+  const bool is_copied = ring == kMediaRing ? copy_media_frame(skb, state, time_ns, is_plain_udp)
+                                            : copy_frame(skb, ring, time_ns, is_plain_udp);
+  if (!is_copied) count_drop(state, ring, time_ns);
   return TC_ACT_UNSPEC;
 }

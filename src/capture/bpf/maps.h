@@ -11,10 +11,18 @@
 // Classification returns a ring index or one of these values.
 enum { kSkip = kRingCount, kEncapsulated };
 
-// The process sets the ring sizes.
-struct {
+struct RingBuffer {
   __uint(type, BPF_MAP_TYPE_RINGBUF);
-} signaling_ring SEC(".maps"), media_ring SEC(".maps"), unmatched_ring SEC(".maps");
+  __uint(max_entries, 1 << 16);
+};
+
+// The process creates the elements, with their configured sizes.
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY_OF_MAPS);
+  __uint(max_entries, kBufferCount);
+  __type(key, __u32);
+  __array(values, struct RingBuffer);
+} ring_buffers SEC(".maps");
 
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);

@@ -16,9 +16,12 @@ class ClassificationTest : public KernelSourceFixture {
   std::string classify_frame(const std::string& frame) {
     send_frame(frame);
     std::string ring_name = "none";
-    for (const char* name : kRingMapNames) {
-      const FileDescriptor map(bpf_obj_get((options.bpf_directory / name).c_str()));
-      if (RingReader::open_ring(map.get(), kRingSize)->get_fill() > 0) ring_name = name;
+    const RingSizes sizes = {options.signaling_ring_size, options.unmatched_ring_size,
+                             options.media_ring_size};
+    for (size_t index = 0; index < hook::kBufferCount; ++index) {
+      const FileDescriptor map(bpf_obj_get((options.bpf_directory / get_buffer_map_name(index)).c_str()));
+      if (RingReader::open_ring(map.get(), get_buffer_size(sizes, index))->get_fill() > 0)
+        ring_name = kRingNames[get_ring_of_buffer(index)];
     }
     EXPECT_EQ(poll_source().frames, std::vector<std::string>(ring_name != "none", frame));
     return ring_name;

@@ -191,6 +191,26 @@ TEST_F(KernelSourceTest, MediaOverflowsIntoTheUnmatchedRing) {
   EXPECT_EQ(polled.frames.size(), kRingCapacity * 3 / 2);
 }
 
+TEST_F(KernelSourceTest, FullShardsAreUsedAgainAfterARelease) {
+  capture_media_port();
+  for (int round = 0; round < 2; ++round) {
+    send_media_frames(kRingCapacity * 3 / 2);
+    EXPECT_EQ(poll_source().frames.size(), kRingCapacity * 3 / 2);
+  }
+}
+
+TEST_F(KernelSourceTest, MergesTheShardsOfDifferentCpusInOrder) {
+  capture_media_port();
+  std::vector<std::string> expected_frames;
+  for (int step = 0; step < 2 * CPU_SETSIZE; ++step) {
+    cpu_set_t cpus{};
+    CPU_SET(step % CPU_SETSIZE, &cpus);
+    if (sched_setaffinity(0, sizeof(cpus), &cpus) != 0) continue;
+    send_frame(expected_frames.emplace_back(make_media_frame(step)));
+  }
+  EXPECT_EQ(poll_source().frames, expected_frames);
+}
+
 TEST_F(KernelSourceTest, UnloggedDropsAreReportedAgainAfterARestart) {
   capture_media_port();
   const std::string logged_position = poll_source().position;
