@@ -14,3 +14,13 @@ pkg_check_modules(hwy REQUIRED IMPORTED_TARGET libhwy)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
+
+# Loading the shared forms of these libraries takes most of a command's start-up time. The linker prefers the
+# archives if they come first, and then drops the shared libraries as unused. OpenSSL and the HTTP parser stay
+# shared, so that they get the system's security updates.
+find_library(absl_archive libabsl_base.a REQUIRED)
+cmake_path(GET absl_archive PARENT_PATH archive_directory)
+file(GLOB static_archives ${archive_directory}/libabsl_*.a)
+foreach(name jemalloc_pic rocksdb gflags snappy bz2 lz4 zstd protobuf xxhash)
+  list(APPEND static_archives ${archive_directory}/lib${name}.a)
+endforeach()

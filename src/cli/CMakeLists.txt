@@ -8,7 +8,8 @@ callcap_add_module(cli DEPENDS
 target_compile_definitions(callcap_cli PRIVATE CALLCAP_VERSION="${PROJECT_VERSION}")
 
 add_executable(callcap main.cpp)
-target_link_libraries(callcap PRIVATE callcap_cli)
-if(NOT CALLCAP_SANITIZERS)
-  target_link_libraries(callcap PRIVATE jemalloc)
+if(CALLCAP_SANITIZERS)
+  target_link_libraries(callcap PRIVATE callcap_cli)
+else()
+  target_link_libraries(callcap PRIVATE ${static_archives} callcap_cli)
 endif()

@@ -1,10 +1,13 @@
 #include "cli/command_line.h"
 #include "cli/commands.h"
 
-// Options for jemalloc. Packet buffers are reused once per slice, so freed memory is kept for several slices
-// instead of being returned to the kernel and faulted in again (journal/transport.md).
+// Options for jemalloc. Packet buffers are reused once per slice, so freed memory is kept for many slices,
+// for requests of any size, instead of being returned to the kernel and faulted in again
+// (journal/transport.md). Huge pages save page faults and TLB misses (journal/cpu-per-observation.md).
 extern "C" {
-const char* malloc_conf = "narenas:2,oversize_threshold:0,dirty_decay_ms:30000";
+const char* malloc_conf =
+    "narenas:2,oversize_threshold:0,dirty_decay_ms:120000,lg_extent_max_active_fit:20,thp:always,metadata_"
+    "thp:auto";
 }
 
 int main(int argument_count, char** arguments) {

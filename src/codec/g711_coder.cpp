@@ -57,15 +57,15 @@ size_t get_lane_size(size_t sample_count) { return (sample_count - kLaneSeedSize
 
 }  // namespace
 
-G711Coder::G711Coder(const G711Parameters& parameters)
-    : parameters_(parameters), quantiles_(compute_quantiles(parameters)) {}
+G711Coder::G711Coder(const G711Parameters& parameters, const LaneKernels& kernels)
+    : parameters_(parameters), kernels_(kernels), quantiles_(kernels.compute_quantiles(parameters)) {}
 
 Bytes G711Coder::encode_samples(G711Law law, ByteView samples) const {
   if (samples.size() >= kMinSampleCount) {
     const size_t lane_size = get_lane_size(samples.size());
     const Buffer ranks(lane_size * kLaneCount);
     transpose_matrix(law, &samples[kLaneSeedSize], kLaneCount, lane_size, ranks.data());
-    Bytes encoded = encode_lanes(parameters_, law, ranks.get_view(), samples.first<kLaneSeedSize>());
+    Bytes encoded = kernels_.encode_lanes(parameters_, law, ranks.get_view(), samples.data());
     const ByteView remainder = samples.last(samples.size() % kLaneCount);
     encoded.insert(encoded.end(), remainder.begin(), remainder.end());
     if (encoded.size() < samples.size()) return encoded;
@@ -82,8 +82,9 @@ bool G711Coder::decode_samples(G711Law law, ByteView encoded, MutableByteView sa
   if (samples.size() < kMinSampleCount || encoded.size() < remainder_size) return false;
   const size_t lane_size = get_lane_size(samples.size());
   const Buffer ranks(lane_size * kLaneCount);
-  if (!decode_lanes(parameters_, quantiles_, law, encoded.first(encoded.size() - remainder_size),
-                    ranks.get_view(), samples.first<kLaneSeedSize>())) {
+  if (!kernels_.decode_lanes(parameters_, quantiles_.data(), law,
+                             encoded.first(encoded.size() - remainder_size), ranks.get_view(),
+                             samples.data())) {
     return false;
   }
   transpose_matrix(law, ranks.data(), lane_size, kLaneCount, &samples[kLaneSeedSize]);

@@ -36,11 +36,17 @@ inline constexpr G711Parameters kSpeechParameters = {
     kSpeechOrder,        0.0424f, 163, {0.742f, 0.622f, 0.594f, 0.425f}, 0.348f, 0.0376f, 0.412f, 18.7f,
     {0.176f, 0.0882f, 0}};
 
+struct LaneKernels;
+
+// Returns the kernels that this CPU can run, the fastest first.
+std::vector<const LaneKernels*> list_supported_kernels();
+
 // Lossless compression of G.711 samples by linear prediction and rANS. The output is the same on every CPU.
 // Immutable and thread-safe.
 class G711Coder {
  public:
-  explicit G711Coder(const G711Parameters& parameters);
+  explicit G711Coder(const G711Parameters& parameters,
+                     const LaneKernels& kernels = *list_supported_kernels().front());
 
   // Accepts any bytes. The result is never longer than `samples`.
   Bytes encode_samples(G711Law law, ByteView samples) const;
@@ -49,6 +55,7 @@ class G711Coder {
 
  private:
   G711Parameters parameters_;
+  const LaneKernels& kernels_;
   std::vector<float> quantiles_;
 };
 

@@ -306,10 +306,7 @@ bool decode_ranks(const G711Parameters parameters, const float* quantiles, G711L
   return word_count == 0;
 }
 
-}  // namespace
-
-Bytes encode_lanes_for_target(const G711Parameters& parameters, G711Law law, ByteView ranks,
-                              const uint8_t* seed) {
+Bytes encode_lanes(const G711Parameters& parameters, G711Law law, ByteView ranks, const uint8_t* seed) {
   const auto intervals = std::make_unique_for_overwrite<int32_t[]>(ranks.size());
   (parameters.order == kNoiseOrder
        ? compute_intervals<kNoiseOrder>
@@ -332,7 +329,7 @@ Bytes encode_lanes_for_target(const G711Parameters& parameters, G711Law law, Byt
           reinterpret_cast<const uint8_t*>(words_end) + kStatesSize};
 }
 
-std::vector<float> compute_quantiles_for_target(const G711Parameters& parameters) {
+std::vector<float> compute_quantiles(const G711Parameters& parameters) {
   constexpr int kBisectionCount = 20;
   std::vector<float> quantiles((65536 + 256) >> kQuantileShift);
   for (size_t index = 0; index < quantiles.size(); index += kWidth) {
@@ -349,8 +346,8 @@ std::vector<float> compute_quantiles_for_target(const G711Parameters& parameters
   return quantiles;
 }
 
-bool decode_lanes_for_target(const G711Parameters& parameters, const float* quantiles, G711Law law,
-                             ByteView encoded, MutableByteView ranks, uint8_t* seed) {
+bool decode_lanes(const G711Parameters& parameters, const float* quantiles, G711Law law, ByteView encoded,
+                  MutableByteView ranks, uint8_t* seed) {
   if (encoded.size() < kStatesSize || encoded.size() % 2 != 0) return false;
   int32_t states[kLaneCount];
   std::memcpy(states, encoded.last(kStatesSize).data(), kStatesSize);
@@ -365,29 +362,30 @@ bool decode_lanes_for_target(const G711Parameters& parameters, const float* quan
   return true;
 }
 
+[[maybe_unused]] const LaneKernels kKernels = {hwy::TargetName(HWY_TARGET), encode_lanes, compute_quantiles,
+                                               decode_lanes};
+
+}  // namespace
 }  // namespace callcap::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace callcap::codec {
 
-HWY_EXPORT(encode_lanes_for_target);
-HWY_EXPORT(decode_lanes_for_target);
-HWY_EXPORT(compute_quantiles_for_target);
-
-Bytes encode_lanes(const G711Parameters& parameters, G711Law law, ByteView ranks,
-                   std::span<const uint8_t, kLaneSeedSize> seed) {
-  return HWY_DYNAMIC_DISPATCH(encode_lanes_for_target)(parameters, law, ranks, seed.data());
-}
-
-std::vector<float> compute_quantiles(const G711Parameters& parameters) {
-  return HWY_DYNAMIC_DISPATCH(compute_quantiles_for_target)(parameters);
-}
-
-bool decode_lanes(const G711Parameters& parameters, std::span<const float> quantiles, G711Law law,
-                  ByteView encoded, MutableByteView ranks, std::span<uint8_t, kLaneSeedSize> seed) {
-  return HWY_DYNAMIC_DISPATCH(decode_lanes_for_target)(parameters, quantiles.data(), law, encoded, ranks,
-                                                       seed.data());
+// Highway's own dispatch needs libhwy, which calibrates a timer for milliseconds at every process start.
+std::vector<const LaneKernels*> list_supported_kernels() {
+  std::vector<const LaneKernels*> kernels;
+#if HWY_TARGETS & HWY_AVX3
+  if (__builtin_cpu_supports("x86-64-v4")) kernels.push_back(&N_AVX3::kKernels);
+#endif
+#if HWY_TARGETS & HWY_AVX2
+  if (__builtin_cpu_supports("x86-64-v3")) kernels.push_back(&N_AVX2::kKernels);
+#endif
+#if HWY_TARGETS & HWY_SSE4
+  if (__builtin_cpu_supports("x86-64-v2")) kernels.push_back(&N_SSE4::kKernels);
+#endif
+  kernels.push_back(&HWY_STATIC_DISPATCH(kKernels));
+  return kernels;
 }
 
 }  // namespace callcap::codec

@@ -1,8 +1,8 @@
 #include "codec/g711_coder.h"
 
 #include <gtest/gtest.h>
-#include <hwy/targets.h>
 
+#include "codec/g711_lanes.h"
 #include "unit/codec/sample_call.h"
 
 namespace callcap::codec {
@@ -20,7 +20,6 @@ Bytes make_disturbed_samples(size_t size, G711Law law, std::mt19937& random) {
 }
 
 TEST(G711CoderTest, EverySimdTargetWritesAndReadsTheSameBytes) {
-  const int64_t supported_targets = hwy::SupportedTargets();
   std::mt19937 random(1);
   size_t compressed_count = 0;
   for (const G711Parameters& parameters : {kNoiseParameters, kSpeechParameters}) {
@@ -30,14 +29,13 @@ TEST(G711CoderTest, EverySimdTargetWritesAndReadsTheSameBytes) {
       const Bytes samples = make_disturbed_samples(size, law, random);
       const Bytes expected = coder.encode_samples(law, samples);
       compressed_count += expected.size() < size;
-      for (int64_t targets = supported_targets; targets != 0; targets &= targets - 1) {
-        hwy::SetSupportedTargetsForTest(targets);
-        SCOPED_TRACE(testing::Message() << hwy::TargetName(targets & -targets) << ", size " << size);
-        EXPECT_TRUE(coder.encode_samples(law, samples) == expected);
+      for (const LaneKernels* kernels : list_supported_kernels()) {
+        SCOPED_TRACE(testing::Message() << kernels->name << ", size " << size);
+        const G711Coder target_coder(parameters, *kernels);
+        EXPECT_TRUE(target_coder.encode_samples(law, samples) == expected);
         Bytes decoded(size);
-        EXPECT_TRUE(coder.decode_samples(law, expected, decoded) && decoded == samples);
+        EXPECT_TRUE(target_coder.decode_samples(law, expected, decoded) && decoded == samples);
       }
-      hwy::SetSupportedTargetsForTest(0);
     }
   }
   EXPECT_GT(compressed_count, 50u);
