@@ -5,8 +5,6 @@
 namespace callcap {
 namespace {
 
-// Also the longest delay of a peer update or filter. Each poll costs three thread wakeups.
-constexpr Duration kPollInterval = 50 * kMillisecond;
 // Encoding a smaller batch on the event loop costs less than waking the capture thread.
 constexpr size_t kMaxInlineBatchSize = size_t{512} << 10;
 // A longer poll is a stall of the process, not load.
@@ -21,7 +19,7 @@ constexpr double kUrgentRingFill = 0.25;
 // A file ends with the first slice at which it is this many times larger than its checkpoint, or this old.
 // That bounds both the cost of checkpoints and the replay before a restarted sniffer reads its rings.
 constexpr uint64_t kFileToCheckpointRatio = 4;
-constexpr uint64_t kMinFileSize = uint64_t{4} << 20;
+constexpr uint64_t kMinFileSize = uint64_t{128} << 20;
 constexpr Duration kMaxFileDuration = 30 * kSecond;
 
 // Admitted calls may grow the log by this factor beyond the disk budget before files are discarded.
@@ -75,9 +73,8 @@ Task<> CaptureLoop::run_capture() {
         make_queued_updates(std::move(result.peer_updates), result.batch_sequence, result.time));
     if (result.batch) co_await append_batch(*std::move(result.batch));
 
-    const Duration delay =
-        input.now + std::min(kPollInterval, options_.batch_interval) - loop.get_monotonic_time();
-    if (!result.has_backlog && delay > 0) co_await sleep_for(loop, delay);
+    const Duration delay = result.next_poll_time - loop.get_monotonic_time();
+    if (delay > 0) co_await sleep_for(loop, delay);
   }
 }
 

@@ -3,6 +3,8 @@
 namespace callcap {
 namespace {
 
+// Also the longest delay of a peer update or filter. Each poll costs three thread wakeups.
+constexpr Duration kMaxPollInterval = 100 * kMillisecond;
 // An empty batch extends the coverage and tells the mirror that the owner is alive.
 constexpr Duration kIdleBatchInterval = kSecond;
 // Smaller changes of the clock offset are not applied, so that packets that are read again after a restart
@@ -35,9 +37,13 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
 
   ImmediateOutput output = engine_.take_immediate_output();
   source_.update_filters(output.filter_updates);
+  const bool has_backlog = is_buffered || (until < now && time_ >= until);
+  // A poll that stopped at a record that the hook was still writing is repeated sooner.
+  const Duration interval = std::min(kMaxPollInterval, batch_interval_);
+  const Duration delay = has_backlog ? 0 : std::clamp(time_ + interval - now, interval / 10, interval);
   CaptureResult result{.batch_sequence = engine_.get_metadata().sequence() + 1,
                        .time = time_,
-                       .has_backlog = is_buffered || (until < now && time_ >= until),
+                       .next_poll_time = input.now + delay,
                        .ring_fill = poll.ring_fill,
                        .dropped_packet_count = poll.dropped_packet_count,
                        .statistics = engine_.get_engine().get_statistics(),
@@ -45,9 +51,10 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
 
   // A new log cannot be resumed until its first batch records a ring position.
   const bool is_idle = observation_count_ == 0 && peer_update_count_ == 0 && result.batch_sequence > 1;
-  if (time_ < slice_end && time_ - batch_start < (is_idle ? kIdleBatchInterval : batch_interval_))
+  const Duration min_batch_duration = batch_interval_ > kMaxPollInterval ? batch_interval_ : 0;
+  if (time_ < slice_end && time_ - batch_start < (is_idle ? kIdleBatchInterval : min_batch_duration))
     return result;
-  if (!result.has_backlog) update_offset();
+  if (!has_backlog) update_offset();
   result.batch = finish_batch(std::move(poll.position));
   if (time_ == slice_end && input.is_checkpoint_due) result.batch->checkpoint = engine_.save_checkpoint();
   return result;

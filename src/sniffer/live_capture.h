@@ -33,9 +33,9 @@ struct CapturedBatch {
 };
 
 struct CaptureResult {
-  uint64_t batch_sequence = 0;  // Of the batch that holds this poll's inputs.
-  Timestamp time = 0;           // Up to which the rings were read.
-  bool has_backlog = false;     // The poll stopped before CaptureInput::now.
+  uint64_t batch_sequence = 0;   // Of the batch that holds this poll's inputs.
+  Timestamp time = 0;            // Up to which the rings were read.
+  Timestamp next_poll_time = 0;  // On the clock of CaptureInput::now.
   double ring_fill = 0;
   uint64_t dropped_packet_count = 0;
   Duration busy_time = 0;  // Set by the caller.

@@ -25,7 +25,8 @@ size_t copy_observations(std::span<const Observation> observations, BufferedPoll
 }  // namespace
 
 Timestamp get_poll_limit(Timestamp time, Duration batch_interval) {
-  return std::min(time + batch_interval, get_slice_start(get_slice(time) + 1));
+  // The margin lets a poll whose timer fired late read everything.
+  return std::min(time + batch_interval * 3 / 2, get_slice_start(get_slice(time) + 1));
 }
 
 Task<std::deque<BufferedPoll>> drain_rings(EventLoop& loop, const SnifferOptions& options,
