@@ -26,6 +26,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=int, default=60, help="duration of the traffic")
     parser.add_argument("--relays", type=int, default=2, help="number of relays")
     parser.add_argument("--relay-only", action="store_true", help="G.711 only, with no capture on gateways")
+    parser.add_argument("--scenario", type=json.loads, default={}, help="JSON that overrides scenario keys")
+    parser.add_argument("--node-option", action="append", default=[], help="an argument for every node")
     parser.add_argument("--clients", type=int, default=min(8, CORE_COUNT), help="concurrent fetch clients")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
     parser.add_argument("--no-tcpdump", action="store_true", help="skip the tcpdump baseline")
@@ -44,6 +46,7 @@ def build_scenario(arguments: argparse.Namespace) -> JsonObject:
         "clock_spread_ms": 80,
         "capture_gateways": not arguments.relay_only,
         "mix": {"g729": 0, "srtp": 0} if arguments.relay_only else {},
+        **arguments.scenario,
     }
 
 
@@ -89,11 +92,11 @@ def print_callcap_details(result: JsonObject) -> None:
         "Traffic": f"{generator['observation_count']:,} observations, {generator['wire_bytes']:,} bytes",
         "Disk": ", ".join(f"{name} {size / 1e6:,.1f} MB" for name, size in result["disk_bytes"].items())
         + f" (not counted) on {result['node_count']} nodes",
-        "Busiest relay": f"{result['busiest_relay_cores']:.2f} cores without the hook, "
-        f"{result['busiest_relay_memory_bytes'] / 2**20:,.0f} MiB resident",
         "Check": f"{check['exact_call_count']:,} of {check['call_count']:,} calls exact, "
         f"{check['gap_share']:.4%} of observations in gaps",
     }
+    for name, node in result["busiest_nodes"].items():
+        lines[name] = f"{node['cores']:.3f} cores without the hook, {node['memory_bytes'] / 2**20:,.0f} MiB"
     for label, key, scale in (("Fetch ms", "fetch_seconds", 1000), ("Seal delay s", "seal_delay_seconds", 1)):
         lines[label] = ", ".join(f"{name} {scale * value:.1f}" for name, value in (check[key] or {}).items())
     for label, text in lines.items():
@@ -105,10 +108,9 @@ def main() -> None:
     scenario = build_scenario(arguments)
     topology = get_topology(scenario)
     print(f"{arguments.calls:,} calls for {arguments.seconds} s, seed {arguments.seed}", flush=True)
-    report_progress("Sending the traffic with no capture")
-    uncaptured_seconds = measure_uncaptured_generator(topology, scenario)
     report_progress("Capturing the traffic with callcap")
-    measurements = [measure_callcap(scenario, uncaptured_seconds, arguments.clients)]
+    measurements = [measure_callcap(scenario, arguments.node_option, arguments.clients)]
+    uncaptured_seconds = measurements[0].uncaptured_generator_cpu_seconds
     if not arguments.no_tcpdump:
         report_progress("Capturing the traffic with tcpdump")
         measurements += measure_tcpdump(topology, scenario, uncaptured_seconds)

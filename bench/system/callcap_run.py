@@ -1,9 +1,13 @@
 """Measures a callcap cluster at its default settings."""
 
+import contextlib
+import os
 import re
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.system.measurement import Measurement, measure_disk_bytes
+from bench.system.measurement import Measurement, measure_disk_bytes, measure_uncaptured_generator
 from tools.harness.cluster import Cluster, JsonObject, add_service_nodes, start_cluster
 from tools.harness.processes import get_cpu_seconds
 from tools.harness.program import report_progress
@@ -11,7 +15,7 @@ from tools.harness.traffic import Playback, get_topology, list_calls, play_traff
 
 MIN_STORE_NODE_COUNT = 12
 INDEX_NODE_COUNT = 3
-BUSIEST_RELAY = "relay1"
+BUSIEST_NODES = ("relay1", "proxy1", "index1")
 # The other directories of a node hold logs, whose size does not grow with the retention period.
 RETAINED_DIRECTORIES = ("segments", "index")
 
@@ -40,18 +44,48 @@ def wait_for_last_seal(playback: Playback) -> None:
     playback.cluster.run_client("fetch", call_id, "--wait", "-o", playback.cluster.directory / "last.pcapng")
 
 
-def measure_callcap(scenario: JsonObject, uncaptured_cpu_seconds: float, client_count: int) -> Measurement:
-    topology = get_topology(scenario)
+def evict_page_cache(cluster: Cluster) -> None:
+    for node in cluster.nodes.values():
+        for path in node.data_directory.rglob("*"):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError), path.open() as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def add_benchmark_nodes(topology: JsonObject) -> JsonObject:
     store_count = max(0, MIN_STORE_NODE_COUNT - INDEX_NODE_COUNT - len(topology["nodes"]))
-    topology = add_service_nodes(topology, INDEX_NODE_COUNT, store_count)
-    with start_cluster(topology) as cluster, play_traffic(cluster, scenario) as playback:
+    return add_service_nodes(topology, INDEX_NODE_COUNT, store_count)
+
+
+def measure_busiest_nodes(playback: Playback) -> JsonObject:
+    """Returns their peak memory, and their CPU use in the second half of the traffic."""
+    cluster, duration = playback.cluster, playback.scenario["duration_seconds"]
+    playback.sleep_until(duration / 2)
+    initial_cpu = read_cpu_seconds(cluster)
+    playback.sleep_until(duration)
+    final_cpu = read_cpu_seconds(cluster)
+    return {
+        name: {
+            "cores": (final_cpu[name] - initial_cpu[name]) / (duration / 2),
+            "memory_bytes": read_peak_memory_bytes(cluster.nodes[name].get_pid()),
+        }
+        for name in BUSIEST_NODES
+    }
+
+
+def measure_callcap(scenario: JsonObject, node_options: Sequence[str], client_count: int) -> Measurement:
+    topology = get_topology(scenario)
+    with (
+        ThreadPoolExecutor(1) as pool,
+        start_cluster(add_benchmark_nodes(topology), node_options) as cluster,
+        play_traffic(cluster, scenario) as playback,
+    ):
         playback.sleep_until(0)
         initial_cpu = read_cpu_seconds(cluster)
+        busiest_nodes = measure_busiest_nodes(playback)
         generator = playback.wait_for_end()
-        relay_cpu_seconds = read_cpu_seconds(cluster)[BUSIEST_RELAY] - initial_cpu[BUSIEST_RELAY]
-        relay_cores = relay_cpu_seconds / scenario["duration_seconds"]
 
-        report_progress("Waiting until the last call is sealed")
+        report_progress("Waiting until the last call is sealed, and sending the traffic with no capture")
+        uncaptured = pool.submit(measure_uncaptured_generator, topology, scenario)
         wait_for_last_seal(playback)
         cpu_seconds = {name: total - initial_cpu[name] for name, total in read_cpu_seconds(cluster).items()}
         disk_bytes = measure_disk_use(cluster)
@@ -61,11 +95,10 @@ def measure_callcap(scenario: JsonObject, uncaptured_cpu_seconds: float, client_
             "node_count": len(cluster.nodes),
             "cpu_seconds_by_process": cpu_seconds,
             "disk_bytes": disk_bytes,
-            "busiest_relay_cores": relay_cores,
-            "busiest_relay_memory_bytes": read_peak_memory_bytes(cluster.nodes[BUSIEST_RELAY].get_pid()),
+            "busiest_nodes": busiest_nodes,
             "check": playback.check_calls(client_count=client_count),
         }
     retained_bytes = sum(disk_bytes[name] for name in RETAINED_DIRECTORIES)
     return Measurement(
-        "callcap", generator, uncaptured_cpu_seconds, sum(cpu_seconds.values()), retained_bytes, details
+        "callcap", generator, uncaptured.result(), sum(cpu_seconds.values()), retained_bytes, details
     )

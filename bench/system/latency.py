@@ -1,0 +1,111 @@
+"""Measures client commands, from process start to exit, while a cluster captures and its nodes fail."""
+
+import argparse
+import itertools
+import os
+import random
+import secrets
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from threading import Timer
+
+from bench.system.callcap_run import add_benchmark_nodes, evict_page_cache
+from tools.harness.cluster import Cluster, start_cluster
+from tools.harness.processes import CALLCAP, HarnessError
+from tools.harness.program import report_progress, run_program
+from tools.harness.traffic import get_topology, list_calls, play_traffic
+
+PHASE_SECONDS = 8
+FAULT_DELAY_SECONDS = 2
+MEAN_PAUSE_SECONDS = 0.5
+SETUP_AND_SEAL_SECONDS = 70
+MEASUREMENT_SECONDS = 65
+
+
+def time_command(cluster: Cluster, *arguments: str) -> float:
+    command = [str(CALLCAP), *arguments]
+    start = time.monotonic()
+    result = subprocess.run(
+        command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, env=cluster.client_environment
+    )
+    if result.returncode != 0:
+        raise HarnessError(f"{arguments} exited with {result.returncode}: {result.stderr.decode()}")
+    return time.monotonic() - start
+
+
+def print_latencies(label: str, seconds: list[float]) -> None:
+    ordered = sorted(seconds)
+    p50, p99, maximum = (1000 * ordered[round(share * (len(ordered) - 1))] for share in (0.5, 0.99, 1))
+    print(f"{label:28}{len(ordered):6} runs, ms: p50 {p50:.0f}, p99 {p99:.0f}, max {maximum:.0f}", flush=True)
+
+
+def run_clients(cluster: Cluster, call_ids: list[str], client_count: int, mean_pause: float) -> list[float]:
+    """Fetches `call_ids` with Zipf frequencies for PHASE_SECONDS, starting with a cold page cache."""
+    weights = list(itertools.accumulate(1 / rank for rank in range(1, len(call_ids) + 1)))
+    evict_page_cache(cluster)
+    deadline = time.monotonic() + PHASE_SECONDS
+
+    def run_client(_: int) -> list[float]:
+        latencies = []
+        while time.monotonic() < deadline:
+            time.sleep(random.uniform(0, 2 * mean_pause))
+            (call_id,) = random.choices(call_ids, cum_weights=weights)
+            latencies.append(time_command(cluster, "fetch", "-o", "-", "--", call_id))
+        return latencies
+
+    with ThreadPoolExecutor(client_count) as pool:
+        return list(itertools.chain.from_iterable(pool.map(run_client, range(client_count))))
+
+
+def measure_fetches(cluster: Cluster, call_ids: list[str], client_count: int) -> None:
+    print_latencies("fetch", run_clients(cluster, call_ids, client_count, MEAN_PAUSE_SECONDS))
+    print_latencies("fetch without pauses", run_clients(cluster, call_ids, client_count, 0))
+    for node, fault in (("store1", signal.SIGSTOP), ("index1", signal.SIGSTOP), ("index1", signal.SIGKILL)):
+        pid = cluster.nodes[node].get_pid()
+        Timer(FAULT_DELAY_SECONDS, os.kill, (pid, fault)).start()
+        latencies = run_clients(cluster, call_ids, client_count, MEAN_PAUSE_SECONDS)
+        print_latencies(f"fetch, {fault.name} to {node}", latencies)
+        if fault == signal.SIGSTOP:
+            os.kill(pid, signal.SIGCONT)
+
+
+def measure_single_commands(cluster: Cluster, call_id: str) -> None:
+    for label, arguments in {
+        "--version": ["--version"],
+        "fetch of the longest call": ["fetch", "-o", "-", "--", call_id],
+        "show of the longest call": ["show", "--", call_id],
+        "search": ["search"],
+        "status": ["status"],
+    }.items():
+        print_latencies(label, [time_command(cluster, *arguments) for _ in range(30)])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python3 -m bench.system.latency", description=__doc__)
+    parser.add_argument("--calls", type=int, default=2000, help="concurrent calls")
+    parser.add_argument("--clients", type=int, default=50, help="concurrent fetch clients")
+    parser.add_argument("--talk-seconds", type=int, default=180, help="duration of the longest fetched call")
+    arguments = parser.parse_args()
+    measurement_start = arguments.talk_seconds + SETUP_AND_SEAL_SECONDS
+    scenario = {
+        "seed": secrets.randbelow(10**9),
+        "concurrent_calls": arguments.calls,
+        "duration_seconds": measurement_start + MEASUREMENT_SECONDS,
+        "clock_spread_ms": 80,
+        "scripted_calls": [{"talk_seconds": arguments.talk_seconds}],
+    }
+    calls = [call for call in list_calls(scenario) if call["end_seconds"] < measurement_start - 55]
+    random.shuffle(calls)
+    longest_call = max(calls, key=lambda call: float(call["end_seconds"] - call["start_seconds"]))
+    topology = add_benchmark_nodes(get_topology(scenario))
+    with start_cluster(topology) as cluster, play_traffic(cluster, scenario) as playback:
+        report_progress(f"Capturing for {measurement_start} s, seed {scenario['seed']}")
+        playback.sleep_until(measurement_start)
+        measure_single_commands(cluster, longest_call["call_ids"][0])
+        measure_fetches(cluster, [call["call_ids"][0] for call in calls], arguments.clients)
+
+
+if __name__ == "__main__":
+    run_program(main)
