@@ -76,7 +76,8 @@ class Evaluator {
   }
 
   std::optional<Assessment> assess_mixed_range() const {
-    if (!range_.is_mixed) return std::nullopt;
+    if (stream_.key.is_aggregate() && matches_.empty()) return Assessment{};
+    if (!range_.is_mixed && !stream_.key.is_aggregate()) return std::nullopt;
     Assessment result =
         make_conflict(range_index_ > 0 ? stream_.ranges[range_index_ - 1].verdict : Verdict{});
     for (const BindingMatch& match : matches_) result.verdict.add_candidate(match.binding->call.leg);
@@ -192,9 +193,18 @@ class Evaluator {
         (is_running ? running : stopped).add_range(rtp.ranges[range_index]);
       }
     };
-    for (const Endpoint& endpoint : {stream_.key.source, stream_.key.destination}) {
-      add_streams(endpoint, 0);
-      if (stream_.key.kind == StreamKind::kRtcp) add_streams(endpoint, -1);
+    const std::array endpoints = {stream_.key.source, stream_.key.destination};
+    if (stream_.key.kind == StreamKind::kRtcp) {
+      for (const Endpoint& endpoint : endpoints) {
+        add_streams(endpoint, 0);
+        add_streams(endpoint, -1);
+      }
+    } else {
+      // A stream with the same addresses is listed under both.
+      const auto count_streams = [&](const Endpoint& endpoint) {
+        return state_.streams.find_slots(endpoint).size();
+      };
+      add_streams(std::ranges::min(endpoints, {}, count_streams), 0);
     }
     // Without an SSRC, the addresses are better evidence than the RTP that shares them.
     const bool has_pair = find_current_pair() && addresses_.is_final;

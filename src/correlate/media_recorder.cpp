@@ -22,6 +22,8 @@ constexpr int kMaxSequenceStep = 16;
 constexpr int kMaxCountedLoss = 3000;
 // The last sequence space takes all further senders, each in a range of its own.
 constexpr uint32_t kSequenceSpaceCount = 4;
+// A local port has room for this many streams from unknown senders, and as many for each of its bindings.
+constexpr size_t kStreamsPerBinding = 32;
 
 bool has_origin(const StreamRange& range, uint32_t stream_index) {
   return std::ranges::any_of(range.origins,
@@ -108,6 +110,29 @@ void MediaRecorder::start_slice(int64_t slice) {
 }
 
 StreamKey MediaRecorder::select_key(const MediaFrame& frame) const {
+  const StreamKey key = select_sequence_space(frame);
+  const bool is_aggregated =
+      key.kind != StreamKind::kIcmp && !state_.streams.find_stream(key) && is_flood(key);
+  return is_aggregated ? StreamKey::make_aggregate(key, get_slice(state_.now)) : key;
+}
+
+// A flood from random sources would otherwise cost one stream per packet, each compared with all the others.
+bool MediaRecorder::is_flood(const StreamKey& key) const {
+  const size_t stream_count = state_.streams.find_slots(key.destination).size();
+  if (stream_count < kStreamsPerBinding) return false;
+  const auto bindings = state_.bindings.find_bindings(key.destination);
+  const auto is_peer = [&](const MediaBinding* binding) { return binding->is_peer(key.source); };
+  return stream_count >= kStreamsPerBinding * (1 + bindings.size()) && is_own_endpoint(key.destination) &&
+         !state_.topology->find_owner(key.source.address, state_.now) &&
+         std::ranges::none_of(bindings, is_peer);
+}
+
+bool MediaRecorder::is_own_endpoint(const Endpoint& endpoint) const {
+  const AddressOwner* owner = state_.topology->find_owner(endpoint.address, state_.now);
+  return owner && owner->node == state_.options.node;
+}
+
+StreamKey MediaRecorder::select_sequence_space(const MediaFrame& frame) const {
   StreamKey key = frame.key;
   if (key.kind != StreamKind::kRtp) return key;
   const uint64_t prefix = load_rtp_prefix(frame.payload.data());
@@ -136,13 +161,9 @@ Stream& MediaRecorder::find_or_add_stream(const StreamKey& key) {
   }
   Stream& stream = state_.streams.add_stream(key);
   stream.first_time = stream.last_time = state_.now;
-  const auto is_own = [&](const Endpoint& endpoint) {
-    const AddressOwner* owner = state_.topology->find_owner(endpoint.address, state_.now);
-    return owner && owner->node == state_.options.node;
-  };
   Direction direction = key.direction;
-  if (direction == Direction::kUnknown && is_own(key.source) != is_own(key.destination)) {
-    direction = is_own(key.source) ? Direction::kEgress : Direction::kIngress;
+  if (direction == Direction::kUnknown && is_own_endpoint(key.source) != is_own_endpoint(key.destination)) {
+    direction = is_own_endpoint(key.source) ? Direction::kEgress : Direction::kIngress;
   }
   stream.is_received = direction != Direction::kEgress;
   stream.is_sent = direction != Direction::kIngress;

@@ -35,6 +35,9 @@ class MediaRecorder {
 
  private:
   StreamKey select_key(const MediaFrame& frame) const;
+  StreamKey select_sequence_space(const MediaFrame& frame) const;
+  bool is_flood(const StreamKey& key) const;
+  bool is_own_endpoint(const Endpoint& endpoint) const;
   Stream& find_or_add_stream(const StreamKey& key);
   void forget_old_tracks(Stream& stream) const {
     if (stream.last_time < slice_start_) stream.rtp_track = stream.verbatim_track = kNoIndex;

@@ -27,6 +27,15 @@ struct StreamKey {
   Direction direction = Direction::kUnknown;
   StreamKind kind = StreamKind::kRtp;
 
+  // An aggregate holds one slice of the packets of all senders for which `destination` has no room.
+  static StreamKey make_aggregate(StreamKey key, int64_t slice) {
+    key.source = {IpAddress{}, key.destination.port};
+    key.kind = StreamKind::kUdp;
+    key.ssrc = 0;
+    key.sequence_space = static_cast<uint32_t>(slice) | 1U << 31;
+    return key;
+  }
+  bool is_aggregate() const { return kind == StreamKind::kUdp && sequence_space != 0; }
   bool has_same_addresses(const StreamKey& other) const {
     return source == other.source && destination == other.destination;
   }

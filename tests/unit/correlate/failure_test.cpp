@@ -244,6 +244,20 @@ TEST(FailureTest, UdpFloodBeyondMemoryLimitDoesNotDamageCall) {
   expect_exact_call(fabric, call);
 }
 
+TEST(FailureTest, FloodFromRandomSourcesTakesFewStreamsAndGivesNoGap) {
+  Fabric fabric;
+  const Call call = make_call(1);
+  fabric.send_call(9, 20, call, 10);
+  for (int index = 0; index < 20000; ++index) {
+    fabric.send_udp(2 + index * 0.0005, {{make_endpoint("198.19.9.9", 1 + index), make_endpoint(kRelay, 53)}},
+                    make_rtp_packet(index, index, 1), "");
+  }
+  fabric.run_until(40, [&](Timestamp) {
+    ASSERT_LE(fabric.get_node(kRelay).engine->get_statistics().active_stream_count, 100u);
+  });
+  expect_exact_call(fabric, call);
+}
+
 TEST(FailureTest, CallMediaBeyondMemoryLimitIsReportedAsLoss) {
   Fabric fabric;
   const Call call = make_call(1);

@@ -236,6 +236,17 @@ TEST(StoreRepairTest, SurvivesPowerLossAtAnyStepOfRepair) {
   }
 }
 
+TEST(StoreRepairTest, FailedWritersSegmentIsRepairedLongBeforeItsWriteDeadline) {
+  StoreCluster cluster(7, {.retention = 30 * kDay});
+  cluster.write_slices(12, 30);
+  cluster.get_store(0).kill_process();
+  cluster.get_store(0).get_disk().restore_snapshot({});
+  cluster.get_store(0).start_process();
+  cluster.run_for(80 * kSecond);
+  for (const size_t index : {1, 2}) cluster.get_store(index).kill_process();
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
 TEST(StoreRepairTest, PausedWriterDoesNotExtendRecoveredSegment) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);
