@@ -162,6 +162,12 @@ void Replication::report_status(pb::NodeStatus& status) const {
   if (const size_t count = count_colocated_shards(layout->map, *context_.membership.get_view())) {
     status.add_problems(fmt::format("{} index shards have two replicas in one failure domain", count));
   }
+  for (const auto& [name, shards] : layout->node_shards) {
+    const pb::NodeInfo* node = context_.membership.get_view()->find_node(name);
+    if (!node || !node->is_decommissioned()) continue;
+    status.add_problems(fmt::format("{} index shards have not yet moved from the decommissioned node {}",
+                                    std::popcount(shards), name));
+  }
   Duration lag = 0;
   for (const auto& [name, peer] : peers_) {
     if (layout->get_shards(name) & replica_.get_assigned_shards()) {

@@ -323,8 +323,8 @@ bool SegmentAuditor::has_decommissioned_holder(const pb::Segment& segment) const
 bool SegmentAuditor::has_lost_chunk(const AuditedSegment& audited) const {
   const auto& [entry, reports] = audited;
   for (size_t index = 0; index < reports.size(); ++index) {
-    if (!reports[index] && is_active_holder(entry.segment.holders(index))) continue;
-    if (!is_chunk_intact(entry.segment, reports[index])) return true;
+    if (!is_active_holder(entry.segment.holders(index))) return true;
+    if (reports[index] && !is_chunk_intact(entry.segment, reports[index])) return true;
   }
   return entry.segment.state() == pb::Segment::OPEN && is_write_interrupted(reports);
 }

@@ -21,8 +21,8 @@ class SegmentAuditor {
     uint64_t segment_count = 0;
     uint64_t degraded_count = 0;    // With a chunk that is damaged, unreachable or on a decommissioned node.
     uint64_t unreadable_count = 0;  // With fewer intact chunks than data chunks.
-    // With a chunk that is missing, of unknown size or needlessly in the failure domain of another, for a
-    // reason other than an unreachable holder.
+    // With a chunk that is missing, of unknown size, on a decommissioned node or needlessly in the failure
+    // domain of another, for a reason other than an unreachable holder.
     uint64_t unrepaired_count = 0;
   };
 
