@@ -6,6 +6,8 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 enable_testing()
+# CTest runs as root. If it created this directory, the user could not delete the build.
+file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/Testing/Temporary)
 file(GLOB component_files CONFIGURE_DEPENDS
   proto/CMakeLists.txt src/*/CMakeLists.txt tools/*/CMakeLists.txt tests/*/CMakeLists.txt bench/*/CMakeLists.txt
   bench/alternatives/*/CMakeLists.txt)

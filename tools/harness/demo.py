@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import shlex
 import signal
 import sys
@@ -62,6 +63,8 @@ def investigate_call(playback: Playback, output_file: Path) -> None:
     show_command(cluster, "search", "--from", call["from"])
     show_command(cluster, "show", call_id)
     show_command(cluster, "fetch", call_id, "-o", str(output_file))
+    # A dump is readable only by its owner.
+    os.chown(output_file, int(os.environ.get("SUDO_UID", -1)), int(os.environ.get("SUDO_GID", -1)))
 
 
 def main() -> None:
