@@ -18,6 +18,9 @@ struct CaptureLoss {
     kMedia,      // The media ring was full: UDP that matched a kCapture filter.
     kUnmatched,  // The unmatched ring was full: UDP that matched no filter.
     kNodeDown,   // No process ran and the rings did not survive: any packet.
+    // No loss by itself: the engine lags, so the filter updates that it emits from the start of the range may
+    // take effect only at its end.
+    kFilterDelay,
   };
 
   Scope scope = Scope::kDetached;

@@ -164,6 +164,7 @@ void EngineCore::add_peer_update(const pb::PeerUpdate& update) {
 void EngineCore::add_capture_loss(const CaptureLoss& loss) {
   if (loss.range.is_empty()) return;
   if (loss.scope == CaptureLoss::Scope::kUnmatched) return filters_.add_unmatched_loss(loss.range);
+  if (loss.scope == CaptureLoss::Scope::kFilterDelay) return filters_.add_filter_delay(loss.range);
   pb::Loss& reported = state_.output.losses.emplace_back();
   *reported.mutable_range() = to_proto(loss.range);
   reported.set_reason(get_loss_reason(loss.scope));

@@ -11,7 +11,7 @@ constexpr Duration kFilterLatency = 500 * kMillisecond;
 }  // namespace
 
 void FilterManager::capture_endpoint(const Endpoint& endpoint, const LegId& leg, Timestamp start) {
-  const auto [entry, is_new] = installation_times_.try_emplace(endpoint, state_.now);
+  const auto [entry, is_new] = installation_times_.try_emplace(endpoint, get_update_time());
   if (is_new) state_.output.filter_updates.push_back({FilterUpdate::Action::kCapture, endpoint});
   const TimeRange range = {start, entry->second + kFilterLatency};
   if (range.is_empty()) return;
@@ -19,6 +19,14 @@ void FilterManager::capture_endpoint(const Endpoint& endpoint, const LegId& leg,
     exposures_.back().range = enclose_ranges(exposures_.back().range, range);
   } else {
     exposures_.push_back({leg, range});
+  }
+  exposures_.back().request_time = state_.now;
+}
+
+void FilterManager::add_filter_delay(const TimeRange& range) {
+  delayed_until_ = range.end;
+  for (Exposure& exposure : exposures_) {
+    if (exposure.request_time >= range.start) exposure.range.end = std::max(exposure.range.end, range.end);
   }
 }
 
@@ -83,7 +91,7 @@ void FilterManager::update_shed_filter(Stream& stream) {
   }
   if (!verdict.is_shed || !is_held || is_contested) {
     if (stream.has_shed_filter) emit_shed_filter(stream, false);
-  } else if (stream.shed_until - kFilterLatency <= state_.now + kShedFilterLifetime / 2) {
+  } else if (stream.shed_until - kFilterLatency <= get_update_time() + kShedFilterLifetime / 2) {
     emit_shed_filter(stream, true);
   }
 }
@@ -101,7 +109,7 @@ void FilterManager::yield_shed_filter(Stream& stream, const MediaBinding& bindin
 
 void FilterManager::emit_shed_filter(Stream& stream, bool is_installed) {
   stream.has_shed_filter = is_installed;
-  stream.shed_until = state_.now + kFilterLatency + (is_installed ? kShedFilterLifetime : 0);
+  stream.shed_until = get_update_time() + kFilterLatency + (is_installed ? kShedFilterLifetime : 0);
   state_.output.filter_updates.push_back(
       {is_installed ? FilterUpdate::Action::kShed : FilterUpdate::Action::kRemoveShed,
        stream.get_local_endpoint(), stream.get_remote_endpoint(), stream.key.ssrc});

@@ -17,6 +17,8 @@ class FilterManager {
   void capture_endpoint(const Endpoint& endpoint, const LegId& leg, Timestamp start);
   bool is_captured(const Endpoint& endpoint) const { return installation_times_.contains(endpoint); }
   void add_unmatched_loss(const TimeRange& range) { unmatched_losses_.add_range(range); }
+  // See CaptureLoss::Scope::kFilterDelay.
+  void add_filter_delay(const TimeRange& range);
   // Emits gaps for the losses of the unmatched ring in exposures that end before `time`.
   void report_exposures(Timestamp time);
   // No gap that report_exposures has yet to emit starts before the result.
@@ -31,7 +33,7 @@ class FilterManager {
   void yield_shed_filter(Stream& stream, const MediaBinding& binding);
 
   void serialize(auto& archive) {
-    archive(installation_times_, next_checked_endpoint_, exposures_, unmatched_losses_);
+    archive(installation_times_, next_checked_endpoint_, exposures_, unmatched_losses_, delayed_until_);
   }
 
  private:
@@ -39,8 +41,11 @@ class FilterManager {
   struct Exposure {
     LegId leg;
     TimeRange range;
+    Timestamp request_time = 0;
   };
 
+  // Returns the time at which the source gets an update that is emitted now.
+  Timestamp get_update_time() const { return std::max(state_.now, delayed_until_); }
   bool is_endpoint_in_use(const Endpoint& endpoint) const;
   void emit_shed_filter(Stream& stream, bool is_installed);
 
@@ -49,6 +54,7 @@ class FilterManager {
   Endpoint next_checked_endpoint_;
   std::vector<Exposure> exposures_;
   LossHistory unmatched_losses_;
+  Timestamp delayed_until_ = 0;
 };
 
 }  // namespace callcap

@@ -5,6 +5,8 @@ namespace {
 
 // Also the longest delay of a peer update or filter. Each poll costs three thread wakeups.
 constexpr Duration kMaxPollInterval = 100 * kMillisecond;
+// The engine allows for this delay from a packet to the effect of its filter without being told.
+constexpr Duration kNormalFilterDelay = 400 * kMillisecond;
 // An empty batch extends the coverage and tells the mirror that the owner is alive.
 constexpr Duration kIdleBatchInterval = kSecond;
 // Smaller changes of the clock offset are not applied, so that packets that are read again after a restart
@@ -63,6 +65,9 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
 void LiveCapture::apply_input(const CaptureInput& input) {
   Engine& engine = engine_.get_engine();
   if (input.committed_position) source_.release_position(*input.committed_position);
+  const TimeRange filter_delay{std::exchange(previous_poll_start_, time_), input.now + monotonic_offset_};
+  if (filter_delay.end - filter_delay.start > kNormalFilterDelay)
+    engine.add_capture_loss({CaptureLoss::Scope::kFilterDelay, filter_delay});
   if (input.topology) engine.set_topology(input.topology);
   if (input.admission) {
     engine.set_admission(input.admission->level, input.admission->call_limit, input.admission->reason);

@@ -72,6 +72,7 @@ class LiveCapture {
   std::vector<uint16_t> interface_indexes_;  // The engine's index for each of the source's.
   Duration monotonic_offset_;
   Timestamp time_;
+  Timestamp previous_poll_start_ = time_;
   // Of the current batch.
   size_t observation_count_ = 0;
   size_t peer_update_count_ = 0;

@@ -229,6 +229,42 @@ TEST(FailureTest, UnmatchedRingLossAffectsOnlyCallsWithoutFilter) {
   EXPECT_TRUE(fabric.get_node(kRelay).losses.empty());
 }
 
+TEST(FailureTest, UnmatchedRingLossAffectsACallWhoseFilterALaggingEngineInstallsLate) {
+  // The engine learns of the delay either before or just after it requests the filter.
+  for (const double report_time : {8.0, 9.4}) {
+    Fabric fabric;
+    const Call call = make_call(1);
+    fabric.send_call(9, 20, call, 10);
+    fabric.run_until(report_time);
+    Engine& engine = *fabric.get_node(kRelay).engine;
+    engine.add_capture_loss({CaptureLoss::Scope::kFilterDelay, get_range(8, 14)});
+    engine.add_capture_loss({CaptureLoss::Scope::kUnmatched, get_range(12, 14)});
+    fabric.run_until(30);
+    const std::vector<pb::Record> gaps = fabric.get_records(call, kRelay, pb::Record::kGap);
+    ASSERT_FALSE(gaps.empty());
+    EXPECT_EQ(gaps.back().gap().range().start(), get_time(12));
+    EXPECT_EQ(gaps.back().gap().range().end(), get_time(14));
+  }
+}
+
+TEST(FailureTest, FloodOnACallsPortLosesNothingSilently) {
+  for (const bool has_nat : {false, true}) {
+    Fabric fabric;
+    Call call = make_call(1);
+    call.caller_public.port += has_nat ? 1000 : 0;
+    fabric.send_call(9, 20, call, 10);
+    for (int index = 0; index < 2000; ++index) {
+      fabric.send_udp(8 + index * 0.005, {{make_endpoint("198.19.9.9", 1 + index), call.access}},
+                      Bytes(100, 99), "");
+    }
+    fabric.run_until(60);
+    const CallResult result = fabric.check_call(call);
+    EXPECT_EQ(result.foreign_count + result.lost_count, 0u);
+    // The binding makes room for the stream, so only the packets that precede it are withheld.
+    EXPECT_LT(result.withheld_count, 50u);
+  }
+}
+
 TEST(FailureTest, UdpFloodBeyondMemoryLimitDoesNotDamageCall) {
   constexpr size_t kMemoryLimit = 4 << 20;
   Fabric fabric(Fabric::Layout::kCluster, kMemoryLimit);
