@@ -34,6 +34,7 @@ Task<> EtcdMembership::load_state() {
     view_ = std::make_shared<ClusterView>(std::move(state));
   } else {
     co_await changed_.wait_until([this] { return connection_status_.ok(); });
+    is_new_node_ = !entries_.contains(kNodePrefix + local_node_.name());
   }
   loop_.spawn_task(maintain_view());
   loop_.spawn_task(write_back_state());

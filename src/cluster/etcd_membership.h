@@ -26,6 +26,7 @@ class EtcdMembership : public Membership {
   void register_node(pb::NodeInfo node) override;
   Task<Status> update_shard_map(pb::ShardMap shard_map) override;
   Task<Status> decommission_node(std::string name) override;
+  bool is_new_node() const override { return is_new_node_; }
 
   // Why the node is not following etcd, or OK.
   const Status& get_connection_status() const { return connection_status_; }
@@ -46,6 +47,7 @@ class EtcdMembership : public Membership {
   std::map<std::string, EtcdEntry> entries_;  // As last seen in etcd.
   std::shared_ptr<const ClusterView> view_ = std::make_shared<ClusterView>(pb::ClusterState());
   pb::NodeInfo local_node_;
+  bool is_new_node_ = false;
   Timestamp local_change_time_ = 0;
   Status connection_status_ = absl::UnavailableError("etcd has not answered yet");
   Condition changed_;

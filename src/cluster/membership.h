@@ -21,6 +21,8 @@ class Membership {
   virtual Task<Status> update_shard_map(pb::ShardMap shard_map) = 0;
   // Sets NodeInfo::is_decommissioned and ends the node's ownership of its addresses.
   virtual Task<Status> decommission_node(std::string name) = 0;
+  // True only if this process made the first registration of its node.
+  virtual bool is_new_node() const { return false; }
 
  protected:
   static Status check_next_epoch(const pb::ShardMap& stored, const pb::ShardMap& next);

@@ -25,7 +25,8 @@ inline Duration get_segment_duration(Duration retention) {
   return std::clamp(retention / 8, 10 * kSecond, 10 * kMinute);
 }
 
-// An audit sends one request to every store node, so the interval keeps the request rate constant.
+// An audit sends one request to each holder, up to every store node, so the interval keeps the request rate
+// constant.
 inline Duration get_audit_interval(Duration retention, int node_count) {
   return std::max(std::clamp(retention / 16, 5 * kSecond, 20 * kSecond), node_count * kSecond / 2);
 }

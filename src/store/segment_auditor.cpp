@@ -12,9 +12,13 @@
 namespace callcap {
 namespace {
 
-constexpr RpcMethod<pb::Empty, pb::Empty> kRequestAudit{"repair.request_audit"};
+constexpr RpcMethod<pb::Empty, pb::Empty> kRequestAudit{"repair.request_audit", RpcDelivery::kDeferred};
 constexpr uint64_t kMaxId = std::numeric_limits<uint64_t>::max();
 constexpr Duration kCheckTimeout = 5 * kSecond;
+// A request can need a TLS handshake, which must not delay the capture of a node that has just started.
+constexpr size_t kRequestBurstCount = 32;
+constexpr Duration kRequestBurstInterval = 250 * kMillisecond;
+constexpr size_t kCheckedSuccessorCount = 24;
 constexpr size_t kConcurrentRepairCount = 2;
 // Replaces the repair delay for a segment that would not survive another failure.
 constexpr Duration kUrgentRepairDelay = 15 * kSecond;
@@ -47,10 +51,14 @@ void request_segment_audit(NodeContext& context, uint64_t segment_id) {
 }
 
 Task<> request_all_audits(NodeContext& context) {
-  std::vector<Task<StatusOr<pb::Empty>>> requests;
-  for (const std::string& node : list_auditors(*context.membership.get_view()))
-    requests.push_back(context.peers.call_rpc(node, kRequestAudit, {}, kCheckTimeout));
-  co_await wait_for_all(context.loop, std::move(requests));
+  if (context.membership.is_new_node()) co_return;  // It had no chunks to lose.
+  TaskGroup<StatusOr<pb::Empty>> requests(context.loop);
+  for (const std::string& node : list_auditors(*context.membership.get_view())) {
+    requests.add_task(context.peers.call_rpc(node, kRequestAudit, {}, kCheckTimeout));
+    if (requests.get_pending_count() % kRequestBurstCount == 0)
+      co_await sleep_for(context.loop, kRequestBurstInterval);
+  }
+  while (requests.get_pending_count() > 0) co_await requests.take_next();
 }
 
 void SegmentAuditor::start_serving() {
@@ -156,15 +164,18 @@ Task<StatusOr<std::vector<SegmentAuditor::AuditedSegment>>> SegmentAuditor::scan
   co_return segments;
 }
 
-// Asks every active store node, also one without chunks, because the answers are the liveness check too.
+// The answers are the liveness check too, so it also asks its successors and the nodes that were unreachable.
 Task<> SegmentAuditor::collect_reports(std::vector<AuditedSegment>& segments) {
   struct Check {
     pb::CheckChunksRequest request;
     std::vector<std::optional<pb::ChunkState>*> reports;
   };
   std::map<std::string, Check> checks;
-  for (const pb::NodeInfo& node : view_->get_nodes()) {
-    if (is_active_store(node)) checks.try_emplace(node.name());
+  std::vector<std::string> successors = list_auditors(*view_);
+  std::ranges::rotate(successors, std::ranges::upper_bound(successors, context_.name));
+  for (size_t reachable_count = 0; const std::string& node : successors) {
+    if (unreachable_since_.contains(node) || ++reachable_count <= kCheckedSuccessorCount)
+      checks.try_emplace(node);
   }
   for (auto& [entry, reports] : segments) {
     if (is_segment_empty(entry.segment)) continue;
