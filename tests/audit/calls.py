@@ -1,0 +1,90 @@
+"""Draws the calls of a plan: their times, nodes, features and ports."""
+
+import heapq
+import random
+from collections import defaultdict
+from dataclasses import dataclass
+
+from .plan import Plan
+
+FEATURE_SHARES = {
+    "b2bua": 0.5, "failover": 0.25, "nat": 0.3, "early_media": 0.3, "reinvite": 0.2, "rejected": 0.1,
+    "silence": 0.1, "stale_sender": 0.05,
+}
+FAILED_ATTEMPT_SECONDS = 1.0
+PORT_REUSE_SECONDS = 0.4
+
+
+@dataclass(frozen=True)
+class Call:
+    """`answer` is the time of the last gateway's final response, and `end` that of the BYE or rejection."""
+
+    index: int
+    key: str
+    features: frozenset[str]
+    start: float
+    answer: float
+    end: float
+    proxy: str
+    relay: str
+    gateways: list[str]
+    relay_ports: list[int]
+    gateway_ports: list[int]
+
+    def get_call_ids(self) -> list[str]:
+        leg_count = 1 + len(self.gateways) if "b2bua" in self.features else 1
+        return [f"{leg_index}{self.key}@example.com" for leg_index in range(leg_count)]
+
+    def get_caller_number(self) -> str:
+        return f"+1555{self.index:07}"
+
+    def get_nodes(self) -> list[str]:
+        return [self.proxy, self.relay, *self.gateways]
+
+
+class PortPool:
+    """Allocates the most recently released port first."""
+
+    def __init__(self) -> None:
+        self._free_ports = list(range(60000, 20000, -2))
+        self._releases: list[tuple[float, int]] = []
+
+    def allocate_port(self, start: float, end: float) -> int:
+        while self._releases and self._releases[0][0] <= start:
+            self._free_ports.append(heapq.heappop(self._releases)[1])
+        port = self._free_ports.pop()
+        heapq.heappush(self._releases, (end + PORT_REUSE_SECONDS, port))
+        return port
+
+
+def draw_arrivals(plan: Plan, generator: random.Random) -> list[tuple[float, str]]:
+    """Returns each call's start, with the node that it must cross or an empty string."""
+    periods = [(0.0, plan.duration_seconds - 5, plan.call_rate, "")]
+    periods += [(fault.start, fault.end, fault.call_rate, fault.node) for fault in plan.faults
+                if fault.call_rate]
+    return sorted((generator.uniform(start, end), node)
+                  for start, end, rate, node in periods for _ in range(round((end - start) * rate)))
+
+
+def draw_nodes(generator: random.Random, nodes: list[str], preferred_node: str) -> list[str]:
+    """Shuffles `nodes`, with `preferred_node` last."""
+    return sorted(nodes, key=lambda node: (node == preferred_node, generator.random()))
+
+
+def draw_calls(plan: Plan) -> list[Call]:
+    generator = random.Random(plan.seed)
+    pools: dict[str, PortPool] = defaultdict(PortPool)
+    calls: list[Call] = []
+    for start, node in draw_arrivals(plan, generator):
+        features = frozenset(name for name, share in FEATURE_SHARES.items() if generator.random() < share)
+        relay = draw_nodes(generator, plan.relays, node)[-1]
+        gateways = draw_nodes(generator, plan.gateways, node)[-2 if "failover" in features else -1:]
+        answer = start + (len(gateways) - 1) * FAILED_ATTEMPT_SECONDS + generator.uniform(0.7, 2.5)
+        talk_seconds = 0.0 if "rejected" in features else 1 + generator.lognormvariate(1.7, 1.0)
+        end = min(answer + talk_seconds, plan.duration_seconds)
+        calls.append(Call(
+            len(calls), f"{generator.getrandbits(96):024x}", features, start, answer, end,
+            draw_nodes(generator, plan.proxies, node)[-1], relay, gateways,
+            [pools[relay].allocate_port(start, end) for _ in range(2)],
+            [pools[gateway].allocate_port(start, end) for gateway in gateways]))
+    return calls

@@ -1,0 +1,171 @@
+"""Clients that query every call on random nodes, failed ones included, and record each exchange."""
+
+import heapq
+import http.client
+import json
+import random
+import ssl
+import threading
+import time
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import quote, urlsplit
+
+from .calls import Call, draw_calls
+from .plan import Clock, Plan
+from .record import Exchange, Record
+
+PROCESS_COUNT = 4
+SOCKET_TIMEOUT_SECONDS = 6
+# Keeps an unresponsive node from occupying all threads of a process.
+MAX_REQUESTS_PER_NODE = 6
+RETRY_COUNT = 6
+NO_CALL = -1
+
+# A sequence of requests that yields the time at which it must be resumed.
+Session = Iterator[float]
+
+
+@dataclass(frozen=True)
+class ApiAccess:
+    urls_by_node: dict[str, str]
+    ca_file: str
+    admin_token: str
+
+
+class Client:
+    """Thread-safe. Uses a new connection for each request."""
+
+    def __init__(self, plan: Plan, access: ApiAccess, record: Record, clock: Clock) -> None:
+        self._plan = plan
+        self._access = access
+        self._record = record
+        self._clock = clock
+        self._context = ssl.create_default_context(cafile=access.ca_file)
+        self._lock = threading.Lock()
+        self._request_counts: Counter[str] = Counter()
+
+    def _send_once(self, call_index: int, operation: str, request: str, token: str) -> tuple[int, bytes]:
+        with self._lock:
+            node = min(self._access.urls_by_node, key=lambda name: (
+                self._request_counts[name] >= MAX_REQUESTS_PER_NODE, random.random()))
+            self._request_counts[node] += 1
+        connection = http.client.HTTPSConnection(urlsplit(self._access.urls_by_node[node]).netloc,
+                                                 timeout=SOCKET_TIMEOUT_SECONDS, context=self._context)
+        method, path = request.split()
+        start = self._clock.get_time()
+        try:
+            connection.request(method, path, headers={"Authorization": f"Bearer {token}"})
+            response = connection.getresponse()
+            status, headers, body, error = response.status, dict(response.getheaders()), response.read(), ""
+        except (OSError, http.client.HTTPException) as exception:
+            status, headers, body, error = 0, {}, b"", repr(exception)
+        end = self._clock.get_time()
+        connection.close()
+        with self._lock:
+            self._request_counts[node] -= 1
+        self._record.write_exchange(Exchange(
+            call_index, operation, node, request, start, end, status, headers, self._record.write_body(body),
+            error))
+        return status, body
+
+    def _send(self, call_index: int, operation: str, request: str, token: str = "") -> tuple[int, bytes]:
+        for _ in range(RETRY_COUNT):
+            status, body = self._send_once(call_index, operation, request, token or self._access.admin_token)
+            if status not in (0, 503):
+                break
+        return status, body
+
+    def _query_call(self, call: Call, operation: str, suffix: str = "", token: str = "") -> int:
+        request = f"GET /v1/calls/{quote(random.choice(call.get_call_ids()))}{suffix}"
+        return self._send(call.index, operation, request, token)[0]
+
+    def fetch_call(self, call: Call) -> int:
+        status = self._query_call(call, "manifest")
+        if status == 200:
+            self._query_call(call, "dump", "/pcapng")
+        return status
+
+    def follow_call(self, call: Call) -> Session:
+        yield random.uniform(call.start, call.end + 5)
+        self.fetch_call(call)
+        # A lookup can seal a call, so only half of the calls are polled.
+        if call.index % 2:
+            for delay in range(42, 60, 3):
+                yield call.end + delay
+                if self.fetch_call(call) in (200, 410):
+                    break
+        yield call.end + 61
+        if self.fetch_call(call) != 200:
+            return
+        if call.index % 10 == 0:
+            self._send(call.index, "search", f"GET /v1/calls?from={quote(call.get_caller_number())}")
+        if call.index % 50 == 1:
+            self._exercise_token(call)
+        if call.index % 50 == 2:
+            self._send(call.index, "delete", f"DELETE /v1/calls/{quote(call.get_call_ids()[0])}")
+            self.fetch_call(call)
+
+    def _exercise_token(self, call: Call) -> None:
+        self._query_call(call, "invalid_token", "/pcapng", token=call.key)
+        status, body = self._send(call.index, "create_token", f"POST /v1/tokens/t{call.key}?scope=signaling")
+        if status not in (200, 201):
+            return
+        token = json.loads(body)["token"]
+        self._query_call(call, "signaling_dump", "/pcapng", token)
+        if self._send(call.index, "revoke_token", f"DELETE /v1/tokens/t{call.key}")[0] in (200, 204):
+            self._query_call(call, "invalid_token", "/pcapng", token)
+
+    def read_audit_log(self) -> None:
+        request = first_request = "GET /v1/audit?page_size=1000"
+        while True:
+            status, body = self._send(NO_CALL, "audit_log", request)
+            if status != 200 or not (page_token := json.loads(body)["next_page_token"]):
+                return
+            request = f"{first_request}&page_token={quote(page_token)}"
+
+
+def run_sessions(sessions: list[Session], clock: Clock, thread_count: int) -> None:
+    heap = sorted((next(session), index) for index, session in enumerate(sessions))
+    lock = threading.Lock()
+
+    def run_due_sessions() -> None:
+        while True:
+            with lock:
+                if not heap:
+                    return
+                index = heapq.heappop(heap)[1] if heap[0][0] <= clock.get_time() else None
+            if index is None:
+                time.sleep(0.1)
+            elif (resume_time := next(sessions[index], None)) is not None:
+                with lock:
+                    heapq.heappush(heap, (resume_time, index))
+
+    with ThreadPoolExecutor(thread_count) as pool:
+        for future in [pool.submit(run_due_sessions) for _ in range(thread_count)]:
+            future.result()
+
+
+def query_calls(plan: Plan, access: ApiAccess, record: Record, clock: Clock, calls: list[Call],
+                is_sweep: bool) -> None:
+    client = Client(plan, access, record, clock)
+    if is_sweep:
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(client.fetch_call, calls))
+    else:
+        run_sessions([client.follow_call(call) for call in calls], clock, thread_count=40)
+
+
+def run_clients(plan: Plan, access: ApiAccess, record_directory: Path, is_sweep: bool) -> None:
+    """Follows each call in real time or, if `is_sweep`, fetches all calls and the audit log once."""
+    record, clock, calls = Record(record_directory), Clock(plan, record_directory, "client"), draw_calls(plan)
+    with ProcessPoolExecutor(PROCESS_COUNT) as pool:
+        futures = [pool.submit(query_calls, plan, access, record, clock, calls[index::PROCESS_COUNT],
+                               is_sweep) for index in range(PROCESS_COUNT)]
+        for future in futures:
+            future.result()
+    if is_sweep:
+        Client(plan, access, record, clock).read_audit_log()

@@ -1,0 +1,91 @@
+"""The offline step: checks every call, and the promises about the run as a whole."""
+
+import multiprocessing
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from .call_checks import CallCheck, describe_exchange
+from .calls import Call, draw_calls
+from .dump_checks import RECOVERY_SECONDS
+from .evidence import Evidence, Report, compute_percentile
+from .plan import Plan
+from .record import Exchange, Record
+
+FETCH_DEADLINE = 5
+MAX_ADDED_MICROSECONDS = 500
+MAX_WITHHELD_SHARE = 0.001
+
+
+def check_availability(evidence: Evidence, exchanges: list[Exchange], report: Report) -> None:
+    """Each single request to a node that has not failed must be answered in time, without a retry."""
+    for exchange in exchanges:
+        report.counts[f"requests_status_{exchange.status}"] += 1
+        if evidence.has_failure([exchange.node], exchange.start - RECOVERY_SECONDS, exchange.end):
+            report.counts["requests_to_failed_nodes"] += 1
+        elif exchange.status == 0 or exchange.status >= 500:
+            body = evidence.record.read_body(exchange)
+            report.add_violation("unavailable", f"{describe_exchange(exchange)} {body[:300]!r}")
+        else:
+            if exchange.end - exchange.start >= FETCH_DEADLINE:
+                report.add_violation("slow_answer", describe_exchange(exchange))
+            if (exchange.operation, exchange.status) == ("dump", 200):
+                report.samples["fetch_seconds"].append(exchange.end - exchange.start)
+
+
+def check_signaling_delay(evidence: Evidence, report: Report) -> None:
+    """A round trip passes the hook twice, so each pass may add half a millisecond at the 99th percentile."""
+    for fault in (fault for fault in evidence.plan.faults if fault.kind == "overload"):
+        pairs = [pair for entry in evidence.emitter_entries for pair in entry["send_microseconds"]
+                 if entry["node"] == fault.node and fault.start <= entry["second"] <= fault.end]
+        if pairs:
+            captured, control = (compute_percentile(list(values), 0.99) for values in zip(*pairs))
+            report.samples["overloaded_sip_send_microseconds"] += [pair[0] for pair in pairs]
+            report.samples["control_sip_send_microseconds"] += [pair[1] for pair in pairs]
+            if captured - control > MAX_ADDED_MICROSECONDS:
+                report.add_violation("signaling_slowed", f"{fault}: p99 {captured} us, control {control} us")
+
+
+def check_audit_log(evidence: Evidence, exchanges: list[Exchange], report: Report) -> None:
+    """Each node must have logged at least as many downloads of each call as it served."""
+    entries = {str(entry): entry for exchange in exchanges
+               if (exchange.operation, exchange.status) == ("audit_log", 200)
+               for entry in evidence.record.read_json(exchange)["entries"]}
+    logged = Counter((entry["node"], entry["subject"]) for entry in entries.values()
+                     if entry["action"].startswith("fetch"))
+    served = Counter((exchange.node, exchange.headers["Callcap-Id"]) for exchange in exchanges
+                     if exchange.request.endswith("/pcapng") and exchange.status == 200)
+    for node, call_id in served - logged:
+        report.add_violation("download_not_logged", f"{call_id} on {node}")
+
+
+def check_calls(evidence: Evidence, histories: list[tuple[Call, list[Exchange]]]) -> list[Report]:
+    return [CallCheck(evidence, call, exchanges).run_checks() for call, exchanges in histories]
+
+
+def describe_call(call: Call) -> str:
+    return (f"call {call.index} ({call.start:.2f} to {call.end:.2f}, "
+            f"{' '.join(call.get_nodes() + sorted(call.features))})")
+
+
+def check_run(plan: Plan, record_directory: Path, process_count: int) -> Report:
+    evidence = Evidence(plan, Record(record_directory))
+    exchanges = evidence.record.read_exchanges()
+    exchanges_by_call = defaultdict(list)
+    for exchange in exchanges:
+        exchanges_by_call[exchange.call_index].append(exchange)
+    histories = [(call, exchanges_by_call[call.index]) for call in draw_calls(plan)]
+    with multiprocessing.Pool(process_count) as pool:
+        results = pool.starmap(
+            check_calls, [(evidence, histories[index::process_count]) for index in range(process_count)])
+    report = Report(counts=Counter(calls=len(histories), requests=len(exchanges)))
+    for index, (call, _) in enumerate(histories):
+        report.merge_call(describe_call(call), results[index % process_count][index // process_count])
+    check_availability(evidence, exchanges, report)
+    check_signaling_delay(evidence, report)
+    check_audit_log(evidence, exchanges, report)
+    missing_count = report.counts["observations_missing_without_failure"]
+    if missing_count > MAX_WITHHELD_SHARE * report.counts["observations_expected_without_failure"]:
+        report.add_violation("excessive_gaps", f"{missing_count} observations are missing without a failure")
+    for entry in evidence.emitter_entries:
+        report.samples["emitter_lateness_seconds"].append(entry["lateness"])
+    return report

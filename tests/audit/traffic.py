@@ -1,0 +1,201 @@
+"""The ground truth: every observation of a call.
+
+The proxy rewrites SDP to the relay's addresses. The relay sees neither SIP nor control messages.
+"""
+
+import random
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from typing import NamedTuple
+
+from .calls import FAILED_ATTEMPT_SECONDS, Call
+from .frames import Dialog, Endpoint, RtpSource, UdpFramer
+from .plan import Plan
+
+# Exceeds the clock error between machines, which emit their shares independently.
+NETWORK_DELAY = 0.04
+HOP_DELAY = NETWORK_DELAY + 0.0003
+RTP_INTERVAL = 0.02
+PACKETS_PER_REPORT = 200
+SIP_PORT = 5060
+
+
+class Socket(NamedTuple):
+    """A UDP endpoint. `node` is empty outside the cluster."""
+
+    host: str
+    port: int
+    node: str = ""
+    interface: str = ""
+
+    def get_endpoint(self, port_offset: int = 0) -> Endpoint:
+        return self.host, self.port + port_offset
+
+
+Hop = tuple[Socket, Socket]
+
+
+@dataclass(frozen=True)
+class Track:
+    """Packets of one sender at one capture point. Packet `index` is due at origin + index * RTP_INTERVAL."""
+
+    node: str
+    interface: str
+    is_outbound: bool
+    is_signaling: bool
+    origin: float
+    indexes: range
+    framer: UdpFramer
+    build_payload: Callable[[int], bytes]
+
+    def get_time(self, index: int) -> float:
+        return self.origin + index * RTP_INTERVAL
+
+    def build_frame(self, index: int) -> bytes:
+        return self.framer.build_frame(index, self.build_payload(index))
+
+
+def reverse_path(path: list[Hop]) -> list[Hop]:
+    return [(destination, source) for source, destination in reversed(path)]
+
+
+class CallScript:
+    """Builds `tracks`, the observations of one call on all nodes."""
+
+    def __init__(self, plan: Plan, call: Call) -> None:
+        self.tracks: list[Track] = []
+        self._plan = plan
+        self._call = call
+        self._generator = random.Random(call.key)
+        self._caller = Socket(f"198.18.200.{self._generator.randint(1, 20)}", 10000 + call.index % 12000 * 4)
+        for attempt in range(len(call.gateways)):
+            self._attempt = attempt
+            self._add_attempt()
+
+    def _get_socket(self, node: str, interface: str, port: int) -> Socket:
+        return Socket(self._plan.get_address(node, interface), port, node, interface)
+
+    def _get_signaling_path(self) -> list[Hop]:
+        call = self._call
+        return [(Socket(self._caller.host, SIP_PORT), self._get_socket(call.proxy, "access", SIP_PORT)),
+                (self._get_socket(call.proxy, "core", SIP_PORT),
+                 self._get_socket(call.gateways[self._attempt], "core", SIP_PORT))]
+
+    def _get_media_path(self) -> list[Hop]:
+        call = self._call
+        return [(self._caller, self._get_socket(call.relay, "access", call.relay_ports[0])),
+                (self._get_socket(call.relay, "core", call.relay_ports[1]),
+                 self._get_socket(call.gateways[self._attempt], "core", call.gateway_ports[self._attempt]))]
+
+    def _get_dialogs(self) -> list[Dialog]:
+        call = self._call
+        (caller, proxy_access), (proxy_core, gateway) = self._get_signaling_path()
+        outer = Dialog(call.get_call_ids()[0], call.key[:10], f"{self._attempt}{call.key[10:18]}",
+                       call.get_caller_number(), f"+1666{call.index:07}", (caller.host,), proxy_access.host)
+        inner = replace(outer, via_hosts=(proxy_core.host, caller.host), server_host=gateway.host)
+        if "b2bua" in call.features:
+            inner = replace(inner, call_id=call.get_call_ids()[1 + self._attempt],
+                            from_tag=f"{self._attempt}{call.key[14:]}", to_tag=outer.to_tag[::-1],
+                            via_hosts=(proxy_core.host,), extra_headers=(f"X-CID: {outer.call_id}",))
+        return [outer, inner]
+
+    def _get_sdp_address(self, sender: Socket) -> Endpoint:
+        if sender.node or "nat" not in self._call.features:
+            return sender.get_endpoint()
+        return "192.168.1.2", 4000 + sender.port % 4
+
+    def _add_hop(self, hop: Hop, origin: float, indexes: range, build_payload: Callable[[int], bytes],
+                 port_offset: int = 0) -> None:
+        source, destination = hop
+        framer = UdpFramer(source.get_endpoint(port_offset), destination.get_endpoint(port_offset))
+        for point, delay in ((source, 0.0), (destination, NETWORK_DELAY)):
+            if point.node and indexes:
+                self.tracks.append(Track(point.node, point.interface, point is source, point.port == SIP_PORT,
+                                         origin + delay, indexes, framer, build_payload))
+
+    def _add_datagram(self, hop: Hop, time: float, payload: bytes) -> None:
+        self._add_hop(hop, time, range(1), lambda _: payload)
+
+    def _add_message(self, time: float, method: str, sequence: int, status: int = 0, *, has_sdp: bool = False,
+                     reaches_caller: bool = True) -> None:
+        """Adds a request of the caller, or the gateway's response with `status`, on both hops."""
+        path, media_path, dialogs = self._get_signaling_path(), self._get_media_path(), self._get_dialogs()
+        if status:
+            path, media_path, dialogs = reverse_path(path), reverse_path(media_path), dialogs[::-1]
+        for hop_index, (hop, media_hop, dialog) in enumerate(zip(path, media_path, dialogs)):
+            if reaches_caller or (hop[0].node and hop[1].node):
+                media = self._get_sdp_address(media_hop[0]) if has_sdp else None
+                self._add_datagram(hop, time + hop_index * HOP_DELAY,
+                                   dialog.build_message(method, sequence, status, media))
+
+    def _draw_source(self) -> RtpSource:
+        return RtpSource(self._generator.getrandbits(32), self._generator.getrandbits(16),
+                         "silence" in self._call.features)
+
+    def _add_media(self, source: RtpSource, path: list[Hop], start: float, end: float) -> None:
+        indexes = range(*(int((time - self._call.start) / RTP_INTERVAL) + 1 for time in (start, end)))
+        for hop_index, hop in enumerate(path):
+            origin = self._call.start + hop_index * HOP_DELAY
+            self._add_hop(hop, origin, indexes, source.build_rtp)
+            self._add_hop(hop, origin, indexes[PACKETS_PER_REPORT // 2::PACKETS_PER_REPORT],
+                          source.build_sender_report, port_offset=1)
+
+    def _add_attempt(self) -> None:
+        call = self._call
+        start = call.start + self._attempt * FAILED_ATTEMPT_SECONDS
+        is_last = self._attempt == len(call.gateways) - 1
+        is_answered = is_last and "rejected" not in call.features
+        has_early_media = "early_media" in call.features
+        final_time = call.answer if is_last else start + FAILED_ATTEMPT_SECONDS - 0.1
+        status = 200 if is_answered else 486 if is_last else 503
+        self._add_message(start, "INVITE", 1, has_sdp=True, reaches_caller=self._attempt == 0)
+        self._add_message(start + 0.2, "INVITE", 1, 183 if has_early_media else 180, has_sdp=has_early_media)
+        self._add_message(final_time, "INVITE", 1, status, has_sdp=is_answered, reaches_caller=is_last)
+        self._add_message(final_time + 2 * HOP_DELAY * is_last, "ACK", 1, reaches_caller=is_last)
+        self._add_media(self._draw_source(), reverse_path(self._get_media_path()),
+                        start + 0.2 if has_early_media else final_time,
+                        call.end if is_answered else final_time)
+        if is_answered:
+            self._add_conversation()
+
+    def _add_conversation(self) -> None:
+        call = self._call
+        source = self._draw_source()
+        media_start = call.answer + 2 * HOP_DELAY
+        if "reinvite" in call.features:
+            offer_time = (call.answer + call.end) / 2
+            move_time = offer_time + 4 * HOP_DELAY
+            self._add_media(source, self._get_media_path(), media_start, move_time)
+            self._caller = self._caller._replace(port=self._caller.port + 2)
+            self._add_message(offer_time, "INVITE", 2, has_sdp=True)
+            self._add_message(offer_time + 2 * HOP_DELAY, "INVITE", 2, 200, has_sdp=True)
+            self._add_message(move_time, "ACK", 2)
+            media_start = move_time
+        self._add_media(source, self._get_media_path(), media_start, call.end)
+        if "stale_sender" in call.features:
+            self._add_media(source, self._get_media_path()[:1], call.end, call.end + 1.5)
+        self._add_message(call.end, "BYE", 3)
+        self._add_message(call.end + 2 * HOP_DELAY, "BYE", 3, 200)
+
+
+# The capture point "<node>/<interface>", whether the frame is outbound, and its bytes.
+Observation = tuple[str, bool, bytes]
+
+
+class Emission(NamedTuple):
+    """When and where an observation is due. Each node emits in the sort order of this tuple."""
+
+    time: float
+    track_index: int
+    node: str
+    is_signaling: bool
+
+
+def compute_truth(plan: Plan, call: Call) -> dict[Observation, Emission]:
+    truth = {}
+    for track_index, track in enumerate(CallScript(plan, call).tracks):
+        point = f"{track.node}/{track.interface}"
+        for index in track.indexes:
+            truth[point, track.is_outbound, track.build_frame(index)] = Emission(
+                track.get_time(index), track_index, track.node, track.is_signaling)
+    return truth

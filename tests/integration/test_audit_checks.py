@@ -1,0 +1,167 @@
+"""Shows by mutation of a correct record that each check of tests/audit can fail."""
+
+import json
+import re
+import struct
+from dataclasses import dataclass, field, replace
+from datetime import datetime, timezone
+from pathlib import Path
+
+import pytest
+
+from tests import audit
+from tests.audit.calls import draw_calls
+from tests.audit.plan import Fault, Plan
+from tests.audit.record import Exchange, Record
+from tests.audit.run_checks import check_run
+from tests.audit.traffic import compute_truth
+
+PLAN = Plan(1, 1_800_000_000, 25, 0.05, ["proxy1"], ["relay1"], ["gw1"], [])
+[CALL] = draw_calls(PLAN)
+CALL_ID = CALL.get_call_ids()[0]
+TRUTH = compute_truth(PLAN, CALL)
+PACKETS = [(observation, TRUTH[observation].time) for observation in sorted(TRUTH, key=TRUTH.get)]
+RELAY_PACKET = [packet for packet in PACKETS if packet[0][0] == "relay1/core"][20]
+LOSS_TIME = RELAY_PACKET[1]
+INCOMPLETE_PACKETS = [packet for packet in PACKETS if packet != RELAY_PACKET]
+PROXY_FAILURE = Fault("proxy1", "power_loss", 0, 30)
+RELAY_FAILURE = Fault("relay1", "power_loss", 0, 30)
+OVERLOAD = Fault("relay1", "overload", 0, 30)
+
+
+def format_time(seconds):
+    return datetime.fromtimestamp(PLAN.start_unix_seconds + seconds, timezone.utc).isoformat()
+
+
+def add_padding(data):
+    return data + bytes(-len(data) % 4)
+
+
+def build_block(block_type, fields, option_code, option):
+    body = add_padding(fields) + struct.pack("<HH", option_code, len(option)) + add_padding(option) + bytes(4)
+    return struct.pack("<II", block_type, len(body) + 12) + body + struct.pack("<I", len(body) + 12)
+
+
+def build_pcapng(packets, comment=b""):
+    points = sorted({point for point, _, _ in TRUTH})
+    blocks = [build_block(0x0A0D0D0A, struct.pack("<IHHq", 0x1A2B3C4D, 1, 0, -1), 1, comment)]
+    blocks += [build_block(1, struct.pack("<HHI", 1, 0, 0), 2, point.encode()) for point in points]
+    for (point, is_outbound, frame), time in packets:
+        high, low = divmod(round((PLAN.start_unix_seconds + time) * 1e6), 1 << 32)
+        fields = struct.pack("<IIIII", points.index(point), high, low, len(frame), len(frame)) + frame
+        blocks.append(build_block(6, fields, 2, struct.pack("<I", 1 + is_outbound)))
+    return b"".join(blocks)
+
+
+@dataclass(frozen=True)
+class Answer:
+    operation: str
+    status: int
+    body: object = b""
+    headers: dict = field(default_factory=dict)
+    start: float = CALL.end + 61
+    duration: float = 0.001
+
+
+def build_revision(packets=PACKETS, comment=b"relay1 gw1 node_down ambiguous", revision="a", **fields):
+    manifest = {"state": "sealed", "revision": revision, "call_ids": CALL.get_call_ids(), "gaps": [],
+                "sealed_at": format_time(CALL.end + 45), "packet_count": len(packets), **fields}
+    return [Answer("manifest", 200, manifest),
+            Answer("dump", 200, build_pcapng(packets, comment),
+                   {"Callcap-Id": "id", "Callcap-Revision": revision})]
+
+
+def build_gaps(node="relay1", start=0, end=30, reason="node_down"):
+    return [{"node": node, "start": format_time(start), "end": format_time(end), "reason": reason}]
+
+
+def build_not_found(outages):
+    return Answer("manifest", 404, {"state": "not_found", "outages": outages})
+
+
+def swap_with_next(index):
+    (first, first_time), (second, second_time) = PACKETS[index:index + 2]
+    return [*PACKETS[:index], (second, first_time), (first, second_time), *PACKETS[index + 2:]]
+
+
+def find_violations(directory, answers, faults=(), send_microseconds=20, logged_count=5):
+    record = Record(directory)
+    entries = [{"time": format_time(index), "node": "index1", "action": "fetch", "subject": "id"}
+               for index in range(logged_count)]
+    for index, answer in enumerate([*answers, Answer("audit_log", 200, {"entries": entries})]):
+        body = answer.body if isinstance(answer.body, bytes) else json.dumps(answer.body).encode()
+        request = f"GET /v1/calls/{CALL_ID}" + ("/pcapng" if answer.operation == "dump" else "")
+        start = answer.start + index * 0.01
+        record.write_exchange(Exchange(0, answer.operation, "index1", request, start, start + answer.duration,
+                                       answer.status, answer.headers, record.write_body(body)))
+    (directory / "emitter-relay1.jsonl").write_text(json.dumps(
+        {"node": "relay1", "second": 1, "lateness": 0, "send_microseconds": [[send_microseconds, 10]]}))
+    return set(check_run(replace(PLAN, faults=list(faults)), directory, process_count=1).violations)
+
+
+SEALED = build_revision()
+SEALED_WITH_GAP = build_revision(INCOMPLETE_PACKETS, gaps=build_gaps(), revision="b")
+UNSEALED = Answer("manifest", 409, {"state": "not_yet_sealed", "message": "not yet sealed"},
+                  {"Retry-After": "5"}, start=CALL.start + 6)
+SHED = Answer("manifest", 410, {"state": "not_captured", "node": "relay1", "time": format_time(CALL.start),
+                                "reason": "call_limit"})
+SHORT_GAP = build_gaps(start=LOSS_TIME + 0.02)
+
+# The expected violation, the recorded answers, and further arguments of find_violations.
+CASES = [
+    (None, [UNSEALED, *SEALED, *SEALED], {}),
+    (None, SEALED_WITH_GAP + SEALED, {"faults": [RELAY_FAILURE]}),
+    (None, SEALED_WITH_GAP, {"faults": [RELAY_FAILURE]}),
+    (None, [SHED], {"faults": [OVERLOAD]}),
+    (None, [build_not_found(build_gaps("proxy1"))], {"faults": [PROXY_FAILURE]}),
+    ("unverified_call", [UNSEALED], {}),
+    ("unverified_call", SEALED[:1], {}),
+    ("late_seal", [replace(UNSEALED, start=CALL.end + 60.5), *SEALED], {}),
+    ("late_seal", build_revision(sealed_at=format_time(CALL.end + 60.5)), {}),
+    ("sealed_in_progress", [replace(SEALED[0], start=CALL.end - 0.5), *SEALED], {}),
+    ("state_regression", [*SEALED, SHED], {"faults": [OVERLOAD]}),
+    ("dump_shrank", SEALED + SEALED_WITH_GAP, {"faults": [RELAY_FAILURE]}),
+    ("unstable_revision", SEALED + build_revision(comment=b"changed"), {}),
+    ("foreign_packet", build_revision([*PACKETS, (("relay1/core", False, bytes(214)), CALL.end + 3)]), {}),
+    ("wrong_legs", build_revision(call_ids=[*CALL.get_call_ids(), "other"]), {}),
+    ("wrong_legs", build_revision(call_ids=[]), {}),
+    ("duplicate", build_revision([PACKETS[0], *PACKETS]), {}),
+    ("node_order", build_revision(swap_with_next(0)), {}),
+    ("causal_order", build_revision(swap_with_next(1)), {}),
+    ("decreasing_time", build_revision([(PACKETS[0][0], PACKETS[1][1] + 0.01), *PACKETS[1:]]), {}),
+    ("wrong_timestamp", build_revision([(observation, time + 0.2) for observation, time in PACKETS]), {}),
+    ("wrong_packet_count", build_revision(packet_count=1), {}),
+    ("malformed_dump", [*SEALED, Answer("signaling_dump", 200, build_pcapng(PACKETS[:1])[:-4])], {}),
+    ("silent_loss", build_revision(INCOMPLETE_PACKETS), {"faults": [RELAY_FAILURE]}),
+    ("silent_loss", build_revision(INCOMPLETE_PACKETS, gaps=build_gaps("gw1")), {"faults": [RELAY_FAILURE]}),
+    ("silent_loss", build_revision(INCOMPLETE_PACKETS, gaps=SHORT_GAP), {"faults": [RELAY_FAILURE]}),
+    ("gap_not_in_file", build_revision(comment=b"", gaps=build_gaps()), {"faults": [RELAY_FAILURE]}),
+    ("unexplained_gap", build_revision(gaps=build_gaps()), {"faults": [OVERLOAD]}),
+    ("excessive_gaps", build_revision([packet for packet in PACKETS if packet[0][0] != "relay1/core"],
+                                      gaps=build_gaps(reason="ambiguous")), {}),
+    ("wrong_not_found", [build_not_found(build_gaps("proxy1"))], {}),
+    ("outage_not_named", [build_not_found([])], {"faults": [PROXY_FAILURE]}),
+    ("invalid_answer", [replace(UNSEALED, headers={}), *SEALED], {}),
+    ("invalid_answer", [replace(SHED, body={"state": "not_captured"})], {"faults": [OVERLOAD]}),
+    ("unavailable", [Answer("dump", 503), *SEALED], {}),
+    ("slow_answer", [*SEALED, replace(SEALED[1], duration=5.1)], {}),
+    ("shed_without_overload", [SHED], {}),
+    ("signaling_slowed", SEALED, {"faults": [OVERLOAD], "send_microseconds": 600}),
+    ("invalid_token_accepted", [*SEALED, Answer("invalid_token", 200)], {}),
+    ("valid_token_refused", [*SEALED, Answer("signaling_dump", 401)], {}),
+    ("scope_exceeded", [*SEALED, Answer("signaling_dump", 200, build_pcapng([RELAY_PACKET]))], {}),
+    ("deleted_call_returned", [*SEALED, Answer("delete", 200), *SEALED], {}),
+    ("wrong_search_result", [*SEALED, Answer("search", 200, {"calls": []})], {}),
+    ("download_not_logged", SEALED + SEALED, {"logged_count": 1}),
+]
+
+
+@pytest.mark.parametrize("expected_violation, answers, arguments", CASES)
+def test_record_gives_exactly_the_expected_violation(tmp_path, expected_violation, answers, arguments):
+    assert find_violations(tmp_path, answers, **arguments) == {expected_violation} - {None}
+
+
+def test_every_violation_kind_has_a_mutation():
+    source = "".join(path.read_text() for path in Path(audit.__file__).parent.glob("*_checks.py"))
+    kinds = set(re.findall(r'(?:add_violation|_reject_answer)\(\s*"(\w+)"', source))
+    assert kinds == {kind for kind, _, _ in CASES} - {None}
