@@ -183,7 +183,11 @@ class CallChecker {
 
   void check_losses(const std::vector<ReportedGap>& gaps) {
     std::vector<ReportedGap> unexplained_gaps = gaps;
-    std::erase_if(unexplained_gaps, [&](const ReportedGap& gap) { return overlaps_outage(gap.window); });
+    std::erase_if(unexplained_gaps, [&](ReportedGap gap) {
+      // An outage can take the evidence for a stream that starts later in the call.
+      if (gap.reason == "ambiguous") gap.window.start = start_time_ + plan_.packets[0].time;
+      return overlaps_outage(gap.window);
+    });
     // Messages precede media in expected_, and a message precedes the messages that it causes.
     for (size_t index = 0; index < expected_.size(); ++index) {
       const ExpectedObservation& observation = expected_[index];

@@ -84,11 +84,17 @@ class History:
     def write_exchanges(self, output_file: Path) -> None:
         output_file.write_text("".join(json.dumps(asdict(exchange)) + "\n" for exchange in self.exchanges))
 
-    def look_up_call(self, call: Call) -> Exchange:
-        return self._run_operation(call, "")
+    def look_up_calls(self, calls: list[Call]) -> dict[Call, JsonObject]:
+        """Stays with one node for as long as that answers."""
+        answers = {}
+        node_name = ""
+        for call in calls:
+            exchange = self._run_operation(call, "", node_name)
+            answers[call], node_name = exchange.answer, exchange.node_name
+        return answers
 
     def fetch_call(self, call: Call) -> None:
-        lookup = self.look_up_call(call)
+        lookup = self._run_operation(call, "")
         fetch = self._run_operation(call, "/pcapng")
         if fetch.dump_digest and lookup.revision == fetch.revision:
             self.get_dump_file(fetch).with_suffix(".json").write_text(json.dumps(lookup.answer))
@@ -98,9 +104,10 @@ class History:
             if started_calls := [call for call in calls if call.start < time.time()]:
                 self.fetch_call(random.choice(started_calls))
 
-    def _run_operation(self, call: Call, path_suffix: str) -> Exchange:
+    def _run_operation(self, call: Call, path_suffix: str, first_node_name: str = "") -> Exchange:
         start = time.time()
         node_names = random.sample(self._node_names, len(self._node_names))
+        node_names.sort(key=lambda name: name == first_node_name)
         pending: set[Future[Exchange]] = set()
         while True:
             if node_names:

@@ -80,7 +80,7 @@ class FaultRun:
         for call in self._polled_calls:
             self.history.fetch_call(call)
         durations = sorted(operation.result.end - operation.start for operation in self.history.operations)
-        self.final_answers = {call: self.history.look_up_call(call).answer for call in self.calls}
+        self.final_answers = self.history.look_up_calls(self.calls)
         # Until late data has arrived, any fault may cause a gap.
         revision_report = self._run_checker(self.faults, "--history-directory", self.history.dump_directory)
         checker = HistoryChecker(self.faults, self.get_lateness_seconds(), self.history.get_dump_file)
