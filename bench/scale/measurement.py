@@ -15,7 +15,7 @@ from tools.harness.program import report_progress
 INDEX_SHARE = 9 / 400
 PROXY_SHARE = 24 / 400
 GATEWAY_SHARE = 120 / 400
-RAMP_SECONDS = 15
+RAMP_SECONDS = 30
 
 
 @dataclass(frozen=True)

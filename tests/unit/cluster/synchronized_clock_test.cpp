@@ -59,6 +59,18 @@ TEST_P(SynchronizedClockTest, StaysContinuousWhenTheLeaderFailsAndReturnsEmpty) 
   expect_agreement_for(kMinute);
 }
 
+TEST_P(SynchronizedClockTest, FirstStartWaitsUntilRoundTripsAreShort) {
+  const Duration max_latency = std::exchange(cluster.get_links().max_latency, 120 * kMillisecond);
+  const Duration min_latency = std::exchange(cluster.get_links().min_latency, 20 * kMillisecond);
+  add_node("gateway", 0, 0);
+  cluster.run_for(kSecond);
+  cluster.get_links().min_latency = min_latency;
+  cluster.get_links().max_latency = max_latency;
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_node("gateway").get_roles<int>() != nullptr; }, kMinute));
+  EXPECT_LE(std::abs(get_clock("gateway").get_time() - get_clock("index1").get_time()), kMillisecond);
+}
+
 TEST_P(SynchronizedClockTest, IgnoresAWallClockStepOnOneNode) {
   cluster.get_node("index1").get_clocks().wall_offset += kDay;
   cluster.get_node("relay").get_clocks().wall_offset -= kHour;

@@ -41,9 +41,13 @@ class TestProcess {
     return submit_task(loop_, send_on_loop(destination, method, std::move(request), timeout));
   }
 
+  NetworkStatistics get_statistics() { return submit_task(loop_, copy_statistics()).get(); }
+
   std::atomic<int> request_count = 0;
 
  private:
+  Task<NetworkStatistics> copy_statistics() const { co_return *listener_.statistics; }
+
   Task<StatusOr<Message>> send_on_loop(Endpoint destination, const char* method, Message request,
                                        Duration timeout) {
     co_return co_await listener_.network->send_request(destination, method, std::move(request), timeout);
@@ -76,6 +80,7 @@ Message make_random_message(uint64_t seed) {
   };
   Message message{make_text()};
   while (random() % 4 != 0) message.attachments.emplace_back(make_text());
+  message.delivery = static_cast<RpcDelivery>(seed % 3);
   return message;
 }
 
@@ -121,6 +126,35 @@ TEST_F(TlsNetworkTest, ReconnectsAfterTheServerRestarts) {
   EXPECT_TRUE(absl::IsUnavailable(pending.get().status()));
   server.emplace(files, endpoint.port);
   EXPECT_TRUE(client.send_request(endpoint, "test.echo").get().ok());
+}
+
+TEST_F(TlsNetworkTest, SharesOneConnectionBetweenDirectionsAndDeferredRequests) {
+  TestProcess first(files);
+  TestProcess second(files);
+  for (const size_t attachment_count : {0, 1}) {
+    const Message request{"", std::vector(attachment_count, SharedBytes(Bytes(1 << 20))),
+                          RpcDelivery::kDeferred};
+    EXPECT_TRUE(first.send_request(second.get_endpoint(), "test.echo", request).get().ok());
+    EXPECT_TRUE(second.send_request(first.get_endpoint(), "test.echo", request).get().ok());
+  }
+  EXPECT_EQ(first.get_statistics().handshake_count, 1);
+  EXPECT_EQ(first.get_statistics().request_count, 2);
+  EXPECT_TRUE(second.send_request(first.get_endpoint(), "test.echo").get().ok());
+  EXPECT_TRUE(first.send_request(second.get_endpoint(), "test.echo").get().ok());
+  EXPECT_EQ(first.get_statistics().handshake_count, 2);
+}
+
+TEST_F(TlsNetworkTest, ReconnectsAfterThePeerThatOpenedTheConnectionRestarts) {
+  std::optional<TestProcess> client(files);
+  const Endpoint endpoint = client->get_endpoint();
+  TestProcess server(files);
+  ASSERT_TRUE(client->send_request(server.get_endpoint(), "test.echo").get().ok());
+  auto pending = server.send_request(endpoint, "test.hang");
+  ASSERT_TRUE(server.send_request(endpoint, "test.echo").get().ok());
+  client.reset();
+  EXPECT_TRUE(absl::IsUnavailable(pending.get().status()));
+  client.emplace(files, endpoint.port);
+  EXPECT_TRUE(server.send_request(endpoint, "test.echo").get().ok());
 }
 
 TEST_F(TlsNetworkTest, RejectsACertificateOfAnotherAuthorityInBothDirections) {

@@ -61,6 +61,18 @@ TEST(StoreRepairTest, ReadsWithAnyTwoMachinesLost) {
   }
 }
 
+TEST(StoreRepairTest, AuditsOfALargeClusterSkipNodesWithoutChunksAndStillRepairEverything) {
+  constexpr size_t kStoreCount = 80;
+  StoreCluster cluster(kStoreCount, {.retention = kRetention});
+  cluster.run_for(10 * kSecond);
+  EXPECT_LT(cluster.get_links().request_counts["repair.check_chunks"], kStoreCount * kStoreCount);
+  cluster.write_slices(2, 12);
+  const pb::Segment segment = cluster.get_segments().front();
+  for (const int index : {0, 1}) cluster.get_node(segment.holders(index)).lose_power();
+  cluster.run_for(kRepairDuration);
+  EXPECT_TRUE(is_fully_redundant(cluster));
+}
+
 TEST(StoreRepairTest, NamesHoldersOfUnreadableBlockAndRecoversWhenTheyReturn) {
   StoreCluster cluster(4, {.retention = kRetention});
   cluster.write_slices(2, 1);
