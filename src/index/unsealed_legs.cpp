@@ -16,7 +16,7 @@ constexpr Duration kOverdueDelay = 51 * kSecond;
 void UnsealedLegs::apply_row(const pb::Row& row, Timestamp now) {
   const std::vector<pb::Record> records =
       select_records(row.values(), {pb::Record::kLegState, pb::Record::kShed, pb::Record::kLink,
-                                    pb::Record::kSeal, pb::Record::kDeletion});
+                                    pb::Record::kExpectation, pb::Record::kSeal, pb::Record::kDeletion});
   if (records.empty()) return;
   const LegId id = parse_leg_key(row.key());
   RangeSet finished;
@@ -31,6 +31,9 @@ void UnsealedLegs::apply_row(const pb::Row& row, Timestamp now) {
       finished.add_range({record.time(), record.deletion().end()});
     } else if (record.has_link()) {
       if (record.link().relation() == pb::LinkRecord::PARENT) add_record(id, record, now);
+    } else if (record.has_expectation()) {
+      // While its proxy's sniffer is down, a leg that only a relay sees has no state.
+      if (!legs_.contains(id)) add_record(id, record, now);
     } else {
       add_record(id, record, now);
     }
@@ -56,7 +59,7 @@ void UnsealedLegs::add_record(const LegId& id, const pb::Record& record, Timesta
   leg.updated_at = now;
   leg.due_time = std::min(leg.due_time, record.time() + kTailDuration);
   leg.has_parent |= record.has_link();
-  if (record.has_link()) return;
+  if (record.has_link() || record.has_expectation()) return;
   if (record.leg_state().end() != 0) leg.end = std::min(leg.end, record.leg_state().end());
   const Timestamp start_time = get_scope_time(record);
   auto start = std::ranges::find(leg.starts, start_time, &Start::time);

@@ -133,7 +133,20 @@ class Node {
     co_return absl::OkStatus();
   }
 
-  StatusOr<pb::NodeInfo> describe_node() const {
+  // An interface without addresses keeps its previous ones. Otherwise the calls that start while it is being
+  // re-created would send no bindings to this node and have no gap on it.
+  StatusOr<std::set<IpAddress>> update_owned_addresses() {
+    std::set<IpAddress> owned;
+    for (const std::string& name : options_.capture.interface_names) {
+      ASSIGN_OR_RETURN(std::set<IpAddress> addresses, list_interface_addresses({name}));
+      std::set<IpAddress>& known = addresses_by_interface_[name];
+      if (!addresses.empty()) known = std::move(addresses);
+      owned.insert(known.begin(), known.end());
+    }
+    return owned;
+  }
+
+  StatusOr<pb::NodeInfo> describe_node() {
     pb::NodeInfo node;
     node.set_name(options_.name);
     node.set_rpc_endpoint(encode_endpoint(listener_.endpoint));
@@ -148,8 +161,7 @@ class Node {
     ASSIGN_OR_RETURN(const auto scope,
                      NetworkNamespaceScope::enter_namespace(options_.capture.network_namespace));
     ASSIGN_OR_RETURN(const std::set<IpAddress> addresses,
-                     injected_addresses_.empty() ? list_interface_addresses(options_.capture.interface_names)
-                                                 : injected_addresses_);
+                     injected_addresses_.empty() ? update_owned_addresses() : injected_addresses_);
     for (const IpAddress& address : addresses) node.add_addresses()->set_address(format_ip_address(address));
     for (const auto& [public_address, local_address] : options_.advertised_addresses) {
       if (!addresses.contains(local_address)) continue;
@@ -197,6 +209,7 @@ class Node {
   std::unique_ptr<HepListener> hep_listener_;
   std::unique_ptr<PacketSource> packet_source_;
   std::set<IpAddress> injected_addresses_;
+  std::map<std::string, std::set<IpAddress>> addresses_by_interface_;
   std::unique_ptr<KeyValueStore> index_store_;
   LocalMembership local_membership_;
   std::optional<EtcdMembership> etcd_membership_;

@@ -43,6 +43,7 @@ def interrupt_capture(run):
         time.sleep(25)
     for start_seconds, node_name in ((42, "relay2"), (47, "gw2"), (52, "proxy2")):
         with run.record_fault(start_seconds, "interface re-created", node_name, loses_packets=True):
+            time.sleep(1.2)  # The gap starts at the hook's previous verification.
             with remove_interface(run.cluster, node_name, "core"):
                 time.sleep(3)
             time.sleep(1)  # The hook is attached again within 1 s.

@@ -41,6 +41,7 @@ def inject_faults(run):
             cluster.run_client("search", exit_codes=(0, 1))
             start_seconds += 8
     with run.record_fault(78, "interface re-created", "gw1", loses_packets=True):
+        time.sleep(1.2)  # The gap starts at the hook's previous verification.
         with remove_interface(cluster, "gw1", "core"):
             cluster.kill_node("etcd")
         time.sleep(2)

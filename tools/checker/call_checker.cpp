@@ -165,6 +165,13 @@ class CallChecker {
     }
   }
 
+  // If the observations between two are missing, only their times can order them.
+  bool can_clocks_order(const ExpectedObservation& earlier, const ExpectedObservation& later) const {
+    return later.time - earlier.time > options_.clock_tolerance + options_.max_lateness ||
+           &topology_.get_point_node(earlier.tap.point_index) ==
+               &topology_.get_point_node(later.tap.point_index);
+  }
+
   void check_order() {
     for (size_t index = 0; index < expected_.size(); ++index) {
       if (is_missing(index)) continue;
@@ -173,6 +180,8 @@ class CallChecker {
         while (predecessor != kNoObservation && is_missing(predecessor))
           predecessor = expected_[predecessor].predecessors[chain];
         if (predecessor == kNoObservation || dump_positions_[predecessor] < dump_positions_[index]) continue;
+        const bool is_direct = predecessor == expected_[index].predecessors[chain];
+        if (!is_direct && !can_clocks_order(expected_[predecessor], expected_[index])) continue;
         add_violation(Violation::kCausalOrder,
                       fmt::format("frame {} ({}) precedes frame {} ({})", dump_positions_[index] + 1,
                                   describe_observation(expected_[index]), dump_positions_[predecessor] + 1,

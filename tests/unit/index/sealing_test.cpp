@@ -27,6 +27,18 @@ TEST_F(SealingTest, SealsAsSoonAsCoveragePassesTheTail) {
   EXPECT_EQ(sealed_count, 50);
 }
 
+TEST_F(SealingTest, SealsACallThatOnlyARelaySawWithoutALookup) {
+  start_cluster();
+  const TestLeg leg = make_leg("call");
+  cluster->set_node_isolated("proxy", true);
+  get_publisher("relay").publish_record(leg.make_expectation("relay", "proxy", 0));
+  get_publisher("relay").publish_record(leg.make_fragment("relay", cluster->get_time()));
+  cluster->run_for(3 * kMinute);
+  const pb::Manifest manifest = find_call("call");
+  EXPECT_EQ(manifest.state(), pb::Manifest::SEALED);
+  EXPECT_LE(manifest.sealed_at() - manifest.end(), 60 * kSecond);
+}
+
 TEST_F(SealingTest, StandaloneNodeSealsAndSurvivesPowerLoss) {
   start_cluster(1, {.is_standalone = true});
   publish_calls("call", 5);

@@ -16,6 +16,8 @@ MAX_FETCH_SECONDS = 5
 MAX_INDEX_LAG_SECONDS = 10
 # A `not_found` answer names a node whose records lag by more than this.
 MAX_UNREPORTED_LAG_SECONDS = 20
+# An outage that ends this soon before a call may have taken an earlier transmission of its INVITE.
+INVITE_RETRY_SECONDS = 2
 CLOCK_TOLERANCE_SECONDS = 0.1
 ENHANCED_PACKET_BLOCK = 6
 
@@ -31,8 +33,8 @@ class Fault:
     loses_packets: bool
 
     def affects_call(self, call: Call) -> bool:
-        is_overlapping = self.end >= call.start and self.start <= call.end + MAX_SEAL_SECONDS
-        return is_overlapping and self.node_name in call.nodes
+        start, end = call.start - INVITE_RETRY_SECONDS, call.end + MAX_SEAL_SECONDS
+        return self.end >= start and self.start <= end and self.node_name in call.nodes
 
 
 @dataclass(frozen=True)
@@ -79,7 +81,9 @@ class HistoryChecker:
                 yield make_violation("slow_answer", operation.result)
         exchanges_by_call = defaultdict(list)
         for exchange in exchanges:
-            if exchange.state != "unavailable":
+            # If an outage took the INVITE, a later request from the callee appears as a second call.
+            is_divided = exchange.state == "multiple_matches" and self._is_affected(exchange.call)
+            if exchange.state != "unavailable" and not is_divided:
                 exchanges_by_call[exchange.call].append(exchange)
         for call_exchanges in exchanges_by_call.values():
             for exchange in call_exchanges:
@@ -87,9 +91,12 @@ class HistoryChecker:
                 kinds.update(self._compare_answers(other, exchange) for other in call_exchanges)
                 yield from (make_violation(kind, exchange) for kind in kinds if kind)
 
+    def _is_affected(self, call: Call) -> bool:
+        return any(fault.affects_call(call) for fault in self.faults)
+
     def _check_answer(self, exchange: Exchange) -> str | None:
         call = exchange.call
-        is_affected = any(fault.affects_call(call) for fault in self.faults)
+        is_affected = self._is_affected(call)
         request_time = exchange.start - self.lateness_seconds
         if exchange.state == "not_yet_sealed":
             if "not yet sealed" not in exchange.answer["message"]:
@@ -102,7 +109,7 @@ class HistoryChecker:
             return "wrong_not_found" if is_overdue and not (is_affected and is_explained) else None
         if exchange.state == "sealed" and exchange.end < call.end and not is_affected:
             return "early_seal"
-        return None
+        return "invalid_answer" if exchange.state == "multiple_matches" else None
 
     def _may_hide_call(self, outage: JsonObject, call: Call) -> bool:
         # An outage has no start if the node has never published coverage.
