@@ -144,7 +144,8 @@ function renderOtherState(body, reload) {
     body.id ? createHeading(body) : createHtml('h1', {}, titles[body.state]),
     createHtml('p', {class: 'notice warning'}, body.message),
     body.calls && createCard('Calls', createCallTable(body.calls)),
-    body.outages?.length > 0 && createCard('Outages that could hide the call', createGapTable(body.outages)));
+    body.outage_count > 0 &&
+      createCard('Outages that could hide the call', createGapTable(body.outages.slice(0, body.outage_count))));
   if (body.state === 'not_yet_sealed' || body.state === 'unavailable') scheduleReload(page, reload);
   return page;
 }

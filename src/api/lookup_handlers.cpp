@@ -23,6 +23,17 @@ std::string strip_header_name(const std::string& identifier) {
   return std::string(absl::StripAsciiWhitespace(identifier.substr(kHeaderName.size())));
 }
 
+pb::ManifestGap make_lag_gap(const NodeCoverage& node, Timestamp now, const char* reason,
+                             const char* message) {
+  pb::ManifestGap gap;
+  gap.set_node(node.node);
+  gap.mutable_range()->set_start(node.covered_until);
+  gap.mutable_range()->set_end(now);
+  gap.set_reason(reason);
+  gap.set_message(message);
+  return gap;
+}
+
 // Returns the time ranges in which a call could have been missed, newest first.
 std::vector<pb::ManifestGap> list_outages(const std::vector<NodeCoverage>& coverage, Timestamp now) {
   std::vector<pb::ManifestGap> outages;
@@ -31,16 +42,23 @@ std::vector<pb::ManifestGap> list_outages(const std::vector<NodeCoverage>& cover
     const bool is_lag_listed =
         !node.outages.empty() && node.outages.front().range().end() > node.covered_until;
     if (is_lag_listed || now - node.covered_until <= kMaxNormalIndexLag) continue;
-    pb::ManifestGap& lag = outages.emplace_back();
-    lag.set_node(node.node);
-    lag.mutable_range()->set_start(node.covered_until);
-    lag.mutable_range()->set_end(now);
-    lag.set_reason("index_lag");
-    lag.set_message("the node is down, or its records have not reached the index");
+    outages.push_back(
+        make_lag_gap(node, now, "index_lag", "the node is down, or its records have not reached the index"));
   }
   std::ranges::stable_sort(outages, std::greater(),
                            [](const pb::ManifestGap& gap) { return gap.range().end(); });
   return outages;
+}
+
+// Returns each lag of up to kMaxNormalIndexLag, longest first. It can be the start of an outage.
+std::vector<pb::ManifestGap> list_normal_lags(const std::vector<NodeCoverage>& coverage, Timestamp now) {
+  std::vector<pb::ManifestGap> lags;
+  for (const NodeCoverage& node : coverage) {
+    if (now - node.covered_until > kMaxNormalIndexLag) continue;
+    lags.push_back(make_lag_gap(node, now, "not_yet_indexed", "the node has not yet published this range"));
+  }
+  std::ranges::stable_sort(lags, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
+  return lags;
 }
 
 ApiResult report_not_found(ApiBackend& backend, const std::string& identifier) {
@@ -48,15 +66,21 @@ ApiResult report_not_found(ApiBackend& backend, const std::string& identifier) {
   RETURN_IF_ERROR(to_unavailable(coverage.status()));
   const Timestamp now = backend.node.clock.get_time();
   const std::string horizon = format_time(now - backend.node.retention);
-  const std::vector<pb::ManifestGap> outages = list_outages(*coverage, now);
+  std::vector<pb::ManifestGap> outages = list_outages(*coverage, now);
+  const std::vector<pb::ManifestGap> lags = list_normal_lags(*coverage, now);
   std::string message =
       fmt::format("no call with Call-ID \"{}\" was found; calls are retained since {}", identifier, horizon);
   if (!outages.empty()) message += fmt::format("; capture outages that could hide it: {}", outages.size());
+  if (!lags.empty()) {
+    message += fmt::format("; a call that began after {} may not be indexed yet",
+                           format_time(lags.front().range().start()));
+  }
   Json body = {{"state", "not_found"},
                {"message", message},
                {"retention_horizon", horizon},
                {"outage_count", outages.size()},
                {"outages", Json::array()}};
+  outages.insert(outages.end(), lags.begin(), lags.end());
   for (const pb::ManifestGap& outage :
        std::span(outages).first(std::min(outages.size(), kMaxListedOutageCount))) {
     body["outages"].push_back(make_gap_json(outage));

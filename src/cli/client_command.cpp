@@ -20,7 +20,9 @@ int get_exit_code(const std::string& state) {
 void print_refusal_details(const Json& body) {
   constexpr size_t kMaxPrintedOutageCount = 10;
   const Json outages = body.value("outages", Json::array());
-  for (size_t index = 0; index < std::min(outages.size(), kMaxPrintedOutageCount); ++index) {
+  const size_t printed_count =
+      std::min({outages.size(), body.value("outage_count", size_t{0}), kMaxPrintedOutageCount});
+  for (size_t index = 0; index < printed_count; ++index) {
     fmt::print(stderr, "  {}\n", describe_gap(outages[index]));
   }
   if (!body.contains("calls")) return;

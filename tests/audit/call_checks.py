@@ -37,7 +37,7 @@ class CallCheck:
         if not self._lookups or self._lookups[-1].start < self._call.end + SEAL_DEADLINE:
             self._report.add_violation("unverified_call", "no answer after the seal deadline")
             return self._report
-        self._report.counts[f"calls_{STATES.get(self._lookups[-1].status)}"] += 1
+        self._report.counts[f"histories_{STATES.get(self._lookups[-1].status)}"] += 1
         self._check_states()
         self._check_revisions()
         self._check_access()

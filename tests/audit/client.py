@@ -79,45 +79,49 @@ class Client:
                 break
         return status, body
 
-    def _query_call(self, call: Call, operation: str, suffix: str = "", token: str = "") -> int:
-        request = f"GET /v1/calls/{quote(random.choice(call.get_call_ids()))}{suffix}"
-        return self._send(call.index, operation, request, token)[0]
+    def _download_dump(self, call: Call, operation: str, call_id: str, token: str = "") -> None:
+        self._send(call.index, operation, f"GET /v1/calls/{quote(call_id)}/pcapng", token)
 
-    def fetch_call(self, call: Call) -> int:
-        status = self._query_call(call, "manifest")
+    def _fetch_leg(self, call: Call, call_id: str) -> int:
+        status, _ = self._send(call.index, "manifest", f"GET /v1/calls/{quote(call_id)}")
         if status == 200:
-            self._query_call(call, "dump", "/pcapng")
+            self._download_dump(call, "dump", call_id)
         return status
 
+    def fetch_all_legs(self, call: Call) -> None:
+        for call_id in call.get_call_ids():
+            self._fetch_leg(call, call_id)
+
     def follow_call(self, call: Call) -> Session:
+        call_id = random.choice(call.get_call_ids())
         yield random.uniform(call.start, call.end + 5)
-        self.fetch_call(call)
+        self._fetch_leg(call, call_id)
         # A lookup can seal a call, so only half of the calls are polled.
         if call.index % 2:
             for delay in range(42, 60, 3):
                 yield call.end + delay
-                if self.fetch_call(call) in (200, 410):
+                if self._fetch_leg(call, call_id) in (200, 410):
                     break
         yield call.end + 61
-        if self.fetch_call(call) != 200:
+        if self._fetch_leg(call, call_id) != 200:
             return
         if call.index % 10 == 0:
             self._send(call.index, "search", f"GET /v1/calls?from={quote(call.get_caller_number())}")
         if call.index % 50 == 1:
-            self._exercise_token(call)
+            self._exercise_token(call, call_id)
         if call.index % 50 == 2:
-            self._send(call.index, "delete", f"DELETE /v1/calls/{quote(call.get_call_ids()[0])}")
-            self.fetch_call(call)
+            self._send(call.index, "delete", f"DELETE /v1/calls/{quote(call_id)}")
+            self._fetch_leg(call, call_id)
 
-    def _exercise_token(self, call: Call) -> None:
-        self._query_call(call, "invalid_token", "/pcapng", token=call.key)
+    def _exercise_token(self, call: Call, call_id: str) -> None:
+        self._download_dump(call, "invalid_token", call_id, token=call.key)
         status, body = self._send(call.index, "create_token", f"POST /v1/tokens/t{call.key}?scope=signaling")
         if status not in (200, 201):
             return
         token = json.loads(body)["token"]
-        self._query_call(call, "signaling_dump", "/pcapng", token)
+        self._download_dump(call, "signaling_dump", call_id, token)
         if self._send(call.index, "revoke_token", f"DELETE /v1/tokens/t{call.key}")[0] in (200, 204):
-            self._query_call(call, "invalid_token", "/pcapng", token)
+            self._download_dump(call, "invalid_token", call_id, token)
 
     def read_audit_log(self) -> None:
         request = first_request = "GET /v1/audit?page_size=1000"
@@ -154,7 +158,7 @@ def query_calls(plan: Plan, access: ApiAccess, record: Record, clock: Clock, cal
     client = Client(plan, access, record, clock)
     if is_sweep:
         with ThreadPoolExecutor(8) as pool:
-            list(pool.map(client.fetch_call, calls))
+            list(pool.map(client.fetch_all_legs, calls))
     else:
         run_sessions([client.follow_call(call) for call in calls], clock, thread_count=40)
 

@@ -88,9 +88,9 @@ class DumpCheck:
         """Counts the call, and rejects gaps that no failure of the call's own nodes explains."""
         call, counts = self._call, self._report.counts
         reasons = {gap["reason"] for gap in manifest["gaps"]}
-        counts.update(f"calls_with_gap_{reason}" for reason in reasons)
-        counts["calls_complete"] += not self.missing
-        counts["calls_without_gaps"] += not reasons
+        counts.update(f"histories_with_gap_{reason}" for reason in reasons)
+        counts["histories_complete"] += not self.missing
+        counts["histories_without_gaps"] += not reasons
         counts["observations_expected"] += len(self._truth)
         counts["observations_missing"] += len(self.missing)
         if self._evidence.has_failure(

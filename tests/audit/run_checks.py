@@ -3,8 +3,9 @@
 import multiprocessing
 from collections import Counter, defaultdict
 from pathlib import Path
+from urllib.parse import quote
 
-from .call_checks import CallCheck, describe_exchange
+from .call_checks import INDEXING_SECONDS, CallCheck, describe_exchange
 from .calls import Call, draw_calls
 from .dump_checks import RECOVERY_SECONDS
 from .evidence import Evidence, Report, compute_percentile
@@ -58,6 +59,18 @@ def check_audit_log(evidence: Evidence, exchanges: list[Exchange], report: Repor
         report.add_violation("download_not_logged", f"{call_id} on {node}")
 
 
+def split_histories(evidence: Evidence, call: Call, exchanges: list[Exchange]) -> list[list[Exchange]]:
+    """All Call-IDs must name one dump, unless the proxy that links the legs failed during the setup.
+
+    Each Call-ID then has its own history, whose dumps must still account for the whole call.
+    """
+    if not evidence.has_failure([call.proxy], call.start - RECOVERY_SECONDS, call.answer + INDEXING_SECONDS):
+        return [exchanges]
+    return [[exchange for exchange in exchanges
+             if quote(call_id) in exchange.request or exchange.operation == "search"]
+            for call_id in call.get_call_ids()]
+
+
 def check_calls(evidence: Evidence, histories: list[tuple[Call, list[Exchange]]]) -> list[Report]:
     return [CallCheck(evidence, call, exchanges).run_checks() for call, exchanges in histories]
 
@@ -73,11 +86,13 @@ def check_run(plan: Plan, record_directory: Path, process_count: int) -> Report:
     exchanges_by_call = defaultdict(list)
     for exchange in exchanges:
         exchanges_by_call[exchange.call_index].append(exchange)
-    histories = [(call, exchanges_by_call[call.index]) for call in draw_calls(plan)]
+    calls = draw_calls(plan)
+    histories = [(call, history) for call in calls
+                 for history in split_histories(evidence, call, exchanges_by_call[call.index])]
     with multiprocessing.Pool(process_count) as pool:
         results = pool.starmap(
             check_calls, [(evidence, histories[index::process_count]) for index in range(process_count)])
-    report = Report(counts=Counter(calls=len(histories), requests=len(exchanges)))
+    report = Report(counts=Counter(calls=len(calls), histories=len(histories), requests=len(exchanges)))
     for index, (call, _) in enumerate(histories):
         report.merge_call(describe_call(call), results[index % process_count][index // process_count])
     check_availability(evidence, exchanges, report)

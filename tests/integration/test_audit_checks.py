@@ -6,6 +6,7 @@ import struct
 from dataclasses import dataclass, field, replace
 from datetime import datetime, timezone
 from pathlib import Path
+from urllib.parse import quote
 
 import pytest
 
@@ -16,9 +17,8 @@ from tests.audit.record import Exchange, Record
 from tests.audit.run_checks import check_run
 from tests.audit.traffic import compute_truth
 
-PLAN = Plan(1, 1_800_000_000, 25, 0.05, ["proxy1"], ["relay1"], ["gw1"], [])
+PLAN = Plan(32, 1_800_000_000, 25, 0.05, ["proxy1"], ["relay1"], ["gw1"], [])
 [CALL] = draw_calls(PLAN)
-CALL_ID = CALL.get_call_ids()[0]
 TRUTH = compute_truth(PLAN, CALL)
 PACKETS = [(observation, TRUTH[observation].time) for observation in sorted(TRUTH, key=TRUTH.get)]
 RELAY_PACKET = [packet for packet in PACKETS if packet[0][0] == "relay1/core"][20]
@@ -61,6 +61,7 @@ class Answer:
     headers: dict = field(default_factory=dict)
     start: float = CALL.end + 61
     duration: float = 0.001
+    leg_index: int = 0
 
 
 def build_revision(packets=PACKETS, comment=b"relay1 gw1 node_down ambiguous", revision="a", **fields):
@@ -76,7 +77,7 @@ def build_gaps(node="relay1", start=0, end=30, reason="node_down"):
 
 
 def build_not_found(outages):
-    return Answer("manifest", 404, {"state": "not_found", "outages": outages})
+    return Answer("manifest", 404, {"state": "not_found", "outages": outages}, leg_index=1)
 
 
 def swap_with_next(index):
@@ -90,7 +91,8 @@ def find_violations(directory, answers, faults=(), send_microseconds=20, logged_
                for index in range(logged_count)]
     for index, answer in enumerate([*answers, Answer("audit_log", 200, {"entries": entries})]):
         body = answer.body if isinstance(answer.body, bytes) else json.dumps(answer.body).encode()
-        request = f"GET /v1/calls/{CALL_ID}" + ("/pcapng" if answer.operation == "dump" else "")
+        suffix = "/pcapng" if answer.operation == "dump" else ""
+        request = f"GET /v1/calls/{quote(CALL.get_call_ids()[answer.leg_index])}{suffix}"
         start = answer.start + index * 0.01
         record.write_exchange(Exchange(0, answer.operation, "index1", request, start, start + answer.duration,
                                        answer.status, answer.headers, record.write_body(body)))
@@ -113,13 +115,13 @@ CASES = [
     (None, SEALED_WITH_GAP + SEALED, {"faults": [RELAY_FAILURE]}),
     (None, SEALED_WITH_GAP, {"faults": [RELAY_FAILURE]}),
     (None, [SHED], {"faults": [OVERLOAD]}),
-    (None, [build_not_found(build_gaps("proxy1"))], {"faults": [PROXY_FAILURE]}),
+    (None, [*SEALED, build_not_found(build_gaps("proxy1"))], {"faults": [PROXY_FAILURE]}),
     ("unverified_call", [UNSEALED], {}),
     ("unverified_call", SEALED[:1], {}),
     ("late_seal", [replace(UNSEALED, start=CALL.end + 60.5), *SEALED], {}),
     ("late_seal", build_revision(sealed_at=format_time(CALL.end + 60.5)), {}),
     ("sealed_in_progress", [replace(SEALED[0], start=CALL.end - 0.5), *SEALED], {}),
-    ("state_regression", [*SEALED, SHED], {"faults": [OVERLOAD]}),
+    ("state_regression", [*SEALED, replace(SHED, leg_index=1)], {"faults": [OVERLOAD]}),
     ("dump_shrank", SEALED + SEALED_WITH_GAP, {"faults": [RELAY_FAILURE]}),
     ("unstable_revision", SEALED + build_revision(comment=b"changed"), {}),
     ("foreign_packet", build_revision([*PACKETS, (("relay1/core", False, bytes(214)), CALL.end + 3)]), {}),
@@ -140,7 +142,7 @@ CASES = [
     ("excessive_gaps", build_revision([packet for packet in PACKETS if packet[0][0] != "relay1/core"],
                                       gaps=build_gaps(reason="ambiguous")), {}),
     ("wrong_not_found", [build_not_found(build_gaps("proxy1"))], {}),
-    ("outage_not_named", [build_not_found([])], {"faults": [PROXY_FAILURE]}),
+    ("outage_not_named", [*SEALED, build_not_found([])], {"faults": [PROXY_FAILURE]}),
     ("invalid_answer", [replace(UNSEALED, headers={}), *SEALED], {}),
     ("invalid_answer", [replace(SHED, body={"state": "not_captured"})], {"faults": [OVERLOAD]}),
     ("unavailable", [Answer("dump", 503), *SEALED], {}),

@@ -50,9 +50,19 @@ TEST_F(ApiTest, ReportsEveryOtherStateOnBothCallRequests) {
     Json missing = request_json("/v1/calls/%FF" + suffix, 404);
     EXPECT_EQ(missing["state"], "not_found");
     EXPECT_THAT(missing["retention_horizon"].dump(), HasSubstr("2026-12-16T09:00:00"));
-    EXPECT_EQ(missing["outages"].size(), 1);
+    EXPECT_EQ(missing["outage_count"], 1);
     EXPECT_EQ(missing["outages"][0]["node"], "proxy1");
   }
+}
+
+TEST_F(ApiTest, NotFoundNamesANodeThatFailedSecondsAgo) {
+  run_on_loop([&] { index.coverage = {{"healthy", kNow - 7 * kSecond}, {"failed", kNow - 17 * kSecond}}; });
+  Json missing = request_json("/v1/calls/missing", 404);
+  EXPECT_EQ(missing["outage_count"], 0);
+  ASSERT_EQ(missing["outages"].size(), 2);
+  EXPECT_EQ(missing["outages"][0]["node"], "failed");
+  EXPECT_EQ(missing["outages"][0]["reason"], "not_yet_indexed");
+  EXPECT_THAT(missing["message"].dump(), HasSubstr("began after " + format_time(kNow - 17 * kSecond)));
 }
 
 TEST_F(ApiTest, NeverReportsAFailureAsNotFound) {
