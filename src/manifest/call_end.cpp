@@ -6,9 +6,6 @@
 namespace callcap {
 namespace {
 
-// Media normally stops within this time after the signaling that ends a call.
-constexpr Duration kMediaTrailDuration = 5 * kSecond;
-
 class CallEndFinder {
  public:
   CallEndFinder(const Call& call, const CoverageTable& coverage) : call_(call), coverage_(coverage) {

@@ -84,6 +84,24 @@ class GapFinder {
     }
   }
 
+  // A sender may outlast its call, and a relay then forwards it to the peer of the port's next call, which
+  // can be any node. Only the relay can tell that node and the index whose packets they are.
+  void add_relay_outage_gaps() {
+    if (!call_.is_answered() && end_.last_media == 0) return;
+    const std::set<std::string> signaling_nodes = find_signaling_nodes();
+    for (const std::string& node : find_media_nodes()) {
+      if (signaling_nodes.contains(node) && !may_forward_call(node)) continue;
+      const RangeSet missing = nodes_.at(node).get_captured_ranges().get_complement({end_.time, window_.end});
+      Timestamp last_activity = std::max(end_.time, end_.last_media);
+      for (const TimeRange& outage : missing.get_ranges()) {
+        if (outage.start > last_activity + kMediaTrailDuration) break;
+        last_activity = std::max(last_activity, outage.end);
+        add_call_gap(outage, /*may_hide_leg=*/true, "relay_outage",
+                     fmt::format("{} may have forwarded media that outlasted the call to this node", node));
+      }
+    }
+  }
+
   // Adds a gap on the call's nodes, or on all nodes if `may_hide_leg`, because a hidden leg can be on any.
   void add_call_gap(TimeRange range, bool may_hide_leg, const std::string& reason,
                     const std::string& message) {
@@ -140,6 +158,16 @@ class GapFinder {
     }
     for (const auto& [node, coverage] : nodes_) {
       if (coverage.get_sip_role() == pb::Coverage::TRANSIT) result.insert(node);
+    }
+    result.erase("");
+    return result;
+  }
+
+  std::set<std::string> find_media_nodes() const {
+    std::set<std::string> result;
+    for (const pb::Record* record : call_.get_records(pb::Record::kReceipt)) result.insert(record->node());
+    for (const pb::Record* record : call_.get_records(pb::Record::kExpectation)) {
+      if (record->expectation().binding_key() != 0) result.insert(record->expectation().expected_node());
     }
     result.erase("");
     return result;
@@ -238,6 +266,7 @@ std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end
   finder.add_coverage_gaps();
   finder.add_binding_gaps();
   finder.add_signaling_outage_gaps();
+  finder.add_relay_outage_gaps();
   return finder.take_gaps();
 }
 

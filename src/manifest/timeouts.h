@@ -10,6 +10,8 @@ inline constexpr Duration kTailDuration = 37 * kSecond;
 inline constexpr Duration kSealTimeout = 55 * kSecond;
 // An answered call that is not on hold ends at its last media packet after this much captured silence.
 inline constexpr Duration kMediaTimeout = 30 * kSecond;
+// Media normally stops within this time after the signaling that ends a call.
+inline constexpr Duration kMediaTrailDuration = 5 * kSecond;
 // An unanswered call ends this long after its last activity.
 inline constexpr Duration kRingingTimeout = 5 * kMinute;
 // A held or direct-media call ends this long after its last activity. It also bounds the gaps of a call whose

@@ -257,7 +257,18 @@ TEST_F(ManifestTest, DeadRelayHasGapThroughTheTail) {
   add_answered_call(10);
   add_bye(30);
   set_coverage("relay", {{-1000, 12}});
-  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay node_down 12 67"));
+  EXPECT_THAT(describe_gaps(build_single_manifest()),
+              ElementsAre("relay node_down 12 67", "gateway relay_outage 30 67", "other relay_outage 30 67",
+                          "proxy relay_outage 30 67"));
+}
+
+TEST_F(ManifestTest, RelayOutageAffectsOtherNodesOnlyIfMediaMayContinue) {
+  add_answered_call(30);
+  add_bye(30);
+  set_coverage("relay", {{-1000, 41}, {50, 1000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay node_down 41 50"));
+  records.push_back(leg.make_fragment("relay", get_time(40)));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other relay_outage 41 50"));
 }
 
 TEST_F(ManifestTest, OutagesThatCannotTouchTheCallGiveNoGap) {
@@ -278,9 +289,10 @@ TEST_F(ManifestTest, LossesLostStateAndMissingReceiptsGiveGaps) {
   pb::Loss& loss = *coverage["relay"].entries[0].add_losses();
   *loss.mutable_range() = to_proto(TimeRange{get_time(5), get_time(6)});
   loss.set_reason("ring_full");
-  EXPECT_THAT(describe_gaps(build_single_manifest()),
-              ElementsAre("other binding_not_delivered 0 67", "relay ring_full 5 6", "relay node_down 20 25",
-                          "relay state_lost 25 67"));
+  EXPECT_THAT(
+      describe_gaps(build_single_manifest()),
+      ElementsAre("other binding_not_delivered 0 67", "relay ring_full 5 6", "relay node_down 20 25",
+                  "relay state_lost 25 67", "gateway relay_outage 30 67", "proxy relay_outage 30 67"));
 }
 
 TEST_F(ManifestTest, GapFromTheEndOfAMirroredLogIsVoidOnceTheOwnerContinues) {
