@@ -32,11 +32,13 @@ double to_seconds(Duration duration) { return static_cast<double>(duration) / kS
 }  // namespace
 
 CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, PacketSource& source,
-                         StoreClient& store, Publisher& publisher, PeerInbox& inbox, RecoveredLog log)
+                         StoreClient& store, Publisher& publisher, PeerInbox& inbox, CrashGuard& crash_guard,
+                         RecoveredLog log)
     : context_(context),
       options_(options),
       store_(store),
       inbox_(inbox),
+      crash_guard_(crash_guard),
       outbox_(context),
       log_(context.loop, context.disk, log.engine.get_incarnation(), log.file_sizes,
            MemoryLimits(options.memory_budget).log_backlog),
@@ -60,7 +62,9 @@ Task<> CaptureLoop::run_capture() {
     const CaptureInput input = prepare_input();
     CaptureResult result = co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
       const Timestamp start = loop.get_monotonic_time();
-      CaptureResult polled = capture_.poll_source(input);
+      if (has_written_batch_) crash_guard_.finish_activity();
+      CaptureResult polled =
+          crash_guard_.run_step(kLiveInputPosition, [&] { return capture_.poll_source(input); });
       polled.busy_time = loop.get_monotonic_time() - start;
       return polled;
     });

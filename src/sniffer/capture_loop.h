@@ -14,7 +14,7 @@ namespace callcap {
 class CaptureLoop {
  public:
   CaptureLoop(NodeContext& context, const SnifferOptions& options, PacketSource& source, StoreClient& store,
-              Publisher& publisher, PeerInbox& inbox, RecoveredLog log);
+              Publisher& publisher, PeerInbox& inbox, CrashGuard& crash_guard, RecoveredLog log);
 
   Task<> run_capture();
 
@@ -54,6 +54,7 @@ class CaptureLoop {
   const SnifferOptions& options_;
   StoreClient& store_;
   PeerInbox& inbox_;
+  CrashGuard& crash_guard_;  // Used by the capture job only. Its activity ends with the first written batch.
   PeerOutbox outbox_;
   LocalLog log_;
   MirrorSender mirror_;

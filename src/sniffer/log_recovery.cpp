@@ -33,16 +33,26 @@ void remove_delivered_updates(const pb::BatchMetadata& metadata, std::vector<pb:
   });
 }
 
-StatusOr<RecoveredLog> replay_file(BatchReader& reader, const std::shared_ptr<const Topology>& topology) {
+StatusOr<RecoveredLog> replay_file(BatchReader& reader, const std::shared_ptr<const Topology>& topology,
+                                   CrashGuard& crash_guard) {
   const pb::BatchMetadata& start = reader.get_checkpoint().metadata;
-  ASSIGN_OR_RETURN(LoggedEngine engine, LoggedEngine::restore_checkpoint(reader.get_checkpoint(), topology));
+  const auto run_step = [&](const LogBatch& batch, const auto& step) -> decltype(step()) {
+    const std::string position =
+        fmt::format("{:016x}-{}", start.checkpoint().incarnation(), batch.metadata.sequence());
+    if (!crash_guard.must_skip_step(position)) return crash_guard.run_step(position, step);
+    spdlog::error("not replaying batch {}, at which the process crashed repeatedly", position);
+    return absl::DataLossError("the process crashes at batch " + position);
+  };
+  ASSIGN_OR_RETURN(LoggedEngine engine, run_step(reader.get_checkpoint(), [&] {
+                     return LoggedEngine::restore_checkpoint(reader.get_checkpoint(), topology);
+                   }));
   RecoveredLog log{.engine = std::move(engine), .published = from_proto(start.published())};
   log.live_start = log.engine.get_progress();
   log.peer_updates.assign(start.checkpoint().peer_updates().begin(), start.checkpoint().peer_updates().end());
   log.filter_updates = log.engine.take_immediate_output().filter_updates;
 
   for (StatusOr<LogBatch> batch = reader.read_next(); batch.ok(); batch = reader.read_next()) {
-    ASSIGN_OR_RETURN(auto outputs, log.engine.replay_batch(*batch));
+    ASSIGN_OR_RETURN(auto outputs, run_step(*batch, [&] { return log.engine.replay_batch(*batch); }));
     auto& [immediate, output] = outputs;
     std::ranges::copy(immediate.filter_updates, std::back_inserter(log.filter_updates));
     std::ranges::move(make_queued_updates(std::move(immediate.peer_updates), batch->metadata.sequence(),
@@ -96,7 +106,8 @@ Status prepare_files(Disk& disk, RecoveredLog& log) {
 
 // Replays the newest local file and positions `source` after it. If that fails, capture begins at `start`.
 Task<StatusOr<RecoveredLog>> load_local_log(NodeContext& context, const SnifferOptions& options,
-                                            PacketSource& source, CaptureStart start) {
+                                            PacketSource& source, CaptureStart start,
+                                            CrashGuard& crash_guard) {
   EventLoop& loop = context.loop;
   CO_ASSIGN_OR_RETURN(BatchReader reader, co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
                         return open_newest_file(context.disk);
@@ -109,8 +120,8 @@ Task<StatusOr<RecoveredLog>> load_local_log(NodeContext& context, const SnifferO
     drain = start_task(loop, drain_rings(loop, options, source, last_batch, is_replayed));
   }
   const std::shared_ptr<const Topology> topology = context.membership.get_view()->get_topology();
-  StatusOr<RecoveredLog> log =
-      co_await run_in_worker(loop, WorkerPool::kCapture, [&] { return replay_file(reader, topology); });
+  StatusOr<RecoveredLog> log = co_await run_in_worker(
+      loop, WorkerPool::kCapture, [&] { return replay_file(reader, topology, crash_guard); });
   is_replayed.set_value(true);
   if (drain) co_await drain->wait_until_ready();
   CO_RETURN_IF_ERROR(log.status());
@@ -137,8 +148,9 @@ bool is_stale(const pb::LogTail& tail, const RecoveredLog& log) {
 // Fails unless the rings or the mirrors show that the result is the last state of the previous process. A
 // state that lacks acknowledged peer updates could attribute packets to the wrong call.
 Task<StatusOr<RecoveredLog>> load_current_log(NodeContext& context, const SnifferOptions& options,
-                                              PacketSource& source, CaptureStart start) {
-  StatusOr<RecoveredLog> log = co_await load_local_log(context, options, source, start);
+                                              PacketSource& source, CaptureStart start,
+                                              CrashGuard& crash_guard) {
+  StatusOr<RecoveredLog> log = co_await load_local_log(context, options, source, start, crash_guard);
   if (log.ok() && !log->capture_start) co_return log;
 
   CO_ASSIGN_OR_RETURN(const MirrorTail mirror, co_await find_mirror_tail(context));
@@ -150,7 +162,7 @@ Task<StatusOr<RecoveredLog>> load_current_log(NodeContext& context, const Sniffe
   const bool has_prefix = log.ok() && log->engine.get_incarnation() == mirror.tail.incarnation();
   const uint64_t offset = has_prefix ? log->file_sizes[mirror.tail.file_slice()] : 0;
   CO_RETURN_IF_ERROR(co_await download_mirror_tail(context, mirror, offset));
-  log = co_await load_local_log(context, options, source, start);
+  log = co_await load_local_log(context, options, source, start, crash_guard);
   if (has_reached_tail(log, mirror.tail)) co_return log;
   co_return absl::DataLossError("the copy on " + mirror.node + " is incomplete");
 }
@@ -185,15 +197,20 @@ EngineOptions make_engine_options(const NodeContext& context, const SnifferOptio
 }
 
 Task<StatusOr<RecoveredLog>> resume_log(NodeContext& context, const SnifferOptions& options,
-                                        PacketSource& source, CaptureStart start) {
-  CO_ASSIGN_OR_RETURN(RecoveredLog log, co_await load_current_log(context, options, source, start));
+                                        PacketSource& source, CaptureStart start, CrashGuard& crash_guard) {
+  CO_ASSIGN_OR_RETURN(RecoveredLog log,
+                      co_await load_current_log(context, options, source, start, crash_guard));
   CO_RETURN_IF_ERROR(check_continuity(context, log, start));
   CO_RETURN_IF_ERROR(co_await run_in_worker(context.loop, WorkerPool::kLog,
                                             [&] { return prepare_files(context.disk, log); }));
   Engine& engine = log.engine.get_engine();
   engine.update_options(make_engine_options(context, options, source, log.engine.get_incarnation()));
+  if (!log.capture_start && crash_guard.must_skip_step(kLiveInputPosition)) {
+    spdlog::error("discarding the packets in the rings, at which the process crashed repeatedly");
+    log.capture_start = {start.monotonic_time, log.engine.get_metadata().monotonic_offset()};
+  }
   if (log.capture_start) {
-    const TimeRange downtime{log.engine.get_metadata().end_time(), start.get_cluster_time()};
+    const TimeRange downtime{log.engine.get_metadata().end_time(), log.capture_start->get_cluster_time()};
     spdlog::warn("the rings no longer hold the packets after {}", format_time(downtime.start));
     engine.add_capture_loss({CaptureLoss::Scope::kNodeDown, downtime});
   }
@@ -212,14 +229,16 @@ RecoveredLog create_log(NodeContext& context, const SnifferOptions& options, con
 
 }  // namespace
 
-Task<RecoveredLog> recover_log(NodeContext& context, const SnifferOptions& options, PacketSource& source) {
+Task<RecoveredLog> recover_log(NodeContext& context, const SnifferOptions& options, PacketSource& source,
+                               CrashGuard& crash_guard) {
   EventLoop& loop = context.loop;
   const Timestamp process_start = loop.get_monotonic_time();
   // Packets from before this process may also be in another copy of the previous log.
   const CaptureStart start{std::max(process_start, source.get_start_time()),
                            context.clock.get_monotonic_offset()};
 
-  StatusOr<RecoveredLog> log = co_await resume_log(context, options, source, start);
+  co_await run_in_worker(loop, WorkerPool::kCapture, [&] { crash_guard.start_activity(); });
+  StatusOr<RecoveredLog> log = co_await resume_log(context, options, source, start, crash_guard);
   if (log.ok()) {
     spdlog::info("resumed the capture log in {} ms",
                  (loop.get_monotonic_time() - process_start) / kMillisecond);

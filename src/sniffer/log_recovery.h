@@ -1,8 +1,12 @@
 #pragma once
 
+#include "sniffer/crash_guard.h"
 #include "sniffer/live_capture.h"
 
 namespace callcap {
+
+// The CrashGuard position of the input that follows the last logged batch.
+inline constexpr const char* kLiveInputPosition = "live";
 
 // The state from which a process continues or starts a capture log.
 struct RecoveredLog {
@@ -19,7 +23,9 @@ struct RecoveredLog {
 };
 
 // Continues the node's capture log if the rings or the mirrors prove that a copy of it is current, and
-// otherwise starts a new one. Positions `source` and installs the engine's filters.
-Task<RecoveredLog> recover_log(NodeContext& context, const SnifferOptions& options, PacketSource& source);
+// otherwise starts a new one. Positions `source` and installs the engine's filters. Starts the
+// activity of `crash_guard`, and skips the input at which earlier processes crashed.
+Task<RecoveredLog> recover_log(NodeContext& context, const SnifferOptions& options, PacketSource& source,
+                               CrashGuard& crash_guard);
 
 }  // namespace callcap

@@ -20,6 +20,7 @@ LogReplay::LogReplay(NodeContext& context, StoreClient& store, Publisher& publis
       start_(start),
       topology_(context.membership.get_view()->get_topology()),
       pipeline_(context.loop, store, publisher, start),
+      crash_guard_(context.disk, fmt::format("replay-{:016x}", log_.id)),
       unread_files_(std::move(files)) {
   const auto later_files = unread_files_.upper_bound(get_slice(start.time));
   if (later_files != unread_files_.begin())
@@ -28,6 +29,7 @@ LogReplay::LogReplay(NodeContext& context, StoreClient& store, Publisher& publis
 
 Task<bool> LogReplay::publish_until(LogProgress end, Records records) {
   EventLoop& loop = context_.loop;
+  co_await run_in_worker(loop, WorkerPool::kCompute, [this] { crash_guard_.start_activity(); });
   LogProgress submitted = start_;
   while (!submitted.has_reached(end)) {
     while (pipeline_.get_unstored_size() > kMaxUnstoredSize ||
@@ -48,6 +50,7 @@ Task<bool> LogReplay::publish_until(LogProgress end, Records records) {
   co_await run_in_worker(loop, WorkerPool::kCompute, [this] {
     engine_.reset();
     reader_.reset();
+    crash_guard_.finish_activity();
   });
   while (!pipeline_.is_drained()) co_await sleep_for(loop, kBacklogPollInterval);
   readable_until_.limit_to(submitted);
@@ -60,6 +63,13 @@ LogProgress LogReplay::poll_progress() {
   return progress;
 }
 
+std::optional<BatchOutput> LogReplay::run_step(const std::string& position, const auto& step) {
+  if (!crash_guard_.must_skip_step(position)) return crash_guard_.run_step(position, step);
+  spdlog::error("not replaying {}/{:016x} at {}, where the process crashed repeatedly", log_.directory,
+                log_.id, position);
+  return std::nullopt;
+}
+
 std::optional<BatchOutput> LogReplay::replay_next() {
   while (true) {
     if (std::optional<BatchOutput> output = replay_next_of_file()) return output;
@@ -67,7 +77,9 @@ std::optional<BatchOutput> LogReplay::replay_next() {
     // An engine continues into the next file, because it still holds the packets of its last slice.
     if (engine_ &&
         (!reader_ || reader_->get_checkpoint().metadata.sequence() != engine_->get_metadata().sequence())) {
-      return std::exchange(engine_, std::nullopt)->finish_input();
+      LoggedEngine engine = *std::exchange(engine_, std::nullopt);
+      const std::string position = fmt::format("end-{}", engine.get_metadata().sequence());
+      if (auto output = run_step(position, [&] { return engine.finish_input(); })) return output;
     }
     if (!reader_) return std::nullopt;
   }
@@ -84,12 +96,14 @@ std::optional<BatchOutput> LogReplay::replay_next_of_file() {
     ASSIGN_OR_RETURN(auto outputs, engine_->replay_batch(*batch));
     return std::move(outputs.second);
   };
-  StatusOr<BatchOutput> output = replay();
-  if (output.ok()) return *std::move(output);
-  spdlog::error("cannot replay batch {} of {}/{:016x}: {}", batch->metadata.sequence(), log_.directory,
-                log_.id, get_message(output.status()));
-  engine_.reset();
-  return std::nullopt;
+  return run_step(fmt::format("batch-{}", batch->metadata.sequence()), [&]() -> std::optional<BatchOutput> {
+    StatusOr<BatchOutput> output = replay();
+    if (output.ok()) return *std::move(output);
+    spdlog::error("cannot replay batch {} of {}/{:016x}: {}", batch->metadata.sequence(), log_.directory,
+                  log_.id, get_message(output.status()));
+    engine_.reset();
+    return std::nullopt;
+  });
 }
 
 void LogReplay::open_next_file() {

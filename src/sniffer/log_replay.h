@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sniffer/crash_guard.h"
 #include "sniffer/output_pipeline.h"
 
 namespace callcap {
@@ -25,6 +26,8 @@ class LogReplay {
   std::optional<BatchOutput> replay_next();
   std::optional<BatchOutput> replay_next_of_file();
   void open_next_file();
+  // Returns step(), or nothing if earlier processes crashed at `position`.
+  std::optional<BatchOutput> run_step(const std::string& position, const auto& step);
 
   NodeContext& context_;
   Publisher& publisher_;
@@ -34,6 +37,7 @@ class LogReplay {
   OutputPipeline pipeline_;
   LogProgress readable_until_ = kEndOfLog;
   // Used by the replay job only.
+  CrashGuard crash_guard_;
   FileSlices unread_files_;
   std::optional<BatchReader> reader_;
   std::optional<LoggedEngine> engine_;

@@ -47,9 +47,9 @@ class SnifferRole final : public Role {
   Task<> run_sniffer() {
     EventLoop& loop = context_.loop;
     const Timestamp first_poll_time = loop.get_monotonic_time() + kPeerRedeliveryDelay;
-    RecoveredLog log = co_await recover_log(context_, options_, source_);
+    RecoveredLog log = co_await recover_log(context_, options_, source_, crash_guard_);
     loop.spawn_task(publish_abandoned_logs(log.engine.get_incarnation()));
-    capture_.emplace(context_, options_, source_, store_, *publisher_, inbox_, std::move(log));
+    capture_.emplace(context_, options_, source_, store_, *publisher_, inbox_, crash_guard_, std::move(log));
     co_await sleep_for(loop, std::max<Duration>(0, first_poll_time - loop.get_monotonic_time()));
     co_await capture_->run_capture();
   }
@@ -75,6 +75,7 @@ class SnifferRole final : public Role {
   const PublisherFactory publisher_factory_;
   std::unique_ptr<Publisher> publisher_;
   PeerInbox inbox_;
+  CrashGuard crash_guard_{context_.disk, "recovery"};
   std::optional<CaptureLoop> capture_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -23,6 +24,7 @@ struct FakeRings {
   Duration capacity = kHour;  // Only for PollResult::ring_fill: no packet is dropped.
   double max_fill = 0;
   Timestamp released_until = Scheduler::kStartTime;
+  std::function<void()> on_poll;
 };
 
 // One process's reader of FakeRings. A position is a true time.
@@ -41,6 +43,7 @@ class FakePacketSource : public PacketSource {
   }
 
   PollResult poll_packets(Timestamp until, const Consumer& consumer) override {
+    if (rings_.on_poll) rings_.on_poll();
     const TimeRange range{position_, std::max(position_, until + boot_time_)};
     std::vector<Observation> observations;
     for (auto entry = rings_.packets.lower_bound(range.start); entry != rings_.packets.lower_bound(range.end);

@@ -1,5 +1,8 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "sniffer/crash_guard.h"
+#include "sniffer/local_log.h"
 #include "unit/sniffer/sniffer_cluster.h"
 
 namespace callcap::testing {
@@ -27,6 +30,68 @@ TEST_P(SnifferClusterTest, RepeatedKillsLoseNothing) {
   finish_traffic();
   expect_complete_capture();
   EXPECT_EQ(get_store_metric_sum("mirror_logs"), 2);
+}
+
+TEST_P(SnifferClusterTest, RingsAreSkippedOnlyAfterRepeatedCrashesAtOnePosition) {
+  start_cluster();
+  schedule_calls(40 * kSecond);
+  run_to_random_phase(20 * kSecond);
+  const Duration failure_time = get_elapsed_time();
+  get_relay().kill_process();
+  // The replay, which also polls the rings, then ends within 140 ms.
+  get_relay().get_disk().set_latency(10);
+  // The first restart is not counted.
+  const bool is_skipped = GetParam() % 2 == 0;
+  for (uint64_t index = 0; index < CrashGuard::kMaxCrashCount + is_skipped; ++index) {
+    get_relay().start_process();
+    cluster.run_for(140 * kMillisecond);
+    std::optional<SimulatedDisk::Snapshot> disk_at_crash;
+    rings["relay"].on_poll = [&] { disk_at_crash = get_relay().get_disk().take_snapshot(); };
+    ASSERT_TRUE(cluster.run_until([&] { return disk_at_crash.has_value(); }, kSecond));
+    rings["relay"].on_poll = nullptr;
+    get_relay().kill_process();
+    get_relay().get_disk().restore_snapshot(*disk_at_crash);
+  }
+  const Duration restart_time = get_elapsed_time();
+  get_relay().start_process();
+  finish_traffic();
+  const CaptureAudit audit = audit_capture("relay");
+  EXPECT_EQ(audit.missing_times.empty(), !is_skipped);
+  EXPECT_THAT(audit.missing_times, ::testing::IsSubsetOf(audit.uncovered_times));
+  EXPECT_THAT(audit.uncovered_times, Each(AllOf(Ge(failure_time - kMaxLossWindow), Lt(restart_time))));
+}
+
+TEST_P(SnifferClusterTest, LogIsPublishedUpToABatchThatCrashesTheProcess) {
+  start_cluster();
+  schedule_calls(60 * kSecond);
+  run_to_random_phase(20 * kSecond);
+  const Duration failure_time = get_elapsed_time();
+  find_relay_mirror().lose_power();
+  get_relay().kill_process();
+  Disk& disk = get_relay().get_disk();
+  const auto [incarnation, files] = *list_logs(disk, kLocalLogDirectory)->begin();
+  const uint64_t last_sequence =
+      BatchReader::open_file(disk, LogName{kLocalLogDirectory, incarnation}.get_path(*files.rbegin()))
+          ->peek_last_metadata()
+          .sequence();
+  const auto record_crashes = [&](const std::string& activity, const std::string& position) {
+    for (uint64_t index = 0; index <= CrashGuard::kMaxCrashCount; ++index) {
+      CrashGuard guard(disk, activity);
+      guard.start_activity();
+      get_relay().get_disk().restore_snapshot(
+          guard.run_step(position, [&] { return get_relay().get_disk().take_snapshot(); }));
+    }
+  };
+  record_crashes("recovery", fmt::format("{:016x}-{}", incarnation, last_sequence - 10));
+  record_crashes(fmt::format("replay-{:016x}", incarnation), fmt::format("batch-{}", last_sequence - 10));
+  get_relay().start_process();
+  finish_traffic();
+  const CaptureAudit audit = audit_capture("relay");
+  EXPECT_THAT(audit.missing_times, ::testing::Contains(Lt(failure_time - 2 * kMaxLossWindow)));
+  EXPECT_THAT(audit.missing_times, ::testing::IsSubsetOf(audit.uncovered_times));
+  EXPECT_THAT(audit.uncovered_times,
+              Each(AllOf(Ge(failure_time - 3 * kSecond), Lt(failure_time + kMaxCallDuration))));
+  EXPECT_THAT(*disk.list_files("attempts"), IsEmpty());
 }
 
 TEST_P(SnifferClusterTest, RestartWithinTwoSecondsKeepsFiltersAndCausesNoTakeover) {
