@@ -28,9 +28,15 @@ bool can_contain_packet(const Stream& stream, uint64_t prefix, Timestamp time) {
 
 void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& item) {
   if (item.has_request()) return answer_request(sender, item);
-  const UpstreamAttribution& upstream = state_.peers.add_attribution(sender, item, state_.now);
   const StreamKey peer_key = get_peer_key(item);
-  for (const uint32_t index : state_.streams.find_slots(peer_key.destination)) {
+  const auto slots = state_.streams.find_slots(peer_key.destination);
+  const auto has_peer_key = [&](uint32_t index) {
+    return make_peer_key(state_.streams.get_slot(index), *state_.topology, state_.now) == peer_key;
+  };
+  // The node requests the attribution if the stream appears. Until then, the missing receipt gives a gap.
+  if (!state_.peers.has_attribution_capacity() && std::ranges::none_of(slots, has_peer_key)) return;
+  const UpstreamAttribution& upstream = state_.peers.add_attribution(sender, item, state_.now);
+  for (const uint32_t index : slots) {
     Stream& stream = state_.streams.get_slot(index);
     const StreamKey key = make_peer_key(stream, *state_.topology, state_.now);
     if (key == peer_key) {

@@ -83,6 +83,23 @@ void Attributor::report_discarded_packets(const LegId& leg, const Endpoint& endp
                  "Packets on " + format_endpoint(endpoint) + " were discarded before their call was known");
 }
 
+void Attributor::report_released_packets(const Stream& stream, size_t range_index, const Verdict& verdict) {
+  const StreamRange& range = stream.ranges[range_index];
+  // A pending range's released packets had the verdict of the range that it was split from.
+  const Verdict& replaced =
+      stream.ranges[range_index - (range.state == State::kPending && range_index > 0)].verdict;
+  TimeRange released = range.released;
+  for (const StreamRange& next : std::span(stream.ranges).subspan(range_index + 1)) {
+    if (next.state != State::kPending || next.released.is_empty()) break;
+    released = enclose_ranges(released, next.released);
+  }
+  if (released.is_empty() || (verdict.is_attributed() && verdict.has_same_owner(replaced))) return;
+  for (const LegId& leg : verdict.get_affected_legs()) {
+    if (std::ranges::count(replaced.get_affected_legs(), leg) == 0)
+      report_discarded_packets(leg, stream.get_local_endpoint(), released);
+  }
+}
+
 void Attributor::update_identity(const MediaBinding& previous, const MediaBinding& binding) {
   for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
     for (const uint32_t index : state_.streams.find_slots(endpoint)) {
@@ -136,7 +153,9 @@ void Attributor::split_range(Stream& stream, Timestamp time) {
         .start_errors = is_last ? stream.errors : stream.ranges[index + 1].start_errors,
         .is_continuous = true,
         .is_mixed = range.is_mixed,
-        .origins = range.origins};
+        .origins = range.origins,
+        .released = intersect_ranges(range.released, {time, kMaxTimestamp})};
+    stream.ranges[index].released = intersect_ranges(range.released, {0, time});
     stream.ranges.insert(stream.ranges.begin() + index + 1, std::move(remainder));
     state_.streams.queue_stream(stream);
   }
@@ -238,19 +257,7 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
     verdict.call = state_.bindings.select_media_leg(verdict.call);
   }
 
-  // A pending range's released packets had the verdict of the range that it was split from.
-  const Verdict& replaced =
-      stream.ranges[range_index - (range.state == State::kPending && range_index > 0)].verdict;
-  const TimeRange released = {range.start,
-                              std::min(stream.released_until, stream.get_last_packet_time(range_index) + 1)};
-  if (!released.is_empty() && !(verdict.is_attributed() && verdict.has_same_owner(replaced))) {
-    for (const LegId& leg : verdict.get_affected_legs()) {
-      if (std::ranges::count(replaced.candidates, leg) > 0) continue;
-      report_discarded_packets(
-          leg, stream.get_local_endpoint(),
-          {range.start, std::min(stream.released_until, stream.get_run_end(range_index) + 1)});
-    }
-  }
+  report_released_packets(stream, range_index, verdict);
   const bool was_provisional = range.state == State::kProvisional;
   range.verdict = std::move(verdict);
   stream.needs_shed_filter |= range.verdict.is_shed;

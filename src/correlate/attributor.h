@@ -44,6 +44,8 @@ class Attributor {
 
   void report_removed_streams(const LegId& leg, const Endpoint& endpoint, const TimeRange& window);
   void report_discarded_packets(const LegId& leg, const Endpoint& endpoint, const TimeRange& range);
+  // Call it before `verdict` replaces that of the range.
+  void report_released_packets(const Stream& stream, size_t range_index, const Verdict& verdict);
   void update_identity(const MediaBinding& previous, const MediaBinding& binding);
   void apply_change(const BindingChange& change);
   void split_range(Stream& stream, Timestamp time);

@@ -16,24 +16,39 @@ struct OwnershipSummary {
 
 OwnershipSummary summarize_ownership(const Stream& stream, const TimeRange& time_range);
 
+// Records in the ranges of `stream` that a later verdict cannot apply to its packets in `time_range`.
+void mark_released(Stream& stream, const TimeRange& time_range);
+
 // One stream's packets of one slice, which did not have a sole owner when the slice was cut.
 struct DeferredTrack {
+  struct Gap {
+    TimeRange range;       // Empty if the leg's gap is void.
+    uint64_t version = 0;  // The number of the leg's void gaps.
+  };
+  struct EmittedRange {
+    TimeRange range;
+    CallReference call;
+  };
+
   StreamId stream;
   TimeRange range;
   // The coverage of the node does not include the track yet, because its packets have neither a fragment nor
   // a gap.
   bool blocks_coverage = true;
-  std::vector<LegId> reported_legs;  // The legs that have a gap for the track.
-  Track track;                       // Has no packets after a checkpoint is restored.
+  std::map<LegId, Gap> gaps;
+  std::vector<EmittedRange> emitted_ranges;  // By time.
+  Track track;                               // Has no packets after a checkpoint is restored.
   SharedBytes payloads;
 
   size_t get_byte_count() const {
     return sizeof(DeferredTrack) + payloads.size() + track.packets.size() * sizeof(PacketRecord);
   }
-  void serialize(auto& archive) { archive(stream, range, blocks_coverage, reported_legs); }
+  void serialize(auto& archive) { archive(stream, range, blocks_coverage, gaps, emitted_ranges); }
 };
 
-// Holds tracks until their ranges have verdicts, then turns them into additional fragments and gaps.
+// Holds tracks until their ranges have verdicts, then turns them into additional fragments and gaps. When
+// a leg gains more packets of a track, its fragment repeats the earlier ones, because the longest copy
+// counts.
 class DeferredTracks {
  public:
   // `state` must outlive the object.
@@ -53,11 +68,12 @@ class DeferredTracks {
  private:
   using FragmentSets = std::map<int64_t, FragmentSet>;
 
-  uint64_t get_gap_key(const DeferredTrack& deferred) const;
-  // Voids the gaps that were reported for a track that now has a sole owner.
-  void resolve_gaps(const DeferredTrack& deferred, FragmentSets& fragments);
-  void report_gaps(DeferredTrack& deferred);
-  void release_track(DeferredTrack& deferred, FragmentSets& fragments);
+  // Emits the packets that were attributed since the previous call, and replaces the gaps that have changed.
+  void update_track(DeferredTrack& deferred, FragmentSets& fragments);
+  void update_gaps(DeferredTrack& deferred, std::span<const CallReference> new_owners,
+                   FragmentSet& fragments);
+  uint64_t get_gap_key(const DeferredTrack& deferred, const LegId& leg) const;
+  void release_track(const DeferredTrack& deferred);
 
   EngineState& state_;
   std::vector<DeferredTrack> blocking_tracks_;

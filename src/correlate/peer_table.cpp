@@ -9,6 +9,8 @@ constexpr Duration kAttributionRetention = 20 * kSecond;
 // An endpoint sends no periodic watermark. While other bindings are missing, its own may be too.
 constexpr Duration kEndpointBindingValidity = kSecond;
 constexpr Duration kPeerRetention = kHour;
+// Of one stream. Beyond it, the oldest ranges become one ambiguous range.
+constexpr size_t kMaxVerdictCount = 4096;
 
 Endpoint get_local_endpoint(const Endpoint& endpoint, const Topology& topology, Timestamp time) {
   const AddressOwner* owner = topology.find_owner(endpoint.address, time);
@@ -107,10 +109,18 @@ const UpstreamAttribution& PeerTable::add_attribution(const std::string& sender,
   Peer& peer = peers_[sender];
   UpstreamAttribution& attribution = attributions_[get_peer_key(item)];
   attribution.known_until = std::max(attribution.known_until, item.attribution().known_until());
-  attribution.update_time = now;
+  // A node that is catching up receives attributions long before it reads their packets.
+  attribution.update_time = std::clamp(attribution.known_until, now, now + kPeerRetention);
   for (const pb::AttributedRange& range : item.attribution().ranges()) {
     attribution.verdicts[std::clamp<Timestamp>(range.start(), 0, kMaxTimestamp)] = parse_verdict(range);
     (range.is_forwarded() ? peer.has_forwarded_media : peer.has_originated_media) = true;
+  }
+  auto& verdicts = attribution.verdicts;
+  while (verdicts.size() > kMaxVerdictCount) {
+    const auto second = std::next(verdicts.begin());
+    verdicts.begin()->second = {.kind = Verdict::Kind::kAmbiguous,
+                                .candidates = second->second.get_affected_legs()};
+    verdicts.erase(second);
   }
   return attribution;
 }

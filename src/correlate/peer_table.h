@@ -33,11 +33,15 @@ struct UpstreamAttribution {
 // What other nodes have told this one: how complete their bindings are, and whose streams they send.
 class PeerTable {
  public:
+  static constexpr size_t kMaxAttributionCount = 400'000;
+
   void add_watermark(const pb::PeerUpdate& update);
   void add_local_signaling_loss(const TimeRange& range) { local_losses_.add_range(range); }
   const LossHistory& get_local_signaling_losses() const { return local_losses_; }
   const UpstreamAttribution& add_attribution(const std::string& sender, const pb::MediaItem& item,
                                              Timestamp now);
+  // If false, only the attributions of streams that this node has may be added.
+  bool has_attribution_capacity() const { return attributions_.size() < kMaxAttributionCount; }
   void expire_entries(Timestamp now);
 
   // True if the sender of `binding` would have reported that the binding ended before `time`.

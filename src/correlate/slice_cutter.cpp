@@ -195,7 +195,7 @@ class SliceCutter::Cut {
     if (target.is_deferred) {
       target.builder = &defer_track(track.stream);
     } else {
-      stream->released_until = std::max(stream->released_until, range_.end);
+      mark_released(*stream, range_);
       if (!summary.sole_owner) {
         state_.statistics.discarded_packet_count += track.packet_count;
         return;

@@ -127,13 +127,14 @@ struct StreamRange {
   bool has_sent_request = false;
   // A stream that may have prevented an attribution is no longer known, so local evidence is incomplete.
   bool has_lost_evidence = false;
+  TimeRange released;  // Contains the packets that are already emitted or discarded.
   Verdict verdict;
   MediaDescriptor descriptor;
 
   void serialize(auto& archive) {
     archive(start, previous_packet_time, first_prefix, start_counters, start_errors, skipped_packet_count,
             is_continuous, is_mixed, origins, state, next_evaluation_time, needs_request, has_sent_request,
-            has_lost_evidence, verdict, descriptor);
+            has_lost_evidence, released, verdict, descriptor);
   }
 };
 
@@ -177,7 +178,6 @@ struct alignas(64) Stream : PacketState {
   std::vector<StreamRange> ranges;              // By start. Never empty after the first packet.
   absl::InlinedVector<StreamId, 2> dependents;  // The streams that have this one as an origin.
   bool is_queued = false;                       // For evaluation of its ranges.
-  Timestamp released_until = 0;                 // Some packets before this time are no longer buffered.
   uint32_t deferred_track_count = 0;
   bool has_shed_filter = false;
   Timestamp shed_until = 0;  // A shed filter may have hidden packets before this time.
@@ -198,8 +198,8 @@ struct alignas(64) Stream : PacketState {
     archive(id);
     if (id.generation == 0) return;
     archive(static_cast<PacketState&>(*this), key, errors, reported_loss, reported_jitter, icmp_range,
-            first_time, first_sequence_number, ranges, dependents, is_queued, released_until,
-            deferred_track_count, has_shed_filter, shed_until);
+            first_time, first_sequence_number, ranges, dependents, is_queued, deferred_track_count,
+            has_shed_filter, shed_until);
   }
 };
 

@@ -16,9 +16,8 @@ struct CallReference {
   LegId leg;
   LegId root;
 
-  bool is_same_call(const CallReference& other) const {
-    return root == other.root || leg == other.leg || leg == other.root || root == other.leg;
-  }
+  bool has_leg(const LegId& id) const { return leg == id || root == id; }
+  bool is_same_call(const CallReference& other) const { return has_leg(other.root) || has_leg(other.leg); }
 };
 
 // The values are those of pb::StreamRecord::Party.

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "correlate/peer_table.h"
 #include "unit/correlate/fabric.h"
 
 namespace callcap::testing {
@@ -42,6 +43,47 @@ TEST(FailureTest, GapsOfPartitionAreResolvedWhenBindingsArrive) {
   EXPECT_GT(fabric.check_call(calls[0]).gap_count, 0);
   fabric.run_until(80);
   for (const Call& call : calls) expect_exact_call(fabric, call);
+}
+
+TEST(FailureTest, TrackWithAttributedStartIsCompletedAfterPartition) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = first;
+  second.id = "call2";
+  fabric.get_node(kRelay).partition = get_range(7, 40);
+  fabric.send_call(1, 6.5, first, 10);
+  fabric.send_call(7.5, 14, second, 20);
+  // Both calls' packets are in one stream, because they have no SSRC.
+  for (int index = 0; index < 40; ++index) {
+    fabric.send_udp(2 + index * 0.1, get_caller_route(first), Bytes(30, 70 + index), first.id);
+    fabric.send_udp(8 + index * 0.1, get_caller_route(second), Bytes(31, 70 + index), second.id);
+  }
+  fabric.run_until(39);
+  expect_call_with_gaps(fabric, second);
+  fabric.run_until(70);
+  expect_exact_call(fabric, first);
+  expect_exact_call(fabric, second);
+}
+
+TEST(FailureTest, AttributionsOfAbsentStreamsAreBounded) {
+  Fabric fabric;
+  const Call call = make_call(1);
+  fabric.send_call(1, 10, call, 10);
+  pb::PeerUpdate update;
+  update.set_sender(std::string(kOtherRelay));
+  pb::MediaItem item = make_media_item({make_endpoint(kOtherRelay, 9000), make_endpoint(kGateway, 9000)});
+  pb::AttributedRange& range = *item.mutable_attribution()->add_ranges();
+  range.set_needs_receipt(true);
+  range.mutable_leg()->set_tag_hash(1);
+  for (uint32_t ssrc = 0; ssrc < PeerTable::kMaxAttributionCount + 10; ++ssrc) {
+    item.set_ssrc(ssrc);
+    update.add_media(item.SerializeAsString());
+  }
+  Engine& gateway = *fabric.get_node(kGateway).engine;
+  gateway.add_peer_update(update);
+  EXPECT_EQ(gateway.take_output().records.size(), PeerTable::kMaxAttributionCount);
+  fabric.run_until(20);
+  expect_exact_call(fabric, call);
 }
 
 TEST(FailureTest, LateBindingOfDiscardedMediaGivesGap) {
