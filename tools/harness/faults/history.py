@@ -14,6 +14,7 @@ from pathlib import Path
 from tools.harness.cluster import Cluster, JsonObject, get_call_path
 
 CLIENT_COUNT = 3
+BULK_LOOKUP_THREAD_COUNT = 8
 REQUEST_INTERVAL_SECONDS = 0.25
 # Like `callcap fetch`, a client also asks the next node if the previous one is slow.
 HEDGE_DELAY_SECONDS = 0.5
@@ -85,13 +86,10 @@ class History:
         output_file.write_text("".join(json.dumps(asdict(exchange)) + "\n" for exchange in self.exchanges))
 
     def look_up_calls(self, calls: list[Call]) -> dict[Call, JsonObject]:
-        """Stays with one node for as long as that answers."""
-        answers = {}
-        node_name = ""
-        for call in calls:
-            exchange = self._run_operation(call, "", node_name)
-            answers[call], node_name = exchange.answer, exchange.node_name
-        return answers
+        node_name = self._run_operation(calls[0], "").node_name
+        with ThreadPoolExecutor(BULK_LOOKUP_THREAD_COUNT) as executor:
+            exchanges = executor.map(lambda call: self._run_operation(call, "", node_name), calls)
+            return {exchange.call: exchange.answer for exchange in exchanges}
 
     def fetch_call(self, call: Call) -> None:
         lookup = self._run_operation(call, "")
