@@ -136,11 +136,19 @@ Assessment attribute_if_unique(const Subject& subject, const BindingMatches& mat
       if (is_confirmed(subject, match)) return make_attribution(match, evidence);
     }
   }
-  return make_ambiguity(matches);
+  Assessment assessment = make_ambiguity(matches);
+  // The removal of a stream can only favor a newer binding.
+  const auto get_start = [](const BindingMatch& match) { return match.binding->range.start; };
+  assessment.unconfirmed_owner = std::ranges::min(matches, {}, get_start).binding->call.leg;
+  return assessment;
 }
 
 bool is_expected_host(const MediaBinding& binding, const IpAddress& address) {
   return address == binding.signaling_address || address == binding.peer.address;
+}
+
+bool is_nat_of_peer(const MediaBinding& binding, const IpAddress& address) {
+  return binding.has_peer() && address == binding.signaling_address && address != binding.peer.address;
 }
 
 // True if a concurrent stream from another sender can be the one that `binding` expects.
@@ -170,9 +178,7 @@ Evidence find_corroboration(const Subject& subject, const BindingMatch& match) {
   const MediaBinding& binding = *match.binding;
   if (!subject.state.peers.is_fully_observed(binding, subject.start)) return Evidence::kNone;
   const IpAddress& remote_host = subject.get_remote(match).address;
-  const bool is_nat_of_peer =
-      binding.has_peer() && remote_host == binding.signaling_address && remote_host != binding.peer.address;
-  if (!is_nat_of_peer && can_be_stale(subject, binding)) return Evidence::kNone;
+  if (!is_nat_of_peer(binding, remote_host) && can_be_stale(subject, binding)) return Evidence::kNone;
   if (is_expected_host(binding, remote_host)) {
     return match.is_source || !has_competitor(subject, binding, true) ? Evidence::kSignalingAddress
                                                                       : Evidence::kNone;
@@ -204,7 +210,13 @@ Assessment assess_local_address(const Subject& subject, const BindingMatches& ho
 Assessment assess_late_stream(const Subject& subject, const BindingMatches& matches) {
   const bool is_short = subject.end < subject.start + kSecond / 2;
   const BindingMatches pairs = filter_matches(matches, &BindingMatch::has_both_addresses);
-  if (pairs.empty() && !is_short) return {};
+  if (pairs.empty() && !is_short) {
+    // A party behind a NAT may have been silent until its call ended.
+    return make_ambiguity(filter_matches(matches, [&](const BindingMatch& match) {
+      return !match.is_source && is_nat_of_peer(*match.binding, subject.stream.key.source.address) &&
+             is_confirmed(subject, match);
+    }));
+  }
   const Assessment assessment = pairs.empty() ? assess_local_address(subject, matches)
                                               : attribute_if_unique(subject, pairs, Evidence::kBothAddresses);
   // While bindings are missing, a long stream is from a call that is not known here.

@@ -22,6 +22,8 @@ using BindingMatches = absl::InlinedVector<BindingMatch, 8>;
 struct Assessment {
   Verdict verdict;
   bool is_final = false;  // Always true if the verdict attributes the range.
+  // The leg that would own the range once signaling confirms its binding and links or ends the others.
+  std::optional<LegId> unconfirmed_owner;
 };
 
 BindingMatches match_bindings(const EngineState& state, const Stream& stream, size_t range_index);

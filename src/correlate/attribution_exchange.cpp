@@ -46,6 +46,10 @@ void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& 
       for (StreamRange& range : stream.ranges) range.needs_request = true;
     }
   }
+  const auto has_same_sender = [&](const Discard& discard) {
+    return discard.sender_hash == Discard::kAnySender ||
+           discard.sender_hash == Discard::hash_sender(peer_key);
+  };
   for (const pb::AttributedRange& range : item.attribution().ranges()) {
     if (!range.has_leg() || range.is_shed()) continue;
     if (range.needs_receipt()) {
@@ -53,8 +57,9 @@ void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& 
           .mutable_receipt()
           ->set_binding_key(get_receipt_key(peer_key));
     }
-    report_removed_streams(from_proto(range.leg()), peer_key.destination,
-                           {range.start(), item.attribution().known_until()});
+    const TimeRange window = {range.start(), item.attribution().known_until()};
+    report_discarded_packets(from_proto(range.leg()), peer_key.destination,
+                             discards_.find_overlap(peer_key.destination, window, has_same_sender));
   }
 }
 

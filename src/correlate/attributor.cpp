@@ -13,8 +13,9 @@ constexpr Duration kRequestAge = 1800 * kMillisecond;
 constexpr Duration kMaxProvisionalAge = kMaxPendingTime + 2 * kSecond;
 constexpr Duration kSpeculativeAge = kMinute;
 
-// Media can precede the SDP that announces it by this time without being attributed to the previous call.
-constexpr Duration kEarlyMediaTime = kSecond;
+// In a sender's backlog, the end of a binding arrives within this time after its start. The binding's receipt
+// is published later.
+constexpr Duration kBacklogTime = kAttributionDelay - 2 * kTickInterval;
 // A periodic sender whose watermark is older than this is silent.
 constexpr Duration kSilenceTimeout = 3 * kSecond;
 // Bounds the chains of forwarded copies that one change or one final evaluation follows.
@@ -22,6 +23,50 @@ constexpr int kMaxHopCount = 8;
 
 bool has_ssrc(const Stream& stream) {
   return stream.key.kind == StreamKind::kRtp || stream.key.kind == StreamKind::kRtcp;
+}
+
+// True if a stream that is no longer known could have prevented the verdict of `evaluation`.
+bool needs_lost_evidence(const Stream& stream, size_t range_index, const Evaluation& evaluation) {
+  const StreamRange& range = stream.ranges[range_index];
+  const Verdict& verdict = evaluation.verdict;
+  if (verdict.evidence == Evidence::kUpstream) return false;
+  if (range.has_lost_origin || (range.is_continuous && range_index == 0)) return true;
+  if (verdict.evidence == Evidence::kForwardedCopy || verdict.evidence == Evidence::kQuotedPacket)
+    return false;
+  return std::ranges::none_of(evaluation.matches, [&](const BindingMatch& match) {
+    return match.binding->call.leg == range.unconfirmed_owner &&
+           verdict.is_attributed_to(match.binding->call);
+  });
+}
+
+bool has_undecided_origin(const EngineState& state, const StreamRange& range) {
+  return std::ranges::any_of(range.origins, [&](const Origin& origin) {
+    const Stream* source = state.streams.find_stream(origin.stream);
+    if (!source) return false;
+    // Requiring an earlier start excludes cycles.
+    const StreamRange& original = source->find_range(range.start);
+    return original.state != State::kFinal && original.start < range.start;
+  });
+}
+
+// True if another node gives the packets of a range to the previous range's call until it learns otherwise.
+bool is_verdict_urgent(const EngineState& state, const Stream& stream, size_t range_index) {
+  return range_index > 0 && stream.is_sent && stream.ranges[range_index].is_continuous &&
+         stream.ranges[range_index - 1].verdict.is_attributed() &&
+         state.find_remote_owner(stream.key.destination.address, state.now);
+}
+
+// Replaces the verdict of `evaluation` by that of `range`, with the legs of both as candidates.
+void withhold_range(const StreamRange& range, Evaluation& evaluation) {
+  const Verdict unsafe = std::exchange(evaluation.verdict, range.verdict);
+  evaluation.is_final = false;
+  if (range.verdict.kind != Verdict::Kind::kForeign) return evaluation.verdict.add_candidates(unsafe);
+  for (const LegId& leg : unsafe.get_affected_legs()) {
+    const auto is_holder = [&](const BindingMatch& match) {
+      return match.is_current() && match.binding->call.has_leg(leg);
+    };
+    if (std::ranges::none_of(evaluation.matches, is_holder)) evaluation.verdict.insert_candidate(leg);
+  }
 }
 
 // True if the packets of an unattributed range are worth keeping for a binding that is delayed.
@@ -50,8 +95,7 @@ void Attributor::add_binding(const MediaBinding& binding) {
                std::abs(other->range.start - binding.range.start) < kTimeTolerance;
       });
   const bool has_ended = binding.range.end < (previous ? previous->range.end : kMaxTimestamp);
-  const Timestamp earliest_media_time =
-      std::max(binding.call_start - kTimeTolerance, binding.range.start - kEarlyMediaTime);
+  const Timestamp earliest_media_time = binding.get_earliest_media_time();
   for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
     if (has_ended) changes_.push_back({binding.range.end, 0, endpoint, binding.call, true});
     if (is_new) {
@@ -60,7 +104,8 @@ void Attributor::add_binding(const MediaBinding& binding) {
     }
     if (is_new && !binding.is_shed) {
       filters_.capture_endpoint(endpoint, binding.call.leg, earliest_media_time);
-      report_removed_streams(binding.call.leg, endpoint, {earliest_media_time, binding.range.end});
+      if (!find_discards(binding, endpoint).is_empty())
+        late_bindings_.push_back({state_.now + kBacklogTime, binding.id, endpoint});
     }
     if (binding.local == binding.local_rtcp) break;
   }
@@ -72,13 +117,26 @@ void Attributor::add_binding(const MediaBinding& binding) {
   }
 }
 
-void Attributor::report_removed_streams(const LegId& leg, const Endpoint& endpoint, const TimeRange& window) {
-  const TimeRange discarded = discards_.find_overlap(endpoint, window);
-  if (!discarded.is_empty()) report_discarded_packets(leg, endpoint, discarded);
+TimeRange Attributor::find_discards(const MediaBinding& binding, const Endpoint& endpoint) const {
+  return discards_.find_overlap(
+      endpoint, {binding.get_earliest_media_time(), binding.range.end},
+      [&](const Discard& discard) { return !binding.call.has_leg(discard.known_call); });
+}
+
+void Attributor::report_late_bindings(Timestamp time) {
+  std::erase_if(late_bindings_, [&](const LateBinding& late) {
+    if (late.report_time > time) return false;
+    for (const MediaBinding* binding : state_.bindings.find_bindings(late.endpoint)) {
+      if (binding->id == late.id)
+        report_discarded_packets(binding->call.leg, late.endpoint, find_discards(*binding, late.endpoint));
+    }
+    return true;
+  });
 }
 
 void Attributor::report_discarded_packets(const LegId& leg, const Endpoint& endpoint,
                                           const TimeRange& range) {
+  if (range.is_empty()) return;
   state_.add_gap(leg, range, "late_binding",
                  "Packets on " + format_endpoint(endpoint) + " were discarded before their call was known");
 }
@@ -97,6 +155,20 @@ void Attributor::report_released_packets(const Stream& stream, size_t range_inde
   for (const LegId& leg : verdict.get_affected_legs()) {
     if (std::ranges::count(replaced.get_affected_legs(), leg) == 0)
       report_discarded_packets(leg, stream.get_local_endpoint(), released);
+  }
+}
+
+void Attributor::link_ended_bindings(const LegIdentity& identity) {
+  for (MediaBinding& binding : state_.bindings.list_leg_bindings(identity.leg)) {
+    if (binding.range.end == kMaxTimestamp || binding.call.root != identity.leg ||
+        identity.root == identity.leg)
+      continue;
+    binding.call.root = identity.root;
+    add_binding(binding);
+    for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
+      for (const uint32_t index : state_.streams.find_slots(endpoint))
+        reopen_ranges(state_.streams.get_slot(index));
+    }
   }
 }
 
@@ -180,6 +252,7 @@ void Attributor::reopen_ranges(Stream& stream, int depth) {
 }
 
 void Attributor::evaluate_ranges() {
+  report_late_bindings(state_.now);
   std::erase_if(changes_, [&](const BindingChange& change) {
     if (change.time > state_.now) return false;
     apply_change(change);
@@ -190,6 +263,7 @@ void Attributor::evaluate_ranges() {
 }
 
 void Attributor::finalize_ranges() {
+  report_late_bindings(kMaxTimestamp);
   evaluate_ranges();
   for (const Duration minimum_age : {kHindsight, kMaxPendingTime}) {
     for (int pass = 0; pass < kMaxHopCount; ++pass) {
@@ -227,18 +301,21 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
     range.has_sent_request = true;
     send_request(stream, range, *evaluation.awaited_node);
   }
-  if (range.has_lost_evidence && evaluation.verdict.evidence != Evidence::kUpstream) {
-    const Verdict unsafe = std::exchange(evaluation.verdict, range.verdict);
-    if (range.verdict.kind != Verdict::Kind::kForeign) evaluation.verdict.add_candidates(unsafe);
+  if (!range.has_lost_evidence) {
+    range.unconfirmed_owner = evaluation.unconfirmed_owner.value_or(LegId{});
+  } else if (needs_lost_evidence(stream, range_index, evaluation)) {
+    withhold_range(range, evaluation);
   }
   const bool was_pending = range.state == State::kPending;
   if (was_pending && !evaluation.is_final && evaluation.verdict.kind == Verdict::Kind::kAmbiguous &&
-      age < kMaxPendingTime) {
+      age < kMaxPendingTime && !is_verdict_urgent(state_, stream, range_index)) {
     return false;
   }
   const bool is_changed = was_pending || !evaluation.verdict.has_same_owner(range.verdict);
   if (is_changed) set_verdict(stream, range_index, evaluation);
-  const bool can_change = evaluation.awaited_node || can_binding_arrive(state_, stream, range, age);
+  const bool can_change = evaluation.awaited_node || evaluation.expects_revision ||
+                          has_undecided_origin(state_, range) ||
+                          can_binding_arrive(state_, stream, range, age);
   range.state = evaluation.is_final || !can_change ? State::kFinal : State::kProvisional;
   range.next_evaluation_time = state_.now + kSecond;
   return is_changed;

@@ -18,6 +18,8 @@ class Attributor {
       : state_(state), filters_(filters), reporter_(reporter), discards_(discards) {}
 
   void add_binding(const MediaBinding& binding);
+  // The tracker repeats only the open bindings of a leg when it learns the root.
+  void link_ended_bindings(const LegIdentity& identity);
   void add_media_item(const std::string& sender, const pb::MediaItem& item);
 
   // Call it at every tick.
@@ -25,7 +27,7 @@ class Attributor {
   // Gives every pending range a verdict from the evidence that is present.
   void finalize_ranges();
 
-  void serialize(auto& archive) { archive(changes_); }
+  void serialize(auto& archive) { archive(changes_, late_bindings_); }
 
  private:
   // The start or end of a binding, which takes effect when the engine's time reaches it.
@@ -42,7 +44,17 @@ class Attributor {
     }
   };
 
-  void report_removed_streams(const LegId& leg, const Endpoint& endpoint, const TimeRange& window);
+  // A binding that overlaps discarded packets, unless its end is still to arrive.
+  struct LateBinding {
+    Timestamp report_time = 0;
+    uint64_t id = 0;
+    Endpoint endpoint;
+
+    void serialize(auto& archive) { archive(report_time, id, endpoint); }
+  };
+
+  TimeRange find_discards(const MediaBinding& binding, const Endpoint& endpoint) const;
+  void report_late_bindings(Timestamp time);
   void report_discarded_packets(const LegId& leg, const Endpoint& endpoint, const TimeRange& range);
   // Call it before `verdict` replaces that of the range.
   void report_released_packets(const Stream& stream, size_t range_index, const Verdict& verdict);
@@ -66,6 +78,7 @@ class Attributor {
   StreamReporter& reporter_;
   const DiscardHistory& discards_;
   std::vector<BindingChange> changes_;
+  std::vector<LateBinding> late_bindings_;
 };
 
 }  // namespace callcap

@@ -3,6 +3,20 @@
 #include <algorithm>
 
 namespace callcap {
+namespace {
+
+void add_to_index(auto& index, const auto& key, const MediaBinding& binding) {
+  auto& bindings = index[key];
+  bindings.insert(std::ranges::lower_bound(bindings, binding.id, {}, &MediaBinding::id), &binding);
+}
+
+void remove_from_index(auto& index, const auto& key, const MediaBinding& binding) {
+  const auto entry = index.find(key);
+  entry->second.erase(std::ranges::find(entry->second, &binding));
+  if (entry->second.empty()) index.erase(entry);
+}
+
+}  // namespace
 
 MediaBinding make_media_binding(Binding binding) {
   return {.id = binding.id,
@@ -49,8 +63,16 @@ std::span<const MediaBinding* const> BindingTable::find_bindings(const Endpoint&
   return entry->second;
 }
 
+std::vector<MediaBinding> BindingTable::list_leg_bindings(const LegId& leg) const {
+  std::vector<MediaBinding> result;
+  if (const auto entry = bindings_by_leg_.find(leg); entry != bindings_by_leg_.end()) {
+    for (const MediaBinding* binding : entry->second) result.push_back(*binding);
+  }
+  return result;
+}
+
 CallReference BindingTable::select_media_leg(const CallReference& call) const {
-  return binding_counts_.contains(call.root) ? CallReference{call.root, call.root} : call;
+  return bindings_by_leg_.contains(call.root) ? CallReference{call.root, call.root} : call;
 }
 
 void BindingTable::rebuild_indexes() {
@@ -58,22 +80,16 @@ void BindingTable::rebuild_indexes() {
 }
 
 void BindingTable::add_to_indexes(const MediaBinding& binding) {
-  ++binding_counts_[binding.call.leg];
-  for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
-    auto& bindings = bindings_by_endpoint_[endpoint];
-    bindings.insert(std::ranges::lower_bound(bindings, binding.id, {}, &MediaBinding::id), &binding);
-    if (binding.local == binding.local_rtcp) break;
-  }
+  add_to_index(bindings_by_leg_, binding.call.leg, binding);
+  add_to_index(bindings_by_endpoint_, binding.local, binding);
+  if (binding.local != binding.local_rtcp) add_to_index(bindings_by_endpoint_, binding.local_rtcp, binding);
 }
 
 void BindingTable::remove_from_indexes(const MediaBinding& binding) {
-  if (--binding_counts_[binding.call.leg] == 0) binding_counts_.erase(binding.call.leg);
-  for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
-    const auto entry = bindings_by_endpoint_.find(endpoint);
-    entry->second.erase(std::ranges::find(entry->second, &binding));
-    if (entry->second.empty()) bindings_by_endpoint_.erase(entry);
-    if (binding.local == binding.local_rtcp) break;
-  }
+  remove_from_index(bindings_by_leg_, binding.call.leg, binding);
+  remove_from_index(bindings_by_endpoint_, binding.local, binding);
+  if (binding.local != binding.local_rtcp)
+    remove_from_index(bindings_by_endpoint_, binding.local_rtcp, binding);
 }
 
 }  // namespace callcap

@@ -14,6 +14,9 @@
 
 namespace callcap {
 
+// Media can precede the SDP that announces it by this time without being attributed to the previous call.
+inline constexpr Duration kEarlyMediaTime = kSecond;
+
 // A call holds `local` during `range`, and exchanges media with `peer` if its port is not 0.
 struct MediaBinding {
   uint64_t id = 0;
@@ -32,6 +35,9 @@ struct MediaBinding {
   std::string media_type;  // Empty for audio.
   std::string rtp_maps;
 
+  Timestamp get_earliest_media_time() const {
+    return std::max(call_start - kTimeTolerance, range.start - kEarlyMediaTime);
+  }
   bool has_peer() const { return peer.port != 0; }
   bool is_local(const Endpoint& endpoint) const { return endpoint == local || endpoint == local_rtcp; }
   bool is_peer(const Endpoint& endpoint) const { return endpoint == peer || endpoint == peer_rtcp; }
@@ -57,6 +63,7 @@ class BindingTable {
 
   // Returns the bindings whose RTP or RTCP address is `local`, by id.
   std::span<const MediaBinding* const> find_bindings(const Endpoint& local) const;
+  std::vector<MediaBinding> list_leg_bindings(const LegId& leg) const;
   // Returns the leg that gets the call's media: the root if it has a binding here.
   CallReference select_media_leg(const CallReference& call) const;
 
@@ -77,7 +84,7 @@ class BindingTable {
 
   std::map<uint64_t, Entry> entries_;
   absl::flat_hash_map<Endpoint, absl::InlinedVector<const MediaBinding*, 4>> bindings_by_endpoint_;
-  absl::flat_hash_map<LegId, uint32_t> binding_counts_;
+  absl::flat_hash_map<LegId, std::vector<const MediaBinding*>> bindings_by_leg_;
 };
 
 }  // namespace callcap

@@ -4,25 +4,30 @@
 
 namespace callcap {
 
-void DiscardHistory::add_stream(const StreamKey& key, const TimeRange& range) {
-  if (generations_.empty() || generations_.back().ranges.size() >= kMaxGenerationSize)
+void DiscardHistory::add_discard(const Endpoint& endpoint, const Discard& discard) {
+  if (generations_.empty() || generations_.back().discards.size() >= kMaxGenerationSize)
     generations_.emplace_back();
   if (generations_.size() > kMaxGenerationCount) forget_generation();
   Generation& generation = generations_.back();
-  generation.extent = enclose_ranges(generation.extent, range);
-  for (const Endpoint& endpoint : {key.source, key.destination}) {
-    TimeRange& entry = generation.ranges[endpoint];
-    entry = enclose_ranges(entry, range);
+  generation.extent = enclose_ranges(generation.extent, discard.range);
+  std::vector<Discard>& discards = generation.discards[endpoint];
+  if (discards.size() == kMaxDiscardCount) {
+    discards[1] = {.range = enclose_ranges(discards[0].range, discards[1].range)};
+    discards.erase(discards.begin());
   }
+  discards.push_back(discard);
 }
 
-TimeRange DiscardHistory::find_overlap(const Endpoint& endpoint, const TimeRange& window) const {
+TimeRange DiscardHistory::find_overlap(const Endpoint& endpoint, const TimeRange& window,
+                                       Predicate is_relevant) const {
   TimeRange overlap = intersect_ranges(forgotten_, window);
   for (const Generation& generation : generations_) {
     if (!generation.extent.overlaps(window)) continue;
-    const auto entry = generation.ranges.find(endpoint);
-    if (entry != generation.ranges.end())
-      overlap = enclose_ranges(overlap, intersect_ranges(entry->second, window));
+    const auto entry = generation.discards.find(endpoint);
+    if (entry == generation.discards.end()) continue;
+    for (const Discard& discard : entry->second) {
+      if (is_relevant(discard)) overlap = enclose_ranges(overlap, intersect_ranges(discard.range, window));
+    }
   }
   return overlap;
 }

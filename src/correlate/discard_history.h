@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 
@@ -8,12 +9,26 @@
 
 namespace callcap {
 
+// Unattributed packets from or to one endpoint.
+struct Discard {
+  static constexpr uint64_t kAnySender = 0;
+
+  TimeRange range;
+  uint64_t sender_hash = kAnySender;
+  LegId known_call;  // Its binding was present, so it already has a gap if it can own the packets.
+
+  // Equal on all nodes, whatever address they know the sender by.
+  static uint64_t hash_sender(const StreamKey& key) { return hash_integer(key.ssrc, key.source.port) | 1; }
+};
+
 // Remembers unattributed streams after their removal, so that a binding that arrives later still gives a gap.
 class DiscardHistory {
  public:
-  void add_stream(const StreamKey& key, const TimeRange& range);
-  // Returns a range that contains every removed packet from or to `endpoint` in `window`, or an empty one.
-  TimeRange find_overlap(const Endpoint& endpoint, const TimeRange& window) const;
+  using Predicate = absl::FunctionRef<bool(const Discard&)>;
+
+  void add_discard(const Endpoint& endpoint, const Discard& discard);
+  // Returns a range that contains every relevant discard of `endpoint` in `window`, or an empty one.
+  TimeRange find_overlap(const Endpoint& endpoint, const TimeRange& window, Predicate is_relevant) const;
   // Forgets the addresses of streams that ended before `time`.
   void expire_streams(Timestamp time);
 
@@ -22,12 +37,14 @@ class DiscardHistory {
  private:
   static constexpr size_t kMaxGenerationCount = 16;
   static constexpr size_t kMaxGenerationSize = 16384;
+  // Of one endpoint in one generation. Beyond it, the oldest are joined.
+  static constexpr size_t kMaxDiscardCount = 8;
 
   struct Generation {
-    absl::btree_map<Endpoint, TimeRange> ranges;
+    absl::btree_map<Endpoint, std::vector<Discard>> discards;
     TimeRange extent;
 
-    void serialize(auto& archive) { archive(ranges, extent); }
+    void serialize(auto& archive) { archive(discards, extent); }
   };
 
   void forget_generation();

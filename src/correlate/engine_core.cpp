@@ -122,8 +122,10 @@ void EngineCore::drain_tracker() {
   };
   drain_items(output.packets,
               [&](AssignedPacket& packet) { cutter_.add_signaling_packet(std::move(packet)); });
-  drain_items(output.identity_changes,
-              [&](const LegIdentity& identity) { cutter_.update_identity(identity); });
+  drain_items(output.identity_changes, [&](const LegIdentity& identity) {
+    cutter_.update_identity(identity);
+    attributor_.link_ended_bindings(identity);
+  });
   drain_items(output.bindings,
               [&](Binding& binding) { attributor_.add_binding(make_media_binding(std::move(binding))); });
   drain_items(output.media_datagrams, [&](const MediaDatagram& datagram) { add_datagram(datagram); });
@@ -216,7 +218,14 @@ void EngineCore::finish_slice(int64_t next_slice) {
 void EngineCore::expire_tables() {
   state_.bindings.expire_bindings(
       state_.now, [this](const MediaBinding& binding) { return can_affect_open_verdict(state_, binding); });
-  state_.peers.expire_entries(state_.now);
+  // Without its upstream verdict, a withheld range would be attributed on local evidence.
+  state_.peers.expire_entries(state_.now, [this](const StreamKey& peer_key) {
+    return std::ranges::any_of(state_.streams.find_slots(peer_key.destination), [&](uint32_t index) {
+      const Stream& stream = state_.streams.get_slot(index);
+      return !std::ranges::all_of(stream.ranges, &Verdict::is_attributed, &StreamRange::verdict) &&
+             make_peer_key(stream, *state_.topology, state_.now) == peer_key;
+    });
+  });
   pool_.free_unused_chunks();
 }
 

@@ -9,6 +9,8 @@ using Kind = Verdict::Kind;
 
 // RTP that stopped longer ago than this says nothing about the owner of other packets on its addresses.
 constexpr Duration kRelatedStreamTimeout = 10 * kSecond;
+// A node can revise a verdict that attributes nothing for as long as it keeps the packets.
+constexpr Duration kRevisionTimeout = 5 * kMinute;
 
 // Combines the verdicts of ranges, one of which has the same owner as the range under evaluation.
 class Consensus {
@@ -46,7 +48,7 @@ class Evaluator {
     if (!result) result = stream_.key.kind == StreamKind::kIcmp ? assess_quoted_packet() : assess_origins();
     if (!result) result = assess_upstream();
     if (!result) result = assess_locally();
-    return {std::move(*result), std::move(matches_), awaited_node_};
+    return {std::move(*result), std::move(matches_), awaited_node_, expects_revision_};
   }
 
  private:
@@ -144,20 +146,24 @@ class Evaluator {
     if (!node || !stream_.is_received || stream_.key.kind == StreamKind::kIcmp) return std::nullopt;
     const UpstreamAttribution* upstream =
         state_.peers.find_attribution(make_peer_key(stream_, *state_.topology, range_.start));
-    if (upstream && upstream->known_until > range_.start + kTimeTolerance) return apply_upstream(*upstream);
+    if (upstream && upstream->known_until > range_.start + kTimeTolerance) {
+      std::optional<Assessment> result = apply_upstream(*upstream);
+      expects_revision_ = result && state_.now < range_.start + kRevisionTimeout;
+      return result;
+    }
 
     Assessment local = assess_locally();
     const bool is_unchanged = range_.is_continuous && range_index_ > 0 && local.verdict.is_attributed() &&
                               local.verdict.has_same_owner(stream_.ranges[range_index_ - 1].verdict);
-    if (is_unchanged ||
-        (local.verdict.evidence == Evidence::kBothAddresses && state_.peers.is_media_endpoint(*node))) {
+    const bool has_both_addresses = addresses_.verdict.evidence == Evidence::kBothAddresses &&
+                                    local.verdict.has_same_owner(addresses_.verdict);
+    if (!range_.has_lost_evidence &&
+        (is_unchanged || (has_both_addresses && state_.peers.is_media_endpoint(*node))))
       return local;
-    }
     if (local.verdict.kind == Kind::kUnknown && !range_.has_sent_request) return Assessment{};
     awaited_node_ = node;
     local.verdict.add_candidates(range_.verdict);
-    local.is_final = false;
-    return local;
+    return Assessment{std::move(local.verdict)};
   }
 
   std::optional<Assessment> apply_upstream(const UpstreamAttribution& upstream) const {
@@ -260,13 +266,17 @@ class Evaluator {
   std::optional<Assessment> assess_predecessor() const {
     if (stream_.key.kind != StreamKind::kRtp) return std::nullopt;
     Consensus consensus;
+    Consensus adjacent;  // Calls with identical RTP can leave several streams that the range could continue.
     for (const Endpoint& endpoint : {stream_.key.source, stream_.key.destination}) {
       for (const uint32_t index : state_.streams.find_slots(endpoint)) {
         const Stream& other = state_.streams.get_slot(index);
-        if (is_successor(other, stream_, range_index_)) consensus.add_range(other.ranges.back());
+        if (!is_successor(other, stream_, range_index_)) continue;
+        (other.last_time > range_.start - kTimeTolerance ? adjacent : consensus)
+            .add_range(other.ranges.back());
       }
     }
-    std::optional<Assessment> result = consensus.get_result(Evidence::kContinuity);
+    std::optional<Assessment> result = adjacent.get_result(Evidence::kContinuity);
+    if (!result) result = consensus.get_result(Evidence::kContinuity);
     if (!result) return assess_restart();
     if (!has_conflicting_pair(result->verdict)) return result;
     // A gateway can keep one SSRC per port. A relay that forwards a stale sender also forwards the real one.
@@ -357,9 +367,11 @@ class Evaluator {
     });
   }
   // True if `source` arrives on a port that its own call still holds, and another call holds this range's.
+  // A stream that is no older than that other call may also have started just after its own call ended.
   bool is_coincidence(const Stream& source, const StreamRange& range) const {
+    const Duration margin = precedes_holders(source.first_time) ? 0 : 2 * kTimeTolerance;
     const auto is_own_binding = [&](const MediaBinding* binding) {
-      return range_.start < binding->range.end && range.verdict.is_attributed_to(binding->call);
+      return range_.start < binding->range.end + margin && range.verdict.is_attributed_to(binding->call);
     };
     return has_holder() && !is_holder(range.verdict) &&
            std::ranges::any_of(state_.bindings.find_bindings(source.key.destination), is_own_binding);
@@ -380,6 +392,7 @@ class Evaluator {
   BindingMatches matches_ = match_bindings(state_, stream_, range_index_);
   const Assessment addresses_ = assess_addresses(state_, stream_, range_index_, matches_);
   const std::string* awaited_node_ = nullptr;
+  bool expects_revision_ = false;
 };
 
 }  // namespace

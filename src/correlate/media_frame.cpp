@@ -38,6 +38,8 @@ std::optional<MediaFrame> decode_media_frame(const Observation& observation, con
   MediaFrame frame{make_stream_key(observation, error->quoted)};
   if (error->quoted.missing_size == 0 || error->quoted.payload.size() >= kRtpFixedHeaderSize) {
     frame.quoted_kind = frame.key.kind;
+    if (frame.key.kind == StreamKind::kRtp)
+      frame.quoted_prefix = load_rtp_prefix(error->quoted.payload.data());
   }
   frame.key.kind = StreamKind::kIcmp;
   frame.key.vlan = packet.vlan;

@@ -13,6 +13,7 @@ struct MediaFrame {
   std::optional<size_t> ip_offset;
   // For an ICMP error: the kind of the quoted packet, if enough of it is quoted to tell.
   std::optional<StreamKind> quoted_kind;
+  uint64_t quoted_prefix = 0;  // Valid if `quoted_kind` is kRtp.
 };
 
 // Returns nullopt unless `packet`, the decoded `observation`, is UDP or an ICMP error that quotes UDP.

@@ -20,6 +20,7 @@ constexpr size_t kMinRangeLimit = 4;
 // A larger step in the sequence number starts a range, because the route of the packets may have changed.
 constexpr int kMaxSequenceStep = 16;
 constexpr int kMaxCountedLoss = 3000;
+constexpr Duration kMaxIcmpDelay = 5 * kSecond;
 // The last sequence space takes all further senders, each in a range of its own.
 constexpr uint32_t kSequenceSpaceCount = 4;
 // A local port has room for this many streams from unknown senders, and as many for each of its bindings.
@@ -28,6 +29,19 @@ constexpr size_t kStreamsPerBinding = 32;
 bool has_origin(const StreamRange& range, uint32_t stream_index) {
   return std::ranges::any_of(range.origins,
                              [&](const Origin& item) { return item.stream.index == stream_index; });
+}
+
+// Of RTP senders with equal addresses and SSRC, keeps those that most likely sent the quoted `prefix`.
+void keep_best_matches(absl::InlinedVector<Stream*, 2>& streams, uint64_t prefix, Timestamp now) {
+  const auto get_rank = [&](const Stream* stream) {
+    if (stream->last_prefix == prefix) return stream->last_time > now - kTimeTolerance ? 2 : 1;
+    return is_rtp_continuation(prefix, stream->last_prefix, kMaxIcmpDelay) ? 1 : 0;
+  };
+  if (streams.size() < 2) return;
+  const int best_rank = get_rank(std::ranges::max(streams, {}, get_rank));
+  streams.erase(std::remove_if(streams.begin(), streams.end(),
+                               [&](const Stream* stream) { return get_rank(stream) < best_rank; }),
+                streams.end());
 }
 
 void count_rtcp_reports(Stream& stream, ByteView payload) {
@@ -361,11 +375,13 @@ void MediaRecorder::link_quoted_streams(Stream& stream, const MediaFrame& frame)
   for (const uint32_t index : state_.streams.find_slots(stream.key.source)) {
     Stream& other = state_.streams.get_slot(index);
     if (other.key.kind != StreamKind::kIcmp && other.key.has_same_addresses(stream.key) &&
-        other.last_time > state_.now - kSecond * (frame.quoted_kind ? 5 : 1) &&
+        other.last_time > state_.now - (frame.quoted_kind ? kMaxIcmpDelay : kSecond) &&
         (!frame.quoted_kind || (other.key.kind == frame.quoted_kind && other.key.ssrc == stream.key.ssrc))) {
       quoted_streams.push_back(&other);
     }
   }
+  if (frame.quoted_kind == StreamKind::kRtp)
+    keep_best_matches(quoted_streams, frame.quoted_prefix, state_.now);
   const auto is_linked = [&](const Stream* quoted) {
     return has_origin(stream.ranges.back(), quoted->id.index) &&
            quoted->ranges.back().start <= stream.ranges.back().start;

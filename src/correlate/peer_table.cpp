@@ -125,9 +125,10 @@ const UpstreamAttribution& PeerTable::add_attribution(const std::string& sender,
   return attribution;
 }
 
-void PeerTable::expire_entries(Timestamp now) {
-  absl::erase_if(attributions_,
-                 [&](const auto& entry) { return entry.second.update_time + kAttributionRetention < now; });
+void PeerTable::expire_entries(Timestamp now, const std::function<bool(const StreamKey&)>& is_needed) {
+  absl::erase_if(attributions_, [&](const auto& entry) {
+    return entry.second.update_time + kAttributionRetention < now && !is_needed(entry.first);
+  });
   std::erase_if(peers_, [&](const auto& entry) { return entry.second.watermark < now - kPeerRetention; });
   update_earliest_watermark();
 }

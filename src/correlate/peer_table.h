@@ -42,7 +42,8 @@ class PeerTable {
                                              Timestamp now);
   // If false, only the attributions of streams that this node has may be added.
   bool has_attribution_capacity() const { return attributions_.size() < kMaxAttributionCount; }
-  void expire_entries(Timestamp now);
+  // Keeps the attributions whose peer key `is_needed`.
+  void expire_entries(Timestamp now, const std::function<bool(const StreamKey&)>& is_needed);
 
   // True if the sender of `binding` would have reported that the binding ended before `time`.
   bool is_confirmed(const MediaBinding& binding, Timestamp time) const;

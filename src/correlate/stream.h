@@ -127,14 +127,16 @@ struct StreamRange {
   bool has_sent_request = false;
   // A stream that may have prevented an attribution is no longer known, so local evidence is incomplete.
   bool has_lost_evidence = false;
-  TimeRange released;  // Contains the packets that are already emitted or discarded.
+  bool has_lost_origin = false;  // That stream is one of `origins`.
+  LegId unconfirmed_owner;       // See Assessment. From the last evaluation with complete evidence.
+  TimeRange released;            // Contains the packets that are already emitted or discarded.
   Verdict verdict;
   MediaDescriptor descriptor;
 
   void serialize(auto& archive) {
     archive(start, previous_packet_time, first_prefix, start_counters, start_errors, skipped_packet_count,
             is_continuous, is_mixed, origins, state, next_evaluation_time, needs_request, has_sent_request,
-            has_lost_evidence, released, verdict, descriptor);
+            has_lost_evidence, has_lost_origin, unconfirmed_owner, released, verdict, descriptor);
   }
 };
 

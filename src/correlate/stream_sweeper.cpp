@@ -79,6 +79,19 @@ bool StreamSweeper::can_retire_first_range(const Stream& stream, Timestamp horiz
          std::ranges::count(find_dependent_ranges(stream), State::kProvisional, &StreamRange::state) == 0;
 }
 
+void StreamSweeper::record_discard(const Stream& stream) {
+  const TimeRange range = {stream.ranges[0].start, stream.get_last_packet_time(0) + 1};
+  for (const Endpoint& endpoint : {stream.key.source, stream.key.destination}) {
+    Discard discard{.range = range, .sender_hash = Discard::hash_sender(stream.key)};
+    for (const MediaBinding* binding : state_.bindings.find_bindings(endpoint)) {
+      if (TimeRange{binding->get_earliest_media_time() - kTimeTolerance, binding->range.end}.contains(
+              range.end - 1))
+        discard.known_call = binding->call.root;
+    }
+    discards_.add_discard(endpoint, discard);
+  }
+}
+
 void StreamSweeper::retire_first_range(Stream& stream) {
   std::vector<StreamRange>& ranges = stream.ranges;
   if (can_merge_first_ranges(stream)) {
@@ -87,12 +100,15 @@ void StreamSweeper::retire_first_range(Stream& stream) {
     return;
   }
   reporter_.report_first_range(stream);
-  for (StreamRange* dependent : find_dependent_ranges(stream)) dependent->has_lost_evidence = true;
+  for (StreamRange* dependent : find_dependent_ranges(stream)) {
+    dependent->has_lost_evidence = true;
+    dependent->has_lost_origin |= std::ranges::count(dependent->origins, stream.id, &Origin::stream) > 0 &&
+                                  stream.find_range_index(dependent->start) == 0;
+  }
   if (ranges.size() > 1 && ranges[1].is_continuous && ranges[1].verdict.kind != Verdict::Kind::kUnknown) {
     ranges[1].has_lost_evidence = true;
   }
-  if (!ranges[0].verdict.is_attributed())
-    discards_.add_stream(stream.key, {ranges[0].start, stream.get_last_packet_time(0) + 1});
+  if (!ranges[0].verdict.is_attributed()) record_discard(stream);
   ranges.erase(ranges.begin());
   if (ranges.empty()) state_.streams.remove_stream(stream);
 }

@@ -25,6 +25,7 @@ class StreamSweeper {
   // Returns the unattributed ranges of other streams for which the first range of `stream` can be evidence.
   std::vector<StreamRange*> find_dependent_ranges(const Stream& stream) const;
   bool can_retire_first_range(const Stream& stream, Timestamp horizon) const;
+  void record_discard(const Stream& stream);
   void retire_first_range(Stream& stream);
 
   EngineState& state_;

@@ -195,6 +195,12 @@ class GapFinder {
     return may_lack_parent ? kRingingTimeout : kRetryInterval;
   }
 
+  bool has_seen_invite(const std::string& node) const {
+    return std::ranges::any_of(call_.get_records(pb::Record::kLegState), [&](const pb::Record* record) {
+      return record->node() == node && !record->leg_state().is_start_missed();
+    });
+  }
+
   void add_outage_before_start(const std::string& node) {
     const CallCoverage& coverage = nodes_.at(node);
     const Duration lookback = get_lookback(node);
@@ -210,7 +216,7 @@ class GapFinder {
       const bool explains_missed_start = call_.is_start_missed() && missing.get_ranges().size() == 1;
       if (is_before_first_capture && !includes_start && !explains_missed_start) continue;
       add_uncovered_range(node, outage);
-      const bool is_call_incomplete = lookback > kRetryInterval;
+      const bool is_call_incomplete = lookback > kRetryInterval || !has_seen_invite(node);
       const Timestamp hidden_end = is_call_incomplete ? get_hidden_end(!call_.is_answered()) : window_.start;
       if (is_call_incomplete || includes_start) add_hidden_range(node, {outage.start, hidden_end}, true);
     }

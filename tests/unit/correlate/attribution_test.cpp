@@ -224,6 +224,51 @@ TEST_P(AttributionTest, IdenticalRtpInConsecutiveCallsOnEqualAddresses) {
   expect_both_calls_exact();
 }
 
+TEST_P(AttributionTest, IdenticalRtpOfCallThatHasJustEndedIsNoOriginal) {
+  fabric.start_call(1, first);
+  fabric.end_call(1.35, first);
+  fabric.send_rtp(1.37, 1.45, get_caller_route(first), 7, first.id, 1.37);
+  fabric.start_call(1.06, second);
+  fabric.send_rtp(1.385, 8, get_caller_route(second), 7, second.id, 1.385);
+  expect_both_calls_exact();
+}
+
+TEST_P(AttributionTest, NatRebindingAfterCallWithIdenticalRtp) {
+  reuse_relay_ports();
+  add_nat(second, "198.19.1.1", 40001);
+  fabric.start_call(1, first);
+  fabric.send_rtp(1.32, 2, get_caller_route(first), 7, first.id, 1);
+  fabric.end_call(2, first);
+  fabric.start_call(3, second);
+  fabric.send_rtp(3.32, 6, get_caller_route(second), 7, second.id, 3);
+  second.caller_public.port += 2;
+  fabric.send_rtp(6, 9, get_caller_route(second), 7, second.id, 3);
+  expect_both_calls_exact();
+}
+
+TEST_P(AttributionTest, SenderBehindNatStartsAfterBye) {
+  add_nat(first, "198.19.1.1", 40001);
+  fabric.start_call(1, first);
+  fabric.end_call(4, first);
+  fabric.send_rtp(4.02, 8, {{first.caller_public, first.access}}, 10, first.id);
+  fabric.run_until(60);
+  expect_call_with_gaps(fabric, first);
+}
+
+TEST_P(AttributionTest, IcmpErrorSelectsSenderBySequenceNumber) {
+  second = first;
+  second.id = "call2";
+  fabric.send_call(1, 4, first, 10);
+  fabric.start_call(4.5, second);
+  fabric.send_rtp(4.82, 9, get_caller_route(second), 10, second.id, 4);
+  const Bytes quoted = make_udp_frame(second.core, second.callee, make_rtp_packet(10, 100, 10));
+  Bytes error = {3, 3, 0, 0, 0, 0, 0, 0};
+  error.insert(error.end(), quoted.begin() + 14, quoted.end());
+  fabric.send_frame(6.001, second.callee.address, second.core.address,
+                    make_ip_frame(second.callee.address, second.core.address, 1, error), second.id);
+  expect_both_calls_exact();
+}
+
 TEST_P(AttributionTest, GatewayUsesOnePortForAllCalls) {
   second.callee = first.callee;
   fabric.send_call(1, 9, first, 10);

@@ -194,6 +194,75 @@ TEST(FailureTest, GatewayWaitsForAttributionFromRelay) {
   }
 }
 
+TEST(FailureTest, StaleSenderIsRecoveredAfterLongPartitionOfRelay) {
+  Fabric fabric;
+  Call first = make_call(1);
+  first.proxy = kOtherProxy;
+  Call second = make_call(2);
+  second.access = first.access;
+  Call earlier = make_call(3);
+  earlier.proxy = kOtherProxy;
+  fabric.send_call(0, 2, earlier, 30);
+  fabric.get_node(kRelay).partition = get_range(4, 100);
+  fabric.get_node(kOtherProxy).partition = fabric.get_node(kGateway).partition = get_range(4, 102);
+  fabric.send_call(5, 8, first, 10);
+  fabric.send_rtp(8, 9.1, {{first.caller, first.access}}, 10, first.id);
+  fabric.send_call(8.79, 14, second, 20);
+  fabric.send_rtp(9.1, 12, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
+  fabric.run_until(140);
+  expect_exact_call(fabric, first);
+  expect_exact_call(fabric, second);
+}
+
+TEST(FailureTest, UnconfirmedBindingAppliesAfterOtherStreamsHaveExpired) {
+  Fabric fabric;
+  const Call call = make_call(1);
+  fabric.get_node(kProxy).partition = get_range(1.6, 70);
+  fabric.send_call(1, 6, call, 10);
+  fabric.run_until(100);
+  expect_exact_call(fabric, call);
+}
+
+TEST(FailureTest, RtcpOfSilentGatewayIsCaptured) {
+  Fabric fabric;
+  const Call call = make_call(1);
+  fabric.send_call(0, 3, make_call(2), 20);
+  fabric.get_node(kGateway).partition = get_range(4, 100);
+  fabric.send_call(5, 12, call, 10);
+  fabric.run_until(130);
+  expect_exact_call(fabric, call);
+}
+
+TEST(FailureTest, GatewayWithholdsUnknownSenderInRewrittenStream) {
+  Fabric fabric;
+  const Call call = make_call(1);
+  fabric.start_call(1, call);
+  // The relay rewrites the headers, and latches to an unknown sender at second 7.
+  for (uint32_t index = 66; index < 600; ++index) {
+    const bool is_own = index < 350;
+    const Endpoint sender = is_own ? call.caller : make_endpoint("198.19.9.9", 999);
+    const uint32_t ssrc = is_own ? 10 : 66;
+    const std::string owner = is_own ? call.id : "";
+    fabric.send_udp(index * 0.02, {{sender, call.access}}, make_rtp_packet(ssrc, index, ssrc), owner);
+    fabric.send_udp(index * 0.02 + 0.001, {{call.core, call.callee}}, make_rtp_packet(99, index, ssrc),
+                    owner);
+  }
+  fabric.run_until(100);
+  const CallResult result = fabric.check_call(call);
+  EXPECT_EQ(result.foreign_count + result.lost_count, 0);
+}
+
+TEST(FailureTest, LateBindingBetweenDiscardedStreamsGivesNoGap) {
+  Fabric fabric;
+  const Call call = make_call(1);
+  for (const int time : {1, 20})
+    fabric.send_udp(time, {{make_endpoint("198.19.9.9", 900 + time), call.core}}, Bytes(30, 99), "");
+  fabric.get_node(kGateway).partition = get_range(0, 100);
+  fabric.send_call(5, 12, call, 10);
+  fabric.run_until(130);
+  expect_exact_call(fabric, call);
+}
+
 TEST(FailureTest, StreamsContinueAfterRelayOutage) {
   Fabric fabric;
   const Call first = make_call(1);

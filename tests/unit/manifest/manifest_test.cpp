@@ -271,6 +271,14 @@ TEST_F(ManifestTest, RelayOutageAffectsOtherNodesOnlyIfMediaMayContinue) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other relay_outage 41 50"));
 }
 
+TEST_F(ManifestTest, InviteForwardedAtTheEndOfAnOutageMayHideItsParent) {
+  pb::Record proxy_state = leg.make_state("proxy", get_time(2), get_time(30));
+  proxy_state.mutable_leg_state()->set_is_start_missed(true);
+  records = {proxy_state, leg.make_state("gateway", get_time(2), get_time(30))};
+  set_coverage("proxy", {{-1000, -8}, {-1, 1000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other signaling_outage -8 67"));
+}
+
 TEST_F(ManifestTest, OutagesThatCannotTouchTheCallGiveNoGap) {
   add_answered_call(30);
   add_bye(30);
