@@ -33,12 +33,16 @@ Task<StatusOr<Message>> Peers::send_request(std::string node, std::string method
   co_return response;
 }
 
+Task<Status> Peers::send_probe(std::string node) {
+  co_return (co_await call_rpc(std::move(node), kProbe, {}, kProbeTimeout)).status();
+}
+
 Task<> Peers::probe_node(std::string node, uint64_t suspicion_id) {
   for (Duration interval = kMinProbeInterval;; interval = std::min(2 * interval, kMaxProbeInterval)) {
     co_await sleep_for(loop_, interval);
     const auto suspicion = suspected_nodes_.find(node);
     if (suspicion == suspected_nodes_.end() || suspicion->second != suspicion_id) co_return;
-    (co_await call_rpc(node, kProbe, {}, kProbeTimeout)).IgnoreError();
+    (co_await send_probe(node)).IgnoreError();
   }
 }
 

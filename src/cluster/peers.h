@@ -24,6 +24,7 @@ class Peers {
   // background probe. A hint for choosing among nodes, never a reason to skip a required one.
   bool is_suspected(std::string_view node) const { return suspected_nodes_.contains(node); }
 
+  Task<Status> send_probe(std::string node);
   // Answers the probes of other nodes.
   void start_serving();
 

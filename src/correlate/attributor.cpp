@@ -1,5 +1,7 @@
 #include "correlate/attributor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace callcap {
@@ -76,7 +78,20 @@ bool can_binding_arrive(const EngineState& state, const Stream& stream, const St
   if (!has_ssrc(stream) && range.verdict.kind == Verdict::Kind::kUnknown) return age < kAttributionDelay;
   // A node that has sent no binding recently is not known to be silent.
   const bool has_spare_memory = state.deferred_byte_count < state.options.memory_limit / 64;
+  // A restarted engine can read its backlog before its peers deliver their bindings again.
+  if (has_spare_memory && state.now < state.delayed_until + kSilenceTimeout + kAttributionDelay) return true;
   return age < (has_spare_memory ? kSpeculativeAge : kMaxProvisionalAge);
+}
+
+void trace_verdict(const EngineState& state, const Stream& stream, const StreamRange& range) {
+  if (!spdlog::should_log(spdlog::level::trace)) return;
+  std::vector<uint16_t> legs;
+  for (const LegId& leg : range.verdict.get_affected_legs()) legs.push_back(leg.call_id_hash);
+  spdlog::trace("{} at {}: {} ssrc={:08x} from {}: {} evidence={} legs={:04x} final={} lost_evidence={}",
+                state.options.node, format_time(state.now), format_addresses(stream.key), stream.key.ssrc,
+                format_time(range.start), pb::AttributedRange::Kind_Name(to_proto(range).kind()),
+                get_evidence_name(range.verdict.evidence), fmt::join(legs, ","), range.state == State::kFinal,
+                range.has_lost_evidence);
 }
 
 }  // namespace
@@ -192,6 +207,7 @@ void Attributor::apply_change(const BindingChange& change) {
     if (change.is_end) {
       // Without an SSRC, nothing would distinguish the next call's first packets.
       if (!has_ssrc(stream)) split_range(stream, change.time);
+      if (stream.has_shed_filter) filters_.update_shed_filter(stream);
     } else if (change.is_duplicate) {
       reopen_ranges(stream);
     } else if (!stream.find_range(change.time).verdict.is_attributed_to(change.call)) {
@@ -318,6 +334,7 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
                           can_binding_arrive(state_, stream, range, age);
   range.state = evaluation.is_final || !can_change ? State::kFinal : State::kProvisional;
   range.next_evaluation_time = state_.now + kSecond;
+  if (is_changed || range.state == State::kFinal) trace_verdict(state_, stream, range);
   return is_changed;
 }
 

@@ -15,40 +15,28 @@ struct OwnershipSummary {
 };
 
 OwnershipSummary summarize_ownership(const Stream& stream, const TimeRange& time_range);
-
-// Records in the ranges of `stream` that a later verdict cannot apply to its packets in `time_range`.
+// Records that the packets of `stream` in `time_range` are no longer buffered.
 void mark_released(Stream& stream, const TimeRange& time_range);
 
 // One stream's packets of one slice, which did not have a sole owner when the slice was cut.
 struct DeferredTrack {
-  struct Gap {
-    TimeRange range;       // Empty if the leg's gap is void.
-    uint64_t version = 0;  // The number of the leg's void gaps.
-  };
-  struct EmittedRange {
-    TimeRange range;
-    CallReference call;
-  };
-
   StreamId stream;
   TimeRange range;
   // The coverage of the node does not include the track yet, because its packets have neither a fragment nor
   // a gap.
   bool blocks_coverage = true;
-  std::map<LegId, Gap> gaps;
-  std::vector<EmittedRange> emitted_ranges;  // By time.
-  Track track;                               // Has no packets after a checkpoint is restored.
+  std::map<LegId, TimeRange> reported_gaps;
+  std::map<LegId, size_t> emitted_counts;  // Of packets.
+  Track track;                             // Has no packets after a checkpoint is restored.
   SharedBytes payloads;
 
   size_t get_byte_count() const {
     return sizeof(DeferredTrack) + payloads.size() + track.packets.size() * sizeof(PacketRecord);
   }
-  void serialize(auto& archive) { archive(stream, range, blocks_coverage, gaps, emitted_ranges); }
+  void serialize(auto& archive) { archive(stream, range, blocks_coverage, reported_gaps); }
 };
 
-// Holds tracks until their ranges have verdicts, then turns them into additional fragments and gaps. When
-// a leg gains more packets of a track, its fragment repeats the earlier ones, because the longest copy
-// counts.
+// Holds tracks until their ranges have verdicts, then turns them into additional fragments and gaps.
 class DeferredTracks {
  public:
   // `state` must outlive the object.
@@ -68,12 +56,18 @@ class DeferredTracks {
  private:
   using FragmentSets = std::map<int64_t, FragmentSet>;
 
-  // Emits the packets that were attributed since the previous call, and replaces the gaps that have changed.
-  void update_track(DeferredTrack& deferred, FragmentSets& fragments);
-  void update_gaps(DeferredTrack& deferred, std::span<const CallReference> new_owners,
-                   FragmentSet& fragments);
-  uint64_t get_gap_key(const DeferredTrack& deferred, const LegId& leg) const;
-  void release_track(const DeferredTrack& deferred);
+  // Equal for all tracks of a stream and slice, in every engine that reads the same log.
+  uint64_t get_gap_key(const DeferredTrack& deferred) const;
+  // True if all packets that share the track's gap key are present and have an owner.
+  bool is_slice_attributed(const DeferredTrack& deferred) const;
+  // Emits the track and voids the gaps with its key.
+  void resolve_gaps(DeferredTrack& deferred, FragmentSets& fragments);
+  // Gives each leg that has gained packets all its packets; the index keeps the longest version of a track.
+  // Returns the builders that received packets.
+  std::vector<FragmentBuilder*> emit_packets(DeferredTrack& deferred, FragmentSets& fragments);
+  void retain_track(DeferredTrack deferred, const OwnershipSummary& summary, FragmentSets& fragments);
+  void report_gaps(DeferredTrack& deferred);
+  void release_track(DeferredTrack& deferred, FragmentSets& fragments);
 
   EngineState& state_;
   std::vector<DeferredTrack> blocking_tracks_;

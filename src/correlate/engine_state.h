@@ -19,6 +19,7 @@ struct EngineState {
   std::shared_ptr<const Topology> topology;
   Timestamp now = 0;
   Timestamp last_packet_time = 0;
+  Timestamp delayed_until = 0;  // The end of the last CaptureLoss::Scope::kFilterDelay.
   StreamTable streams;
   BindingTable bindings;
   PeerTable peers;
@@ -37,7 +38,9 @@ struct EngineState {
                          std::string message);
   void add_media_item(const std::string& destination, const pb::MediaItem& item);
 
-  void serialize(auto& archive) { archive(now, last_packet_time, streams, bindings, peers, statistics); }
+  void serialize(auto& archive) {
+    archive(now, last_packet_time, delayed_until, streams, bindings, peers, statistics);
+  }
 };
 
 // Returns "<source> to <destination>".

@@ -24,13 +24,21 @@ void FilterManager::capture_endpoint(const Endpoint& endpoint, const LegId& leg,
 }
 
 void FilterManager::add_filter_delay(const TimeRange& range) {
-  delayed_until_ = range.end;
+  state_.delayed_until = range.end;
   for (Exposure& exposure : exposures_) {
     if (exposure.request_time >= range.start) exposure.range.end = std::max(exposure.range.end, range.end);
   }
 }
 
 void FilterManager::report_exposures(Timestamp time) {
+  std::erase_if(shed_overlaps_, [&](const ShedOverlap& overlap) {
+    if (overlap.range.end >= time) return false;
+    if (can_have_hidden_packets(overlap)) {
+      state_.add_gap(overlap.call.leg, overlap.range, "shed",
+                     "The filter of a shed call still matched " + format_addresses(overlap.key));
+    }
+    return true;
+  });
   std::erase_if(exposures_, [&](const Exposure& exposure) {
     if (exposure.range.end >= time) return false;
     const TimeRange loss = unmatched_losses_.find_overlap(exposure.range);
@@ -39,6 +47,36 @@ void FilterManager::report_exposures(Timestamp time) {
                      "Unmatched UDP was dropped before the filter for this call's media port was installed");
     }
     return true;
+  });
+}
+
+// The filter hid only RTP with its SSRC. That would appear as the filter ends, unless the call ended first.
+bool FilterManager::can_have_hidden_packets(const ShedOverlap& overlap) const {
+  const TimeRange window = {overlap.range.start, overlap.range.end + kTimeTolerance};
+  bool has_other_ssrc = false;
+  for (const uint32_t index : state_.streams.find_slots(overlap.local)) {
+    const Stream& stream = state_.streams.get_slot(index);
+    if (stream.key.kind != StreamKind::kRtp || !stream.key.has_same_addresses(overlap.key)) continue;
+    for (const StreamRange& range : stream.ranges) {
+      if (range.start < window.start || range.verdict.is_shed) continue;
+      if (stream.key.ssrc == overlap.key.ssrc && range.start < window.end) return true;
+      has_other_ssrc |= stream.key.ssrc != overlap.key.ssrc;
+    }
+  }
+  const auto outlasts_filter = [&](const MediaBinding* binding) {
+    return binding->call.is_same_call(overlap.call) && std::min(binding->range.end, state_.now) >= window.end;
+  };
+  return !has_other_ssrc &&
+         std::ranges::none_of(state_.bindings.find_bindings(overlap.local), outlasts_filter);
+}
+
+// As when a relay forwards an earlier call's sender into a shed call that has the same SSRC.
+bool FilterManager::would_hide_other_call(const Stream& stream) const {
+  return std::ranges::any_of(state_.streams.find_slots(stream.get_local_endpoint()), [&](uint32_t index) {
+    const Stream& other = state_.streams.get_slot(index);
+    return other.key.kind == StreamKind::kRtp && other.key.ssrc == stream.key.ssrc &&
+           other.get_remote_endpoint() == stream.get_remote_endpoint() &&
+           other.last_time > state_.now - kSecond && !other.ranges.back().verdict.is_shed;
   });
 }
 
@@ -89,10 +127,11 @@ void FilterManager::update_shed_filter(Stream& stream) {
     if (binding->range.end > state_.now)
       (verdict.is_attributed_to(binding->call) ? is_held : is_contested) = true;
   }
-  if (!verdict.is_shed || !is_held || is_contested) {
+  if (!verdict.is_shed || !is_held || is_contested || would_hide_other_call(stream)) {
     if (stream.has_shed_filter) emit_shed_filter(stream, false);
   } else if (stream.shed_until - kFilterLatency <= get_update_time() + kShedFilterLifetime / 2) {
-    emit_shed_filter(stream, true);
+    // Long after the packets that justify it, a filter could hide another call.
+    if (get_update_time() < state_.now + kShedFilterLifetime) emit_shed_filter(stream, true);
   }
 }
 
@@ -102,14 +141,15 @@ void FilterManager::yield_shed_filter(Stream& stream, const MediaBinding& bindin
   // The filter also hides the new call if that has the same addresses and SSRC.
   if (!binding.is_shed && !hidden.is_empty() &&
       (binding.is_peer(stream.key.source) || binding.is_peer(stream.key.destination))) {
-    state_.add_gap(binding.call.leg, hidden, "shed",
-                   "The filter of a shed call still matched " + format_addresses(stream.key));
+    shed_overlaps_.push_back({binding.call, binding.local, stream.key, hidden});
   }
 }
 
 void FilterManager::emit_shed_filter(Stream& stream, bool is_installed) {
   stream.has_shed_filter = is_installed;
-  stream.shed_until = get_update_time() + kFilterLatency + (is_installed ? kShedFilterLifetime : 0);
+  const Timestamp effect_time = get_update_time() + kFilterLatency;
+  stream.shed_until =
+      is_installed ? effect_time + kShedFilterLifetime : std::min(stream.shed_until, effect_time);
   state_.output.filter_updates.push_back(
       {is_installed ? FilterUpdate::Action::kShed : FilterUpdate::Action::kRemoveShed,
        stream.get_local_endpoint(), stream.get_remote_endpoint(), stream.key.ssrc});

@@ -19,7 +19,7 @@ class FilterManager {
   void add_unmatched_loss(const TimeRange& range) { unmatched_losses_.add_range(range); }
   // See CaptureLoss::Scope::kFilterDelay.
   void add_filter_delay(const TimeRange& range);
-  // Emits gaps for the losses of the unmatched ring in exposures that end before `time`.
+  // Emits the gaps that missing or stale filters caused, for the time ranges that end before `time`.
   void report_exposures(Timestamp time);
   // No gap that report_exposures has yet to emit starts before the result.
   Timestamp get_reported_until() const;
@@ -33,7 +33,7 @@ class FilterManager {
   void yield_shed_filter(Stream& stream, const MediaBinding& binding);
 
   void serialize(auto& archive) {
-    archive(installation_times_, next_checked_endpoint_, exposures_, unmatched_losses_, delayed_until_);
+    archive(installation_times_, next_checked_endpoint_, exposures_, unmatched_losses_, shed_overlaps_);
   }
 
  private:
@@ -44,8 +44,20 @@ class FilterManager {
     Timestamp request_time = 0;
   };
 
+  // A time in which `call` had the addresses of a stream with a shed filter.
+  struct ShedOverlap {
+    CallReference call;
+    Endpoint local;
+    StreamKey key;
+    TimeRange range;
+
+    void serialize(auto& archive) { archive(call, local, key, range); }
+  };
+
   // Returns the time at which the source gets an update that is emitted now.
-  Timestamp get_update_time() const { return std::max(state_.now, delayed_until_); }
+  Timestamp get_update_time() const { return std::max(state_.now, state_.delayed_until); }
+  bool can_have_hidden_packets(const ShedOverlap& overlap) const;
+  bool would_hide_other_call(const Stream& stream) const;
   bool is_endpoint_in_use(const Endpoint& endpoint) const;
   void emit_shed_filter(Stream& stream, bool is_installed);
 
@@ -54,7 +66,7 @@ class FilterManager {
   Endpoint next_checked_endpoint_;
   std::vector<Exposure> exposures_;
   LossHistory unmatched_losses_;
-  Timestamp delayed_until_ = 0;
+  std::vector<ShedOverlap> shed_overlaps_;
 };
 
 }  // namespace callcap

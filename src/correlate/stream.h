@@ -180,6 +180,7 @@ struct alignas(64) Stream : PacketState {
   std::vector<StreamRange> ranges;              // By start. Never empty after the first packet.
   absl::InlinedVector<StreamId, 2> dependents;  // The streams that have this one as an origin.
   bool is_queued = false;                       // For evaluation of its ranges.
+  Timestamp evicted_until = 0;  // Some packets before this time were discarded without a final verdict.
   uint32_t deferred_track_count = 0;
   bool has_shed_filter = false;
   Timestamp shed_until = 0;  // A shed filter may have hidden packets before this time.
@@ -200,8 +201,8 @@ struct alignas(64) Stream : PacketState {
     archive(id);
     if (id.generation == 0) return;
     archive(static_cast<PacketState&>(*this), key, errors, reported_loss, reported_jitter, icmp_range,
-            first_time, first_sequence_number, ranges, dependents, is_queued, deferred_track_count,
-            has_shed_filter, shed_until);
+            first_time, first_sequence_number, ranges, dependents, is_queued, evicted_until,
+            deferred_track_count, has_shed_filter, shed_until);
   }
 };
 

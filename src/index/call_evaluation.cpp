@@ -62,7 +62,8 @@ std::set<std::string> list_coverage_keys(const Call& call, const std::set<std::s
 bool is_ready_to_seal(const Call& call, const CallEnd& end, const CoverageSnapshot& coverage) {
   if (call.find_refusal()) return false;
   // Coverage that is missing on unsettled replicas may be missing only because the index was down.
-  if (coverage.time >= end.time + kSealTimeout && !(call.get_shards() & ~coverage.rows.settled_shards))
+  if (coverage.time >= end.earliest_time + kSealTimeout &&
+      !(call.get_shards() & ~coverage.rows.settled_shards))
     return true;
   return is_published_until(coverage.table, call.get_nodes(), call.get_shards(), end.time + kTailDuration);
 }

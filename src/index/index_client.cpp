@@ -9,6 +9,8 @@
 namespace callcap {
 namespace {
 
+// A new replica waits for an unreachable peer before it counts.
+constexpr Duration kCatchUpTimeout = 4500 * kMillisecond;
 // A lookup by Call-ID returns the calls of at most this many From tags.
 constexpr size_t kMaxTagCount = 200;
 constexpr size_t kScanRowCount = 2000;
@@ -36,7 +38,7 @@ NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& n
 class QuorumIndexClient : public IndexClient {
  public:
   explicit QuorumIndexClient(NodeContext& context)
-      : context_(context), quorum_(context, kIndexRpcTimeout), reader_(context, quorum_) {}
+      : context_(context), quorum_(context, kIndexRpcTimeout, kCatchUpTimeout), reader_(context, quorum_) {}
 
   Task<StatusOr<std::vector<pb::Manifest>>> find_calls(std::string identifier) override {
     std::vector<EvaluatedCall> calls;

@@ -12,6 +12,7 @@ namespace {
 
 // How long a read waits for a settled quorum once it has a quorum.
 constexpr Duration kSettledQuorumTimeout = 20 * kMillisecond;
+constexpr Duration kCatchUpRetryDelay = 200 * kMillisecond;
 
 template <typename Response>
 Task<std::pair<std::string, StatusOr<Response>>> label_response(std::string node,
@@ -71,8 +72,9 @@ struct QuorumClient::Answers {
 
 template <typename Request, typename Response, typename MakeRequest>
 Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Request, Response> method,
-                                                                   ShardMask shards,
-                                                                   MakeRequest make_request) {
+                                                                   ShardMask shards, MakeRequest make_request,
+                                                                   Duration catch_up_wait) {
+  const Timestamp start = context_.loop.get_monotonic_time();
   const std::shared_ptr<const ShardLayout> layout = layouts_.get_layout();
   TaskGroup<std::pair<std::string, StatusOr<Response>>> group(context_.loop);
   std::map<std::string, std::string> problems;
@@ -87,6 +89,7 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
   Answers<Response> answers;
   QuorumCounter answered(*layout);
   QuorumCounter settled(*layout);
+  QuorumCounter reachable(*layout);
   const QuorumCounter& awaited = std::is_same_v<Request, pb::ReadRowsRequest> ? settled : answered;
   const ShardMask available_shards = shards & get_available_shards(*layout);
   Timestamp deadline = context_.loop.get_monotonic_time() + 2 * kIndexRpcTimeout;
@@ -107,11 +110,17 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
     const ShardMask requested = layout->get_shards(node) & shards;
     const ShardMask counted = requested & response->state().current_shards();
     if (counted == requested) problems.erase(node);
+    reachable.add_replica(requested);
     answered.add_replica(counted);
     if (response->state().is_settled()) settled.add_replica(counted);
     answers.responses.emplace_back(counted, *std::move(response));
   }
   const ShardMask failed_shards = shards & ~answered.get_quorum_shards();
+  catch_up_wait += context_.loop.get_monotonic_time() - start + kCatchUpRetryDelay;
+  if ((failed_shards & reachable.get_quorum_shards()) && catch_up_wait <= catch_up_timeout_) {
+    co_await sleep_for(context_.loop, kCatchUpRetryDelay);
+    co_return co_await query_replicas(method, shards, std::move(make_request), catch_up_wait);
+  }
   answers.failures = {failed_shards, make_quorum_error(*layout, failed_shards, problems)};
   answers.settled_shards = settled.get_quorum_shards();
   co_return answers;

@@ -40,8 +40,12 @@ struct RowSet {
 class QuorumClient {
  public:
   // Once only suspected nodes can complete a quorum, an operation waits at most `suspected_node_timeout`.
-  QuorumClient(NodeContext& context, Duration suspected_node_timeout)
-      : context_(context), suspected_node_timeout_(suspected_node_timeout), layouts_(context.membership) {}
+  // It waits up to `catch_up_timeout` for a replica that would complete a quorum once it has caught up.
+  QuorumClient(NodeContext& context, Duration suspected_node_timeout, Duration catch_up_timeout = 0)
+      : context_(context),
+        suspected_node_timeout_(suspected_node_timeout),
+        catch_up_timeout_(catch_up_timeout),
+        layouts_(context.membership) {}
 
   // Coverage rows are read from and written to the replicas of `coverage_shards`.
   Task<RowSet> read_keys(std::vector<std::string> keys, ShardMask coverage_shards = 0);
@@ -60,12 +64,13 @@ class QuorumClient {
   // `make_request` takes the shards that a node has among `shards`.
   template <typename Request, typename Response, typename MakeRequest>
   Task<Answers<Response>> query_replicas(RpcMethod<Request, Response> method, ShardMask shards,
-                                         MakeRequest make_request);
+                                         MakeRequest make_request, Duration catch_up_wait = 0);
   ShardMask get_available_shards(const ShardLayout& layout) const;
   static RowSet merge_answers(Answers<pb::ReadRowsResponse> answers);
 
   NodeContext& context_;
   Duration suspected_node_timeout_;
+  Duration catch_up_timeout_;
   ShardLayoutCache layouts_;
 };
 

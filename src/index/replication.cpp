@@ -37,7 +37,8 @@ Task<> Replication::follow_peers() {
 }
 
 Duration Replication::get_poll_interval() const {
-  return replica_.get_current_shards() == 0 ? kCatchUpPollInterval : kPollInterval;
+  const ShardMask shards = replica_.get_current_shards();
+  return shards == 0 || shards != replica_.get_assigned_shards() ? kCatchUpPollInterval : kPollInterval;
 }
 
 Task<> Replication::exchange_states(std::string name, Peer& peer) {

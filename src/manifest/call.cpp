@@ -118,6 +118,9 @@ void split_legs(RecordSpan records, std::vector<CallLeg>& legs) {
   }
   for (const pb::Record* record : records) {
     CallLeg& leg = *find_leg(record);
+    // A shed leg has no LegRecord, and a gap can precede its start.
+    if (leg.states.empty() && record->has_shed() && std::ranges::none_of(leg.records, &pb::Record::has_shed))
+      leg.start = record->time();
     leg.records.push_back(record);
     if (leg.call_id.empty()) {
       leg.call_id = record->has_shed() ? record->shed().call_id() : record->expectation().call_id();
@@ -264,7 +267,8 @@ const pb::Record* Call::find_refusal() const {
 }
 
 bool Call::is_start_missed() const {
-  return std::ranges::all_of(get_root().states,
+  return std::ranges::none_of(get_root().records, &pb::Record::has_shed) &&
+         std::ranges::all_of(get_root().states,
                              [](const pb::Record* record) { return record->leg_state().is_start_missed(); });
 }
 

@@ -16,6 +16,7 @@ class CallEndFinder {
       media_nodes_.insert(record->node());
     }
     for (const pb::Record* record : call.get_records(pb::Record::kLegState)) {
+      last_signaling_ = std::max(last_signaling_, record->time());
       if (has_dialog(record->leg_state()))
         last_dialog_end_ = std::max(last_dialog_end_, record->leg_state().end());
     }
@@ -41,9 +42,15 @@ class CallEndFinder {
         end.is_open = is_open;
       }
     }
+    const bool may_follow_media = !end.is_open;
     if (end.time == 0) end = {.time = std::max(call_.get_start(), last_media_), .is_open = true};
     if (end.is_open) end.reason = "capture_lost";
     end.last_media = std::max(last_media_, last_gap_);
+    end.earliest_time =
+        may_follow_media && end.time <= end.last_media
+            ? std::min(end.time,
+                       std::max({call_.get_start(), last_signaling_, last_media_ - kMediaTrailDuration}))
+            : end.time;
     return end;
   }
 
@@ -100,6 +107,8 @@ class CallEndFinder {
       return {last_activity, "media_timeout"};
     }
     const Timestamp deadline = last_activity + (has_dialog(state) ? kInactivityTimeout : kRingingTimeout);
+    if (has_dialog(state) && !is_on_hold() && is_media_unobserved(last_activity, observed_until))
+      return {.time = last_activity, .is_open = true};
     // The end may be in the first range, since the last activity, in which the node missed signaling.
     const RangeSet missed = coverage.get_signaling_ranges().get_complement(
         {std::max(record.time(), last_activity - kMediaTrailDuration), deadline});
@@ -135,25 +144,47 @@ class CallEndFinder {
   }
 
   bool is_on_hold() const {
-    return std::ranges::any_of(call_.legs, [](const CallLeg& leg) {
-      return std::ranges::any_of(leg.states, [](const pb::Record* record) {
-        return record->leg_state().end() == 0 && record->leg_state().is_on_hold();
+    return std::ranges::any_of(call_.legs, [&](const CallLeg& leg) {
+      return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+        if (record->leg_state().end() != 0 || !record->leg_state().is_on_hold()) return false;
+        // The node may have missed the end of the hold.
+        const TimeRange later_signaling = {record->time(), last_signaling_};
+        return later_signaling.is_empty() ||
+               CallCoverage(coverage_, record->node(), call_.get_start(), call_.get_shards())
+                   .get_signaling_ranges()
+                   .contains_range(later_signaling);
       });
     });
   }
 
+  bool has_captured_silence(std::string_view node, Timestamp time) const {
+    return CallCoverage(coverage_, node, call_.get_start(), call_.get_shards())
+        .get_captured_ranges()
+        .contains_range({time, time + kMediaTimeout});
+  }
+
   bool is_silent_after(Timestamp time) const {
-    return std::ranges::any_of(media_nodes_, [&](std::string_view node) {
-      return CallCoverage(coverage_, node, call_.get_start(), call_.get_shards())
-          .get_captured_ranges()
-          .contains_range({time, time + kMediaTimeout});
-    });
+    return std::ranges::any_of(media_nodes_,
+                               [&](std::string_view node) { return has_captured_silence(node, time); });
+  }
+
+  // True if a media timeout after `time` would be known by `now`, had all the call's media nodes not failed.
+  bool is_media_unobserved(Timestamp time, Timestamp now) const {
+    if (now < time + kMediaTimeout) return false;
+    std::set<std::string_view> nodes = media_nodes_;
+    for (const pb::Record* record : call_.get_records(pb::Record::kExpectation)) {
+      if (media_nodes_.empty() && record->expectation().binding_key() != 0)
+        nodes.insert(record->expectation().expected_node());
+    }
+    return !std::ranges::all_of(nodes,
+                                [&](std::string_view node) { return has_captured_silence(node, time); });
   }
 
   const Call& call_;
   const CoverageTable& coverage_;
   Timestamp last_media_ = 0;
   Timestamp last_gap_ = 0;
+  Timestamp last_signaling_ = 0;
   Timestamp last_dialog_end_ = 0;
   std::set<std::string_view> media_nodes_;
 };

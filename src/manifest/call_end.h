@@ -9,6 +9,8 @@ struct CallEnd {
   std::string reason;
   // The call was in progress when its nodes last reported, at `time`. If they are up, `time` keeps advancing.
   bool is_open = false;
+  // Before `time` if that comes from packets that may have trailed the end or belonged to another call.
+  Timestamp earliest_time = 0;
   Timestamp last_media = 0;  // Where a media timeout would end the call, or 0 if it had no media.
 };
 

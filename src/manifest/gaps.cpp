@@ -105,10 +105,16 @@ class GapFinder {
   // Adds a gap on the call's nodes, or on all nodes if `may_hide_leg`, because a hidden leg can be on any.
   void add_call_gap(TimeRange range, bool may_hide_leg, const std::string& reason,
                     const std::string& message) {
-    for (const auto& [node, coverage] : nodes_) add_gap(node, range, reason, message);
+    // The range is not split around other gaps, because its start shows what caused it.
+    const auto add_whole_gap = [&](const std::string& node) {
+      if (gap_ranges_[node].contains_range(range)) return;
+      gaps_[{node, reason, message}].add_range(range);
+      gap_ranges_[node].add_range(range);
+    };
+    for (const auto& [node, coverage] : nodes_) add_whole_gap(node);
     if (!may_hide_leg) return;
     for (const auto& [node, history] : table_) {
-      if (history.membership.overlaps(window_)) add_gap(node, range, reason, message);
+      if (history.membership.overlaps(window_)) add_whole_gap(node);
     }
   }
 
@@ -140,10 +146,14 @@ class GapFinder {
   }
 
   std::set<uint64_t> find_resolved_gap_keys() const {
+    const auto is_own_leg = [&](const pb::LegId& leg) {
+      return std::ranges::count(call_.legs, from_proto(leg), &CallLeg::id) > 0;
+    };
     std::set<uint64_t> keys;
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.records) {
-        if (record->gap().is_resolved()) keys.insert(record->gap().key());
+        if (record->gap().is_resolved() && std::ranges::none_of(record->gap().owners(), is_own_leg))
+          keys.insert(record->gap().key());
         for (const uint64_t key : record->fragment().resolved_gap_keys()) keys.insert(key);
       }
     }

@@ -9,6 +9,8 @@ constexpr Duration kMaxPollInterval = 100 * kMillisecond;
 constexpr Duration kNormalFilterDelay = 400 * kMillisecond;
 // An empty batch extends the coverage and tells the mirror that the owner is alive.
 constexpr Duration kIdleBatchInterval = kSecond;
+// Until this long after a call, coverage that ends before a power loss would give the call a needless gap.
+constexpr Duration kCallWindowTail = 40 * kSecond;
 // Smaller changes of the clock offset are not applied, so that packets that are read again after a restart
 // almost always get the same time as in the mirror's copy.
 constexpr Duration kOffsetTolerance = 100;
@@ -52,7 +54,10 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
                        .peer_updates = std::move(output.peer_updates)};
 
   // A new log cannot be resumed until its first batch records a ring position.
-  const bool is_idle = observation_count_ == 0 && peer_update_count_ == 0 && result.batch_sequence > 1;
+  const bool has_input = observation_count_ > 0 || peer_update_count_ > 0 || result.batch_sequence == 1;
+  if (result.statistics.active_call_count > 0 || result.statistics.active_stream_count > 0)
+    last_call_time_ = time_;
+  const bool is_idle = !has_input && time_ > last_call_time_ + kCallWindowTail;
   const Duration min_batch_duration = batch_interval_ > kMaxPollInterval ? batch_interval_ : 0;
   if (time_ < slice_end && time_ - batch_start < (is_idle ? kIdleBatchInterval : min_batch_duration))
     return result;
@@ -88,9 +93,11 @@ PollResult LiveCapture::read_packets(Timestamp until) {
     buffered_polls_.pop_front();
   }
   for (const auto& [scope, range] : poll.losses) {
-    engine_.get_engine().add_capture_loss(
-        {scope, {range.start + monotonic_offset_, range.end + monotonic_offset_}});
+    // A change of the offset must not leave a hole in a continuing loss.
+    const Timestamp start = range.start + std::min(previous_poll_offset_, monotonic_offset_);
+    engine_.get_engine().add_capture_loss({scope, {start, range.end + monotonic_offset_}});
   }
+  previous_poll_offset_ = monotonic_offset_;
   time_ = std::max(time_, std::min(poll.watermark + monotonic_offset_, until));
   engine_.get_engine().advance_time(time_);
   return poll;

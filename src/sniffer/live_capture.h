@@ -71,7 +71,9 @@ class LiveCapture {
   std::deque<BufferedPoll> buffered_polls_;
   std::vector<uint16_t> interface_indexes_;  // The engine's index for each of the source's.
   Duration monotonic_offset_;
+  Duration previous_poll_offset_ = monotonic_offset_;
   Timestamp time_;
+  Timestamp last_call_time_ = engine_.get_metadata().sequence() > 0 ? time_ : 0;
   Timestamp previous_poll_start_ = time_;
   // Of the current batch.
   size_t observation_count_ = 0;

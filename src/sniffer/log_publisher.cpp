@@ -6,6 +6,7 @@ namespace callcap {
 namespace {
 
 constexpr Duration kMaxStoreDelay = 12 * kSecond;
+constexpr Duration kAcknowledgementPollInterval = 100 * kMillisecond;
 constexpr size_t kMaxPublisherBacklog = size_t{128} << 20;
 
 LogProgress get_later_progress(LogProgress left, const LogProgress& right) {
@@ -33,6 +34,7 @@ void LogPublisher::submit_output(BatchOutput output) {
   const LogProgress progress = output.progress;
   if (has_capacity()) {
     is_deferring_ = false;
+    withhold_receipts(output);
     pipeline_.submit_output(std::move(output));
   } else {
     defer_output(std::move(output));
@@ -45,6 +47,27 @@ void LogPublisher::submit_output(BatchOutput output) {
   if (received_.time > end.time && pipeline_.poll_progress().sequence >= end.sequence) {
     context_.loop.spawn_task(replay_first_range());
   }
+}
+
+// A receipt makes a mirror's coverage count for media that only the replay of a deferred range will store.
+void LogPublisher::withhold_receipts(BatchOutput& output) {
+  if (deferred_ranges_.empty() || deferred_ranges_.back().is_replayed) return;
+  DeferredRange& range = deferred_ranges_.back();
+  for (pb::Record& receipt : std::exchange(output.receipts, {})) {
+    // Media can precede the binding, whose start is the time of the receipt.
+    const bool overlaps_range = receipt.time() < range.end.time + kSliceDuration;
+    (overlaps_range ? range.later_receipts : output.receipts).push_back(std::move(receipt));
+  }
+}
+
+// Until they are acknowledged, `range` holds back the progress, so that a restart derives them again.
+Task<> LogPublisher::publish_withheld_receipts(DeferredRange& range) {
+  range.is_replayed = true;
+  if (range.later_receipts.empty()) co_return;
+  pipeline_.submit_output({.receipts = std::move(range.later_receipts)});
+  const uint64_t sequence = received_.sequence;
+  while (pipeline_.poll_progress().sequence <= sequence)
+    co_await sleep_for(context_.loop, kAcknowledgementPollInterval);
 }
 
 bool LogPublisher::has_capacity() const {
@@ -92,6 +115,7 @@ Task<> LogPublisher::replay_first_range() {
                   format_time(range.end.time));
     mirror_.request_takeover(range.end.time);
   }
+  co_await publish_withheld_receipts(deferred_ranges_.front());
   replay_.reset();
   deferred_ranges_.pop_front();
   is_replaying_ = false;

@@ -28,9 +28,13 @@ class LogPublisher {
     LogProgress start;
     LogProgress end;
     LogReplay::Records records = LogReplay::Records::kAll;
+    std::vector<pb::Record> later_receipts;  // From the live output, to publish after the replay.
+    bool is_replayed = false;
   };
 
   bool has_capacity() const;
+  void withhold_receipts(BatchOutput& output);
+  Task<> publish_withheld_receipts(DeferredRange& range);
   void defer_output(BatchOutput output);
   Task<> replay_first_range();
 

@@ -185,9 +185,26 @@ class MirrorRole final : public Role {
       const StatusOr<pb::CopyActionResponse> response =
           co_await context_.peers.call_rpc(copy.owner, kGetCopyAction, request, kProbeTimeout);
       if (response.ok() && response->action() != pb::CopyActionResponse::KEEP) co_return response->action();
-      failed_probe_count = response.ok() ? 0 : failed_probe_count + 1;
+      if (response.ok()) {
+        failed_probe_count = 0;
+      } else if (co_await is_other_node_reachable(copy.owner)) {
+        ++failed_probe_count;
+      }
     }
     co_return pb::CopyActionResponse::TAKE_OVER;
+  }
+
+  // A mirror that is itself cut off would later publish gaps for calls that the owner has completed.
+  Task<bool> is_other_node_reachable(std::string owner) {
+    const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+    bool has_other_node = false;
+    for (const pb::NodeInfo& node : view->get_nodes()) {
+      if (node.name() == context_.name || node.name() == owner || node.is_decommissioned()) continue;
+      has_other_node = true;
+      if (context_.peers.is_suspected(node.name())) continue;
+      co_return (co_await context_.peers.send_probe(node.name())).ok();
+    }
+    co_return !has_other_node;
   }
 
   NodeContext& context_;

@@ -7,7 +7,9 @@
 namespace callcap {
 namespace {
 
-constexpr size_t kQueriedCandidateCount = 3;
+// The mirror is a later candidate while the first ones are starting or have recently failed.
+constexpr size_t kQueriedCandidateCount = 16;
+constexpr size_t kRequiredCandidateCount = 3;
 constexpr Duration kQueryTimeout = 500 * kMillisecond;
 constexpr Duration kReadTimeout = 2 * kSecond;
 
@@ -27,6 +29,7 @@ Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context) {
 
   MirrorTail newest;
   for (size_t index = 0; index < nodes.size(); ++index) {
+    if (!tails[index].ok() && index >= kRequiredCandidateCount && !newest.node.empty()) continue;
     CO_RETURN_IF_ERROR(add_context(tails[index].status(), "cannot ask " + nodes[index] + " for a copy"));
     if (tails[index]->log_end().time() > newest.tail.log_end().time()) newest = {nodes[index], *tails[index]};
   }

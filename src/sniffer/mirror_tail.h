@@ -11,7 +11,7 @@ struct MirrorTail {
   pb::LogTail tail;
 };
 
-// Returns the newest tail that the preferred mirror candidates hold. Fails if one of them does not answer.
+// Returns the newest tail that the mirror candidates hold. Fails if a preferred one does not answer.
 Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context);
 
 // Copies the mirror's last file, from `offset`, to the local log.

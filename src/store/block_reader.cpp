@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxCachedSegmentCount = 16384;
 constexpr Duration kCacheRefreshInterval = kMinute;
+constexpr Duration kStaleEntryTimeout = 100 * kMillisecond;
 constexpr Duration kHedgeDelay = 25 * kMillisecond;
 // A degraded read costs a request per chunk. The limit stops hedging from amplifying a general overload.
 constexpr size_t kMaxHedgedReadCount = 16;
@@ -22,7 +23,13 @@ Task<StatusOr<SharedBytes>> BlockReader::read_block(pb::BlockLocation location) 
     CO_ASSIGN_OR_RETURN(segment, co_await load_segment(location.segment_id()));
   }
   CO_RETURN_IF_ERROR(validate_location(*segment, location));
-  StatusOr<SharedBytes> block = co_await read_extents(segment, location, ChunkRead::Mode::kRange);
+  const Future<StatusOr<SharedBytes>> read =
+      start_task(context_.loop, read_extents(segment, location, ChunkRead::Mode::kRange));
+  // A slow read may be waiting for holders that repair has since replaced.
+  if (!co_await read.wait_until_ready(kStaleEntryTimeout))
+    context_.loop.spawn_task(read_if_moved(segment, location, read));
+  co_await read.wait_until_ready();
+  StatusOr<SharedBytes> block = read.get_value();
   if (block.ok()) co_return block;
 
   // Repair may have moved the chunks, and only the checksums of whole pieces tell which chunk is corrupt.
@@ -32,6 +39,14 @@ Task<StatusOr<SharedBytes>> BlockReader::read_block(pb::BlockLocation location) 
     if (block.ok()) co_return block;
   }
   co_return add_context(block.status(), fmt::format("segment {:016x}", location.segment_id()));
+}
+
+Task<> BlockReader::read_if_moved(SharedSegment segment, pb::BlockLocation location,
+                                  Future<StatusOr<SharedBytes>> result) {
+  const SharedSegment current = (co_await load_segment(location.segment_id())).value_or(segment);
+  if (result.is_ready() || std::ranges::equal(current->holders(), segment->holders())) co_return;
+  StatusOr<SharedBytes> block = co_await read_extents(current, location, ChunkRead::Mode::kRange);
+  if (block.ok()) result.set_value(std::move(block));
 }
 
 BlockReader::SharedSegment BlockReader::find_cached_segment(uint64_t segment_id) {
@@ -68,8 +83,7 @@ Task<StatusOr<BlockReader::SharedSegment>> BlockReader::load_segment(uint64_t se
   co_return segment;
 }
 
-Task<StatusOr<SharedBytes>> BlockReader::read_extents(SharedSegment segment,
-                                                      const pb::BlockLocation& location,
+Task<StatusOr<SharedBytes>> BlockReader::read_extents(SharedSegment segment, pb::BlockLocation location,
                                                       ChunkRead::Mode mode) {
   const bool is_range = mode == ChunkRead::Mode::kRange;
   const std::vector<BlockExtent> extents = get_block_extents(location);

@@ -25,8 +25,10 @@ class BlockReader {
 
   SharedSegment find_cached_segment(uint64_t segment_id);
   Task<StatusOr<SharedSegment>> load_segment(uint64_t segment_id);
-  Task<StatusOr<SharedBytes>> read_extents(SharedSegment segment, const pb::BlockLocation& location,
+  Task<StatusOr<SharedBytes>> read_extents(SharedSegment segment, pb::BlockLocation location,
                                            ChunkRead::Mode mode);
+  Task<> read_if_moved(SharedSegment segment, pb::BlockLocation location,
+                       Future<StatusOr<SharedBytes>> result);
   Task<StatusOr<SharedBytes>> read_with_hedge(ChunkRead read);
 
   NodeContext& context_;

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "store/erasure_code.h"
 #include "store/placement.h"
 #include "store/schedule.h"
 #include "store/store_rpc.h"
@@ -151,21 +152,25 @@ Task<Status> SegmentWriter::append_pieces(const EncodedStripe& stripe, Duration 
 std::vector<std::string> SegmentWriter::select_holders() const {
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   const size_t min_count = context_.is_standalone ? 1 : 2;
+  const size_t target_count = get_target_chunk_count(count_store_domains(*view));
+  // Surviving two failures matters more than avoiding a holder that failed recently.
+  const size_t safe_count = std::min(target_count, kMaxParityCount + 1);
   const std::pair<size_t, NodePredicate> preferences[] = {
-      {get_target_chunk_count(count_store_domains(*view)),
-       [&](const auto& node) { return backoff_.is_healthy(node.name()); }},
-      {min_count, [&](const auto& node) {
+      {target_count, [&](const auto& node) { return backoff_.is_healthy(node.name()); }},
+      {safe_count, [&](const auto& node) {
          return context_.is_standalone || !context_.peers.is_suspected(node.name());
        }}};
+  std::vector<std::string> names;
   for (const auto& [count, is_eligible] : preferences) {
-    std::vector<std::string> names;
+    names.clear();
     for (const pb::NodeInfo* node :
          choose_holders(*view, count, context_.loop.generate_random(), is_eligible)) {
       names.push_back(node->name());
     }
-    if (names.size() >= min_count) return names;
+    // In a cluster of three failure domains, one that fails must not stop the writes.
+    if (names.size() >= std::max(min_count, std::min(safe_count, target_count - 1))) return names;
   }
-  return {};
+  return names.size() >= min_count ? names : std::vector<std::string>();
 }
 
 bool SegmentWriter::needs_rotation() const {

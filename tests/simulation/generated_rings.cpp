@@ -2,20 +2,35 @@
 
 #include <algorithm>
 
+#include "protocol/frame.h"
+
 namespace callcap {
+namespace {
+
+constexpr size_t kRtpHeaderSize = 12;
+
+// The generator's SIP and relay control messages start with text, and its other datagrams do not.
+bool is_signaling(ByteView payload) {
+  return std::ranges::all_of(payload.first(std::min(payload.size(), kRtpHeaderSize)),
+                             [](uint8_t byte) { return std::isprint(byte) || std::isspace(byte); });
+}
+
+}  // namespace
 
 class GeneratedRings::Source : public PacketSource {
  public:
-  explicit Source(GeneratedRings& rings) : rings_(rings), read_until_(rings.released_until_) {}
+  explicit Source(GeneratedRings& rings)
+      : rings_(rings), read_until_(rings.released_until_), read_drop_count_(rings.released_drop_count_) {}
 
   const std::vector<CaptureInterface>& get_interfaces() const override { return rings_.interfaces_; }
   Timestamp get_start_time() const override { return rings_.released_until_; }
 
   bool seek_position(std::string_view position) override {
     if (position.size() != sizeof(Position)) return false;
-    const auto [generation, time] = load_unaligned<Position>(as_bytes(position).data());
+    const auto [generation, time, drop_count] = load_unaligned<Position>(as_bytes(position).data());
     const bool is_available = generation == rings_.generation_ && time >= rings_.released_until_;
     read_until_ = is_available ? time : rings_.released_until_;
+    read_drop_count_ = is_available ? drop_count : rings_.released_drop_count_;
     return is_available;
   }
 
@@ -30,9 +45,14 @@ class GeneratedRings::Source : public PacketSource {
     if (!observations.empty()) consumer(observations);
     read_until_ = range.end;
 
-    const auto position =
-        std::bit_cast<std::array<char, sizeof(Position)>>(Position{rings_.generation_, read_until_});
-    PollResult result{.watermark = read_until_, .position = {position.begin(), position.end()}};
+    PollResult result{.watermark = read_until_};
+    read_drops(now, result);
+    const Position position{rings_.generation_, read_until_, read_drop_count_};
+    result.position.assign(reinterpret_cast<const char*>(&position), sizeof(position));
+    for (const Ring ring : {kSignalingRing, kMediaRing}) {
+      result.ring_fill = std::max(
+          result.ring_fill, static_cast<double>(rings_.packet_counts_[ring]) / kDefaultCapacities[ring]);
+    }
     for (const TimeRange& detached : rings_.detached_ranges_) {
       if (!detached.overlaps(range)) continue;
       result.losses.push_back({CaptureLoss::Scope::kDetached,
@@ -43,17 +63,43 @@ class GeneratedRings::Source : public PacketSource {
 
   void release_position(std::string_view position) override {
     if (position.empty()) return;
-    const auto [generation, time] = load_unaligned<Position>(as_bytes(position).data());
-    if (generation != rings_.generation_) return;
-    rings_.released_until_ = std::max(rings_.released_until_, time);
-    rings_.packets_.erase(rings_.packets_.begin(), find_packet(time));
+    const auto [generation, time, drop_count] = load_unaligned<Position>(as_bytes(position).data());
+    if (generation != rings_.generation_ || time < rings_.released_until_) return;
+    rings_.capture_due_packets();
+    rings_.released_until_ = time;
+    rings_.released_drop_count_ = drop_count;
+    for (auto& packets = rings_.packets_; !packets.empty() && packets[0].observation.time < time;
+         packets.pop_front())
+      --rings_.packet_counts_[packets[0].ring];
   }
 
-  void update_filters(std::span<const FilterUpdate> /*updates*/) override {}
-  void remove_stale_filters() override {}
+  void update_filters(std::span<const FilterUpdate> updates) override {
+    rings_.capture_due_packets();
+    for (const FilterUpdate& update : updates) {
+      for (Filters* filters : {&own_filters_, &rings_.filters_})
+        filters->apply_update(update, rings_.scheduler_.get_time());
+    }
+  }
+
+  void remove_stale_filters() override {
+    rings_.capture_due_packets();
+    rings_.filters_ = own_filters_;
+  }
 
  private:
-  using Position = std::array<int64_t, 2>;
+  using Position = std::array<int64_t, 3>;
+
+  // As in the kernel source, a loss lasts until it is read, and a media loss is also one of unmatched UDP.
+  void read_drops(Timestamp now, PollResult& result) {
+    using enum CaptureLoss::Scope;
+    for (std::set<Ring> reported_rings; read_drop_count_ < std::ssize(rings_.drops_); ++read_drop_count_) {
+      const auto [ring, time] = rings_.drops_[read_drop_count_];
+      ++result.dropped_packet_count;
+      if (!reported_rings.insert(ring).second) continue;
+      if (ring == kMediaRing) result.losses.push_back({kMedia, {time, now + 1}});
+      result.losses.push_back({ring == kSignalingRing ? kSignaling : kUnmatched, {time, now + 1}});
+    }
+  }
 
   std::deque<Packet>::iterator find_packet(Timestamp time) {
     return std::ranges::partition_point(rings_.packets_,
@@ -62,6 +108,8 @@ class GeneratedRings::Source : public PacketSource {
 
   GeneratedRings& rings_;
   Timestamp read_until_;
+  int64_t read_drop_count_;
+  Filters own_filters_;
 };
 
 GeneratedRings::GeneratedRings(const Scheduler& scheduler, const traffic::TrafficModel& model, int node_index)
@@ -84,6 +132,10 @@ std::unique_ptr<PacketSource> GeneratedRings::open_source(const SimulatedClocks&
 void GeneratedRings::destroy_rings() {
   clocks_ = nullptr;
   packets_.clear();
+  packet_counts_ = {};
+  filters_ = {};
+  drops_.clear();
+  released_drop_count_ = 0;
   detached_ranges_.clear();
 }
 
@@ -94,17 +146,60 @@ void GeneratedRings::detach_hook(Duration duration) {
       {clocks_->to_monotonic_time(scheduler_.get_time()), clocks_->to_monotonic_time(attach_time_)});
 }
 
+void GeneratedRings::set_capacities(const RingSizes& capacities) {
+  capture_due_packets();
+  capacities_ = capacities;
+}
+
 void GeneratedRings::capture_due_packets() {
   const Timestamp start_time = model_.get_scenario().start_unix_time;
   while (stream_.get_next_time() < scheduler_.get_time() - start_time) {
     const traffic::GeneratedObservation generated = stream_.take_observation();
-    if (start_time + generated.time < attach_time_) continue;
+    const Timestamp time = start_time + generated.time;
     const traffic::CapturePoint& point = model_.get_topology().get_points()[generated.tap.point_index];
-    packets_.push_back({{.time = clocks_->to_monotonic_time(start_time + generated.time),
-                         .interface_index = static_cast<uint16_t>(point.interface_index),
-                         .direction = static_cast<Direction>(generated.tap.direction)},
-                        std::string(generated.frame)});
+    const Observation observation{.time = clocks_->to_monotonic_time(time),
+                                  .interface_index = static_cast<uint16_t>(point.interface_index),
+                                  .direction = static_cast<Direction>(generated.tap.direction)};
+    std::optional<Ring> ring = classify_packet(as_bytes(generated.frame), observation.direction, time);
+    if (time < attach_time_ || !ring) continue;
+    if (ring == kMediaRing && packet_counts_[kMediaRing] >= capacities_[kMediaRing] &&
+        packet_counts_[kUnmatchedRing] < capacities_[kUnmatchedRing] / 4 * 3) {
+      ring = kUnmatchedRing;
+    }
+    if (packet_counts_[*ring] < capacities_[*ring]) {
+      ++packet_counts_[*ring];
+      packets_.push_back({observation, std::string(generated.frame), *ring});
+    } else {
+      drops_.push_back({*ring, observation.time});
+      if (!first_drop_time_) first_drop_time_ = time;
+    }
   }
+}
+
+std::optional<GeneratedRings::Ring> GeneratedRings::classify_packet(ByteView frame, Direction direction,
+                                                                    Timestamp time) const {
+  DecodedPacket packet;
+  CALLCAP_CHECK(decode_frame(kLinkTypeEthernet, frame, packet) == DecodeResult::kDecoded);
+  const ByteView payload = packet.payload;
+  if (!packet.is_udp() || is_signaling(payload)) return kSignalingRing;
+  const auto [local, remote] = direction == Direction::kEgress ? std::pair(packet.source, packet.destination)
+                                                               : std::pair(packet.destination, packet.source);
+  const bool is_rtp = payload.size() >= kRtpHeaderSize && payload[0] >> 6 == 2 && (payload[1] & 0x60) != 0x40;
+  if (is_rtp) {
+    const auto filter = filters_.shed_expiry_times.find({local, remote, load_be32(&payload[8])});
+    if (filter != filters_.shed_expiry_times.end() && time < filter->second) return std::nullopt;
+  }
+  const auto& captured = filters_.captured_endpoints;
+  return captured.contains(local) || captured.contains(remote) ? kMediaRing : kUnmatchedRing;
+}
+
+void GeneratedRings::Filters::apply_update(const FilterUpdate& update, Timestamp now) {
+  using enum FilterUpdate::Action;
+  const std::tuple stream(update.local, update.remote, update.ssrc);
+  if (update.action == kCapture) captured_endpoints.insert(update.local);
+  if (update.action == kRemoveCapture) captured_endpoints.erase(update.local);
+  if (update.action == kShed) shed_expiry_times[stream] = now + kShedFilterLifetime;
+  if (update.action == kRemoveShed) shed_expiry_times.erase(stream);
 }
 
 }  // namespace callcap

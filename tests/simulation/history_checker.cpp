@@ -11,6 +11,7 @@
 namespace callcap {
 namespace {
 
+constexpr Duration kMaxClockError = 50 * kMillisecond;
 constexpr Duration kMaxFetchTime = 5 * kSecond;
 // A call is in the index within this time after its start.
 constexpr Duration kMaxIndexLag = 10 * kSecond;
@@ -34,6 +35,10 @@ HistoryChecker::HistoryChecker(SimulatedSystem& system, const traffic::TrafficMo
     const traffic::CallPlan plan = model.plan_call(index);
     calls_.push_back(
         {index, plan.call_ids[0], {start_time + model.get_calls()[index].start, start_time + plan.end}});
+    for (CallHistory& earlier : calls_) {
+      if (earlier.index < index && earlier.call_id == plan.call_ids[0])
+        earlier.reuse_time = std::min(earlier.reuse_time, calls_.back().range.start);
+    }
     client_.get_context().loop.spawn_task(poll_call(calls_.back()));
   }
 }
@@ -49,6 +54,16 @@ void HistoryChecker::add_violation(std::string description) {
   violations_.push_back(fmt::format("at {:.3f} s: {}", system_.get_traffic_seconds(), description));
 }
 
+void HistoryChecker::check_status(const Status& status) {
+  if (!status.ok()) add_violation(get_message(status));
+}
+
+void HistoryChecker::stop_polling() {
+  is_polling_ = false;
+  if (pending_poll_count_ > 0)
+    CALLCAP_CHECK(system_.run_until([&] { return pending_poll_count_ == 0; }, kMinute));
+}
+
 Task<> HistoryChecker::poll_call(CallHistory& call) {
   EventLoop& loop = client_.get_context().loop;
   co_await sleep_for(loop, call.range.start - system_.get_time());
@@ -58,7 +73,10 @@ Task<> HistoryChecker::poll_call(CallHistory& call) {
     const Duration interval =
         system_.generate_uniform(kSecond, call.sealed_manifest ? 30 * kSecond : 15 * kSecond);
     co_await sleep_for(loop, until_deadline > 0 ? std::min(interval, until_deadline) : interval);
+    if (!is_polling_) break;
+    ++pending_poll_count_;
     if (const Status status = co_await check_answer(call, false); !status.ok()) fail_call(call, status);
+    --pending_poll_count_;
   }
 }
 
@@ -82,17 +100,22 @@ void HistoryChecker::fail_call(CallHistory& call, const Status& status) {
 Task<Status> HistoryChecker::check_answer(CallHistory& call, bool is_final) {
   const Timestamp request_time = system_.get_time();
   const std::optional<pb::Manifest> previous = call.sealed_manifest;
+  const bool was_shed = call.is_shed;
   CO_ASSIGN_OR_RETURN(std::vector<pb::Manifest> matches,
                       co_await roles_.get_index_client().find_calls(call.call_id));
   // Other calls may have used the same Call-ID.
   std::erase_if(matches, [&](const pb::Manifest& match) {
-    return match.start() < call.range.start - kSecond || match.start() > call.range.end + kSecond;
+    return match.start() < call.range.start - kSecond ||
+           match.start() > std::min(call.range.end + kSecond, call.reuse_time - kMaxClockError);
   });
   const auto nearest = std::ranges::min_element(
       matches, {}, [&](const pb::Manifest& match) { return std::abs(match.start() - call.range.start); });
   const pb::Manifest* manifest = matches.empty() ? nullptr : &*nearest;
   if (manifest && spdlog::should_log(spdlog::level::debug))
     spdlog::debug("call {}: {}", call.index, format_manifest_json(*manifest));
+  const bool is_shed = manifest && manifest->state() == pb::Manifest::NOT_CAPTURED;
+  if (was_shed && !is_shed) co_return make_violation("is no longer marked as not captured");
+  call.is_shed |= is_shed;
   if (!manifest || manifest->state() != pb::Manifest::SEALED) {
     co_return previous ? make_violation("is no longer sealed")
                        : check_unsealed_answer(call, manifest, request_time, is_final);
@@ -125,8 +148,10 @@ Status HistoryChecker::check_unsealed_answer(const CallHistory& call, const pb::
         is_affected(call, is_final ? faults_.get_outages() : faults_.get_fault_windows());
     return may_be_unknown ? absl::OkStatus() : make_violation("is not found");
   }
-  if (manifest->state() == pb::Manifest::NOT_CAPTURED)
+  if (manifest->state() == pb::Manifest::NOT_CAPTURED) {
+    if (system_.is_overloaded()) return absl::OkStatus();
     return make_violation("was shed by {}: {}", manifest->shed().node(), manifest->shed().shed().reason());
+  }
   return request_time < call.range.end + traffic::kMaxSealDelay ? absl::OkStatus()
                                                                 : make_violation("is not sealed");
 }
@@ -148,7 +173,12 @@ Status HistoryChecker::check_dump(CallHistory& call, const pb::Manifest& manifes
   } else if (is_affected(call, faults_.get_fault_windows())) {
     report.violations.erase(traffic::Violation::kNeedlessGap);
   }
-  if (report.violations.empty()) return absl::OkStatus();
+  if (report.violations.empty()) {
+    if (!is_final || report.missing_observation_count == 0 || is_affected(call, faults_.get_outages()))
+      return absl::OkStatus();
+    return make_violation("has a gap without an outage: {}",
+                          report.gaps_by_reason.begin()->second.examples[0]);
+  }
   const auto violations = nlohmann::ordered_json::parse(report.format_json())["violations"];
   const traffic::Occurrences& occurrences = report.violations.begin()->second;
   return make_violation("{} x {}: {}", occurrences.count, violations.begin().key(), occurrences.examples[0]);

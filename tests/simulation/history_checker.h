@@ -16,8 +16,13 @@ class HistoryChecker {
   Timestamp get_seal_deadline() const;
   // Fetches every call. Only outages may have left gaps, so late data must have been delivered.
   void check_final_dumps();
+  // Returns once no lookup is in progress.
+  void stop_polling();
 
   void add_violation(std::string description);
+  // Adds a violation unless `status` is OK.
+  void check_status(const Status& status);
+  size_t count_shed_calls() const { return std::ranges::count_if(calls_, &CallHistory::is_shed); }
   const std::vector<std::string>& get_violations() const { return violations_; }
   // Of the last check_final_dumps.
   const traffic::CheckReport& get_report() const { return report_; }
@@ -27,8 +32,10 @@ class HistoryChecker {
     traffic::CallIndex index = 0;
     std::string call_id;
     TimeRange range;
+    Timestamp reuse_time = kMaxTimestamp;  // The start of the next call with the same Call-ID.
     std::optional<pb::Manifest> sealed_manifest;
     std::map<std::string, uint64_t> dump_hashes;  // By revision.
+    bool is_shed = false;
     bool has_failed = false;
   };
 
@@ -48,6 +55,8 @@ class HistoryChecker {
   SimulatedNode& client_;
   NodeRoles& roles_;
   std::deque<CallHistory> calls_;
+  bool is_polling_ = true;
+  int pending_poll_count_ = 0;
   std::vector<std::string> violations_;
   traffic::CheckReport report_;
 };

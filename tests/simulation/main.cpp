@@ -13,8 +13,6 @@
 namespace callcap {
 namespace {
 
-constexpr Duration kMaxRecoveryTime = 3 * kMinute;
-
 // Writes virtual time to the log.
 class TimeFormatter : public spdlog::custom_flag_formatter {
  public:
@@ -39,30 +37,19 @@ traffic::Scenario make_scenario(const std::string& path, uint64_t seed) {
   return scenario;
 }
 
-// Returns the remaining problem if the cluster does not become healthy.
-std::optional<std::string> wait_for_recovery(SimulatedSystem& system) {
-  for (Duration elapsed = 0; elapsed < kMaxRecoveryTime; elapsed += kSecond) {
-    system.run_for(kSecond);
-    if (!system.find_problem()) break;
-  }
-  return system.find_problem();
-}
-
-bool run_simulation(const traffic::TrafficModel& model, int fault_count) {
+bool run_simulation(const traffic::TrafficModel& model, int fault_count, bool is_overloaded) {
   const uint64_t seed = model.get_scenario().seed;
-  SimulatedSystem system(model, /*index_node_count=*/3 + seed % 3);
+  SimulatedSystem system(model, /*index_node_count=*/3 + seed % 3, is_overloaded);
   auto formatter = std::make_unique<spdlog::pattern_formatter>();
   formatter->add_flag<TimeFormatter>('*', system).set_pattern("%* %v");
   spdlog::set_formatter(std::move(formatter));
   system.run_for(SimulatedSystem::kTrafficStartTime - system.get_time());
   CALLCAP_CHECK(!system.find_problem());
 
-  FaultInjector faults(system);
+  FaultInjector faults(system, seed);
   HistoryChecker checker(system, model, faults);
   for (int fault = 0; fault < fault_count; ++fault) {
-    system.run_for(system.generate_uniform(kSecond, 25 * kSecond));
-    faults.run_random_fault();
-    if (const auto problem = wait_for_recovery(system)) checker.add_violation("no recovery: " + *problem);
+    checker.check_status(faults.run_random_fault());
   }
   system.run_for(std::max(checker.get_seal_deadline() - system.get_time(), 30 * kSecond));
   checker.check_final_dumps();
@@ -71,6 +58,12 @@ bool run_simulation(const traffic::TrafficModel& model, int fault_count) {
   checker.check_final_dumps();
   if (checker.get_report().dump_digest != digest)
     checker.add_violation("the dumps changed when a machine was destroyed");
+  checker.stop_polling();
+  faults.destroy_random_node();
+  checker.check_status(faults.restore_index_quorums());
+  checker.check_final_dumps();
+  if (checker.get_report().dump_digest != digest)
+    checker.add_violation("the dumps changed when a second machine was destroyed");
 
   const traffic::CheckReport& report = checker.get_report();
   const nlohmann::ordered_json result = {{"seed", seed},
@@ -78,6 +71,7 @@ bool run_simulation(const traffic::TrafficModel& model, int fault_count) {
                                          {"violations", checker.get_violations()},
                                          {"call_count", report.call_count},
                                          {"exact_call_count", report.exact_call_count},
+                                         {"shed_call_count", checker.count_shed_calls()},
                                          {"dump_digest", digest},
                                          {"random_state", system.generate_random()}};
   fmt::print("{}\n", result.dump(2));
@@ -93,14 +87,16 @@ int main(int argument_count, char** arguments) {
   std::string scenario_file;
   uint64_t seed = 0;
   int fault_count = 3;
+  bool is_overloaded = false;
   command.add_option("SCENARIO", scenario_file, "Traffic scenario file")
       ->required()
       ->check(CLI::ExistingFile);
   command.add_option("SEED", seed, "Seed of the traffic, the faults and all timing")->required();
   command.add_option("--fault-count", fault_count, "Faults, one after another")->capture_default_str();
+  command.add_flag("--overload", is_overloaded, "Give the sniffers budgets that make them shed calls");
   CLI11_PARSE(command, argument_count, arguments);
   return callcap::run_simulation(callcap::traffic::TrafficModel(callcap::make_scenario(scenario_file, seed)),
-                                 fault_count)
+                                 fault_count, is_overloaded)
              ? 0
              : 1;
 }

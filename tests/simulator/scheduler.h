@@ -10,23 +10,32 @@
 
 namespace callcap {
 
-// Virtual time and the only source of randomness of a simulation. Everything runs on the calling thread.
-class Scheduler {
+class RandomSource {
+ public:
+  explicit RandomSource(uint64_t seed) : random_(seed) {}
+
+  uint64_t generate_random() { return random_(); }
+  // Returns a value in [minimum, maximum].
+  int64_t generate_uniform(int64_t minimum, int64_t maximum) {
+    return minimum + random_() % (maximum - minimum + 1);
+  }
+
+ private:
+  std::mt19937_64 random_;
+};
+
+// Virtual time and the only source of randomness of simulated nodes. Everything runs on the calling thread.
+class Scheduler : public RandomSource {
  public:
   using Event = absl::AnyInvocable<void()>;
   using EventId = std::pair<Timestamp, uint64_t>;
 
   static constexpr Timestamp kStartTime = 1'800'000'000 * kSecond;
 
-  explicit Scheduler(uint64_t seed) : random_(seed) {}
+  explicit Scheduler(uint64_t seed) : RandomSource(seed) {}
 
   // True wall time.
   Timestamp get_time() const { return time_; }
-  uint64_t generate_random() { return random_(); }
-  // Returns a value in [minimum, maximum].
-  int64_t generate_uniform(int64_t minimum, int64_t maximum) {
-    return minimum + random_() % (maximum - minimum + 1);
-  }
 
   EventId schedule_event(Duration delay, Event event);
   void cancel_event(EventId id) { events_.erase(id); }
@@ -38,7 +47,6 @@ class Scheduler {
 
  private:
   Timestamp time_ = kStartTime;
-  std::mt19937_64 random_;
   std::map<EventId, Event> events_;
   uint64_t next_sequence_ = 0;
   EventId current_event_;

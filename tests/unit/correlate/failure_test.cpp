@@ -427,6 +427,23 @@ TEST(FilterTest, CaptureFiltersAreRestoredAndRemoved) {
   EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kRemoveCapture, &FilterUpdate::action), 4);
 }
 
+TEST(FilterTest, ShedFilterGivesTheNextCallAGapOnlyIfItHasTheSameSsrc) {
+  for (const uint32_t ssrc : {10, 20}) {
+    Fabric fabric;
+    const Call shed = make_call(1);
+    Call admitted = shed;
+    admitted.id = "admitted";
+    admitted.proxy = kOtherProxy;
+    fabric.get_node(kProxy).engine->set_admission(0, 100, "overload");
+    fabric.send_call(1, 20, shed, 10);
+    fabric.send_call(20.1, 30, admitted, ssrc);
+    fabric.run_until(60);
+    const std::vector<pb::Record> gaps = fabric.get_records(admitted, kRelay, pb::Record::kGap);
+    EXPECT_EQ(std::ranges::any_of(gaps, [](const pb::Record& gap) { return gap.gap().reason() == "shed"; }),
+              ssrc == 10);
+  }
+}
+
 TEST(FilterTest, ShedCallGetsRenewedFiltersAndNoFragments) {
   Fabric fabric;
   const Call shed = make_call(1);

@@ -214,8 +214,33 @@ TEST_F(ManifestTest, MissingByeEndsAtLastMediaOnlyIfSilenceIsCovered) {
   set_coverage("relay", {{0, 35}});
   set_coverage("proxy", {{0, 500}});
   set_coverage("gateway", {{0, 500}});
-  EXPECT_EQ(describe_end(), "capture_lost 500");
+  EXPECT_EQ(describe_end(), "capture_lost 30");
   EXPECT_EQ(build_manifests(0).at(0).end(), 0);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay end_missed 30 14430"));
+  add_bye(400);
+  EXPECT_EQ(describe_end(), "bye 400");
+}
+
+TEST_F(ManifestTest, CallWhoseOnlyMediaNodeNeverReportedEndsAtItsAnswer) {
+  add_answered_call(0);
+  set_coverage("relay", {{-1000, -10}});
+  EXPECT_EQ(describe_end(), "capture_lost 2");
+}
+
+TEST_F(ManifestTest, HoldDoesNotCountOnANodeThatMissedLaterSignaling) {
+  add_answered_call(30);
+  records.emplace_back(leg.make_state("gateway", get_time(2))).set_time(get_time(10));
+  records.back().mutable_leg_state()->set_is_on_hold(true);
+  records.emplace_back(leg.make_state("proxy", get_time(2))).set_time(get_time(15));
+  EXPECT_EQ(describe_end(), "hold_timeout 14430");
+  set_coverage("gateway", {{-1000, 14}, {16, 20000}});
+  EXPECT_EQ(describe_end(), "media_timeout 30");
+}
+
+TEST_F(ManifestTest, ShedCallStartsAtItsRefusalDespiteAnEarlierGap) {
+  records = {leg.make_shed("proxy"), make_record(leg.get_id(), "relay", get_time(-5))};
+  records.back().mutable_gap()->set_reason("ambiguous");
+  EXPECT_EQ(build_manifests(0).at(0).start(), leg.start);
 }
 
 TEST_F(ManifestTest, CallsWithoutMediaHaveExplicitTimeouts) {
@@ -328,6 +353,9 @@ TEST_F(ManifestTest, ResolvedGapsAreVoid) {
   records.back().mutable_gap()->set_is_resolved(true);
   records.emplace_back(leg.make_fragment("relay", get_time(1))).mutable_fragment()->add_resolved_gap_keys(1);
   EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay ambiguous 2 3"));
+  // The packets go to a leg of this call, whose fragment has not arrived yet.
+  *records[records.size() - 2].mutable_gap()->add_owners() = to_proto(leg.get_id());
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay ambiguous 2 4"));
 }
 
 TEST_F(ManifestTest, ProxyOutageAfterTheAnswerAffectsOnlyTheCallsNodes) {
@@ -360,7 +388,7 @@ TEST_F(ManifestTest, CallWhoseNodesAllDiedEndsAtTheLastEvidence) {
   for (const char* node : {"proxy", "relay", "gateway"}) set_coverage(node, {{-1000, 12}});
   EXPECT_EQ(describe_end(), "capture_lost 12");
   EXPECT_THAT(describe_gaps(build_single_manifest()),
-              testing::IsSupersetOf({"relay node_down 12 49", "relay signaling_outage 49 14412"}));
+              testing::IsSupersetOf({"relay node_down 12 49", "relay signaling_outage 12 14412"}));
 }
 
 TEST_F(ManifestTest, ShedCallIsNotCapturedUnlessAlreadySealed) {

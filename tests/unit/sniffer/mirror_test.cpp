@@ -116,6 +116,16 @@ TEST_P(MirrorTest, ReplacedMirrorRemovesItsCopyWithoutATakeover) {
   EXPECT_EQ(get_store_metric_sum("mirror_logs"), 2);
 }
 
+TEST_P(MirrorTest, IsolatedMirrorDoesNotTakeOver) {
+  const std::string mirror = find_relay_mirror().get_info().name();
+  cluster.set_node_isolated(mirror, true);
+  cluster.run_for(30 * kSecond);
+  cluster.set_node_isolated(mirror, false);
+  finish_traffic();
+  expect_complete_capture();
+  EXPECT_EQ(get_store_metric_sum("mirror_takeovers_total"), 0);
+}
+
 TEST_P(MirrorTest, CaptureContinuesWithoutAnyMirror) {
   cluster.get_node("store1").kill_process();
   cluster.get_node("store2").lose_power();

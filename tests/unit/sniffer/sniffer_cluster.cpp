@@ -77,10 +77,17 @@ std::map<uint64_t, size_t> find_receipts(const FakeBackend& backend) {
 }
 
 std::vector<TimeRange> get_gap_ranges(const FakeBackend& backend, const std::string& node) {
+  // As in the index, a fragment voids the gaps whose keys it names.
+  std::set<uint64_t> resolved_keys;
+  for (const FakeBackend::Item& item : backend.items) {
+    if (const auto* record = std::get_if<pb::Record>(&item))
+      resolved_keys.insert(record->fragment().resolved_gap_keys().begin(),
+                           record->fragment().resolved_gap_keys().end());
+  }
   std::vector<TimeRange> ranges;
   for (const FakeBackend::Item& item : backend.items) {
     const auto* record = std::get_if<pb::Record>(&item);
-    if (record && record->has_gap() && record->node() == node)
+    if (record && record->has_gap() && record->node() == node && !resolved_keys.contains(record->gap().key()))
       ranges.push_back(from_proto(record->gap().range()));
   }
   return ranges;
