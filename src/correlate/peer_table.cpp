@@ -6,7 +6,8 @@ namespace callcap {
 namespace {
 
 constexpr Duration kAttributionRetention = 20 * kSecond;
-// An endpoint sends no periodic watermark. While other bindings are missing, its own may be too.
+// An endpoint sends no periodic watermark. While other bindings are missing, its own may be too, except in
+// this time after the start of a binding.
 constexpr Duration kEndpointBindingValidity = kSecond;
 constexpr Duration kPeerRetention = kHour;
 // Of one stream. Beyond it, the oldest ranges become one ambiguous range.
@@ -146,7 +147,8 @@ bool PeerTable::is_confirmed(const MediaBinding& binding, Timestamp time) const 
   }
   const bool is_endpoint = peer != peers_.end() && !peer->second.is_periodic;
   if (is_endpoint &&
-      time > std::max(peer->second.watermark, binding.range.start) + kEndpointBindingValidity &&
+      time >
+          std::max(peer->second.watermark - kTimeTolerance, binding.range.start + kEndpointBindingValidity) &&
       !has_all_bindings({binding.range.start, time})) {
     return false;
   }

@@ -4,6 +4,7 @@
 
 #include "fragment/fragment.h"
 #include "index/search_terms.h"
+#include "manifest/kept_call.h"
 #include "manifest/manifest.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
@@ -151,12 +152,12 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     }
   }
   google::protobuf::Arena arena;
-  for (const Call& call : assemble_calls(parse_records(legs, arena))) {
+  for (Call& call : assemble_calls(parse_records(legs, arena))) {
     EvaluatedCall result{
         .status = check_call_rows(legs, call), .nodes = call.get_nodes(), .shards = call.get_shards()};
-    const bool is_expired =
-        call.get_root().start < coverage.time - retention && call.get_records(pb::Record::kKeep).empty();
-    if (is_expired || result.nodes.empty()) continue;
+    const bool is_expired = call.get_root().start < coverage.time - retention;
+    if ((is_expired && call.get_records(pb::Record::kKeep).empty()) || result.nodes.empty()) continue;
+    if (is_expired) expire_unkept_fragments(call, arena);
     for (const CallLeg& leg : call.legs) result.legs.push_back({leg.id, leg.scope});
     if (result.status.ok()) {
       std::set<std::string> keys = list_coverage_keys(call, result.nodes, coverage.time);

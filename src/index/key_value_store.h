@@ -45,6 +45,8 @@ class KeyValueStore {
   // Removes the deleted values of `range` from the disk.
   virtual Status purge_range(const KeyRange& range) = 0;
   virtual uint64_t get_disk_size() = 0;
+  // Returns the memory that the block cache uses. Does not block.
+  virtual uint64_t get_cache_size() const = 0;
 
   // Makes the store empty. Its files stay on disk until remove_quarantined_data, unless older ones still are.
   virtual Status quarantine_data() = 0;

@@ -252,6 +252,7 @@ void Replica::report_status(pb::NodeStatus& status) const {
   add_metric(status, "index_buffered_bytes", "Index rows held in memory until they are sealed.",
              rows_.get_buffered_size());
   add_metric(status, "index_disk_bytes", "Size of the index tables.", disk_size_);
+  add_metric(status, "index_cache_bytes", "Memory of the block cache.", store_.get_cache_size());
 }
 
 }  // namespace callcap

@@ -23,10 +23,10 @@ Status convert_status(const rocksdb::Status& status) {
                                                           : absl::InternalError(message);
 }
 
-rocksdb::Options make_options() {
+rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& block_cache) {
   rocksdb::BlockBasedTableOptions table;
   table.block_size = 16 * 1024;
-  table.block_cache = rocksdb::NewLRUCache(128 * kMebibyte);
+  table.block_cache = block_cache;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.whole_key_filtering = false;
   // Partitioned indexes and filters keep memory independent of the size of the store.
@@ -65,7 +65,7 @@ class RocksDbStore : public KeyValueStore {
     rocksdb::DB* database = nullptr;
     open_status_ = make_directories(directory_);
     if (open_status_.ok())
-      open_status_ = convert_status(rocksdb::DB::Open(make_options(), directory_, &database));
+      open_status_ = convert_status(rocksdb::DB::Open(make_options(block_cache_), directory_, &database));
     database_.reset(database);
     return open_status_;
   }
@@ -131,6 +131,8 @@ class RocksDbStore : public KeyValueStore {
     return convert_status(database_->CompactRange(options, &start, &end));
   }
 
+  uint64_t get_cache_size() const override { return block_cache_->GetUsage(); }
+
   uint64_t get_disk_size() override {
     uint64_t size = 0;
     if (const auto lock = lock_database(); lock.ok())
@@ -174,6 +176,7 @@ class RocksDbStore : public KeyValueStore {
   std::filesystem::path quarantine_directory_;
   std::shared_mutex mutex_;  // Held exclusively to change the next two members.
   Status open_status_;
+  const std::shared_ptr<rocksdb::Cache> block_cache_ = rocksdb::NewLRUCache(128 * kMebibyte);
   std::unique_ptr<rocksdb::DB> database_;
 };
 

@@ -3,12 +3,10 @@
 from collections import Counter
 
 from tools.harness.faults.promises import parse_time
-from tools.harness.faults.run import IS_FULL_SIZE
+from tools.harness.faults.run import MAX_LOSS_SECONDS
 from tools.harness.traffic import get_topology
 
 MAX_GAP_SHARE = 0.001
-# The target of 250 ms needs free cores. Without them, the bound is the timeout of a mirror write.
-MAX_LOSS_SECONDS = 0.25 if IS_FULL_SIZE else 2
 SINGLE_PATH = {"proxies": 1, "relays": 1, "gateways": 1}
 # In the topology of separate_roles, each of these nodes has one role.
 TARGET_NODES = ("proxy1", "relay1", "index1", "store1")

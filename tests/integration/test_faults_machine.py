@@ -111,7 +111,7 @@ def test_proxy_outage_is_named_by_its_calls(run):
     run.figures["proxy_outage"] = {"missed_call_count": len(missed), "sealed_call_count": len(sealed)}
     assert missed and sealed
     for answer in missed:
-        assert "proxy2" in [listed["node"] for listed in answer["outages"]]
+        assert "proxy2" in [listed["node"] for listed in answer["outages"][: answer["outage_count"]]]
     for answer in sealed:
         assert "proxy2" in [gap["node"] for gap in list_capture_gaps(answer)], answer
 

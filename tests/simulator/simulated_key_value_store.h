@@ -58,6 +58,7 @@ class SimulatedKeyValueStore : public KeyValueStore {
 
   Status purge_range(const KeyRange& /*range*/) override { return sync_data(); }
   uint64_t get_disk_size() override { return disk_size_; }
+  uint64_t get_cache_size() const override { return 0; }
 
   Status quarantine_data() override {
     if (disk_.open_file(kPath, Disk::OpenMode::kExisting).ok() &&

@@ -45,6 +45,21 @@ TEST(FailureTest, GapsOfPartitionAreResolvedWhenBindingsArrive) {
   for (const Call& call : calls) expect_exact_call(fabric, call);
 }
 
+TEST(FailureTest, GatewaysLastUpdateDoesNotConfirmItsBindingForTheNextCall) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = first;
+  second.id = "next";
+  fabric.send_call(1, 8, first, 10);
+  fabric.start_call(7.3, make_call(2));
+  fabric.send_call(8.1, 14, second, 20);
+  for (const std::string_view node : {kProxy, kGateway})
+    fabric.get_node(node).partition = get_range(7.95, 20);
+  fabric.run_until(60);
+  expect_exact_call(fabric, first);
+  expect_exact_call(fabric, second);
+}
+
 TEST(FailureTest, TrackWithAttributedStartIsCompletedAfterPartition) {
   Fabric fabric;
   const Call first = make_call(1);

@@ -75,6 +75,24 @@ TEST_F(ClientTest, RetentionRemovesAllButKeptCalls) {
   EXPECT_THAT(search_call_ids({.from_number = "15550100001"}), ElementsAre("call3"));
 }
 
+TEST_F(ClientTest, FragmentThatArrivesAfterKeepBecomesAGapWhenItExpires) {
+  start_cluster(3, {.retention = 5 * kMinute});
+  const TestLeg leg = make_leg("call");
+  publish_call(leg);
+  cluster->run_for(kMinute);
+  const pb::Manifest kept = find_call("call");
+  ASSERT_TRUE(
+      run_task(get_client().keep_call(kept, {kept.fragments().begin(), kept.fragments().end()})).ok());
+  get_publisher("relay").publish_record(leg.make_fragment("relay", kept.end(), 300));
+  cluster->run_for(kMinute);
+  EXPECT_GT(find_call("call").packet_count(), kept.packet_count());
+  cluster->run_for(5 * kMinute);
+  const pb::Manifest expired = find_call("call");
+  EXPECT_EQ(expired.packet_count(), kept.packet_count());
+  ASSERT_EQ(expired.gaps_size(), 1);
+  EXPECT_EQ(expired.gaps(0).reason(), "expired");
+}
+
 TEST_F(ClientTest, DeletionErasesBlockKeysEverywhereAndRejectsLateRecords) {
   start_cluster();
   const TestLeg leg = make_leg("call");

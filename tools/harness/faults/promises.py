@@ -14,8 +14,6 @@ MAX_SEAL_SECONDS = 60
 MAX_FETCH_SECONDS = 5
 # A call is in the index this long after its start.
 MAX_INDEX_LAG_SECONDS = 10
-# A `not_found` answer names a node whose records lag by more than this.
-MAX_UNREPORTED_LAG_SECONDS = 20
 # An outage that ends this soon before a call may have taken an earlier transmission of its INVITE.
 INVITE_RETRY_SECONDS = 2
 CLOCK_TOLERANCE_SECONDS = 0.1
@@ -103,8 +101,8 @@ class HistoryChecker:
                 return "invalid_answer"
             return "late_seal" if request_time > call.end + MAX_SEAL_SECONDS else None
         if exchange.state == "not_found":
-            max_lag = MAX_UNREPORTED_LAG_SECONDS if is_affected else MAX_INDEX_LAG_SECONDS
             is_explained = any(self._may_hide_call(outage, call) for outage in exchange.answer["outages"])
+            max_lag = MAX_INDEX_LAG_SECONDS if is_explained else CLOCK_TOLERANCE_SECONDS
             is_overdue = request_time > call.start + max_lag
             return "wrong_not_found" if is_overdue and not (is_affected and is_explained) else None
         if exchange.state == "sealed" and exchange.end < call.end and not is_affected:

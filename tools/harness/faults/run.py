@@ -25,6 +25,8 @@ BASE_SCENARIO = {
     "mean_talk_seconds": 40 if IS_FULL_SIZE else 15,
     "clock_spread_ms": 80,
 }
+# The target of 250 ms needs free cores. Without them, the bound is the timeout of a mirror write.
+MAX_LOSS_SECONDS = 0.25 if IS_FULL_SIZE else 2
 POLLED_CALL_COUNT = 90
 # The time after the traffic in which nodes publish what the last faults delayed.
 CATCH_UP_SECONDS = 25
@@ -118,7 +120,7 @@ class FaultRun:
     def _run_checker(self, outages: Iterable[Fault], *arguments: Argument) -> JsonObject:
         options: list[Argument] = ["--failure-directory", self.output_directory / "failures", *arguments]
         for outage in outages:
-            options += ["--outage", outage.node_name, outage.start, outage.end]
+            options += ["--outage", outage.node_name, outage.start - MAX_LOSS_SECONDS, outage.end]
         return self.playback.check_calls(*options)
 
 
