@@ -149,8 +149,7 @@ class CallCheck:
                 self._reject_answer("valid_token_refused", answer)
             elif answer.status == 200 and not dict(self._read_dump(answer).packets).keys() <= signaling:
                 self._reject_answer("scope_exceeded", answer)
-        deletion_end = min((answer.end for answer in self._select_answers("delete") if answer.status < 300),
-                           default=float("inf"))
+        deletion_end = max((answer.end for answer in self._select_answers("delete")), default=float("inf"))
         for answer in self._select_answers("manifest", "dump"):
             if answer.start > deletion_end and answer.status != 404:
                 self._reject_answer("deleted_call_returned", answer)

@@ -2,7 +2,6 @@
 
 import heapq
 import http.client
-import json
 import random
 import ssl
 import threading
@@ -48,7 +47,7 @@ class Client:
         self._lock = threading.Lock()
         self._request_counts: Counter[str] = Counter()
 
-    def _send_once(self, call_index: int, operation: str, request: str, token: str) -> tuple[int, bytes]:
+    def _send_once(self, call_index: int, operation: str, request: str, token: str) -> Exchange:
         with self._lock:
             node = min(self._access.urls_by_node, key=lambda name: (
                 self._request_counts[name] >= MAX_REQUESTS_PER_NODE, random.random()))
@@ -67,26 +66,31 @@ class Client:
         connection.close()
         with self._lock:
             self._request_counts[node] -= 1
-        self._record.write_exchange(Exchange(
-            call_index, operation, node, request, start, end, status, headers, self._record.write_body(body),
-            error))
-        return status, body
+        exchange = Exchange(call_index, operation, node, request, start, end, status, headers,
+                            self._record.write_body(body), error)
+        self._record.write_exchange(exchange)
+        return exchange
 
-    def _send(self, call_index: int, operation: str, request: str, token: str = "") -> tuple[int, bytes]:
+    def _send(self, call_index: int, operation: str, request: str, token: str = "") -> Exchange:
         for _ in range(RETRY_COUNT):
-            status, body = self._send_once(call_index, operation, request, token or self._access.admin_token)
-            if status not in (0, 503):
+            exchange = self._send_once(call_index, operation, request, token or self._access.admin_token)
+            if exchange.status not in (0, 503):
                 break
-        return status, body
+        return exchange
 
-    def _download_dump(self, call: Call, operation: str, call_id: str, token: str = "") -> None:
-        self._send(call.index, operation, f"GET /v1/calls/{quote(call_id)}/pcapng", token)
+    def _download_dump(self, call: Call, operation: str, call_id: str, token: str = "") -> Exchange:
+        return self._send(call.index, operation, f"GET /v1/calls/{quote(call_id)}/pcapng", token)
 
     def _fetch_leg(self, call: Call, call_id: str) -> int:
-        status, _ = self._send(call.index, "manifest", f"GET /v1/calls/{quote(call_id)}")
-        if status == 200:
-            self._download_dump(call, "dump", call_id)
-        return status
+        """Fetches the manifest and dump, again if the revision changed in between. Returns the status."""
+        for _ in range(RETRY_COUNT):
+            manifest = self._send(call.index, "manifest", f"GET /v1/calls/{quote(call_id)}")
+            if manifest.status != 200:
+                break
+            dump = self._download_dump(call, "dump", call_id)
+            if dump.headers.get("Callcap-Revision") == self._record.read_json(manifest)["revision"]:
+                break
+        return manifest.status
 
     def fetch_all_legs(self, call: Call) -> None:
         for call_id in call.get_call_ids():
@@ -110,24 +114,26 @@ class Client:
         if call.index % 50 == 1:
             self._exercise_token(call, call_id)
         if call.index % 50 == 2:
-            self._send(call.index, "delete", f"DELETE /v1/calls/{quote(call_id)}")
+            self.fetch_all_legs(call)
+            for leg_call_id in call.get_call_ids():
+                self._send(call.index, "delete", f"DELETE /v1/calls/{quote(leg_call_id)}")
             self._fetch_leg(call, call_id)
 
     def _exercise_token(self, call: Call, call_id: str) -> None:
         self._download_dump(call, "invalid_token", call_id, token=call.key)
-        status, body = self._send(call.index, "create_token", f"POST /v1/tokens/t{call.key}?scope=signaling")
-        if status not in (200, 201):
+        creation = self._send(call.index, "create_token", f"POST /v1/tokens/t{call.key}?scope=signaling")
+        if creation.status != 200:
             return
-        token = json.loads(body)["token"]
+        token = self._record.read_json(creation)["token"]
         self._download_dump(call, "signaling_dump", call_id, token)
-        if self._send(call.index, "revoke_token", f"DELETE /v1/tokens/t{call.key}")[0] in (200, 204):
+        if self._send(call.index, "revoke_token", f"DELETE /v1/tokens/t{call.key}").status == 200:
             self._download_dump(call, "invalid_token", call_id, token)
 
     def read_audit_log(self) -> None:
         request = first_request = "GET /v1/audit?page_size=1000"
         while True:
-            status, body = self._send(NO_CALL, "audit_log", request)
-            if status != 200 or not (page_token := json.loads(body)["next_page_token"]):
+            page = self._send(NO_CALL, "audit_log", request)
+            if page.status != 200 or not (page_token := self._record.read_json(page)["next_page_token"]):
                 return
             request = f"{first_request}&page_token={quote(page_token)}"
 

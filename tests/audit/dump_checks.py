@@ -37,7 +37,9 @@ class DumpCheck:
                 "foreign_packet", f"{len(foreign)} packets, such as {frame[26:54].hex()} on {point}")
         if duplicate_count := len(self._dump.packets) - len(self.positions):
             self._report.add_violation("duplicate", f"{duplicate_count} repeated observations")
-        lateness = self._evidence.get_lateness(self._call.get_nodes(), self._call.start, self._call.end + 2)
+        # The merge moves a node's times by the lateness of the emitter upstream of it.
+        lateness = sum(self._evidence.get_lateness(node, self._call.start, self._call.end + 2)
+                       for node in self._call.get_nodes())
         for node, (low, high) in self._time_error_ranges.items():
             if low < -CLOCK_TOLERANCE - lateness or high > CLOCK_TOLERANCE + lateness:
                 self._report.add_violation("wrong_timestamp", f"{node} is off by {low:.3f} to {high:.3f} s")
@@ -79,7 +81,7 @@ class DumpCheck:
     def _is_in_gap(self, emission: Emission, gaps: list[tuple[str, float, float]]) -> bool:
         """The node's captured packets bound the cluster time that the missing packet would have had."""
         low, high = self._time_error_ranges.get(emission.node, (-CLOCK_TOLERANCE, CLOCK_TOLERANCE))
-        lateness = self._evidence.get_lateness([emission.node], emission.time, emission.time)
+        lateness = self._evidence.get_lateness(emission.node, emission.time, emission.time)
         earliest = emission.time + low - GAP_EDGE_TOLERANCE
         latest = emission.time + high + lateness + GAP_EDGE_TOLERANCE
         return any(node == emission.node and start <= latest and earliest <= end for node, start, end in gaps)
@@ -98,6 +100,7 @@ class DumpCheck:
             return
         counts["observations_expected_without_failure"] += len(self._truth)
         counts["observations_missing_without_failure"] += len(self.missing)
-        if reasons - {"ambiguous"}:
+        # docs/attribution.md gives a `shed` gap to a call on a shed call's 5-tuple. It must hide nothing.
+        if reasons - ({"ambiguous"} if self.missing else {"ambiguous", "shed"}):
             gaps = sorted({(gap["node"], gap["reason"]) for gap in manifest["gaps"]})
             self._report.add_violation("unexplained_gap", f"{gaps}, {len(self.missing)} packets missing")

@@ -19,10 +19,9 @@ class Evidence:
         self._lateness = {(entry["node"], entry["second"]): float(entry["lateness"])
                           for entry in self.emitter_entries}
 
-    def get_lateness(self, nodes: list[str], start: float, end: float) -> float:
-        """Returns the longest logged delay of the packets that were due on `nodes` in this range."""
-        return max(self._lateness.get((node, second), 0.0)
-                   for node in nodes for second in range(int(start), int(end) + 1))
+    def get_lateness(self, node: str, start: float, end: float) -> float:
+        """Returns the longest logged delay of the packets that were due on `node` in this range."""
+        return max(self._lateness.get((node, second), 0.0) for second in range(int(start), int(end) + 1))
 
     def find_faults(self, start: float, end: float) -> list[Fault]:
         return [fault for fault in self.plan.faults if fault.start <= end and start <= fault.end]

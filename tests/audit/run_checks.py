@@ -67,7 +67,7 @@ def split_histories(evidence: Evidence, call: Call, exchanges: list[Exchange]) -
     if not evidence.has_failure([call.proxy], call.start - RECOVERY_SECONDS, call.answer + INDEXING_SECONDS):
         return [exchanges]
     return [[exchange for exchange in exchanges
-             if quote(call_id) in exchange.request or exchange.operation == "search"]
+             if quote(call_id) in exchange.request or exchange.operation in ("search", "delete")]
             for call_id in call.get_call_ids()]
 
 

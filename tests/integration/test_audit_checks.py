@@ -64,7 +64,7 @@ class Answer:
     leg_index: int = 0
 
 
-def build_revision(packets=PACKETS, comment=b"relay1 gw1 node_down ambiguous", revision="a", **fields):
+def build_revision(packets=PACKETS, comment=b"relay1 gw1 node_down ambiguous shed", revision="a", **fields):
     manifest = {"state": "sealed", "revision": revision, "call_ids": CALL.get_call_ids(), "gaps": [],
                 "sealed_at": format_time(CALL.end + 45), "packet_count": len(packets), **fields}
     return [Answer("manifest", 200, manifest),
@@ -139,6 +139,7 @@ CASES = [
     ("silent_loss", build_revision(INCOMPLETE_PACKETS, gaps=SHORT_GAP), {"faults": [RELAY_FAILURE]}),
     ("gap_not_in_file", build_revision(comment=b"", gaps=build_gaps()), {"faults": [RELAY_FAILURE]}),
     ("unexplained_gap", build_revision(gaps=build_gaps()), {"faults": [OVERLOAD]}),
+    ("unexplained_gap", build_revision(INCOMPLETE_PACKETS, gaps=build_gaps(reason="shed")), {}),
     ("excessive_gaps", build_revision([packet for packet in PACKETS if packet[0][0] != "relay1/core"],
                                       gaps=build_gaps(reason="ambiguous")), {}),
     ("wrong_not_found", [build_not_found(build_gaps("proxy1"))], {}),
