@@ -188,7 +188,7 @@ void CaptureLoop::report_status(pb::NodeStatus& status) const {
   if (!log_.get_write_status().ok()) {
     status.add_problems("cannot write the capture log: " + get_message(log_.get_write_status()));
   }
-  if (load_.publish_lag > kReportedPublishLag) {
+  if (context_.clock.get_time() - published_.time > kReportedPublishLag) {
     status.add_problems(
         fmt::format("packets since {} are not yet stored and indexed", format_time(published_.time)));
   }
