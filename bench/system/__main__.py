@@ -6,7 +6,7 @@ import json
 import secrets
 from pathlib import Path
 
-from bench.system.callcap_run import measure_callcap
+from bench.system.callcap_run import DEFAULT_INDEX_NODE_COUNT, RunOptions, measure_callcap
 from bench.system.measurement import Measurement, create_interfaces, measure_uncaptured_generator
 from bench.system.peer_runs import (
     build_pcapsipdump_command,
@@ -28,6 +28,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--relay-only", action="store_true", help="G.711 only, with no capture on gateways")
     parser.add_argument("--scenario", type=json.loads, default={}, help="JSON that overrides scenario keys")
     parser.add_argument("--node-option", action="append", default=[], help="an argument for every node")
+    parser.add_argument("--index-nodes", type=int, default=DEFAULT_INDEX_NODE_COUNT)
+    parser.add_argument("--sample", type=int, default=0, help="number of calls to check; default: all")
     parser.add_argument("--clients", type=int, default=min(8, CORE_COUNT), help="concurrent fetch clients")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
     parser.add_argument("--no-tcpdump", action="store_true", help="skip the tcpdump baseline")
@@ -109,7 +111,8 @@ def main() -> None:
     topology = get_topology(scenario)
     print(f"{arguments.calls:,} calls for {arguments.seconds} s, seed {arguments.seed}", flush=True)
     report_progress("Capturing the traffic with callcap")
-    measurements = [measure_callcap(scenario, arguments.node_option, arguments.clients)]
+    options = RunOptions(arguments.node_option, arguments.index_nodes, arguments.clients, arguments.sample)
+    measurements = [measure_callcap(scenario, options)]
     uncaptured_seconds = measurements[0].uncaptured_generator_cpu_seconds
     if not arguments.no_tcpdump:
         report_progress("Capturing the traffic with tcpdump")

@@ -5,6 +5,7 @@ import os
 import re
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 
 from bench.system.measurement import Measurement, measure_disk_bytes, measure_uncaptured_generator
@@ -14,10 +15,18 @@ from tools.harness.program import report_progress
 from tools.harness.traffic import Playback, get_topology, list_calls, play_traffic
 
 MIN_STORE_NODE_COUNT = 12
-INDEX_NODE_COUNT = 3
+DEFAULT_INDEX_NODE_COUNT = 3
 BUSIEST_NODES = ("relay1", "proxy1", "index1")
 # The other directories of a node hold logs, whose size does not grow with the retention period.
 RETAINED_DIRECTORIES = ("segments", "index")
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    node_options: Sequence[str]
+    index_count: int
+    client_count: int
+    sample_size: int  # 0 checks every call.
 
 
 def read_cpu_seconds(cluster: Cluster) -> dict[str, float]:
@@ -51,9 +60,9 @@ def evict_page_cache(cluster: Cluster) -> None:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def add_benchmark_nodes(topology: JsonObject) -> JsonObject:
-    store_count = max(0, MIN_STORE_NODE_COUNT - INDEX_NODE_COUNT - len(topology["nodes"]))
-    return add_service_nodes(topology, INDEX_NODE_COUNT, store_count)
+def add_benchmark_nodes(topology: JsonObject, index_count: int = DEFAULT_INDEX_NODE_COUNT) -> JsonObject:
+    store_count = max(0, MIN_STORE_NODE_COUNT - index_count - len(topology["nodes"]))
+    return add_service_nodes(topology, index_count, store_count)
 
 
 def measure_busiest_nodes(playback: Playback) -> JsonObject:
@@ -72,11 +81,11 @@ def measure_busiest_nodes(playback: Playback) -> JsonObject:
     }
 
 
-def measure_callcap(scenario: JsonObject, node_options: Sequence[str], client_count: int) -> Measurement:
+def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
     topology = get_topology(scenario)
     with (
         ThreadPoolExecutor(1) as pool,
-        start_cluster(add_benchmark_nodes(topology), node_options) as cluster,
+        start_cluster(add_benchmark_nodes(topology, options.index_count), options.node_options) as cluster,
         play_traffic(cluster, scenario) as playback,
     ):
         playback.sleep_until(0)
@@ -90,13 +99,13 @@ def measure_callcap(scenario: JsonObject, node_options: Sequence[str], client_co
         cpu_seconds = {name: total - initial_cpu[name] for name, total in read_cpu_seconds(cluster).items()}
         disk_bytes = measure_disk_use(cluster)
 
-        report_progress("Fetching and checking every call")
+        report_progress("Fetching and checking the calls")
         details = {
             "node_count": len(cluster.nodes),
             "cpu_seconds_by_process": cpu_seconds,
             "disk_bytes": disk_bytes,
             "busiest_nodes": busiest_nodes,
-            "check": playback.check_calls(client_count=client_count),
+            "check": playback.check_calls("--sample", options.sample_size, client_count=options.client_count),
         }
     retained_bytes = sum(disk_bytes[name] for name in RETAINED_DIRECTORIES)
     return Measurement(
