@@ -95,7 +95,7 @@ class LoopbackCluster:
             if process.poll() is not None:
                 raise HarnessError(f"{name} exited:\n{(self._log_directory / f'{name}.log').read_text()}")
         time.sleep(1)  # A status costs one request per node.
-        return sum(node["state"] == "ready" for node in self.get_nodes()) == len(self.processes) - 1
+        return [node["state"] for node in self.get_nodes()].count("ready") == len(self.processes) - 1
 
     def start_traffic(self) -> float:
         """Returns the monotonic time at which the scenario starts."""

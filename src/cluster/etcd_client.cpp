@@ -14,8 +14,10 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::chrono::seconds kRequestTimeout{3};
-// A silent watch is replaced after this time, because its member may have failed without closing it.
-constexpr std::chrono::seconds kWatchTimeout{30};
+// A silent watch is replaced after a random time in this range, because its member may have failed without
+// closing it. With a constant, all nodes would reconnect at the same time after the last change.
+constexpr int kMinWatchTimeoutSeconds = 25;
+constexpr int kMaxWatchTimeoutSeconds = 55;
 
 // The JSON API omits fields that have their default value.
 const Json& get_field(const Json& object, const char* name) {
@@ -123,12 +125,15 @@ Status EtcdClient::watch_prefix(const std::string& prefix, const ChangeHandler& 
   while (true) RETURN_IF_ERROR(stream_changes(prefix, revision, on_change));
 }
 
-// Reports the changes after `revision` and advances it. Returns OK if the stream ended with kWatchTimeout.
+// Reports the changes after `revision` and advances it. Returns OK if the stream timed out.
 Status EtcdClient::stream_changes(const std::string& prefix, int64_t& revision,
                                   const ChangeHandler& on_change) {
   const EtcdUrl& url = urls_[url_index_ % urls_.size()];
   const auto connection = create_connection(url);
-  connection->set_read_timeout(kWatchTimeout);
+  std::random_device random;
+  const std::chrono::seconds timeout(
+      std::uniform_int_distribution(kMinWatchTimeoutSeconds, kMaxWatchTimeoutSeconds)(random));
+  connection->set_read_timeout(timeout);
   {
     const std::lock_guard lock(mutex_);
     watch_connection_ = connection;
@@ -155,7 +160,7 @@ Status EtcdClient::stream_changes(const std::string& prefix, int64_t& revision,
     return true;
   };
   connection->send(request);
-  if (last_input_time && std::chrono::steady_clock::now() - *last_input_time >= kWatchTimeout)
+  if (last_input_time && std::chrono::steady_clock::now() - *last_input_time >= timeout)
     return absl::OkStatus();
   return absl::UnavailableError("etcd at " + url.text + " ended the watch");
 }

@@ -13,9 +13,13 @@ constexpr char kShardMapKey[] = "/callcap/v1/shard-map";
 constexpr char kCachePath[] = "cluster/state";
 constexpr uint32_t kCacheFormatVersion = 1;
 
-// Bounds the cost of rebuilding and saving the view while many nodes register.
-constexpr Duration kMinUpdateInterval = 200 * kMillisecond;
 constexpr Duration kRetryDelay = 500 * kMillisecond;
+constexpr Duration kRetrySpreadPerNode = 20 * kMillisecond;
+
+// Bounds the cost of rebuilding and saving the view while many nodes register.
+Duration get_min_update_interval(const ClusterView& view) {
+  return std::max(200, view.get_nodes().size()) * kMillisecond;
+}
 
 }  // namespace
 
@@ -64,8 +68,11 @@ Task<Status> EtcdMembership::decommission_node(std::string name) {
 void EtcdMembership::watch_entries() {
   pthread_setname_np(pthread_self(), "etcd");
   while (!is_stopping_) {
+    const Timestamp start_time = loop_.get_monotonic_time();
+    bool has_answered = false;
     const Status status =
-        client_.watch_prefix(kPrefix, [this](std::vector<EtcdEntry> entries, bool is_complete) {
+        client_.watch_prefix(kPrefix, [&](std::vector<EtcdEntry> entries, bool is_complete) {
+          has_answered = true;
           loop_.post_callback([this, entries = std::move(entries), is_complete]() mutable {
             set_connection_status(absl::OkStatus());
             apply_entries(std::move(entries), is_complete);
@@ -73,7 +80,12 @@ void EtcdMembership::watch_entries() {
         });
     if (is_stopping_) return;
     loop_.post_callback([this, status] { set_connection_status(status); });
-    std::this_thread::sleep_for(std::chrono::microseconds(kRetryDelay));
+    // A retry reads all entries, so retries are spread out if the cluster is large or etcd was slow to fail.
+    const Timestamp now = loop_.get_monotonic_time();
+    const Duration spread = node_count_ * kRetrySpreadPerNode + (has_answered ? 0 : 2 * (now - start_time));
+    const Timestamp retry_time = now + kRetryDelay + loop_.generate_random() % (spread + 1);
+    while (!is_stopping_ && loop_.get_monotonic_time() < retry_time)
+      std::this_thread::sleep_for(std::chrono::milliseconds(250));
   }
 }
 
@@ -107,6 +119,7 @@ void EtcdMembership::update_view() {
   }
   pb::NodeInfo& local_node = nodes[local_node_.name()];
   local_node = merge_registration(local_node, local_node_, local_change_time_);
+  node_count_ = std::ssize(nodes);
   for (auto& [name, node] : nodes) *state.add_nodes() = std::move(node);
   if (state.SerializeAsString() != view_->get_state().SerializeAsString())
     view_ = std::make_shared<ClusterView>(std::move(state));
@@ -125,7 +138,7 @@ Task<> EtcdMembership::maintain_view() {
       });
       if (status.ok()) saved_view = view;
     }
-    co_await sleep_for(loop_, status.ok() ? kMinUpdateInterval : kRetryDelay);
+    co_await sleep_for(loop_, status.ok() ? get_min_update_interval(*view_) : kRetryDelay);
     if (status.ok()) co_await changed_.wait_until([&] { return change_count_ != change_count; });
   }
 }
@@ -142,7 +155,7 @@ Task<> EtcdMembership::write_back_state() {
       status = co_await put_value(kNodePrefix + local_node_.name(),
                                   view_->find_node(local_node_.name())->SerializeAsString());
     if (status.ok() && local_node_.is_index()) status = co_await restore_missing_node();
-    co_await sleep_for(loop_, kRetryDelay);
+    co_await sleep_for(loop_, std::max(kRetryDelay, get_min_update_interval(*view_)));
     if (status.ok()) co_await changed_.wait_until([&] { return change_count_ != change_count; });
   }
 }

@@ -5,7 +5,6 @@
 namespace callcap {
 namespace {
 
-constexpr Duration kSealInterval = 500 * kMillisecond;
 // Short, so that a shard without a quorum hardly delays the calls of other shards.
 constexpr Duration kSuspectedNodeTimeout = 20 * kMillisecond;
 constexpr Duration kRetryDelay = 2 * kSecond;
@@ -16,6 +15,12 @@ constexpr Duration kPromisedSealDelay = 60 * kSecond;
 constexpr size_t kMaxLegCountPerShard = 2048;
 constexpr size_t kBatchLegCount = 128;
 constexpr size_t kConcurrentBatchCount = 4;
+
+// A round reads the coverage of every sniffer from every index node. The maximum leaves 3.5 s between
+// kSealTimeout and kPromisedSealDelay for the round itself.
+Duration get_seal_interval(const ClusterView& view) {
+  return std::clamp<Duration>(view.get_nodes().size() * kSecond / 400, kSecond / 2, 3 * kSecond / 2);
+}
 
 }  // namespace
 
@@ -29,7 +34,7 @@ Sealer::Sealer(NodeContext& context, Replica& replica, Replication& replication)
 
 Task<> Sealer::seal_continuously() {
   while (true) {
-    co_await sleep_for(context_.loop, kSealInterval);
+    co_await sleep_for(context_.loop, get_seal_interval(*context_.membership.get_view()));
     co_await seal_due_calls();
     const Timestamp now = context_.clock.get_time();
     max_delays_.erase(max_delays_.begin(), max_delays_.lower_bound((now - kMinute) / kSecond));

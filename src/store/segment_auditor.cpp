@@ -19,6 +19,7 @@ constexpr Duration kCheckTimeout = 5 * kSecond;
 constexpr size_t kRequestBurstCount = 32;
 constexpr Duration kRequestBurstInterval = 250 * kMillisecond;
 constexpr size_t kCheckedSuccessorCount = 24;
+constexpr int kMembershipCheckCount = 16;  // Per audit interval.
 constexpr size_t kConcurrentRepairCount = 2;
 // Replaces the repair delay for a segment that would not survive another failure.
 constexpr Duration kUrgentRepairDelay = 15 * kSecond;
@@ -83,7 +84,9 @@ Task<> SegmentAuditor::run_audits() {
     co_await sleep_for(context_.loop, min_delay);
     if (co_await audit_segments()) continue;
     const Duration delay = get_interval() * 7 / 8 + context_.loop.generate_random() % (get_interval() / 8);
-    co_await audit_requested_.wait_until([this] { return is_audit_pending(); }, delay);
+    // A node that joins or leaves sends no request.
+    for (int step = 0; step < kMembershipCheckCount && !is_audit_pending(); ++step)
+      co_await audit_requested_.wait_for_notification(delay / kMembershipCheckCount);
   }
 }
 
