@@ -151,7 +151,7 @@ class LadderBuilder::Implementation final : private MessageSink {
   void handle_packet(const MessageOwner& /*owner*/, CapturedPacket /*packet*/,
                      bool /*is_reframed*/) override {}
   void handle_other_datagram(Datagram /*datagram*/) override {}
-  void handle_overflow(const TimeRange& /*range*/) override {}
+  void handle_overflow(const Overflow& /*overflow*/) override {}
 
   std::map<CapturePoint, MessageExtractor> extractors_;
   const CapturePoint* current_point_ = nullptr;

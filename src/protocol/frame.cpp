@@ -23,6 +23,7 @@ enum class Layer : uint8_t {
   kTcp,
   kSctp,
   kIcmp,
+  kAuthentication,
   kGre,
   kErspan,
   kGtp,
@@ -127,6 +128,8 @@ class FrameDecoder {
         return decode_ports(12);
       case Layer::kIcmp:
         return skip_header(8, Layer::kDone);
+      case Layer::kAuthentication:
+        return decode_authentication();
       case Layer::kGre:
         return decode_gre();
       case Layer::kErspan:
@@ -199,7 +202,7 @@ class FrameDecoder {
   }
 
   Layer decode_ipv6() {
-    constexpr uint8_t kHopByHop = 0, kRouting = 43, kFragment = 44, kAuthentication = 51, kOptions = 60;
+    constexpr uint8_t kHopByHop = 0, kRouting = 43, kFragment = 44, kOptions = 60;
     record_header(FrameLayout::Kind::kIpv6);
     if (const size_t size = load_be16(get_header() + 4)) limit_size(40 + size);
     packet_.source = {IpAddress::from_ipv6(get_header() + 8)};
@@ -207,14 +210,14 @@ class FrameDecoder {
     set_fragment(0, 0, false);
     uint8_t next = get_header()[6];
     offset_ += 40;
-    while (!packet_.is_fragment() && (next == kHopByHop || next == kRouting || next == kFragment ||
-                                      next == kAuthentication || next == kOptions)) {
+    while (!packet_.is_fragment() &&
+           (next == kHopByHop || next == kRouting || next == kFragment || next == kOptions)) {
       if (!has_bytes(8)) return Layer::kMalformed;
       const uint8_t* header = get_header();
       if (next == kFragment) {
         set_fragment(load_be32(header + 4), load_be16(header + 2) & 0xfff8, header[3] & 1);
       } else {
-        offset_ += header[1] * (next == kAuthentication ? 4 : 8);
+        offset_ += header[1] * 8;
       }
       offset_ += 8;
       next = header[0];
@@ -223,7 +226,7 @@ class FrameDecoder {
   }
 
   Layer start_transport(uint8_t protocol) {
-    constexpr uint8_t kIpv4InIp = 4, kIpv6InIp = 41, kGre = 47;
+    constexpr uint8_t kIpv4InIp = 4, kIpv6InIp = 41, kGre = 47, kAuthentication = 51;
     if (offset_ > end_) return Layer::kMalformed;
     packet_.protocol = protocol;
     packet_.transport_offset = offset_;
@@ -242,9 +245,18 @@ class FrameDecoder {
         return Layer::kIp;
       case kGre:
         return Layer::kGre;
+      case kAuthentication:
+        return Layer::kAuthentication;
       default:
         return Layer::kDone;
     }
+  }
+
+  Layer decode_authentication() {
+    if (!has_bytes(8)) return Layer::kMalformed;
+    const uint8_t* header = get_header();
+    offset_ += 8 + header[1] * 4;
+    return start_transport(header[0]);
   }
 
   Layer decode_ports(size_t header_size) {
@@ -254,6 +266,13 @@ class FrameDecoder {
     return skip_header(header_size, Layer::kDone);
   }
 
+  // The group policy extension sets the highest bit, as RTP does, and uses the three bytes after the flags.
+  bool has_vxlan_header() const {
+    return load_be32(get_header()) == 0x08000000 ||
+           (get_header()[0] == 0x88 && has_bytes(22) &&
+            get_ether_type_layer(load_be16(get_header() + 20)) != Layer::kNotIp);
+  }
+
   Layer decode_udp() {
     record_header(FrameLayout::Kind::kUdp);
     if (decode_ports(8) == Layer::kMalformed) return Layer::kMalformed;
@@ -261,7 +280,7 @@ class FrameDecoder {
     // The first bytes distinguish a tunnel from media that uses its port.
     const uint16_t port = packet_.destination.port;
     const uint8_t* header = get_header();
-    if ((port == kVxlanPort || port == kLinuxVxlanPort) && load_be32(header) == 0x08000000) {
+    if ((port == kVxlanPort || port == kLinuxVxlanPort) && has_vxlan_header()) {
       return skip_header(8, Layer::kEthernet);
     }
     return port == kGtpUserPort && header[0] >> 4 == 3 && header[1] == 0xff ? Layer::kGtp : Layer::kDone;

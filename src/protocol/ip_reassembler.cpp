@@ -27,6 +27,8 @@ IpReassembler::Output IpReassembler::add_fragment(Datagram fragment, const Decod
   Output output;
   if (is_group_complete(group)) assemble_datagram(group, output);
   if (group.empty() || group.size() > kMaxFragmentCount) flush_group(groups_.take_value(key), true, output);
+  for (Overflow& overflow : output.overflows)
+    overflow.hosts = {packet.source.address, packet.destination.address};
   while (memory_size_ > kMaxMemorySize) flush_group(groups_.take_oldest_value(), true, output);
   return output;
 }
@@ -78,7 +80,7 @@ void IpReassembler::flush_group(Group group, bool is_overflow, Output& output) {
   if (is_overflow) {
     for (const Piece& piece : group) {
       const Timestamp time = piece.datagram.packets.front().time;
-      output.overflows.push_back({time, time + 1});
+      output.overflows.push_back({.range = {time, time + 1}});
     }
   }
   while (!group.empty()) assemble_datagram(group, output);

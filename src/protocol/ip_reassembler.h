@@ -3,6 +3,7 @@
 #include "protocol/captured_packet.h"
 #include "protocol/expiring_map.h"
 #include "protocol/frame.h"
+#include "protocol/overflow.h"
 
 namespace callcap {
 
@@ -30,7 +31,7 @@ class IpReassembler {
   struct Output {
     // Complete datagrams, and incomplete ones with a first fragment that timed out or exceeded a limit.
     std::vector<Datagram> datagrams;
-    std::vector<TimeRange> overflows;  // The times of the fragments that exceeded a limit.
+    std::vector<Overflow> overflows;  // One for each fragment that exceeded a limit.
   };
 
   explicit IpReassembler(uint64_t hash_key) : hash_key_(hash_key) {}

@@ -82,7 +82,7 @@ void MessageExtractor::add_datagram(Datagram datagram, const DecodedPacket& pack
 }
 
 void MessageExtractor::add_reassembled_datagrams(IpReassembler::Output output) {
-  for (const TimeRange& range : output.overflows) sink_.handle_overflow(range);
+  for (const Overflow& overflow : output.overflows) sink_.handle_overflow(overflow);
   for (Datagram& datagram : output.datagrams) {
     DecodedPacket packet;
     if (decode_frame(datagram.get_link_type(), datagram.get_frame(), packet) != DecodeResult::kDecoded)
@@ -110,7 +110,7 @@ void MessageExtractor::remove_oldest_flow(Timestamp now) {
   const Timestamp oldest_packet_time = flow.get_oldest_packet_time();
   flow.flush_packets(kMaxTimestamp, sink_);
   if (oldest_packet_time != kMaxTimestamp && flow.has_carried_signaling())
-    sink_.handle_overflow({oldest_packet_time, now + 1});
+    sink_.handle_overflow({.range = {oldest_packet_time, now + 1}});
 }
 
 }  // namespace callcap

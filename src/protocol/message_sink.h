@@ -47,8 +47,7 @@ class MessageSink {
   virtual void handle_packet(const MessageOwner& owner, CapturedPacket packet, bool is_reframed) = 0;
   // `datagram` is fragmented UDP that is not signaling.
   virtual void handle_other_datagram(Datagram datagram) = 0;
-  // Packets in `range` were discarded because a limit was exceeded.
-  virtual void handle_overflow(const TimeRange& range) = 0;
+  virtual void handle_overflow(const Overflow& overflow) = 0;
 };
 
 // A range of a datagram's transport payload.

@@ -13,12 +13,12 @@ constexpr size_t kMaxCandidateCount = 4;
 uint16_t take_port(std::string_view& value) { return parse_number<uint16_t>(take_word(value)).value_or(0); }
 
 // Parses "IN IP4 <address>[/<TTL>]".
-IpAddress parse_connection(std::string_view value) {
+std::optional<IpAddress> parse_connection(std::string_view value) {
   take_word(value);
   take_word(value);
   std::string_view address = trim_space(take_until(value, '/'));
   if (address.starts_with('[') && address.ends_with(']')) address = address.substr(1, address.size() - 2);
-  return parse_ip_address(address).value_or(IpAddress{});
+  return parse_ip_address(address);
 }
 
 // Parses "<foundation> <component> <transport> <priority> <address> <port> ...".
@@ -38,7 +38,7 @@ void apply_attribute(std::string_view value, SdpMedia& media) {
     if (media.rtp_maps.size() + value.size() < kMaxRtpMapsSize) media.rtp_maps.append(value).push_back('\n');
   } else if (name == "rtcp") {
     media.rtcp.port = take_port(value);
-    if (!value.empty()) media.rtcp.address = parse_connection(value);
+    if (!value.empty()) media.rtcp.address = parse_connection(value).value_or(IpAddress{});
   } else if (name == "rtcp-mux") {
     media.has_rtcp_mux = true;
   } else if (name == "candidate") {
@@ -59,7 +59,11 @@ SessionDescription parse_sdp(std::string_view text) {
     std::string_view value = line.substr(2);
     SdpMedia& current = description.media.empty() ? session_defaults : description.media.back();
     if (line[0] == 'a') apply_attribute(value, current);
-    if (line[0] == 'c') current.rtp.address = parse_connection(value);
+    if (line[0] == 'c') {
+      const std::optional<IpAddress> address = parse_connection(value);
+      current.rtp.address = address.value_or(IpAddress{});
+      description.has_host_name |= !address;
+    }
     if (line[0] == 'o') description.origin = value;
     if (line[0] != 'm') continue;
     description.exceeds_limit = description.media.size() == kMaxSdpMediaCount;

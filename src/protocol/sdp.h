@@ -29,6 +29,7 @@ struct SdpMedia {
 struct SessionDescription {
   std::string_view origin;  // The value of the "o=" line, in the parsed text.
   std::vector<SdpMedia> media;
+  bool has_host_name = false;  // A "c=" line has no IP address.
   bool exceeds_limit = false;  // Sections after the first kMaxSdpMediaCount were ignored.
 };
 

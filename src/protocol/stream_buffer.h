@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "protocol/stream_framing.h"
 
 // Reassembly of the messages in one direction of a TCP connection or SCTP association.
 namespace callcap {
@@ -13,7 +14,7 @@ inline constexpr size_t kMaxStreamMessageSize = 256 << 10;
 
 // The positions [begin, end) of a stream, which the buffer has consumed: bytes for TCP and chunks for SCTP.
 struct StreamRegion {
-  enum class Kind : uint8_t { kMessage, kIncompleteMessage, kKeepAlive, kUnknown };
+  enum class Kind : uint8_t { kMessage, kIncompleteMessage, kKeepAlive, kUnknown, kUnscanned };
 
   Kind kind = Kind::kUnknown;
   int64_t begin = 0;
@@ -22,7 +23,8 @@ struct StreamRegion {
 };
 
 // Searches each contiguous run of bytes for messages by itself. A lost segment therefore delays only the
-// messages in it, and a connection can be joined anywhere.
+// messages in it, and a connection can be joined anywhere. Each segment adds to a budget of bytes to
+// scan, which keeps the time linear in the input. The bytes beyond the budget are kUnscanned.
 class TcpBuffer {
  public:
   // `bytes` may overlap buffered bytes, but not consumed ones.
@@ -30,7 +32,7 @@ class TcpBuffer {
   // Consumes everything that starts before `position`, complete or not.
   void flush_before(int64_t position, std::vector<StreamRegion>& regions);
 
-  void serialize(auto& archive) { archive(runs_, last_region_end_); }
+  void serialize(auto& archive) { archive(runs_, last_region_end_, scan_budget_); }
 
  private:
   struct Run {
@@ -40,11 +42,13 @@ class TcpBuffer {
     void serialize(auto& archive) { archive(bytes, segment_starts); }
   };
 
+  StreamFrame read_frame(std::string_view input);
   void scan_run(int64_t start, const Run& run, int64_t flush_position, std::vector<StreamRegion>& regions);
   void keep_bytes(int64_t start, const Run& run, size_t begin_offset, size_t end_offset);
 
   std::map<int64_t, Run> runs_;  // By position. They do not overlap.
   int64_t last_region_end_ = INT64_MIN;
+  size_t scan_budget_ = 0;
 };
 
 struct SctpChunk {

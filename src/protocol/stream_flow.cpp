@@ -32,7 +32,7 @@ void StreamFlow::add_packet(Datagram datagram, const DecodedPacket& packet, Time
   HeldPacket held{now, std::move(datagram), std::move(extents)};
   if (!release_packet(held, sink)) held_.push_back(std::move(held));
   if (held_.size() <= kMaxHeldPacketCount) return;
-  if (has_carried_signaling_) sink.handle_overflow({get_oldest_packet_time(), now + 1});
+  report_overflow(get_oldest_packet_time(), sink);
   flush_oldest_packet(sink);
 }
 
@@ -104,6 +104,7 @@ void StreamFlow::consume_regions(const std::vector<StreamRegion>& regions, Messa
   if (regions.empty()) return;
   for (const StreamRegion& region : regions) {
     MessageResult result;
+    if (region.kind == kUnscanned) report_overflow(now_ - kSegmentTimeout - kSecond, sink);
     if (region.kind == kKeepAlive) result.owner.kind = MessageOwner::Kind::kTransport;
     if (region.kind == kMessage || region.kind == kIncompleteMessage) {
       result = sink.handle_message(
@@ -146,7 +147,12 @@ void StreamFlow::flush_oldest_packet(MessageSink& sink) {
   if (release_packet(packet, sink)) return;
   // The history no longer has the owner of some bytes.
   held_size_ -= packet.datagram.get_memory_size();
-  if (has_carried_signaling_) sink.handle_overflow({packet.time, packet.time + 1});
+  report_overflow(packet.time, sink);
+}
+
+void StreamFlow::report_overflow(Timestamp start, MessageSink& sink) const {
+  if (has_carried_signaling_)
+    sink.handle_overflow({{start, now_ + 1}, HostPair{source_.address, destination_.address}});
 }
 
 }  // namespace callcap

@@ -11,7 +11,7 @@ class StreamFlow {
  public:
   static constexpr Duration kSegmentTimeout = 8 * kSecond;
   static constexpr Duration kHistoryDuration = 32 * kSecond;
-  static constexpr size_t kMaxHeldPacketCount = 2048;
+  static constexpr size_t kMaxHeldPacketCount = 512;
   static constexpr size_t kMaxHistorySize = 4096;
 
   // `packet` is the decoded frame of `datagram`.
@@ -62,6 +62,8 @@ class StreamFlow {
   // Returns false if the owner of some bytes is not known yet.
   bool release_packet(HeldPacket& packet, MessageSink& sink);
   void flush_oldest_packet(MessageSink& sink);
+  // Reports the packets since `start`, unless the connection is of another protocol.
+  void report_overflow(Timestamp start, MessageSink& sink) const;
 
   Endpoint source_;
   Endpoint destination_;

@@ -48,24 +48,43 @@ StreamFrame read_websocket_message(ByteView input) {
     } else {
       if (offset == 0 ? header->opcode != kText && header->opcode != kBinary
                       : header->opcode != kContinuation)
-        return {};
+        return {.scanned_size = offset};
       for (size_t index = start; index < std::min(end, input.size()); ++index) {
         frame.payload.push_back(static_cast<char>(input[index] ^ header->mask[(index - start) % 4]));
       }
       if (header->is_final && end <= input.size()) {
         frame.kind = Kind::kMessage;
         frame.size = end;
-        break;
       }
     }
     offset = std::min(end, input.size());
+    if (frame.kind == Kind::kMessage) break;
   }
-  return starts_with_sip_message(frame.payload) ? std::move(frame) : StreamFrame{};
+  if (!starts_with_sip_message(frame.payload)) frame = {};
+  frame.scanned_size = offset;
+  return frame;
 }
 
 StreamFrame make_frame(std::string_view input, size_t size) {
   if (size > input.size()) return {Kind::kIncomplete, 0, std::string(input)};
   return {Kind::kMessage, size, std::string(input.substr(0, size))};
+}
+
+StreamFrame read_sip_message(std::string_view input) {
+  const SipMessage message = parse_sip_message(input).value();
+  // A segment may start inside the method, as with the "ACK" of "PRACK".
+  const bool starts_inside_method = message.sequence_method_name != message.method_name &&
+                                    message.sequence_method_name.ends_with(message.method_name);
+  // The body of a NOTIFY for a REFER is a status line (RFC 3515), which the next message follows.
+  const bool starts_at_body = starts_with_sip_message(message.headers);
+  StreamFrame frame;
+  if (!starts_inside_method && !starts_at_body) {
+    frame = make_frame(input, message.header_size == 0
+                                  ? SIZE_MAX
+                                  : message.header_size + message.content_length.value_or(0));
+  }
+  frame.scanned_size = message.header_size == 0 ? input.size() : message.header_size;
+  return frame;
 }
 
 }  // namespace
@@ -74,14 +93,10 @@ StreamFrame read_stream_frame(std::string_view input) {
   if (input.starts_with("\r\n"))
     return {Kind::kKeepAlive, std::min(input.find_first_not_of("\r\n"), input.size())};
   if (const std::optional<size_t> size = get_hep_packet_size(input)) return make_frame(input, *size);
-  if (!starts_with_sip_message(input)) return read_websocket_message(as_bytes(input));
-  const SipMessage message = parse_sip_message(input).value();
-  // A segment may start inside the method, as with the "ACK" of "PRACK".
-  if (message.sequence_method_name != message.method_name &&
-      message.sequence_method_name.ends_with(message.method_name))
-    return {};
-  return make_frame(
-      input, message.header_size == 0 ? SIZE_MAX : message.header_size + message.content_length.value_or(0));
+  if (starts_with_sip_message(input)) return read_sip_message(input);
+  StreamFrame frame = read_websocket_message(as_bytes(input));
+  frame.scanned_size += std::min(input.find('\n'), input.size());
+  return frame;
 }
 
 }  // namespace callcap

@@ -16,8 +16,9 @@ struct StreamFrame {
   };
 
   Kind kind = Kind::kUnknown;
-  size_t size = 0;      // In the stream. 0 if unknown or incomplete.
-  std::string payload;  // The message or its start, without WebSocket framing.
+  size_t size = 0;          // In the stream. 0 if unknown or incomplete.
+  std::string payload;      // The message or its start, without WebSocket framing.
+  size_t scanned_size = 0;  // The number of bytes that were parsed or unmasked.
 };
 
 // Recognizes SIP, SIP over WebSocket (RFC 7118) and HEP by content, so it needs no connection state.

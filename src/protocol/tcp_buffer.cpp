@@ -8,10 +8,16 @@ namespace {
 
 // Unrecognized bytes may be the end of a message whose start is late. More than this is another protocol.
 constexpr size_t kMaxUnknownSize = 16 << 10;
+constexpr size_t kScanBudgetPerSegment = 2048;
+constexpr size_t kScanBudgetPerByte = 16;
+constexpr size_t kMaxScanBudget = kScanBudgetPerByte * kMaxStreamMessageSize;
+constexpr size_t kMinScanCost = 8;
 
 }  // namespace
 
 void TcpBuffer::add_bytes(int64_t position, std::string_view bytes, std::vector<StreamRegion>& regions) {
+  scan_budget_ =
+      std::min(scan_budget_ + kScanBudgetPerSegment + kScanBudgetPerByte * bytes.size(), kMaxScanBudget);
   int64_t start = position;
   Run run;
   const auto append_run = [&](int64_t other_start, std::string_view other,
@@ -43,6 +49,12 @@ void TcpBuffer::flush_before(int64_t position, std::vector<StreamRegion>& region
   }
 }
 
+StreamFrame TcpBuffer::read_frame(std::string_view input) {
+  StreamFrame frame = read_stream_frame(input);
+  scan_budget_ -= std::min(scan_budget_, std::max(frame.scanned_size, kMinScanCost));
+  return frame;
+}
+
 void TcpBuffer::scan_run(int64_t start, const Run& run, int64_t flush_position,
                          std::vector<StreamRegion>& regions) {
   using enum StreamRegion::Kind;
@@ -55,32 +67,33 @@ void TcpBuffer::scan_run(int64_t start, const Run& run, int64_t flush_position,
     return std::min(bytes.substr(0, limit).find('\n', offset), limit - 1) + 1;
   };
   const auto find_next_message = [&](size_t offset) {
-    while ((offset = find_next_candidate(offset)) < bytes.size()) {
-      if (bytes[offset] != '\r' && !read_stream_frame(bytes.substr(offset)).payload.empty()) break;
+    while ((offset = find_next_candidate(offset)) < bytes.size() && scan_budget_ > 0) {
+      if (bytes[offset] != '\r' && !read_frame(bytes.substr(offset)).payload.empty()) break;
     }
     return offset;
   };
 
   for (size_t offset = 0, end = 0; offset < bytes.size(); offset = end) {
-    const bool is_flushed = to_position(offset) < flush_position;
-    StreamFrame frame = read_stream_frame(bytes.substr(offset));
+    if (scan_budget_ == 0)
+      return regions.push_back({kUnscanned, to_position(offset), to_position(bytes.size())});
+    const auto may_wait = [&] { return to_position(offset) >= flush_position && scan_budget_ > 0; };
+    StreamFrame frame = read_frame(bytes.substr(offset));
     StreamRegion::Kind kind = kMessage;
     end = offset + frame.size;
     if (frame.kind == StreamFrame::Kind::kIncomplete) {
-      if (!is_flushed && bytes.size() - offset <= kMaxStreamMessageSize)
+      if (may_wait() && bytes.size() - offset <= kMaxStreamMessageSize)
         return keep_bytes(start, run, offset, bytes.size());
       kind = kIncompleteMessage;
       end = find_next_message(offset);
-      frame = read_stream_frame(bytes.substr(offset, end - offset));
+      frame = read_frame(bytes.substr(offset, end - offset));
     } else if (frame.kind != StreamFrame::Kind::kMessage) {
-      const size_t message_start = frame.size == 0 || read_stream_frame(bytes.substr(end)).payload.empty()
-                                       ? find_next_message(offset)
-                                       : end;
-      kind = message_start == end ? kKeepAlive : kUnknown;
+      const size_t message_start =
+          frame.size == 0 || read_frame(bytes.substr(end)).payload.empty() ? find_next_message(offset) : end;
+      kind = message_start == end ? kKeepAlive : scan_budget_ > 0 ? kUnknown : kUnscanned;
       end = message_start;
       // An empty line that follows no message may be the end of one whose start is late.
       const bool is_delimited = kind == kKeepAlive && to_position(offset) == last_region_end_;
-      if (!is_flushed && !is_delimited && end - offset <= kMaxUnknownSize) {
+      if (may_wait() && !is_delimited && end - offset <= kMaxUnknownSize) {
         keep_bytes(start, run, offset, end);
         continue;
       }

@@ -252,6 +252,14 @@ void apply_peer_binding(TrackerState& state, Leg& leg, const std::string& sender
   start_local_binding(state, leg, std::move(binding));
 }
 
+void check_announced_media(TrackerState& state, Leg& leg, const SdpMedia& media) {
+  const auto is_owned = [&](const Endpoint& endpoint) {
+    return endpoint.address.is_host_scoped() || state.topology->find_owner(endpoint.address, state.now);
+  };
+  if (is_usable(media.rtp) && !is_owned(media.rtp) && std::ranges::none_of(media.candidates, is_owned))
+    state.open_gap(leg, OpenGap::Kind::kUnknownAddress, state.now);
+}
+
 void abandon_bindings(TrackerState& state, Leg& leg) {
   for (const DerivedBinding& derived : std::exchange(leg.derived_bindings, {}))
     release_watermarks(state, derived);

@@ -39,6 +39,13 @@ void visit_children(TrackerState& state, const Leg& leg, const auto& visitor) {
   }
 }
 
+void visit_parent(TrackerState& state, const Leg& leg, const auto& visitor) {
+  for (const LegId& id : leg.parents) {
+    Leg* parent = state.legs.find_leg(id);
+    if (parent && is_linked(leg, *parent)) visitor(*parent);
+  }
+}
+
 // The earliest link decides the parent, as in the index, and the longest path from it leads to the root.
 void update_ancestry(TrackerState& state, Leg& leg, const Ancestry& ancestry, NodeId source) {
   const Ancestry& known = leg.ancestry;
@@ -72,10 +79,7 @@ void shed_leg(TrackerState& state, Leg& leg, NodeId refusing_node, const std::st
   leg.refusal_reason = reason;
   announce_identity(state, leg, source);
   visit_children(state, leg, [&](Leg& child) { shed_leg(state, child, refusing_node, reason, kNoNode); });
-  for (const LegId& id : leg.parents) {
-    Leg* parent = state.legs.find_leg(id);
-    if (parent && is_linked(leg, *parent)) shed_parent(state, leg, *parent);
-  }
+  visit_parent(state, leg, [&](Leg& parent) { shed_parent(state, leg, parent); });
 }
 
 bool is_in_setup(const TrackerState& state, const Leg& leg) {
@@ -164,6 +168,21 @@ void inherit_identity(TrackerState& state, Leg& child, Leg& parent) {
   } else if (child.admission == Admission::kUndecided) {
     child.admission = parent.admission;
   }
+}
+
+void record_media_activity(TrackerState& state, Leg& leg, NodeId source) {
+  const auto get_hour = [&](Timestamp time) { return std::max<Duration>(time - leg.call_start, 0) / kHour; };
+  const Timestamp previous_time = std::exchange(leg.last_media_time, state.now);
+  update_leg_count(state, leg);
+  if (get_hour(previous_time) == get_hour(state.now)) return;
+  pb::SignalingItem item = make_peer_item(state, leg);
+  item.set_is_media_running(true);
+  for (const LegPeer& peer : leg.peers) {
+    if (peer.node != source) send_peer_item(state, peer.node, item);
+  }
+  const auto refresh_leg = [&](Leg& other) { record_media_activity(state, other, kNoNode); };
+  visit_children(state, leg, refresh_leg);
+  visit_parent(state, leg, refresh_leg);
 }
 
 void decide_admission(TrackerState& state, Leg& leg) {

@@ -20,6 +20,10 @@ void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb:
 
 // Makes `child` part of the call of `parent`.
 void inherit_identity(TrackerState& state, Leg& child, Leg& parent);
+// Notes that the call of `leg` has media. Once per hour of the call, that reaches its other legs and every
+// peer except `source`, so that a node without media does not forget the call.
+void record_media_activity(TrackerState& state, Leg& leg, NodeId source);
+
 // Admits or sheds `leg`, unless that is already decided.
 void decide_admission(TrackerState& state, Leg& leg);
 // Keeps TrackerState::active_leg_counts up to date.

@@ -70,12 +70,27 @@ struct Expectation {
 
 // A gap that lasts from `start` to the end of the leg.
 struct OpenGap {
-  enum class Kind : uint8_t { kEncryptedIncomingHop, kEncryptedOutgoingHop, kLimitExceeded, kChildShed };
+  enum class Kind : uint8_t {
+    kEncryptedIncomingHop,
+    kEncryptedOutgoingHop,
+    kLimitExceeded,
+    kChildShed,
+    kUnreadableSdp,
+    kUnknownAddress
+  };
 
   Kind kind = Kind::kLimitExceeded;
   Timestamp start = 0;
 
   void serialize(auto& archive) { archive(kind, start); }
+};
+
+// The entry of a leg in TrackerState::legs_by_link_key.
+struct LinkKeyEntry {
+  uint64_t key = 0;
+  uint32_t index = 0;  // Among the legs with that key.
+
+  void serialize(auto& archive) { archive(key); }
 };
 
 struct Ancestry {
@@ -120,7 +135,7 @@ struct Leg {
   Ancestry ancestry;
   std::vector<LegId> parents;  // At most one. Like `children`, only links that this node made.
   std::vector<LegId> children;
-  std::vector<uint64_t> link_keys;
+  std::vector<LinkKeyEntry> link_keys;
   std::vector<LegPeer> peers;
 
   Admission admission = Admission::kUndecided;

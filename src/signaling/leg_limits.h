@@ -7,7 +7,7 @@
 // docs/correlation.md states what happens beyond each limit.
 namespace callcap::signaling {
 
-inline constexpr size_t kMaxLegCount = 500'000;
+inline constexpr size_t kMaxMgcpEndpointCount = 500'000;
 inline constexpr size_t kMaxControlTransactionCount = 500'000;
 
 // Per leg.

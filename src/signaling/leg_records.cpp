@@ -74,21 +74,32 @@ void publish_expectations(TrackerState& state, Leg& leg) {
 
 void publish_open_gap(TrackerState& state, const Leg& leg, const OpenGap& gap) {
   const TimeRange range = {gap.start, leg.end == 0 ? state.now : leg.end + kTransactionTimeout};
-  const auto has_attempt = [&](HostId Attempt::* host) {
-    return std::ranges::count(leg.attempts, kThisNode, host) != 0;
+  // After a failed attempt in plain text, the one that is answered may use TLS.
+  const auto explains_outcome = [&](const Attempt& attempt) {
+    return attempt.source_host == kThisNode && (leg.answered_at == 0 || attempt.status / 100 == 2);
   };
   switch (gap.kind) {
     case OpenGap::Kind::kEncryptedIncomingHop:
-      if (has_attempt(&Attempt::destination_host) || !leg.parents.empty()) return;
+      if (std::ranges::count(leg.attempts, kThisNode, &Attempt::destination_host) != 0 ||
+          !leg.parents.empty())
+        return;
       return publish_gap(state, leg, range, "encrypted",
                          "the SIP from the caller's side uses TLS and has no HEP copy");
     case OpenGap::Kind::kEncryptedOutgoingHop:
-      if (has_attempt(&Attempt::source_host) || !leg.children.empty()) return;
+      if (std::ranges::any_of(leg.attempts, explains_outcome) || !leg.children.empty()) return;
       return publish_gap(state, leg, range, "encrypted",
                          "the SIP to the callee's side uses TLS and has no HEP copy");
     case OpenGap::Kind::kLimitExceeded:
       return publish_gap(state, leg, range, "limit_exceeded",
                          "the leg has too many attempts, dialogs or media addresses");
+    case OpenGap::Kind::kUnreadableSdp:
+      return publish_gap(
+          state, leg, range, "unreadable_sdp",
+          "an SDP body is compressed or has a host name for its address, which may hide media");
+    case OpenGap::Kind::kUnknownAddress:
+      return publish_gap(state, leg, range, "unknown_address",
+                         "a node announces a media address that no node owns: set its advertised-address or "
+                         "interface option");
     case OpenGap::Kind::kChildShed:
       return publish_gap(state, leg, range, "shed", "a leg that joined the established call was shed");
   }

@@ -15,22 +15,27 @@ constexpr size_t kMaxLegsPerKey = 32;
 // SIP carries a relay's address this soon after the relay allocated it.
 constexpr Duration kRelayReplyWindow = 2 * kSecond;
 
-void remove_from_index(TrackerState& state, const Leg& leg, uint64_t key) {
-  const auto entry = state.legs_by_link_key.find(key);
-  auto& legs = entry->second;
-  *std::ranges::find(legs, &leg) = legs.back();
+bool has_link_key(const Leg& leg, uint64_t key) {
+  return std::ranges::count(leg.link_keys, key, &LinkKeyEntry::key) != 0;
+}
+
+// Its time does not depend on the number of legs with the key, which is all of them in a flood or a load
+// test.
+void remove_link_key(TrackerState& state, Leg& leg, uint64_t key) {
+  const auto entry = std::ranges::find(leg.link_keys, key, &LinkKeyEntry::key);
+  const auto position = state.legs_by_link_key.find(key);
+  auto& legs = position->second;
+  legs[entry->index] = legs.back();
+  std::ranges::find(legs.back()->link_keys, key, &LinkKeyEntry::key)->index = entry->index;
   legs.pop_back();
-  if (legs.empty()) state.legs_by_link_key.erase(entry);
+  if (legs.empty()) state.legs_by_link_key.erase(position);
+  leg.link_keys.erase(entry);
 }
 
 void add_link_key(TrackerState& state, Leg& leg, uint64_t key) {
-  if (std::ranges::count(leg.link_keys, key) != 0) return;
-  if (leg.link_keys.size() == kMaxLinkKeyCount) {
-    remove_from_index(state, leg, leg.link_keys.back());
-    leg.link_keys.pop_back();
-  }
-  leg.link_keys.push_back(key);
-  state.legs_by_link_key[key].push_back(&leg);
+  if (has_link_key(leg, key)) return;
+  if (leg.link_keys.size() == kMaxLinkKeyCount) remove_link_key(state, leg, leg.link_keys.back().key);
+  state.index_link_key(leg, leg.link_keys.emplace_back(LinkKeyEntry{key}));
 }
 
 // In order of id.
@@ -190,7 +195,7 @@ void link_by_refer(TrackerState& state, Leg& leg, const SipEvent& event) {
 void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event) {
   for (const SdpMedia& media : event.description.media) {
     const uint64_t key = make_relay_key(state, media.rtp);
-    if (std::ranges::count(leg.link_keys, key) != 0) continue;
+    if (has_link_key(leg, key)) continue;
     for (Leg* session : find_legs(state, key)) {
       const bool is_current = holds_relay_addresses(state, *session) &&
                               session->last_signaling_time + kRelayReplyWindow > leg.start;
@@ -269,16 +274,14 @@ void add_relay_addresses(TrackerState& state, Leg& leg, const std::vector<SdpMed
     const uint64_t key = make_relay_key(state, section.rtp);
     leg.relay_allocation_time = state.now;
     // The relay has taken the address from any earlier session.
-    for (Leg* previous : find_legs(state, key)) {
-      std::erase(previous->link_keys, key);
-      remove_from_index(state, *previous, key);
-    }
+    for (Leg* previous : find_legs(state, key)) remove_link_key(state, *previous, key);
     add_link_key(state, leg, key);
   }
 }
 
 void remove_link_keys(TrackerState& state, Leg& leg) {
-  for (const uint64_t key : std::exchange(leg.link_keys, {})) remove_from_index(state, leg, key);
+  while (!leg.link_keys.empty()) remove_link_key(state, leg, leg.link_keys.back().key);
+  leg.link_keys.shrink_to_fit();
 }
 
 }  // namespace callcap::signaling

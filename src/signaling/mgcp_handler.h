@@ -36,7 +36,7 @@ class MgcpHandler {
   // T-HIST in RFC 3435.
   ExpiringMap<Transaction> transactions_{30 * kSecond, kMaxControlTransactionCount};
   // The calls of each endpoint, for the commands that name none.
-  ExpiringMap<std::vector<LegId>> endpoints_{kAnsweredLegTimeout, kMaxLegCount};
+  ExpiringMap<std::vector<LegId>> endpoints_{kAnsweredLegTimeout, kMaxMgcpEndpointCount};
 };
 
 }  // namespace callcap::signaling

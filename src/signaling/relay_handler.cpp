@@ -1,5 +1,6 @@
 #include "signaling/relay_handler.h"
 
+#include "signaling/bindings.h"
 #include "signaling/call_identity.h"
 #include "signaling/control_session.h"
 #include "signaling/leg_lifetime.h"
@@ -102,6 +103,7 @@ void RelayHandler::apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, con
   for (SdpMedia& media : reply.media) {
     if (transaction.is_rtpproxy && media.rtp.address.is_unspecified())
       media.rtp.address = media.rtcp.address = hop.destination.endpoint.address;
+    if (hop.destination.node != kNoNode) check_announced_media(state_, leg, media);
   }
   if (hop.is_sent_here()) add_relay_addresses(state_, leg, reply.media);
   update_side(leg, hop, transaction, get_opposite(transaction.sender), std::move(reply.media));

@@ -2,6 +2,7 @@
 
 #include "protocol/stream_flow.h"
 #include "protocol/text.h"
+#include "signaling/bindings.h"
 #include "signaling/call_identity.h"
 #include "signaling/dialogs.h"
 #include "signaling/leg_lifetime.h"
@@ -72,9 +73,21 @@ void detect_encrypted_hops(TrackerState& state, Leg& leg, const SipEvent& event)
     return;
   if (message.is_initial_invite() && is_encrypted_via(message.second_via)) {
     state.open_gap(leg, OpenGap::Kind::kEncryptedIncomingHop, leg.start - kSecond);
-  } else if (!message.is_request() && !is_encrypted_via(message.top_via) &&
+  } else if (!message.is_request() && message.status < 300 && !is_encrypted_via(message.top_via) &&
              is_encrypted_contact(message.contact)) {
     state.open_gap(leg, OpenGap::Kind::kEncryptedOutgoingHop, leg.start);
+  }
+}
+
+// The top Via of a request has the address that its sender advertises.
+void check_own_media(TrackerState& state, Leg& leg, const SipEvent& event) {
+  if (event.hop.source.node != kThisNode || !event.message.is_request() || event.description.media.empty())
+    return;
+  std::string_view sent_by = remove_sip_parameters(event.message.top_via);
+  text::take_word(sent_by);
+  const std::optional<IpAddress> address = parse_ip_address(text::take_until(sent_by, ':'));
+  for (const SdpMedia& media : event.description.media) {
+    if (media.rtp.address == address) check_announced_media(state, leg, media);
   }
 }
 
@@ -97,6 +110,11 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   update_dialogs(state, leg, event);
   link_by_dialog(state, leg, event);
   detect_encrypted_hops(state, leg, event);
+  check_own_media(state, leg, event);
+  const bool is_encoded =
+      event.description.media.empty() && !text::trim_space(sdp).empty() && !sdp.starts_with("v=");
+  if (is_encoded || event.description.has_host_name)
+    state.open_gap(leg, OpenGap::Kind::kUnreadableSdp, state.now);
   if (event.description.exceeds_limit) state.open_gap(leg, OpenGap::Kind::kLimitExceeded, state.now);
   commit_leg(state, leg);
 }

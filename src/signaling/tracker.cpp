@@ -7,6 +7,7 @@
 #include "records/conversions.h"
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
+#include "signaling/hop_overflows.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/linking.h"
 #include "signaling/mgcp_handler.h"
@@ -42,7 +43,8 @@ class Tracker::Implementation : public MessageSink {
     Leg* reversed = item.has_reversed_leg() ? state_.legs.find_leg(from_proto(item.reversed_leg())) : nullptr;
     // If both nodes missed the start, the smaller id becomes the parent.
     if (item.has_reversed_leg() && (!reversed || (reversed->is_start_missed && id < reversed->id))) return;
-    Leg* leg = item.has_ended_binding_id() ? state_.legs.find_leg(id) : state_.open_leg(id);
+    const bool needs_known_leg = item.has_ended_binding_id() || item.is_media_running();
+    Leg* leg = needs_known_leg ? state_.legs.find_leg(id) : state_.open_leg(id);
     if (!leg) return;
     if (is_superseded(*leg, item.time() - item.call_age())) leg = &restart_leg(state_, *leg);
     if (!leg->has_sip)
@@ -53,22 +55,25 @@ class Tracker::Implementation : public MessageSink {
       link_legs(state_, *leg, *reversed, "call_id");
     }
     apply_peer_binding(state_, *leg, sender, item);
+    if (item.is_media_running()) record_media_activity(state_, *leg, state_.get_node_id(sender));
     commit_leg(state_, *leg);
   }
 
   void advance_time(Timestamp time) {
     run_leg_timers(state_, time);
     extractor_.expire_packets(time);
+    overflows_.publish_gaps(time - kSecond);
   }
 
   void finish_input() {
     extractor_.expire_packets(kMaxTimestamp);
+    overflows_.publish_gaps(kMaxTimestamp);
     const std::vector<Leg*> legs = state_.legs.list_legs();
     for (Leg* leg : legs) decide_admission(state_, *leg);
     for (Leg* leg : legs) flush_leg(state_, *leg);
   }
 
-  void serialize(auto& archive) { archive(extractor_, relays_, gateways_, history_); }
+  void serialize(auto& archive) { archive(extractor_, relays_, gateways_, history_, overflows_); }
 
  private:
   static MessageResult make_result(size_t size, const Leg* leg) {
@@ -118,7 +123,10 @@ class Tracker::Implementation : public MessageSink {
         {std::move(datagram.reassembled_frame), std::move(datagram.packets)});
   }
 
-  void handle_overflow(const TimeRange& range) override { state_.add_loss(range); }
+  void handle_overflow(const Overflow& overflow) override {
+    if (overflow.hosts) return overflows_.add_overflow(*overflow.hosts, overflow.range);
+    state_.add_loss(overflow.range);
+  }
 
   void assign_packet(const Leg& leg, CapturedPacket packet, std::string_view comment) {
     if (leg.admission != Admission::kShed)
@@ -138,6 +146,7 @@ class Tracker::Implementation : public MessageSink {
   MessageExtractor extractor_{*this, state_.options.hash_key};
   RelayHandler relays_{state_};
   MgcpHandler gateways_{state_};
+  HopOverflows overflows_{state_};
   PacketHistory history_{state_.options.hash_key};
 };
 
@@ -170,10 +179,7 @@ void Tracker::add_signaling_loss(const TimeRange& range) {
 
 void Tracker::refresh_leg(const LegId& leg) {
   TrackerState& state = implementation_->get_state();
-  if (Leg* entry = state.legs.find_leg(leg)) {
-    entry->last_media_time = state.now;
-    update_leg_count(state, *entry);
-  }
+  if (Leg* entry = state.legs.find_leg(leg)) record_media_activity(state, *entry, kNoNode);
 }
 
 void Tracker::set_admission(double level, uint64_t call_limit, std::string_view reason) {

@@ -14,6 +14,7 @@ struct TrackerOptions {
   uint64_t hash_key = 0;
   std::vector<std::string> extra_parent_headers;
   std::vector<std::string> extra_call_id_suffixes;
+  size_t max_leg_count = 500'000;
 };
 
 struct TrackerStatistics {

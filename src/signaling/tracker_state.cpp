@@ -56,13 +56,19 @@ Leg* TrackerState::find_message_leg(const SipMessage& message) const {
 
 Leg* TrackerState::open_leg(const LegId& id) {
   if (Leg* leg = legs.find_leg(id)) return leg;
-  if (legs.size() >= kMaxLegCount) {
+  if (legs.size() >= options.max_leg_count) {
     add_loss({now, now + 1});
     return nullptr;
   }
   Leg& leg = legs.insert_leg({.id = id, .call_start = now, .last_signaling_time = now, .ancestry = {id}});
   schedule_publication(leg);
   return &leg;
+}
+
+void TrackerState::index_link_key(Leg& leg, LinkKeyEntry& entry) {
+  auto& sharing_legs = legs_by_link_key[entry.key];
+  entry.index = sharing_legs.size();
+  sharing_legs.push_back(&leg);
 }
 
 void TrackerState::schedule_publication(Leg& leg) {
@@ -126,7 +132,7 @@ void TrackerState::restore_tables(ArchiveReader& archive) {
     Leg restored;
     archive(restored);
     Leg& leg = legs.insert_leg(std::move(restored));
-    for (const uint64_t key : leg.link_keys) legs_by_link_key[key].push_back(&leg);
+    for (LinkKeyEntry& entry : leg.link_keys) index_link_key(leg, entry);
     if (leg.is_counted) ++active_leg_counts[leg.ancestry.root];
     for (const DerivedBinding& binding : leg.derived_bindings) {
       if (binding.has_watermarks) ++watermarked_binding_counts[binding.destination];

@@ -67,6 +67,8 @@ struct TrackerState {
   Leg* find_message_leg(const SipMessage& message) const;
   // Returns the leg, which it creates if necessary. Returns null and reports a loss if the table is full.
   Leg* open_leg(const LegId& id);
+  // `entry` is an element of Leg::link_keys.
+  void index_link_key(Leg& leg, LinkKeyEntry& entry);
   // Publishes the leg's expectations shortly, and its state too after mark_changed.
   void schedule_publication(Leg& leg);
   void mark_changed(Leg& leg);

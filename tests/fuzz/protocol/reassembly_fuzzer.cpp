@@ -16,7 +16,7 @@ class CheckingSink : public MessageSink {
     CALLCAP_CHECK(!packet.frame.empty());
   }
   void handle_other_datagram(Datagram datagram) override { CALLCAP_CHECK(!datagram.packets.empty()); }
-  void handle_overflow(const TimeRange&) override {}
+  void handle_overflow(const Overflow&) override {}
 };
 
 }  // namespace

@@ -47,6 +47,10 @@ std::vector<Framing> list_framings(const Flow& flow, const std::string& ip) {
        vxlan.build_ip(47, encode_integer(0x22eb20000000, 8) + encode_integer(1, 8) + "platform" + ethernet),
        true},
       {"VXLAN", 101, vxlan.build_udp(encode_integer(0x0800000000000100, 8) + ethernet), true},
+      {"VXLAN with group policy", 101, vxlan.build_udp(encode_integer(0x8800123400000100, 8) + ethernet),
+       true},
+      {"AH tunnel", 101,
+       vxlan.build_ip(51, encode_integer(is_ipv4 ? 0x0404 : 0x2904, 2) + std::string(22, 0) + ip), true},
       {"GTP-U", 101, gtp.build_udp(encode_integer(0x30ff0000 | ip.size(), 4) + "teid" + ip), true},
       {"GTP-U with extension", 101,
        gtp.build_udp(encode_integer(0x34ff0000 | (ip.size() + 8), 4) + "teid" +

@@ -61,7 +61,7 @@ class MessageExtractorTest : public testing::Test, public MessageSink {
     if (!is_reframed) whole_frames[call].emplace_back(as_text(captured.frame));
   }
   void handle_other_datagram(Datagram datagram) override { other_datagrams.push_back(std::move(datagram)); }
-  void handle_overflow(const TimeRange&) override { ++overflow_count; }
+  void handle_overflow(const Overflow&) override { ++overflow_count; }
 
   const Flow flow;
   const std::string first = make_message('#');

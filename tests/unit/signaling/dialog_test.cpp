@@ -202,7 +202,7 @@ TEST_F(DialogTest, LateRetransmissionsAreAssignedWithoutRevivingCall) {
   EXPECT_THAT(get_open_bindings("relay"), IsEmpty());
 }
 
-TEST_F(DialogTest, CallWithoutByeStaysOnlyWhereItHasMedia) {
+TEST_F(DialogTest, CallWithoutByeStaysOnlyWhileItHasMedia) {
   offer_call();
   answer_call();
   for (int hour = 0; hour < 6; ++hour) {
@@ -210,8 +210,11 @@ TEST_F(DialogTest, CallWithoutByeStaysOnlyWhereItHasMedia) {
     advance_time(kHour);
   }
   EXPECT_EQ(get_open_bindings("relay").size(), 2u);
-  EXPECT_THAT(get_open_bindings("gateway"), IsEmpty());
-  EXPECT_EQ(nodes["proxy"].tracker->get_statistics().leg_count, 0u);
+  advance_time(5 * kHour);
+  for (const auto& [name, node] : nodes) {
+    EXPECT_THAT(get_open_bindings(name), IsEmpty()) << name;
+    EXPECT_EQ(node.tracker->get_statistics().leg_count, 0u) << name;
+  }
   EXPECT_EQ(get_leg_state("proxy", incoming).end(), 0);
 }
 

@@ -85,6 +85,7 @@ void TrackerFixture::collect_outputs() {
       std::ranges::copy(output.packets, std::back_inserter(node.packets));
       std::ranges::copy(output.records, std::back_inserter(node.records));
       std::ranges::copy(output.peer_items, std::back_inserter(node.sent_items));
+      node.loss_count += output.losses.size();
       for (const Binding& binding : output.bindings) node.bindings[binding.id] = binding;
       for (const PeerItem& item : output.peer_items)
         nodes.at(item.destination).tracker->add_peer_item(name, item.item);
@@ -123,6 +124,14 @@ std::vector<std::string> TrackerFixture::get_links(const std::string& node, cons
                                 link.other_call_id(), link.evidence()));
   }
   return links;
+}
+
+std::set<std::string> TrackerFixture::get_gap_reasons(const std::string& node, const TestDialog& dialog) {
+  std::set<std::string> reasons;
+  for (const pb::Record& record : get_records(node, pb::Record::kGap)) {
+    if (from_proto(record.leg()) == dialog.get_leg()) reasons.insert(record.gap().reason());
+  }
+  return reasons;
 }
 
 std::set<std::string> TrackerFixture::get_open_bindings(const std::string& node) {

@@ -46,6 +46,7 @@ class TrackerFixture : public testing::Test {
     std::map<uint64_t, Binding> bindings;
     std::vector<pb::Record> records;
     std::vector<PeerItem> sent_items;
+    size_t loss_count = 0;
     bool is_capturing = true;
   };
 
@@ -75,6 +76,7 @@ class TrackerFixture : public testing::Test {
   pb::LegRecord get_leg_state(const std::string& node, const TestDialog& dialog);
   // Each is "<relation> <Call-ID> <evidence>", for parents and related legs.
   std::vector<std::string> get_links(const std::string& node, const TestDialog& dialog);
+  std::set<std::string> get_gap_reasons(const std::string& node, const TestDialog& dialog);
   // Each is "<local port>-<peer port>".
   std::set<std::string> get_open_bindings(const std::string& node);
   size_t count_packets(const std::string& node, const TestDialog& dialog);

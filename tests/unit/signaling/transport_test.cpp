@@ -9,24 +9,17 @@ using TransportTest = TrackerFixture;
 
 const Flow kCollectorHop = make_flow("198.18.1.1:9060", "198.18.0.9:9060");
 
-std::set<std::string> get_gap_reasons(TrackerFixture& test) {
-  std::set<std::string> reasons;
-  for (const pb::Record& record : test.get_records("proxy", pb::Record::kGap))
-    reasons.insert(record.gap().reason());
-  return reasons;
-}
-
 TEST_F(TransportTest, IncomingTlsHopWithoutHepGivesGap) {
   outgoing.headers = "Via: SIP/2.0/TLS caller\r\n";
   send_invite(outgoing);
-  EXPECT_THAT(get_gap_reasons(*this), ElementsAre("encrypted"));
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("encrypted"));
 }
 
 TEST_F(TransportTest, OutgoingTlsHopWithoutHepGivesGap) {
   send_invite(incoming);
   incoming.headers = "Contact: <sip:callee@host;transport=TLS>\r\n";
   send_response(incoming, 200);
-  EXPECT_THAT(get_gap_reasons(*this), ElementsAre("encrypted"));
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("encrypted"));
 }
 
 TEST_F(TransportTest, HepCopyReplacesTlsHopAndMayDuplicateOtherHops) {
@@ -41,7 +34,7 @@ TEST_F(TransportTest, HepCopyReplacesTlsHopAndMayDuplicateOtherHops) {
                            incoming.format_message("INVITE", 200, format_sdp("198.18.1.9:30000"))));
   send_datagram(kCollectorHop, encode_hep(kCallerHop, "{}", "a"));
   EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30000-4000", "30002-6000"));
-  EXPECT_THAT(get_gap_reasons(*this), IsEmpty());
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
   EXPECT_EQ(get_leg_state("proxy", incoming).attempts_size(), 2);
   EXPECT_EQ(count_packets("proxy", incoming), 6u);
 }
@@ -84,13 +77,13 @@ TEST_F(TransportTest, CutOffSdpGivesGapAndNoWrongBinding) {
   const std::string frame = kGatewayHop.build_udp(outgoing.format_invite(format_sdp("198.18.1.9:30002")));
   send_frame(kGatewayHop, frame.substr(0, frame.find("30002") + 4));
   EXPECT_THAT(get_open_bindings("relay"), IsEmpty());
-  EXPECT_THAT(get_gap_reasons(*this), ElementsAre("incomplete_message"));
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("incomplete_message"));
 }
 
 TEST_F(TransportTest, TooManyAttemptsGiveGapAndKeepPackets) {
   for (; incoming.sequence_number <= 200; ++incoming.sequence_number) send_invite(incoming);
   EXPECT_EQ(count_packets("proxy", incoming), 200u);
-  EXPECT_THAT(get_gap_reasons(*this), ElementsAre("limit_exceeded"));
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("limit_exceeded"));
 }
 
 TEST_F(TransportTest, LongCallIdsAreComparedInFullAndRecordedAsUtf8) {
