@@ -206,6 +206,23 @@ Assessment assess_local_address(const Subject& subject, const BindingMatches& ho
   return make_ambiguity(holders);
 }
 
+// A newer binding supersedes an open one on the assumption that a BYE was missed. But any caller can put
+// another call's port in its SDP, so the older call stays a candidate unless the remote host is that of the
+// newer one.
+void add_open_bindings(const Subject& subject, const BindingMatches& matches, Assessment& assessment) {
+  if (assessment.verdict.evidence == Evidence::kSignalingAddress) return;
+  const bool was_attributed = assessment.verdict.is_attributed();
+  for (const BindingMatch& match : matches) {
+    const MediaBinding& binding = *match.binding;
+    if (!match.is_superseded || binding.range.end != kMaxTimestamp || match.timing != Timing::kActive ||
+        assessment.verdict.is_attributed_to(binding.call))
+      continue;
+    if (!was_attributed && !is_nat_of_peer(binding, subject.get_remote(match).address)) continue;
+    assessment.verdict.add_candidates(make_attribution(match, Evidence::kNone).verdict);
+    assessment.is_final = false;
+  }
+}
+
 // Assesses a range that starts after every binding on its addresses has ended.
 Assessment assess_late_stream(const Subject& subject, const BindingMatches& matches) {
   const bool is_short = subject.end < subject.start + kSecond / 2;
@@ -279,7 +296,9 @@ Assessment assess_addresses(const EngineState& state, const Stream& stream, size
       matches, [](const BindingMatch& match) { return match.is_current() || match.has_both_addresses; });
   // The previous call's peer may have started late, or the present call's peer may have reused its port.
   if (candidates.size() > holders.size() && !is_one_call(candidates)) return make_ambiguity(candidates);
-  return assess_local_address(subject, holders);
+  Assessment assessment = assess_local_address(subject, holders);
+  add_open_bindings(subject, matches, assessment);
+  return assessment;
 }
 
 const MediaBinding* find_same_party_binding(const EngineState& state, const Stream& stream,

@@ -107,6 +107,12 @@ bool EngineCore::admit_media(const StreamKey& key) {
   if (!exceeds_limits(kUnmatchedPercent)) return true;
   const bool is_matched = filters_.is_captured(key.source) || filters_.is_captured(key.destination);
   if (is_matched && !exceeds_limits(100)) return true;
+  // Keep-alives of many clients fill the streams of one SIP port, which says nothing about other ports.
+  if (!is_matched && key.kind != StreamKind::kRtp &&
+      !state_.streams.has_endpoint_capacity(key, kUnmatchedPercent)) {
+    discards_.add_stream(key, {state_.now, state_.now + 1});
+    return false;
+  }
   if (!overload_loss_) overload_loss_ = {CaptureLoss::Scope::kUnmatched, {state_.now, 0}};
   if (is_matched) overload_loss_->scope = CaptureLoss::Scope::kMedia;
   overload_loss_->range.end = state_.now + 1;

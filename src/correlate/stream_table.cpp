@@ -37,10 +37,13 @@ void StreamTable::remove_stream(Stream& stream) {
 }
 
 bool StreamTable::has_capacity(const StreamKey& key, size_t percent) const {
+  return get_stream_count() * 100 < kMaxStreamCount * percent && has_endpoint_capacity(key, percent);
+}
+
+bool StreamTable::has_endpoint_capacity(const StreamKey& key, size_t percent) const {
   const size_t endpoint_stream_count =
       std::max(find_slots(key.source).size(), find_slots(key.destination).size());
-  return get_stream_count() * 100 < kMaxStreamCount * percent &&
-         endpoint_stream_count * 100 < kMaxStreamsPerEndpoint * percent;
+  return endpoint_stream_count * 100 < kMaxStreamsPerEndpoint * percent;
 }
 
 Stream* StreamTable::find_stream(const StreamKey& key) {

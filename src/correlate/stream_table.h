@@ -19,6 +19,8 @@ class StreamTable {
   void remove_stream(Stream& stream);
   // False if add_stream(key) would exceed `percent` percent of a limit.
   bool has_capacity(const StreamKey& key, size_t percent) const;
+  // Like has_capacity, for kMaxStreamsPerEndpoint only.
+  bool has_endpoint_capacity(const StreamKey& key, size_t percent) const;
 
   Stream* find_stream(const StreamKey& key);
   Stream* find_stream(StreamId id) { return is_valid(id) ? &streams_[id.index] : nullptr; }
