@@ -71,7 +71,7 @@ class GapFinder {
     const std::set<std::string> signaling_nodes = find_signaling_nodes();
     for (const std::string& node : signaling_nodes) {
       const bool may_forward = may_forward_call(node);
-      if (may_forward) add_outage_before_start(node);
+      if (may_forward || call_.is_start_missed()) add_outage_before_start(node);
       if (may_forward || signaling_nodes.size() == 1) add_outage_during_call(node, may_forward);
     }
     if (call_.is_start_missed()) {

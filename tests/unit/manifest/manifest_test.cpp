@@ -443,5 +443,15 @@ TEST(ManifestIdTest, ParsesOnlyItsOwnFormat) {
   }
 }
 
+TEST_F(ManifestTest, CallInProgressAtFirstStartOfEndpointHasGapFromBeforeThatStart) {
+  set_coverage("gateway", {{-180, 1000}});
+  records = {leg.make_state("gateway", 0, get_time(1))};
+  records[0].mutable_leg_state()->set_is_start_missed(true);
+  RangeSet gaps;
+  const pb::Manifest manifest = build_single_manifest();
+  for (const pb::ManifestGap& gap : manifest.gaps()) gaps.add_range(from_proto(gap.range()));
+  EXPECT_TRUE(gaps.contains_range({get_time(-3600), get_time(2)}));
+}
+
 }  // namespace
 }  // namespace callcap
