@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <optional>
+#include <ranges>
+#include <set>
 
 #include "base/address.h"
 #include "findings/faults.h"
@@ -62,6 +64,31 @@ bool is_tapped_relay(const CallMedia& call, const pb::MediaHop& hop) {
   });
 }
 
+TimeRange get_answered_range(const pb::LegRecord& leg) {
+  if (leg.answered_at() == 0) return {};
+  return {leg.answered_at(), leg.end() == 0 ? kMaxTimestamp : leg.end()};
+}
+
+// Returns the times at which a B2BUA has answered a leg and has no other to bridge it to, as in a menu or a
+// queue.
+RangeSet find_unbridged_times(const pb::Manifest& manifest) {
+  std::set<std::string_view> parent_call_ids;
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    if (!leg.state().attempts().empty() && !leg.parent_call_id().empty() && leg.evidence() != "replaces")
+      parent_call_ids.insert(leg.parent_call_id());
+  }
+  RangeSet unbridged_times;
+  RangeSet later_answered_times;
+  for (const pb::ManifestLeg& leg : std::views::reverse(manifest.legs())) {
+    const TimeRange range = get_answered_range(leg.state());
+    const bool is_last = &leg == &*manifest.legs().rbegin();
+    if (!is_last && parent_call_ids.contains(leg.state().call_id()))
+      unbridged_times.add_ranges(later_answered_times.get_complement(range));
+    later_answered_times.add_range(range);
+  }
+  return unbridged_times;
+}
+
 std::optional<Fault> find_unforwarded_media(const CallMedia& call, const pb::MediaHop& hop) {
   if (!hop.has_received() || hop.direction().empty()) return std::nullopt;
   const std::string& node = hop.received().node();
@@ -71,7 +98,7 @@ std::optional<Fault> find_unforwarded_media(const CallMedia& call, const pb::Med
            (other.direction().empty() || other.direction() == hop.direction());
   });
   const RangeSet times = (get_active_times(hop.received()) & call.talk_times) - sending_times -
-                         get_gap_times(call.manifest, node);
+                         get_gap_times(call.manifest, node) - find_unbridged_times(call.manifest);
   if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
   if (!is_confirmed_by_counts(call, hop.received(), times, hop.received().forwarded_packet_count()))
     return std::nullopt;

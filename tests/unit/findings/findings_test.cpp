@@ -302,5 +302,18 @@ TEST(EstimateMos, FollowsTheEModel) {
   EXPECT_LT(estimate_mos("PCMA", 0, 80 * kMillisecond), 3.6);
 }
 
+TEST_F(FindingsTest, AudioThatB2buaConsumesBeforeItBridgesIsNotLost) {
+  pb::ManifestLeg& child = *manifest.add_legs();
+  leg.set_call_id("parent");
+  child.set_parent_call_id("parent");
+  child.mutable_state()->add_attempts();
+  child.mutable_state()->set_answered_at(make_range(12, 20).start());
+  set_period({kToGateway, kAtGateway, kGatewayOutput, kFromGateway}, 12, 20);
+  get_stream(kFromCaller).set_forwarded_packet_count(400);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  child.mutable_state()->set_answered_at(leg.answered_at());
+  EXPECT_THAT(list_findings(), testing::Contains("media_not_forwarded relay caller_to_callee"));
+}
+
 }  // namespace
 }  // namespace callcap
