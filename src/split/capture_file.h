@@ -23,6 +23,7 @@ class CaptureFile {
   StatusOr<PacketBatch> read_batch();
 
   const std::vector<CaptureInterface>& get_interfaces() const { return format_->get_interfaces(); }
+  uint64_t get_dropped_packet_count() const { return format_->get_dropped_packet_count(); }
   // In bytes of the file itself, also if it is compressed. 0 for a pipe.
   uint64_t get_read_size() const;
 

@@ -23,6 +23,9 @@ class CaptureFormat {
   // What Observation::interface_index refers to. Grows while a pcapng file is parsed.
   const std::vector<CaptureInterface>& get_interfaces() const { return interfaces_; }
 
+  // The number of packets that the capturing program lost, as far as the records parsed so far say.
+  virtual uint64_t get_dropped_packet_count() const { return 0; }
+
  protected:
   std::vector<CaptureInterface> interfaces_;
 };

@@ -147,6 +147,12 @@ uint64_t NodeReader::get_read_size() const {
   return size;
 }
 
+uint64_t NodeReader::get_dropped_packet_count() const {
+  uint64_t count = 0;
+  for (const Source& source : sources_) count += source.reader.get_file().get_dropped_packet_count();
+  return count;
+}
+
 uint64_t NodeReader::get_retimed_packet_count() const {
   uint64_t count = 0;
   for (const Source& source : sources_) count += source.reader.get_retimed_packet_count();

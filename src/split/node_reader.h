@@ -30,6 +30,7 @@ class NodeReader {
   Timestamp get_error_time() const;
   uint64_t get_read_size() const;
   uint64_t get_retimed_packet_count() const;
+  uint64_t get_dropped_packet_count() const;
 
  private:
   struct Source {

@@ -11,6 +11,7 @@ constexpr uint32_t kSectionHeaderBlock = 0x0a0d0d0a;
 constexpr uint32_t kInterfaceDescriptionBlock = 1;
 constexpr uint32_t kObsoletePacketBlock = 2;
 constexpr uint32_t kSimplePacketBlock = 3;
+constexpr uint32_t kInterfaceStatisticsBlock = 5;
 constexpr uint32_t kEnhancedPacketBlock = 6;
 constexpr uint32_t kByteOrderMagic = 0x1a2b3c4d;
 constexpr size_t kBlockFramingSize = 12;
@@ -18,6 +19,8 @@ constexpr size_t kBlockFramingSize = 12;
 constexpr uint16_t kEndOfOptions = 0;
 constexpr uint16_t kPacketFlagsOption = 2;
 constexpr uint16_t kInterfaceNameOption = 2;
+constexpr uint16_t kInterfaceDropsOption = 5;
+constexpr uint16_t kSystemDropsOption = 7;
 constexpr uint16_t kTimeResolutionOption = 9;
 constexpr uint16_t kTimeOffsetOption = 14;
 
@@ -30,6 +33,7 @@ struct SectionInterface {
   uint32_t snapshot_length = 0;
   __int128 ticks_per_second = kSecond;
   int64_t offset_seconds = 0;
+  uint64_t dropped_packet_count = 0;
 
   Timestamp convert_time(uint64_t ticks) const {
     __int128 time = ticks;
@@ -66,6 +70,8 @@ class PcapngFormat final : public CaptureFormat {
     return absl::OkStatus();
   }
 
+  uint64_t get_dropped_packet_count() const override { return dropped_packet_count_; }
+
  private:
   Status parse_block(uint32_t type, ByteView body, std::vector<Observation>& packets) {
     switch (type) {
@@ -78,6 +84,9 @@ class PcapngFormat final : public CaptureFormat {
         return parse_packet(type, body, packets);
       case kSimplePacketBlock:
         return parse_simple_packet(body, packets);
+      case kInterfaceStatisticsBlock:
+        parse_statistics(body);
+        return absl::OkStatus();
       default:
         return absl::OkStatus();
     }
@@ -169,6 +178,19 @@ class PcapngFormat final : public CaptureFormat {
     return absl::OkStatus();
   }
 
+  // The counts are totals since the start of the capture.
+  void parse_statistics(ByteView body) {
+    constexpr size_t kHeaderSize = 12;
+    if (body.size() < kHeaderSize || order_.load_32(&body[0]) >= section_interfaces_.size()) return;
+    uint64_t count = 0;
+    for (const uint16_t code : {kInterfaceDropsOption, kSystemDropsOption}) {
+      if (const ByteView value = find_option(body.subspan(kHeaderSize), code); value.size() == 8)
+        count += order_.load_64(value.data());
+    }
+    dropped_packet_count_ +=
+        count - std::exchange(section_interfaces_[order_.load_32(&body[0])].dropped_packet_count, count);
+  }
+
   Status check_interface_id(uint32_t interface_id) const {
     if (interface_id < section_interfaces_.size()) return absl::OkStatus();
     return absl::DataLossError(
@@ -190,6 +212,7 @@ class PcapngFormat final : public CaptureFormat {
   FileByteOrder order_;
   std::vector<SectionInterface> section_interfaces_;
   Timestamp last_time_ = 0;
+  uint64_t dropped_packet_count_ = 0;
 };
 
 }  // namespace

@@ -164,6 +164,12 @@ class Splitter {
           "{}: {} packets were too far out of order and got a later timestamp; reordercap avoids this", name,
           count));
     }
+    if (const uint64_t count = node.reader.get_dropped_packet_count(); count > 0) {
+      report_.warnings.push_back(
+          fmt::format("{}: the capturing program dropped {} packets at unknown times, so any call may lack "
+                      "packets outside its gaps",
+                      name, count));
+    }
     if (const uint64_t count = node.engine->get_statistics().malformed_packet_count; count > 0) {
       report_.warnings.push_back(fmt::format("{}: {} packets are malformed", name, count));
     }

@@ -48,7 +48,12 @@ TSHARK_COUNTS = ["sip_message_count", "rtp_frame_count", "rtcp_frame_count", "t3
 @pytest.mark.parametrize("file_name", sorted(LABELS))
 def test_calls_match_tshark(file_name, tmp_path):
     result = run_split(DIRECTORY / file_name, tmp_path)
-    assert (result.returncode, result.stderr) == (0, b"")
+    assert result.returncode == 0
+    if file_name == "open5gs-volte.pcapng":
+        [warning] = result.stderr.splitlines()
+        assert b"dropped 627 packets" in warning
+    else:
+        assert result.stderr == b""
     subprocess.run(["editcap", "-F", "pcap", DIRECTORY / file_name, tmp_path / "input.pcap"], check=True)
     frames = [packet.frame for packet in read_pcap(tmp_path / "input.pcap")]
     dumps = [(json.loads(path.read_text()),

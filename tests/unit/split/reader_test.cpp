@@ -216,5 +216,16 @@ TEST_F(ReaderTest, ParsesTopologyAndNamesInvalidValues) {
     EXPECT_THAT(get_message(read_layout(interface).status()), HasSubstr(message));
 }
 
+TEST_F(ReaderTest, SumsLatestDropCountsOfInterfaces) {
+  const auto make_statistics = [&](uint32_t interface_id, uint16_t code, uint64_t count) {
+    return make_block(5, encode_words({interface_id, 0, 0}) + make_option(code, encode_integer(count, 8)));
+  };
+  auto file = CaptureFile::open_file(write_file(
+      "drops.pcapng", make_section_header() + make_interface(1) + make_interface(1) +
+                          make_statistics(0, 5, 3) + make_statistics(1, 7, 20) + make_statistics(0, 5, 4)));
+  ASSERT_TRUE(file.ok() && file->read_batch().ok());
+  EXPECT_EQ(file->get_dropped_packet_count(), 24);
+}
+
 }  // namespace
 }  // namespace callcap
