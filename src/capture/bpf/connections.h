@@ -13,6 +13,8 @@ enum {
   // Every SIP message has "SIP/2.0" in its start line, so this many consecutive bytes without it are not SIP.
   kProbeBudget = 16384,
   kProbeWindowNs = 500 * 1000 * 1000,
+  // A message that was in transit when the hook was attached ends or times out within 64 * T1 (RFC 3261).
+  kMaxJoinDelaySeconds = 32,
   // A connection in signaling_flows is scanned again after this many bytes, and removed if as many further
   // bytes hold no signaling. That bounds the effect of a bulk transfer that quotes a SIP message.
   kConfirmationInterval = 1 << 20,
@@ -137,8 +139,12 @@ __noinline int classify_unknown_connection(struct __sk_buff* skb, const struct P
   if (!starts_with_message && !probe_segment(skb, packet, probe, time_ns)) {
     return is_short_text(&chunk, packet->end - packet->offset) ? kSignalingRing : kSkip;
   }
-  // Segments that were skipped without a scan may have held signaling too.
-  if (probe->last_unscanned_ns != 0) count_drop(state, kSignalingRing, probe->last_unscanned_ns);
+  // A SIP connection exceeds the budget only if the hook joined it inside a large body. Skipped segments may
+  // then
+  // have held further messages. Any other connection that does so, such as a database's, merely quotes SIP.
+  if (probe->last_unscanned_ns != 0 &&
+      probe->last_unscanned_ns < state->attached_since_ns + kMaxJoinDelaySeconds * 1000000000ull)
+    count_drop(state, kSignalingRing, probe->last_unscanned_ns);
   probe->last_unscanned_ns = 0;
   const __u32 unconfirmed_size = 0;
   bpf_map_update_elem(&signaling_flows, &flow_hash, &unconfirmed_size, BPF_ANY);

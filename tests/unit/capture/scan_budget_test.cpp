@@ -1,0 +1,25 @@
+#include <bpf/bpf.h>
+
+#include "capture/hook_object.h"
+#include "capture/memory_mapping.h"
+#include "unit/capture/kernel_source_fixture.h"
+
+namespace callcap {
+namespace {
+
+using namespace frames;
+using ScanBudgetTest = KernelSourceFixture;
+
+TEST_F(ScanBudgetTest, DatabaseConnectionThatQuotesSipLongAfterAttachmentIsNoLoss) {
+  const FileDescriptor map(bpf_obj_get((options.bpf_directory / kSharedStateMapName).c_str()));
+  const auto state = map_bpf_memory<hook::SharedState>(map.get(), 0, sizeof(hook::SharedState));
+  ASSERT_TRUE(state.ok());
+  (*state)->attached_since_ns -= 32'000'000'000;
+
+  send_frame(make_tcp_frame(41000, 3306, std::string(20000, '\x80')));
+  send_frame(make_tcp_frame(41000, 3306, "\3insert into sip_trace values ('" + make_invite()));
+  EXPECT_THAT(poll_source().get_loss_scopes(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace callcap
