@@ -4,6 +4,7 @@
 
 #include "correlate/rtp_template.h"
 #include "protocol/media_packet.h"
+#include "records/icmp_sampling.h"
 
 namespace callcap {
 namespace {
@@ -42,6 +43,14 @@ void keep_best_matches(absl::InlinedVector<Stream*, 2>& streams, uint64_t prefix
   streams.erase(std::remove_if(streams.begin(), streams.end(),
                                [&](const Stream* stream) { return get_rank(stream) < best_rank; }),
                 streams.end());
+}
+
+void count_icmp_error(Stream& stream, Timestamp time) {
+  ++stream.errors.icmp_error_count;
+  std::vector<Timestamp>& times = stream.icmp_times;
+  const bool is_due =
+      times.empty() || time >= times.back() + get_icmp_sampling_interval(times.front(), times.back());
+  if (is_due && times.size() < kMaxIcmpTimeCount) times.push_back(time);
 }
 
 void count_rtcp_reports(Stream& stream, ByteView payload) {
@@ -392,9 +401,7 @@ void MediaRecorder::link_quoted_streams(Stream& stream, const MediaFrame& frame)
   }
   for (Stream* quoted : quoted_streams) {
     add_origin(stream, *quoted, true);
-    ++quoted->errors.icmp_error_count;
-    quoted->errors.icmp_second_count += (quoted->icmp_range.end - 1) / kSecond != state_.now / kSecond;
-    quoted->icmp_range = enclose_ranges(quoted->icmp_range, {state_.now, state_.now + 1});
+    count_icmp_error(*quoted, state_.now);
   }
 }
 

@@ -75,7 +75,6 @@ struct StreamCounters {
 struct ErrorCounters {
   int32_t lost_packet_count = 0;
   uint32_t icmp_error_count = 0;
-  uint32_t icmp_second_count = 0;
   uint32_t report_count = 0;
   uint32_t report_block_count = 0;
 };
@@ -172,7 +171,7 @@ struct alignas(64) Stream : PacketState {
   ErrorCounters errors;
   int32_t reported_loss = 0;  // From the last RTCP report block, as is `reported_jitter`.
   uint32_t reported_jitter = 0;
-  TimeRange icmp_range;
+  std::vector<Timestamp> icmp_times;
 
   Timestamp first_time = 0;
   // Identifies the sequence space between nodes: the first sequence number that the receiving node saw.
@@ -200,7 +199,7 @@ struct alignas(64) Stream : PacketState {
   void serialize(auto& archive) {
     archive(id);
     if (id.generation == 0) return;
-    archive(static_cast<PacketState&>(*this), key, errors, reported_loss, reported_jitter, icmp_range,
+    archive(static_cast<PacketState&>(*this), key, errors, reported_loss, reported_jitter, icmp_times,
             first_time, first_sequence_number, ranges, dependents, is_queued, evicted_until,
             deferred_track_count, has_shed_filter, shed_until);
   }

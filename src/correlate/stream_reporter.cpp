@@ -169,10 +169,8 @@ void StreamReporter::report_first_range(const Stream& stream) {
   record.set_forwarded_packet_count(
       std::min(packet_count, counters.forwarded_packet_count - range.start_counters.forwarded_packet_count));
   record.set_icmp_error_count(errors.icmp_error_count - range.start_errors.icmp_error_count);
-  if (record.icmp_error_count() > 0) {
-    *record.mutable_icmp_range() = to_proto(stream.icmp_range);
-    record.set_icmp_second_count(errors.icmp_second_count - range.start_errors.icmp_second_count);
-  }
+  if (record.icmp_error_count() > 0)
+    record.mutable_icmp_times()->Add(stream.icmp_times.begin(), stream.icmp_times.end());
   record.set_evidence(std::string(get_evidence_name(range.verdict.evidence)));
   record.set_sender(static_cast<pb::StreamRecord::Party>(range.verdict.sender));
   record.set_is_encrypted(range.descriptor.is_encrypted);

@@ -8,6 +8,7 @@
 #include "base/address.h"
 #include "findings/faults.h"
 #include "records/conversions.h"
+#include "records/icmp_sampling.h"
 
 namespace callcap::faults {
 namespace {
@@ -55,24 +56,39 @@ const pb::MediaHop& find_quoted_hop(const CallMedia& call, const pb::MediaHop& h
   return hop.icmp_error_count() != 0 || quoted == call.hops.end() ? hop : **quoted;
 }
 
+// Returns the times at which errors about `hop` recur, ignoring the errors from `end` on.
+RangeSet find_recurring_errors(const pb::MediaHop& hop, Timestamp end) {
+  // A host's rate limit applies to all streams from one sender together.
+  constexpr Duration kMaxErrorInterval = 5 * kSecond;
+  constexpr Duration kMaxTransientDuration = 3500 * kMillisecond;
+  const auto& times = hop.icmp_times();
+  RangeSet result;
+  for (int index = 1, run_start_index = 0; index < times.size() && times[index] < end; ++index) {
+    const Duration interval = times[index] - times[index - 1];
+    if (interval > kMaxErrorInterval + get_icmp_sampling_interval(times[0], times[index - 1]))
+      run_start_index = index;
+    if (times[index] - times[run_start_index] > kMaxTransientDuration)
+      result.add_range({times[run_start_index], times[index] + std::min(interval, kMaxErrorInterval)});
+  }
+  return result;
+}
+
 // Errors at the start and end of a stream are normal, because the ports do not open and close at once.
 RangeSet get_unreachable_times(const CallMedia& call, const pb::MediaHop& hop) {
-  constexpr uint32_t kMaxTransientSecondCount = 4;
-  constexpr Duration kMaxErrorInterval = 2 * kSecond;
   constexpr Duration kMaxTeardownDelay = 500 * kMillisecond;
   const pb::MediaHop& quoted = find_quoted_hop(call, hop);
-  if (quoted.icmp_error_count() == 0) return {};
-  TimeRange range = from_proto(quoted.icmp_range());
-  const bool are_errors_periodic = range.end - range.start <= quoted.icmp_second_count() * kMaxErrorInterval;
+  if (quoted.icmp_times().empty()) return {};
+  const Timestamp first_error_time = quoted.icmp_times(0);
+  const RangeSet sending_times = get_active_times(hop) & call.talk_times;
   const RangeSet open_times = call.collect_active_times([&](const pb::MediaHop& other) {
     return get_address(other.source()) == get_address(hop.destination());
   });
-  const bool is_open_later =
-      !open_times.get_intersection({range.start + kMaxTeardownDelay, kMaxTimestamp}).is_empty();
-  if (is_open_later && (quoted.icmp_second_count() <= kMaxTransientSecondCount || !are_errors_periodic))
-    return {};
-  if (!is_open_later) range.end = kMaxTimestamp;  // Rate limits suppress further errors.
-  return RangeSet(range) & get_active_times(hop) & call.talk_times;
+  // Rate limits can suppress all further errors.
+  if (open_times.get_intersection({first_error_time + kMaxTeardownDelay, kMaxTimestamp}).is_empty())
+    return RangeSet({first_error_time, kMaxTimestamp}) & sending_times;
+  const TimeRange period = get_enclosing_range(sending_times);
+  if (*quoted.icmp_times().rbegin() < period.start) return {};
+  return find_recurring_errors(quoted, period.end - kMaxTeardownDelay) & sending_times;
 }
 
 std::string describe_misdirection(const CallMedia& call, const pb::MediaHop& hop) {

@@ -75,8 +75,7 @@ pb::MediaHop make_hop(const pb::Manifest& manifest, const StreamRecords& records
     if (!is_egress(stream) && !stream.sdp_address().empty()) hop.set_sdp_address(stream.sdp_address());
     if (stream.icmp_error_count() <= hop.icmp_error_count()) continue;
     hop.set_icmp_error_count(stream.icmp_error_count());
-    hop.set_icmp_second_count(stream.icmp_second_count());
-    *hop.mutable_icmp_range() = stream.icmp_range();
+    *hop.mutable_icmp_times() = stream.icmp_times();
   }
   return hop;
 }

@@ -66,7 +66,9 @@ def test_finding_precision_and_recall():
     scenario = {**load_scenario("all_features"), "concurrent_calls": 150}
     # A relay can latch to the wrong sender only on a port that has a stale one.
     scenario["mix"].update(stale_sender=1, fault_wrong_latch=0.25)
-    findings = split_and_check(scenario)["findings"]
+    report = split_and_check(scenario)
+    assert_passed(report)
+    findings = report["findings"]
     assert len(findings) == LABELLED_FINDING_KIND_COUNT
     for kind, score in findings.items():
         assert min(score["precision"], score["recall"]) >= 0.99, f"{kind}: {json.dumps(score, indent=1)}"

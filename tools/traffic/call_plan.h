@@ -34,8 +34,9 @@ struct PlannedPacket {
 // A finding that the call's manifest must have.
 struct FaultLabel {
   std::string kind;
-  std::string node;       // Empty if more than one node could be named.
-  std::string direction;  // Of the missing audio. Empty if it does not apply.
+  std::string node;          // Empty if more than one node could be named.
+  std::string direction;     // Of the missing audio. Empty if it does not apply.
+  bool is_optional = false;  // The packets justify the finding, although the fault was not injected.
 };
 
 // The ground truth of one call.

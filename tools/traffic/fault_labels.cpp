@@ -1,5 +1,7 @@
 #include "traffic/fault_labels.h"
 
+#include <map>
+
 #include "traffic/sip_route.h"
 
 namespace callcap::traffic {
@@ -12,13 +14,33 @@ constexpr const char* kToCaller = "callee_to_caller";
 
 // Plans the rate-limited ICMP errors that `reporter` sends for the media to `destination`.
 void reject_media(CallBuilder& builder, const Socket& destination, const Socket& reporter) {
-  constexpr uint32_t kPacketsPerError = 50;
+  constexpr uint32_t kPacketsPerError = 200;
   for (const MediaFlow& flow : builder.plan.flows) {
     if (flow.path.back().hop.destination != destination) continue;
     for (uint32_t index = flow.first_index; index < flow.end_index; index += kPacketsPerError) {
       builder.send_icmp_error(reporter, flow, index);
     }
   }
+}
+
+// In a short flow, benign loss can reach the documented threshold of 2% and 5 packets by chance.
+bool has_reportable_loss(const std::vector<MediaFlow>& flows) {
+  struct Counts {
+    uint32_t packet_count = 0;
+    uint32_t lost_count = 0;
+    bool is_reportable() const { return lost_count >= 5 && lost_count * 50 >= packet_count; }
+  };
+  std::map<uint64_t, Counts> totals_by_source;
+  for (const MediaFlow& flow : flows) {
+    if (flow.source.loss_probability == 0) continue;
+    Counts counts{flow.end_index - flow.first_index};
+    for (uint32_t index = flow.first_index; index < flow.end_index; ++index)
+      counts.lost_count += flow.source.is_lost(index);
+    Counts& total = totals_by_source[flow.source.seed];
+    total = {total.packet_count + counts.packet_count, total.lost_count + counts.lost_count};
+    if (counts.is_reportable() || total.is_reportable()) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -49,6 +71,8 @@ void label_faults(CallBuilder& builder) {
               {"icmp_unreachable", relay, kToCaller}};
     reject_media(builder, get_announced_caller_socket(call), {kRouterHost});
   }
+  if (call.has_feature(kNetworkLoss) && has_reportable_loss(builder.plan.flows))
+    faults.push_back({.kind = "packet_loss", .direction = kToCallee, .is_optional = true});
 }
 
 }  // namespace callcap::traffic

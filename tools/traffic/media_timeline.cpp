@@ -8,7 +8,7 @@ namespace {
 using enum Feature;
 
 constexpr uint32_t kConstantSsrc = 0xdee0ee8f;
-constexpr double kNetworkLossProbability = 0.003;
+constexpr double kNetworkLossProbability = 0.01;
 constexpr double kFaultLossProbability = 0.12;
 // A NAT maps the RTP and RTCP ports independently.
 constexpr int kNatRtcpPortOffset = -10'999;

@@ -37,12 +37,12 @@ void consume_stream(FuzzedDataProvider& input, pb::Record& record) {
   stream.set_destination(consume_endpoint(input));
   if (input.ConsumeBool()) stream.set_sdp_address(consume_endpoint(input));
   *stream.mutable_range() = consume_range(input);
-  *stream.mutable_icmp_range() = consume_range(input);
+  const pb::TimeRange icmp_range = consume_range(input);
   stream.set_packet_count(input.ConsumeIntegral<uint8_t>());
   stream.set_lost_packet_count(input.ConsumeIntegral<uint8_t>());
   stream.set_forwarded_packet_count(input.ConsumeIntegral<uint8_t>());
   stream.set_icmp_error_count(input.ConsumeIntegral<uint8_t>());
-  stream.set_icmp_second_count(stream.icmp_error_count());
+  for (const Timestamp time : {icmp_range.start(), icmp_range.end()}) stream.add_icmp_times(time);
   stream.mutable_rtcp()->set_report_count(input.ConsumeBool());
 }
 

@@ -82,10 +82,10 @@ class FindingsTest : public testing::Test {
     }
   }
 
-  void add_icmp_errors(int index, uint32_t second_count, double start, double end) {
-    get_stream(index).set_icmp_error_count(second_count + 5);
-    get_stream(index).set_icmp_second_count(second_count);
-    *get_stream(index).mutable_icmp_range() = make_range(start, end);
+  void set_icmp_errors(int index, std::initializer_list<double> times) {
+    get_stream(index).set_icmp_error_count(times.size() + 5);
+    get_stream(index).clear_icmp_times();
+    for (const double time : times) get_stream(index).add_icmp_times(make_range(time, time).start());
   }
 
   void add_gap(const char* node, double start, double end) {
@@ -241,9 +241,9 @@ TEST_F(FindingsTest, AcceptsOneWayEarlyMedia) {
 }
 
 TEST_F(FindingsTest, ReportsIcmpErrorsOnlyIfTheyPersist) {
-  add_icmp_errors(kToCaller, 3, 0, 20);
+  set_icmp_errors(kToCaller, {0, 1, 10, 19.8, 21, 22, 23, 24});
   EXPECT_THAT(list_findings(), IsEmpty());
-  add_icmp_errors(kToCaller, 20, 0, 20);
+  set_icmp_errors(kToCaller, {0, 4, 8, 12, 16});
   EXPECT_THAT(list_findings(),
               ElementsAre("one_way_audio relay callee_to_caller", "icmp_unreachable relay callee_to_caller"));
 }
