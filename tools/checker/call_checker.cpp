@@ -96,11 +96,24 @@ class CallChecker {
     });
   }
 
+  // True if no node could capture an INVITE of the call, and `answer` lists the outage that hid the first
+  // one.
+  bool is_missed_in_reported_outage(const ReportedCall& answer) const {
+    const auto is_capturable_invite = [&](const PlannedPacket& packet) {
+      return packet.frame.find("INVITE sip:") != std::string::npos &&
+             std::ranges::none_of(options_.outages, [&](const NodeWindow& outage) {
+               return may_be_inside({packet.tap, packet.time}, outage);
+             });
+    };
+    const auto hides_start = [&](const ReportedGap& outage) {
+      return may_be_inside({plan_.packets[0].tap, plan_.packets[0].time}, outage.window);
+    };
+    return std::ranges::none_of(plan_.packets, is_capturable_invite) &&
+           (answer.has_unlisted_outages || std::ranges::any_of(answer.gaps, hides_start));
+  }
+
   void check_state(const ReportedCall& answer) {
-    const ExpectedObservation first_packet{plan_.packets[0].tap, plan_.packets[0].time};
-    const bool starts_in_outage = std::ranges::any_of(
-        options_.outages, [&](const NodeWindow& outage) { return may_be_inside(first_packet, outage); });
-    if (answer.state == "not_found" && starts_in_outage) {
+    if (answer.state == "not_found" && is_missed_in_reported_outage(answer)) {
       report_.missed_in_outage_call_count = 1;
       return;
     }
@@ -197,7 +210,6 @@ class CallChecker {
       if (gap.reason == "ambiguous") gap.window.start = start_time_ + plan_.packets[0].time;
       return overlaps_outage(gap.window);
     });
-    // Messages precede media in expected_, and a message precedes the messages that it causes.
     for (size_t index = 0; index < expected_.size(); ++index) {
       const ExpectedObservation& observation = expected_[index];
       const auto is_in_gap = [&](const ReportedGap& gap) {
@@ -212,11 +224,8 @@ class CallChecker {
             !observation.is_media && std::ranges::any_of(options_.outages, [&](const NodeWindow& outage) {
               return may_be_inside(observation, outage);
             });
-      } else if (!has_signaling_outage_) {
-        add_violation(Violation::kSilentLoss, describe_observation(observation));
       } else {
-        add_occurrence(report_.gaps_by_reason["hidden_by_signaling_gap"], 1,
-                       describe_observation(observation));
+        add_violation(Violation::kSilentLoss, describe_observation(observation));
       }
     }
   }
@@ -275,7 +284,9 @@ class CallChecker {
                                                      finding.node, finding.direction))};
       }
     }
-    if (is_expected && score.true_positive_count == 0) {
+    if (is_expected && label->is_optional) {
+      score.true_positive_count = 0;
+    } else if (is_expected && score.true_positive_count == 0) {
       score.false_negative_count = 1;
       score.examples.push_back(format_example(
           fmt::format("no finding on node \"{}\" in direction \"{}\"", label->node, label->direction)));
@@ -293,7 +304,7 @@ class CallChecker {
 
   std::vector<ExpectedObservation> expected_;
   std::vector<int> dump_positions_;  // Of each expected observation.
-  // A message was lost in an outage and is inside a gap. Such a gap may hide legs and media on other nodes.
+  // A message was lost in an outage and is inside a gap. The manifest may then lack a leg.
   bool has_signaling_outage_ = false;
   CheckReport report_{.call_count = 1};
 };

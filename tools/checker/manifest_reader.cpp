@@ -23,16 +23,20 @@ std::string get_optional_text(const json& object, const char* key) {
   return object.contains(key) && !object[key].is_null() ? object[key] : "";
 }
 
+std::vector<ReportedGap> parse_gaps(const json& array) {
+  std::vector<ReportedGap> gaps;
+  for (const json& gap : array)
+    gaps.push_back({{gap.at("node"), parse_time(gap, "start"), parse_time(gap, "end")}, gap.at("reason")});
+  return gaps;
+}
+
 void parse_manifest(const json& manifest, ReportedCall& call) {
   call.id = manifest.at("id");
   call.call_ids = manifest.at("call_ids");
   call.start = parse_time(manifest, "start");
   call.sealed_at = parse_time(manifest, "sealed_at");
   call.packet_count = manifest.at("packet_count");
-  for (const json& gap : manifest.at("gaps")) {
-    call.gaps.push_back(
-        {{gap.at("node"), parse_time(gap, "start"), parse_time(gap, "end")}, gap.at("reason")});
-  }
+  call.gaps = parse_gaps(manifest.at("gaps"));
   for (const json& finding : manifest.at("findings")) {
     call.findings.push_back(
         {finding.at("kind"), get_optional_text(finding, "node"), get_optional_text(finding, "direction")});
@@ -45,6 +49,10 @@ ReportedCall parse_reported_call(std::string_view json_text) {
   const json answer = json::parse(json_text);
   ReportedCall call{answer.at("state"), get_optional_text(answer, "message")};
   if (call.state == "sealed") parse_manifest(answer, call);
+  if (call.state == "not_found" && answer.contains("outages")) {
+    call.gaps = parse_gaps(answer["outages"]);
+    call.has_unlisted_outages = answer.value("outage_count", size_t{0}) > call.gaps.size();
+  }
   if (call.state == "multiple_matches") {
     for (const json& match : answer.at("calls"))
       call.matches.push_back({.id = match.at("id"), .start = parse_time(match, "start")});

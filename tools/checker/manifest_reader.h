@@ -28,7 +28,8 @@ struct ReportedCall {
   Microseconds start = 0;
   Microseconds sealed_at = 0;
   uint64_t packet_count = 0;
-  std::vector<ReportedGap> gaps;
+  std::vector<ReportedGap> gaps;  // In state not_found, the outages.
+  bool has_unlisted_outages = false;
   std::vector<FaultLabel> findings;
   std::vector<ReportedCall> matches;  // In state multiple_matches.
 };

@@ -195,14 +195,26 @@ TEST_F(CallCheckerTest, FindsMissingLeg) {
   expect_only_violation(kWrongLegs);
 }
 
-TEST_F(CallCheckerTest, SignalingGapHidesLegOnlyInOutage) {
+TEST_F(CallCheckerTest, LegThatOutageHidesNeedsGapOnItsOwnNode) {
   manifest_["call_ids"].erase(1);
   remove_packets("proxy1", 0, 5 * kSecond);
   add_gap("proxy1", 0, 5 * kSecond);
   const size_t hidden_count = remove_packets("gw1", 0, kNever);
-  EXPECT_EQ(check_dump().get_violation_count(kSilentLoss), hidden_count);
   add_outage("proxy1", 0, 5 * kSecond);
+  expect_only_violation(kSilentLoss, hidden_count);
+  add_gap("gw1", 0, plan_.end + 40 * kSecond);
   EXPECT_TRUE(check_dump().has_passed());
+}
+
+TEST_F(CallCheckerTest, MissingCallNeedsReportedOutageOfEverySipNode) {
+  add_gap("proxy1", 0, 5 * kSecond);
+  manifest_ = {{"state", "not_found"}, {"outages", manifest_["gaps"]}};
+  add_outage("proxy1", 0, 5 * kSecond);
+  expect_only_violation(kMissingCall);
+  add_outage("gw1", 0, 5 * kSecond);
+  EXPECT_TRUE(check_dump().has_passed());
+  manifest_["outages"].clear();
+  expect_only_violation(kMissingCall);
 }
 
 TEST_F(CallCheckerTest, FindsLateSeal) {
