@@ -9,6 +9,8 @@ using Timing = BindingMatch::Timing;
 
 // A stream that starts this close to an answer starts "with" it.
 constexpr Duration kAnswerWindow = 3 * kSecond;
+// Until this long after an answer, the stream of the true peer may be yet to start.
+constexpr Duration kMaxMediaStartDelay = kSecond;
 // Bindings that start closer together than this may share an address instead of reusing it.
 constexpr Duration kMinReuseInterval = 500 * kMillisecond;
 constexpr Duration kMaxStaleTime = 5 * kSecond;
@@ -73,7 +75,8 @@ void resolve_succession(const Subject& subject, BindingMatch& older, BindingMatc
   const TimeRange& newer_range = newer.binding->range;
   if (older_range.end <= newer_range.start + kTimeTolerance) {
     const bool is_long = subject.end > newer_range.start + kTimeTolerance;
-    if (subject.start < older_range.end - kTimeTolerance || subject.end < older_range.end) {
+    if (subject.start < older_range.end - kTimeTolerance ||
+        subject.end < std::max(older_range.end, older.has_both_addresses ? newer.binding->call_start : 0)) {
       newer.is_superseded |=
           newer.timing == Timing::kUpcoming && older.has_both_addresses >= newer.has_both_addresses;
     } else if (is_long || subject.start >= newer_range.start) {
@@ -189,6 +192,7 @@ Evidence find_corroboration(const Subject& subject, const BindingMatch& match) {
                                   std::abs(subject.start - binding.range.start) < kAnswerWindow &&
                                   !subject.state.peers.follows_local_loss(subject.start);
   return subject.stream.key.kind == StreamKind::kRtp && starts_with_answer &&
+                 subject.state.now >= binding.range.start + kMaxMediaStartDelay &&
                  !has_competitor(subject, binding, false)
              ? Evidence::kOnlyStream
              : Evidence::kNone;

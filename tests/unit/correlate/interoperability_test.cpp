@@ -135,5 +135,24 @@ TEST_P(MediaInteroperabilityTest, FiveCallsShareOneGatewayPort) {
   for (const Call& call : calls) expect_exact_call(fabric, call);
 }
 
+TEST_P(MediaInteroperabilityTest, FaxPacketsAfterByeDoNotGoToNextCallOnEqualAddresses) {
+  second = first;
+  second.id = "call2";
+  fabric.start_call(1, first);
+  for (uint8_t index = 0; index < 103; ++index)
+    fabric.send_udp(2 + index * 0.02, {get_callee_route(first)[0]}, Bytes{0, index, 1, 2, 0, 0}, first.id);
+  fabric.end_call(4, first);
+  fabric.send_call(4.15, 9, second, 20);
+  expect_no_foreign_packet_or_silent_loss();
+}
+
+TEST_P(MediaInteroperabilityTest, UnknownSenderThatPrecedesAnswerIsNotTakenForOnlyStream) {
+  fabric.send_sip(1, first, SipStep::kInvite);
+  fabric.send_rtp(2, 8, {{make_endpoint("198.19.9.9", 999), first.access}}, 66, "");
+  fabric.send_sip(4, first, SipStep::kAnswer);
+  fabric.send_rtp(4.5, 9, get_caller_route(first), 10, first.id);
+  expect_no_foreign_packet_or_silent_loss();
+}
+
 }  // namespace
 }  // namespace callcap::testing
