@@ -110,7 +110,8 @@ bool EngineCore::admit_media(const StreamKey& key) {
   // Keep-alives of many clients fill the streams of one SIP port, which says nothing about other ports.
   if (!is_matched && key.kind != StreamKind::kRtp &&
       !state_.streams.has_endpoint_capacity(key, kUnmatchedPercent)) {
-    discards_.add_stream(key, {state_.now, state_.now + 1});
+    for (const Endpoint& endpoint : {key.source, key.destination})
+      discards_.add_discard(endpoint, {.range = {state_.now, state_.now + 1}});
     return false;
   }
   if (!overload_loss_) overload_loss_ = {CaptureLoss::Scope::kUnmatched, {state_.now, 0}};

@@ -52,10 +52,14 @@ std::vector<StreamRange*> StreamSweeper::find_dependent_ranges(const Stream& str
   std::vector<StreamRange*> result;
   const auto add_ranges = [&](Stream* other, bool includes_unknown) {
     if (!other || other == &stream) return;
+    // Another sender to the same address competes also if it started earlier.
+    const bool is_competitor = other->key.kind == StreamKind::kRtp &&
+                               other->key.destination == stream.key.destination &&
+                               other->key.source != stream.key.source && other->last_time >= window.start;
     for (StreamRange& range : other->ranges) {
+      const bool is_concurrent = range.start < window.end && (is_competitor || range.start >= window.start);
       const bool is_included = range.verdict.kind != Verdict::Kind::kUnknown || includes_unknown;
-      if (is_included && !range.verdict.is_attributed() && window.contains(range.start))
-        result.push_back(&range);
+      if (is_included && !range.verdict.is_attributed() && is_concurrent) result.push_back(&range);
     }
   };
   for (const StreamId id : stream.dependents) add_ranges(state_.streams.find_stream(id), true);
