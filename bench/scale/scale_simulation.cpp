@@ -84,7 +84,7 @@ int main(int argument_count, char** arguments) {
   const callcap::Duration failure_duration = failure_seconds * callcap::kSecond;
   const callcap::traffic::TrafficModel model(
       callcap::make_scenario(node_count, calls_per_node, failure_duration));
-  callcap::SimulatedSystem system(model, callcap::count_index_nodes(node_count));
+  callcap::SimulatedSystem system(model, callcap::count_index_nodes(node_count), /*is_overloaded=*/false);
   callcap::print_request_rates(system, node_count);
   if (failure_duration > 0) callcap::print_failure_results(system, failure_duration);
 }
