@@ -46,7 +46,8 @@ def assert_only_lossy_faults_leave_gaps(run):
     gaps_by_call = {
         call: list_capture_gaps(answer)
         for call, answer in run.final_answers.items()
-        if answer["state"] == "sealed" and not any(fault.affects_call(call) for fault in lossy_faults)
+        if answer["state"] == "sealed"
+        and not any(fault.affects_call(call, run.get_lateness_seconds()) for fault in lossy_faults)
     }
     assert gaps_by_call
     assert [(call, gaps) for call, gaps in gaps_by_call.items() if gaps][:3] == []

@@ -83,7 +83,8 @@ def pause_index_node(run):
 def send_fetch_flood(run):
     """Fetches sealed calls in a loop, and returns the checker's reports."""
     run.playback.sleep_until(85)
-    options = ("--ended-before-seconds", 25, "--zipf-exponent", 1, "--max-lateness-ms", 10000)
+    # The generator reports its lateness only when it exits. The final check verifies the times.
+    options = ("--ended-before-seconds", 25, "--zipf-exponent", 1, "--max-lateness-ms", 100_000)
     options += ("--threads", FLOOD_CLIENT_COUNT, "--sample", 100 * FLOOD_CLIENT_COUNT)
     environment = run.cluster.client_environment | {"CALLCAP_URL": run.cluster.nodes["index2"].url}
     reports = []

@@ -112,6 +112,13 @@ class CallChecker {
            (answer.has_unlisted_outages || std::ranges::any_of(answer.gaps, hides_start));
   }
 
+  bool is_caused_by_outage(ReportedGap gap) const {
+    // These gaps outlast an outage during the call, because it took evidence or state.
+    if (gap.reason == "ambiguous" || gap.reason == "signaling_outage" || gap.reason == "state_lost")
+      gap.window.start = std::min(gap.window.start, start_time_ + plan_.packets[0].time);
+    return overlaps_outage(gap.window);
+  }
+
   void check_state(const ReportedCall& answer) {
     if (answer.state == "not_found" && is_missed_in_reported_outage(answer)) {
       report_.missed_in_outage_call_count = 1;
@@ -221,11 +228,7 @@ class CallChecker {
 
   void check_losses(const std::vector<ReportedGap>& gaps) {
     std::vector<ReportedGap> unexplained_gaps = gaps;
-    std::erase_if(unexplained_gaps, [&](ReportedGap gap) {
-      // An outage can take the evidence for a stream that starts later in the call.
-      if (gap.reason == "ambiguous") gap.window.start = start_time_ + plan_.packets[0].time;
-      return overlaps_outage(gap.window);
-    });
+    std::erase_if(unexplained_gaps, [&](const ReportedGap& gap) { return is_caused_by_outage(gap); });
     for (size_t index = 0; index < expected_.size(); ++index) {
       const ExpectedObservation& observation = expected_[index];
       const auto is_in_gap = [&](const ReportedGap& gap) {
@@ -264,7 +267,7 @@ class CallChecker {
     const bool is_unavoidable =
         gap.reason == "ambiguous" ||
         (gap.reason == "end_of_input" && model_.get_calls()[index_].has_feature(Feature::kMissingBye));
-    if (missing_count == 0 && !is_unavoidable && !overlaps_outage(gap.window))
+    if (missing_count == 0 && !is_unavoidable && !is_caused_by_outage(gap))
       add_violation(Violation::kNeedlessGap, detail);
   }
 

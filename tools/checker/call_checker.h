@@ -19,7 +19,7 @@ struct CheckOptions {
   // The allowed error of a corrected timestamp, in addition to half the scenario's clock spread.
   Microseconds clock_tolerance = 10 * kMillisecond;
   // Injected outages. The gaps that overlap an outage of one of the call's nodes are neither needless nor
-  // part of the gap share. The same holds for an `ambiguous` gap after an outage during the call.
+  // part of the gap share. The same holds for the gaps that follow from an outage during the call.
   std::vector<NodeWindow> outages;
   // If set, receives the answer of each call that has a violation, on the thread that checks it.
   std::function<void(CallIndex, std::string_view answer_json, std::string_view pcapng)> on_violation;

@@ -30,8 +30,8 @@ class Fault:
     end: float
     loses_packets: bool
 
-    def affects_call(self, call: Call) -> bool:
-        start, end = call.start - INVITE_RETRY_SECONDS, call.end + MAX_SEAL_SECONDS
+    def affects_call(self, call: Call, lateness_seconds: float) -> bool:
+        start, end = call.start - INVITE_RETRY_SECONDS, call.end + lateness_seconds + MAX_SEAL_SECONDS
         return self.end >= start and self.start <= end and self.node_name in call.nodes
 
 
@@ -90,7 +90,7 @@ class HistoryChecker:
                 yield from (make_violation(kind, exchange) for kind in kinds if kind)
 
     def _is_affected(self, call: Call) -> bool:
-        return any(fault.affects_call(call) for fault in self.faults)
+        return any(fault.affects_call(call, self.lateness_seconds) for fault in self.faults)
 
     def _check_answer(self, exchange: Exchange) -> str | None:
         call = exchange.call
