@@ -53,6 +53,9 @@ void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& 
   for (const pb::AttributedRange& range : item.attribution().ranges()) {
     if (!range.has_leg() || range.is_shed()) continue;
     if (range.needs_receipt()) {
+      // No binding of this call has installed a filter for the stream.
+      filters_.capture_endpoint(peer_key.destination, from_proto(range.leg()),
+                                range.start() - kTimeTolerance);
       state_.add_record(from_proto(range.leg()), range.start())
           .mutable_receipt()
           ->set_binding_key(get_receipt_key(peer_key));

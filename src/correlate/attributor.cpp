@@ -357,8 +357,11 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
   stream.needs_shed_filter |= range.verdict.is_shed;
   reporter_.add_verdict(stream, range_index, evaluation.matches);
   if (range.verdict.is_captured() && !range.is_continuous && stream.key.kind != StreamKind::kIcmp) {
+    const bool has_own_binding = std::ranges::any_of(evaluation.matches, [&](const BindingMatch& match) {
+      return range.verdict.is_attributed_to(match.binding->call);
+    });
     filters_.capture_endpoint(stream.get_local_endpoint(), range.verdict.call.leg,
-                              range.start - (evaluation.matches.empty() ? kEarlyMediaTime : 0));
+                              range.start - (has_own_binding ? 0 : kEarlyMediaTime));
   }
   if (!was_provisional) return;
   for (const StreamId id : stream.dependents) {

@@ -107,7 +107,7 @@ class CallEndFinder {
       return {last_activity, "media_timeout"};
     }
     const Timestamp deadline = last_activity + (has_dialog(state) ? kInactivityTimeout : kRingingTimeout);
-    if (has_dialog(state) && !is_on_hold() && is_media_unobserved(last_activity, observed_until))
+    if (has_dialog(state) && !is_on_hold() && is_media_unobserved(last_activity))
       return {.time = last_activity, .is_open = true};
     // The end may be in the first range, since the last activity, in which the node missed signaling.
     const RangeSet missed = coverage.get_signaling_ranges().get_complement(
@@ -168,9 +168,12 @@ class CallEndFinder {
                                [&](std::string_view node) { return has_captured_silence(node, time); });
   }
 
-  // True if a media timeout after `time` would be known by `now`, had all the call's media nodes not failed.
-  bool is_media_unobserved(Timestamp time, Timestamp now) const {
-    if (now < time + kMediaTimeout) return false;
+  // True if a media timeout after `time` would be known by now, had all the call's media nodes not failed.
+  bool is_media_unobserved(Timestamp time) const {
+    const auto has_passed_timeout = [&](const std::string& node) {
+      return is_published_until(coverage_, {node}, call_.get_shards(), time + kMediaTimeout);
+    };
+    if (std::ranges::none_of(call_.get_nodes(), has_passed_timeout)) return false;
     std::set<std::string_view> nodes = media_nodes_;
     for (const pb::Record* record : call_.get_records(pb::Record::kExpectation)) {
       if (media_nodes_.empty() && record->expectation().binding_key() != 0)

@@ -18,6 +18,9 @@ constexpr Duration kBatchingDelay = 5 * kMillisecond;
 constexpr Duration kMaxSendWindow = 1200 * kMillisecond;
 constexpr Duration kLateSendWindow = 500 * kMillisecond;
 constexpr Duration kMinFailoverDelay = 4 * kSecond;
+constexpr Duration kProbeDelayAfterSlice = kFragmentFailoverDelay - 1500 * kMillisecond;
+constexpr Duration kMinProbeDelay = 500 * kMillisecond;
+constexpr Duration kSuspicionPollInterval = 400 * kMillisecond;
 constexpr Duration kWriteTimeout = 20 * kSecond;
 // Short, because a call's fragments do not meet while its senders disagree about a node.
 constexpr Duration kMaxEncoderBackoff = kMinute;
@@ -36,7 +39,9 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
   Status status = absl::UnavailableError("the cluster has no store node");
   while (true) {
     std::optional<std::string> node;
-    if (attempts.get_pending_count() < kMaxConcurrentAttemptCount)
+    const size_t suspected_count = std::ranges::count_if(
+        tried_nodes, [&](const std::string& tried) { return context_.peers.is_suspected(tried); });
+    if (attempts.get_pending_count() < kMaxConcurrentAttemptCount + suspected_count)
       node = choose_node(placement_key, tried_nodes);
     Duration timeout = kMaxTimestamp;
     if (node) {
@@ -51,7 +56,14 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
     } else if (attempts.get_pending_count() == 0) {
       co_return status;
     }
-    std::optional<StatusOr<pb::BlockLocation>> location = co_await attempts.take_next(timeout);
+    // The first attempt lasts until the time at which the call's other senders fail over too.
+    const bool ends_on_suspicion = node && tried_nodes.size() > 1 && !context_.peers.is_suspected(*node);
+    std::optional<StatusOr<pb::BlockLocation>> location;
+    do {
+      const Duration delay = ends_on_suspicion ? std::min(timeout, kSuspicionPollInterval) : timeout;
+      location = co_await attempts.take_next(delay);
+      timeout -= delay;
+    } while (!location && timeout > 0 && !context_.peers.is_suspected(*node));
     if (!location) {
       backoff_.record_failure(*node);
     } else if (location->ok() || absl::IsInvalidArgument(location->status())) {
@@ -121,7 +133,15 @@ Task<> FragmentSender::send_batch(BatchKey key, std::shared_ptr<Batch> batch, Du
   }
   auto call =
       context_.peers.call_rpc(key.first, kWriteFragments, std::exchange(batch->request, {}), kWriteTimeout);
+  context_.loop.spawn_task(probe_if_overdue(key, batch));
   batch->response.set_value(co_await call);
+}
+
+// Makes an unreachable node suspected long before kWriteTimeout, so that failovers avoid it.
+Task<> FragmentSender::probe_if_overdue(BatchKey key, std::shared_ptr<Batch> batch) {
+  const Duration delay = std::max(kMinProbeDelay, get_time_until(key.second, kProbeDelayAfterSlice));
+  if (co_await batch->response.wait_until_ready(delay) || context_.peers.is_suspected(key.first)) co_return;
+  (co_await context_.peers.send_probe(key.first)).IgnoreError();
 }
 
 }  // namespace callcap

@@ -33,6 +33,7 @@ class FragmentSender {
   Task<StatusOr<pb::BlockLocation>> send_in_batch(BatchKey key, uint64_t placement_key,
                                                   SerializedFragment fragment, Duration send_window);
   Task<> send_batch(BatchKey key, std::shared_ptr<Batch> batch, Duration send_window);
+  Task<> probe_if_overdue(BatchKey key, std::shared_ptr<Batch> batch);
 
   NodeContext& context_;
   NodeBackoff backoff_;

@@ -42,6 +42,7 @@ Status FaultInjector::run_random_fault() {
       {"partition", &FaultInjector::partition_node},
       {"blocked input", &FaultInjector::block_input},
       {"blocked output", &FaultInjector::block_output},
+      {"partial partition", &FaultInjector::partition_from_some_nodes},
       {"restart without etcd", &FaultInjector::restart_without_etcd},
       {"clock step", &FaultInjector::step_clock},
       {"re-created interfaces", &FaultInjector::recreate_interfaces, &pb::NodeInfo::is_sniffer},
@@ -195,6 +196,17 @@ void FaultInjector::corrupt_disk(SimulatedNode& node, Duration duration) {
       node.get_disk().flip_bit(path, system_.generate_random() % (8 * size));
   }
   kill_process(node, duration);
+}
+
+void FaultInjector::partition_from_some_nodes(SimulatedNode& node, Duration duration) {
+  const std::string& name = node.get_info().name();
+  for (const SimulatedNode* other : system_.list_members()) {
+    if (other == &node || random_.generate_random() % 3 != 0) continue;
+    system_.set_link_blocked(name, other->get_info().name(), true);
+    system_.set_link_blocked(other->get_info().name(), name, true);
+  }
+  system_.run_for(duration);
+  system_.set_node_isolated(name, false);
 }
 
 void FaultInjector::restart_without_etcd(SimulatedNode& node, Duration duration) {

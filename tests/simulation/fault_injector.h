@@ -46,6 +46,7 @@ class FaultInjector {
   void partition_node(SimulatedNode& node, Duration duration) { block_links(node, duration, true, true); }
   void block_input(SimulatedNode& node, Duration duration) { block_links(node, duration, true, false); }
   void block_output(SimulatedNode& node, Duration duration) { block_links(node, duration, false, true); }
+  void partition_from_some_nodes(SimulatedNode& node, Duration duration);
   void restart_without_etcd(SimulatedNode& node, Duration duration);
   void step_clock(SimulatedNode& node, Duration duration);
   void recreate_interfaces(SimulatedNode& node, Duration duration);

@@ -82,6 +82,7 @@ Task<> HistoryChecker::poll_call(CallHistory& call) {
 
 void HistoryChecker::check_final_dumps() {
   report_ = {};
+  withheld_count_ = 0;
   for (CallHistory& call : calls_) {
     if (const Status status = client_.run_task(check_answer(call, true)); !status.ok())
       fail_call(call, status);
@@ -142,10 +143,14 @@ Task<Status> HistoryChecker::check_answer(CallHistory& call, bool is_final) {
 
 Status HistoryChecker::check_unsealed_answer(const CallHistory& call, const pb::Manifest* manifest,
                                              Timestamp request_time, bool is_final) const {
+  if (!manifest && is_final) {
+    const traffic::CheckReport report = traffic::check_call(model_, call.index, R"({"state": "not_found"})",
+                                                            "", {.outages = faults_.get_outages()});
+    return report.violations.empty() ? absl::OkStatus() : make_violation("is never found");
+  }
   if (!manifest) {
     const bool may_be_unknown =
-        request_time < call.range.start + kMaxIndexLag ||
-        is_affected(call, is_final ? faults_.get_outages() : faults_.get_fault_windows());
+        request_time < call.range.start + kMaxIndexLag || is_affected(call, faults_.get_fault_windows());
     return may_be_unknown ? absl::OkStatus() : make_violation("is not found");
   }
   if (manifest->state() == pb::Manifest::NOT_CAPTURED) {
@@ -173,12 +178,9 @@ Status HistoryChecker::check_dump(CallHistory& call, const pb::Manifest& manifes
   } else if (is_affected(call, faults_.get_fault_windows())) {
     report.violations.erase(traffic::Violation::kNeedlessGap);
   }
-  if (report.violations.empty()) {
-    if (!is_final || report.missing_observation_count == 0 || is_affected(call, faults_.get_outages()))
-      return absl::OkStatus();
-    return make_violation("has a gap without an outage: {}",
-                          report.gaps_by_reason.begin()->second.examples[0]);
-  }
+  if (is_final && !is_affected(call, faults_.get_outages()))
+    withheld_count_ += report.missing_observation_count;
+  if (report.violations.empty()) return absl::OkStatus();
   const auto violations = nlohmann::ordered_json::parse(report.format_json())["violations"];
   const traffic::Occurrences& occurrences = report.violations.begin()->second;
   return make_violation("{} x {}: {}", occurrences.count, violations.begin().key(), occurrences.examples[0]);

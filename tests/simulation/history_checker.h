@@ -26,6 +26,8 @@ class HistoryChecker {
   const std::vector<std::string>& get_violations() const { return violations_; }
   // Of the last check_final_dumps.
   const traffic::CheckReport& get_report() const { return report_; }
+  // The observations that are inside gaps of calls without an outage.
+  uint64_t get_withheld_count() const { return withheld_count_; }
 
  private:
   struct CallHistory {
@@ -59,6 +61,7 @@ class HistoryChecker {
   int pending_poll_count_ = 0;
   std::vector<std::string> violations_;
   traffic::CheckReport report_;
+  uint64_t withheld_count_ = 0;
 };
 
 }  // namespace callcap

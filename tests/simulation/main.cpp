@@ -72,6 +72,8 @@ bool run_simulation(const traffic::TrafficModel& model, int fault_count, bool is
                                          {"call_count", report.call_count},
                                          {"exact_call_count", report.exact_call_count},
                                          {"shed_call_count", checker.count_shed_calls()},
+                                         {"observation_count", report.observation_count},
+                                         {"withheld_observation_count", checker.get_withheld_count()},
                                          {"dump_digest", digest},
                                          {"random_state", system.generate_random()}};
   fmt::print("{}\n", result.dump(2));

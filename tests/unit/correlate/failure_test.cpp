@@ -459,6 +459,21 @@ TEST(FilterTest, ShedFilterGivesTheNextCallAGapOnlyIfItHasTheSameSsrc) {
   }
 }
 
+TEST(FilterTest, UnmatchedLossGivesAGapForStaleMediaOnAnotherCallsPort) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = make_call(2);
+  second.access = first.access;
+  fabric.send_call(1, 10, first, 10);
+  fabric.send_rtp(10, 11.4, {{first.caller, first.access}}, 10, first.id);
+  fabric.send_rtp(11.4, 14, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
+  fabric.send_call(11, 20, second, 20);
+  fabric.run_until(11.4);
+  fabric.get_node(kGateway).engine->add_capture_loss({CaptureLoss::Scope::kUnmatched, get_range(11.3, 11.4)});
+  fabric.run_until(40);
+  EXPECT_FALSE(fabric.get_records(first, kGateway, pb::Record::kGap).empty());
+}
+
 TEST(FilterTest, ShedCallGetsRenewedFiltersAndNoFragments) {
   Fabric fabric;
   const Call shed = make_call(1);

@@ -217,6 +217,8 @@ TEST_F(ManifestTest, MissingByeEndsAtLastMediaOnlyIfSilenceIsCovered) {
   EXPECT_EQ(describe_end(), "capture_lost 30");
   EXPECT_EQ(build_manifests(0).at(0).end(), 0);
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay end_missed 30 14430"));
+  set_coverage("gateway", {{0, 40}});
+  EXPECT_EQ(describe_end(), "capture_lost 30");
   add_bye(400);
   EXPECT_EQ(describe_end(), "bye 400");
 }

@@ -172,5 +172,28 @@ TEST(StoreWriteTest, SurvivesPowerLossOfAllNodesDuringWrites) {
   }
 }
 
+// A sniffer defers its output when a fragment has waited for 12 s.
+TEST(StoreWriteTest, SenderThatCannotReachAThirdOfTheStoresFailsOverInTime) {
+  StoreCluster cluster(30);
+  for (size_t index = 0; index < 10; ++index)
+    cluster.set_link_blocked("relay", cluster.get_store(index).get_info().name(), true);
+  cluster.write_slices(3, 100);
+  EXPECT_LT(cluster.get_max_acknowledgement_delay(), 12 * kSecond);
+  cluster.set_node_isolated("relay", false);
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(StoreWriteTest, KeepsTwoParityChunksAfterMostHoldersFailedOnce) {
+  StoreCluster cluster(5);
+  for (const size_t index : {0, 1, 2}) {
+    cluster.get_store(index).get_disk().set_error(absl::InternalError("Input/output error"));
+    cluster.write_slices(1, 20);
+    cluster.get_store(index).get_disk().set_error(absl::OkStatus());
+  }
+  cluster.write_slices(1, 20);
+  for (const size_t index : {3, 4}) cluster.get_store(index).lose_power();
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
 }  // namespace
 }  // namespace callcap
