@@ -16,6 +16,7 @@ from tools.harness.traffic import Playback, get_topology, list_calls, play_traff
 
 MIN_STORE_NODE_COUNT = 12
 DEFAULT_INDEX_NODE_COUNT = 3
+FINAL_EXIT_CODES = (0, 5)  # sealed and not_captured
 BUSIEST_NODES = ("relay1", "proxy1", "index1")
 # The other directories of a node hold logs, whose size does not grow with the retention period.
 RETAINED_DIRECTORIES = ("segments", "index")
@@ -50,7 +51,8 @@ def measure_disk_use(cluster: Cluster) -> dict[str, int]:
 
 def wait_for_last_seal(playback: Playback) -> None:
     call_id = max(list_calls(playback.scenario), key=lambda call: float(call["end_seconds"]))["call_ids"][0]
-    playback.cluster.run_client("fetch", call_id, "--wait", "-o", playback.cluster.directory / "last.pcapng")
+    output_file = playback.cluster.directory / "last.pcapng"
+    playback.cluster.run_client("fetch", call_id, "--wait", "-o", output_file, exit_codes=FINAL_EXIT_CODES)
 
 
 def evict_page_cache(cluster: Cluster) -> None:
