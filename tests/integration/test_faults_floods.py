@@ -19,7 +19,6 @@ from assertions import assert_passed
 from fault_support import SINGLE_PATH, assert_only_lossy_faults_leave_gaps, assert_promises_hold
 
 from tools.harness.cluster import add_service_nodes, get_call_path, start_cluster
-from tools.harness.faults.machine import pause_node
 from tools.harness.faults.network import connect_hosts, get_peer_name, open_udp_socket
 from tools.harness.faults.run import BASE_SCENARIO, IS_FULL_SIZE, RELAY_CALL_COUNT, start_fault_run
 from tools.harness.processes import CALLCAP, has_exited, run_command, wait_until
@@ -76,7 +75,7 @@ def send_hot_calls(run):
 
 
 def pause_index_node(run):
-    with run.record_fault(FAULT_START_SECONDS, "pause", "index1"), pause_node(run.cluster, "index1"):
+    with run.record_fault(FAULT_START_SECONDS, "pause", "index1"), run.cluster.pause_node("index1"):
         time.sleep(FAULT_SECONDS)
 
 

@@ -15,7 +15,7 @@ from fault_support import (
 )
 
 from tools.harness.cluster import start_cluster
-from tools.harness.faults.machine import WallClock, pause_node, stop_node
+from tools.harness.faults.machine import WallClock, stop_node
 from tools.harness.faults.network import partition_node
 from tools.harness.faults.run import BASE_SCENARIO, start_fault_run
 from tools.harness.processes import wait_until
@@ -44,7 +44,7 @@ def kill_and_restart(run, start_seconds, node_name):
 
 
 def pause_and_resume(run, start_seconds, node_name):
-    with run.record_fault(start_seconds, "pause", node_name), pause_node(run.cluster, node_name):
+    with run.record_fault(start_seconds, "pause", node_name), run.cluster.pause_node(node_name):
         time.sleep(DOWNTIME_SECONDS if node_name == "relay1" else LONG_FAULT_SECONDS)
 
 

@@ -10,8 +10,8 @@ from unittest import mock
 import pytest
 from fault_support import SINGLE_PATH, assert_no_violation
 
-from tools.harness.cluster import add_service_nodes, start_cluster
-from tools.harness.faults.machine import destroy_machine, pause_node, replace_machine, stop_node
+from tools.harness.cluster import Cluster, add_service_nodes, start_cluster
+from tools.harness.faults.machine import destroy_machine, replace_machine, stop_node
 from tools.harness.faults.network import partition_node, remove_interface
 from tools.harness.faults.run import BASE_SCENARIO, RELAY_CALL_COUNT, start_fault_run
 from tools.harness.processes import REPOSITORY_ROOT, has_exited
@@ -32,7 +32,7 @@ SCENARIO = {
 def inject_faults(run):
     cluster = run.cluster
     start_seconds = 5
-    for inject_fault in (stop_node, pause_node, partition_node):
+    for inject_fault in (stop_node, Cluster.pause_node, partition_node):
         for node_name in ("proxy1", "relay1", "index1"):
             with run.record_fault(start_seconds, inject_fault.__name__, node_name):
                 with inject_fault(cluster, node_name):

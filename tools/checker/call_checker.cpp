@@ -96,11 +96,13 @@ class CallChecker {
     });
   }
 
-  // True if no node could capture an INVITE of the call, and `answer` lists the outage that hid the first
-  // one.
+  // True if no node could capture an INVITE with the call's first Call-ID, and `answer` lists the outage that
+  // hid the first one.
   bool is_missed_in_reported_outage(const ReportedCall& answer) const {
+    const std::string header = fmt::format("\nCall-ID: {}\r\n", plan_.call_ids[0]);
     const auto is_capturable_invite = [&](const PlannedPacket& packet) {
       return packet.frame.find("INVITE sip:") != std::string::npos &&
+             packet.frame.find(header) != std::string::npos &&
              std::ranges::none_of(options_.outages, [&](const NodeWindow& outage) {
                return may_be_inside({packet.tap, packet.time}, outage);
              });

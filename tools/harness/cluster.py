@@ -115,6 +115,15 @@ class Cluster:
         os.kill(pid, signal_number)
         wait_until(lambda: has_exited(pid), f"{node_name} has exited")
 
+    @contextlib.contextmanager
+    def pause_node(self, node_name: str) -> Iterator[None]:
+        pid = self.nodes[node_name].get_pid()
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(pid, signal.SIGCONT)
+
     def destroy_node(self, node_name: str) -> None:
         """Kills a node and deletes its data."""
         self.kill_node(node_name)

@@ -1,7 +1,6 @@
 """Faults of a node's process, clock or whole machine."""
 
 import contextlib
-import os
 import signal
 import struct
 from collections.abc import Iterator
@@ -17,16 +16,6 @@ def stop_node(cluster: Cluster, node_name: str, signal_number: int = signal.SIGK
     cluster.kill_node(node_name, signal_number)
     yield
     cluster.start_node(node_name)
-
-
-@contextlib.contextmanager
-def pause_node(cluster: Cluster, node_name: str) -> Iterator[None]:
-    pid = cluster.nodes[node_name].get_pid()
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
 
 
 def remove_rings(cluster: Cluster, node_name: str) -> None:

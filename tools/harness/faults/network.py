@@ -79,12 +79,15 @@ def remove_interface(cluster: Cluster, node_name: str, interface_name: str) -> I
     addresses = json.loads(run_ip(namespace, f"-json address show dev {interface_name}"))[0]["addr_info"]
     run_ip(namespace, f"link delete dev {interface_name}")
     yield
-    run_ip(hub_namespace, f"link add name {peer_name} type veth peer name {interface_name} netns {namespace}")
-    for address in addresses:
-        run_ip(namespace, f"address add {address['local']} dev {interface_name}")
-    for link_namespace, name in ((hub_namespace, peer_name), (namespace, interface_name)):
-        run_ip(link_namespace, f"link set dev {name} addrgenmode none arp off multicast off")
-        run_ip(link_namespace, f"link set dev {name} up")
+    # The generator's truth includes the packets that it cannot send while the link is down, so the node must
+    # not end its gap before the link is up.
+    with cluster.pause_node(node_name):
+        run_ip(hub_namespace, f"link add {peer_name} type veth peer {interface_name} netns {namespace}")
+        for address in addresses:
+            run_ip(namespace, f"address add {address['local']} dev {interface_name}")
+        for link_namespace, name in ((hub_namespace, peer_name), (namespace, interface_name)):
+            run_ip(link_namespace, f"link set dev {name} addrgenmode none arp off multicast off")
+            run_ip(link_namespace, f"link set dev {name} up")
 
 
 def connect_hosts(*ends: tuple[str, str, str]) -> None:
