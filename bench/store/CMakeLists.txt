@@ -1,1 +1,2 @@
 callcap_add_benchmark(stripe_benchmark SOURCES stripe_benchmark.cpp DEPENDS callcap_store)
+target_include_directories(stripe_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -3,6 +3,7 @@
 
 #include "runtime/posix_disk.h"
 #include "store/stripe.h"
+#include "support/temporary_directory.h"
 
 namespace callcap {
 namespace {
@@ -40,16 +41,14 @@ void encode_stripes(benchmark::State& state) {
 }
 
 void write_stripes(benchmark::State& state) {
-  std::string directory = std::filesystem::temp_directory_path() / "callcap-stripes-XXXXXX";
-  CALLCAP_CHECK(mkdtemp(directory.data()));
-  const std::unique_ptr<Disk> disk = open_posix_disk(directory).value();
+  const TemporaryDirectory directory;
+  const std::unique_ptr<Disk> disk = open_posix_disk(directory.get_path()).value();
   std::map<size_t, std::shared_ptr<File>> files;
   measure_stripes(state, [&](size_t index, uint64_t offset, ByteView pages) {
     std::shared_ptr<File>& file = files[index];
     if (!file) file = disk->open_file(std::to_string(index), Disk::OpenMode::kCreateIfMissing).value();
     CALLCAP_CHECK(file->write_at(offset, pages).ok() && file->sync_data().ok());
   });
-  std::filesystem::remove_all(directory);
 }
 
 void add_widths(benchmark::internal::Benchmark* benchmark) {

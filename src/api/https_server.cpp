@@ -10,6 +10,7 @@
 #include "api/https_connection.h"
 #include "runtime/socket.h"
 #include "runtime/thread_pool.h"
+#include "runtime/tls_handshake.h"
 
 namespace callcap {
 namespace {
@@ -18,20 +19,13 @@ constexpr size_t kMaxConnectionCount = 512;
 constexpr size_t kMaxRequestSize = size_t{32} << 10;
 constexpr size_t kChunkSize = size_t{256} << 10;
 
-using TlsContext = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
-
-StatusOr<TlsContext> create_tls_context(const ApiOptions& options) {
+StatusOr<TlsContext> create_https_context(const ApiOptions& options) {
   TlsContext context(SSL_CTX_new(TLS_server_method()));
   RETURN_IF_ERROR(check_openssl(context != nullptr, "cannot create a TLS context"));
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   // Encryption is a quarter of a download's time on its thread. Every TLS 1.3 client has this cheapest suite.
   SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256");
-  RETURN_IF_ERROR(
-      check_openssl(SSL_CTX_use_certificate_chain_file(context.get(), options.certificate_file.c_str()) == 1,
-                    "cannot load " + options.certificate_file.string()));
-  RETURN_IF_ERROR(check_openssl(
-      SSL_CTX_use_PrivateKey_file(context.get(), options.key_file.c_str(), SSL_FILETYPE_PEM) == 1,
-      "cannot load " + options.key_file.string()));
+  RETURN_IF_ERROR(load_tls_identity(*context, options.certificate_file, options.key_file));
   return context;
 }
 
@@ -166,7 +160,7 @@ class HttpsServer final : public ApiServer, private httplib::Server {
 
 StatusOr<std::unique_ptr<ApiServer>> start_https_server(const ApiOptions& options, HttpHandler handler) {
   std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to sockets without MSG_NOSIGNAL.
-  ASSIGN_OR_RETURN(TlsContext context, create_tls_context(options));
+  ASSIGN_OR_RETURN(TlsContext context, create_https_context(options));
   ASSIGN_OR_RETURN(FileDescriptor listener, open_listener(options.listen_endpoint));
   return std::make_unique<HttpsServer>(std::move(listener), std::move(context), options.request_timeout,
                                        std::move(handler));

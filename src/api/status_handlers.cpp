@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/handlers.h"
+#include "base/time_units.h"
 #include "manifest/manifest_json.h"
 #include "runtime/synchronization.h"
 
@@ -86,7 +87,7 @@ void add_coverage(const NodeCoverage& coverage, Timestamp now, Json& node) {
   if (coverage.covered_until == 0 || node["state"] == "decommissioned") return;
   const Duration lag = std::max<Duration>(0, now - coverage.covered_until);
   node["covered_until"] = format_time(coverage.covered_until);
-  node["lag_seconds"] = static_cast<double>(lag) / kSecond;
+  node["lag_seconds"] = to_seconds(lag);
   if (lag > kMaxNormalIndexLag)
     node["problems"].push_back(fmt::format("coverage lags by {} s", lag / kSecond));
 }

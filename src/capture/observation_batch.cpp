@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/internet_checksum.h"
 #include "fragment/header_layout.h"
-#include "fragment/internet_checksum.h"
 
 namespace callcap {
 namespace {

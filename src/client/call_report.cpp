@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/time_units.h"
 #include "client/ladder_text.h"
 #include "client/text_format.h"
 #include "client/text_table.h"
@@ -32,7 +33,7 @@ std::string wrap_text(const std::string& text, size_t width) {
 
 std::string format_offsets(const Json& object, const Json& manifest) {
   const auto get_offset = [&](const char* key) {
-    return static_cast<double>(get_timestamp(object, key) - get_timestamp(manifest, "start")) / kSecond;
+    return to_seconds(get_timestamp(object, key) - get_timestamp(manifest, "start"));
   };
   return fmt::format("{:.1f}-{:.1f} s", get_offset("start"), get_offset("end"));
 }

@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/time_units.h"
 #include "client/text_format.h"
 
 namespace callcap {
@@ -40,8 +41,7 @@ class LadderCanvas {
   }
 
   std::string draw_message(const Json& message, Timestamp call_start) const {
-    std::string line =
-        fmt::format("{:10.3f}", static_cast<double>(get_timestamp(message, "time") - call_start) / kSecond);
+    std::string line = fmt::format("{:10.3f}", to_seconds(get_timestamp(message, "time") - call_start));
     line.resize(get_column(lane_count_), ' ');
     for (size_t lane = 0; lane < lane_count_; ++lane) line[get_column(lane)] = '|';
 

@@ -10,7 +10,7 @@
 
 namespace callcap {
 
-// Cluster state from etcd, cached on disk. The view never forgets a node or returns to an older shard map,
+// Cluster state from etcd, cached on disk. The view never drops a node or returns to an older shard map,
 // and what etcd lacks is written back, so etcd may return with an old or empty disk.
 class EtcdMembership : public Membership {
  public:

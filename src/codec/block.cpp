@@ -4,11 +4,11 @@
 
 #include <numeric>
 
+#include "base/internet_checksum.h"
 #include "codec/decoding_budget.h"
 #include "codec/packet_coder.h"
 #include "fragment/descriptors.h"
 #include "fragment/header_layout.h"
-#include "fragment/internet_checksum.h"
 
 namespace callcap {
 namespace {

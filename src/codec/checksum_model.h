@@ -2,8 +2,8 @@
 
 #include <netinet/in.h>
 
+#include "base/internet_checksum.h"
 #include "fragment/header_layout.h"
-#include "fragment/internet_checksum.h"
 
 namespace callcap::codec {
 

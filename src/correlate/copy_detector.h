@@ -95,7 +95,7 @@ class CopyDetector {
   // constant.
   const Packet* find_equal_payload(const Fingerprint& fingerprint);
 
-  // Forgets the packets that were added before the previous call.
+  // Removes the packets that were added before the previous call.
   void expire_packets();
   // Call it at the end of a slice.
   void clear_payload_locations();

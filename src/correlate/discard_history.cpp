@@ -7,7 +7,7 @@ namespace callcap {
 void DiscardHistory::add_discard(const Endpoint& endpoint, const Discard& discard) {
   if (generations_.empty() || generations_.back().discards.size() >= kMaxGenerationSize)
     generations_.emplace_back();
-  if (generations_.size() > kMaxGenerationCount) forget_generation();
+  if (generations_.size() > kMaxGenerationCount) evict_oldest_generation();
   Generation& generation = generations_.back();
   generation.extent = enclose_ranges(generation.extent, discard.range);
   std::vector<Discard>& discards = generation.discards[endpoint];
@@ -20,7 +20,7 @@ void DiscardHistory::add_discard(const Endpoint& endpoint, const Discard& discar
 
 TimeRange DiscardHistory::find_overlap(const Endpoint& endpoint, const TimeRange& window,
                                        Predicate is_relevant) const {
-  TimeRange overlap = intersect_ranges(forgotten_, window);
+  TimeRange overlap = intersect_ranges(evicted_range_, window);
   for (const Generation& generation : generations_) {
     if (!generation.extent.overlaps(window)) continue;
     const auto entry = generation.discards.find(endpoint);
@@ -33,11 +33,11 @@ TimeRange DiscardHistory::find_overlap(const Endpoint& endpoint, const TimeRange
 }
 
 void DiscardHistory::expire_streams(Timestamp time) {
-  while (!generations_.empty() && generations_.front().extent.end < time) forget_generation();
+  while (!generations_.empty() && generations_.front().extent.end < time) evict_oldest_generation();
 }
 
-void DiscardHistory::forget_generation() {
-  forgotten_ = enclose_ranges(forgotten_, generations_.front().extent);
+void DiscardHistory::evict_oldest_generation() {
+  evicted_range_ = enclose_ranges(evicted_range_, generations_.front().extent);
   generations_.pop_front();
 }
 

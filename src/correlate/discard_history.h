@@ -29,10 +29,10 @@ class DiscardHistory {
   void add_discard(const Endpoint& endpoint, const Discard& discard);
   // Returns a range that contains every relevant discard of `endpoint` in `window`, or an empty one.
   TimeRange find_overlap(const Endpoint& endpoint, const TimeRange& window, Predicate is_relevant) const;
-  // Forgets the addresses of streams that ended before `time`.
+  // Removes the addresses of streams that ended before `time`.
   void expire_streams(Timestamp time);
 
-  void serialize(auto& archive) { archive(generations_, forgotten_); }
+  void serialize(auto& archive) { archive(generations_, evicted_range_); }
 
  private:
   static constexpr size_t kMaxGenerationCount = 16;
@@ -47,10 +47,10 @@ class DiscardHistory {
     void serialize(auto& archive) { archive(discards, extent); }
   };
 
-  void forget_generation();
+  void evict_oldest_generation();
 
   std::deque<Generation> generations_;
-  TimeRange forgotten_;  // Contains the streams whose addresses are no longer known.
+  TimeRange evicted_range_;  // Contains the streams whose addresses are no longer known.
 };
 
 }  // namespace callcap

@@ -1,21 +1,10 @@
 #pragma once
 
-#include <algorithm>
 #include <vector>
 
-#include "base/time.h"
+#include "base/range_algebra.h"
 
 namespace callcap {
-
-inline TimeRange intersect_ranges(const TimeRange& left, const TimeRange& right) {
-  return {std::max(left.start, right.start), std::min(left.end, right.end)};
-}
-
-// Returns the smallest range that contains both arguments.
-inline TimeRange enclose_ranges(const TimeRange& left, const TimeRange& right) {
-  if (left.is_empty() || right.is_empty()) return left.is_empty() ? right : left;
-  return {std::min(left.start, right.start), std::max(left.end, right.end)};
-}
 
 // A superset of the time ranges that were added. Beyond kMaxRangeCount, the oldest ranges are joined.
 class LossHistory {

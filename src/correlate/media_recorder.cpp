@@ -93,7 +93,7 @@ bool MediaRecorder::add_predicted_packet(const Observation& observation, uint32_
                           load_rtp_prefix(&observation.frame[stream.header_size - kRtpFixedHeaderSize]))) {
     return false;
   }
-  forget_old_tracks(stream);
+  clear_old_tracks(stream);
   add_templated_packet(stream, observation);
   return true;
 }
@@ -179,7 +179,7 @@ StreamKey MediaRecorder::select_sequence_space(const MediaFrame& frame) const {
 
 Stream& MediaRecorder::find_or_add_stream(const StreamKey& key) {
   if (Stream* stream = state_.streams.find_stream(key)) {
-    forget_old_tracks(*stream);
+    clear_old_tracks(*stream);
     return *stream;
   }
   Stream& stream = state_.streams.add_stream(key);

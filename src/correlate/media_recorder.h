@@ -39,7 +39,7 @@ class MediaRecorder {
   bool is_flood(const StreamKey& key) const;
   bool is_own_endpoint(const Endpoint& endpoint) const;
   Stream& find_or_add_stream(const StreamKey& key);
-  void forget_old_tracks(Stream& stream) const {
+  void clear_old_tracks(Stream& stream) const {
     if (stream.last_time < slice_start_) stream.rtp_track = stream.verbatim_track = kNoIndex;
   }
   bool set_template(Stream& stream, const Observation& observation, const MediaFrame& frame);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/time_units.h"
 #include "dump/capture_encoder.h"
 #include "dump/packet_view.h"
 #include "dump/printable_text.h"
@@ -128,8 +129,7 @@ class DumpWriter::Implementation {
     if (std::abs(packet.offset - reported_offset) < kMinReportedOffsetChange) return;
     reported_offset = packet.offset;
     encoder_->add_comment(fmt::format("Clock: times of node {} are moved by {:+.3f} ms from here on",
-                                      make_printable(packet.fragment.node),
-                                      static_cast<double>(packet.offset) / kMillisecond));
+                                      make_printable(packet.fragment.node), to_milliseconds(packet.offset)));
   }
 
   void flush_output() {

@@ -119,19 +119,20 @@ class LadderBuilder::Implementation final : private MessageSink {
     const auto& [node, interface] = *current_point_;
     LadderMessage* entry = find_or_add_message(
         content, *summary, hash_values(hep.has_value(), node, interface.name, message.direction));
-    const bool is_sent_here = message.direction == Direction::kEgress ||
-                              (hep && message.source.address == message.destination.address);
-    if (entry && is_sent_here) (hep ? entry->hep_node : entry->sender.node) = node;
+    const bool is_sent_locally = message.direction == Direction::kEgress ||
+                                 (hep && message.source.address == message.destination.address);
+    if (entry && is_sent_locally) (hep ? entry->hep_node : entry->sender.node) = node;
     if (entry && message.direction == Direction::kIngress && !hep) entry->receiver.node = node;
     return {hep ? hep->size : summary->size};
   }
 
-  // The n-th sighting of a text by any one observer is its n-th transmission. Returns null beyond the limit.
+  // The n-th observation of a text by any one observer is its n-th transmission. Returns null beyond the
+  // limit.
   LadderMessage* find_or_add_message(const TransportMessage& message, const MessageSummary& summary,
                                      uint64_t observer) {
     const std::string_view text = message.text.substr(0, summary.size);
     const uint64_t content = hash_text(text, message.destination.port);
-    const uint32_t transmission = sighting_counts_[{content, observer}]++;
+    const uint32_t transmission = observation_counts_[{content, observer}]++;
     const auto [entry, is_new] = message_indexes_.try_emplace({content, transmission}, messages_.size());
     if (entry->second == kMaxMessageCount) {
       omitted_count_ += is_new;
@@ -155,7 +156,7 @@ class LadderBuilder::Implementation final : private MessageSink {
 
   std::map<CapturePoint, MessageExtractor> extractors_;
   const CapturePoint* current_point_ = nullptr;
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint32_t> sighting_counts_;
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint32_t> observation_counts_;
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, size_t> message_indexes_;
   std::vector<LadderMessage> messages_;
   size_t omitted_count_ = 0;

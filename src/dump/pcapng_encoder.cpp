@@ -1,20 +1,11 @@
 #include <algorithm>
 
 #include "dump/capture_encoder.h"
+#include "dump/pcapng_constants.h"
 
 namespace callcap {
 namespace {
 
-constexpr uint32_t kSectionHeaderBlock = 0x0a0d0d0a;
-constexpr uint32_t kInterfaceDescriptionBlock = 1;
-constexpr uint32_t kEnhancedPacketBlock = 6;
-constexpr uint32_t kByteOrderMagic = 0x1a2b3c4d;
-
-constexpr uint16_t kEndOfOptions = 0;
-constexpr uint16_t kCommentOption = 1;
-constexpr uint16_t kInterfaceNameOption = 2;
-constexpr uint16_t kPacketFlagsOption = 2;
-constexpr uint16_t kApplicationOption = 4;
 constexpr size_t kMaxOptionSize = 65532;
 
 class PcapngEncoder final : public CaptureEncoder {
@@ -22,32 +13,32 @@ class PcapngEncoder final : public CaptureEncoder {
   PcapngEncoder(std::string_view section_comment, DumpBuffer& output) : output_(output) {
     constexpr std::array<uint16_t, 2> kVersion = {1, 0};
     constexpr int64_t kUnknownSectionLength = -1;
-    begin_block(kSectionHeaderBlock);
-    output_.append_value(kByteOrderMagic);
+    begin_block(pcapng::kSectionHeaderBlock);
+    output_.append_value(pcapng::kByteOrderMagic);
     output_.append_value(kVersion);
     output_.append_value(kUnknownSectionLength);
     append_comment(section_comment);
-    append_text_option(kApplicationOption, "callcap");
+    append_text_option(pcapng::kApplicationOption, "callcap");
     end_block();
   }
 
   void add_interface(std::string_view name, uint16_t link_type) override {
     constexpr uint32_t kUnlimitedSnapLength = 0;
-    begin_block(kInterfaceDescriptionBlock);
+    begin_block(pcapng::kInterfaceDescriptionBlock);
     output_.append_value(std::array<uint32_t, 2>{link_type, kUnlimitedSnapLength});
-    append_text_option(kInterfaceNameOption, name.substr(0, kMaxOptionSize));
+    append_text_option(pcapng::kInterfaceNameOption, name.substr(0, kMaxOptionSize));
     end_block();
   }
 
   void add_packet(const MergedPacket& packet, uint32_t interface_id) override {
     const auto size = static_cast<uint32_t>(get_frame_size(packet.track, packet.record));
-    begin_block(kEnhancedPacketBlock);
+    begin_block(pcapng::kEnhancedPacketBlock);
     output_.append_value(std::array{interface_id, static_cast<uint32_t>(packet.time >> 32),
                                     static_cast<uint32_t>(packet.time), size,
                                     size + packet.track.truncated_size});
     write_frame(packet.fragment, packet.track, packet.record, append_padded(size));
     if (packet.track.direction != Direction::kUnknown) {
-      append_option_header(kPacketFlagsOption, sizeof(uint32_t));
+      append_option_header(pcapng::kPacketFlagsOption, sizeof(uint32_t));
       output_.append_value(static_cast<uint32_t>(packet.track.direction));
     }
     append_comment(packet.track.comment);
@@ -68,7 +59,7 @@ class PcapngEncoder final : public CaptureEncoder {
   }
 
   void end_block() {
-    append_option_header(kEndOfOptions, 0);
+    append_option_header(pcapng::kEndOfOptions, 0);
     const auto length = static_cast<uint32_t>(output_.get_view().size() - block_start_ + sizeof(uint32_t));
     output_.append_value(length);
     store_unaligned(&output_.get_view()[block_start_ + sizeof(uint32_t)], length);
@@ -98,7 +89,7 @@ class PcapngEncoder final : public CaptureEncoder {
       if (const size_t line_end = part.rfind('\n'); part.size() < comment.size() && line_end != part.npos) {
         part = part.substr(0, line_end + 1);
       }
-      append_text_option(kCommentOption, part);
+      append_text_option(pcapng::kCommentOption, part);
       comment.remove_prefix(part.size());
     }
   }

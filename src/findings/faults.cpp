@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/address.h"
+#include "base/time_units.h"
 #include "records/conversions.h"
 
 namespace callcap::faults {
@@ -46,9 +47,7 @@ std::string describe_endpoint(const std::string& encoded) {
   return format_endpoint(decode_endpoint(encoded));
 }
 
-std::string describe_duration(Duration duration) {
-  return fmt::format("{:.1f} s", static_cast<double>(duration) / kSecond);
-}
+std::string describe_duration(Duration duration) { return fmt::format("{:.1f} s", to_seconds(duration)); }
 
 const char* get_speaker_name(std::string_view direction) {
   if (direction.empty()) return "sender";

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "findings/range_algebra.h"
+#include "base/range_algebra.h"
 #include "proto/manifest.pb.h"
 
 namespace callcap {

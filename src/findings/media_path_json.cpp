@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/address.h"
+#include "base/time_units.h"
 #include "findings/media_path.h"
 #include "findings/stream_quality.h"
 
@@ -13,10 +14,6 @@ using Json = nlohmann::ordered_json;
 
 double round_to_hundredths(double value) { return std::round(value * 100) / 100; }
 
-Json make_endpoint_json(const std::string& encoded) {
-  return encoded.empty() ? Json() : Json(format_endpoint(decode_endpoint(encoded)));
-}
-
 Json make_observation_json(const pb::MediaHop& hop, const pb::HopObservation& observation) {
   if (observation.node().empty()) return nullptr;
   const double loss_ratio = get_loss_ratio(observation);
@@ -26,7 +23,7 @@ Json make_observation_json(const pb::MediaHop& hop, const pb::HopObservation& ob
           {"packet_count", observation.packet_count()},
           {"network_lost_count", observation.network_lost_count()},
           {"loss_percent", round_to_hundredths(100 * loss_ratio)},
-          {"jitter_ms", round_to_hundredths(static_cast<double>(observation.jitter()) / kMillisecond)},
+          {"jitter_ms", round_to_hundredths(to_milliseconds(observation.jitter()))},
           {"mos", hop.media_type().empty() ? Json(round_to_hundredths(mos)) : Json()}};
 }
 
@@ -39,6 +36,10 @@ Json make_rtcp_json(const pb::RtcpSummary& rtcp) {
 }
 
 }  // namespace
+
+Json make_endpoint_json(const std::string& encoded) {
+  return encoded.empty() ? Json() : Json(format_endpoint(decode_endpoint(encoded)));
+}
 
 Json make_media_path_json(const pb::Manifest& manifest) {
   Json hops = Json::array();

@@ -6,6 +6,9 @@
 
 namespace callcap {
 
+// Returns the text form of the endpoint in a protobuf field, or null if `encoded` is empty.
+nlohmann::ordered_json make_endpoint_json(const std::string& encoded);
+
 nlohmann::ordered_json make_media_path_json(const pb::Manifest& manifest);
 
 }  // namespace callcap

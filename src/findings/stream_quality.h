@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "findings/range_algebra.h"
+#include "base/range_algebra.h"
 #include "proto/manifest.pb.h"
 
 namespace callcap {

@@ -1,5 +1,6 @@
 #include "index/publish_queue.h"
 
+#include "base/range_algebra.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -18,8 +19,7 @@ pb::RowBatch make_coverage_rows(pb::Coverage coverage) {
   const TimeRange range = from_proto(coverage.range());
   pb::RowBatch rows;
   for (int64_t day = range.start / kDay; day * kDay < range.end; ++day) {
-    *coverage.mutable_range() =
-        to_proto(TimeRange{std::max(range.start, day * kDay), std::min(range.end, (day + 1) * kDay)});
+    *coverage.mutable_range() = to_proto(intersect_ranges(range, {day * kDay, (day + 1) * kDay}));
     pb::Row& row = *rows.add_rows();
     row.set_key(make_coverage_key(day, coverage.node()));
     append_value(*row.mutable_values(), coverage.SerializeAsString());

@@ -113,7 +113,7 @@ void Replica::check_corruption(const Status& status) {
   if (absl::IsDataLoss(status)) corruption_status_ = status;
 }
 
-void Replica::forget_progress() {
+void Replica::reset_progress() {
   ++generation_;
   current_shards_ = 0;
   is_quarantine_released_ = false;
@@ -124,12 +124,12 @@ void Replica::forget_progress() {
 Task<> Replica::quarantine_corrupt_tables() {
   if (corruption_status_.ok() || context_.is_standalone) co_return;
   spdlog::error("copying the index from its other replicas: {}", get_message(corruption_status_));
-  forget_progress();
+  reset_progress();
   maintenance_status_ = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [this] {
     return rows_.quarantine_tables(context_.clock.get_time());
   });
   // A repair that ran meanwhile may have compared with the old tables.
-  forget_progress();
+  reset_progress();
   if (maintenance_status_.ok()) corruption_status_ = absl::OkStatus();
 }
 

@@ -33,7 +33,7 @@ class Replica {
   // If `status` is DataLoss, the replica stops counting and starts again with empty tables, unless it is the
   // only one.
   void check_corruption(const Status& status);
-  // Changes when the replica forgets its progress.
+  // Changes when the replica resets its progress.
   uint64_t get_generation() const { return generation_; }
   // Changes are saved in the background.
   pb::RepairProgress& get_progress() { return progress_; }
@@ -47,7 +47,7 @@ class Replica {
   template <typename Function>
   Task<std::invoke_result_t<Function>> answer_query(uint64_t request_epoch, WorkerPool pool,
                                                     Function function);
-  void forget_progress();
+  void reset_progress();
   Task<> quarantine_corrupt_tables();
   Task<> commit_batches();
   Task<> detect_pauses();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/time_units.h"
 #include "index/rpc_methods.h"
 
 namespace callcap {
@@ -180,7 +181,7 @@ void Replication::report_status(pb::NodeStatus& status) const {
   add_metric(status, "index_catching_up_shards", "Shards for which this replica does not yet count.",
              pending_count);
   add_metric(status, "index_repair_lag_seconds", "Longest time since this replica was compared with a peer.",
-             static_cast<double>(lag) / kSecond);
+             to_seconds(lag));
   add_metric(status, "index_repaired_rows_total", "Rows copied from other replicas.", repaired_row_count);
 }
 

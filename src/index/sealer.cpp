@@ -1,5 +1,6 @@
 #include "index/sealer.h"
 
+#include "base/time_units.h"
 #include "manifest/timeouts.h"
 
 namespace callcap {
@@ -146,9 +147,9 @@ void Sealer::report_status(pb::NodeStatus& status) const {
   add_metric(status, "index_calls_with_gaps_total", "Calls that had a gap when they were sealed.",
              with_gaps_count_);
   add_metric(status, "index_seal_delay_seconds", "Longest time from end to seal in the last minute.",
-             static_cast<double>(max_delay) / kSecond);
+             to_seconds(max_delay));
   add_metric(status, "index_seal_delay_seconds_total", "Sum of the times from end to seal.",
-             static_cast<double>(total_delay_) / kSecond);
+             to_seconds(total_delay_));
 }
 
 }  // namespace callcap

@@ -45,7 +45,7 @@ class WriteBuffer {
 
   mutable std::mutex mutex_;
   absl::btree_map<OrderedKey, std::unique_ptr<Entry>> entries_;
-  // Keys by Entry::due_time. An element is obsolete if the entry is gone or has another time.
+  // Keys by Entry::due_time. An element is obsolete if the entry was removed or has another time.
   std::map<Timestamp, std::vector<std::string>> schedule_;
   std::map<Timestamp, size_t> entry_counts_;  // By Entry::journal_file_id.
   size_t size_ = 0;

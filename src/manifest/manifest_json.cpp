@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/observation.h"
+#include "base/time_units.h"
 #include "findings/media_path_json.h"
 #include "findings/stream_quality.h"
 #include "records/conversions.h"
@@ -16,12 +17,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 Json make_time_json(Timestamp time) { return time == 0 ? Json() : Json(format_time(time)); }
-
-Json make_endpoint_json(const std::string& encoded) {
-  return encoded.empty() ? Json() : Json(format_endpoint(decode_endpoint(encoded)));
-}
-
-double to_milliseconds(Duration duration) { return static_cast<double>(duration) / kMillisecond; }
 
 template <typename Items, typename Function>
 Json make_array_json(const Items& items, Function make_item_json) {

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "api/api_server.h"
+#include "base/time_units.h"
 #include "capture/network_namespace.h"
 #include "cluster/credentials.h"
 #include "cluster/etcd_membership.h"
@@ -150,7 +151,6 @@ class Node {
     pb::NodeInfo node;
     node.set_name(options_.name);
     node.set_rpc_endpoint(encode_endpoint(listener_.endpoint));
-    if (options_.http_endpoint) node.set_http_endpoint(encode_endpoint(*options_.http_endpoint));
     node.set_failure_domain(options_.failure_domain);
     node.set_is_sniffer(options_.is_sniffer);
     node.set_is_store(options_.is_store);
@@ -190,7 +190,7 @@ class Node {
 
   void report_process_status(pb::NodeStatus& status) const {
     add_metric(status, "process_cpu_seconds_total", "CPU time of the process.",
-               static_cast<double>(get_process_cpu_time()) / kSecond);
+               to_seconds(get_process_cpu_time()));
     add_metric(status, "process_memory_bytes", "Resident memory of the process, without the capture rings.",
                get_resident_memory_size());
     report_network_statistics(*listener_.statistics, status);

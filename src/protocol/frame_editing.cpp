@@ -1,4 +1,5 @@
 #include "base/hash.h"
+#include "base/internet_checksum.h"
 #include "base/status.h"
 #include "protocol/frame.h"
 #include "protocol/frame_layout.h"
@@ -6,11 +7,7 @@
 namespace callcap {
 namespace {
 
-uint64_t sum_words(ByteView bytes) {
-  uint64_t sum = 0;
-  for (size_t index = 0; index < bytes.size(); ++index) sum += bytes[index] << (index % 2 == 0 ? 8 : 0);
-  return sum;
-}
+using internet_checksum::sum_words;
 
 void store_internet_checksum(MutableByteView bytes, size_t field_offset, uint64_t pseudo_header_sum) {
   store_be16(&bytes[field_offset], 0);

@@ -2,6 +2,14 @@
 
 namespace callcap {
 
+Status load_tls_identity(SSL_CTX& context, const std::filesystem::path& certificate_file,
+                         const std::filesystem::path& key_file) {
+  RETURN_IF_ERROR(check_openssl(SSL_CTX_use_certificate_chain_file(&context, certificate_file.c_str()) == 1,
+                                "cannot load " + certificate_file.string()));
+  return check_openssl(SSL_CTX_use_PrivateKey_file(&context, key_file.c_str(), SSL_FILETYPE_PEM) == 1,
+                       "cannot load " + key_file.string());
+}
+
 StatusOr<TlsContext> create_tls_context(const TlsFiles& files) {
   TlsContext owner(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owner.get();
@@ -13,11 +21,7 @@ StatusOr<TlsContext> create_tls_context(const TlsFiles& files) {
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   RETURN_IF_ERROR(check_openssl(SSL_CTX_load_verify_file(context, files.ca_file.c_str()),
                                 "cannot load " + files.ca_file.string()));
-  RETURN_IF_ERROR(check_openssl(SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()),
-                                "cannot load " + files.certificate_file.string()));
-  RETURN_IF_ERROR(
-      check_openssl(SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM),
-                    "cannot load " + files.key_file.string()));
+  RETURN_IF_ERROR(load_tls_identity(*context, files.certificate_file, files.key_file));
   return owner;
 }
 

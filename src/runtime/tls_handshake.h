@@ -12,6 +12,9 @@ using TlsContext = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 
 enum class TlsSide { kClient, kServer };
 
+// Loads a PEM certificate chain and its private key into `context`.
+Status load_tls_identity(SSL_CTX& context, const std::filesystem::path& certificate_file,
+                         const std::filesystem::path& key_file);
 // The context requires TLS 1.3 and a peer certificate that the CA has signed.
 StatusOr<TlsContext> create_tls_context(const TlsFiles& files);
 // Fails unless the key matches the certificate, and peers with the same CA file would accept it now.

@@ -22,7 +22,7 @@ inline constexpr size_t kMaxNameSize = 128;
 
 // 64 * T1 in RFC 3261.
 inline constexpr Duration kTransactionTimeout = 32 * kSecond;
-// A leg is forgotten this long after its last packet.
+// A leg is removed this long after its last packet.
 inline constexpr Duration kEndedLegTimeout = 40 * kSecond;
 inline constexpr Duration kUnansweredLegTimeout = 30 * kMinute;
 inline constexpr Duration kAnsweredLegTimeout = 4 * kHour;

@@ -140,7 +140,7 @@ uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::st
 
 void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
   for (const LinkKey& key : keys.parent_keys) {
-    Leg* parent = event.hop.is_sent_here() ? find_parent(state, leg, key, event.hop) : nullptr;
+    Leg* parent = event.hop.is_sent_locally() ? find_parent(state, leg, key, event.hop) : nullptr;
     if (!parent) continue;
     if (key.rule == kNumber) {
       relate_legs(state, leg, *parent, get_rule_name(key.rule));
@@ -238,11 +238,11 @@ void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view ev
 }
 
 void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
-  const bool is_received_here = event.hop.is_received_here();
-  if (!leg.attempts.empty() && !is_received_here) return;
+  const bool is_received_locally = event.hop.is_received_locally();
+  if (!leg.attempts.empty() && !is_received_locally) return;
   const InviteKeys keys = extract_invite_keys(state, event);
   if (leg.attempts.empty()) link_new_leg(state, leg, event, keys);
-  if (!is_received_here) return;
+  if (!is_received_locally) return;
   for (const uint64_t key : keys.own_keys) add_link_key(state, leg, key);
 }
 
@@ -254,7 +254,7 @@ void link_joined_leg(TrackerState& state, Leg& leg, const SipEvent& event) {
     return state.make_key(proxy.host, message.from_tag, message.to_tag, message.sequence_number);
   };
   const std::vector<Leg*> candidates = find_legs(state, make_tags_key(event.hop.source));
-  if (event.hop.is_sent_here() && candidates.size() == 1)
+  if (event.hop.is_sent_locally() && candidates.size() == 1)
     link_legs(state, leg, *candidates[0], get_rule_name(kFromTag));
   add_link_key(state, leg, make_tags_key(event.hop.destination));
 }
@@ -264,7 +264,7 @@ void link_by_dialog(TrackerState& state, Leg& leg, const SipEvent& event) {
   if (event.message.is_request() && event.message.method == SipMethod::kRefer)
     link_by_refer(state, leg, event);
   if (event.description.media.empty()) return;
-  if (event.hop.is_sent_here()) link_control_sessions(state, leg, event);
+  if (event.hop.is_sent_locally()) link_control_sessions(state, leg, event);
   link_direct_media(state, leg, event);
 }
 

@@ -106,7 +106,7 @@ void MgcpHandler::apply_response(Leg& leg, const MgcpMessage& response, const Ho
     if (connection->get_party(kGatewayRole).media.empty()) erase_connections(leg, hop, connection_hash);
   } else {
     std::vector<SdpMedia> media = parse_sdp(response.sdp).media;
-    if (hop.is_sent_here()) add_relay_addresses(state_, leg, media);
+    if (hop.is_sent_locally()) add_relay_addresses(state_, leg, media);
     if (!response.connection_id.empty()) connection->tag_hash = state_.make_key(response.connection_id);
     connection->add_answer(kGatewayRole, std::move(media));
     set_endpoint_leg(response, hop, leg);

@@ -105,7 +105,7 @@ void RelayHandler::apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, con
       media.rtp.address = media.rtcp.address = hop.destination.endpoint.address;
     if (hop.destination.node != kNoNode) check_announced_media(state_, leg, media);
   }
-  if (hop.is_sent_here()) add_relay_addresses(state_, leg, reply.media);
+  if (hop.is_sent_locally()) add_relay_addresses(state_, leg, reply.media);
   update_side(leg, hop, transaction, get_opposite(transaction.sender), std::move(reply.media));
   commit_control_leg(state_, leg);
 }
@@ -113,7 +113,7 @@ void RelayHandler::apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, con
 Negotiation* RelayHandler::update_side(Leg& leg, const Hop& hop, const Transaction& transaction,
                                        DialogRole facing, std::vector<SdpMedia> media) {
   // The controller of another relay learns the same addresses from SIP.
-  const bool is_redundant = leg.has_sip && (leg.end != 0 || !hop.is_received_here());
+  const bool is_redundant = leg.has_sip && (leg.end != 0 || !hop.is_received_locally());
   if (media.empty() || transaction.operation == RelayOperation::kOther || is_redundant) return nullptr;
 
   // The relay has one side for the caller, and one for each callee, which starts as a copy of the latest.

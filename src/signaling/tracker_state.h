@@ -29,8 +29,8 @@ struct Hop {
   bool is_tapped = false;
   bool is_hep_copy = false;
 
-  bool is_sent_here() const { return source.node == kThisNode || is_tapped; }
-  bool is_received_here() const { return destination.node == kThisNode || is_tapped; }
+  bool is_sent_locally() const { return source.node == kThisNode || is_tapped; }
+  bool is_received_locally() const { return destination.node == kThisNode || is_tapped; }
   Hop get_reverse() const { return {destination, source, is_tapped, is_hep_copy}; }
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/time_units.h"
+
 namespace callcap {
 namespace {
 
@@ -26,8 +28,6 @@ constexpr Duration kMaxFileDuration = 30 * kSecond;
 constexpr double kDiskBudgetHeadroom = 1.25;
 constexpr Duration kDiskSpaceInterval = 5 * kSecond;
 constexpr Duration kReportedPublishLag = 30 * kSecond;
-
-double to_seconds(Duration duration) { return static_cast<double>(duration) / kSecond; }
 
 }  // namespace
 

@@ -1,5 +1,6 @@
 #include "sniffer/logged_engine.h"
 
+#include "base/range_algebra.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -104,8 +105,7 @@ std::optional<pb::Coverage> LoggedEngine::take_coverage() {
   coverage.set_clock_error(metadata_.clock_error());
   coverage.set_state_start(state_.state_start());
   for (const pb::Loss& pending : state_.pending_losses()) {
-    const TimeRange overlap{std::max(range.start, pending.range().start()),
-                            std::min(range.end, pending.range().end())};
+    const TimeRange overlap = intersect_ranges(range, from_proto(pending.range()));
     if (overlap.is_empty()) continue;
     pb::Loss& loss = *coverage.add_losses() = pending;
     *loss.mutable_range() = to_proto(overlap);

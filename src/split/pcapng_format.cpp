@@ -2,27 +2,17 @@
 
 #include <algorithm>
 
+#include "dump/pcapng_constants.h"
 #include "split/capture_format.h"
 
 namespace callcap {
 namespace {
 
-constexpr uint32_t kSectionHeaderBlock = 0x0a0d0d0a;
-constexpr uint32_t kInterfaceDescriptionBlock = 1;
-constexpr uint32_t kObsoletePacketBlock = 2;
-constexpr uint32_t kSimplePacketBlock = 3;
 constexpr uint32_t kInterfaceStatisticsBlock = 5;
-constexpr uint32_t kEnhancedPacketBlock = 6;
-constexpr uint32_t kByteOrderMagic = 0x1a2b3c4d;
 constexpr size_t kBlockFramingSize = 12;
 
-constexpr uint16_t kEndOfOptions = 0;
-constexpr uint16_t kPacketFlagsOption = 2;
-constexpr uint16_t kInterfaceNameOption = 2;
 constexpr uint16_t kInterfaceDropsOption = 5;
 constexpr uint16_t kSystemDropsOption = 7;
-constexpr uint16_t kTimeResolutionOption = 9;
-constexpr uint16_t kTimeOffsetOption = 14;
 
 constexpr size_t kMaxInterfaceCount = 4096;
 // The year 2106, where classic pcap ends too.
@@ -55,7 +45,8 @@ class PcapngFormat final : public CaptureFormat {
   Status parse_records(ByteView& input, std::vector<Observation>& packets) override {
     while (input.size() >= kBlockFramingSize) {
       const uint32_t type = order_.load_32(&input[0]);
-      if (type == kSectionHeaderBlock) order_.is_big_endian = load_be32(&input[8]) == kByteOrderMagic;
+      if (type == pcapng::kSectionHeaderBlock)
+        order_.is_big_endian = load_be32(&input[8]) == pcapng::kByteOrderMagic;
       const uint32_t size = order_.load_32(&input[4]);
       if (size < kBlockFramingSize || size % 4 != 0 || size > kMaxCaptureRecordSize) {
         return absl::DataLossError(
@@ -75,14 +66,14 @@ class PcapngFormat final : public CaptureFormat {
  private:
   Status parse_block(uint32_t type, ByteView body, std::vector<Observation>& packets) {
     switch (type) {
-      case kSectionHeaderBlock:
+      case pcapng::kSectionHeaderBlock:
         return parse_section_header(body);
-      case kInterfaceDescriptionBlock:
+      case pcapng::kInterfaceDescriptionBlock:
         return parse_interface(body);
-      case kObsoletePacketBlock:
-      case kEnhancedPacketBlock:
+      case pcapng::kObsoletePacketBlock:
+      case pcapng::kEnhancedPacketBlock:
         return parse_packet(type, body, packets);
-      case kSimplePacketBlock:
+      case pcapng::kSimplePacketBlock:
         return parse_simple_packet(body, packets);
       case kInterfaceStatisticsBlock:
         parse_statistics(body);
@@ -94,7 +85,7 @@ class PcapngFormat final : public CaptureFormat {
 
   Status parse_section_header(ByteView body) {
     if (body.size() < 16) return make_short_block_error("section header");
-    if (order_.load_32(&body[0]) != kByteOrderMagic)
+    if (order_.load_32(&body[0]) != pcapng::kByteOrderMagic)
       return absl::DataLossError("section header has no byte-order magic");
     if (const uint16_t version = order_.load_16(&body[4]); version != 1) {
       return absl::UnimplementedError(fmt::format("pcapng major version {} is not supported", version));
@@ -110,9 +101,11 @@ class PcapngFormat final : public CaptureFormat {
     }
     const ByteView options = body.subspan(8);
     SectionInterface interface{
-        .index = add_interface(as_text(find_option(options, kInterfaceNameOption)), order_.load_16(&body[0])),
+        .index = add_interface(as_text(find_option(options, pcapng::kInterfaceNameOption)),
+                               order_.load_16(&body[0])),
         .snapshot_length = order_.load_32(&body[4])};
-    if (const ByteView resolution = find_option(options, kTimeResolutionOption); resolution.size() == 1) {
+    if (const ByteView resolution = find_option(options, pcapng::kTimeResolutionOption);
+        resolution.size() == 1) {
       const int base = resolution[0] & 0x80 ? 2 : 10;
       interface.ticks_per_second = 1;
       for (int exponent = resolution[0] & 0x7f; exponent > 0; --exponent) {
@@ -121,7 +114,7 @@ class PcapngFormat final : public CaptureFormat {
           return absl::DataLossError(fmt::format("if_tsresol {} is too fine", resolution[0]));
       }
     }
-    if (const ByteView offset = find_option(options, kTimeOffsetOption); offset.size() == 8)
+    if (const ByteView offset = find_option(options, pcapng::kTimeOffsetOption); offset.size() == 8)
       interface.offset_seconds = order_.load_64(offset.data());
     section_interfaces_.push_back(interface);
     return absl::OkStatus();
@@ -150,10 +143,11 @@ class PcapngFormat final : public CaptureFormat {
     const uint32_t size = order_.load_32(&body[12]);
     if (size > body.size() - kHeaderSize) return make_short_block_error("packet");
     const uint32_t interface_id =
-        type == kEnhancedPacketBlock ? order_.load_32(&body[0]) : order_.load_16(&body[0]);
+        type == pcapng::kEnhancedPacketBlock ? order_.load_32(&body[0]) : order_.load_16(&body[0]);
     RETURN_IF_ERROR(check_interface_id(interface_id));
     const SectionInterface& interface = section_interfaces_[interface_id];
-    const ByteView flags = find_option(body.subspan(kHeaderSize + round_up(size, 4)), kPacketFlagsOption);
+    const ByteView flags =
+        find_option(body.subspan(kHeaderSize + round_up(size, 4)), pcapng::kPacketFlagsOption);
     const uint32_t direction = flags.size() == 4 ? order_.load_32(flags.data()) & 3 : 0;
     last_time_ = interface.convert_time(uint64_t{order_.load_32(&body[4])} << 32 | order_.load_32(&body[8]));
     packets.push_back(
@@ -202,7 +196,7 @@ class PcapngFormat final : public CaptureFormat {
     while (options.size() >= 4) {
       const uint16_t code = order_.load_16(&options[0]);
       const size_t size = order_.load_16(&options[2]);
-      if (code == kEndOfOptions || 4 + round_up(size, 4) > options.size()) break;
+      if (code == pcapng::kEndOfOptions || 4 + round_up(size, 4) > options.size()) break;
       if (code == expected_code) return options.subspan(4, size);
       options = options.subspan(4 + round_up(size, 4));
     }
@@ -218,7 +212,7 @@ class PcapngFormat final : public CaptureFormat {
 }  // namespace
 
 std::unique_ptr<CaptureFormat> make_pcapng_format(uint32_t magic) {
-  return magic == kSectionHeaderBlock ? std::make_unique<PcapngFormat>() : nullptr;
+  return magic == pcapng::kSectionHeaderBlock ? std::make_unique<PcapngFormat>() : nullptr;
 }
 
 }  // namespace callcap

@@ -17,7 +17,7 @@ constexpr size_t kMaxStripeDataSize = size_t{16} << 20;
 constexpr uint64_t kMaxSegmentDataSize = uint64_t{1} << 30;
 constexpr Duration kAppendTimeout = 15 * kSecond;
 // How long the last holders of a stripe may lag behind the others. Doubles with each attempt.
-constexpr Duration kStragglerTimeout = kSecond;
+constexpr Duration kSlowHolderTimeout = kSecond;
 constexpr Duration kErrorLifetime = 30 * kSecond;
 constexpr int kMaxAttemptCount = 4;
 constexpr Duration kMaxHolderBackoff = 10 * kMinute;
@@ -76,14 +76,14 @@ Task<> SegmentWriter::commit_next_stripe() {
     results.push_back(queue_.front().location);
   }
 
-  StatusOr<Locations> locations = co_await write_stripe(blocks, kStragglerTimeout);
+  StatusOr<Locations> locations = co_await write_stripe(blocks, kSlowHolderTimeout);
   // Without an open segment, the failure was in placement or in the catalog, which a retry does not change.
   for (int attempt = 1; !locations.ok() && open_; ++attempt) {
     spdlog::warn("closing segment {:016x}: {}", open_->entry.segment.id(), get_message(locations.status()));
     close_segment();
     if (attempt == kMaxAttemptCount) break;
     ++retry_count_;
-    locations = co_await write_stripe(blocks, kStragglerTimeout << attempt);
+    locations = co_await write_stripe(blocks, kSlowHolderTimeout << attempt);
   }
   last_status_ = locations.status();
   last_stripe_time_ = context_.clock.get_time();
@@ -97,13 +97,13 @@ Task<> SegmentWriter::commit_next_stripe() {
 }
 
 Task<StatusOr<SegmentWriter::Locations>> SegmentWriter::write_stripe(
-    const std::vector<PlaintextBlock>& blocks, Duration straggler_timeout) {
+    const std::vector<PlaintextBlock>& blocks, Duration slow_holder_timeout) {
   if (open_ && needs_rotation()) close_segment();
   if (!open_) CO_RETURN_IF_ERROR(co_await open_segment());
   EncodedStripe stripe = co_await run_in_worker(context_.loop, WorkerPool::kCompute, [&] {
     return encode_stripe(open_->entry.segment, open_->tail, blocks);
   });
-  CO_RETURN_IF_ERROR(co_await append_pieces(stripe, straggler_timeout));
+  CO_RETURN_IF_ERROR(co_await append_pieces(stripe, slow_holder_timeout));
   // After the deadline, an auditor may have fixed the segment's size without this stripe.
   if (context_.clock.get_time() > open_->entry.segment.write_deadline()) {
     co_return absl::AbortedError("the stripe completed after the write deadline of its segment");
@@ -112,7 +112,7 @@ Task<StatusOr<SegmentWriter::Locations>> SegmentWriter::write_stripe(
   co_return std::move(stripe.locations);
 }
 
-Task<Status> SegmentWriter::append_pieces(const EncodedStripe& stripe, Duration straggler_timeout) {
+Task<Status> SegmentWriter::append_pieces(const EncodedStripe& stripe, Duration slow_holder_timeout) {
   const pb::Segment& segment = open_->entry.segment;
   const Timestamp start = context_.loop.get_monotonic_time();
   pb::AppendPieceRequest request;
@@ -139,7 +139,7 @@ Task<Status> SegmentWriter::append_pieces(const EncodedStripe& stripe, Duration 
     pending_holders.erase(holder);
     // The timeout is relative to the other holders, so that uniformly slow disks cause no retries.
     if (pending_holders.size() <= get_parity_count(segment)) {
-      timeout = straggler_timeout + context_.loop.get_monotonic_time() - start;
+      timeout = slow_holder_timeout + context_.loop.get_monotonic_time() - start;
     }
   }
   if (pending_holders.empty()) co_return absl::OkStatus();

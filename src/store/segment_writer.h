@@ -41,8 +41,8 @@ class SegmentWriter {
   Task<> process_queue();
   Task<> commit_next_stripe();
   Task<StatusOr<Locations>> write_stripe(const std::vector<PlaintextBlock>& blocks,
-                                         Duration straggler_timeout);
-  Task<Status> append_pieces(const EncodedStripe& stripe, Duration straggler_timeout);
+                                         Duration slow_holder_timeout);
+  Task<Status> append_pieces(const EncodedStripe& stripe, Duration slow_holder_timeout);
   std::vector<std::string> select_holders() const;
   bool needs_rotation() const;
   Task<Status> open_segment();

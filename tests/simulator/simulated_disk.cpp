@@ -23,7 +23,6 @@ class SimulatedDisk::SimulatedFile : public File {
 
   StatusOr<SharedBytes> read_at(uint64_t offset, size_t size) override {
     disk_.elapsed_time_ += disk_.latency_;
-    ++disk_.read_count_;
     RETURN_IF_ERROR(disk_.error_);
     return SharedBytes(copy_range(offset, size));
   }

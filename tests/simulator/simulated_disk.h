@@ -31,7 +31,6 @@ class SimulatedDisk : public Disk {
   // The size of every file by path.
   std::map<std::string, uint64_t> get_file_sizes() const;
   uint64_t get_used_size() const;
-  uint64_t get_read_count() const { return read_count_; }
 
   // Writes that would grow the used size beyond `capacity` fail with ResourceExhausted.
   void set_capacity(uint64_t capacity) { capacity_ = capacity; }
@@ -52,7 +51,6 @@ class SimulatedDisk : public Disk {
   uint64_t capacity_ = uint64_t{1} << 40;
   Duration latency_ = 500;
   Duration elapsed_time_ = 0;
-  uint64_t read_count_ = 0;
   Status error_;
 };
 

@@ -9,8 +9,8 @@
 #include <atomic>
 #include <numeric>
 
+#include "base/internet_checksum.h"
 #include "capture/hook_point.h"
-#include "fragment/internet_checksum.h"
 #include "unit/capture/kernel_source_fixture.h"
 
 namespace callcap {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "fragment/internet_checksum.h"
+#include "base/internet_checksum.h"
 
 namespace callcap {
 namespace {

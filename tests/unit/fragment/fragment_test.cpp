@@ -3,8 +3,8 @@
 #include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
+#include "base/internet_checksum.h"
 #include "fragment/byte_stream.h"
-#include "fragment/internet_checksum.h"
 
 namespace callcap {
 namespace {

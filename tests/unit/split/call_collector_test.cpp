@@ -60,7 +60,7 @@ TEST_F(SpillFileTest, ReusesFreedSlotsWithoutDamagingOthers) {
     return Fragment{.tracks = {{.packets = {{.payload_size = size}}}},
                     .payloads = SharedBytes(Bytes(size, size))};
   };
-  SpillFile file = SpillFile::create_file(directory_).value();
+  SpillFile file = SpillFile::create_file(directory_.get_path()).value();
   SpilledFragment previous = file.write_fragment(make_fragment(10'000)).value();
   for (uint32_t size = 10'001; size < 11'000; ++size) {
     const SpilledFragment current = file.write_fragment(make_fragment(size)).value();
@@ -69,7 +69,7 @@ TEST_F(SpillFileTest, ReusesFreedSlotsWithoutDamagingOthers) {
     file.free_fragment(std::exchange(previous, current));
   }
   EXPECT_LT(file.get_size(), 50'000);
-  EXPECT_TRUE(std::filesystem::is_empty(directory_));
+  EXPECT_TRUE(std::filesystem::is_empty(directory_.get_path()));
 }
 
 }  // namespace

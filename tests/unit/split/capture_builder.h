@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "base/observation.h"
+#include "support/temporary_directory.h"
 
 namespace callcap {
 
@@ -57,16 +58,13 @@ struct CaptureBuilder {
 
 class TemporaryDirectoryTest : public testing::Test {
  protected:
-  TemporaryDirectoryTest() { CALLCAP_CHECK(mkdtemp(directory_.data())); }
-  ~TemporaryDirectoryTest() override { std::filesystem::remove_all(directory_); }
-
   std::filesystem::path write_file(const std::string& name, const std::string& content) const {
-    const std::filesystem::path path = directory_ + "/" + name;
+    const std::filesystem::path path = directory_ / name;
     CALLCAP_CHECK(make_directories(path.parent_path()).ok() && write_text_file(path, content).ok());
     return path;
   }
 
-  std::string directory_ = testing::TempDir() + "callcap-split-XXXXXX";
+  TemporaryDirectory directory_;
 };
 
 }  // namespace callcap

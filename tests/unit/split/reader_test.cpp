@@ -196,7 +196,7 @@ TEST_F(ReaderTest, ParsesTopologyAndNamesInvalidValues) {
   const auto read_layout = [&](const std::string& interface) {
     write_file("topology.json", R"({"nodes": [{"name": "index"}, {"name": "relay", "interfaces": [{)" +
                                     interface + "}]}]}\r\n");
-    return read_input_layout(directory_);
+    return read_input_layout(directory_.get_path());
   };
   const InputLayout layout =
       read_layout(R"("name": "core", "addresses": ["198.18.0.1"], "advertised_address": "198.19.0.1")")
