@@ -2,7 +2,7 @@
 
 ## Problem
 
-Wall clocks are tens of milliseconds apart and may step. The starting design kept each node's own time in its data and
+Wall clocks are tens of milliseconds apart and may step. The first idea kept each node's own time in its data and
 corrected it at every comparison: bindings against streams, coverage against call windows, and packets at merge.
 
 ## Options

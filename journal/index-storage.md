@@ -2,7 +2,7 @@
 
 ## Problem
 
-A call is about 55 records that arrive in some 25 batches over its life, on each of three replicas. At the design's
+A call is about 55 records that arrive in some 25 batches over its life, on each of three replicas. At an assumed
 10 us per RocksDB insert, storing them one by one would cost 2.5 cores at 1,500 calls/s before any read or compaction,
 and would leave them uncompressed for 30 days.
 

@@ -2,8 +2,8 @@
 
 ## Problem
 
-The starting design sealed a call while its packets were still in the mirrored capture log, compacted the log minutes
-later, and served fetches from whichever form existed. Two targets make that difficult. A three-minute call is spread
+The first idea sealed a call while its packets were still in the mirrored capture log, compacted the log minutes
+later, and served fetches from whichever form existed. Two latency goals make that difficult. A three-minute call is spread
 over 1,800 log batches per node, against a 100 ms fetch. And when the relay is dead, its mirror would have to attribute
 and index the log before answering, against 250 ms.
 
