@@ -209,10 +209,16 @@ TEST_F(CallCheckerTest, LegThatOutageHidesNeedsGapOnItsOwnNode) {
 TEST_F(CallCheckerTest, MissingCallNeedsReportedOutageOfEverySipNode) {
   add_gap("proxy1", 0, 5 * kSecond);
   manifest_ = {{"state", "not_found"}, {"outages", manifest_["gaps"]}};
-  add_outage("proxy1", 0, 5 * kSecond);
   expect_only_violation(kMissingCall);
-  add_outage("gw1", 0, 5 * kSecond);
+  add_outage("proxy1", 0, 5 * kSecond);
   EXPECT_TRUE(check_dump().has_passed());
+  // Without a B2BUA, the gateway sees the first Call-ID too.
+  Scenario scenario = model_.get_scenario();
+  scenario.scripted_calls[0].features = {};
+  const TrafficModel proxied(scenario);
+  EXPECT_EQ(check_call(proxied, 0, manifest_.dump(), "", options_).get_violation_count(kMissingCall), 1u);
+  add_outage("gw1", 0, 5 * kSecond);
+  EXPECT_TRUE(check_call(proxied, 0, manifest_.dump(), "", options_).has_passed());
   manifest_["outages"].clear();
   expect_only_violation(kMissingCall);
 }
