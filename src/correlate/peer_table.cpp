@@ -86,8 +86,9 @@ pb::AttributedRange to_proto(const StreamRange& range) {
 
 void PeerTable::add_watermark(const pb::PeerUpdate& update) {
   Peer& peer = peers_[update.sender()];
+  const bool sends_bindings = peer.is_periodic || update.is_periodic();
   for (const pb::TimeRange& loss : update.signaling_losses()) {
-    if (peer.losses.find_overlap(from_proto(loss)) != from_proto(loss))
+    if (sends_bindings && peer.losses.find_overlap(from_proto(loss)) != from_proto(loss))
       peer.losses.add_range(from_proto(loss));
   }
   if (update.watermark() < peer.watermark) return;

@@ -23,7 +23,9 @@ void WatermarkSender::flush_updates() {
     update.set_watermark(state_.now);
     update.set_is_periodic(binding_times_.contains(node));
     for (const TimeRange& loss : state_.peers.get_local_signaling_losses().get_ranges()) {
-      if (update.is_periodic() && loss.end + kLossRepetitionTime > last_flush_time_) {
+      // The time before this engine is in every update, because any node may hold an earlier engine's
+      // bindings.
+      if (loss.start == 0 || loss.end + kLossRepetitionTime > last_flush_time_) {
         *update.add_signaling_losses() = to_proto(loss);
       }
     }

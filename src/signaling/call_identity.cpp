@@ -11,6 +11,8 @@ constexpr uint32_t kMaxLinkDepth = 64;
 constexpr Duration kSetupMargin = 2 * kSecond;
 // A leg whose media stopped this long ago causes no load, whether or not its BYE was seen.
 constexpr Duration kIdleTimeout = kMinute;
+// A leg with neither signaling nor media this long after a signaling loss probably ended during the loss.
+constexpr Duration kRecountDelay = 8 * kSecond;
 
 // Tells the engine and every peer except `source`.
 void announce_identity(TrackerState& state, Leg& leg, NodeId source) {
@@ -213,7 +215,17 @@ void set_leg_counted(TrackerState& state, Leg& leg, bool is_counted) {
 
 void update_leg_count(TrackerState& state, Leg& leg) {
   const bool is_idle = leg.last_media_time != 0 && state.now > leg.last_media_time + kIdleTimeout;
-  set_leg_counted(state, leg, leg.admission == Admission::kAdmitted && leg.is_active() && !is_idle);
+  const bool may_have_ended =
+      state.now >= state.signaling_loss_end + kRecountDelay &&
+      std::max(leg.last_signaling_time, leg.last_media_time) < state.signaling_loss_end;
+  set_leg_counted(state, leg,
+                  leg.admission == Admission::kAdmitted && leg.is_active() && !is_idle && !may_have_ended);
+}
+
+void recount_legs_after_loss(TrackerState& state, Timestamp previous_time) {
+  const Timestamp due_time = state.signaling_loss_end + kRecountDelay;
+  if (due_time <= previous_time || due_time > state.now) return;
+  for (Leg* leg : state.legs.list_legs()) update_leg_count(state, *leg);
 }
 
 }  // namespace callcap::signaling

@@ -29,5 +29,7 @@ void decide_admission(TrackerState& state, Leg& leg);
 // Keeps TrackerState::active_leg_counts up to date.
 void set_leg_counted(TrackerState& state, Leg& leg, bool is_counted);
 void update_leg_count(TrackerState& state, Leg& leg);
+// Call it whenever TrackerState::now has advanced from `previous_time`.
+void recount_legs_after_loss(TrackerState& state, Timestamp previous_time);
 
 }  // namespace callcap::signaling

@@ -65,6 +65,7 @@ Leg& restart_leg(TrackerState& state, Leg& leg) {
 }
 
 void run_leg_timers(TrackerState& state, Timestamp time) {
+  const Timestamp previous_time = state.now;
   while (Leg* leg = state.legs.take_expired_timer(time)) {
     state.now = std::max(state.now, std::exchange(leg->timer, 0));
     expire_attempts(state, *leg);
@@ -76,6 +77,7 @@ void run_leg_timers(TrackerState& state, Timestamp time) {
     commit_leg(state, *leg);
   }
   state.now = std::max(state.now, time);
+  recount_legs_after_loss(state, previous_time);
 }
 
 }  // namespace callcap::signaling

@@ -100,7 +100,6 @@ class DumpCheck:
             return
         counts["observations_expected_without_failure"] += len(self._truth)
         counts["observations_missing_without_failure"] += len(self.missing)
-        # docs/attribution.md gives a `shed` gap to a call on a shed call's 5-tuple. It must hide nothing.
-        if reasons - ({"ambiguous"} if self.missing else {"ambiguous", "shed"}):
+        if reasons - {"ambiguous"}:
             gaps = sorted({(gap["node"], gap["reason"]) for gap in manifest["gaps"]})
             self._report.add_violation("unexplained_gap", f"{gaps}, {len(self.missing)} packets missing")

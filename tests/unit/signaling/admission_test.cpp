@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "records/conversions.h"
 #include "unit/signaling/tracker_fixture.h"
 
 namespace callcap::test_packets {
@@ -59,6 +60,20 @@ TEST_F(AdmissionTest, CallLimitCountsCallsAndNotLegs) {
   outgoing = {kGatewayHop, "b"};
   offer_call();
   EXPECT_EQ(get_records("proxy", pb::Record::kShed).at(0).shed().call_id(), "b");
+}
+
+TEST_F(AdmissionTest, CallWhoseByeMayBeInASignalingLossStopsCounting) {
+  offer_call();
+  answer_call();
+  advance_time(2 * kSecond);
+  nodes["gateway"].tracker->add_signaling_loss({now - kSecond, now});
+  advance_time(5 * kSecond);
+  EXPECT_EQ(nodes["gateway"].tracker->get_statistics().active_call_count, 1u);
+  advance_time(5 * kSecond);
+  EXPECT_EQ(nodes["gateway"].tracker->get_statistics().active_call_count, 0u);
+  const LegId leg = from_proto(get_records("gateway", pb::Record::kLegState).at(0).leg());
+  nodes["gateway"].tracker->refresh_leg(leg);
+  EXPECT_EQ(nodes["gateway"].tracker->get_statistics().active_call_count, 1u);
 }
 
 TEST_F(AdmissionTest, EstablishedCallIsNotRefusedByNodeThatJoinsLater) {
