@@ -204,8 +204,7 @@ class BindingUpdate {
       start_local_binding(state_, leg_, std::move(binding));
     } else {
       // Watermarks to or from every endpoint would grow with the square of the cluster size. Its bindings
-      // only
-      // matter when the other node missed the SDP.
+      // only matter when the other node missed the SDP.
       const bool sees_sdp = add_leg_peer(state_, leg_, derived.destination, true).sees_sdp;
       derived.has_watermarks = !sees_sdp && (leg_.is_transit || !leg_.parents.empty());
       state_.add_expectation(leg_, derived.destination, get_binding_key(state_, binding), false);

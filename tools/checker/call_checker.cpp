@@ -213,8 +213,7 @@ class CallChecker {
   }
 
   // True if a relay forwarded the packet to a node of another call during its own outage, which has a gap. No
-  // node
-  // can know where that packet went.
+  // node can know where that packet went.
   bool is_misrouted_in_outage(const ExpectedObservation& observation,
                               const std::vector<ReportedGap>& gaps) const {
     const int node = topology_.get_points()[observation.tap.point_index].node_index;

@@ -61,8 +61,9 @@ TEST_F(SealingTest, SealsOnTimeWithoutARelayAndAReplicaAndRevisesLater) {
   const pb::Manifest first = find_call("call");
   EXPECT_EQ(first.state(), pb::Manifest::SEALED);
   EXPECT_LE(first.sealed_at() - first.end(), 60 * kSecond);
-  ASSERT_EQ(first.gaps_size(), 1);
-  EXPECT_EQ(first.gaps(0).node(), "relay");
+  std::vector<std::string> gaps;
+  for (const pb::ManifestGap& gap : first.gaps()) gaps.push_back(gap.node() + " " + gap.reason());
+  EXPECT_THAT(gaps, testing::UnorderedElementsAre("relay node_down", "proxy relay_outage"));
   cluster->run_for(kMinute);
   EXPECT_EQ(find_call("call").revision(), first.revision());
 
