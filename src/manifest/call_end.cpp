@@ -100,7 +100,11 @@ class CallEndFinder {
         return {std::max(ended->end(), last_media_), ended->end_reason()};
     }
     // Another leg's BYE, while this node was down, probably ended this leg too.
-    if (last_dialog_end_ >= std::max(observed_until, record.time()))
+    // Only captured media disproves that, because the ports' next calls give this one gaps.
+    const bool has_missed_bye =
+        last_media_ <= last_dialog_end_ + kMediaTrailDuration &&
+        !coverage.get_signaling_ranges().contains_range({last_dialog_end_ - kSecond, last_dialog_end_ + 1});
+    if (last_dialog_end_ >= record.time() && (last_dialog_end_ >= observed_until || has_missed_bye))
       return {.time = last_dialog_end_, .is_open = true};
     if (has_dialog(state) && !is_on_hold() && observed_until > last_activity &&
         is_silent_after(last_activity)) {

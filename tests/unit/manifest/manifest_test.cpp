@@ -274,6 +274,19 @@ TEST_F(ManifestTest, RetransmittedByeAfterAnOutageDoesNotDelayTheEnd) {
   EXPECT_EQ(describe_end(), "bye 30");
 }
 
+TEST_F(ManifestTest, GapsOfThePortsNextCallDoNotDelayAnEndThatTheB2buaMissed) {
+  const TestLeg child{"child", leg.start + kMillisecond};
+  records = {leg.make_state("proxy", get_time(2)), child.make_state("proxy", get_time(2)),
+             child.make_link(pb::LinkRecord::PARENT, leg), leg.make_fragment("relay", get_time(10)),
+             child.make_state("gateway", get_time(2), get_time(10))};
+  pb::GapRecord& gap = *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_gap();
+  *gap.mutable_range() = to_proto(TimeRange{get_time(12), get_time(40)});
+  set_coverage("proxy", {{-1000, 8}, {20, 1000}});
+  EXPECT_EQ(describe_end(), "capture_lost 10");
+  records.push_back(leg.make_fragment("relay", get_time(50)));
+  EXPECT_EQ(describe_end(), "media_timeout 50");
+}
+
 TEST_F(ManifestTest, ByeThatBypassesTheProxyEndsTheCall) {
   add_answered_call(0);
   add_bye(30, {"gateway"});
