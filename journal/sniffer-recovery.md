@@ -38,7 +38,8 @@ Three wrong assumptions about replay were found by seeded tests, a live partitio
   and until then the receipt made old coverage count. One seed in 100 showed it.
 - The gaps that a takeover derives from the end of its copy are not final, because the owner may be alive. They carry the
   copy's end time, and later coverage voids them. My first version did so for every slice, and silently lost 68 RTCP
-  observations when the owner returned with an empty disk and had only the last file. It now applies to the last slice.
+  observations when the owner returned with an empty disk and had only the last file. It then applied to the last slice, which left
+  needless gaps whenever a cut-off mirror took over a healthy owner. It now applies since the last checkpoint.
 
 One window remains. A takeover's coverage includes media whose binding reached the owner only after the copy ended. It
 does not count without the receipt, which the owner publishes after it has stored that media from its live output. If the

@@ -136,7 +136,10 @@ bool is_confirmed(const Subject& subject, const BindingMatch& match) {
 Assessment attribute_if_unique(const Subject& subject, const BindingMatches& matches, Evidence evidence) {
   if (is_one_call(matches)) {
     for (const BindingMatch& match : matches) {
-      if (is_confirmed(subject, match)) return make_attribution(match, evidence);
+      if (!is_confirmed(subject, match)) continue;
+      Assessment assessment = make_attribution(match, evidence);
+      if (match.timing == Timing::kActive) assessment.verdict.call.time = subject.start;
+      return assessment;
     }
   }
   Assessment assessment = make_ambiguity(matches);

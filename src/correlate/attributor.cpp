@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "records/conversions.h"
+
 namespace callcap {
 namespace {
 
@@ -32,9 +34,16 @@ bool needs_lost_evidence(const Stream& stream, size_t range_index, const Evaluat
   const StreamRange& range = stream.ranges[range_index];
   const Verdict& verdict = evaluation.verdict;
   if (verdict.evidence == Evidence::kUpstream) return false;
-  if (range.has_lost_origin || (range.is_continuous && range_index == 0)) return true;
+  if (!verdict.is_attributed() || (range.is_continuous && range_index == 0)) return true;
+  // With weaker evidence, a rival that the same call owns shows that this range is a second sender.
+  const bool is_strong =
+      verdict.evidence == Evidence::kBothAddresses || verdict.evidence == Evidence::kRelatedStream;
+  if (is_strong && (!range.has_lost_rival || verdict.call.has_leg(range.rival_owner))) return false;
+  if (verdict.evidence == Evidence::kSignalingAddress && !range.has_lost_rival) return false;
+  if (range.has_lost_origin) return true;
   if (verdict.evidence == Evidence::kForwardedCopy || verdict.evidence == Evidence::kQuotedPacket)
     return false;
+  if (range.is_continuous && verdict.has_same_owner(stream.ranges[range_index - 1].verdict)) return false;
   return std::ranges::none_of(evaluation.matches, [&](const BindingMatch& match) {
     return match.binding->call.leg == range.unconfirmed_owner &&
            verdict.is_attributed_to(match.binding->call);
@@ -49,6 +58,21 @@ bool has_undecided_origin(const EngineState& state, const StreamRange& range) {
     const StreamRange& original = source->find_range(range.start);
     return original.state != State::kFinal && original.start < range.start;
   });
+}
+
+// Replaces the upstream node's reference to a call by this node's.
+void localize_call(CallReference& call, const BindingMatches& matches) {
+  const auto get_rank = [&](const BindingMatch& match) {
+    const CallReference& other = match.binding->call;
+    return std::tuple(call.is_same_call(other), other.call_start <= call.time + kTimeTolerance,
+                      other.call_start);
+  };
+  const auto best = std::ranges::max_element(matches, {}, get_rank);
+  if (best == matches.end() || !call.is_same_call(best->binding->call)) return;
+  const Timestamp time = call.time;
+  call = best->binding->call;
+  call.time = time;
+  call.call_start = std::min(call.call_start, time);
 }
 
 // True if another node gives the packets of a range to the previous range's call until it learns otherwise.
@@ -96,7 +120,8 @@ void trace_verdict(const EngineState& state, const Stream& stream, const StreamR
 
 }  // namespace
 
-void Attributor::add_binding(const MediaBinding& binding) {
+void Attributor::add_binding(MediaBinding binding) {
+  binding.call.reuse_time = state_.bindings.find_reuse_time(binding.call);
   const std::optional<MediaBinding> previous = state_.bindings.store_binding(binding, state_.now);
   const bool is_new = !previous;
   if (!is_new && (previous->call.root != binding.call.root || previous->is_shed != binding.is_shed)) {
@@ -149,11 +174,13 @@ void Attributor::report_late_bindings(Timestamp time) {
   });
 }
 
-void Attributor::report_discarded_packets(const LegId& leg, const Endpoint& endpoint,
-                                          const TimeRange& range) {
+void Attributor::report_discarded_packets(const LegId& leg, const Endpoint& endpoint, const TimeRange& range,
+                                          const Verdict& earlier_verdict) {
   if (range.is_empty()) return;
-  state_.add_gap(leg, range, "late_binding",
-                 "Packets on " + format_endpoint(endpoint) + " were discarded before their call was known");
+  pb::GapRecord& gap = state_.add_gap(
+      leg, range, "late_binding",
+      "Packets on " + format_endpoint(endpoint) + " were discarded before their call was known");
+  if (earlier_verdict.is_captured()) *gap.mutable_holder() = to_proto(earlier_verdict.call.leg);
 }
 
 void Attributor::report_released_packets(const Stream& stream, size_t range_index, const Verdict& verdict) {
@@ -169,14 +196,14 @@ void Attributor::report_released_packets(const Stream& stream, size_t range_inde
   if (released.is_empty() || (verdict.is_attributed() && verdict.has_same_owner(replaced))) return;
   for (const LegId& leg : verdict.get_affected_legs()) {
     if (std::ranges::count(replaced.get_affected_legs(), leg) == 0)
-      report_discarded_packets(leg, stream.get_local_endpoint(), released);
+      report_discarded_packets(leg, stream.get_local_endpoint(), released, replaced);
   }
 }
 
 void Attributor::link_ended_bindings(const LegIdentity& identity) {
   for (MediaBinding& binding : state_.bindings.list_leg_bindings(identity.leg)) {
-    if (binding.range.end == kMaxTimestamp || binding.call.root != identity.leg ||
-        identity.root == identity.leg)
+    if (binding.range.end == kMaxTimestamp || binding.range.end <= identity.call_start ||
+        binding.call.root != identity.leg || identity.root == identity.leg)
       continue;
     binding.call.root = identity.root;
     add_binding(binding);
@@ -342,12 +369,7 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
   StreamRange& range = stream.ranges[range_index];
   Verdict& verdict = evaluation.verdict;
   if (verdict.is_attributed()) {
-    const auto own_match = std::ranges::find_if(evaluation.matches, [&](const BindingMatch& match) {
-      return verdict.is_attributed_to(match.binding->call);
-    });
-    if (own_match != evaluation.matches.end() && verdict.evidence == Evidence::kUpstream) {
-      verdict.call = own_match->binding->call;
-    }
+    if (verdict.evidence == Evidence::kUpstream) localize_call(verdict.call, evaluation.matches);
     verdict.call = state_.bindings.select_media_leg(verdict.call);
   }
 

@@ -17,7 +17,7 @@ class Attributor {
              const DiscardHistory& discards)
       : state_(state), filters_(filters), reporter_(reporter), discards_(discards) {}
 
-  void add_binding(const MediaBinding& binding);
+  void add_binding(MediaBinding binding);
   // The tracker repeats only the open bindings of a leg when it learns the root.
   void link_ended_bindings(const LegIdentity& identity);
   void add_media_item(const std::string& sender, const pb::MediaItem& item);
@@ -55,7 +55,8 @@ class Attributor {
 
   TimeRange find_discards(const MediaBinding& binding, const Endpoint& endpoint) const;
   void report_late_bindings(Timestamp time);
-  void report_discarded_packets(const LegId& leg, const Endpoint& endpoint, const TimeRange& range);
+  void report_discarded_packets(const LegId& leg, const Endpoint& endpoint, const TimeRange& range,
+                                const Verdict& earlier_verdict = {});
   // Call it before `verdict` replaces that of the range.
   void report_released_packets(const Stream& stream, size_t range_index, const Verdict& verdict);
   void update_identity(const MediaBinding& previous, const MediaBinding& binding);

@@ -20,7 +20,8 @@ void remove_from_index(auto& index, const auto& key, const MediaBinding& binding
 
 MediaBinding make_media_binding(Binding binding) {
   return {.id = binding.id,
-          .call = {binding.identity.leg, binding.identity.root},
+          .call = {binding.identity.leg, binding.identity.root, binding.range.start,
+                   std::min(binding.call_start, binding.range.start)},
           .local = binding.local,
           .local_rtcp = binding.local_rtcp.port == 0 ? binding.local : binding.local_rtcp,
           .peer = binding.peer,
@@ -49,6 +50,18 @@ std::optional<MediaBinding> BindingTable::store_binding(const MediaBinding& bind
   return previous;
 }
 
+Timestamp BindingTable::find_reuse_time(const CallReference& call) const {
+  Timestamp time = 0;
+  const auto entry = bindings_by_leg_.find(call.leg);
+  if (entry == bindings_by_leg_.end()) return time;
+  for (const MediaBinding* other : entry->second) {
+    if (other->call.reuse_time <= call.time) time = std::max(time, other->call.reuse_time);
+    if (other->has_peer() && other->range.end <= call.call_start)
+      time = std::max({time, other->range.end, call.call_start - kTimeTolerance});
+  }
+  return time;
+}
+
 void BindingTable::expire_bindings(Timestamp now, const std::function<bool(const MediaBinding&)>& is_needed) {
   std::erase_if(entries_, [&](const auto& item) {
     if (item.second.expiry_time > now || is_needed(item.second.binding)) return false;
@@ -72,7 +85,10 @@ std::vector<MediaBinding> BindingTable::list_leg_bindings(const LegId& leg) cons
 }
 
 CallReference BindingTable::select_media_leg(const CallReference& call) const {
-  return bindings_by_leg_.contains(call.root) ? CallReference{call.root, call.root} : call;
+  CallReference result = call;
+  if (bindings_by_leg_.contains(call.root)) result.leg = call.root;
+  result.reuse_time = std::max(result.reuse_time, find_reuse_time(result));
+  return result;
 }
 
 void BindingTable::rebuild_indexes() {

@@ -64,6 +64,8 @@ class BindingTable {
   // Returns the bindings whose RTP or RTCP address is `local`, by id.
   std::span<const MediaBinding* const> find_bindings(const Endpoint& local) const;
   std::vector<MediaBinding> list_leg_bindings(const LegId& leg) const;
+  // Returns CallReference::reuse_time, from the other bindings of the leg.
+  Timestamp find_reuse_time(const CallReference& call) const;
   // Returns the leg that gets the call's media: the root if it has a binding here.
   CallReference select_media_leg(const CallReference& call) const;
 

@@ -8,6 +8,8 @@ namespace callcap {
 namespace {
 
 constexpr Duration kMaxRetention = 5 * kMinute;
+// Exceeds the key of every media track.
+constexpr uint32_t kTrackKeysPerCall = 4 * log_format::kMaxTrackCount;
 
 // Calls `visit(range, overlap)` for each range of `stream` that can have packets in `time_range`.
 void visit_ranges(auto& stream, const TimeRange& time_range, const auto& visit) {
@@ -24,12 +26,24 @@ const Verdict& find_verdict(const Stream& stream, const DeferredTrack& deferred,
   return stream.find_range(get_slice_start(get_slice(deferred.range.start)) + packet.time_offset).verdict;
 }
 
-void append_packet(const DeferredTrack& deferred, PacketRecord packet, size_t track_packet_count,
-                   FragmentBuilder& builder) {
+// Returns the first reference to the call and leg of `call` in one track, and adds it to `owners` if it is
+// new. Each further call with the same LegId needs its own track key.
+std::pair<CallReference, uint32_t> find_or_add_owner(std::vector<CallReference>& owners,
+                                                     const CallReference& call, uint32_t key) {
+  for (const CallReference& owner : owners) {
+    if (owner.leg != call.leg) continue;
+    if (owner.is_same_call(call)) return {owner, key};
+    key += kTrackKeysPerCall;
+  }
+  return {owners.emplace_back(call), key};
+}
+
+void append_packet(const DeferredTrack& deferred, uint32_t key, PacketRecord packet,
+                   size_t track_packet_count, FragmentBuilder& builder) {
   // A builder gets all packets of one deferred track before any of the next.
-  if (builder.tracks.empty() || builder.tracks.back().key != deferred.track.key) {
-    builder.tracks.push_back(deferred.track);
-    builder.partial_track_keys.push_back(deferred.track.key);
+  if (builder.tracks.empty() || builder.tracks.back().key != key) {
+    builder.tracks.emplace_back(deferred.track).key = key;
+    builder.partial_track_keys.push_back(key);
   }
   packet.payload_offset = builder.append_payload(
       deferred.payloads.get_view().subspan(packet.payload_offset, packet.payload_size));
@@ -185,13 +199,15 @@ std::vector<FragmentBuilder*> DeferredTracks::emit_packets(DeferredTrack& deferr
       ++counts[verdict.call.leg];
   }
   std::vector<FragmentBuilder*> builders;
+  std::vector<CallReference> owners;
   std::vector<PacketRecord> packets = std::exchange(deferred.track.packets, {});
   for (const PacketRecord& packet : packets) {
     const Verdict& verdict = find_verdict(stream, deferred, packet);
     if (!verdict.is_captured() || counts[verdict.call.leg] <= deferred.emitted_counts[verdict.call.leg])
       continue;
-    FragmentBuilder& builder = fragments[get_slice(deferred.range.start)].get_builder(verdict.call);
-    append_packet(deferred, packet, packets.size(), builder);
+    const auto [call, key] = find_or_add_owner(owners, verdict.call, deferred.track.key);
+    FragmentBuilder& builder = fragments[get_slice(deferred.range.start)].get_builder(call);
+    append_packet(deferred, key, packet, packets.size(), builder);
     if (std::ranges::count(builders, &builder) == 0) builders.push_back(&builder);
   }
   deferred.track.packets = std::move(packets);

@@ -157,8 +157,8 @@ class Evaluator {
                               local.verdict.has_same_owner(stream_.ranges[range_index_ - 1].verdict);
     const bool has_both_addresses = addresses_.verdict.evidence == Evidence::kBothAddresses &&
                                     local.verdict.has_same_owner(addresses_.verdict);
-    if (!range_.has_lost_evidence &&
-        (is_unchanged || (has_both_addresses && state_.peers.is_media_endpoint(*node))))
+    if (is_unchanged ||
+        (has_both_addresses && !range_.has_lost_evidence && state_.peers.is_media_endpoint(*node)))
       return local;
     if (local.verdict.kind == Kind::kUnknown && !range_.has_sent_request) return Assessment{};
     awaited_node_ = node;

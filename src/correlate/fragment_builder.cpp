@@ -35,12 +35,18 @@ void FragmentBuilder::grow_buffer(size_t additional_size) {
 }
 
 FragmentBuilder& FragmentSet::get_builder(const CallReference& call) {
-  FragmentBuilder*& builder = builders_by_leg_[call.leg];
-  if (!builder) {
-    builder = &builders_.emplace_back();
-    builder->call = call;
+  auto& builders = builders_by_leg_[call.leg];
+  for (FragmentBuilder* builder : builders) {
+    const Timestamp time = std::min(builder->call.time, call.time);
+    const Timestamp call_start = std::max(builder->call.call_start, call.call_start);
+    if (time < call_start) continue;
+    builder->call.time = time;
+    builder->call.call_start = call_start;
+    return *builder;
   }
-  return *builder;
+  FragmentBuilder& builder = *builders.emplace_back(&builders_.emplace_back());
+  builder.call = call;
+  return builder;
 }
 
 void FragmentSet::allocate_buffers(BufferPool& pool) {
@@ -70,6 +76,8 @@ void FragmentSet::emit_fragments(const EngineOptions& options, int64_t slice, En
                         .payloads = builder.share_payloads()};
     emitted.placement_key = builder.call.root.call_id_hash;
     emitted.record = make_fragment_record(emitted.fragment);
+    emitted.record.mutable_fragment()->set_call_age_milliseconds(
+        std::max<Duration>(0, emitted.record.time() - builder.call.time) / kMillisecond);
     for (const uint64_t key : builder.resolved_gap_keys)
       emitted.record.mutable_fragment()->add_resolved_gap_keys(key);
     for (const uint32_t key : builder.partial_track_keys)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 
@@ -49,7 +50,8 @@ class alignas(64) FragmentBuilder {
   std::vector<uint32_t> partial_track_keys;
 };
 
-// The fragments of one slice under construction, one per leg.
+// The fragments of one slice under construction, one per leg. References that may be to different calls
+// with the same LegId get separate fragments.
 class FragmentSet {
  public:
   // The reference stays valid for the life of the set.
@@ -61,7 +63,7 @@ class FragmentSet {
 
  private:
   std::deque<FragmentBuilder> builders_;
-  absl::flat_hash_map<LegId, FragmentBuilder*> builders_by_leg_;
+  absl::flat_hash_map<LegId, absl::InlinedVector<FragmentBuilder*, 1>> builders_by_leg_;
 };
 
 }  // namespace callcap

@@ -28,6 +28,8 @@ Verdict parse_verdict(const pb::AttributedRange& range) {
     verdict.sender = range.sender() <= 2 ? static_cast<Party>(range.sender()) : Party::kUnknown;
     verdict.is_shed = range.is_shed();
     verdict.call = {from_proto(range.leg()), from_proto(range.has_root() ? range.root() : range.leg())};
+    verdict.call.time = std::clamp<Timestamp>(range.start(), 0, kMaxTimestamp) -
+                        std::clamp(range.call_age(), -kMaxTimestamp / 2, kMaxTimestamp / 2);
   }
   // The addresses that the receiver sees say nothing about the origin of a forwarded copy.
   if (verdict.kind == Verdict::Kind::kUnknown && range.is_forwarded()) verdict.set_ambiguous();
@@ -78,7 +80,10 @@ pb::AttributedRange to_proto(const StreamRange& range) {
   result.set_sender(static_cast<uint32_t>(verdict.sender));
   result.set_needs_receipt(verdict.is_captured() && !range.descriptor.is_signaled);
   result.set_is_shed(verdict.is_shed);
-  if (verdict.is_attributed()) *result.mutable_leg() = to_proto(verdict.call.leg);
+  if (verdict.is_attributed()) {
+    *result.mutable_leg() = to_proto(verdict.call.leg);
+    result.set_call_age(range.start - verdict.call.time);
+  }
   if (verdict.call.root != verdict.call.leg) *result.mutable_root() = to_proto(verdict.call.root);
   for (const LegId& leg : verdict.candidates) *result.add_candidates() = to_proto(leg);
   return result;

@@ -13,6 +13,7 @@ constexpr size_t kBytesPerTick = 16 << 20;
 constexpr size_t kMaxTicksPerCut = 16;
 
 constexpr uint32_t kFirstIpFragmentKey = 2 * log_format::kMaxTrackCount;
+constexpr uint32_t kSignalingKeysPerCall = 1 << 16;
 constexpr uint32_t kLateSignalingKeyBits = 0x80000001;
 
 TimeRange get_slice_range(int64_t slice) { return {get_slice_start(slice), get_slice_start(slice + 1)}; }
@@ -62,7 +63,25 @@ void insert_signaling_packet(const EngineOptions& options, const AssignedPacket&
   insert_packet(packet, *track, builder);
 }
 
-CallReference get_call(const AssignedPacket& packet) { return {packet.identity.leg, packet.identity.root}; }
+CallReference get_call(const AssignedPacket& assigned) {
+  const Timestamp time = assigned.packet.time;
+  return {assigned.identity.leg, assigned.identity.root, time, std::min(time, assigned.identity.call_start)};
+}
+
+// Calls `visit(assigned, call, first_key)` for each packet that is not shed. Calls with the same LegId get
+// different track keys, which do not depend on later packets.
+void visit_signaling(std::span<const AssignedPacket> packets, const auto& visit) {
+  absl::flat_hash_map<LegId, std::pair<CallReference, uint32_t>> calls;
+  for (const AssignedPacket& assigned : packets) {
+    if (assigned.identity.is_shed) continue;
+    auto& [call, first_key] = calls.try_emplace(assigned.identity.leg, get_call(assigned), 1).first->second;
+    if (get_call(assigned).call_start > call.time) {
+      call = get_call(assigned);
+      first_key += kSignalingKeysPerCall;
+    }
+    visit(assigned, call, first_key);
+  }
+}
 
 }  // namespace
 
@@ -76,10 +95,15 @@ class SliceCutter::Cut {
     for (auto& [key, builder] : input.ip_fragments) defer_track(key.first) = std::move(builder);
     for (AssignedPacket& assigned : input.signaling) {
       const auto change = input.identity_changes.find(assigned.identity.leg);
-      if (change != input.identity_changes.end()) assigned.identity = change->second;
-      if (assigned.identity.is_shed) continue;
-      fragments_.get_builder(get_call(assigned)).expected_payload_size += assigned.packet.frame.size();
+      if (change == input.identity_changes.end()) continue;
+      assigned.identity.root = change->second.root;
+      assigned.identity.is_shed |=
+          change->second.is_shed && assigned.identity.call_start >= change->second.call_start;
     }
+    visit_signaling(input.signaling,
+                    [&](const AssignedPacket& assigned, const CallReference& call, uint32_t) {
+                      fragments_.get_builder(call).expected_payload_size += assigned.packet.frame.size();
+                    });
     fragments_.allocate_buffers(pool);
   }
 
@@ -104,10 +128,10 @@ class SliceCutter::Cut {
     for (Target& target : targets_) {
       if (target.builder) target.builder->tracks[target.track_index].packets = std::move(target.packets);
     }
-    for (const AssignedPacket& assigned : input_.signaling) {
-      if (assigned.identity.is_shed) continue;
-      insert_signaling_packet(state_.options, assigned, 1, fragments_.get_builder(get_call(assigned)));
-    }
+    visit_signaling(
+        input_.signaling, [&](const AssignedPacket& assigned, const CallReference& call, uint32_t first_key) {
+          insert_signaling_packet(state_.options, assigned, first_key, fragments_.get_builder(call));
+        });
     fragments_.emit_fragments(state_.options, get_slice(range_.start), state_.output);
     for (auto& [stream, builder] : deferred_builders_) {
       Track& track = builder.tracks.front();

@@ -126,7 +126,9 @@ struct StreamRange {
   bool has_sent_request = false;
   // A stream that may have prevented an attribution is no longer known, so local evidence is incomplete.
   bool has_lost_evidence = false;
+  bool has_lost_rival = false;   // That stream could be the range's predecessor or competitor.
   bool has_lost_origin = false;  // That stream is one of `origins`.
+  LegId rival_owner;             // The root of the call that owned all lost rivals and origins, if one did.
   LegId unconfirmed_owner;       // See Assessment. From the last evaluation with complete evidence.
   TimeRange released;            // Contains the packets that are already emitted or discarded.
   Verdict verdict;
@@ -135,7 +137,8 @@ struct StreamRange {
   void serialize(auto& archive) {
     archive(start, previous_packet_time, first_prefix, start_counters, start_errors, skipped_packet_count,
             is_continuous, is_mixed, origins, state, next_evaluation_time, needs_request, has_sent_request,
-            has_lost_evidence, has_lost_origin, unconfirmed_owner, released, verdict, descriptor);
+            has_lost_evidence, has_lost_rival, has_lost_origin, rival_owner, unconfirmed_owner, released,
+            verdict, descriptor);
   }
 };
 

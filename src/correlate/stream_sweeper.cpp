@@ -19,6 +19,23 @@ bool can_merge_first_ranges(const Stream& stream) {
          ranges[0].verdict.has_same_owner(ranges[1].verdict);
 }
 
+// Call it before the first range of `lost` is removed.
+void mark_lost_evidence(const Stream& lost, const Stream& stream, StreamRange& range) {
+  range.has_lost_evidence = true;
+  const bool is_origin = std::ranges::count(range.origins, lost.id, &Origin::stream) > 0 &&
+                         lost.find_range_index(range.start) == 0;
+  const bool is_competitor =
+      lost.last_time > range.start &&
+      (lost.first_time < range.start - kTimeTolerance || lost.key.destination == stream.key.destination);
+  if (!is_origin && !is_competitor && lost.key.ssrc != stream.key.ssrc &&
+      !lost.key.has_same_addresses(stream.key))
+    return;
+  const LegId& owner = lost.ranges.front().verdict.call.root;
+  range.rival_owner = !range.has_lost_rival || range.rival_owner == owner ? owner : LegId{};
+  range.has_lost_rival = true;
+  range.has_lost_origin |= is_origin;
+}
+
 }  // namespace
 
 void StreamSweeper::sweep_streams() {
@@ -47,9 +64,9 @@ void StreamSweeper::remove_all_streams() {
   }
 }
 
-std::vector<StreamRange*> StreamSweeper::find_dependent_ranges(const Stream& stream) const {
+std::vector<StreamSweeper::DependentRange> StreamSweeper::find_dependent_ranges(const Stream& stream) const {
   const TimeRange window = {stream.ranges[0].start - kSecond, stream.get_last_packet_time(0) + kSecond};
-  std::vector<StreamRange*> result;
+  std::vector<DependentRange> result;
   const auto add_ranges = [&](Stream* other, bool includes_unknown) {
     if (!other || other == &stream) return;
     // Another sender to the same address competes also if it started earlier.
@@ -59,7 +76,7 @@ std::vector<StreamRange*> StreamSweeper::find_dependent_ranges(const Stream& str
     for (StreamRange& range : other->ranges) {
       const bool is_concurrent = range.start < window.end && (is_competitor || range.start >= window.start);
       const bool is_included = range.verdict.kind != Verdict::Kind::kUnknown || includes_unknown;
-      if (is_included && !range.verdict.is_attributed() && is_concurrent) result.push_back(&range);
+      if (is_included && !range.verdict.is_attributed() && is_concurrent) result.push_back({other, &range});
     }
   };
   for (const StreamId id : stream.dependents) add_ranges(state_.streams.find_stream(id), true);
@@ -80,7 +97,9 @@ bool StreamSweeper::can_retire_first_range(const Stream& stream, Timestamp horiz
       (!is_last && stream.ranges[1].state == State::kPending))
     return false;
   return end < horizon - kEvidenceRetention || can_merge_first_ranges(stream) ||
-         std::ranges::count(find_dependent_ranges(stream), State::kProvisional, &StreamRange::state) == 0;
+         std::ranges::none_of(
+             find_dependent_ranges(stream),
+             [](const DependentRange& dependent) { return dependent.range->state == State::kProvisional; });
 }
 
 void StreamSweeper::record_discard(const Stream& stream) {
@@ -104,11 +123,7 @@ void StreamSweeper::retire_first_range(Stream& stream) {
     return;
   }
   reporter_.report_first_range(stream);
-  for (StreamRange* dependent : find_dependent_ranges(stream)) {
-    dependent->has_lost_evidence = true;
-    dependent->has_lost_origin |= std::ranges::count(dependent->origins, stream.id, &Origin::stream) > 0 &&
-                                  stream.find_range_index(dependent->start) == 0;
-  }
+  for (const auto& [other, range] : find_dependent_ranges(stream)) mark_lost_evidence(stream, *other, *range);
   if (ranges.size() > 1 && ranges[1].is_continuous && ranges[1].verdict.kind != Verdict::Kind::kUnknown) {
     ranges[1].has_lost_evidence = true;
   }

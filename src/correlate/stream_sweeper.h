@@ -22,8 +22,13 @@ class StreamSweeper {
   void remove_all_streams();
 
  private:
+  struct DependentRange {
+    const Stream* stream;
+    StreamRange* range;
+  };
+
   // Returns the unattributed ranges of other streams for which the first range of `stream` can be evidence.
-  std::vector<StreamRange*> find_dependent_ranges(const Stream& stream) const;
+  std::vector<DependentRange> find_dependent_ranges(const Stream& stream) const;
   bool can_retire_first_range(const Stream& stream, Timestamp horizon) const;
   void record_discard(const Stream& stream);
   void retire_first_range(Stream& stream);

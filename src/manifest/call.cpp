@@ -273,7 +273,8 @@ bool Call::is_start_missed() const {
 }
 
 Timestamp get_scope_time(const pb::Record& record) {
-  return record.has_leg_state() ? record.leg_state().start() : record.time();
+  if (record.has_leg_state()) return record.leg_state().start();
+  return record.time() - record.fragment().call_age_milliseconds() * kMillisecond;
 }
 
 std::vector<Call> assemble_calls(std::vector<const pb::Record*> records) {

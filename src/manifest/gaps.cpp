@@ -30,6 +30,8 @@ class GapFinder {
     for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
       const pb::GapRecord& gap = record->gap();
       if (gap.key() != 0 && resolved_keys.contains(gap.key())) continue;
+      if (gap.has_holder() && std::ranges::count(call_.legs, from_proto(gap.holder()), &CallLeg::id) > 0)
+        continue;
       const auto node = nodes_.find(record->node());
       if (gap.log_end() != 0 && node != nodes_.end() &&
           node->second.get_captured_ranges().contains_range({gap.log_end(), gap.log_end() + 1})) {
@@ -228,7 +230,9 @@ class GapFinder {
       add_uncovered_range(node, outage);
       const bool is_call_incomplete = lookback > kRetryInterval || !has_seen_invite(node);
       const Timestamp hidden_end = is_call_incomplete ? get_hidden_end(!call_.is_answered()) : window_.start;
-      if (is_call_incomplete || includes_start) add_hidden_range(node, {outage.start, hidden_end}, true);
+      // A hidden parent leg may have been ringing before the outage.
+      const Timestamp hidden_start = outage.start - (is_call_incomplete ? kRingingTimeout : 0);
+      if (is_call_incomplete || includes_start) add_hidden_range(node, {hidden_start, hidden_end}, true);
     }
   }
 

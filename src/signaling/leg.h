@@ -159,7 +159,7 @@ struct Leg {
   bool has_pending_attempt() const { return std::ranges::any_of(attempts, &Attempt::is_pending); }
   bool is_on_hold() const { return !holds.empty() && holds.back().end == 0; }
   bool is_active() const { return has_sip ? end == 0 : !local_bindings.empty() || !negotiations.empty(); }
-  LegIdentity get_identity() const { return {id, ancestry.root, admission == Admission::kShed}; }
+  LegIdentity get_identity() const { return {id, ancestry.root, admission == Admission::kShed, call_start}; }
 
   void serialize(auto& archive) {
     archive(id, call_id, from_tag, from_number, to_number, call_start, start, answered_at, end,

@@ -17,8 +17,9 @@ struct LegIdentity {
   LegId leg;
   LegId root;
   bool is_shed = false;
+  Timestamp call_start = 0;  // Later than the packets of any earlier call with the same `leg`.
 
-  void serialize(auto& archive) { archive(leg, root, is_shed); }
+  void serialize(auto& archive) { archive(leg, root, is_shed, call_start); }
 };
 
 // A leg holds `local` during `range`, and exchanges media with `peer` if its port is not 0. Each node that

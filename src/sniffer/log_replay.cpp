@@ -79,9 +79,11 @@ std::optional<BatchOutput> LogReplay::replay_next() {
         (!reader_ || reader_->get_checkpoint().metadata.sequence() != engine_->get_metadata().sequence())) {
       LoggedEngine engine = *std::exchange(engine_, std::nullopt);
       const std::string position = fmt::format("end-{}", engine.get_metadata().sequence());
-      if (auto output = run_step(position, [&] { return engine.finish_input(); })) return output;
+      if (auto output = run_step(position, [&] { return engine.finish_input(checkpoint_time_); }))
+        return output;
     }
     if (!reader_) return std::nullopt;
+    checkpoint_time_ = reader_->get_checkpoint().metadata.end_time();
   }
 }
 

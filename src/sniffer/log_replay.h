@@ -40,6 +40,7 @@ class LogReplay {
   CrashGuard crash_guard_;
   FileSlices unread_files_;
   std::optional<BatchReader> reader_;
+  Timestamp checkpoint_time_ = 0;  // Of the last file that `engine_` has reached.
   std::optional<LoggedEngine> engine_;
 };
 

@@ -80,14 +80,15 @@ StatusOr<std::pair<ImmediateOutput, BatchOutput>> LoggedEngine::replay_batch(con
   return std::pair(std::move(immediate), finish_batch(batch.metadata));
 }
 
-BatchOutput LoggedEngine::finish_input() {
+BatchOutput LoggedEngine::finish_input(Timestamp checkpoint_time) {
   engine_->finish_input();
   take_immediate_output();
-  // A copy of the log that continues further emits the last slice again and may resolve its streams. It need
-  // not hold the packets of earlier slices, so their gaps are final.
-  const Timestamp last_slice_start = get_slice_start(get_slice(metadata_.end_time()));
+  // A copy of the log that continues further emits the slices since the checkpoint again and may resolve
+  // their streams. It need not hold earlier packets, so their gaps are final. It may have one more
+  // checkpoint.
+  if (metadata_.end_time() % kSliceDuration == 0) checkpoint_time = metadata_.end_time();
   for (pb::Record& record : output_.records) {
-    if (record.has_gap() && record.gap().range().start() >= last_slice_start) {
+    if (record.has_gap() && record.gap().range().start() >= checkpoint_time) {
       record.mutable_gap()->set_log_end(metadata_.end_time());
     }
   }

@@ -57,7 +57,8 @@ class LoggedEngine {
   BatchOutput finish_batch(pb::BatchMetadata metadata);
   StatusOr<std::pair<ImmediateOutput, BatchOutput>> replay_batch(const LogBatch& batch);
   // Returns everything up to the end of the latest batch. The object is unusable afterwards.
-  BatchOutput finish_input();
+  // `checkpoint_time` is that of the log's last checkpoint.
+  BatchOutput finish_input(Timestamp checkpoint_time);
 
   // Call it before the first batch, or after a batch that ends at the start of a slice.
   LogBatch save_checkpoint() const;

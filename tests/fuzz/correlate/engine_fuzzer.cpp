@@ -1,5 +1,6 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include <map>
 #include <set>
 
 #include "correlate/engine.h"
@@ -39,19 +40,25 @@ Bytes draw_frame(FuzzedDataProvider& input) {
   return frame;
 }
 
+// Of the versions of a track, the longest counts. Each must contain the previous one.
 FrameSet take_frames(Engine& engine) {
-  FrameSet frames;
+  std::map<std::tuple<LegId, int64_t, uint32_t>, FrameSet> tracks;
   for (const auto& [fragment, placement_key, record] : engine.take_output().fragments) {
     for (const Track& track : fragment.tracks) {
+      if (!track.comment.empty()) continue;
+      FrameSet& frames = tracks[{fragment.leg, fragment.slice, track.key}];
+      const FrameSet previous_frames = std::exchange(frames, {});
       for (const PacketRecord& packet : track.packets) {
         Bytes frame(get_frame_size(track, packet));
         write_frame(fragment, track, packet, frame.data());
-        if (track.comment.empty())
-          frames.emplace(get_slice_start(fragment.slice) + packet.time_offset, std::move(frame));
+        frames.emplace(get_slice_start(fragment.slice) + packet.time_offset, std::move(frame));
       }
+      CALLCAP_CHECK(std::ranges::includes(frames, previous_frames));
     }
   }
-  return frames;
+  FrameSet all_frames;
+  for (auto& [id, frames] : tracks) all_frames.merge(frames);
+  return all_frames;
 }
 
 // Checks that every emitted frame is an input frame, at most once, and that a replay emits the same frames.

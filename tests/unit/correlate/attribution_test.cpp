@@ -19,6 +19,10 @@ class AttributionTest : public ::testing::TestWithParam<Fabric::Layout> {
     call.caller = make_endpoint("198.19.255.10", 7078);
     call.caller_public = make_endpoint(public_address, port);
   }
+  void reuse_leg_id(double start) {
+    second.reused_id = first.id;
+    first.scope.end = second.scope.start = get_time(start - 0.1);
+  }
   void expect_first_call_exact() {
     fabric.run_until(60);
     expect_exact_call(fabric, first);
@@ -136,6 +140,35 @@ TEST_P(AttributionTest, AllPortsReusedImmediately) {
   fabric.send_call(4.05, 9, second, 20);
   expect_both_calls_exact();
   EXPECT_THAT(get_event_kinds(second), IsEmpty());
+}
+
+TEST_P(AttributionTest, CallIdTagsPortsAndSsrcReusedWithinOneSlice) {
+  second = first;
+  second.id = "call2";
+  reuse_leg_id(7.5);
+  for (const auto& [call, start] : {std::pair(first, 1.0), std::pair(second, 7.5)}) {
+    fabric.start_call(start, call);
+    fabric.send_rtp(start + 0.32, start + 6, get_caller_route(call), 7, call.id, start);
+    for (const double offset : {1.0, 5.0})
+      fabric.send_udp(start + offset, get_callee_route(call), Bytes(30, 99), call.id);
+    fabric.end_call(start + 6, call);
+  }
+  expect_both_calls_exact();
+  std::set<std::pair<int64_t, uint32_t>> track_ids;
+  for (const EmittedFragment& emitted : fabric.get_node(kProxy).fragments) {
+    for (const Track& track : emitted.fragment.tracks)
+      EXPECT_TRUE(!track.is_signaling || track_ids.emplace(emitted.fragment.slice, track.key).second);
+  }
+}
+
+TEST_P(AttributionTest, StaleSenderIsForwardedIntoCallThatReusesCallIdAndTags) {
+  reuse_relay_ports();
+  reuse_leg_id(4.79);
+  fabric.send_call(1, 4, first, 10);
+  fabric.send_rtp(4, 5.1, {{first.caller, first.access}}, 10, first.id);
+  fabric.send_call(4.79, 24, second, 20);
+  fabric.send_rtp(5.1, 21, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
+  expect_both_calls_exact();
 }
 
 TEST_P(AttributionTest, PortsReusedAfterMissedBye) {

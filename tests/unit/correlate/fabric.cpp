@@ -13,7 +13,7 @@ constexpr Duration kStep = 100 * kMillisecond;
 constexpr Duration kChannelDelay = 100 * kMillisecond;
 constexpr double kHopSeconds = 0.0005;
 
-LegId get_leg(const Call& call) { return make_leg_id(call.id, "from-" + call.id, 0); }
+LegId get_leg(const Call& call) { return make_leg_id(call.get_call_id(), "from-" + call.get_call_id(), 0); }
 
 Route get_rtcp_route(Route route) {
   for (Hop& hop : route) {
@@ -86,7 +86,10 @@ void Fabric::send_sip(double time, const Call& call, SipStep step, int invite_nu
   const Endpoint caller = {call.caller_public.address, 5060};
   const Endpoint callee = {call.callee.address, 5060};
   const auto send_hop = [&](double hop_time, const Hop& hop, const Endpoint& media) {
-    send_udp(hop_time, {hop}, as_bytes(make_sip_message(call.id, step, media, invite_number)), call.id);
+    std::string message = make_sip_message(call.get_call_id(), step, media, invite_number);
+    if (!call.reused_id.empty())
+      message.insert(message.find("\r\nFrom"), call.id);  // Changes the Via branch.
+    send_udp(hop_time, {hop}, as_bytes(message), call.id);
   };
   const bool is_forward = is_request(step);
   send_hop(time, {is_forward ? caller : callee, proxy}, is_forward ? call.caller : call.callee);
@@ -180,7 +183,8 @@ CallResult Fabric::check_call(const Call& call) const {
       if (packet.node == name && packet.owner == call.id && time < now_) missing.emplace(time, packet.frame);
     }
     for (const auto& [fragment, placement_key, record] : node.fragments) {
-      if (fragment.leg != get_leg(call)) continue;
+      const Timestamp scope_time = record.time() - record.fragment().call_age_milliseconds() * kMillisecond;
+      if (fragment.leg != get_leg(call) || !call.scope.contains(scope_time)) continue;
       for (const uint64_t key : record.fragment().resolved_gap_keys()) resolved_keys.insert(key);
       for (const Track& track : fragment.tracks) {
         EXPECT_EQ(std::ranges::count(fragment.tracks, track.key, &Track::key), 1);

@@ -238,6 +238,18 @@ TEST(FailureTest, UnconfirmedBindingAppliesAfterOtherStreamsHaveExpired) {
   expect_exact_call(fabric, call);
 }
 
+TEST(FailureTest, LateBindingAppliesAfterTheReverseStreamHasExpired) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = make_call(2);
+  second.access = first.access;
+  fabric.get_node(kProxy).partition = get_range(3, 80);
+  fabric.send_call(0, 4, first, 10);
+  fabric.send_call(8, 12, second, 20);
+  fabric.run_until(110);
+  expect_exact_call(fabric, second);
+}
+
 TEST(FailureTest, RtcpOfSilentGatewayIsCaptured) {
   Fabric fabric;
   const Call call = make_call(1);

@@ -316,7 +316,32 @@ TEST_F(ManifestTest, InviteForwardedAtTheEndOfAnOutageMayHideItsParent) {
   proxy_state.mutable_leg_state()->set_is_start_missed(true);
   records = {proxy_state, leg.make_state("gateway", get_time(2), get_time(30))};
   set_coverage("proxy", {{-1000, -8}, {-1, 1000}});
-  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other signaling_outage -8 67"));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other signaling_outage -308 67"));
+}
+
+TEST_F(ManifestTest, MediaThatOutlastsItsCallStaysOutOfTheNextCallWithItsLegId) {
+  add_answered_call(30);
+  add_bye(30);
+  const TestLeg next{leg.call_id, get_time(32)};
+  records.push_back(next.make_state("proxy", get_time(33), get_time(40)));
+  records.push_back(next.make_fragment("relay", get_time(36)));
+  records.back().mutable_fragment()->set_call_age_milliseconds(20'000);
+  const std::vector<pb::Manifest> manifests = build_manifests();
+  ASSERT_EQ(manifests.size(), 2u);
+  EXPECT_EQ(manifests[0].packet_count(), 1750u);
+  EXPECT_EQ(manifests[1].packet_count(), 0u);
+}
+
+TEST_F(ManifestTest, GapIsVoidIfAnotherLegOfTheCallHoldsItsPackets) {
+  add_answered_call(30);
+  add_bye(30);
+  const TestLeg child{"b@host", get_time(1)};
+  pb::GapRecord& gap = *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_gap();
+  *gap.mutable_range() = to_proto(TimeRange{get_time(8), get_time(10)});
+  *gap.mutable_holder() = to_proto(child.get_id());
+  EXPECT_EQ(build_single_manifest().gaps_size(), 1);
+  records.push_back(child.make_link(pb::LinkRecord::PARENT, leg));
+  EXPECT_THAT(build_single_manifest().gaps(), IsEmpty());
 }
 
 TEST_F(ManifestTest, OutagesThatCannotTouchTheCallGiveNoGap) {
@@ -395,7 +420,7 @@ TEST_F(ManifestTest, ProxyOutageDuringSetupMayHideEarlierAndLaterLegsOnAnyNode) 
   set_coverage("proxy", {{-1000, -20}});
   const std::vector<std::string> gaps = describe_gaps(build_single_manifest());
   EXPECT_THAT(gaps, Contains("proxy node_down -20 40"));
-  EXPECT_THAT(gaps, Contains("other signaling_outage -20 14403"));
+  EXPECT_THAT(gaps, Contains("other signaling_outage -320 14403"));
 }
 
 TEST_F(ManifestTest, CallWhoseNodesAllDiedEndsAtTheLastEvidence) {

@@ -7,7 +7,11 @@
 namespace callcap::testing {
 namespace {
 
-TEST(LoggedEngineTest, OnlyGapsInTheLastSliceOfACopyCanBeVoided) {
+// The parameter is the number of slices between kFirstSlice and the last checkpoint.
+class LoggedEngineTest : public ::testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(, LoggedEngineTest, ::testing::Values(0, 1));
+
+TEST_P(LoggedEngineTest, OnlyGapsAfterTheLastCheckpointDependOnTheEndOfTheLog) {
   constexpr int64_t kFirstSlice = 360'000'000;
   constexpr Timestamp kBoundary = get_slice_start(kFirstSlice + 1);
   const Endpoint local_media = make_endpoint("198.18.0.1", 30000);
@@ -35,11 +39,12 @@ TEST(LoggedEngineTest, OnlyGapsInTheLastSliceOfACopyCanBeVoided) {
   engine.finish_batch(metadata);
 
   std::map<int64_t, Timestamp> log_ends_by_slice;
-  for (const pb::Record& record : engine.finish_input().records) {
+  for (const pb::Record& record : engine.finish_input(get_slice_start(kFirstSlice + GetParam())).records) {
     if (record.has_gap()) log_ends_by_slice[get_slice(record.gap().range().start())] = record.gap().log_end();
   }
   EXPECT_EQ(log_ends_by_slice,
-            (std::map<int64_t, Timestamp>{{kFirstSlice, 0}, {kFirstSlice + 1, metadata.end_time()}}));
+            (std::map<int64_t, Timestamp>{{kFirstSlice, GetParam() == 0 ? metadata.end_time() : 0},
+                                          {kFirstSlice + 1, metadata.end_time()}}));
 }
 
 }  // namespace
