@@ -360,7 +360,7 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
                           has_undecided_origin(state_, range) ||
                           can_binding_arrive(state_, stream, range, age);
   range.state = evaluation.is_final || !can_change ? State::kFinal : State::kProvisional;
-  range.next_evaluation_time = state_.now + kSecond;
+  range.next_evaluation_time = state_.now + kEvaluationInterval;
   if (is_changed || range.state == State::kFinal) trace_verdict(state_, stream, range);
   return is_changed;
 }

@@ -62,6 +62,9 @@ OwnershipSummary summarize_ownership(const Stream& stream, const TimeRange& time
     summary.has_provisional |= range.state == StreamRange::State::kProvisional;
     summary.has_captured |= range.verdict.is_captured();
     summary.has_candidates |= !range.verdict.candidates.empty();
+    const Timestamp verdict_time = range.next_evaluation_time - kEvaluationInterval;
+    summary.has_late_verdict |=
+        verdict_time >= std::max(time_range.end, range.start + 2 * kEvaluationInterval);
     if (!first) first = &range.verdict;
     is_uniform &= range.verdict.is_captured() && range.verdict.has_same_owner(*first);
   });

@@ -11,6 +11,8 @@ struct OwnershipSummary {
   bool has_provisional = false;
   bool has_captured = false;
   bool has_candidates = false;
+  // A verdict that had to wait for evidence was reached after the time range.
+  bool has_late_verdict = false;
   const Verdict* sole_owner = nullptr;  // Set if one call captures all the ranges.
 };
 

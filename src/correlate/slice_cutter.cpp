@@ -214,8 +214,11 @@ class SliceCutter::Cut {
     Stream* stream = state_.streams.find_stream(track.stream);
     if (!stream) return;
     const OwnershipSummary summary = summarize_ownership(*stream, range_);
-    target.is_deferred = !summary.sole_owner && (summary.has_pending || summary.has_provisional ||
-                                                 summary.has_captured || summary.has_candidates);
+    // An engine that resumed at the end of the slice reports a gap for a late verdict. Only the fragment of a
+    // deferred track voids it.
+    target.is_deferred = summary.sole_owner ? summary.has_late_verdict
+                                            : (summary.has_pending || summary.has_provisional ||
+                                               summary.has_captured || summary.has_candidates);
     if (target.is_deferred) {
       target.builder = &defer_track(track.stream);
     } else {

@@ -13,6 +13,9 @@
 
 namespace callcap {
 
+// Of a range without a final verdict.
+inline constexpr Duration kEvaluationInterval = kSecond;
+
 enum class StreamKind : uint8_t { kRtp, kRtcp, kStun, kDtls, kZrtp, kUdp, kIcmp };
 
 // In a stream of ICMP errors, the addresses and the SSRC are those of the quoted packet.

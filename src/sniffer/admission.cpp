@@ -15,6 +15,8 @@ constexpr size_t kWindowSampleCount = kSliceDuration / AdmissionController::kSam
 // The rings count as full only if they stay full for this many samples, so that a stall sheds nothing.
 constexpr size_t kRingSampleCount = 15;
 constexpr double kRingFillLimit = 0.7;
+// Full rings are no overload while the sniffer reads them this much faster than real time.
+constexpr double kCatchUpSpeed = 1.25;
 constexpr double kCaptureThreadLimit = 0.95;
 constexpr double kDeferredRangeLimit = 4;
 // With less lag the log does not grow, so shedding would free no disk space.
@@ -113,18 +115,23 @@ AdmissionController::Utilization AdmissionController::get_load_utilization() con
         "memory_budget"}});
 }
 
+double AdmissionController::get_sustained_ring_fill() const {
+  if (samples_.size() < kRingSampleCount) return 0;
+  const auto first = samples_.end() - kRingSampleCount;
+  const LoadSample& last = samples_.back();
+  const bool is_catching_up =
+      last.capture_time - first->capture_time > kCatchUpSpeed * (last.time - first->time);
+  return is_catching_up
+             ? 0
+             : std::ranges::min_element(first, samples_.end(), {}, &LoadSample::ring_fill)->ring_fill;
+}
+
 AdmissionController::Utilization AdmissionController::get_backlog_utilization() const {
   const LoadSample& last = samples_.back();
-  const double sustained_ring_fill =
-      samples_.size() < kRingSampleCount
-          ? 0
-          : std::ranges::min_element(samples_.end() - kRingSampleCount, samples_.end(), {},
-                                     &LoadSample::ring_fill)
-                ->ring_fill;
   const double log_size = last.log_size;
   return std::max<Utilization>(
       {{last.is_storage_full ? 1.0 : 0.0, "storage_full"},
-       {sustained_ring_fill / kRingFillLimit, "ring_fill"},
+       {get_sustained_ring_fill() / kRingFillLimit, "ring_fill"},
        {log_size / options_.disk_budget, "disk_budget"},
        {last.publish_lag > kGrowingLogLag ? log_size / (log_size + last.free_disk_size + 1) : 0,
         "disk_space"},

@@ -67,6 +67,7 @@ class AdmissionController {
   Utilization get_load_utilization() const;
   Utilization get_backlog_utilization() const;
   double get_average_call_count() const;
+  double get_sustained_ring_fill() const;
   // These return a limit on concurrent calls. `load` is the value of get_load_utilization.
   double estimate_capacity(double load) const;
   double update_burst_limit(double load);

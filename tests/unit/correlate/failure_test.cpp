@@ -125,6 +125,20 @@ TEST(FailureTest, DeferredMediaStaysWithinMemoryLimit) {
   expect_call_with_gaps(fabric, call);
 }
 
+TEST(FailureTest, BindingBetweenCheckpointAndCutVoidsTheGapOfAResumedEngine) {
+  Fabric fabric;
+  const Call call = make_carrier_call(1);
+  fabric.send_call(0, 2, make_carrier_call(2), 20);
+  fabric.get_node(kProxy).partition = get_range(6, 11);
+  fabric.send_call(7, 20, call, 10);
+  fabric.run_until(60);
+  expect_exact_call(fabric, call);
+  EXPECT_TRUE(std::ranges::any_of(fabric.get_node(kRelay).fragments, [](const EmittedFragment& emitted) {
+    return emitted.fragment.slice == get_slice(get_time(7)) &&
+           emitted.record.fragment().resolved_gap_keys_size() > 0;
+  }));
+}
+
 TEST(FailureTest, RestartLosesNoDeferredMediaSilently) {
   Fabric fabric;
   const Call call = make_carrier_call(1);

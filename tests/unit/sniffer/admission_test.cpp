@@ -118,6 +118,16 @@ TEST(AdmissionTest, CatchingUpAfterAStallShedsNothing) {
   EXPECT_EQ(model.offer_calls(650, 10 * kSecond), 0);
 }
 
+TEST(AdmissionTest, FullRingsShedNothingWhileTheSnifferCatchesUp) {
+  LoadModel model({}, 1000);
+  model.sample.ring_fill = 0.9;
+  for (int step = 0; step < 40; ++step) {
+    model.sample.capture_time += kStep;
+    model.offer_calls(1000, kStep);
+    EXPECT_EQ(model.admission.level, 1);
+  }
+}
+
 TEST(AdmissionTest, SustainedBacklogsShedEveryNewCall) {
   const std::map<std::string, LoadSample> backlogs = {
       {"ring_fill", {.ring_fill = 0.9}},
