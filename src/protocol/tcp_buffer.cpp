@@ -60,11 +60,12 @@ void TcpBuffer::scan_run(int64_t start, const Run& run, int64_t flush_position,
   using enum StreamRegion::Kind;
   const std::string_view bytes = run.bytes;
   const auto to_position = [&](size_t offset) { return start + static_cast<int64_t>(offset); };
-  // A message can start after a line feed or with a segment.
+  // A message can start after a line feed, with a segment, or at a HEP header.
   const auto find_next_candidate = [&](size_t offset) {
     const auto segment = std::ranges::upper_bound(run.segment_starts, to_position(offset));
     const size_t limit = segment == run.segment_starts.end() ? bytes.size() : *segment - start;
-    return std::min(bytes.substr(0, limit).find('\n', offset), limit - 1) + 1;
+    const size_t line_end = std::min(bytes.substr(0, limit).find('\n', offset), limit - 1) + 1;
+    return std::min(bytes.substr(0, line_end + 3).find("HEP3", offset + 1), line_end);
   };
   const auto find_next_message = [&](size_t offset) {
     while ((offset = find_next_candidate(offset)) < bytes.size() && scan_budget_ > 0) {

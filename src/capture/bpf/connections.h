@@ -24,26 +24,28 @@ struct VersionSearch {
   __u64 text;  // The last eight bytes.
 };
 
-__noinline int find_sip_version_in_chunk(const struct Chunk* chunk, struct VersionSearch* search) {
+__noinline int find_version_in_chunk(const struct Chunk* chunk, struct VersionSearch* search) {
   if (!chunk || !search) return false;
   __u64 text = search->text;
   for (__u32 index = 0; index < kChunkSize; ++index) {
     text = text << 8 | chunk->bytes[index];
     if (text << 8 == TEXT8('S', 'I', 'P', '/', '2', '.', '0', 0)) return true;
+    // The packet length and the generic vendor of the first chunk follow the version of HEP.
+    if ((text & ~0xffff0000ull) == TEXT8('H', 'E', 'P', '3', 0, 0, 0, 0)) return true;
   }
   search->text = text;
   return false;
 }
 
-// Searches at most the first kProbeBudget bytes of the payload.
-__noinline int contains_sip_version(struct __sk_buff* skb, const struct Packet* packet) {
+// Searches at most the first kProbeBudget bytes of the payload for the version of SIP or HEP.
+__noinline int contains_version(struct __sk_buff* skb, const struct Packet* packet) {
   if (!packet) return false;
   struct VersionSearch search = {};
   struct Chunk chunk = {};
   for (__u32 offset = 0; offset < kProbeBudget && packet->offset + offset < packet->end;
        offset += kChunkSize) {
     load_chunk(skb, packet->offset + offset, packet->end, &chunk);
-    if (find_sip_version_in_chunk(&chunk, &search)) return true;
+    if (find_version_in_chunk(&chunk, &search)) return true;
   }
   return false;
 }
@@ -103,7 +105,7 @@ static __always_inline bool probe_segment(struct __sk_buff* skb, const struct Pa
   }
   const __u32 payload_size = packet->end - packet->offset;
   const bool has_budget = probe->scanned_size < kProbeBudget;
-  if (has_budget && contains_sip_version(skb, packet)) return true;
+  if (has_budget && contains_version(skb, packet)) return true;
   if (has_budget) probe->scanned_size += payload_size;
   if (!has_budget || payload_size > kProbeBudget) probe->last_unscanned_ns = time_ns;
   return false;
@@ -158,7 +160,7 @@ __noinline int confirm_signaling_flow(struct __sk_buff* skb, const struct Packet
   if (*unconfirmed_size < kConfirmationInterval) return 0;
   struct Chunk chunk = {};
   load_chunk(skb, packet->offset, packet->end, &chunk);
-  if (starts_with_request(&chunk) || starts_with_masked_sip(&chunk) || contains_sip_version(skb, packet)) {
+  if (starts_with_request(&chunk) || starts_with_masked_sip(&chunk) || contains_version(skb, packet)) {
     *unconfirmed_size = 0;
   } else if (*unconfirmed_size >= 2 * kConfirmationInterval) {
     bpf_map_delete_elem(&signaling_flows, &flow_hash);

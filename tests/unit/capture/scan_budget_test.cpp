@@ -21,5 +21,17 @@ TEST_F(ScanBudgetTest, DatabaseConnectionThatQuotesSipLongAfterAttachmentIsNoLos
   EXPECT_THAT(poll_source().get_loss_scopes(), testing::IsEmpty());
 }
 
+TEST_F(ScanBudgetTest, HepConnectionWithoutSipStaysCopied) {
+  const std::string report =
+      "HEP3" + encode_be16(10000) + encode_be32(15) + encode_be16(9994) + std::string(9988, 'x');
+  send_frame(make_tcp_frame(41000, 9060, report.substr(0, 100)));
+  poll_source();
+  const std::string unaligned_frame = make_tcp_frame(41000, 9060, report.substr(100) + report.substr(0, 100));
+  for (int count = 0; count < 400; ++count) {
+    send_frame(unaligned_frame);
+    ASSERT_EQ(poll_source().frames.size(), 1u) << count;
+  }
+}
+
 }  // namespace
 }  // namespace callcap

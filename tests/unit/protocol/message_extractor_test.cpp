@@ -244,5 +244,10 @@ TEST_F(MessageExtractorTest, ReassemblesAndUnbundlesSctpChunks) {
   EXPECT_THAT(payloads['$'], ElementsAre(encode_data_chunk(3, 9, second)));
 }
 
+TEST_F(MessageExtractorTest, JoinsHepConnectionInsidePacket) {
+  add_frame(flow.build_tcp(0, encode_hep(flow, "{}").substr(9) + encode_hep(flow, first)));
+  EXPECT_THAT(messages, ElementsAre(encode_hep(flow, first)));
+}
+
 }  // namespace
 }  // namespace callcap::test_packets
