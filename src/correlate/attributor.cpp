@@ -12,7 +12,7 @@ namespace {
 using State = StreamRange::State;
 
 // Ages of a range.
-constexpr Duration kHindsight = kSecond;
+constexpr Duration kMinEvaluationAge = kSecond;
 constexpr Duration kRequestAge = 1800 * kMillisecond;
 constexpr Duration kMaxProvisionalAge = kMaxPendingTime + 2 * kSecond;
 constexpr Duration kSpeculativeAge = kMinute;
@@ -308,7 +308,7 @@ void Attributor::evaluate_ranges() {
 void Attributor::finalize_ranges() {
   report_late_bindings(kMaxTimestamp);
   evaluate_ranges();
-  for (const Duration minimum_age : {kHindsight, kMaxPendingTime}) {
+  for (const Duration minimum_age : {kMinEvaluationAge, kMaxPendingTime}) {
     for (int pass = 0; pass < kMaxHopCount; ++pass) {
       for (const StreamId id : state_.streams.take_queued_streams()) {
         evaluate_stream(*state_.streams.find_stream(id), minimum_age);
@@ -323,7 +323,8 @@ void Attributor::evaluate_stream(Stream& stream, Duration minimum_age) {
     const StreamRange& range = stream.ranges[index];
     if (range.state == State::kFinal) continue;
     const Duration age = std::max(state_.now - range.start, minimum_age);
-    const bool is_due = age >= kHindsight && (range.next_evaluation_time <= state_.now || minimum_age > 0);
+    const bool is_due =
+        age >= kMinEvaluationAge && (range.next_evaluation_time <= state_.now || minimum_age > 0);
     // The receiver does not wait for the verdict of unrelated UDP.
     if (is_due && update_range(stream, index, age) && !first_changed_index &&
         (has_ssrc(stream) || range.verdict.kind != Verdict::Kind::kUnknown)) {
