@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 from bench.fleet.clock import measure_clock_offset_ms, serve_time
+from bench.fleet.latency import measure_fetches
 from bench.fleet.machine import Machine, list_nodes
 from tools.harness.processes import CALLCAP_TRAFFIC, CORE_COUNT, run_command
 from tools.harness.program import run_program
@@ -36,6 +37,10 @@ def play_share(arguments: argparse.Namespace) -> None:
     print(result.stdout)
 
 
+def print_fetch_latency(arguments: argparse.Namespace) -> None:
+    print(json.dumps(measure_fetches(json.loads(arguments.scenario.read_text()))))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.fleet", description=__doc__)
     parser.add_argument("first_host", type=socket.gethostbyname, help="runs etcd and the time server")
@@ -47,8 +52,11 @@ def main() -> None:
     play.set_defaults(action=play_share)
     serve = commands.add_parser("serve-time", help="answer the clock probes of `play`; `start` runs it")
     serve.set_defaults(action=lambda arguments: serve_time(arguments.first_host))
-    for command in (start, play):
+    fetch = commands.add_parser("fetch", help="measure fetch latency during the traffic")
+    fetch.set_defaults(action=print_fetch_latency)
+    for command in (start, play, fetch):
         command.add_argument("--scenario", type=Path, required=True)
+    for command in (start, play):
         command.add_argument("--directory", type=Path, required=True, help="for this machine's data")
     start.add_argument("--machine-index", type=int, required=True)
     start.add_argument("--host", type=socket.gethostbyname, required=True, help="this machine")

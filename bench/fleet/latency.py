@@ -1,0 +1,70 @@
+"""Measures fetch latency during the fleet test. It does not check dumps, so the client's CPU adds little."""
+
+import bisect
+import http.client
+import os
+import random
+import ssl
+import time
+import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
+
+from tools.harness.cluster import JsonObject
+from tools.harness.traffic import list_calls
+
+CLIENT_COUNT = 6
+MAX_CALL_SECONDS = 180
+SEAL_SECONDS = 60
+INTERVAL_SECONDS = 30
+
+
+def summarize_latencies(latencies: list[float]) -> JsonObject:
+    ordered = sorted(latencies)
+    ranks = {"p50_ms": 0.5, "p99_ms": 0.99, "max_ms": 1}
+    percentiles = {
+        name: round(1000 * ordered[int(rank * (len(ordered) - 1))]) for name, rank in ranks.items()
+    }
+    return {"count": len(ordered), **percentiles}
+
+
+def measure_fetches(scenario: JsonObject) -> JsonObject:
+    """Fetches random sealed calls until the traffic ends. Reads the clients' environment variables."""
+    calls = sorted(
+        (call["end_seconds"], call["call_ids"][0])
+        for call in list_calls(scenario)
+        if call["end_seconds"] - call["start_seconds"] <= MAX_CALL_SECONDS
+    )
+    hosts = [urllib.parse.urlsplit(url).netloc for url in os.environ["CALLCAP_URL"].split(",")]
+    context = ssl.create_default_context(cafile=os.environ["CALLCAP_CA_FILE"])
+    headers = {"Authorization": f"Bearer {os.environ['CALLCAP_TOKEN']}"}
+    latencies: dict[int, list[float]] = {}
+    failures: list[tuple[str, int]] = []
+
+    def run_client(client_index: int) -> None:
+        connection = http.client.HTTPSConnection(hosts[client_index % len(hosts)], context=context)
+        while (elapsed := time.time() - scenario["start_unix_seconds"]) < scenario["duration_seconds"]:
+            time.sleep(0.05)
+            sealed_count = bisect.bisect(calls, (elapsed - SEAL_SECONDS, ""))
+            if sealed_count == 0:
+                continue
+            _, call_id = calls[random.randrange(sealed_count)]
+            start = time.monotonic()
+            connection.request(
+                "GET", f"/v1/calls/{urllib.parse.quote(call_id, safe='')}/pcapng", None, headers
+            )
+            response = connection.getresponse()
+            response.read()
+            latencies.setdefault(int(elapsed - elapsed % INTERVAL_SECONDS), []).append(
+                time.monotonic() - start
+            )
+            if response.status != 200:
+                failures.append((call_id, response.status))
+
+    with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        list(executor.map(run_client, range(CLIENT_COUNT)))
+    return {
+        "all": summarize_latencies([latency for values in latencies.values() for latency in values]),
+        "by_start_second": {second: summarize_latencies(values) for second, values in latencies.items()},
+        "failure_count": len(failures),
+        "first_failures": failures[:5],
+    }
