@@ -75,7 +75,7 @@ int main(int argument_count, char** arguments) {
   int node_count = 0;
   int calls_per_node = 150;
   int failure_seconds = 0;
-  command.add_option("NODE_COUNT", node_count)->required()->check(CLI::Range(10, 1000));
+  command.add_option("NODES", node_count)->required()->check(CLI::Range(10, 1000));
   command.add_option("--calls-per-node", calls_per_node, "Concurrent calls per sniffer")
       ->capture_default_str();
   command.add_option("--failure-seconds", failure_seconds,
