@@ -26,6 +26,8 @@ without a gap. Tracing every verdict in the simulation showed the causes below. 
   gateway gave 150 packets of a stranger to the call whose stream they continued. Such a verdict is now sent after 1 s.
 - That an upstream verdict can expire after 20 s. A withheld range was then attributed by continuity.
 - That an expired stream of the same call cannot overrule a verdict. Without it, a stranger became the `only_stream`.
+- That an open binding shows that an equal stream is a coincidence. Its sender may be silent, and the copy stale media.
+- That a restarted relay can answer a request before its first verdict. The gateway read that as "not captured here".
 - That a call which seemed to absorb a later one had a false link. The simulation's checker had taken the manifest of
   the next call with that Call-ID while the first call's proxy was cut off.
 

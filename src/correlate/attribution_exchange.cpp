@@ -127,7 +127,8 @@ void Attributor::send_attribution(const Stream& stream, size_t first_range_index
   for (const StreamRange& range : std::span(stream.ranges).subspan(first_range_index)) {
     if (range.state != State::kPending) *attribution.add_ranges() = to_proto(range);
   }
-  state_.add_media_item(destination, item);
+  // Without a range, the receiver would conclude that this node does not capture the stream.
+  if (!attribution.ranges().empty()) state_.add_media_item(destination, item);
 }
 
 void Attributor::send_request(const Stream& stream, const StreamRange& range, const std::string& sender) {

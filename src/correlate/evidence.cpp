@@ -371,7 +371,9 @@ class Evaluator {
   bool is_coincidence(const Stream& source, const StreamRange& range) const {
     const Duration margin = precedes_holders(source.first_time) ? 0 : 2 * kTimeTolerance;
     const auto is_own_binding = [&](const MediaBinding* binding) {
-      return range_.start < binding->range.end + margin && range.verdict.is_attributed_to(binding->call);
+      return range_.start < binding->range.end + margin &&
+             state_.peers.is_confirmed(*binding, range_.start) &&
+             range.verdict.is_attributed_to(binding->call);
     };
     return has_holder() && !is_holder(range.verdict) &&
            std::ranges::any_of(state_.bindings.find_bindings(source.key.destination), is_own_binding);

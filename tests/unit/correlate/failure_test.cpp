@@ -264,6 +264,25 @@ TEST(FailureTest, LateBindingAppliesAfterTheReverseStreamHasExpired) {
   expect_exact_call(fabric, second);
 }
 
+TEST(FailureTest, ForwardedStaleSenderStaysOutOfTheNextCallDuringFaults) {
+  for (const bool has_relay_outage : {false, true}) {
+    Fabric fabric;
+    const Call first = make_call(1);
+    Call second = make_call(2);
+    second.access = first.access;
+    // The gateway's request arrives before the relay's first verdict, or the relay does not learn of the BYE.
+    if (has_relay_outage) fabric.get_node(kRelay).outage = get_range(3, 6.5);
+    if (!has_relay_outage) fabric.get_node(kProxy).partition = get_range(3, 20);
+    fabric.send_call(1, 4, first, 10);
+    fabric.send_rtp(4, 5.1, {{first.caller, first.access}}, 10, first.id);
+    fabric.send_call(4.79, 14, second, 20);
+    fabric.send_rtp(5.1, 11, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
+    fabric.run_until(60);
+    const CallResult result = fabric.check_call(second);
+    EXPECT_EQ(result.foreign_count + result.lost_count, 0) << "has_relay_outage=" << has_relay_outage;
+  }
+}
+
 TEST(FailureTest, RtcpOfSilentGatewayIsCaptured) {
   Fabric fabric;
   const Call call = make_call(1);
