@@ -166,8 +166,9 @@ class SliceCutter::Cut {
     FragmentBuilder* builder = nullptr;  // Null if the track's packets are not needed.
     std::vector<PacketRecord> packets;
     uint32_t builder_number = 0;  // Identifies `builder`, and is never 0.
-    uint32_t track_index : 31 = 0;
+    uint32_t track_index : 30 = 0;
     bool is_deferred : 1 = false;
+    bool is_additional_leg : 1 = false;  // The call already has a builder for another leg.
   };
 
   // Returns the chunks that no later copy can refer to, so that the log of the current slice reuses them.
@@ -197,7 +198,7 @@ class SliceCutter::Cut {
     Target& target = targets_[packet.track];
     node_rank_ =
         std::exchange(time_, packet.time) == packet.time ? node_rank_ + (node_rank_ < UINT16_MAX) : 0;
-    if (!target.builder || target.is_deferred) unranked_time_ = packet.time;
+    if (!target.builder || target.is_deferred || target.is_additional_leg) unranked_time_ = packet.time;
     if (!target.builder) return;
     PacketRecord& record = target.packets.emplace_back() = packet.make_record();
     record.time_offset = packet.time - range_.start;
@@ -227,7 +228,10 @@ class SliceCutter::Cut {
         state_.statistics.discarded_packet_count += track.packet_count;
         return;
       }
-      target.builder = &fragments_.get_builder(summary.sole_owner->call);
+      const CallReference& call = summary.sole_owner->call;
+      target.builder = &fragments_.get_builder(call);
+      target.is_additional_leg =
+          first_legs_by_root_.try_emplace(call.root, call.leg).first->second != call.leg;
     }
     target.builder_number =
         builder_numbers_.try_emplace(target.builder, builder_numbers_.size() + 1).first->second;
@@ -251,6 +255,7 @@ class SliceCutter::Cut {
   FragmentSet fragments_;
   std::deque<std::pair<StreamId, FragmentBuilder>> deferred_builders_;
   absl::flat_hash_map<const FragmentBuilder*, uint32_t> builder_numbers_;
+  absl::flat_hash_map<LegId, LegId> first_legs_by_root_;
   LogDecoder decoder_;
   std::array<LoggedPacket, LogDecoder::kTagLifetime> block_;
   size_t block_size_ = 0;

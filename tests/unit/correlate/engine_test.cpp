@@ -215,6 +215,27 @@ TEST(EngineTest, EqualTimesKeepCaptureOrder) {
   for (const auto& [rank, size] : sizes_by_rank) EXPECT_EQ(rank, size);
 }
 
+TEST(EngineTest, EqualTimesKeepCaptureOrderAcrossLegs) {
+  Fabric fabric;
+  Call root = make_call(1);
+  root.access.address = root.core.address = *parse_ip_address(kOtherRelay);
+  fabric.send_sip(1, root, SipStep::kInvite);
+  for (uint32_t index = 0; index < 2; ++index) {
+    Call child = make_call(2 + static_cast<int>(index));
+    child.id = root.id + "-b2b_" + std::to_string(index);
+    fabric.start_call(2 + index, child);
+    fabric.drop_ingress_packets(kProxy, 2 + index, 2.001 + index);
+    fabric.send_udp(6, {{child.core, child.callee}}, make_rtp_packet(index, 0, index, index), child.id);
+  }
+  fabric.run_until(20);
+  const std::vector<EmittedFragment>& fragments = fabric.get_node(kRelay).fragments;
+  ASSERT_EQ(fragments.size(), 2);
+  for (const EmittedFragment& emitted : fragments) {
+    const PacketRecord& packet = emitted.fragment.tracks.at(0).packets.at(0);
+    EXPECT_EQ(packet.tie_rank, packet.payload_size);
+  }
+}
+
 TEST(EngineTest, TimeJumpEmitsEverything) {
   Fabric fabric(Fabric::Layout::kSingleFile);
   fabric.send_call(1, 3, make_call(1), 10);

@@ -1,0 +1,104 @@
+# Independent audit
+
+The product, its generator and its checker were written together, so they can share a mistake. `tests/audit` was written
+by a model that wrote none of them, from the mission and the documents. It read the product's source only after the
+check had run, and then wrote some of the fixes below. [docs/testing.md](../docs/testing.md#independent-audit) has the
+commands.
+
+## Promises
+
+| Source | Promise | Violations that the check reports |
+|---|---|---|
+| Mission 1 | A call is sealed within 60 s of ending | `late_seal`, `sealed_in_progress` |
+| Mission 1, index | A sealed dump survives a machine, stays sealed and only gains packets | `state_regression`, `dump_shrank`, `unverified_call` |
+| Mission 2 | No packet of another call | `foreign_packet`, `wrong_legs` |
+| Mission 3, api | Each missing packet is in a gap with node and time range, also in the file | `silent_loss`, `gap_not_in_file` |
+| Mission 3, api | `not_found` names the outage, and never stands for a failure | `outage_not_named`, `wrong_not_found` |
+| Mission 4 | A fetch takes under 5 s; an unsealed call says "not yet sealed" | `slow_answer`, `unavailable`, `invalid_answer` |
+| Mission 5, overload | Only overload sheds; it sheds whole calls and marks them | `shed_without_overload`, `unexplained_gap`, `invalid_answer` |
+| Mission 5 | Capture never slows signaling | `signaling_slowed` |
+| README | Any leg's Call-ID gives all legs and media | `wrong_legs`, `silent_loss` |
+| api | Each observation once, byte-exact, with interface and direction | `duplicate`, `malformed_dump`, `wrong_packet_count` |
+| api | One revision always has the same bytes | `unstable_revision` |
+| api, architecture | Node order, causal order and times hold, also across clock steps | `node_order`, `causal_order`, `decreasing_time`, `wrong_timestamp` |
+| attribution, architecture | A failed node or etcd gives no gap in other calls; at most 0.1% is ambiguous | `unexplained_gap`, `excessive_gaps` |
+| api | Tokens, scopes and revocation apply on every node at once | `invalid_token_accepted`, `valid_token_refused`, `scope_exceeded` |
+| api | Every download is in the audit log | `download_not_logged` |
+| index | Search finds a call by number; a deleted call is hidden at once | `wrong_search_result`, `deleted_call_returned` |
+
+These promises are not audited: speed at the full load of 60,000 calls; survival of two lost machines; scrubbing and
+corrupt disks; no loss in a restart that fits in the rings (the check accepts a gap there); retention and `keep`;
+decommissioning, upgrades and credential rotation; findings, audio and the web page; the command-line clients and
+`split`; SIP over anything but UDP and IPv4; relay control; linking rules other than Call-ID and `X-CID`; stated limits;
+format compatibility.
+
+## Method
+
+Twelve virtual machines of 2 cores are 2 proxies, 3 relays, 2 gateways, 3 index nodes and 2 store nodes. All but the
+proxies store data. A 13th runs etcd and the clients. The load is 20 new calls/s, and an overload adds 30 calls/s through
+one node, against configured budgets of 220 calls or 40,000 observations/s. Calls have failover, B2BUA legs, NAT, early
+media, re-INVITEs and stale senders, and ports are reused after 0.4 s. Relays see neither SIP nor control.
+
+Clients send each request to a random node, failed ones included, and store every answer. They query each call while it
+runs and around its seal, and every Call-ID after the faults. Each single request to a working node must succeed. Faults
+overlap, which is harsher than the promise of one failed machine. A power loss drops unsynced writes and the pinned
+rings, but does not reboot the kernel. `signaling_slowed` compares the time to send a SIP frame on a captured and on an
+uncaptured interface.
+
+## Runs on separate machines
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Commit; seed | 189e997; 2630 | ef7afd8; 541006 |
+| Traffic; calls; requests | 250 s; 6,100; 48,873 | 110 s; 2,550; 22,391 |
+| Power loss | relay, proxy, gateway, index, store | |
+| Destroyed and replaced | relay | proxy |
+| Partition; one-way partition | proxy; index | relay, index; gateway |
+| Pause | index, relay | store, index |
+| Slow disk; full disk; old disk | relay, index; gateway, index; none | gateway; proxy, relay, store; index |
+| Clock step of an hour | relay, proxy, index | gateway, index, store |
+| etcd down; overload | 80 s; relay, gateway | none; proxy |
+| Revisions compared | 6,551 | 3,302 |
+| Observations of calls with no failed node; missing | 3,309,354; 0 | 1,090,029; 0 |
+| Seal delay p50, p99, maximum | 46.2, 56.0, 60.2 s | 48.4, 56.1, 57.0 s |
+| Fetch p50, p99, maximum, with the TLS handshake | 69, 256, 709 ms | 92, 326, 841 ms |
+| SIP send p99, overloaded and uncaptured | 63 and 35 us | 141 and 20 us |
+| Violations | `foreign_packet` in 4 calls, `silent_loss` 2, `shed_without_overload` 346, `late_seal` 1, `sealed_in_progress` 1 | `silent_loss` 1, `node_order` 1 |
+
+## Runs on a local cluster
+
+| Seed | Calls | Faults | Violations of the product |
+|---|---|---|---|
+| 1 | 80 | None | None |
+| 2 | 280 | Proxy and relay killed | None |
+| 3 | 520 | Proxy, relay and gateway lose their rings | `silent_loss` 1, `outage_not_named` 1 |
+| 4 | 440 | Proxy partitioned | `outage_not_named` 4 |
+| 5 | 600 | Relay and index partitioned, proxy paused | None |
+| 6 | 1,200 | Three overloads, index paused | `unexplained_gap` 11 |
+| 7 | 600 | Proxy loses its rings five times | `silent_loss` 1 |
+| 8, 9 | 840 each | Proxies return with empty disks | `silent_loss` 3, `late_seal` in 3 calls |
+
+## Violations
+
+| Violation | Cause | Outcome |
+|---|---|---|
+| `foreign_packet`, up to 665 in a dump | A proxy restarted while its mirror was down, and began a new log. It reported its outage only in periodic updates of its first 10 s, so any other first update confirmed bindings whose BYE it had missed. This is inferred from the log and reproduced in a unit test; the updates were not recorded | Fixed: every update carries that loss. `LostStateTest` |
+| `silent_loss` of a parent leg | A B2BUA's coverage resumed between its INVITE and that INVITE's arrival at the gateway | Fixed in the gap rules |
+| `silent_loss` before an outage | A leg that could not be linked had gaps from the outage on, but its parent began earlier | Fixed in the gap rules, after run 2's commit |
+| `outage_not_named` | `not_found` named a node only once it lagged by 20 s | Fixed: it lists every unpublished range. `NotFoundNamesANodeThatFailedSecondsAgo` |
+| `shed_without_overload` | Calls whose BYE fell in a gateway's outage kept counting toward its call limit | Fixed. `CallWhoseByeMayBeInASignalingLossStopsCounting` |
+| `late_seal`, up to 67 s | A B2BUA missed the BYE, and gaps from the ports' next calls kept moving the end | Fixed. `GapsOfThePortsNextCallDoNotDelayAnEndThatTheB2buaMissed` |
+| `node_order` | Packets of two legs with the same timestamp both had rank 0 | Fixed. `EqualTimesKeepCaptureOrderAcrossLegs` |
+| `unexplained_gap` | A call on a shed call's 5-tuple had a `shed` gap that hid nothing | Fixed independently: the SSRC must be equal too |
+| `late_seal`, 60.2 s | Only a partitioned proxy had seen the leg. It was sealed 2 s after the partition ended | Open. No other node knows that the leg exists |
+| `sealed_in_progress` | A B2BUA was down during setup, so a rejected attempt became a call of its own, and was sealed while the next attempt continued. Its gaps cover the rest | Open. Only the B2BUA links legs |
+
+## Changes to the check
+
+All were made after local runs and before run 1. No second party had reviewed them when this was written.
+
+- It required all Call-IDs of a call to give one growing dump. If the B2BUA failed during setup, the legs are separate
+  dumps. Each Call-ID is then checked alone, and each dump must still cover the whole call with packets or gaps.
+- The timestamp tolerance is the sum of the emitters' lateness, not the largest, because the merge moves a node's times.
+- The client repeats a fetch whose revision changed between manifest and dump, and deletes by every Call-ID.
+- Run 1 accepted a `shed` gap that hid no packet, as the manual did. Seven dumps had a `shed` gap. Later runs do not.
