@@ -91,7 +91,9 @@ void DeferredTracks::resolve_tracks(size_t byte_limit) {
   };
   for (DeferredTrack& track : std::exchange(blocking_tracks_, {})) {
     const OwnershipSummary summary = summarize_track(track);
-    if (summary.has_pending) {
+    // The engine that saved the checkpoint decides about a track without packets only when it cuts the slice.
+    const Timestamp cut_time = get_slice_start(get_slice(track.range.start) + 1) + kAttributionDelay;
+    if (summary.has_pending || (track.track.packets.empty() && state_.now < cut_time && byte_limit > 0)) {
       blocking_tracks_.push_back(std::move(track));
     } else if (summary.has_provisional) {
       retain_track(std::move(track), summary, fragments);

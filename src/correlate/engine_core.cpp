@@ -180,8 +180,18 @@ void EngineCore::add_capture_loss(const CaptureLoss& loss) {
   reported.set_affects_signaling(loss.scope != CaptureLoss::Scope::kMedia);
   if (!reported.affects_signaling()) return;
   state_.peers.add_local_signaling_loss(loss.range);
-  tracker_->add_signaling_loss(loss.range);
+  future_signaling_losses_.push_back(loss.range);
+  apply_signaling_losses();
   drain_tracker();
+}
+
+// A backlog reports its loss first, but the packets before the loss are complete.
+void EngineCore::apply_signaling_losses() {
+  std::erase_if(future_signaling_losses_, [this](const TimeRange& loss) {
+    if (loss.start >= get_next_tick(state_.now)) return false;
+    tracker_->add_signaling_loss(loss);
+    return true;
+  });
 }
 
 void EngineCore::advance_time(Timestamp time) {
@@ -204,6 +214,7 @@ void EngineCore::run_tick(Timestamp time) {
   if (get_slice(time) != get_slice(state_.now)) finish_slice(get_slice(time));
   state_.now = time;
   refresh_legs();
+  apply_signaling_losses();
   tracker_->advance_time(time);
   drain_tracker();
   recorder_.expire_recent_packets();

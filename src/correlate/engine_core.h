@@ -33,7 +33,8 @@ class EngineCore {
   Status restore_state(ByteView input);
 
   void serialize(auto& archive) {
-    archive(state_, filters_, reporter_, discards_, attributor_, cutter_, watermarks_);
+    archive(state_, future_signaling_losses_, filters_, reporter_, discards_, attributor_, cutter_,
+            watermarks_);
   }
 
   EngineOptions& get_options() { return state_.options; }
@@ -51,6 +52,7 @@ class EngineCore {
   bool exceeds_memory(size_t percent) const {
     return get_buffered_byte_count() > state_.options.memory_limit / 100 * percent;
   }
+  void apply_signaling_losses();
   void drain_tracker();
   void add_datagram(const MediaDatagram& datagram);
   void run_tick(Timestamp time);
@@ -72,6 +74,7 @@ class EngineCore {
   WatermarkSender watermarks_{state_};
   std::map<log_format::TrackDefinition, uint32_t> signaling_tracks_;  // In the log of the current slice.
   std::optional<CaptureLoss> overload_loss_;
+  std::vector<TimeRange> future_signaling_losses_;
   Timestamp complete_until_ = 0;
 };
 

@@ -17,17 +17,11 @@ class CallEndFinder {
     }
     for (const pb::Record* record : call.get_records(pb::Record::kLegState)) {
       last_signaling_ = std::max(last_signaling_, record->time());
+      has_transit_node_ |= record->leg_state().is_transit();
       if (has_dialog(record->leg_state()))
         last_dialog_end_ = std::max(last_dialog_end_, record->leg_state().end());
     }
-    // Withheld packets are not silence. A gap of a node that saw the end says nothing about the end.
-    for (const CallLeg& leg : call.legs) {
-      for (const pb::Record* record : leg.records) {
-        if (record->has_gap() && !has_ended_on(leg, record->node())) {
-          last_gap_ = std::max(last_gap_, record->gap().range().end());
-        }
-      }
-    }
+    find_last_gap();
   }
 
   CallEnd find_end() const {
@@ -46,15 +40,42 @@ class CallEndFinder {
     if (end.time == 0) end = {.time = std::max(call_.get_start(), last_media_), .is_open = true};
     if (end.is_open) end.reason = "capture_lost";
     end.last_media = std::max(last_media_, last_gap_);
-    end.earliest_time =
-        may_follow_media && end.time <= end.last_media
-            ? std::min(end.time,
-                       std::max({call_.get_start(), last_signaling_, last_media_ - kMediaTrailDuration}))
-            : end.time;
+    const bool follows_media = (may_follow_media && end.time <= end.last_media) ||
+                               (last_dialog_end_ < end.time && (last_media_ != 0 || has_capture_gap_) &&
+                                call_.is_answered() && !is_on_hold());
+    const Timestamp last_evidence =
+        std::max({call_.get_start(), last_signaling_, last_media_ - kMediaTrailDuration});
+    end.earliest_time = follows_media ? std::min(end.time, last_evidence) : end.time;
     return end;
   }
 
  private:
+  // Withheld packets are not silence. A gap of a node that saw the end says nothing about the end.
+  void find_last_gap() {
+    std::vector<const pb::Record*> gaps;
+    std::set<std::string_view> lossless_nodes = media_nodes_;
+    const auto is_overflow = [](const pb::Record* record) {
+      return record->gap().reason() == "capture_overflow";
+    };
+    for (const CallLeg& leg : call_.legs) {
+      for (const pb::Record* record : leg.records) {
+        if (!record->has_gap() || has_ended_on(leg, record->node())) continue;
+        gaps.push_back(record);
+        if (is_overflow(record) && record->gap().range().end() > last_media_)
+          lossless_nodes.erase(record->node());
+      }
+    }
+    has_capture_gap_ = std::ranges::any_of(gaps, is_overflow);
+    if (!lossless_nodes.empty()) std::erase_if(gaps, is_overflow);
+    std::ranges::sort(gaps, {}, [](const pb::Record* record) { return record->gap().range().start(); });
+    for (const pb::Record* record : gaps) {
+      // After a media timeout, withheld packets are those of the ports' next calls.
+      const Timestamp timeout = std::max({last_signaling_, last_media_, last_gap_}) + kMediaTimeout;
+      if (record->gap().range().start() < timeout)
+        last_gap_ = std::max(last_gap_, record->gap().range().end());
+    }
+  }
+
   static bool has_dialog(const pb::LegRecord& state) {
     return state.answered_at() != 0 || state.is_start_missed();
   }
@@ -106,13 +127,14 @@ class CallEndFinder {
         !coverage.get_signaling_ranges().contains_range({last_dialog_end_ - kSecond, last_dialog_end_ + 1});
     if (last_dialog_end_ >= record.time() && (last_dialog_end_ >= observed_until || has_missed_bye))
       return {.time = last_dialog_end_, .is_open = true};
-    if (has_dialog(state) && !is_on_hold() && observed_until > last_activity &&
+    // The node may have missed the answer. Only a node that forwards signaling can hide a hold.
+    const bool expects_media = (has_dialog(state) || call_.is_answered()) && !is_on_hold();
+    if (expects_media && (observed_until > last_activity || (!state.is_transit() && has_transit_node_)) &&
         is_silent_after(last_activity)) {
       return {last_activity, "media_timeout"};
     }
     const Timestamp deadline = last_activity + (has_dialog(state) ? kInactivityTimeout : kRingingTimeout);
-    if (has_dialog(state) && !is_on_hold() && is_media_unobserved(last_activity))
-      return {.time = last_activity, .is_open = true};
+    if (expects_media && is_media_unobserved(last_activity)) return {.time = last_activity, .is_open = true};
     // The end may be in the first range, since the last activity, in which the node missed signaling.
     const RangeSet missed = coverage.get_signaling_ranges().get_complement(
         {std::max(record.time(), last_activity - kMediaTrailDuration), deadline});
@@ -178,21 +200,23 @@ class CallEndFinder {
       return is_published_until(coverage_, {node}, call_.get_shards(), time + kMediaTimeout);
     };
     if (std::ranges::none_of(call_.get_nodes(), has_passed_timeout)) return false;
-    std::set<std::string_view> nodes = media_nodes_;
-    for (const pb::Record* record : call_.get_records(pb::Record::kExpectation)) {
-      if (media_nodes_.empty() && record->expectation().binding_key() != 0)
-        nodes.insert(record->expectation().expected_node());
+    if (!media_nodes_.empty()) {
+      return !std::ranges::all_of(media_nodes_,
+                                  [&](std::string_view node) { return has_captured_silence(node, time); });
     }
-    return !std::ranges::all_of(nodes,
-                                [&](std::string_view node) { return has_captured_silence(node, time); });
+    return has_capture_gap_ || !std::ranges::all_of(call_.get_nodes(), [&](const std::string& node) {
+             return has_captured_silence(node, call_.get_start()) && has_captured_silence(node, time);
+           });
   }
 
   const Call& call_;
   const CoverageTable& coverage_;
   Timestamp last_media_ = 0;
   Timestamp last_gap_ = 0;
+  bool has_capture_gap_ = false;
   Timestamp last_signaling_ = 0;
   Timestamp last_dialog_end_ = 0;
+  bool has_transit_node_ = false;
   std::set<std::string_view> media_nodes_;
 };
 

@@ -38,13 +38,15 @@ class GapFinder {
         continue;
       }
       const Timestamp start = gap.range().start();
+      if (end_.reason == "media_timeout" && start >= window_.end) continue;
       add_gap(record->node(), {start, std::max(gap.range().end(), start + 1)}, gap.reason(), gap.message());
     }
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.records) {
         if (!record->has_shed()) continue;
         // No node reports the end of a leg that it shed.
-        add_call_gap({leg.start, get_hidden_end(leg.states.empty())}, /*may_hide_leg=*/false, "shed",
+        add_call_gap({leg.start, get_hidden_end(leg.states.empty())},
+                     /*may_hide_leg=*/call_.find_refusal() != nullptr, "shed",
                      fmt::format("{} shed a leg of the call: {}", record->node(), record->shed().reason()));
       }
     }
@@ -76,6 +78,10 @@ class GapFinder {
       if (may_forward || call_.is_start_missed()) add_outage_before_start(node);
       if (may_forward || signaling_nodes.size() == 1) add_outage_during_call(node, may_forward);
     }
+    if (signaling_nodes.empty()) {
+      add_call_gap({window_.start - kInactivityTimeout, get_hidden_end(true)}, /*may_hide_leg=*/true,
+                   "signaling_outage", "no node has published the signaling of this call");
+    }
     if (call_.is_start_missed()) {
       add_call_gap({window_.start - kRetryInterval, window_.start}, /*may_hide_leg=*/false, "start_missed",
                    "the first INVITE of the call was not captured");
@@ -94,13 +100,12 @@ class GapFinder {
     for (const std::string& node : find_media_nodes()) {
       if (signaling_nodes.contains(node) && !may_forward_call(node)) continue;
       const RangeSet missing = nodes_.at(node).get_captured_ranges().get_complement({end_.time, window_.end});
-      Timestamp last_activity = std::max(end_.time, end_.last_media);
-      for (const TimeRange& outage : missing.get_ranges()) {
-        if (outage.start > last_activity + kMediaTrailDuration) break;
-        last_activity = std::max(last_activity, outage.end);
-        add_call_gap(outage, /*may_hide_leg=*/true, "relay_outage",
-                     fmt::format("{} may have forwarded media that outlasted the call to this node", node));
-      }
+      if (missing.is_empty()) continue;
+      const Timestamp outage_start = missing.get_ranges().front().start;
+      if (outage_start > std::max(end_.time, end_.last_media) + kMediaTrailDuration) continue;
+      // After the outage, the relay may be unable to recognize the sender.
+      add_call_gap({outage_start, window_.end}, /*may_hide_leg=*/true, "relay_outage",
+                   fmt::format("{} may have forwarded media that outlasted the call to this node", node));
     }
   }
 
@@ -244,8 +249,10 @@ class GapFinder {
     if (missing.is_empty()) return;
     const Timestamp outage_start = missing.get_ranges().front().start;
     const bool may_continue = end_.is_open || (!is_answered && missing.get_ranges().back().end > end_.time);
-    add_hidden_range(node, {outage_start, get_hidden_end(may_continue)},
-                     may_forward && (!is_answered || outage_start <= find_answer_time()));
+    // The missed signaling may be what links a leg that started before the outage.
+    const bool may_hide_leg = may_forward && (!is_answered || outage_start <= find_answer_time());
+    add_hidden_range(node, {may_hide_leg ? window_.start : outage_start, get_hidden_end(may_continue)},
+                     may_hide_leg);
   }
 
   Timestamp get_hidden_end(bool may_continue) const {

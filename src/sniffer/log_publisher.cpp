@@ -35,6 +35,7 @@ void LogPublisher::submit_output(BatchOutput output) {
   if (has_capacity()) {
     is_deferring_ = false;
     withhold_receipts(output);
+    withhold_coverage(output);
     pipeline_.submit_output(std::move(output));
   } else {
     defer_output(std::move(output));
@@ -58,6 +59,14 @@ void LogPublisher::withhold_receipts(BatchOutput& output) {
     const bool overlaps_range = receipt.time() < range.end.time + kSliceDuration;
     (overlaps_range ? range.later_receipts : output.receipts).push_back(std::move(receipt));
   }
+}
+
+// Coverage can trail its fragments by several slices, and those may have been dropped.
+void LogPublisher::withhold_coverage(BatchOutput& output) const {
+  if (deferred_ranges_.empty() || !output.coverage) return;
+  pb::TimeRange& range = *output.coverage->mutable_range();
+  range.set_start(std::max(range.start(), deferred_ranges_.back().end.time));
+  if (range.start() >= range.end()) output.coverage.reset();
 }
 
 // Until they are acknowledged, `range` holds back the progress, so that a restart derives them again.
@@ -90,7 +99,10 @@ void LogPublisher::defer_output(BatchOutput output) {
   const Timestamp retained_until =
       pipeline_.get_unstored_size() < memory_limit_ ? received_.time : range.start.time;
   std::erase_if(output.fragments, [&](const PendingFragment& fragment) {
-    return fragment.record.fragment().slice() >= get_slice(retained_until);
+    const int64_t slice = fragment.record.fragment().slice();
+    if (slice < get_slice(retained_until)) return false;
+    range.end.time = std::max(range.end.time, get_slice_start(slice + 1));
+    return true;
   });
   if (!output.fragments.empty()) pipeline_.submit_output({.fragments = std::move(output.fragments)});
 

@@ -35,6 +35,7 @@ class LogPublisher {
   bool has_capacity() const;
   void withhold_receipts(BatchOutput& output);
   Task<> publish_withheld_receipts(DeferredRange& range);
+  void withhold_coverage(BatchOutput& output) const;
   void defer_output(BatchOutput output);
   Task<> replay_first_range();
 

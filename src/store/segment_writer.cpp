@@ -170,7 +170,10 @@ std::vector<std::string> SegmentWriter::select_holders() const {
     // In a cluster of three failure domains, one that fails must not stop the writes.
     if (names.size() >= std::max(min_count, std::min(safe_count, target_count - 1))) return names;
   }
-  return names.size() >= min_count ? names : std::vector<std::string>();
+  // A writer that suspects nearly all nodes is probably cut off itself, and its senders will find another.
+  return names.size() >= min_count && names.size() + kMaxParityCount >= target_count
+             ? names
+             : std::vector<std::string>();
 }
 
 bool SegmentWriter::needs_rotation() const {

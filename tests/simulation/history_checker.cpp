@@ -12,6 +12,8 @@ namespace callcap {
 namespace {
 
 constexpr Duration kMaxClockError = 50 * kMillisecond;
+// The HTTP API, which lists the outages, is not simulated.
+constexpr char kNotFoundAnswer[] = R"({"state": "not_found", "outages": [], "outage_count": 1})";
 constexpr Duration kMaxFetchTime = 5 * kSecond;
 // A call is in the index within this time after its start.
 constexpr Duration kMaxIndexLag = 10 * kSecond;
@@ -104,6 +106,10 @@ Task<Status> HistoryChecker::check_answer(CallHistory& call, bool is_final) {
   const bool was_shed = call.is_shed;
   CO_ASSIGN_OR_RETURN(std::vector<pb::Manifest> matches,
                       co_await roles_.get_index_client().find_calls(call.call_id));
+  if (spdlog::should_log(spdlog::level::debug)) {
+    for (const pb::Manifest& match : matches)
+      spdlog::debug("call {}: {}", call.index, format_manifest_json(match));
+  }
   // Other calls may have used the same Call-ID.
   std::erase_if(matches, [&](const pb::Manifest& match) {
     return match.start() < call.range.start - kSecond ||
@@ -112,10 +118,10 @@ Task<Status> HistoryChecker::check_answer(CallHistory& call, bool is_final) {
   const auto nearest = std::ranges::min_element(
       matches, {}, [&](const pb::Manifest& match) { return std::abs(match.start() - call.range.start); });
   const pb::Manifest* manifest = matches.empty() ? nullptr : &*nearest;
-  if (manifest && spdlog::should_log(spdlog::level::debug))
-    spdlog::debug("call {}: {}", call.index, format_manifest_json(*manifest));
   const bool is_shed = manifest && manifest->state() == pb::Manifest::NOT_CAPTURED;
-  if (was_shed && !is_shed) co_return make_violation("is no longer marked as not captured");
+  // A leg that was sealed by itself stays sealed when late records link it to a shed call.
+  if (was_shed && (!manifest || manifest->state() == pb::Manifest::NOT_YET_SEALED))
+    co_return make_violation("is no longer marked as not captured");
   call.is_shed |= is_shed;
   if (!manifest || manifest->state() != pb::Manifest::SEALED) {
     co_return previous ? make_violation("is no longer sealed")
@@ -144,8 +150,8 @@ Task<Status> HistoryChecker::check_answer(CallHistory& call, bool is_final) {
 Status HistoryChecker::check_unsealed_answer(const CallHistory& call, const pb::Manifest* manifest,
                                              Timestamp request_time, bool is_final) const {
   if (!manifest && is_final) {
-    const traffic::CheckReport report = traffic::check_call(model_, call.index, R"({"state": "not_found"})",
-                                                            "", {.outages = faults_.get_outages()});
+    const traffic::CheckReport report =
+        traffic::check_call(model_, call.index, kNotFoundAnswer, "", {.outages = faults_.get_outages()});
     return report.violations.empty() ? absl::OkStatus() : make_violation("is never found");
   }
   if (!manifest) {
@@ -168,11 +174,13 @@ Status HistoryChecker::check_dump(CallHistory& call, const pb::Manifest& manifes
     return make_violation("has two dumps for revision {}", manifest.revision());
   if (!is_new_revision && !is_final) return absl::OkStatus();
 
-  // Until late data has been delivered, any fault may cause gaps.
-  traffic::CheckReport report =
-      traffic::check_call(model_, call.index, format_manifest_json(manifest), dump,
-                          {.checks_seal_delay = false,
-                           .outages = is_final ? faults_.get_outages() : faults_.get_fault_windows()});
+  // Until late data has been delivered, any fault may cause gaps. So may a refusal that a fault delayed.
+  const bool has_late_refusal =
+      std::ranges::any_of(manifest.gaps(), [](const pb::ManifestGap& gap) { return gap.reason() == "shed"; });
+  traffic::CheckReport report = traffic::check_call(
+      model_, call.index, format_manifest_json(manifest), dump,
+      {.checks_seal_delay = false,
+       .outages = is_final && !has_late_refusal ? faults_.get_outages() : faults_.get_fault_windows()});
   if (is_final) {
     report_.merge_report(report);
   } else if (is_affected(call, faults_.get_fault_windows())) {

@@ -223,6 +223,21 @@ TEST_F(ManifestTest, MissingByeEndsAtLastMediaOnlyIfSilenceIsCovered) {
   EXPECT_EQ(describe_end(), "bye 400");
 }
 
+TEST_F(ManifestTest, GapsThatCannotHideMediaDoNotDelayAMediaTimeout) {
+  add_answered_call(30);
+  for (const auto& [reason, start] : {std::pair("capture_overflow", 20), {"ambiguous", 80}}) {
+    pb::GapRecord& gap = *records.emplace_back(make_record(leg.get_id(), "gateway", leg.start)).mutable_gap();
+    *gap.mutable_range() = to_proto(TimeRange{get_time(start), get_time(100)});
+    gap.set_reason(reason);
+  }
+  EXPECT_EQ(describe_end(), "media_timeout 30");
+}
+
+TEST_F(ManifestTest, CallKnownOnlyByItsMediaMayHaveSignalingOnAnyNode) {
+  records = {leg.make_fragment("relay", get_time(5))};
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("proxy signaling_outage -14400 14405"));
+}
+
 TEST_F(ManifestTest, CallWhoseOnlyMediaNodeNeverReportedEndsAtItsAnswer) {
   add_answered_call(0);
   set_coverage("relay", {{-1000, -10}});
@@ -308,7 +323,7 @@ TEST_F(ManifestTest, RelayOutageAffectsOtherNodesOnlyIfMediaMayContinue) {
   set_coverage("relay", {{-1000, 41}, {50, 1000}});
   EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay node_down 41 50"));
   records.push_back(leg.make_fragment("relay", get_time(40)));
-  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other relay_outage 41 50"));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other relay_outage 41 67"));
 }
 
 TEST_F(ManifestTest, InviteForwardedAtTheEndOfAnOutageMayHideItsParent) {

@@ -62,6 +62,19 @@ TEST_P(SnifferClusterTest, FullLocalDiskIsReportedAndLosesNothing) {
   expect_complete_capture();
 }
 
+// The loss holds the coverage back until the backlog is read, while the start of the backlog is deferred.
+TEST_P(SnifferClusterTest, DelayedCoverageDoesNotIncludeDeferredFragments) {
+  start_cluster();
+  schedule_calls(60 * kSecond);
+  cluster.run_for(22200 * kMillisecond);
+  get_relay().set_paused(true);
+  cluster.run_for(40 * kSecond);
+  rings["relay"].first_unmatched_drop = cluster.get_time() - 39 * kSecond;
+  get_relay().set_paused(false);
+  finish_traffic();
+  EXPECT_THAT(audit_capture("relay").missing_times, IsEmpty());
+}
+
 TEST_P(SnifferClusterTest, StoreOutageKeepsMemoryBoundedAndLosesNothing) {
   start_cluster();
   schedule_calls(100 * kSecond);

@@ -20,6 +20,7 @@ struct ScheduledPacket {
 struct FakeRings {
   std::multimap<Timestamp, ScheduledPacket> packets;  // Past and future.
   std::vector<TimeRange> outages;                     // In which the hook is detached.
+  std::optional<Timestamp> first_unmatched_drop;      // The next poll reports a loss from this time.
   std::set<Endpoint> capture_filters;
   Duration capacity = kHour;  // Only for PollResult::ring_fill: no packet is dropped.
   double max_fill = 0;
@@ -64,6 +65,9 @@ class FakePacketSource : public PacketSource {
       result.losses.push_back(
           {CaptureLoss::Scope::kDetached, {outage.start - boot_time_, outage.end - boot_time_}});
     }
+    if (const auto start = std::exchange(rings_.first_unmatched_drop, std::nullopt))
+      result.losses.push_back(
+          {CaptureLoss::Scope::kUnmatched, {*start - boot_time_, scheduler_.get_time() - boot_time_}});
     return result;
   }
 
