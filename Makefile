@@ -5,6 +5,8 @@ CORE_COUNT := $(shell nproc)
 # A test with a live cluster needs about two cores, and mostly waits for calls to be sealed.
 INTEGRATION_JOB_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 2) / 3 )))
 CTEST := scripts/run-as-root ctest --output-on-failure --parallel $(CORE_COUNT) --test-dir
+# The other modules' unit tests have one thread. A live cluster runs their code under ThreadSanitizer.
+THREADED_MODULES := api capture client runtime split
 
 # $(call build_targets,PRESET,DIRECTORY,TARGETS)
 build_targets = cmake --preset $(1) --log-level WARNING >/dev/null && cmake --build $(2) --target $(3)
@@ -45,8 +47,8 @@ test-unit: test-build
 test-sanitizers: test-packages
 	$(call build_targets,asan,build-asan,unit_tests)
 	$(CTEST) build-asan
-	$(call build_targets,tsan,build-tsan,unit_tests callcap)
-	$(CTEST) build-tsan
+	$(call build_targets,tsan,build-tsan,$(THREADED_MODULES:=_test) callcap)
+	$(CTEST) build-tsan --tests-regex '^($(subst $() ,|,$(THREADED_MODULES)))$$'
 
 test-simulation: test-build
 	$(PYTHON) -m pytest tests/simulation --numprocesses $(CORE_COUNT)
