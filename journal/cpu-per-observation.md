@@ -1,0 +1,75 @@
+# CPU per observation
+
+## Problem
+
+The [baseline](baseline.md) took 3,160 ns of process time and 618 ns in the hook. The goal was `tcpdump -w`, about 1,300 ns.
+It was not reached.
+
+## Roofline
+
+The limits are calculated, not measured. They assume 0.1 ns per byte for a copy from memory and for AES-GCM, 60 ns for a cache
+miss that cannot be prefetched, and three observations per packet. The profile is `perf record -g` of all 12 nodes and the
+generator at 278,000 observations/s, on a saturated Zen 5 virtual machine, before the changes below.
+
+| Stage | Necessary work per observation | Limit, ns | Profile, ns |
+|---|---|--:|--:|
+| Hook | One clock read, one lock, one miss and 240 bytes | 150 | 570 |
+| Ring | Read 240 bytes | 25 | 25 |
+| Attribution, with SIP and checkpoints | Find the stream, write 120 bytes of log, and scatter them into fragments | 80 | 455 |
+| Local and mirror log writes | Checksum and pin 120 bytes twice; DMA does the copy | 20 | 130 |
+| Mirror, fragment and stripe transport | Encrypt, decrypt and twice copy 290 bytes | 115 | 1,045, the whole event loop |
+| Compaction | 43 G.711 samples in 16 lanes, header columns and parity | 130 | 310 |
+| Index and etcd | 1/5,000 of a call at 100 µs on each of 3 replicas | 60 | 215 |
+| Total | | 580 | 2,750 |
+
+A fetch of 3 minutes decodes 54,000 observations and sends 14 MB. Its limit is about 7 ms of decoding and 6 ms of encryption
+and copies. The server [takes 82 ms of CPU](fetch-path.md).
+
+I expected copies of packet bytes to dominate. But 111,000 observations/s cost 4,179 ns each and 278,000 cost 2,327 ns, which
+is 1,100 ns per observation plus 28 ms/s per node. More than half of the benchmark's process time is therefore fixed: about
+190 thread wakeups per node and second, each with cold caches. No user function has more than 3% of the profile.
+
+## Changes
+
+Equal runs differed by up to 20% between times, so each comparison is of clusters that ran at the same time. Each is a single
+pair unless two are given, and a difference under 3% of the total is noise.
+
+| Change | Figure | Before | After | Kept |
+|---|---|--:|--:|---|
+| 16 media ring shards, chosen by CPU | Hook, ns | 573 | 409 | Yes |
+| | Merging the rings, ns | 15 | 29 | |
+| One poll per 100 ms batch instead of two | Process, ns | 2,637 | 2,469 | Yes |
+| jemalloc with transparent huge pages | Process, ns | 2,327 | 2,220 | Yes |
+| | Page faults/s | 4,695 | 2,401 | |
+| Freed extents kept for 120 s and split for any size, measured with one arena | Process, ns | 2,180 | 2,104 | Yes |
+| | Page faults/s | 2,549 | 66 | |
+| A 256 KiB thread cache and no cache index randomization | Process, ns | 2,220 | 2,258 | No |
+| A checkpoint after 128 MiB of log instead of 4 MiB | Capture thread, ns | 417 | 399 | Yes |
+| | Process, ns | 2,180 | 2,222 | |
+| `-O3` with ThinLTO | Process, ns | 2,180 | 2,114 | No |
+| Static archives, and SIMD dispatch without libhwy | Start-up, ms | 37 | 17 | Yes |
+
+- A later pair showed no gain from huge pages and static archives together (2,662 and 2,637 ns).
+- ThinLTO's gain is at the noise level, and every test executable would pay for it at link time.
+- One sender had paid 370 ns in the hook and five senders 570 ns, which pointed at the ring's lock. Rings per CPU had been
+  [rejected](capture-hook.md) because they divide the restart capacity. Overflowing into the next shard removes that objection.
+- Each update of an array of maps waits for an RCU grace period, so all rings are registered in one call.
+- With the [changes to background requests](scaling.md), context switches fell from 2,906 to 1,996 per second, and process time
+  by 22%.
+
+## Not built
+
+| Idea | Its whole share of the profile, ns |
+|---|--:|
+| Recycled log files, which need no block allocation or inode write | 38 |
+| A packet record smaller than 28 bytes on the wire: its copies, and 10% of the bulk transport | 50 |
+| Faster G.711 kernels | 105 |
+
+The hook alone costs 565 to 774 ns live, as much as tcpdump's kernel copy in the same runs. Matching tcpdump would leave 370 to
+550 ns for everything else, which is the calculated limit.
+
+## Capacity
+
+With 10,000 calls on one relay, the 256 MiB media ring holds 0.55 s, and it stayed full enough to shed calls while 12 nodes
+wrote 450 MB/s to one disk. With 1 GiB, the capture thread reached its admission limit on Zen 3 and shed 3.6%. The slice cut
+is about 28% of that thread and the checkpoint 12%. Moving the cut to a worker is the next step.
