@@ -16,8 +16,9 @@ it. The rows marked † got their test together with the fix. Hostile input went
 | Linux `ringbuf.c`, `inetpeer.c` | Excerpts on reservation order and the ICMP token bucket | The ring reader matches |
 | rtpengine's ng manual; pcapng statistics, from two Rust readers' manuals | `force-relay`; drop counters | Drops below |
 
-HEP, rtpproxy and the rest of ng were compared with notes taken from their sources. The use of etcd, RocksDB, tcx and
-cpp-httplib, and the pcapng writer, were read against the reviewer's knowledge only, with no finding.
+A second pass opened parts of rtpproxy's source, Kamailio's HEP sender, etcd's API, RocksDB's flush, tcx, cpp-httplib
+0.11.4 and the pcapng draft. The only mismatch was rtpproxy's notify socket, below. The HEP specification and RocksDB's
+MANIFEST sync and `Resume` were not opened. The rest of ng was compared with notes taken from its source.
 
 ## Faults fixed
 
@@ -36,6 +37,9 @@ cpp-httplib, and the pcapng writer, were read against the reviewer's knowledge o
 | Silent loss | VXLAN with group policy; IPv4 AH | The hook copied what the decoder ignored |
 | Silent loss † | A pcapng file records drops (627 in one public capture) | Ignored; now a warning |
 | Wrong answer | A reordered TCP segment starts at the `sipfrag` body of a NOTIFY | The next message was read as a response |
+| Silent loss † | An unconfigured public address is in a response's SDP and its Contact or Record-Route | No `unknown_address` gap |
+| Silent loss † | A rejection has a TLS Contact; a relay's controller has no visible second side | No `encrypted` gap |
+| Wrong answer † | An rtpproxy `U` command has a notify socket and no To tag | The socket was read as the To tag |
 | Wrong finding | A B2BUA plays a menu before it dials | `one_way_audio` |
 | Needless gaps | 257 fragments or 2,049 held segments from one sender | A gap in every call of the node; now only in that sender's |
 | Needless gaps † | A database connection quotes SIP after a burst | A signaling loss on the node |
@@ -56,13 +60,14 @@ The counts are for `callcap split` on 4,478 calls (random mixes 3000 to 3023).
 | More stale senders and wrong latches | No | The test ignored violations, but 5,159 such calls had none | It asserts that too |
 | Faults that only an uncaptured gateway sees are not generated | No | No captured packet differs. The same rule removes a missing BYE with direct media, which is sealed only after 4 hours | Kept |
 | Any loss is excused once an outage took one message | Partly | Without it, 120 simulations had no silent loss. Denser ones had stale packets that a dead relay forwarded to another call's gateway | Only that case is excused. No node can know that gateway |
-| `not_found` is excused if the first INVITE fell in an outage | Not shown | It required neither a listed outage nor that other nodes missed the call | Both required. The simulation has its own, weaker rule |
+| `not_found` is excused if the first INVITE fell in an outage | Not shown | It required neither a listed outage nor that other nodes missed the call | Both required. The simulation requires only the second |
 | `ambiguous` gaps, and `end_of_input` without BYE, are never needless | No | They still count towards the 0.1% gap share | Kept |
 
 ## Not fixed
 
-- The TLS side of a B2BUA, and a rejected attempt over TLS, are missing without a gap unless HEP copies them.
-- An unconfigured public address that appears only in responses looks like direct media.
+- Without HEP, a B2BUA's TLS leg with no header or relay evidence, and a TLS rejection without a TLS Contact, are missing
+  without a gap.
+- An unconfigured public address that appears only in SDP looks like media outside the cluster.
 - The callee's BYE after 4 hours without signaling or captured media starts a second call with the same Call-ID.
 - Only the first port of `m=video 49170/2` is bound. A `Replaces` tag of 0 does not match a missing tag.
 - Hostile TCP still costs up to 16 scans of each byte.

@@ -11,12 +11,14 @@ SdpMedia make_media(std::string_view address_text, uint16_t port) {
   return {.rtp = {address, port}, .rtcp = {address, static_cast<uint16_t>(port + 1)}};
 }
 
-// Parses "<from tag>[;<media number>] [<to tag>[;<media number>]]".
+// Parses "<from tag>[;<media number>] [<to tag>[;<media number>]] [<notify socket> <notify tag>] [&& ...]".
 void read_tags(std::string_view arguments, RelayMessage& message) {
+  arguments = arguments.substr(0, arguments.find(" &&"));
   std::string_view from = take_word(arguments);
   std::string_view to = take_word(arguments);
+  const bool is_notify_socket = !take_word(arguments).empty() && take_word(arguments).empty();
   message.from_tag = take_until(from, ';');
-  if (to != "&&") message.to_tag = take_until(to, ';');
+  if (!is_notify_socket) message.to_tag = take_until(to, ';');
   message.media_index = std::clamp<size_t>(parse_number<size_t>(from).value_or(1), 1, kMaxSdpMediaCount) - 1;
 }
 

@@ -76,7 +76,8 @@ struct OpenGap {
     kLimitExceeded,
     kChildShed,
     kUnreadableSdp,
-    kUnknownAddress
+    kUnknownAddress,
+    kEncryptedAttempt
   };
 
   Kind kind = Kind::kLimitExceeded;

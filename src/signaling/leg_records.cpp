@@ -90,6 +90,9 @@ void publish_open_gap(TrackerState& state, const Leg& leg, const OpenGap& gap) {
       if (std::ranges::any_of(leg.attempts, explains_outcome) || !leg.children.empty()) return;
       return publish_gap(state, leg, range, "encrypted",
                          "the SIP to the callee's side uses TLS and has no HEP copy");
+    case OpenGap::Kind::kEncryptedAttempt:
+      return publish_gap(state, leg, range, "encrypted",
+                         "an attempt to reach the callee uses TLS and has no HEP copy");
     case OpenGap::Kind::kLimitExceeded:
       return publish_gap(state, leg, range, "limit_exceeded",
                          "the leg has too many attempts, dialogs or media addresses");

@@ -65,29 +65,111 @@ bool is_encrypted_contact(std::string_view contact) {
          text::equals_ignoring_case(transport, "wss");
 }
 
-// What this node forwards in plain text reveals the transport on its other side.
+// The Contact of a 3xx or 485 response names another target, and not the response's origin.
+bool is_response_from_encrypted_hop(const SipMessage& message) {
+  return !message.is_request() && message.status / 100 != 3 && message.status != 485 &&
+         !is_encrypted_via(message.top_via) && is_encrypted_contact(message.contact);
+}
+
+// If false, a capture loss may explain why a message of the leg is absent.
+bool is_setup_captured(const TrackerState& state, const Leg& leg) {
+  return !leg.is_start_missed &&
+         (state.signaling_loss_end == 0 || state.signaling_loss_end + kTransactionTimeout < leg.start);
+}
+
+// True for a 1xx or 2xx response with SDP while this node has not finally answered an initial INVITE.
+bool is_setup_response_with_sdp(const Leg& leg, const SipEvent& event) {
+  return !event.message.is_request() && event.message.status < 300 && !event.description.media.empty() &&
+         std::ranges::any_of(
+             leg.attempts,
+             [](const Attempt& attempt) {
+               return attempt.destination_host == kThisNode && attempt.is_pending();
+             });
+}
+
+// A relay session joins two parties, so its controller has a second side even if no header reveals it.
+bool controls_relay_without_linked_leg(const TrackerState& state, const Leg& leg) {
+  return leg.relay_allocation_time != 0 && leg.parents.empty() && leg.children.empty() &&
+         is_setup_captured(state, leg);
+}
+
+// What this node sends in plain text reveals an encrypted hop on its other side. `leg` does not yet reflect
+// `event`.
 void detect_encrypted_hops(TrackerState& state, Leg& leg, const SipEvent& event) {
+  using enum OpenGap::Kind;
   const SipMessage& message = event.message;
   if (event.hop.source.node != kThisNode || message.method != SipMethod::kInvite ||
       event.requester != DialogRole::kCaller)
     return;
-  if (message.is_initial_invite() && is_encrypted_via(message.second_via)) {
-    state.open_gap(leg, OpenGap::Kind::kEncryptedIncomingHop, leg.start - kSecond);
-  } else if (!message.is_request() && message.status < 300 && !is_encrypted_via(message.top_via) &&
-             is_encrypted_contact(message.contact)) {
-    state.open_gap(leg, OpenGap::Kind::kEncryptedOutgoingHop, leg.start);
+  const bool has_second_side = controls_relay_without_linked_leg(state, leg);
+  const bool has_sent_invite = std::ranges::count(leg.attempts, kThisNode, &Attempt::source_host) != 0;
+  const auto may_be_origin = [&](const Attempt& attempt) {
+    return attempt.source_host == kThisNode && (attempt.is_pending() || attempt.status / 100 == 2 ||
+                                                attempt.status / 100 == message.status / 100);
+  };
+  if (message.is_initial_invite()) {
+    if (is_encrypted_via(message.second_via) || (has_second_side && leg.attempts.empty()))
+      state.open_gap(leg, kEncryptedIncomingHop, leg.start - kSecond);
+  } else if (is_response_from_encrypted_hop(message)) {
+    const bool is_other_attempt = has_sent_invite && std::ranges::none_of(leg.attempts, may_be_origin);
+    state.open_gap(leg, is_other_attempt ? kEncryptedAttempt : kEncryptedOutgoingHop, leg.start);
+  } else if (has_second_side && !has_sent_invite && is_setup_response_with_sdp(leg, event)) {
+    state.open_gap(leg, kEncryptedOutgoingHop, leg.start);
   }
 }
 
-// The top Via of a request has the address that its sender advertises.
+// Parses the host at the start of "<host>[:<port>][;<parameters>]". Returns nothing for a host name.
+std::optional<IpAddress> parse_host_address(std::string_view input) {
+  return parse_ip_address(input.starts_with('[') ? input.substr(1, input.find(']') - 1)
+                                                 : input.substr(0, input.find_first_of(":;?")));
+}
+
+// True if a URI in a Contact or Record-Route header has the host `address`.
+bool has_route_address(const SipMessage& message, const IpAddress& address) {
+  std::string_view headers = message.headers;
+  while (const std::optional<SipHeader> header = take_sip_header(headers)) {
+    if (!header->has_name("contact", 'm') && !header->has_name("record-route")) continue;
+    for (std::string_view values = header->value; !values.empty();) {
+      std::string_view uri = get_sip_uri(text::take_until(values, ','));
+      text::take_until(uri, uri.find('@') == std::string_view::npos ? ':' : '@');
+      if (parse_host_address(uri) == address) return true;
+    }
+  }
+  return false;
+}
+
+bool has_media_address(const Leg& leg, const IpAddress& address) {
+  const auto has_address = [&](const SdpMedia& media) { return media.rtp.address == address; };
+  return std::ranges::any_of(leg.negotiations, [&](const Negotiation& negotiation) {
+    return std::ranges::any_of(negotiation.parties, [&](const Negotiation::Party& party) {
+      return std::ranges::any_of(party.media, has_address) ||
+             std::ranges::any_of(party.offered_media, has_address);
+    });
+  });
+}
+
+// A sender advertises its address in the top Via of a request, and in the Contact or a Record-Route of a
+// response. Those of a response may be forwarded, but the SDP is then forwarded too. `leg` does not yet
+// reflect `event`.
 void check_own_media(TrackerState& state, Leg& leg, const SipEvent& event) {
-  if (event.hop.source.node != kThisNode || !event.message.is_request() || event.description.media.empty())
-    return;
-  std::string_view sent_by = remove_sip_parameters(event.message.top_via);
-  text::take_word(sent_by);
-  const std::optional<IpAddress> address = parse_ip_address(text::take_until(sent_by, ':'));
+  const SipMessage& message = event.message;
+  if (event.hop.source.node != kThisNode) return;
+  const auto is_advertised = [&](const IpAddress& address) {
+    if (!message.is_request()) {
+      const auto is_from_child = [&](const LegId& id) {
+        const Leg* child = state.legs.find_leg(id);
+        return child && has_media_address(*child, address);
+      };
+      return is_setup_response_with_sdp(leg, event) && is_setup_captured(state, leg) &&
+             !has_media_address(leg, address) && std::ranges::none_of(leg.children, is_from_child) &&
+             !is_response_from_encrypted_hop(message) && has_route_address(message, address);
+    }
+    std::string_view sent_by = remove_sip_parameters(message.top_via);
+    text::take_word(sent_by);
+    return parse_host_address(sent_by) == address;
+  };
   for (const SdpMedia& media : event.description.media) {
-    if (media.rtp.address == address) check_announced_media(state, leg, media);
+    if (is_advertised(media.rtp.address)) check_announced_media(state, leg, media);
   }
 }
 
@@ -107,10 +189,10 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   // Another node may be about to name the root, from which the priority follows.
   if (leg.is_entry && leg.parents.empty()) decide_admission(state, leg);
   add_neighbors(state, leg, hop);
-  update_dialogs(state, leg, event);
-  link_by_dialog(state, leg, event);
   detect_encrypted_hops(state, leg, event);
   check_own_media(state, leg, event);
+  update_dialogs(state, leg, event);
+  link_by_dialog(state, leg, event);
   const bool is_encoded =
       event.description.media.empty() && !text::trim_space(sdp).empty() && !sdp.starts_with("v=");
   if (is_encoded || event.description.has_host_name)

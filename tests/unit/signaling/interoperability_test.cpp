@@ -74,6 +74,69 @@ TEST_F(InteroperabilityTest, ServerBehindNatWithoutAdvertisedAddressGivesGap) {
   }
 }
 
+TEST_F(InteroperabilityTest, UnknownAddressOnlyInResponseGivesGap) {
+  for (const char* header : {"Contact: <sip:callee@198.19.7.7:5060>\r\n", "m: sip:198.19.7.7\r\n",
+                             "Record-Route: <sip:198.18.1.2;lr>, <sip:198.19.7.7;lr>\r\n"}) {
+    outgoing.call_id += "x";
+    send_invite(outgoing, format_sdp("198.18.0.1:4000"));
+    TestDialog response = outgoing;
+    response.headers = header;
+    send_response(response, 200, format_sdp("198.19.7.7:6000"));
+    EXPECT_THAT(get_gap_reasons("gateway", outgoing), ElementsAre("unknown_address")) << header;
+  }
+}
+
+TEST_F(InteroperabilityTest, ForwardedResponseWithDirectMediaGivesNoGap) {
+  outgoing.flow = kCarrierHop;
+  for (const TestDialog& dialog : {incoming, outgoing}) send_invite(dialog, format_sdp("198.18.0.1:4000"));
+  incoming.headers = outgoing.headers = "Contact: <sip:callee@198.18.0.3>\r\n";
+  for (const int status : {183, 200}) {
+    for (const TestDialog& dialog : {outgoing, incoming})
+      send_response(dialog, status, format_sdp("198.18.0.3:6000"));
+  }
+  send_request(incoming, "BYE");
+  send_response(incoming, 200, format_sdp("198.18.0.3:6000"));
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
+}
+
+TEST_F(InteroperabilityTest, RejectedTlsAttemptGivesGap) {
+  for (const bool has_plain_attempt : {false, true}) {
+    outgoing.call_id = incoming.call_id += "x";
+    send_invite(incoming);
+    if (has_plain_attempt) {
+      send_invite(outgoing);
+      send_response(outgoing, 503);
+    }
+    TestDialog response = incoming;
+    response.headers = "Contact: <sips:callee@host>\r\n";
+    send_response(response, 486);
+    EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("encrypted")) << has_plain_attempt;
+  }
+}
+
+TEST_F(InteroperabilityTest, RelayControllerWithoutOutgoingSideGivesGapUnlessItRejects) {
+  for (const int status : {200, 404}) {
+    incoming.call_id = std::to_string(status);
+    send_invite(incoming, format_sdp("198.18.0.1:4000"));
+    send_datagram(kControlHop, "1_1 U " + incoming.call_id + " 198.18.0.1 4000 a-caller;1");
+    send_datagram(kControlHop.get_reverse(), "1_1 30002 198.18.1.9");
+    send_response(incoming, status, status == 200 ? format_sdp("198.18.1.9:30000") : "");
+    EXPECT_EQ(get_gap_reasons("proxy", incoming).contains("encrypted"), status == 200);
+  }
+}
+
+TEST_F(InteroperabilityTest, RelayControllerWithoutIncomingSideGivesGap) {
+  send_datagram(kControlHop, "1_1 U a 198.18.0.1 4000 a-caller;1");
+  send_datagram(kControlHop.get_reverse(), "1_1 30002 198.18.1.9");
+  send_invite(outgoing, format_sdp("198.18.1.9:30002"));
+  EXPECT_THAT(get_gap_reasons("proxy", outgoing), ElementsAre("encrypted"));
+}
+
+TEST_F(InteroperabilityTest, RtpproxyNotifySocketIsNoToTag) {
+  send_datagram(kControlHop, "1_1 U a 198.18.0.1 4000 a-caller;1 tcp:198.18.1.1:2224 17");
+  EXPECT_EQ(count_packets("relay", incoming), 1u);
+}
+
 TEST_F(InteroperabilityTest, StatusLineInReorderedNotifyBodyIsNoResponse) {
   send_invite(incoming);
   const std::string body = "SIP/2.0 200 OK\r\n";
