@@ -48,7 +48,13 @@ the old mount, and `mount` reused its loop device. Each mount now gets a new dev
 All runs shared 32 cores with other work, at a load average of 100 to 150. Runs in which the generator fell 12 to 66 s
 behind are left out. In these, the test's scheduling group had a nice value of -12, and the generator was at most 0.42 s late.
 
-@RESULTS@
+| Run | Result |
+|---|---|
+| 2,000-call relay killed for 2 s, then pauses, partitions and a rolling restart | 11,063 of 11,064 calls exact, of 92 million observations. The other had an `ambiguous` gap. The last seal took 57.9 s and the slowest answer 1.04 s |
+| That relay destroyed | The gaps of its 1,918 calls in progress start at most 78 ms before the failure |
+| A proxy's sniffer down for 25 s | Of the calls that started in the first 20 s, 622 were sealed with its gap, and 2 were `not_found` with its outage |
+| Both of these, with the other machine faults | No foreign packet or silent loss in 11,856 calls. One call whose BYE fell in the proxy's outage was sealed after 78.8 s. The rule that caused it has changed since, and the run was not repeated |
+| Disk faults | Not passed. After a power loss, 91 calls lost packets silently, as listed above. Restoring and corrupting the relay's files also took 6 s, twice what the rings hold, which gave `capture_overflow` gaps |
 
 At 2 and 10 times the budget, each relay was offered 2,000 calls. All 2,295 admitted calls were exact, the other 10,246 were
 `not_captured`, and all 10 calls that started 30 s after the overload were admitted.
@@ -87,4 +93,5 @@ deleted calls stayed absent.
 | Busiest relay, MB | 47.6 | 46.5 |
 | Index node, MB | 76.0 | 109.5 |
 
-@SOAK@
+The index node's growth failed the soak. It is RocksDB's block cache, which is bounded at 128 MiB and now has a metric.
+Without it, a second run had 69 MB at minute 8 and 74 MB at minute 22, where an unrelated failure of the machine ended it.
