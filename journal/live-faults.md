@@ -27,6 +27,7 @@ the old mount, and `mount` reused its loop device. Each mount now gets a new dev
 | Another cluster's 400 namespaces were deleted | Every sniffer stood still for 2 minutes | Verifying the hook waits for the kernel's RTNL lock. It now runs on another thread. No test holds that lock |
 | Relay restart, 2,000 calls | 19 gaps that hid nothing | The resumed engine reported media as lost that the replay then stored. That fragment now voids the gap |
 | The same | 41 calls shed | Full rings counted as overload while they were being drained |
+| Power loss, 2,000 calls | Silent loss in 91 calls | New rings have no filters, so all media overflowed the unmatched ring during the replay. That overflow now counts as a loss of media |
 | Soak | A kept call changed | It was kept during the RTNL stall and then revised. Its late fragments would expire and make the whole dump unreadable. They now become a gap |
 | Decommissioning after a destruction | The node kept 2 chunks | A dead writer's open segment was not repaired for 10 minutes. I built a 45 s write lease, and dropped it for the faster [fence](segment-recovery.md) |
 

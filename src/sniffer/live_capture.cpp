@@ -25,6 +25,7 @@ LiveCapture::LiveCapture(PacketSource& source, const ClusterClock& clock, Logged
       engine_(std::move(engine)),
       start_time_(start ? start->monotonic_time : -kMaxTimestamp),
       batch_interval_(batch_interval),
+      unfiltered_poll_count_(start ? 2 : 0),
       buffered_polls_(std::move(buffered_polls)),
       monotonic_offset_(start ? start->monotonic_offset : engine_.get_metadata().monotonic_offset()),
       time_(engine_.get_metadata().end_time()) {}
@@ -95,8 +96,12 @@ PollResult LiveCapture::read_packets(Timestamp until) {
   for (const auto& [scope, range] : poll.losses) {
     // A change of the offset must not leave a hole in a continuing loss.
     const Timestamp start = range.start + std::min(previous_poll_offset_, monotonic_offset_);
-    engine_.get_engine().add_capture_loss({scope, {start, range.end + monotonic_offset_}});
+    const TimeRange cluster_range{start, range.end + monotonic_offset_};
+    engine_.get_engine().add_capture_loss({scope, cluster_range});
+    if (scope == CaptureLoss::Scope::kUnmatched && unfiltered_poll_count_ > 0)
+      engine_.get_engine().add_capture_loss({CaptureLoss::Scope::kMedia, cluster_range});
   }
+  unfiltered_poll_count_ = std::max(0, unfiltered_poll_count_ - 1);
   previous_poll_offset_ = monotonic_offset_;
   time_ = std::max(time_, std::min(poll.watermark + monotonic_offset_, until));
   engine_.get_engine().advance_time(time_);

@@ -68,6 +68,8 @@ class LiveCapture {
   LoggedEngine engine_;
   const Timestamp start_time_;  // Monotonic.
   const Duration batch_interval_;
+  // New rings get their filters after the first poll, and the second reports the drops up to then.
+  int unfiltered_poll_count_;
   std::deque<BufferedPoll> buffered_polls_;
   std::vector<uint16_t> interface_indexes_;  // The engine's index for each of the source's.
   Duration monotonic_offset_;

@@ -18,7 +18,7 @@ from tools.harness.cluster import start_cluster
 from tools.harness.faults.disk import attach_loop_disk
 from tools.harness.faults.machine import remove_rings, replace_machine, stop_node
 from tools.harness.faults.network import set_link_state
-from tools.harness.faults.run import BASE_SCENARIO, start_fault_run
+from tools.harness.faults.run import BASE_SCENARIO, IS_FULL_SIZE, start_fault_run
 
 pytestmark = [
     pytest.mark.live,
@@ -71,7 +71,9 @@ def run(tmp_path_factory):
         start_seconds = 12
         for inject_fault in (cut_power, fill_disk, stall_disk, restore_old_disk, corrupt_disk, erase_disk):
             for node_name, disk in disks.items():
-                loses_packets = inject_fault is cut_power
+                # Rewriting the files of a relay with 2,000 calls takes longer than its rings last.
+                is_slow = IS_FULL_SIZE and inject_fault in (restore_old_disk, corrupt_disk)
+                loses_packets = inject_fault is cut_power or (is_slow and node_name == "relay1")
                 with run.record_fault(start_seconds, inject_fault.__name__, node_name, loses_packets):
                     inject_fault(run, node_name, disk)
                 start_seconds += FAULT_INTERVAL_SECONDS
