@@ -42,3 +42,14 @@ manifest lists every sniffer for the part of the relay's outage that follows the
 The index separates such calls by time, and one fragment held both when they shared a slice. A generation in the leg's
 identifier would need agreement between nodes. Each reference instead carries a time during its call. A node separates
 fragments whenever two references could be to different calls, which is harmless if they are not.
+
+## Media that pauses before its SDP
+
+A live run with one RTP packet per stream and second lost one packet in 5,000 calls without a gap. With half of all calls
+sending media before their SDP and 80% reusing ports at once, `callcap split` on 17,814 such calls gave 186 silent losses and 100
+foreign packets. A binding applied to earlier media only if the stream had a packet within 200 ms of it, so a stream that paused
+was either discarded or given to the port's previous call on the strength of the relay's host address. Every other test sent 50
+packets per second and could not show it.
+
+Such a stream now belongs to the later binding if both addresses match and no ended binding has both, and is otherwise ambiguous.
+That input and two new seeds then gave no violation, with 0.003 to 0.004% of observations in gaps.

@@ -249,6 +249,40 @@ Assessment assess_late_stream(const Subject& subject, const BindingMatches& matc
   return is_unconfirmed && (pairs.empty() || !is_short) ? Assessment{} : assessment;
 }
 
+// Returns the bindings that began while RTP from their call's setup was paused, as with silence suppression.
+BindingMatches match_bindings_after_pause(const Subject& subject) {
+  BindingMatches matches;
+  if (subject.stream.key.kind != StreamKind::kRtp) return matches;
+  for (const bool is_source : {false, true}) {
+    const BindingMatch side{.is_source = is_source};
+    for (const MediaBinding* binding : subject.state.bindings.find_bindings(subject.get_local(side))) {
+      if (subject.start < binding->call_start - kTimeTolerance || subject.start >= binding->range.start)
+        continue;
+      const bool has_both_addresses = binding->is_peer(subject.get_remote(side));
+      if (has_both_addresses || subject.end >= binding->get_earliest_media_time()) {
+        matches.push_back({binding, Timing::kUpcoming, has_both_addresses, is_source});
+      }
+    }
+  }
+  return matches;
+}
+
+// Assesses a range that starts between the `ended` bindings on its addresses and any later ones.
+Assessment assess_unbound_stream(const Subject& subject, const BindingMatches& ended) {
+  const BindingMatches upcoming = match_bindings_after_pause(subject);
+  const BindingMatches upcoming_pairs = filter_matches(upcoming, &BindingMatch::has_both_addresses);
+  const bool has_ended_pair = std::ranges::any_of(ended, &BindingMatch::has_both_addresses);
+  if (!upcoming_pairs.empty() && !has_ended_pair)
+    return attribute_if_unique(subject, upcoming_pairs, Evidence::kBothAddresses);
+  Assessment assessment = assess_late_stream(subject, ended);
+  for (const BindingMatch& match : has_ended_pair ? upcoming_pairs : upcoming) {
+    if (assessment.verdict.is_attributed_to(match.binding->call)) continue;
+    assessment.verdict.add_candidates(make_attribution(match, Evidence::kNone).verdict);
+    assessment.is_final = false;
+  }
+  return assessment;
+}
+
 }  // namespace
 
 BindingMatches match_bindings(const EngineState& state, const Stream& stream, size_t range_index) {
@@ -294,7 +328,7 @@ Assessment assess_addresses(const EngineState& state, const Stream& stream, size
   const Subject subject{state, stream, range_index};
   const BindingMatches holders = filter_matches(matches, &BindingMatch::is_current);
   if (holders.empty()) {
-    return assess_late_stream(subject, filter_matches(matches, std::not_fn(&BindingMatch::is_superseded)));
+    return assess_unbound_stream(subject, filter_matches(matches, std::not_fn(&BindingMatch::is_superseded)));
   }
   const BindingMatches pairs = filter_matches(holders, &BindingMatch::has_both_addresses);
   if (!pairs.empty()) return attribute_if_unique(subject, pairs, Evidence::kBothAddresses);

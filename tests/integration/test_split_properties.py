@@ -55,6 +55,13 @@ def test_random_mix(seed, is_single_file):
     assert_passed(split_and_check(draw_scenario(seed), is_single_file))
 
 
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_sparse_media_that_pauses_before_its_sdp(seed):
+    mix = {"nat": 0.7, "media_before_sdp": 0.5, "fast_port_reuse": 0.8, "hidden_relay_control": 0.6}
+    scenario = {"seed": seed, "concurrent_calls": 1000, "mean_talk_seconds": 6, "clock_spread_ms": 80}
+    assert_passed(split_and_check({**scenario, "packet_rate_divisor": 50, "mix": mix}))
+
+
 def test_call_that_lasts_hours():
     call = {"talk_seconds": 7300, "features": ["g729", "hold", "b2bua_suffix"]}
     report = split_and_check({"concurrent_calls": 0, "capture_gateways": False, "scripted_calls": [call]})
