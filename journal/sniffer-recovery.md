@@ -41,10 +41,10 @@ Three wrong assumptions about replay were found by seeded tests, a live partitio
   observations when the owner returned with an empty disk and had only the last file. It then applied to the last slice, which left
   needless gaps whenever a cut-off mirror took over a healthy owner. It now applies since the last checkpoint.
 
-One window remains. A takeover's coverage includes media whose binding reached the owner only after the copy ended. It
+A fourth needs two faults. A takeover's coverage includes media whose binding reached the owner only after the copy ended. It
 does not count without the receipt, which the owner publishes after it has stored that media from its live output. If the
-owner is still replaying an older range that holds the media, the call briefly shows no gap for it. The same can happen
-when late fragments are dropped during an outage because the memory limit is reached.
+owner is still replaying an older range that holds the media, the call briefly showed no gap for it. The same could happen
+when late fragments are dropped during an outage because the memory limit is reached. Such receipts now wait for the replay.
 
 ## Admission
 

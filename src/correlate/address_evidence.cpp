@@ -13,6 +13,8 @@ constexpr Duration kAnswerWindow = 3 * kSecond;
 constexpr Duration kMaxMediaStartDelay = kSecond;
 // Bindings that start closer together than this may share an address instead of reusing it.
 constexpr Duration kMinReuseInterval = 500 * kMillisecond;
+// A call without media may have ended without a BYE after this time, so that another has both its addresses.
+constexpr Duration kAbandonmentTime = 30 * kSecond;
 constexpr Duration kMaxStaleTime = 5 * kSecond;
 // With more matches, the address is shared by many calls, and only the matches of both addresses count.
 constexpr size_t kMaxMatchCount = 64;
@@ -331,7 +333,16 @@ Assessment assess_addresses(const EngineState& state, const Stream& stream, size
     return assess_unbound_stream(subject, filter_matches(matches, std::not_fn(&BindingMatch::is_superseded)));
   }
   const BindingMatches pairs = filter_matches(holders, &BindingMatch::has_both_addresses);
-  if (!pairs.empty()) return attribute_if_unique(subject, pairs, Evidence::kBothAddresses);
+  if (!pairs.empty()) {
+    const auto may_be_abandoned = [&](const BindingMatch& match) {
+      return stream.key.kind == StreamKind::kRtp &&
+             subject.start > match.binding->range.start + kAbandonmentTime && range_index == 0 &&
+             !state.peers.follows_local_loss(subject.start) && can_be_stale(subject, *match.binding);
+    };
+    return std::ranges::all_of(pairs, may_be_abandoned)
+               ? make_ambiguity(pairs)
+               : attribute_if_unique(subject, pairs, Evidence::kBothAddresses);
+  }
 
   const BindingMatches candidates = filter_matches(
       matches, [](const BindingMatch& match) { return match.is_current() || match.has_both_addresses; });

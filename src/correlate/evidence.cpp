@@ -154,6 +154,7 @@ class Evaluator {
 
     Assessment local = assess_locally();
     const bool is_unchanged = range_.is_continuous && range_index_ > 0 && local.verdict.is_attributed() &&
+                              (stream_.key.kind != StreamKind::kRtcp || is_holder(local.verdict)) &&
                               local.verdict.has_same_owner(stream_.ranges[range_index_ - 1].verdict);
     const bool has_both_addresses = addresses_.verdict.evidence == Evidence::kBothAddresses &&
                                     local.verdict.has_same_owner(addresses_.verdict);
@@ -174,14 +175,20 @@ class Evaluator {
     const bool has_boundary =
         !range_.is_continuous || range_.start - range_.previous_packet_time > 2 * kTimeTolerance;
     if (first != verdicts.begin() && (!has_boundary || first == last)) --first;
-    // The upstream node may have missed the start of the stream.
-    if (first == last && last != verdicts.end() && last->first <= stream_.get_run_end(range_index_)) ++last;
+    // The upstream node may have missed the start of the stream, and an earlier stream can have the same key.
+    const bool has_missed_start = first == last;
+    const bool may_lack_start = has_missed_start || first->first < stream_.first_time - kSecond;
+    if (may_lack_start && last != verdicts.end() && last->first <= stream_.get_run_end(range_index_)) ++last;
 
     Consensus consensus;
     for (; first != last; ++first) consensus.add_verdict(first->second, first->second.is_attributed());
     std::optional<Assessment> result = consensus.get_result(Evidence::kUpstream);
     if (!result || result->verdict.kind == Kind::kUnknown) return std::nullopt;
-    if (result->verdict.kind == Kind::kAmbiguous) result->verdict.add_candidates(assess_locally().verdict);
+    // Only RTP shows that packets before the upstream node's first have the same sender.
+    const bool is_unproven =
+        has_missed_start && stream_.key.kind != StreamKind::kRtp && !is_holder(result->verdict);
+    if (result->verdict.kind == Kind::kAmbiguous || is_unproven)
+      result->verdict.add_candidates(assess_locally().verdict);
     return result;
   }
 

@@ -204,7 +204,8 @@ class CallEndFinder {
       return !std::ranges::all_of(media_nodes_,
                                   [&](std::string_view node) { return has_captured_silence(node, time); });
     }
-    return has_capture_gap_ || !std::ranges::all_of(call_.get_nodes(), [&](const std::string& node) {
+    return has_capture_gap_ || call_.is_start_missed() ||
+           !std::ranges::all_of(call_.get_nodes(), [&](const std::string& node) {
              return has_captured_silence(node, call_.get_start()) && has_captured_silence(node, time);
            });
   }

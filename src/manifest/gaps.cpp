@@ -97,14 +97,21 @@ class GapFinder {
   void add_relay_outage_gaps() {
     if (!call_.is_answered() && end_.last_media == 0) return;
     const std::set<std::string> signaling_nodes = find_signaling_nodes();
-    for (const std::string& node : find_media_nodes()) {
-      if (signaling_nodes.contains(node) && !may_forward_call(node)) continue;
+    const auto media_nodes = find_media_nodes();
+    for (const std::string& node : media_nodes) {
       const RangeSet missing = nodes_.at(node).get_captured_ranges().get_complement({end_.time, window_.end});
       if (missing.is_empty()) continue;
       const Timestamp outage_start = missing.get_ranges().front().start;
       if (outage_start > std::max(end_.time, end_.last_media) + kMediaTrailDuration) continue;
-      // After the outage, the relay may be unable to recognize the sender.
-      add_call_gap({outage_start, window_.end}, /*may_hide_leg=*/true, "relay_outage",
+      // After the outage, the node may be unable to recognize the sender, unless a relay names it.
+      const TimeRange tail = {outage_start, window_.end};
+      if (signaling_nodes.contains(node) && !may_forward_call(node)) {
+        if (media_nodes.size() == 1)
+          add_call_gap(tail, /*may_hide_leg=*/false, "end_missed",
+                       fmt::format("{} missed the end of the media", node));
+        continue;
+      }
+      add_call_gap(tail, /*may_hide_leg=*/true, "relay_outage",
                    fmt::format("{} may have forwarded media that outlasted the call to this node", node));
     }
   }

@@ -150,9 +150,13 @@ void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb:
   const bool is_informed = item.ancestry().depth() == leg.ancestry.depth &&
                            item.has_refusal() == (leg.admission == Admission::kShed);
   add_leg_peer(state, leg, sender, is_informed);
-  if (leg.admission != Admission::kUndecided) return;
-  leg.is_refusable &= item.is_in_setup() && state.now < item.time() + kSetupMargin;
-  if (!item.is_undecided()) decide_admission(state, leg);
+  if (leg.admission == Admission::kUndecided) {
+    leg.is_refusable &= item.is_in_setup() && state.now < item.time() + kSetupMargin;
+    if (!item.is_undecided()) decide_admission(state, leg);
+  }
+  // A node that reads a backlog gets items ahead of its own time, but the refusal must not precede the call.
+  if (leg.admission == Admission::kShed && leg.unpublished_change_time != 0)
+    leg.unpublished_change_time = std::max(leg.unpublished_change_time, item.time());
 }
 
 void inherit_identity(TrackerState& state, Leg& child, Leg& parent) {

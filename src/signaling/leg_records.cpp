@@ -45,8 +45,7 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
 }
 
 void publish_refusal(TrackerState& state, const Leg& leg, Timestamp time) {
-  // A node that reads a backlog hears of a leg before its time reaches the leg's start.
-  pb::Record& record = state.add_record(leg.id, std::max(time, leg.call_start));
+  pb::Record& record = state.add_record(leg.id, time);
   record.set_node(state.node_names[leg.refusing_node]);
   pb::ShedRecord& shed = *record.mutable_shed();
   shed.set_call_id(escape_invalid_utf8(leg.call_id));

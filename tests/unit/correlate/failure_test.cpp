@@ -519,6 +519,23 @@ TEST(FilterTest, UnmatchedLossGivesAGapForStaleMediaOnAnotherCallsPort) {
   EXPECT_FALSE(fabric.get_records(first, kGateway, pb::Record::kGap).empty());
 }
 
+TEST(FailureTest, CallWithoutByeDoesNotTakeTheNextCallsMediaDuringAPartition) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call other = make_call(2);
+  Call second = first;
+  second.id = "second";
+  second.proxy = other.proxy = kOtherProxy;
+  fabric.get_node(kOtherProxy).partition = get_range(30, 70);
+  fabric.start_call(1, first);
+  fabric.send_rtp(1.4, 5, get_caller_route(first), 10, first.id);
+  fabric.send_call(2, 35, other, 30);
+  fabric.start_call(45, second);
+  fabric.send_rtp(45.4, 50, {{second.caller, second.access}}, 20, second.id);
+  fabric.run_until(65);
+  EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
+}
+
 TEST(FilterTest, ShedCallGetsRenewedFiltersAndNoFragments) {
   Fabric fabric;
   const Call shed = make_call(1);

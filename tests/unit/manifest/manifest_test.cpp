@@ -238,6 +238,19 @@ TEST_F(ManifestTest, CallKnownOnlyByItsMediaMayHaveSignalingOnAnyNode) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("proxy signaling_outage -14400 14405"));
 }
 
+TEST_F(ManifestTest, DirectMediaGatewayThatMissedTheEndHasAGapThroughTheTail) {
+  records = {leg.make_expectation("proxy", "gateway", 7), leg.make_receipt("gateway", 7),
+             leg.make_state("gateway", get_time(2)), leg.make_fragment("gateway", get_time(20))};
+  add_bye(30, {"proxy"});
+  set_coverage("gateway", {{-1000, 25}, {35, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("gateway end_missed 30 67"));
+}
+
+TEST_F(ManifestTest, CallWithoutStartAndMediaEndsAtItsLastSignaling) {
+  records.emplace_back(leg.make_state("proxy", get_time(2))).mutable_leg_state()->set_is_start_missed(true);
+  EXPECT_EQ(describe_end(), "capture_lost 2");
+}
+
 TEST_F(ManifestTest, CallWhoseOnlyMediaNodeNeverReportedEndsAtItsAnswer) {
   add_answered_call(0);
   set_coverage("relay", {{-1000, -10}});

@@ -1,0 +1,69 @@
+# What the simulation found
+
+A run injects three faults, each once the cluster reports no problem, and then destroys two machines. It takes about
+3 to 5 CPU-seconds. The faults have their own random source, so a seed keeps its schedule when the nodes' code changes.
+With a shared source, I could not tell whether a fix had worked or the seed had only changed its faults.
+
+## Sweeps
+
+Failing seeds of seeds run. Each row has the fixes for the rows above it.
+
+| Commit | `ordinary_calls` | `difficult_calls` | Ordinary, `--overload` | Difficult, `--overload` | `all_features` |
+|---|---|---|---|---|---|
+| 6a6a108: 15 kinds of fault, one machine destroyed | | 5 of 100 | | | |
+| e394187 with 21 kinds, and any withheld packet as a failure | 71 of 590 | 141 of 764 | 81 of 414 | 118 of 369 | 33 of 89 |
+| 2549e3d: 22 kinds | 11 of 598 | 52 of 1,248 | 16 of 362 | 36 of 581 | 13 of 128 |
+| c8d3ee4, the seeds of `make test` | 0 of 150 | 0 of 150 | 0 of 30 | | |
+| The next fixes, new seeds from 2001 | 0 of 60 | 2 of 400 | 0 of 60 | | |
+
+The aim of well under 1 in 1,000 is not shown. The last two columns were not swept again.
+
+## Violations
+
+Seeds are of `difficult_calls` (d) or `ordinary_calls` (o), at the commit where they were found.
+
+| Violation | Seeds | Cause | Fix |
+|---|---|---|---|
+| Sealed data lost | o1079, d30 | An open segment counted as intact for 10 minutes, so disk faults accumulated | The auditor closes it on its holders. Status reports unverified and unrepaired data |
+| Lost with two machines | d90081, d121164 | A writer that distrusted most holders wrote 1+1 | It fails, and senders choose another |
+| Silent loss | d91, o130066 | Coverage that trailed its fragments was published while they were deferred | Live coverage starts after the deferred range |
+| | o37, o50095 | A gap was resolved before the fragment of another leg of the call was stored | The record names the owners |
+| | o130019 | Filters were taken as installed at packet time during a backlog | The engine is told its lag |
+| | o50150, d81068 | A loss at the end of a backlog prevented links before it | The tracker gets a loss when its time is reached |
+| | d10024, d1088, d21 | A stale sender after an outage, or before its filter | Gaps through the tail |
+| | d110036 (overload) | A shed filter hid a stale sender with the same SSRC | No filter while another call's stream matches |
+| | o130149 | A call known only by its media had no gap on its proxy | A gap on every sniffer |
+| Foreign packets | d1047, d10062, d150004 | An unconfirmed binding, or an empty upstream answer, counted as evidence | Neither counts |
+| | d61004 | A call without a BYE took a new stream on its addresses in a partition | Ambiguous after 30 s |
+| | d11151, d61072, d2299 | T.38 or RTCP took the verdict of an earlier or later call with the same key | Ambiguous, or the sender is asked |
+| Not sealed in 60 s | d10015, d58, d120, d2362 | No BYE, and no node that could see the silence; or a node missed the answer or the end of a hold | The call ends as `capture_lost` |
+| Revision of a complete call | d10146, d11126 | An isolated mirror took over; a gap long after the last media | A mirror must reach another node; such gaps are ignored |
+| Needless gaps | d25 | The mirror was not among the three candidates asked | Sixteen are asked |
+| | o84, o106 | Gaps from a takeover or a checkpoint had keys that nothing resolved | One key per stream and slice |
+| | 122 of 783 overload seeds | Any call on the addresses of a shed call got a `shed` gap | Only with the same SSRC |
+| Shed call with a wrong start | o110134 (overload) | A relay refused it at the time of its backlog | The time of the peer's item |
+| Lookup failed | o9 | A replica failed during a shard move | The lookup waits up to 4.5 s for the new replica |
+| Fetch over 5 s | o80105 | A cached segment entry named a destroyed holder | Reloaded after 100 ms |
+
+For open segments, a lease that the writer renews in the catalog was also written. It allows repair after 45 s, and
+never ends for an idle writer. Closing the chunks on their holders needs no catalog writes.
+
+Sealing a call whose only media node is down also seals such calls that are still in progress. They have an `end_missed`
+gap, and get a new revision at their BYE.
+
+## Checks that were wrong
+
+- A later call that reused the Call-ID within a second was taken for a call that had been missed (d150080).
+- I first failed a run for any withheld packet without an outage. That is stricter than the promises, and about 3% of
+  the seeds still failed it. The test now asserts the limit of 0.1% over all seeds. Measured: none in 60 ordinary
+  seeds, and 0.0067% in 403 difficult ones.
+- Under overload, a fault can delay a refusal until the call is sealed. Its `shed` gaps are then accepted, as is a shed
+  call that becomes sealed because one of its legs already was. With overload and faults together, 0.38% of the
+  observations of sealed calls were in gaps without an outage (65 seeds), which the test does not bound.
+
+## Not solved
+
+- A shard move has no learner stage. With a large index, a second failure makes the shard unavailable for the whole copy.
+- A cluster that shrinks below the width of its segments survives one failure, not two, and status does not say so.
+- A transfer's new leg can be shed in an admitted call (d165 with overload).
+- The HTTP API, etcd's propagation delay and CPU time are not simulated.
