@@ -27,9 +27,11 @@ to 59 ms late, so the large run had at least two cores everywhere.
 
 All of the reported ones were on four machines whose generator ran 310 to 690 ms late, and those machines also had `ambiguous`
 gaps of one microsecond around single late packets. If a packet is sent later than the checker allows, such a gap no longer
-covers its planned time. That is the likely cause, but it is unproven: the repeated check with a larger bound timed out, and
-the manifests of those calls were not kept. Adding stalls of up to 550 ms to two nodes' files and running `callcap split` gave
-no silent loss in 2,288 calls.
+covers its planned time. The repeated check with a larger bound timed out and those manifests were not kept, so the cause was
+tested on files instead: stalls of up to 550 ms added to two nodes' captures, then `callcap split`. A first attempt with 2,288
+calls showed nothing. With 8,294 calls, the checker reported 153 silent losses at a tolerance of 250 ms, with the same signature
+of single RTCP packets arriving at the stalled gateway, and none at 1,000 ms. That supports the explanation without proving it
+for those nine.
 
 The run was not repeated on a later commit. The two fetches over 5 s were both of calls near the start of their client's list,
 and no API node counted a slow fetch, which points to the tunnel's delay on first contact. `bench.fleet fetch` was added
