@@ -27,6 +27,23 @@ void sort_and_deduplicate(std::vector<const pb::Record*>& records) {
   }
 }
 
+// A node that missed the end of a deleted call can report on it after the range of its tombstone. Such
+// records are no call, unless signaling has used the LegId again.
+void remove_deleted_legs(std::vector<const pb::Record*>& records) {
+  std::set<LegId> deleted_legs;
+  for (const pb::Record* record : records) {
+    if (record->has_deletion()) deleted_legs.insert(from_proto(record->leg()));
+  }
+  if (deleted_legs.empty()) return;
+  for (const pb::Record* record : records) {
+    if (record->has_leg_state() || record->has_shed() || !record->expectation().call_id().empty())
+      deleted_legs.erase(from_proto(record->leg()));
+  }
+  std::erase_if(records, [&](const pb::Record* record) {
+    return record->has_deletion() || deleted_legs.contains(from_proto(record->leg()));
+  });
+}
+
 std::vector<const pb::Record*> find_latest_states(RecordSpan records) {
   const auto get_recency = [](const pb::Record* record) {
     return std::tuple(record->time(), record->leg_state().end(), record->leg_state().answered_at());
@@ -278,7 +295,7 @@ Timestamp get_scope_time(const pb::Record& record) {
 }
 
 std::vector<Call> assemble_calls(std::vector<const pb::Record*> records) {
-  std::erase_if(records, [](const pb::Record* record) { return record->has_deletion(); });
+  remove_deleted_legs(records);
   sort_and_deduplicate(records);
   std::vector<CallLeg> legs;
   for (auto first = records.begin(); first != records.end();) {

@@ -315,6 +315,15 @@ TEST_F(ManifestTest, GapsOfThePortsNextCallDoNotDelayAnEndThatTheB2buaMissed) {
   EXPECT_EQ(describe_end(), "media_timeout 50");
 }
 
+TEST_F(ManifestTest, GapAfterATombstoneDoesNotRestoreTheCall) {
+  records.emplace_back(make_record(leg.get_id(), "", leg.start)).mutable_deletion()->set_end(get_time(60));
+  pb::GapRecord& gap = *records.emplace_back(make_record(leg.get_id(), "relay", get_time(61))).mutable_gap();
+  *gap.mutable_range() = to_proto(TimeRange{get_time(61), get_time(62)});
+  EXPECT_THAT(build_manifests(), IsEmpty());
+  records.push_back(TestLeg{leg.call_id, get_time(100)}.make_state("proxy"));
+  EXPECT_EQ(build_single_manifest().start(), get_time(100));
+}
+
 TEST_F(ManifestTest, ByeThatBypassesTheProxyEndsTheCall) {
   add_answered_call(0);
   add_bye(30, {"gateway"});
