@@ -1,7 +1,7 @@
 # Independent audit
 
 The product, its generator and its checker were written together, so they can share a mistake. `tests/audit` was written
-by a model that wrote none of them, from the mission and the documents. It read the product's source only after the
+by a model that wrote none of them, from the five promises and the manual. It read the product's source only after the
 check had run, and then wrote some of the fixes below. [docs/testing.md](../docs/testing.md#independent-audit) has the
 commands.
 
@@ -9,14 +9,14 @@ commands.
 
 | Source | Promise | Violations that the check reports |
 |---|---|---|
-| Mission 1 | A call is sealed within 60 s of ending | `late_seal`, `sealed_in_progress` |
-| Mission 1, index | A sealed dump survives a machine, stays sealed and only gains packets | `state_regression`, `dump_shrank`, `unverified_call` |
-| Mission 2 | No packet of another call | `foreign_packet`, `wrong_legs` |
-| Mission 3, api | Each missing packet is in a gap with node and time range, also in the file | `silent_loss`, `gap_not_in_file` |
-| Mission 3, api | `not_found` names the outage, and never stands for a failure | `outage_not_named`, `wrong_not_found` |
-| Mission 4 | A fetch takes under 5 s; an unsealed call says "not yet sealed" | `slow_answer`, `unavailable`, `invalid_answer` |
-| Mission 5, overload | Only overload sheds; it sheds whole calls and marks them | `shed_without_overload`, `unexplained_gap`, `invalid_answer` |
-| Mission 5 | Capture never slows signaling | `signaling_slowed` |
+| Promise 1 | A call is sealed within 60 s of ending | `late_seal`, `sealed_in_progress` |
+| Promise 1, index | A sealed dump survives a machine, stays sealed and only gains packets | `state_regression`, `dump_shrank`, `unverified_call` |
+| Promise 2 | No packet of another call | `foreign_packet`, `wrong_legs` |
+| Promise 3, api | Each missing packet is in a gap with node and time range, also in the file | `silent_loss`, `gap_not_in_file` |
+| Promise 3, api | `not_found` names the outage, and never stands for a failure | `outage_not_named`, `wrong_not_found` |
+| Promise 4 | A fetch takes under 5 s; an unsealed call says "not yet sealed" | `slow_answer`, `unavailable`, `invalid_answer` |
+| Promise 5, overload | Only overload sheds; it sheds whole calls and marks them | `shed_without_overload`, `unexplained_gap`, `invalid_answer` |
+| Promise 5 | Capture never slows signaling | `signaling_slowed` |
 | README | Any leg's Call-ID gives all legs and media | `wrong_legs`, `silent_loss` |
 | api | Each observation once, byte-exact, with interface and direction | `duplicate`, `malformed_dump`, `wrong_packet_count` |
 | api | One revision always has the same bytes | `unstable_revision` |

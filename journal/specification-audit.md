@@ -1,7 +1,7 @@
 # Audit against specifications and real equipment
 
 **Problem.** The product and its traffic generator were written from the same assumptions, so passing the checker says
-little about traffic that neither expects. A reviewer (a model) that wrote neither looked for such traffic.
+little about traffic that neither expects. A model that wrote neither looked for such traffic.
 
 **Method.** Read the code, write a test for each suspected fault, see it fail on the unchanged product, and then fix
 it. The rows marked † got their test together with the fix. Hostile input went only to files, unit tests and a veth pair.

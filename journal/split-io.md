@@ -28,3 +28,15 @@ that file took 13% of the CPU time in the first profile.
 
 Direct I/O was one `fcntl(F_SETFL, O_DIRECT)` before each full block in `AlignedWriter::flush_buffer`. It saves system
 time, but the user waits for the disk, so it was rejected.
+
+## Speed by input and machine load
+
+On a shared 32-core AMD EPYC virtual machine, measured with `/usr/bin/time callcap split` on the output of
+`callcap-traffic generate`. System time is 35 to 70% of the total and varies with the machine's load.
+
+| Input | Load average | Packets per CPU-second | Peak memory |
+|---|---|---|---|
+| Per-node files, 150 concurrent calls, 6.7 million packets | 18 | 1.24 to 1.70 million | 141 MB |
+| The same | 48 to 58 | 0.74 to 1.32 million | 141 MB |
+| One file, 400 concurrent calls, 11.2 million packets | 48 | 0.87 to 1.20 million | 153 MB |
+| One file of 10 s, 2,000 concurrent calls, 3.3 million packets | 53 | 0.62 to 0.80 million | 543 MB |
