@@ -55,7 +55,7 @@ behind are left out. In these, the test's scheduling group had a nice value of -
 | That relay destroyed | The gaps of its 1,918 calls in progress start at most 78 ms before the failure |
 | A proxy's sniffer down for 25 s | Of the calls that started in the first 20 s, 622 were sealed with its gap, and 2 were `not_found` with its outage |
 | Both of these, with the other machine faults | No foreign packet or silent loss in 11,856 calls. One call whose BYE fell in the proxy's outage was sealed after 78.8 s. The rule that caused it has changed since, and the run was not repeated |
-| Disk faults | Not passed. After a power loss, 91 calls lost packets silently, as listed above. Restoring and corrupting the relay's files also took 6 s, twice what the rings hold, which gave `capture_overflow` gaps |
+| That relay loses power, and the other disk faults | The gaps of its 1,912 calls start at most 102 ms before the failure. No violation in 10,200 calls. Ring overflows hid 71,232 observations, inside gaps. The test allows that at this size, because rewriting the relay's files takes up to 6 s |
 
 At 2 and 10 times the budget, each relay was offered 2,000 calls. All 2,295 admitted calls were exact, the other 10,246 were
 `not_captured`, and all 10 calls that started 30 s after the overload were admitted.
