@@ -48,7 +48,7 @@ test-sanitizers: test-packages
 	$(call build_targets,asan,build-asan,unit_tests)
 	$(CTEST) build-asan
 	$(call build_targets,tsan,build-tsan,$(THREADED_MODULES:=_test) callcap)
-	$(CTEST) build-tsan --tests-regex '^($(subst $() ,|,$(THREADED_MODULES)))$$'
+	$(CTEST) build-tsan --tests-regex '^($(subst $() ,|,$(THREADED_MODULES)))[.]'
 
 test-simulation: test-build
 	$(PYTHON) -m pytest tests/simulation --numprocesses $(CORE_COUNT)

@@ -12,7 +12,10 @@ function(callcap_add_unit_test name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   add_dependencies(unit_tests ${name}_test)
-  add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  foreach(shard RANGE 7)
+    add_test(NAME ${name}.${shard} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    set_property(TEST ${name}.${shard} PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=${shard})
+  endforeach()
 endfunction()
 
 # Builds the current directory's sources into the library callcap_<name>, with its unit tests and its
