@@ -15,8 +15,11 @@ Failing seeds of seeds run. Each row has the fixes for the rows above it.
 | 2549e3d: 22 kinds | 11 of 598 | 52 of 1,248 | 16 of 362 | 36 of 581 | 13 of 128 |
 | c8d3ee4, the seeds of `make test` | 0 of 150 | 0 of 150 | 0 of 30 | | |
 | The next fixes, new seeds from 2001 | 0 of 60 | 2 of 400 | 0 of 60 | | |
+| eec325f, the seeds of `make test` | 0 of 150 | 0 of 150 | 0 of 30 | | |
+| dce40a1, new seeds from 3001 | 0 of 300 | 0 of 300 | | | |
 
-The aim of well under 1 in 1,000 is not shown. The last two columns were not swept again.
+No failure in 600 new seeds bounds the rate at about 0.5%, so the aim of well under 1 in 1,000 is not shown.
+The last two columns were not swept again.
 
 ## Violations
 
