@@ -57,6 +57,13 @@ pair unless two are given, and a difference under 3% of the total is noise.
 - With the [changes to background requests](scaling.md), context switches fell from 2,906 to 1,996 per second, and process time
   by 22%.
 
+Against the baseline, process time fell from 3,137, 3,009 and 3,273 ns to 2,520, 2,458 and 2,567 ns. Kernel time fell from 763,
+443 and 986 ns to 678, 429 and 802 ns.
+
+Two comparisons do not count, because the generator lacked CPU and fell about 25 to 45 s behind, which adds fixed cost. One gave
+202,000 observations per CPU-second for the baseline and 254,000 for the current build. The other gave 311,000 for callcap,
+274,000 for pcapsipdump, which wrote 14% fewer bytes than usual, and 124,000 for VoIPmonitor.
+
 ## Not built
 
 | Idea | Its whole share of the profile, ns |
