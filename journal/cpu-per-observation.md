@@ -60,6 +60,9 @@ pair unless two are given, and a difference under 3% of the total is noise.
 Against the baseline, process time fell from 3,137, 3,009 and 3,273 ns to 2,520, 2,458 and 2,567 ns. Kernel time fell from 763,
 443 and 986 ns to 678, 429 and 802 ns.
 
+Before the changes to background requests, a side-by-side run gave 362,000 observations per CPU-second for callcap, 224,000 for
+pcapsipdump and 867,000 for tcpdump. The final run gave 345,000, 232,000 and 623,000, so the machine's noise exceeds that gain.
+
 Two comparisons do not count, because the generator lacked CPU and fell about 25 to 45 s behind, which adds fixed cost. One gave
 202,000 observations per CPU-second for the baseline and 254,000 for the current build. The other gave 311,000 for callcap,
 274,000 for pcapsipdump, which wrote 14% fewer bytes than usual, and 124,000 for VoIPmonitor.
@@ -72,7 +75,7 @@ Two comparisons do not count, because the generator lacked CPU and fell about 25
 | A packet record smaller than 28 bytes on the wire: its copies, and 10% of the bulk transport | 50 |
 | Faster G.711 kernels | 105 |
 
-The hook alone costs 565 to 774 ns live, as much as tcpdump's kernel copy in the same runs. Matching tcpdump would leave 370 to
+The hook alone costs about as much as tcpdump's kernel copy in three of four runs. Matching tcpdump would leave 370 to
 550 ns for everything else, which is the calculated limit.
 
 ## Capacity
