@@ -65,7 +65,31 @@ uncaptured interface.
 | SIP send p99, overloaded and uncaptured | 63 and 35 us | 141 and 20 us |
 | Violations | `foreign_packet` in 4 calls, `silent_loss` 2, `shed_without_overload` 346, `late_seal` 1, `sealed_in_progress` 1 | `silent_loss` 1, `node_order` 1 |
 
-## Runs on a local cluster
+## Repeats on one machine
+
+**The final repeat ran on one machine, not on separate machines.** A scratch script of this audit continued after
+`cluster up` had failed, expanded an empty path to `rm -rf /*`, and deleted system directories of the development
+machine. Virtual machines could not be started after that. The script was never in the repository.
+
+Runs 3 to 5 have the same 12 roles in network namespaces, with clocks up to 80 ms apart: 200 s at 16 calls/s and two
+overloads, 4,020 calls in all. Each has 15 other faults: SIGKILL with lost rings (proxy, relay, gateway), SIGKILL (index,
+etcd), an empty disk (proxy, relay, index, store), a partition (proxy, index, store), a one-way partition (relay) and a
+pause (proxy, index). This audit therefore did not test the final code with lost unsynced writes, slow or full disks, or
+clock steps.
+
+| | Run 3 | Run 4 | Run 5, final |
+|---|---|---|---|
+| Commit; seed | 1e8d988; 150946 | f090f62; 641338 | 4b0d8fd; 496530 |
+| Requests; revisions compared | 32,326; 4,156 | 32,731; 4,293 | 32,346; 4,190 |
+| Observations of calls with no failed node; missing | 3,053,868; 0 | 3,264,612; 0 | 3,114,321; 0 |
+| Seal delay p50, p99, maximum | 45.5, 55.3, 55.7 s | 45.6, 55.3, 55.6 s | 45.4, 55.2, 55.6 s |
+| Fetch p50, p99, maximum | 75, 333, 1,074 ms | 29, 255, 634 ms | 36, 241, 721 ms |
+| SIP send p99, overloaded and uncaptured | 69 and 9 us | 61 and 9 us | 92 and 15 us |
+| Violations | `deleted_call_returned` 1, `sealed_in_progress` 1 | None | None |
+
+Runs 4 and 5 have the same product source. The two open violations below did not occur in them, but can recur.
+
+## Development runs on a local cluster
 
 | Seed | Calls | Faults | Violations of the product |
 |---|---|---|---|
@@ -89,13 +113,14 @@ uncaptured interface.
 | `shed_without_overload` | Calls whose BYE fell in a gateway's outage kept counting toward its call limit | Fixed. `CallWhoseByeMayBeInASignalingLossStopsCounting` |
 | `late_seal`, up to 67 s | A B2BUA missed the BYE, and gaps from the ports' next calls kept moving the end | Fixed. `GapsOfThePortsNextCallDoNotDelayAnEndThatTheB2buaMissed` |
 | `node_order` | Packets of two legs with the same timestamp both had rank 0 | Fixed. `EqualTimesKeepCaptureOrderAcrossLegs` |
+| `deleted_call_returned` | A relay published a record after the range of the tombstone, which gave a sealed call with no packets | Fixed. `GapAfterATombstoneDoesNotRestoreTheCall` |
 | `unexplained_gap` | A call on a shed call's 5-tuple had a `shed` gap that hid nothing | Fixed independently: the SSRC must be equal too |
 | `late_seal`, 60.2 s | Only a partitioned proxy had seen the leg. It was sealed 2 s after the partition ended | Open. No other node knows that the leg exists |
 | `sealed_in_progress` | A B2BUA was down during setup, so a rejected attempt became a call of its own, and was sealed while the next attempt continued. Its gaps cover the rest | Open. Only the B2BUA links legs |
 
 ## Changes to the check
 
-All were made after local runs and before run 1. No second party had reviewed them when this was written.
+All were made after local runs and before run 1. Another model reviewed and accepted them as they are described here.
 
 - It required all Call-IDs of a call to give one growing dump. If the B2BUA failed during setup, the legs are separate
   dumps. Each Call-ID is then checked alone, and each dump must still cover the whole call with packets or gaps.
