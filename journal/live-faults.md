@@ -74,6 +74,16 @@ lost, the last seal took 50.9 s, and 5,000 fetches from 50 clients took at most 
 and the unmatched ring holds only about 1 s of that flood: 2,578 of 9,745 calls got `capture_overflow` gaps that hid 24,817
 observations, and 16 calls were shed. With 150 calls and 15,000 packets/s, every call is exact.
 
+## Repeats on an otherwise idle machine
+
+Both ran side by side at commit 23de4fa.
+
+- **Floods:** all 9,745 calls were exact, the last seal took 48.1 s, and fetch p99 was 43 ms. The earlier miss needs a saturated machine.
+- **Machine faults:** no foreign packet or silent loss in 11,856 calls, but again one late seal, after 70.7 s (call 3254, seed 43).
+  Its proxy's sniffer was down during the setup, so no node published a leg state, and its relay was destroyed 9 s before
+  its last packet. The manifest has the right end, so the delay is in sealing. Two index nodes had been decommissioned
+  20 and 35 s before that end. The cause is not found.
+
 ## A proxy at 1,500 new calls per second
 
 The proxy used 0.37 cores and 0.7 GB, and dropped and shed nothing in 100 s. Its checkpoint filled the 32 MiB signaling ring
