@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
+#include <fstream>
 
 #include "benchmark_node.h"
 #include "index/index_client.h"
@@ -32,6 +33,23 @@ double get_seconds(clockid_t clock = CLOCK_MONOTONIC) {
 }
 
 void sleep_seconds(double seconds) { std::this_thread::sleep_for(std::chrono::duration<double>(seconds)); }
+
+// Returns the number of read system calls of all query threads, which read only table files.
+uint64_t count_table_reads() {
+  uint64_t total_count = 0;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    if (std::ifstream(thread.path() / "comm") >> name; name != "query") continue;
+    std::ifstream counters(thread.path() / "io");
+    for (uint64_t count = 0; counters >> name >> count;) total_count += name == "syscr:" ? count : 0;
+  }
+  return total_count;
+}
+
+void wait_until_process_is_idle() {
+  for (double cpu_seconds = 0; get_seconds(CLOCK_PROCESS_CPUTIME_ID) > cpu_seconds + 0.01; sleep_seconds(5))
+    cpu_seconds = get_seconds(CLOCK_PROCESS_CPUTIME_ID);
+}
 
 class IndexBenchmark {
  public:
@@ -105,6 +123,8 @@ class IndexBenchmark {
     }
     CALLCAP_CHECK(RowStore(*open_posix_disk(path).value(), *store, 30 * kDay).save_progress(progress).ok());
     CALLCAP_CHECK(store->sync_data().ok());
+    // Otherwise each replica would repeat the pending compactions in files of its own.
+    wait_until_process_is_idle();
     fmt::print("prefill: {} calls in {:.0f} s, {} bytes per call\n", options_.prefill_call_count,
                get_seconds() - start_seconds, store->get_disk_size() / options_.prefill_call_count);
   }
@@ -216,6 +236,7 @@ class IndexBenchmark {
 
   void measure_latency(std::string_view name, const std::function<void(const TestLeg&)>& query) const {
     std::vector<double> milliseconds;
+    const uint64_t first_read_count = count_table_reads();
     for (const double end = get_seconds() + options_.phase_seconds; get_seconds() < end;) {
       const TestLeg leg =
           make_synthetic_root(hash_text(name, milliseconds.size()) % options_.prefill_call_count, 0);
@@ -225,9 +246,11 @@ class IndexBenchmark {
       milliseconds.push_back(1000 * (get_seconds() - start));
     }
     std::ranges::sort(milliseconds);
-    fmt::print("{}: {} queries, p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms\n", name, milliseconds.size(),
-               milliseconds[milliseconds.size() / 2], milliseconds[milliseconds.size() * 99 / 100],
-               milliseconds.back());
+    fmt::print("{}: {} queries, p50 {:.1f} ms, p99 {:.1f} ms, max {:.1f} ms, {:.1f} reads per replica\n",
+               name, milliseconds.size(), milliseconds[milliseconds.size() / 2],
+               milliseconds[milliseconds.size() * 99 / 100], milliseconds.back(),
+               static_cast<double>(count_table_reads() - first_read_count) / milliseconds.size() /
+                   kIndexNodes.size());
   }
 
   void measure_queries() const {

@@ -29,7 +29,8 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& block_cache
   table.block_cache = block_cache;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.whole_key_filtering = false;
-  // Partitioned indexes and filters keep memory independent of the size of the store.
+  // Only the top level of a partitioned index or filter stays in memory, with one entry per partition.
+  table.metadata_block_size = 16 * 1024;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
   table.cache_index_and_filter_blocks = true;
@@ -43,7 +44,8 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& block_cache
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   options.max_background_jobs = 4;
-  options.max_open_files = 512;
+  // Opening a table for a query reads all its index and filter partitions, so tables stay open.
+  options.max_open_files = -1;
   options.target_file_size_multiplier = 2;
   options.bytes_per_sync = 4 * kMebibyte;
   options.allow_fallocate = false;

@@ -66,6 +66,7 @@ Status RowStore::write_batches(const std::vector<std::string>& batches, Timestam
 
 void RowStore::apply_batch(std::string_view batch, Timestamp journal_file_id, Timestamp now) {
   const auto parsed = parse_message<pb::RowBatch>(batch);
+  const std::lock_guard lock(buffering_mutex_);
   for (const pb::Row& row : parsed.rows()) {
     if (!is_valid_row_key(row.key())) continue;
     if (get_table(row.key()) == Table::kLegs) unsealed_legs_.apply_row(row, now);
@@ -128,7 +129,11 @@ Status RowStore::save_progress(const pb::RepairProgress& progress) {
 }
 
 Status RowStore::remove_shards(ShardMask shards) {
-  unsealed_legs_.remove_shards(shards);
+  {
+    const std::lock_guard lock(buffering_mutex_);
+    unsealed_legs_.remove_shards(shards);
+    buffer_.remove_shards(shards);
+  }
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     if (shards & get_shard_bit(shard)) RETURN_IF_ERROR(table_.remove_shard(shard));
   }

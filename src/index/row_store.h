@@ -60,6 +60,9 @@ class RowStore {
   // Every sealer reads the coverage of all sniffers from all replicas in each round.
   mutable RowCache coverage_cache_;
   UnsealedLegs unsealed_legs_;
+  // Repair skips the values that `buffer_` has, so `unsealed_legs_` must gain and lose a shard's rows with
+  // it.
+  std::mutex buffering_mutex_;
   Timestamp last_replayed_file_id_ = 0;
   Timestamp first_retained_file_id_ = 0;
 };

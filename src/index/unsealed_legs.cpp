@@ -7,43 +7,58 @@
 namespace callcap {
 namespace {
 
-// A primary replica normally seals within this time of the end. If it has not, it may lack the call's
-// records.
+// The primary replica of a root leg normally seals within this time of the end. If it has not, it may lack
+// the call's records.
 constexpr Duration kOverdueDelay = 51 * kSecond;
 
 }  // namespace
 
 void UnsealedLegs::apply_row(const pb::Row& row, Timestamp now) {
-  const std::vector<pb::Record> records =
-      select_records(row.values(), {pb::Record::kLegState, pb::Record::kShed, pb::Record::kLink,
-                                    pb::Record::kExpectation, pb::Record::kSeal, pb::Record::kDeletion});
-  if (records.empty()) return;
   const LegId id = parse_leg_key(row.key());
   RangeSet finished;
-
   const std::lock_guard lock(mutex_);
-  for (const pb::Record& record : records) {
-    if (record.has_seal()) {
-      const pb::SearchEntry& entry = record.seal().search_entry();
-      if (entry.call_start() != 0) unstored_terms_[{entry.call_start(), id}] += join_terms(entry);
-      finished.add_range({record.time(), record.time() + record.seal().last_start_offset() + 1});
-    } else if (record.has_deletion()) {
-      finished.add_range({record.time(), record.deletion().end()});
-    } else if (record.has_link()) {
-      if (record.link().relation() == pb::LinkRecord::PARENT) add_record(id, record, now);
-    } else if (record.has_expectation()) {
-      // While its proxy's sniffer is down, a leg that only a relay sees has no state.
-      if (!legs_.contains(id)) add_record(id, record, now);
-    } else {
-      add_record(id, record, now);
+  for (const std::string_view value : split_values(row.values())) {
+    const RecordHeader header = read_record_header(value);
+    switch (header.fact) {
+      // If the sniffers that see its SIP fail, a leg has no other records.
+      case pb::Record::kFragment:
+      case pb::Record::kReceipt:
+        track_leg(id, header.time, now);
+        break;
+      case pb::Record::kLegState:
+      case pb::Record::kShed:
+      case pb::Record::kLink:
+      case pb::Record::kExpectation:
+        add_record(id, parse_message<pb::Record>(value), now);
+        break;
+      case pb::Record::kSeal:
+        finished.add_range(add_seal(id, parse_message<pb::Record>(value)));
+        break;
+      case pb::Record::kDeletion:
+        finished.add_range({header.time, parse_message<pb::Record>(value).deletion().end()});
+        break;
+      default:
+        break;
     }
   }
+  if (!finished.is_empty()) remove_starts(id, finished);
+}
+
+TimeRange UnsealedLegs::add_seal(const LegId& id, const pb::Record& record) {
+  const pb::SearchEntry& entry = record.seal().search_entry();
+  if (entry.call_start() != 0) unstored_terms_[{entry.call_start(), id}] += join_terms(entry);
+  return {record.time(), record.time() + record.seal().last_start_offset() + 1};
+}
+
+void UnsealedLegs::remove_starts(const LegId& id, const RangeSet& finished) {
   const auto entry = legs_.find(id);
-  if (entry == legs_.end() || finished.is_empty()) return;
+  if (entry == legs_.end()) return;
   Leg& leg = entry->second;
   std::erase_if(leg.starts,
                 [&](const Start& start) { return finished.contains_range({start.time, start.time + 1}); });
-  if (leg.starts.empty()) legs_.erase(entry);
+  // A relay session after the end can be another call with this LegId, which has no start of its own.
+  const bool may_be_reused = leg.last_end != 0 && leg.last_session_time > leg.last_end + kSecond;
+  if (leg.starts.empty() && !may_be_reused) legs_.erase(entry);
 }
 
 void UnsealedLegs::confirm_stored_row(const pb::Row& row) {
@@ -53,14 +68,26 @@ void UnsealedLegs::confirm_stored_row(const pb::Row& row) {
   }
 }
 
-void UnsealedLegs::add_record(const LegId& id, const pb::Record& record, Timestamp now) {
-  if (legs_.size() >= kMaxLegCount) return;
+UnsealedLegs::Leg* UnsealedLegs::track_leg(const LegId& id, Timestamp record_time, Timestamp now) {
+  if (legs_.size() >= kMaxLegCount && !legs_.contains(id)) return nullptr;
   Leg& leg = legs_[id];
   leg.updated_at = now;
-  leg.due_time = std::min(leg.due_time, record.time() + kTailDuration);
-  leg.has_parent |= record.has_link();
+  leg.due_time = std::min(leg.due_time, record_time + kTailDuration);
+  leg.last_record_time = std::max(leg.last_record_time, record_time);
+  return &leg;
+}
+
+void UnsealedLegs::add_record(const LegId& id, const pb::Record& record, Timestamp now) {
+  if (record.link().relation() == pb::LinkRecord::RELATED) return;
+  Leg* const tracked = track_leg(id, record.time(), now);
+  if (!tracked) return;
+  Leg& leg = *tracked;
+  leg.has_parent |= record.has_link() && record.link().relation() == pb::LinkRecord::PARENT;
+  if (!record.expectation().call_id().empty())
+    leg.last_session_time = std::max(leg.last_session_time, record.time());
   if (record.has_link() || record.has_expectation()) return;
-  if (record.leg_state().end() != 0) leg.end = std::min(leg.end, record.leg_state().end());
+  if (record.leg_state().end() != 0) leg.first_end = std::min(leg.first_end, record.leg_state().end());
+  leg.last_end = std::max(leg.last_end, record.leg_state().end());
   const Timestamp start_time = get_scope_time(record);
   auto start = std::ranges::find(leg.starts, start_time, &Start::time);
   if (start == leg.starts.end()) start = leg.starts.insert(start, {.time = start_time});
@@ -75,10 +102,10 @@ std::vector<LegId> UnsealedLegs::find_due_legs(Timestamp now, ShardMask shards,
   {
     const std::lock_guard lock(mutex_);
     for (const auto& [id, leg] : legs_) {
-      const bool is_primary =
-          !leg.has_parent && ((get_leg_shard(id) & primary_shards) || now >= leg.end + kOverdueDelay);
-      const Timestamp due_time = leg.due_time + (is_primary ? 0 : kBackupDelay);
-      if ((get_leg_shard(id) & shards) && due_time <= now) due.emplace_back(due_time, id);
+      if (leg.due_time > now || !(get_leg_shard(id) & shards)) continue;
+      const bool is_primary = get_leg_shard(id) & primary_shards;
+      const bool is_overdue = now >= std::min(leg.first_end, leg.last_record_time) + kOverdueDelay;
+      if ((is_primary && !leg.has_parent) || is_overdue) due.emplace_back(leg.due_time, id);
     }
   }
   std::ranges::sort(due);
@@ -101,6 +128,7 @@ void UnsealedLegs::remove_leg(const LegId& leg, Timestamp read_time) {
 void UnsealedLegs::remove_shards(ShardMask shards) {
   const std::lock_guard lock(mutex_);
   absl::erase_if(legs_, [&](const auto& entry) { return get_leg_shard(entry.first) & shards; });
+  absl::erase_if(unstored_terms_, [&](const auto& entry) { return get_leg_shard(entry.first.leg) & shards; });
 }
 
 bool UnsealedLegs::contains_leg(const LegId& leg) const {

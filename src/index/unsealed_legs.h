@@ -10,21 +10,19 @@
 
 namespace callcap {
 
-// The legs of a replica that have started and have no seal record, for sealing and search. Thread-safe.
+// The legs of a replica that may belong to an unsealed call, for sealing and search. Thread-safe.
 class UnsealedLegs {
  public:
   // Further legs are not tracked. A lookup still seals them.
   static constexpr size_t kMaxLegCount = 4'000'000;
-  // How long a replica leaves a due leg to another replica, or to the sealing of its parent.
-  static constexpr Duration kBackupDelay = 5 * kMinute;
 
   // Takes note of new values of a leg row.
   void apply_row(const pb::Row& row, Timestamp now);
   // A sealed call stays searchable here until its row, and so its search keys, are in the tables.
   void confirm_stored_row(const pb::Row& row);
 
-  // Returns the legs in `shards` that are due, oldest first. Legs that have a parent, and legs outside
-  // `primary_shards` that are not known to be overdue, are due after kBackupDelay.
+  // Returns the legs in `shards` that are due, oldest first. A leg that has a parent or is outside
+  // `primary_shards` is left to another sealer until its seal is overdue.
   std::vector<LegId> find_due_legs(Timestamp now, ShardMask shards, ShardMask primary_shards) const;
   void set_due_time(const LegId& leg, Timestamp due_time);
   // Has no effect if the leg got a record at or after `read_time`.
@@ -46,13 +44,21 @@ class UnsealedLegs {
   };
   struct Leg {
     Timestamp due_time = kMaxTimestamp;
-    Timestamp end = kMaxTimestamp;  // The earliest that a node has published.
+    Timestamp first_end = kMaxTimestamp;  // Of those that nodes have published, as is `last_end`.
+    Timestamp last_end = 0;
+    Timestamp last_record_time = 0;
+    Timestamp last_session_time = 0;  // When a relay last started a session with this LegId.
     Timestamp updated_at = 0;
     bool has_parent = false;
     std::vector<Start> starts;
   };
 
+  // These require `mutex_`. track_leg returns null beyond kMaxLegCount.
+  Leg* track_leg(const LegId& id, Timestamp record_time, Timestamp now);
   void add_record(const LegId& id, const pb::Record& record, Timestamp now);
+  // Returns the range of the starts that `record` seals.
+  TimeRange add_seal(const LegId& id, const pb::Record& record);
+  void remove_starts(const LegId& id, const RangeSet& finished);
 
   mutable std::mutex mutex_;
   absl::flat_hash_map<LegId, Leg> legs_;

@@ -88,6 +88,17 @@ void WriteBuffer::retry_rows(const std::vector<pb::Row>& rows) {
   for (const pb::Row& row : rows) schedule_[0].push_back(row.key());
 }
 
+void WriteBuffer::remove_shards(ShardMask shards) {
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(entries_, [&](const auto& element) {
+    Entry& entry = *element.second;
+    if (get_table(entry.key) == Table::kCoverage || !(get_row_shards(entry.key) & shards)) return false;
+    set_file_id(entry, kMaxTimestamp);
+    size_ -= kEntryOverhead + entry.values.size();
+    return true;
+  });
+}
+
 std::string WriteBuffer::get_values(std::string_view key) const {
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(make_ordered_key(key));

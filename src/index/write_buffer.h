@@ -21,6 +21,8 @@ class WriteBuffer {
   std::vector<pb::Row> take_due_rows(Timestamp now, size_t limit);
   void remove_rows(const std::vector<pb::Row>& rows);
   void retry_rows(const std::vector<pb::Row>& rows);
+  // Must not be called while rows from take_due_rows are outstanding.
+  void remove_shards(ShardMask shards);
 
   // Returned values are not canonical.
   std::string get_values(std::string_view key) const;

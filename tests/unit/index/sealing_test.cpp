@@ -6,6 +6,10 @@ namespace {
 using SealingTest = IndexFixture;
 using testing::IsEmpty;
 
+MATCHER(IsSealedOnTime, "") {
+  return arg.state() == pb::Manifest::SEALED && arg.sealed_at() - arg.end() <= 60 * kSecond;
+}
+
 TEST_F(SealingTest, SealsAsSoonAsCoveragePassesTheTail) {
   start_cluster();
   publish_calls("call", 50);
@@ -37,6 +41,83 @@ TEST_F(SealingTest, SealsACallThatOnlyARelaySawWithoutALookup) {
   const pb::Manifest manifest = find_call("call");
   EXPECT_EQ(manifest.state(), pb::Manifest::SEALED);
   EXPECT_LE(manifest.sealed_at() - manifest.end(), 60 * kSecond);
+}
+
+TEST_F(SealingTest, SealsACallInProgressWhoseShardLeavesANodeAndReturns) {
+  start_cluster();
+  std::vector<TestLeg> legs;
+  while (legs.size() < 200) {
+    const TestLeg& leg = legs.emplace_back(make_leg("call" + std::to_string(legs.size())));
+    get_publisher("proxy").publish_record(leg.make_state("proxy"));
+  }
+  cluster->run_for(2 * kSecond);
+  for (const char* node : {"index4", "index5", "index6"}) add_index_node(node);
+  cluster->run_for(40 * kSecond);
+  for (const char* node : {"index4", "index5", "index6"})
+    ASSERT_TRUE(run_task(cluster->get_membership().decommission_node(node)).ok());
+  cluster->run_for(kMinute);
+  for (const char* node : {"index1", "index2", "index3"})
+    EXPECT_EQ(get_metric(node, "index_unsealed_legs"), legs.size());
+  cluster->run_for(6 * kMinute);
+  for (const TestLeg& leg : legs) ASSERT_THAT(find_call(leg.call_id), IsSealedOnTime());
+}
+
+TEST_F(SealingTest, SealsLegsWithAnySubsetOfTheirRecordsWithoutALookup) {
+  start_cluster();
+  const Timestamp now = cluster->get_time();
+  const TestLeg child = make_leg("child");
+  for (const pb::Record& record :
+       {make_leg("fragment").make_fragment("relay", now), make_leg("receipt").make_receipt("relay", 1),
+        make_leg("parent").make_link(pb::LinkRecord::CHILD, make_leg("lost child")),
+        child.make_state("proxy", 0, now),
+        child.make_link(pb::LinkRecord::PARENT, make_leg("lost parent"))}) {
+    get_publisher(record.node()).publish_record(record);
+  }
+  cluster->run_for(3 * kMinute);
+  for (const char* call_id : {"fragment", "receipt", "parent", "child"})
+    EXPECT_THAT(find_call(call_id), IsSealedOnTime()) << call_id;
+  for (const char* node : {"index1", "index2", "index3"})
+    EXPECT_EQ(get_metric(node, "index_unsealed_legs"), 0);
+}
+
+TEST_F(SealingTest, SealsAReuseThatOnlyARelaySawWithoutALookup) {
+  start_cluster();
+  publish_call(make_leg("call"));
+  cluster->run_for(20 * kSecond);
+  pb::Record session = make_leg("call").make_expectation("relay", "proxy", 0);
+  session.mutable_expectation()->set_call_id("call");
+  get_publisher("relay").publish_record(session);
+  cluster->run_for(3 * kMinute);
+  EXPECT_THAT(find_calls("call").value(), testing::ElementsAre(IsSealedOnTime(), IsSealedOnTime()));
+}
+
+TEST_F(SealingTest, SealsACallWithoutAnEndThatItsPrimaryReplicaNeverReceived) {
+  start_cluster();
+  const TestLeg leg = make_leg("call");
+  const std::string primary = get_replicas(leg).front();
+  cluster->set_node_isolated(primary, true);
+  get_publisher("proxy").publish_record(leg.make_state("proxy"));
+  cluster->run_for(2 * kSecond);
+  get_node("proxy").lose_power();
+  cluster->run_for(5 * kSecond);
+  cluster->set_node_isolated(primary, false);
+  cluster->run_for(2 * kMinute);
+  EXPECT_THAT(find_call("call"), IsSealedOnTime());
+}
+
+TEST_F(SealingTest, SealsALegThatOnlyAPartitionedNodeSawAsSoonAsItReturns) {
+  start_cluster();
+  cluster->set_node_isolated("proxy", true);
+  get_publisher("proxy").publish_record(make_leg("call").make_state("proxy", 0, cluster->get_time()));
+  cluster->run_for(2 * kMinute);
+  EXPECT_THAT(find_calls("call").value(), IsEmpty());
+  cluster->set_node_isolated("proxy", false);
+  const Timestamp return_time = cluster->get_time();
+  cluster->run_for(kMinute);
+  const pb::Manifest manifest = find_call("call");
+  EXPECT_THAT(manifest.gaps(), IsEmpty());
+  EXPECT_EQ(manifest.state(), pb::Manifest::SEALED);
+  EXPECT_LE(manifest.sealed_at(), return_time + 5 * kSecond);
 }
 
 TEST_F(SealingTest, StandaloneNodeSealsAndSurvivesPowerLoss) {
