@@ -38,8 +38,7 @@ class LoopbackCluster:
 
     def _start_process(self, name: str, *command: Argument) -> None:
         log_file = self._log_directory / f"{name}.log"
-        # As in `callcap cluster`, each process has its own session, and so its own share of the CPUs.
-        self.processes[name] = self._stack.enter_context(start_command("setsid", *command, log_file=log_file))
+        self.processes[name] = self._stack.enter_context(start_command(*command, log_file=log_file))
 
     def start_etcd(self) -> None:
         run_command(CALLCAP, "init", self._directory / "credentials")

@@ -5,8 +5,6 @@
 namespace callcap {
 namespace {
 
-// Most pairs of nodes have only a connection for deferred requests, and a handshake would add to an overload.
-constexpr RpcMethod<pb::Empty, pb::Empty> kProbe{"node.probe", RpcDelivery::kDeferred};
 constexpr Duration kProbeTimeout = kSecond;
 constexpr Duration kMinProbeInterval = 250 * kMillisecond;
 constexpr Duration kMaxProbeInterval = 2 * kSecond;

@@ -6,6 +6,9 @@
 
 namespace callcap {
 
+// Most pairs of nodes have only a connection for deferred requests, and a handshake would add to an overload.
+inline constexpr RpcMethod<pb::Empty, pb::Empty> kProbe{"node.probe", RpcDelivery::kDeferred};
+
 // RPC to nodes by name, with a failure detector that all roles share. Used on the event loop only.
 class Peers {
  public:

@@ -10,6 +10,7 @@
 #include "cluster/credentials.h"
 #include "cluster/etcd_membership.h"
 #include "cluster/local_membership.h"
+#include "cluster/peer_connector.h"
 #include "cluster/registration.h"
 #include "cluster/synchronized_clock.h"
 #include "node/hep_listener.h"
@@ -131,6 +132,7 @@ class Node {
     resources.sniffer_options.get_process_cpu_time = get_process_cpu_time;
     roles_.emplace(*context_, resources);
     peers_->start_serving();
+    loop_.spawn_task(keep_peers_connected(*context_));
     co_return absl::OkStatus();
   }
 

@@ -63,10 +63,14 @@ StatusOr<FileDescriptor> open_listener(const Endpoint& endpoint) {
   return socket;
 }
 
-StatusOr<FileDescriptor> start_connection(const Endpoint& destination) {
+StatusOr<FileDescriptor> start_connection(const IpAddress& source, const Endpoint& destination) {
   const SocketAddress address = make_socket_address(destination);
+  const SocketAddress local_address = make_socket_address({source, 0});
   FileDescriptor socket = configure_connection(create_socket(address));
+  set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
   if (!socket.is_valid() ||
+      (source.is_ipv4() == destination.address.is_ipv4() &&
+       bind(socket.get(), &local_address.generic, sizeof(local_address)) != 0) ||
       (connect(socket.get(), &address.generic, sizeof(address)) != 0 && errno != EINPROGRESS)) {
     return absl::UnavailableError(std::generic_category().message(errno));
   }

@@ -9,8 +9,8 @@
 namespace callcap {
 
 StatusOr<FileDescriptor> open_listener(const Endpoint& endpoint);
-// Returns before the connection is established.
-StatusOr<FileDescriptor> start_connection(const Endpoint& destination);
+// Returns before the connection is established. `source` is ignored if it has another address family.
+StatusOr<FileDescriptor> start_connection(const IpAddress& source, const Endpoint& destination);
 // Returns an invalid descriptor and sets errno on failure.
 FileDescriptor accept_connection(int listener);
 // As above. If the process has no descriptor left, `loop` stops watching `listener` for a short time.

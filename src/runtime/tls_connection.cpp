@@ -12,7 +12,10 @@ namespace {
 constexpr size_t kTransferSize = 256 << 10;
 // System calls per direction and event, so that one connection cannot occupy the loop.
 constexpr int kMaxTransferCount = 4;
-constexpr Duration kHandshakeTimeout = 10 * kSecond;
+// Long, because a handshake that overload delays would only be repeated. Requests have their own timeouts.
+constexpr Duration kHandshakeTimeout = kMinute;
+// For a client that sends nothing.
+constexpr Duration kFirstRecordTimeout = 10 * kSecond;
 
 // All connections of a loop share this buffer, so an idle connection holds none.
 MutableByteView get_transfer_buffer() {
@@ -36,6 +39,7 @@ TlsConnection::TlsConnection(EpollLoop& loop, SSL_CTX& context, NetworkStatistic
       handshake_(std::in_place, context, side) {
   ++statistics_.open_connection_count;
   CALLCAP_CHECK(handshake_->process_record({}, unsent_output_).ok());
+  has_handshake_started_ = side == TlsSide::kClient;
 }
 
 TlsConnection::~TlsConnection() {
@@ -49,8 +53,14 @@ void TlsConnection::start_io(FrameHandler on_frame, CloseHandler on_close) {
   on_close_ = std::move(on_close);
   loop_.watch_descriptor(socket_.get(), EPOLLIN | EPOLLOUT,
                          [this](uint32_t events) { handle_events(events); });
-  handshake_timer_ = loop_.start_timer(
-      kHandshakeTimeout, [this] { close_connection(absl::UnavailableError("TLS handshake timed out")); });
+  restart_handshake_timer();
+}
+
+void TlsConnection::restart_handshake_timer() {
+  loop_.cancel_timer(handshake_timer_);
+  handshake_timer_ =
+      loop_.start_timer(has_handshake_started_ ? kHandshakeTimeout : kFirstRecordTimeout,
+                        [this] { close_connection(absl::UnavailableError("TLS handshake timed out")); });
 }
 
 Status TlsConnection::send_frame(RpcFrame frame) {
@@ -129,6 +139,7 @@ Status TlsConnection::receive_input() {
 }
 
 Status TlsConnection::continue_handshake(ByteView record) {
+  if (!std::exchange(has_handshake_started_, true)) restart_handshake_timer();
   RETURN_IF_ERROR(handshake_->process_record(record, unsent_output_));
   if (!handshake_->is_complete()) return absl::OkStatus();
   send_cipher_.emplace(handshake_->get_send_secret());

@@ -36,6 +36,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
     size_t piece_offset = 0;
   };
 
+  void restart_handshake_timer();
   void handle_events(uint32_t events);
   void close_connection(const Status& status);
   Status receive_input();
@@ -53,6 +54,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   CloseHandler on_close_;
   std::optional<TlsHandshake> handshake_;
   EventLoop::TimerId handshake_timer_;
+  bool has_handshake_started_ = false;
 
   std::optional<TlsRecordCipher> receive_cipher_;
   Bytes partial_record_;

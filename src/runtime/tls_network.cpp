@@ -18,6 +18,10 @@ constexpr Duration kCloseDelay = 5 * kMinute;
 // The first frame of a connection. The body is the sender's listening endpoint, and the attachment the
 // channel.
 constexpr char kHelloMethod[] = "connection.hello";
+// The sender will send no request on this connection, because its own connection serves the channel.
+constexpr char kRedundantMethod[] = "connection.redundant";
+// Connections that two nodes open to each other within this time count as concurrent.
+constexpr Duration kConcurrentOpenInterval = 10 * kSecond;
 // Both ends send requests on these two channels. The other channels are named after a service.
 constexpr char kImmediateChannel[] = "immediate";
 constexpr char kDeferredChannel[] = "deferred";
@@ -65,6 +69,11 @@ class TlsNetwork : public Network {
     Timestamp last_frame_time = 0;
     absl::flat_hash_map<uint64_t, Response> pending_responses;
     size_t running_handler_count = 0;
+    std::optional<ChannelKey> opened_channel;  // Set if this node opened the connection.
+    Timestamp open_time = last_frame_time;
+    bool is_redundant = false;
+
+    bool is_idle() const { return pending_responses.empty() && running_handler_count == 0; }
   };
 
   static Task<StatusOr<Message>> wait_for_response(Response response, Duration timeout) {
@@ -96,6 +105,7 @@ class TlsNetwork : public Network {
       connection->pending_responses.erase(request_id);
       connection->stream->cancel_frame(request_id);
     }
+    close_if_redundant(connection_id);
     co_return result;
   }
 
@@ -115,8 +125,9 @@ class TlsNetwork : public Network {
     const Connection* connection = find_connection(connection_id);
     if (connection && loop_.get_monotonic_time() < connection->last_frame_time + kReuseTimeout)
       return connection_id;
-    ASSIGN_OR_RETURN(FileDescriptor socket, start_connection(key.first));
+    ASSIGN_OR_RETURN(FileDescriptor socket, start_connection(endpoint_.address, key.first));
     connection_id = add_connection(std::move(socket), key.first.address, TlsSide::kClient);
+    connections_.at(connection_id).opened_channel = key;
     RETURN_IF_ERROR(send_frame(
         connections_.at(connection_id),
         {.method = kHelloMethod, .message = {encode_endpoint(endpoint_), {SharedBytes(key.second)}}}));
@@ -148,21 +159,42 @@ class TlsNetwork : public Network {
       complete_request(connection, std::move(frame));
     } else if (frame.method == kHelloMethod) {
       receive_hello(connection_id, frame.message);
+    } else if (frame.method == kRedundantMethod) {
+      connection.is_redundant = connection.opened_channel.has_value();
+      // The stream may be about to pass on further frames.
+      loop_.post_callback([this, connection_id] { close_if_redundant(connection_id); });
     } else {
       loop_.spawn_task(serve_request(connection_id, std::move(frame)));
     }
   }
 
-  // The new connection replaces the channel's previous one, which may lead to a machine that has rebooted.
+  // The new connection replaces the channel's previous one, which may lead to a machine that has rebooted. Of
+  // two concurrent connections, both ends keep the one from the lower endpoint.
   void receive_hello(uint64_t connection_id, const Message& hello) {
     if (hello.attachments.empty()) return;
-    const Connection& connection = connections_.at(connection_id);
+    Connection& connection = connections_.at(connection_id);
     const Endpoint peer = decode_endpoint(hello.body);
     const std::string channel(as_text(hello.attachments[0].get_view()));
     if (channel == kDeferredChannel) connection.stream->defer_input();
-    if (peer.address == connection.peer_address &&
-        (channel == kImmediateChannel || channel == kDeferredChannel))
-      channels_[{peer, channel}] = connection_id;
+    if (peer.address != connection.peer_address ||
+        (channel != kImmediateChannel && channel != kDeferredChannel))
+      return;
+    uint64_t& current_id = channels_[{peer, channel}];
+    const Connection* current = find_connection(current_id);
+    if (current && current->opened_channel && endpoint_ < peer &&
+        connection.open_time < current->open_time + kConcurrentOpenInterval) {
+      send_frame(connection, {.method = kRedundantMethod}).IgnoreError();
+    } else {
+      close_if_redundant(std::exchange(current_id, connection_id));
+    }
+  }
+
+  void close_if_redundant(uint64_t connection_id) {
+    const Connection* connection = find_connection(connection_id);
+    if (connection && connection->is_redundant && connection->is_idle() &&
+        channels_[*connection->opened_channel] != connection_id) {
+      connections_.erase(connection_id);
+    }
   }
 
   static void complete_request(Connection& connection, RpcFrame frame) {
@@ -188,8 +220,7 @@ class TlsNetwork : public Network {
       const Timestamp threshold = loop_.get_monotonic_time() - kReuseTimeout - kCloseDelay;
       absl::erase_if(connections_, [&](const auto& entry) {
         const Connection& connection = entry.second;
-        return connection.last_frame_time < threshold && connection.pending_responses.empty() &&
-               connection.running_handler_count == 0;
+        return connection.last_frame_time < threshold && connection.is_idle();
       });
       absl::erase_if(channels_, [&](const auto& entry) { return !connections_.contains(entry.second); });
     }

@@ -102,7 +102,8 @@ TEST_F(ApiTest, ClosesAConnectionThatSendsTooSlowly) {
   options.request_timeout = 100 * kMillisecond;
   restart_server();
   const FileDescriptor socket =
-      start_connection({options.listen_endpoint.address, server->get_port()}).value();
+      start_connection(options.listen_endpoint.address, {options.listen_endpoint.address, server->get_port()})
+          .value();
   // The header of a 4096-byte TLS handshake record, and too few bytes to complete it.
   std::string record("\x16\x03\x01\x10");
   record.resize(3000);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <latch>
 #include <random>
 
 #include "cluster/credentials.h"
@@ -16,8 +17,8 @@ const IpAddress kLoopback = *parse_ip_address("127.0.0.1");
 
 class TestProcess {
  public:
-  explicit TestProcess(const TlsFiles& files, uint16_t port = 0)
-      : listener_(open_tls_network(loop_, {kLoopback, port}, files).value()) {
+  explicit TestProcess(const TlsFiles& files, uint16_t port = 0, const IpAddress& address = kLoopback)
+      : listener_(open_tls_network(loop_, {address, port}, files).value()) {
     Network& network = *listener_.network;
     network.register_handler("test.echo", [this](Message request) -> Task<StatusOr<Message>> {
       ++request_count;
@@ -42,6 +43,11 @@ class TestProcess {
   }
 
   NetworkStatistics get_statistics() { return submit_task(loop_, copy_statistics()).get(); }
+
+  // Blocks the loop, once earlier calls have run, until `latch` is released.
+  void wait_on_loop(std::latch& latch) {
+    loop_.post_callback([&latch] { latch.arrive_and_wait(); });
+  }
 
   std::atomic<int> request_count = 0;
 
@@ -142,6 +148,24 @@ TEST_F(TlsNetworkTest, SharesOneConnectionBetweenDirectionsAndDeferredRequests) 
   EXPECT_TRUE(second.send_request(first.get_endpoint(), "test.echo").get().ok());
   EXPECT_TRUE(first.send_request(second.get_endpoint(), "test.echo").get().ok());
   EXPECT_EQ(first.get_statistics().handshake_count, 2);
+}
+
+TEST_F(TlsNetworkTest, KeepsOneOfTwoConcurrentConnectionsAndFailsNoRequest) {
+  std::latch requests_queued(3);
+  // The route to a loopback address has the source 127.0.0.1, as on a machine with several addresses.
+  TestProcess first(files, 0, *parse_ip_address("127.0.0.2"));
+  TestProcess second(files, 0, *parse_ip_address("127.0.0.3"));
+  first.wait_on_loop(requests_queued);
+  second.wait_on_loop(requests_queued);
+  for (int round = 0; round < 20 || first.get_statistics().open_connection_count > 1; ++round) {
+    ASSERT_LT(round, 10'000);
+    auto first_response = first.send_request(second.get_endpoint(), "test.echo");
+    auto second_response = second.send_request(first.get_endpoint(), "test.echo");
+    if (round == 0) requests_queued.count_down();
+    ASSERT_TRUE(first_response.get().ok() && second_response.get().ok());
+  }
+  EXPECT_EQ(second.get_statistics().handshake_count, 2);
+  EXPECT_EQ(second.get_statistics().open_connection_count, 1);
 }
 
 TEST_F(TlsNetworkTest, ReconnectsAfterThePeerThatOpenedTheConnectionRestarts) {
