@@ -94,11 +94,12 @@ ApiResult route_request(ApiBackend& backend, const HttpRequest& request) {
     if (std::optional<HttpResponse> response = serve_public_resource(backend, name))
       return *std::move(response);
   }
+  const Timestamp start_time = backend.node.loop.get_monotonic_time();
   ASSIGN_OR_RETURN(const pb::Token token, authenticate_request(backend, request));
   for (const Route& route : kRoutes) {
     const std::optional<std::string> argument = match_route(route, request);
     if (!argument) continue;
-    if (token.scope() >= route.scope) return route.handler({backend, request, token, *argument});
+    if (token.scope() >= route.scope) return route.handler({backend, request, token, *argument, start_time});
     return absl::PermissionDeniedError(
         fmt::format("token \"{}\" has scope {}, and this request needs scope {}", token.name(),
                     get_scope_name(token.scope()), get_scope_name(route.scope)));

@@ -9,23 +9,26 @@ namespace {
 
 using Fragments = std::vector<Fragment>;
 
-// A call of three minutes is requested at once, so that it waits for a slow disk or node only once.
-constexpr size_t kMaxReadAheadSliceCount = 40;
-constexpr size_t kMaxReadAheadStoredSize = size_t{4} << 20;
+// Blocks are read far ahead and in bursts of half these limits, so that neighbouring blocks share a disk read
+// and the disks of several segments work at once. Decoded slices are up to ten times as large.
+constexpr size_t kMaxReadAheadSliceCount = 256;
+constexpr size_t kMaxReadAheadStoredSize = size_t{12} << 20;
+constexpr size_t kMaxDecodeAheadSliceCount = 16;
+constexpr size_t kMaxDecodeAheadStoredSize = size_t{2} << 20;
 
-Task<StatusOr<Fragments>> read_fragments(EventLoop& loop, StoreClient& store, pb::BlockLocation location) {
-  CO_ASSIGN_OR_RETURN(const SharedBytes block, co_await store.read_block(std::move(location)));
+Task<StatusOr<Fragments>> decode_fragments(EventLoop& loop, Future<StatusOr<SharedBytes>> read) {
+  co_await read.wait_until_ready();
+  CO_ASSIGN_OR_RETURN(const SharedBytes block, std::move(read.get_value()));
   co_return co_await run_in_worker(loop, WorkerPool::kQuery, [&] { return decode_block(block.get_view()); });
 }
 
 // An unreadable block does no harm if others hold its tracks, as after a recovery or for a kept call.
-Task<StatusOr<Fragments>> read_slice(EventLoop& loop, StoreClient& store, pb::Manifest slice) {
-  std::vector<Task<StatusOr<Fragments>>> reads;
-  for (const auto& [id, location] : list_blocks(slice))
-    reads.push_back(read_fragments(loop, store, location));
+Task<StatusOr<Fragments>> decode_slice(EventLoop& loop, pb::Manifest slice,
+                                       std::vector<Future<StatusOr<SharedBytes>>> blocks) {
   Fragments fragments;
   Status read_status;
-  for (StatusOr<Fragments>& block : co_await wait_for_all(loop, std::move(reads))) {
+  for (const auto& read : blocks) {
+    StatusOr<Fragments> block = co_await decode_fragments(loop, read);
     read_status.Update(block.status());
     if (block.ok()) std::ranges::move(*block, std::back_inserter(fragments));
   }
@@ -45,31 +48,48 @@ std::map<BlockId, pb::BlockLocation> list_blocks(const pb::Manifest& manifest) {
   return blocks;
 }
 
-CallReader::CallReader(EventLoop& loop, StoreClient& store, const pb::Manifest& manifest)
+CallReader::CallReader(EventLoop& loop, StoreClient& store, const pb::Manifest& manifest, bool signaling_only)
     : loop_(loop), store_(store) {
-  for (const pb::Record& record : manifest.fragments()) {
-    *unread_slices_[record.fragment().slice()].add_fragments() = record;
+  for (const auto& [slice, records] : list_records_by_slice(manifest, signaling_only)) {
+    pb::Manifest& unread = unread_slices_.emplace_back();
+    for (const pb::Record* record : records) *unread.add_fragments() = *record;
   }
 }
 
 void CallReader::start_reads() {
+  if (reads_.size() > kMaxReadAheadSliceCount / 2 || read_ahead_size_ > kMaxReadAheadStoredSize / 2) return;
   while (!unread_slices_.empty() && reads_.size() < kMaxReadAheadSliceCount &&
          read_ahead_size_ < kMaxReadAheadStoredSize) {
-    pb::Manifest slice = std::move(unread_slices_.extract(unread_slices_.begin()).mapped());
-    size_t stored_size = 0;
-    for (const auto& [id, location] : list_blocks(slice)) stored_size += location.size();
-    read_ahead_size_ += stored_size;
-    reads_.push_back({start_task(loop_, read_slice(loop_, store_, std::move(slice))), stored_size});
+    SliceRead& read = reads_.emplace_back(SliceRead{std::move(unread_slices_.front())});
+    unread_slices_.pop_front();
+    for (const auto& [id, location] : list_blocks(read.slice)) {
+      read.stored_size += location.size();
+      read.blocks.push_back(start_task(loop_, store_.read_block(location)));
+    }
+    read_ahead_size_ += read.stored_size;
+  }
+}
+
+void CallReader::start_decoding() {
+  while (!reads_.empty() && decodings_.size() < kMaxDecodeAheadSliceCount &&
+         decode_ahead_size_ < kMaxDecodeAheadStoredSize) {
+    auto [slice, blocks, stored_size] = std::move(reads_.front());
+    reads_.pop_front();
+    read_ahead_size_ -= stored_size;
+    decode_ahead_size_ += stored_size;
+    decodings_.push_back(
+        {start_task(loop_, decode_slice(loop_, std::move(slice), std::move(blocks))), stored_size});
   }
 }
 
 Task<StatusOr<Fragments>> CallReader::read_next_slice() {
   start_reads();
-  const SliceRead read = std::move(reads_.front());
-  reads_.pop_front();
-  read_ahead_size_ -= read.stored_size;
-  co_await read.fragments.wait_until_ready();
-  co_return std::move(read.fragments.get_value());
+  start_decoding();
+  const SliceDecoding decoding = std::move(decodings_.front());
+  decodings_.pop_front();
+  decode_ahead_size_ -= decoding.stored_size;
+  co_await decoding.fragments.wait_until_ready();
+  co_return std::move(decoding.fragments.get_value());
 }
 
 }  // namespace callcap

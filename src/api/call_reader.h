@@ -27,26 +27,35 @@ std::map<BlockId, pb::BlockLocation> list_blocks(const pb::Manifest& manifest);
 //   writer.finish_dump();
 class CallReader {
  public:
-  CallReader(EventLoop& loop, StoreClient& store, const pb::Manifest& manifest);
+  // With `signaling_only`, skips the slices that have no signaling.
+  CallReader(EventLoop& loop, StoreClient& store, const pb::Manifest& manifest, bool signaling_only = false);
 
-  bool is_finished() const { return unread_slices_.empty() && reads_.empty(); }
+  bool is_finished() const { return unread_slices_.empty() && reads_.empty() && decodings_.empty(); }
   // Returns fragments that hold every listed track of the next slice, or Unavailable. Requires
   // !is_finished().
   Task<StatusOr<std::vector<Fragment>>> read_next_slice();
 
  private:
   struct SliceRead {
+    pb::Manifest slice;
+    std::vector<Future<StatusOr<SharedBytes>>> blocks;
+    size_t stored_size = 0;
+  };
+  struct SliceDecoding {
     Future<StatusOr<std::vector<Fragment>>> fragments;
     size_t stored_size;
   };
 
   void start_reads();
+  void start_decoding();
 
   EventLoop& loop_;
   StoreClient& store_;
-  std::map<int64_t, pb::Manifest> unread_slices_;  // Each holds only the fragment records of its slice.
+  std::deque<pb::Manifest> unread_slices_;  // Each holds only the fragment records of its slice.
   std::deque<SliceRead> reads_;
   size_t read_ahead_size_ = 0;
+  std::deque<SliceDecoding> decodings_;
+  size_t decode_ahead_size_ = 0;
 };
 
 }  // namespace callcap

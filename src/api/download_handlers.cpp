@@ -1,9 +1,11 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <nlohmann/json.hpp>
 
 #include "api/call_reader.h"
 #include "api/handlers.h"
+#include "base/time_units.h"
 #include "dump/dump_writer.h"
 #include "dump/ladder_builder.h"
 #include "dump/wav_writer.h"
@@ -11,6 +13,7 @@
 namespace callcap {
 namespace {
 
+constexpr Duration kSlowStartDuration = 500 * kMillisecond;
 constexpr Duration kSlowReadDuration = 5 * kSecond;
 
 // The packets of one call on their way to one client. Holds one of the backend's download slots.
@@ -19,15 +22,25 @@ class Download {
   // Returns once the request is in the audit log and the first slice is read, so that most failures are
   // reported with a status and a message.
   static StatusOr<std::shared_ptr<Download>> start_download(const ApiRequest& request,
-                                                            std::string_view action, pb::Manifest manifest) {
+                                                            std::string_view action, pb::Manifest manifest,
+                                                            bool signaling_only) {
     if (!request.backend.download_slots.try_acquire()) {
       return absl::UnavailableError(
           fmt::format("node {} is at its limit of concurrent fetches: retry, or use another node",
                       request.backend.node.name));
     }
-    std::shared_ptr<Download> download(new Download(request.backend, std::move(manifest)));
+    const EventLoop& loop = request.backend.node.loop;
+    const Timestamp lookup_end = loop.get_monotonic_time();
+    std::shared_ptr<Download> download(new Download(request.backend, std::move(manifest), signaling_only));
     RETURN_IF_ERROR(request.write_audit_entry(action, download->manifest_.id()));
+    const Timestamp audit_end = loop.get_monotonic_time();
     RETURN_IF_ERROR(download->advance_slice());
+    download->timing_ =
+        fmt::format("lookup;dur={:.1f}, audit;dur={:.1f}, read;dur={:.1f}",
+                    to_milliseconds(lookup_end - request.start_time), to_milliseconds(audit_end - lookup_end),
+                    to_milliseconds(download->read_duration_));
+    if (loop.get_monotonic_time() - request.start_time > kSlowStartDuration)
+      spdlog::info("slow start of {} {}, in ms: {}", action, download->manifest_.id(), download->timing_);
     return download;
   }
 
@@ -39,6 +52,8 @@ class Download {
   }
 
   const pb::Manifest& get_manifest() const { return manifest_; }
+  // The steps before the first byte, as the value of a Server-Timing header.
+  const std::string& get_timing() const { return timing_; }
 
   // Calls consumer.add_slice for each slice.
   template <typename Consumer>
@@ -51,10 +66,10 @@ class Download {
   }
 
  private:
-  Download(ApiBackend& backend, pb::Manifest manifest)
+  Download(ApiBackend& backend, pb::Manifest manifest, bool signaling_only)
       : backend_(backend),
         manifest_(std::move(manifest)),
-        reader_(backend.node.loop, backend.store, manifest_) {
+        reader_(backend.node.loop, backend.store, manifest_, signaling_only) {
     request_next_slice();
   }
 
@@ -79,6 +94,7 @@ class Download {
   std::vector<Fragment> slice_;
   std::future<StatusOr<std::vector<Fragment>>> next_slice_;
   Duration read_duration_ = 0;
+  std::string timing_;
 };
 
 HttpResponse make_file_response(const pb::Manifest& manifest, std::string_view extension,
@@ -106,7 +122,8 @@ ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
   response.headers["Callcap-Content"] = options.signaling_only ? "signaling" : "all";
   ASSIGN_OR_RETURN(auto download,
                    Download::start_download(request, options.signaling_only ? "fetch_signaling" : "fetch",
-                                            std::move(manifest)));
+                                            std::move(manifest), options.signaling_only));
+  response.headers["Server-Timing"] = download->get_timing();
   response.write_body = [download, options](const HttpResponse::Sink& sink) {
     DumpWriter writer(download->get_manifest(), options, sink);
     RETURN_IF_ERROR(download->feed_slices(writer));
@@ -116,7 +133,8 @@ ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
 }
 
 ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest) {
-  ASSIGN_OR_RETURN(auto download, Download::start_download(request, "show_messages", std::move(manifest)));
+  ASSIGN_OR_RETURN(auto download, Download::start_download(request, "show_messages", std::move(manifest),
+                                                           /*signaling_only=*/true));
   LadderBuilder ladder;
   PacketMerger merger(download->get_manifest(), /*signaling_only=*/true, [&](const MergedPacket& packet) {
     Bytes frame(get_frame_size(packet.track, packet.record));
@@ -133,7 +151,8 @@ ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest) {
   ASSIGN_OR_RETURN(const uint32_t hop_number, request.http.get_integer("hop", 1, UINT16_MAX, 0));
   ASSIGN_OR_RETURN(const std::vector<int> hops, select_audio_hops(manifest, hop_number));
   HttpResponse response = make_file_response(manifest, "wav", "audio/wav");
-  ASSIGN_OR_RETURN(auto download, Download::start_download(request, "fetch_audio", std::move(manifest)));
+  ASSIGN_OR_RETURN(auto download, Download::start_download(request, "fetch_audio", std::move(manifest),
+                                                           /*signaling_only=*/false));
   response.write_body = [download, hops](const HttpResponse::Sink& sink) {
     WavWriter writer(download->get_manifest(), hops, sink);
     RETURN_IF_ERROR(download->feed_slices(writer));

@@ -47,6 +47,7 @@ struct ApiRequest {
   const HttpRequest& http;
   pb::Token token;
   std::string argument;  // The variable path segment without surrounding whitespace, if the route has one.
+  Timestamp start_time = 0;  // Monotonic.
 
   // The caller must not perform `action` if this fails.
   Status write_audit_entry(std::string_view action, std::string_view subject) const;

@@ -75,12 +75,15 @@ ssize_t HttpsConnection::read(char* destination, size_t size) {
 
 ssize_t HttpsConnection::write(const char* source, size_t size) {
   const Deadline deadline = Deadline::clock::now() + kWriteTimeout;
-  const ssize_t result =
-      run_tls_operation([&] { return SSL_write(session_.get(), source, static_cast<int>(size)); }, deadline);
+  return run_tls_operation([&] { return SSL_write(session_.get(), source, static_cast<int>(size)); },
+                           deadline);
+}
+
+void HttpsConnection::flush_output() {
+  const Deadline deadline = Deadline::clock::now() + kWriteTimeout;
   BIO* buffer = SSL_get_wbio(session_.get());
   while (!has_failed_ && BIO_flush(buffer) <= 0)
     has_failed_ = !BIO_should_retry(buffer) || !wait_for_socket(POLLOUT, deadline);
-  return has_failed_ ? -1 : result;
 }
 
 void HttpsConnection::get_remote_ip_and_port(std::string& address, int& /*port*/) const {

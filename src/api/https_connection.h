@@ -17,7 +17,9 @@ class HttpsConnection final : public httplib::Stream {
 
   // Starts the deadline and the size limit for the next request. The first one includes the TLS handshake.
   void start_request(std::chrono::microseconds timeout, size_t max_size);
-  // Sends what was written and closes the connection without a reset, which could discard the response.
+  // Sends what write() has buffered.
+  void flush_output();
+  // Closes the connection without a reset, which could discard the response.
   void close_gracefully();
 
   ssize_t read(char* destination, size_t size) override;

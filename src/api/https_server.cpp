@@ -17,7 +17,6 @@ namespace {
 
 constexpr size_t kMaxConnectionCount = 512;
 constexpr size_t kMaxRequestSize = size_t{32} << 10;
-constexpr size_t kChunkSize = size_t{256} << 10;
 
 StatusOr<TlsContext> create_https_context(const ApiOptions& options) {
   TlsContext context(SSL_CTX_new(TLS_server_method()));
@@ -25,6 +24,7 @@ StatusOr<TlsContext> create_https_context(const ApiOptions& options) {
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   // Encryption is a quarter of a download's time on its thread. Every TLS 1.3 client has this cheapest suite.
   SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set_num_tickets(context.get(), 0);  // Commands never resume a session.
   RETURN_IF_ERROR(load_tls_identity(*context, options.certificate_file, options.key_file));
   return context;
 }
@@ -103,7 +103,9 @@ class HttpsServer final : public ApiServer, private httplib::Server {
     while (std::exchange(is_reusable, false) && !is_stopping_) {
       connection.start_request(std::chrono::microseconds(request_timeout_), kMaxRequestSize);
       bool is_closed = false;
-      if (!process_request(connection, false, is_closed, prepare_request) || is_closed) break;
+      const bool is_answered = process_request(connection, false, is_closed, prepare_request);
+      connection.flush_output();
+      if (!is_answered || is_closed) break;
     }
     connection.close_gracefully();
   }
@@ -116,32 +118,31 @@ class HttpsServer final : public ApiServer, private httplib::Server {
       response.body = std::move(source.body);
       return;
     }
-    response.set_chunked_content_provider(source.content_type,
-                                          [this, source](size_t /*offset*/, httplib::DataSink& sink) {
-                                            const Status status = stream_body(source, sink);
-                                            if (!status.ok() && !absl::IsCancelled(status))
-                                              spdlog::warn("download failed: {}", get_message(status));
-                                            return status.ok();
-                                          });
+    // httplib's own chunked encoding copies each chunk several times.
+    response.set_header("Transfer-Encoding", "chunked");
+    response.set_content_provider(source.content_type,
+                                  [this, source](size_t /*offset*/, httplib::DataSink& sink) {
+                                    const Status status = stream_body(source, sink);
+                                    if (!status.ok() && !absl::IsCancelled(status))
+                                      spdlog::warn("download failed: {}", get_message(status));
+                                    return status.ok();
+                                  });
   }
 
   Status stream_body(const HttpResponse& response, httplib::DataSink& sink) {
-    std::string chunk;
-    const auto send_chunk = [&] {
-      const bool is_sent = !is_stopping_ && sink.write(chunk.data(), chunk.size());
-      chunk.clear();
-      return is_sent ? absl::OkStatus() : absl::CancelledError("the connection is closed");
-    };
-    RETURN_IF_ERROR(response.write_body([&](ByteView bytes) {
-      while (!bytes.empty()) {
-        const size_t size = std::min(bytes.size(), kChunkSize - chunk.size());
-        chunk += as_text(bytes.first(size));
-        bytes = bytes.subspan(size);
-        if (chunk.size() == kChunkSize) RETURN_IF_ERROR(send_chunk());
+    const auto send_chunk = [&](ByteView bytes) {
+      const std::string header = fmt::format("{:x}\r\n", bytes.size());
+      for (const std::string_view text :
+           {std::string_view(header), as_text(bytes), std::string_view("\r\n")}) {
+        if (is_stopping_ || !sink.write(text.data(), text.size()))
+          return absl::CancelledError("the connection is closed");
       }
       return absl::OkStatus();
-    }));
-    if (!chunk.empty()) RETURN_IF_ERROR(send_chunk());
+    };
+    // An empty chunk ends the body.
+    RETURN_IF_ERROR(response.write_body(
+        [&](ByteView bytes) { return bytes.empty() ? absl::OkStatus() : send_chunk(bytes); }));
+    RETURN_IF_ERROR(send_chunk({}));
     sink.done();
     return absl::OkStatus();
   }

@@ -1,14 +1,32 @@
+#include <cstdio>
+#include <cstdlib>
+#include <string_view>
+
 #include "cli/command_line.h"
 #include "cli/commands.h"
 
-// Options for jemalloc. Packet buffers are reused once per slice, so freed memory is kept for many slices,
-// for requests of any size, instead of being returned to the kernel and faulted in again
-// (journal/transport.md). Huge pages save page faults and TLB misses (journal/cpu-per-observation.md).
 extern "C" {
-const char* malloc_conf =
-    "narenas:2,oversize_threshold:0,dirty_decay_ms:120000,lg_extent_max_active_fit:20,thp:always,metadata_"
-    "thp:auto";
+const char* malloc_conf = "narenas:1";  // Options for jemalloc.
 }
+
+namespace {
+
+// Packet buffers are reused once per slice, so freed memory is kept for many slices, for requests of any
+// size, instead of being returned to the kernel and faulted in again (journal/transport.md). Huge pages save
+// page faults and TLB misses (journal/cpu-per-observation.md), but clearing them would slow down short
+// commands.
+void configure_allocator(int argument_count, char** arguments, char** /*environment*/) {
+  const std::string_view command = argument_count > 1 ? arguments[1] : "";
+  if (command != "node" && command != "split") return;
+  malloc_conf =
+      "narenas:2,oversize_threshold:0,dirty_decay_ms:120000,lg_extent_max_active_fit:20,thp:always,"
+      "metadata_thp:auto";
+}
+
+// Runs before the initializers of shared libraries, which allocate.
+[[gnu::section(".preinit_array"), gnu::used]] auto* const kConfigureAllocator = configure_allocator;
+
+}  // namespace
 
 int main(int argument_count, char** arguments) {
   callcap::CommandLine command_line;
@@ -30,5 +48,8 @@ int main(int argument_count, char** arguments) {
   callcap::add_cluster_command(command_line);
   callcap::add_manual_commands(command_line);
 
-  return command_line.run_command(argument_count, arguments);
+  const int exit_code = command_line.run_command(argument_count, arguments);
+  // Skips the libraries' exit handlers, which only free memory.
+  std::fflush(nullptr);
+  std::quick_exit(exit_code);
 }

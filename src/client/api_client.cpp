@@ -5,8 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <regex>
 
+#include "client/api_connection.h"
 #include "client/hedged_request.h"
 
 namespace callcap {
@@ -28,16 +28,6 @@ std::string encode_component(std::string_view text) {
   return encoded;
 }
 
-StatusOr<std::string> normalize_url(std::string url) {
-  absl::StripAsciiWhitespace(&url);
-  std::smatch match;
-  if (std::regex_match(url, match,
-                       std::regex(R"((?:https://)?((?:\[[\da-fA-F:]+\]|[\w.-]+)(?::\d{1,5})?)/?)"))) {
-    return "https://" + match.str(1);
-  }
-  return absl::InvalidArgumentError(fmt::format("URL is \"{}\", expected https://HOST:PORT", url));
-}
-
 }  // namespace
 
 std::string make_request_target(const std::vector<std::string>& segments, const QueryParameters& parameters) {
@@ -54,7 +44,8 @@ StatusOr<ApiClient> ApiClient::create_client(ClientOptions options) {
   if (options.urls.empty())
     return absl::InvalidArgumentError("no API node is given: set CALLCAP_URL or --url");
   for (std::string& url : options.urls) {
-    ASSIGN_OR_RETURN(url, normalize_url(url));
+    ASSIGN_OR_RETURN(const NodeAddress address, parse_node_url(url));
+    url = address.url;
   }
   absl::StripAsciiWhitespace(&options.token);
   if (options.token.empty() || !std::ranges::all_of(options.token, absl::ascii_isgraph)) {
@@ -68,19 +59,18 @@ StatusOr<ApiClient> ApiClient::create_client(ClientOptions options) {
 }
 
 StatusOr<ApiResponse> ApiClient::send_request(const std::string& method, const std::string& target) const {
-  ClientOptions options = options_;
-  if (options.urls.size() > 1) {
-    ASSIGN_OR_RETURN(const ApiResponse probe,
-                     send_hedged_request(options, {"GET", "/healthz", kFastHedgeDelay, kReadTimeout}));
-    std::ranges::rotate(options.urls, std::ranges::find(options.urls, probe.url));
+  if (options_.urls.size() > 1 && !(connection_ && connection_->is_reusable())) {
+    RETURN_IF_ERROR(
+        send_hedged_request(options_, {"GET", "/healthz", kFastHedgeDelay, kReadTimeout}, connection_)
+            .status());
   }
-  if (method == "GET") return send_hedged_request(options, {method, target, kQueryHedgeDelay, kReadTimeout});
-  options.urls.resize(1);
-  return send_hedged_request(options, {method, target, kQueryHedgeDelay, kModificationTimeout});
+  return send_hedged_request(
+      options_, {method, target, kQueryHedgeDelay, method == "GET" ? kReadTimeout : kModificationTimeout},
+      connection_);
 }
 
 StatusOr<ApiResponse> ApiClient::download_body(const std::string& target, const BodySink& sink) const {
-  return send_hedged_request(options_, {"GET", target, kFastHedgeDelay, kReadTimeout, sink});
+  return send_hedged_request(options_, {"GET", target, kFastHedgeDelay, kReadTimeout, sink}, connection_);
 }
 
 }  // namespace callcap

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,8 @@
 #include "base/status.h"
 
 namespace callcap {
+
+class ApiConnection;
 
 struct ClientOptions {
   std::vector<std::string> urls;  // In order of preference.
@@ -31,7 +34,7 @@ std::string make_request_target(const std::vector<std::string>& segments,
                                 const QueryParameters& parameters = {});
 
 // A client of the HTTP API that fails over between nodes. Its methods block. They return a response with any
-// HTTP status, and an error only if no node gave a complete response.
+// HTTP status, and an error only if no node gave a complete response. One thread uses it at a time.
 class ApiClient {
  public:
   static StatusOr<ApiClient> create_client(ClientOptions options);
@@ -47,6 +50,7 @@ class ApiClient {
   explicit ApiClient(ClientOptions options) : options_(std::move(options)) {}
 
   ClientOptions options_;
+  mutable std::shared_ptr<ApiConnection> connection_;  // To the node that answered last.
 };
 
 }  // namespace callcap

@@ -2,18 +2,15 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include <optional>
 
-#include "base/file_descriptor.h"
+#include "client/api_connection.h"
 
 namespace callcap {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-constexpr std::chrono::seconds kConnectionTimeout{5};
 
 std::string describe_error(httplib::Error error) {
   switch (error) {
@@ -49,47 +46,49 @@ class AttemptGroup {
   AttemptGroup(const ClientOptions& options, const HedgedRequest& request)
       : options_(options), request_(request) {}
 
-  StatusOr<ApiResponse> run_attempts() {
+  StatusOr<ApiResponse> run_attempts(std::shared_ptr<ApiConnection>& connection) {
+    std::vector<std::string> urls = options_.urls;
+    if (connection && !connection->is_reusable()) connection = nullptr;
+    if (connection) std::ranges::rotate(urls, std::ranges::find(urls, connection->get_url()));
+    if (request_.method != "GET") urls.resize(1);
+
     std::unique_lock lock(mutex_);
     auto delay = request_.hedge_delay;
-    for (const std::string& url : options_.urls) {
+    for (const std::string& url : urls) {
       if (result_) break;
       const size_t failure_count = failures_.size();
       last_progress_time_ = Clock::now();
-      threads_.emplace_back([this, &url] { run_attempt(url); });
+      threads_.emplace_back([this, url, reused = std::exchange(connection, nullptr)] {
+        run_attempt(reused ? reused : std::make_shared<ApiConnection>(*parse_node_url(url), options_));
+      });
       while (!result_ && failures_.size() == failure_count && Clock::now() < last_progress_time_ + delay) {
         changed_.wait_until(lock, last_progress_time_ + delay);
       }
       delay *= 2;
     }
     changed_.wait(lock, [this] { return result_ || failures_.size() == threads_.size(); });
-    for (const FileDescriptor& socket : sockets_) shutdown(socket.get(), SHUT_RDWR);
+    connection = answering_connection_;
+    for (const auto& other : connections_) {
+      if (other != connection) other->cancel_requests();
+    }
     if (result_) return *std::move(result_);
     if (unavailable_response_) return *unavailable_response_;
     return absl::UnavailableError(fmt::format("unavailable: {}", fmt::join(failures_, "; ")));
   }
 
  private:
-  void configure_client(httplib::Client& client) {
-    client.set_url_encode(false);
-    client.set_tcp_nodelay(true);
-    client.set_connection_timeout(kConnectionTimeout);
-    client.set_read_timeout(request_.read_timeout);
-    client.set_bearer_token_auth(options_.token);
-    if (!options_.ca_file.empty()) client.set_ca_cert_path(options_.ca_file);
-    // Client::stop blocks during a TLS handshake, so attempts are cancelled through their sockets.
-    client.set_socket_options([this](socket_t socket) {
-      const std::lock_guard lock(mutex_);
-      sockets_.emplace_back(fcntl(socket, F_DUPFD_CLOEXEC, 0));
-      if (result_) shutdown(socket, SHUT_RDWR);
-    });
+  // Returns false if the request is already answered.
+  bool register_connection(const std::shared_ptr<ApiConnection>& connection) {
+    const std::lock_guard lock(mutex_);
+    connections_.push_back(connection);
+    return !result_;
   }
 
-  void run_attempt(const std::string& url) {
+  void run_attempt(const std::shared_ptr<ApiConnection>& connection) {
+    if (!register_connection(connection)) return;
     block_broken_pipe_signal();
-    httplib::Client client(url);
-    configure_client(client);
-    ApiResponse response{.url = url};
+    connection->set_read_timeout(request_.read_timeout);
+    ApiResponse response{.url = connection->get_url()};
     httplib::Request request{.method = request_.method, .path = request_.target};
     request.response_handler = [&](const httplib::Response& head) {
       response.status = head.status;
@@ -100,8 +99,8 @@ class AttemptGroup {
     request.content_receiver = [&](const char* data, size_t size, uint64_t /*offset*/, uint64_t /*total*/) {
       return receive_bytes(response, std::exchange(offset, offset + size), {data, size});
     };
-    const httplib::Error error = client.send(request).error();
-    finish_attempt(std::move(response), error);
+    const httplib::Error error = connection->send(request).error();
+    finish_attempt(connection, std::move(response), error);
   }
 
   // Returns false to end the attempt.
@@ -122,7 +121,8 @@ class AttemptGroup {
     return !result_;
   }
 
-  void finish_attempt(ApiResponse response, httplib::Error error) {
+  void finish_attempt(const std::shared_ptr<ApiConnection>& connection, ApiResponse response,
+                      httplib::Error error) {
     const std::lock_guard lock(mutex_);
     if (error != httplib::Error::Success) {
       failures_.push_back(response.url + ": " + describe_error(error));
@@ -131,6 +131,7 @@ class AttemptGroup {
       unavailable_response_ = std::move(response);
     } else if (!result_) {
       result_ = std::move(response);
+      answering_connection_ = connection;
     }
     changed_.notify_all();
   }
@@ -145,14 +146,16 @@ class AttemptGroup {
   Clock::time_point last_progress_time_;
   std::string revision_;
   size_t delivered_size_ = 0;
-  std::vector<FileDescriptor> sockets_;
+  std::vector<std::shared_ptr<ApiConnection>> connections_;
+  std::shared_ptr<ApiConnection> answering_connection_;
   std::vector<std::jthread> threads_;  // Last, so that they end first.
 };
 
 }  // namespace
 
-StatusOr<ApiResponse> send_hedged_request(const ClientOptions& options, const HedgedRequest& request) {
-  return AttemptGroup(options, request).run_attempts();
+StatusOr<ApiResponse> send_hedged_request(const ClientOptions& options, const HedgedRequest& request,
+                                          std::shared_ptr<ApiConnection>& connection) {
+  return AttemptGroup(options, request).run_attempts(connection);
 }
 
 }  // namespace callcap

@@ -16,7 +16,9 @@ struct HedgedRequest {
 };
 
 // Sends `request` to options.urls in order and returns the first complete response. A 503 response is
-// returned only if no node gives another.
-StatusOr<ApiResponse> send_hedged_request(const ClientOptions& options, const HedgedRequest& request);
+// returned only if no node gives another. Any request but GET goes to only one node. `connection` is tried
+// first if it is reusable, and is replaced with the connection that gave the response, or with null.
+StatusOr<ApiResponse> send_hedged_request(const ClientOptions& options, const HedgedRequest& request,
+                                          std::shared_ptr<ApiConnection>& connection);
 
 }  // namespace callcap

@@ -1,5 +1,7 @@
 #include "dump/causality.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 
 namespace callcap {
@@ -16,6 +18,8 @@ struct Transit {
   size_t receiver;
   Duration duration;
 };
+
+bool is_sent(const QueuedPacket& packet) { return packet.track->direction == Direction::kEgress; }
 
 std::vector<Transit> find_shortest_transits(std::span<const PacketQueue> queues) {
   std::vector<Transit> transits;
@@ -37,26 +41,51 @@ std::vector<Transit> find_shortest_transits(std::span<const PacketQueue> queues)
 }  // namespace
 
 void PacketMatcher::match_packets(std::span<PacketQueue> queues, bool allows_translation) {
-  // Unlike clear(), this keeps the table's memory.
-  last_candidates_.erase(last_candidates_.begin(), last_candidates_.end());
+  link_candidates(queues);
+  for (const Candidate& last : candidates_) {
+    if (!last.is_last || last.previous == kNoCandidate) continue;
+    if (const Candidate& other = candidates_[last.previous]; other.previous == kNoCandidate) {
+      if (allows_translation || last.packet->address_hash == other.packet->address_hash)
+        match_pair(queues, last, other);
+      continue;
+    }
+    group_ = {last};
+    for (uint32_t index = last.previous; index != kNoCandidate; index = candidates_[index].previous) {
+      group_.push_back(candidates_[index]);
+    }
+    match_group(queues, allows_translation);
+  }
+}
+
+void PacketMatcher::link_candidates(std::span<PacketQueue> queues) {
+  size_t packet_count = 0;
+  for (const PacketQueue& queue : queues) packet_count += queue.packets.size();
+  slots_.assign(std::bit_ceil(4 * packet_count), kNoCandidate);
+  const size_t mask = slots_.size() - 1;
   candidates_.clear();
   for (uint32_t queue = 0; queue < queues.size(); ++queue) {
     for (QueuedPacket& packet : queues[queue].packets) {
       packet.sender_queue = QueuedPacket::kNoSender;
       if (packet.identity == 0) continue;
-      uint32_t& last = last_candidates_.try_emplace(packet.identity, kNoCandidate).first->second;
-      candidates_.push_back({&packet, queue, std::exchange(last, candidates_.size())});
+      size_t slot = absl::HashOf(packet.identity) & mask;
+      while (slots_[slot] != kNoCandidate && candidates_[slots_[slot]].packet->identity != packet.identity)
+        slot = (slot + 1) & mask;
+      const uint32_t previous = std::exchange(slots_[slot], candidates_.size());
+      if (previous != kNoCandidate) candidates_[previous].is_last = false;
+      candidates_.push_back({&packet, queue, previous});
     }
   }
-  // Identities are matched independently, so the order of iteration has no effect.
-  for (const auto& [identity, last] : last_candidates_) {
-    if (candidates_[last].previous == kNoCandidate) continue;
-    group_.clear();
-    for (uint32_t index = last; index != kNoCandidate; index = candidates_[index].previous) {
-      group_.push_back(candidates_[index]);
-    }
-    match_group(queues, allows_translation);
+}
+
+bool PacketMatcher::match_pair(std::span<PacketQueue> queues, Candidate sent, Candidate received) {
+  if (!is_sent(*sent.packet)) std::swap(sent, received);
+  if (!is_sent(*sent.packet) || is_sent(*received.packet) || sent.queue == received.queue ||
+      std::abs(sent.packet->time - received.packet->time) > kMaxMatchDistance) {
+    return false;
   }
+  received.packet->sender_queue = sent.queue;
+  received.packet->sender_index = sent.packet - queues[sent.queue].packets.data();
+  return true;
 }
 
 // One identity can appear on several hops, because a relay may use the same ports on both of its sides.
@@ -77,8 +106,7 @@ void PacketMatcher::match_group(std::span<PacketQueue> queues, bool allows_trans
 bool PacketMatcher::match_copies(std::span<PacketQueue> queues, std::span<const Candidate> copies) {
   sent_.clear();
   received_.clear();
-  for (const Candidate& copy : copies)
-    (copy.packet->track->direction == Direction::kEgress ? sent_ : received_).push_back(copy);
+  for (const Candidate& copy : copies) (is_sent(*copy.packet) ? sent_ : received_).push_back(copy);
   if (sent_.empty() || received_.empty()) return false;
   const auto get_time = [](const Candidate& copy) { return copy.packet->time; };
   if (copies.size() > 2) {
@@ -97,12 +125,10 @@ bool PacketMatcher::match_copies(std::span<PacketQueue> queues, std::span<const 
     const Duration distance = later_time - get_time(earlier[0]);
     const bool has_better_successor = distance > kRetransmissionTolerance && earlier.size() > 1 &&
                                       get_time(earlier[1]) - later_time <= kRetransmissionTolerance;
-    if (distance > kMaxMatchDistance || has_better_successor || sent[0].queue == received[0].queue) {
+    if (has_better_successor || !match_pair(queues, sent[0], received[0])) {
       earlier = earlier.subspan(1);
       continue;
     }
-    received[0].packet->sender_queue = sent[0].queue;
-    received[0].packet->sender_index = sent[0].packet - queues[sent[0].queue].packets.data();
     sent = sent.subspan(1);
     received = received.subspan(1);
   }

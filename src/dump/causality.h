@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <span>
 
 #include "dump/packet_queue.h"
@@ -22,15 +20,19 @@ class PacketMatcher {
   struct Candidate {
     QueuedPacket* packet;
     uint32_t queue;
-    uint32_t previous;  // Index of the previous candidate with the same identity.
+    uint32_t previous;    // Index of the previous candidate with the same identity.
+    bool is_last = true;  // No later candidate has the same identity.
   };
 
+  void link_candidates(std::span<PacketQueue> queues);
+  // Takes two observations in either order. Returns false unless one node sent what the other received.
+  static bool match_pair(std::span<PacketQueue> queues, Candidate sent, Candidate received);
   void match_group(std::span<PacketQueue> queues, bool allows_translation);
   // Returns false unless `copies` has both a sent and a received packet.
   bool match_copies(std::span<PacketQueue> queues, std::span<const Candidate> copies);
 
   // Kept between calls only to reuse their memory.
-  absl::flat_hash_map<uint64_t, uint32_t> last_candidates_;
+  std::vector<uint32_t> slots_;  // A hash table of each identity's last candidate, with linear probing.
   std::vector<Candidate> candidates_;
   std::vector<Candidate> group_;
   std::vector<Candidate> unmatched_;

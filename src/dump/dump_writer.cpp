@@ -1,5 +1,6 @@
 #include "dump/dump_writer.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -91,29 +92,25 @@ class DumpWriter::Implementation {
   }
 
  private:
-  struct NodeState {
-    std::vector<std::pair<CaptureInterface, uint32_t>> interface_ids;
-    Duration reported_offset = 0;
-  };
-
   void add_packet(const MergedPacket& packet) {
-    if (packet.node_index >= nodes_.size()) nodes_.resize(packet.node_index + 1);
+    if (packet.node_index >= reported_offsets_.size()) reported_offsets_.resize(packet.node_index + 1);
     if (options_.deduplicate && duplicates_.is_duplicate(packet)) return;
     if (output_.get_view().size() >= kFlushSize) flush_output();
     encoder_->add_packet(packet, get_interface_id(packet));
-    mark_gaps_until(packet.time);
-    mark_offset_change(packet);
+    if (!unmarked_gaps_.empty()) mark_gaps_until(packet.time);
+    if (packet.offset != reported_offsets_[packet.node_index]) mark_offset_change(packet);
   }
 
   uint32_t get_interface_id(const MergedPacket& packet) {
-    const CaptureInterface& interface = packet.track.interface;
-    auto& interface_ids = nodes_[packet.node_index].interface_ids;
-    for (const auto& [known, id] : interface_ids) {
-      if (known == interface) return id;
+    if (packet.interface_index >= interface_ids_.size()) interface_ids_.resize(packet.interface_index + 1);
+    std::optional<uint32_t>& id = interface_ids_[packet.interface_index];
+    if (!id) {
+      const CaptureInterface& interface = packet.track.interface;
+      encoder_->add_interface(make_printable(packet.fragment.node + '/' + interface.name),
+                              interface.link_type);
+      id = interface_count_++;
     }
-    encoder_->add_interface(make_printable(packet.fragment.node + '/' + interface.name), interface.link_type);
-    interface_ids.emplace_back(interface, interface_count_);
-    return interface_count_++;
+    return *id;
   }
 
   // A gap is marked on the first packet from its start on, or else on the last packet.
@@ -125,7 +122,7 @@ class DumpWriter::Implementation {
   }
 
   void mark_offset_change(const MergedPacket& packet) {
-    Duration& reported_offset = nodes_[packet.node_index].reported_offset;
+    Duration& reported_offset = reported_offsets_[packet.node_index];
     if (std::abs(packet.offset - reported_offset) < kMinReportedOffsetChange) return;
     reported_offset = packet.offset;
     encoder_->add_comment(fmt::format("Clock: times of node {} are moved by {:+.3f} ms from here on",
@@ -144,7 +141,8 @@ class DumpWriter::Implementation {
   std::unique_ptr<CaptureEncoder> encoder_;
   PacketMerger merger_;
   DuplicateFilter duplicates_;
-  std::vector<NodeState> nodes_;
+  std::vector<Duration> reported_offsets_;              // By node index.
+  std::vector<std::optional<uint32_t>> interface_ids_;  // By MergedPacket::interface_index.
   uint32_t interface_count_ = 0;
   std::multimap<Timestamp, const pb::ManifestGap*> unmarked_gaps_;  // By start.
 };

@@ -7,7 +7,7 @@
 namespace callcap {
 
 PacketMerger::PacketMerger(const pb::Manifest& manifest, bool signaling_only, Consumer consumer)
-    : selector_(manifest),
+    : selector_(manifest, signaling_only),
       signaling_only_(signaling_only),
       consumer_(std::move(consumer)),
       queues_(selector_.get_nodes().size()) {}
@@ -35,16 +35,27 @@ Status PacketMerger::finish_merge() {
 void PacketMerger::enqueue_track(const SelectedTrack& selected) {
   const auto& [fragment, track, packet_count] = selected;
   const auto& nodes = selector_.get_nodes();
-  std::vector<QueuedPacket>& packets =
-      queues_[std::ranges::lower_bound(nodes, fragment->node) - nodes.begin()].packets;
+  const size_t node_index = std::ranges::lower_bound(nodes, fragment->node) - nodes.begin();
+  std::vector<QueuedPacket>& packets = queues_[node_index].packets;
+  const uint32_t interface_index =
+      interface_indexes_.try_emplace({node_index, track->interface}, interface_indexes_.size()).first->second;
   const bool is_matchable = queues_.size() > 1 && track->direction != Direction::kUnknown;
+  std::optional<uint64_t>
+      track_hash;  // The identity without hash_rtp_prefix, which is 0 in a verbatim track.
   uint64_t address_hash = 0;
   for (const PacketRecord& record : std::span(track->packets).first(packet_count)) {
-    const auto view = is_matchable ? view_packet(*fragment, *track, record) : std::nullopt;
-    if (view && (address_hash == 0 || track->header.empty())) address_hash = hash_packet_addresses(*view);
+    const uint64_t prefix_hash = hash_rtp_prefix(record.rtp_prefix.data());
+    if (is_matchable && (!track_hash || track->header.empty())) {
+      track_hash.reset();
+      if (const auto view = view_packet(*fragment, *track, record)) {
+        track_hash = hash_packet_content(*view) - prefix_hash;
+        address_hash = hash_packet_addresses(*view);
+      }
+    }
     packets.push_back({.time = get_slice_start(fragment->slice) + record.time_offset,
-                       .identity = view ? hash_packet_content(*view) : 0,
+                       .identity = track_hash ? *track_hash + prefix_hash : 0,
                        .address_hash = address_hash,
+                       .interface_index = interface_index,
                        .fragment = fragment,
                        .track = track,
                        .record = &record});
@@ -60,6 +71,7 @@ void PacketMerger::enqueue_track(const SelectedTrack& selected) {
 }
 
 void PacketMerger::update_offsets() {
+  if (queues_.size() == 1) return;
   // Matches across address translation are a guess, which is withdrawn if it contradicts the other matches.
   for (const bool allows_translation : {true, false}) {
     matcher_.match_packets(queues_, allows_translation);
@@ -113,7 +125,8 @@ void PacketMerger::emit_next(size_t queue_index) {
   const QueuedPacket& packet = queue.packets[queue.next_index++];
   last_time_ = std::max(last_time_, packet.time + queue.offset);
   --waiting_count_;
-  consumer_({*packet.fragment, *packet.track, *packet.record, queue_index, last_time_, queue.offset});
+  consumer_({*packet.fragment, *packet.track, *packet.record, queue_index, packet.interface_index, last_time_,
+             queue.offset});
 }
 
 void PacketMerger::discard_merged_packets() {

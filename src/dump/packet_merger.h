@@ -13,9 +13,10 @@ struct MergedPacket {
   const Fragment& fragment;
   const Track& track;
   const PacketRecord& record;
-  size_t node_index;  // In the sorted names of the nodes with packets.
-  Timestamp time;     // Corrected. Never decreases.
-  Duration offset;    // The correction that currently applies to the node.
+  size_t node_index;         // In the sorted names of the nodes with packets.
+  uint32_t interface_index;  // Identifies the node and its interface within the call.
+  Timestamp time;            // Corrected. Never decreases.
+  Duration offset;           // The correction that currently applies to the node.
 };
 
 // Identifies the node, interface and direction of `packet` within its call.
@@ -51,6 +52,7 @@ class PacketMerger {
   PacketMatcher matcher_;
   std::deque<std::vector<Fragment>> slices_;  // Own what the queues point to.
   std::vector<PacketQueue> queues_;
+  std::map<std::pair<size_t, CaptureInterface>, uint32_t> interface_indexes_;
   size_t waiting_count_ = 0;
   Timestamp last_time_ = 0;
 };

@@ -13,6 +13,7 @@ struct QueuedPacket {
   Timestamp time = 0;     // On its node's clock.
   uint64_t identity = 0;  // From hash_packet_content, or 0 if the packet cannot be matched.
   uint64_t address_hash = 0;
+  uint32_t interface_index = 0;
   const Fragment* fragment = nullptr;
   const Track* track = nullptr;
   const PacketRecord* record = nullptr;

@@ -51,7 +51,10 @@ uint64_t hash_packet_content(const PacketView& packet) {
   const DecodedPacket& ip = packet.ip;
   if (ip.is_fragment()) return hash_bytes(ip.payload, uint64_t{ip.ip_id} << 16 | ip.fragment_offset);
   const uint64_t ports = uint64_t{ip.source.port} << 16 | ip.destination.port;
-  if (packet.rtp_header) return hash_bytes(*packet.rtp_header) + ports;
+  if (packet.rtp_header) {
+    const uint8_t* header = packet.rtp_header->data();
+    return hash_rtp_prefix(header) + hash_integer(ports << 32 | load_be32(header + 8));
+  }
   return (ip.protocol == kProtocolTcp ? hash_integer(packet.tcp_position) : hash_bytes(ip.payload)) + ports;
 }
 

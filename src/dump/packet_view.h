@@ -21,6 +21,12 @@ std::optional<PacketView> view_packet(const Fragment& fragment, const Track& tra
 // translated addresses and TCP segmentation offload.
 uint64_t hash_packet_content(const PacketView& packet);
 
+// The only summand of hash_packet_content that differs between the packets of an RTP track.
+inline uint64_t hash_rtp_prefix(const uint8_t* rtp_header) {
+  constexpr uint64_t kOddMultiplier = 0x9e3779b97f4a7c15;
+  return load_unaligned<uint64_t>(rtp_header) * kOddMultiplier;
+}
+
 uint64_t hash_packet_addresses(const PacketView& packet);
 
 // Like hash_packet_content, but the IP addresses and the size count too.

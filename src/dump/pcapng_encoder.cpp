@@ -7,6 +7,9 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxOptionSize = 65532;
+constexpr size_t kPacketHeaderSize = 28;
+constexpr size_t kFlagsOptionSize = 8;
+constexpr size_t kBlockEndSize = 8;
 
 class PcapngEncoder final : public CaptureEncoder {
  public:
@@ -32,21 +35,28 @@ class PcapngEncoder final : public CaptureEncoder {
 
   void add_packet(const MergedPacket& packet, uint32_t interface_id) override {
     const auto size = static_cast<uint32_t>(get_frame_size(packet.track, packet.record));
-    begin_block(pcapng::kEnhancedPacketBlock);
-    output_.append_value(std::array{interface_id, static_cast<uint32_t>(packet.time >> 32),
-                                    static_cast<uint32_t>(packet.time), size,
-                                    size + packet.track.truncated_size});
-    write_frame(packet.fragment, packet.track, packet.record, append_padded(size));
-    if (packet.track.direction != Direction::kUnknown) {
-      append_option_header(pcapng::kPacketFlagsOption, sizeof(uint32_t));
-      output_.append_value(static_cast<uint32_t>(packet.track.direction));
+    const auto direction = static_cast<uint32_t>(packet.track.direction);
+    const uint32_t length = kPacketHeaderSize + round_up(size, sizeof(uint32_t)) +
+                            (direction != 0 ? kFlagsOptionSize : 0) + kBlockEndSize;
+    block_start_ = output_.get_view().size();
+    uint8_t* block = output_.append_uninitialized(length);
+    store_unaligned(block, std::array<uint32_t, 7>{pcapng::kEnhancedPacketBlock, length, interface_id,
+                                                   static_cast<uint32_t>(packet.time >> 32),
+                                                   static_cast<uint32_t>(packet.time), size,
+                                                   size + packet.track.truncated_size});
+    write_frame(packet.fragment, packet.track, packet.record, block + kPacketHeaderSize);
+    store_unaligned<uint32_t>(block + kPacketHeaderSize + size, 0);  // Padding.
+    uint8_t* block_end = block + length - kBlockEndSize;
+    if (direction != 0) {
+      store_unaligned(
+          block_end - kFlagsOptionSize,
+          std::array<uint32_t, 2>{pcapng::kPacketFlagsOption | sizeof(direction) << 16, direction});
     }
-    append_comment(packet.track.comment);
-    end_block();
+    store_unaligned(block_end, std::array<uint32_t, 2>{pcapng::kEndOfOptions, length});
+    if (!packet.track.comment.empty()) add_comment(packet.track.comment);
   }
 
   void add_comment(std::string_view comment) override {
-    constexpr size_t kBlockEndSize = 8;
     output_.remove_suffix(kBlockEndSize);
     append_comment(comment);
     end_block();

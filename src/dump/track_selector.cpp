@@ -45,12 +45,25 @@ void resolve_tracks(const Fragment& fragment, TrackMap& tracks) {
 
 }  // namespace
 
-TrackSelector::TrackSelector(const pb::Manifest& manifest) {
+RecordsBySlice list_records_by_slice(const pb::Manifest& manifest, bool signaling_only) {
+  RecordsBySlice records;
+  for (const pb::Record& record : manifest.fragments()) {
+    if (!record.fragment().track_keys().empty()) records[record.fragment().slice()].push_back(&record);
+  }
+  const auto has_signaling = [](const pb::Record* record) {
+    return std::ranges::any_of(record->fragment().track_keys(), [](uint32_t key) { return key % 2 != 0; });
+  };
+  if (signaling_only)
+    std::erase_if(records,
+                  [&](const auto& entry) { return std::ranges::none_of(entry.second, has_signaling); });
+  return records;
+}
+
+TrackSelector::TrackSelector(const pb::Manifest& manifest, bool signaling_only)
+    : pending_records_(list_records_by_slice(manifest, signaling_only)) {
   absl::btree_set<std::string_view> nodes;
   for (const pb::Record& record : manifest.fragments()) {
-    if (record.fragment().track_keys().empty()) continue;
-    nodes.insert(record.node());
-    pending_records_[record.fragment().slice()].push_back(&record);
+    if (!record.fragment().track_keys().empty()) nodes.insert(record.node());
   }
   nodes_.assign(nodes.begin(), nodes.end());
 }

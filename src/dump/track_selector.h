@@ -17,12 +17,18 @@ struct SelectedTrack {
   size_t packet_count = 0;  // The listed prefix of track->packets.
 };
 
+using RecordsBySlice = std::map<int64_t, std::vector<const pb::Record*>>;
+
+// Returns the fragment records that list a track. With `signaling_only`, omits the slices whose tracks are
+// all media.
+RecordsBySlice list_records_by_slice(const pb::Manifest& manifest, bool signaling_only);
+
 // Picks exactly the tracks that a manifest lists, so that a dump does not depend on what else its blocks
 // hold.
 class TrackSelector {
  public:
   // `manifest` must outlive the selector.
-  explicit TrackSelector(const pb::Manifest& manifest);
+  explicit TrackSelector(const pb::Manifest& manifest, bool signaling_only = false);
 
   // Sorted names of the nodes with listed tracks.
   const std::vector<std::string_view>& get_nodes() const { return nodes_; }
@@ -36,7 +42,7 @@ class TrackSelector {
 
  private:
   std::vector<std::string_view> nodes_;
-  std::map<int64_t, std::vector<const pb::Record*>> pending_records_;  // By slice.
+  RecordsBySlice pending_records_;
 };
 
 }  // namespace callcap

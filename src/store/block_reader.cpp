@@ -10,10 +10,6 @@ namespace {
 constexpr size_t kMaxCachedSegmentCount = 16384;
 constexpr Duration kCacheRefreshInterval = kMinute;
 constexpr Duration kStaleEntryTimeout = 100 * kMillisecond;
-constexpr Duration kHedgeDelay = 25 * kMillisecond;
-// A degraded read costs a request per chunk. The limit stops hedging from amplifying a general overload.
-constexpr size_t kMaxHedgedReadCount = 16;
-constexpr Duration kHedgeRetryInterval = 2 * kMillisecond;
 
 }  // namespace
 
@@ -92,7 +88,7 @@ Task<StatusOr<SharedBytes>> BlockReader::read_extents(SharedSegment segment, pb:
     const uint64_t offset =
         location.stripe_offset() + (is_range ? kPieceHeaderSize + extent.piece_offset : 0);
     const size_t size = is_range ? extent.size : kPieceHeaderSize + location.piece_size();
-    reads.push_back(read_with_hedge({mode, segment, extent.chunk_index, offset, size}));
+    reads.push_back(chunks_.read_chunk({mode, segment, extent.chunk_index, offset, size}));
   }
   std::vector<SharedBytes> parts;
   for (const StatusOr<SharedBytes>& bytes : co_await wait_for_all(context_.loop, std::move(reads))) {
@@ -104,29 +100,6 @@ Task<StatusOr<SharedBytes>> BlockReader::read_extents(SharedSegment segment, pb:
     parts.push_back(bytes->get_subrange(offset, extent.size));
   }
   co_return decrypt_block(get_block_key(location), parts);
-}
-
-Task<StatusOr<SharedBytes>> BlockReader::read_with_hedge(ChunkRead read) {
-  if (get_parity_count(*read.segment) == 0) co_return co_await read_from_holder(context_, read);
-  const std::string& holder = read.segment->holders(read.chunk_index);
-  TaskGroup<StatusOr<SharedBytes>> attempts(context_.loop);
-  attempts.add_task(read_from_holder(context_, read));
-  std::optional<StatusOr<SharedBytes>> first;
-  for (Duration delay = kHedgeDelay; !context_.peers.is_suspected(holder); delay = kHedgeRetryInterval) {
-    first = co_await attempts.take_next(delay);
-    if (first || degraded_read_count_ < kMaxHedgedReadCount) break;
-  }
-  if (first && first->ok()) co_return *first;
-
-  ++degraded_read_count_;
-  attempts.add_task(reconstruct_from_peers(context_, read));
-  if (!first) first = co_await attempts.take_next();
-  StatusOr<SharedBytes> bytes = *first;
-  if (!bytes.ok()) bytes = *co_await attempts.take_next();
-  --degraded_read_count_;
-  if (bytes.ok()) co_return bytes;
-  co_return absl::UnavailableError(
-      fmt::format("{}; {}", get_message(first->status()), get_message(bytes.status())));
 }
 
 }  // namespace callcap

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "runtime/synchronization.h"
-#include "store/chunk_reader.h"
+#include "store/hedged_reader.h"
 #include "store/segment_catalog.h"
 
 namespace callcap {
@@ -11,7 +11,8 @@ namespace callcap {
 // Reads blocks with hedged degraded reads and a cache of catalog entries. Used on the event loop only.
 class BlockReader {
  public:
-  BlockReader(NodeContext& context, Catalog& catalog) : context_(context), catalog_(catalog) {}
+  BlockReader(NodeContext& context, Catalog& catalog)
+      : context_(context), catalog_(catalog), chunks_(context) {}
 
   // Returns the decrypted and authenticated block.
   Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation location);
@@ -29,13 +30,12 @@ class BlockReader {
                                            ChunkRead::Mode mode);
   Task<> read_if_moved(SharedSegment segment, pb::BlockLocation location,
                        Future<StatusOr<SharedBytes>> result);
-  Task<StatusOr<SharedBytes>> read_with_hedge(ChunkRead read);
 
   NodeContext& context_;
   Catalog& catalog_;
+  HedgedReader chunks_;
   std::map<uint64_t, CachedSegment> cache_;
   std::map<uint64_t, Future<StatusOr<SharedSegment>>> pending_lookups_;
-  size_t degraded_read_count_ = 0;  // In progress.
 };
 
 }  // namespace callcap

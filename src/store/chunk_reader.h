@@ -8,7 +8,7 @@ namespace callcap {
 
 struct ChunkRead {
   enum class Mode {
-    kRange,   // Exactly `size` unverified bytes inside one piece.
+    kRange,   // Exactly `size` unverified bytes. Piece headers among them are not reconstructed.
     kPieces,  // Verified pieces with their headers: the one at `offset`, and others within `size` bytes.
   };
 

@@ -1,3 +1,4 @@
+#include "client/api_connection.h"
 #include "runtime/socket.h"
 #include "unit/api/api_fixture.h"
 
@@ -28,6 +29,43 @@ TEST_F(ApiTest, ServesADumpByAnyCallIdWithOneReadPerSlice) {
     EXPECT_EQ(request_json(make_request_target({"v1", "calls", identifier}))["call_ids"][0], call_id);
   }
   EXPECT_EQ(store.read_count, 4 * 3);
+}
+
+TEST_F(ApiTest, ReadsOnlySlicesWithSignalingForMessages) {
+  TestCall call;
+  call.send_packet(1, 2, 21 * kSecond, "BYE");
+  add_call(call, 29 * kSecond);
+  EXPECT_THAT(send_request("GET", "/v1/calls/call1/pcapng?signaling_only=true").body,
+              testing::AllOf(HasSubstr("INVITE"), HasSubstr("BYE")));
+  EXPECT_EQ(store.read_count, 2);
+  request_json("/v1/calls/call1/messages");
+  EXPECT_EQ(store.read_count, 4);
+}
+
+TEST_F(ApiTest, ClientSendsConsecutiveRequestsOnOneConnection) {
+  const std::string expected = add_call(TestCall(), 9 * kSecond);
+  const ClientOptions client{{make_url(server->get_port())}, "secret", directory + "/ca.pem"};
+  ApiConnection connection(parse_node_url(client.urls[0]).value(), client);
+  size_t socket_count = 0;
+  connection.set_socket_options([&](socket_t /*socket*/) { ++socket_count; });
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    const httplib::Result response = connection.Get("/v1/calls/call1/pcapng");
+    ASSERT_TRUE(response && response->body == expected);
+    EXPECT_THAT(response->get_header_value("Server-Timing"), HasSubstr("audit;dur="));
+  }
+  EXPECT_EQ(socket_count, 1);
+}
+
+TEST_F(ApiTest, ClientRefusesACertificateOfAnotherAuthorityOrHost) {
+  ASSERT_TRUE(create_cluster_credentials(directory + "/other").ok());
+  const auto get_error = [](const std::string& url, const std::string& ca_file) {
+    return get_message(
+        ApiClient::create_client({{url}, "secret", ca_file})->send_request("GET", "/healthz").status());
+  };
+  EXPECT_THAT(get_error(make_url(server->get_port()), directory + "/other/ca.pem"),
+              HasSubstr("certificate is not valid"));
+  EXPECT_THAT(get_error("localhost:" + std::to_string(server->get_port()), directory + "/ca.pem"),
+              HasSubstr("certificate is not valid"));
 }
 
 TEST_F(ApiTest, ReportsEveryOtherStateOnBothCallRequests) {
@@ -101,13 +139,13 @@ TEST_F(ApiTest, RefusesDownloadsAboveTheLimitAndBoundsReadAhead) {
   options.max_download_count = 1;
   restart_server();
   TestCall call;
-  for (int slice = 0; slice < 100; ++slice) call.send_packet(1, 2, slice * kSliceDuration, "INFO");
+  for (int slice = 0; slice < 300; ++slice) call.send_packet(1, 2, slice * kSliceDuration, "INFO");
   const std::string expected = add_call(call);
   run_on_loop([&] { store.blocks_to_stall_once = {0}; });
   auto first_download = std::async(std::launch::async, [&] { return download_dump(make_client()); });
   store.is_stalled.wait(false);
   EXPECT_THAT(request_json("/v1/calls/call1/pcapng", 503).dump(), HasSubstr("limit of concurrent fetches"));
-  EXPECT_EQ(store.read_count, 40);
+  EXPECT_EQ(store.read_count, 256);
   store.is_stalled = false;
   EXPECT_TRUE(first_download.get().value() == expected);
 }

@@ -144,7 +144,7 @@ class TestCall {
         return existing;
       }
     }
-    track.key = fragment.tracks.size();
+    track.key = 2 * fragment.tracks.size() + track.is_signaling;
     return fragment.tracks.emplace_back(std::move(track));
   }
 

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/synchronization.h"
+#include "store/chunk_reader.h"
+
+namespace callcap {
+
+// Reads from chunks for clients. Merges nearby ranges that are requested together into one read, and
+// reconstructs the bytes if their holder is slow or fails. Used on the event loop only.
+class HedgedReader {
+ public:
+  explicit HedgedReader(NodeContext& context) : context_(context) {}
+
+  Task<StatusOr<SharedBytes>> read_chunk(ChunkRead read);
+
+ private:
+  struct QueuedRead {
+    ChunkRead read;
+    Future<StatusOr<SharedBytes>> result;
+  };
+
+  Task<> start_queued_reads();
+  Task<> read_merged_range(ChunkRead merged, std::vector<QueuedRead> parts);
+  Task<StatusOr<SharedBytes>> read_with_hedge(ChunkRead read);
+
+  NodeContext& context_;
+  // By segment, chunk and offset. Emptied in the next iteration of the event loop.
+  std::multimap<std::pair<ChunkId, uint64_t>, QueuedRead> queued_reads_;
+  size_t degraded_read_count_ = 0;  // In progress.
+};
+
+}  // namespace callcap
