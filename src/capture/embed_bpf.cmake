@@ -8,7 +8,7 @@ function(callcap_embed_bpf target source)
     BYPRODUCTS ${object}
     COMMAND ${CMAKE_C_COMPILER} -target bpfel -mcpu=v3 -O2 -g -Wall -Wextra -Werror
       -ffile-prefix-map=${PROJECT_SOURCE_DIR}=. -I${PROJECT_SOURCE_DIR}/src
-      -isystem /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
+      -isystem /usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -DHOST_${CMAKE_SYSTEM_PROCESSOR}
       -MD -MF ${object}.d -MT ${initializer} -c ${CMAKE_CURRENT_SOURCE_DIR}/${source} -o ${object}
     COMMAND sh -c "od -An -v -tu1 \"$0\" | sed 's/[0-9]\\+/&,/g' > \"$1\"" ${object} ${initializer}
     DEPENDS ${source}

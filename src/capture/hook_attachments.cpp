@@ -128,7 +128,8 @@ Status HookAttachments::attach_program(Attachment& attachment) {
 
   if (!attachment.program.is_valid()) {
     const hook::ProgramConstants constants{static_cast<uint8_t>(attachment.interface_index),
-                                           attachment.is_egress, link.link_type == kLinkTypeEthernet};
+                                           attachment.is_egress, link.link_type == kLinkTypeEthernet,
+                                           media_shard_size_};
     ASSIGN_OR_RETURN(attachment.program, load_hook_program(maps_, constants));
   }
   RETURN_IF_ERROR(add_context(point.attach_program(attachment.program.get(), options_.allows_tcx), context));

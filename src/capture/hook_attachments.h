@@ -15,7 +15,10 @@ class HookAttachments {
  public:
   // `pinned` must outlive the object.
   HookAttachments(const PinnedMaps& pinned, const KernelSourceOptions& options)
-      : maps_(pinned.maps), state_(*pinned.state), options_(options) {}
+      : maps_(pinned.maps),
+        media_shard_size_(get_media_shard_size(pinned.ring_sizes)),
+        state_(*pinned.state),
+        options_(options) {}
 
   // Attaches this binary's program to the configured interfaces, and detaches the hook from all other
   // interfaces.
@@ -44,6 +47,7 @@ class HookAttachments {
   bool has_periodic_check_failed(uint64_t now_ns);
 
   const HookMaps& maps_;
+  const uint32_t media_shard_size_;
   hook::SharedState& state_;
   KernelSourceOptions options_;
   std::vector<Attachment> attachments_;

@@ -19,8 +19,9 @@ alignas(8) constexpr uint8_t kHookObject[] = {
 };
 
 constexpr const char* kBufferArrayName = "ring_buffers";
-constexpr std::array kObjectMapNames = {kBufferArrayName, "signaling_flows", "flow_probes", "verdict_cache",
-                                        kSharedStateMapName};
+constexpr std::array kObjectMapNames = {
+    kBufferArrayName,   "signaling_flows", "flow_probes", "verdict_cache", kRingNames[hook::kMediaRing],
+    kSharedStateMapName};
 
 using BpfObject = std::unique_ptr<bpf_object, decltype(&bpf_object__close)>;
 
@@ -49,18 +50,18 @@ StatusOr<FileDescriptor> duplicate_descriptor(int descriptor) {
 }
 
 Status add_ring_buffers(const RingSizes& ring_sizes, HookMaps& maps) {
-  std::array<uint32_t, hook::kBufferCount> indexes;
-  std::array<int, hook::kBufferCount> buffers;
-  for (uint32_t index = 0; index < hook::kBufferCount; ++index) {
-    const std::string name = get_buffer_map_name(index);
-    const auto size = static_cast<uint32_t>(get_buffer_size(ring_sizes, index));
+  std::array<uint32_t, hook::kMediaRing> indexes;
+  std::array<int, hook::kMediaRing> buffers;
+  for (uint32_t index = 0; index < buffers.size(); ++index) {
+    const std::string name = kRingNames[index];
+    const auto size = static_cast<uint32_t>(ring_sizes[index]);
     indexes[index] = index;
     buffers[index] = bpf_map_create(BPF_MAP_TYPE_RINGBUF, name.c_str(), 0, 0, size, nullptr);
     if (buffers[index] < 0) return make_bpf_error(-buffers[index], "cannot create BPF map " + name);
     maps[name] = FileDescriptor(buffers[index]);
   }
   // Each system call that updates an array of maps waits for an RCU grace period.
-  uint32_t count = hook::kBufferCount;
+  uint32_t count = buffers.size();
   const int result =
       bpf_map_update_batch(maps.at(kBufferArrayName).get(), indexes.data(), buffers.data(), &count, nullptr);
   return result < 0 ? make_bpf_error(-result, "cannot register the ring buffers") : absl::OkStatus();
@@ -80,25 +81,17 @@ Status make_bpf_error(int error_number, std::string_view context) {
 
 uint64_t get_hook_object_hash() { return hash_bytes(kHookObject); }
 
-std::string get_buffer_map_name(size_t buffer_index) {
-  if (buffer_index < hook::kMediaRing) return kRingNames[buffer_index];
-  return fmt::format("{}_{}", kRingNames[hook::kMediaRing], buffer_index - hook::kMediaRing);
-}
-
-size_t get_buffer_size(const RingSizes& ring_sizes, size_t buffer_index) {
-  return buffer_index < hook::kMediaRing ? ring_sizes[buffer_index]
-                                         : ring_sizes[hook::kMediaRing] / hook::kMediaShardCount;
-}
-
 std::vector<std::string> list_hook_map_names() {
   std::vector<std::string> names(kObjectMapNames.begin(), kObjectMapNames.end());
-  for (size_t index = 0; index < hook::kBufferCount; ++index) names.push_back(get_buffer_map_name(index));
+  names.insert(names.end(), kRingNames.begin(), kRingNames.begin() + hook::kMediaRing);
   return names;
 }
 
 StatusOr<HookMaps> create_hook_maps(const RingSizes& ring_sizes) {
   ASSIGN_OR_RETURN(const BpfObject object, open_object());
   bpf_program__set_autoload(bpf_object__next_program(object.get(), nullptr), false);
+  bpf_map__set_value_size(bpf_object__find_map_by_name(object.get(), kRingNames[hook::kMediaRing]),
+                          get_media_shard_size(ring_sizes) + hook::kShardOverhead);
   if (const int result = bpf_object__load(object.get()); result < 0) {
     return make_bpf_error(-result, "cannot create the BPF maps (needs Linux 6.1 with CONFIG_BPF_SYSCALL)");
   }

@@ -22,10 +22,12 @@ using HookMaps = std::map<std::string, FileDescriptor>;
 using RingSizes = std::array<size_t, hook::kRingCount>;
 
 // `buffer_index` is below hook::kBufferCount.
-std::string get_buffer_map_name(size_t buffer_index);
-size_t get_buffer_size(const RingSizes& ring_sizes, size_t buffer_index);
 inline size_t get_ring_of_buffer(size_t buffer_index) {
   return std::min<size_t>(buffer_index, hook::kMediaRing);
+}
+
+inline uint32_t get_media_shard_size(const RingSizes& ring_sizes) {
+  return ring_sizes[hook::kMediaRing] / hook::kMediaShardCount;
 }
 
 std::vector<std::string> list_hook_map_names();

@@ -33,9 +33,10 @@ class KernelSource final : public PacketSource {
   Status start_capture(const KernelSourceOptions& options) {
     filters_.set_excluded_tcp_ports(options.excluded_tcp_ports);
     for (size_t index = 0; index < buffers_.size(); ++index) {
-      ASSIGN_OR_RETURN(buffers_[index],
-                       RingReader::open_ring(pinned_.maps.at(get_buffer_map_name(index)).get(),
-                                             get_buffer_size(pinned_.ring_sizes, index)));
+      const size_t ring = get_ring_of_buffer(index);
+      ASSIGN_OR_RETURN(
+          buffers_[index],
+          RingReader::open_buffer(index, pinned_.maps.at(kRingNames[ring]).get(), pinned_.ring_sizes[ring]));
     }
     RETURN_IF_ERROR(attachments_.attach_interfaces());
     interfaces_ = get_recorded_interfaces(*pinned_.state);
@@ -92,7 +93,7 @@ class KernelSource final : public PacketSource {
     pinned_.state->released_position = *position;
     for (size_t index = 0; index < buffers_.size(); ++index)
       buffers_[index].release_offset(position->buffer_offsets[index]);
-    std::ranges::fill(pinned_.state->full_shard_counts, 0);
+    for (RingReader& shard : std::span(buffers_).subspan(hook::kMediaRing)) shard.clear_full_shard_count();
   }
 
   void update_filters(std::span<const FilterUpdate> updates) override {
@@ -146,7 +147,7 @@ class KernelSource final : public PacketSource {
   // written.
   //
   // The hook reads the clock before it reserves a record, so a record can be older than its predecessor or
-  // than the watermark. Both are earlier than its reservation, so raising its time to theirs still gives an
+  // than the watermark. Both are earlier than its completion, so raising its time to theirs still gives an
   // instant at which the packet was in the hook.
   void merge_rings(uint64_t limit_ns, const Consumer& consumer) {
     for (RingReader& buffer : buffers_) buffer.refresh_end_offset();

@@ -66,10 +66,10 @@ StatusOr<std::optional<PinnedMaps>> PinDirectory::open_maps() const {
   if (state_info.value_size != sizeof(hook::SharedState)) return std::nullopt;
   ASSIGN_OR_RETURN(pinned.state, map_shared_state(pinned.maps));
   if (pinned.state->abi_version != hook::kAbiVersion) return std::nullopt;
-  for (size_t index = 0; index < hook::kBufferCount; ++index) {
-    ASSIGN_OR_RETURN(const bpf_map_info buffer_info,
-                     get_map_info(pinned.maps.at(get_buffer_map_name(index))));
-    pinned.ring_sizes[get_ring_of_buffer(index)] += buffer_info.max_entries;
+  for (size_t ring = 0; ring < hook::kRingCount; ++ring) {
+    ASSIGN_OR_RETURN(const bpf_map_info info, get_map_info(pinned.maps.at(kRingNames[ring])));
+    const size_t entry_size = ring == hook::kMediaRing ? info.value_size - hook::kShardOverhead : 1;
+    pinned.ring_sizes[ring] = info.max_entries * entry_size;
   }
   return pinned;
 }
@@ -95,12 +95,18 @@ StatusOr<PinnedMaps> PinDirectory::create_maps(const RingSizes& ring_sizes, uint
 }
 
 Status PinDirectory::remove_maps() const {
-  for (const std::string& name : list_hook_map_names()) {
-    std::error_code error;
-    std::filesystem::remove(path_ / name, error);
-    if (error) return make_bpf_error(error.value(), fmt::format("cannot remove {}", (path_ / name).string()));
+  const std::vector<std::string> map_names = list_hook_map_names();
+  std::error_code error;
+  std::filesystem::directory_iterator entry(path_, error);
+  while (!error && entry != std::filesystem::directory_iterator()) {
+    // The maps of another ABI version can have a suffix.
+    const std::string name = entry->path().filename();
+    if (std::ranges::any_of(map_names, [&](const std::string& prefix) { return name.starts_with(prefix); }))
+      std::filesystem::remove(entry->path(), error);
+    if (!error) entry.increment(error);
   }
-  return absl::OkStatus();
+  return error ? make_bpf_error(error.value(), "cannot remove the maps in " + path_.string())
+               : absl::OkStatus();
 }
 
 }  // namespace callcap

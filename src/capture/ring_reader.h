@@ -8,11 +8,12 @@
 
 namespace callcap {
 
-// Reads a BPF ring buffer in place. Unlike libbpf's consumer, it separates reading a record from releasing
-// it. Offsets count bytes since the ring was created.
+// Reads a BPF ring buffer or a media shard in place. Unlike libbpf's consumer, it separates reading a record
+// from releasing it. Offsets count bytes since the ring was created.
 class RingReader {
  public:
-  static StatusOr<RingReader> open_ring(int map_descriptor, size_t size);
+  // `map_descriptor` and `ring_size` are those of the whole ring that has the buffer `buffer_index`.
+  static StatusOr<RingReader> open_buffer(size_t buffer_index, int map_descriptor, size_t ring_size);
 
   uint64_t get_read_offset() const { return read_offset_; }
   bool contains_offset(uint64_t offset) const {
@@ -21,6 +22,8 @@ class RingReader {
   void seek_offset(uint64_t offset) { read_offset_ = offset; }
   // Lets the hook overwrite the records before `offset`.
   void release_offset(uint64_t offset);
+  // For a media shard only.
+  void clear_full_shard_count() { shard_->full_shard_count = 0; }
   // The unreleased share of the ring, from 0 to 1.
   double get_fill() const;
 
@@ -38,7 +41,11 @@ class RingReader {
   }
 
  private:
-  uint64_t load_write_offset() const { return __atomic_load_n(producer_pages_.get(), __ATOMIC_ACQUIRE); }
+  Status map_ring_buffer(int map_descriptor);
+  Status map_shard(int map_descriptor, size_t shard_index);
+  uint64_t load_write_offset() const {
+    return __atomic_load_n(write_offset_, __ATOMIC_ACQUIRE) & ~uint64_t{hook::kShardLockBit};
+  }
 
   void load_record() {
     constexpr size_t kPrefetchDistance = 2048;
@@ -56,8 +63,11 @@ class RingReader {
     }
   }
 
-  MemoryMapping<uint64_t> released_offset_;
-  MemoryMapping<const uint64_t> producer_pages_;
+  MemoryMapping<uint8_t> writable_pages_;
+  MemoryMapping<const uint8_t> read_only_pages_;
+  hook::MediaShard* shard_ = nullptr;
+  __u64* released_offset_ = nullptr;
+  const __u64* write_offset_ = nullptr;
   const uint8_t* data_ = nullptr;
   size_t size_ = 0;
   uint64_t read_offset_ = 0;

@@ -77,13 +77,13 @@ Drain attach_variant(const std::string& interface_name, const char* program_name
   } else if (bpf_prog_attach(program, ifindex, std::bit_cast<bpf_attach_type>(kTcxIngress), 0) != 0) {
     fmt::print("this kernel has no tcx\n");
   }
-  return
-      [ring = std::make_shared<RingReader>(RingReader::open_ring(bpf_map__fd(ring_map), ring_size).value())] {
-        size_t count = 0;
-        for (ring->refresh_end_offset(); ring->get_record() != nullptr; ring->skip_record()) ++count;
-        ring->release_offset(ring->get_read_offset());
-        return count;
-      };
+  return [ring = std::make_shared<RingReader>(
+              RingReader::open_buffer(hook::kUnmatchedRing, bpf_map__fd(ring_map), ring_size).value())] {
+    size_t count = 0;
+    for (ring->refresh_end_offset(); ring->get_record() != nullptr; ring->skip_record()) ++count;
+    ring->release_offset(ring->get_read_offset());
+    return count;
+  };
 }
 
 Drain attach_packet_ring(const std::string& interface_name) {
@@ -136,8 +136,11 @@ std::vector<Method> create_methods() {
   }
   add_method("copy_unfiltered, 2 MiB",
              [](auto& name) { return attach_variant(name, "copy_unfiltered", 2 << 20); });
-  add_method("copy_unfiltered, tcx",
-             [](auto& name) { return attach_variant(name, "copy_unfiltered", kRingSize, true); });
+  for (const char* program :
+       {"do_nothing", "read_clock", "copy_unfiltered", "copy_unrolled", "copy_to_array"}) {
+    add_method(fmt::format("{}, tcx", program),
+               [&](auto& name) { return attach_variant(name, program, kRingSize, true); });
+  }
   add_method("AF_PACKET", attach_packet_ring);
   add_method("callcap, captured",
              [](auto& name) { return attach_product(name, FilterUpdate::Action::kCapture); });

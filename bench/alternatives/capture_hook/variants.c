@@ -72,3 +72,52 @@ int filter_by_array(struct __sk_buff* skb) {
   if (entry && *entry == endpoint) copy_frame(skb);
   return TC_ACT_UNSPEC;
 }
+
+static __always_inline void copy_words(__u64* destination, const __u64* frame) {
+#pragma unroll
+  for (int index = 0; index < kFrameSize / 8; ++index) destination[index] = frame[index];
+}
+
+SEC("tc")
+int copy_unrolled(struct __sk_buff* skb) {
+  const void* frame = (void*)(long)skb->data;
+  if (frame + kFrameSize > (void*)(long)skb->data_end) return TC_ACT_UNSPEC;
+  const __u64 time_ns = bpf_ktime_get_ns();
+  __u64* record = bpf_ringbuf_reserve(&ring, 16 + kFrameSize, 0);
+  if (!record) return TC_ACT_UNSPEC;
+  record[0] = time_ns;
+  copy_words(record + 2, frame);
+  bpf_ringbuf_submit(record, BPF_RB_NO_WAKEUP);
+  return TC_ACT_UNSPEC;
+}
+
+// A lower bound for rings that belong to one CPU each, and so need no lock and no helper call. Nothing reads
+// them.
+enum { kCpuCount = 64, kSlotsPerCpu = 1 << 15 };
+struct Slot {
+  __u64 words[2 + kFrameSize / 8 + 1];
+};
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __uint(max_entries, kCpuCount* kSlotsPerCpu);
+  __type(key, __u32);
+  __type(value, struct Slot);
+} slots SEC(".maps");
+struct {
+  __u32 count __attribute__((aligned(64)));
+} slot_counts[kCpuCount];
+
+SEC("tc")
+int copy_to_array(struct __sk_buff* skb) {
+  const void* frame = (void*)(long)skb->data;
+  if (frame + kFrameSize > (void*)(long)skb->data_end) return TC_ACT_UNSPEC;
+  const __u64 time_ns = bpf_ktime_get_ns();
+  const __u32 cpu = bpf_get_smp_processor_id() % kCpuCount;
+  const __u32 index = cpu * kSlotsPerCpu + slot_counts[cpu].count++ % kSlotsPerCpu;
+  struct Slot* slot = bpf_map_lookup_elem(&slots, &index);
+  if (!slot) return TC_ACT_UNSPEC;
+  slot->words[0] = time_ns;
+  copy_words(slot->words + 2, frame);
+  return TC_ACT_UNSPEC;
+}

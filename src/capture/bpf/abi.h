@@ -10,12 +10,12 @@ namespace callcap::hook {
 #endif
 
 // Increment kAbiVersion with every change to this file or to a map definition.
-enum { kAbiVersion = 2 };
+enum { kAbiVersion = 3 };
 
 enum { kSignalingRing, kUnmatchedRing, kMediaRing, kRingCount };
 
-// The media ring consists of kMediaShardCount BPF ring buffers, so that CPUs rarely share a lock or a cache
-// line. Each other ring is one buffer. A buffer's index is that of its ring plus that of its shard.
+// The media ring consists of kMediaShardCount buffers, so that CPUs rarely share a lock or a cache line. Each
+// other ring is one BPF ring buffer. A buffer's index is that of its ring plus that of its shard.
 enum { kMediaShardCount = 16, kBufferCount = kMediaRing + (int)kMediaShardCount };
 
 enum {
@@ -27,6 +27,7 @@ enum {
   kShedBucketSize = 4,
   kPortCount = 1 << 16,
   kMaxRecordSize = 520 * 1024,  // Above the kernel's GSO_MAX_SIZE.
+  kMaxShardFrameSize = 65 * 1024,
 };
 
 // The two bits of a filter entry.
@@ -46,11 +47,22 @@ struct RecordHeader {
   __u16 udp_segment_size;  // Nonzero if the frame is a UDP GSO or GRO aggregate.
 };
 
+// The start of an element of the `media_ring` array. Records follow it, framed as in a BPF ring buffer. A
+// record that would wrap continues past the shard's size instead, so an element is larger by kShardOverhead.
+// Offsets count bytes since the shard was created.
+struct MediaShard {
+  __u64 write_offset;  // Includes kShardLockBit while a CPU writes the record that starts there.
+  __u64 released_offset;
+  __u32 full_shard_count;  // How many consecutive shards, starting here, were full since the last release.
+} __attribute__((aligned(64)));
+enum { kShardLockBit = 1, kShardOverhead = (int)kMaxShardFrameSize + 128 };
+
 // Fixed when a program is loaded for one interface and direction.
 struct ProgramConstants {
   __u8 interface_index;
   __u8 is_egress;
   __u8 is_ethernet;
+  __u32 media_shard_size;
 };
 
 // An IPv6 or IPv4-mapped address and a port, both in network byte order.
@@ -97,8 +109,6 @@ struct SharedState {
   struct InterfaceEntry interfaces[kMaxInterfaceCount];
   struct DropCounter drop_counters[kRingCount];
   struct ShedEntry shed_entries[1 << kShedBucketBits][kShedBucketSize];
-  // By a CPU's own shard: how many consecutive shards, starting there, were full since the last release.
-  __u8 full_shard_counts[kMediaShardCount];
   __u8 excluded_tcp_ports[kPortCount / 8];
   __u8 filter_entries[kFilterEntryCount / kFilterEntriesPerByte];
 };

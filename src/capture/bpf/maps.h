@@ -8,6 +8,8 @@
 
 #include "abi.h"
 
+const volatile struct ProgramConstants constants;
+
 // Classification returns a ring index or one of these values.
 enum { kSkip = kRingCount, kEncapsulated };
 
@@ -19,10 +21,19 @@ struct RingBuffer {
 // The process creates the elements, with their configured sizes.
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY_OF_MAPS);
-  __uint(max_entries, kBufferCount);
+  __uint(max_entries, kMediaRing);
   __type(key, __u32);
   __array(values, struct RingBuffer);
 } ring_buffers SEC(".maps");
+
+// The process sets the value size.
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __uint(max_entries, kMediaShardCount);
+  __uint(key_size, sizeof(__u32));
+  __uint(value_size, kShardOverhead);
+} media_ring SEC(".maps");
 
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);

@@ -19,9 +19,10 @@ class ClassificationTest : public KernelSourceFixture {
     const RingSizes sizes = {options.signaling_ring_size, options.unmatched_ring_size,
                              options.media_ring_size};
     for (size_t index = 0; index < hook::kBufferCount; ++index) {
-      const FileDescriptor map(bpf_obj_get((options.bpf_directory / get_buffer_map_name(index)).c_str()));
-      if (RingReader::open_ring(map.get(), get_buffer_size(sizes, index))->get_fill() > 0)
-        ring_name = kRingNames[get_ring_of_buffer(index)];
+      const size_t ring = get_ring_of_buffer(index);
+      const FileDescriptor map(bpf_obj_get((options.bpf_directory / kRingNames[ring]).c_str()));
+      if (RingReader::open_buffer(index, map.get(), sizes[ring])->get_fill() > 0)
+        ring_name = kRingNames[ring];
     }
     EXPECT_EQ(poll_source().frames, std::vector<std::string>(ring_name != "none", frame));
     return ring_name;

@@ -1,4 +1,5 @@
 #include <arpa/inet.h>
+#include <bpf/bpf.h>
 #include <fcntl.h>
 #include <linux/capability.h>
 #include <linux/if_tun.h>
@@ -197,6 +198,38 @@ TEST_F(KernelSourceTest, FullShardsAreUsedAgainAfterARelease) {
     send_media_frames(kRingCapacity * 3 / 2);
     EXPECT_EQ(poll_source().frames.size(), kRingCapacity * 3 / 2);
   }
+}
+
+TEST_F(KernelSourceTest, LockedShardsAreSkippedAndUsedAgainOnceUnlocked) {
+  constexpr size_t kElementSize = kRingSize / hook::kMediaShardCount + hook::kShardOverhead;
+  const FileDescriptor map(bpf_obj_get((options.bpf_directory / kRingNames[hook::kMediaRing]).c_str()));
+  const auto memory = map_bpf_memory<uint8_t>(map.get(), 0, hook::kMediaShardCount * kElementSize).value();
+  const auto toggle_locks = [&](size_t first_shard, size_t end_shard) {
+    for (size_t index = first_shard; index < end_shard; ++index)
+      reinterpret_cast<hook::MediaShard*>(memory.get() + index * kElementSize)->write_offset ^=
+          hook::kShardLockBit;
+  };
+  capture_media_port();
+  toggle_locks(0, hook::kMediaShardCount);
+  send_frame(make_media_frame(1));
+  EXPECT_EQ(poll_without_release(0).ring_fill, 0);
+  toggle_locks(0, 1);
+  send_frame(make_media_frame(2));
+  EXPECT_GT(poll_without_release(0).ring_fill, 0);
+  EXPECT_THAT(poll_without_release().frames, ElementsAre(make_media_frame(1), make_media_frame(2)));
+  toggle_locks(1, hook::kMediaShardCount);
+  send_media_frames(kRingCapacity);
+  EXPECT_GT(poll_source().ring_fill, 0.99);
+}
+
+TEST_F(KernelSourceTest, ReplacesTheMapsOfAbiVersion2) {
+  source.reset();
+  std::filesystem::rename(options.bpf_directory / "media_ring", options.bpf_directory / "media_ring_15");
+  reopen_source();
+  EXPECT_FALSE(std::filesystem::exists(options.bpf_directory / "media_ring_15"));
+  capture_media_port();
+  send_frame(make_media_frame(1));
+  EXPECT_THAT(poll_source().frames, ElementsAre(make_media_frame(1)));
 }
 
 TEST_F(KernelSourceTest, MergesTheShardsOfDifferentCpusInOrder) {
