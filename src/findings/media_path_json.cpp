@@ -18,13 +18,15 @@ Json make_observation_json(const pb::MediaHop& hop, const pb::HopObservation& ob
   if (observation.node().empty()) return nullptr;
   const double loss_ratio = get_loss_ratio(observation);
   const double mos = estimate_mos(hop.codec(), loss_ratio, observation.jitter());
-  return {{"node", observation.node()},
-          {"interface", observation.interface()},
-          {"packet_count", observation.packet_count()},
-          {"network_lost_count", observation.network_lost_count()},
-          {"loss_percent", round_to_hundredths(100 * loss_ratio)},
-          {"jitter_ms", round_to_hundredths(to_milliseconds(observation.jitter()))},
-          {"mos", hop.media_type().empty() ? Json(round_to_hundredths(mos)) : Json()}};
+  Json json = make_large_json_object();
+  json["node"] = observation.node();
+  json["interface"] = observation.interface();
+  json["packet_count"] = observation.packet_count();
+  json["network_lost_count"] = observation.network_lost_count();
+  json["loss_percent"] = round_to_hundredths(100 * loss_ratio);
+  json["jitter_ms"] = round_to_hundredths(to_milliseconds(observation.jitter()));
+  json["mos"] = hop.media_type().empty() ? Json(round_to_hundredths(mos)) : Json();
+  return json;
 }
 
 Json make_rtcp_json(const pb::RtcpSummary& rtcp) {
@@ -37,6 +39,13 @@ Json make_rtcp_json(const pb::RtcpSummary& rtcp) {
 
 }  // namespace
 
+Json make_large_json_object() {
+  constexpr size_t kCapacity = 24;
+  Json json = Json::object();
+  json.get_ref<Json::object_t&>().reserve(kCapacity);
+  return json;
+}
+
 Json make_endpoint_json(const std::string& encoded) {
   return encoded.empty() ? Json() : Json(format_endpoint(decode_endpoint(encoded)));
 }
@@ -44,21 +53,23 @@ Json make_endpoint_json(const std::string& encoded) {
 Json make_media_path_json(const pb::Manifest& manifest) {
   Json hops = Json::array();
   for (const pb::MediaHop& hop : manifest.media_path()) {
-    hops.push_back({{"direction", hop.direction().empty() ? "unknown" : hop.direction()},
-                    {"source", make_endpoint_json(hop.source())},
-                    {"destination", make_endpoint_json(hop.destination())},
-                    {"sdp_address", make_endpoint_json(hop.sdp_address())},
-                    {"ssrc", hop.ssrc()},
-                    {"codec", hop.codec()},
-                    {"media_type", hop.media_type().empty() ? "audio" : hop.media_type()},
-                    {"start", format_time(hop.range().start())},
-                    {"end", format_time(hop.range().end())},
-                    {"sent", make_observation_json(hop, hop.sent())},
-                    {"received", make_observation_json(hop, hop.received())},
-                    {"icmp_error_count", hop.icmp_error_count()},
-                    {"receiver_rtcp", make_rtcp_json(hop.receiver_rtcp())},
-                    {"is_broken", hop.is_broken()},
-                    {"is_playable", is_playable(hop)}});
+    Json json = make_large_json_object();
+    json["direction"] = hop.direction().empty() ? "unknown" : hop.direction();
+    json["source"] = make_endpoint_json(hop.source());
+    json["destination"] = make_endpoint_json(hop.destination());
+    json["sdp_address"] = make_endpoint_json(hop.sdp_address());
+    json["ssrc"] = hop.ssrc();
+    json["codec"] = hop.codec();
+    json["media_type"] = hop.media_type().empty() ? "audio" : hop.media_type();
+    json["start"] = format_time(hop.range().start());
+    json["end"] = format_time(hop.range().end());
+    json["sent"] = make_observation_json(hop, hop.sent());
+    json["received"] = make_observation_json(hop, hop.received());
+    json["icmp_error_count"] = hop.icmp_error_count();
+    json["receiver_rtcp"] = make_rtcp_json(hop.receiver_rtcp());
+    json["is_broken"] = hop.is_broken();
+    json["is_playable"] = is_playable(hop);
+    hops.push_back(std::move(json));
   }
   return hops;
 }

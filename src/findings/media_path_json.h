@@ -11,4 +11,7 @@ nlohmann::ordered_json make_endpoint_json(const std::string& encoded);
 
 nlohmann::ordered_json make_media_path_json(const pb::Manifest& manifest);
 
+// Returns an empty object with capacity for many members. Growing an ordered_json copies all its members.
+nlohmann::ordered_json make_large_json_object();
+
 }  // namespace callcap

@@ -66,7 +66,7 @@ std::vector<std::string> list_call_ids(const pb::Manifest& manifest) {
 
 Json make_leg_json(const pb::ManifestLeg& leg) {
   const pb::LegRecord& state = leg.state();
-  Json json;
+  Json json = make_large_json_object();
   json["call_id"] = state.call_id();
   json["from_tag"] = state.from_tag();
   json["from"] = state.from_number();
@@ -95,7 +95,7 @@ void set_rtp_statistics(Json& json, const pb::StreamRecord& stream, const Stream
 
 Json make_stream_json(const pb::Manifest& manifest, const pb::Record& record) {
   const pb::StreamRecord& stream = record.stream();
-  Json json;
+  Json json = make_large_json_object();
   for (const pb::ManifestLeg& leg : manifest.legs()) {
     if (from_proto(leg.id()) == from_proto(record.leg())) json["call_id"] = leg.state().call_id();
   }
@@ -173,7 +173,7 @@ Json make_gap_json(const pb::ManifestGap& gap) {
 Json make_manifest_json(const pb::Manifest& manifest) {
   const pb::LegRecord& root =
       manifest.legs().empty() ? pb::LegRecord::default_instance() : manifest.legs(0).state();
-  Json json;
+  Json json = make_large_json_object();
   json["id"] = manifest.id();
   json["state"] = get_state_name(manifest.state());
   json["revision"] = manifest.revision();

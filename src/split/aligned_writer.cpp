@@ -1,14 +1,24 @@
 #include "split/aligned_writer.h"
 
+#include <sys/uio.h>
+
 #include <algorithm>
 
 namespace callcap {
 
-Status write_fully(const FileDescriptor& file, uint64_t offset, ByteView bytes, const std::string& path) {
-  while (!bytes.empty()) {
-    const ssize_t size = pwrite(file.get(), bytes.data(), bytes.size(), offset);
+Status write_fully(const FileDescriptor& file, uint64_t offset, std::array<ByteView, 2> pieces,
+                   const std::string& path) {
+  const auto make_vector = [](ByteView bytes) {
+    return iovec{const_cast<uint8_t*>(bytes.data()), bytes.size()};
+  };
+  auto& [first, second] = pieces;
+  while (!first.empty() || !second.empty()) {
+    const std::array vectors = {make_vector(first), make_vector(second)};
+    const ssize_t size = pwritev(file.get(), vectors.data(), vectors.size(), offset);
     if (size < 0) return make_system_error(errno, "cannot write " + path);
-    bytes = bytes.subspan(size);
+    const size_t first_size = std::min<size_t>(size, first.size());
+    first = first.subspan(first_size);
+    second = second.subspan(size - first_size);
     offset += size;
   }
   return absl::OkStatus();
@@ -26,7 +36,7 @@ Status AlignedWriter::append_bytes(ByteView bytes) {
 }
 
 Status AlignedWriter::flush_buffer() {
-  RETURN_IF_ERROR(write_fully(file_, offset_, buffer_.get_view().first(buffered_size_), path_));
+  RETURN_IF_ERROR(write_fully(file_, offset_, {buffer_.get_view().first(buffered_size_)}, path_));
   offset_ += std::exchange(buffered_size_, 0);
   return absl::OkStatus();
 }

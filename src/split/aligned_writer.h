@@ -1,13 +1,16 @@
 #pragma once
 
+#include <array>
+
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
 
 namespace callcap {
 
-// Writes all of `bytes` at `offset` of `file`, which error messages call `path`.
-Status write_fully(const FileDescriptor& file, uint64_t offset, ByteView bytes, const std::string& path);
+// Writes the concatenated `pieces` at `offset` of `file`, which error messages call `path`.
+Status write_fully(const FileDescriptor& file, uint64_t offset, std::array<ByteView, 2> pieces,
+                   const std::string& path);
 
 // Writes a file sequentially in aligned blocks, for which the kernel allocates large page cache folios.
 class AlignedWriter {

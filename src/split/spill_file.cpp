@@ -28,9 +28,8 @@ StatusOr<SpilledFragment> SpillFile::write_fragment(const Fragment& fragment) {
   } else {
     size_ = spilled.offset + slot_size;
   }
-  RETURN_IF_ERROR(write_fully(descriptor_, spilled.offset, serialized.tracks.get_view(), path_));
-  RETURN_IF_ERROR(
-      write_fully(descriptor_, spilled.offset + spilled.tracks_size, serialized.payloads.get_view(), path_));
+  RETURN_IF_ERROR(write_fully(descriptor_, spilled.offset,
+                              {serialized.tracks.get_view(), serialized.payloads.get_view()}, path_));
   return spilled;
 }
 

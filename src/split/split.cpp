@@ -52,9 +52,10 @@ class Splitter {
       node.is_finished = true;
       RETURN_IF_ERROR(collect_output(name, node));
     }
+    for (const auto& [name, node] : nodes_) add_warnings(name, node);
+    nodes_.clear();  // The engines' memory becomes the page cache of the remaining dumps.
     const TimeRange range = coverage_.get_input_range();
     RETURN_IF_ERROR(write_groups(collector_.take_all_groups(), coverage_.build_table(range.end), range));
-    for (const auto& [name, node] : nodes_) add_warnings(name, node);
     return report_;
   }
 
