@@ -9,6 +9,10 @@ namespace callcap {
 
 // A kShed filter stops matching this long after it was installed, unless it is installed again.
 inline constexpr Duration kShedFilterLifetime = 4 * kSecond;
+// It matches this many RTP timestamps, so that it rarely hides a later call with the same addresses and SSRC.
+inline constexpr uint32_t kShedFilterWindow = 1 << 24;
+
+inline uint32_t get_shed_window_start(uint32_t rtp_timestamp) { return rtp_timestamp & ~0xffU; }
 
 // A change to the per-call filters of the kernel hook.
 struct FilterUpdate {
@@ -23,6 +27,7 @@ struct FilterUpdate {
   Endpoint local;
   Endpoint remote;
   uint32_t ssrc = 0;
+  uint32_t rtp_timestamp = 0;  // The first that kShed matches, from get_shed_window_start.
 };
 
 }  // namespace callcap

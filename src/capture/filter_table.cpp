@@ -77,7 +77,10 @@ void FilterTable::add_shed_filter(const FilterUpdate& update, uint64_t now_ns) {
     entry = std::ranges::min_element(bucket, {}, &hook::ShedEntry::expiry_ns);
     if (entry->expiry_ns > now_ns) return;
   }
-  *entry = {stream_hash, now_ns + kShedFilterLifetimeNs};
+  static_assert(kShedFilterWindow == hook::kShedWindowMask + 1);
+  const uint64_t expiry_ns =
+      (now_ns + kShedFilterLifetimeNs - kShedFilterWindow) & ~uint64_t{hook::kShedWindowMask};
+  *entry = {stream_hash, expiry_ns | update.rtp_timestamp >> 8};
   if (shed_filters_.insert_or_assign(stream_hash, ShedFilter{update.local, entry->expiry_ns}).second) {
     add_flag_reference(update.local, hook::kShedFlag);
   }

@@ -301,8 +301,17 @@ void Attributor::evaluate_ranges() {
     apply_change(change);
     return true;
   });
-  for (const StreamId id : state_.streams.take_queued_streams())
-    evaluate_stream(*state_.streams.find_stream(id), 0);
+  // A forwarded copy depends on the verdict of the received stream.
+  std::vector<Stream*> sent_streams;
+  for (const StreamId id : state_.streams.take_queued_streams()) {
+    Stream& stream = *state_.streams.find_stream(id);
+    if (stream.is_received) {
+      evaluate_stream(stream, 0);
+    } else {
+      sent_streams.push_back(&stream);
+    }
+  }
+  for (Stream* stream : sent_streams) evaluate_stream(*stream, 0);
 }
 
 void Attributor::finalize_ranges() {

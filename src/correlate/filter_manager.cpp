@@ -7,6 +7,19 @@ namespace {
 
 // Bound on the time from a FilterUpdate to its effect in the kernel.
 constexpr Duration kFilterLatency = 500 * kMillisecond;
+// Exceeds the lifetime of a shed filter at 90 kHz.
+constexpr uint32_t kMaxHiddenTickCount = 1 << 20;
+
+// True if a shed filter of `stream` can have matched the RTP that precedes `prefix`.
+bool can_filter_match(const Stream& stream, uint64_t prefix) {
+  if (stream.shed_until == 0) return false;
+  return std::ranges::any_of(stream.ranges, [&](const StreamRange& range) {
+    const uint32_t start = get_shed_window_start(range.first_prefix);
+    return range.verdict.is_shed &&
+           static_cast<uint32_t>(prefix - start) < static_cast<uint32_t>(stream.last_prefix - start) +
+                                                       uint64_t{kShedFilterWindow} + kMaxHiddenTickCount;
+  });
+}
 
 }  // namespace
 
@@ -50,23 +63,30 @@ void FilterManager::report_exposures(Timestamp time) {
   });
 }
 
-// The filter hid only RTP with its SSRC. That would appear as the filter ends, unless the call ended first.
+// The filter hid only RTP with its SSRC and timestamps. That would appear as the filter ends, unless the call
+// ended first.
 bool FilterManager::can_have_hidden_packets(const ShedOverlap& overlap) const {
   const TimeRange window = {overlap.range.start, overlap.range.end + kTimeTolerance};
-  bool has_other_ssrc = false;
-  for (const uint32_t index : state_.streams.find_slots(overlap.local)) {
+  const auto slots = state_.streams.find_slots(overlap.local);
+  const auto filtered = std::ranges::find(slots, overlap.key,
+                                          [&](uint32_t index) { return state_.streams.get_slot(index).key; });
+  bool has_other_sender = false;
+  for (const uint32_t index : slots) {
     const Stream& stream = state_.streams.get_slot(index);
     if (stream.key.kind != StreamKind::kRtp || !stream.key.has_same_addresses(overlap.key)) continue;
     for (const StreamRange& range : stream.ranges) {
       if (range.start < window.start || range.verdict.is_shed) continue;
-      if (stream.key.ssrc == overlap.key.ssrc && range.start < window.end) return true;
-      has_other_ssrc |= stream.key.ssrc != overlap.key.ssrc;
+      const bool can_match = stream.key.ssrc == overlap.key.ssrc &&
+                             (filtered == slots.end() ||
+                              can_filter_match(state_.streams.get_slot(*filtered), range.first_prefix));
+      if (can_match && range.start < window.end) return true;
+      has_other_sender |= !can_match;
     }
   }
   const auto outlasts_filter = [&](const MediaBinding* binding) {
     return binding->call.is_same_call(overlap.call) && std::min(binding->range.end, state_.now) >= window.end;
   };
-  return !has_other_ssrc &&
+  return !has_other_sender &&
          std::ranges::none_of(state_.bindings.find_bindings(overlap.local), outlasts_filter);
 }
 
@@ -152,7 +172,8 @@ void FilterManager::emit_shed_filter(Stream& stream, bool is_installed) {
       is_installed ? effect_time + kShedFilterLifetime : std::min(stream.shed_until, effect_time);
   state_.output.filter_updates.push_back(
       {is_installed ? FilterUpdate::Action::kShed : FilterUpdate::Action::kRemoveShed,
-       stream.get_local_endpoint(), stream.get_remote_endpoint(), stream.key.ssrc});
+       stream.get_local_endpoint(), stream.get_remote_endpoint(), stream.key.ssrc,
+       get_shed_window_start(stream.last_prefix)});
 }
 
 }  // namespace callcap

@@ -64,22 +64,24 @@ void insert_signaling_packet(const EngineOptions& options, const AssignedPacket&
 }
 
 CallReference get_call(const AssignedPacket& assigned) {
-  const Timestamp time = assigned.packet.time;
+  const Timestamp time = std::min(assigned.packet.time, assigned.call_time);
   return {assigned.identity.leg, assigned.identity.root, time, std::min(time, assigned.identity.call_start)};
 }
 
 // Calls `visit(assigned, call, first_key)` for each packet that is not shed. Calls with the same LegId get
 // different track keys, which do not depend on later packets.
 void visit_signaling(std::span<const AssignedPacket> packets, const auto& visit) {
-  absl::flat_hash_map<LegId, std::pair<CallReference, uint32_t>> calls;
+  absl::flat_hash_map<LegId, absl::InlinedVector<CallReference, 1>> calls_by_leg;
   for (const AssignedPacket& assigned : packets) {
     if (assigned.identity.is_shed) continue;
-    auto& [call, first_key] = calls.try_emplace(assigned.identity.leg, get_call(assigned), 1).first->second;
-    if (get_call(assigned).call_start > call.time) {
-      call = get_call(assigned);
-      first_key += kSignalingKeysPerCall;
-    }
-    visit(assigned, call, first_key);
+    auto& calls = calls_by_leg[assigned.identity.leg];
+    const CallReference own = get_call(assigned);
+    const auto is_same_call = [&](const CallReference& call) {
+      return own.call_start <= call.time && call.call_start <= own.time;
+    };
+    const size_t index = std::ranges::find_if(calls, is_same_call) - calls.begin();
+    if (index == calls.size()) calls.push_back(own);
+    visit(assigned, calls[index], 1 + index * kSignalingKeysPerCall);
   }
 }
 

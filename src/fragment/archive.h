@@ -79,6 +79,7 @@ class ArchiveReader {
 
   void operator()(auto&... values) { (read_value(values), ...); }
   bool has_failed() const { return reader_.has_failed(); }
+  bool is_at_end() const { return reader_.get_remaining().empty(); }
 
  private:
   template <typename T>

@@ -156,6 +156,11 @@ class LegForest {
     }
     std::ranges::sort(edges_);
     for (const Edge& edge : edges_) apply_edge(edge);
+    for (Edge edge : edges_) {
+      if (!is_alias(edge)) continue;
+      edge.child = find_root(edge.child);
+      apply_edge(edge);
+    }
   }
 
   std::vector<Call> take_calls() {
@@ -208,6 +213,17 @@ class LegForest {
     if (legs_[*other].call_id.empty()) legs_[*other].call_id = link.other_call_id();
     Edge& edge = edges_.emplace_back(Edge{true, record.time(), index, *other, link.evidence()});
     if (link.relation() == pb::LinkRecord::CHILD) std::swap(edge.child, edge.parent);
+  }
+
+  // A node that joins a dialog at a request of the callee knows it by the callee's tag. Both legs are one
+  // dialog, so they are in one call also if the child has another parent.
+  bool is_alias(const Edge& edge) const {
+    const CallLeg& child = legs_[edge.child];
+    const auto is_start_missed = [](const pb::Record* record) {
+      return record->leg_state().is_start_missed();
+    };
+    return child.id.call_id_hash == legs_[edge.parent].id.call_id_hash &&
+           std::ranges::all_of(child.states, is_start_missed);
   }
 
   void apply_edge(const Edge& edge) {

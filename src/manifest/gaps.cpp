@@ -75,7 +75,7 @@ class GapFinder {
     const std::set<std::string> signaling_nodes = find_signaling_nodes();
     for (const std::string& node : signaling_nodes) {
       const bool may_forward = may_forward_call(node);
-      if (may_forward || call_.is_start_missed()) add_outage_before_start(node);
+      if (may_forward || may_hide_start(node)) add_outage_before_start(node);
       if (may_forward || signaling_nodes.size() == 1) add_outage_during_call(node, may_forward);
     }
     if (signaling_nodes.empty()) {
@@ -211,7 +211,7 @@ class GapFinder {
 
   // How long before the first captured packet the call can have reached `node`.
   Duration get_lookback(const std::string& node) const {
-    if (call_.is_start_missed()) return kInactivityTimeout;
+    if (may_hide_start(node)) return kInactivityTimeout;
     // A forwarding node that seems to originate a call may have missed the incoming leg.
     const bool may_lack_parent = std::ranges::any_of(call_.get_root().states, [&](const pb::Record* record) {
       return record->node() == node && record->leg_state().is_originated();
@@ -223,6 +223,10 @@ class GapFinder {
     return std::ranges::any_of(call_.get_records(pb::Record::kLegState), [&](const pb::Record* record) {
       return record->node() == node && !record->leg_state().is_start_missed();
     });
+  }
+
+  bool may_hide_start(const std::string& node) const {
+    return call_.is_start_missed() && !has_seen_invite(node);
   }
 
   void add_outage_before_start(const std::string& node) {
@@ -237,7 +241,7 @@ class GapFinder {
       const bool includes_start =
           outage.end == window_.start &&
           !coverage.get_signaling_ranges().contains_range({window_.start, window_.start + 1});
-      const bool explains_missed_start = call_.is_start_missed() && missing.get_ranges().size() == 1;
+      const bool explains_missed_start = may_hide_start(node) && missing.get_ranges().size() == 1;
       if (is_before_first_capture && !includes_start && !explains_missed_start) continue;
       add_uncovered_range(node, outage);
       const bool is_call_incomplete = lookback > kRetryInterval || !has_seen_invite(node);

@@ -60,6 +60,20 @@ pb::LegRecord merge_states(const CallLeg& leg) {
   return merged;
 }
 
+// For a root leg that only a relay reported.
+void copy_outcome(const Call& call, pb::LegRecord& root) {
+  const auto child = std::ranges::find_if(call.legs, [](const CallLeg& leg) { return !leg.states.empty(); });
+  if (child == call.legs.end()) return;
+  root.set_from_number(child->states.front()->leg_state().from_number());
+  root.set_to_number(child->states.front()->leg_state().to_number());
+  for (const CallLeg& leg : call.legs) {
+    if (leg.states.empty() || root.answered_at() != 0) continue;
+    const pb::LegRecord state = merge_states(leg);
+    root.set_answered_at(state.answered_at());
+    root.set_final_status(state.final_status());
+  }
+}
+
 }  // namespace
 
 pb::ManifestLeg merge_leg(const Call& call, const CallLeg& leg) {
@@ -67,6 +81,7 @@ pb::ManifestLeg merge_leg(const Call& call, const CallLeg& leg) {
   *result.mutable_id() = to_proto(leg.id);
   pb::LegRecord& state = *result.mutable_state();
   if (!leg.states.empty()) state = merge_states(leg);
+  if (leg.states.empty() && !leg.parent) copy_outcome(call, state);
   state.set_call_id(leg.call_id);
   state.set_start(leg.start);
 

@@ -20,6 +20,9 @@ class ExpiringMap {
     return position == index_.end() ? nullptr : &position->second->value;
   }
 
+  // The entry must exist.
+  Timestamp get_refresh_time(uint64_t key) const { return index_.at(key)->time; }
+
   // Inserts the entry if it is missing, and restarts its lifetime.
   Value& refresh_value(uint64_t key, Timestamp now) {
     const auto [position, is_new] = index_.try_emplace(key);

@@ -12,7 +12,7 @@ void distribute_datagram(Datagram datagram, std::span<const PayloadPart> parts, 
   for (const PayloadPart& part : parts) {
     if (part.owner.kind == kTransport) continue;
     if (merged.empty() || merged.back().owner.kind != part.owner.kind ||
-        merged.back().owner.root != part.owner.root) {
+        merged.back().owner.call_key != part.owner.call_key) {
       merged.push_back(part);
     }
     merged.back().size = part.offset + part.size - merged.back().offset;

@@ -27,9 +27,10 @@ struct MessageOwner {
 
   Kind kind = Kind::kNoCall;
   LegId leg;
-  LegId root;
+  uint64_t call_key = 0;    // Differs between the messages of different calls.
+  Timestamp leg_start = 0;  // Selects among consecutive calls with `leg`.
 
-  void serialize(auto& archive) { archive(kind, leg, root); }
+  void serialize(auto& archive) { archive(kind, leg, call_key, leg_start); }
 };
 
 struct MessageResult {

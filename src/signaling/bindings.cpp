@@ -3,12 +3,10 @@
 #include <absl/container/inlined_vector.h>
 
 #include "signaling/call_identity.h"
+#include "signaling/linking.h"
 
 namespace callcap::signaling {
 namespace {
-
-// Exceeds the clock error between nodes.
-constexpr Duration kOrderingMargin = 100 * kMillisecond;
 
 bool is_usable(const Endpoint& endpoint) { return endpoint.port != 0 && !endpoint.address.is_unspecified(); }
 
@@ -21,6 +19,7 @@ void start_local_binding(TrackerState& state, Leg& leg, Binding binding) {
   if (std::ranges::count(leg.local_bindings, binding.id, &Binding::id) != 0) return;
   if (leg.local_bindings.size() >= kMaxBindingCount)
     return state.open_gap(leg, OpenGap::Kind::kLimitExceeded, binding.range.start);
+  link_by_binding(state, leg, binding);
   binding.identity = leg.get_identity();
   binding.call_start = leg.call_start;
   state.output.bindings.push_back(binding);

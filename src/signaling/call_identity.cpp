@@ -64,9 +64,13 @@ void update_ancestry(TrackerState& state, Leg& leg, const Ancestry& ancestry, No
 
 void shed_leg(TrackerState& state, Leg& leg, NodeId refusing_node, const std::string& reason, NodeId source);
 
+bool joins_established_call(const Leg& child, const Leg& parent) {
+  return parent.answered_at != 0 && parent.answered_at < child.start;
+}
+
 // A leg that joined an established call is shed alone.
 void shed_parent(TrackerState& state, const Leg& child, Leg& parent) {
-  if (parent.answered_at == 0 || parent.answered_at >= child.start) {
+  if (!joins_established_call(child, parent)) {
     shed_leg(state, parent, child.refusing_node, child.refusal_reason, kNoNode);
   } else {
     state.open_gap(parent, OpenGap::Kind::kChildShed, child.start);
@@ -75,7 +79,9 @@ void shed_parent(TrackerState& state, const Leg& child, Leg& parent) {
 
 void shed_leg(TrackerState& state, Leg& leg, NodeId refusing_node, const std::string& reason, NodeId source) {
   if (leg.admission == Admission::kShed) return;
+  const Timestamp peer_time = leg.unpublished_change_time;
   state.mark_changed(leg);
+  leg.unpublished_change_time = std::max(peer_time, state.now);
   leg.admission = Admission::kShed;
   leg.refusing_node = refusing_node;
   leg.refusal_reason = reason;
@@ -155,15 +161,29 @@ void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb:
     if (!item.is_undecided()) decide_admission(state, leg);
   }
   // A node that reads a backlog gets items ahead of its own time, but the refusal must not precede the call.
-  if (leg.admission == Admission::kShed && leg.unpublished_change_time != 0)
-    leg.unpublished_change_time = std::max(leg.unpublished_change_time, item.time());
+  const bool may_publish_refusal = leg.admission == Admission::kShed
+                                       ? leg.unpublished_change_time != 0
+                                       : leg.admission == Admission::kUndecided && leg.start == 0;
+  if (may_publish_refusal) leg.unpublished_change_time = std::max(leg.unpublished_change_time, item.time());
+}
+
+void reset_identity(TrackerState& state, Leg& leg, Timestamp call_start) {
+  set_leg_counted(state, leg, false);
+  leg.call_start = call_start;
+  leg.ancestry = {leg.id};
+  leg.parents.clear();
+  leg.children.clear();
+  leg.peers.clear();
+  leg.admission = Admission::kUndecided;
+  state.schedule_publication(leg);
+  announce_identity(state, leg, kNoNode);
 }
 
 void inherit_identity(TrackerState& state, Leg& child, Leg& parent) {
   child.parents = {parent.id};
   if (parent.children.size() == kMaxChildCount) parent.children.erase(parent.children.begin());
   parent.children.push_back(child.id);
-  child.is_refusable &= is_in_setup(state, parent);
+  child.is_refusable &= is_in_setup(state, parent) && !joins_established_call(child, parent);
   // A leg that joins an established call has media of its own, which starts later.
   if (parent.answered_at == 0) child.call_start = std::min(child.call_start, parent.call_start);
   update_ancestry(state, child, {parent.ancestry.root, state.now, parent.ancestry.depth + 1}, kNoNode);

@@ -18,6 +18,8 @@ LegPeer& add_leg_peer(TrackerState& state, Leg& leg, NodeId node, bool is_inform
 void send_reversed_leg(TrackerState& state, const Leg& leg, const Hop& hop, const LegId& reversed_id);
 void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb::SignalingItem& item);
 
+// Makes `leg` the root of a new call, whose admission is undecided.
+void reset_identity(TrackerState& state, Leg& leg, Timestamp call_start);
 // Makes `child` part of the call of `parent`.
 void inherit_identity(TrackerState& state, Leg& child, Leg& parent);
 // Notes that the call of `leg` has media. Once per hour of the call, that reaches its other legs and every

@@ -2,8 +2,37 @@
 
 #include "signaling/call_identity.h"
 #include "signaling/leg_lifetime.h"
+#include "signaling/previous_calls.h"
 
 namespace callcap::signaling {
+
+Leg& start_control_session(TrackerState& state, Leg& leg) {
+  const bool follows_answered_session =
+      !leg.has_sip && !leg.has_outside_controller && leg.negotiations.empty() && !leg.dialogs.empty();
+  if (is_superseded(leg, state.now) || (follows_answered_session && leg.admission == Admission::kShed))
+    return restart_leg(state, leg);
+  if (!follows_answered_session) return leg;
+  // Until the controller reports, a new call looks like a failover after early media. The session gets its
+  // own fragments and records, which the index assigns by time.
+  flush_leg(state, leg);
+  add_previous_call(state, leg);
+  leg.start = state.now;
+  leg.dialogs.clear();
+  leg.expectations.clear();
+  return leg;
+}
+
+void separate_control_session(TrackerState& state, Leg& leg, NodeId sender, Timestamp call_start) {
+  if (leg.has_sip || leg.previous_calls.empty() || leg.ended_binding_ids.empty()) return;
+  const Timestamp previous_start = leg.previous_calls.back().range.start;
+  const bool is_controller = std::ranges::any_of(leg.expectations, [&](const Expectation& expectation) {
+    return expectation.node == sender && expectation.sees_sip;
+  });
+  if (!is_controller || leg.call_start > previous_start || call_start < previous_start + kOrderingMargin)
+    return;
+  leg.ended_binding_ids.clear();
+  reset_identity(state, leg, std::min(call_start, leg.start));
+}
 
 void add_control_command(TrackerState& state, Leg& leg, const Hop& hop, std::string_view call_id) {
   if (leg.start == 0) {

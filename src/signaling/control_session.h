@@ -5,6 +5,12 @@
 // What relay control and MGCP have in common. `hop` is that of the command.
 namespace callcap::signaling {
 
+// Handles a relay offer without a callee tag. Returns its leg, which may replace `leg`.
+Leg& start_control_session(TrackerState& state, Leg& leg);
+// Makes the latest session of `leg` a new call, if `sender` is its controller and reports a `call_start`
+// after the previous session's.
+void separate_control_session(TrackerState& state, Leg& leg, NodeId sender, Timestamp call_start);
+
 // Notes a command for `leg`.
 void add_control_command(TrackerState& state, Leg& leg, const Hop& hop, std::string_view call_id);
 

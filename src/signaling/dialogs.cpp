@@ -5,10 +5,6 @@ namespace {
 
 using enum SipMethod;
 
-uint64_t get_transaction(const TrackerState& state, const SipMessage& message) {
-  return state.make_key(find_sip_parameter(message.top_via, "branch"), message.sequence_number);
-}
-
 // A stateless hop or a NAT keeps the Via branch, so the addresses count too.
 uint64_t get_origin(const Attempt& attempt) {
   return hash_values(attempt.transaction, attempt.source.address, attempt.destination);
@@ -238,6 +234,10 @@ class DialogUpdate {
 };
 
 }  // namespace
+
+uint64_t get_transaction(const TrackerState& state, const SipMessage& message) {
+  return state.make_key(find_sip_parameter(message.top_via, "branch"), message.sequence_number);
+}
 
 bool starts_new_call(const TrackerState& state, const Leg& leg, const SipMessage& message) {
   if (!message.is_initial_invite() || leg.answered_at == 0) return false;

@@ -102,6 +102,16 @@ struct Ancestry {
   void serialize(auto& archive) { archive(root, link_time, depth); }
 };
 
+// An earlier call with the id of a leg. On a relay it is an earlier session, which may be of the same call.
+struct PreviousCall {
+  LegIdentity identity;
+  TimeRange range;  // From its Leg::start to the first message of the next call.
+  // The hashes of its callee tags, its INVITE transactions and its late control transactions.
+  std::vector<uint64_t> keys;
+
+  void serialize(auto& archive) { archive(identity, range, keys); }
+};
+
 enum class Admission : uint8_t { kUndecided, kAdmitted, kShed };
 enum class EndReason : uint8_t { kBye, kCancelled, kRejected, kNoResponse, kRelayDelete };
 
@@ -133,6 +143,8 @@ struct Leg {
   std::vector<Negotiation> negotiations;
   std::vector<TimeRange> holds;  // The last has an end of 0 during a hold.
 
+  std::vector<PreviousCall> previous_calls;  // TrackerState::save_tables serializes them separately.
+
   Ancestry ancestry;
   std::vector<LegId> parents;  // At most one. Like `children`, only links that this node made.
   std::vector<LegId> children;
@@ -161,6 +173,12 @@ struct Leg {
   bool is_on_hold() const { return !holds.empty() && holds.back().end == 0; }
   bool is_active() const { return has_sip ? end == 0 : !local_bindings.empty() || !negotiations.empty(); }
   LegIdentity get_identity() const { return {id, ancestry.root, admission == Admission::kShed, call_start}; }
+  // Its `call_start` also follows an earlier session that is not known to be of another call.
+  LegIdentity get_packet_identity() const {
+    LegIdentity identity = get_identity();
+    if (!previous_calls.empty()) identity.call_start = std::max(call_start, previous_calls.back().range.end);
+    return identity;
+  }
 
   void serialize(auto& archive) {
     archive(id, call_id, from_tag, from_number, to_number, call_start, start, answered_at, end,

@@ -5,6 +5,7 @@
 #include "signaling/dialogs.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
+#include "signaling/previous_calls.h"
 
 namespace callcap::signaling {
 namespace {
@@ -36,8 +37,8 @@ void remove_leg(TrackerState& state, Leg& leg, bool has_ended) {
 
 void commit_leg(TrackerState& state, Leg& leg) {
   update_bindings(state, leg);
-  // A leg that was joined at its BYE has yet to be forwarded.
-  if (!leg.is_active() && !leg.is_start_missed) remove_link_keys(state, leg);
+  // Its BYE has yet to be forwarded, which can link it.
+  if (!leg.is_active() && !may_lack_link(state, leg)) remove_link_keys(state, leg);
   update_leg_count(state, leg);
 
   Timestamp time = std::min(get_expiry_time(leg), state.now + kMaxTimerInterval);
@@ -60,8 +61,12 @@ bool is_superseded(const Leg& leg, Timestamp call_start) {
 
 Leg& restart_leg(TrackerState& state, Leg& leg) {
   const LegId id = leg.id;
+  add_previous_call(state, leg);
+  std::vector<PreviousCall> previous_calls = std::move(leg.previous_calls);
   remove_leg(state, leg, true);
-  return *state.open_leg(id);
+  Leg& next = *state.open_leg(id);
+  next.previous_calls = std::move(previous_calls);
+  return next;
 }
 
 void run_leg_timers(TrackerState& state, Timestamp time) {

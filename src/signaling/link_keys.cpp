@@ -131,6 +131,19 @@ InviteKeys extract_invite_keys(const TrackerState& state, const SipEvent& event)
   return KeyExtractor(state, event).extract_keys();
 }
 
+std::vector<LinkKey> extract_forwarding_keys(const TrackerState& state, const SipEvent& event, HostId host) {
+  const SipMessage& message = event.message;
+  std::vector<LinkKey> keys = extract_invite_keys(state, event).parent_keys;
+  keys.insert(keys.begin(), {kCallIdSuffix, state.make_key(kCallId, compute_md5_text(message.call_id))});
+  std::erase_if(keys, [](const LinkKey& key) { return key.rule == kRelaySession || key.rule > kCiscoGuid; });
+  // Without the INVITEs, the other calls that share a constant value are not known, so the numbers must be
+  // equal too.
+  const uint64_t numbers = state.make_key(get_number_suffix(get_sip_user(message.from)),
+                                          get_number_suffix(get_sip_user(message.to)));
+  for (LinkKey& key : keys) key.key = state.make_key(key.key, host, numbers);
+  return keys;
+}
+
 uint64_t make_relay_key(const TrackerState& state, const Endpoint& address) {
   return state.make_key(kRelaySession, address);
 }

@@ -41,6 +41,9 @@ struct InviteKeys {
 };
 
 InviteKeys extract_invite_keys(const TrackerState& state, const SipEvent& event);
+// Returns keys that a message has in common with the copy that `host` forwards on another leg, in order of
+// precedence.
+std::vector<LinkKey> extract_forwarding_keys(const TrackerState& state, const SipEvent& event, HostId host);
 
 // The key of the leg whose control session allocated `address`.
 uint64_t make_relay_key(const TrackerState& state, const Endpoint& address);

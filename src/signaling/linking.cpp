@@ -14,6 +14,8 @@ using enum LinkRule;
 constexpr size_t kMaxLegsPerKey = 32;
 // SIP carries a relay's address this soon after the relay allocated it.
 constexpr Duration kRelayReplyWindow = 2 * kSecond;
+// A B2BUA forwards a message within this time.
+constexpr Duration kForwardingWindow = 500 * kMillisecond;
 
 bool has_link_key(const Leg& leg, uint64_t key) {
   return std::ranges::count(leg.link_keys, key, &LinkKeyEntry::key) != 0;
@@ -139,12 +141,19 @@ uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::st
 }
 
 void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
+  // The call that it continues decides the admission, also if only another node knows that call.
+  leg.is_refusable &= keys.replaced_dialog.empty();
   for (const LinkKey& key : keys.parent_keys) {
     Leg* parent = event.hop.is_sent_locally() ? find_parent(state, leg, key, event.hop) : nullptr;
     if (!parent) continue;
     if (key.rule == kNumber) {
       relate_legs(state, leg, *parent, get_rule_name(key.rule));
     } else {
+      // A node that reads a backlog may know a link that a relay inferred later.
+      if (leg.parents.empty()) {
+        set_leg_counted(state, leg, false);
+        leg.ancestry = {leg.id};
+      }
       link_legs(state, leg, *parent, get_rule_name(key.rule));
       if (!std::exchange(parent->is_transit, true)) state.mark_changed(*parent);
     }
@@ -257,6 +266,67 @@ void link_joined_leg(TrackerState& state, Leg& leg, const SipEvent& event) {
   if (event.hop.is_sent_locally() && candidates.size() == 1)
     link_legs(state, leg, *candidates[0], get_rule_name(kFromTag));
   add_link_key(state, leg, make_tags_key(event.hop.destination));
+}
+
+bool may_lack_link(const TrackerState& state, const Leg& leg) {
+  if (leg.is_start_missed) return true;
+  if (!leg.has_sip || (leg.answered_at != 0 && leg.answered_at < state.signaling_loss_end && leg.is_transit))
+    return false;
+  const bool may_lack_parent = leg.is_originated && leg.parents.empty();
+  return state.signaling_loss_end != 0 &&
+         leg.start < state.signaling_loss_end + (may_lack_parent ? kTransactionTimeout : 0);
+}
+
+void link_forwarded_message(TrackerState& state, Leg& leg, const SipEvent& event) {
+  const Hop& hop = event.hop;
+  if (event.message.is_initial_invite()) return;
+  if (hop.is_received_locally()) {
+    for (const LinkKey& key : extract_forwarding_keys(state, event, hop.destination.host))
+      add_link_key(state, leg, key.key);
+  }
+  // The loss may hide the message that this one is a copy of.
+  if (!hop.is_sent_locally() || state.now < state.signaling_loss_end + kForwardingWindow) return;
+  for (const LinkKey& key : extract_forwarding_keys(state, event, hop.source.host)) {
+    std::vector<Leg*> origins = find_legs(state, key.key);
+    std::erase_if(origins, [&](const Leg* other) {
+      return other->last_signaling_time + kForwardingWindow < state.now;
+    });
+    if (origins.size() != 1) continue;
+    Leg& origin = *origins[0];
+    if (origin.id.call_id_hash == leg.id.call_id_hash || origin.ancestry.root == leg.ancestry.root) return;
+    const bool is_toward_callee = event.message.is_request() == (event.requester == DialogRole::kCaller);
+    Leg& downstream = is_toward_callee ? leg : origin;
+    Leg& upstream = is_toward_callee ? origin : leg;
+    link_legs(state, downstream, upstream, get_rule_name(key.rule));
+    // `downstream` already has a parent if another node knows it by the tag of its other party.
+    if (downstream.is_start_missed) link_legs(state, upstream, downstream, get_rule_name(key.rule));
+    return;
+  }
+}
+
+// If a B2BUA's sniffer is down, its relay still has the session of one leg, and the next hop reports the same
+// answer for the other.
+void link_by_binding(TrackerState& state, Leg& leg, const Binding& binding) {
+  const bool is_session = binding.sender.empty();
+  const bool is_unreported =
+      is_session ? std::ranges::all_of(leg.local_bindings, &std::string::empty, &Binding::sender) &&
+                       !leg.has_outside_controller
+                 : leg.start == 0;
+  if (leg.has_sip || binding.peer.port == 0 || !is_unreported) return;
+  const auto make_pair_key = [&](bool is_for_session) {
+    return state.make_key(is_for_session, binding.peer_role, binding.local, binding.peer);
+  };
+  add_link_key(state, leg, make_pair_key(is_session));
+  const auto is_same_answer = [&](const Binding& other) {
+    return other.local == binding.local && other.peer == binding.peer && other.sender.empty() != is_session &&
+           std::abs(other.range.start - binding.range.start) < kOrderingMargin;
+  };
+  std::vector<Leg*> others = find_legs(state, make_pair_key(!is_session));
+  std::erase_if(
+      others, [&](const Leg* other) { return std::ranges::none_of(other->local_bindings, is_same_answer); });
+  if (others.size() != 1 || others[0]->id.call_id_hash == leg.id.call_id_hash) return;
+  const bool is_child = is_session == (binding.peer_role == DialogRole::kCaller);
+  link_legs(state, is_child ? leg : *others[0], is_child ? *others[0] : leg, get_rule_name(kRelaySession));
 }
 
 void link_by_dialog(TrackerState& state, Leg& leg, const SipEvent& event) {

@@ -6,6 +6,7 @@
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
+#include "signaling/previous_calls.h"
 
 namespace callcap::signaling {
 namespace {
@@ -15,34 +16,60 @@ bool reports_events(const Hop& hop) { return !hop.destination.is_other_node(); }
 
 }  // namespace
 
-std::optional<Leg*> RelayHandler::handle_datagram(const ControlDatagram& datagram, const Hop& hop) {
+std::optional<MessageOwner> RelayHandler::handle_datagram(const ControlDatagram& datagram, const Hop& hop) {
   std::optional<RelayMessage> message = parse_ng_message(datagram.body);
   const bool is_rtpproxy = !message;
   if (is_rtpproxy) message = parse_rtpproxy_command(datagram.body);
 
-  if (message && !message->command.empty()) {
-    Leg* leg = open_session_leg(*message, hop);
-    // Much other text has the form of an rtpproxy command.
-    if (!leg && is_rtpproxy) return std::nullopt;
-    transactions_.expire_values(state_.now);
-    Transaction& transaction = transactions_.refresh_value(
-        state_.make_key(datagram.cookie, hop.source.endpoint, hop.destination.host), state_.now);
-    const uint64_t command_hash = hash_text(datagram.body);
-    if (transaction.command_hash == command_hash) return leg;
-    transaction = {.command_hash = command_hash, .is_rtpproxy = is_rtpproxy};
-    if (leg) apply_command(*leg, *message, hop, transaction);
-    return leg;
-  }
+  if (message && !message->command.empty()) return handle_command(datagram, *message, hop, is_rtpproxy);
 
-  Transaction* transaction =
-      transactions_.find_value(state_.make_key(datagram.cookie, hop.destination.endpoint, hop.source.host));
-  if (!transaction) return message ? std::optional<Leg*>(nullptr) : std::nullopt;
+  const uint64_t key = state_.make_key(datagram.cookie, hop.destination.endpoint, hop.source.host);
+  Transaction* transaction = transactions_.find_value(key);
+  if (!transaction) return message ? std::optional(MessageOwner{}) : std::nullopt;
   if (transaction->is_rtpproxy) message = parse_rtpproxy_reply(datagram.body);
   if (!message) ++state_.statistics.malformed_packet_count;
   Leg* leg = state_.legs.find_leg(transaction->leg);
-  if (leg && message && !std::exchange(transaction->has_reply, true))
+  const PreviousCall* previous = find_transaction_call(leg, key);
+  if (leg && !previous && message && !std::exchange(transaction->has_reply, true))
     apply_reply(*leg, *std::move(message), hop.get_reverse(), *transaction);
-  return leg;
+  return make_owner(leg, previous);
+}
+
+std::optional<MessageOwner> RelayHandler::handle_command(const ControlDatagram& datagram,
+                                                         const RelayMessage& command, const Hop& hop,
+                                                         bool is_rtpproxy) {
+  transactions_.expire_values(state_.now);
+  const uint64_t key = state_.make_key(datagram.cookie, hop.source.endpoint, hop.destination.host);
+  const uint64_t command_hash = hash_text(datagram.body);
+  if (const Transaction* known = transactions_.find_value(key);
+      known && known->command_hash == command_hash) {
+    Leg* leg = state_.legs.find_leg(known->leg);
+    const PreviousCall* previous = find_transaction_call(leg, key);
+    if (!previous) transactions_.refresh_value(key, state_.now);
+    return make_owner(leg, previous);
+  }
+  Leg* leg = open_session_leg(command, hop);
+  // Much other text has the form of an rtpproxy command.
+  if (!leg && is_rtpproxy) return std::nullopt;
+  Transaction& transaction = transactions_.refresh_value(key, state_.now);
+  transaction = {.command_hash = command_hash, .is_rtpproxy = is_rtpproxy};
+  if (!leg) return MessageOwner{};
+  transaction.leg = leg->id;
+  for (const std::string* tag : {&command.to_tag, &command.from_tag}) {
+    PreviousCall* previous = find_previous_call_by_key(*leg, state_.make_key(*tag));
+    // Without SIP, an offer or answer with a reused callee tag is not known to be of the new call.
+    if (!previous || (!leg->has_sip && command.operation != RelayOperation::kDelete)) continue;
+    if (previous->keys.size() < kMaxPreviousCallKeyCount) previous->keys.push_back(key);
+    return make_owner(leg, previous);
+  }
+  apply_command(*leg, command, hop, transaction);
+  return make_owner(leg);
+}
+
+const PreviousCall* RelayHandler::find_transaction_call(Leg* leg, uint64_t key) const {
+  if (!leg || leg->previous_calls.empty()) return nullptr;
+  const PreviousCall* previous = find_previous_call_by_key(*leg, key);
+  return previous ? previous : find_previous_call_by_time(*leg, transactions_.get_refresh_time(key));
 }
 
 Leg* RelayHandler::open_session_leg(const RelayMessage& command, const Hop& hop) {
@@ -51,8 +78,7 @@ Leg* RelayHandler::open_session_leg(const RelayMessage& command, const Hop& hop)
     return state_.legs.find_only_leg(hash_call_id(command.call_id, state_.options.hash_key));
   const bool is_offer = command.operation == RelayOperation::kOffer;
   if (Leg* leg = state_.find_dialog_leg(command.call_id, command.from_tag, command.to_tag)) {
-    return is_offer && command.to_tag.empty() && is_superseded(*leg, state_.now) ? &restart_leg(state_, *leg)
-                                                                                 : leg;
+    return is_offer && command.to_tag.empty() ? &start_control_session(state_, *leg) : leg;
   }
   const bool is_from_fabric = hop.source.node != kNoNode && hop.destination.node != kNoNode;
   if (command.operation == RelayOperation::kOther ||
@@ -83,6 +109,9 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
                                                                                         : DialogRole::kCallee;
   transaction.media_index = command.media_index.value_or(0);
 
+  // The relay may know a leg whose start this node missed by the tag of its other party.
+  if (leg.has_sip && leg.is_start_missed && !callee_tag.empty())
+    send_reversed_leg(state_, leg, hop, state_.make_id(command.call_id, callee_tag));
   add_control_command(state_, leg, hop, command.call_id);
   for (const std::string& flag : command.flags) {
     if (!reports_events(hop) || std::ranges::count(leg.published_relay_flags, flag) != 0) continue;
@@ -154,6 +183,8 @@ void RelayHandler::delete_session(Leg& leg, const Hop& hop, uint64_t tag_hash) c
   const bool is_earlier_fork = tag_hash != 0 && latest != leg.negotiations.rend() && latest->tag_hash != 0 &&
                                latest->tag_hash != tag_hash;
   if (!is_earlier_fork) leg.relay_allocation_time = 0;
+  if (!leg.has_sip && latest != leg.negotiations.rend() && latest->is_complete())
+    leg.dialogs = {{latest->tag_hash, true}};
   std::erase_if(leg.negotiations, [&](const Negotiation& side) {
     return is_earlier_fork ? side.origin == callee_origin && side.tag_hash == tag_hash
                            : side.origin == caller_origin || side.origin == callee_origin;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/expiring_map.h"
+#include "protocol/message_sink.h"
 #include "protocol/relay_control.h"
 #include "signaling/tracker_state.h"
 
@@ -12,8 +13,8 @@ class RelayHandler {
   // `state` must outlive the handler.
   explicit RelayHandler(TrackerState& state) : state_(state) {}
 
-  // Returns nothing if `datagram` is in another protocol, and null if it belongs to no call.
-  std::optional<Leg*> handle_datagram(const ControlDatagram& datagram, const Hop& hop);
+  // Returns nothing if `datagram` is in another protocol.
+  std::optional<MessageOwner> handle_datagram(const ControlDatagram& datagram, const Hop& hop);
 
   void serialize(auto& archive) { archive(transactions_); }
 
@@ -33,6 +34,10 @@ class RelayHandler {
     }
   };
 
+  std::optional<MessageOwner> handle_command(const ControlDatagram& datagram, const RelayMessage& command,
+                                             const Hop& hop, bool is_rtpproxy);
+  // Returns null unless the transaction with `key`, which must exist, is of a previous call of `leg`.
+  const PreviousCall* find_transaction_call(Leg* leg, uint64_t key) const;
   Leg* open_session_leg(const RelayMessage& command, const Hop& hop);
   void apply_command(Leg& leg, const RelayMessage& command, const Hop& hop, Transaction& transaction);
   void apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, const Transaction& transaction);

@@ -8,6 +8,7 @@
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
+#include "signaling/previous_calls.h"
 
 namespace callcap::signaling {
 namespace {
@@ -35,6 +36,7 @@ void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.to_number = get_sip_user(is_from_caller ? message.to : message.from).substr(0, kMaxNameSize);
   if (leg.start == 0) leg.start = state.now;
   leg.end = 0;
+  leg.dialogs.clear();
   leg.is_entry = !event.hop.source.is_other_node();
   leg.is_originated = event.hop.source.node == kThisNode;
   leg.is_start_missed = !message.is_initial_invite();
@@ -186,6 +188,7 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   leg.last_signaling_time = state.now;
   if (!leg.has_sip) start_sip(state, leg, event);
   if (message.is_initial_invite()) link_by_invite(state, leg, event);
+  if (may_lack_link(state, leg)) link_forwarded_message(state, leg, event);
   // Another node may be about to name the root, from which the priority follows.
   if (leg.is_entry && leg.parents.empty()) decide_admission(state, leg);
   add_neighbors(state, leg, hop);
@@ -203,11 +206,14 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
 
 }  // namespace
 
-Leg* handle_sip_message(TrackerState& state, const SipMessage& message, const Hop& hop, bool is_complete) {
+MessageOwner handle_sip_message(TrackerState& state, const SipMessage& message, const Hop& hop,
+                                bool is_complete) {
   const bool is_usable = has_required_headers(message);
   if (!is_usable || !is_complete || message.content_length > message.body.size())
     ++state.statistics.malformed_packet_count;
   Leg* leg = state.find_message_leg(message);
+  if (const PreviousCall* previous = leg ? find_previous_call(state, *leg, message) : nullptr)
+    return make_owner(leg, previous);
   if (is_usable) {
     if (!leg && proves_call(message)) leg = state.open_leg(state.make_id(message.call_id, message.from_tag));
     if (leg && starts_new_call(state, *leg, message)) leg = &restart_leg(state, *leg);
@@ -218,7 +224,7 @@ Leg* handle_sip_message(TrackerState& state, const SipMessage& message, const Ho
                 "incomplete_message",
                 "part of a SIP message was not captured, which may hide a media address");
   }
-  return leg;
+  return make_owner(leg);
 }
 
 }  // namespace callcap::signaling

@@ -1,10 +1,12 @@
 #pragma once
 
+#include "protocol/message_sink.h"
 #include "signaling/tracker_state.h"
 
 namespace callcap::signaling {
 
-// Applies `message` to its leg. Returns the leg, or null if the message belongs to no call.
-Leg* handle_sip_message(TrackerState& state, const SipMessage& message, const Hop& hop, bool is_complete);
+// Applies `message` to its leg.
+MessageOwner handle_sip_message(TrackerState& state, const SipMessage& message, const Hop& hop,
+                                bool is_complete);
 
 }  // namespace callcap::signaling

@@ -7,11 +7,13 @@
 #include "records/conversions.h"
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
+#include "signaling/control_session.h"
 #include "signaling/hop_overflows.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/linking.h"
 #include "signaling/mgcp_handler.h"
 #include "signaling/packet_history.h"
+#include "signaling/previous_calls.h"
 #include "signaling/relay_handler.h"
 #include "signaling/sip_handler.h"
 
@@ -33,9 +35,11 @@ class Tracker::Implementation : public MessageSink {
     state_.now = std::max(state_.now, observation.time);
     if (extractor_.add_packet(observation, packet, link_type, tie_rank)) return true;
     const std::optional<IcmpError> error = decode_icmp_error(observation.frame, packet);
-    const Leg* leg = error ? find_quoted_leg(error->quoted) : nullptr;
-    if (leg) assign_packet(*leg, CapturedPacket::from_observation(observation, link_type, tie_rank), {});
-    return leg != nullptr;
+    const MessageOwner owner = error ? find_quoted_owner(error->quoted) : MessageOwner{};
+    if (owner.kind != MessageOwner::Kind::kCall) return false;
+    assign_packet(state_, *state_.legs.find_leg(owner.leg), owner,
+                  CapturedPacket::from_observation(observation, link_type, tie_rank), {});
+    return true;
   }
 
   void add_peer_item(const std::string& sender, const pb::SignalingItem& item) {
@@ -46,16 +50,23 @@ class Tracker::Implementation : public MessageSink {
     const bool needs_known_leg = item.has_ended_binding_id() || item.is_media_running();
     Leg* leg = needs_known_leg ? state_.legs.find_leg(id) : state_.open_leg(id);
     if (!leg) return;
-    if (is_superseded(*leg, item.time() - item.call_age())) leg = &restart_leg(state_, *leg);
+    // The identity in such an item can be that of a previous call.
+    if (item.has_ended_binding_id() &&
+        std::ranges::count(leg->local_bindings, item.ended_binding_id(), &Binding::id) == 0)
+      return;
+    const Timestamp call_start = item.time() - item.call_age();
+    if (is_superseded(*leg, call_start)) leg = &restart_leg(state_, *leg);
+    const NodeId sender_id = state_.get_node_id(sender);
+    separate_control_session(state_, *leg, sender_id, call_start);
     if (!leg->has_sip)
       leg->last_signaling_time = std::max(leg->last_signaling_time, std::min(item.time(), state_.now));
-    apply_peer_identity(state_, *leg, state_.get_node_id(sender), item);
+    apply_peer_identity(state_, *leg, sender_id, item);
     if (reversed) {
       leg->call_id = reversed->call_id;
       link_legs(state_, *leg, *reversed, "call_id");
     }
     apply_peer_binding(state_, *leg, sender, item);
-    if (item.is_media_running()) record_media_activity(state_, *leg, state_.get_node_id(sender));
+    if (item.is_media_running()) record_media_activity(state_, *leg, sender_id);
     commit_leg(state_, *leg);
   }
 
@@ -76,11 +87,6 @@ class Tracker::Implementation : public MessageSink {
   void serialize(auto& archive) { archive(extractor_, relays_, gateways_, history_, overflows_); }
 
  private:
-  static MessageResult make_result(size_t size, const Leg* leg) {
-    return {size,
-            leg ? MessageOwner{MessageOwner::Kind::kCall, leg->id, leg->ancestry.root} : MessageOwner{}};
-  }
-
   MessageResult handle_message(const TransportMessage& message) override {
     const std::optional<HepPacket> hep = parse_hep_packet(message.text);
     if (!hep) return handle_plain_message(message, false);
@@ -88,8 +94,9 @@ class Tracker::Implementation : public MessageSink {
         {message.time, hep->source, hep->destination, message.direction, hep->payload}, true);
     if (result.size > 0) return {hep->size, result.owner};
     // Other HEP payloads, such as RTCP reports and logs, name their call.
-    return make_result(hep->size,
-                       state_.legs.find_only_leg(hash_call_id(hep->correlation_id, state_.options.hash_key)));
+    return {
+        hep->size,
+        make_owner(state_.legs.find_only_leg(hash_call_id(hep->correlation_id, state_.options.hash_key)))};
   }
 
   MessageResult handle_plain_message(const TransportMessage& message, bool is_hep_copy) {
@@ -101,20 +108,20 @@ class Tracker::Implementation : public MessageSink {
     hop.is_hep_copy = is_hep_copy;
     if (sip) {
       const size_t size = sip->header_size == 0 ? text.size() : sip->header_size + sip->body.size();
-      return make_result(size,
-                         handle_sip_message(state_, *sip, hop, message.is_complete || size < text.size()));
+      return {size, handle_sip_message(state_, *sip, hop, message.is_complete || size < text.size())};
     }
-    if (const std::optional<Leg*> leg = relays_.handle_datagram(*control, hop))
-      return make_result(text.size(), *leg);
+    if (const std::optional<MessageOwner> owner = relays_.handle_datagram(*control, hop))
+      return {text.size(), *owner};
     const std::optional<MgcpMessage> mgcp = parse_mgcp_message(text);
-    return mgcp ? make_result(mgcp->size, gateways_.handle_message(*mgcp, hop)) : MessageResult{};
+    return mgcp ? MessageResult{mgcp->size, make_owner(gateways_.handle_message(*mgcp, hop))}
+                : MessageResult{};
   }
 
   void handle_packet(const MessageOwner& owner, CapturedPacket packet, bool is_reframed) override {
     const Leg* leg = state_.legs.find_leg(owner.leg);
     if (!leg) return;
     if (!is_reframed) history_.add_packet(leg->id, packet, state_.now);
-    assign_packet(*leg, std::move(packet),
+    assign_packet(state_, *leg, owner, std::move(packet),
                   is_reframed ? "re-framed: bytes that are not of this call were removed" : "");
   }
 
@@ -128,18 +135,16 @@ class Tracker::Implementation : public MessageSink {
     state_.add_loss(overflow.range);
   }
 
-  void assign_packet(const Leg& leg, CapturedPacket packet, std::string_view comment) {
-    if (leg.admission != Admission::kShed)
-      state_.output.packets.push_back({leg.get_identity(), std::move(packet), comment});
-  }
-
-  const Leg* find_quoted_leg(const DecodedPacket& quoted) {
-    if (!quoted.payload.empty() && !may_be_signaling(quoted)) return nullptr;
+  MessageOwner find_quoted_owner(const DecodedPacket& quoted) {
+    if (!quoted.payload.empty() && !may_be_signaling(quoted)) return {};
     const std::optional<SipMessage> sip =
         quoted.is_udp() ? parse_sip_message(as_text(quoted.payload)) : std::nullopt;
-    if (sip && !sip->call_id.empty()) return state_.find_message_leg(*sip);
+    if (sip && !sip->call_id.empty()) {
+      Leg* leg = state_.find_message_leg(*sip);
+      return make_owner(leg, leg ? find_previous_call(state_, *leg, *sip) : nullptr);
+    }
     const std::optional<LegId> id = history_.find_leg(quoted, state_.now);
-    return id ? state_.legs.find_leg(*id) : nullptr;
+    return make_owner(id ? state_.legs.find_leg(*id) : nullptr);
   }
 
   TrackerState state_;

@@ -52,6 +52,8 @@ struct AssignedPacket {
   LegIdentity identity;
   CapturedPacket packet;
   std::string_view comment;  // Static text. Not empty if the frame differs from the captured one.
+  // If the packet follows the start of another call with the same leg, a time during its own call.
+  Timestamp call_time = kMaxTimestamp;
 };
 
 // A fragmented UDP datagram that is not signaling.

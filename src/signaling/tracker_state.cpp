@@ -121,7 +121,12 @@ void TrackerState::add_loss(const TimeRange& range) {
 void TrackerState::save_tables(ArchiveWriter& archive) const {
   serialize_scalars(*this, archive);
   archive(uint64_t{legs.size()});
-  for (const Leg* leg : legs.list_legs()) archive(*leg);
+  std::map<LegId, std::vector<PreviousCall>> previous_calls;
+  for (const Leg* leg : legs.list_legs()) {
+    archive(*leg);
+    if (!leg->previous_calls.empty()) previous_calls[leg->id] = leg->previous_calls;
+  }
+  archive(previous_calls);
 }
 
 void TrackerState::restore_tables(ArchiveReader& archive) {
@@ -137,6 +142,12 @@ void TrackerState::restore_tables(ArchiveReader& archive) {
     for (const DerivedBinding& binding : leg.derived_bindings) {
       if (binding.has_watermarks) ++watermarked_binding_counts[binding.destination];
     }
+  }
+  // This section is optional in version 1.
+  std::map<LegId, std::vector<PreviousCall>> previous_calls;
+  if (!archive.is_at_end()) archive(previous_calls);
+  for (auto& [id, calls] : previous_calls) {
+    if (Leg* leg = legs.find_leg(id)) leg->previous_calls = std::move(calls);
   }
 }
 

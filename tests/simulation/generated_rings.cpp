@@ -186,8 +186,10 @@ std::optional<GeneratedRings::Ring> GeneratedRings::classify_packet(ByteView fra
                                                                : std::pair(packet.destination, packet.source);
   const bool is_rtp = payload.size() >= kRtpHeaderSize && payload[0] >> 6 == 2 && (payload[1] & 0x60) != 0x40;
   if (is_rtp) {
-    const auto filter = filters_.shed_expiry_times.find({local, remote, load_be32(&payload[8])});
-    if (filter != filters_.shed_expiry_times.end() && time < filter->second) return std::nullopt;
+    const auto filter = filters_.shed_filters.find({local, remote, load_be32(&payload[8])});
+    if (filter != filters_.shed_filters.end() && time < filter->second.expiry_time &&
+        load_be32(&payload[4]) - filter->second.rtp_timestamp < kShedFilterWindow)
+      return std::nullopt;
   }
   const auto& captured = filters_.captured_endpoints;
   return captured.contains(local) || captured.contains(remote) ? kMediaRing : kUnmatchedRing;
@@ -198,8 +200,8 @@ void GeneratedRings::Filters::apply_update(const FilterUpdate& update, Timestamp
   const std::tuple stream(update.local, update.remote, update.ssrc);
   if (update.action == kCapture) captured_endpoints.insert(update.local);
   if (update.action == kRemoveCapture) captured_endpoints.erase(update.local);
-  if (update.action == kShed) shed_expiry_times[stream] = now + kShedFilterLifetime;
-  if (update.action == kRemoveShed) shed_expiry_times.erase(stream);
+  if (update.action == kShed) shed_filters[stream] = {now + kShedFilterLifetime, update.rtp_timestamp};
+  if (update.action == kRemoveShed) shed_filters.erase(stream);
 }
 
 }  // namespace callcap

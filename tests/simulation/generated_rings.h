@@ -43,12 +43,16 @@ class GeneratedRings {
     Ring ring = kSignalingRing;
     Timestamp time = 0;  // Monotonic.
   };
+  struct ShedFilter {
+    Timestamp expiry_time = 0;
+    uint32_t rtp_timestamp = 0;
+  };
   struct Filters {
     void apply_update(const FilterUpdate& update, Timestamp now);
 
     std::set<Endpoint> captured_endpoints;
     // True time, by local endpoint, remote endpoint and SSRC.
-    std::map<std::tuple<Endpoint, Endpoint, uint32_t>, Timestamp> shed_expiry_times;
+    std::map<std::tuple<Endpoint, Endpoint, uint32_t>, ShedFilter> shed_filters;
   };
 
   void capture_due_packets();

@@ -120,7 +120,9 @@ Task<Status> HistoryChecker::check_answer(CallHistory& call, bool is_final) {
   const pb::Manifest* manifest = matches.empty() ? nullptr : &*nearest;
   const bool is_shed = manifest && manifest->state() == pb::Manifest::NOT_CAPTURED;
   // A leg that was sealed by itself stays sealed when late records link it to a shed call.
-  if (was_shed && (!manifest || manifest->state() == pb::Manifest::NOT_YET_SEALED))
+  const bool may_have_late_link = manifest && manifest->state() == pb::Manifest::SEALED &&
+                                  manifest->legs_size() > 1 && is_affected(call, faults_.get_fault_windows());
+  if (was_shed && !is_shed && !may_have_late_link)
     co_return make_violation("is no longer marked as not captured");
   call.is_shed |= is_shed;
   if (!manifest || manifest->state() != pb::Manifest::SEALED) {
@@ -177,6 +179,8 @@ Status HistoryChecker::check_dump(CallHistory& call, const pb::Manifest& manifes
   // Until late data has been delivered, any fault may cause gaps. So may a refusal that a fault delayed.
   const bool has_late_refusal =
       std::ranges::any_of(manifest.gaps(), [](const pb::ManifestGap& gap) { return gap.reason() == "shed"; });
+  if (has_late_refusal && !is_affected(call, faults_.get_fault_windows()))
+    return make_violation("was shed in part");
   traffic::CheckReport report = traffic::check_call(
       model_, call.index, format_manifest_json(manifest), dump,
       {.checks_seal_delay = false,

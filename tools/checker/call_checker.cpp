@@ -212,21 +212,6 @@ class CallChecker {
     }
   }
 
-  // True if a relay forwarded the packet to a node of another call during its own outage, which has a gap. No
-  // node can know where that packet went.
-  bool is_misrouted_in_outage(const ExpectedObservation& observation,
-                              const std::vector<ReportedGap>& gaps) const {
-    const int node = topology_.get_points()[observation.tap.point_index].node_index;
-    const int sent_index = observation.predecessors[0];
-    if (sent_index == kNoObservation || !is_missing(sent_index) ||
-        std::ranges::count(model_.list_call_nodes(index_), node) != 0)
-      return false;
-    const auto hides_sending = [&](const NodeWindow& window) {
-      return may_be_inside(expected_[sent_index], window) && overlaps_outage(window);
-    };
-    return std::ranges::any_of(gaps, hides_sending, &ReportedGap::window);
-  }
-
   void check_losses(const std::vector<ReportedGap>& gaps) {
     std::vector<ReportedGap> unexplained_gaps = gaps;
     std::erase_if(unexplained_gaps, [&](const ReportedGap& gap) { return is_caused_by_outage(gap); });
@@ -244,8 +229,6 @@ class CallChecker {
             !observation.is_media && std::ranges::any_of(options_.outages, [&](const NodeWindow& outage) {
               return may_be_inside(observation, outage);
             });
-      } else if (is_misrouted_in_outage(observation, gaps)) {
-        add_occurrence(report_.gaps_by_reason["misrouted_in_outage"], 1, describe_observation(observation));
       } else {
         add_violation(Violation::kSilentLoss, describe_observation(observation));
       }

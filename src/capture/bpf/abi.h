@@ -25,6 +25,7 @@ enum {
   kFilterEntriesPerByte = 4,
   kShedBucketBits = 15,
   kShedBucketSize = 4,
+  kShedWindowMask = (1 << 24) - 1,  // Also the largest RTP timestamp offset that matches.
   kPortCount = 1 << 16,
   kMaxRecordSize = 520 * 1024,  // Above the kernel's GSO_MAX_SIZE.
   kMaxShardFrameSize = 65 * 1024,
@@ -73,6 +74,8 @@ struct HookEndpoint {
 
 struct ShedEntry {
   __u64 stream_hash;
+  // The bits in kShedWindowMask hold the upper 24 bits of the first RTP timestamp that matches, so the time
+  // is accurate to 17 ms.
   __u64 expiry_ns;
 };
 

@@ -121,11 +121,15 @@ __noinline int skip_gtp(struct __sk_buff* skb, struct Packet* packet, __u32 flag
 }
 
 static __always_inline bool is_stream_shed(const struct SharedState* state, const struct HookEndpoint* local,
-                                           const struct HookEndpoint* remote, __be32 ssrc) {
+                                           const struct HookEndpoint* remote, const __u8* payload) {
+  const __be32 ssrc = *(const __be32*)(payload + 8);
+  const __u32 timestamp = bpf_ntohl(*(const __be32*)(payload + 4));
   const __u64 stream_hash = hash_stream(local, remote, ssrc, state->instance_id);
   const struct ShedEntry* bucket = state->shed_entries[get_shed_bucket_index(stream_hash)];
   for (int index = 0; index < kShedBucketSize; ++index) {
-    if (bucket[index].stream_hash == stream_hash) return bpf_ktime_get_ns() < bucket[index].expiry_ns;
+    if (bucket[index].stream_hash != stream_hash) continue;
+    const __u64 expiry_ns = bucket[index].expiry_ns;
+    return timestamp - (__u32)(expiry_ns << 8) <= kShedWindowMask && bpf_ktime_get_ns() < expiry_ns;
   }
   return false;
 }
@@ -137,7 +141,7 @@ static __always_inline int match_filters(const struct SharedState* state, const 
   const __u32 flags = get_filter_flags(state, local);
   const bool is_rtcp = (payload[1] & 0x60) == 0x40;  // RFC 5761: payload types 64 to 95.
   if ((flags & kShedFlag) && has_rtp_version(payload[0]) && !is_rtcp &&
-      is_stream_shed(state, local, remote, *(const __be32*)(payload + 8))) {
+      is_stream_shed(state, local, remote, payload)) {
     return kSkip;
   }
   return flags & kCaptureFlag ? kMediaRing : kUnmatchedRing;

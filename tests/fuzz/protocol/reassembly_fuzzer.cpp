@@ -10,7 +10,7 @@ namespace {
 class CheckingSink : public MessageSink {
   MessageResult handle_message(const TransportMessage& message) override {
     const LegId leg{message.text.size() % 3};
-    return {message.text.size(), {MessageOwner::Kind::kCall, leg, leg}};
+    return {message.text.size(), {MessageOwner::Kind::kCall, leg, leg.call_id_hash}};
   }
   void handle_packet(const MessageOwner&, CapturedPacket packet, bool) override {
     CALLCAP_CHECK(!packet.frame.empty());

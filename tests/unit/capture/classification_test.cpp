@@ -95,6 +95,14 @@ TEST_F(ClassificationTest, ShedFilterMatchesOnlyItsStream) {
   EXPECT_EQ(classify_datagram(make_rtp(8)), "media_ring");
   EXPECT_EQ(classify_datagram(make_rtp(7, 0, 201)), "media_ring") << "RTCP";
   EXPECT_EQ(classify_frame(make_udp_frame(41002, 42000, make_rtp(7))), "media_ring");
+  update.rtp_timestamp = 1280;
+  update_filter(update);
+  EXPECT_EQ(classify_datagram(make_rtp(7, 7)), "media_ring");
+  EXPECT_EQ(classify_datagram(make_rtp(7, 8)), "none");
+  update.rtp_timestamp -= kShedFilterWindow;
+  update_filter(update);
+  EXPECT_EQ(classify_datagram(make_rtp(7, 7)), "none");
+  EXPECT_EQ(classify_datagram(make_rtp(7, 8)), "media_ring");
   update.action = Action::kRemoveShed;
   update_filter(update);
   EXPECT_EQ(classify_datagram(make_rtp(7)), "media_ring");

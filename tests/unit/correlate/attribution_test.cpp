@@ -161,6 +161,15 @@ TEST_P(AttributionTest, CallIdTagsPortsAndSsrcReusedWithinOneSlice) {
   }
 }
 
+TEST_P(AttributionTest, LateSipStaysOutOfCallThatReusesCallIdAndTags) {
+  reuse_leg_id(4.5);
+  fabric.send_call(1, 4, first, 10);
+  fabric.send_call(4.5, 14, second, 20);
+  fabric.end_call(4.6, first);
+  for (const double time : {4.9, 11.0}) fabric.send_sip(time, first, SipStep::kAnswer);
+  expect_both_calls_exact();
+}
+
 TEST_P(AttributionTest, StaleSenderIsForwardedIntoCallThatReusesCallIdAndTags) {
   reuse_relay_ports();
   reuse_leg_id(4.79);

@@ -504,6 +504,21 @@ TEST(FilterTest, ShedFilterGivesTheNextCallAGapOnlyIfItHasTheSameSsrc) {
   }
 }
 
+TEST(FilterTest, ShedFilterGivesNoGapToTheSameSsrcWithOtherTimestamps) {
+  Fabric fabric;
+  const Call shed = make_call(1);
+  Call admitted = shed;
+  admitted.id = "admitted";
+  admitted.proxy = kOtherProxy;
+  fabric.get_node(kProxy).engine->set_admission(0, 100, "overload");
+  fabric.send_call(1, 20, shed, 10);
+  fabric.start_call(20.1, admitted);
+  fabric.send_rtp(20.42, 30, get_caller_route(admitted), 10, admitted.id, -10'000);
+  fabric.end_call(30, admitted);
+  fabric.run_until(60);
+  expect_exact_call(fabric, admitted);
+}
+
 TEST(FilterTest, UnmatchedLossGivesAGapForStaleMediaOnAnotherCallsPort) {
   Fabric fabric;
   const Call first = make_call(1);

@@ -167,6 +167,29 @@ TEST_F(ManifestTest, LegWithTwoParentsDoesNotMergeCalls) {
   EXPECT_EQ(get_parent(), "second");
 }
 
+TEST_F(ManifestTest, DialogThatIsKnownByBothTagsIsInOneCall) {
+  const TestLeg outgoing{"outgoing", get_time(0)};
+  const pb::LegId reversed_id = to_proto(LegId{leg.get_id().call_id_hash, 1});
+  records = {leg.make_state("b2bua"), leg.make_link(pb::LinkRecord::PARENT, outgoing),
+             leg.make_link(pb::LinkRecord::PARENT, leg, kMillisecond)};
+  records[0].mutable_leg_state()->set_is_start_missed(true);
+  for (pb::Record& record : records) *record.mutable_leg() = reversed_id;
+  records.insert(records.end(), {leg.make_state("proxy"), outgoing.make_state("gateway")});
+  EXPECT_EQ(from_proto(build_single_manifest().legs(0).id()), leg.get_id());
+}
+
+TEST_F(ManifestTest, RootThatOnlyARelayReportsHasTheOutcomeOfItsChild) {
+  const TestLeg child{"child", get_time(0)};
+  records = {leg.make_fragment("relay", get_time(0)), child.make_state("gateway", get_time(2), get_time(30)),
+             child.make_link(pb::LinkRecord::PARENT, leg)};
+  set_coverage("gateway", {{-100, 1000}});
+  const pb::Manifest manifest = build_single_manifest();
+  EXPECT_EQ(manifest.legs(0).state().answered_at(), get_time(2));
+  EXPECT_EQ(manifest.end(), get_time(30));
+  for (const pb::ManifestGap& gap : manifest.gaps())
+    EXPECT_FALSE(gap.node() == "gateway" && gap.reason() == "node_down");
+}
+
 TEST_F(ManifestTest, CyclicLinksGiveOneRoot) {
   const TestLeg child{"child", get_time(1)};
   records = {leg.make_state("proxy"), child.make_state("proxy"), child.make_link(pb::LinkRecord::PARENT, leg),

@@ -51,7 +51,7 @@ class MessageExtractorTest : public testing::Test, public MessageSink {
         hep || sip->header_size == 0 ? message.text.size() : sip->header_size + sip->body.size();
     (message.is_complete ? messages : incomplete_messages).emplace_back(message.text.substr(0, size));
     const LegId leg{static_cast<uint64_t>(sip->call_id[0])};
-    return {size, {MessageOwner::Kind::kCall, leg, leg}};
+    return {size, {MessageOwner::Kind::kCall, leg, leg.call_id_hash}};
   }
   void handle_packet(const MessageOwner& owner, CapturedPacket captured, bool is_reframed) override {
     const char call = static_cast<char>(owner.leg.call_id_hash);

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "proto/signaling.pb.h"
 #include "records/conversions.h"
 #include "unit/signaling/tracker_fixture.h"
 
@@ -84,6 +85,39 @@ TEST_F(AdmissionTest, EstablishedCallIsNotRefusedByNodeThatJoinsLater) {
   send_request(incoming.get_reverse(), "INVITE", format_sdp("198.18.1.9:30000"));
   send_invite({kGatewayHop, "a-b2b_1"});
   for (const auto& [name, node] : nodes) EXPECT_THAT(get_records(name, pb::Record::kShed), IsEmpty()) << name;
+}
+
+TEST_P(RefusalTest, LegThatReplacesADialogIsNotRefused) {
+  offer_call();
+  answer_call();
+  send_request(outgoing, "BYE");
+  nodes[GetParam()].tracker->set_admission(0, 0, "cpu");
+  incoming = {kCallerHop, "b"};
+  incoming.headers = "Replaces: elsewhere;from-tag=1;to-tag=2\r\n";
+  outgoing = {kGatewayHop, "b-b2b_1"};
+  offer_call();
+  answer_call();
+  EXPECT_THAT(get_records(GetParam(), pb::Record::kShed), IsEmpty());
+  EXPECT_EQ(count_packets("gateway", outgoing), 3u);
+}
+
+TEST_F(AdmissionTest, LegThatJoinsDirectlyAfterTheAnswerIsNotRefused) {
+  send_invite(incoming);
+  send_response(incoming, 200);
+  nodes["gateway"].tracker->set_admission(0, 0, "cpu");
+  send_invite({kGatewayHop, "a-b2b_1"});
+  EXPECT_THAT(get_records("gateway", pb::Record::kShed), IsEmpty());
+}
+
+TEST_F(AdmissionTest, RefusalOfANodeWithABacklogDoesNotPrecedeTheCall) {
+  pb::SignalingItem item;
+  *item.mutable_leg() = to_proto(incoming.get_leg());
+  item.set_time(now + 10 * kSecond);
+  item.set_is_in_setup(true);
+  item.set_is_undecided(true);
+  nodes["relay"].tracker->set_admission(0, 0, "cpu");
+  nodes["relay"].tracker->add_peer_item("proxy", item.SerializeAsString());
+  EXPECT_EQ(get_records("relay", pb::Record::kShed).at(0).time(), item.time());
 }
 
 }  // namespace

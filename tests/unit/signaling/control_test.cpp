@@ -134,5 +134,80 @@ TEST_F(ControlTest, MgcpConnectionJoinsSipLegThatCarriesItsAddress) {
   EXPECT_TRUE(as_text(nodes["relay"].packets.at(3).packet.frame).ends_with(".\r\n"));
 }
 
+void set_up_relayed_call(TrackerFixture& test) {
+  test.send_invite(test.incoming, format_sdp("198.18.0.1:4000"));
+  exchange_sdp(test, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  test.send_invite(test.outgoing, format_sdp("198.18.1.9:30002"));
+  test.send_response(test.outgoing, 200, format_sdp("198.18.1.2:6000"));
+  exchange_sdp(test, test.incoming, "answer", "198.18.1.2:6000", "198.19.9.9:30000");
+  test.send_response(test.incoming, 200, format_sdp("198.19.9.9:30000"));
+}
+
+std::string format_delete(const std::string& cookie, const TestDialog& dialog) {
+  return format_ng(cookie, {"command", "delete", "call-id", dialog.call_id, "from-tag", dialog.from_tag,
+                            "to-tag", dialog.to_tag});
+}
+
+TEST_F(ControlTest, RelaySeparatesCallThatReusesTheLegIdBeforeTheByeIsReported) {
+  set_up_relayed_call(*this);
+  advance_time(5 * kSecond);
+  delays_peer_items = true;
+  for (const TestDialog& dialog : {incoming, outgoing}) send_request(dialog, "BYE");
+  const TestDialog first = incoming;
+  send_datagram(kControlHop, format_delete("1", first));
+  const Timestamp first_end = now;
+  for (TestDialog* dialog : {&incoming, &outgoing})
+    *dialog = {.flow = dialog->flow, .to_tag = "next", .sequence_number = 2};
+  nodes["relay"].packets.clear();
+  set_up_relayed_call(*this);
+  for (const AssignedPacket& packet : nodes["relay"].packets)
+    EXPECT_GT(packet.identity.call_start, first_end);
+  for (const char* cookie : {"1", "2"}) {
+    send_datagram(kControlHop, format_delete(cookie, first));
+    send_datagram(kControlHop.get_reverse(), format_ng(cookie, {"result", "ok"}));
+  }
+  for (const char* name : {"relay", "proxy", "tap"}) {
+    for (const AssignedPacket& packet : std::span(nodes[name].packets).last(4))
+      EXPECT_LT(packet.call_time, first_end) << name;
+  }
+  delays_peer_items = false;
+  advance_time(kMillisecond);
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30000-4000", "30002-6000"));
+  for (const auto& [id, binding] : nodes["relay"].bindings)
+    EXPECT_TRUE(binding.range.end != kMaxTimestamp || binding.call_start > first_end);
+}
+
+TEST_F(ControlTest, RelayLinksTheLegsOfAB2buaThatMissesTheSetup) {
+  nodes["proxy"].is_capturing = false;
+  outgoing = {kGatewayHop, "b"};
+  set_up_relayed_call(*this);
+  EXPECT_THAT(get_links("relay", outgoing), ElementsAre("PARENT a relay_session"));
+  nodes["proxy"].is_capturing = true;
+  send_request(incoming.get_reverse(), "BYE");
+  send_datagram(kControlHop, format_delete("1", incoming.get_reverse()));
+  EXPECT_THAT(get_links("relay", incoming.get_reverse()), ElementsAre("PARENT a call_id"));
+}
+
+TEST_F(ControlTest, RelayDoesNotLinkALaterCallWithTheAddressesOfASession) {
+  nodes["proxy"].is_capturing = false;
+  exchange_sdp(*this, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  exchange_sdp(*this, incoming, "answer", "198.18.1.2:6000", "198.19.9.9:30000");
+  advance_time(kSecond / 2);
+  outgoing = {kGatewayHop, "b"};
+  offer_call();
+  answer_call();
+  EXPECT_THAT(get_links("relay", outgoing), IsEmpty());
+}
+
+TEST_F(ControlTest, B2buaThatReadsABacklogLinksLegsThatTheRelayHasLinked) {
+  outgoing = {kGatewayHop, "b"};
+  nodes["proxy"].is_capturing = false;
+  set_up_relayed_call(*this);
+  for (auto& [name, node] : nodes) node.is_capturing = name == "proxy";
+  set_up_relayed_call(*this);
+  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("PARENT a relay_session"));
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
+}
+
 }  // namespace
 }  // namespace callcap::test_packets

@@ -180,5 +180,38 @@ TEST_F(LinkingTest, TransferRelatesSeparatelyOriginatedCalls) {
   EXPECT_THAT(get_links("proxy", incoming), ElementsAre("RELATED b@host transfer", "RELATED c transfer"));
 }
 
+using MissedSetupTest = TrackerFixture;
+
+TEST_F(MissedSetupTest, ForwardedByeLinksLegsBySuffix) {
+  outgoing = {kGatewayHop, "a-b2b_1"};
+  send_request(incoming, "BYE");
+  send_request(outgoing, "BYE");
+  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("PARENT a call_id_suffix"));
+}
+
+TEST_F(MissedSetupTest, ByeOfTheCalleeLinksLegsByHeader) {
+  TestDialog received = TestDialog{kGatewayHop, "b"}.get_reverse();
+  TestDialog sent = incoming.get_reverse();
+  received.headers = sent.headers = "Session-ID: ab30317f1a784dc48ff824d0d3715d86\r\n";
+  send_request(received, "BYE");
+  send_request(sent, "BYE");
+  EXPECT_THAT(get_links("proxy", sent), ElementsAre("PARENT b session_id"));
+}
+
+TEST_F(MissedSetupTest, ConstantHeaderLinksNeitherConcurrentNorLaterCalls) {
+  const auto send_bye = [&](TestDialog dialog) {
+    dialog.headers = "P-Charging-Vector: icid-value=constant\r\n";
+    send_request(dialog, "BYE");
+  };
+  send_bye(incoming);
+  send_bye({kOtherCallerHop, "b"});
+  send_bye({kGatewayHop, "c"});
+  advance_time(kSecond);
+  send_bye({kCallerHop, "d"});
+  advance_time(kSecond);
+  send_bye({kGatewayHop, "e"});
+  EXPECT_THAT(get_records("proxy", pb::Record::kLink), IsEmpty());
+}
+
 }  // namespace
 }  // namespace callcap::test_packets

@@ -87,9 +87,11 @@ void TrackerFixture::collect_outputs() {
       std::ranges::copy(output.peer_items, std::back_inserter(node.sent_items));
       node.loss_count += output.losses.size();
       for (const Binding& binding : output.bindings) node.bindings[binding.id] = binding;
-      for (const PeerItem& item : output.peer_items)
+      while (!delays_peer_items && node.delivered_item_count < node.sent_items.size()) {
+        const PeerItem& item = node.sent_items[node.delivered_item_count++];
         nodes.at(item.destination).tracker->add_peer_item(name, item.item);
-      has_items |= !output.peer_items.empty();
+        has_items = true;
+      }
     }
   }
   for (auto& [name, node] : nodes) {

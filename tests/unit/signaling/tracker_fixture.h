@@ -46,6 +46,7 @@ class TrackerFixture : public testing::Test {
     std::map<uint64_t, Binding> bindings;
     std::vector<pb::Record> records;
     std::vector<PeerItem> sent_items;
+    size_t delivered_item_count = 0;
     size_t loss_count = 0;
     bool is_capturing = true;
   };
@@ -82,6 +83,7 @@ class TrackerFixture : public testing::Test {
   size_t count_packets(const std::string& node, const TestDialog& dialog);
 
   Timestamp now = kDay;
+  bool delays_peer_items = false;
   std::map<std::string, Node> nodes;
   TestDialog incoming{kCallerHop};
   TestDialog outgoing{kGatewayHop};

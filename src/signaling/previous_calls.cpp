@@ -1,0 +1,73 @@
+#include "signaling/previous_calls.h"
+
+#include <ranges>
+
+#include "signaling/dialogs.h"
+
+namespace callcap::signaling {
+namespace {
+
+bool has_key(const Leg& leg, uint64_t key) {
+  return std::ranges::count(leg.attempts, key, &Attempt::transaction) != 0 ||
+         std::ranges::count(leg.dialogs, key, &Dialog::tag_hash) != 0 ||
+         std::ranges::count(leg.negotiations, key, &Negotiation::tag_hash) != 0;
+}
+
+}  // namespace
+
+void add_previous_call(const TrackerState& state, Leg& leg) {
+  if (leg.start == 0) return;
+  if (leg.previous_calls.size() == kMaxPreviousCallCount)
+    leg.previous_calls.erase(leg.previous_calls.begin());
+  PreviousCall call{leg.get_packet_identity(), {leg.start, state.now}};
+  for (const Attempt& attempt : leg.attempts) call.keys.push_back(attempt.transaction);
+  for (const Dialog& dialog : leg.dialogs) call.keys.push_back(dialog.tag_hash);
+  leg.previous_calls.push_back(std::move(call));
+}
+
+PreviousCall* find_previous_call(const TrackerState& state, Leg& leg, const SipMessage& message) {
+  if (leg.previous_calls.empty()) return nullptr;
+  // The transaction decides first, because the callee may reuse its tag too.
+  const uint64_t transaction = get_transaction(state, message);
+  if (has_key(leg, transaction)) {
+    for (PreviousCall& call : leg.previous_calls) std::erase(call.keys, state.make_key(message.to_tag));
+    return nullptr;
+  }
+  for (const uint64_t key : {transaction, state.make_key(message.to_tag), state.make_key(message.from_tag)}) {
+    if (PreviousCall* call = find_previous_call_by_key(leg, key)) return call;
+  }
+  return nullptr;
+}
+
+PreviousCall* find_previous_call_by_key(Leg& leg, uint64_t key) {
+  for (PreviousCall& call : std::views::reverse(leg.previous_calls)) {
+    if (std::ranges::count(call.keys, key) != 0) return has_key(leg, key) ? nullptr : &call;
+  }
+  return nullptr;
+}
+
+PreviousCall* find_previous_call_by_time(Leg& leg, Timestamp time) {
+  const auto call = std::ranges::find_if(
+      leg.previous_calls, [&](const PreviousCall& previous) { return previous.range.contains(time); });
+  return call == leg.previous_calls.end() ? nullptr : &*call;
+}
+
+MessageOwner make_owner(const Leg* leg, const PreviousCall* previous) {
+  if (!leg) return {};
+  const Timestamp start = previous ? previous->range.start : leg->start;
+  return {MessageOwner::Kind::kCall, leg->id,
+          leg->ancestry.root.tag_hash + (leg->previous_calls.empty() ? 0 : start), start};
+}
+
+void assign_packet(TrackerState& state, const Leg& leg, const MessageOwner& owner, CapturedPacket packet,
+                   std::string_view comment) {
+  AssignedPacket assigned{leg.get_packet_identity(), std::move(packet), comment};
+  for (const PreviousCall& previous : leg.previous_calls) {
+    if (previous.range.start != owner.leg_start) continue;
+    assigned.identity = previous.identity;
+    assigned.call_time = previous.range.start;
+  }
+  if (!assigned.identity.is_shed) state.output.packets.push_back(std::move(assigned));
+}
+
+}  // namespace callcap::signaling

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/message_sink.h"
+#include "signaling/tracker_state.h"
+
+// Separates the messages of consecutive calls with the same Call-ID and From tag.
+namespace callcap::signaling {
+
+// Appends the present call of `leg` to Leg::previous_calls.
+void add_previous_call(const TrackerState& state, Leg& leg);
+
+// These return null for a message of the present call. Results are valid until `leg` changes.
+// A callee tag passes to the present call if one of its INVITE transactions has it.
+PreviousCall* find_previous_call(const TrackerState& state, Leg& leg, const SipMessage& message);
+// `key` is an element of PreviousCall::keys.
+PreviousCall* find_previous_call_by_key(Leg& leg, uint64_t key);
+PreviousCall* find_previous_call_by_time(Leg& leg, Timestamp time);
+
+// The owner is no call if `leg` is null, and its present call if `previous` is null.
+MessageOwner make_owner(const Leg* leg, const PreviousCall* previous = nullptr);
+// Outputs `packet` unless its call is shed. `owner` is from make_owner for `leg`.
+void assign_packet(TrackerState& state, const Leg& leg, const MessageOwner& owner, CapturedPacket packet,
+                   std::string_view comment);
+
+}  // namespace callcap::signaling
