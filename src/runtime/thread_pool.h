@@ -1,8 +1,8 @@
 #pragma once
 
 #include <absl/functional/any_invocable.h>
+#include <semaphore.h>
 
-#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <string>
@@ -25,16 +25,17 @@ class ThreadPool {
   void post_job(Job job);
 
  private:
-  void run_jobs();
+  void run_jobs(sem_t& wakeup);
 
   std::string name_;
   size_t max_thread_count_;
   int niceness_;
   std::mutex mutex_;
-  std::condition_variable condition_;
   std::deque<Job> jobs_;
   std::vector<std::thread> threads_;
-  size_t idle_thread_count_ = 0;
+  std::deque<sem_t> wakeups_;  // One for each thread.
+  // Those of the idle threads. The last one runs next, because its stack and allocator cache are the warmest.
+  std::vector<sem_t*> idle_wakeups_;
   bool is_stopping_ = false;
 };
 
