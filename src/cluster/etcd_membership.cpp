@@ -97,6 +97,7 @@ void EtcdMembership::set_connection_status(const Status& status) {
 void EtcdMembership::apply_entries(std::vector<EtcdEntry> entries, bool is_complete) {
   if (is_complete) entries_.clear();
   for (EtcdEntry& entry : entries) {
+    changed_keys_.insert(entry.key);
     EtcdEntry& known = entries_[entry.key];
     if (entry.revision == 0 || entry.revision > known.revision) known = std::move(entry);
   }
@@ -105,11 +106,13 @@ void EtcdMembership::apply_entries(std::vector<EtcdEntry> entries, bool is_compl
 }
 
 void EtcdMembership::update_view() {
+  if (std::exchange(applied_change_count_, change_count_) == change_count_) return;
   pb::ClusterState state;
   *state.mutable_shard_map() = view_->get_shard_map();
   std::map<std::string, pb::NodeInfo> nodes;
   for (const pb::NodeInfo& node : view_->get_nodes()) nodes[node.name()] = node;
-  for (const auto& [key, entry] : entries_) {
+  for (const std::string& key : std::exchange(changed_keys_, {})) {
+    const EtcdEntry& entry = entries_[key];
     if (pb::ShardMap shard_map; key == kShardMapKey && shard_map.ParseFromString(entry.value)) {
       if (shard_map.epoch() >= state.shard_map().epoch()) *state.mutable_shard_map() = std::move(shard_map);
     } else if (pb::NodeInfo node;
