@@ -90,11 +90,16 @@ class LoopbackCluster:
         return nodes
 
     def is_ready(self) -> bool:
+        """Returns whether every node is ready, and connected to every other one."""
         for name, process in self.processes.items():
             if process.poll() is not None:
                 raise HarnessError(f"{name} exited:\n{(self._log_directory / f'{name}.log').read_text()}")
-        time.sleep(1)  # A status costs one request per node.
-        return [node["state"] for node in self.get_nodes()].count("ready") == len(self.processes) - 1
+        node_count = len(self.processes) - 1
+        time.sleep(max(1, node_count / 200))  # A status costs one request per node.
+        nodes = [node for node in self.get_nodes() if node["state"] == "ready"]
+        connection_count = sum(node["metrics"]["rpc_connections"] for node in nodes)
+        print(f"{len(nodes)} nodes are ready, with {connection_count:.0f} connections", flush=True)
+        return len(nodes) == node_count and connection_count >= node_count * (node_count - 1)
 
     def start_traffic(self) -> float:
         """Returns the monotonic time at which the scenario starts."""

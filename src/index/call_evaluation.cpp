@@ -167,6 +167,10 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       evaluation.coverage_keys.merge(keys);
       evaluation.coverage_shards |= result.shards;
       if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, result);
+      // A seal on the timeout needs the state of the replicas of all the call's shards.
+      evaluation.needs_coverage |= !result.is_final() &&
+                                   coverage.time >= result.end.earliest_time + kSealTimeout &&
+                                   (result.shards & ~coverage.requested_shards);
     }
     evaluation.calls.push_back(std::move(result));
   }

@@ -11,7 +11,8 @@ namespace callcap {
 struct CoverageSnapshot {
   Timestamp time = 0;          // When the read started.
   std::set<std::string> keys;  // The rows that were requested.
-  ShardMask shards = 0;        // The shards whose quorum was read.
+  ShardMask requested_shards = 0;
+  ShardMask shards = 0;  // Those whose quorum was read.
 
   CoverageTable table;
   RowSet rows;

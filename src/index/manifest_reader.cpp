@@ -21,8 +21,8 @@ Task<StatusOr<CoverageSnapshot>> ManifestReader::read_coverage(std::set<std::str
   if (rows.failures.shards == shards) co_return rows.failures.error;
   co_return CoverageSnapshot{.time = time,
                              .keys = std::move(keys),
+                             .requested_shards = shards,
                              .shards = shards & ~rows.failures.shards,
-
                              .table = make_coverage_table(rows, *context_.membership.get_view()),
                              .rows = std::move(rows)};
 }

@@ -4,6 +4,7 @@
 
 #include "index/publish_queue.h"
 #include "index/rpc_methods.h"
+#include "index/ticks.h"
 #include "runtime/synchronization.h"
 
 namespace callcap {
@@ -12,9 +13,8 @@ namespace {
 // Each change of a node's published clock offset starts a new coverage entry.
 constexpr Duration kClockOffsetTolerance = 2 * kMillisecond;
 
-// A round sends a request to every index node. Records that decide the answer to a lookup start one after
-// kBatchInterval. The others wait for the next coverage, without which no call is sealed.
-constexpr Duration kBatchInterval = kSecond;
+// A round sends a request to every index node. Records that decide the answer to a lookup start one at the
+// next kPublisherTick. The others wait for the next coverage, without which no call is sealed.
 constexpr Duration kMaxRecordDelay = 5 * kSecond;
 
 // Shared with the background tasks, which can outlive the publisher.
@@ -76,7 +76,7 @@ Task<> run_batch_timer(std::shared_ptr<PublisherState> state) {
   EventLoop& loop = state->context.loop;
   std::set<std::string> cursor_nodes;
   while (!state->is_stopped) {
-    co_await sleep_for(loop, kBatchInterval);
+    co_await sleep_until_tick(state->context, kPublisherTick);
     if (state->close_time == kMaxTimestamp || state->close_time <= loop.get_monotonic_time())
       state->close_batches();
     state->queue.release_coverage(loop.get_monotonic_time());

@@ -4,6 +4,7 @@
 
 #include "fragment/byte_stream.h"
 #include "manifest/call.h"
+#include "manifest/timeouts.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -94,6 +95,13 @@ std::string make_coverage_key(int64_t day, std::string_view node) {
   return (make_table_prefix(Table::kCoverage) + encode_key_integer(day)).append(node);
 }
 
+std::vector<std::string> list_recent_coverage_keys(std::string_view node, Timestamp now) {
+  std::vector<std::string> keys;
+  for (int64_t day = (now - 2 * kInactivityTimeout) / kDay; day <= now / kDay; ++day)
+    keys.push_back(make_coverage_key(day, node));
+  return keys;
+}
+
 bool is_valid_row_key(std::string_view key) {
   if (key.empty()) return false;
   const Table table = get_table(key);
@@ -120,7 +128,9 @@ void append_record(std::string& values, pb::Record record) {
 }
 
 std::vector<std::string_view> split_values(std::string_view values) {
+  constexpr size_t kTypicalValueSize = 64;
   std::vector<std::string_view> result;
+  result.reserve(values.size() / kTypicalValueSize);
   for (ByteReader reader(as_bytes(values)); !reader.get_remaining().empty();) {
     const ByteView value = reader.read_sized_bytes();
     if (!reader.has_failed()) result.push_back(as_text(value));

@@ -17,14 +17,16 @@ class RowCache {
   StatusOr<pb::Row> get_row(const std::string& key, absl::FunctionRef<StatusOr<pb::Row>()> read_row);
 
   // Call one of these after a change is readable, and before it is acknowledged.
-  void invalidate_row(const std::string& key);
+  void merge_row(const pb::Row& row);
   void invalidate_all_rows();
 
  private:
+  void remove_rows();  // Requires `mutex_`.
+
   std::mutex mutex_;
-  absl::flat_hash_map<std::string, pb::Row> rows_;
-  size_t added_size_ = 0;  // Since invalidate_all_rows.
-  uint64_t invalidation_count_ = 0;
+  absl::flat_hash_map<std::string, std::string> values_;  // By key.
+  size_t size_ = 0;
+  uint64_t uncached_change_count_ = 0;
 };
 
 }  // namespace callcap

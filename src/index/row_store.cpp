@@ -71,15 +71,11 @@ void RowStore::apply_batch(std::string_view batch, Timestamp journal_file_id, Ti
     if (!is_valid_row_key(row.key())) continue;
     if (get_table(row.key()) == Table::kLegs) unsealed_legs_.apply_row(row, now);
     buffer_.add_row(row, journal_file_id, now);
-    if (get_table(row.key()) == Table::kCoverage) coverage_cache_.invalidate_row(row.key());
+    if (get_table(row.key()) == Table::kCoverage) coverage_cache_.merge_row(row);
   }
 }
 
-StatusOr<bool> RowStore::remove_expired_data(Timestamp now) {
-  StatusOr<bool> has_more = table_.remove_expired_data(now);
-  coverage_cache_.invalidate_all_rows();
-  return has_more;
-}
+StatusOr<bool> RowStore::remove_expired_data(Timestamp now) { return table_.remove_expired_data(now); }
 
 StatusOr<bool> RowStore::flush_due_rows(Timestamp now) {
   const std::vector<pb::Row> rows = buffer_.take_due_rows(now, kFlushRowCount);
@@ -140,9 +136,14 @@ Status RowStore::remove_shards(ShardMask shards) {
   return absl::OkStatus();
 }
 
-// A flush stores a row and then removes it from the buffer, so readers take the buffer first.
 StatusOr<pb::Row> RowStore::read_row(const std::string& key) const {
   if (!is_valid_row_key(key)) return absl::InvalidArgumentError("malformed index row key");
+  const auto read = [&] { return read_uncached_row(key); };
+  return get_table(key) == Table::kCoverage ? coverage_cache_.get_row(key, read) : read();
+}
+
+// A flush stores a row and then removes it from the buffer, so readers take the buffer first.
+StatusOr<pb::Row> RowStore::read_uncached_row(const std::string& key) const {
   const std::string buffered = buffer_.get_values(key);
   ASSIGN_OR_RETURN(pb::Row row, table_.read_row(key));
   merge_buffered_values(row, buffered);
@@ -173,9 +174,7 @@ StatusOr<pb::ReadRowsResponse> RowStore::read_rows(const pb::RowSelection& selec
     return read_range({selection.range_start(), selection.range_end()}, selection.row_limit());
   pb::ReadRowsResponse response;
   for (const std::string& key : selection.keys()) {
-    const auto read = [&] { return read_row(key); };
-    ASSIGN_OR_RETURN(pb::Row row,
-                     get_table(key) == Table::kCoverage ? coverage_cache_.get_row(key, read) : read());
+    ASSIGN_OR_RETURN(pb::Row row, read_row(key));
     if (row.is_oversized() || !row.values().empty()) *response.add_rows() = std::move(row);
   }
   return response;

@@ -33,7 +33,8 @@ class RowStore {
   Status remove_shards(ShardMask shards);
   std::vector<KeyRange> take_erased_ranges() { return table_.take_erased_ranges(); }
 
-  // Reading. Returned rows are canonical and not empty.
+  // Reading. Returned rows are canonical, and those of a response are not empty.
+  StatusOr<pb::Row> read_row(const std::string& key) const;
   StatusOr<pb::ReadRowsResponse> read_rows(const pb::RowSelection& selection) const;
   StatusOr<pb::SearchResponse> search_calls(pb::SearchRequest request, Timestamp now) const;
   StatusOr<pb::ListDigestsResponse> list_digests(const pb::ListDigestsRequest& request, Timestamp now) const;
@@ -49,7 +50,7 @@ class RowStore {
  private:
   void apply_batch(std::string_view batch, Timestamp journal_file_id, Timestamp now);
   Status store_rows(std::vector<pb::Row> rows, Timestamp now);
-  StatusOr<pb::Row> read_row(const std::string& key) const;
+  StatusOr<pb::Row> read_uncached_row(const std::string& key) const;
   StatusOr<pb::ReadRowsResponse> read_range(const KeyRange& range, size_t limit) const;
 
   KeyValueStore& store_;
@@ -57,7 +58,6 @@ class RowStore {
   Journal journal_;
   WriteBuffer buffer_;
   RowTable table_;
-  // Every sealer reads the coverage of all sniffers from all replicas in each round.
   mutable RowCache coverage_cache_;
   UnsealedLegs unsealed_legs_;
   // Repair skips the values that `buffer_` has, so `unsealed_legs_` must gain and lose a shard's rows with

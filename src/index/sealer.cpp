@@ -1,6 +1,7 @@
 #include "index/sealer.h"
 
 #include "base/time_units.h"
+#include "index/ticks.h"
 #include "manifest/timeouts.h"
 
 namespace callcap {
@@ -12,16 +13,10 @@ constexpr Duration kRetryDelay = 2 * kSecond;
 // Below kTailDuration, so that a call that ends directly after one check is checked again in time.
 constexpr Duration kOpenCallCheckInterval = 30 * kSecond;
 constexpr Duration kPromisedSealDelay = 60 * kSecond;
-// Per round, so that the backlog of a hot shard does not delay the others.
-constexpr size_t kMaxLegCountPerShard = 2048;
 constexpr size_t kBatchLegCount = 128;
 constexpr size_t kConcurrentBatchCount = 4;
-
-// A round reads the coverage of every sniffer from every index node. The maximum leaves 3.5 s between
-// kSealTimeout and kPromisedSealDelay for the round itself.
-Duration get_seal_interval(const ClusterView& view) {
-  return std::clamp<Duration>(view.get_nodes().size() * kSecond / 400, kSecond / 2, 3 * kSecond / 2);
-}
+// Reading a call a second time costs as much as reading the coverage of this many nodes.
+constexpr size_t kNodeCountPerCallRead = 16;
 
 }  // namespace
 
@@ -31,33 +26,29 @@ Sealer::Sealer(NodeContext& context, Replica& replica, Replication& replication)
       replication_(replication),
       unsealed_legs_(replica.get_store().get_unsealed_legs()),
       quorum_(context, kSuspectedNodeTimeout),
-      reader_(context, quorum_) {}
+      reader_(context, quorum_),
+      filter_(replica.get_store()) {}
 
 Task<> Sealer::seal_continuously() {
   while (true) {
-    co_await sleep_for(context_.loop, get_seal_interval(*context_.membership.get_view()));
+    co_await sleep_until_tick(context_, kReplicaTick);
     co_await seal_due_calls();
     const Timestamp now = context_.clock.get_time();
     max_delays_.erase(max_delays_.begin(), max_delays_.lower_bound((now - kMinute) / kSecond));
-    std::erase_if(ended_calls_, [&](const auto& entry) { return now >= entry.second.end + kSealTimeout; });
   }
 }
 
 Task<> Sealer::seal_due_calls() {
   const ShardMask primary_shards = replication_.get_primary_shards();
   const ShardMask shards = replica_.get_current_shards();
-  std::vector<LegId> legs = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&] {
-    return unsealed_legs_.find_due_legs(context_.clock.get_time(), shards, primary_shards);
+  const SealFilter::Selection selection = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&] {
+    const Timestamp now = context_.clock.get_time();
+    return filter_.select_legs(unsealed_legs_.find_due_legs(now, shards, primary_shards), now);
   });
+  const std::vector<LegId>& legs = selection.legs;
   if (legs.empty()) co_return;
-  const StatusOr<CoverageSnapshot> coverage = co_await read_recent_coverage();
+  const StatusOr<CoverageSnapshot> coverage = co_await read_recent_coverage(selection);
   if (!coverage.ok()) co_return;
-  std::array<size_t, kShardCount> leg_counts{};
-  std::erase_if(legs, [&](const LegId& leg) {
-    const auto call = ended_calls_.find(leg);
-    if (call != ended_calls_.end() && is_waiting(call->second, *coverage)) return true;
-    return ++leg_counts[get_shard(leg.call_id_hash)] > kMaxLegCountPerShard;
-  });
 
   TaskGroup<Status> batches(context_.loop);
   for (auto first = legs.begin(); first != legs.end();) {
@@ -69,27 +60,26 @@ Task<> Sealer::seal_due_calls() {
   while (batches.get_pending_count() > 0) co_await batches.take_next();
 }
 
-Task<StatusOr<CoverageSnapshot>> Sealer::read_recent_coverage() {
+// Reads nothing for a few legs, whose first read then names the coverage that they need.
+Task<StatusOr<CoverageSnapshot>> Sealer::read_recent_coverage(const SealFilter::Selection& selection) {
   const Timestamp now = context_.clock.get_time();
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  if (std::cmp_less(selection.legs.size() * kNodeCountPerCallRead, view->get_nodes().size()))
+    co_return CoverageSnapshot{.time = now};
   std::set<std::string> keys;
-  for (int64_t day = (now - 2 * kInactivityTimeout) / kDay; day <= now / kDay; ++day) {
-    for (const pb::NodeInfo& node : view->get_nodes()) {
-      if (node.is_sniffer()) keys.insert(make_coverage_key(day, node.name()));
-    }
+  for (const pb::NodeInfo& node : view->get_nodes()) {
+    if (node.is_sniffer())
+      std::ranges::move(list_recent_coverage_keys(node.name(), now), std::inserter(keys, keys.end()));
   }
-  CO_ASSIGN_OR_RETURN(CoverageSnapshot coverage, co_await reader_.read_coverage(std::move(keys), kAllShards));
+  ShardMask shards = selection.has_uncovered_leg ? kAllShards : 0;
+  for (const LegId& leg : selection.legs) shards |= get_leg_shard(leg);
+  CO_ASSIGN_OR_RETURN(CoverageSnapshot coverage, co_await reader_.read_coverage(std::move(keys), shards));
   // Done here once, instead of for each batch.
   const ShardFailures failures =
       co_await quorum_.write_rows(coverage.rows.get_unreplicated_rows(), coverage.shards);
   coverage.rows.rows.clear();
   coverage.shards &= ~failures.shards;
   co_return coverage;
-}
-
-bool Sealer::is_waiting(const EndedCall& call, const CoverageSnapshot& coverage) {
-  return coverage.time < call.end + kSealTimeout &&
-         !is_published_until(coverage.table, call.nodes, call.shards, call.end + kTailDuration);
 }
 
 Task<Status> Sealer::seal_legs(std::vector<LegId> legs, const CoverageSnapshot& coverage) {
@@ -101,7 +91,6 @@ Task<Status> Sealer::seal_legs(std::vector<LegId> legs, const CoverageSnapshot& 
     for (const LegScope& leg : call.legs) unsealed_calls.emplace(leg.id, &call);
   }
   for (const LegId& leg : legs) {
-    ended_calls_.erase(leg);
     if (const auto call = unsealed_calls.find(leg); call != unsealed_calls.end()) {
       unsealed_legs_.set_due_time(leg, schedule_call(leg, *call->second));
     } else {
@@ -117,7 +106,7 @@ Timestamp Sealer::schedule_call(const LegId& leg, const EvaluatedCall& call) {
   const Timestamp now = context_.clock.get_time();
   if (!call.status.ok()) return now + kRetryDelay;
   if (!call.end.is_open) {
-    ended_calls_[leg] = {call.end.time, call.nodes, call.shards};
+    filter_.add_ended_call(leg, call.end.time, call.nodes, call.shards);
     return call.end.time + kTailDuration;
   }
   Timestamp due_time =

@@ -2,6 +2,7 @@
 
 #include "index/manifest_reader.h"
 #include "index/replication.h"
+#include "index/seal_filter.h"
 
 namespace callcap {
 
@@ -16,16 +17,8 @@ class Sealer {
   void report_status(pb::NodeStatus& status) const;
 
  private:
-  // A call that has ended. It is not read again until its coverage or its deadline arrives.
-  struct EndedCall {
-    Timestamp end = 0;
-    std::set<std::string> nodes;
-    ShardMask shards = 0;
-  };
-
   Task<> seal_due_calls();
-  Task<StatusOr<CoverageSnapshot>> read_recent_coverage();
-  static bool is_waiting(const EndedCall& call, const CoverageSnapshot& coverage);
+  Task<StatusOr<CoverageSnapshot>> read_recent_coverage(const SealFilter::Selection& selection);
   Task<Status> seal_legs(std::vector<LegId> legs, const CoverageSnapshot& coverage);
   Timestamp schedule_call(const LegId& leg, const EvaluatedCall& call);
   void count_seal(const pb::Manifest& manifest);
@@ -36,7 +29,7 @@ class Sealer {
   UnsealedLegs& unsealed_legs_;
   QuorumClient quorum_;
   ManifestReader reader_;
-  std::map<LegId, EndedCall> ended_calls_;
+  SealFilter filter_;
 
   uint64_t sealed_count_ = 0;
   uint64_t late_count_ = 0;

@@ -5,9 +5,16 @@ namespace {
 
 constexpr size_t kEntryOverhead = 160;
 
+// A coverage row changes with every slice. All replicas store it at the same time, between two slices, so
+// that their chunks are equal and repair copies none.
+constexpr Duration kCoverageFlushInterval = 30 * kSecond;
+constexpr Duration kCoverageFlushPhase = 3 * kSecond;
+
 // Peers compare their copy of a row with the stored one, so the delay also lets the last write reach them.
-Duration get_flush_delay(const pb::Row& row) {
-  if (get_table(row.key()) != Table::kLegs) return 10 * kSecond;
+Duration get_flush_delay(const pb::Row& row, Timestamp now) {
+  if (get_table(row.key()) == Table::kCoverage)
+    return kCoverageFlushInterval - now % kCoverageFlushInterval + kCoverageFlushPhase;
+  if (get_table(row.key()) == Table::kCatalog) return 10 * kSecond;
   const bool is_final = std::ranges::any_of(split_values(row.values()), [](std::string_view value) {
     const pb::Record::FactCase fact = read_record_header(value).fact;
     return fact == pb::Record::kSeal || fact == pb::Record::kKeep || fact == pb::Record::kDeletion;
@@ -29,17 +36,35 @@ void WriteBuffer::set_file_id(Entry& entry, Timestamp file_id) {
   if (file_id != kMaxTimestamp) ++entry_counts_[file_id];
 }
 
-void WriteBuffer::add_row(const pb::Row& row, Timestamp journal_file_id, Timestamp now) {
-  const Timestamp due_time = (now + get_flush_delay(row)) / kSecond * kSecond;
-  const std::lock_guard lock(mutex_);
-  auto position = entries_.find(make_ordered_key(row.key()));
-  if (position == entries_.end()) {
-    auto added = std::make_unique<Entry>(Entry{.key = row.key()});
-    position = entries_.emplace(make_ordered_key(added->key), nullptr).first;
-    position->second = std::move(added);
-    size_ += kEntryOverhead;
+WriteBuffer::Entry* WriteBuffer::find_entry(std::string_view key) const {
+  if (get_table(key) == Table::kLegs) {
+    const auto entry = leg_entries_.find(parse_leg_key(key));
+    return entry == leg_entries_.end() ? nullptr : entry->second;
   }
-  Entry& entry = *position->second;
+  const auto entry = entries_.find(make_ordered_key(key));
+  return entry == entries_.end() ? nullptr : entry->second.get();
+}
+
+WriteBuffer::Entry& WriteBuffer::find_or_add_entry(const std::string& key) {
+  if (Entry* entry = find_entry(key)) return *entry;
+  auto added = std::make_unique<Entry>(Entry{.key = key});
+  Entry& entry = *added;
+  entries_.emplace(make_ordered_key(entry.key), std::move(added));
+  if (get_table(key) == Table::kLegs) leg_entries_.emplace(parse_leg_key(key), &entry);
+  size_ += kEntryOverhead;
+  return entry;
+}
+
+void WriteBuffer::release_entry(Entry& entry) {
+  set_file_id(entry, kMaxTimestamp);
+  size_ -= kEntryOverhead + entry.values.size();
+  if (get_table(entry.key) == Table::kLegs) leg_entries_.erase(parse_leg_key(entry.key));
+}
+
+void WriteBuffer::add_row(const pb::Row& row, Timestamp journal_file_id, Timestamp now) {
+  const Timestamp due_time = (now + get_flush_delay(row, now)) / kSecond * kSecond;
+  const std::lock_guard lock(mutex_);
+  Entry& entry = find_or_add_entry(row.key());
   if (journal_file_id < entry.journal_file_id) set_file_id(entry, journal_file_id);
   entry.values += row.values();
   size_ += row.values().size();
@@ -55,10 +80,9 @@ std::vector<pb::Row> WriteBuffer::take_due_rows(Timestamp now, size_t limit) {
   while (rows.size() < limit && !schedule_.empty() &&
          (schedule_.begin()->first <= now || size_ > kTargetSize)) {
     auto& [due_time, keys] = *schedule_.begin();
-    const auto entry = entries_.find(make_ordered_key(keys.back()));
-    if (entry != entries_.end() && entry->second->due_time == due_time) {
-      entry->second->due_time = 0;
-      rows.push_back(make_row(entry->second->key, entry->second->values));
+    if (Entry* entry = find_entry(keys.back()); entry && entry->due_time == due_time) {
+      entry->due_time = 0;
+      rows.push_back(make_row(entry->key, entry->values));
     }
     keys.pop_back();
     if (keys.empty()) schedule_.erase(schedule_.begin());
@@ -69,17 +93,15 @@ std::vector<pb::Row> WriteBuffer::take_due_rows(Timestamp now, size_t limit) {
 void WriteBuffer::remove_rows(const std::vector<pb::Row>& rows) {
   const std::lock_guard lock(mutex_);
   for (const pb::Row& row : rows) {
-    const auto position = entries_.find(make_ordered_key(row.key()));
-    Entry& entry = *position->second;
+    Entry& entry = *find_entry(row.key());
     entry.values.erase(0, row.values().size());
     size_ -= row.values().size();
     if (!entry.values.empty()) {
       schedule_[0].push_back(row.key());
       continue;
     }
-    set_file_id(entry, kMaxTimestamp);
-    size_ -= kEntryOverhead;
-    entries_.erase(position);
+    release_entry(entry);
+    entries_.erase(make_ordered_key(row.key()));
   }
 }
 
@@ -93,16 +115,15 @@ void WriteBuffer::remove_shards(ShardMask shards) {
   absl::erase_if(entries_, [&](const auto& element) {
     Entry& entry = *element.second;
     if (get_table(entry.key) == Table::kCoverage || !(get_row_shards(entry.key) & shards)) return false;
-    set_file_id(entry, kMaxTimestamp);
-    size_ -= kEntryOverhead + entry.values.size();
+    release_entry(entry);
     return true;
   });
 }
 
 std::string WriteBuffer::get_values(std::string_view key) const {
   const std::lock_guard lock(mutex_);
-  const auto entry = entries_.find(make_ordered_key(key));
-  return entry == entries_.end() ? std::string() : entry->second->values;
+  const Entry* entry = find_entry(key);
+  return entry ? entry->values : std::string();
 }
 
 std::vector<pb::Row> WriteBuffer::get_rows(const KeyRange& range, ShardMask shards, size_t limit) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <mutex>
 
@@ -43,10 +44,15 @@ class WriteBuffer {
   using OrderedKey = std::pair<uint64_t, std::string_view>;
 
   static OrderedKey make_ordered_key(std::string_view key);
+  Entry* find_entry(std::string_view key) const;
+  Entry& find_or_add_entry(const std::string& key);
+  // Call it before erasing `entry` from `entries_`.
+  void release_entry(Entry& entry);
   void set_file_id(Entry& entry, Timestamp file_id);
 
   mutable std::mutex mutex_;
   absl::btree_map<OrderedKey, std::unique_ptr<Entry>> entries_;
+  absl::flat_hash_map<LegId, Entry*> leg_entries_;  // Finds those of legs with fewer cache misses.
   // Keys by Entry::due_time. An element is obsolete if the entry was removed or has another time.
   std::map<Timestamp, std::vector<std::string>> schedule_;
   std::map<Timestamp, size_t> entry_counts_;  // By Entry::journal_file_id.

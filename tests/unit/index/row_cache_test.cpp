@@ -7,28 +7,38 @@
 namespace callcap {
 namespace {
 
-std::string get_values(RowCache& cache, const std::string& key, const std::string& stored_values) {
-  return cache.get_row(key, [&] { return make_row(key, stored_values); })->values();
+const std::string kKey = make_leg_key({1, 1});
+const std::string kOtherKey = make_leg_key({2, 2});
+
+// Each of `characters` becomes one value.
+std::string make_values(std::string_view characters) {
+  std::string values;
+  for (const char& character : characters) append_value(values, {&character, 1});
+  return values;
 }
 
-TEST(RowCache, ReadsARowAgainOnlyAfterItsInvalidation) {
+std::string get_values(RowCache& cache, const std::string& key, std::string_view stored_characters) {
+  return cache.get_row(key, [&] { return make_row(key, make_values(stored_characters)); })->values();
+}
+
+TEST(RowCache, MergesChangesAndReadsARowAgainOnlyAfterItsInvalidation) {
   RowCache cache;
-  for (const char* key : {"first", "second"}) EXPECT_EQ(get_values(cache, key, "old"), "old");
-  cache.invalidate_row("first");
-  EXPECT_EQ(get_values(cache, "first", "new"), "new");
-  EXPECT_EQ(get_values(cache, "second", "new"), "old");
+  for (const std::string& key : {kKey, kOtherKey}) EXPECT_EQ(get_values(cache, key, "b"), make_values("b"));
+  cache.merge_row(make_row(kKey, make_values("ab")));
+  EXPECT_EQ(get_values(cache, kKey, "c"), make_values("ab"));
+  EXPECT_EQ(get_values(cache, kOtherKey, "c"), make_values("b"));
   cache.invalidate_all_rows();
-  EXPECT_EQ(get_values(cache, "second", "new"), "new");
+  EXPECT_EQ(get_values(cache, kOtherKey, "c"), make_values("c"));
 }
 
 TEST(RowCache, DoesNotKeepARowThatChangedDuringItsRead) {
   RowCache cache;
   const auto read_during_write = [&] {
-    cache.invalidate_row("key");
-    return make_row("key", "old");
+    cache.merge_row(make_row(kKey, make_values("b")));
+    return make_row(kKey, make_values("a"));
   };
-  EXPECT_EQ(cache.get_row("key", read_during_write)->values(), "old");
-  EXPECT_EQ(get_values(cache, "key", "new"), "new");
+  EXPECT_EQ(cache.get_row(kKey, read_during_write)->values(), make_values("a"));
+  EXPECT_EQ(get_values(cache, kKey, "ab"), make_values("ab"));
 }
 
 }  // namespace
