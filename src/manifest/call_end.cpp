@@ -22,6 +22,7 @@ class CallEndFinder {
         last_dialog_end_ = std::max(last_dialog_end_, record->leg_state().end());
     }
     find_last_gap();
+    is_only_dialog_observed_ = has_observed_dialog() && is_all_media_unobserved();
   }
 
   CallEnd find_end() const {
@@ -42,7 +43,7 @@ class CallEndFinder {
     end.last_media = std::max(last_media_, last_gap_);
     const bool follows_media = (may_follow_media && end.time <= end.last_media) ||
                                (last_dialog_end_ < end.time && (last_media_ != 0 || has_capture_gap_) &&
-                                call_.is_answered() && !is_on_hold());
+                                call_.is_answered() && !is_on_hold() && !is_only_dialog_observed_);
     const Timestamp last_evidence =
         std::max({call_.get_start(), last_signaling_, last_media_ - kMediaTrailDuration});
     end.earliest_time = follows_media ? std::min(end.time, last_evidence) : end.time;
@@ -128,7 +129,8 @@ class CallEndFinder {
     if (last_dialog_end_ >= record.time() && (last_dialog_end_ >= observed_until || has_missed_bye))
       return {.time = last_dialog_end_, .is_open = true};
     // The node may have missed the answer. Only a node that forwards signaling can hide a hold.
-    const bool expects_media = (has_dialog(state) || call_.is_answered()) && !is_on_hold();
+    const bool expects_media =
+        (has_dialog(state) || call_.is_answered()) && !is_on_hold() && !is_only_dialog_observed_;
     if (expects_media && (observed_until > last_activity || (!state.is_transit() && has_transit_node_)) &&
         is_silent_after(last_activity)) {
       return {last_activity, "media_timeout"};
@@ -210,6 +212,51 @@ class CallEndFinder {
            });
   }
 
+  Timestamp get_last_activity() const { return std::max(last_signaling_, last_media_); }
+
+  // True if nodes carry the call's media, and none has captured for a media timeout since the last activity.
+  bool is_all_media_unobserved() const {
+    std::set<std::string_view> nodes = media_nodes_;
+    for (const CallLeg& leg : call_.legs) {
+      for (const pb::Record* record : leg.states)
+        nodes.insert(record->leg_state().media_nodes().begin(), record->leg_state().media_nodes().end());
+    }
+    return !nodes.empty() && std::ranges::none_of(nodes, [&](std::string_view node) {
+      const RangeSet captured = CallCoverage(coverage_, node, call_.get_start(), call_.get_shards())
+                                    .get_captured_ranges()
+                                    .get_intersection({get_last_activity(), kMaxTimestamp});
+      return std::ranges::any_of(captured.get_ranges(),
+                                 [](TimeRange range) { return range.end - range.start >= kMediaTimeout; });
+    });
+  }
+
+  // True if a node that would see the BYE has an open dialog, and has captured for a media timeout without
+  // it.
+  bool has_observed_dialog() const {
+    for (const CallLeg& leg : call_.legs) {
+      for (const pb::Record* record : leg.states) {
+        const pb::LegRecord& state = record->leg_state();
+        if (state.end() != 0 || state.answered_at() == 0 || state.is_start_missed() ||
+            last_dialog_end_ >= record->time() ||
+            !has_captured_silence(record->node(), get_last_activity())) {
+          continue;
+        }
+        // A BYE can bypass a proxy, so a proxy's dialog counts only if no other hop has missed signaling.
+        if (!state.is_transit() || state.is_originated() || !has_failed_hop(leg)) return true;
+      }
+    }
+    return false;
+  }
+
+  bool has_failed_hop(const CallLeg& leg) const {
+    return std::ranges::any_of(leg.records, [&](const pb::Record* record) {
+      if (!record->has_leg_state() && !record->expectation().sees_sip()) return false;
+      return !has_captured_silence(
+          record->has_leg_state() ? record->node() : record->expectation().expected_node(),
+          get_last_activity());
+    });
+  }
+
   const Call& call_;
   const CoverageTable& coverage_;
   Timestamp last_media_ = 0;
@@ -218,6 +265,8 @@ class CallEndFinder {
   Timestamp last_signaling_ = 0;
   Timestamp last_dialog_end_ = 0;
   bool has_transit_node_ = false;
+  // The call's media nodes are down, so only signaling can end it.
+  bool is_only_dialog_observed_ = false;
   std::set<std::string_view> media_nodes_;
 };
 

@@ -187,6 +187,23 @@ TEST_F(SealingTest, CallWhoseNodesAllDiedSealsOnTime) {
   EXPECT_LE(find_call("call").sealed_at(), failure_time + 56 * kSecond);
 }
 
+TEST_F(SealingTest, CallWhoseOnlyMediaNodeDiedStaysUnsealedUntilItsBye) {
+  start_cluster();
+  const TestLeg leg = make_leg("call");
+  const Timestamp answered_at = cluster->get_time();
+  get_publisher("proxy").publish_record(leg.make_state("proxy", answered_at));
+  cluster->run_for(10 * kSecond);
+  get_publisher("relay").publish_record(leg.make_fragment("relay", cluster->get_time()));
+  cluster->run_for(10 * kSecond);
+  get_node("relay").lose_power();
+  cluster->run_for(5 * kMinute);
+  EXPECT_EQ(find_call("call").state(), pb::Manifest::NOT_YET_SEALED);
+  get_publisher("proxy").publish_record(leg.make_state("proxy", answered_at, cluster->get_time()));
+  cluster->run_for(2 * kMinute);
+  EXPECT_THAT(find_call("call"), IsSealedOnTime());
+  EXPECT_EQ(find_call("call").end_reason(), "bye");
+}
+
 TEST_F(SealingTest, IndexOutageDoesNotSealCallsInProgress) {
   start_cluster();
   get_publisher("proxy").publish_record(make_leg("call").make_state("proxy", cluster->get_time()));

@@ -237,6 +237,8 @@ TEST_F(ManifestTest, MissingByeEndsAtLastMediaOnlyIfSilenceIsCovered) {
   set_coverage("relay", {{0, 35}});
   set_coverage("proxy", {{0, 500}});
   set_coverage("gateway", {{0, 500}});
+  EXPECT_EQ(describe_end(), "capture_lost 500");
+  set_coverage("relay", {{0, 35}, {100, 500}});
   EXPECT_EQ(describe_end(), "capture_lost 30");
   EXPECT_EQ(build_manifests(0).at(0).end(), 0);
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay end_missed 30 14430"));
@@ -272,6 +274,22 @@ TEST_F(ManifestTest, DirectMediaGatewayThatMissedTheEndHasAGapThroughTheTail) {
 TEST_F(ManifestTest, CallWithoutStartAndMediaEndsAtItsLastSignaling) {
   records.emplace_back(leg.make_state("proxy", get_time(2))).mutable_leg_state()->set_is_start_missed(true);
   EXPECT_EQ(describe_end(), "capture_lost 2");
+}
+
+TEST_F(ManifestTest, DialogWithAFailedRelayStaysOpenUntilAnotherMediaNodeCapturesSilence) {
+  add_answered_call(0);
+  records[1].mutable_leg_state()->add_media_nodes("relay");
+  set_coverage("relay", {{-1000, -10}});
+  EXPECT_EQ(describe_end(), "dialog_timeout 14402");
+  records[1].mutable_leg_state()->add_media_nodes("gateway");
+  EXPECT_EQ(describe_end(), "capture_lost 2");
+}
+
+TEST_F(ManifestTest, ProxyThatTheByeMayBypassDoesNotKeepTheCallOfAFailedGatewayOpen) {
+  records = {leg.make_state("proxy", get_time(2)), leg.make_state("gateway", get_time(2)),
+             leg.make_fragment("gateway", get_time(30))};
+  set_coverage("gateway", {{-1000, 31}});
+  EXPECT_EQ(describe_end(), "capture_lost 30");
 }
 
 TEST_F(ManifestTest, CallWhoseOnlyMediaNodeNeverReportedEndsAtItsAnswer) {
