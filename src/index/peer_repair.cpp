@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kRepairRpcTimeout = 10 * kSecond;
 // After a longer interruption, publishers may have dropped batches for this replica.
 constexpr Duration kMaxRoundInterval = 15 * kSecond;
+// Per round, so that a large shard does not delay the repair of the others.
+constexpr Duration kMaxTableScanDuration = 500 * kMillisecond;
 constexpr size_t kCopiedRowCount = 512;
 
 pb::RepairCursor& find_or_add_cursor(pb::RepairProgress& progress, std::string peer) {
@@ -40,22 +42,32 @@ Task<Status> PeerRepair::run_round() {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   if (layout->map.epoch() == 0) co_return absl::AbortedError("the shard map is not known yet");
   const ShardMask shards = layout->get_shards(context_.name) & layout->get_shards(cursor_.peer());
+  const ShardMask incoming_shards =
+      layout->get_incoming_shards(context_.name) & layout->get_staying_shards(cursor_.peer());
+  const ShardMask followed_shards = (shards | incoming_shards) & ~replica_.get_shards_being_removed();
+  if (generation_ != replica_.get_generation() || !(scan_.shard & followed_shards)) scan_ = {};
   epoch_ = layout->map.epoch();
   generation_ = replica_.get_generation();
-  cursor_.set_shards(cursor_.shards() & shards);
-  synchronized_shards_ = get_synchronized_shards();
+  cursor_.set_shards(cursor_.shards() & followed_shards);
+  synchronized_shards_ = get_synchronized_shards() & shards;
   authoritative_shards_ = get_authoritative_shards();
 
-  CO_RETURN_IF_ERROR(co_await compare_tables(shards & ~cursor_.shards()));
+  CO_RETURN_IF_ERROR(co_await compare_tables(followed_shards));
   const bool was_disconnected = start_time > last_round_time_ + kMaxRoundInterval;
   const ShardMask pending_shards =
-      was_disconnected ? shards : shards & ~replica_.get_current_shards() & ~authoritative_shards_;
+      was_disconnected ? shards
+                       : shards & cursor_.shards() & ~replica_.get_current_shards() & ~authoritative_shards_;
   CO_ASSIGN_OR_RETURN(const auto buffered,
                       co_await repair_source(pb::ListDigestsRequest::WRITE_BUFFER, pending_shards));
-  const Status status = (co_await repair_source(pb::ListDigestsRequest::CHANGE_LOG, shards)).status();
-  if (absl::IsOutOfRange(status)) cursor_.set_shards(0);
+  const Status status =
+      (co_await repair_source(pb::ListDigestsRequest::CHANGE_LOG, cursor_.shards() | scan_.shard)).status();
+  if (absl::IsOutOfRange(status)) {
+    cursor_.set_shards(0);
+    scan_ = {};
+  }
   CO_RETURN_IF_ERROR(status);
 
+  copied_shards_ = incoming_shards & cursor_.shards();
   synchronized_shards_ |= pending_shards;
   authoritative_shards_ |= pending_shards & buffered.state().current_shards();
   last_round_time_ = context_.loop.get_monotonic_time();
@@ -63,13 +75,22 @@ Task<Status> PeerRepair::run_round() {
 }
 
 Task<Status> PeerRepair::compare_tables(ShardMask shards) {
-  for (size_t shard = 0; shard < kShardCount; ++shard) {
-    if (!(shards & get_shard_bit(shard))) continue;
-    CO_ASSIGN_OR_RETURN(const auto first,
-                        co_await repair_source(pb::ListDigestsRequest::TABLE, get_shard_bit(shard)));
-    if (cursor_.shards() == 0 || first.log_position() < cursor_.log_position())
-      cursor_.set_log_position(first.log_position());
-    cursor_.set_shards(cursor_.shards() | get_shard_bit(shard));
+  const Timestamp deadline = context_.loop.get_monotonic_time() + kMaxTableScanDuration;
+  while (const ShardMask remaining = shards & ~cursor_.shards()) {
+    if (scan_.shard == 0) {
+      const ShardMask missing = remaining & ~replica_.get_current_shards();
+      scan_.shard = get_shard_bit(std::countr_zero(missing != 0 ? missing : remaining));
+    }
+    if (context_.loop.get_monotonic_time() >= deadline) break;
+    pb::ListDigestsRequest request;
+    request.set_source(pb::ListDigestsRequest::TABLE);
+    request.set_shards(scan_.shard);
+    request.set_start_key(scan_.next_key);
+    CO_ASSIGN_OR_RETURN(const auto listing, co_await repair_page(request));
+    if (scan_.next_key.empty() && (cursor_.shards() == 0 || listing.log_position() < cursor_.log_position()))
+      cursor_.set_log_position(listing.log_position());
+    scan_.next_key = listing.next_key();
+    if (!listing.has_more()) cursor_.set_shards(cursor_.shards() | std::exchange(scan_, {}).shard);
   }
   co_return absl::OkStatus();
 }
@@ -82,23 +103,7 @@ Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::repair_source(pb::ListDigest
   pb::ListDigestsResponse first;
   for (bool has_more = shards != 0; has_more;) {
     request.set_log_position(cursor_.log_position());
-    CO_ASSIGN_OR_RETURN(auto listing, co_await context_.peers.call_rpc(cursor_.peer(), kListDigests, request,
-                                                                       kRepairRpcTimeout));
-    // Once the peer has this epoch, it acknowledges no write to a client that is unaware of this replica.
-    if (listing.state().epoch() != epoch_)
-      co_return absl::AbortedError("the peer has another shard map epoch");
-    CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys, co_await read_store([&] {
-                          return replica_.get_store().find_differing_keys(listing);
-                        }));
-    std::vector<Task<Status>> copies;
-    for (size_t offset = 0; offset < keys.size(); offset += kCopiedRowCount) {
-      copies.push_back(
-          copy_rows(std::span(keys).subspan(offset, std::min(kCopiedRowCount, keys.size() - offset))));
-    }
-    for (const Status& status : co_await wait_for_all(context_.loop, std::move(copies)))
-      CO_RETURN_IF_ERROR(status);
-    if (replica_.get_generation() != generation_)
-      co_return absl::AbortedError("the local tables were replaced");
+    CO_ASSIGN_OR_RETURN(auto listing, co_await repair_page(request));
     if (source == pb::ListDigestsRequest::CHANGE_LOG) cursor_.set_log_position(listing.log_position());
     request.set_start_key(listing.next_key());
     has_more = listing.has_more();
@@ -107,6 +112,24 @@ Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::repair_source(pb::ListDigest
     if (source == pb::ListDigestsRequest::CHANGE_LOG) has_more &= cursor_.log_position() < first.log_end();
   }
   co_return first;
+}
+
+Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::repair_page(const pb::ListDigestsRequest& request) {
+  CO_ASSIGN_OR_RETURN(auto listing, co_await context_.peers.call_rpc(cursor_.peer(), kListDigests, request,
+                                                                     kRepairRpcTimeout));
+  // Once the peer has this epoch, it acknowledges no write to a client that is unaware of this replica.
+  if (listing.state().epoch() != epoch_) co_return absl::AbortedError("the peer has another shard map epoch");
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys,
+                      co_await read_store([&] { return replica_.get_store().find_differing_keys(listing); }));
+  std::vector<Task<Status>> copies;
+  for (size_t offset = 0; offset < keys.size(); offset += kCopiedRowCount) {
+    copies.push_back(
+        copy_rows(std::span(keys).subspan(offset, std::min(kCopiedRowCount, keys.size() - offset))));
+  }
+  for (const Status& status : co_await wait_for_all(context_.loop, std::move(copies)))
+    CO_RETURN_IF_ERROR(status);
+  if (replica_.get_generation() != generation_) co_return absl::AbortedError("local rows were removed");
+  co_return listing;
 }
 
 Task<Status> PeerRepair::copy_rows(std::span<const std::string> keys) {

@@ -11,9 +11,13 @@ class PeerRepair {
   PeerRepair(NodeContext& context, Replica& replica, std::string peer);
 
   // Reads the peer's change log from the saved cursor. A shard without a cursor is first compared in full,
-  // and the first round after a start or disconnection also compares the peer's write buffer.
+  // over as many rounds as that takes. The first round after that, a start or a disconnection also compares
+  // the peer's write buffer.
   Task<Status> run_round();
+  bool is_comparing_tables() const { return scan_.shard != 0; }
 
+  // The incoming shards whose tables the replica has copied from the peer.
+  ShardMask get_copied_shards() const { return copied_shards_ & cursor_.shards(); }
   // The shards for which the replica has everything that the peer had at some time after this process
   // started.
   ShardMask get_synchronized_shards() const { return synchronized_shards_ & cursor_.shards(); }
@@ -24,12 +28,19 @@ class PeerRepair {
   uint64_t get_repaired_row_count() const { return repaired_row_count_; }
 
  private:
+  // The comparison of one shard's tables. The cursor follows the change log of that shard meanwhile.
+  struct TableScan {
+    ShardMask shard = 0;
+    std::string next_key;
+  };
+
   template <typename Function>
   Task<std::invoke_result_t<Function>> read_store(Function function);
   Task<Status> compare_tables(ShardMask shards);
   // Returns the peer's first response.
   Task<StatusOr<pb::ListDigestsResponse>> repair_source(pb::ListDigestsRequest::Source source,
                                                         ShardMask shards);
+  Task<StatusOr<pb::ListDigestsResponse>> repair_page(const pb::ListDigestsRequest& request);
   Task<Status> copy_rows(std::span<const std::string> keys);
 
   NodeContext& context_;
@@ -37,6 +48,8 @@ class PeerRepair {
   pb::RepairCursor& cursor_;
   uint64_t epoch_ = 0;  // At the start of the running round, as is `generation_`.
   uint64_t generation_ = 0;
+  TableScan scan_;
+  ShardMask copied_shards_ = 0;
   ShardMask synchronized_shards_ = 0;
   ShardMask authoritative_shards_ = 0;
   Timestamp last_round_time_;

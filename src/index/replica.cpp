@@ -93,7 +93,7 @@ void Replica::register_query_handlers() {
   register_rpc(network, kExchangeState,
                [this](pb::ExchangeStateRequest request) -> Task<StatusOr<pb::ReplicaState>> {
                  update_layout(request.shard_map());
-                 co_return make_state(request.shard_map().epoch());
+                 co_return make_peer_state(request.shard_map().epoch());
                });
 }
 
@@ -101,11 +101,12 @@ std::shared_ptr<const ShardLayout> Replica::get_layout() {
   std::shared_ptr<const ShardLayout> layout = layouts_.get_layout();
   if (layout->map.epoch() == 0) return layout;
   assigned_shards_ = layout->get_shards(context_.name);
+  incoming_shards_ = layout->get_incoming_shards(context_.name);
   current_shards_ &= assigned_shards_;
   progress_.set_initialized_shards(progress_.initialized_shards() & assigned_shards_);
-  progress_.set_stored_shards(progress_.stored_shards() | assigned_shards_);
+  progress_.set_stored_shards(progress_.stored_shards() | assigned_shards_ | incoming_shards_);
   for (pb::RepairCursor& cursor : *progress_.mutable_cursors())
-    cursor.set_shards(cursor.shards() & assigned_shards_);
+    cursor.set_shards(cursor.shards() & (assigned_shards_ | incoming_shards_));
   return layout;
 }
 
@@ -149,6 +150,13 @@ pb::ReplicaState Replica::make_state(uint64_t request_epoch) {
   state.set_current_shards(current_shards_);
   state.set_is_settled(now <= last_tick_time_ + kMaxTickInterval &&
                        now >= last_interruption_time_ + kSettlingDuration);
+  return state;
+}
+
+pb::ReplicaState Replica::make_peer_state(uint64_t request_epoch) {
+  pb::ReplicaState state = make_state(request_epoch);
+  state.set_copying_shards(incoming_shards_ & ~copied_shards_);
+  state.mutable_lost_nodes()->Assign(lost_nodes_.begin(), lost_nodes_.end());
   return state;
 }
 
@@ -203,7 +211,10 @@ Task<> Replica::maintain_store() {
 Task<Status> Replica::run_maintenance_step() {
   for (bool has_more = true; has_more;) {
     const pb::RepairProgress progress = progress_;
-    const ShardMask removed_shards = progress.stored_shards() & removable_shards_ & ~assigned_shards_;
+    const ShardMask removed_shards =
+        progress.stored_shards() & removable_shards_ & ~assigned_shards_ & ~incoming_shards_;
+    shards_being_removed_ = removed_shards;
+    generation_ += removed_shards != 0;
     const bool is_quarantine_released = std::exchange(is_quarantine_released_, false);
     uint64_t disk_size = 0;
     CO_ASSIGN_OR_RETURN(
@@ -218,6 +229,7 @@ Task<Status> Replica::run_maintenance_step() {
           return has_expired || has_flushed;
         }));
     disk_size_ = disk_size;
+    shards_being_removed_ = 0;
     progress_.set_stored_shards(progress_.stored_shards() & ~removed_shards);
     std::ranges::move(rows_.take_erased_ranges(), std::back_inserter(erased_ranges_));
     if (!erased_ranges_.empty()) work_queued_.notify_all();

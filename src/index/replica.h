@@ -23,8 +23,15 @@ class Replica {
   ShardMask get_assigned_shards() const { return assigned_shards_; }
   ShardMask get_current_shards() const { return current_shards_; }
   void add_current_shards(ShardMask shards);
-  // The data of `shards` is removed if this node is not one of their replicas.
+  // The data of `shards` is removed unless they are assigned or moving to this node.
   void set_removable_shards(ShardMask shards) { removable_shards_ = shards; }
+  // Rows of these shards can disappear, so repair must not compare them.
+  ShardMask get_shards_being_removed() const { return shards_being_removed_; }
+  // Both determine the ReplicaState. `shards` are the incoming shards whose tables have been copied.
+  void set_copied_shards(ShardMask shards) { copied_shards_ = shards; }
+  void set_lost_nodes(std::vector<std::string> nodes) { lost_nodes_ = std::move(nodes); }
+  // Returns the state with the fields that only other index nodes need.
+  pb::ReplicaState make_peer_state(uint64_t request_epoch);
 
   // Permits the removal of quarantined tables, because other replicas have all of this node's shards.
   void release_quarantined_tables() { is_quarantine_released_ = true; }
@@ -33,7 +40,7 @@ class Replica {
   // If `status` is DataLoss, the replica stops counting and starts again with empty tables, unless it is the
   // only one.
   void check_corruption(const Status& status);
-  // Changes when the replica resets its progress.
+  // Changes when the replica resets its progress or removes a shard.
   uint64_t get_generation() const { return generation_; }
   // Changes are saved in the background.
   pb::RepairProgress& get_progress() { return progress_; }
@@ -62,7 +69,11 @@ class Replica {
   pb::RepairProgress progress_;
   ShardMask assigned_shards_ = 0;
   ShardMask current_shards_ = 0;
+  ShardMask incoming_shards_ = 0;
+  ShardMask copied_shards_ = 0;
   ShardMask removable_shards_ = 0;
+  ShardMask shards_being_removed_ = 0;
+  std::vector<std::string> lost_nodes_;
   uint64_t generation_ = 0;
   bool is_quarantine_released_ = false;
   // Monotonic times.

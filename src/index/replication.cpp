@@ -14,6 +14,8 @@ constexpr Duration kCatchUpPollInterval = 200 * kMillisecond;
 constexpr Duration kStateTimeout = 2 * kSecond;
 // A replica catches up without a peer that has not answered for this long.
 constexpr Duration kUnreachableTimeout = 3 * kSecond;
+// Longer than a reboot, because replacing a node copies all its shards.
+constexpr Duration kLostNodeTimeout = 10 * kMinute;
 
 }  // namespace
 
@@ -31,6 +33,7 @@ Task<> Replication::follow_peers() {
       context_.loop.spawn_task(exchange_states(name, peer));
       context_.loop.spawn_task(repair_continuously(peer));
     }
+    update_move_state();
     co_await update_shard_map();
     update_shard_states();
     co_await sleep_for(context_.loop, get_poll_interval());
@@ -39,7 +42,9 @@ Task<> Replication::follow_peers() {
 
 Duration Replication::get_poll_interval() const {
   const ShardMask shards = replica_.get_current_shards();
-  return shards == 0 || shards != replica_.get_assigned_shards() ? kCatchUpPollInterval : kPollInterval;
+  const bool is_moving = !replica_.get_layout()->incoming_shards.empty();
+  return shards == 0 || shards != replica_.get_assigned_shards() || is_moving ? kCatchUpPollInterval
+                                                                              : kPollInterval;
 }
 
 Task<> Replication::exchange_states(std::string name, Peer& peer) {
@@ -62,18 +67,43 @@ Task<> Replication::exchange_states(std::string name, Peer& peer) {
 
 Task<> Replication::repair_continuously(Peer& peer) {
   while (true) {
-    if (peer.state && (co_await peer.repair.run_round()).ok()) update_shard_states();
+    if (peer.state && (co_await peer.repair.run_round()).ok()) {
+      update_shard_states();
+      if (peer.repair.is_comparing_tables()) continue;
+    }
     co_await sleep_for(context_.loop, get_poll_interval());
   }
 }
 
-CurrentShards Replication::get_reachable_nodes() {
-  const uint64_t epoch = replica_.get_layout()->map.epoch();
-  CurrentShards nodes = {{context_.name, replica_.get_current_shards()}};
+ReplicaReports Replication::collect_reports() {
+  const pb::ReplicaState own = replica_.make_peer_state(replica_.get_layout()->map.epoch());
+  ReplicaReports reports{.reachable_nodes = {{context_.name, {own.current_shards(), own.copying_shards()}}},
+                         .lost_nodes = {own.lost_nodes().begin(), own.lost_nodes().end()}};
   for (const auto& [name, peer] : peers_) {
-    if (peer.state) nodes[name] = peer.state->epoch() == epoch ? peer.state->current_shards() : 0;
+    if (!peer.state) continue;
+    ReplicaReports::Report& report = reports.reachable_nodes[name];
+    if (peer.state->epoch() == own.epoch())
+      report = {peer.state->current_shards(), peer.state->copying_shards()};
+    std::erase_if(reports.lost_nodes, [&](const std::string& node) {
+      return !std::ranges::count(peer.state->lost_nodes(), node);
+    });
   }
-  return nodes;
+  return reports;
+}
+
+void Replication::update_move_state() {
+  const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
+  QuorumCounter sources(*layout);
+  std::vector<std::string> lost_nodes;
+  for (const auto& [name, peer] : peers_) {
+    sources.add_replica(peer.repair.get_copied_shards());
+    if ((layout->get_shards(name) | layout->get_incoming_shards(name)) && !peer.state &&
+        context_.loop.get_monotonic_time() > peer.last_contact_time + kLostNodeTimeout) {
+      lost_nodes.push_back(name);
+    }
+  }
+  replica_.set_copied_shards(sources.get_quorum_shards());
+  replica_.set_lost_nodes(std::move(lost_nodes));
 }
 
 // Every acknowledged write is on at least one other replica, so copying from all of them is always
@@ -112,12 +142,13 @@ void Replication::update_shard_states() {
         get_shard_bit(shard) & replica_.get_assigned_shards() & ~replica_.get_current_shards();
     if (pending != 0 && has_caught_up(shard, layout->map.shards(shard))) replica_.add_current_shards(pending);
   }
-  CurrentShards reachable = get_reachable_nodes();
+  ReplicaReports reports = collect_reports();
   ShardMask fully_replicated = kAllShards;
   ShardMask available = 0;
   for (const auto& [node, shards] : layout->node_shards) {
-    fully_replicated &= ~shards | reachable[node];
-    available |= reachable[node];
+    const ShardMask current_shards = reports.reachable_nodes[node].current_shards;
+    fully_replicated &= ~shards | current_shards;
+    available |= current_shards;
   }
   if (!(replica_.get_assigned_shards() & ~available)) replica_.release_quarantined_tables();
   replica_.set_removable_shards(fully_replicated & ~replica_.get_assigned_shards());
@@ -125,14 +156,14 @@ void Replication::update_shard_states() {
 
 // Any node may do this, because the update is conditional on the epoch. Choosing one avoids conflicts.
 Task<> Replication::update_shard_map() {
-  const CurrentShards reachable = get_reachable_nodes();
-  if (reachable.begin()->first != context_.name) co_return;
+  const ReplicaReports reports = collect_reports();
+  if (reports.reachable_nodes.begin()->first != context_.name) co_return;
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-  if (std::tie(layout, view, reachable) == inputs_without_moves_) co_return;
+  if (std::tie(layout, view, reports) == inputs_without_moves_) co_return;
   const std::optional<pb::ShardMap> map =
-      plan_shard_map(layout->map, *view, reachable, context_.is_standalone ? 1 : kReplicaCount);
-  if (!map) inputs_without_moves_ = {layout, view, reachable};
+      plan_shard_map(*layout, *view, reports, context_.is_standalone ? 1 : kReplicaCount);
+  if (!map) inputs_without_moves_ = {layout, view, reports};
   if (!map || !(co_await context_.membership.update_shard_map(*map)).ok()) co_return;
   replica_.update_layout(*map);
   spdlog::info("stored the index shard map of epoch {}", map->epoch());
@@ -140,11 +171,11 @@ Task<> Replication::update_shard_map() {
 
 ShardMask Replication::get_primary_shards() {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
-  CurrentShards reachable = get_reachable_nodes();
+  const ReplicaReports reports = collect_reports();
   ShardMask primary = 0;
   for (int shard = 0; shard < layout->map.shards_size(); ++shard) {
     for (const std::string& node : layout->map.shards(shard).nodes()) {
-      if (!(reachable[node] & get_shard_bit(shard))) continue;
+      if (!reports.is_current(node, get_shard_bit(shard))) continue;
       if (node == context_.name) primary |= get_shard_bit(shard);
       break;
     }
@@ -180,6 +211,8 @@ void Replication::report_status(pb::NodeStatus& status) const {
   for (const auto& [name, peer] : peers_) repaired_row_count += peer.repair.get_repaired_row_count();
   add_metric(status, "index_catching_up_shards", "Shards for which this replica does not yet count.",
              pending_count);
+  add_metric(status, "index_incoming_shards", "Shards that this node copies before it becomes their replica.",
+             std::popcount(layout->get_incoming_shards(context_.name)));
   add_metric(status, "index_repair_lag_seconds", "Longest time since this replica was compared with a peer.",
              to_seconds(lag));
   add_metric(status, "index_repaired_rows_total", "Rows copied from other replicas.", repaired_row_count);

@@ -28,7 +28,8 @@ class Replication {
   Task<> exchange_states(std::string name, Peer& peer);
   Task<> repair_continuously(Peer& peer);
   Duration get_poll_interval() const;
-  CurrentShards get_reachable_nodes();
+  ReplicaReports collect_reports();
+  void update_move_state();
   bool has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const;
   bool has_only_decommissioned_peers(const pb::ShardReplicas& replicas) const;
   void update_shard_states();
@@ -38,7 +39,7 @@ class Replication {
   Replica& replica_;
   std::map<std::string, Peer> peers_;
   // The latest inputs for which plan_shard_map returned nothing.
-  std::tuple<std::shared_ptr<const ShardLayout>, std::shared_ptr<const ClusterView>, CurrentShards>
+  std::tuple<std::shared_ptr<const ShardLayout>, std::shared_ptr<const ClusterView>, ReplicaReports>
       inputs_without_moves_;
 };
 

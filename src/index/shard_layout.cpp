@@ -11,8 +11,11 @@ void ShardLayoutCache::update_layout(const pb::ShardMap& map) {
   if (map.epoch() <= layout_->map.epoch() || map.shards_size() != kShardCount) return;
   ShardLayout layout{.map = map};
   for (size_t shard = 0; shard < kShardCount; ++shard) {
-    for (const std::string& node : map.shards(shard).nodes())
-      layout.node_shards[node] |= get_shard_bit(shard);
+    const pb::ShardReplicas& replicas = map.shards(shard);
+    for (const std::string& node : replicas.nodes()) layout.node_shards[node] |= get_shard_bit(shard);
+    if (replicas.incoming_node().empty()) continue;
+    layout.incoming_shards[replicas.incoming_node()] |= get_shard_bit(shard);
+    layout.outgoing_shards[replicas.outgoing_node()] |= get_shard_bit(shard);
   }
   layout_ = std::make_shared<ShardLayout>(std::move(layout));
 }

@@ -7,12 +7,25 @@ namespace callcap {
 
 // An immutable shard map, indexed by node.
 struct ShardLayout {
-  pb::ShardMap map;
-  std::map<std::string, ShardMask, std::less<>> node_shards;
+  using NodeShards = std::map<std::string, ShardMask, std::less<>>;
 
-  ShardMask get_shards(std::string_view node) const {
-    const auto entry = node_shards.find(node);
-    return entry == node_shards.end() ? 0 : entry->second;
+  pb::ShardMap map;
+  NodeShards node_shards;
+  // The shards that are moving to each node, and from it.
+  NodeShards incoming_shards;
+  NodeShards outgoing_shards;
+
+  ShardMask get_shards(std::string_view node) const { return find_shards(node_shards, node); }
+  ShardMask get_incoming_shards(std::string_view node) const { return find_shards(incoming_shards, node); }
+  // The shards that `node` has and that are not moving from it.
+  ShardMask get_staying_shards(std::string_view node) const {
+    return get_shards(node) & ~find_shards(outgoing_shards, node);
+  }
+
+ private:
+  static ShardMask find_shards(const NodeShards& shards, std::string_view node) {
+    const auto entry = shards.find(node);
+    return entry == shards.end() ? 0 : entry->second;
   }
 };
 

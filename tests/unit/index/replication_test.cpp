@@ -174,6 +174,53 @@ TEST_F(ReplicationTest, AllShardsMoveToNewNodesWhileCallsArrive) {
   EXPECT_EQ(get_metric("index4", "index_shards"), 32);
 }
 
+TEST_F(ReplicationTest, DeadNodeIsReplacedWithoutAnOperatorAndRegainsShardsWhenItReturns) {
+  start_cluster(4);
+  publish_calls("call", 100);
+  get_node("index1").lose_power();
+  cluster->run_for(9 * kMinute);
+  EXPECT_EQ(get_metric("index2", "index_shards"), 48);
+  cluster->run_for(2 * kMinute);
+  get_node("index2").lose_power();
+  expect_complete_calls("call", 100);
+
+  for (const char* node : {"index1", "index2"}) get_node(node).start_process();
+  publish_calls("later", 100);
+  cluster->run_for(2 * kMinute);
+  EXPECT_EQ(get_metric("index1", "index_shards"), 48);
+  get_node("index3").lose_power();
+  expect_complete_calls("call", 100);
+  expect_complete_calls("later", 100);
+}
+
+TEST_F(ReplicationTest, TwoDeadReplicasAreNotReplacedWithoutAnOperator) {
+  start_cluster(5);
+  const std::vector<std::string> replicas = get_replicas(make_leg("call"));
+  for (int index = 0; index < 2; ++index) get_node(replicas[index]).lose_power();
+  cluster->run_for(12 * kMinute);
+  EXPECT_EQ(get_replicas(make_leg("call")), replicas);
+}
+
+// The parameter determines the failed node and the time of its failure.
+class FailureDuringMoveTest : public IndexFixture, public testing::WithParamInterface<int> {};
+
+TEST_P(FailureDuringMoveTest, EveryShardStaysAvailable) {
+  start_cluster();
+  publish_calls("call", 200);
+  cluster->run_for(kMinute);
+  add_index_node("index4");
+  get_node("index4").get_disk().set_latency(300 * kMillisecond);
+  cluster->run_for(GetParam() * 2300 * kMillisecond);
+  const std::string failed_node = "index" + std::to_string(1 + GetParam() % 4);
+  get_node(failed_node).lose_power();
+  expect_complete_calls("call", 200);
+  get_node(failed_node).start_process();
+  cluster->run_for(2 * kMinute);
+  EXPECT_EQ(get_metric("index4", "index_shards"), 48);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, FailureDuringMoveTest, testing::Range(1, 21));
+
 class RandomFaultTest : public IndexFixture, public testing::WithParamInterface<uint64_t> {
  protected:
   // Publishes calls, and checks that earlier ones are found and that sealed ones never change.
