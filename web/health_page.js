@@ -68,6 +68,7 @@ export async function renderHealthPage(reload) {
       status.is_healthy ? createBadge('healthy', 'good') : createBadge('needs attention', 'bad'),
       createHtml('span', {class: 'muted actions'}, `Updated ${formatTime(status.time)}`)),
     status.problems.map((problem) => createHtml('p', {class: 'notice bad'}, problem)),
+    status.warnings.map((warning) => createHtml('p', {class: 'notice'}, warning)),
     createTiles(status),
     createCard('Nodes', createNodeTable(status.nodes)),
     outages.length > 0 && createCard('Recent capture outages', createGapTable(outages.slice(0, MAX_OUTAGE_COUNT))));

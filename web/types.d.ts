@@ -118,6 +118,7 @@ interface ClusterStatus {
   time: string;
   is_healthy: boolean;
   problems: string[];
+  warnings: string[];
   capture: {shedding_nodes: string[]; shed_call_count: number};
   storage: {
     stored_bytes: number;

@@ -14,6 +14,15 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} segments have not regained their full redundancy."}
+      - alert: CallcapReducedFailureTolerance
+        expr: sum(callcap_store_reduced_tolerance_segments) > 0 and on() count(callcap_ready) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} segments do not survive the loss of two failure domains. Add store nodes."}
+      - alert: CallcapCertificateExpiring
+        expr: callcap_certificate_validity_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} or its CA expires in {{ $value | humanizeDuration }}."}
       - alert: CallcapIndexReplicaBehind
         expr: callcap_index_catching_up_shards > 0
         for: 15m

@@ -16,6 +16,7 @@ using MetricTotals = std::map<std::string, double>;
 
 // The first status of a large cluster needs a TLS handshake with every node, so a node counts as down only
 // when no other has answered for kStatusSilenceTimeout.
+constexpr Duration kMinCertificateValidity = 30 * kDay;
 constexpr Duration kNodeStatusTimeout = 5 * kSecond;
 constexpr Duration kStatusSilenceTimeout = kSecond;
 constexpr size_t kMaxOutageCountPerNode = 10;
@@ -116,6 +117,24 @@ Json make_capture_json(MetricTotals& totals, const Json& nodes) {
           {"shed_call_count", std::llround(totals["sniffer_shed_calls_total"])}};
 }
 
+// Unlike problems, warnings do not end by themselves, and do not make it unsafe to stop one node.
+Json list_warnings(MetricTotals& totals, const Json& nodes) {
+  Json warnings = Json::array();
+  if (const double count = totals["store_reduced_tolerance_segments"]; count > 0 && nodes.size() > 1) {
+    warnings.push_back(fmt::format(
+        "{:.0f} segments do not survive the loss of two failure domains; add store nodes in further domains",
+        count));
+  }
+  for (const Json& node : nodes) {
+    const Json seconds = node["metrics"].value("certificate_validity_seconds", Json());
+    if (seconds.is_null() || seconds >= to_seconds(kMinCertificateValidity)) continue;
+    warnings.push_back(fmt::format("the certificate of {} or its CA expires in {:.1f} days; rotate it",
+                                   node["name"].get<std::string>(),
+                                   seconds.get<double>() / to_seconds(kDay)));
+  }
+  return warnings;
+}
+
 }  // namespace
 
 ApiResult get_cluster_status(const ApiRequest& request) {
@@ -143,6 +162,7 @@ ApiResult get_cluster_status(const ApiRequest& request) {
   return make_json_response({{"time", format_time(now)},
                              {"is_healthy", is_healthy},
                              {"problems", problems},
+                             {"warnings", list_warnings(totals, nodes)},
                              {"capture", make_capture_json(totals, nodes)},
                              {"storage", make_storage_json(totals, backend.node.retention)},
                              {"nodes", nodes}});

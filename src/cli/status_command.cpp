@@ -52,6 +52,9 @@ void print_status(const Json& status) {
   }
   fmt::print("\n{}", table.render_text());
   if (!problems.empty()) fmt::print("\nProblems\n{}", problems);
+  const Json warnings = status.value("warnings", Json::array());
+  if (!warnings.empty()) fmt::print("\nWarnings\n");
+  for (const Json& warning : warnings) fmt::print("  {}\n", make_printable(warning.get<std::string>()));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
+#include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -85,17 +86,43 @@ Status read_pem(const Path& path, const std::function<bool(BIO*)>& read_block) {
   return check_openssl(input && read_block(input.get()), "cannot read " + path.string());
 }
 
-StatusOr<Identity> read_authority(const Path& directory) {
-  Identity authority;
-  RETURN_IF_ERROR(read_pem(directory / "ca.pem", [&](BIO* input) {
-    authority.certificate.reset(PEM_read_bio_X509(input, nullptr, nullptr, nullptr));
-    return authority.certificate != nullptr;
+// Returns at least one certificate.
+StatusOr<std::vector<Certificate>> read_certificates(const Path& path) {
+  std::vector<Certificate> certificates;
+  RETURN_IF_ERROR(read_pem(path, [&](BIO* input) {
+    while (X509* certificate = PEM_read_bio_X509(input, nullptr, nullptr, nullptr))
+      certificates.emplace_back(certificate);
+    return !certificates.empty();
   }));
+  ERR_clear_error();  // The end of the file is an error.
+  return certificates;
+}
+
+StatusOr<Identity> read_authority(const Path& directory) {
+  ASSIGN_OR_RETURN(std::vector<Certificate> certificates, read_certificates(directory / "ca.pem"));
+  Identity authority{.certificate = std::move(certificates.front())};
   RETURN_IF_ERROR(read_pem(directory / "ca-key.pem", [&](BIO* input) {
     authority.key.reset(PEM_read_bio_PrivateKey(input, nullptr, nullptr, nullptr));
     return authority.key && X509_check_private_key(authority.certificate.get(), authority.key.get());
   }));
   return authority;
+}
+
+Timestamp get_expiry(const X509* certificate) {
+  std::tm time{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
+  return timegm(&time) * kSecond;
+}
+
+StatusOr<Timestamp> read_chain_expiry(const TlsFiles& files) {
+  ASSIGN_OR_RETURN(const std::vector<Certificate> chain, read_certificates(files.certificate_file));
+  ASSIGN_OR_RETURN(const std::vector<Certificate> authorities, read_certificates(files.ca_file));
+  Timestamp expiry = get_expiry(chain.front().get());
+  for (const Certificate& authority : authorities) {
+    if (X509_check_issued(authority.get(), chain.front().get()) == X509_V_OK)
+      expiry = std::min(expiry, get_expiry(authority.get()));
+  }
+  return expiry;
 }
 
 StatusOr<std::string> read_secret(const Path& path) {
@@ -181,8 +208,9 @@ StatusOr<NodeCredentials> load_node_credentials(const Path& directory) {
   });
   RETURN_IF_ERROR(
       add_context(status, "--credentials must be an output directory of `callcap issue-certificate`"));
+  ASSIGN_OR_RETURN(const Timestamp expires_at, read_chain_expiry(files));
   return NodeCredentials{
-      files, secrets->hash_key, {secrets->admin_token_hash, sizeof(secrets->admin_token_hash)}};
+      files, secrets->hash_key, {secrets->admin_token_hash, sizeof(secrets->admin_token_hash)}, expires_at};
 }
 
 std::string generate_token() {

@@ -195,6 +195,9 @@ class Node {
                to_seconds(get_process_cpu_time()));
     add_metric(status, "process_memory_bytes", "Resident memory of the process, without the capture rings.",
                get_resident_memory_size());
+    add_metric(status, "certificate_validity_seconds",
+               "Time until the node's certificate or its CA's expires.",
+               to_seconds(credentials_.expires_at - loop_.get_wall_time()));
     report_network_statistics(*listener_.statistics, status);
     if (!etcd_membership_) return;
     const Status& connection = etcd_membership_->get_connection_status();

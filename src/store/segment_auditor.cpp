@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "store/chunk_rebuilder.h"
+#include "store/erasure_code.h"
 #include "store/placement.h"
 #include "store/schedule.h"
 #include "store/store_rpc.h"
@@ -31,6 +32,12 @@ std::map<std::string_view, size_t> count_chunks_by_domain(const ClusterView& vie
     if (const pb::NodeInfo* node = view.find_node(holder)) ++counts[node->failure_domain()];
   }
   return counts;
+}
+
+// True if the segment survives the loss of any two failure domains while all its chunks are intact.
+bool survives_two_failures(const ClusterView& view, const pb::Segment& segment) {
+  return get_parity_count(segment) == kMaxParityCount &&
+         count_chunks_by_domain(view, segment).size() == get_chunk_count(segment);
 }
 
 // These nodes divide the segment IDs evenly, in this order.
@@ -117,8 +124,10 @@ Task<bool> SegmentAuditor::audit_segments() {
     ++statistics.segment_count;
     statistics.degraded_count += needs_repair;
     statistics.unreadable_count += intact_count < segment.data_chunk_count();
+    const bool has_reduced_tolerance = !survives_two_failures(*view_, segment);
+    statistics.reduced_tolerance_count += has_reduced_tolerance;
     const bool can_spread =
-        count_chunks_by_domain(*view_, segment).size() < std::min(get_chunk_count(segment), domain_count);
+        has_reduced_tolerance && count_chunks_by_domain(*view_, segment).size() < domain_count;
     statistics.unrepaired_count += has_lost_chunk(audited) || (can_spread && unreachable_since_.empty());
     if (segment.state() == pb::Segment::OPEN || !(needs_repair || can_spread)) continue;
     queue.insert(intact_count == segment.data_chunk_count() ? queue.begin() : queue.end(), &audited);
@@ -250,33 +259,47 @@ Task<size_t> SegmentAuditor::repair_segments(std::deque<AuditedSegment*>& queue,
   while (!queue.empty() && (rebuilt_count == 0 || context_.clock.get_time() < deadline)) {
     AuditedSegment& audited = *queue.front();
     queue.pop_front();
-    for (size_t index = 0; index < audited.reports.size(); ++index) {
-      for (const std::string& node : choose_repair_nodes(audited, index)) {
-        const Status status = co_await rebuild_on_node(audited.entry, index, node);
-        if (status.ok()) {
-          ++rebuilt_count;
-          break;
-        }
-        spdlog::log(absl::IsResourceExhausted(status) ? spdlog::level::debug : spdlog::level::warn,
-                    "cannot rebuild chunk {} of segment {:016x} on {}: {}", index, audited.entry.segment.id(),
-                    node, get_message(status));
-      }
+    for (size_t index = 0; index < audited.reports.size(); ++index)
+      rebuilt_count +=
+          co_await rebuild_on_any_node(audited.entry, index, choose_repair_nodes(audited, index));
+    // A parity chunk does not depend on the number of others, so a segment can gain one.
+    const pb::Segment& segment = audited.entry.segment;
+    if (get_parity_count(segment) < kMaxParityCount &&
+        count_intact_chunks(segment, audited.reports) >= segment.data_chunk_count()) {
+      rebuilt_count += co_await rebuild_on_any_node(audited.entry, get_chunk_count(segment),
+                                                    choose_nodes(count_chunks_by_domain(*view_, segment), 0));
     }
   }
   co_return rebuilt_count;
 }
 
+Task<bool> SegmentAuditor::rebuild_on_any_node(SegmentEntry& entry, size_t index,
+                                               std::vector<std::string> nodes) {
+  for (const std::string& node : nodes) {
+    const Status status = co_await rebuild_on_node(entry, index, node);
+    if (status.ok()) co_return true;
+    spdlog::log(absl::IsResourceExhausted(status) ? spdlog::level::debug : spdlog::level::warn,
+                "cannot rebuild chunk {} of segment {:016x} on {}: {}", index, entry.segment.id(), node,
+                get_message(status));
+  }
+  co_return false;
+}
+
+// An `index` equal to the chunk count adds a chunk.
 Task<Status> SegmentAuditor::rebuild_on_node(SegmentEntry& entry, size_t index, std::string node) {
+  const bool is_added = index == get_chunk_count(entry.segment);
   pb::RebuildChunkRequest request;
   *request.mutable_segment() = entry.segment;
+  if (is_added) request.mutable_segment()->add_holders(node);
   request.set_index(index);
   CO_RETURN_IF_ERROR(
       (co_await context_.peers.call_rpc(node, kRebuildChunk, request, get_rebuild_timeout(entry.segment)))
           .status());
-  if (entry.segment.holders(index) == node) co_return absl::OkStatus();
+  if (!is_added && entry.segment.holders(index) == node) co_return absl::OkStatus();
   CO_ASSIGN_OR_RETURN(SegmentEntry current, co_await get_segment(catalog_, entry.segment.id()));
-  if (current.version != entry.version)
+  if (current.version != entry.version || index > get_chunk_count(current.segment))
     co_return absl::AbortedError("another node updated the catalog entry");
+  if (index == get_chunk_count(current.segment)) current.segment.add_holders();
   current.segment.set_holders(index, node);
   CO_RETURN_IF_ERROR(co_await put_segment(catalog_, current));
   entry = {current.segment, current.version + 1};
@@ -307,12 +330,9 @@ std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegmen
 
   std::vector<std::string> nodes;
   const auto add_nodes_sharing_domain_with = [&](size_t chunk_count) {
-    const auto is_eligible = [&](const pb::NodeInfo& node) {
-      return !unreachable_since_.contains(node.name()) && std::ranges::count(nodes, node.name()) == 0 &&
-             other_chunk_counts[node.failure_domain()] == chunk_count;
-    };
-    for (const pb::NodeInfo* node : choose_holders(*view_, 2, context_.loop.generate_random(), is_eligible))
-      nodes.push_back(node->name());
+    for (std::string& node : choose_nodes(other_chunk_counts, chunk_count)) {
+      if (std::ranges::count(nodes, node) == 0) nodes.push_back(std::move(node));
+    }
   };
   // A damaged chunk is rebuilt where its valid pieces are. A lost disk's chunks are spread over the cluster.
   if (is_active && !is_intact && report && report->exists()) nodes.push_back(holder);
@@ -320,6 +340,19 @@ std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegmen
   // With two parity chunks, a segment survives the loss of a failure domain that holds two of its chunks.
   if (nodes.empty() && !(is_active && is_intact) && segment.data_chunk_count() > 1)
     add_nodes_sharing_domain_with(1);
+  return nodes;
+}
+
+// Returns up to two reachable nodes whose failure domains hold `chunk_count` chunks.
+std::vector<std::string> SegmentAuditor::choose_nodes(
+    std::map<std::string_view, size_t> chunk_counts_by_domain, size_t chunk_count) const {
+  const auto is_eligible = [&](const pb::NodeInfo& node) {
+    return !unreachable_since_.contains(node.name()) &&
+           chunk_counts_by_domain[node.failure_domain()] == chunk_count;
+  };
+  std::vector<std::string> nodes;
+  for (const pb::NodeInfo* node : choose_holders(*view_, 2, context_.loop.generate_random(), is_eligible))
+    nodes.push_back(node->name());
   return nodes;
 }
 

@@ -12,8 +12,8 @@
 namespace callcap {
 
 // Compares this node's share of the catalog with the holders' inventories. It recovers the segments of failed
-// writers, has lost chunks rebuilt and deletes expired entries. Two auditors may work on one segment: the
-// loser of the catalog update leaves an orphan chunk. Used on the event loop only.
+// writers, has lost chunks rebuilt and missing parity added, and deletes expired entries. Two auditors may
+// work on one segment: the loser of the catalog update leaves an orphan chunk. Used on the event loop only.
 class SegmentAuditor {
  public:
   // Of the latest audit.
@@ -24,6 +24,8 @@ class SegmentAuditor {
     // With a chunk that is missing, of unknown size, on a decommissioned node or needlessly in the failure
     // domain of another, for a reason other than an unreachable holder.
     uint64_t unrepaired_count = 0;
+    // With fewer than two parity chunks, or with two chunks in one failure domain.
+    uint64_t reduced_tolerance_count = 0;
   };
 
   SegmentAuditor(NodeContext& context, Catalog& catalog)
@@ -50,8 +52,11 @@ class SegmentAuditor {
   Task<bool> delete_if_chunks_expired(const AuditedSegment& audited);
   Task<> recover_size(AuditedSegment& audited);
   Task<size_t> repair_segments(std::deque<AuditedSegment*>& queue, Timestamp deadline);
+  Task<bool> rebuild_on_any_node(SegmentEntry& entry, size_t index, std::vector<std::string> nodes);
   Task<Status> rebuild_on_node(SegmentEntry& entry, size_t index, std::string node);
   std::vector<std::string> choose_repair_nodes(const AuditedSegment& audited, size_t index) const;
+  std::vector<std::string> choose_nodes(std::map<std::string_view, size_t> chunk_counts_by_domain,
+                                        size_t chunk_count) const;
   bool is_degraded(const AuditedSegment& audited) const;
   bool has_decommissioned_holder(const pb::Segment& segment) const;
   bool has_lost_chunk(const AuditedSegment& audited) const;

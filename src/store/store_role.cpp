@@ -150,6 +150,9 @@ class StoreRole final : public Role {
                "Audited segments with a damaged, unreachable or decommissioned chunk.", audit.degraded_count);
     add_metric(status, "store_unreadable_segments",
                "Audited segments with fewer intact chunks than data chunks.", audit.unreadable_count);
+    add_metric(status, "store_reduced_tolerance_segments",
+               "Audited segments in too few failure domains to survive the loss of any two.",
+               audit.reduced_tolerance_count);
     add_metric(status, "store_damaged_chunks_total", "Chunks that failed verification.",
                chunks_.get_damaged_chunk_count());
     add_metric(status, "store_rebuilt_chunks_total", "Chunks rebuilt on this node.",

@@ -21,6 +21,10 @@ class CredentialsTest : public testing::Test {
   TemporaryDirectory directory;
 };
 
+TEST_F(CredentialsTest, ExpiryIsThatOfTheNodeCertificate) {
+  EXPECT_NEAR(issue_and_load("relay1")->expires_at, std::time(nullptr) * kSecond + kDay * 5 * 365, kHour);
+}
+
 TEST_F(CredentialsTest, NodeGetsTheTokenHashButNoAuthorityKey) {
   const std::string token = read_text_file(directory / "cluster/admin.token")->substr(0, 64);
   EXPECT_EQ(issue_and_load("relay1")->admin_token_hash, hash_token(token));

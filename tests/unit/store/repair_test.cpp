@@ -120,10 +120,28 @@ TEST(StoreRepairTest, SharesDomainWithoutSpareAndSpreadsWhenNodeJoins) {
   cluster.get_store(0).lose_power();
   cluster.run_for(kRepairDuration);
   EXPECT_TRUE(is_fully_redundant(cluster, 2));
+  EXPECT_EQ(cluster.sum_metric("store_reduced_tolerance_segments"), cluster.get_segments().size());
   cluster.add_store();
   cluster.run_for(kRepairDuration);
   EXPECT_TRUE(is_fully_redundant(cluster));
+  EXPECT_EQ(cluster.sum_metric("store_reduced_tolerance_segments"), 0);
   EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(StoreRepairTest, AddsParityToSegmentsOfASmallOrDegradedCluster) {
+  for (const bool is_small : {true, false}) {
+    StoreCluster cluster(is_small ? 2 : 3, {.retention = kRetention});
+    if (!is_small) cluster.get_store(2).kill_process();
+    cluster.write_slices(2, 30);
+    cluster.run_for(kMinute);
+    EXPECT_GT(cluster.sum_metric("store_reduced_tolerance_segments"), 0);
+    is_small ? void(cluster.add_store()) : cluster.get_store(2).start_process();
+    cluster.run_for(kRepairDuration);
+    EXPECT_TRUE(is_fully_redundant(cluster));
+    EXPECT_EQ(cluster.sum_metric("store_reduced_tolerance_segments"), 0);
+    for (const size_t index : {0, 1}) cluster.get_store(index).lose_power();
+    EXPECT_TRUE(cluster.are_all_readable());
+  }
 }
 
 TEST(StoreRepairTest, RepairsEmptyAndOldDisks) {
