@@ -92,4 +92,13 @@ Task<StatusOr<Fragments>> CallReader::read_next_slice() {
   co_return std::move(decoding.fragments.get_value());
 }
 
+Task<CallReader::SliceBatch> CallReader::read_slice_batch() {
+  SliceBatch batch;
+  do {
+    batch.push_back(co_await read_next_slice());
+  } while (batch.size() < kMaxDecodeAheadSliceCount / 2 && !decodings_.empty() &&
+           decodings_.front().fragments.is_ready());
+  co_return batch;
+}
+
 }  // namespace callcap

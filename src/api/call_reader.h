@@ -27,6 +27,8 @@ std::map<BlockId, pb::BlockLocation> list_blocks(const pb::Manifest& manifest);
 //   writer.finish_dump();
 class CallReader {
  public:
+  using SliceBatch = std::vector<StatusOr<std::vector<Fragment>>>;
+
   // With `signaling_only`, skips the slices that have no signaling.
   CallReader(EventLoop& loop, StoreClient& store, const pb::Manifest& manifest, bool signaling_only = false);
 
@@ -34,6 +36,9 @@ class CallReader {
   // Returns fragments that hold every listed track of the next slice, or Unavailable. Requires
   // !is_finished().
   Task<StatusOr<std::vector<Fragment>>> read_next_slice();
+  // Returns the results of read_next_slice for the next slice and for a few more that are already decoded. A
+  // consumer on another thread then waits for the event loop less often.
+  Task<SliceBatch> read_slice_batch();
 
  private:
   struct SliceRead {

@@ -34,7 +34,9 @@ class Download {
     std::shared_ptr<Download> download(new Download(request.backend, std::move(manifest), signaling_only));
     RETURN_IF_ERROR(request.write_audit_entry(action, download->manifest_.id()));
     const Timestamp audit_end = loop.get_monotonic_time();
-    RETURN_IF_ERROR(download->advance_slice());
+    download->advance_batch();
+    if (!download->batch_.empty())
+      RETURN_IF_ERROR(download->count_failure(download->batch_.front().status()));
     download->timing_ =
         fmt::format("lookup;dur={:.1f}, audit;dur={:.1f}, read;dur={:.1f}",
                     to_milliseconds(lookup_end - request.start_time), to_milliseconds(audit_end - lookup_end),
@@ -45,7 +47,7 @@ class Download {
   }
 
   ~Download() {
-    if (next_slice_.valid()) next_slice_.wait();
+    if (next_batch_.valid()) next_batch_.wait();
     backend_.download_slots.release();
     ++backend_.counters.download_count;
     if (read_duration_ > kSlowReadDuration) ++backend_.counters.slow_download_count;
@@ -58,9 +60,11 @@ class Download {
   // Calls consumer.add_slice for each slice.
   template <typename Consumer>
   Status feed_slices(Consumer& consumer) {
-    while (!slice_.empty() || next_slice_.valid()) {
-      RETURN_IF_ERROR(consumer.add_slice(std::exchange(slice_, {})));
-      RETURN_IF_ERROR(advance_slice());
+    for (; !batch_.empty(); advance_batch()) {
+      for (StatusOr<std::vector<Fragment>>& slice : batch_) {
+        RETURN_IF_ERROR(count_failure(slice.status()));
+        RETURN_IF_ERROR(consumer.add_slice(*std::move(slice)));
+      }
     }
     return absl::OkStatus();
   }
@@ -70,29 +74,33 @@ class Download {
       : backend_(backend),
         manifest_(std::move(manifest)),
         reader_(backend.node.loop, backend.store, manifest_, signaling_only) {
-    request_next_slice();
+    request_next_batch();
   }
 
-  void request_next_slice() {
-    if (!reader_.is_finished()) next_slice_ = submit_task(backend_.node.loop, reader_.read_next_slice());
+  void request_next_batch() {
+    if (!reader_.is_finished()) next_batch_ = submit_task(backend_.node.loop, reader_.read_slice_batch());
   }
 
-  Status advance_slice() {
-    if (!next_slice_.valid()) return absl::OkStatus();
+  // Leaves `batch_` empty after the last slice.
+  void advance_batch() {
+    batch_.clear();
+    if (!next_batch_.valid()) return;
     const Timestamp start = backend_.node.loop.get_monotonic_time();
-    StatusOr<std::vector<Fragment>> slice = next_slice_.get();
+    batch_ = next_batch_.get();
     read_duration_ += backend_.node.loop.get_monotonic_time() - start;
-    if (!slice.ok()) ++backend_.counters.failed_download_count;
-    ASSIGN_OR_RETURN(slice_, std::move(slice));
-    request_next_slice();
-    return absl::OkStatus();
+    request_next_batch();
+  }
+
+  Status count_failure(Status read_status) {
+    if (!read_status.ok()) ++backend_.counters.failed_download_count;
+    return read_status;
   }
 
   ApiBackend& backend_;
   pb::Manifest manifest_;
   CallReader reader_;
-  std::vector<Fragment> slice_;
-  std::future<StatusOr<std::vector<Fragment>>> next_slice_;
+  CallReader::SliceBatch batch_;
+  std::future<CallReader::SliceBatch> next_batch_;
   Duration read_duration_ = 0;
   std::string timing_;
 };
