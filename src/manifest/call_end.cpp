@@ -125,7 +125,8 @@ class CallEndFinder {
     // Only captured media disproves that, because the ports' next calls give this one gaps.
     const bool has_missed_bye =
         last_media_ <= last_dialog_end_ + kMediaTrailDuration &&
-        !coverage.get_signaling_ranges().contains_range({last_dialog_end_ - kSecond, last_dialog_end_ + 1});
+        !coverage.get_signaling_ranges().contains_range(
+            {std::max(record.time(), last_dialog_end_ - kSecond), last_dialog_end_ + 1});
     if (last_dialog_end_ >= record.time() && (last_dialog_end_ >= observed_until || has_missed_bye))
       return {.time = last_dialog_end_, .is_open = true};
     // The node may have missed the answer. Only a node that forwards signaling can hide a hold.

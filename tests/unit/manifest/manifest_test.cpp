@@ -356,6 +356,17 @@ TEST_F(ManifestTest, GapsOfThePortsNextCallDoNotDelayAnEndThatTheB2buaMissed) {
   EXPECT_EQ(describe_end(), "media_timeout 50");
 }
 
+TEST_F(ManifestTest, OutageBeforeALegsLastStateCannotHideItsBye) {
+  const TestLeg child{"child", get_time(1)};
+  records = {leg.make_state("proxy", get_time(2)), child.make_state("proxy", get_time(2), get_time(10)),
+             child.make_link(pb::LinkRecord::PARENT, leg), leg.make_fragment("relay", get_time(13))};
+  records[0].set_time(get_time(10) - 100 * kMillisecond);
+  coverage["proxy"].entries = {
+      make_test_coverage("proxy", {get_time(-1000), get_time(9)}),
+      make_test_coverage("proxy", {get_time(9) + 500 * kMillisecond, get_time(1000)})};
+  EXPECT_EQ(describe_end(), "media_timeout 13");
+}
+
 TEST_F(ManifestTest, GapAfterATombstoneDoesNotRestoreTheCall) {
   records.emplace_back(make_record(leg.get_id(), "", leg.start)).mutable_deletion()->set_end(get_time(60));
   pb::GapRecord& gap = *records.emplace_back(make_record(leg.get_id(), "relay", get_time(61))).mutable_gap();
