@@ -11,8 +11,6 @@
 namespace callcap {
 namespace {
 
-// Longer than a sniffer's poll interval, so that a sniffer needs no additional wakeup.
-constexpr Duration kDeferredPollInterval = 110 * kMillisecond;
 constexpr Duration kTimerSlack = 100 * kMillisecond;
 constexpr Duration kMinDelayWithSlack = kSecond;
 
@@ -52,10 +50,12 @@ uint64_t EpollLoop::generate_random() {
   return value;
 }
 
-void EpollLoop::post_callback(Callback callback) {
+void EpollLoop::post_callback(Callback callback) { queue_callback(std::move(callback), true); }
+
+void EpollLoop::queue_callback(Callback callback, bool wakes_loop) {
   std::unique_lock lock(mutex_);
   posted_callbacks_.push_back(std::move(callback));
-  const bool needs_wakeup = std::exchange(needs_wakeup_, false);
+  const bool needs_wakeup = wakes_loop && std::exchange(needs_wakeup_, false);
   lock.unlock();
   if (needs_wakeup) eventfd_write(wakeup_.get(), 1);
 }
@@ -68,13 +68,13 @@ EventLoop::TimerId EpollLoop::start_timer(Duration delay, Callback callback) {
 
 void EpollLoop::cancel_timer(TimerId timer) { timers_.erase(timer); }
 
-void EpollLoop::post_job(WorkerPool pool, Callback job, Callback completion) {
+void EpollLoop::post_job(WorkerPool pool, Callback job, Callback completion, JobCompletion mode) {
   if (is_stopping_) return;
   pools_[static_cast<size_t>(pool)]->post_job(
-      [this, job = std::move(job), completion = std::move(completion)]() mutable {
+      [this, mode, job = std::move(job), completion = std::move(completion)]() mutable {
         job();
         job = nullptr;
-        post_callback(std::move(completion));
+        queue_callback(std::move(completion), mode == JobCompletion::kImmediate);
       });
 }
 
@@ -160,7 +160,7 @@ void EpollLoop::wait_for_events() {
 void EpollLoop::poll_deferred_descriptors(Timestamp now) {
   const bool is_timer_due = !timers_.empty() && timers_.begin()->first.first <= now;
   if (!is_timer_due && now < next_deferred_poll_time_) return;
-  next_deferred_poll_time_ = now + kDeferredPollInterval;
+  next_deferred_poll_time_ = now + kMaxDeferral;
   dispatch_events(epoll_wait(deferred_epoll_.get(), events_.data(), events_.size(), 0));
 }
 

@@ -26,7 +26,7 @@ class EpollLoop : public EventLoop {
   void post_callback(Callback callback) override;
   TimerId start_timer(Duration delay, Callback callback) override;
   void cancel_timer(TimerId timer) override;
-  void post_job(WorkerPool pool, Callback job, Callback completion) override;
+  void post_job(WorkerPool pool, Callback job, Callback completion, JobCompletion mode) override;
 
   // Level-triggered. `events` is a mask of EPOLLIN and EPOLLOUT. A handler may be called spuriously.
   void watch_descriptor(int descriptor, uint32_t events, EventHandler handler);
@@ -51,6 +51,7 @@ class EpollLoop : public EventLoop {
     Duration slack = 0;
   };
 
+  void queue_callback(Callback callback, bool wakes_loop);
   void control_epoll(int operation, int descriptor);
   Timestamp get_wakeup_time() const;
   void wait_for_events();

@@ -35,8 +35,9 @@ Task<> sleep_for(EventLoop& loop, Duration delay) {
   co_await Suspend{[&](std::coroutine_handle<> handle) { loop.start_timer(delay, handle); }};
 }
 
-Task<> internal::run_job(EventLoop& loop, WorkerPool pool, EventLoop::Callback job) {
-  co_await Suspend{[&](std::coroutine_handle<> handle) { loop.post_job(pool, std::move(job), handle); }};
+Task<> internal::run_job(EventLoop& loop, WorkerPool pool, EventLoop::Callback job, JobCompletion mode) {
+  co_await Suspend{
+      [&](std::coroutine_handle<> handle) { loop.post_job(pool, std::move(job), handle, mode); }};
 }
 
 }  // namespace callcap

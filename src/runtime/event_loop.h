@@ -21,6 +21,12 @@ enum class WorkerPool {
 };
 inline constexpr size_t kWorkerPoolCount = 6;
 
+// Waking the loop costs more than most completions do. A deferred completion waits, for up to kMaxDeferral,
+// until the loop wakes for another reason.
+enum class JobCompletion { kImmediate, kDeferred };
+// Longer than a sniffer's poll interval, so that a sniffer needs no additional wakeup.
+inline constexpr Duration kMaxDeferral = 110 * kMillisecond;
+
 // The single thread on which a node's roles run, with its clocks and worker threads. Unless marked as
 // thread-safe, methods must be called on that thread. When a node stops, the loop finishes running jobs and
 // destroys all suspended coroutines before the roles are destroyed, so roles need no shutdown logic.
@@ -46,7 +52,7 @@ class EventLoop {
   virtual void cancel_timer(TimerId timer) = 0;
   // Runs `job` on a thread of `pool` and then `completion` on the loop. Jobs may run concurrently and finish
   // in any order.
-  virtual void post_job(WorkerPool pool, Callback job, Callback completion) = 0;
+  virtual void post_job(WorkerPool pool, Callback job, Callback completion, JobCompletion mode) = 0;
 
   // Runs `task` until it first suspends, and owns it until it finishes or the loop stops.
   void spawn_task(Task<> task);
@@ -65,17 +71,18 @@ class EventLoop {
 Task<> sleep_for(EventLoop& loop, Duration delay);
 
 namespace internal {
-Task<> run_job(EventLoop& loop, WorkerPool pool, EventLoop::Callback job);
+Task<> run_job(EventLoop& loop, WorkerPool pool, EventLoop::Callback job, JobCompletion mode);
 }  // namespace internal
 
 // Runs the blocking `function` on a thread of `pool`, and resumes on the loop with its result.
 template <typename Function>
-Task<std::invoke_result_t<Function>> run_in_worker(EventLoop& loop, WorkerPool pool, Function function) {
+Task<std::invoke_result_t<Function>> run_in_worker(EventLoop& loop, WorkerPool pool, Function function,
+                                                   JobCompletion mode = JobCompletion::kImmediate) {
   if constexpr (std::is_void_v<std::invoke_result_t<Function>>) {
-    co_await internal::run_job(loop, pool, [&] { function(); });
+    co_await internal::run_job(loop, pool, [&] { function(); }, mode);
   } else {
     std::optional<std::invoke_result_t<Function>> result;
-    co_await internal::run_job(loop, pool, [&] { result.emplace(function()); });
+    co_await internal::run_job(loop, pool, [&] { result.emplace(function()); }, mode);
     co_return std::move(*result);
   }
 }

@@ -63,6 +63,7 @@ StatusOr<std::optional<RpcFrame>> RpcFrameDecoder::commit_input(size_t size) {
       RETURN_IF_ERROR(parse_metadata());
     } else {
       attachments.push_back(buffer_.share_prefix(buffer_.size()));
+      unfinished_attachment_size_ -= buffer_.size();
     }
     if (attachments.size() == attachment_sizes_.size()) {
       expect_header();
@@ -108,6 +109,7 @@ Status RpcFrameDecoder::parse_metadata() {
   frame_.method = as_text(input.first(method_size_));
   frame_.message.body = as_text(input.subspan(method_size_));
   section_ = Section::kAttachment;
+  unfinished_attachment_size_ = total_size - buffer_.size();
   return check_message_size(total_size);
 }
 

@@ -27,6 +27,10 @@ class RpcFrameDecoder {
   MutableByteView get_input_buffer() const { return buffer_.get_view().subspan(filled_size_); }
   // Reports that `size` bytes were written to the input buffer. Returns the frame that they complete, if any.
   StatusOr<std::optional<RpcFrame>> commit_input(size_t size);
+  // The number of bytes that the attachments of the partial frame still lack, or 0 before their start.
+  size_t get_missing_attachment_size() const {
+    return section_ == Section::kAttachment ? unfinished_attachment_size_ - filled_size_ : 0;
+  }
   bool has_partial_frame() const { return section_ != Section::kHeader || filled_size_ > 0; }
 
  private:
@@ -42,6 +46,7 @@ class RpcFrameDecoder {
   RpcFrame frame_;
   size_t method_size_ = 0;
   std::vector<uint32_t> attachment_sizes_;
+  size_t unfinished_attachment_size_ = 0;
 };
 
 }  // namespace callcap

@@ -104,6 +104,10 @@ StatusOr<FileDescriptor> open_discarding_udp_socket(const Endpoint& endpoint) {
   return socket;
 }
 
+void set_receive_low_watermark(const FileDescriptor& socket, int size) {
+  set_option(socket, SOL_SOCKET, SO_RCVLOWAT, size);
+}
+
 IpAddress get_peer_address(int socket) {
   SocketAddress address{.ipv6 = {}};
   socklen_t size = sizeof(address);

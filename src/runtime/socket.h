@@ -17,6 +17,8 @@ FileDescriptor accept_connection(int listener);
 FileDescriptor accept_connection(EpollLoop& loop, int listener);
 // The kernel drops the datagrams that the socket receives, and sends no ICMP error for them.
 StatusOr<FileDescriptor> open_discarding_udp_socket(const Endpoint& endpoint);
+// The socket becomes readable only when it has `size` bytes, its receive buffer is full, or it is closed.
+void set_receive_low_watermark(const FileDescriptor& socket, int size);
 uint16_t get_local_port(int socket);
 IpAddress get_peer_address(int socket);
 

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "runtime/socket.h"
+
 namespace callcap {
 namespace {
 
@@ -12,6 +14,7 @@ namespace {
 constexpr size_t kTransferSize = 256 << 10;
 // System calls per direction and event, so that one connection cannot occupy the loop.
 constexpr int kMaxTransferCount = 4;
+constexpr int kMaxLowWatermark = (kMaxTransferCount - 1) * kTransferSize;
 // Long, because a handshake that overload delays would only be repeated. Requests have their own timeouts.
 constexpr Duration kHandshakeTimeout = kMinute;
 // For a client that sends nothing.
@@ -135,7 +138,17 @@ Status TlsConnection::receive_input() {
     if (received_size < capacity) break;
   }
   partial_record_ = Bytes(buffer.begin(), buffer.begin() + size);
+  update_low_watermark();
   return absl::OkStatus();
+}
+
+// Without it, every TCP segment of a large frame would wake the loop.
+void TlsConnection::update_low_watermark() {
+  // Records are larger than their plaintext, so at least this many bytes follow.
+  const int missing_size =
+      static_cast<int>(decoder_.get_missing_attachment_size()) - static_cast<int>(partial_record_.size());
+  const int size = std::clamp(missing_size, 1, kMaxLowWatermark);
+  if (std::exchange(low_watermark_, size) != size) set_receive_low_watermark(socket_, size);
 }
 
 Status TlsConnection::continue_handshake(ByteView record) {

@@ -40,6 +40,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void handle_events(uint32_t events);
   void close_connection(const Status& status);
   Status receive_input();
+  void update_low_watermark();
   Status continue_handshake(ByteView record);
   Status process_record(MutableByteView record);
   Status commit_plaintext(size_t size);
@@ -59,6 +60,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   std::optional<TlsRecordCipher> receive_cipher_;
   Bytes partial_record_;
   RpcFrameDecoder decoder_;
+  int low_watermark_ = 1;
 
   std::optional<TlsRecordCipher> send_cipher_;
   std::deque<OutgoingFrame> outgoing_frames_;

@@ -7,8 +7,6 @@
 namespace callcap {
 namespace {
 
-// Encoding a smaller batch on the event loop costs less than waking the capture thread.
-constexpr size_t kMaxInlineBatchSize = size_t{512} << 10;
 // A longer poll is a stall of the process, not load.
 constexpr Duration kMaxCountedPollTime = 500 * kMillisecond;
 
@@ -60,11 +58,19 @@ Task<> CaptureLoop::run_capture() {
   if (first_checkpoint_) co_await start_file(*std::exchange(first_checkpoint_, std::nullopt));
   while (true) {
     const CaptureInput input = prepare_input();
+    const pb::BatchMetadata progress = save_progress();
+    SharedBytes encoded_batch;
     CaptureResult result = co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
       const Timestamp start = loop.get_monotonic_time();
       if (has_written_batch_) crash_guard_.finish_activity();
       CaptureResult polled =
           crash_guard_.run_step(kLiveInputPosition, [&] { return capture_.poll_source(input); });
+      if (polled.batch) {
+        pb::BatchMetadata& metadata = polled.batch->metadata;
+        metadata.MergeFrom(progress);
+        add_missing_cursors(polled.peer_updates, metadata);
+        encoded_batch = encode_batch(metadata, polled.batch->payload_pieces);
+      }
       polled.busy_time = loop.get_monotonic_time() - start;
       return polled;
     });
@@ -75,7 +81,7 @@ Task<> CaptureLoop::run_capture() {
     dropped_packet_count_ += result.dropped_packet_count;
     outbox_.send_updates(
         make_queued_updates(std::move(result.peer_updates), result.batch_sequence, result.time));
-    if (result.batch) co_await append_batch(*std::move(result.batch));
+    if (result.batch) co_await append_batch(*std::move(result.batch), std::move(encoded_batch));
 
     const Duration delay = result.next_poll_time - loop.get_monotonic_time();
     if (delay > 0) co_await sleep_for(loop, delay);
@@ -136,10 +142,17 @@ bool CaptureLoop::is_checkpoint_due() const {
          slice_end - get_slice_start(file_slice) >= kMaxFileDuration;
 }
 
-Task<> CaptureLoop::append_batch(CapturedBatch batch) {
-  // Files are removed after a batch that records the progress, so that a restart does not look for them.
+pb::BatchMetadata CaptureLoop::save_progress() {
   published_ = publisher_.poll_progress();
-  const BatchWrites writes = co_await write_batch(batch.metadata, batch.payload_pieces);
+  pb::BatchMetadata metadata;
+  *metadata.mutable_published() = to_proto(published_);
+  outbox_.save_cursors(metadata);
+  return metadata;
+}
+
+Task<> CaptureLoop::append_batch(CapturedBatch batch, SharedBytes encoded_batch) {
+  const BatchWrites writes = write_batch(batch.metadata, std::move(encoded_batch));
+  // Files are removed after a batch that records the progress, so that a restart does not look for them.
   log_.remove_files(published_.time, options_.disk_budget * kDiskBudgetHeadroom);
   uncommitted_.push_back({writes, context_.loop.get_monotonic_time(), batch.metadata.ring_position(),
                           batch.peer_update_count, std::move(batch.output)});
@@ -147,26 +160,21 @@ Task<> CaptureLoop::append_batch(CapturedBatch batch) {
 }
 
 Task<> CaptureLoop::start_file(LogBatch checkpoint) {
+  checkpoint.metadata.MergeFrom(save_progress());
   outbox_.save_updates(*checkpoint.metadata.mutable_checkpoint());
+  SharedBytes encoded_batch = co_await run_in_worker(context_.loop, WorkerPool::kCapture, [&] {
+    return encode_batch(checkpoint.metadata, {&checkpoint.payload, 1});
+  });
   log_.start_file(get_slice(checkpoint.metadata.end_time()));
-  co_await write_batch(checkpoint.metadata, {&checkpoint.payload, 1});
+  write_batch(checkpoint.metadata, std::move(encoded_batch));
   checkpoint_size_ = log_.get_files().rbegin()->second.size;
 }
 
-// Completes `metadata` and starts the local and the mirror write.
-Task<CaptureLoop::BatchWrites> CaptureLoop::write_batch(pb::BatchMetadata& metadata,
-                                                        std::span<const SharedBytes> payload_pieces) {
-  *metadata.mutable_published() = to_proto(published_);
-  outbox_.save_cursors(metadata);
-  const auto encode = [&] { return encode_batch(metadata, payload_pieces); };
-  size_t size = metadata.ByteSizeLong();
-  for (const SharedBytes& piece : payload_pieces) size += piece.size();
-  SharedBytes bytes = size <= kMaxInlineBatchSize
-                          ? encode()
-                          : co_await run_in_worker(context_.loop, WorkerPool::kCapture, encode);
-  written_size_ += bytes.size();
-  const LocalLog::PendingWrite write = log_.append_batch(std::move(bytes));
-  co_return BatchWrites{write.result, mirror_.send_batch(write.chunk, metadata)};
+CaptureLoop::BatchWrites CaptureLoop::write_batch(const pb::BatchMetadata& metadata,
+                                                  SharedBytes encoded_batch) {
+  written_size_ += encoded_batch.size();
+  const LocalLog::PendingWrite write = log_.append_batch(std::move(encoded_batch));
+  return {write.result, mirror_.send_batch(write.chunk, metadata)};
 }
 
 Task<> CaptureLoop::monitor_disk_space() {

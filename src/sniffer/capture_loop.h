@@ -44,9 +44,12 @@ class CaptureLoop {
   std::optional<std::string> commit_batches(Timestamp now);
   std::optional<Admission> update_admission(Timestamp now);
   bool is_checkpoint_due() const;
-  Task<> append_batch(CapturedBatch batch);
+  // Returns metadata with only the published progress and the peer cursors.
+  pb::BatchMetadata save_progress();
+  Task<> append_batch(CapturedBatch batch, SharedBytes encoded_batch);
   Task<> start_file(LogBatch checkpoint);
-  Task<BatchWrites> write_batch(pb::BatchMetadata& metadata, std::span<const SharedBytes> payload_pieces);
+  // Starts the local and the mirror write.
+  BatchWrites write_batch(const pb::BatchMetadata& metadata, SharedBytes encoded_batch);
   Task<> monitor_disk_space();
   void report_metrics(pb::NodeStatus& status) const;
 

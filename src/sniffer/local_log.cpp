@@ -6,9 +6,11 @@
 
 namespace callcap {
 
+// Nothing needs the result of a write before the next poll.
 LocalLog::LocalLog(EventLoop& loop, Disk& disk, uint64_t incarnation,
                    const std::map<int64_t, uint64_t>& file_sizes, size_t backlog_limit)
-    : loop_(loop), writer_(loop, disk, {kLocalLogDirectory, incarnation}, backlog_limit) {
+    : loop_(loop),
+      writer_(loop, disk, {kLocalLogDirectory, incarnation}, backlog_limit, JobCompletion::kDeferred) {
   for (const auto& [file_slice, size] : file_sizes) {
     files_[file_slice] = {.size = size, .synced_size = size};
     size_ += size;

@@ -43,7 +43,8 @@ Task<> LogWriter::commit_groups() {
   is_committing_ = true;
   while (next_group_) {
     const Group group = *std::exchange(next_group_, std::nullopt);
-    Status status = co_await run_in_worker(loop_, WorkerPool::kLog, [&] { return commit_group(group); });
+    Status status =
+        co_await run_in_worker(loop_, WorkerPool::kLog, [&] { return commit_group(group); }, completion_);
     backlog_size_ -= group.size;
     group.result.set_value(std::move(status));
   }

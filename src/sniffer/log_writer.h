@@ -17,8 +17,13 @@ struct LogChunk {
 class LogWriter {
  public:
   // Writes are refused while `backlog_limit` bytes or more are not yet synced.
-  LogWriter(EventLoop& loop, Disk& disk, LogName name, size_t backlog_limit)
-      : loop_(loop), disk_(disk), name_(std::move(name)), backlog_limit_(backlog_limit) {}
+  LogWriter(EventLoop& loop, Disk& disk, LogName name, size_t backlog_limit,
+            JobCompletion completion = JobCompletion::kImmediate)
+      : loop_(loop),
+        disk_(disk),
+        name_(std::move(name)),
+        backlog_limit_(backlog_limit),
+        completion_(completion) {}
 
   // The future is ready once `chunk` is synced or has failed.
   Future<Status> write_chunk(LogChunk chunk);
@@ -46,6 +51,7 @@ class LogWriter {
   Disk& disk_;
   const LogName name_;
   const size_t backlog_limit_;
+  const JobCompletion completion_;
   size_t backlog_size_ = 0;
   std::optional<Group> next_group_;
   bool is_committing_ = false;

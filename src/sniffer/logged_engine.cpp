@@ -134,6 +134,8 @@ void LoggedEngine::delay_receipts() {
 
 LogBatch LoggedEngine::save_checkpoint() const {
   LogBatch checkpoint{metadata_, SharedBytes(engine_->save_checkpoint())};
+  checkpoint.metadata.clear_published();
+  checkpoint.metadata.clear_peer_cursors();
   *checkpoint.metadata.mutable_checkpoint() = state_;
   remove_losses_before(metadata_.end_time(), *checkpoint.metadata.mutable_checkpoint());
   return checkpoint;

@@ -171,12 +171,16 @@ class MirrorRole final : public Role {
   }
 
   Task<pb::CopyActionResponse::Action> wait_for_final_action(const LogCopy& copy, int max_failed_probes) {
+    EventLoop& loop = context_.loop;
+    Timestamp probe_time = loop.get_monotonic_time() + kProbeInterval;
     for (int failed_probe_count = 0; failed_probe_count < max_failed_probes;) {
-      co_await sleep_for(context_.loop, kProbeInterval);
-      if (context_.loop.get_monotonic_time() < copy.last_write_time + kSilenceTimeout) {
+      co_await sleep_for(loop, std::max<Duration>(0, probe_time - loop.get_monotonic_time()));
+      probe_time = copy.last_write_time + kSilenceTimeout;
+      if (loop.get_monotonic_time() < probe_time) {
         failed_probe_count = 0;
         continue;
       }
+      probe_time = loop.get_monotonic_time() + kProbeInterval;
       pb::CopyActionRequest request;
       request.set_incarnation(copy.incarnation);
       request.set_session_id(copy.writer.get_name().id);

@@ -1,5 +1,7 @@
 #include "sniffer/peer_outbox.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "sniffer/rpc_methods.h"
 
 namespace callcap {
@@ -27,6 +29,17 @@ std::vector<pb::QueuedPeerUpdate> make_queued_updates(std::vector<AddressedPeerU
     *queued.mutable_update() = std::move(addressed.update);
   }
   return queued_updates;
+}
+
+void add_missing_cursors(std::span<const AddressedPeerUpdate> updates, pb::BatchMetadata& metadata) {
+  absl::flat_hash_set<std::string_view> destinations;
+  for (const pb::PeerCursor& cursor : metadata.peer_cursors()) destinations.insert(cursor.destination());
+  for (const AddressedPeerUpdate& update : updates) {
+    if (!destinations.insert(update.destination).second) continue;
+    pb::PeerCursor& cursor = *metadata.add_peer_cursors();
+    cursor.set_destination(update.destination);
+    cursor.set_batch_sequence(metadata.sequence());
+  }
 }
 
 void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {

@@ -14,6 +14,8 @@ inline constexpr Duration kMaxPeerUpdateAge = kHour;
 
 std::vector<pb::QueuedPeerUpdate> make_queued_updates(std::vector<AddressedPeerUpdate> updates,
                                                       uint64_t batch_sequence, Timestamp time);
+// Extends the peer cursors of `metadata` to `updates`, which are from its batch and not yet in the outbox.
+void add_missing_cursors(std::span<const AddressedPeerUpdate> updates, pb::BatchMetadata& metadata);
 
 // The sending side of the peer channel: in order and at least once to each destination, with any number of
 // requests in flight. Used on the event loop only, and destroyed after the loop has stopped.

@@ -18,11 +18,26 @@ void SimulatedLoop::run_timer(TimerId timer) {
   if (is_paused_) {
     overdue_timers_.push_back(timer);
   } else if (auto entry = timers_.extract(timer)) {
+    for (const TimerId& deferred : std::exchange(deferred_completions_, {})) {
+      if (auto completion = timers_.extract(deferred)) {
+        scheduler_.cancel_event(deferred);
+        completion.mapped()();
+      }
+    }
     entry.mapped()();
   }
 }
 
-void SimulatedLoop::post_job(WorkerPool pool, Callback job, Callback completion) {
+void SimulatedLoop::defer_completion(Callback completion) {
+  deferred_completions_.push_back(start_timer(kMaxDeferral, std::move(completion)));
+}
+
+void SimulatedLoop::post_job(WorkerPool pool, Callback job, Callback completion, JobCompletion mode) {
+  if (mode == JobCompletion::kDeferred) {
+    completion = [this, deferred = std::move(completion)]() mutable {
+      defer_completion(std::move(deferred));
+    };
+  }
   // The capture pool has one thread, so its jobs keep their order.
   const Duration delay = pool == WorkerPool::kCapture ? 50 : scheduler_.generate_uniform(10, 200);
   start_timer(delay, [this, job = std::move(job), completion = std::move(completion)]() mutable {

@@ -32,7 +32,7 @@ class SimulatedLoop : public EventLoop {
   void post_callback(Callback callback) override { start_timer(0, std::move(callback)); }
   TimerId start_timer(Duration delay, Callback callback) override;
   void cancel_timer(TimerId timer) override;
-  void post_job(WorkerPool pool, Callback job, Callback completion) override;
+  void post_job(WorkerPool pool, Callback job, Callback completion, JobCompletion mode) override;
 
   void set_paused(bool is_paused);
   bool is_paused() const { return is_paused_; }
@@ -41,12 +41,14 @@ class SimulatedLoop : public EventLoop {
 
  private:
   void run_timer(TimerId timer);
+  void defer_completion(Callback completion);
 
   Scheduler& scheduler_;
   const SimulatedClocks& clocks_;
   SimulatedDisk& disk_;
   std::map<TimerId, Callback> timers_;
   std::deque<TimerId> overdue_timers_;
+  std::vector<TimerId> deferred_completions_;  // These run early if another timer fires.
   bool is_paused_ = false;
   bool is_stopped_ = false;
 };

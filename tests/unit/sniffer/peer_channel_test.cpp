@@ -95,5 +95,17 @@ TEST_F(PeerChannelTest, BacklogOfADeadPeerIsBoundedAndDisplacesNoOtherPeer) {
   EXPECT_EQ(outbox->get_backlog_size(), 0U);
 }
 
+TEST(PeerCursors, CoverNewDestinationsAndKeepOlderSequences) {
+  pb::BatchMetadata metadata;
+  metadata.set_sequence(7);
+  add_missing_cursors(std::vector<AddressedPeerUpdate>{{"relay"}}, metadata);
+  metadata.set_sequence(8);
+  add_missing_cursors(std::vector<AddressedPeerUpdate>{{"relay"}, {"gateway"}, {"gateway"}}, metadata);
+  ASSERT_EQ(metadata.peer_cursors_size(), 2);
+  EXPECT_EQ(metadata.peer_cursors(0).batch_sequence(), 7U);
+  EXPECT_EQ(metadata.peer_cursors(1).destination(), "gateway");
+  EXPECT_EQ(metadata.peer_cursors(1).batch_sequence(), 8U);
+}
+
 }  // namespace
 }  // namespace callcap
