@@ -73,15 +73,21 @@ Task<StatusOr<SharedBytes>> HedgedReader::read_with_hedge(ChunkRead read) {
   }
   if (first && first->ok()) co_return *first;
 
-  ++degraded_read_count_;
-  attempts.add_task(reconstruct_from_peers(context_, read));
+  attempts.add_task(run_degraded_read(read));
   if (!first) first = co_await attempts.take_next();
   StatusOr<SharedBytes> bytes = *first;
   if (!bytes.ok()) bytes = *co_await attempts.take_next();
-  --degraded_read_count_;
   if (bytes.ok()) co_return bytes;
   co_return absl::UnavailableError(
       fmt::format("{}; {}", get_message(first->status()), get_message(bytes.status())));
+}
+
+// A degraded read occupies the other holders' disks even after its result is no longer needed.
+Task<StatusOr<SharedBytes>> HedgedReader::run_degraded_read(ChunkRead read) {
+  ++degraded_read_count_;
+  StatusOr<SharedBytes> bytes = co_await reconstruct_from_peers(context_, std::move(read));
+  --degraded_read_count_;
+  co_return bytes;
 }
 
 }  // namespace callcap

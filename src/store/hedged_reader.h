@@ -24,6 +24,7 @@ class HedgedReader {
   Task<> start_queued_reads();
   Task<> read_merged_range(ChunkRead merged, std::vector<QueuedRead> parts);
   Task<StatusOr<SharedBytes>> read_with_hedge(ChunkRead read);
+  Task<StatusOr<SharedBytes>> run_degraded_read(ChunkRead read);
 
   NodeContext& context_;
   // By segment, chunk and offset. Emptied in the next iteration of the event loop.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <random>
 
@@ -36,10 +37,17 @@ class SimulatedDisk : public Disk {
   void set_capacity(uint64_t capacity) { capacity_ = capacity; }
   // Each read and sync adds `latency` to the duration of the job that performs it.
   void set_latency(Duration latency) { latency_ = latency; }
+  // Makes jobs also wait for each other, as on a hard disk.
+  void serialize_jobs(std::function<Timestamp()> get_time) { get_time_ = std::move(get_time); }
   // Reads, writes and syncs fail with `error` unless it is OK.
   void set_error(Status error) { error_ = std::move(error); }
   // Returns the latency accumulated since the previous call.
-  Duration take_elapsed_time() { return std::exchange(elapsed_time_, 0); }
+  Duration take_elapsed_time() {
+    const Duration duration = std::exchange(elapsed_time_, 0);
+    if (!get_time_ || duration == 0) return duration;
+    busy_until_ = std::max(busy_until_, get_time_()) + duration;
+    return busy_until_ - get_time_();
+  }
 
  private:
   struct Inode;
@@ -51,6 +59,8 @@ class SimulatedDisk : public Disk {
   uint64_t capacity_ = uint64_t{1} << 40;
   Duration latency_ = 500;
   Duration elapsed_time_ = 0;
+  std::function<Timestamp()> get_time_;
+  Timestamp busy_until_ = 0;
   Status error_;
 };
 

@@ -1,3 +1,4 @@
+#include "api/call_reader.h"
 #include "runtime/synchronization.h"
 #include "unit/store/store_cluster.h"
 
@@ -27,6 +28,46 @@ TEST(StoreReadTest, MergesTheReadsOfNeighbouringBlocksAlsoWithoutTwoHolders) {
     read_all_blocks_at_once(cluster);
     EXPECT_EQ(cluster.get_links().request_counts["repair.read_pieces"], 0);
   }
+}
+
+// Writes `call_count` calls through one store node, and returns a manifest with a random block of each
+// stripe.
+pb::Manifest write_long_call(StoreCluster& cluster, Duration duration, size_t call_count) {
+  cluster.write_slices(1, 400, 1);
+  std::list<StoreCluster::Write>& writes = cluster.get_writes();
+  std::set<uint64_t> calls;
+  for (const StoreCluster::Write& write : writes) {
+    if ((*write.location)->segment_id() == (*writes.front().location)->segment_id() &&
+        calls.size() < call_count)
+      calls.insert(write.fragment.leg.call_id_hash);
+  }
+  pb::Manifest manifest;
+  while (manifest.fragments_size() < duration / kSliceDuration) {
+    writes.clear();
+    const int64_t slice = cluster.run_until_emission();
+    for (const uint64_t call : calls) cluster.start_write("relay", call, slice, 300);
+    cluster.finish_writes();
+    pb::FragmentRecord& record = *manifest.add_fragments()->mutable_fragment();
+    record.set_slice(slice);
+    record.add_track_keys(1);
+    *record.mutable_location() = **std::next(writes.begin(), hash_integer(slice) % writes.size())->location;
+  }
+  return manifest;
+}
+
+TEST(StoreReadTest, ReadsAnHourInFiveSecondsFromHardDisksWithFewHedgedReads) {
+  StoreCluster cluster(12);
+  const pb::Manifest manifest = write_long_call(cluster, kHour, 4);
+  for (const auto& [name, node] : cluster.get_nodes()) {
+    node->get_disk().set_latency(8 * kMillisecond);
+    node->get_disk().serialize_jobs([&] { return cluster.get_time(); });
+  }
+  const Timestamp start = cluster.get_time();
+  CallReader reader(cluster.get_node("relay").get_context().loop, cluster.get_client(), manifest);
+  while (!reader.is_finished())
+    ASSERT_EQ(cluster.run_task(reader.read_next_slice()).status(), absl::OkStatus());
+  EXPECT_LT(cluster.get_time() - start, 5 * kSecond);
+  EXPECT_LT(cluster.get_links().request_counts["store.read_range"], 3.5 * manifest.fragments_size());
 }
 
 }  // namespace
