@@ -191,6 +191,17 @@ TEST_F(ApiTest, ReportsReadinessMetricsAndClusterStatus) {
   EXPECT_EQ(status["nodes"][0]["state"], "ready");
   EXPECT_EQ(status["nodes"][1]["state"], "down");
   EXPECT_EQ(status["storage"]["days_that_fit"], 5);
+  EXPECT_EQ(status["warnings"], Json::array());
+}
+
+TEST_F(ApiTest, WarnsOfReducedToleranceAndAnExpiringCertificate) {
+  run_on_loop([&] {
+    add_metric(node_status, "store_reduced_tolerance_segments", "Segments.", 7);
+    add_metric(node_status, "certificate_validity_seconds", "Validity.", 29 * 86400);
+  });
+  EXPECT_THAT(
+      request_json("/v1/status")["warnings"].get<std::vector<std::string>>(),
+      testing::ElementsAre(HasSubstr("7 segments do not survive"), HasSubstr("expires in 29.0 days")));
 }
 
 }  // namespace

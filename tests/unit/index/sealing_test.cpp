@@ -6,7 +6,7 @@ namespace {
 using SealingTest = IndexFixture;
 using testing::IsEmpty;
 
-MATCHER(IsSealedOnTime, "") {
+MATCHER(is_sealed_on_time, "") {
   return arg.state() == pb::Manifest::SEALED && arg.sealed_at() - arg.end() <= 60 * kSecond;
 }
 
@@ -59,7 +59,7 @@ TEST_F(SealingTest, SealsACallInProgressWhoseShardLeavesANodeAndReturns) {
   for (const char* node : {"index1", "index2", "index3"})
     EXPECT_EQ(get_metric(node, "index_unsealed_legs"), legs.size());
   cluster->run_for(6 * kMinute);
-  for (const TestLeg& leg : legs) ASSERT_THAT(find_call(leg.call_id), IsSealedOnTime());
+  for (const TestLeg& leg : legs) ASSERT_THAT(find_call(leg.call_id), is_sealed_on_time());
 }
 
 TEST_F(SealingTest, SealsLegsWithAnySubsetOfTheirRecordsWithoutALookup) {
@@ -75,7 +75,7 @@ TEST_F(SealingTest, SealsLegsWithAnySubsetOfTheirRecordsWithoutALookup) {
   }
   cluster->run_for(3 * kMinute);
   for (const char* call_id : {"fragment", "receipt", "parent", "child"})
-    EXPECT_THAT(find_call(call_id), IsSealedOnTime()) << call_id;
+    EXPECT_THAT(find_call(call_id), is_sealed_on_time()) << call_id;
   for (const char* node : {"index1", "index2", "index3"})
     EXPECT_EQ(get_metric(node, "index_unsealed_legs"), 0);
 }
@@ -88,7 +88,7 @@ TEST_F(SealingTest, SealsAReuseThatOnlyARelaySawWithoutALookup) {
   session.mutable_expectation()->set_call_id("call");
   get_publisher("relay").publish_record(session);
   cluster->run_for(3 * kMinute);
-  EXPECT_THAT(find_calls("call").value(), testing::ElementsAre(IsSealedOnTime(), IsSealedOnTime()));
+  EXPECT_THAT(find_calls("call").value(), testing::ElementsAre(is_sealed_on_time(), is_sealed_on_time()));
 }
 
 TEST_F(SealingTest, SealsACallWithoutAnEndThatItsPrimaryReplicaNeverReceived) {
@@ -102,7 +102,7 @@ TEST_F(SealingTest, SealsACallWithoutAnEndThatItsPrimaryReplicaNeverReceived) {
   cluster->run_for(5 * kSecond);
   cluster->set_node_isolated(primary, false);
   cluster->run_for(2 * kMinute);
-  EXPECT_THAT(find_call("call"), IsSealedOnTime());
+  EXPECT_THAT(find_call("call"), is_sealed_on_time());
 }
 
 TEST_F(SealingTest, SealsALegThatOnlyAPartitionedNodeSawAsSoonAsItReturns) {
@@ -200,7 +200,7 @@ TEST_F(SealingTest, CallWhoseOnlyMediaNodeDiedStaysUnsealedUntilItsBye) {
   EXPECT_EQ(find_call("call").state(), pb::Manifest::NOT_YET_SEALED);
   get_publisher("proxy").publish_record(leg.make_state("proxy", answered_at, cluster->get_time()));
   cluster->run_for(2 * kMinute);
-  EXPECT_THAT(find_call("call"), IsSealedOnTime());
+  EXPECT_THAT(find_call("call"), is_sealed_on_time());
   EXPECT_EQ(find_call("call").end_reason(), "bye");
 }
 
