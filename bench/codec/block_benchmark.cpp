@@ -1,7 +1,6 @@
 // Measures the size and CPU cost of blocks on generated traffic.
 
 #include <benchmark/benchmark.h>
-#include <hwy/targets.h>
 
 #include "codec/block.h"
 #include "corpus.h"
@@ -38,18 +37,12 @@ void measure_encoding(benchmark::State& state, const Corpus& corpus, EncodeGroup
   report_time_per_observation(state, corpus);
 }
 
-// A zero `simd_target` selects the best one.
-void encode_per_call(benchmark::State& state, const Corpus& (*get_corpus)(), int64_t simd_target) {
-  if (simd_target & ~hwy::SupportedTargets()) return state.SkipWithError("the CPU lacks this SIMD target");
+void encode_per_call(benchmark::State& state, const Corpus& (*get_corpus)()) {
   const Corpus& corpus = get_corpus();
-  hwy::SetSupportedTargetsForTest(simd_target);
   measure_encoding(state, corpus, [&](size_t index) { return encode_block(corpus.groups[index]).size(); });
-  hwy::SetSupportedTargetsForTest(0);
 }
-BENCHMARK_CAPTURE(encode_per_call, relay_and_gateway, get_relay_and_gateway_corpus, 0);
-BENCHMARK_CAPTURE(encode_per_call, avx2, get_relay_and_gateway_corpus, HWY_AVX2);
-BENCHMARK_CAPTURE(encode_per_call, sse4, get_relay_and_gateway_corpus, HWY_SSE4);
-BENCHMARK_CAPTURE(encode_per_call, relay_only_g711, get_relay_only_g711_corpus, 0);
+BENCHMARK_CAPTURE(encode_per_call, relay_and_gateway, get_relay_and_gateway_corpus);
+BENCHMARK_CAPTURE(encode_per_call, relay_only_g711, get_relay_only_g711_corpus);
 
 void encode_per_node(benchmark::State& state) {
   const Corpus& corpus = get_relay_and_gateway_corpus();

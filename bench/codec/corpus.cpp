@@ -97,12 +97,9 @@ Corpus generate_corpus(std::string_view scenario_json) {
 }
 
 std::array<Bytes, codec::kSectionCount> extract_sections(std::span<const Fragment> fragments) {
-  codec::PacketMatcher matcher(0);
-  for (const Fragment& fragment : fragments) {
-    for (const Track& track : fragment.tracks) matcher.match_track(track, fragment.payloads.get_view());
-  }
+  const codec::BlockMatches matches = codec::match_packets(fragments);
   std::array<Bytes, codec::kSectionCount> sections;
-  for (const codec::DistinctPayload& payload : matcher.get_payloads()) {
+  for (const codec::DistinctPayload& payload : matches.payloads) {
     Bytes& section = sections[static_cast<size_t>(payload.section)];
     section.insert(section.end(), payload.bytes.begin(), payload.bytes.end());
   }

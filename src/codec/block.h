@@ -9,7 +9,7 @@ namespace callcap {
 
 // Losslessly compresses `fragments`, normally those of one call and slice from all of its nodes, into a
 // self-contained block. A payload that several tracks or fragments hold is stored once. The distinct payloads
-// must total less than 4 GiB. The result is the same on every CPU. Thread-safe.
+// must total less than 2 GiB. The result is the same on every CPU. Thread-safe.
 Bytes encode_block(std::span<const Fragment> fragments);
 
 // Returns the fragments of `block` in their original order, with identical tracks and frames. Payload offsets

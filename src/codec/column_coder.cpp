@@ -1,7 +1,8 @@
 #include "codec/column_coder.h"
 
-#include <array>
 #include <numeric>
+
+#include "codec/column_sample.h"
 
 namespace callcap::codec {
 namespace {
@@ -23,43 +24,6 @@ struct Plan {
 // A Rice quotient of this size is followed by the whole value.
 constexpr uint32_t kEscapeQuotient = 16;
 constexpr unsigned kRiceParameterBits = 5;
-constexpr size_t kMaxSampleSize = 15;
-
-// Evenly spaced values of a column, in signed order.
-class Sample {
- public:
-  // `size` is at least one.
-  template <typename GetValue>
-  Sample(size_t size, GetValue get_value) : size_(std::min(size, kMaxSampleSize)) {
-    const size_t stride = size / size_;
-    for (size_t index = 0; index < size_; ++index) {
-      auto value = static_cast<int32_t>(get_value(index * stride));
-      // This insertion sort has no branch that depends on the values.
-      for (size_t position = 0; position < index; ++position) {
-        const int32_t other = values_[position];
-        values_[position] = std::min(value, other);
-        value = std::max(value, other);
-      }
-      values_[index] = value;
-    }
-  }
-  explicit Sample(ColumnView values) : Sample(values.size(), [&](size_t index) { return values[index]; }) {}
-
-  uint32_t get_median() const { return values_[size_ / 2]; }
-  uint32_t get_interquartile_range() const {
-    return static_cast<uint32_t>(values_[size_ * 3 / 4]) - static_cast<uint32_t>(values_[size_ / 4]);
-  }
-  double estimate_bits() const {
-    unsigned bit_count = 0;
-    for (size_t index = 0; index < size_; ++index)
-      bit_count += std::bit_width(encode_zigzag(values_[index] - get_median()));
-    return bit_count / static_cast<double>(size_);
-  }
-
- private:
-  size_t size_;
-  std::array<int32_t, kMaxSampleSize> values_{};
-};
 
 // Truncated binary: the first `short_count` values take `short_bits` bits, and the others one more.
 struct UniformCode {
@@ -76,7 +40,7 @@ uint32_t get_rice_value(Code code, uint32_t offset) {
 
 // `typical_value` is the order of magnitude of the coded values, by which outliers are recognized.
 template <Code kCode>
-Plan plan_rice_code(ColumnView values, uint32_t base, uint32_t typical_value) {
+CALLCAP_ALWAYS_INLINE Plan plan_rice_code(ColumnView values, uint32_t base, uint32_t typical_value) {
   const auto outlier_limit =
       static_cast<uint32_t>(std::min<uint64_t>(uint64_t{typical_value} * 8 + 8, UINT32_MAX));
   uint64_t sum = 0;
@@ -91,7 +55,7 @@ Plan plan_rice_code(ColumnView values, uint32_t base, uint32_t typical_value) {
   return {kCode, base, low_bits, high_bit_count + (low_bits + 1) * values.size()};
 }
 
-Plan plan_dense_code(ColumnView values, const Sample& sample) {
+CALLCAP_ALWAYS_INLINE Plan plan_dense_code(ColumnView values, const ColumnSample& sample) {
   int32_t minimum = INT32_MAX;
   int32_t maximum = INT32_MIN;
   for (const uint32_t value : values) {
@@ -109,100 +73,130 @@ Plan plan_dense_code(ColumnView values, const Sample& sample) {
       {}, &Plan::bit_count);
 }
 
-uint32_t count_exceptions(ColumnView values, uint32_t base) {
-  uint32_t count = 0;
-  for (const uint32_t value : values) count += value != base;
-  return count;
-}
-
-Plan plan_code(ColumnView values, bool allows_sparse) {
-  if (count_exceptions(values, values[0]) == 0) return {Code::kUniform, values[0], 0};
-  const Sample sample(values);
-  const uint32_t exception_count = count_exceptions(values, sample.get_median());
-  if (allows_sparse && exception_count <= values.size() / 4)
-    return {Code::kSparse, sample.get_median(), exception_count};
+CALLCAP_ALWAYS_INLINE Plan plan_code(ColumnView values, bool allows_sparse) {
+  uint32_t varying_bits = 0;
+  for (const uint32_t value : values) varying_bits |= value ^ values[0];
+  if (varying_bits == 0) return {Code::kUniform, values[0], 0};
+  const ColumnSample sample(values.size(), [&](size_t index) { return values[index]; });
+  const uint32_t median = sample.get_median();
+  uint32_t exception_count = 0;
+  for (const uint32_t value : values) exception_count += value != median;
+  if (allows_sparse && exception_count <= values.size() / 4) return {Code::kSparse, median, exception_count};
   return plan_dense_code(values, sample);
 }
 
-void write_uniform_values(ColumnView values, const Plan& plan, BitWriter& writer) {
+CALLCAP_ALWAYS_INLINE void write_uniform_values(ColumnView values, const Plan plan, BitWriter& writer) {
   writer.write_number(plan.parameter);
   if (plan.parameter == 0) return;
   const UniformCode code(plan.parameter);
-  for (const uint32_t value : values) {
-    const uint64_t offset = value - plan.base;
+  writer.write_strings(values.size(), [=](size_t index) {
+    const uint64_t offset = values[index] - plan.base;
     const uint64_t excess = offset - std::min<uint64_t>(offset, code.short_count);
-    writer.write_bits((offset - excess + excess / 2) | excess % 2 << code.short_bits,
-                      code.short_bits + (offset >= code.short_count));
-  }
+    return BitString{(offset - excess + excess / 2) | excess % 2 << code.short_bits,
+                     code.short_bits + (offset >= code.short_count)};
+  });
 }
 
-void read_uniform_values(Column& values, BitReader& reader) {
+// This function and the next take and return the reader by value, which keeps it in registers.
+CALLCAP_ALWAYS_INLINE BitReader read_uniform_values(MutableColumnView values, BitReader reader) {
   const uint32_t maximum = reader.read_number();
-  if (maximum == 0) return;
+  if (maximum == 0) return reader;
   const UniformCode code(maximum);
   for (uint32_t& value : values) {
-    const uint32_t prefix = reader.read_bits(code.short_bits);
-    value += 2 * prefix - std::min(prefix, code.short_count) + reader.read_bits(prefix >= code.short_count);
+    const uint64_t bits = reader.peek_bits();
+    const uint32_t prefix = get_low_bits(bits, code.short_bits);
+    const uint32_t is_long = prefix >= code.short_count;
+    value += 2 * prefix - std::min(prefix, code.short_count) + (bits >> code.short_bits & is_long);
+    reader.skip_bits(code.short_bits + is_long);
   }
+  return reader;
 }
 
-void write_rice_values(ColumnView values, const Plan plan, BitWriter& writer) {
+template <Code kCode>
+CALLCAP_ALWAYS_INLINE void write_rice_values(ColumnView values, const Plan plan, BitWriter& writer) {
   writer.write_bits(plan.parameter, kRiceParameterBits);
-  for (const uint32_t value : values) {
-    const uint32_t coded = get_rice_value(plan.code, value - plan.base);
+  writer.write_strings(values.size(), [=](size_t index) {
+    const uint32_t coded = get_rice_value(kCode, values[index] - plan.base);
     const uint32_t quotient = coded >> plan.parameter;
-    if (quotient < kEscapeQuotient) {
-      const uint64_t remainder = coded - (quotient << plan.parameter);
-      writer.write_bits((remainder << 1 | 1) << quotient, quotient + 1 + plan.parameter);
-    } else {
-      writer.write_bits(0, kEscapeQuotient);
-      writer.write_number(coded);
+    if (quotient >= kEscapeQuotient) [[unlikely]] {
+      const BitString number = encode_number(coded);
+      return BitString{number.value << kEscapeQuotient, number.count + kEscapeQuotient};
     }
-  }
+    const uint64_t remainder = get_low_bits(coded, plan.parameter);
+    return BitString{(remainder << 1 | 1) << quotient, quotient + 1 + plan.parameter};
+  });
 }
 
-void read_rice_values(Column& values, Code code, BitReader& reader) {
+template <Code kCode>
+CALLCAP_ALWAYS_INLINE BitReader read_rice_values(MutableColumnView values, BitReader reader) {
   const unsigned low_bits = reader.read_bits(kRiceParameterBits);
   for (uint32_t& value : values) {
-    const uint32_t quotient = std::countr_zero(reader.peek_bits() | 1u << kEscapeQuotient);
-    reader.skip_bits(std::min(quotient + 1, kEscapeQuotient));
-    const uint32_t coded =
-        quotient < kEscapeQuotient ? quotient << low_bits | reader.read_bits(low_bits) : reader.read_number();
-    value += code == Code::kTwoSidedRice ? decode_zigzag(coded) : coded;
+    const uint64_t bits = reader.peek_bits();
+    const uint32_t quotient = std::countr_zero(bits);
+    uint32_t coded = 0;
+    if (quotient < kEscapeQuotient) [[likely]] {
+      coded = quotient << low_bits | get_low_bits(bits >> (quotient + 1), low_bits);
+      reader.skip_bits(quotient + 1 + low_bits);
+    } else {
+      reader.skip_bits(kEscapeQuotient);
+      coded = reader.read_number();
+    }
+    value += kCode == Code::kTwoSidedRice ? decode_zigzag(coded) : coded;
   }
+  return reader;
 }
 
-void write_values(ColumnView values, bool allows_sparse, BitWriter& writer) {
-  if (values.empty()) return;
-  if (values.size() == 1) return writer.write_number(encode_zigzag(values[0]));
+// Writes the column, except for the values of a sparse one.
+CALLCAP_MULTIVERSIONED Plan write_plan_and_values(ColumnView values, bool allows_sparse, BitWriter& writer) {
+  if (values.size() <= 1) {
+    if (!values.empty()) writer.write_number(encode_zigzag(values[0]));
+    return {};
+  }
   const Plan plan = plan_code(values, allows_sparse);
   writer.write_number(encode_zigzag(plan.base));
   writer.write_bits(static_cast<uint8_t>(plan.code), 2);
-  if (plan.code == Code::kUniform) return write_uniform_values(values, plan, writer);
-  if (plan.code != Code::kSparse) return write_rice_values(values, plan, writer);
-
-  Column run_lengths;
-  Column offsets;
-  run_lengths.reserve(plan.parameter);
-  offsets.reserve(plan.parameter);
-  for (uint32_t index = 0, run_start = 0; index < values.size(); ++index) {
-    if (values[index] == plan.base) continue;
-    run_lengths.push_back(index - run_start);
-    offsets.push_back(values[index] - plan.base);
-    run_start = index + 1;
-  }
-  writer.write_number(plan.parameter);
-  write_values(run_lengths, false, writer);
-  write_values(offsets, false, writer);
+  if (plan.code == Code::kUniform) write_uniform_values(values, plan, writer);
+  if (plan.code == Code::kOneSidedRice) write_rice_values<Code::kOneSidedRice>(values, plan, writer);
+  if (plan.code == Code::kTwoSidedRice) write_rice_values<Code::kTwoSidedRice>(values, plan, writer);
+  return plan;
 }
 
-Column read_values(size_t size, bool allows_sparse, BitReader& reader);
+CALLCAP_MULTIVERSIONED void write_sparse_values(ColumnView values, const Plan plan, BitWriter& writer) {
+  Column run_lengths(plan.parameter);
+  Column offsets(plan.parameter);
+  for (size_t exception = 0; exception < plan.parameter; ++exception) {
+    const size_t run_length = count_leading_values(values, plan.base);
+    run_lengths[exception] = static_cast<uint32_t>(run_length);
+    offsets[exception] = values[run_length] - plan.base;
+    values = values.subspan(run_length + 1);
+  }
+  writer.write_number(plan.parameter);
+  write_plan_and_values(run_lengths, false, writer);
+  write_plan_and_values(offsets, false, writer);
+}
 
-void read_sparse_values(Column& values, BitReader& reader) {
+// Fills a sparse column with its base.
+CALLCAP_MULTIVERSIONED Code read_plan_and_values(MutableColumnView values, BitReader& reader) {
+  if (values.empty()) return Code::kUniform;
+  const uint32_t base = decode_zigzag(reader.read_number());
+  for (uint32_t& value : values) value = base;
+  if (values.size() == 1) return Code::kUniform;
+  const auto code = static_cast<Code>(reader.read_bits(2));
+  if (code == Code::kUniform) reader = read_uniform_values(values, reader);
+  if (code == Code::kOneSidedRice) reader = read_rice_values<Code::kOneSidedRice>(values, reader);
+  if (code == Code::kTwoSidedRice) reader = read_rice_values<Code::kTwoSidedRice>(values, reader);
+  return code;
+}
+
+void read_sparse_values(MutableColumnView values, BitReader& reader) {
   const size_t exception_count = reader.read_number();
   if (exception_count > values.size()) return reader.set_failed();
-  const Column run_lengths = read_values(exception_count, false, reader);
-  const Column offsets = read_values(exception_count, false, reader);
+  Column run_lengths(exception_count);
+  Column offsets(exception_count);
+  if (read_plan_and_values(run_lengths, reader) == Code::kSparse ||
+      read_plan_and_values(offsets, reader) == Code::kSparse) {
+    return reader.set_failed();
+  }
   for (size_t exception = 0, index = 0; exception < exception_count; ++exception, ++index) {
     index += run_lengths[exception];
     if (index >= values.size()) return reader.set_failed();
@@ -210,52 +204,35 @@ void read_sparse_values(Column& values, BitReader& reader) {
   }
 }
 
-Column read_values(size_t size, bool allows_sparse, BitReader& reader) {
-  if (size == 0) return {};
-  Column values(size, decode_zigzag(reader.read_number()));
-  if (size == 1) return values;
-  const auto code = static_cast<Code>(reader.read_bits(2));
-  if (code == Code::kUniform) {
-    read_uniform_values(values, reader);
-  } else if (code != Code::kSparse) {
-    read_rice_values(values, code, reader);
-  } else if (allows_sparse) {
-    read_sparse_values(values, reader);
-  } else {
-    reader.set_failed();
-  }
-  return values;
+CALLCAP_MULTIVERSIONED void compute_differences(ColumnView values, uint32_t* __restrict differences) {
+  for (size_t index = 1; index < values.size(); ++index)
+    differences[index - 1] = values[index] - values[index - 1];
 }
 
 }  // namespace
 
-void write_column(ColumnView values, BitWriter& writer) { write_values(values, true, writer); }
+void write_column(ColumnView values, BitWriter& writer) {
+  const Plan plan = write_plan_and_values(values, true, writer);
+  if (plan.code == Code::kSparse) write_sparse_values(values, plan, writer);
+}
 
-Column read_column(size_t size, BitReader& reader) { return read_values(size, true, reader); }
+void read_column(MutableColumnView values, BitReader& reader) {
+  if (read_plan_and_values(values, reader) == Code::kSparse) read_sparse_values(values, reader);
+}
 
 void write_difference_column(ColumnView values, BitWriter& writer) {
   if (values.empty()) return;
   writer.write_number(encode_zigzag(values[0]));
   Column differences(values.size() - 1);
-  for (size_t index = 0; index < differences.size(); ++index)
-    differences[index] = values[index + 1] - values[index];
+  compute_differences(values, differences.data());
   write_column(differences, writer);
 }
 
-Column read_difference_column(size_t size, BitReader& reader) {
-  if (size == 0) return {};
-  Column values(size, decode_zigzag(reader.read_number()));
-  const Column differences = read_column(size - 1, reader);
-  std::inclusive_scan(differences.begin(), differences.end(), values.begin() + 1, std::plus(), values[0]);
-  return values;
-}
-
-double estimate_column_bits(ColumnView values) { return values.empty() ? 0 : Sample(values).estimate_bits(); }
-
-double estimate_difference_column_bits(ColumnView values) {
-  if (values.size() < 2) return 0;
-  return Sample(values.size() - 1, [&](size_t index) { return values[index + 1] - values[index]; })
-      .estimate_bits();
+void read_difference_column(MutableColumnView values, BitReader& reader) {
+  if (values.empty()) return;
+  values[0] = decode_zigzag(reader.read_number());
+  read_column(values.subspan(1), reader);
+  std::inclusive_scan(values.begin(), values.end(), values.begin());
 }
 
 }  // namespace callcap::codec

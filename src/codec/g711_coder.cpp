@@ -3,68 +3,25 @@
 #include <algorithm>
 
 #include "codec/g711_lanes.h"
+#include "codec/g711_ranks.h"
 
 namespace callcap::codec {
 namespace {
 
-using Row = int8_t __attribute__((vector_size(kLaneCount)));
-using Tile = std::array<Row, kLaneCount>;
-
-constexpr size_t kMinSampleCount = kLaneSeedSize + sizeof(Tile);
-
-// Converts codes to ranks, or ranks to codes.
-Row convert_row(Row row, int8_t magnitude_mask) { return row ^ magnitude_mask ^ ((row >= 0) & 0x7f); }
-
-[[gnu::always_inline]] inline Tile interleave_rows(const Tile& tile) {
-  Tile result;
-#pragma unroll
-  for (size_t index = 0; index < kLaneCount / 2; ++index) {
-    const Row first = tile[index];
-    const Row second = tile[index + kLaneCount / 2];
-    result[2 * index] =
-        __builtin_shufflevector(first, second, 0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23);
-    result[2 * index + 1] =
-        __builtin_shufflevector(first, second, 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31);
-  }
-  return result;
-}
-
-// Transposes and converts a row-major matrix with at least kLaneCount rows and columns.
-void transpose_matrix(G711Law law, const uint8_t* source, size_t row_count, size_t column_count,
-                      uint8_t* destination) {
-  const int8_t magnitude_mask = get_magnitude_mask(law);
-  for (size_t next_row = 0; next_row < row_count; next_row += kLaneCount) {
-    for (size_t next_column = 0; next_column < column_count; next_column += kLaneCount) {
-      // The last tile overlaps its predecessor.
-      const size_t row = std::min(next_row, row_count - kLaneCount);
-      const size_t column = std::min(next_column, column_count - kLaneCount);
-      Tile tile;
-#pragma unroll
-      for (size_t index = 0; index < kLaneCount; ++index) {
-        tile[index] =
-            convert_row(load_unaligned<Row>(source + (row + index) * column_count + column), magnitude_mask);
-      }
-      tile = interleave_rows(interleave_rows(interleave_rows(interleave_rows(tile))));
-#pragma unroll
-      for (size_t index = 0; index < kLaneCount; ++index) {
-        store_unaligned(destination + (column + index) * row_count + row, tile[index]);
-      }
-    }
-  }
-}
+constexpr size_t kMinSampleCount = kLaneSeedSize + kLaneCount * kLaneCount;
 
 size_t get_lane_size(size_t sample_count) { return (sample_count - kLaneSeedSize) / kLaneCount; }
 
 }  // namespace
 
 G711Coder::G711Coder(const G711Parameters& parameters, const LaneKernels& kernels)
-    : parameters_(parameters), kernels_(kernels), quantiles_(kernels.compute_quantiles(parameters)) {}
+    : parameters_(parameters), kernels_(kernels), quantiles_(compute_quantiles(parameters.shape)) {}
 
 Bytes G711Coder::encode_samples(G711Law law, ByteView samples) const {
   if (samples.size() >= kMinSampleCount) {
     const size_t lane_size = get_lane_size(samples.size());
     const Buffer ranks(lane_size * kLaneCount);
-    transpose_matrix(law, &samples[kLaneSeedSize], kLaneCount, lane_size, ranks.data());
+    convert_codes_to_ranks(law, &samples[kLaneSeedSize], ranks.get_view());
     Bytes encoded = kernels_.encode_lanes(parameters_, law, ranks.get_view(), samples.data());
     const ByteView remainder = samples.last(samples.size() % kLaneCount);
     encoded.insert(encoded.end(), remainder.begin(), remainder.end());
@@ -73,22 +30,28 @@ Bytes G711Coder::encode_samples(G711Law law, ByteView samples) const {
   return {samples.begin(), samples.end()};
 }
 
-bool G711Coder::decode_samples(G711Law law, ByteView encoded, MutableByteView samples) const {
-  if (encoded.size() == samples.size()) {
-    std::ranges::copy(encoded, samples.begin());
-    return true;
+bool G711Coder::decode_inputs(std::span<const Decoding> inputs) {
+  constexpr size_t kPaddingSize = 2 * kLaneCount;
+  std::vector<LaneDecoding> lane_inputs;
+  std::vector<Buffer> buffers;
+  for (const auto& [coder, law, encoded, samples] : inputs) {
+    if (encoded.size() == samples.size()) {
+      std::copy(encoded.begin(), encoded.end(), samples.data());
+      continue;
+    }
+    const size_t remainder_size = samples.size() % kLaneCount;
+    if (samples.size() < kMinSampleCount || encoded.size() < remainder_size) return false;
+    std::ranges::copy(encoded.last(remainder_size), samples.last(remainder_size).begin());
+    const size_t encoded_size = encoded.size() - remainder_size;
+    const size_t rank_count = get_lane_size(samples.size()) * kLaneCount;
+    const MutableByteView buffer = buffers.emplace_back(rank_count + kPaddingSize + encoded_size).get_view();
+    std::copy_n(encoded.data(), encoded_size, std::fill_n(&buffer[rank_count], kPaddingSize, 0));
+    lane_inputs.push_back({coder->parameters_, &coder->quantiles_, law, buffer.last(encoded_size),
+                           buffer.first(rank_count), samples.data()});
   }
-  const size_t remainder_size = samples.size() % kLaneCount;
-  if (samples.size() < kMinSampleCount || encoded.size() < remainder_size) return false;
-  const size_t lane_size = get_lane_size(samples.size());
-  const Buffer ranks(lane_size * kLaneCount);
-  if (!kernels_.decode_lanes(parameters_, quantiles_.data(), law,
-                             encoded.first(encoded.size() - remainder_size), ranks.get_view(),
-                             samples.data())) {
-    return false;
-  }
-  transpose_matrix(law, ranks.data(), lane_size, kLaneCount, &samples[kLaneSeedSize]);
-  std::ranges::copy(encoded.last(remainder_size), samples.last(remainder_size).begin());
+  if (!lane_inputs.empty() && !inputs[0].coder->kernels_.decode_lanes(lane_inputs)) return false;
+  for (const LaneDecoding& input : lane_inputs)
+    convert_ranks_to_codes(input.law, input.ranks, input.seed + kLaneSeedSize);
   return true;
 }
 

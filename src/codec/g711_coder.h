@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/bytes.h"
+#include "codec/g711_quantiles.h"
 
 namespace callcap::codec {
 
@@ -25,7 +26,7 @@ struct G711Parameters {
   float slow_scale_rate = 0;
   float slow_scale_weight = 0;
   float initial_scale = 0;
-  std::array<float, 3> shape{};  // Positive coefficients of the error distribution.
+  std::array<float, 3> shape{};  // Of the error distribution. The third must be zero for kSpeechOrder.
 };
 
 // Fitted by bench/codec/fit_g711_model.cpp. The values are part of the block format.
@@ -50,13 +51,23 @@ class G711Coder {
 
   // Accepts any bytes. The result is never longer than `samples`.
   Bytes encode_samples(G711Law law, ByteView samples) const;
-  // `samples` must have the size that was encoded. Returns false if `encoded` is malformed.
-  bool decode_samples(G711Law law, ByteView encoded, MutableByteView samples) const;
+
+  struct Decoding {
+    const G711Coder* coder = nullptr;
+    G711Law law = G711Law::kMuLaw;
+    ByteView encoded;
+    MutableByteView samples;  // Of the size that was encoded.
+  };
+  // Returns false if any input is malformed. Is fastest if an input of noise is followed by one of speech.
+  static bool decode_inputs(std::span<const Decoding> inputs);
+  bool decode_samples(G711Law law, ByteView encoded, MutableByteView samples) const {
+    return decode_inputs(std::array{Decoding{this, law, encoded, samples}});
+  }
 
  private:
   G711Parameters parameters_;
   const LaneKernels& kernels_;
-  std::vector<float> quantiles_;
+  Quantiles quantiles_;
 };
 
 }  // namespace callcap::codec

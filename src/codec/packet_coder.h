@@ -5,47 +5,34 @@
 
 namespace callcap::codec {
 
-struct PayloadEntry {
-  uint32_t offset = 0;
-  uint32_t size = 0;
-  uint16_t word_sum = 0;  // The one's complement sum.
-};
+// The columns of a table with one row per distinct payload of a block.
+enum PayloadColumn : uint8_t { kOffsetColumn, kSizeColumn, kSumColumn, kPayloadColumnCount };
 
 // Codes the PacketRecords of a block's tracks, in order, against the earlier observations of the same
 // packets. An object either writes or reads.
 class PacketCoder {
  public:
-  // `payloads` is indexed by PacketMatch::payload_index.
-  explicit PacketCoder(std::vector<PayloadEntry> payloads);
+  // The columns of `payloads` are indexed by PayloadColumn. Writing uses only kSumColumn.
+  PacketCoder(TableView payloads, size_t max_packet_count);
 
-  void write_packets(const Track& track, std::span<const PacketMatch> matches, BitWriter& writer);
+  void write_packets(const Track& track, const TrackMatches& matches, BitWriter& writer);
   // Fills `track.packets`, which must have its final size. Returns false if the input is malformed.
   bool read_packets(Track& track, BitReader& reader);
 
  private:
-  // The records belong to the tracks, which must not move.
-  struct PacketHistory {
-    const PacketRecord* latest = nullptr;
-    const PacketRecord* first = nullptr;
-    uint32_t payload_index = 0;
-  };
+  std::optional<TrackMatches> read_matches(size_t record_count, BitReader& reader) const;
+  // Fills `values`, which has one element per record of the track, from `column` of the records' payloads.
+  void gather_payload_column(const TrackMatches& matches, PayloadColumn column, MutableColumnView values);
+  void add_to_history(const TrackMatches& matches, TableView records);
 
-  // A track's records, divided by whether an earlier track observed their packets.
-  template <typename Record>
-  struct Partition {
-    std::vector<Record*> originals;
-    std::vector<Record*> repeats;
-    std::array<FieldColumns, 2> references;  // The latest and the first observations of the repeated packets.
-  };
-
-  void write_matches(std::span<const PacketMatch> matches, BitWriter& writer);
-  std::optional<std::vector<PacketMatch>> read_matches(size_t size, BitReader& reader);
-  template <typename Record>
-  Partition<Record> add_to_history(std::span<Record> records, std::span<const PacketMatch> matches);
-
-  std::vector<PayloadEntry> payloads_;
-  uint32_t used_payload_count_ = 0;
-  std::vector<PacketHistory> history_;
+  // These tables have one row per distinct packet.
+  Table<kFieldCount> first_observations_;
+  Table<kFieldCount> latest_observations_;
+  Table<kPayloadColumnCount> packet_payloads_;
+  TableView payloads_;
+  // The number of packets and payloads in the earlier tracks.
+  size_t packet_count_ = 0;
+  size_t payload_count_ = 0;
 };
 
 }  // namespace callcap::codec

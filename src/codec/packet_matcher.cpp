@@ -1,78 +1,171 @@
 #include "codec/packet_matcher.h"
 
-#include "base/hash.h"
+#include <absl/container/flat_hash_map.h>
+
+#include "codec/payload_chunks.h"
 
 namespace callcap::codec {
 namespace {
 
-bool has_same_bytes(ByteView left, ByteView right) {
-  return left.size() == right.size() && (left.data() == right.data() || as_text(left) == as_text(right));
+// Bounds the work for payloads that were crafted to collide, which are then stored more than once.
+constexpr size_t kMaxProbeCount = 32;
+constexpr size_t kPrefetchDistance = 2048;
+
+uint32_t hash_payload(ByteView payload, uint64_t sum) {
+  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  const uint64_t suffix = payload.size() < 8 ? 0 : load_unaligned<uint64_t>(payload.last(8).data());
+  return (((sum + payload.size()) * kMultiplier ^ suffix) * kMultiplier) >> 32;
+}
+
+uint16_t get_sequence_number(const PacketRecord& record) { return load_be16(&record.rtp_prefix[2]); }
+
+// Also prefetches the payloads that probably follow.
+CALLCAP_ALWAYS_INLINE ByteView get_payload(const PacketRecord& record, ByteView payloads) {
+  const size_t upcoming_offset = record.payload_offset + kPrefetchDistance;
+  if (upcoming_offset + 128 < payloads.size()) {
+    __builtin_prefetch(&payloads[upcoming_offset]);
+    __builtin_prefetch(&payloads[upcoming_offset + 64]);
+    __builtin_prefetch(&payloads[upcoming_offset + 128]);
+  }
+  return payloads.subspan(record.payload_offset, record.payload_size);
+}
+
+class PacketMatcher {
+ public:
+  explicit PacketMatcher(size_t observation_count)
+      : packets_(std::make_unique_for_overwrite<Packet[]>(observation_count)),
+        slots_(std::bit_ceil(2 * observation_count)) {
+    result_.payloads.reserve(observation_count);
+  }
+
+  CALLCAP_ALWAYS_INLINE void match_track(const Track& track, ByteView payloads) {
+    earlier_packet_count_ = result_.packet_count;
+    const size_t earlier_payload_count = result_.payloads.size();
+    TrackMatches& matches = result_.tracks.emplace_back();
+    for (std::span records = track.packets; !records.empty();) {
+      IndexRun run{find_or_add_packet(track, records[0], payloads, matches.payloads), 1};
+      run.is_new = run.first_index >= earlier_packet_count_;
+      if (!run.is_new) run.size = measure_repeated_run(records, payloads, run.first_index);
+      append_run(matches.packets, run);
+      records = records.subspan(run.size);
+    }
+    classify_payloads(std::span(result_.payloads).subspan(earlier_payload_count));
+  }
+
+  BlockMatches take_result() { return std::move(result_); }
+
+ private:
+  struct Packet {
+    const uint8_t* payload_data;  // Any copy of the payload.
+    uint32_t payload_size;
+    uint32_t payload_index;
+    uint32_t payload_hash;
+    uint16_t sequence_number;
+    bool is_payload_recurring;  // Set in the first packet of a payload that later packets have too.
+  };
+
+  // Returns how many of `records` repeat consecutive packets. The first repeats the one at `packet_index`.
+  CALLCAP_ALWAYS_INLINE uint32_t measure_repeated_run(std::span<const PacketRecord> records,
+                                                      ByteView payloads, size_t packet_index) {
+    Packet* const packets = &packets_[packet_index];
+    const size_t max_size = std::min(records.size(), earlier_packet_count_ - packet_index);
+    // A relay may rewrite sequence numbers.
+    const auto get_shift = [&](size_t index) -> uint16_t {
+      return get_sequence_number(records[index]) - packets[index].sequence_number;
+    };
+    const uint16_t shift = get_shift(0);
+    size_t size = 1;
+    for (; size < max_size && get_shift(size) == shift; ++size) {
+      const ByteView payload = get_payload(records[size], payloads);
+      if (!has_same_bytes(payload, {packets[size].payload_data, packets[size].payload_size})) break;
+      // A forwarded copy in the same fragment then has the same address.
+      packets[size].payload_data = payload.data();
+    }
+    return static_cast<uint32_t>(size);
+  }
+
+  // Returns the slot of `payload`, or an empty slot for it.
+  CALLCAP_ALWAYS_INLINE uint32_t& find_slot(ByteView payload, uint32_t hash) {
+    size_t index = uint64_t{hash} * slots_.size() >> 32;
+    for (size_t probe_count = 1; slots_[index] != 0; ++probe_count) {
+      const Packet& packet = packets_[slots_[index] - 1];
+      if (packet.payload_hash == hash && has_same_bytes(payload, {packet.payload_data, packet.payload_size}))
+        break;
+      index = (index + probe_count) & (slots_.size() - 1);
+      if (probe_count == kMaxProbeCount) slots_[index] = 0;
+    }
+    return slots_[index];
+  }
+
+  // Returns the packet's index. Appends the payload index of a new packet to `payload_runs`.
+  CALLCAP_ALWAYS_INLINE uint32_t find_or_add_packet(const Track& track, const PacketRecord& record,
+                                                    ByteView payloads, IndexRuns& payload_runs) {
+    const ByteView payload = get_payload(record, payloads);
+    const uint64_t sum = sum_payload(payload);
+    const uint32_t hash = hash_payload(payload, sum);
+    const uint16_t sequence_number = get_sequence_number(record);
+    const auto new_index = static_cast<uint32_t>(result_.packet_count);
+    uint32_t& slot = find_slot(payload, hash);
+    IndexRun payload_run{static_cast<uint32_t>(result_.payloads.size()), 1, slot == 0};
+    if (payload_run.is_new) {
+      slot = new_index + 1;
+      DistinctPayload& added = result_.payloads.emplace_back();
+      added.bytes = payload;
+      added.word_sum = fold_payload_sum(sum);
+      if (!track.header.empty()) added.rtp_payload_type = record.rtp_prefix[1] & 0x7f;
+    } else {
+      const uint32_t index = find_packet_with_payload(slot - 1, sequence_number);
+      if (index < earlier_packet_count_) return index;
+      payload_run.first_index = packets_[slot - 1].payload_index;
+    }
+    append_run(payload_runs, payload_run);
+    packets_[result_.packet_count++] = {payload.data(), record.payload_size, payload_run.first_index,
+                                        hash,           sequence_number,     false};
+    return new_index;
+  }
+
+  // Returns the index of an earlier track's packet with the payload of the one at `first_index`, or a higher
+  // index if the packet with `sequence_number` is new.
+  uint32_t find_packet_with_payload(uint32_t first_index, uint16_t sequence_number) {
+    Packet& first = packets_[first_index];
+    if (first_index < earlier_packet_count_ &&
+        (first.sequence_number == sequence_number || !first.is_payload_recurring)) {
+      return first_index;
+    }
+    const uint32_t index =
+        recurring_packets_.try_emplace({first.payload_index, sequence_number}, result_.packet_count)
+            .first->second;
+    first.is_payload_recurring = true;
+    return index;
+  }
+
+  BlockMatches result_;
+  std::unique_ptr<Packet[]> packets_;
+  size_t earlier_packet_count_ = 0;  // Only the packets of earlier tracks can be repeated.
+  // An open addressing hash table of payloads. A slot is zero, or one plus the index of the first packet.
+  std::vector<uint32_t> slots_;
+  // The later packets of payloads that recur, such as digital silence, by payload index and sequence number.
+  absl::flat_hash_map<std::pair<uint32_t, uint16_t>, uint32_t> recurring_packets_;
+};
+
+CALLCAP_MULTIVERSIONED void match_fragment(const Fragment& fragment, PacketMatcher& matcher) {
+  for (const Track& track : fragment.tracks) matcher.match_track(track, fragment.payloads.get_view());
 }
 
 }  // namespace
 
-PacketMatcher::PacketMatcher(size_t observation_count) {
-  const size_t typical_packet_count = observation_count / 2;
-  payloads_.reserve(typical_packet_count);
-  packets_.reserve(typical_packet_count);
-  first_packets_by_payload_hash_.reserve(typical_packet_count);
+size_t count_observations(std::span<const Fragment> fragments) {
+  size_t count = 0;
+  for (const Fragment& fragment : fragments) {
+    for (const Track& track : fragment.tracks) count += track.packets.size();
+  }
+  return count;
 }
 
-std::vector<PacketMatch> PacketMatcher::match_track(const Track& track, ByteView payloads) {
-  constexpr size_t kPrefetchDistance = 8;
-  const size_t earlier_count = packets_.size();
-  const size_t earlier_payload_count = payloads_.size();
-  std::vector<PacketMatch> matches(track.packets.size());
-  size_t expected_index = earlier_count;
-  uint16_t sequence_shift = 0;  // A relay may rewrite sequence numbers.
-  for (size_t index = 0; index < matches.size(); ++index) {
-    const PacketRecord& upcoming = track.packets[std::min(index + kPrefetchDistance, matches.size() - 1)];
-    for (const size_t offset : {0u, upcoming.payload_size / 2, upcoming.payload_size}) {
-      __builtin_prefetch(payloads.data() + upcoming.payload_offset + offset);
-    }
-    const PacketRecord& record = track.packets[index];
-    DistinctPayload payload{payloads.subspan(record.payload_offset, record.payload_size)};
-    const uint16_t sequence_number = load_be16(&record.rtp_prefix[2]);
-    if (expected_index < earlier_count &&
-        static_cast<uint16_t>(sequence_number - packets_[expected_index].sequence_number) == sequence_shift &&
-        has_same_bytes(payload.bytes, payloads_[packets_[expected_index].payload_index].bytes)) {
-      matches[index] = {static_cast<uint32_t>(expected_index), packets_[expected_index].payload_index};
-    } else {
-      if (!track.header.empty()) payload.rtp_payload_type = record.rtp_prefix[1] & 0x7f;
-      matches[index] = find_or_add_packet(payload, sequence_number, earlier_count);
-      sequence_shift = sequence_number - packets_[matches[index].packet_index].sequence_number;
-    }
-    expected_index = matches[index].packet_index + 1;
-  }
-  classify_payloads(std::span(payloads_).subspan(earlier_payload_count));
-  return matches;
-}
-
-// Only the first `earlier_count` packets, which are those of earlier tracks, can be repeated.
-PacketMatch PacketMatcher::find_or_add_packet(const DistinctPayload& payload, uint16_t sequence_number,
-                                              size_t earlier_count) {
-  PacketMatch match{static_cast<uint32_t>(packets_.size()), static_cast<uint32_t>(payloads_.size())};
-  const uint32_t first_index =
-      first_packets_by_payload_hash_.try_emplace(hash_bytes(payload.bytes), match.packet_index).first->second;
-  if (first_index == match.packet_index ||
-      !has_same_bytes(payload.bytes, payloads_[packets_[first_index].payload_index].bytes)) {
-    payloads_.push_back(payload);
-    is_payload_recurring_.push_back(false);
-  } else {
-    const DistinctPacket& first = packets_[first_index];
-    match.payload_index = first.payload_index;
-    if (first_index < earlier_count &&
-        (first.sequence_number == sequence_number || !is_payload_recurring_[first.payload_index])) {
-      return {first_index, match.payload_index};
-    }
-    const uint32_t recurring_index =
-        recurring_packets_.try_emplace({match.payload_index, sequence_number}, match.packet_index)
-            .first->second;
-    if (recurring_index < earlier_count) return {recurring_index, match.payload_index};
-    is_payload_recurring_[match.payload_index] = true;
-  }
-  packets_.push_back({match.payload_index, sequence_number});
-  return match;
+BlockMatches match_packets(std::span<const Fragment> fragments) {
+  PacketMatcher matcher(count_observations(fragments));
+  for (const Fragment& fragment : fragments) match_fragment(fragment, matcher);
+  return matcher.take_result();
 }
 
 }  // namespace callcap::codec

@@ -2,81 +2,83 @@
 
 #include <algorithm>
 
+#include "codec/column.h"
 #include "codec/g711_coder.h"
+#include "codec/payload_chunks.h"
 
 namespace callcap::codec {
 namespace {
 
 constexpr uint8_t kMuLawPayloadType = 0;
 constexpr uint8_t kALawPayloadType = 8;
-constexpr size_t kMinG711Size = 32;
-// Random bytes have a mean step of 42.7.
-constexpr float kMaxAudioMeanStep = 33;
-constexpr float kMaxNoiseMeanMagnitude = 32;
+// The mean absolute difference between neighbouring magnitudes, which is 42.7 for random bytes.
+constexpr uint32_t kMaxAudioMeanStep = 33;
+// A level is the mean of the 7-bit magnitudes of a payload's G.711 codes, in this fixed point.
+constexpr uint32_t kLevelScale = 160;
+constexpr uint32_t kMaxNoiseLevel = 32 * kLevelScale;
+constexpr uint32_t kNotAudioLevel = INT32_MAX;
 
-// Statistics of the 7-bit magnitudes of G.711 codes.
-struct SignalLevel {
-  float mean_magnitude = 0;
-  float mean_step = 0;  // The absolute difference between neighbours.
-};
-
-SignalLevel measure_level(ByteView codes, G711Law law) {
-  using Chunk = uint8_t __attribute__((vector_size(16)));
-  using Sums = uint16_t __attribute__((vector_size(16)));
+// `codes` is longer than one chunk.
+CALLCAP_ALWAYS_INLINE uint32_t measure_level(ByteView codes, G711Law law) {
+  using Sums = decltype(PayloadChunk<uint16_t>::lanes);
   constexpr size_t kMaxMeasuredSize = 512;  // The sums fit in 16 bits.
   const auto magnitude_mask = static_cast<uint8_t>(get_magnitude_mask(law));
-  const auto load_magnitudes = [&](size_t offset) {
-    return (load_unaligned<Chunk>(&codes[offset]) & 0x7f) ^ magnitude_mask;
-  };
-  const auto add_pairs = [](Chunk chunk) {
-    return (std::bit_cast<Sums>(chunk) & 0xff) + (std::bit_cast<Sums>(chunk) >> 8);
-  };
   Sums magnitude_sums{};
   Sums step_sums{};
-  size_t count = 0;
-  for (; count + sizeof(Chunk) <= std::min(codes.size(), kMaxMeasuredSize); count += sizeof(Chunk)) {
-    const Chunk current = load_magnitudes(count);
-    const Chunk neighbour = load_magnitudes(count == 0 ? 1 : count - 1);
-    magnitude_sums += add_pairs(current);
-    step_sums += add_pairs(__builtin_elementwise_max(current, neighbour) -
-                           __builtin_elementwise_min(current, neighbour));
+  uint32_t count = 0;
+  for (; count + kPayloadChunkSize <= std::min(codes.size(), kMaxMeasuredSize); count += kPayloadChunkSize) {
+    const auto current = (get_chunk<uint8_t>(codes, count).lanes & 0x7f) ^ magnitude_mask;
+    const auto neighbour =
+        (get_chunk<uint8_t>(codes, count == 0 ? 1 : count - 1).lanes & 0x7f) ^ magnitude_mask;
+    const auto magnitudes = __builtin_bit_cast(Sums, current);
+    const auto steps = __builtin_bit_cast(
+        Sums, __builtin_elementwise_max(current, neighbour) - __builtin_elementwise_min(current, neighbour));
+    magnitude_sums += (magnitudes & 0xff) + (magnitudes >> 8);
+    step_sums += (steps & 0xff) + (steps >> 8);
   }
-  const auto get_mean = [&](Sums sums) {
-    return static_cast<float>(__builtin_reduce_add(sums)) / static_cast<float>(count);
-  };
-  return {get_mean(magnitude_sums), get_mean(step_sums)};
+  if (__builtin_reduce_add(step_sums) > kMaxAudioMeanStep * count) return kNotAudioLevel;
+  return __builtin_reduce_add(magnitude_sums) * kLevelScale / count;
 }
 
-// Returns the mean magnitude up to which a packet is taken to hold only the stream's background noise.
-float get_noise_threshold(std::vector<float> mean_magnitudes) {
-  const auto noise_floor = mean_magnitudes.begin() + std::ssize(mean_magnitudes) / 8;
-  std::ranges::nth_element(mean_magnitudes, noise_floor);
-  return std::min(*noise_floor * 1.3f + 0.2f, kMaxNoiseMeanMagnitude);
+// Returns the level up to which a packet is taken to hold only the stream's background noise.
+CALLCAP_ALWAYS_INLINE uint32_t get_noise_threshold(ColumnView levels, size_t audio_count) {
+  // A bisection finds the level below which an eighth of the audio is, without unpredictable branches.
+  uint32_t noise_floor = 0;
+  for (uint32_t step = std::bit_floor(kMaxNoiseLevel); step > 0; step /= 2) {
+    uint32_t lower_count = 0;
+    for (const uint32_t level : levels) lower_count += level < noise_floor + step;
+    noise_floor += lower_count <= audio_count / 8 ? step : 0;
+  }
+  return std::min(noise_floor * 13 / 10 + kLevelScale / 5, kMaxNoiseLevel);
+}
+
+CALLCAP_MULTIVERSIONED void assign_sections(std::span<DistinctPayload> payloads) {
+  Column levels(payloads.size());
+  size_t audio_count = 0;
+  for (size_t index = 0; index < payloads.size(); ++index) {
+    DistinctPayload& payload = payloads[index];
+    payload.section = payload.rtp_payload_type ? Section::kOpaque : Section::kText;
+    const bool is_mu_law = payload.rtp_payload_type == kMuLawPayloadType;
+    const bool is_g711 = (is_mu_law || payload.rtp_payload_type == kALawPayloadType) &&
+                         payload.bytes.size() > kPayloadChunkSize;
+    levels[index] =
+        is_g711 ? measure_level(payload.bytes, is_mu_law ? G711Law::kMuLaw : G711Law::kALaw) : kNotAudioLevel;
+    audio_count += levels[index] != kNotAudioLevel;
+  }
+  if (audio_count == 0) return;
+  const uint32_t noise_threshold = get_noise_threshold(levels, audio_count);
+  static constexpr Section kSections[2][2] = {{Section::kALawNoise, Section::kALawSpeech},
+                                              {Section::kMuLawNoise, Section::kMuLawSpeech}};
+  for (size_t index = 0; index < payloads.size(); ++index) {
+    if (levels[index] == kNotAudioLevel) continue;
+    DistinctPayload& payload = payloads[index];
+    payload.section =
+        kSections[payload.rtp_payload_type == kMuLawPayloadType][levels[index] > noise_threshold];
+  }
 }
 
 }  // namespace
 
-void classify_payloads(std::span<DistinctPayload> payloads) {
-  std::vector<Section*> audio_sections;
-  std::vector<float> mean_magnitudes;
-  for (DistinctPayload& payload : payloads) {
-    payload.section = payload.rtp_payload_type ? Section::kOpaque : Section::kText;
-    const bool is_mu_law = payload.rtp_payload_type == kMuLawPayloadType;
-    if ((!is_mu_law && payload.rtp_payload_type != kALawPayloadType) || payload.bytes.size() < kMinG711Size)
-      continue;
-    const SignalLevel level = measure_level(payload.bytes, is_mu_law ? G711Law::kMuLaw : G711Law::kALaw);
-    if (level.mean_step > kMaxAudioMeanStep) continue;
-    payload.section = is_mu_law ? Section::kMuLawSpeech : Section::kALawSpeech;
-    audio_sections.push_back(&payload.section);
-    mean_magnitudes.push_back(level.mean_magnitude);
-  }
-  if (audio_sections.empty()) return;
-  const float noise_threshold = get_noise_threshold(mean_magnitudes);
-  for (size_t index = 0; index < audio_sections.size(); ++index) {
-    if (mean_magnitudes[index] > noise_threshold) continue;
-    Section& section = *audio_sections[index];
-    section = section == Section::kMuLawSpeech ? Section::kMuLawNoise : Section::kALawNoise;
-  }
-}
+void classify_payloads(std::span<DistinctPayload> payloads) { assign_sections(payloads); }
 
 }  // namespace callcap::codec

@@ -72,11 +72,20 @@ Bytes encode_section(Section section, ByteView content) {
   return {content.begin(), content.end()};
 }
 
-bool decode_section(Section section, ByteView encoded, MutableByteView content) {
-  if (is_g711(section)) return get_g711_coder(section).decode_samples(get_law(section), encoded, content);
-  if (encoded.size() != content.size()) return decompress_with_zstd(encoded, content);
-  std::ranges::copy(encoded, content.begin());
-  return true;
+bool decode_sections(const std::array<SectionDecoding, kSectionCount>& sections) {
+  std::vector<G711Coder::Decoding> g711_inputs;
+  for (size_t index = 0; index < kSectionCount; ++index) {
+    const auto section = static_cast<Section>(index);
+    const auto [encoded, content] = sections[index];
+    if (encoded.size() == content.size()) {
+      std::copy(encoded.begin(), encoded.end(), content.data());
+    } else if (is_g711(section)) {
+      g711_inputs.push_back({&get_g711_coder(section), get_law(section), encoded, content});
+    } else if (!decompress_with_zstd(encoded, content)) {
+      return false;
+    }
+  }
+  return G711Coder::decode_inputs(g711_inputs);
 }
 
 }  // namespace callcap::codec

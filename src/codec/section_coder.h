@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "base/bytes.h"
 
 namespace callcap::codec {
@@ -18,7 +20,12 @@ inline constexpr size_t kSectionCount = 6;
 // The result is never longer than `content`. Thread-safe.
 Bytes encode_section(Section section, ByteView content);
 
-// `content` must have the size that was encoded. Returns false if `encoded` is malformed. Thread-safe.
-bool decode_section(Section section, ByteView encoded, MutableByteView content);
+struct SectionDecoding {
+  ByteView encoded;
+  MutableByteView content;  // Of the size that was encoded.
+};
+
+// Returns false if any section is malformed. Thread-safe.
+bool decode_sections(const std::array<SectionDecoding, kSectionCount>& sections);
 
 }  // namespace callcap::codec

@@ -7,16 +7,18 @@
 namespace callcap::codec {
 namespace {
 
+using Values = std::vector<uint32_t>;
+
 TEST(ColumnCoderTest, RoundTripsEveryWidthAndDistribution) {
   std::mt19937 random(1);
   BitWriter writer;
-  std::vector<Column> columns(5000);
-  for (Column& column : columns) {
+  std::vector<Values> columns(5000);
+  for (Values& column : columns) {
     const uint32_t base = random() >> random() % 32;
     const unsigned shift = random() % 32;
     const unsigned skew = 1 + random() % 8;
     const unsigned density = 1 + random() % 10;
-    for (size_t count = random() % 70; count > 0; --count) {
+    for (size_t count = random() % 700 >> random() % 6; count > 0; --count) {
       const uint32_t offset = random() % 10 < density ? random() >> shift >> random() % skew : 0;
       column.push_back(random() % 100 == 0 ? random() : base + (skew % 2 ? offset : decode_zigzag(offset)));
     }
@@ -24,9 +26,13 @@ TEST(ColumnCoderTest, RoundTripsEveryWidthAndDistribution) {
     write_difference_column(column, writer);
   }
   BitReader reader(writer.get_bytes());
-  for (const Column& column : columns) {
-    ASSERT_EQ(read_column(column.size(), reader), column);
-    ASSERT_EQ(read_difference_column(column.size(), reader), column);
+  for (const Values& column : columns) {
+    Values decoded(column.size());
+    read_column(decoded, reader);
+    ASSERT_EQ(decoded, column);
+    std::ranges::fill(decoded, 0);
+    read_difference_column(decoded, reader);
+    ASSERT_EQ(decoded, column);
   }
   EXPECT_FALSE(reader.has_failed());
   reader.read_bits(8);
