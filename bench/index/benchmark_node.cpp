@@ -13,12 +13,10 @@ BenchmarkNode::BenchmarkNode(const std::filesystem::path& directory, bool is_ind
   if (is_index) store_ = open_rocksdb_store(directory / kIndexTableDirectory).value();
   run_on_loop([&] {
     const Endpoint endpoint = {*parse_ip_address("127.0.0.1"), port};
-    ListeningNetwork listening =
-        open_tls_network(loop_, endpoint, load_node_credentials(directory).value().files).value();
-    network_ = std::move(listening.network);
-    info_.set_rpc_endpoint(encode_endpoint(listening.endpoint));
+    listener_ = open_tls_network(loop_, endpoint, load_node_credentials(directory).value().files).value();
+    info_.set_rpc_endpoint(encode_endpoint(listener_.endpoint));
   });
-  peers_.emplace(loop_, *network_, membership_);
+  peers_.emplace(loop_, *listener_.network, membership_);
   context_.emplace(NodeContext{.name = info_.name(),
                                .hash_key = kSyntheticHashKey,
                                .loop = loop_,

@@ -36,7 +36,7 @@ class BenchmarkNode : private ClusterClock {
 
   pb::NodeInfo info_;
   EpollLoop loop_;
-  std::unique_ptr<Network> network_;
+  ListeningNetwork listener_;
   std::unique_ptr<Disk> disk_;
   LocalMembership membership_;
   std::optional<Peers> peers_;
