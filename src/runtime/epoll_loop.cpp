@@ -11,6 +11,8 @@
 namespace callcap {
 namespace {
 
+// A loop without a timer in that interval wakes for the first deferred input, and lets more arrive for this long.
+constexpr Duration kDeferredInputDelay = 50 * kMillisecond;
 constexpr Duration kTimerSlack = 100 * kMillisecond;
 constexpr Duration kMinDelayWithSlack = kSecond;
 
@@ -37,6 +39,10 @@ EpollLoop::EpollLoop(Duration clock_offset)
   watch_descriptor(wakeup_.get(), EPOLLIN, [this](uint32_t /*events*/) {
     eventfd_t count = 0;
     eventfd_read(wakeup_.get(), &count);
+  });
+  watch_descriptor(deferred_epoll_.get(), 0, [this](uint32_t /*events*/) {
+    is_deferred_input_expected_ = true;
+    next_deferred_poll_time_ = get_monotonic_time() + kDeferredInputDelay;
   });
 }
 
@@ -70,6 +76,13 @@ void EpollLoop::cancel_timer(TimerId timer) { timers_.erase(timer); }
 
 void EpollLoop::post_job(WorkerPool pool, Callback job, Callback completion, JobCompletion mode) {
   if (is_stopping_) return;
+  if (mode == JobCompletion::kDeferred) {
+    ++deferred_job_count_;
+    completion = [this, inner = std::move(completion)]() mutable {
+      --deferred_job_count_;
+      inner();
+    };
+  }
   pools_[static_cast<size_t>(pool)]->post_job(
       [this, mode, job = std::move(job), completion = std::move(completion)]() mutable {
         job();
@@ -129,17 +142,20 @@ void EpollLoop::request_stop() {
   post_callback([this] { is_stopping_ = true; });
 }
 
-Timestamp EpollLoop::get_wakeup_time() const {
-  Timestamp wakeup_time = next_deferred_poll_time_;
+Timestamp EpollLoop::prepare_wakeup() {
+  Timestamp wakeup_time = next_deferred_poll_time_ + kHour;
   for (const auto& [id, timer] : timers_) {
     if (id.first >= wakeup_time) break;
     wakeup_time = std::min(wakeup_time, id.first + timer.slack);
   }
-  return wakeup_time;
+  const bool is_idle = !is_deferred_input_expected_ && deferred_job_count_ == 0 && wakeup_time > next_deferred_poll_time_;
+  if (const uint32_t events = is_idle ? uint32_t{EPOLLIN} : 0; watches_.at(deferred_epoll_.get()).events != events)
+    set_watched_events(deferred_epoll_.get(), events);
+  return is_idle ? wakeup_time : std::min(wakeup_time, next_deferred_poll_time_);
 }
 
 void EpollLoop::wait_for_events() {
-  Duration timeout = std::max<Duration>(get_wakeup_time() - get_monotonic_time(), 0);
+  Duration timeout = std::max<Duration>(prepare_wakeup() - get_monotonic_time(), 0);
   {
     const std::lock_guard lock(mutex_);
     if (!posted_callbacks_.empty()) timeout = 0;
@@ -161,7 +177,9 @@ void EpollLoop::poll_deferred_descriptors(Timestamp now) {
   const bool is_timer_due = !timers_.empty() && timers_.begin()->first.first <= now;
   if (!is_timer_due && now < next_deferred_poll_time_) return;
   next_deferred_poll_time_ = now + kMaxDeferral;
-  dispatch_events(epoll_wait(deferred_epoll_.get(), events_.data(), events_.size(), 0));
+  const int event_count = epoll_wait(deferred_epoll_.get(), events_.data(), events_.size(), 0);
+  is_deferred_input_expected_ = event_count > 0;
+  dispatch_events(event_count);
 }
 
 void EpollLoop::dispatch_events(int event_count) {

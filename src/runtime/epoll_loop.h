@@ -31,7 +31,7 @@ class EpollLoop : public EventLoop {
   // Level-triggered. `events` is a mask of EPOLLIN and EPOLLOUT. A handler may be called spuriously.
   void watch_descriptor(int descriptor, uint32_t events, EventHandler handler);
   void set_watched_events(int descriptor, uint32_t events);
-  // A deferred descriptor does not wake the loop. It is polled before any timer fires, and every 0.11 s.
+  // The handler of a deferred descriptor runs before the next timer fires, or else within 0.11 s.
   void set_deferred(int descriptor, bool is_deferred);
   void unwatch_descriptor(int descriptor);
 
@@ -53,7 +53,8 @@ class EpollLoop : public EventLoop {
 
   void queue_callback(Callback callback, bool wakes_loop);
   void control_epoll(int operation, int descriptor);
-  Timestamp get_wakeup_time() const;
+  // Returns when the loop must wake. If that is after the next deferred poll, deferred input wakes it.
+  Timestamp prepare_wakeup();
   void wait_for_events();
   void poll_deferred_descriptors(Timestamp now);
   void dispatch_events(int event_count);
@@ -65,6 +66,8 @@ class EpollLoop : public EventLoop {
   FileDescriptor wakeup_;
   FileDescriptor deferred_epoll_;
   Timestamp next_deferred_poll_time_ = 0;
+  bool is_deferred_input_expected_ = true;
+  size_t deferred_job_count_ = 0;  // Whose completion has not run.
   absl::flat_hash_map<int, Watch> watches_;
   std::vector<epoll_event> events_;
   std::map<TimerId, Timer> timers_;
