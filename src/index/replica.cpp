@@ -3,13 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "index/rpc_methods.h"
+#include "index/ticks.h"
 
 namespace callcap {
 namespace {
 
 constexpr size_t kMaxQueuedSize = size_t{256} << 20;
-constexpr Duration kMaintenanceInterval = kSecond;
-constexpr Duration kTickInterval = 500 * kMillisecond;
+constexpr Duration kRetryDelay = kSecond;
 // A longer interval between ticks means that the process was paused.
 constexpr Duration kMaxTickInterval = 4 * kSecond;
 // Publishers retry within this time once the replica takes writes again.
@@ -31,7 +31,7 @@ Task<> Replica::retry_until_success(std::function<Status()> job) {
     if (maintenance_status_.ok()) co_return;
     check_corruption(maintenance_status_);
     co_await quarantine_corrupt_tables();
-    co_await sleep_for(context_.loop, kMaintenanceInterval);
+    co_await sleep_for(context_.loop, kRetryDelay);
   }
 }
 
@@ -194,13 +194,13 @@ Task<> Replica::detect_pauses() {
     const Timestamp now = context_.loop.get_monotonic_time();
     if (now > last_tick_time_ + kMaxTickInterval) last_interruption_time_ = now;
     last_tick_time_ = now;
-    co_await sleep_for(context_.loop, kTickInterval);
+    co_await sleep_until_tick(context_, kReplicaTick);
   }
 }
 
 Task<> Replica::maintain_store() {
   while (true) {
-    co_await sleep_for(context_.loop, kMaintenanceInterval);
+    co_await sleep_until_tick(context_, maintenance_status_.ok() ? kMaintenanceTick : kReplicaTick);
     maintenance_status_ = co_await run_maintenance_step();
     check_corruption(maintenance_status_);
     co_await quarantine_corrupt_tables();
@@ -245,7 +245,7 @@ Task<> Replica::purge_erased_ranges() {
     if (status.ok()) {
       erased_ranges_.erase(erased_ranges_.begin());
     } else {
-      co_await sleep_for(context_.loop, kMaintenanceInterval);
+      co_await sleep_for(context_.loop, kRetryDelay);
     }
   }
 }

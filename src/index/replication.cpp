@@ -4,12 +4,12 @@
 
 #include "base/time_units.h"
 #include "index/rpc_methods.h"
+#include "index/ticks.h"
 
 namespace callcap {
 namespace {
 
 constexpr size_t kReplicaCount = 3;
-constexpr Duration kPollInterval = kSecond;
 constexpr Duration kCatchUpPollInterval = 200 * kMillisecond;
 constexpr Duration kStateTimeout = 2 * kSecond;
 // A replica catches up without a peer that has not answered for this long.
@@ -36,15 +36,19 @@ Task<> Replication::follow_peers() {
     update_move_state();
     co_await update_shard_map();
     update_shard_states();
-    co_await sleep_for(context_.loop, get_poll_interval());
+    co_await sleep_until_poll();
   }
 }
 
-Duration Replication::get_poll_interval() const {
-  const ShardMask shards = replica_.get_current_shards();
+bool Replication::is_catching_up() const {
   const bool is_moving = !replica_.get_layout()->incoming_shards.empty();
-  return shards == 0 || shards != replica_.get_assigned_shards() || is_moving ? kCatchUpPollInterval
-                                                                              : kPollInterval;
+  const ShardMask shards = replica_.get_current_shards();
+  return shards == 0 || shards != replica_.get_assigned_shards() || is_moving;
+}
+
+Task<> Replication::sleep_until_poll() const {
+  return is_catching_up() ? sleep_for(context_.loop, kCatchUpPollInterval)
+                          : sleep_until_tick(context_, kReplicaTick);
 }
 
 Task<> Replication::exchange_states(std::string name, Peer& peer) {
@@ -61,17 +65,22 @@ Task<> Replication::exchange_states(std::string name, Peer& peer) {
       peer.state = *std::move(state);
       peer.last_contact_time = context_.loop.get_monotonic_time();
     }
-    co_await sleep_for(context_.loop, get_poll_interval());
+    co_await sleep_until_poll();
   }
 }
 
 Task<> Replication::repair_continuously(Peer& peer) {
   while (true) {
-    if (peer.state && (co_await peer.repair.run_round()).ok()) {
+    const bool is_repaired = peer.state && (co_await peer.repair.run_round()).ok();
+    if (is_repaired) {
       update_shard_states();
       if (peer.repair.is_comparing_tables()) continue;
     }
-    co_await sleep_for(context_.loop, get_poll_interval());
+    const Timestamp due_time = get_next_tick_time(context_.clock.get_time(), kRepairTick);
+    do {
+      co_await sleep_until_poll();
+    } while (is_repaired && !is_catching_up() &&
+             context_.clock.get_time() < due_time - kReplicaTick.interval / 2);
   }
 }
 

@@ -27,7 +27,8 @@ class Replication {
 
   Task<> exchange_states(std::string name, Peer& peer);
   Task<> repair_continuously(Peer& peer);
-  Duration get_poll_interval() const;
+  bool is_catching_up() const;
+  Task<> sleep_until_poll() const;
   ReplicaReports collect_reports();
   void update_move_state();
   bool has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const;

@@ -1,5 +1,7 @@
 #include "index/row.h"
 
+#include <google/protobuf/wire_format_lite.h>
+
 #include <algorithm>
 
 #include "fragment/byte_stream.h"
@@ -57,6 +59,26 @@ std::string merge_coverage_values(const std::vector<std::string_view>& values) {
   std::vector<std::string_view> merged(serialized.begin(), serialized.end());
   sort_values(merged);
   return join_values(merged);
+}
+
+// Calls `visit` with the number and content of each length-delimited field. Returns false if `message` is
+// malformed or `visit` returns false.
+template <typename Visitor>
+bool visit_fields(std::string_view message, Visitor visit) {
+  using Format = google::protobuf::internal::WireFormatLite;
+  google::protobuf::io::CodedInputStream input(as_bytes(message).data(), static_cast<int>(message.size()));
+  while (const uint32_t tag = input.ReadTag()) {
+    if (Format::GetTagWireType(tag) != Format::WIRETYPE_LENGTH_DELIMITED) {
+      if (!Format::SkipField(&input, tag)) return false;
+      continue;
+    }
+    int size = 0;
+    if (!input.ReadVarintSizeAsInt(&size) || !input.Skip(size) ||
+        !visit(Format::GetTagFieldNumber(tag), message.substr(input.CurrentPosition() - size, size))) {
+      return false;
+    }
+  }
+  return input.ConsumedEntireMessage();
 }
 
 }  // namespace
@@ -149,6 +171,22 @@ std::string subtract_values(std::string_view values, std::string_view known) {
   std::vector<std::string_view> difference;
   std::ranges::set_difference(split_values(values), split_values(known), std::back_inserter(difference));
   return join_values(difference);
+}
+
+void append_batch_rows(std::vector<RowView>& rows, std::string_view batch) {
+  const size_t previous_count = rows.size();
+  const bool is_valid = visit_fields(batch, [&](int batch_field, std::string_view message) {
+    if (batch_field != pb::RowBatch::kRowsFieldNumber) return true;
+    RowView row;
+    const bool is_valid_row = visit_fields(message, [&](int field, std::string_view content) {
+      if (field == pb::Row::kKeyFieldNumber) row.key = content;
+      if (field == pb::Row::kValuesFieldNumber) row.values = content;
+      return true;
+    });
+    if (is_valid_row_key(row.key)) rows.push_back(row);
+    return is_valid_row;
+  });
+  if (!is_valid) rows.resize(previous_count);
 }
 
 pb::Row make_row(std::string key, std::string values) {

@@ -53,6 +53,15 @@ std::string merge_values(std::string_view key, std::string_view values);
 // Returns those of `values` that are not in `known`. Both are canonical.
 std::string subtract_values(std::string_view values, std::string_view known);
 
+// A row inside a buffer that outlives it.
+struct RowView {
+  std::string_view key;
+  std::string_view values;
+};
+
+// Appends the rows of a serialized RowBatch that have a valid key. Appends none if `batch` is malformed.
+void append_batch_rows(std::vector<RowView>& rows, std::string_view batch);
+
 pb::Row make_row(std::string key, std::string values);
 pb::Row make_record_row(pb::Record record);
 

@@ -9,14 +9,17 @@
 namespace callcap {
 namespace {
 
-constexpr size_t kFlushRowCount = 1024;
+// Few enough to stay in the L2 cache.
+constexpr size_t kFlushRowCount = 128;
+constexpr size_t kMaxFlushCount = 8;  // Per call of flush_due_rows.
 constexpr size_t kListedDigestCount = 4096;
 constexpr size_t kMaxBufferedSize = 2 * WriteBuffer::kTargetSize;
 
 std::string make_progress_key() { return make_table_prefix(Table::kMetadata) + "repair_progress"; }
 
 void merge_buffered_values(pb::Row& stored, std::string_view buffered) {
-  stored.set_values(merge_values(stored.key(), stored.mutable_values()->append(buffered)));
+  stored.set_values(merge_values(
+      stored.key(), stored.values().empty() ? buffered : stored.mutable_values()->append(buffered)));
   if (stored.values().size() > kMaxRowSize) stored.set_is_oversized(true);
   if (stored.is_oversized()) stored.clear_values();
 }
@@ -28,11 +31,11 @@ Status RowStore::open_store(Timestamp now) {
   std::vector<pb::Row> empty_rows;
   for (const std::string& key : unsealed_keys) {
     ASSIGN_OR_RETURN(const pb::Row row, table_.read_row(key));
-    unsealed_legs_.apply_row(row, now);
+    unsealed_legs_.apply_rows(std::array{RowView{key, row.values()}}, now);
     empty_rows.push_back(make_row(key, ""));
   }
   // Clears the markers of rows that have expired or were sealed meanwhile.
-  RETURN_IF_ERROR(store_rows(std::move(empty_rows), now));
+  RETURN_IF_ERROR(store_rows(empty_rows, now));
   RETURN_IF_ERROR(journal_.open_journal());
   last_replayed_file_id_ = journal_.get_active_file_id();
   return absl::OkStatus();
@@ -42,7 +45,9 @@ StatusOr<pb::RepairProgress> RowStore::replay_journal() {
   ASSIGN_OR_RETURN(
       const Timestamp damaged_file_id,
       journal_.replay_files(last_replayed_file_id_, [&](std::string_view batch, Timestamp file_id) {
-        apply_batch(batch, file_id, file_id);
+        std::vector<RowView> rows;
+        append_batch_rows(rows, batch);
+        apply_rows(rows, file_id, file_id);
       }));
 
   ASSIGN_OR_RETURN(const std::optional<std::string> saved, store_.get_value(make_progress_key()));
@@ -60,47 +65,57 @@ Status RowStore::write_batches(const std::vector<std::string>& batches, Timestam
         fmt::format("the index write buffer exceeds {} bytes", kMaxBufferedSize));
   }
   ASSIGN_OR_RETURN(const Timestamp file_id, journal_.append_batches(batches, now));
-  for (const std::string& batch : batches) apply_batch(batch, file_id, now);
+  std::vector<RowView> rows;
+  for (const std::string& batch : batches) append_batch_rows(rows, batch);
+  apply_rows(rows, file_id, now);
   return absl::OkStatus();
 }
 
-void RowStore::apply_batch(std::string_view batch, Timestamp journal_file_id, Timestamp now) {
-  const auto parsed = parse_message<pb::RowBatch>(batch);
-  const std::lock_guard lock(buffering_mutex_);
-  for (const pb::Row& row : parsed.rows()) {
-    if (!is_valid_row_key(row.key())) continue;
-    if (get_table(row.key()) == Table::kLegs) unsealed_legs_.apply_row(row, now);
-    buffer_.add_row(row, journal_file_id, now);
-    if (get_table(row.key()) == Table::kCoverage) coverage_cache_.merge_row(row);
+// Rows are applied in groups, so that the cache misses of a group overlap.
+void RowStore::apply_rows(std::span<const RowView> rows, Timestamp journal_file_id, Timestamp now) {
+  constexpr size_t kGroupRowCount = 32;
+  for (size_t offset = 0; offset < rows.size(); offset += kGroupRowCount) {
+    const std::span<const RowView> group =
+        rows.subspan(offset, std::min(kGroupRowCount, rows.size() - offset));
+    const std::lock_guard lock(buffering_mutex_);
+    unsealed_legs_.apply_rows(group, now);
+    buffer_.add_rows(group, journal_file_id, now);
+    for (const RowView& row : group) {
+      if (get_table(row.key) == Table::kCoverage)
+        coverage_cache_.merge_row(make_row(std::string(row.key), std::string(row.values)));
+    }
   }
 }
 
 StatusOr<bool> RowStore::remove_expired_data(Timestamp now) { return table_.remove_expired_data(now); }
 
 StatusOr<bool> RowStore::flush_due_rows(Timestamp now) {
-  const std::vector<pb::Row> rows = buffer_.take_due_rows(now, kFlushRowCount);
-  if (rows.empty()) return false;
-  if (Status status = store_rows(rows, now); !status.ok()) {
-    buffer_.retry_rows(rows);
-    return status;
-  }
-  buffer_.remove_rows(rows);
-  for (const pb::Row& row : rows) {
-    if (get_table(row.key()) == Table::kLegs) unsealed_legs_.confirm_stored_row(row);
+  for (size_t flush_count = 0; flush_count < kMaxFlushCount; ++flush_count) {
+    const std::vector<pb::Row> rows = buffer_.take_due_rows(now, kFlushRowCount);
+    if (rows.empty()) return false;
+    if (Status status = store_rows(rows, now); !status.ok()) {
+      buffer_.retry_rows(rows);
+      return status;
+    }
+    buffer_.remove_rows(rows);
+    for (const pb::Row& row : rows) {
+      if (get_table(row.key()) == Table::kLegs) unsealed_legs_.confirm_stored_row(row);
+    }
   }
   return true;
 }
 
-Status RowStore::store_rows(std::vector<pb::Row> rows, Timestamp now) {
+Status RowStore::store_rows(const std::vector<pb::Row>& rows, Timestamp now) {
+  const auto is_unsealed = [this](const LegId& leg) { return unsealed_legs_.contains_leg(leg); };
+  if (buffer_.get_oldest_file_id() > last_replayed_file_id_) return table_.store_rows(rows, is_unsealed, now);
   // The journal also has values that were stored before the restart.
-  if (buffer_.get_oldest_file_id() <= last_replayed_file_id_) {
-    for (pb::Row& row : rows) {
-      ASSIGN_OR_RETURN(const pb::Row stored, table_.read_row(row.key()));
-      row.set_values(
-          subtract_values(merge_values(row.key(), row.values()), merge_values(row.key(), stored.values())));
-    }
+  std::vector<pb::Row> new_rows;
+  for (const pb::Row& row : rows) {
+    ASSIGN_OR_RETURN(const pb::Row stored, table_.read_row(row.key()));
+    new_rows.push_back(make_row(row.key(), subtract_values(merge_values(row.key(), row.values()),
+                                                           merge_values(row.key(), stored.values()))));
   }
-  return table_.store_rows(rows, [this](const LegId& leg) { return unsealed_legs_.contains_leg(leg); }, now);
+  return table_.store_rows(new_rows, is_unsealed, now);
 }
 
 Status RowStore::trim_journal() {

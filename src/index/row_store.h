@@ -48,8 +48,8 @@ class RowStore {
   size_t get_buffered_size() const { return buffer_.get_size(); }
 
  private:
-  void apply_batch(std::string_view batch, Timestamp journal_file_id, Timestamp now);
-  Status store_rows(std::vector<pb::Row> rows, Timestamp now);
+  void apply_rows(std::span<const RowView> rows, Timestamp journal_file_id, Timestamp now);
+  Status store_rows(const std::vector<pb::Row>& rows, Timestamp now);
   StatusOr<pb::Row> read_uncached_row(const std::string& key) const;
   StatusOr<pb::ReadRowsResponse> read_range(const KeyRange& range, size_t limit) const;
 

@@ -13,11 +13,20 @@ constexpr Duration kOverdueDelay = 51 * kSecond;
 
 }  // namespace
 
-void UnsealedLegs::apply_row(const pb::Row& row, Timestamp now) {
-  const LegId id = parse_leg_key(row.key());
-  RangeSet finished;
+void UnsealedLegs::apply_rows(std::span<const RowView> rows, Timestamp now) {
   const std::lock_guard lock(mutex_);
-  for (const std::string_view value : split_values(row.values())) {
+  for (const RowView& row : rows) {
+    if (get_table(row.key) == Table::kLegs) legs_.prefetch(parse_leg_key(row.key));
+  }
+  for (const RowView& row : rows) {
+    if (get_table(row.key) == Table::kLegs) apply_row(row, now);
+  }
+}
+
+void UnsealedLegs::apply_row(const RowView& row, Timestamp now) {
+  const LegId id = parse_leg_key(row.key);
+  RangeSet finished;
+  for (const std::string_view value : split_values(row.values)) {
     const RecordHeader header = read_record_header(value);
     switch (header.fact) {
       // If the sniffers that see its SIP fail, a leg has no other records.

@@ -16,8 +16,8 @@ class UnsealedLegs {
   // Further legs are not tracked. A lookup still seals them.
   static constexpr size_t kMaxLegCount = 4'000'000;
 
-  // Takes note of new values of a leg row.
-  void apply_row(const pb::Row& row, Timestamp now);
+  // Takes note of the new values of the leg rows among `rows`.
+  void apply_rows(std::span<const RowView> rows, Timestamp now);
   // A sealed call stays searchable here until its row, and so its search keys, are in the tables.
   void confirm_stored_row(const pb::Row& row);
 
@@ -55,6 +55,7 @@ class UnsealedLegs {
 
   // These require `mutex_`. track_leg returns null beyond kMaxLegCount.
   Leg* track_leg(const LegId& id, Timestamp record_time, Timestamp now);
+  void apply_row(const RowView& row, Timestamp now);
   void add_record(const LegId& id, const pb::Record& record, Timestamp now);
   // Returns the range of the starts that `record` seals.
   TimeRange add_seal(const LegId& id, const pb::Record& record);

@@ -5,17 +5,15 @@ namespace {
 
 constexpr size_t kEntryOverhead = 160;
 
-// A coverage row changes with every slice. All replicas store it at the same time, between two slices, so
+// A coverage row changes with every slice. All replicas store it in the same kMaintenanceTick, so
 // that their chunks are equal and repair copies none.
 constexpr Duration kCoverageFlushInterval = 30 * kSecond;
-constexpr Duration kCoverageFlushPhase = 3 * kSecond;
 
 // Peers compare their copy of a row with the stored one, so the delay also lets the last write reach them.
-Duration get_flush_delay(const pb::Row& row, Timestamp now) {
-  if (get_table(row.key()) == Table::kCoverage)
-    return kCoverageFlushInterval - now % kCoverageFlushInterval + kCoverageFlushPhase;
-  if (get_table(row.key()) == Table::kCatalog) return 10 * kSecond;
-  const bool is_final = std::ranges::any_of(split_values(row.values()), [](std::string_view value) {
+Duration get_flush_delay(const RowView& row, Timestamp now) {
+  if (get_table(row.key) == Table::kCoverage) return kCoverageFlushInterval - now % kCoverageFlushInterval;
+  if (get_table(row.key) == Table::kCatalog) return 10 * kSecond;
+  const bool is_final = std::ranges::any_of(split_values(row.values), [](std::string_view value) {
     const pb::Record::FactCase fact = read_record_header(value).fact;
     return fact == pb::Record::kSeal || fact == pb::Record::kKeep || fact == pb::Record::kDeletion;
   });
@@ -45,9 +43,9 @@ WriteBuffer::Entry* WriteBuffer::find_entry(std::string_view key) const {
   return entry == entries_.end() ? nullptr : entry->second.get();
 }
 
-WriteBuffer::Entry& WriteBuffer::find_or_add_entry(const std::string& key) {
+WriteBuffer::Entry& WriteBuffer::find_or_add_entry(std::string_view key) {
   if (Entry* entry = find_entry(key)) return *entry;
-  auto added = std::make_unique<Entry>(Entry{.key = key});
+  auto added = std::make_unique<Entry>(Entry{.key = std::string(key)});
   Entry& entry = *added;
   entries_.emplace(make_ordered_key(entry.key), std::move(added));
   if (get_table(key) == Table::kLegs) leg_entries_.emplace(parse_leg_key(key), &entry);
@@ -61,16 +59,25 @@ void WriteBuffer::release_entry(Entry& entry) {
   if (get_table(entry.key) == Table::kLegs) leg_entries_.erase(parse_leg_key(entry.key));
 }
 
-void WriteBuffer::add_row(const pb::Row& row, Timestamp journal_file_id, Timestamp now) {
-  const Timestamp due_time = (now + get_flush_delay(row, now)) / kSecond * kSecond;
+void WriteBuffer::add_rows(std::span<const RowView> rows, Timestamp journal_file_id, Timestamp now) {
   const std::lock_guard lock(mutex_);
-  Entry& entry = find_or_add_entry(row.key());
-  if (journal_file_id < entry.journal_file_id) set_file_id(entry, journal_file_id);
-  entry.values += row.values();
-  size_ += row.values().size();
-  if (due_time < entry.due_time) {
+  for (const RowView& row : rows) {
+    if (get_table(row.key) == Table::kLegs) leg_entries_.prefetch(parse_leg_key(row.key));
+  }
+  std::vector<Entry*> entries;
+  entries.reserve(rows.size());
+  for (const RowView& row : rows)
+    __builtin_prefetch(&entries.emplace_back(&find_or_add_entry(row.key))->values);
+  for (const Entry* entry : entries) __builtin_prefetch(entry->values.data() + entry->values.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    Entry& entry = *entries[index];
+    if (journal_file_id < entry.journal_file_id) set_file_id(entry, journal_file_id);
+    entry.values += rows[index].values;
+    size_ += rows[index].values.size();
+    const Timestamp due_time = (now + get_flush_delay(rows[index], now)) / kSecond * kSecond;
+    if (due_time >= entry.due_time) continue;
     entry.due_time = due_time;
-    schedule_[due_time].push_back(row.key());
+    schedule_[due_time].emplace_back(rows[index].key);
   }
 }
 

@@ -16,7 +16,7 @@ class WriteBuffer {
   // Beyond this size, rows are due early.
   static constexpr size_t kTargetSize = size_t{1} << 30;
 
-  void add_row(const pb::Row& row, Timestamp journal_file_id, Timestamp now);
+  void add_rows(std::span<const RowView> rows, Timestamp journal_file_id, Timestamp now);
   // Returns copies of up to `limit` rows that are due for the tables. The caller must pass them to
   // remove_rows or retry_rows.
   std::vector<pb::Row> take_due_rows(Timestamp now, size_t limit);
@@ -45,7 +45,7 @@ class WriteBuffer {
 
   static OrderedKey make_ordered_key(std::string_view key);
   Entry* find_entry(std::string_view key) const;
-  Entry& find_or_add_entry(const std::string& key);
+  Entry& find_or_add_entry(std::string_view key);
   // Call it before erasing `entry` from `entries_`.
   void release_entry(Entry& entry);
   void set_file_id(Entry& entry, Timestamp file_id);
