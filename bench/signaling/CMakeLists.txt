@@ -1,4 +1,4 @@
-callcap_add_benchmark(tracker_benchmark SOURCES tracker_benchmark.cpp DEPENDS callcap_signaling)
+callcap_add_benchmark(tracker_benchmark SOURCES tracker_benchmark.cpp DEPENDS callcap_correlate)
 target_include_directories(tracker_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 if(NOT CALLCAP_SANITIZERS)
   target_link_libraries(tracker_benchmark PRIVATE jemalloc)

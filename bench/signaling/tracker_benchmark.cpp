@@ -1,4 +1,4 @@
-// Measures the tracker of one proxy with 1,500 new calls per second, each of 40 s, with SIP on two hops and
+// Measures the engine of one proxy with 1,500 new calls per second, each of 40 s, with SIP on two hops and
 // ng.
 
 #include <fmt/core.h>
@@ -6,12 +6,13 @@
 
 #include <ctime>
 
-#include "signaling/tracker.h"
+#include "correlate/engine.h"
 #include "unit/protocol/test_packets.h"
 
 namespace callcap::test_packets {
 namespace {
 
+constexpr Timestamp kStartTime = 20'000 * kDay;
 constexpr Duration kTickDuration = 100 * kMillisecond;
 constexpr int kCallsPerTick = 150;
 constexpr int kRingingTickCount = 30;
@@ -108,7 +109,7 @@ struct Totals {
   size_t item_size = 0;
 };
 
-void run_tick(Tracker& tracker, int tick, Totals& totals) {
+void run_tick(Engine& engine, int tick, Totals& totals) {
   std::vector<std::string> frames;
   for (int index = tick * kCallsPerTick; index < (tick + 1) * kCallsPerTick; ++index) {
     CallWriter{frames, index}.write_invite();
@@ -117,18 +118,20 @@ void run_tick(Tracker& tracker, int tick, Totals& totals) {
     if (tick >= kCallTickCount) CallWriter{frames, index - kCallTickCount * kCallsPerTick}.write_bye();
   }
   const double start = get_cpu_seconds();
-  Timestamp time = 20'000 * kDay + tick * kTickDuration;
-  tracker.advance_time(time);
-  for (const std::string& frame : frames) {
-    DecodedPacket packet;
-    CALLCAP_CHECK(decode_frame(kLinkTypeRawIp, as_bytes(frame), packet) == DecodeResult::kDecoded);
-    CALLCAP_CHECK(tracker.add_packet({time += 30, as_bytes(frame)}, packet, kLinkTypeRawIp, 0));
-    TrackerOutput& output = tracker.get_output();
+  Timestamp time = kStartTime + tick * kTickDuration;
+  std::vector<Observation> observations;
+  for (const std::string& frame : frames) observations.push_back({time += 30, as_bytes(frame)});
+  engine.add_observations(observations);
+  engine.advance_time(kStartTime + (tick + 1) * kTickDuration);
+  engine.take_log_batch();
+  {
+    const EngineOutput output = engine.take_output();
     totals.record_count += output.records.size();
-    totals.item_count += output.peer_items.size();
     for (const pb::Record& record : output.records) totals.record_size += record.ByteSizeLong();
-    for (const PeerItem& item : output.peer_items) totals.item_size += item.item.size();
-    output = {};
+    for (const AddressedPeerUpdate& addressed : output.peer_updates) {
+      totals.item_count += addressed.update.signaling_size();
+      totals.item_size += addressed.update.ByteSizeLong();
+    }
   }
   totals.cpu_seconds += get_cpu_seconds() - start;
   totals.packet_count += frames.size();
@@ -143,25 +146,29 @@ void measure_tracker(double admission_level) {
   add_node("gateway1", "198.18.1.2");
   add_node("relay1", "198.18.1.9");
   for (int index = 0; index < 30; ++index) add_node("relay1", fmt::format("198.18.2.{}", index));
-  Tracker tracker({"proxy1", 1}, topology);
-  tracker.set_admission(admission_level, UINT64_MAX, "cpu");
+  Engine engine({.node = "proxy1", .hash_key = 1, .interfaces = {{"eth0", kLinkTypeRawIp}}}, topology);
+  engine.advance_time(kStartTime);
+  engine.take_log_batch();
+  engine.set_admission(admission_level, UINT64_MAX, "cpu");
 
   Totals totals;
   for (int tick = 0; tick < kWarmupTickCount + kMeasuredTickCount; ++tick) {
-    if (tick == kWarmupTickCount) totals = {};
-    run_tick(tracker, tick, totals);
+    if (tick == kWarmupTickCount) {
+      engine.save_checkpoint();
+      totals = {};
+    }
+    run_tick(engine, tick, totals);
   }
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   const double start = get_cpu_seconds();
-  const size_t checkpoint_size = tracker.save_state().size();
+  const size_t checkpoint_size = engine.save_checkpoint().size();
   const double checkpoint_seconds = get_cpu_seconds() - start;
 
   constexpr int kCallCount = kMeasuredTickCount * kCallsPerTick;
-  fmt::print("admission level {}: {:.1f}% of a core, {} legs, {} MiB; checkpoint of {} MiB in {:.0f} ms\n",
+  fmt::print("admission level {}: {:.1f}% of a core, {} MiB; checkpoint of {} MiB in {:.0f} ms\n",
              admission_level, 100 * totals.cpu_seconds * kSecond / (kMeasuredTickCount * kTickDuration),
-             tracker.get_statistics().leg_count, usage.ru_maxrss >> 10, checkpoint_size >> 20,
-             1000 * checkpoint_seconds);
+             usage.ru_maxrss >> 10, checkpoint_size >> 20, 1000 * checkpoint_seconds);
   fmt::print("  per call: {:.1f} us, {} packets, {} records of {} bytes, {} peer items of {} bytes\n",
              1e6 * totals.cpu_seconds / kCallCount, totals.packet_count / kCallCount,
              totals.record_count / kCallCount, totals.record_size / kCallCount,

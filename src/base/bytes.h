@@ -54,6 +54,15 @@ inline void store_be32(uint8_t* destination, uint32_t value) {
   store_unaligned<uint32_t>(destination, __builtin_bswap32(value));
 }
 
+inline void prefetch_memory(const void* data, size_t size) {
+  const auto* bytes = static_cast<const uint8_t*>(data);
+  for (size_t offset = 0; offset < size; offset += 64) __builtin_prefetch(bytes + offset);
+  if (size > 0) __builtin_prefetch(bytes + size - 1);
+}
+
+// Like Bytes::reserve, but a large allocation gets huge pages, which take fewer page faults to fill.
+void reserve_huge_pages(Bytes& bytes, size_t capacity);
+
 // Immutable reference-counted bytes. Copies and subranges share the storage and may cross threads.
 class SharedBytes {
  public:

@@ -76,6 +76,14 @@ class Engine::Implementation : public EngineCore {
 
   void release_replayed_batches() { replayer_.start_slice(); }
 
+  // Reuses the previous checkpoint's memory, because page faults can take longer than the serialization.
+  std::shared_ptr<Bytes> acquire_checkpoint_buffer() {
+    if (checkpoint_buffer_.use_count() != 1 ||
+        checkpoint_buffer_->size() < checkpoint_buffer_->capacity() / 8)
+      checkpoint_buffer_ = std::make_shared<Bytes>();
+    return checkpoint_buffer_;
+  }
+
  private:
   Status replay_observation(const Observation& observation) {
     if (observation.interface_index >= get_options().interfaces.size() ||
@@ -139,6 +147,7 @@ class Engine::Implementation : public EngineCore {
   }
 
   LogReplayer replayer_;
+  std::shared_ptr<Bytes> checkpoint_buffer_;
 };
 
 Engine::Engine(EngineOptions options, std::shared_ptr<const Topology> topology)
@@ -201,18 +210,20 @@ std::vector<SharedBytes> Engine::take_log_batch() { return implementation_->get_
 
 Status Engine::replay_log_batch(const SharedBytes& batch) { return implementation_->replay_batch(batch); }
 
-std::string Engine::save_checkpoint() const {
+SharedBytes Engine::save_checkpoint() const {
   CALLCAP_CHECK(implementation_->get_log().get_track_count() == 0);
   Bytes options;
   ArchiveWriter archive(options);
   serialize_options(archive, implementation_->get_options());
-  Bytes checkpoint(kCheckpointHeaderSize);
+  const std::shared_ptr<Bytes> buffer = implementation_->acquire_checkpoint_buffer();
+  Bytes& checkpoint = *buffer;
+  checkpoint.resize(kCheckpointHeaderSize);
   checkpoint.reserve(kCheckpointBytesPerStream * get_statistics().active_stream_count);
   ByteWriter(checkpoint).write_sized_bytes(options);
   implementation_->save_state(checkpoint);
   store_unaligned(&checkpoint[0], kFormatVersion);
   store_unaligned(&checkpoint[4], compute_crc32c(ByteView(checkpoint).subspan(kCheckpointHeaderSize)));
-  return std::string(as_text(checkpoint));
+  return {buffer, checkpoint};
 }
 
 StatusOr<std::unique_ptr<Engine>> Engine::restore_checkpoint(std::string_view checkpoint,

@@ -99,7 +99,7 @@ class Engine {
 
   // Serializes the options and all state except buffered packets. Call it directly after advance_time(start
   // of a slice) and take_log_batch. The restored engine emits that slice and all later ones in full.
-  std::string save_checkpoint() const;
+  SharedBytes save_checkpoint() const;
   static StatusOr<std::unique_ptr<Engine>> restore_checkpoint(std::string_view checkpoint,
                                                               std::shared_ptr<const Topology> topology);
 

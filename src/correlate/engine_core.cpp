@@ -297,7 +297,8 @@ EngineStatistics EngineCore::get_statistics() const {
 
 void EngineCore::save_state(Bytes& output) const {
   ArchiveWriter archive(output);
-  archive(*this, recorder_.save_state(), std::string(as_text(tracker_->save_state())));
+  archive(*this, recorder_.save_state());
+  ByteWriter(output).write_sized_bytes([&] { tracker_->append_state(output); });
 }
 
 Status EngineCore::restore_state(ByteView input) {

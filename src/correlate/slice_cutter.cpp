@@ -14,6 +14,7 @@ constexpr size_t kMaxTicksPerCut = 16;
 
 constexpr uint32_t kFirstIpFragmentKey = 2 * log_format::kMaxTrackCount;
 constexpr uint32_t kSignalingKeysPerCall = 1 << 16;
+constexpr size_t kTypicalSignalingCount = 8;
 constexpr uint32_t kLateSignalingKeyBits = 0x80000001;
 
 TimeRange get_slice_range(int64_t slice) { return {get_slice_start(slice), get_slice_start(slice + 1)}; }
@@ -59,6 +60,7 @@ void insert_signaling_packet(const EngineOptions& options, const AssignedPacket&
     track = builder.tracks.insert(track, make_track(options, key, packet));
     track->is_signaling = true;
     track->comment = assigned.comment;
+    track->packets.reserve(kTypicalSignalingCount);
   }
   insert_packet(packet, *track, builder);
 }
@@ -70,7 +72,7 @@ CallReference get_call(const AssignedPacket& assigned) {
 
 // Calls `visit(assigned, call, first_key)` for each packet that is not shed. Calls with the same LegId get
 // different track keys, which do not depend on later packets.
-void visit_signaling(std::span<const AssignedPacket> packets, const auto& visit) {
+void visit_signaling(const std::deque<AssignedPacket>& packets, const auto& visit) {
   absl::flat_hash_map<LegId, absl::InlinedVector<CallReference, 1>> calls_by_leg;
   for (const AssignedPacket& assigned : packets) {
     if (assigned.identity.is_shed) continue;
@@ -102,9 +104,12 @@ class SliceCutter::Cut {
       assigned.identity.is_shed |=
           change->second.is_shed && assigned.identity.call_start >= change->second.call_start;
     }
+    signaling_.reserve(input.signaling.size());
     visit_signaling(input.signaling,
-                    [&](const AssignedPacket& assigned, const CallReference& call, uint32_t) {
-                      fragments_.get_builder(call).expected_payload_size += assigned.packet.frame.size();
+                    [&](const AssignedPacket& assigned, const CallReference& call, uint32_t first_key) {
+                      FragmentBuilder& builder = fragments_.get_builder(call);
+                      builder.expected_payload_size += assigned.packet.frame.size();
+                      signaling_.push_back({&assigned, &builder, first_key});
                     });
     fragments_.allocate_buffers(pool);
   }
@@ -130,10 +135,12 @@ class SliceCutter::Cut {
     for (Target& target : targets_) {
       if (target.builder) target.builder->tracks[target.track_index].packets = std::move(target.packets);
     }
-    visit_signaling(
-        input_.signaling, [&](const AssignedPacket& assigned, const CallReference& call, uint32_t first_key) {
-          insert_signaling_packet(state_.options, assigned, first_key, fragments_.get_builder(call));
-        });
+    for (size_t index = 0; index < signaling_.size(); ++index) {
+      const Bytes& upcoming = signaling_[std::min(index + 4, signaling_.size() - 1)].assigned->packet.frame;
+      prefetch_memory(upcoming.data(), upcoming.size());
+      const auto& [assigned, builder, first_key] = signaling_[index];
+      insert_signaling_packet(state_.options, *assigned, first_key, *builder);
+    }
     fragments_.emit_fragments(state_.options, get_slice(range_.start), state_.output);
     for (auto& [stream, builder] : deferred_builders_) {
       Track& track = builder.tracks.front();
@@ -164,6 +171,11 @@ class SliceCutter::Cut {
   void add_control(log_format::ControlType, ByteView) {}
 
  private:
+  struct SignalingTarget {
+    const AssignedPacket* assigned;
+    FragmentBuilder* builder;
+    uint32_t first_key;
+  };
   struct Target {
     FragmentBuilder* builder = nullptr;  // Null if the track's packets are not needed.
     std::vector<PacketRecord> packets;
@@ -254,6 +266,7 @@ class SliceCutter::Cut {
   BufferedSlice& input_;
   const TimeRange range_;
   std::vector<Target> targets_;  // By log track.
+  std::vector<SignalingTarget> signaling_;
   FragmentSet fragments_;
   std::deque<std::pair<StreamId, FragmentBuilder>> deferred_builders_;
   absl::flat_hash_map<const FragmentBuilder*, uint32_t> builder_numbers_;

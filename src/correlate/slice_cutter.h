@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "correlate/deferred_tracks.h"
 #include "correlate/log_encoder.h"
 
@@ -35,7 +37,7 @@ class SliceCutter {
  private:
   struct BufferedSlice {
     LogSlice log;
-    std::vector<AssignedPacket> signaling;
+    std::deque<AssignedPacket> signaling;
     absl::flat_hash_map<LegId, LegIdentity> identity_changes;
     std::map<std::pair<StreamId, uint32_t>, FragmentBuilder> ip_fragments;  // By stream and truncated size.
   };

@@ -37,7 +37,15 @@ class ArchiveWriter {
     flush_buffer();
     writer_.write_varint(size);
   }
-  void flush_buffer() {
+  void write_text(std::string_view text) {
+    if (text.size() <= kBufferSize - buffered_size_) {
+      buffered_size_ += text.copy(reinterpret_cast<char*>(buffer_.data()) + buffered_size_, text.size());
+      return;
+    }
+    flush_buffer();
+    writer_.write_bytes(as_bytes(text));
+  }
+  [[gnu::noinline]] void flush_buffer() {
     writer_.write_bytes({buffer_.data(), buffered_size_});
     buffered_size_ = 0;
   }
@@ -51,9 +59,7 @@ class ArchiveWriter {
       write_fixed(value);
     } else if constexpr (std::is_same_v<T, std::string>) {
       write_size(value.size());
-      if (value.empty()) return;
-      flush_buffer();
-      writer_.write_bytes(as_bytes(value));
+      write_text(value);
     } else {
       write_size(value.size());
       for (const auto& element : value) write_value(element);

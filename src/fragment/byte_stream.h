@@ -1,5 +1,6 @@
 #pragma once
 
+#include <concepts>
 #include <cstdint>
 #include <limits>
 
@@ -25,6 +26,16 @@ class ByteWriter {
   void write_sized_bytes(ByteView bytes) {
     write_varint(bytes.size());
     write_bytes(bytes);
+  }
+  // For the bytes that `append_bytes` adds to the output. Their size is padded to 5 bytes.
+  void write_sized_bytes(const std::invocable auto& append_bytes) {
+    constexpr size_t kPrefixSize = 5;
+    const size_t offset = output_.size();
+    output_.resize(offset + kPrefixSize);
+    append_bytes();
+    size_t size = output_.size() - offset - kPrefixSize;
+    for (size_t index = 0; index < kPrefixSize; ++index, size >>= 7)
+      output_[offset + index] = (size & 0x7f) | (index + 1 < kPrefixSize ? 0x80 : 0);
   }
 
  private:

@@ -8,6 +8,7 @@ namespace {
 using namespace text;
 
 constexpr size_t kMaxRtpMapsSize = 1024;
+constexpr size_t kTypicalRtpMapsSize = 63;
 constexpr size_t kMaxCandidateCount = 4;
 
 uint16_t take_port(std::string_view& value) { return parse_number<uint16_t>(take_word(value)).value_or(0); }
@@ -35,6 +36,7 @@ void add_candidate(std::string_view value, SdpMedia& media) {
 void apply_attribute(std::string_view value, SdpMedia& media) {
   const std::string_view name = take_until(value, ':');
   if (name == "rtpmap") {
+    if (media.rtp_maps.empty()) media.rtp_maps.reserve(kTypicalRtpMapsSize);
     if (media.rtp_maps.size() + value.size() < kMaxRtpMapsSize) media.rtp_maps.append(value).push_back('\n');
   } else if (name == "rtcp") {
     media.rtcp.port = take_port(value);
@@ -50,7 +52,7 @@ void apply_attribute(std::string_view value, SdpMedia& media) {
 
 }  // namespace
 
-SessionDescription parse_sdp(std::string_view text) {
+SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
   SessionDescription description;
   SdpMedia session_defaults;
   while (!text.empty()) {
@@ -58,7 +60,7 @@ SessionDescription parse_sdp(std::string_view text) {
     if (line.size() < 2 || line[1] != '=') continue;
     std::string_view value = line.substr(2);
     SdpMedia& current = description.media.empty() ? session_defaults : description.media.back();
-    if (line[0] == 'a') apply_attribute(value, current);
+    if (line[0] == 'a' && (keeps_rtp_maps || !value.starts_with("rtpmap"))) apply_attribute(value, current);
     if (line[0] == 'c') {
       const std::optional<IpAddress> address = parse_connection(value);
       current.rtp.address = address.value_or(IpAddress{});

@@ -34,7 +34,7 @@ struct SessionDescription {
 };
 
 // Skips the lines that it does not understand.
-SessionDescription parse_sdp(std::string_view text);
+SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps = true);
 
 struct PayloadFormat {
   uint8_t payload_type = 0;

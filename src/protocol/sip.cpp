@@ -26,11 +26,15 @@ SipMethod parse_method(std::string_view name) {
 
 // Returns the index of the first `target` outside quotes and angle brackets.
 size_t find_delimiter(std::string_view value, char target) {
-  for (size_t index = 0; index < value.size(); ++index) {
+  const size_t first = find_character(value, target);
+  if (first == value.size()) return kNotFound;
+  const std::string_view prefix = value.substr(0, first);
+  const size_t start = std::min(find_character(prefix, '<'), find_character(prefix, '"'));
+  for (size_t index = start; index < value.size(); ++index) {
     if (value[index] == target) return index;
     size_t end = index;
     if (value[index] == '<') {
-      end = value.find('>', index);
+      end += find_character(value.substr(index), '>');
     } else if (value[index] == '"') {
       for (++end; end < value.size() && value[end] != '"'; ++end) end += value[end] == '\\';
     }
@@ -129,8 +133,8 @@ bool SipHeader::has_name(std::string_view lower_case_name, char compact_name) co
 }
 
 std::optional<SipHeader> take_sip_header(std::string_view& input) {
-  size_t end = input.find('\n');
-  if (end == kNotFound || end == 0 || (end == 1 && input[0] == '\r')) return std::nullopt;
+  size_t end = find_character(input, '\n');
+  if (end == input.size() || end == 0 || (end == 1 && input[0] == '\r')) return std::nullopt;
   while (end + 1 < input.size() && (input[end + 1] == ' ' || input[end + 1] == '\t')) {
     const size_t next_end = input.find('\n', end + 1);
     if (next_end == kNotFound) break;

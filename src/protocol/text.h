@@ -1,7 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <charconv>
+#include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string_view>
 
@@ -23,16 +26,37 @@ inline std::string_view trim_space(std::string_view input) {
 }
 
 inline bool equals_ignoring_case(std::string_view left, std::string_view right) {
-  return std::ranges::equal(left, right, {}, to_lower, to_lower);
+  return left.size() == right.size() && std::ranges::equal(left, right, {}, to_lower, to_lower);
 }
 inline bool starts_with_ignoring_case(std::string_view input, std::string_view prefix) {
   return equals_ignoring_case(input.substr(0, prefix.size()), prefix);
 }
 
+// Returns the index of the first `character`, or the size of `input`. On short text it is faster than a call
+// of memchr.
+[[gnu::always_inline]] inline size_t find_character(std::string_view input, char character) {
+  constexpr size_t kBlockSize = 16;
+  using Block = char __attribute__((ext_vector_type(kBlockSize)));
+  using Matches = bool __attribute__((ext_vector_type(kBlockSize)));
+  if (input.size() < kBlockSize) {
+    size_t index = 0;
+    while (index < input.size() && input[index] != character) ++index;
+    return index;
+  }
+  const size_t last_offset = input.size() - kBlockSize;
+  for (size_t offset = 0;; offset = std::min(offset + kBlockSize, last_offset)) {
+    Block block;
+    std::memcpy(&block, input.data() + offset, kBlockSize);
+    const auto mask = __builtin_bit_cast(uint16_t, __builtin_convertvector(block == character, Matches));
+    if (mask != 0) return offset + std::countr_zero(mask);
+    if (offset == last_offset) return input.size();
+  }
+}
+
 // Removes the text through the first `separator`, or all of it, from `input`, and returns it without the
 // separator.
 inline std::string_view take_until(std::string_view& input, char separator) {
-  const std::string_view result = input.substr(0, input.find(separator));
+  const std::string_view result = input.substr(0, find_character(input, separator));
   input.remove_prefix(std::min(result.size() + 1, input.size()));
   return result;
 }

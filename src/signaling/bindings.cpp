@@ -105,6 +105,7 @@ class BindingUpdate {
   BindingUpdate(TrackerState& state, Leg& leg)
       : state_(state), leg_(leg), obsolete_(std::move(leg.derived_bindings)) {
     leg.derived_bindings.clear();
+    leg.derived_bindings.reserve(2 * leg.negotiations.size());
   }
 
   void add_party(const Negotiation& negotiation, DialogRole role) {

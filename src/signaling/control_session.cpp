@@ -1,5 +1,6 @@
 #include "signaling/control_session.h"
 
+#include "signaling/bindings.h"
 #include "signaling/call_identity.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/previous_calls.h"
@@ -61,7 +62,7 @@ Negotiation* open_control_negotiation(TrackerState& state, Leg& leg, const Hop& 
       Negotiation{.origin = origin, .tag_hash = tag_hash, .is_control = true, .is_tapped = hop.is_tapped});
 }
 
-void commit_control_leg(TrackerState& state, Leg& leg) {
+void commit_control_leg(TrackerState& state, Leg& leg, bool has_new_media) {
   leg.last_signaling_time = state.now;
   const bool is_newly_answered =
       leg.answered_at == 0 && std::ranges::any_of(leg.negotiations, &Negotiation::is_complete);
@@ -72,6 +73,7 @@ void commit_control_leg(TrackerState& state, Leg& leg) {
     leg.end_reason = EndReason::kRelayDelete;
     state.mark_changed(leg);
   }
+  if (has_new_media) update_bindings(state, leg);
   commit_leg(state, leg);
 }
 

@@ -20,6 +20,7 @@ Negotiation* open_control_negotiation(TrackerState& state, Leg& leg, const Hop& 
                                       uint64_t tag_hash);
 
 // Commits `leg`. Without SIP, its answer and end follow from its negotiations.
-void commit_control_leg(TrackerState& state, Leg& leg);
+// `has_new_media` may be false if those are unchanged.
+void commit_control_leg(TrackerState& state, Leg& leg, bool has_new_media = true);
 
 }  // namespace callcap::signaling

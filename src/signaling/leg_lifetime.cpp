@@ -36,7 +36,6 @@ void remove_leg(TrackerState& state, Leg& leg, bool has_ended) {
 }  // namespace
 
 void commit_leg(TrackerState& state, Leg& leg) {
-  update_bindings(state, leg);
   // Its BYE has yet to be forwarded, which can link it.
   if (!leg.is_active() && !may_lack_link(state, leg)) remove_link_keys(state, leg);
   update_leg_count(state, leg);
@@ -73,12 +72,16 @@ void run_leg_timers(TrackerState& state, Timestamp time) {
   const Timestamp previous_time = state.now;
   while (Leg* leg = state.legs.take_expired_timer(time)) {
     state.now = std::max(state.now, std::exchange(leg->timer, 0));
+    const size_t negotiation_count = leg->negotiations.size();
     expire_attempts(state, *leg);
     if (get_expiry_time(*leg) <= state.now) {
       remove_leg(state, *leg, is_unanswered(*leg) && leg->start >= state.signaling_loss_end);
       continue;
     }
-    if (leg->publication_deadline != 0 && leg->publication_deadline <= state.now) flush_leg(state, *leg);
+    const bool is_publication_due = leg->publication_deadline != 0 && leg->publication_deadline <= state.now;
+    if (is_publication_due) flush_leg(state, *leg);
+    // The periodic timer applies changes of the topology.
+    if (!is_publication_due || leg->negotiations.size() != negotiation_count) update_bindings(state, *leg);
     commit_leg(state, *leg);
   }
   state.now = std::max(state.now, time);

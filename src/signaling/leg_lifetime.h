@@ -4,7 +4,7 @@
 
 namespace callcap::signaling {
 
-// Brings the bindings, link keys, call count and timer of `leg` up to date after a change.
+// Brings the link keys, call count and timer of `leg` up to date after a change.
 void commit_leg(TrackerState& state, Leg& leg);
 
 // Decides the admission of `leg` and publishes what is delayed.

@@ -129,7 +129,10 @@ void publish_leg(TrackerState& state, Leg& leg) {
   if (time == 0) return;
   if (leg.admission == Admission::kShed) {
     // The first node of a leg knows its numbers, and the refusing node depends on no other.
-    if (leg.is_entry || leg.refusing_node == kThisNode) publish_refusal(state, leg, time);
+    // A relay links legs whose first node may be down.
+    const bool is_linked_without_sip = !leg.has_sip && !(leg.parents.empty() && leg.children.empty());
+    if (leg.is_entry || leg.refusing_node == kThisNode || is_linked_without_sip)
+      publish_refusal(state, leg, time);
     return;
   }
   if (leg.has_sip || (leg.has_outside_controller && leg.parents.empty())) publish_state(state, leg, time);

@@ -1,6 +1,10 @@
 #include "signaling/leg_table.h"
 
+#include "signaling/leg_prefetch.h"
+
 namespace callcap::signaling {
+
+constexpr Duration kTimerInterval = 100 * kMillisecond;
 
 Leg* LegTable::find_leg(const LegId& id) const {
   const auto entry = legs_.find(id);
@@ -16,7 +20,7 @@ Leg* LegTable::find_only_leg(uint64_t call_id_hash) const {
 Leg& LegTable::insert_leg(Leg leg) {
   std::unique_ptr<Leg>& entry = legs_[leg.id];
   if (entry) return *entry;
-  if (leg.timer != 0) timers_.emplace(leg.timer, leg.id);
+  if (leg.timer != 0) add_timer(leg.timer, leg.id);
   CallIdUse& use = call_id_uses_[leg.id.call_id_hash];
   ++use.leg_count;
   use.tag_hash_sum += leg.id.tag_hash;
@@ -25,6 +29,7 @@ Leg& LegTable::insert_leg(Leg leg) {
 }
 
 void LegTable::erase_leg(LegId id) {
+  call_id_uses_.prefetch(id.call_id_hash);
   legs_.erase(id);
   const auto use = call_id_uses_.find(id.call_id_hash);
   use->second.tag_hash_sum -= id.tag_hash;
@@ -33,6 +38,7 @@ void LegTable::erase_leg(LegId id) {
 
 std::vector<Leg*> LegTable::list_legs() const {
   std::vector<std::pair<LegId, Leg*>> entries;
+  entries.reserve(legs_.size());
   for (const auto& [id, leg] : legs_) entries.emplace_back(id, leg.get());
   std::ranges::sort(entries);
   std::vector<Leg*> legs;
@@ -43,13 +49,32 @@ std::vector<Leg*> LegTable::list_legs() const {
 void LegTable::schedule_timer(Leg& leg, Timestamp time) {
   if (leg.timer != 0 && leg.timer <= time) return;
   leg.timer = time;
-  timers_.emplace(time, leg.id);
+  add_timer(time, leg.id);
+}
+
+void LegTable::add_timer(Timestamp time, const LegId& id) {
+  auto& [timers, is_sorted] = timers_[time / kTimerInterval];
+  const Timer timer(time, id);
+  timers.insert(is_sorted ? std::ranges::upper_bound(timers, timer, std::greater()) : timers.end(), timer);
+}
+
+void LegTable::prefetch_timer_legs(const std::vector<Timer>& timers) const {
+  if (timers.size() < 6) return;
+  legs_.prefetch(timers.end()[-6].second);
+  if (Leg* leg = find_leg(timers.end()[-4].second)) prefetch_leg<0>(*leg);
+  const auto& [time, id] = timers.end()[-2];
+  if (Leg* leg = find_leg(id); leg && leg->timer == time) prefetch_leg<1>(*leg);
 }
 
 Leg* LegTable::take_expired_timer(Timestamp now) {
-  while (!timers_.empty() && timers_.top().first <= now) {
-    const auto [time, id] = timers_.top();
-    timers_.pop();
+  while (!timers_.empty() && timers_.begin()->first <= now / kTimerInterval) {
+    auto& [timers, is_sorted] = timers_.begin()->second;
+    if (!std::exchange(is_sorted, true)) std::ranges::sort(timers, std::greater());
+    const auto [time, id] = timers.back();
+    if (time > now) break;
+    timers.pop_back();
+    prefetch_timer_legs(timers);
+    if (timers.empty()) timers_.erase(timers_.begin());
     Leg* leg = find_leg(id);
     if (leg && leg->timer == time) return leg;
   }

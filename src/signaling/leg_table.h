@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <memory>
-#include <queue>
 
 #include "signaling/leg.h"
 
@@ -31,15 +31,23 @@ class LegTable {
  private:
   using Timer = std::pair<Timestamp, LegId>;
 
+  struct TimerBucket {
+    std::vector<Timer> timers;
+    bool is_sorted = false;  // In descending order.
+  };
   struct CallIdUse {
     uint64_t leg_count = 0;
     uint64_t tag_hash_sum = 0;  // The tag_hash of the leg if there is one only.
   };
 
+  void add_timer(Timestamp time, const LegId& id);
+  // `timers` are those that expire next, in descending order.
+  void prefetch_timer_legs(const std::vector<Timer>& timers) const;
+
   absl::flat_hash_map<LegId, std::unique_ptr<Leg>> legs_;
   absl::flat_hash_map<uint64_t, CallIdUse> call_id_uses_;
   // An entry that differs from its leg's timer is obsolete.
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  std::map<int64_t, TimerBucket> timers_;  // By interval number.
 };
 
 }  // namespace callcap::signaling

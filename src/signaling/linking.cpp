@@ -250,8 +250,10 @@ void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
   const bool is_received_locally = event.hop.is_received_locally();
   if (!leg.attempts.empty() && !is_received_locally) return;
   const InviteKeys keys = extract_invite_keys(state, event);
+  for (const uint64_t key : keys.own_keys) state.legs_by_link_key.prefetch(key);
   if (leg.attempts.empty()) link_new_leg(state, leg, event, keys);
   if (!is_received_locally) return;
+  leg.link_keys.reserve(std::bit_ceil(keys.own_keys.size()));
   for (const uint64_t key : keys.own_keys) add_link_key(state, leg, key);
 }
 
@@ -350,6 +352,7 @@ void add_relay_addresses(TrackerState& state, Leg& leg, const std::vector<SdpMed
 }
 
 void remove_link_keys(TrackerState& state, Leg& leg) {
+  for (const LinkKeyEntry& entry : leg.link_keys) state.legs_by_link_key.prefetch(entry.key);
   while (!leg.link_keys.empty()) remove_link_key(state, leg, leg.link_keys.back().key);
   leg.link_keys.shrink_to_fit();
 }

@@ -117,11 +117,11 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
     if (!reports_events(hop) || std::ranges::count(leg.published_relay_flags, flag) != 0) continue;
     publish_event(state_, leg, hop, "relay_flag", leg.published_relay_flags.emplace_back(flag));
   }
+  const size_t negotiation_count = leg.negotiations.size();
   if (command.operation == RelayOperation::kDelete) delete_session(leg, hop, transaction.tag_hash);
-  if (Negotiation* side = update_side(leg, hop, transaction, transaction.sender, command.media)) {
-    side->get_party(transaction.sender).signaling.address = command.signaling_address;
-  }
-  commit_control_leg(state_, leg);
+  Negotiation* side = update_side(leg, hop, transaction, transaction.sender, command.media);
+  if (side) side->get_party(transaction.sender).signaling.address = command.signaling_address;
+  commit_control_leg(state_, leg, side || leg.negotiations.size() != negotiation_count);
 }
 
 void RelayHandler::apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, const Transaction& transaction) {
@@ -135,8 +135,9 @@ void RelayHandler::apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, con
     if (hop.destination.node != kNoNode) check_announced_media(state_, leg, media);
   }
   if (hop.is_sent_locally()) add_relay_addresses(state_, leg, reply.media);
-  update_side(leg, hop, transaction, get_opposite(transaction.sender), std::move(reply.media));
-  commit_control_leg(state_, leg);
+  const Negotiation* side =
+      update_side(leg, hop, transaction, get_opposite(transaction.sender), std::move(reply.media));
+  commit_control_leg(state_, leg, side != nullptr);
 }
 
 Negotiation* RelayHandler::update_side(Leg& leg, const Hop& hop, const Transaction& transaction,

@@ -175,6 +175,14 @@ void check_own_media(TrackerState& state, Leg& leg, const SipEvent& event) {
   }
 }
 
+// If false, `event` changes no negotiation that it does not remove.
+bool may_change_media(const SipEvent& event) {
+  const SipMessage& message = event.message;
+  return !event.description.media.empty() ||
+         (message.status / 100 != 1 && message.method != SipMethod::kAck &&
+          message.method != SipMethod::kBye);
+}
+
 void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, const Hop& hop,
                    bool is_complete) {
   std::string_view sdp = find_sdp_body(message);
@@ -182,7 +190,7 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   const bool is_from_caller = leg.has_sip ? message.from_tag.substr(0, kMaxNameSize) == leg.from_tag
                                           : state.make_id(message.call_id, message.from_tag) == leg.id;
   const std::string_view callee_tag = is_from_caller ? message.to_tag : message.from_tag;
-  const SipEvent event{message, hop, parse_sdp(sdp),
+  const SipEvent event{message, hop, parse_sdp(sdp, /*keeps_rtp_maps=*/leg.admission != Admission::kShed),
                        is_from_caller ? DialogRole::kCaller : DialogRole::kCallee,
                        callee_tag.empty() ? 0 : state.make_key(callee_tag)};
   leg.last_signaling_time = state.now;
@@ -192,8 +200,11 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   // Another node may be about to name the root, from which the priority follows.
   if (leg.is_entry && leg.parents.empty()) decide_admission(state, leg);
   add_neighbors(state, leg, hop);
-  detect_encrypted_hops(state, leg, event);
-  check_own_media(state, leg, event);
+  if (leg.admission != Admission::kShed) {
+    detect_encrypted_hops(state, leg, event);
+    check_own_media(state, leg, event);
+  }
+  const size_t negotiation_count = leg.negotiations.size();
   update_dialogs(state, leg, event);
   link_by_dialog(state, leg, event);
   const bool is_encoded =
@@ -201,6 +212,7 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   if (is_encoded || event.description.has_host_name)
     state.open_gap(leg, OpenGap::Kind::kUnreadableSdp, state.now);
   if (event.description.exceeds_limit) state.open_gap(leg, OpenGap::Kind::kLimitExceeded, state.now);
+  if (may_change_media(event) || leg.negotiations.size() != negotiation_count) update_bindings(state, leg);
   commit_leg(state, leg);
 }
 

@@ -217,13 +217,18 @@ std::vector<std::string> Tracker::get_binding_destinations() const {
 }
 
 Bytes Tracker::save_state() const {
-  constexpr size_t kTypicalLegSize = 1024;
   Bytes bytes;
-  bytes.reserve(implementation_->get_state().legs.size() * kTypicalLegSize);
-  ArchiveWriter archive(bytes);
+  append_state(bytes);
+  return bytes;
+}
+
+void Tracker::append_state(Bytes& output) const {
+  constexpr size_t kTypicalLegSize = 1024;
+  const size_t expected_size = output.size() + implementation_->get_state().legs.size() * kTypicalLegSize;
+  if (output.capacity() < expected_size) reserve_huge_pages(output, 2 * expected_size);
+  ArchiveWriter archive(output);
   archive(kStateVersion, *implementation_);
   implementation_->get_state().save_tables(archive);
-  return bytes;
 }
 
 Status Tracker::restore_state(ByteView state) {

@@ -68,6 +68,8 @@ class Tracker {
 
   // The state excludes the options and the topology. restore_state needs a new tracker.
   Bytes save_state() const;
+  // Appends the result of save_state to `output`, without a copy.
+  void append_state(Bytes& output) const;
   Status restore_state(ByteView state);
 
  private:

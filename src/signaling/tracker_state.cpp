@@ -1,12 +1,15 @@
 #include "signaling/tracker_state.h"
 
 #include "records/conversions.h"
+#include "signaling/leg_prefetch.h"
 
 namespace callcap::signaling {
 namespace {
 
 // A message and its forwarded copy give one record, and a refusal usually arrives before the first.
 constexpr Duration kPublicationDelay = 500 * kMillisecond;
+// A leg is assumed to stay in the CPU cache this long.
+constexpr Duration kCacheLifetime = 10 * kMillisecond;
 
 void serialize_scalars(auto& state, auto& archive) {
   archive(state.now, state.node_names, state.admission_level, state.call_limit, state.admission_reason,
@@ -16,6 +19,7 @@ void serialize_scalars(auto& state, auto& archive) {
 }  // namespace
 
 NodeId TrackerState::get_node_id(const std::string& name) {
+  if (name == options.node) return kThisNode;
   const auto [entry, is_new] = node_ids.try_emplace(name, node_names.size());
   if (is_new) node_names.push_back(name);
   return entry->second;
@@ -40,6 +44,8 @@ Leg* TrackerState::find_dialog_leg(std::string_view call_id, std::string_view fr
                                    std::string_view to_tag) const {
   const auto get_rank = [](const Leg* leg) { return !leg ? 0 : leg->has_sip ? 3 : leg->start != 0 ? 2 : 1; };
   Leg* forward = legs.find_leg(make_id(call_id, from_tag));
+  if (forward) prefetch_leg<0>(*forward);
+  if (forward && now > forward->last_signaling_time + kCacheLifetime) prefetch_leg<1>(*forward);
   if (forward && forward->has_sip) return forward;
   Leg* reverse = legs.find_leg(make_id(call_id, to_tag));
   return get_rank(reverse) > get_rank(forward) ? reverse : forward;
@@ -84,6 +90,7 @@ void TrackerState::mark_changed(Leg& leg) {
 }
 
 void TrackerState::add_expectation(Leg& leg, NodeId node, uint32_t binding_key, bool sees_sip) {
+  if (leg.admission == Admission::kShed) return;
   for (const Expectation& other : leg.expectations) {
     if (other.node == node && other.binding_key == binding_key && other.sees_sip == sees_sip) return;
   }
@@ -122,7 +129,15 @@ void TrackerState::save_tables(ArchiveWriter& archive) const {
   serialize_scalars(*this, archive);
   archive(uint64_t{legs.size()});
   std::map<LegId, std::vector<PreviousCall>> previous_calls;
-  for (const Leg* leg : legs.list_legs()) {
+  const std::vector<Leg*> sorted = legs.list_legs();
+  for (size_t index = 0; index < sorted.size(); ++index) {
+    if (index + 8 < sorted.size()) {
+      prefetch_leg<0>(*sorted[index + 8]);
+      prefetch_leg<1>(*sorted[index + 6]);
+      prefetch_leg<2>(*sorted[index + 4]);
+      prefetch_leg<3>(*sorted[index + 2]);
+    }
+    const Leg* leg = sorted[index];
     archive(*leg);
     if (!leg->previous_calls.empty()) previous_calls[leg->id] = leg->previous_calls;
   }

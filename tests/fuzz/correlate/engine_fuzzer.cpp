@@ -68,7 +68,7 @@ void check_engine(FuzzedDataProvider& input) {
   Timestamp time = kDay;
   engine.advance_time(time);
   engine.take_log_batch();
-  const auto restored = Engine::restore_checkpoint(engine.save_checkpoint(), topology);
+  const auto restored = Engine::restore_checkpoint(as_text(engine.save_checkpoint().get_view()), topology);
   FrameSet input_frames;
   while (input.remaining_bytes() > 0) {
     time += (Duration{1} << input.ConsumeIntegralInRange(0, 23)) - 1;

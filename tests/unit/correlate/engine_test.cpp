@@ -82,7 +82,9 @@ TEST_P(RandomTrafficTest, ReplayFromAnyCheckpointGivesSameFragments) {
     for (auto& [address, log] : logs) {
       Engine& engine = *fabric.get_node(address).engine;
       log.batches.push_back(take_joined_batch(engine));
-      if (now % kSliceDuration == 0) log.checkpoints[now] = {engine.save_checkpoint(), log.batches.size()};
+      if (now % kSliceDuration == 0)
+        log.checkpoints[now] = {std::string(as_text(engine.save_checkpoint().get_view())),
+                                log.batches.size()};
     }
   };
   write_logs(get_time(0));
@@ -110,7 +112,7 @@ TEST_P(RandomTrafficTest, EngineContinuesItsLogAfterEveryRestart) {
   const std::vector<Call> calls = send_random_calls(fabric, GetParam());
   Fabric::Node& relay = fabric.get_node(kRelay);
   relay.engine->take_log_batch();
-  const std::string checkpoint = relay.engine->save_checkpoint();
+  const std::string checkpoint = std::string(as_text(relay.engine->save_checkpoint().get_view()));
   std::vector<SharedBytes> batches;
   fabric.run_until(50, [&](Timestamp) {
     batches.push_back(take_joined_batch(*relay.engine));
@@ -253,7 +255,7 @@ TEST(EngineTest, DamagedCheckpointAndBatchAreRefused) {
   Fabric fabric;
   Engine& engine = *fabric.get_node(kRelay).engine;
   engine.take_log_batch();
-  std::string checkpoint = engine.save_checkpoint();
+  std::string checkpoint = std::string(as_text(engine.save_checkpoint().get_view()));
   fabric.send_call(1, 3, make_call(1), 10);
   fabric.run_until(4);
   const SharedBytes batch = take_joined_batch(engine);

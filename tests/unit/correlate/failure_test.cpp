@@ -147,7 +147,7 @@ TEST(FailureTest, RestartLosesNoDeferredMediaSilently) {
   fabric.send_call(3, 30, call, 10);
   fabric.run_until(20);
   std::unique_ptr<Engine>& engine = fabric.get_node(kRelay).engine;
-  engine = *Engine::restore_checkpoint(engine->save_checkpoint(), fabric.get_topology());
+  engine = *Engine::restore_checkpoint(as_text(engine->save_checkpoint().get_view()), fabric.get_topology());
   fabric.run_until(70);
   expect_call_with_gaps(fabric, call);
 }
@@ -481,7 +481,8 @@ TEST(FilterTest, CaptureFiltersAreRestoredAndRemoved) {
   fabric.run_until(5);
   Fabric::Node& relay = fabric.get_node(kRelay);
   EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kCapture, &FilterUpdate::action), 4);
-  relay.engine = *Engine::restore_checkpoint(relay.engine->save_checkpoint(), fabric.get_topology());
+  relay.engine =
+      *Engine::restore_checkpoint(as_text(relay.engine->save_checkpoint().get_view()), fabric.get_topology());
   fabric.run_until(60);
   EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kCapture, &FilterUpdate::action), 8);
   EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kRemoveCapture, &FilterUpdate::action), 4);

@@ -209,5 +209,14 @@ TEST_F(ControlTest, B2buaThatReadsABacklogLinksLegsThatTheRelayHasLinked) {
   EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
 }
 
+TEST_F(ControlTest, RelayPublishesTheRefusalOfALegThatItLinks) {
+  nodes["proxy"].is_capturing = false;
+  nodes["gateway"].tracker->set_admission(0, 0, "cpu");
+  outgoing = {kGatewayHop, "b"};
+  set_up_relayed_call(*this);
+  EXPECT_TRUE(std::ranges::any_of(get_records("relay", pb::Record::kShed),
+                                  [](const pb::Record& record) { return record.shed().call_id() == "a"; }));
+}
+
 }  // namespace
 }  // namespace callcap::test_packets
