@@ -20,7 +20,7 @@ BenchmarkNode::BenchmarkNode(const std::filesystem::path& directory, bool is_ind
   context_.emplace(NodeContext{.name = info_.name(),
                                .hash_key = kSyntheticHashKey,
                                .loop = loop_,
-                               .network = *network_,
+                               .network = *listener_.network,
                                .disk = *disk_,
                                .membership = membership_,
                                .peers = *peers_,
