@@ -22,12 +22,6 @@ MAX_LATENESS_MS = 5000
 MAX_GROWTH_RATIO = 1.15
 
 
-def measure_memory_bytes(cluster: Cluster, node_name: str) -> float:
-    """Omits the block cache, which has a fixed capacity but takes an hour to fill at this load."""
-    metrics = cluster.get_metrics(node_name)
-    return metrics["process_memory_bytes"] - metrics.get("index_cache_bytes", 0)
-
-
 def measure_resources(cluster: Cluster) -> dict[str, float]:
     directories = [node.data_directory for node in cluster.nodes.values()]
     processes = [Path(f"/proc/{node.get_pid()}") for node in cluster.nodes.values()]
@@ -37,7 +31,7 @@ def measure_resources(cluster: Cluster) -> dict[str, float]:
         "file_count": sum(len(list(directory.rglob("*"))) for directory in directories),
         "descriptor_count": sum(len(list((process / "fd").iterdir())) for process in processes),
         "thread_count": sum(len(list((process / "task").iterdir())) for process in processes),
-        **{f"{name}_mb": measure_memory_bytes(cluster, name) / 1e6 for name in cluster.nodes},
+        **{f"{name}_mb": cluster.get_metrics(name)["process_memory_bytes"] / 1e6 for name in cluster.nodes},
     }
 
 

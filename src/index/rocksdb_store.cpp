@@ -14,6 +14,9 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMebibyte = size_t{1} << 20;
+constexpr uint64_t kMinCacheSize = 8 * kMebibyte;
+constexpr uint64_t kMaxCacheSize = 128 * kMebibyte;
+constexpr uint64_t kTableBytesPerCacheByte = 16;
 
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
@@ -69,6 +72,7 @@ class RocksDbStore : public KeyValueStore {
     if (open_status_.ok())
       open_status_ = convert_status(rocksdb::DB::Open(make_options(block_cache_), directory_, &database));
     database_.reset(database);
+    if (open_status_.ok()) resize_cache();
     return open_status_;
   }
 
@@ -97,7 +101,9 @@ class RocksDbStore : public KeyValueStore {
     ASSIGN_OR_RETURN(const auto lock, lock_database());
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
-    return resume_after_error(database_->Flush(options));
+    RETURN_IF_ERROR(resume_after_error(database_->Flush(options)));
+    resize_cache();
+    return absl::OkStatus();
   }
 
   StatusOr<std::optional<std::string>> get_value(std::string_view key) override {
@@ -136,10 +142,8 @@ class RocksDbStore : public KeyValueStore {
   uint64_t get_cache_size() const override { return block_cache_->GetUsage(); }
 
   uint64_t get_disk_size() override {
-    uint64_t size = 0;
-    if (const auto lock = lock_database(); lock.ok())
-      database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
-    return size;
+    const auto lock = lock_database();
+    return lock.ok() ? get_table_size() : 0;
   }
 
   Status quarantine_data() override {
@@ -168,6 +172,17 @@ class RocksDbStore : public KeyValueStore {
     return lock;
   }
 
+  uint64_t get_table_size() const {
+    uint64_t size = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
+    return size;
+  }
+
+  // The cache keeps the blocks of deleted tables, so it fills its capacity however small the store is.
+  void resize_cache() {
+    block_cache_->SetCapacity(std::clamp(get_table_size() / kTableBytesPerCacheByte, kMinCacheSize, kMaxCacheSize));
+  }
+
   // RocksDB stays read-only after an I/O error until it is resumed.
   Status resume_after_error(const rocksdb::Status& status) {
     if (status.IsIOError()) database_->Resume();
@@ -178,7 +193,7 @@ class RocksDbStore : public KeyValueStore {
   std::filesystem::path quarantine_directory_;
   std::shared_mutex mutex_;  // Held exclusively to change the next two members.
   Status open_status_;
-  const std::shared_ptr<rocksdb::Cache> block_cache_ = rocksdb::NewLRUCache(128 * kMebibyte);
+  const std::shared_ptr<rocksdb::Cache> block_cache_ = rocksdb::NewLRUCache(kMinCacheSize);
   std::unique_ptr<rocksdb::DB> database_;
 };
 
