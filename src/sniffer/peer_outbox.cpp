@@ -45,7 +45,8 @@ void add_missing_cursors(std::span<const AddressedPeerUpdate> updates, pb::Batch
 void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
   std::vector<Channel*> changed_channels;
   for (pb::QueuedPeerUpdate& update : updates) {
-    Channel& channel = channels_[update.destination()];
+    auto& [destination, channel] = *channels_.try_emplace(update.destination()).first;
+    if (channel.updates.empty()) busy_channels_.emplace(destination, &channel);
     const size_t size = update.ByteSizeLong();
     channel.size += size;
     backlog_size_ += size;
@@ -108,17 +109,17 @@ void PeerOutbox::remove_first_update(Channel& channel) {
   const size_t size = channel.updates.front().ByteSizeLong();
   channel.size -= size;
   backlog_size_ -= size;
+  if (channel.updates.size() == 1) busy_channels_.erase(channel.updates.front().destination());
   channel.updates.pop_front();
   ++channel.first_number;
   channel.next_unsent_number = std::max(channel.next_unsent_number, channel.first_number);
 }
 
 void PeerOutbox::save_cursors(pb::BatchMetadata& metadata) const {
-  for (const auto& [destination, channel] : channels_) {
-    if (channel.updates.empty()) continue;
+  for (const auto& [destination, channel] : busy_channels_) {
     pb::PeerCursor& cursor = *metadata.add_peer_cursors();
-    cursor.set_destination(destination);
-    cursor.set_batch_sequence(channel.updates.front().batch_sequence());
+    cursor.set_destination(std::string(destination));
+    cursor.set_batch_sequence(channel->updates.front().batch_sequence());
   }
 }
 
