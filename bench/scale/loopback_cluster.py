@@ -38,7 +38,11 @@ class LoopbackCluster:
 
     def _start_process(self, name: str, *command: Argument) -> None:
         log_file = self._log_directory / f"{name}.log"
-        self.processes[name] = self._stack.enter_context(start_command(*command, log_file=log_file))
+        # As in `callcap cluster`, each process has its own session, and so its own share of the CPUs. The
+        # niceness of this process affects that share only through the session's autogroup.
+        launcher = ("setsid", "sh", "-c", 'nice > /proc/self/autogroup; exec "$@"', "sh")
+        process = start_command(*launcher, *command, log_file=log_file)
+        self.processes[name] = self._stack.enter_context(process)
 
     def start_etcd(self) -> None:
         run_command(CALLCAP, "init", self._directory / "credentials")

@@ -16,6 +16,7 @@ INDEX_SHARE = 9 / 400
 PROXY_SHARE = 24 / 400
 GATEWAY_SHARE = 120 / 400
 RAMP_SECONDS = 30
+STATUS_ATTEMPT_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -57,11 +58,12 @@ def build_scenario(node_count: int, workload: Workload) -> JsonObject:
 
 def take_sample(cluster: LoopbackCluster, due_seconds: float) -> Sample:
     time.sleep(max(0.0, due_seconds - time.monotonic()))
-    start = time.monotonic()
-    nodes = {node["name"]: node for node in cluster.get_nodes() if node["metrics"]}
-    if missing_count := len(cluster.processes) - 1 - len(nodes):
-        raise HarnessError(f"{missing_count} nodes did not answer: lower --calls-per-node")
-    return Sample(start, time.monotonic() - start, get_cpu_seconds(cluster.processes["etcd"].pid), nodes)
+    for _ in range(STATUS_ATTEMPT_COUNT):
+        start, etcd_cpu_seconds = time.monotonic(), get_cpu_seconds(cluster.processes["etcd"].pid)
+        nodes = {node["name"]: node for node in cluster.get_nodes() if node["metrics"]}
+        if not (missing_count := len(cluster.processes) - 1 - len(nodes)):
+            return Sample(start, time.monotonic() - start, etcd_cpu_seconds, nodes)
+    raise HarnessError(f"{missing_count} nodes did not answer: lower --calls-per-node")
 
 
 def summarize_role(first: Sample, last: Sample, role: str) -> dict[str, float]:
