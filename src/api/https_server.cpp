@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "api/https_connection.h"
+#include "base/tls_groups.h"
 #include "runtime/socket.h"
 #include "runtime/thread_pool.h"
 #include "runtime/tls_handshake.h"
@@ -24,6 +25,7 @@ StatusOr<TlsContext> create_https_context(const ApiOptions& options) {
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   // Encryption is a quarter of a download's time on its thread. Every TLS 1.3 client has this cheapest suite.
   SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set1_groups_list(context.get(), kTlsGroups);
   SSL_CTX_set_num_tickets(context.get(), 0);  // Commands never resume a session.
   RETURN_IF_ERROR(load_tls_identity(*context, options.certificate_file, options.key_file));
   return context;

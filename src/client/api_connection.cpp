@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include "base/tls_groups.h"
+
 namespace callcap {
 namespace {
 
@@ -63,6 +65,7 @@ ApiConnection::ApiConnection(const NodeAddress& address, const ClientOptions& op
   set_connection_timeout(kConnectionTimeout);
   set_bearer_token_auth(options.token);
   if (!options.ca_file.empty()) set_ca_cert_path(options.ca_file);
+  SSL_CTX_set1_groups_list(ssl_context(), kTlsGroups);
   SSL_CTX_set_read_ahead(ssl_context(), 1);
   SSL_CTX_set_default_read_buffer_len(ssl_context(), kReadBufferSize);
   // Closing then writes nothing, so it cannot raise SIGPIPE. HTTP delimits each message by itself.

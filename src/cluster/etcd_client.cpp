@@ -8,6 +8,8 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "base/tls_groups.h"
+
 namespace callcap {
 namespace {
 
@@ -80,6 +82,7 @@ StatusOr<EtcdUrl> parse_etcd_url(std::string_view text) {
 
 std::shared_ptr<httplib::Client> EtcdClient::create_connection(const EtcdUrl& url) const {
   auto connection = std::make_shared<httplib::Client>(url.text, files_.certificate_file, files_.key_file);
+  if (connection->is_valid()) SSL_CTX_set1_groups_list(connection->ssl_context(), kTlsGroups);
   connection->set_ca_cert_path(files_.ca_file);
   connection->enable_server_certificate_verification(true);
   connection->set_tcp_nodelay(true);

@@ -1,5 +1,7 @@
 #include "runtime/tls_handshake.h"
 
+#include "base/tls_groups.h"
+
 namespace callcap {
 
 Status load_tls_identity(SSL_CTX& context, const std::filesystem::path& certificate_file,
@@ -16,6 +18,7 @@ StatusOr<TlsContext> create_tls_context(const TlsFiles& files) {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set1_groups_list(context, kTlsGroups);
   SSL_CTX_set_keylog_callback(context, TlsHandshake::store_secret);
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
