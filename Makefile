@@ -6,7 +6,7 @@ CORE_COUNT := $(shell nproc)
 INTEGRATION_JOB_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 2) / 3 )))
 CTEST := scripts/run-as-root ctest --output-on-failure --parallel $(CORE_COUNT) --test-dir
 # The other modules' unit tests have one thread. A live cluster runs their code under ThreadSanitizer.
-THREADED_MODULES := api capture client runtime split
+THREADED_MODULES := api capture client correlate runtime split
 
 # $(call build_targets,PRESET,DIRECTORY,TARGETS)
 build_targets = cmake --preset $(1) --log-level WARNING >/dev/null && cmake --build $(2) --target $(3)

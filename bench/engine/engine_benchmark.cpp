@@ -28,6 +28,10 @@ double get_thread_seconds() {
   return time.tv_sec + time.tv_nsec * 1e-9;
 }
 
+double get_other_thread_seconds() {
+  return static_cast<double>(clock()) / CLOCKS_PER_SEC - get_thread_seconds();
+}
+
 std::shared_ptr<Topology> make_topology() {
   auto topology = std::make_shared<Topology>();
   topology->add_address(*parse_ip_address(kProxy), {"proxy", *parse_ip_address(kProxy)});
@@ -70,7 +74,8 @@ class RelayLoad {
         relay_.add_peer_update(message.update);
       relay_.advance_time(now_);
       for (const EmittedFragment& emitted : relay_.take_output().fragments) {
-        for (const Track& track : emitted.fragment.tracks) measurement.emitted_count += track.packets.size();
+        for (const uint32_t count : emitted.record.fragment().track_packet_counts())
+          measurement.emitted_count += count;
       }
       if (!ends_batch) return;
       for (const SharedBytes& piece : relay_.take_log_batch()) measurement.log_byte_count += piece.size();
@@ -154,13 +159,16 @@ void run_relay(benchmark::State& state) {
   RelayLoad load(state.range(0));
   for (int round = 0; round < kRoundsPerCall + 500; ++round) load.run_round();
   load.measurement = {};
+  const double initial_cut_seconds = get_other_thread_seconds();
   for ([[maybe_unused]] const auto iteration : state) {
     for (int round = 0; round < kRoundsPerCall; ++round) load.run_round();
     state.SetIterationTime(load.measurement.seconds);
   }
   const RelayLoad::Measurement& result = load.measurement;
   const auto observation_count = static_cast<double>(result.observation_count);
-  state.counters["ns_per_observation"] = result.seconds * 1e9 / observation_count;
+  const double cut_seconds = get_other_thread_seconds() - initial_cut_seconds;
+  state.counters["ns_per_observation"] = (result.seconds + cut_seconds) * 1e9 / observation_count;
+  state.counters["cut_thread_share"] = cut_seconds / (result.seconds + cut_seconds);
   state.counters["log_bytes_per_observation"] = result.log_byte_count / observation_count;
   state.counters["emitted_share"] = result.emitted_count / observation_count;
   state.counters["longest_call_ms"] = result.longest_call_seconds * 1e3;

@@ -45,7 +45,7 @@ void append_packet(const DeferredTrack& deferred, uint32_t key, PacketRecord pac
     builder.tracks.emplace_back(deferred.track).key = key;
     builder.partial_track_keys.push_back(key);
   }
-  packet.payload_offset = builder.append_payload(
+  packet.payload_offset = builder.payloads.append_payload(
       deferred.payloads.get_view().subspan(packet.payload_offset, packet.payload_size));
   builder.tracks.back().packets.push_back(packet);
   if (builder.tracks.back().packets.size() == track_packet_count) builder.partial_track_keys.pop_back();
@@ -115,7 +115,7 @@ void DeferredTracks::resolve_tracks(size_t byte_limit) {
       }
     }
   }
-  for (auto& [slice, set] : fragments) set.emit_fragments(state_.options, slice, state_.output);
+  for (auto& [slice, set] : fragments) set.emit_fragments(state_.options, slice, state_.output.fragments);
 }
 
 void DeferredTracks::retain_track(DeferredTrack deferred, const OwnershipSummary& summary,

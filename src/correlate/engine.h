@@ -29,9 +29,11 @@ struct EngineOptions {
 };
 
 struct EmittedFragment {
-  Fragment fragment;
+  SerializedFragment content;
   uint64_t placement_key = 0;  // The call_id_hash of the call's root leg, as far as this node knows it.
   pb::Record record;           // The FragmentRecord, complete except for its location.
+
+  size_t get_size() const { return content.tracks.size() + content.payloads.size(); }
 };
 
 struct AddressedPeerUpdate {

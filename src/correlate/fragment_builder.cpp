@@ -27,10 +27,10 @@ pb::Record make_fragment_record(const Fragment& fragment) {
 
 }  // namespace
 
-void FragmentBuilder::grow_buffer(size_t additional_size) {
-  PooledBuffer buffer = allocate_unpooled_buffer(
-      std::max(expected_payload_size, size_t{payload_size_} * 3 / 2 + additional_size));
-  std::copy_n(buffer_.view.data(), payload_size_, buffer.view.data());
+void PayloadBuffer::grow_buffer(size_t additional_size) {
+  PooledBuffer buffer =
+      allocate_unpooled_buffer(std::max<size_t>(expected_size_, size_t{size_} * 3 / 2 + additional_size));
+  std::copy_n(buffer_.view.data(), size_, buffer.view.data());
   buffer_ = std::move(buffer);
 }
 
@@ -56,26 +56,26 @@ void FragmentSet::allocate_buffers(BufferPool& pool) {
   if (builders_.size() < kMinPooledBuilderCount) return;
   PooledBuffer remainder;
   for (FragmentBuilder& builder : builders_) {
-    const size_t size = builder.expected_payload_size;
+    const size_t size = builder.payloads.get_expected_size();
     if (size > kMaxPooledSize) continue;
     if (remainder.view.size() < size) remainder = pool.allocate_chunk();
-    builder.set_buffer({remainder.owner, remainder.view.first(size)});
+    builder.payloads.set_buffer({remainder.owner, remainder.view.first(size)});
     remainder.view = remainder.view.subspan(size);
   }
 }
 
-void FragmentSet::emit_fragments(const EngineOptions& options, int64_t slice, EngineOutput& output) {
+void FragmentSet::emit_fragments(const EngineOptions& options, int64_t slice,
+                                 std::vector<EmittedFragment>& output) {
   for (FragmentBuilder& builder : builders_) {
     if (builder.tracks.empty()) continue;
-    EmittedFragment& emitted = output.fragments.emplace_back();
-    emitted.fragment = {.leg = builder.call.leg,
-                        .node = options.node,
-                        .incarnation = options.incarnation,
-                        .slice = slice,
-                        .tracks = std::move(builder.tracks),
-                        .payloads = builder.share_payloads()};
-    emitted.placement_key = builder.call.root.call_id_hash;
-    emitted.record = make_fragment_record(emitted.fragment);
+    const Fragment fragment = {.leg = builder.call.leg,
+                               .node = options.node,
+                               .incarnation = options.incarnation,
+                               .slice = slice,
+                               .tracks = std::move(builder.tracks),
+                               .payloads = std::exchange(builder.payloads, {}).share_payloads()};
+    EmittedFragment& emitted = output.emplace_back(
+        serialize_fragment(fragment), builder.call.root.call_id_hash, make_fragment_record(fragment));
     emitted.record.mutable_fragment()->set_call_age_milliseconds(
         std::max<Duration>(0, emitted.record.time() - builder.call.time) / kMillisecond);
     for (const uint64_t key : builder.resolved_gap_keys)

@@ -12,40 +12,37 @@
 
 namespace callcap {
 
-// Accumulates the tracks and payloads of one fragment.
-class alignas(64) FragmentBuilder {
+// The concatenated payloads of one fragment.
+class PayloadBuffer {
  public:
-  // Makes the builder write payloads to `buffer` until it is full. Call it before append_payload.
+  void add_expected_size(size_t size) { expected_size_ += size; }
+  size_t get_expected_size() const { return expected_size_; }
+  // Makes append_payload write to `buffer` until it is full. Call it before append_payload.
   void set_buffer(PooledBuffer buffer) { buffer_ = std::move(buffer); }
 
   // Returns the offset of the copy of `payload`.
   uint32_t append_payload(ByteView payload) {
-    if (buffer_.view.size() - payload_size_ < payload.size()) [[unlikely]]
+    if (buffer_.view.size() - size_ < payload.size()) [[unlikely]]
       grow_buffer(payload.size());
-    std::copy(payload.begin(), payload.end(), buffer_.view.data() + payload_size_);
-    return std::exchange(payload_size_, payload_size_ + payload.size());
+    std::copy(payload.begin(), payload.end(), buffer_.view.data() + size_);
+    return std::exchange(size_, size_ + payload.size());
   }
-  void prefetch_buffer() const { prefetch_packet(buffer_.view.data(), payload_size_); }
-  SharedBytes share_payloads() const { return buffer_.share_range(0, payload_size_); }
-
-  // `node_rank` is the packet's order among all observations with the same `time`. Returns
-  // PacketRecord::tie_rank, which is 0 wherever that gives the same order, because zeros compress best.
-  uint16_t get_tie_rank(Timestamp time, uint16_t node_rank) {
-    return std::exchange(last_time_, time) == time ? node_rank : 0;
-  }
+  void prefetch_end() const { prefetch_packet(buffer_.view.data(), size_); }
+  SharedBytes share_payloads() const { return buffer_.share_range(0, size_); }
 
  private:
   void grow_buffer(size_t additional_size);
 
   PooledBuffer buffer_;
-  uint32_t payload_size_ = 0;
-  Timestamp last_time_ = -1;
+  uint32_t size_ = 0;
+  uint32_t expected_size_ = 0;
+};
 
- public:
-  // These follow the fields that each packet uses, which then occupy one cache line.
+// The tracks and payloads of one fragment under construction.
+struct FragmentBuilder {
+  PayloadBuffer payloads;
   std::vector<Track> tracks;
   CallReference call;
-  size_t expected_payload_size = 0;
   std::vector<uint64_t> resolved_gap_keys;
   std::vector<uint32_t> partial_track_keys;
 };
@@ -56,10 +53,10 @@ class FragmentSet {
  public:
   // The reference stays valid for the life of the set.
   FragmentBuilder& get_builder(const CallReference& call);
-  // Gives each builder a buffer of its expected_payload_size.
+  // Gives each builder a buffer of its expected payload size.
   void allocate_buffers(BufferPool& pool);
   // Moves the fragments to `output`.
-  void emit_fragments(const EngineOptions& options, int64_t slice, EngineOutput& output);
+  void emit_fragments(const EngineOptions& options, int64_t slice, std::vector<EmittedFragment>& output);
 
  private:
   std::deque<FragmentBuilder> builders_;

@@ -41,6 +41,8 @@ class LogEncoder {
   void append_verbatim(uint32_t track, Timestamp time, ByteView frame);
   void append_control(log_format::ControlType type, ByteView body);
 
+  // `track` need not be valid.
+  void prefetch_track(uint32_t track) const { prefetch_line(slice_.tracks.data(), track * sizeof(LogTrack)); }
   void append_time_advance(Timestamp time) {
     append_control(log_format::ControlType::kAdvanceTime, std::bit_cast<std::array<uint8_t, 8>>(time));
   }

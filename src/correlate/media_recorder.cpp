@@ -66,7 +66,7 @@ void count_rtcp_reports(Stream& stream, ByteView payload) {
 }  // namespace
 
 void MediaRecorder::predict_slots(std::span<const Observation> observations, uint32_t* slots) const {
-  std::array<uint64_t, kMaxBlockSize> hashes;
+  std::array<uint32_t, kMaxBlockSize> hashes;
   for (size_t index = 0; index < observations.size(); ++index) {
     const Observation& observation = observations[index];
     const uint16_t interface = observation.interface_index;
@@ -82,6 +82,9 @@ void MediaRecorder::predict_slots(std::span<const Observation> observations, uin
     const auto* stream = reinterpret_cast<const uint8_t*>(&state_.streams.get_slot(slots[index]));
     __builtin_prefetch(stream, 1);
     __builtin_prefetch(stream + 64, 1);
+  }
+  for (const uint32_t slot : std::span(slots, observations.size())) {
+    if (slot != kNoIndex) log_.prefetch_track(state_.streams.get_slot(slot).rtp_track);
   }
 }
 

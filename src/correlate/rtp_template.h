@@ -31,7 +31,7 @@ inline size_t find_ethernet_ip_offset(ByteView frame) {
 
 // Hashes the capture point, VLAN, addresses, ports and SSRC. Equal frames of different capture points or
 // directions never have the same hash.
-inline uint64_t hash_header(const Observation& observation, size_t ip_offset) {
+inline uint32_t hash_header(const Observation& observation, size_t ip_offset) {
   const uint64_t capture_point = observation.interface_index << 2 | static_cast<int>(observation.direction);
   const ByteView frame = observation.frame;
   if (frame.size() < ip_offset + kIpv4Size + kUdpAndRtpSize) return capture_point;

@@ -43,7 +43,7 @@ class SliceCutter {
   };
   class Cut;
 
-  void cut_slices(int64_t end_slice, size_t byte_budget);
+  void cut_slices(int64_t end_slice, bool is_final);
 
   EngineState& state_;
   BufferPool& pool_;

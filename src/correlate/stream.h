@@ -171,7 +171,7 @@ struct PacketState {
 struct alignas(64) Stream : PacketState {
   StreamId id;
   StreamKey key;
-  uint64_t header_hash = 0;  // The key of the stream in the index of StreamTable::find_slot.
+  uint32_t header_hash = 0;  // The key of the stream in the index of StreamTable::find_slot.
   uint32_t verbatim_track = kNoIndex;
   uint32_t verbatim_truncated_size = 0;
   ErrorCounters errors;

@@ -57,7 +57,7 @@ std::span<const uint32_t> StreamTable::find_slots(const Endpoint& endpoint) cons
   return entry->second;
 }
 
-void StreamTable::set_header_hash(Stream& stream, uint64_t header_hash) {
+void StreamTable::set_header_hash(Stream& stream, uint32_t header_hash) {
   indexes_by_hash_.erase(std::exchange(stream.header_hash, header_hash));
   indexes_by_hash_[header_hash] = stream.id.index;
 }

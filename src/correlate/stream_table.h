@@ -34,12 +34,12 @@ class StreamTable {
   std::span<const uint32_t> find_slots(const Endpoint& endpoint) const;
 
   // A cache from the hash of a frame's header to the slot of its stream, or kNoIndex.
-  void prefetch_slot(uint64_t header_hash) const { indexes_by_hash_.prefetch(header_hash); }
-  uint32_t find_slot(uint64_t header_hash) const {
+  void prefetch_slot(uint32_t header_hash) const { indexes_by_hash_.prefetch(header_hash); }
+  uint32_t find_slot(uint32_t header_hash) const {
     const auto entry = indexes_by_hash_.find(header_hash);
     return entry == indexes_by_hash_.end() ? kNoIndex : entry->second;
   }
-  void set_header_hash(Stream& stream, uint64_t header_hash);
+  void set_header_hash(Stream& stream, uint32_t header_hash);
 
   // Adds `stream` to the streams that have ranges to evaluate.
   void queue_stream(Stream& stream);
@@ -58,7 +58,7 @@ class StreamTable {
   uint32_t last_generation_ = 0;
   std::vector<StreamId> queued_streams_;
   absl::flat_hash_map<StreamKey, uint32_t> indexes_by_key_;
-  absl::flat_hash_map<uint64_t, uint32_t> indexes_by_hash_;
+  absl::flat_hash_map<uint32_t, uint32_t> indexes_by_hash_;
   absl::flat_hash_map<Endpoint, absl::InlinedVector<uint32_t, 4>> indexes_by_endpoint_;
 };
 

@@ -98,7 +98,7 @@ void LogPublisher::defer_output(BatchOutput output) {
   // before the range again, and would give the others only after their coverage.
   const Timestamp retained_until =
       pipeline_.get_unstored_size() < memory_limit_ ? received_.time : range.start.time;
-  std::erase_if(output.fragments, [&](const PendingFragment& fragment) {
+  std::erase_if(output.fragments, [&](const EmittedFragment& fragment) {
     const int64_t slice = fragment.record.fragment().slice();
     if (slice < get_slice(retained_until)) return false;
     range.end.time = std::max(range.end.time, get_slice_start(slice + 1));

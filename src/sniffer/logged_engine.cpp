@@ -55,11 +55,7 @@ StatusOr<LoggedEngine> LoggedEngine::restore_checkpoint(const LogBatch& checkpoi
 
 ImmediateOutput LoggedEngine::take_immediate_output() {
   EngineOutput output = engine_->take_output();
-  for (EmittedFragment& emitted : output.fragments) {
-    output_.fragments.push_back(
-        {emitted.placement_key, serialize_fragment(emitted.fragment), std::move(emitted.record)});
-    emitted.fragment = {};
-  }
+  std::ranges::move(output.fragments, std::back_inserter(output_.fragments));
   std::ranges::move(output.records, std::back_inserter(output_.records));
   for (pb::Loss& loss : output.losses) add_loss(std::move(loss), state_);
   complete_until_ = std::max(complete_until_, output.complete_until);

@@ -8,18 +8,10 @@
 
 namespace callcap {
 
-struct PendingFragment {
-  uint64_t placement_key = 0;
-  SerializedFragment content;
-  pb::Record record;  // Lacks the location.
-
-  size_t get_size() const { return content.tracks.size() + content.payloads.size(); }
-};
-
 // What one batch of the log gives the stores and the index.
 struct BatchOutput {
   LogProgress progress;  // Reached once this and all earlier outputs are acknowledged.
-  std::vector<PendingFragment> fragments;
+  std::vector<EmittedFragment> fragments;
   std::vector<pb::Record> records;
   // These claim that nothing is missing.
   std::vector<pb::Record> receipts;

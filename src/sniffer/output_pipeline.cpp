@@ -25,14 +25,14 @@ void OutputPipeline::submit_output(BatchOutput output) {
                                                            .receipts = std::move(output.receipts),
                                                            .coverage = std::move(output.coverage)});
   for (pb::Record& record : output.records) publish_record(std::move(record));
-  for (PendingFragment& fragment : output.fragments) {
+  for (EmittedFragment& fragment : output.fragments) {
     loop_.spawn_task(store_fragment(std::move(fragment), batch));
   }
   --batch.unstored_count;
   publish_stored_batches();
 }
 
-Task<> OutputPipeline::store_fragment(PendingFragment fragment, StoringBatch& batch) {
+Task<> OutputPipeline::store_fragment(EmittedFragment fragment, StoringBatch& batch) {
   unstored_size_ += fragment.get_size();
   const int64_t slice = fragment.record.fragment().slice();
   StatusOr<pb::BlockLocation> location;

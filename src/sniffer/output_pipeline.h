@@ -40,7 +40,7 @@ class OutputPipeline {
     uint64_t last_item = 0;  // A Publisher sequence number.
   };
 
-  Task<> store_fragment(PendingFragment fragment, StoringBatch& batch);
+  Task<> store_fragment(EmittedFragment fragment, StoringBatch& batch);
   void publish_stored_batches();
 
   EventLoop& loop_;

@@ -15,8 +15,7 @@ StatusOr<SpillFile> SpillFile::create_file(const std::filesystem::path& director
   return SpillFile(std::move(descriptor), std::move(path));
 }
 
-StatusOr<SpilledFragment> SpillFile::write_fragment(const Fragment& fragment) {
-  const SerializedFragment serialized = serialize_fragment(fragment);
+StatusOr<SpilledFragment> SpillFile::write_fragment(const SerializedFragment& serialized) {
   const size_t size = serialized.tracks.size() + serialized.payloads.size();
   // Coarse slot sizes are reused more often, and aligned slots get larger page cache folios.
   const size_t alignment = std::max<size_t>(std::bit_floor(size) / 2, 1);

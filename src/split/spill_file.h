@@ -21,7 +21,7 @@ class SpillFile {
  public:
   static StatusOr<SpillFile> create_file(const std::filesystem::path& directory);
 
-  StatusOr<SpilledFragment> write_fragment(const Fragment& fragment);
+  StatusOr<SpilledFragment> write_fragment(const SerializedFragment& serialized);
   StatusOr<Fragment> read_fragment(const SpilledFragment& spilled) const;
   void free_fragment(const SpilledFragment& spilled) {
     free_slots_.emplace(spilled.slot_size, spilled.offset);

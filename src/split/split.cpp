@@ -118,7 +118,7 @@ class Splitter {
       collector_.add_record(std::move(record), time_);
     }
     for (EmittedFragment& emitted : output.fragments) {
-      ASSIGN_OR_RETURN(const SpilledFragment spilled, spill_file_.write_fragment(emitted.fragment));
+      ASSIGN_OR_RETURN(const SpilledFragment spilled, spill_file_.write_fragment(emitted.content));
       collector_.add_fragment(std::move(emitted.record), spilled, time_);
     }
     return absl::OkStatus();

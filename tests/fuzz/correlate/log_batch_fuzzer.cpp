@@ -7,7 +7,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   engine.replay_log_batch(callcap::SharedBytes(callcap::Bytes(data, data + size))).IgnoreError();
   engine.finish_input();
   for (const callcap::EmittedFragment& emitted : engine.take_output().fragments) {
-    CALLCAP_CHECK(callcap::parse_fragment(callcap::serialize_fragment(emitted.fragment)).ok());
+    CALLCAP_CHECK(callcap::parse_fragment(emitted.content).ok());
   }
   return 0;
 }

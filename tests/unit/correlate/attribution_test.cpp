@@ -156,8 +156,9 @@ TEST_P(AttributionTest, CallIdTagsPortsAndSsrcReusedWithinOneSlice) {
   expect_both_calls_exact();
   std::set<std::pair<int64_t, uint32_t>> track_ids;
   for (const EmittedFragment& emitted : fabric.get_node(kProxy).fragments) {
-    for (const Track& track : emitted.fragment.tracks)
-      EXPECT_TRUE(!track.is_signaling || track_ids.emplace(emitted.fragment.slice, track.key).second);
+    for (const Track& track : parse_tracks(emitted))
+      EXPECT_TRUE(!track.is_signaling ||
+                  track_ids.emplace(emitted.record.fragment().slice(), track.key).second);
   }
 }
 

@@ -20,8 +20,8 @@ SharedBytes take_joined_batch(Engine& engine) {
 std::vector<uint64_t> hash_fragments(const std::vector<EmittedFragment>& fragments, int64_t first_slice) {
   std::vector<uint64_t> hashes;
   for (const EmittedFragment& emitted : fragments) {
-    if (emitted.fragment.slice < first_slice) continue;
-    const SerializedFragment serialized = serialize_fragment(emitted.fragment);
+    if (emitted.record.fragment().slice() < first_slice) continue;
+    const SerializedFragment& serialized = emitted.content;
     hashes.push_back(hash_bytes(
         serialized.tracks.get_view(),
         hash_bytes(serialized.payloads.get_view(), hash_text(emitted.record.SerializeAsString()))));
@@ -135,7 +135,7 @@ TEST(EngineTest, RelayStoresForwardedPayloadOnce) {
   EXPECT_LT(take_joined_batch(*relay.engine).size(), 1000 * (80 + 16));
   fabric.run_until(17);
   ASSERT_EQ(relay.fragments.size(), 3);
-  EXPECT_EQ(relay.fragments.back().fragment.payloads.size(), 500 * 160 + 4 * 74);
+  EXPECT_EQ(relay.fragments.back().content.payloads.size(), 500 * 160 + 4 * 74);
 }
 
 TEST(EngineTest, LargeSliceIsCutOverSeveralTicks) {
@@ -210,7 +210,7 @@ TEST(EngineTest, EqualTimesKeepCaptureOrder) {
   }
   fabric.run_until(20);
   std::map<uint16_t, uint32_t> sizes_by_rank;
-  for (const Track& track : fabric.get_node(kRelay).fragments.back().fragment.tracks) {
+  for (const Track& track : parse_tracks(fabric.get_node(kRelay).fragments.back())) {
     for (const PacketRecord& packet : track.packets) sizes_by_rank[packet.tie_rank] = packet.payload_size;
   }
   ASSERT_EQ(sizes_by_rank.size(), 6);
@@ -233,7 +233,7 @@ TEST(EngineTest, EqualTimesKeepCaptureOrderAcrossLegs) {
   const std::vector<EmittedFragment>& fragments = fabric.get_node(kRelay).fragments;
   ASSERT_EQ(fragments.size(), 2);
   for (const EmittedFragment& emitted : fragments) {
-    const PacketRecord& packet = emitted.fragment.tracks.at(0).packets.at(0);
+    const PacketRecord packet = parse_tracks(emitted).at(0).packets.at(0);
     EXPECT_EQ(packet.tie_rank, packet.payload_size);
   }
 }

@@ -182,7 +182,8 @@ CallResult Fabric::check_call(const Call& call) const {
     for (const auto& [time, packet] : packets_) {
       if (packet.node == name && packet.owner == call.id && time < now_) missing.emplace(time, packet.frame);
     }
-    for (const auto& [fragment, placement_key, record] : node.fragments) {
+    for (const auto& [content, placement_key, record] : node.fragments) {
+      const Fragment fragment = parse_fragment(content).value();
       const Timestamp scope_time = record.time() - record.fragment().call_age_milliseconds() * kMillisecond;
       if (fragment.leg != get_leg(call) || !call.scope.contains(scope_time)) continue;
       for (const uint64_t key : record.fragment().resolved_gap_keys()) resolved_keys.insert(key);

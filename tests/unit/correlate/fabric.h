@@ -133,4 +133,8 @@ void expect_exact_call(const Fabric& fabric, const Call& call);
 // Expects that some packets are withheld in gaps, and that there is no foreign packet and no silent loss.
 void expect_call_with_gaps(const Fabric& fabric, const Call& call);
 
+inline std::vector<Track> parse_tracks(const EmittedFragment& emitted) {
+  return parse_fragment(emitted.content).value().tracks;
+}
+
 }  // namespace callcap::testing

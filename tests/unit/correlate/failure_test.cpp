@@ -134,7 +134,7 @@ TEST(FailureTest, BindingBetweenCheckpointAndCutVoidsTheGapOfAResumedEngine) {
   fabric.run_until(60);
   expect_exact_call(fabric, call);
   EXPECT_TRUE(std::ranges::any_of(fabric.get_node(kRelay).fragments, [](const EmittedFragment& emitted) {
-    return emitted.fragment.slice == get_slice(get_time(7)) &&
+    return emitted.record.fragment().slice() == get_slice(get_time(7)) &&
            emitted.record.fragment().resolved_gap_keys_size() > 0;
   }));
 }

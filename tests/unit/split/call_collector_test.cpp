@@ -61,9 +61,9 @@ TEST_F(SpillFileTest, ReusesFreedSlotsWithoutDamagingOthers) {
                     .payloads = SharedBytes(Bytes(size, size))};
   };
   SpillFile file = SpillFile::create_file(directory_.get_path()).value();
-  SpilledFragment previous = file.write_fragment(make_fragment(10'000)).value();
+  SpilledFragment previous = file.write_fragment(serialize_fragment(make_fragment(10'000))).value();
   for (uint32_t size = 10'001; size < 11'000; ++size) {
-    const SpilledFragment current = file.write_fragment(make_fragment(size)).value();
+    const SpilledFragment current = file.write_fragment(serialize_fragment(make_fragment(size))).value();
     ASSERT_EQ(as_text(file.read_fragment(previous).value().payloads.get_view()),
               as_text(make_fragment(size - 1).payloads.get_view()));
     file.free_fragment(std::exchange(previous, current));

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "correlate/fragment_builder.h"
+#include "correlate/log_decoder.h"
+#include "correlate/log_encoder.h"
+
+namespace callcap {
+
+Track make_track(std::span<const CaptureInterface> interfaces, uint32_t key,
+                 const log_format::TrackDefinition& definition);
+
+// Copies the packets in the log of one slice to their builders, in one sequential pass. It uses no other
+// state of the engine, so it can run on another thread.
+class LogScatter {
+ public:
+  // `interfaces` and the builders must outlive the object.
+  LogScatter(LogSlice log, std::span<const CaptureInterface> interfaces);
+
+  std::span<const LogTrack> get_tracks() const { return log_.tracks; }
+  // Tracks without a builder are discarded. `has_whole_call` is false if the packets can join a call that has
+  // packets of this slice in another builder.
+  void set_builder(uint32_t track, FragmentBuilder& builder, bool has_whole_call);
+  // Appends the tracks and their payloads to the builders, and releases the log.
+  void scatter_log();
+
+ private:
+  friend LogDecoder;
+
+  struct alignas(32) Target {
+    std::vector<PacketRecord> packets;
+    uint32_t builder_index = 0;  // 0 if the track has no builder.
+    uint32_t track_index : 31 = 0;
+    bool has_whole_call : 1 = false;
+  };
+
+  void add_track(uint32_t track, const log_format::TrackDefinition& definition, ByteView header);
+  void add_packet(const LoggedPacket& packet);
+  void add_control(log_format::ControlType /*type*/, ByteView /*body*/) {}
+
+  void scatter_block();
+  uint16_t take_tie_rank(Timestamp time, const Target& target);
+  uint32_t store_payload(const LoggedPacket& packet, uint32_t builder_index);
+
+  LogSlice log_;
+  const std::span<const CaptureInterface> interfaces_;
+  std::vector<Target> targets_;  // By log track.
+  absl::flat_hash_map<const FragmentBuilder*, uint32_t> builder_indexes_;
+  // By builder index. The builders' payload buffers are moved here, because a dense array stays in the cache.
+  std::vector<FragmentBuilder*> builders_ = {nullptr};
+  std::vector<PayloadBuffer> payloads_;
+  std::vector<Timestamp> tie_times_;  // Of the builder's last packet that was followed by one with its time.
+
+  LogDecoder decoder_;
+  std::array<LoggedPacket, LogDecoder::kTagLifetime> block_;
+  size_t block_size_ = 0;
+  // Of the previous packet.
+  Timestamp time_ = -1;
+  // The compiler would read 16 bits with a wider load, which waits for all earlier stores and their cache
+  // misses.
+  uint32_t node_rank_ = 0;
+  uint32_t builder_index_ = 0;
+  // The time of the last packet that can join a call without passing through the call's builder.
+  Timestamp unranked_time_ = -1;
+};
+
+}  // namespace callcap
