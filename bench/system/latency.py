@@ -20,7 +20,8 @@ from tools.harness.traffic import get_topology, list_calls, play_traffic
 PHASE_SECONDS = 8
 FAULT_DELAY_SECONDS = 2
 MEAN_PAUSE_SECONDS = 0.5
-SETUP_AND_SEAL_SECONDS = 70
+SETUP_SECONDS = 15
+SEAL_SECONDS = 60
 MEASUREMENT_SECONDS = 65
 
 
@@ -88,7 +89,7 @@ def main() -> None:
     parser.add_argument("--clients", type=int, default=50, help="concurrent fetch clients")
     parser.add_argument("--talk-seconds", type=int, default=180, help="duration of the longest fetched call")
     arguments = parser.parse_args()
-    measurement_start = arguments.talk_seconds + SETUP_AND_SEAL_SECONDS
+    measurement_start = arguments.talk_seconds + SETUP_SECONDS + SEAL_SECONDS
     scenario = {
         "seed": secrets.randbelow(10**9),
         "concurrent_calls": arguments.calls,
@@ -96,7 +97,7 @@ def main() -> None:
         "clock_spread_ms": 80,
         "scripted_calls": [{"talk_seconds": arguments.talk_seconds}],
     }
-    calls = [call for call in list_calls(scenario) if call["end_seconds"] < measurement_start - 55]
+    calls = [call for call in list_calls(scenario) if call["end_seconds"] < measurement_start - SEAL_SECONDS]
     random.shuffle(calls)
     longest_call = max(calls, key=lambda call: float(call["end_seconds"] - call["start_seconds"]))
     topology = add_benchmark_nodes(get_topology(scenario))
