@@ -4,6 +4,7 @@
 
 #include "codec/g711_lanes.h"
 #include "codec/g711_ranks.h"
+#include "codec/scratch_array.h"
 
 namespace callcap::codec {
 namespace {
@@ -20,7 +21,7 @@ G711Coder::G711Coder(const G711Parameters& parameters, const LaneKernels& kernel
 Bytes G711Coder::encode_samples(G711Law law, ByteView samples) const {
   if (samples.size() >= kMinSampleCount) {
     const size_t lane_size = get_lane_size(samples.size());
-    const Buffer ranks(lane_size * kLaneCount);
+    const ScratchArray<uint8_t> ranks(lane_size * kLaneCount);
     convert_codes_to_ranks(law, &samples[kLaneSeedSize], ranks.get_view());
     Bytes encoded = kernels_.encode_lanes(parameters_, law, ranks.get_view(), samples.data());
     const ByteView remainder = samples.last(samples.size() % kLaneCount);

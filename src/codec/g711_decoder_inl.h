@@ -70,6 +70,7 @@ class RowDecoder {
     for (size_t index = 0; index < kGroupCount; ++index) {
       groups_[index].predictor.reset_state(input.parameters);
       groups_[index].error_scale.reset_state(input.parameters);
+      groups_[index].rank = hn::Zero(kInts);
       groups_[index].state = hn::Reverse(kInts, hn::LoadU(kInts, states + get_first_lane(index)));
     }
   }
@@ -79,7 +80,9 @@ class RowDecoder {
     for (Group& group : groups_) {
       group.prediction = group.predictor.get_prediction();
       group.scale = group.error_scale.get_scale(input_.parameters);
-      group.rank = quantizer_.get_rank(group.prediction);
+      // Speech is refined twice, and starts from the previous rank so as not to wait for its longer
+      // predictor.
+      if (kOrder == kNoiseOrder) group.rank = quantizer_.get_rank(group.prediction);
     }
     refine_guesses();
   }

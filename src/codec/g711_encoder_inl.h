@@ -8,6 +8,7 @@
 #endif
 
 #include "codec/g711_model_inl.h"
+#include "codec/scratch_array.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace callcap::codec::HWY_NAMESPACE {
@@ -83,18 +84,21 @@ HWY_NOINLINE void compute_deviations(const G711Parameters& shared_parameters, G7
 
 // Encodes one symbol per lane, and appends the words that the states shift out. May overwrite kWidth words.
 HWY_INLINE Ints push_symbol(Ints state, const SlotRange& range, uint16_t*& words) {
-  const auto overflows = hn::Not(get_high_word(state) < range.size);
-  hn::StoreU(hn::TruncateTo(kWords, hn::BitCast(kUnsignedInts, hn::Compress(state, overflows))), kWords,
-             words);
-  words += hn::CountTrue(kInts, overflows);
-  state = hn::IfThenElse(overflows, get_high_word(state), state);
+  const auto fits = hn::RebindMask(
+      kInts, hn::BitCast(kUnsignedInts, state) < hn::BitCast(kUnsignedInts, hn::ShiftLeft<16>(range.size)));
+  hn::StoreU(hn::TruncateTo(kWords, hn::BitCast(kUnsignedInts, hn::CompressNot(state, fits))), kWords, words);
+  words += kWidth - hn::CountTrue(kInts, fits);
 
+  // The latency from one state to the next limits the speed, so the conversion does not wait for `fits`.
+  const Floats factor = hn::IfThenElse(hn::RebindMask(kFloats, fits), range.inverse_size,
+                                       range.inverse_size * broadcast_value(0x1p-16f));
   // The quotient is below 2^16, so its estimate, rounded to the nearest integer, is exact or one too large.
-  const Floats estimate = hn::MulAdd(hn::ConvertTo(kFloats, hn::BitCast(kUnsignedInts, state)),
-                                     range.inverse_size, broadcast_value(kRoundingBias));
+  const Floats estimate = hn::MulAdd(hn::ConvertTo(kFloats, hn::BitCast(kUnsignedInts, state)), factor,
+                                     broadcast_value(kRoundingBias));
   const Ints quotient = hn::BitCast(kInts, estimate) & broadcast_value(0x1ffff);
-  const Ints remainder = state - quotient * range.size;
-  const Ints correction = hn::BroadcastSignBit(remainder) & (range.size - broadcast_value(1 << 16));
+  const Ints remainder = hn::IfThenElse(fits, state, get_high_word(state)) - quotient * range.size;
+  // A shift by 31 would be compiled to a mask register, which has a longer latency.
+  const Ints correction = hn::ShiftRight<16>(remainder) & (range.size - broadcast_value(1 << 16));
   return hn::ShiftLeft<16>(quotient) + range.start + remainder + correction;
 }
 
@@ -102,6 +106,7 @@ HWY_INLINE Ints push_symbol(Ints state, const SlotRange& range, uint16_t*& words
 template <int kOrder>
 HWY_NOINLINE uint16_t* push_rows(const G711Parameters& shared_parameters, ByteView ranks,
                                  const Deviations* deviations, const uint8_t* seed, uint16_t* words) {
+  // A local copy stays in registers.
   const G711Parameters parameters = shared_parameters;
   uint16_t seed_words[kLaneCount];
   std::memcpy(seed_words, seed, sizeof(seed_words));
@@ -147,15 +152,14 @@ HWY_NOINLINE uint16_t* push_rows(const G711Parameters& shared_parameters, ByteVi
 inline Bytes encode_lanes(const G711Parameters& parameters, G711Law law, ByteView ranks,
                           const uint8_t* seed) {
   const bool is_noise = parameters.order == kNoiseOrder;
-  const auto deviations = std::make_unique_for_overwrite<Deviations[]>(ranks.size() / kWidth);
+  const ScratchArray<Deviations> deviations(ranks.size() / kWidth);
   (is_noise ? compute_deviations<kNoiseOrder> : compute_deviations<kSpeechOrder>)(parameters, law, ranks,
-                                                                                  deviations.get());
-  const auto words =
-      std::make_unique_for_overwrite<uint16_t[]>(ranks.size() + kStatesSize / sizeof(uint16_t));
+                                                                                  deviations.data());
+  const ScratchArray<uint16_t> words(ranks.size() + kStatesSize / sizeof(uint16_t));
   const uint16_t* end =
-      (is_noise ? push_rows<kNoiseOrder> : push_rows<kSpeechOrder>)(parameters, ranks, deviations.get(), seed,
-                                                                    words.get());
-  return {reinterpret_cast<const uint8_t*>(words.get()), reinterpret_cast<const uint8_t*>(end)};
+      (is_noise ? push_rows<kNoiseOrder> : push_rows<kSpeechOrder>)(parameters, ranks, deviations.data(),
+                                                                    seed, words.data());
+  return {reinterpret_cast<const uint8_t*>(words.data()), reinterpret_cast<const uint8_t*>(end)};
 }
 
 }  // namespace callcap::codec::HWY_NAMESPACE

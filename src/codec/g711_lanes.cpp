@@ -4,6 +4,8 @@
 
 // Vectors are class members here, which rules out the targets whose vectors have no size.
 #define HWY_DISABLED_TARGETS (HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV | HWY_SSSE3)
+// Selects the scalar fallback, because emulated vectors take most of a minute to compile.
+#define HWY_BROKEN_EMU128 1
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "codec/g711_lanes.cpp"
 #include <hwy/foreach_target.h>

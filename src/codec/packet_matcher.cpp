@@ -3,13 +3,15 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "codec/payload_chunks.h"
+#include "codec/scratch_array.h"
 
 namespace callcap::codec {
 namespace {
 
 // Bounds the work for payloads that were crafted to collide, which are then stored more than once.
 constexpr size_t kMaxProbeCount = 32;
-constexpr size_t kPrefetchDistance = 2048;
+constexpr size_t kPrefetchDistance = 6144;
+constexpr size_t kCacheLineSize = 64;
 
 uint32_t hash_payload(ByteView payload, uint64_t sum) {
   constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
@@ -22,10 +24,10 @@ uint16_t get_sequence_number(const PacketRecord& record) { return load_be16(&rec
 // Also prefetches the payloads that probably follow.
 CALLCAP_ALWAYS_INLINE ByteView get_payload(const PacketRecord& record, ByteView payloads) {
   const size_t upcoming_offset = record.payload_offset + kPrefetchDistance;
-  if (upcoming_offset + 128 < payloads.size()) {
+  if (upcoming_offset + 2 * kCacheLineSize < payloads.size()) {
     __builtin_prefetch(&payloads[upcoming_offset]);
-    __builtin_prefetch(&payloads[upcoming_offset + 64]);
-    __builtin_prefetch(&payloads[upcoming_offset + 128]);
+    __builtin_prefetch(&payloads[upcoming_offset + kCacheLineSize]);
+    __builtin_prefetch(&payloads[upcoming_offset + 2 * kCacheLineSize]);
   }
   return payloads.subspan(record.payload_offset, record.payload_size);
 }
@@ -33,9 +35,9 @@ CALLCAP_ALWAYS_INLINE ByteView get_payload(const PacketRecord& record, ByteView 
 class PacketMatcher {
  public:
   explicit PacketMatcher(size_t observation_count)
-      : packets_(std::make_unique_for_overwrite<Packet[]>(observation_count)),
-        slots_(std::bit_ceil(2 * observation_count)) {
-    result_.payloads.reserve(observation_count);
+      : packets_(observation_count), slots_(std::bit_ceil(2 * observation_count)) {
+    const size_t typical_payload_count = observation_count / 2;
+    result_.payloads.reserve(typical_payload_count);
   }
 
   CALLCAP_ALWAYS_INLINE void match_track(const Track& track, ByteView payloads) {
@@ -140,7 +142,7 @@ class PacketMatcher {
   }
 
   BlockMatches result_;
-  std::unique_ptr<Packet[]> packets_;
+  ScratchArray<Packet> packets_;
   size_t earlier_packet_count_ = 0;  // Only the packets of earlier tracks can be repeated.
   // An open addressing hash table of payloads. A slot is zero, or one plus the index of the first packet.
   std::vector<uint32_t> slots_;
@@ -149,7 +151,10 @@ class PacketMatcher {
 };
 
 CALLCAP_MULTIVERSIONED void match_fragment(const Fragment& fragment, PacketMatcher& matcher) {
-  for (const Track& track : fragment.tracks) matcher.match_track(track, fragment.payloads.get_view());
+  const ByteView payloads = fragment.payloads.get_view();
+  for (size_t offset = 0; offset < std::min(payloads.size(), kPrefetchDistance); offset += kCacheLineSize)
+    __builtin_prefetch(&payloads[offset]);
+  for (const Track& track : fragment.tracks) matcher.match_track(track, payloads);
 }
 
 }  // namespace

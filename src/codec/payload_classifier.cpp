@@ -16,28 +16,43 @@ constexpr uint32_t kMaxAudioMeanStep = 33;
 // A level is the mean of the 7-bit magnitudes of a payload's G.711 codes, in this fixed point.
 constexpr uint32_t kLevelScale = 160;
 constexpr uint32_t kMaxNoiseLevel = 32 * kLevelScale;
+// Random bytes almost never fall below these, so most audio needs no further test.
+constexpr uint32_t kMinRandomLevel = 48 * kLevelScale;
+constexpr uint32_t kMinRandomChunkStep = 18;
 constexpr uint32_t kNotAudioLevel = INT32_MAX;
+
+CALLCAP_ALWAYS_INLINE uint32_t sum_bytes(const PayloadChunk<uint8_t>& chunk) {
+  return __builtin_reduce_add(__builtin_convertvector(chunk.lanes, Vector<uint16_t, kPayloadChunkSize>));
+}
+
+// Tests the first `count` of `codes`, which is longer than one chunk.
+CALLCAP_ALWAYS_INLINE bool has_random_steps(ByteView codes, uint32_t count, uint8_t magnitude_mask) {
+  uint32_t step_sum = 0;
+  for (uint32_t offset = 0; offset < count; offset += kPayloadChunkSize) {
+    const auto current = (get_chunk<uint8_t>(codes, offset).lanes & 0x7f) ^ magnitude_mask;
+    const auto neighbour =
+        (get_chunk<uint8_t>(codes, offset == 0 ? 1 : offset - 1).lanes & 0x7f) ^ magnitude_mask;
+    step_sum += sum_bytes(
+        {__builtin_elementwise_max(current, neighbour) - __builtin_elementwise_min(current, neighbour)});
+    if (step_sum < kMinRandomChunkStep * kPayloadChunkSize) return false;
+  }
+  return step_sum > kMaxAudioMeanStep * count;
+}
 
 // `codes` is longer than one chunk.
 CALLCAP_ALWAYS_INLINE uint32_t measure_level(ByteView codes, G711Law law) {
   using Sums = decltype(PayloadChunk<uint16_t>::lanes);
-  constexpr size_t kMaxMeasuredSize = 512;  // The sums fit in 16 bits.
+  constexpr size_t kMaxMeasuredSize = 512;  // The sum fits in 16 bits.
   const auto magnitude_mask = static_cast<uint8_t>(get_magnitude_mask(law));
-  Sums magnitude_sums{};
-  Sums step_sums{};
+  Sums sums{};
   uint32_t count = 0;
   for (; count + kPayloadChunkSize <= std::min(codes.size(), kMaxMeasuredSize); count += kPayloadChunkSize) {
-    const auto current = (get_chunk<uint8_t>(codes, count).lanes & 0x7f) ^ magnitude_mask;
-    const auto neighbour =
-        (get_chunk<uint8_t>(codes, count == 0 ? 1 : count - 1).lanes & 0x7f) ^ magnitude_mask;
-    const auto magnitudes = __builtin_bit_cast(Sums, current);
-    const auto steps = __builtin_bit_cast(
-        Sums, __builtin_elementwise_max(current, neighbour) - __builtin_elementwise_min(current, neighbour));
-    magnitude_sums += (magnitudes & 0xff) + (magnitudes >> 8);
-    step_sums += (steps & 0xff) + (steps >> 8);
+    const auto magnitudes =
+        __builtin_bit_cast(Sums, (get_chunk<uint8_t>(codes, count).lanes & 0x7f) ^ magnitude_mask);
+    sums += (magnitudes & 0xff) + (magnitudes >> 8);
   }
-  if (__builtin_reduce_add(step_sums) > kMaxAudioMeanStep * count) return kNotAudioLevel;
-  return __builtin_reduce_add(magnitude_sums) * kLevelScale / count;
+  const uint32_t level = __builtin_reduce_add(sums) * kLevelScale / count;
+  return level >= kMinRandomLevel && has_random_steps(codes, count, magnitude_mask) ? kNotAudioLevel : level;
 }
 
 // Returns the level up to which a packet is taken to hold only the stream's background noise.

@@ -20,11 +20,15 @@ void write_track(const Track& track, ByteWriter& writer) {
       {reinterpret_cast<const uint8_t*>(track.packets.data()), track.packets.size() * sizeof(PacketRecord)});
 }
 
+ByteView read_packet_bytes(ByteReader& reader) {
+  return reader.read_bytes(reader.read_count(sizeof(PacketRecord)) * sizeof(PacketRecord));
+}
+
 Track read_track(ByteReader& reader) {
   Track track = read_track_descriptor(reader);
-  const ByteView packets = reader.read_bytes(reader.read_count(sizeof(PacketRecord)) * sizeof(PacketRecord));
+  const ByteView packets = read_packet_bytes(reader);
   track.packets.resize(packets.size() / sizeof(PacketRecord));
-  std::ranges::copy(packets, reinterpret_cast<uint8_t*>(track.packets.data()));
+  std::copy(packets.begin(), packets.end(), reinterpret_cast<uint8_t*>(track.packets.data()));
   return track;
 }
 
@@ -83,6 +87,18 @@ StatusOr<Fragment> parse_fragment(const SerializedFragment& serialized) {
   }
   for (const Track& track : fragment.tracks) RETURN_IF_ERROR(validate_track(track, fragment.payloads.size()));
   return fragment;
+}
+
+bool has_rtp_track(const SerializedFragment& serialized) {
+  ByteReader reader(serialized.tracks.get_view());
+  if (reader.read_fixed<uint8_t>() != kFormatVersion) return false;
+  read_fragment_descriptor(reader);
+  for (size_t count = reader.read_count(kMinSerializedTrackSize); count > 0 && !reader.has_failed();
+       --count) {
+    if (!read_track_descriptor(reader).header.empty()) return true;
+    read_packet_bytes(reader);
+  }
+  return false;
 }
 
 }  // namespace callcap

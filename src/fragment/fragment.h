@@ -83,5 +83,7 @@ struct SerializedFragment {
 SerializedFragment serialize_fragment(const Fragment& fragment);
 // Validates every offset and size, so write_frame is safe on the result.
 StatusOr<Fragment> parse_fragment(const SerializedFragment& serialized);
+// Reads only descriptors, so a malformed fragment may give either result.
+bool has_rtp_track(const SerializedFragment& serialized);
 
 }  // namespace callcap

@@ -14,10 +14,6 @@ constexpr size_t kGroupsPerJob = 64;
 // Lets fragments that several senders repeat at the same time meet.
 constexpr Duration kMinCollectionDuration = 100 * kMillisecond;
 
-bool has_rtp_track(const Fragment& fragment) {
-  return std::ranges::any_of(fragment.tracks, [](const Track& track) { return !track.header.empty(); });
-}
-
 }  // namespace
 
 Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
@@ -35,19 +31,21 @@ Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
   }
   statistics_.buffered_size += size;
   statistics_.received_size += size;
-  std::vector<SegmentWriter::PendingLocation> locations;
+  std::vector<PendingFragment> fragments;
   for (size_t index = 0; index < fragment_count; ++index) {
-    locations.push_back(add_fragment(
+    fragments.push_back(add_fragment(
         request.body.slice(), request.body.placement_keys(index),
         {std::move(request.attachments[2 * index]), std::move(request.attachments[2 * index + 1])}));
   }
 
   pb::WriteFragmentsResponse response;
   Status status;
-  for (const SegmentWriter::PendingLocation& location : locations) {
-    co_await location.wait_until_ready();
-    status.Update(location.get_value().status());
-    if (status.ok()) *response.add_locations() = *location.get_value();
+  for (const PendingFragment& fragment : fragments) {
+    co_await fragment.group.wait_until_ready();
+    const StatusOr<StoredGroup>& group = fragment.group.get_value();
+    status.Update(group.status());
+    pb::BlockLocation& location = *response.add_locations();
+    if (group.ok() && group->is_fragment_valid[fragment.index]) location = group->location;
   }
   statistics_.buffered_size -= size;
   // A holder's or the catalog's Unavailable would make the sender suspect this node.
@@ -55,33 +53,26 @@ Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
   co_return response;
 }
 
-SegmentWriter::PendingLocation SliceCollector::add_fragment(int64_t slice, uint64_t placement_key,
-                                                            const SerializedFragment& serialized) {
-  StatusOr<Fragment> fragment = parse_fragment(serialized);
-  if (!fragment.ok()) {
-    spdlog::error("refusing a fragment of slice {}: {}", slice, get_message(fragment.status()));
-    SegmentWriter::PendingLocation empty_location(context_.loop);
-    empty_location.set_value(pb::BlockLocation());
-    return empty_location;
-  }
+SliceCollector::PendingFragment SliceCollector::add_fragment(int64_t slice, uint64_t placement_key,
+                                                             SerializedFragment fragment) {
   ++statistics_.fragment_count;
   if (slice <= last_encoded_slice_) ++statistics_.late_fragment_count;
 
   const auto [entry, is_new_slice] = collections_.try_emplace(slice);
   if (is_new_slice) context_.loop.spawn_task(store_collection(slice));
   Collection& collection = entry->second;
-  const size_t size = serialized.tracks.size() + serialized.payloads.size();
+  const size_t size = fragment.tracks.size() + fragment.payloads.size();
   const auto [group_index, is_new_key] = collection.group_indexes.try_emplace(placement_key);
   if (is_new_key || collection.groups[group_index->second].size + size > kMaxGroupSize) {
     group_index->second = collection.groups.size();
-    collection.groups.push_back({.location = SegmentWriter::PendingLocation(context_.loop)});
+    collection.groups.push_back({.result = PendingGroup(context_.loop)});
   }
-  if (has_rtp_track(*fragment)) ++collection.media_fragment_counts[placement_key];
+  if (has_rtp_track(fragment)) ++collection.media_fragment_counts[placement_key];
   Group& group = collection.groups[group_index->second];
-  group.fragments.push_back(*std::move(fragment));
+  group.fragments.push_back(std::move(fragment));
   group.size += size;
   fragments_added_.notify_all();
-  return group.location;
+  return {group.result, group.fragments.size() - 1};
 }
 
 // True if a call has media from fewer nodes than in the previous slice, which suggests a delayed sender.
@@ -119,16 +110,36 @@ Task<> SliceCollector::store_collection(int64_t slice) {
   }
   for (size_t index = 0; index < groups.size(); ++index) {
     co_await locations[index].wait_until_ready();
-    groups[index].location.set_value(std::move(locations[index].get_value()));
+    Group& group = groups[index];
+    if (StatusOr<pb::BlockLocation>& location = locations[index].get_value(); location.ok()) {
+      group.result.set_value(StoredGroup{*std::move(location), std::move(group.is_fragment_valid)});
+    } else {
+      group.result.set_value(location.status());
+    }
   }
 }
 
 Task<std::vector<SharedBytes>> SliceCollector::encode_groups(std::span<Group> groups) {
   return run_in_worker(context_.loop, WorkerPool::kCompute, [groups] {
     std::vector<SharedBytes> blocks;
-    for (Group& group : groups) blocks.emplace_back(encode_block(std::exchange(group.fragments, {})));
+    for (Group& group : groups) blocks.emplace_back(encode_group(group));
     return blocks;
   });
+}
+
+// Parsing copies the packet records, which are then still in the cache for the encoder.
+Bytes SliceCollector::encode_group(Group& group) {
+  std::vector<Fragment> fragments;
+  for (const SerializedFragment& serialized : std::exchange(group.fragments, {})) {
+    StatusOr<Fragment> fragment = parse_fragment(serialized);
+    group.is_fragment_valid.push_back(fragment.ok());
+    if (fragment.ok()) {
+      fragments.push_back(*std::move(fragment));
+    } else {
+      spdlog::error("refusing a fragment: {}", get_message(fragment.status()));
+    }
+  }
+  return encode_block(fragments);
 }
 
 }  // namespace callcap

@@ -31,11 +31,21 @@ class SliceCollector {
   const Statistics& get_statistics() const { return statistics_; }
 
  private:
+  struct StoredGroup {
+    pb::BlockLocation location;
+    std::vector<bool> is_fragment_valid;  // The block lacks the malformed ones.
+  };
+  using PendingGroup = Future<StatusOr<StoredGroup>>;
+  struct PendingFragment {
+    PendingGroup group;
+    size_t index = 0;
+  };
   // The input and the result of one block.
   struct Group {
-    std::vector<Fragment> fragments;
+    std::vector<SerializedFragment> fragments;
     size_t size = 0;
-    SegmentWriter::PendingLocation location;
+    std::vector<bool> is_fragment_valid;
+    PendingGroup result;
   };
   struct Collection {
     std::vector<Group> groups;
@@ -43,11 +53,11 @@ class SliceCollector {
     std::map<uint64_t, size_t> media_fragment_counts;
   };
 
-  SegmentWriter::PendingLocation add_fragment(int64_t slice, uint64_t placement_key,
-                                              const SerializedFragment& serialized);
+  PendingFragment add_fragment(int64_t slice, uint64_t placement_key, SerializedFragment fragment);
   bool is_missing_fragments(const Collection& collection) const;
   Task<> store_collection(int64_t slice);
   Task<std::vector<SharedBytes>> encode_groups(std::span<Group> groups);
+  static Bytes encode_group(Group& group);
 
   NodeContext& context_;
   SegmentWriter& writer_;

@@ -109,6 +109,39 @@ TEST(BlockTest, RoundTripsArbitraryRecords) {
   }
 }
 
+TEST(BlockTest, RoundTripsTracksThatExceedTheInlineAndScratchMemory) {
+  expect_round_trip(make_sample_call(SampleAudio::kALaw, 40 * kSamplePacketCount));
+}
+
+TEST(BlockTest, DistinguishesPayloadsWithEqualHashes) {
+  // Permuting the words before the last two keeps the sum and the suffix that the hash uses.
+  std::array<uint32_t, 8> words = {1, 2, 3, 4, 5, 6, 7, 8};
+  Bytes payloads;
+  Track track;
+  do {
+    track.packets.push_back(
+        {.payload_offset = static_cast<uint32_t>(payloads.size()), .payload_size = sizeof(words)});
+    payloads.resize(payloads.size() + sizeof(words));
+    store_unaligned(&payloads[track.packets.back().payload_offset], words);
+  } while (std::next_permutation(words.begin(), words.end() - 2));
+  Track reversed_track = track;
+  std::ranges::reverse(reversed_track.packets);
+  expect_round_trip(
+      std::vector<Fragment>{{.tracks = {track, reversed_track}, .payloads = SharedBytes(payloads)}});
+}
+
+TEST(BlockTest, ReturnsDataLossOrValidFragmentsAfterAnyBitFlip) {
+  Bytes block = encode_block(make_sample_call(SampleAudio::kMuLaw, 8));
+  for (size_t bit = 0; bit < 8 * block.size(); ++bit) {
+    block[bit / 8] ^= 1 << bit % 8;
+    const StatusOr<std::vector<Fragment>> decoded = decode_block(block);
+    ASSERT_TRUE(decoded.ok() || absl::IsDataLoss(decoded.status())) << bit;
+    for (const Fragment& fragment : decoded.value_or(std::vector<Fragment>()))
+      ASSERT_TRUE(parse_fragment(serialize_fragment(fragment)).ok()) << bit;
+    block[bit / 8] ^= 1 << bit % 8;
+  }
+}
+
 TEST(BlockTest, PadsABlockThatWouldExceedTheDecodingBudget) {
   const Track track{.packets = std::vector<PacketRecord>(100'000, {.payload_size = 1})};
   const std::vector<Fragment> fragments = {{.tracks = {track}, .payloads = SharedBytes(Bytes(1))}};

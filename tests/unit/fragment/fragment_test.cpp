@@ -55,6 +55,14 @@ TEST(FragmentTest, SerializationKeepsEveryField) {
   EXPECT_EQ(parsed.payloads.data(), expected.payloads.data());
 }
 
+TEST(FragmentTest, FindsAnRtpTrackAfterAVerbatimTrackWithoutParsing) {
+  Fragment fragment = make_fragment("");
+  EXPECT_FALSE(has_rtp_track(serialize_fragment(fragment)));
+  fragment.tracks.push_back(make_fragment(std::string(80, '4')).tracks[0]);
+  EXPECT_TRUE(has_rtp_track(serialize_fragment(fragment)));
+  EXPECT_FALSE(has_rtp_track({}));
+}
+
 TEST(FragmentTest, RejectsEveryTruncation) {
   const SerializedFragment serialized = serialize_fragment(make_fragment(""));
   for (size_t size = 0; size < serialized.tracks.size(); ++size) {

@@ -1,0 +1,130 @@
+#include <fmt/format.h>
+
+#include "codec/block.h"
+#include "codec/block_format.h"
+#include "codec/decoding_budget.h"
+#include "codec/packet_coder.h"
+#include "codec/payload_chunks.h"
+#include "fragment/descriptors.h"
+
+namespace callcap {
+namespace {
+
+using namespace codec;
+
+// Returns fragments whose tracks have the right number of zeroed packet records.
+std::vector<Fragment> decode_metadata(ByteReader& reader, DecodingBudget& budget) {
+  const auto read_count = [&](uint64_t element_cost) -> size_t {
+    const auto count = reader.read_varint<uint32_t>();
+    if (!budget.charge_cost(count * element_cost)) reader.set_failed();
+    return reader.has_failed() ? 0 : count;
+  };
+  std::vector<Fragment> fragments(read_count(DecodingBudget::kTrackOrFragmentCost));
+  for (Fragment& fragment : fragments) {
+    fragment = read_fragment_descriptor(reader);
+    fragment.tracks.resize(read_count(DecodingBudget::kTrackOrFragmentCost));
+    for (Track& track : fragment.tracks) {
+      track = read_track_descriptor(reader);
+      track.packets.resize(read_count(DecodingBudget::kPacketCost));
+    }
+  }
+  return fragments;
+}
+
+// The start of each section in the concatenation of all decoded sections, and the end of the last.
+using SectionOffsets = std::array<size_t, kSectionCount + 1>;
+
+// Fills the offsets and sizes of `payloads`.
+std::optional<SectionOffsets> read_payload_table(size_t metadata_size, TableView payloads,
+                                                 BitReader& reader) {
+  Column sections(payloads.row_count);
+  read_difference_column(sections, reader);
+  std::array<IndexRuns, kSectionCount> section_runs;
+  for (size_t start = 0, size = 0; start < sections.size(); start += size) {
+    if (sections[start] >= kSectionCount) return std::nullopt;
+    size = count_leading_values(ColumnView(sections).subspan(start), sections[start]);
+    section_runs[sections[start]].push_back(
+        {static_cast<uint32_t>(start), static_cast<uint32_t>(size), true});
+  }
+
+  SectionOffsets offsets{};
+  size_t offset = 0;
+  for (size_t section = 0; section < kSectionCount; ++section) {
+    if (section == kTextIndex) offset += metadata_size;
+    Column sizes(count_new_indexes(section_runs[section]));
+    read_column(sizes, reader);
+    const uint32_t* next_size = sizes.data();
+    for (const IndexRun run : section_runs[section]) {
+      for (size_t index = run.first_index; index < size_t{run.first_index} + run.size; ++index) {
+        const uint32_t size = *next_size++;
+        if (size > kMaxPayloadSize) return std::nullopt;
+        payloads[kOffsetColumn][index] = static_cast<uint32_t>(offset);
+        payloads[kSizeColumn][index] = size;
+        offset += size;
+      }
+    }
+    offsets[section + 1] = offset;
+  }
+  if (reader.has_failed() || offset > UINT32_MAX) return std::nullopt;
+  return offsets;
+}
+
+std::optional<SharedBytes> read_sections(const SectionOffsets& offsets, ByteReader& reader) {
+  const Buffer content(offsets.back());
+  std::array<SectionDecoding, kSectionCount> sections;
+  for (size_t index = 0; index < kSectionCount; ++index) {
+    const size_t size = offsets[index + 1] - offsets[index];
+    if (size > 0)
+      sections[index] = {reader.read_sized_bytes(), content.get_view().subspan(offsets[index], size)};
+  }
+  if (!decode_sections(sections)) return std::nullopt;
+  return content.share_prefix(content.size());
+}
+
+CALLCAP_MULTIVERSIONED void compute_payload_sums(ByteView content, TableView payloads) {
+  for (size_t index = 0; index < payloads.row_count; ++index) {
+    const ByteView payload = content.subspan(payloads[kOffsetColumn][index], payloads[kSizeColumn][index]);
+    payloads[kSumColumn][index] = fold_payload_sum(sum_payload(payload));
+  }
+}
+
+}  // namespace
+
+StatusOr<std::vector<Fragment>> decode_block(ByteView block) {
+  const auto make_error = [&](std::string_view part) {
+    return absl::DataLossError(fmt::format("block of {} bytes has malformed {}", block.size(), part));
+  };
+  ByteReader reader(block);
+  if (const auto version = reader.read_fixed<uint8_t>(); version != kFormatVersion) {
+    return absl::DataLossError(
+        fmt::format("block has format version {}, expected {}", version, kFormatVersion));
+  }
+  DecodingBudget budget(block.size());
+  const size_t metadata_size = reader.read_varint<uint32_t>();
+  BitReader columns(reader.read_sized_bytes());
+  const size_t payload_count = columns.read_number();
+  if (!budget.charge_cost(payload_count * DecodingBudget::kPayloadCost)) return make_error("payload sizes");
+  Table<kPayloadColumnCount> payloads(payload_count);
+  const std::optional<SectionOffsets> offsets =
+      read_payload_table(metadata_size, payloads.get_view(), columns);
+  if (!offsets || !budget.charge_cost(offsets->back())) return make_error("payload sizes");
+  const std::optional<SharedBytes> content = read_sections(*offsets, reader);
+  if (!content) return make_error("sections");
+
+  ByteReader metadata(content->get_view().subspan((*offsets)[kTextIndex], metadata_size));
+  std::vector<Fragment> fragments = decode_metadata(metadata, budget);
+  if (metadata.has_failed()) return make_error("metadata");
+
+  compute_payload_sums(content->get_view(), payloads.get_view());
+  PacketCoder packet_coder(payloads.get_view(), count_observations(fragments));
+  for (Fragment& fragment : fragments) {
+    fragment.payloads = *content;
+    for (Track& track : fragment.tracks) {
+      if (!packet_coder.read_packets(track, columns)) return make_error("packet columns");
+      track.header = xor_header_with_first_packet(track);
+    }
+  }
+  return fragments;
+}
+
+}  // namespace callcap
