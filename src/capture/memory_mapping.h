@@ -22,7 +22,8 @@ using MemoryMapping = std::unique_ptr<T, MappingDeleter>;
 template <typename T>
 StatusOr<MemoryMapping<T>> map_bpf_memory(int map_descriptor, size_t offset, size_t size) {
   const int protection = std::is_const_v<T> ? PROT_READ : PROT_READ | PROT_WRITE;
-  void* address = mmap(nullptr, size, protection, MAP_SHARED, map_descriptor, static_cast<off_t>(offset));
+  void* address =
+      mmap(nullptr, size, protection, MAP_SHARED | MAP_POPULATE, map_descriptor, static_cast<off_t>(offset));
   if (address == MAP_FAILED) return make_system_error(errno, "cannot map a BPF map into memory");
   return MemoryMapping<T>(static_cast<T*>(address), MappingDeleter{size});
 }
