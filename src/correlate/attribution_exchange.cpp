@@ -99,7 +99,7 @@ void Attributor::answer_request(const std::string& sender, const pb::MediaItem& 
   }
   // The stream does not pass a capture point of this node, unless the node lost packets or has removed it.
   const TimeRange recent = {state_.now - kStreamIdleTimeout, state_.now};
-  if (has_similar_stream || !recent.contains(request.range_start()) ||
+  if (has_similar_stream || !recent.contains(request.range_start()) || filters_.has_media_loss(recent) ||
       state_.peers.get_local_signaling_losses().overlaps(recent)) {
     return;
   }

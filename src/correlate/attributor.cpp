@@ -110,7 +110,7 @@ bool can_binding_arrive(const EngineState& state, const Stream& stream, const St
 void trace_verdict(const EngineState& state, const Stream& stream, const StreamRange& range) {
   if (!spdlog::should_log(spdlog::level::trace)) return;
   std::vector<uint16_t> legs;
-  for (const LegId& leg : range.verdict.get_affected_legs()) legs.push_back(leg.call_id_hash);
+  for (const LegId& leg : range.verdict.get_affected_legs()) legs.push_back(leg.tag_hash);
   spdlog::trace("{} at {}: {} ssrc={:08x} from {}: {} evidence={} legs={:04x} final={} lost_evidence={}",
                 state.options.node, format_time(state.now), format_addresses(stream.key), stream.key.ssrc,
                 format_time(range.start), pb::AttributedRange::Kind_Name(to_proto(range).kind()),
@@ -118,9 +118,21 @@ void trace_verdict(const EngineState& state, const Stream& stream, const StreamR
                 range.has_lost_evidence);
 }
 
+void trace_binding(const EngineState& state, const MediaBinding& binding) {
+  if (!spdlog::should_log(spdlog::level::trace)) return;
+  spdlog::trace(
+      "{} at {}: binding {} peer={} from {} to {} call_start={} leg={:04x} root={:04x} sender={} shed={}",
+      state.options.node, format_time(state.now), format_endpoint(binding.local),
+      format_endpoint(binding.peer), format_time(binding.range.start),
+      binding.range.end == kMaxTimestamp ? "open" : format_time(binding.range.end),
+      format_time(binding.call_start), binding.call.leg.tag_hash & 0xffff,
+      binding.call.root.tag_hash & 0xffff, binding.sender, binding.is_shed);
+}
+
 }  // namespace
 
 void Attributor::add_binding(MediaBinding binding) {
+  trace_binding(state_, binding);
   binding.call.reuse_time = state_.bindings.find_reuse_time(binding.call);
   const std::optional<MediaBinding> previous = state_.bindings.store_binding(binding, state_.now);
   const bool is_new = !previous;

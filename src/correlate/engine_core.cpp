@@ -178,7 +178,7 @@ void EngineCore::add_capture_loss(const CaptureLoss& loss) {
   *reported.mutable_range() = to_proto(loss.range);
   reported.set_reason(get_loss_reason(loss.scope));
   reported.set_affects_signaling(loss.scope != CaptureLoss::Scope::kMedia);
-  if (!reported.affects_signaling()) return;
+  if (!reported.affects_signaling()) return filters_.add_unmatched_loss(loss.range);
   state_.peers.add_local_signaling_loss(loss.range);
   future_signaling_losses_.push_back(loss.range);
   apply_signaling_losses();

@@ -16,7 +16,9 @@ class FilterManager {
   // Directs `endpoint` to the media ring. Media of `leg` can have used it since `start`.
   void capture_endpoint(const Endpoint& endpoint, const LegId& leg, Timestamp start);
   bool is_captured(const Endpoint& endpoint) const { return installation_times_.contains(endpoint); }
+  // Call it for a loss of all media too.
   void add_unmatched_loss(const TimeRange& range) { unmatched_losses_.add_range(range); }
+  bool has_media_loss(const TimeRange& range) const { return unmatched_losses_.overlaps(range); }
   // See CaptureLoss::Scope::kFilterDelay.
   void add_filter_delay(const TimeRange& range);
   // Emits the gaps that missing or stale filters caused, for the time ranges that end before `time`.

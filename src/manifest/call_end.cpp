@@ -121,6 +121,9 @@ class CallEndFinder {
       if (!has_other_open_endpoint(leg, record))
         return {std::max(ended->end(), last_media_), ended->end_reason()};
     }
+    // A node reports nothing about a leg after its refusal, and the silence is that of a shed filter.
+    if (std::ranges::any_of(leg.records, &pb::Record::has_shed) || call_.find_refusal())
+      return {.time = last_activity, .is_open = true};
     // Another leg's BYE, while this node was down, probably ended this leg too.
     // Only captured media disproves that, because the ports' next calls give this one gaps.
     const bool has_missed_bye =

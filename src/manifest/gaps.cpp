@@ -32,11 +32,7 @@ class GapFinder {
       if (gap.key() != 0 && resolved_keys.contains(gap.key())) continue;
       if (gap.has_holder() && std::ranges::count(call_.legs, from_proto(gap.holder()), &CallLeg::id) > 0)
         continue;
-      const auto node = nodes_.find(record->node());
-      if (gap.log_end() != 0 && node != nodes_.end() &&
-          node->second.get_captured_ranges().contains_range({gap.log_end(), gap.log_end() + 1})) {
-        continue;
-      }
+      if (is_log_continued(record->node(), gap.log_end())) continue;
       const Timestamp start = gap.range().start();
       if (end_.reason == "media_timeout" && start >= window_.end) continue;
       add_gap(record->node(), {start, std::max(gap.range().end(), start + 1)}, gap.reason(), gap.message());
@@ -45,7 +41,7 @@ class GapFinder {
       for (const pb::Record* record : leg.records) {
         if (!record->has_shed()) continue;
         // No node reports the end of a leg that it shed.
-        add_call_gap({leg.start, get_hidden_end(leg.states.empty())},
+        add_call_gap({leg.start, get_hidden_end(leg.states.empty() || end_.is_open)},
                      /*may_hide_leg=*/call_.find_refusal() != nullptr, "shed",
                      fmt::format("{} shed a leg of the call: {}", record->node(), record->shed().reason()));
       }
@@ -61,6 +57,7 @@ class GapFinder {
       const pb::ExpectationRecord& expectation = record->expectation();
       const std::string& node = expectation.expected_node();
       if (expectation.binding_key() == 0 || receipts.contains({node, expectation.binding_key()})) continue;
+      if (is_log_continued(record->node(), expectation.log_end())) continue;
       const Timestamp binding_end = expectation.range().end() == 0 ? end_.time : expectation.range().end();
       // Media can precede its SDP and trail the end of its binding.
       add_gap(node,
@@ -151,6 +148,13 @@ class GapFinder {
     RangeSet& existing = gap_ranges_[node];
     gaps_[{node, reason, message}].add_ranges(existing.get_complement(range));
     existing.add_range(range);
+  }
+
+  // See GapRecord.log_end.
+  bool is_log_continued(const std::string& node, Timestamp log_end) const {
+    const auto entry = nodes_.find(node);
+    return log_end != 0 && entry != nodes_.end() &&
+           entry->second.get_captured_ranges().contains_range({log_end, log_end + 1});
   }
 
   void add_uncovered_range(const std::string& node, TimeRange range) {

@@ -79,9 +79,7 @@ void shed_parent(TrackerState& state, const Leg& child, Leg& parent) {
 
 void shed_leg(TrackerState& state, Leg& leg, NodeId refusing_node, const std::string& reason, NodeId source) {
   if (leg.admission == Admission::kShed) return;
-  const Timestamp peer_time = leg.unpublished_change_time;
   state.mark_changed(leg);
-  leg.unpublished_change_time = std::max(peer_time, state.now);
   leg.admission = Admission::kShed;
   leg.refusing_node = refusing_node;
   leg.refusal_reason = reason;
@@ -145,7 +143,9 @@ void send_reversed_leg(TrackerState& state, const Leg& leg, const Hop& hop, cons
 }
 
 void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb::SignalingItem& item) {
-  leg.call_start = std::min(leg.call_start, item.time() - item.call_age());
+  // A node that reads a backlog gets items ahead of its own time, which then says nothing about the call.
+  const bool is_new = leg.start == 0 && leg.peers.empty();
+  leg.call_start = std::min(is_new ? kMaxTimestamp : leg.call_start, item.time() - item.call_age());
   if (item.has_ancestry()) {
     const pb::SignalingItem::Ancestry& ancestry = item.ancestry();
     update_ancestry(state, leg, {from_proto(ancestry.root()), ancestry.link_time(), ancestry.depth()},
@@ -160,11 +160,6 @@ void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb:
     leg.is_refusable &= item.is_in_setup() && state.now < item.time() + kSetupMargin;
     if (!item.is_undecided()) decide_admission(state, leg);
   }
-  // A node that reads a backlog gets items ahead of its own time, but the refusal must not precede the call.
-  const bool may_publish_refusal = leg.admission == Admission::kShed
-                                       ? leg.unpublished_change_time != 0
-                                       : leg.admission == Admission::kUndecided && leg.start == 0;
-  if (may_publish_refusal) leg.unpublished_change_time = std::max(leg.unpublished_change_time, item.time());
 }
 
 void reset_identity(TrackerState& state, Leg& leg, Timestamp call_start) {

@@ -38,6 +38,7 @@ void separate_control_session(TrackerState& state, Leg& leg, NodeId sender, Time
 void add_control_command(TrackerState& state, Leg& leg, const Hop& hop, std::string_view call_id) {
   if (leg.start == 0) {
     leg.start = state.now;
+    leg.call_start = std::min(leg.call_start, leg.start);
     leg.call_id = call_id.substr(0, kMaxCallIdSize);
     leg.has_outside_controller = hop.source.node == kNoNode;
     state.mark_changed(leg);

@@ -132,7 +132,7 @@ void publish_leg(TrackerState& state, Leg& leg) {
     // A relay links legs whose first node may be down.
     const bool is_linked_without_sip = !leg.has_sip && !(leg.parents.empty() && leg.children.empty());
     if (leg.is_entry || leg.refusing_node == kThisNode || is_linked_without_sip)
-      publish_refusal(state, leg, time);
+      publish_refusal(state, leg, std::max(time, leg.call_start));
     return;
   }
   if (leg.has_sip || (leg.has_outside_controller && leg.parents.empty())) publish_state(state, leg, time);

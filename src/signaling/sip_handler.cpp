@@ -35,6 +35,7 @@ void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.from_number = get_sip_user(is_from_caller ? message.from : message.to).substr(0, kMaxNameSize);
   leg.to_number = get_sip_user(is_from_caller ? message.to : message.from).substr(0, kMaxNameSize);
   if (leg.start == 0) leg.start = state.now;
+  leg.call_start = std::min(leg.call_start, leg.start);
   leg.end = 0;
   leg.dialogs.clear();
   leg.is_entry = !event.hop.source.is_other_node();

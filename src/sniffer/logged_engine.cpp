@@ -87,6 +87,9 @@ BatchOutput LoggedEngine::finish_input(Timestamp checkpoint_time) {
     if (record.has_gap() && record.gap().range().start() >= checkpoint_time) {
       record.mutable_gap()->set_log_end(metadata_.end_time());
     }
+    // This copy sends no attribution, so a stream that it reports gets no receipt.
+    if (record.expectation().range().end() != 0)
+      record.mutable_expectation()->set_log_end(metadata_.end_time());
   }
   complete_until_ = metadata_.end_time();
   return finish_batch(metadata_);

@@ -144,7 +144,7 @@ void Fabric::run_step() {
   now_ += kStep;
   for (auto& [name, node] : nodes_) {
     if (node.outage.contains(now_)) continue;
-    if (node.outage.end == now_) node.engine->add_capture_loss({CaptureLoss::Scope::kDetached, node.outage});
+    if (node.outage.end == now_) node.engine->add_capture_loss({node.outage_scope, node.outage});
     node.engine->advance_time(now_);
     collect_output(node);
     while (!node.outbox.empty() && node.outbox.front().first <= now_ && !node.partition.contains(now_)) {

@@ -77,6 +77,7 @@ class Fabric {
     std::vector<Timestamp> complete_times;  // After each step.
     TimeRange partition;                    // The node's peer updates are delayed until its end.
     TimeRange outage;                       // The node sees no packet, and reports a loss at its end.
+    CaptureLoss::Scope outage_scope = CaptureLoss::Scope::kDetached;
     std::deque<std::pair<Timestamp, AddressedPeerUpdate>> outbox;
   };
 

@@ -520,6 +520,20 @@ TEST(FilterTest, ShedFilterGivesNoGapToTheSameSsrcWithOtherTimestamps) {
   expect_exact_call(fabric, admitted);
 }
 
+TEST(FailureTest, RelayThatLostMediaDoesNotDenyAStreamThatItForwarded) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = make_call(2);
+  second.access = first.access;
+  fabric.get_node(kRelay).outage = get_range(11.1, 13);
+  fabric.get_node(kRelay).outage_scope = CaptureLoss::Scope::kMedia;
+  fabric.send_call(1, 10, first, 10);
+  fabric.send_rtp(11.4, 12.5, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
+  fabric.send_call(11, 20, second, 20);
+  fabric.run_until(60);
+  EXPECT_EQ(fabric.check_call(second).foreign_count, 0);
+}
+
 TEST(FilterTest, UnmatchedLossGivesAGapForStaleMediaOnAnotherCallsPort) {
   Fabric fabric;
   const Call first = make_call(1);

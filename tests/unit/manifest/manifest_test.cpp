@@ -529,6 +529,27 @@ TEST_F(ManifestTest, ShedCallIsNotCapturedUnlessAlreadySealed) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay shed 0 67"));
 }
 
+TEST_F(ManifestTest, EndOfASealedCallWithALateRefusalDoesNotFollowTheCoverage) {
+  records = {leg.make_state("proxy", get_time(2)), leg.make_shed("relay")};
+  set_coverage("proxy", {{-1000, 200}});
+  const std::string revision = build_single_manifest().revision();
+  set_coverage("proxy", {{-1000, 300}});
+  EXPECT_EQ(build_single_manifest().revision(), revision);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other shed 0 14402"));
+}
+
+TEST_F(ManifestTest, ExpectationOfATakeoverIsVoidOnceTheLogContinues) {
+  add_answered_call(30);
+  add_bye(30);
+  pb::ExpectationRecord& expectation =
+      *records.emplace_back(make_record(leg.get_id(), "relay", get_time(10))).mutable_expectation();
+  expectation.set_expected_node("gateway");
+  expectation.set_binding_key(99);
+  EXPECT_FALSE(build_single_manifest().gaps().empty());
+  expectation.set_log_end(get_time(11));
+  EXPECT_TRUE(build_single_manifest().gaps().empty());
+}
+
 TEST_F(ManifestTest, ShedLegThatJoinsAnAnsweredCallIsAGap) {
   add_answered_call(30);
   add_bye(30);

@@ -109,15 +109,17 @@ TEST_F(AdmissionTest, LegThatJoinsDirectlyAfterTheAnswerIsNotRefused) {
   EXPECT_THAT(get_records("gateway", pb::Record::kShed), IsEmpty());
 }
 
-TEST_F(AdmissionTest, RefusalOfANodeWithABacklogDoesNotPrecedeTheCall) {
+TEST_F(AdmissionTest, RefusalAndBindingOfANodeWithABacklogDoNotPrecedeTheCall) {
   pb::SignalingItem item;
   *item.mutable_leg() = to_proto(incoming.get_leg());
   item.set_time(now + 10 * kSecond);
   item.set_is_in_setup(true);
   item.set_is_undecided(true);
+  item.mutable_binding_start()->set_id(1);
   nodes["relay"].tracker->set_admission(0, 0, "cpu");
   nodes["relay"].tracker->add_peer_item("proxy", item.SerializeAsString());
   EXPECT_EQ(get_records("relay", pb::Record::kShed).at(0).time(), item.time());
+  EXPECT_EQ(nodes["relay"].bindings.at(1).call_start, item.time());
 }
 
 }  // namespace
