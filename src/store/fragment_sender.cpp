@@ -27,6 +27,8 @@ constexpr Duration kMaxEncoderBackoff = kMinute;
 // 2^16 divided by the golden ratio: any number of consecutive multiples is spread evenly modulo 2^16.
 constexpr uint16_t kSendPhaseStep = 40503;
 
+bool is_final_status(const Status& status) { return status.ok() || absl::IsInvalidArgument(status); }
+
 }  // namespace
 
 FragmentSender::FragmentSender(NodeContext& context)
@@ -34,9 +36,34 @@ FragmentSender::FragmentSender(NodeContext& context)
 
 Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placement_key, int64_t slice,
                                                                  SerializedFragment fragment) {
+  const std::optional<std::string> node = choose_node(placement_key, {});
+  if (!node) co_return absl::UnavailableError("the cluster has no store node");
+  const bool is_backlog = get_time_until(slice, kMaxSliceEncodeDelay) < 0;
+  const BatchEntry entry = add_to_batch({*node, slice}, placement_key, fragment,
+                                        is_backlog ? kLateSendWindow : get_send_window(slice));
+  Batch& batch = *entry.batch;
+  if (batch.first_attempts.empty()) context_.loop.spawn_task(resume_first_attempts(entry.batch));
+  co_await Suspend{[&](std::coroutine_handle<> handle) { batch.first_attempts.push_back(handle); }};
+  if (batch.response.is_ready()) {
+    StatusOr<pb::BlockLocation> location = get_location(entry);
+    if (is_final_status(location.status())) co_return location;
+  }
+  co_return co_await retry_write(entry, placement_key, std::move(fragment));
+}
+
+Task<StatusOr<pb::BlockLocation>> FragmentSender::retry_write(BatchEntry first_attempt,
+                                                              uint64_t placement_key,
+                                                              SerializedFragment fragment) {
+  const int64_t slice = first_attempt.batch->key.second;
+  std::vector<std::string> tried_nodes = {first_attempt.batch->key.first};
   TaskGroup<StatusOr<pb::BlockLocation>> attempts(context_.loop);
-  std::vector<std::string> tried_nodes;
-  Status status = absl::UnavailableError("the cluster has no store node");
+  Status status;
+  if (first_attempt.batch->response.is_ready()) {
+    status = get_location(first_attempt).status();
+  } else {
+    backoff_.record_failure(tried_nodes[0]);
+    attempts.add_task(wait_for_location(first_attempt));
+  }
   while (true) {
     std::optional<std::string> node;
     const size_t suspected_count = std::ranges::count_if(
@@ -45,19 +72,14 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
       node = choose_node(placement_key, tried_nodes);
     Duration timeout = kMaxTimestamp;
     if (node) {
-      const bool is_backlog = tried_nodes.empty() && get_time_until(slice, kMaxSliceEncodeDelay) < 0;
-      const Duration send_window =
-          is_backlog ? kLateSendWindow
-                     : std::clamp<Duration>(get_time_until(slice, kFragmentSendDeadline), 0, kMaxSendWindow);
-      attempts.add_task(send_in_batch({*node, slice}, placement_key, fragment, send_window));
+      attempts.add_task(
+          wait_for_location(add_to_batch({*node, slice}, placement_key, fragment, get_send_window(slice))));
       tried_nodes.push_back(*node);
-      timeout = std::clamp(get_time_until(slice, kFragmentFailoverDelay), kMinFailoverDelay,
-                           kFragmentFailoverDelay);
+      timeout = get_failover_timeout(slice);
     } else if (attempts.get_pending_count() == 0) {
       co_return status;
     }
-    // The first attempt lasts until the time at which the call's other senders fail over too.
-    const bool ends_on_suspicion = node && tried_nodes.size() > 1 && !context_.peers.is_suspected(*node);
+    const bool ends_on_suspicion = node && !context_.peers.is_suspected(*node);
     std::optional<StatusOr<pb::BlockLocation>> location;
     do {
       const Duration delay = ends_on_suspicion ? std::min(timeout, kSuspicionPollInterval) : timeout;
@@ -66,7 +88,7 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
     } while (!location && timeout > 0 && !context_.peers.is_suspected(*node));
     if (!location) {
       backoff_.record_failure(*node);
-    } else if (location->ok() || absl::IsInvalidArgument(location->status())) {
+    } else if (is_final_status(location->status())) {
       co_return *std::move(location);
     } else {
       status = location->status();
@@ -92,35 +114,58 @@ Duration FragmentSender::get_time_until(int64_t slice, Duration delay_after_end)
   return get_slice_start(slice + 1) + delay_after_end - context_.clock.get_time();
 }
 
-Task<StatusOr<pb::BlockLocation>> FragmentSender::send_in_batch(BatchKey key, uint64_t placement_key,
-                                                                SerializedFragment fragment,
-                                                                Duration send_window) {
+Duration FragmentSender::get_send_window(int64_t slice) const {
+  return std::clamp<Duration>(get_time_until(slice, kFragmentSendDeadline), 0, kMaxSendWindow);
+}
+
+Duration FragmentSender::get_failover_timeout(int64_t slice) const {
+  return std::clamp(get_time_until(slice, kFragmentFailoverDelay), kMinFailoverDelay, kFragmentFailoverDelay);
+}
+
+FragmentSender::BatchEntry FragmentSender::add_to_batch(const BatchKey& key, uint64_t placement_key,
+                                                        SerializedFragment fragment, Duration send_window) {
   const size_t size = fragment.tracks.size() + fragment.payloads.size();
   std::shared_ptr<Batch> batch = open_batches_[key];
   if (!batch || batch->size + size > kMaxBatchSize) {
     batch = std::make_shared<Batch>(
-        Batch{.response = Future<StatusOr<pb::WriteFragmentsResponse>>(context_.loop)});
+        Batch{.key = key, .response = Future<StatusOr<pb::WriteFragmentsResponse>>(context_.loop)});
     batch->request.body.set_slice(key.second);
     open_batches_[key] = batch;
-    context_.loop.spawn_task(send_batch(key, batch, send_window));
+    context_.loop.spawn_task(send_batch(batch, send_window));
   }
   const int index = batch->request.body.placement_keys_size();
   batch->request.body.add_placement_keys(placement_key);
   batch->request.attachments.push_back(std::move(fragment.tracks));
   batch->request.attachments.push_back(std::move(fragment.payloads));
   batch->size += size;
-
-  co_await batch->response.wait_until_ready();
-  const StatusOr<pb::WriteFragmentsResponse>& response = batch->response.get_value();
-  if (!response.ok()) co_return add_context(response.status(), "store node " + key.first);
-  if (index >= response->locations_size() || response->locations(index).size() == 0) {
-    co_return absl::InvalidArgumentError(
-        fmt::format("store node {} cannot parse a fragment of slice {}", key.first, key.second));
-  }
-  co_return response->locations(index);
+  return {std::move(batch), index};
 }
 
-Task<> FragmentSender::send_batch(BatchKey key, std::shared_ptr<Batch> batch, Duration send_window) {
+StatusOr<pb::BlockLocation> FragmentSender::get_location(const BatchEntry& entry) {
+  const auto& [batch, index] = entry;
+  const BatchKey& key = batch->key;
+  const StatusOr<pb::WriteFragmentsResponse>& response = batch->response.get_value();
+  if (!response.ok()) return add_context(response.status(), "store node " + key.first);
+  if (index >= response->locations_size() || response->locations(index).size() == 0) {
+    return absl::InvalidArgumentError(
+        fmt::format("store node {} cannot parse a fragment of slice {}", key.first, key.second));
+  }
+  return response->locations(index);
+}
+
+Task<StatusOr<pb::BlockLocation>> FragmentSender::wait_for_location(BatchEntry entry) {
+  co_await entry.batch->response.wait_until_ready();
+  co_return get_location(entry);
+}
+
+// A first attempt lasts until the call's other senders fail over too, even if its node is suspected.
+Task<> FragmentSender::resume_first_attempts(std::shared_ptr<Batch> batch) {
+  co_await batch->response.wait_until_ready(get_failover_timeout(batch->key.second));
+  for (const std::coroutine_handle<> handle : std::exchange(batch->first_attempts, {})) handle.resume();
+}
+
+Task<> FragmentSender::send_batch(std::shared_ptr<Batch> batch, Duration send_window) {
+  const BatchKey& key = batch->key;
   co_await sleep_for(context_.loop, kBatchingDelay);
   if (burst_size_ >= kBurstSize) {
     burst_size_ = 0;
@@ -133,12 +178,13 @@ Task<> FragmentSender::send_batch(BatchKey key, std::shared_ptr<Batch> batch, Du
   }
   auto call =
       context_.peers.call_rpc(key.first, kWriteFragments, std::exchange(batch->request, {}), kWriteTimeout);
-  context_.loop.spawn_task(probe_if_overdue(key, batch));
+  context_.loop.spawn_task(probe_if_overdue(batch));
   batch->response.set_value(co_await call);
 }
 
 // Makes an unreachable node suspected long before kWriteTimeout, so that failovers avoid it.
-Task<> FragmentSender::probe_if_overdue(BatchKey key, std::shared_ptr<Batch> batch) {
+Task<> FragmentSender::probe_if_overdue(std::shared_ptr<Batch> batch) {
+  const BatchKey& key = batch->key;
   const Duration delay = std::max(kMinProbeDelay, get_time_until(key.second, kProbeDelayAfterSlice));
   if (co_await batch->response.wait_until_ready(delay) || context_.peers.is_suspected(key.first)) co_return;
   (co_await context_.peers.send_probe(key.first)).IgnoreError();

@@ -20,20 +20,35 @@ class FragmentSender {
                                                    SerializedFragment fragment);
 
  private:
+  // The destination node and the slice.
+  using BatchKey = std::pair<std::string, int64_t>;
   struct Batch {
+    BatchKey key;
     WithAttachments<pb::WriteFragmentsRequest> request;
     size_t size = 0;
     Future<StatusOr<pb::WriteFragmentsResponse>> response;
+    // Calls of write_fragment that wait for the response or the failover time, with one timer for all.
+    std::vector<std::coroutine_handle<>> first_attempts;
   };
-  // The destination node and the slice.
-  using BatchKey = std::pair<std::string, int64_t>;
+  struct BatchEntry {
+    std::shared_ptr<Batch> batch;
+    int index = 0;
+  };
 
+  Task<StatusOr<pb::BlockLocation>> retry_write(BatchEntry first_attempt, uint64_t placement_key,
+                                                SerializedFragment fragment);
   std::optional<std::string> choose_node(uint64_t placement_key, const std::vector<std::string>& tried_nodes);
   Duration get_time_until(int64_t slice, Duration delay_after_end) const;
-  Task<StatusOr<pb::BlockLocation>> send_in_batch(BatchKey key, uint64_t placement_key,
-                                                  SerializedFragment fragment, Duration send_window);
-  Task<> send_batch(BatchKey key, std::shared_ptr<Batch> batch, Duration send_window);
-  Task<> probe_if_overdue(BatchKey key, std::shared_ptr<Batch> batch);
+  Duration get_send_window(int64_t slice) const;
+  Duration get_failover_timeout(int64_t slice) const;
+  BatchEntry add_to_batch(const BatchKey& key, uint64_t placement_key, SerializedFragment fragment,
+                          Duration send_window);
+  // Requires the batch's response.
+  static StatusOr<pb::BlockLocation> get_location(const BatchEntry& entry);
+  static Task<StatusOr<pb::BlockLocation>> wait_for_location(BatchEntry entry);
+  Task<> resume_first_attempts(std::shared_ptr<Batch> batch);
+  Task<> send_batch(std::shared_ptr<Batch> batch, Duration send_window);
+  Task<> probe_if_overdue(std::shared_ptr<Batch> batch);
 
   NodeContext& context_;
   NodeBackoff backoff_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
 #include "fragment/fragment.h"
@@ -49,8 +51,8 @@ class SliceCollector {
   };
   struct Collection {
     std::vector<Group> groups;
-    std::map<uint64_t, size_t> group_indexes;  // The latest group of each placement key.
-    std::map<uint64_t, size_t> media_fragment_counts;
+    absl::flat_hash_map<uint64_t, size_t> group_indexes;  // The latest group of each placement key.
+    absl::flat_hash_map<uint64_t, size_t> media_fragment_counts;
   };
 
   PendingFragment add_fragment(int64_t slice, uint64_t placement_key, SerializedFragment fragment);
@@ -64,7 +66,7 @@ class SliceCollector {
   std::map<int64_t, Collection> collections_;
   Condition fragments_added_;
   int64_t last_encoded_slice_ = -1;
-  std::map<uint64_t, size_t> previous_media_fragment_counts_;  // Of `last_encoded_slice_`.
+  absl::flat_hash_map<uint64_t, size_t> previous_media_fragment_counts_;  // Of `last_encoded_slice_`.
   Statistics statistics_;
 };
 

@@ -18,6 +18,20 @@ TEST(StoreWriteTest, MergesFragmentsOfOneCallAndAcknowledgesWithinFiveSeconds) {
   EXPECT_TRUE(cluster.are_all_readable());
 }
 
+TEST(StoreWriteTest, RefusesAMalformedFragmentAndStoresTheOthersOfItsCall) {
+  StoreCluster cluster(5);
+  const int64_t slice = cluster.run_until_emission();
+  const Fragment& fragment = cluster.start_write("relay", 0, slice).fragment;
+  cluster.start_write("gateway", 0, slice);
+  const SerializedFragment without_payloads{.tracks = serialize_fragment(fragment).tracks};
+  const auto location = cluster.run_task(
+      cluster.get_client().write_fragment(fragment.leg.call_id_hash, slice, without_payloads));
+  EXPECT_TRUE(absl::IsInvalidArgument(location.status()));
+  cluster.finish_writes();
+  EXPECT_EQ(cluster.sum_metric("store_blocks_total"), 1);
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
 TEST(StoreWriteTest, AddsUnderHalfAPercentOfPaddingAndReadsMostBlocksAtOnce) {
   StoreCluster cluster(12);
   cluster.write_slices(6, 300, 250);
