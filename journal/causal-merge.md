@@ -30,3 +30,7 @@ withdrawn if the constraints become unsolvable.
 
 The difference between the columns is the machine's load, not a gain. The profile is flat: matching is the largest part, at
 about a fifth.
+
+**Second pass.** Four changes were measured together: an RTP track is hashed once, identities are matched in a table of indexes
+with a short path for pairs, interfaces are resolved per track, and a pcapng block is written with one reservation. In consecutive
+runs, pcapng went from 165 to 86 ns, deduplicated from 237 to 179 ns, and pcap from 153 to 118 ns.

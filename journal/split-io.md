@@ -40,3 +40,32 @@ On a shared 32-core AMD EPYC virtual machine, measured with `/usr/bin/time callc
 | The same | 48 to 58 | 0.74 to 1.32 million | 141 MB |
 | One file, 400 concurrent calls, 11.2 million packets | 48 | 0.87 to 1.20 million | 153 MB |
 | One file of 10 s, 2,000 concurrent calls, 3.3 million packets | 53 | 0.62 to 0.80 million | 543 MB |
+
+## Second pass
+
+On the benchmark's file, the kernel took 42 to 61% of the CPU time, and clearing new pages alone 21 to 39%. Of the user time, the
+engine had 59%, the merge 11%, JSON 8% and manifests 4%. The merge [became faster](causal-merge.md), JSON objects no longer copy
+their members as they grow, a fragment is spilled with one write, and the engines are freed before the last dumps are written.
+The last three are each below the noise. The output has the same bytes. Two runs then gave 777,000 and 926,000 packets per
+CPU-second, 4.1 and 4.9 times pcapsipdump. Memory stayed at 550 MiB, most of it the engine's 7 s of packets.
+
+Writing 2,744 files of 472 KiB, in seconds of system time:
+
+| Writes | Three runs | Four runs a minute later |
+|---|---|---|
+| 256 KiB (kept) | 1.02 to 1.98 | 0.56 to 0.70 |
+| 64 KiB | 0.50 to 0.64 | 0.67 to 0.97 |
+| 65 KiB, unaligned | | 0.89 to 1.09 |
+| After `fallocate`, 256 KiB; 64 KiB | 0.69 to 5.99 | 0.55 to 0.64 |
+| `O_DIRECT` | 0.63 to 1.23, with 1.7 to 3.4 s of wall time | |
+
+The first column suggested smaller writes, and the second contradicted it.
+
+Other inputs, with the three programs running at once, in CPU seconds:
+
+| Input | Before | After | pcapsipdump |
+|---|--:|--:|--:|
+| One hour with 2 concurrent calls, 1.5 million packets, two runs | 0.88, 0.73 | 0.83, 0.85 | 0.76, 0.75 |
+| 21,801 calls, 5,000 concurrent, with a hundredth of their media | 22.9 | 19.9 | Stopped after 95 |
+
+The lead over pcapsipdump therefore comes from concurrency. With few calls there is none.
