@@ -16,6 +16,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::chrono::seconds kRequestTimeout{3};
+// Long, because etcd would still do the work of an abandoned read, and again for its repetition.
+constexpr std::chrono::seconds kRangeTimeout{30};
 // A silent watch is replaced after a random time in this range, because its member may have failed without
 // closing it. With a constant, all nodes would reconnect at the same time after the last change.
 constexpr int kMinWatchTimeoutSeconds = 25;
@@ -64,8 +66,7 @@ bool report_changes(const Json& result, int64_t& revision, const EtcdClient::Cha
     revision = entry.revision;
     if (get_field(event, "type") == "DELETE") entry.revision = 0;
   }
-  if (!entries.empty()) on_change(std::move(entries), false);
-  return true;
+  return entries.empty() || on_change(std::move(entries), false);
 }
 
 }  // namespace
@@ -92,11 +93,19 @@ std::shared_ptr<httplib::Client> EtcdClient::create_connection(const EtcdUrl& ur
   return connection;
 }
 
-StatusOr<std::string> EtcdClient::post_request(const std::string& path, const std::string& body) {
+std::shared_ptr<httplib::Client> EtcdClient::create_watch_connection(const EtcdUrl& url, std::chrono::seconds read_timeout) {
+  const auto connection = create_connection(url);
+  connection->set_read_timeout(read_timeout);
+  const std::lock_guard lock(mutex_);
+  return watch_connection_ = connection;
+}
+
+StatusOr<std::string> EtcdClient::post_request(const std::string& path, const std::string& body, bool starts_watch) {
   std::string error;
   for (size_t attempt = 0; attempt < urls_.size(); ++attempt, ++url_index_) {
     const EtcdUrl& url = urls_[url_index_ % urls_.size()];
-    const httplib::Result result = create_connection(url)->Post(path, body, "application/json");
+    const auto connection = starts_watch ? create_watch_connection(url, kRangeTimeout) : create_connection(url);
+    const httplib::Result result = connection->Post(path, body, "application/json");
     if (result && result->status == 200) return result->body;
     error = fmt::format("etcd at {}: {}", url.text,
                         result ? result->body : httplib::to_string(result.error()) + " error");
@@ -110,7 +119,7 @@ StatusOr<int64_t> EtcdClient::compare_and_put(const EtcdEntry& entry) {
   transaction["compare"][0] = {
       {"key", key}, {"target", "MOD"}, {"mod_revision", std::to_string(entry.revision)}};
   transaction["success"][0]["request_put"] = {{"key", key}, {"value", absl::Base64Escape(entry.value)}};
-  ASSIGN_OR_RETURN(const std::string body, post_request("/v3/kv/txn", transaction.dump()));
+  ASSIGN_OR_RETURN(const std::string body, post_request("/v3/kv/txn", transaction.dump(), /*starts_watch=*/false));
   const Json response = Json::parse(body, nullptr, false);
   if (get_field(response, "succeeded") != true)
     return absl::AbortedError(entry.key + " was modified concurrently");
@@ -118,13 +127,13 @@ StatusOr<int64_t> EtcdClient::compare_and_put(const EtcdEntry& entry) {
 }
 
 Status EtcdClient::watch_prefix(const std::string& prefix, const ChangeHandler& on_change) {
-  ASSIGN_OR_RETURN(const std::string body, post_request("/v3/kv/range", make_prefix_range(prefix).dump()));
+  ASSIGN_OR_RETURN(const std::string body, post_request("/v3/kv/range", make_prefix_range(prefix).dump(), /*starts_watch=*/true));
   const Json response = Json::parse(body, nullptr, false);
   int64_t revision = get_store_revision(response);
   if (revision == 0) return absl::UnavailableError("etcd's range response has no revision");
   std::vector<EtcdEntry> entries;
   for (const Json& entry : get_field(response, "kvs")) entries.push_back(decode_entry(entry));
-  on_change(std::move(entries), true);
+  if (!on_change(std::move(entries), true)) return absl::OkStatus();
   while (true) RETURN_IF_ERROR(stream_changes(prefix, revision, on_change));
 }
 
@@ -132,15 +141,10 @@ Status EtcdClient::watch_prefix(const std::string& prefix, const ChangeHandler& 
 Status EtcdClient::stream_changes(const std::string& prefix, int64_t& revision,
                                   const ChangeHandler& on_change) {
   const EtcdUrl& url = urls_[url_index_ % urls_.size()];
-  const auto connection = create_connection(url);
   std::random_device random;
   const std::chrono::seconds timeout(
       std::uniform_int_distribution(kMinWatchTimeoutSeconds, kMaxWatchTimeoutSeconds)(random));
-  connection->set_read_timeout(timeout);
-  {
-    const std::lock_guard lock(mutex_);
-    watch_connection_ = connection;
-  }
+  const auto connection = create_watch_connection(url, timeout);
   Json body = {{"create_request", make_prefix_range(prefix)}};
   body["create_request"]["start_revision"] = std::to_string(revision + 1);
   httplib::Request request;

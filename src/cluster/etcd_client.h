@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <mutex>
 
 #include "runtime/tls_network.h"
@@ -28,8 +29,9 @@ StatusOr<EtcdUrl> parse_etcd_url(std::string_view text);
 // A client of etcd's v3 JSON API. Methods block, try each member in turn, and are thread-safe.
 class EtcdClient {
  public:
-  // `is_complete` means that the entries are all that exist, not only those that changed.
-  using ChangeHandler = std::function<void(std::vector<EtcdEntry> entries, bool is_complete)>;
+  // `is_complete` means that the entries are all that exist, not only those that changed. Returns false
+  // to end the watch.
+  using ChangeHandler = std::function<bool(std::vector<EtcdEntry> entries, bool is_complete)>;
 
   EtcdClient(std::vector<EtcdUrl> urls, TlsFiles files) : urls_(std::move(urls)), files_(std::move(files)) {}
 
@@ -44,7 +46,9 @@ class EtcdClient {
 
  private:
   std::shared_ptr<httplib::Client> create_connection(const EtcdUrl& url) const;
-  StatusOr<std::string> post_request(const std::string& path, const std::string& body);
+  // cancel_watch ends the requests of the result.
+  std::shared_ptr<httplib::Client> create_watch_connection(const EtcdUrl& url, std::chrono::seconds read_timeout);
+  StatusOr<std::string> post_request(const std::string& path, const std::string& body, bool starts_watch);
   Status stream_changes(const std::string& prefix, int64_t& revision, const ChangeHandler& on_change);
 
   std::vector<EtcdUrl> urls_;

@@ -14,7 +14,11 @@ constexpr char kCachePath[] = "cluster/state";
 constexpr uint32_t kCacheFormatVersion = 1;
 
 constexpr Duration kRetryDelay = 500 * kMillisecond;
-constexpr Duration kRetrySpreadPerNode = 20 * kMillisecond;
+constexpr Duration kRetrySpreadPerNode = 30 * kMillisecond;
+// etcd sends each change to each node in a message of its own. After this many within kBurstInterval, as when a
+// fleet starts, a node ends its watch and later reads all entries with one request.
+constexpr int kMaxBurstMessageCount = 24;
+constexpr Duration kBurstInterval = 20 * kSecond;
 
 // Bounds the cost of rebuilding and saving the view while many nodes register.
 Duration get_min_update_interval(const ClusterView& view) {
@@ -70,6 +74,8 @@ void EtcdMembership::watch_entries() {
   while (!is_stopping_) {
     const Timestamp start_time = loop_.get_monotonic_time();
     bool has_answered = false;
+    Timestamp burst_end = 0;
+    int burst_message_count = 0;
     const Status status =
         client_.watch_prefix(kPrefix, [&](std::vector<EtcdEntry> entries, bool is_complete) {
           has_answered = true;
@@ -77,9 +83,14 @@ void EtcdMembership::watch_entries() {
             set_connection_status(absl::OkStatus());
             apply_entries(std::move(entries), is_complete);
           });
+          if (const Timestamp now = loop_.get_monotonic_time(); now >= burst_end) {
+            burst_end = now + kBurstInterval;
+            burst_message_count = 0;
+          }
+          return ++burst_message_count < kMaxBurstMessageCount;
         });
     if (is_stopping_) return;
-    loop_.post_callback([this, status] { set_connection_status(status); });
+    if (burst_message_count < kMaxBurstMessageCount) loop_.post_callback([this, status] { set_connection_status(status); });
     // A retry reads all entries, so retries are spread out if the cluster is large or etcd was slow to fail.
     const Timestamp now = loop_.get_monotonic_time();
     const Duration spread = node_count_ * kRetrySpreadPerNode + (has_answered ? 0 : 2 * (now - start_time));
@@ -150,6 +161,7 @@ Task<> EtcdMembership::write_back_state() {
   while (true) {
     co_await changed_.wait_until([this] { return connection_status_.ok(); });
     const uint64_t change_count = change_count_;
+    const Timestamp start_time = loop_.get_monotonic_time();
     update_view();
     Status status;
     if (local_node_.is_index())
@@ -158,7 +170,8 @@ Task<> EtcdMembership::write_back_state() {
       status = co_await put_value(kNodePrefix + local_node_.name(),
                                   view_->find_node(local_node_.name())->SerializeAsString());
     if (status.ok() && local_node_.is_index()) status = co_await restore_missing_node();
-    co_await sleep_for(loop_, std::max(kRetryDelay, get_min_update_interval(*view_)));
+    const Duration backoff = status.ok() ? 0 : 2 * (loop_.get_monotonic_time() - start_time);
+    co_await sleep_for(loop_, std::max({kRetryDelay, get_min_update_interval(*view_), backoff}));
     if (status.ok()) co_await changed_.wait_until([&] { return change_count_ != change_count; });
   }
 }
