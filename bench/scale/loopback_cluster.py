@@ -26,6 +26,9 @@ ETCD_URL = f"https://{ADDRESS}:2379"
 API_ENDPOINT = f"{ADDRESS}:7443"
 FIRST_RPC_PORT = 10_000
 SPEECH_DIRECTORY = Path("/usr/share/asterisk/sounds")
+AUTOGROUP_SCRIPT = 'nice > /proc/self/autogroup; exec "$@"'
+# etcd and each index node do the work of dozens of sniffers.
+SNIFFER_NICENESS = 9
 
 
 class LoopbackCluster:
@@ -36,11 +39,11 @@ class LoopbackCluster:
         self._log_directory = log_directory
         self._stack = stack
 
-    def _start_process(self, name: str, *command: Argument) -> None:
+    def _start_process(self, name: str, *command: Argument, niceness: int = 0) -> None:
         log_file = self._log_directory / f"{name}.log"
         # As in `callcap cluster`, each process has its own session, and so its own share of the CPUs. The
         # niceness of this process affects that share only through the session's autogroup.
-        launcher = ("setsid", "sh", "-c", 'nice > /proc/self/autogroup; exec "$@"', "sh")
+        launcher = ("nice", f"-n{niceness}", "setsid", "sh", "-c", AUTOGROUP_SCRIPT, "sh")
         process = start_command(*launcher, *command, log_file=log_file)
         self.processes[name] = self._stack.enter_context(process)
 
@@ -56,6 +59,8 @@ class LoopbackCluster:
         )
         self._start_process(
             "etcd",
+            "env",
+            "GOMAXPROCS=2",  # With more threads, each handoff between goroutines waits for a busy CPU.
             "etcd",
             f"--data-dir={self._directory}/etcd",
             f"--listen-client-urls={ETCD_URL}",
@@ -66,7 +71,7 @@ class LoopbackCluster:
             f"--key-file={self._credentials}/key.pem",
         )
 
-    def start_node(self, name: str, scenario: JsonObject, *options: str) -> None:
+    def start_node(self, name: str, scenario: JsonObject, *options: str, niceness: int = 0) -> None:
         self._start_process(
             name,
             SCALE_NODE,
@@ -80,6 +85,7 @@ class LoopbackCluster:
             f"--scenario={json.dumps(scenario)}",
             f"--start-file={self._directory}/start",
             *options,
+            niceness=niceness,
         )
 
     def get_nodes(self) -> list[JsonObject]:
@@ -94,7 +100,7 @@ class LoopbackCluster:
         return nodes
 
     def is_ready(self) -> bool:
-        """Returns whether every node is ready, and connected to every other one."""
+        """Returns whether every node is ready, and the remaining handshakes fit in the warmup."""
         for name, process in self.processes.items():
             if process.poll() is not None:
                 raise HarnessError(f"{name} exited:\n{(self._log_directory / f'{name}.log').read_text()}")
@@ -103,7 +109,7 @@ class LoopbackCluster:
         nodes = [node for node in self.get_nodes() if node["state"] == "ready"]
         connection_count = sum(node["metrics"]["rpc_connections"] for node in nodes)
         print(f"{len(nodes)} nodes are ready, with {connection_count:.0f} connections", flush=True)
-        return len(nodes) == node_count and connection_count >= node_count * (node_count - 1)
+        return len(nodes) == node_count and connection_count >= 0.75 * node_count * (node_count - 1)
 
     def start_traffic(self) -> float:
         """Returns the monotonic time at which the scenario starts."""
@@ -134,8 +140,10 @@ def start_loopback_cluster(
             cluster.start_node("index1", scenario, "--roles=index", f"--http-listen={API_ENDPOINT}")
             for number in range(2, index_count + 1):
                 cluster.start_node(f"index{number}", scenario, "--roles=index")
+            wait_until(cluster.is_ready, "the index nodes are ready")
             for node in get_topology(scenario)["nodes"]:
-                cluster.start_node(node["name"], scenario, "--roles=sniffer,store", "--interface=lo")
+                options = ("--roles=sniffer,store", "--interface=lo")
+                cluster.start_node(node["name"], scenario, *options, niceness=SNIFFER_NICENESS)
             wait_until(cluster.is_ready, "all nodes are ready", timeout_seconds=600)
             yield cluster
         finally:

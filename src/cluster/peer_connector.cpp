@@ -7,7 +7,8 @@ namespace {
 
 constexpr RpcMethod<pb::Empty, pb::Empty> kImmediateProbe{kProbe.name};
 constexpr Duration kConnectTimeout = 5 * kSecond;
-constexpr Duration kViewCheckInterval = 10 * kSecond;
+// Also delays the first pass, so that handshakes do not compete with the start of a node or a fleet.
+constexpr Duration kViewCheckInterval = 30 * kSecond;
 // Below the time after which the network stops using an idle connection.
 constexpr Duration kRefreshInterval = 15 * kMinute;
 
@@ -46,7 +47,7 @@ Task<> keep_peers_connected(NodeContext& context) {
   while (true) {
     const Timestamp refresh_time = loop.get_monotonic_time() + kRefreshInterval;
     for (std::shared_ptr<const ClusterView> previous_view; loop.get_monotonic_time() < refresh_time;) {
-      co_await sleep_for(loop, kViewCheckInterval / 2 + loop.generate_random() % kViewCheckInterval);
+      co_await sleep_for(loop, kViewCheckInterval + loop.generate_random() % (kViewCheckInterval / 3));
       std::shared_ptr<const ClusterView> view = context.membership.get_view();
       if (view != previous_view) co_await connect_to_added_peers(context, *view, previous_view.get());
       previous_view = std::move(view);
