@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "index/rpc_methods.h"
+#include "index/search_table.h"
 #include "runtime/synchronization.h"
 
 namespace callcap {
@@ -188,16 +187,10 @@ Task<StatusOr<pb::SearchResponse>> QuorumClient::search_calls(pb::SearchRequest 
     return request;
   });
   CO_RETURN_IF_ERROR(answers.failures.error);
-  pb::SearchResponse merged;
-  std::set<std::string> positions;
-  for (const auto& [shards, response] : answers.responses) {
-    keep_first_bound(*merged.mutable_next_position(), response.next_position());
-    positions.insert(response.positions().begin(), response.positions().end());
-  }
-  merged.mutable_positions()->Assign(positions.begin(), merged.next_position().empty()
-                                                            ? positions.end()
-                                                            : positions.lower_bound(merged.next_position()));
-  co_return merged;
+  std::vector<pb::SearchResponse> responses;
+  responses.reserve(answers.responses.size());
+  for (const auto& [shards, response] : answers.responses) responses.push_back(response);
+  co_return merge_search_responses(responses, request.limit());
 }
 
 ShardMask QuorumClient::choose_available_shard() {

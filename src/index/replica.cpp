@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "index/rpc_methods.h"
+#include "index/search_terms.h"
 #include "index/ticks.h"
 
 namespace callcap {
@@ -65,6 +66,32 @@ Task<std::invoke_result_t<Function>> Replica::answer_query(uint64_t request_epoc
   co_return response;
 }
 
+Task<StatusOr<pb::SearchResponse>> Replica::answer_search(pb::SearchRequest request) {
+  if (request.first_position().size() != kSearchPositionSize)
+    co_return absl::InvalidArgumentError("malformed search position");
+  pb::ReplicaState state = make_state(request.epoch());
+  // A call moves from the unsealed legs to the table, so this order misses none.
+  std::vector<std::string> unsealed_positions = co_await run_in_worker(
+      context_.loop, WorkerPool::kQuery, [&] { return rows_.get_unsealed_legs().find_positions(request); });
+  std::vector<Task<StatusOr<pb::SearchResponse>>> searches;
+  for (const SearchPart part : list_search_parts(request)) {
+    searches.push_back(answer_query(request.epoch(), WorkerPool::kQuery,
+                                    [this, request, part, positions = std::exchange(unsealed_positions, {})] {
+                                      return rows_.search_calls(request, part, positions,
+                                                                context_.clock.get_time());
+                                    }));
+  }
+  std::vector<pb::SearchResponse> responses;
+  for (StatusOr<pb::SearchResponse>& response : co_await wait_for_all(context_.loop, std::move(searches))) {
+    CO_RETURN_IF_ERROR(response.status());
+    state.set_current_shards(state.current_shards() & response->state().current_shards());
+    responses.push_back(*std::move(response));
+  }
+  pb::SearchResponse merged = merge_search_responses(responses, request.limit());
+  *merged.mutable_state() = std::move(state);
+  co_return merged;
+}
+
 Task<StatusOr<pb::WriteRowsResponse>> Replica::answer_write(pb::WriteRowsRequest request) {
   auto& batches = *request.mutable_batches();
   CO_RETURN_IF_ERROR(co_await write_batches(
@@ -82,10 +109,8 @@ void Replica::register_query_handlers() {
     return answer_query(request.epoch(), WorkerPool::kQuery,
                         [this, request] { return rows_.read_rows(request.selection()); });
   });
-  register_rpc(network, kSearchCalls, [this](pb::SearchRequest request) {
-    return answer_query(request.epoch(), WorkerPool::kQuery,
-                        [this, request] { return rows_.search_calls(request, context_.clock.get_time()); });
-  });
+  register_rpc(network, kSearchCalls,
+               [this](pb::SearchRequest request) { return answer_search(std::move(request)); });
   register_rpc(network, kListDigests, [this](pb::ListDigestsRequest request) {
     return answer_query(get_layout()->map.epoch(), WorkerPool::kDisk,
                         [this, request] { return rows_.list_digests(request, context_.clock.get_time()); });

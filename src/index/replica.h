@@ -50,6 +50,7 @@ class Replica {
   Task<> retry_until_success(std::function<Status()> job);
   void register_query_handlers();
   Task<StatusOr<pb::WriteRowsResponse>> answer_write(pb::WriteRowsRequest request);
+  Task<StatusOr<pb::SearchResponse>> answer_search(pb::SearchRequest request);
   pb::ReplicaState make_state(uint64_t request_epoch);
   template <typename Function>
   Task<std::invoke_result_t<Function>> answer_query(uint64_t request_epoch, WorkerPool pool,

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "index/chunk.h"
-#include "index/search_table.h"
 #include "index/search_terms.h"
 
 namespace callcap {
@@ -195,11 +194,11 @@ StatusOr<pb::ReadRowsResponse> RowStore::read_rows(const pb::RowSelection& selec
   return response;
 }
 
-StatusOr<pb::SearchResponse> RowStore::search_calls(pb::SearchRequest request, Timestamp now) const {
-  if (request.first_position().size() != kSearchPositionSize)
-    return absl::InvalidArgumentError("malformed search position");
+StatusOr<pb::SearchResponse> RowStore::search_calls(pb::SearchRequest request, SearchPart part,
+                                                    std::vector<std::string> unsealed_positions,
+                                                    Timestamp now) const {
   request.set_first_position(std::max(request.first_position(), get_first_position_before(now + kHour)));
-  return search_table(store_, request, unsealed_legs_.find_positions(request), now - retention_);
+  return search_table(store_, request, part, std::move(unsealed_positions), now - retention_);
 }
 
 StatusOr<pb::ListDigestsResponse> RowStore::list_digests(const pb::ListDigestsRequest& request,

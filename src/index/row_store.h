@@ -3,6 +3,7 @@
 #include "index/journal.h"
 #include "index/row_cache.h"
 #include "index/row_table.h"
+#include "index/search_table.h"
 #include "index/unsealed_legs.h"
 #include "index/write_buffer.h"
 
@@ -36,7 +37,9 @@ class RowStore {
   // Reading. Returned rows are canonical, and those of a response are not empty.
   StatusOr<pb::Row> read_row(const std::string& key) const;
   StatusOr<pb::ReadRowsResponse> read_rows(const pb::RowSelection& selection) const;
-  StatusOr<pb::SearchResponse> search_calls(pb::SearchRequest request, Timestamp now) const;
+  // Requires a valid first position.
+  StatusOr<pb::SearchResponse> search_calls(pb::SearchRequest request, SearchPart part,
+                                            std::vector<std::string> unsealed_positions, Timestamp now) const;
   StatusOr<pb::ListDigestsResponse> list_digests(const pb::ListDigestsRequest& request, Timestamp now) const;
   // Returns the keys of the listed rows in which the peer may have values that this store lacks.
   StatusOr<std::vector<std::string>> find_differing_keys(const pb::ListDigestsResponse& listing) const;

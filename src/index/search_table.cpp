@@ -13,6 +13,7 @@ constexpr size_t kMaxPrefixKeyCount = 20'000;
 // The work of one request, in keys scanned.
 constexpr int64_t kWorkLimit = 1'000'000;
 constexpr int64_t kPointReadWork = 100;
+constexpr int64_t kTermSearchPartCount = 6;
 
 std::string make_bucket_prefix(int64_t bucket) {
   return make_table_prefix(Table::kSearch) + encode_key_integer(bucket);
@@ -24,6 +25,10 @@ std::string make_term_prefix(int64_t bucket, const std::string& term) {
 }
 
 std::string_view get_position(std::string_view key) { return key.substr(key.size() - kSearchPositionSize); }
+
+bool has_indexed_term(const pb::SearchRequest& request) {
+  return !request.conditions().empty() && is_indexed_term(request.conditions(0).term());
+}
 
 class TableSearch {
  public:
@@ -38,11 +43,11 @@ class TableSearch {
     if (matches_.size() > request_.limit()) truncate_range(*matches_.rbegin());
   }
 
-  Status search_buckets(Timestamp retention_start) {
-    RETURN_IF_ERROR(search_bucket(kKeptBucket));
+  Status search_buckets(SearchPart part, Timestamp retention_start) {
+    if (part.index == 0) RETURN_IF_ERROR(search_bucket(kKeptBucket));
     for (int64_t bucket = decode_search_position(range_.start).start / kHour;
          bucket >= std::max(retention_start, decode_search_position(range_.end).start) / kHour; --bucket) {
-      RETURN_IF_ERROR(search_bucket(bucket));
+      if (bucket % part.count == part.index) RETURN_IF_ERROR(search_bucket(bucket));
     }
     return absl::OkStatus();
   }
@@ -69,8 +74,7 @@ class TableSearch {
   }
 
   Status search_bucket(int64_t bucket) {
-    if (request_.conditions().empty() || !is_indexed_term(request_.conditions(0).term()))
-      return search_by_time(bucket);
+    if (!has_indexed_term(request_)) return search_by_time(bucket);
     const pb::SearchCondition& condition = request_.conditions(0);
     const std::string exact_prefix = make_term_prefix(bucket, condition.term());
     const KeyRange keys = condition.is_prefix()
@@ -146,12 +150,36 @@ KeyRange get_expired_search_range(Timestamp time) {
   return {make_bucket_prefix(0), make_bucket_prefix(std::max<Timestamp>(time, 0) / kHour)};
 }
 
+std::vector<SearchPart> list_search_parts(const pb::SearchRequest& request) {
+  const int64_t count = has_indexed_term(request) ? kTermSearchPartCount : 1;
+  std::vector<SearchPart> parts;
+  while (std::ssize(parts) < count) parts.push_back({std::ssize(parts), count});
+  return parts;
+}
+
+pb::SearchResponse merge_search_responses(const std::vector<pb::SearchResponse>& responses, size_t limit) {
+  std::set<std::string> positions;
+  std::set<std::string> bounds;
+  for (const pb::SearchResponse& response : responses) {
+    positions.insert(response.positions().begin(), response.positions().end());
+    if (!response.next_position().empty()) bounds.insert(response.next_position());
+  }
+  if (positions.size() > limit) bounds.insert(*std::next(positions.begin(), limit));
+  pb::SearchResponse merged;
+  if (!bounds.empty()) {
+    merged.set_next_position(*bounds.begin());
+    positions.erase(positions.lower_bound(*bounds.begin()), positions.end());
+  }
+  merged.mutable_positions()->Assign(positions.begin(), positions.end());
+  return merged;
+}
+
 StatusOr<pb::SearchResponse> search_table(KeyValueStore& store, const pb::SearchRequest& request,
-                                          std::vector<std::string> unsealed_positions,
+                                          SearchPart part, std::vector<std::string> unsealed_positions,
                                           Timestamp retention_start) {
   TableSearch search(store, request);
   for (const std::string& position : unsealed_positions) search.add_match(position);
-  RETURN_IF_ERROR(search.search_buckets(retention_start));
+  RETURN_IF_ERROR(search.search_buckets(part, retention_start));
   return search.make_response();
 }
 

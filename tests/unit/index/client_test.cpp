@@ -44,6 +44,19 @@ TEST_F(ClientTest, SearchFindsSealedShedAndRunningCalls) {
   }
 }
 
+TEST_F(ClientTest, SearchPagesThroughManyHoursInOrder) {
+  start_cluster();
+  std::vector<std::string> expected;
+  for (const int minutes : {0, 1, 2, 3, 60, 61, 120, 180, 240, 300, 360, 361, 362, 420, 3000, 30000}) {
+    TestLeg leg = make_leg(expected.emplace_back("call" + std::to_string(minutes)));
+    leg.start -= minutes * kMinute;
+    get_publisher("proxy").publish_record(leg.make_state("proxy", 0, leg.start + kSecond));
+  }
+  cluster->run_for(20 * kSecond);
+  for (const size_t page_size : {1, 2, 5, 50})
+    EXPECT_EQ(search_call_ids({.to_number = "15550100002", .page_size = page_size}), expected);
+}
+
 TEST_F(ClientTest, SearchRefusesMalformedInput) {
   start_cluster();
   EXPECT_TRUE(absl::IsInvalidArgument(run_task(get_client().search_calls({.page_token = "xyz"})).status()));

@@ -52,7 +52,7 @@ class StorageTest : public testing::Test {
     request.set_shards(kAllShards);
     request.set_first_position(get_first_position_before(kMaxTimestamp));
     request.set_limit(query.page_size);
-    return rows->search_calls(request, kNow).value();
+    return rows->search_calls(request, {}, rows->get_unsealed_legs().find_positions(request), kNow).value();
   }
 
   bool contains_text_on_disk(std::string_view text) const {
