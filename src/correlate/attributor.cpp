@@ -362,6 +362,9 @@ void Attributor::evaluate_stream(Stream& stream, Duration minimum_age) {
 bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) {
   StreamRange& range = stream.ranges[range_index];
   Evaluation evaluation = evaluate_range(state_, stream, range_index);
+  // A node that lags behind this one cannot answer yet, so the request is repeated at doubling intervals.
+  range.needs_request |= range.state == State::kProvisional &&
+                         std::has_single_bit(static_cast<uint64_t>(age / kEvaluationInterval));
   if (evaluation.awaited_node && age >= kRequestAge && std::exchange(range.needs_request, false)) {
     range.has_sent_request = true;
     send_request(stream, range, *evaluation.awaited_node);

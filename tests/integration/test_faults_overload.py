@@ -71,11 +71,8 @@ def run(tmp_path_factory):
 
 
 def test_each_call_is_exact_or_not_captured(run):
-    # A call that reuses both ports of a shed call within a second gets a short `shed` gap, because the node
-    # cannot know what the old filter matched. No such gap may hide a packet.
-    assert_promises_hold(run, allowed_kinds=("shed_call", "needless_gap"))
-    assert set(run.report["gaps"]) <= {"shed", "ambiguous"}
-    assert run.report["gaps"].get("shed", {}).get("missing_observation_count", 0) == 0
+    assert_promises_hold(run, allowed_kinds=("shed_call",))
+    assert set(run.report["gaps"]) <= {"ambiguous"}
 
 
 @pytest.mark.parametrize("node_name", OVERLOAD_FACTORS)

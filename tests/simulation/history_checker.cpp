@@ -46,9 +46,28 @@ HistoryChecker::HistoryChecker(SimulatedSystem& system, const traffic::TrafficMo
 }
 
 Timestamp HistoryChecker::get_seal_deadline() const {
-  Timestamp end = 0;
-  for (const CallHistory& call : calls_) end = std::max(end, call.range.end);
-  return end + traffic::kMaxSealDelay;
+  Timestamp deadline = 0;
+  for (const CallHistory& call : calls_) {
+    // The fault of a destroyed node outlasts the run.
+    const bool is_reachable = get_seal_deadline(call) <= system_.get_time() + traffic::kMaxSealDelay;
+    deadline =
+        std::max(deadline, is_reachable ? get_seal_deadline(call) : call.range.end + traffic::kMaxSealDelay);
+  }
+  return deadline;
+}
+
+// Without a BYE or a relay, only the silence on the gateway distinguishes an ended call from one in progress.
+Timestamp HistoryChecker::get_seal_deadline(const CallHistory& call) const {
+  Timestamp deadline = call.range.end + traffic::kMaxSealDelay;
+  const auto& outline = model_.get_calls()[call.index];
+  if (!outline.has_feature(traffic::Feature::kMissingBye) ||
+      !outline.has_feature(traffic::Feature::kDirectMedia))
+    return deadline;
+  for (const traffic::NodeWindow& window : faults_.get_fault_windows()) {
+    if (window.node.starts_with("gw") && is_affected(call, {window}))
+      deadline = std::max(deadline, window.end + traffic::kMaxSealDelay);
+  }
+  return deadline;
 }
 
 void HistoryChecker::add_violation(std::string description) {
@@ -165,8 +184,7 @@ Status HistoryChecker::check_unsealed_answer(const CallHistory& call, const pb::
     if (system_.is_overloaded()) return absl::OkStatus();
     return make_violation("was shed by {}: {}", manifest->shed().node(), manifest->shed().shed().reason());
   }
-  return request_time < call.range.end + traffic::kMaxSealDelay ? absl::OkStatus()
-                                                                : make_violation("is not sealed");
+  return request_time < get_seal_deadline(call) ? absl::OkStatus() : make_violation("is not sealed");
 }
 
 Status HistoryChecker::check_dump(CallHistory& call, const pb::Manifest& manifest, const std::string& dump,

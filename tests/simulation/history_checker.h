@@ -49,6 +49,7 @@ class HistoryChecker {
                                bool is_final) const;
   Status check_dump(CallHistory& call, const pb::Manifest& manifest, const std::string& dump, bool is_final);
   Task<StatusOr<std::string>> fetch_dump(const pb::Manifest& manifest);
+  Timestamp get_seal_deadline(const CallHistory& call) const;
   bool is_affected(const CallHistory& call, const std::vector<traffic::NodeWindow>& windows) const;
 
   SimulatedSystem& system_;

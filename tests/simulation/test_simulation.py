@@ -9,7 +9,9 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
-SCENARIOS = ["tests/simulation/ordinary_calls.json", "tests/simulation/difficult_calls.json"]
+ORDINARY_CALLS = "tests/simulation/ordinary_calls.json"
+DIFFICULT_CALLS = "tests/simulation/difficult_calls.json"
+ALL_FEATURES = "tools/scenarios/all_features.json"
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("CALLCAP_SIMULATION_SEEDS", "1-150").split("-"))
 SEEDS = range(FIRST_SEED, LAST_SEED + 1)
 MAX_WITHHELD_SHARE = 0.001
@@ -32,23 +34,29 @@ def sum_field(results, name):
     return sum(result[name] for result in results)
 
 
-@pytest.mark.parametrize("scenario", SCENARIOS)
-def test_promises_hold_under_faults(scenario):
-    results = run_simulations(scenario, SEEDS)
+def assert_promises_hold(results):
     assert all(result["violations"] == [] and result["call_count"] > 0 for result in results)
     withheld_count = sum_field(results, "withheld_observation_count")
     assert withheld_count <= MAX_WITHHELD_SHARE * sum_field(results, "observation_count")
 
 
-def test_promises_hold_under_overload_and_faults():
-    assert sum_field(run_simulations(SCENARIOS[0], SEEDS[::5], "--overload"), "shed_call_count") > 0
+@pytest.mark.parametrize("scenario, step", [(ORDINARY_CALLS, 1), (DIFFICULT_CALLS, 1), (ALL_FEATURES, 5)])
+def test_promises_hold_under_faults(scenario, step):
+    assert_promises_hold(run_simulations(scenario, SEEDS[::step]))
+
+
+@pytest.mark.parametrize("scenario", [ORDINARY_CALLS, DIFFICULT_CALLS])
+def test_promises_hold_under_overload_and_faults(scenario):
+    results = run_simulations(scenario, SEEDS[::5], "--overload")
+    assert_promises_hold(results)
+    assert sum_field(results, "shed_call_count") > 0
 
 
 def test_each_call_is_exact_or_not_captured_under_overload():
-    results = run_simulations(SCENARIOS[0], range(1, 11), "--overload", "--fault-count", "0")
+    results = run_simulations(ORDINARY_CALLS, range(1, 11), "--overload", "--fault-count", "0")
     assert sum_field(results, "exact_call_count") == sum_field(results, "call_count") > 0
     assert sum_field(results, "shed_call_count") > 0
 
 
 def test_seed_determines_the_whole_run():
-    assert run_simulations(SCENARIOS[1], range(1, 7)) == run_simulations(SCENARIOS[1], range(1, 7))
+    assert run_simulations(DIFFICULT_CALLS, range(1, 7)) == run_simulations(DIFFICULT_CALLS, range(1, 7))

@@ -525,13 +525,25 @@ TEST(FailureTest, RelayThatLostMediaDoesNotDenyAStreamThatItForwarded) {
   const Call first = make_call(1);
   Call second = make_call(2);
   second.access = first.access;
-  fabric.get_node(kRelay).outage = get_range(11.1, 13);
+  fabric.get_node(kRelay).outage = get_range(31.1, 33);
   fabric.get_node(kRelay).outage_scope = CaptureLoss::Scope::kMedia;
-  fabric.send_call(1, 10, first, 10);
-  fabric.send_rtp(11.4, 12.5, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
-  fabric.send_call(11, 20, second, 20);
+  fabric.send_call(1, 30, first, 10);
+  fabric.send_rtp(31.4, 32.5, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
+  fabric.send_call(31, 40, second, 20);
   fabric.run_until(60);
   EXPECT_EQ(fabric.check_call(second).foreign_count, 0);
+}
+
+TEST(FailureTest, UnansweredRequestForAnAttributionIsRepeated) {
+  Fabric fabric;
+  const Call call = make_call(1);
+  fabric.send_call(1, 70, call, 10);
+  fabric.drop_ingress_packets(kGateway, 5, 40);
+  fabric.get_node(kGateway).partition = get_range(40, 44);
+  fabric.run_until(40);
+  fabric.run_until(44, [&](Timestamp) { fabric.get_node(kGateway).outbox.clear(); });
+  fabric.run_until(110);
+  expect_exact_call(fabric, call);
 }
 
 TEST(FilterTest, UnmatchedLossGivesAGapForStaleMediaOnAnotherCallsPort) {

@@ -79,9 +79,7 @@ class HistoryChecker:
                 yield make_violation("slow_answer", operation.result)
         exchanges_by_call = defaultdict(list)
         for exchange in exchanges:
-            # If an outage took the INVITE, a later request from the callee appears as a second call.
-            is_divided = exchange.state == "multiple_matches" and self._is_affected(exchange.call)
-            if exchange.state != "unavailable" and not is_divided:
+            if exchange.state != "unavailable":
                 exchanges_by_call[exchange.call].append(exchange)
         for call_exchanges in exchanges_by_call.values():
             for exchange in call_exchanges:

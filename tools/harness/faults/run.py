@@ -8,7 +8,7 @@ import shutil
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
 
 from tools.harness.cluster import Cluster, JsonObject
@@ -28,6 +28,8 @@ BASE_SCENARIO = {
 # The target of 250 ms needs free cores. Without them, the bound is the timeout of a mirror write.
 MAX_LOSS_SECONDS = 0.25 if IS_FULL_SIZE else 2
 POLLED_CALL_COUNT = 90
+# A healthy node publishes a packet within this time.
+MAX_PUBLISH_LAG_SECONDS = 12
 # The time after the traffic in which nodes publish what the last faults delayed.
 CATCH_UP_SECONDS = 25
 
@@ -84,8 +86,8 @@ class FaultRun:
         durations = sorted(operation.result.end - operation.start for operation in self.history.operations)
         self.final_answers = self.history.look_up_calls(self.calls)
         # Until late data has arrived, any fault may cause a gap, also in the slices before it.
-        revision_report = self._run_checker(self.faults, "--history-directory", self.history.dump_directory)
-        revision_report["violations"].pop("needless_gap", None)
+        delays = [replace(fault, start=fault.start - MAX_PUBLISH_LAG_SECONDS) for fault in self.faults]
+        revision_report = self._run_checker(delays, "--history-directory", self.history.dump_directory)
         checker = HistoryChecker(self.faults, self.get_lateness_seconds(), self.history.get_dump_file)
         self.violations = [
             *list_report_violations(self.report),
