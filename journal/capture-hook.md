@@ -38,6 +38,27 @@ a sound watermark over three rings, and keep unrelated traffic from displacing c
 - Open: senders that saturate one ring from four CPUs pay about 370 ns more, and AF_PACKET 510 ns more. Rings per CPU should
   remove that, but would divide the restart capacity by the imbalance between CPUs. I did not build them.
 
+## Array shards instead of BPF ring buffers
+
+In the live profile, `bpf_ringbuf_submit` and `bpf_ringbuf_reserve` were 40% of the hook. The first is an atomic exchange
+directly after the copy, so it waits for the copy's cache misses. The same benchmark with one sender and tcx links:
+
+| Method | ns |
+|---|--:|
+| Empty program | 98 |
+| Reading the clock | 159 |
+| Ring buffer and `bpf_skb_load_bytes` | 342 |
+| Ring buffer and an unrolled copy | 252 |
+| A slot of an array map per CPU, an unrolled copy and no lock | 161 |
+| The product with ring buffers, which also classifies the frame | 320 |
+| AF_PACKET | 535 |
+
+So the copy itself is free if nothing waits for it. A ring per CPU would need a block allocator to let one CPU use the whole
+capacity. I kept the 16 shards instead and put them in an array map, with one compare-and-swap before the copy. A CPU that
+finds a shard locked treats it like a full one. In profiles of the 12-node benchmark, the hook fell from about 390 to 270 ns.
+A quarter of the rest was the cache miss on the filter entry, so the shard's header is now loaded first and the two misses
+overlap. That step was not measured alone. On a separate machine, the kernel's own counter gave 221 ns for the result.
+
 ## When to read the clock
 
 The plan was to read it after `bpf_ringbuf_reserve`, so that a record beyond the write offset is never older than the poll. But a

@@ -30,6 +30,25 @@ Cutting 16 MiB of log per 100 ms tick instead of 48 MiB shortened the longest en
 Buffering small fields and reserving the output halved the time of an 8 MB checkpoint, from 31 ms to 16 ms in one pair of
 runs.
 
+## The cut on a second thread
+
+The cut was half of the engine's time and limited one sniffer to about 9,600 calls. It needs no engine state once each track has
+its builder, so a slice above 16 MiB is now cut and serialized on another thread. The engine joins that thread at the tick
+at which the incremental cut used to end, which keeps replays identical. The longest engine call at 2,000 calls fell from
+31-40 ms to 7-8 ms, in four concurrent runs each. The total CPU time did not change measurably.
+
+Three attempts to make the cut itself cheaper gained almost nothing. The figures are means of six concurrent runs, in ns per
+observation on the cut's thread:
+
+| Variant | ns | Kept |
+|---|--:|---|
+| Dense payload cursors, no builder access for tie ranks, and a 32-bit rank | 77 | Yes |
+| Also building each record in place | 74 | Yes |
+| Staging eight records per track, to save TLB misses | 73 | No |
+
+One load had 80% of the samples of the inner function. It read 32 bits of a field that was just stored as 16, so it waited for
+all earlier stores. Fixing that only moved the samples to the stores: the pass is bound by memory.
+
 ## Misses
 
 With the load average above 100, the final code took 104 to 163 ns per observation at 2,000 calls and 169 to 229 ns at

@@ -52,3 +52,16 @@ Load follows admission by the ringing time plus the 5 s averaging window. With f
 put 1,570 on a relay whose budget was 40,000 observations/s, or 200 calls. Counting each recent call at a nominal cost
 admitted 215, all exact, and the other 3,361 were `not_captured`. The shed calls still cost observations: the node saw 46,000
 per second with about 120 admitted calls.
+
+## Time to a takeover
+
+A call that ended 37 s before its relay is destroyed needs the relay's last coverage within as little as 7 s, or its first
+revision gets a gap that hides nothing. On 400 machines, the takeover began after 5.7 s, because each probe's timeout was added
+to the probe interval. The times below are from pausing a relay with 2,000 calls, one run each.
+
+| Change | Start, s | Last slice published, s |
+|---|--:|--:|
+| Probes at a fixed rate | 4.5 | 10.2 |
+| Also repeating a probe at once after a timeout, and replaying 32 observations per engine call | 3.7 | 9.0 |
+
+A restarting owner refuses probes instead of ignoring them, so it still has 4 s.

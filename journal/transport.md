@@ -33,4 +33,6 @@ Pinned to one CPU, in one run each, a small request cost 117 µs with gRPC and 3
   own TLS 1.3 record layer, about 100 lines, which also removes two copies at each end. The handshake and certificate
   checks stay in OpenSSL, and the tests run the record layer against OpenSSL as the peer. Kernel TLS would do the same job,
   but the test kernel is built without it.
+- Prefetching a record's plaintext made AES-GCM slower: 0.16-0.18 ns per byte against 0.11-0.12 from memory and 0.07 from
+  the cache. Copying it into the cache first gave 0.135.
 - Half of a small request is the cost of waking an idle virtual CPU. No transport fixes that: send fewer requests.

@@ -60,7 +60,8 @@ class Engine::Implementation : public EngineCore {
 
   Status replay_batch(const SharedBytes& batch) {
     const Status status = replayer_.replay_batch(
-        batch, [this](const Observation& observation) { return replay_observation(observation); },
+        batch,
+        [this](std::span<const Observation> observations) { return replay_observations(observations); },
         [this](ControlType type, ByteView body) {
           const int64_t slice = get_slice(get_time());
           if (!replay_control(type, body)) {
@@ -85,13 +86,15 @@ class Engine::Implementation : public EngineCore {
   }
 
  private:
-  Status replay_observation(const Observation& observation) {
-    if (observation.interface_index >= get_options().interfaces.size() ||
-        get_slice(observation.time) != get_slice(get_time())) {
-      return absl::DataLossError(fmt::format("logged packet has invalid interface {} or time {}",
-                                             observation.interface_index, observation.time));
+  Status replay_observations(std::span<const Observation> observations) {
+    for (const Observation& observation : observations) {
+      if (observation.interface_index >= get_options().interfaces.size() ||
+          get_slice(observation.time) != get_slice(get_time())) {
+        return absl::DataLossError(fmt::format("logged packet has invalid interface {} or time {}",
+                                               observation.interface_index, observation.time));
+      }
     }
-    add_observations({&observation, 1}, false);
+    add_observations(observations, false);
     return absl::OkStatus();
   }
 

@@ -6,7 +6,8 @@
 
 namespace callcap {
 
-// Holds the input that the last entry decoded to, if any.
+// Holds the decoded inputs: a block of observations, which lets the engine prefetch, and then a control
+// entry.
 struct LogReplayer::Visitor {
   void add_track(uint32_t, const log_format::TrackDefinition& definition, ByteView header) const {
     slice->tracks.push_back(
@@ -15,24 +16,25 @@ struct LogReplayer::Visitor {
 
   void add_packet(const LoggedPacket& packet) {
     const auto& [definition, track] = slice->tracks[packet.track];
-    observation = {packet.time, packet.payload, definition.truncated_size, definition.interface_index,
-                   definition.direction};
+    Bytes& frame = frames[observations.size()];
+    observations.push_back({packet.time, packet.payload, definition.truncated_size,
+                            definition.interface_index, definition.direction});
     if (track.header.empty()) return;
     frame = track.header;
     header_layout::write_variable_fields(track, packet.make_record(), frame.data());
     frame.insert(frame.end(), packet.payload.begin(), packet.payload.end());
-    observation->frame = frame;
+    observations.back().frame = frame;
   }
 
   void add_control(log_format::ControlType type, ByteView body) { control = {type, body}; }
 
   SliceState* slice = nullptr;
-  std::optional<Observation> observation;
+  std::vector<Observation> observations;
   std::optional<std::pair<log_format::ControlType, ByteView>> control;
-  Bytes frame;
+  std::array<Bytes, 32> frames;
 };
 
-Status LogReplayer::replay_batch(const SharedBytes& batch, const ObservationHandler& handle_observation,
+Status LogReplayer::replay_batch(const SharedBytes& batch, const ObservationHandler& handle_observations,
                                  const ControlHandler& handle_control) {
   ByteReader reader(batch.get_view());
   Visitor visitor;
@@ -42,10 +44,13 @@ Status LogReplayer::replay_batch(const SharedBytes& batch, const ObservationHand
     const size_t offset = batch.size() - reader.get_remaining().size();
     visitor.slice = slice_.get();
     slice_->decoder.decode_entry(reader, visitor);
+    if (visitor.observations.size() == visitor.frames.size() || visitor.control ||
+        reader.get_remaining().empty()) {
+      RETURN_IF_ERROR(handle_observations(visitor.observations));
+      visitor.observations.clear();
+    }
     if (reader.has_failed())
       return absl::DataLossError(fmt::format("invalid log entry at batch offset {}", offset));
-    if (const auto observation = std::exchange(visitor.observation, {}))
-      RETURN_IF_ERROR(handle_observation(*observation));
     if (const auto control = std::exchange(visitor.control, {})) {
       RETURN_IF_ERROR(handle_control(control->first, control->second));
     }

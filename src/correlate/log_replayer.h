@@ -9,11 +9,11 @@ namespace callcap {
 // Turns the consecutive log batches of an engine back into its inputs.
 class LogReplayer {
  public:
-  // The frame is valid during the call only. An error stops the replay.
-  using ObservationHandler = std::function<Status(const Observation&)>;
+  // The frames are valid during the call only. An error stops the replay.
+  using ObservationHandler = std::function<Status(std::span<const Observation>)>;
   using ControlHandler = std::function<Status(log_format::ControlType, ByteView)>;
 
-  Status replay_batch(const SharedBytes& batch, const ObservationHandler& handle_observation,
+  Status replay_batch(const SharedBytes& batch, const ObservationHandler& handle_observations,
                       const ControlHandler& handle_control);
   // Call it when the engine starts a slice, also from a handler. It releases the batches of the previous
   // slice.

@@ -193,6 +193,8 @@ class MirrorRole final : public Role {
         failed_probe_count = 0;
       } else if (co_await is_other_node_reachable(copy.owner)) {
         ++failed_probe_count;
+        // An owner that restarts refuses the probe instead.
+        if (!copy.is_closed && absl::IsDeadlineExceeded(response.status())) probe_time = 0;
       }
     }
     co_return pb::CopyActionResponse::TAKE_OVER;
