@@ -28,7 +28,7 @@ FIRST_RPC_PORT = 10_000
 SPEECH_DIRECTORY = Path("/usr/share/asterisk/sounds")
 AUTOGROUP_SCRIPT = 'nice > /proc/self/autogroup; exec "$@"'
 # etcd and each index node do the work of dozens of sniffers.
-SNIFFER_NICENESS = 9
+SNIFFER_NICENESS = 11
 
 
 class LoopbackCluster:
