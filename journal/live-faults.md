@@ -82,7 +82,7 @@ Both ran side by side at commit 23de4fa.
 - **Machine faults:** no foreign packet or silent loss in 11,856 calls, but again one late seal, after 70.7 s (call 3254, seed 43).
   Its proxy's sniffer was down during the setup, so no node published a leg state, and its relay was destroyed 9 s before
   its last packet. The manifest has the right end, so the delay is in sealing. Two index nodes had been decommissioned
-  20 and 35 s before that end. The cause is not found.
+  20 and 35 s before that end. [Shard moves](shard-moves.md) has the cause.
 
 ## A proxy at 1,500 new calls per second
 
@@ -106,3 +106,29 @@ deleted calls stayed absent.
 
 The index node's growth failed the soak. It is RocksDB's block cache, which is bounded at 128 MiB and now has a metric.
 Without it, a second run had 69 MB at minute 8 and 74 MB at minute 22, where an unrelated failure of the machine ended it.
+
+A third run, which omitted the cache, failed too: two index nodes grew by 17% and 19%, and one call had an `ambiguous` gap of
+2,259 observations after a hold, 0.2% of its round. The cache is now sized by the tables, and the soak checks the whole resident
+memory. The fourth run passed, with all 4,739 calls exact. That gap did not recur, and its cause is not known.
+
+| Mean over | Minutes 10 to 20 | Minutes 20 to 30 |
+|---|---|---|
+| Disk, MB | 818 | 829 |
+| Files | 846 | 881 |
+| Busiest relay, MB | 65.3 | 62.3 |
+| Index nodes, MB | 77.2, 72.1, 69.7 | 78.8, 73.9, 74.1 |
+
+In both runs most nodes gained 10 to 20 MB once, between minutes 12 and 17, in the order of their start. That order and pace fit
+`khugepaged` filling the heap's partly used huge pages. I did not confirm it by disabling them.
+
+## Full-size runs after the sealing fixes
+
+These shared 20 cores at a load average of 70 to 500, with a nice value of -8 or -12.
+
+| File | Result | Longest seal delay |
+|---|---|---|
+| Machine | Passed | 58.3 s |
+| Process | Passed | 54.2 s |
+| Disk | Passed | 53.0 s |
+| Floods | Failed with `capture_overflow` gaps beside a 1,000-node benchmark, with the generator 23 s late. Passed without it | 49.4 s |
+| Overload | Beside that benchmark, with the generator 51 s late, the last calls were shed. Passed without it | 47.2 s |
