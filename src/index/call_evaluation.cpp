@@ -8,6 +8,7 @@
 #include "manifest/manifest.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
+#include "records/links.h"
 
 namespace callcap {
 namespace {
@@ -38,7 +39,7 @@ Status check_leg_row(const RowSet& legs, const LegId& leg) {
 Status check_call_rows(const RowSet& legs, const Call& call) {
   for (const CallLeg& leg : call.legs) RETURN_IF_ERROR(check_leg_row(legs, leg.id));
   for (const pb::Record* record : call.get_records(pb::Record::kLink)) {
-    if (record->link().relation() != pb::LinkRecord::RELATED)
+    if (may_join_legs(record->link()))
       RETURN_IF_ERROR(check_leg_row(legs, from_proto(record->link().other())));
   }
   return absl::OkStatus();

@@ -4,6 +4,7 @@
 
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
+#include "records/links.h"
 
 namespace callcap {
 namespace {
@@ -36,8 +37,7 @@ Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys) {
     std::set<std::string> linked_keys;
     for (const std::string& key : keys) {
       for (const pb::Record& record : select_records(level.rows[key].values, {pb::Record::kLink})) {
-        if (record.link().relation() != pb::LinkRecord::RELATED)
-          linked_keys.insert(make_leg_key(from_proto(record.link().other())));
+        if (may_join_legs(record.link())) linked_keys.insert(make_leg_key(from_proto(record.link().other())));
       }
     }
     legs.rows.merge(level.rows);

@@ -4,6 +4,7 @@
 
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
+#include "records/links.h"
 
 namespace callcap {
 namespace {
@@ -155,7 +156,9 @@ class LegForest {
       for (const pb::Record* record : legs_[index].records) add_edges(index, *record);
     }
     std::ranges::sort(edges_);
-    for (const Edge& edge : edges_) apply_edge(edge);
+    for (const Edge& edge : edges_) {
+      if (!edge.is_only_alias) apply_edge(edge);
+    }
     for (Edge edge : edges_) {
       if (!is_alias(edge)) continue;
       edge.child = find_root(edge.child);
@@ -188,6 +191,7 @@ class LegForest {
     size_t child = 0;
     size_t parent = 0;
     std::string_view evidence;
+    bool is_only_alias = false;  // It never displaces another parent.
 
     auto operator<=>(const Edge&) const = default;
   };
@@ -207,12 +211,14 @@ class LegForest {
       }
     }
     const pb::LinkRecord& link = record.link();
-    if (!record.has_link() || link.relation() == pb::LinkRecord::RELATED) return;
+    if (!record.has_link() || !may_join_legs(link)) return;
     const std::optional<size_t> other = find_leg(from_proto(link.other()), record.time());
     if (!other) return;
     if (legs_[*other].call_id.empty()) legs_[*other].call_id = link.other_call_id();
     Edge& edge = edges_.emplace_back(Edge{true, record.time(), index, *other, link.evidence()});
     if (link.relation() == pb::LinkRecord::CHILD) std::swap(edge.child, edge.parent);
+    edge.is_only_alias = link.relation() == pb::LinkRecord::RELATED;
+    if (edge.is_only_alias && legs_[index].start < legs_[*other].start) std::swap(edge.child, edge.parent);
   }
 
   // A node that joins a dialog at a request of the callee knows it by the callee's tag. Both legs are one

@@ -8,6 +8,7 @@
 #include "manifest/merged_leg.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
+#include "records/links.h"
 
 namespace callcap {
 namespace {
@@ -107,6 +108,7 @@ void add_related_calls(const Call& call, pb::Manifest& manifest) {
   std::set<LegId> listed;
   for (const CallLeg& leg : call.legs) listed.insert(leg.id);
   for (const pb::Record* record : call.get_records(pb::Record::kLink)) {
+    if (record->link().evidence() == kReversedTagsEvidence) continue;
     if (!listed.insert(from_proto(record->link().other())).second) continue;
     pb::LinkRecord& related = *manifest.add_related_calls();
     related = record->link();

@@ -4,6 +4,7 @@
 #include <google/protobuf/stubs/common.h>
 
 #include "records/conversions.h"
+#include "records/links.h"
 
 namespace callcap::signaling {
 namespace {
@@ -151,6 +152,15 @@ void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::Lin
   };
   add_link(leg, other, relation);
   add_link(other, leg, relation == pb::LinkRecord::PARENT ? pb::LinkRecord::CHILD : relation);
+}
+
+void publish_reversed_id(TrackerState& state, const Leg& leg, const LegId& reversed_id) {
+  for (const auto& [row, other] : {std::pair(leg.id, reversed_id), std::pair(reversed_id, leg.id)}) {
+    pb::LinkRecord& link = *state.add_record(row, state.now).mutable_link();
+    link.set_relation(pb::LinkRecord::RELATED);
+    *link.mutable_other() = to_proto(other);
+    link.set_evidence(kReversedTagsEvidence);
+  }
 }
 
 void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, std::string_view reason,

@@ -14,6 +14,8 @@ void publish_leg(TrackerState& state, Leg& leg);
 // Publishes the link in the rows of both legs. `relation` is that of `other` to `leg`.
 void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::LinkRecord::Relation relation,
                   std::string_view evidence);
+// See kReversedTagsEvidence.
+void publish_reversed_id(TrackerState& state, const Leg& leg, const LegId& reversed_id);
 void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, std::string_view reason,
                  std::string_view message);
 void publish_event(TrackerState& state, const Leg& leg, const Hop& hop, std::string_view kind,

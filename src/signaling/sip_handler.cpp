@@ -43,8 +43,12 @@ void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.is_start_missed = !message.is_initial_invite();
   leg.is_refusable &= !leg.is_start_missed;
   if (leg.is_start_missed) link_joined_leg(state, leg, event);
-  if (!message.to_tag.empty() && is_from_caller)
-    send_reversed_leg(state, leg, event.hop, state.make_id(message.call_id, message.to_tag));
+  if (!message.to_tag.empty() && is_from_caller) {
+    const LegId reversed_id = state.make_id(message.call_id, message.to_tag);
+    send_reversed_leg(state, leg, event.hop, reversed_id);
+    // No running node of this hop may know that id.
+    if (!event.hop.is_tapped) publish_reversed_id(state, leg, reversed_id);
+  }
   state.mark_changed(leg);
 }
 

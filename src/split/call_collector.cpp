@@ -3,6 +3,7 @@
 #include "manifest/call_end.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
+#include "records/links.h"
 
 namespace callcap {
 namespace {
@@ -26,7 +27,7 @@ bool is_group_finished(const CallGroup& group, const CoverageTable& coverage, Ti
 
 void CallCollector::add_record(pb::Record record, Timestamp now) {
   GroupIterator group = get_group(from_proto(record.leg()));
-  if (record.has_link() && record.link().relation() != pb::LinkRecord::RELATED) {
+  if (record.has_link() && may_join_legs(record.link())) {
     group = merge_groups(group, get_group(from_proto(record.link().other())));
   }
   group->records.push_back(std::move(record));

@@ -190,6 +190,18 @@ TEST_F(ManifestTest, RootThatOnlyARelayReportsHasTheOutcomeOfItsChild) {
     EXPECT_FALSE(gap.node() == "gateway" && gap.reason() == "node_down");
 }
 
+TEST_F(ManifestTest, ReversedTagsJoinOnlyALegThatExists) {
+  const TestLeg reversed{leg.call_id, get_time(20)};
+  records = {reversed.make_state("proxy"), reversed.make_link(pb::LinkRecord::RELATED, leg)};
+  records[0].mutable_leg_state()->set_is_start_missed(true);
+  records[1].mutable_link()->set_evidence("reversed_tags");
+  for (pb::Record& record : records) record.mutable_leg()->set_tag_hash(1);
+  EXPECT_EQ(build_single_manifest().related_calls_size(), 0);
+  records.push_back(leg.make_state("gateway"));
+  EXPECT_EQ(from_proto(build_single_manifest().legs(0).id()), leg.get_id());
+  EXPECT_EQ(build_single_manifest().legs_size(), 2);
+}
+
 TEST_F(ManifestTest, CyclicLinksGiveOneRoot) {
   const TestLeg child{"child", get_time(1)};
   records = {leg.make_state("proxy"), child.make_state("proxy"), child.make_link(pb::LinkRecord::PARENT, leg),

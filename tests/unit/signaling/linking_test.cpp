@@ -210,7 +210,17 @@ TEST_F(MissedSetupTest, ConstantHeaderLinksNeitherConcurrentNorLaterCalls) {
   send_bye({kCallerHop, "d"});
   advance_time(kSecond);
   send_bye({kGatewayHop, "e"});
-  EXPECT_THAT(get_records("proxy", pb::Record::kLink), IsEmpty());
+  for (const pb::Record& record : get_records("proxy", pb::Record::kLink))
+    EXPECT_EQ(record.link().other().call_id_hash(), record.leg().call_id_hash());
+}
+
+TEST_F(MissedSetupTest, RequestOfTheCalleeNamesTheLegOfTheCaller) {
+  send_request(incoming.get_reverse(), "BYE");
+  const std::vector<pb::Record> links = get_records("proxy", pb::Record::kLink);
+  ASSERT_EQ(links.size(), 2u);
+  EXPECT_EQ(links[0].link().evidence(), "reversed_tags");
+  EXPECT_EQ(links[0].link().other().tag_hash(), incoming.get_leg().tag_hash);
+  EXPECT_EQ(links[1].leg().tag_hash(), incoming.get_leg().tag_hash);
 }
 
 }  // namespace

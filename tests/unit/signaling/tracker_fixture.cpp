@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "records/conversions.h"
+#include "records/links.h"
 
 namespace callcap::test_packets {
 
@@ -122,6 +123,7 @@ std::vector<std::string> TrackerFixture::get_links(const std::string& node, cons
   for (const pb::Record& record : get_records(node, pb::Record::kLink)) {
     const pb::LinkRecord& link = record.link();
     if (from_proto(record.leg()) != dialog.get_leg() || link.relation() == pb::LinkRecord::CHILD) continue;
+    if (link.evidence() == kReversedTagsEvidence) continue;
     links.push_back(fmt::format("{} {} {}", pb::LinkRecord::Relation_Name(link.relation()),
                                 link.other_call_id(), link.evidence()));
   }

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "proto/records.pb.h"
+
+namespace callcap {
+
+// The evidence of a RELATED link between a leg whose start was missed and the LegId with its other party's
+// tag. If a leg has that id, both are one dialog.
+inline constexpr char kReversedTagsEvidence[] = "reversed_tags";
+
+// False if `link` only lists another call.
+inline bool may_join_legs(const pb::LinkRecord& link) {
+  return link.relation() != pb::LinkRecord::RELATED || link.evidence() == kReversedTagsEvidence;
+}
+
+}  // namespace callcap
