@@ -23,7 +23,8 @@ An observation has 1.6 rows of 16 noise samples, 1.1 rows of speech, about 135 b
 | Compute threads, with page faults and the allocator | | 78 | 321 | 190 |
 
 The two live profiles are from different times, and assume the scenario's 586,000 observations/s. The first began 6 s earlier
-in its run, and had 22 ns of page faults against 7. Three later live runs do not count, because the generator lacked CPU.
+in its run, and had 22 ns of page faults against 7. Six other live runs do not count, because the generator lacked CPU.
+In those, change 9 showed no gain.
 
 I expected requests and disk writes to cost as much as the codec. But a node writes one stripe per slice, so even at 200 µs per
 synced piece they are a small share.
@@ -56,7 +57,7 @@ synced piece they are a small share.
 | G.711 encoding with AVX-512; AVX2 | 84; 137 | 57; 111 |
 | G.711 decoding with AVX-512; AVX2 | 229; 346 | 128; 179 |
 
-After change 3, the released decoder and the new one each decoded all 1,020 blocks that the other's encoder made from one
+The released decoder and the new one each decoded all 1,020 blocks that the other's encoder made from one
 corpus, and 1,019 were identical. The G.711 coder's output was identical after every change.
 
 - Wrong guess: I expected out-of-order execution to overlap the rows of a fused loop. It ran at under two operations per cycle,
