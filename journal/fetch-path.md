@@ -65,7 +65,11 @@ same bytes from both builds.
 
 Nagle's algorithm was a wrong guess: both ends already set `TCP_NODELAY`.
 
-With 50 clients and 1,000 concurrent calls at a load average of 67 to 83, p99 was 123 ms, and 236 to 335 ms across failures. At
+One run of `python3 -m bench.system.latency --calls 1000` on 12 reserved cores, with the faster block decoder, gave a p99 of 71 ms.
+It was 80 ms with a store node paused, 160 ms with an index node paused, 80 ms with that node killed, and 477 ms without pauses
+between fetches, at 240 per second. The longest call alone took a median of 54 ms.
+
+On 20 shared cores at a load average of 67 to 83, p99 was 123 ms, and 236 to 335 ms across failures. At
 92 to 104 it was 426 ms, and 330 to 373 ms. A side-by-side run of both builds at a load average of 300 gave 0.9 to 4.6 s for the new and 1.2 to 2.9 s for the old, which
 shows only the load. In one more run, a call still answered "in progress" 57 s after its scheduled end. Its cause is unknown.
 
