@@ -23,6 +23,36 @@ In the first version, the proxy published 7 records (948 bytes) for an admitted 
 The CPU cost in the
 tracker was about equal (159 and 151 µs, with glibc's allocator), because shed calls need bindings too.
 
+## A proxy's whole engine
+
+`tracker_benchmark` now runs the engine, because the tracker's 0.6 s understated the stall: the engine copied its 98 MiB
+three more times, into fresh pages. Each row ran beside the first binary, at a load average of 50 to 150.
+
+| Version | Checkpoint, ms | First binary, ms | CPU per admitted call, µs | First binary, µs |
+|---|---|---|---|---|
+| No copies, huge pages, prefetched legs; timer buckets, vector search, bindings only after a change | 611 | 1,025 | 147 | 164 |
+| The checkpoint's buffer is reused | 200 | 707 | 120 | 140 |
+| The same on a later main, without the profiler | 142, 136 | 845, 939 | 113, 105 | 137, 146 |
+
+I did not measure the first row's changes separately. I expected huge pages to remove the page faults, but in this virtual
+machine fresh pages still took two thirds of the time. The reused buffer costs 110 MiB. jemalloc's `thp:always` gave 95
+against 112 µs, and I did not measure its memory cost on small nodes.
+
+A shed call costs 61 and 69 µs, against 99 and 96. It is still parsed and logged, and its bindings are still sent, because
+the relay needs them to keep its media out of other calls.
+
+The profile is flat, and far from the roofline. A call's 20 packets are copied three times, which is a few microseconds at
+memory bandwidth. Most of the rest is cache misses in a leg's 20 or so allocations. A flat leg would remove those and shrink
+the checkpoint, but needs a new format version, which a mirror of the previous release could not take over. The capture
+thread also still copies the checkpoint into a log batch, which this benchmark does not include.
+
+## A missed setup at a B2BUA
+
+Linking at the BYE comes too late for the media, which is ambiguous between the relay's session and the gateway's leg. The
+relay has both facts at the answer, so it links them. That link also occurs without a loss, if the proxy only lags. It then
+reached the proxy before the INVITE did, the proxy made no link of its own, and reported an `encrypted` gap. The node that
+sends the INVITE now always decides.
+
 ## Bindings from state
 
 Forks, spirals, rejected offers and retransmissions give many message orders. The tracker does not start and end

@@ -17,13 +17,14 @@ Failing seeds of seeds run. Each row has the fixes for the rows above it.
 | The next fixes, new seeds from 2001 | 0 of 60 | 2 of 400 | 0 of 60 | | |
 | eec325f, the seeds of `make test` | 0 of 150 | 0 of 150 | 0 of 30 | | |
 | dce40a1, new seeds from 3001 | 0 of 300 | 0 of 300 | | | |
+| b289569, new seeds from 5001 | | | | 2 of 150 | 2 of 150 |
+| f52541a, seeds from 1, with stricter overload checks | 0 of 150 | 0 of 150 | 0 of 100 | 3 of 150 | 2 of 100 |
 
 No failure in 600 new seeds bounds the rate at about 0.5%, so the aim of well under 1 in 1,000 is not shown.
-The last two columns were not swept again.
 
 ## Violations
 
-Seeds are of `difficult_calls` (d) or `ordinary_calls` (o), at the commit where they were found.
+Seeds are of `all_features` (a), `difficult_calls` (d) or `ordinary_calls` (o), at the commit where they were found.
 
 | Violation | Seeds | Cause | Fix |
 |---|---|---|---|
@@ -47,6 +48,13 @@ Seeds are of `difficult_calls` (d) or `ordinary_calls` (o), at the commit where 
 | Shed call with a wrong start | o110134 (overload) | A relay refused it at the time of its backlog | The time of the peer's item |
 | Lookup failed | o9 | A replica failed during a shard move | The lookup waits up to 4.5 s for the new replica |
 | Fetch over 5 s | o80105 | A cached segment entry named a destroyed holder | Reloaded after 100 ms |
+| Foreign packets | d138 (overload) | A relay with a backlog took its own time for the start of a later call | The start in the peer's item |
+| | a36 | A relay that had lost media answered that it never sees the stream | It does not answer after a loss |
+| Revision changes without new data | d44 (overload) | A sealed call with a late refusal has no end record, so its end followed the coverage | It ends at its last evidence |
+| Needless gaps | d5060, d5082 (overload) | A shed filter could match the next call with the same SSRC | It matches a range of RTP timestamps |
+| | a5097 | A forwarded copy was evaluated before its original | Received streams come first |
+| | a5086 | An outage before a leg's last state counted as a missed BYE | Only later ones count |
+| | a66 | A takeover expected a receipt for an attribution that it never sent | The expectation is void once the log continues |
 
 For open segments, a lease that the writer renews in the catalog was also written. It allows repair after 45 s, and
 never ends for an idle writer. Closing the chunks on their holders needs no catalog writes.
@@ -68,5 +76,4 @@ gap, and get a new revision at their BYE.
 
 - A shard move has no learner stage. With a large index, a second failure makes the shard unavailable for the whole copy.
 - A cluster that shrinks below the width of its segments survives one failure, not two, and status does not say so.
-- A transfer's new leg can be shed in an admitted call (d165 with overload).
 - The HTTP API, etcd's propagation delay and CPU time are not simulated.
