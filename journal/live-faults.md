@@ -127,7 +127,7 @@ These shared 20 cores at a load average of 70 to 500, with a nice value of -8 or
 
 | File | Result | Longest seal delay |
 |---|---|---|
-| Machine | Passed | 58.3 s |
+| Machine | Passed twice | 58.3 and 57.7 s |
 | Process | Passed | 54.2 s |
 | Disk | Passed | 53.0 s |
 | Floods | Failed with `capture_overflow` gaps beside a 1,000-node benchmark, with the generator 23 s late. Passed without it | 49.4 s |
