@@ -75,7 +75,7 @@ Two later runs became ready but reached their time limits, so the gain of that c
 1,000 nodes did not finish in 320 CPU-seconds. At 150 calls per node, it counts 53 requests/s per node for 20 nodes and
 90 for 100: peer updates grow from 33 to 54, and fragment requests from 3 to 18.
 
-## What failed, and what is left
+## What failed in the first attempt
 
 - The first benchmark used `callcap cluster up`. 400 nodes saturated the machine, and removing their 1,300 tcx links
   then blocked every `ip` command for two minutes, because each removal holds the rtnl lock.
@@ -85,3 +85,48 @@ Two later runs became ready but reached their time limits, so the gain of that c
   connected at once and each then used the other's connection. A tie-break would remove one.
 - Fewer store nodes per sniffer would not end the all-to-all pattern, because bindings and attributions follow the media.
   It was not built.
+
+## Second attempt: 1,000 nodes under load
+
+### Changes
+
+| Fault | Change | Result |
+|---|---|---|
+| Two connections per pair | A tie-break, and connecting from the listening address. The fleet's machines had two addresses, which may also have been the cause | 1.03 per pair at 1,000 nodes. Not repeated on separate machines |
+| This machine's OpenSSL prefers P-384. I had suspected certificate parsing | X25519 first | 1.5 ms of CPU per handshake instead of 5.9, both ends together |
+| Handshakes timed out and were repeated; a first fetch waited for them | A timeout of a minute, and connections opened in the background | All 500,000 pairs connect. The gain for a first fetch is not measured |
+| Each sealer read all coverage from all index nodes, and repair copied coverage rows that were merely newer | Reads from the due shards only, and equal chunks on all replicas. See [index CPU](index-cpu.md) | 47 ms/s per index node with 5 calls per node, against 95 with 1 call in the earlier run |
+| Every log batch visited every peer | Only peers with pending updates | Was 1.3% of a sniffer's profile at 300 nodes |
+| etcd sent each registration to each node separately, and range reads timed out and were repeated | A node leaves a busy watch for a later range read, with a longer timeout | **No gain shown**: all nodes are ready after about 170 s either way |
+
+The start is limited by etcd, which needed 83 CPU-seconds to deliver a million entries as JSON and got half a core. The problem that
+hundreds of nodes report after a start is "verifying redundancy". It lasts until their next audit, which is spread over 80 s at this
+size, and was left as it is.
+
+### Results
+
+`python3 -m bench.scale --nodes 1000 --calls-per-node 10 --packet-rate-divisor 3 --warmup-seconds 70`, and the same with 5 and 10.
+Each is one run of 20 s on 20 saturated vCPUs, of which the larger load used 14. The two 20-node clusters beside each ran at the same
+time, with other seeds. Data is on tmpfs, there is no hook, and no dump was checked.
+
+| Calls per sniffer; share of RTP packets | 5; 1/10 | 5; 1/10 | 10; 1/3 | 10; 1/3 |
+|---|--:|--:|--:|--:|
+| Nodes | 20 | 1,000 | 20 | 1,000 |
+| Observations/s per sniffer | 133, 136 | 144 | 927, 848 | 924 |
+| Sniffer CPU, ms/s | 6.8, 6.8 | 9.4 | 9.3, 8.9 | 13.0 |
+| Sniffer memory with the unplayed packets, MB | 13 | 22 | 22 | 30 |
+| Sniffer connections | 40 | 1,037 | 39 | 1,032 |
+| Sniffer requests/s | 22 | 42 | 24 | 58 |
+| Sniffer control kB/s | 5.3 | 7.6 | 8.4 | 12.3 |
+| Index nodes × CPU, ms/s | 3 × 4.2 | 22 × 47 | 3 × 5.7 | 22 × 69 |
+| etcd CPU, ms/s | 11 | 208 | 10 | 208 |
+| Nodes with a problem; late seals; calls with a gap | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| **CPU per observation, µs** | 61.4, 60.6 | **74.3 (+22%)** | 11.7, 12.4 | **16.0 (+33%)** |
+
+The target of +20% is missed at both loads. A sniffer's additional CPU time is about 120 µs for each additional request, with its
+response and the peer's work. Items that shared a request at 20 nodes travel alone at 1,000, and coverage goes to all 22 index nodes.
+TCP keepalives also grow with the cluster, and are not attributed to their process.
+
+1,000 nodes with 150 calls each and all packets are not measured. Extrapolated with 120 µs per request, the 155 requests/s of the 398
+machines cost 14% more than the 56 of 20 nodes, and the target allows 195. That count is unknown at 1,000 nodes, and may well be higher.
+The next steps are fewer watermarks per pair of proxy and media node, and coverage that index nodes forward in batches.
