@@ -35,7 +35,10 @@ void Attributor::add_media_item(const std::string& sender, const pb::MediaItem& 
   };
   // The node requests the attribution if the stream appears. Until then, the missing receipt gives a gap.
   if (!state_.peers.has_attribution_capacity() && std::ranges::none_of(slots, has_peer_key)) return;
-  const UpstreamAttribution& upstream = state_.peers.add_attribution(sender, item, state_.now);
+  const bool sender_sees_sip = std::ranges::count(state_.bindings.find_bindings(peer_key.destination), sender,
+                                                  &MediaBinding::sender) > 0;
+  const UpstreamAttribution& upstream =
+      state_.peers.add_attribution(sender, item, sender_sees_sip, state_.now);
   for (const uint32_t index : slots) {
     Stream& stream = state_.streams.get_slot(index);
     const StreamKey key = make_peer_key(stream, *state_.topology, state_.now);

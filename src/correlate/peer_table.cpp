@@ -112,7 +112,7 @@ void PeerTable::update_earliest_watermark() {
 }
 
 const UpstreamAttribution& PeerTable::add_attribution(const std::string& sender, const pb::MediaItem& item,
-                                                      Timestamp now) {
+                                                      bool sender_sees_sip, Timestamp now) {
   Peer& peer = peers_[sender];
   UpstreamAttribution& attribution = attributions_[get_peer_key(item)];
   attribution.known_until = std::max(attribution.known_until, item.attribution().known_until());
@@ -120,7 +120,9 @@ const UpstreamAttribution& PeerTable::add_attribution(const std::string& sender,
   attribution.update_time = std::clamp(attribution.known_until, now, now + kPeerRetention);
   for (const pb::AttributedRange& range : item.attribution().ranges()) {
     attribution.verdicts[std::clamp<Timestamp>(range.start(), 0, kMaxTimestamp)] = parse_verdict(range);
-    (range.is_forwarded() ? peer.has_forwarded_media : peer.has_originated_media) = true;
+    peer.has_forwarded_media |= range.is_forwarded();
+    // A relay's transcoded stream is no copy either.
+    peer.has_originated_media |= !range.is_forwarded() && sender_sees_sip;
   }
   auto& verdicts = attribution.verdicts;
   while (verdicts.size() > kMaxVerdictCount) {

@@ -39,7 +39,7 @@ class PeerTable {
   void add_local_signaling_loss(const TimeRange& range) { local_losses_.add_range(range); }
   const LossHistory& get_local_signaling_losses() const { return local_losses_; }
   const UpstreamAttribution& add_attribution(const std::string& sender, const pb::MediaItem& item,
-                                             Timestamp now);
+                                             bool sender_sees_sip, Timestamp now);
   // If false, only the attributions of streams that this node has may be added.
   bool has_attribution_capacity() const { return attributions_.size() < kMaxAttributionCount; }
   // Keeps the attributions whose peer key `is_needed`.
@@ -59,7 +59,7 @@ class PeerTable {
   bool has_all_bindings(const TimeRange& range) const;
 
   const UpstreamAttribution* find_attribution(const StreamKey& peer_key) const;
-  // True if `node` has attributed streams and none was a forwarded copy.
+  // True if `node` has attributed a stream of a call whose SIP it sees, and none was a forwarded copy.
   bool is_media_endpoint(const std::string& node) const;
 
   void serialize(auto& archive) { archive(peers_, local_losses_, earliest_watermark_, attributions_); }

@@ -546,6 +546,21 @@ TEST(FailureTest, UnansweredRequestForAnAttributionIsRepeated) {
   expect_exact_call(fabric, call);
 }
 
+TEST(FailureTest, PartitionedRelayThatHasOnlyTranscodedIsNoMediaEndpoint) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = make_call(2);
+  second.access = first.access;
+  fabric.get_node(kRelay).partition = get_range(5, 40);
+  fabric.start_call(1, first);
+  fabric.send_rtp(1.4, 10, {{first.core, first.callee}}, 30, first.id);
+  fabric.end_call(10, first);
+  fabric.send_rtp(11.4, 14, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
+  fabric.send_call(11, 20, second, 20);
+  fabric.run_until(60);
+  EXPECT_EQ(fabric.check_call(second).foreign_count, 0);
+}
+
 TEST(FilterTest, UnmatchedLossGivesAGapForStaleMediaOnAnotherCallsPort) {
   Fabric fabric;
   const Call first = make_call(1);
