@@ -24,4 +24,4 @@ narrowed each exemption that could hide a fault, and ran the tests again. The ve
 A call now stays open while its dialog is observed and all its media nodes are down, because sealing it would be wrong for
 every call in progress. A direct-media call without a BYE is then indistinguishable from those until its gateway returns,
 and 6 of about 490 seeds failed the 60 s check with such a call. For that pair of features only, the simulation starts the
-60 s at the end of the gateway's fault.
+60 s at the end of the gateway's fault. A second model reviewed that change.

@@ -19,6 +19,7 @@ Failing seeds of seeds run. Each row has the fixes for the rows above it.
 | dce40a1, new seeds from 3001 | 0 of 300 | 0 of 300 | | | |
 | b289569, new seeds from 5001 | | | | 2 of 150 | 2 of 150 |
 | f52541a, seeds from 1, with stricter overload checks | 0 of 150 | 0 of 150 | 0 of 100 | 3 of 150 | 2 of 100 |
+| 6f75def, the seeds of `make test` and new seeds from 8001 | 0 of 150 | 0 of 150 | 0 of 30 | 0 of 115 | 2 of 111 |
 
 No failure in 600 new seeds bounds the rate at about 0.5%, so the aim of well under 1 in 1,000 is not shown.
 
@@ -50,6 +51,8 @@ Seeds are of `all_features` (a), `difficult_calls` (d) or `ordinary_calls` (o), 
 | Fetch over 5 s | o80105 | A cached segment entry named a destroyed holder | Reloaded after 100 ms |
 | Foreign packets | d138 (overload) | A relay with a backlog took its own time for the start of a later call | The start in the peer's item |
 | | a36 | A relay that had lost media answered that it never sees the stream | It does not answer after a loss |
+| | a8008 | A partitioned relay that had reported no forwarded copy yet counted as a media endpoint | An endpoint must see the SIP |
+| Silent loss in one revision | a8008 | A relay named the receiver of stale media 15 s after its coverage | It does so at the verdict |
 | Revision changes without new data | d44 (overload) | A sealed call with a late refusal has no end record, so its end followed the coverage | It ends at its last evidence |
 | Needless gaps | d5060, d5082 (overload) | A shed filter could match the next call with the same SSRC | It matches a range of RTP timestamps |
 | | a5097 | A forwarded copy was evaluated before its original | Received streams come first |
@@ -76,4 +79,6 @@ gap, and get a new revision at their BYE.
 
 - A shard move has no learner stage. With a large index, a second failure makes the shard unavailable for the whole copy.
 - A cluster that shrinks below the width of its segments survives one failure, not two, and status does not say so.
+- In a8029 at 6f75def, a B2BUA's sniffer lost its state and missed the CANCEL of a ringing call. The call was not sealed
+  60 s later, although its outgoing leg had ended. The cause is not confirmed.
 - The HTTP API, etcd's propagation delay and CPU time are not simulated.

@@ -55,6 +55,9 @@ void StreamReporter::add_verdict(Stream& stream, size_t range_index, const Bindi
   const Verdict& verdict = range.verdict;
   const BindingMatch* own_match = find_own_match(verdict, matches);
   if (own_match) set_descriptor(stream, range, *own_match);
+  // The record at the end of the range follows the coverage of its packets.
+  if (verdict.is_captured() && stream.key.kind != StreamKind::kIcmp)
+    report_unsignaled_receiver(stream, range_index);
   if (stream.key.kind != StreamKind::kRtp) return;
 
   if (own_match && own_match->is_current()) stream.errors.lost_packet_count += range.skipped_packet_count;
@@ -133,16 +136,16 @@ void StreamReporter::report_events(bool is_final) {
   });
 }
 
-void StreamReporter::report_unsignaled_receiver(const Stream& stream) {
-  const StreamRange& range = stream.ranges.front();
+void StreamReporter::report_unsignaled_receiver(const Stream& stream, size_t range_index) {
+  const StreamRange& range = stream.ranges[range_index];
   const std::string* receiver = state_.find_remote_owner(stream.key.destination.address, range.start);
   if (!receiver || !stream.is_sent || range.descriptor.is_signaled) return;
   pb::ExpectationRecord& record =
       *state_.add_record(range.verdict.call.leg, range.start).mutable_expectation();
   record.set_expected_node(*receiver);
   record.set_binding_key(get_receipt_key(stream.key));
-  *record.mutable_range() =
-      to_proto(TimeRange{range.start - kTimeTolerance, stream.get_last_packet_time(0) + kTimeTolerance});
+  *record.mutable_range() = to_proto(
+      TimeRange{range.start - kTimeTolerance, stream.get_last_packet_time(range_index) + kTimeTolerance});
 }
 
 void StreamReporter::report_first_range(const Stream& stream) {
@@ -153,7 +156,7 @@ void StreamReporter::report_first_range(const Stream& stream) {
   const uint32_t packet_count = counters.packet_count - range.start_counters.packet_count;
   if (!range.verdict.is_captured() || stream.key.kind == StreamKind::kIcmp || packet_count == 0) return;
 
-  report_unsignaled_receiver(stream);
+  report_unsignaled_receiver(stream, 0);
   pb::StreamRecord& record = *state_.add_record(range.verdict.call.leg, range.start).mutable_stream();
   record.set_interface(state_.options.interfaces[stream.key.interface_index].name);
   if (stream.is_sent != stream.is_received) {

@@ -34,7 +34,7 @@ class StreamReporter {
                    const CallReference& call);
   bool is_sent_to_foreign_sender(const Stream& stream, const StreamRange& range) const;
   // Makes a node that no SDP of the call names an expected node, because the stream goes to it.
-  void report_unsignaled_receiver(const Stream& stream);
+  void report_unsignaled_receiver(const Stream& stream, size_t range_index);
   bool holds_address(const CallReference& call, const StreamKey& key) const;
 
   EngineState& state_;

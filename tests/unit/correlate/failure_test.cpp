@@ -561,6 +561,18 @@ TEST(FailureTest, PartitionedRelayThatHasOnlyTranscodedIsNoMediaEndpoint) {
   EXPECT_EQ(fabric.check_call(second).foreign_count, 0);
 }
 
+TEST(FailureTest, ReceiverOfStaleMediaIsExpectedBeforeItsSliceIsComplete) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = make_call(2);
+  second.access = first.access;
+  fabric.send_call(1, 10, first, 10);
+  fabric.send_rtp(11.4, 14, {{first.caller, first.access}, {second.core, second.callee}}, 10, first.id);
+  fabric.send_call(11, 20, second, 20);
+  fabric.run_until(16);
+  EXPECT_FALSE(fabric.get_records(first, kRelay, pb::Record::kExpectation).empty());
+}
+
 TEST(FilterTest, UnmatchedLossGivesAGapForStaleMediaOnAnotherCallsPort) {
   Fabric fabric;
   const Call first = make_call(1);
