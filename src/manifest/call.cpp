@@ -284,6 +284,21 @@ std::vector<const pb::Record*> Call::get_records(pb::Record::FactCase fact) cons
   return records;
 }
 
+std::set<uint64_t> Call::find_resolved_gap_keys() const {
+  const auto is_own_leg = [&](const pb::LegId& leg) {
+    return std::ranges::count(legs, from_proto(leg), &CallLeg::id) > 0;
+  };
+  std::set<uint64_t> keys;
+  for (const CallLeg& leg : legs) {
+    for (const pb::Record* record : leg.records) {
+      if (record->gap().is_resolved() && std::ranges::none_of(record->gap().owners(), is_own_leg))
+        keys.insert(record->gap().key());
+      for (const uint64_t key : record->fragment().resolved_gap_keys()) keys.insert(key);
+    }
+  }
+  return keys;
+}
+
 bool Call::is_answered() const {
   return std::ranges::any_of(get_records(pb::Record::kLegState),
                              [](const pb::Record* record) { return record->leg_state().answered_at() != 0; });

@@ -31,6 +31,8 @@ struct Call {
   // The nodes that reported the call or that another node expects to hold packets of it.
   std::set<std::string> get_nodes() const;
   std::vector<const pb::Record*> get_records(pb::Record::FactCase fact) const;
+  // The keys of the gaps whose packets were later added to this call, or attributed to other calls.
+  std::set<uint64_t> find_resolved_gap_keys() const;
   bool is_answered() const;
   // The earliest ShedRecord, except those of legs that joined the call after it was answered. Null if none.
   const pb::Record* find_refusal() const;

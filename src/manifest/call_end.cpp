@@ -58,9 +58,11 @@ class CallEndFinder {
     const auto is_overflow = [](const pb::Record* record) {
       return record->gap().reason() == "capture_overflow";
     };
+    const std::set<uint64_t> resolved_keys = call_.find_resolved_gap_keys();
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.records) {
         if (!record->has_gap() || has_ended_on(leg, record->node())) continue;
+        if (record->gap().key() != 0 && resolved_keys.contains(record->gap().key())) continue;
         gaps.push_back(record);
         if (is_overflow(record) && record->gap().range().end() > last_media_)
           lossless_nodes.erase(record->node());
@@ -85,6 +87,12 @@ class CallEndFinder {
     return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
       return record->node() == node && record->leg_state().end() != 0;
     });
+  }
+
+  static Timestamp find_last_end(const CallLeg& leg) {
+    Timestamp end = 0;
+    for (const pb::Record* record : leg.states) end = std::max(end, record->leg_state().end());
+    return end;
   }
 
   // A node that missed the final message can take its retransmission for the end.
@@ -124,14 +132,15 @@ class CallEndFinder {
     // A node reports nothing about a leg after its refusal, and the silence is that of a shed filter.
     if (std::ranges::any_of(leg.records, &pb::Record::has_shed) || call_.find_refusal())
       return {.time = last_activity, .is_open = true};
-    // Another leg's BYE, while this node was down, probably ended this leg too.
+    // Another leg's BYE or a downstream rejection, while this node was down, probably ended this leg too.
     // Only captured media disproves that, because the ports' next calls give this one gaps.
-    const bool has_missed_bye =
-        last_media_ <= last_dialog_end_ + kMediaTrailDuration &&
-        !coverage.get_signaling_ranges().contains_range(
-            {std::max(record.time(), last_dialog_end_ - kSecond), last_dialog_end_ + 1});
-    if (last_dialog_end_ >= record.time() && (last_dialog_end_ >= observed_until || has_missed_bye))
-      return {.time = last_dialog_end_, .is_open = true};
+    const Timestamp other_end =
+        call_.is_answered() ? last_dialog_end_ : std::max(last_dialog_end_, find_last_end(leg));
+    const bool has_missed_end = last_media_ <= other_end + kMediaTrailDuration &&
+                                !coverage.get_signaling_ranges().contains_range(
+                                    {std::max(record.time(), other_end - kSecond), other_end + 1});
+    if (other_end >= record.time() && (last_dialog_end_ >= observed_until || has_missed_end))
+      return {.time = other_end, .is_open = true};
     // The node may have missed the answer. Only a node that forwards signaling can hide a hold.
     const bool expects_media =
         (has_dialog(state) || call_.is_answered()) && !is_on_hold() && !is_only_dialog_observed_;
@@ -141,9 +150,9 @@ class CallEndFinder {
     }
     const Timestamp deadline = last_activity + (has_dialog(state) ? kInactivityTimeout : kRingingTimeout);
     if (expects_media && is_media_unobserved(last_activity)) return {.time = last_activity, .is_open = true};
-    // The end may be in the first range, since the last activity, in which the node missed signaling.
+    // The end may be in the first range, since the last captured packet, in which the node missed signaling.
     const RangeSet missed = coverage.get_signaling_ranges().get_complement(
-        {std::max(record.time(), last_activity - kMediaTrailDuration), deadline});
+        {std::max(record.time(), last_media_ - kMediaTrailDuration), deadline});
     if (!missed.is_empty())
       return {.time = std::max(missed.get_ranges().front().start, last_activity), .is_open = true};
     if (!has_dialog(state)) return {deadline, "ringing_timeout"};

@@ -26,7 +26,7 @@ class GapFinder {
   }
 
   void add_reported_gaps() {
-    const std::set<uint64_t> resolved_keys = find_resolved_gap_keys();
+    const std::set<uint64_t> resolved_keys = call_.find_resolved_gap_keys();
     for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
       const pb::GapRecord& gap = record->gap();
       if (gap.key() != 0 && resolved_keys.contains(gap.key())) continue;
@@ -161,21 +161,6 @@ class GapFinder {
     for (const pb::ManifestGap& gap : nodes_.at(node).find_gaps(range)) {
       add_gap(node, from_proto(gap.range()), gap.reason(), gap.message());
     }
-  }
-
-  std::set<uint64_t> find_resolved_gap_keys() const {
-    const auto is_own_leg = [&](const pb::LegId& leg) {
-      return std::ranges::count(call_.legs, from_proto(leg), &CallLeg::id) > 0;
-    };
-    std::set<uint64_t> keys;
-    for (const CallLeg& leg : call_.legs) {
-      for (const pb::Record* record : leg.records) {
-        if (record->gap().is_resolved() && std::ranges::none_of(record->gap().owners(), is_own_leg))
-          keys.insert(record->gap().key());
-        for (const uint64_t key : record->fragment().resolved_gap_keys()) keys.insert(key);
-      }
-    }
-    return keys;
   }
 
   std::set<std::string> find_signaling_nodes() const {

@@ -104,6 +104,22 @@ void add_streams(const Call& call, pb::Manifest& manifest) {
   for (const pb::Record* record : streams) *manifest.add_streams() = *record;
 }
 
+// A node reports a foreign stream from the bindings that it has. If signaling is late or lost, it can take
+// one call's legs or attempts for several calls, or the port's next call for a stream that disturbs this one.
+bool is_unproven_foreign_stream(const pb::Record& record, const pb::Manifest& manifest) {
+  const pb::EventRecord& event = record.event();
+  if (!event.kind().starts_with("foreign_stream")) return false;
+  // An event has no SSRC, so the time of its first or last packet identifies its stream.
+  const auto is_same_stream = [&](const pb::Record& own) {
+    const pb::StreamRecord& stream = own.stream();
+    return own.node() == record.node() && stream.source() == event.source() &&
+           stream.destination() == event.destination() &&
+           (stream.range().start() == event.range().start() || stream.range().end() == event.range().end());
+  };
+  return event.packet_count() == 0 || event.range().start() >= manifest.end() ||
+         std::ranges::any_of(manifest.streams(), is_same_stream);
+}
+
 void add_related_calls(const Call& call, pb::Manifest& manifest) {
   std::set<LegId> listed;
   for (const CallLeg& leg : call.legs) listed.insert(leg.id);
@@ -138,7 +154,9 @@ pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const C
   manifest.set_end_reason(end.reason);
   for (pb::ManifestGap& gap : gaps) *manifest.add_gaps() = std::move(gap);
   add_streams(call, manifest);
-  for (const pb::Record* record : call.get_records(pb::Record::kEvent)) *manifest.add_events() = *record;
+  for (const pb::Record* record : call.get_records(pb::Record::kEvent)) {
+    if (!is_unproven_foreign_stream(*record, manifest)) *manifest.add_events() = *record;
+  }
 
   const std::map<TrackId, TrackSource> tracks = select_tracks(call);
   std::set<const pb::Record*> listed;

@@ -58,6 +58,12 @@ class ManifestTest : public testing::Test {
     for (const char* node : nodes) records.push_back(leg.make_state(node, get_time(2), get_time(second)));
   }
 
+  pb::GapRecord& add_relay_gap(int start_second, int end_second) {
+    pb::GapRecord& gap = *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_gap();
+    *gap.mutable_range() = to_proto(TimeRange{get_time(start_second), get_time(end_second)});
+    return gap;
+  }
+
   std::vector<pb::Manifest> build_manifests(Timestamp sealed_at = 1) const {
     std::vector<const pb::Record*> pointers;
     for (const pb::Record& record : records) pointers.push_back(&record);
@@ -360,12 +366,54 @@ TEST_F(ManifestTest, GapsOfThePortsNextCallDoNotDelayAnEndThatTheB2buaMissed) {
   records = {leg.make_state("proxy", get_time(2)), child.make_state("proxy", get_time(2)),
              child.make_link(pb::LinkRecord::PARENT, leg), leg.make_fragment("relay", get_time(10)),
              child.make_state("gateway", get_time(2), get_time(10))};
-  pb::GapRecord& gap = *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_gap();
-  *gap.mutable_range() = to_proto(TimeRange{get_time(12), get_time(40)});
+  add_relay_gap(12, 40);
   set_coverage("proxy", {{-1000, 8}, {20, 1000}});
   EXPECT_EQ(describe_end(), "capture_lost 10");
   records.push_back(leg.make_fragment("relay", get_time(50)));
   EXPECT_EQ(describe_end(), "media_timeout 50");
+}
+
+TEST_F(ManifestTest, GapsOfThePortsNextCallDoNotDelayARejectionThatTheProxyMissed) {
+  records = {leg.make_state("proxy"), leg.make_fragment("relay", get_time(2))};
+  add_relay_gap(10, 25);
+  set_coverage("proxy", {{-1000, 1}, {12, 1000}});
+  EXPECT_EQ(describe_end(), "capture_lost 25");
+  records.push_back(leg.make_state("gateway", 0, get_time(2)));
+  EXPECT_EQ(describe_end(), "capture_lost 2");
+  set_coverage("proxy", {{-1000, 1000}});
+  EXPECT_EQ(describe_end(), "ringing_timeout 325");
+}
+
+TEST_F(ManifestTest, ResolvedGapDoesNotDelayTheEnd) {
+  add_answered_call(10);
+  add_relay_gap(12, 30).set_key(7);
+  EXPECT_EQ(describe_end(), "media_timeout 30");
+  pb::GapRecord& resolution = add_relay_gap(12, 30);
+  resolution.set_key(7);
+  resolution.set_is_resolved(true);
+  EXPECT_EQ(describe_end(), "media_timeout 10");
+}
+
+TEST_F(ManifestTest, ForeignStreamHasPacketsOfAnotherCallDuringThisOne) {
+  add_answered_call(30);
+  add_bye(30);
+  *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_stream()->mutable_range() =
+      to_proto(TimeRange{get_time(2), get_time(30)});
+  pb::EventRecord& event =
+      *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_event();
+  const auto count_findings = [&](int start_second, int end_second, int packet_count) {
+    *event.mutable_range() = to_proto(TimeRange{get_time(start_second), get_time(end_second)});
+    event.set_packet_count(packet_count);
+    return std::ranges::count(build_single_manifest().findings(), event.kind(), &pb::Finding::kind);
+  };
+  for (const char* kind : {"foreign_stream", "foreign_stream_forwarded"}) {
+    event.set_kind(kind);
+    EXPECT_EQ(count_findings(3, 8, 250), 1);
+    EXPECT_EQ(count_findings(3, 8, 0), 0);
+    EXPECT_EQ(count_findings(2, 8, 250), 0);
+    EXPECT_EQ(count_findings(3, 30, 250), 0);
+    EXPECT_EQ(count_findings(31, 36, 250), 0);
+  }
 }
 
 TEST_F(ManifestTest, OutageBeforeALegsLastStateCannotHideItsBye) {
