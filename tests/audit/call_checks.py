@@ -8,6 +8,7 @@ from .evidence import CLOCK_TOLERANCE, Evidence, Report
 from .pcapng import Dump, read_dump
 from .record import Exchange
 from .traffic import compute_truth
+from .views import VIEW_CHECKS
 
 STATES = {200: "sealed", 404: "not_found", 409: "not_yet_sealed", 410: "not_captured"}
 INDEXING_SECONDS = 5
@@ -40,6 +41,7 @@ class CallCheck:
         self._report.counts[f"histories_{STATES.get(self._lookups[-1].status)}"] += 1
         self._check_states()
         self._check_revisions()
+        self._check_views()
         self._check_access()
         self._check_search()
         return self._report
@@ -133,11 +135,29 @@ class CallCheck:
                 self._reject_answer("dump_shrank", answer, f"without {len(lost)} earlier packets")
             if manifest := manifests_by_revision.get(revision):
                 check.check_manifest(manifest)
+                self._check_headers(answer, manifest)
             self._report.counts["revisions" if manifest else "revisions_without_manifest"] += 1
         if check and manifest:
-            check.check_final_revision(manifest)
+            check.check_final_revision(manifest, sealed[-1].start)
         elif sealed:
             self._report.add_violation("unverified_call", "no manifest and dump of the last revision")
+
+    def _check_headers(self, answer: Exchange, manifest: Any) -> None:
+        expected = {"Callcap-Id": manifest["id"], "Callcap-Gap-Count": str(len(manifest["gaps"]))}
+        if not expected.items() <= answer.headers.items():
+            self._reject_answer("invalid_answer", answer, f"without the headers {expected}")
+
+    def _check_views(self) -> None:
+        """Compares each other representation with the dump that has its revision."""
+        dumps = {answer.headers["Callcap-Revision"]: answer for answer in self._select_answers("dump")
+                 if answer.status == 200}
+        for answer in self._select_answers(*VIEW_CHECKS):
+            if answer.status != 200:
+                self._reject_answer("wrong_view", answer)
+            elif dump_answer := dumps.get(answer.headers["Callcap-Revision"]):
+                self._report.counts["views"] += 1
+                if not VIEW_CHECKS[answer.operation](*map(self._record.read_body, (answer, dump_answer))):
+                    self._reject_answer("wrong_view", answer)
 
     def _check_access(self) -> None:
         for answer in self._select_answers("invalid_token"):
@@ -149,12 +169,18 @@ class CallCheck:
                 self._reject_answer("valid_token_refused", answer)
             elif answer.status == 200 and not dict(self._read_dump(answer).packets).keys() <= signaling:
                 self._reject_answer("scope_exceeded", answer)
+        for answer in self._select_answers("out_of_scope"):
+            if answer.status != 403:
+                self._reject_answer("scope_exceeded", answer)
         deletion_end = max((answer.end for answer in self._select_answers("delete")), default=float("inf"))
         for answer in self._select_answers("manifest", "dump"):
             if answer.start > deletion_end and answer.status != 404:
                 self._reject_answer("deleted_call_returned", answer)
 
     def _check_search(self) -> None:
+        for answer in self._select_answers("search_deleted"):
+            if self._record.read_json(answer).get("calls") != []:
+                self._reject_answer("deleted_call_returned", answer)
         for answer in self._select_answers("search"):
             matches = self._record.read_json(answer).get("calls", [])
             call_ids = {match["call_id"] for match in matches}

@@ -9,10 +9,11 @@ from .plan import Plan
 
 FEATURE_SHARES = {
     "b2bua": 0.5, "failover": 0.25, "nat": 0.3, "early_media": 0.3, "reinvite": 0.2, "rejected": 0.1,
-    "silence": 0.1, "stale_sender": 0.05,
+    "silence": 0.1, "stale_sender": 0.05, "relay_ignores_reinvite": 0.3,
 }
 FAILED_ATTEMPT_SECONDS = 1.0
 PORT_REUSE_SECONDS = 0.4
+STALE_SENDER_SECONDS = 1.5
 
 
 @dataclass(frozen=True)
@@ -30,6 +31,7 @@ class Call:
     gateways: list[str]
     relay_ports: list[int]
     gateway_ports: list[int]
+    follows_stale_sender: bool
 
     def get_call_ids(self) -> list[str]:
         leg_count = 1 + len(self.gateways) if "b2bua" in self.features else 1
@@ -37,6 +39,9 @@ class Call:
 
     def get_caller_number(self) -> str:
         return f"+1555{self.index:07}"
+
+    def get_callee_number(self) -> str:
+        return f"+1666{self.index:07}"
 
     def get_nodes(self) -> list[str]:
         return [self.proxy, self.relay, *self.gateways]
@@ -74,6 +79,7 @@ def draw_nodes(generator: random.Random, nodes: list[str], preferred_node: str) 
 def draw_calls(plan: Plan) -> list[Call]:
     generator = random.Random(plan.seed)
     pools: dict[str, PortPool] = defaultdict(PortPool)
+    stale_sender_ends: dict[tuple[str, int], float] = {}
     calls: list[Call] = []
     for start, node in draw_arrivals(plan, generator):
         features = frozenset(name for name, share in FEATURE_SHARES.items() if generator.random() < share)
@@ -82,9 +88,12 @@ def draw_calls(plan: Plan) -> list[Call]:
         answer = start + (len(gateways) - 1) * FAILED_ATTEMPT_SECONDS + generator.uniform(0.7, 2.5)
         talk_seconds = 0.0 if "rejected" in features else 1 + generator.lognormvariate(1.7, 1.0)
         end = min(answer + talk_seconds, plan.duration_seconds)
+        relay_ports = [pools[relay].allocate_port(start, end) for _ in range(2)]
+        follows_stale_sender = any(start < stale_sender_ends.get((relay, port), 0) for port in relay_ports)
+        if "stale_sender" in features:
+            stale_sender_ends[relay, relay_ports[0]] = end + STALE_SENDER_SECONDS
         calls.append(Call(
             len(calls), f"{generator.getrandbits(96):024x}", features, start, answer, end,
-            draw_nodes(generator, plan.proxies, node)[-1], relay, gateways,
-            [pools[relay].allocate_port(start, end) for _ in range(2)],
-            [pools[gateway].allocate_port(start, end) for gateway in gateways]))
+            draw_nodes(generator, plan.proxies, node)[-1], relay, gateways, relay_ports,
+            [pools[gateway].allocate_port(start, end) for gateway in gateways], follows_stale_sender))
     return calls

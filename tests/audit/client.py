@@ -23,6 +23,8 @@ SOCKET_TIMEOUT_SECONDS = 6
 MAX_REQUESTS_PER_NODE = 6
 RETRY_COUNT = 6
 NO_CALL = -1
+VIEW_RESOURCES = {"pcap": "pcap", "deduplicated": "pcapng?deduplicate=true",
+                  "signaling_only": "pcapng?signaling_only=true"}
 
 # A sequence of requests that yields the time at which it must be resumed.
 Session = Iterator[float]
@@ -107,10 +109,15 @@ class Client:
                 if self._fetch_leg(call, call_id) in (200, 410):
                     break
         yield call.end + 61
-        if self._fetch_leg(call, call_id) != 200:
+        status = self._fetch_leg(call, call_id)
+        if status in (200, 410) and call.index % 10 == 0:
+            self._search_call(call, "search")
+        if status != 200:
             return
-        if call.index % 10 == 0:
-            self._send(call.index, "search", f"GET /v1/calls?from={quote(call.get_caller_number())}")
+        if call.index % 20 == 3:
+            self._download_views(call, call_id)
+        if call.index % 100 in (2, 4):
+            self._send(call.index, "keep", f"POST /v1/calls/{quote(call_id)}/keep")
         if call.index % 50 == 1:
             self._exercise_token(call, call_id)
         if call.index % 50 == 2:
@@ -118,6 +125,18 @@ class Client:
             for leg_call_id in call.get_call_ids():
                 self._send(call.index, "delete", f"DELETE /v1/calls/{quote(leg_call_id)}")
             self._fetch_leg(call, call_id)
+            self._search_call(call, "search_deleted")
+
+    def _search_call(self, call: Call, operation: str) -> None:
+        key, number = random.choice([("from", call.get_caller_number()), ("to", call.get_callee_number())])
+        text = random.choice([number, f"{number[:2]} ({number[2:5]}) {number[5:]}", f"{number}*"])
+        self._send(call.index, operation, f"GET /v1/calls?{key}={quote(text)}")
+
+    def _download_views(self, call: Call, call_id: str) -> None:
+        for operation, resource in VIEW_RESOURCES.items():
+            self._send(call.index, operation, f"GET /v1/calls/{quote(call_id)}/{resource}")
+        dump = self._download_dump(call, "alias", f" Call-ID: {call_id} ")
+        self._download_dump(call, "alias", dump.headers.get("Callcap-Id", call_id))
 
     def _exercise_token(self, call: Call, call_id: str) -> None:
         self._download_dump(call, "invalid_token", call_id, token=call.key)
@@ -126,13 +145,15 @@ class Client:
             return
         token = self._record.read_json(creation)["token"]
         self._download_dump(call, "signaling_dump", call_id, token)
+        for request in (f"GET /v1/calls/{quote(call_id)}/wav", f"DELETE /v1/calls/{quote(call_id)}"):
+            self._send(call.index, "out_of_scope", request, token)
         if self._send(call.index, "revoke_token", f"DELETE /v1/tokens/t{call.key}").status == 200:
             self._download_dump(call, "invalid_token", call_id, token)
 
-    def read_audit_log(self) -> None:
-        request = first_request = "GET /v1/audit?page_size=1000"
+    def read_pages(self, operation: str, path: str) -> None:
+        request = first_request = f"GET {path}?page_size=1000"
         while True:
-            page = self._send(NO_CALL, "audit_log", request)
+            page = self._send(NO_CALL, operation, request)
             if page.status != 200 or not (page_token := self._record.read_json(page)["next_page_token"]):
                 return
             request = f"{first_request}&page_token={quote(page_token)}"
@@ -170,7 +191,7 @@ def query_calls(plan: Plan, access: ApiAccess, record: Record, clock: Clock, cal
 
 
 def run_clients(plan: Plan, access: ApiAccess, record_directory: Path, is_sweep: bool) -> None:
-    """Follows each call in real time or, if `is_sweep`, fetches all calls and the audit log once."""
+    """Follows each call in real time or, if `is_sweep`, fetches all calls, their list and the audit log."""
     record, clock, calls = Record(record_directory), Clock(plan, record_directory, "client"), draw_calls(plan)
     with ProcessPoolExecutor(PROCESS_COUNT) as pool:
         futures = [pool.submit(query_calls, plan, access, record, clock, calls[index::PROCESS_COUNT],
@@ -178,4 +199,6 @@ def run_clients(plan: Plan, access: ApiAccess, record_directory: Path, is_sweep:
         for future in futures:
             future.result()
     if is_sweep:
-        Client(plan, access, record, clock).read_audit_log()
+        client = Client(plan, access, record, clock)
+        client.read_pages("listing", "/v1/calls")
+        client.read_pages("audit_log", "/v1/audit")

@@ -9,6 +9,10 @@ from .record import Record
 
 # The largest accepted difference between a machine's plan time and cluster time.
 CLOCK_TOLERANCE = 0.15
+# Faults that excuse neither a gap nor a failed request.
+NON_FAILURE_KINDS = ("overload", "clock_step")
+# Failures after which a node delivers everything that it captured.
+LOSSLESS_KINDS = ("kill", "pause", "partition", "one_way_partition", "slow_disk")
 
 
 class Evidence:
@@ -26,10 +30,12 @@ class Evidence:
     def find_faults(self, start: float, end: float) -> list[Fault]:
         return [fault for fault in self.plan.faults if fault.start <= end and start <= fault.end]
 
+    def find_failures(self, nodes: list[str], start: float, end: float) -> list[Fault]:
+        return [fault for fault in self.find_faults(start, end)
+                if fault.node in nodes and fault.kind not in NON_FAILURE_KINDS]
+
     def has_failure(self, nodes: list[str], start: float, end: float) -> bool:
-        """Overload and clock steps are not failures: they excuse neither a gap nor a failed request."""
-        return any(fault.node in nodes and fault.kind not in ("overload", "clock_step")
-                   for fault in self.find_faults(start, end))
+        return bool(self.find_failures(nodes, start, end))
 
 
 def compute_percentile(values: list[float], share: float) -> float:

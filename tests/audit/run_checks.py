@@ -3,6 +3,7 @@
 import multiprocessing
 from collections import Counter, defaultdict
 from pathlib import Path
+from typing import Any
 from urllib.parse import quote
 
 from .call_checks import INDEXING_SECONDS, CallCheck, describe_exchange
@@ -15,6 +16,8 @@ from .record import Exchange, Record
 FETCH_DEADLINE = 5
 MAX_ADDED_MICROSECONDS = 500
 MAX_WITHHELD_SHARE = 0.001
+AUDIT_ACTIONS = {"manifest": "show", "search": "search", "search_deleted": "search", "keep": "keep",
+                 "delete": "delete", "create_token": "create_token", "revoke_token": "revoke_token"}
 
 
 def check_availability(evidence: Evidence, exchanges: list[Exchange], report: Report) -> None:
@@ -46,17 +49,41 @@ def check_signaling_delay(evidence: Evidence, report: Report) -> None:
                 report.add_violation("signaling_slowed", f"{fault}: p99 {captured} us, control {control} us")
 
 
+def read_page_items(evidence: Evidence, exchanges: list[Exchange], operation: str, key: str) -> list[Any]:
+    return [item for exchange in exchanges if (exchange.operation, exchange.status) == (operation, 200)
+            for item in evidence.record.read_json(exchange)[key]]
+
+
 def check_audit_log(evidence: Evidence, exchanges: list[Exchange], report: Report) -> None:
-    """Each node must have logged at least as many downloads of each call as it served."""
-    entries = {str(entry): entry for exchange in exchanges
-               if (exchange.operation, exchange.status) == ("audit_log", 200)
-               for entry in evidence.record.read_json(exchange)["entries"]}
+    """Each node must have logged at least as many downloads of each call, and other actions, as it served."""
+    entries = {str(entry): entry for entry in read_page_items(evidence, exchanges, "audit_log", "entries")}
     logged = Counter((entry["node"], entry["subject"]) for entry in entries.values()
                      if entry["action"].startswith("fetch"))
     served = Counter((exchange.node, exchange.headers["Callcap-Id"]) for exchange in exchanges
                      if exchange.request.endswith("/pcapng") and exchange.status == 200)
     for node, call_id in served - logged:
         report.add_violation("download_not_logged", f"{call_id} on {node}")
+    actions = Counter((exchange.node, AUDIT_ACTIONS[exchange.operation]) for exchange in exchanges
+                      if exchange.operation in AUDIT_ACTIONS and exchange.status == 200)
+    actions -= Counter((entry["node"], entry["action"]) for entry in entries.values())
+    for (node, action), count in actions.items():
+        report.add_violation("action_not_logged", f"{count} times {action} on {node}")
+
+
+def check_listing(evidence: Evidence, exchanges: list[Exchange], report: Report) -> None:
+    """The pages of an unfiltered search must have each sealed call once, newest first."""
+    matches = read_page_items(evidence, exchanges, "listing", "calls")
+    starts = [match["start"] for match in matches]
+    if starts != sorted(starts, reverse=True):
+        report.add_violation("wrong_listing", "the calls are not ordered by descending start")
+    last_answers = {exchange.request: exchange for exchange in exchanges
+                    if exchange.operation == "manifest" and exchange.status not in (0, 503)}
+    expected = Counter({evidence.record.read_json(answer)["id"] for answer in last_answers.values()
+                        if answer.status == 200})
+    listed = Counter(match["id"] for match in matches if match["state"] != "not_captured")
+    for call_id in (expected - listed) + (listed - expected):
+        report.add_violation(
+            "wrong_listing", f"{call_id} is listed {listed[call_id]} times, expected {expected[call_id]}")
 
 
 def split_histories(evidence: Evidence, call: Call, exchanges: list[Exchange]) -> list[list[Exchange]]:
@@ -98,6 +125,7 @@ def check_run(plan: Plan, record_directory: Path, process_count: int) -> Report:
     check_availability(evidence, exchanges, report)
     check_signaling_delay(evidence, report)
     check_audit_log(evidence, exchanges, report)
+    check_listing(evidence, exchanges, report)
     missing_count = report.counts["observations_missing_without_failure"]
     if missing_count > MAX_WITHHELD_SHARE * report.counts["observations_expected_without_failure"]:
         report.add_violation("excessive_gaps", f"{missing_count} observations are missing without a failure")

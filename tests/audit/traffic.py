@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
-from .calls import FAILED_ATTEMPT_SECONDS, Call
+from .calls import FAILED_ATTEMPT_SECONDS, STALE_SENDER_SECONDS, Call
 from .frames import Dialog, Endpoint, RtpSource, UdpFramer
 from .plan import Plan
 
@@ -91,7 +91,7 @@ class CallScript:
         call = self._call
         (caller, proxy_access), (proxy_core, gateway) = self._get_signaling_path()
         outer = Dialog(call.get_call_ids()[0], call.key[:10], f"{self._attempt}{call.key[10:18]}",
-                       call.get_caller_number(), f"+1666{call.index:07}", (caller.host,), proxy_access.host)
+                       call.get_caller_number(), call.get_callee_number(), (caller.host,), proxy_access.host)
         inner = replace(outer, via_hosts=(proxy_core.host, caller.host), server_host=gateway.host)
         if "b2bua" in call.features:
             inner = replace(inner, call_id=call.get_call_ids()[1 + self._attempt],
@@ -152,28 +152,35 @@ class CallScript:
         self._add_message(start + 0.2, "INVITE", 1, 183 if has_early_media else 180, has_sdp=has_early_media)
         self._add_message(final_time, "INVITE", 1, status, has_sdp=is_answered, reaches_caller=is_last)
         self._add_message(final_time + 2 * HOP_DELAY * is_last, "ACK", 1, reaches_caller=is_last)
-        self._add_media(self._draw_source(), reverse_path(self._get_media_path()),
-                        start + 0.2 if has_early_media else final_time,
-                        call.end if is_answered else final_time)
+        callee_start = start + 0.2 if has_early_media else final_time
         if is_answered:
-            self._add_conversation()
+            self._add_conversation(callee_start)
+        else:
+            self._add_callee_media(self._draw_source(), callee_start, final_time)
 
-    def _add_conversation(self) -> None:
+    def _add_callee_media(self, source: RtpSource, start: float, end: float) -> None:
+        self._add_media(source, reverse_path(self._get_media_path()), start, end)
+
+    def _add_conversation(self, callee_start: float) -> None:
         call = self._call
-        source = self._draw_source()
+        source, callee_source = self._draw_source(), self._draw_source()
         media_start = call.answer + 2 * HOP_DELAY
         if "reinvite" in call.features:
             offer_time = (call.answer + call.end) / 2
             move_time = offer_time + 4 * HOP_DELAY
             self._add_media(source, self._get_media_path(), media_start, move_time)
+            if "relay_ignores_reinvite" not in call.features:
+                self._add_callee_media(callee_source, callee_start, move_time)
+                callee_start = move_time
             self._caller = self._caller._replace(port=self._caller.port + 2)
             self._add_message(offer_time, "INVITE", 2, has_sdp=True)
             self._add_message(offer_time + 2 * HOP_DELAY, "INVITE", 2, 200, has_sdp=True)
             self._add_message(move_time, "ACK", 2)
             media_start = move_time
         self._add_media(source, self._get_media_path(), media_start, call.end)
+        self._add_callee_media(callee_source, callee_start, call.end)
         if "stale_sender" in call.features:
-            self._add_media(source, self._get_media_path()[:1], call.end, call.end + 1.5)
+            self._add_media(source, self._get_media_path()[:1], call.end, call.end + STALE_SENDER_SECONDS)
         self._add_message(call.end, "BYE", 3)
         self._add_message(call.end + 2 * HOP_DELAY, "BYE", 3, 200)
 

@@ -17,13 +17,14 @@ from tests.audit.record import Exchange, Record
 from tests.audit.run_checks import check_run
 from tests.audit.traffic import compute_truth
 
-PLAN = Plan(32, 1_800_000_000, 25, 0.05, ["proxy1"], ["relay1"], ["gw1"], [])
+PLAN = Plan(469, 1_800_000_000, 25, 0.05, ["proxy1"], ["relay1"], ["gw1"], [])
 [CALL] = draw_calls(PLAN)
 TRUTH = compute_truth(PLAN, CALL)
 PACKETS = [(observation, TRUTH[observation].time) for observation in sorted(TRUTH, key=TRUTH.get)]
 RELAY_PACKET = [packet for packet in PACKETS if packet[0][0] == "relay1/core"][20]
 LOSS_TIME = RELAY_PACKET[1]
 INCOMPLETE_PACKETS = [packet for packet in PACKETS if packet != RELAY_PACKET]
+FINDINGS = [{"kind": "media_to_wrong_address"}]
 PROXY_FAILURE = Fault("proxy1", "power_loss", 0, 30)
 RELAY_FAILURE = Fault("relay1", "power_loss", 0, 30)
 OVERLOAD = Fault("relay1", "overload", 0, 30)
@@ -65,11 +66,23 @@ class Answer:
 
 
 def build_revision(packets=PACKETS, comment=b"relay1 gw1 node_down ambiguous shed", revision="a", **fields):
-    manifest = {"state": "sealed", "revision": revision, "call_ids": CALL.get_call_ids(), "gaps": [],
+    manifest = {"id": "id", "from": CALL.get_caller_number(), "to": CALL.get_callee_number(),
+                "findings": FINDINGS, "final_status": 200, "end_reason": "bye",
+                "start": format_time(CALL.start), "end": format_time(CALL.end),
+                "state": "sealed", "revision": revision, "call_ids": CALL.get_call_ids(), "gaps": [],
                 "sealed_at": format_time(CALL.end + 45), "packet_count": len(packets), **fields}
-    return [Answer("manifest", 200, manifest),
-            Answer("dump", 200, build_pcapng(packets, comment),
-                   {"Callcap-Id": "id", "Callcap-Revision": revision})]
+    headers = {"Callcap-Id": "id", "Callcap-Revision": revision,
+               "Callcap-Gap-Count": str(len(manifest["gaps"]))}
+    return [Answer("manifest", 200, manifest), Answer("dump", 200, build_pcapng(packets, comment), headers)]
+
+
+def build_view(operation, body):
+    return [*SEALED, replace(SEALED[1], operation=operation, body=body)]
+
+
+def build_pcap(packets):
+    return bytes(24) + b"".join(struct.pack("<IIII", 0, 0, len(frame), len(frame)) + frame
+                                for (_, _, frame), _ in packets)
 
 
 def build_gaps(node="relay1", start=0, end=30, reason="node_down"):
@@ -85,11 +98,16 @@ def swap_with_next(index):
     return [*PACKETS[:index], (second, first_time), (first, second_time), *PACKETS[index + 2:]]
 
 
-def find_violations(directory, answers, faults=(), send_microseconds=20, logged_count=5):
+def find_violations(directory, answers, faults=(), send_microseconds=20, logged_counts=(5, 5),
+                    listed_count=1):
     record = Record(directory)
-    entries = [{"time": format_time(index), "node": "index1", "action": "fetch", "subject": "id"}
-               for index in range(logged_count)]
-    for index, answer in enumerate([*answers, Answer("audit_log", 200, {"entries": entries})]):
+    entries = [{"time": format_time(index), "node": "index1", "action": action, "subject": "id"}
+               for action, count in zip(("fetch", "show", "search", "delete"), (*logged_counts, 1, 1))
+               for index in range(count)]
+    is_sealed = any((answer.operation, answer.status) == ("manifest", 200) for answer in answers)
+    calls = [{"id": "id", "state": "sealed", "start": format_time(CALL.start)}] * listed_count * is_sealed
+    pages = [Answer("audit_log", 200, {"entries": entries}), Answer("listing", 200, {"calls": calls})]
+    for index, answer in enumerate([*answers, *pages]):
         body = answer.body if isinstance(answer.body, bytes) else json.dumps(answer.body).encode()
         suffix = "/pcapng" if answer.operation == "dump" else ""
         request = f"GET /v1/calls/{quote(CALL.get_call_ids()[answer.leg_index])}{suffix}"
@@ -107,6 +125,8 @@ UNSEALED = Answer("manifest", 409, {"state": "not_yet_sealed", "message": "not y
                   {"Retry-After": "5"}, start=CALL.start + 6)
 SHED = Answer("manifest", 410, {"state": "not_captured", "node": "relay1", "time": format_time(CALL.start),
                                 "reason": "call_limit"})
+SIGNALING_PACKETS = [packet for packet in PACKETS if TRUTH[packet[0]].is_signaling]
+FIRST_OBSERVATIONS = [packet for packet in PACKETS if packet[0][1] or packet[0][0].endswith("access")]
 SHORT_GAP = build_gaps(start=LOSS_TIME + 0.02)
 
 # The expected violation, the recorded answers, and further arguments of find_violations.
@@ -155,7 +175,28 @@ CASES = [
     ("scope_exceeded", [*SEALED, Answer("signaling_dump", 200, build_pcapng([RELAY_PACKET]))], {}),
     ("deleted_call_returned", [*SEALED, Answer("delete", 200), *SEALED], {}),
     ("wrong_search_result", [*SEALED, Answer("search", 200, {"calls": []})], {}),
-    ("download_not_logged", SEALED + SEALED, {"logged_count": 1}),
+    ("download_not_logged", SEALED + SEALED, {"logged_counts": (1, 2)}),
+    ("action_not_logged", SEALED + SEALED, {"logged_counts": (2, 1)}),
+    ("wrong_listing", SEALED, {"listed_count": 0}),
+    ("wrong_listing", SEALED, {"listed_count": 2}),
+    ("scope_exceeded", [*SEALED, Answer("out_of_scope", 200)], {}),
+    ("deleted_call_returned", [*SEALED, Answer("search_deleted", 200, {"calls": [{}]})], {}),
+    ("invalid_answer", [SEALED[0], build_revision(gaps=build_gaps())[1]], {}),
+    ("unexplained_gap", SEALED_WITH_GAP, {"faults": [replace(RELAY_FAILURE, kind="partition")]}),
+    (None, SEALED_WITH_GAP, {"faults": [replace(RELAY_FAILURE, kind="partition", end=1000)]}),
+    ("excessive_loss", SEALED_WITH_GAP, {"faults": [replace(RELAY_FAILURE, start=LOSS_TIME + 0.5)]}),
+    ("wrong_metadata", build_revision(final_status=503), {}),
+    ("wrong_metadata", build_revision(end=format_time(CALL.end + 1)), {}),
+    ("false_finding", build_revision(findings=[*FINDINGS, {"kind": "foreign_stream"}]), {}),
+    ("missed_finding", build_revision(findings=[]), {}),
+    (None, build_view("alias", SEALED[1].body), {}),
+    (None, build_view("pcap", build_pcap(PACKETS)), {}),
+    (None, build_view("deduplicated", build_pcapng(FIRST_OBSERVATIONS)), {}),
+    (None, build_view("signaling_only", build_pcapng(SIGNALING_PACKETS)), {}),
+    ("wrong_view", build_view("alias", build_pcapng(PACKETS)), {}),
+    ("wrong_view", build_view("pcap", build_pcap(INCOMPLETE_PACKETS)), {}),
+    ("wrong_view", build_view("deduplicated", build_pcapng(PACKETS)), {}),
+    ("wrong_view", build_view("signaling_only", build_pcapng(SIGNALING_PACKETS[1:])), {}),
 ]
 
 
