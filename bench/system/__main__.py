@@ -96,6 +96,8 @@ def print_callcap_details(result: JsonObject) -> None:
         + f" (not counted) on {result['node_count']} nodes",
         "Check": f"{check['exact_call_count']:,} of {check['call_count']:,} calls exact, "
         f"{check['gap_share']:.4%} of observations in gaps",
+        "Second half": f"{result['steady_process_nanoseconds']:,.0f} ns of process time per observation",
+        "Generator": f"at most {generator['max_lateness_ms']:,.0f} ms late",
     }
     for name, node in result["busiest_nodes"].items():
         lines[name] = f"{node['cores']:.3f} cores without the hook, {node['memory_bytes'] / 2**20:,.0f} MiB"

@@ -67,20 +67,27 @@ def add_benchmark_nodes(topology: JsonObject, index_count: int = DEFAULT_INDEX_N
     return add_service_nodes(topology, index_count, store_count)
 
 
-def measure_busiest_nodes(playback: Playback) -> JsonObject:
-    """Returns their peak memory, and their CPU use in the second half of the traffic."""
+def count_observations(cluster: Cluster) -> float:
+    sniffers = [name for name, node in cluster.nodes.items() if node.interface_names]
+    return sum(cluster.get_metrics(name)["sniffer_observations_total"] for name in sniffers)
+
+
+def measure_steady_state(playback: Playback) -> JsonObject:
+    """Returns the CPU use in the second half of the traffic, and the peak memory of the busiest nodes."""
     cluster, duration = playback.cluster, playback.scenario["duration_seconds"]
     playback.sleep_until(duration / 2)
-    initial_cpu = read_cpu_seconds(cluster)
+    initial_cpu, initial_count = read_cpu_seconds(cluster), count_observations(cluster)
     playback.sleep_until(duration)
-    final_cpu = read_cpu_seconds(cluster)
-    return {
+    final_cpu, final_count = read_cpu_seconds(cluster), count_observations(cluster)
+    busiest_nodes = {
         name: {
             "cores": (final_cpu[name] - initial_cpu[name]) / (duration / 2),
             "memory_bytes": read_peak_memory_bytes(cluster.nodes[name].get_pid()),
         }
         for name in BUSIEST_NODES
     }
+    nanoseconds = 1e9 * (sum(final_cpu.values()) - sum(initial_cpu.values())) / (final_count - initial_count)
+    return {"busiest_nodes": busiest_nodes, "steady_process_nanoseconds": nanoseconds}
 
 
 def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
@@ -92,7 +99,7 @@ def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
     ):
         playback.sleep_until(0)
         initial_cpu = read_cpu_seconds(cluster)
-        busiest_nodes = measure_busiest_nodes(playback)
+        steady_state = measure_steady_state(playback)
         generator = playback.wait_for_end()
 
         report_progress("Waiting until the last call is sealed, and sending the traffic with no capture")
@@ -106,7 +113,7 @@ def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
             "node_count": len(cluster.nodes),
             "cpu_seconds_by_process": cpu_seconds,
             "disk_bytes": disk_bytes,
-            "busiest_nodes": busiest_nodes,
+            **steady_state,
             "check": playback.check_calls("--sample", options.sample_size, client_count=options.client_count),
         }
     retained_bytes = sum(disk_bytes[name] for name in RETAINED_DIRECTORIES)
