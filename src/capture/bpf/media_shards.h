@@ -28,7 +28,10 @@ static __always_inline struct MediaShard* get_shard(__u32 shard_index) {
 static __always_inline __u32 select_shard(void) {
   const __u32 own_index = bpf_get_smp_processor_id();
   const volatile struct MediaShard* own_shard = get_shard(own_index);
-  return own_index + (own_shard ? own_shard->full_shard_count : 0);
+  __u32 shard_index = own_index + (own_shard ? own_shard->full_shard_count : 0);
+  // Otherwise both summands stay on the stack, which then exceeds the limit of Linux 6.1.
+  barrier_var(shard_index);
+  return shard_index;
 }
 
 // If the result is kReserved, the shard is locked until unlock_shard.
