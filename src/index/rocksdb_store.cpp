@@ -1,14 +1,17 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/slice_transform.h>
 #include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
 
 #include <mutex>
 #include <shared_mutex>
+#include <thread>
 
-#include "base/files.h"
 #include "index/key_value_store.h"
+#include "runtime/posix_disk.h"
 
 namespace callcap {
 namespace {
@@ -17,6 +20,7 @@ constexpr size_t kMebibyte = size_t{1} << 20;
 constexpr uint64_t kMinCacheSize = 8 * kMebibyte;
 constexpr uint64_t kMaxCacheSize = 128 * kMebibyte;
 constexpr uint64_t kTableBytesPerCacheByte = 16;
+constexpr std::chrono::milliseconds kFlushPollInterval{10};
 
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
@@ -24,6 +28,41 @@ Status convert_status(const rocksdb::Status& status) {
   if (status.IsNoSpace()) return absl::ResourceExhaustedError(message);
   return status.IsCorruption() || status.IsPathNotFound() ? absl::DataLossError(message)
                                                           : absl::InternalError(message);
+}
+
+// Replaces RocksDB's log file. After a failed write to that file, Debian's build aborts at the next message.
+class ErrorLogger : public rocksdb::Logger {
+ public:
+  ErrorLogger() : Logger(rocksdb::ERROR_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(const char* format, va_list arguments) override {
+    std::array<char, 1024> message{};
+    std::vsnprintf(message.data(), message.size(), format, arguments);
+    spdlog::warn("index tables: {}", message.data());
+  }
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+// RocksDB treats every I/O error but ENOSPC as fatal. Without a WAL, resuming is safe: it writes the failed
+// table or MANIFEST again, to a new file.
+class ResumableErrorListener : public rocksdb::EventListener {
+ public:
+  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* error) override {
+    if (error->IsIOError() && error->severity() == rocksdb::Status::kFatalError)
+      *error = rocksdb::Status(*error, rocksdb::Status::kHardError);
+  }
+};
+
+// Without the file CURRENT, RocksDB would start an empty database and delete the tables.
+Status check_current_file(const std::filesystem::path& directory) {
+  std::error_code error;
+  if (std::filesystem::exists(directory / "CURRENT", error)) return absl::OkStatus();
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    if (entry.path().extension() == ".sst")
+      return convert_status(rocksdb::Status::Corruption("CURRENT is missing"));
+  }
+  return make_system_error(error.value(), directory.native());
 }
 
 rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& block_cache) {
@@ -53,10 +92,9 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& block_cache
   options.bytes_per_sync = 4 * kMebibyte;
   options.allow_fallocate = false;
   options.max_manifest_file_size = 16 * kMebibyte;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 2;
-  options.max_log_file_size = kMebibyte;
+  options.info_log = std::make_shared<ErrorLogger>();
   options.stats_dump_period_sec = 0;
+  options.listeners.push_back(std::make_shared<ResumableErrorListener>());
   options.env->SetAllowNonOwnerAccess(false);
   return options;
 }
@@ -68,7 +106,8 @@ class RocksDbStore : public KeyValueStore {
 
   Status open_database() {
     rocksdb::DB* database = nullptr;
-    open_status_ = make_directories(directory_);
+    open_status_ = create_synced_directories(directory_);
+    if (open_status_.ok()) open_status_ = check_current_file(directory_);
     if (open_status_.ok())
       open_status_ = convert_status(rocksdb::DB::Open(make_options(block_cache_), directory_, &database));
     database_.reset(database);
@@ -101,7 +140,12 @@ class RocksDbStore : public KeyValueStore {
     ASSIGN_OR_RETURN(const auto lock, lock_database());
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
-    RETURN_IF_ERROR(resume_after_error(database_->Flush(options)));
+    // Once RocksDB 7.8 has recovered from an error, Flush returns without waiting.
+    while (true) {
+      RETURN_IF_ERROR(resume_after_error(database_->Flush(options)));
+      if (get_property(rocksdb::DB::Properties::kNumImmutableMemTable) == 0) break;
+      std::this_thread::sleep_for(kFlushPollInterval);
+    }
     resize_cache();
     return absl::OkStatus();
   }
@@ -172,15 +216,18 @@ class RocksDbStore : public KeyValueStore {
     return lock;
   }
 
-  uint64_t get_table_size() const {
-    uint64_t size = 0;
-    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
-    return size;
+  uint64_t get_property(const std::string& name) const {
+    uint64_t value = 0;
+    CALLCAP_CHECK(database_->GetIntProperty(name, &value));
+    return value;
   }
+
+  uint64_t get_table_size() const { return get_property(rocksdb::DB::Properties::kLiveSstFilesSize); }
 
   // The cache keeps the blocks of deleted tables, so it fills its capacity however small the store is.
   void resize_cache() {
-    block_cache_->SetCapacity(std::clamp(get_table_size() / kTableBytesPerCacheByte, kMinCacheSize, kMaxCacheSize));
+    block_cache_->SetCapacity(
+        std::clamp(get_table_size() / kTableBytesPerCacheByte, kMinCacheSize, kMaxCacheSize));
   }
 
   // RocksDB stays read-only after an I/O error until it is resumed.
@@ -200,7 +247,7 @@ class RocksDbStore : public KeyValueStore {
 }  // namespace
 
 StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::filesystem::path& directory) {
-  auto store = std::make_unique<RocksDbStore>(directory);
+  auto store = std::make_unique<RocksDbStore>(std::filesystem::absolute(directory));
   if (Status status = store->open_database(); !status.ok() && !absl::IsDataLoss(status)) return status;
   return std::unique_ptr<KeyValueStore>(std::move(store));
 }

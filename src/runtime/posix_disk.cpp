@@ -29,13 +29,6 @@ Status sync_directory(const Path& path) {
   return check_result(directory.is_valid() ? fsync(directory.get()) : -1, "cannot sync", path);
 }
 
-Status create_synced_directories(const Path& path) {
-  if (access(path.c_str(), F_OK) == 0) return absl::OkStatus();
-  RETURN_IF_ERROR(create_synced_directories(path.parent_path()));
-  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return check_result(-1, "cannot create", path);
-  return sync_directory(path.parent_path());
-}
-
 bool is_aligned(ByteView piece) {
   return (reinterpret_cast<uintptr_t>(piece.data()) | piece.size()) % kDiskAlignment == 0;
 }
@@ -173,6 +166,13 @@ class PosixDisk : public Disk {
 };
 
 }  // namespace
+
+Status create_synced_directories(const Path& path) {
+  if (access(path.c_str(), F_OK) == 0) return absl::OkStatus();
+  RETURN_IF_ERROR(create_synced_directories(path.parent_path()));
+  if (mkdir(path.c_str(), 0700) != 0 && errno != EEXIST) return check_result(-1, "cannot create", path);
+  return sync_directory(path.parent_path());
+}
 
 StatusOr<std::unique_ptr<Disk>> open_posix_disk(const Path& directory) {
   const Path root = std::filesystem::absolute(directory);

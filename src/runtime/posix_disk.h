@@ -6,6 +6,9 @@
 
 namespace callcap {
 
+// Creates the missing directories of the absolute `path` with mode 0700, so that they survive a power loss.
+Status create_synced_directories(const std::filesystem::path& path);
+
 // Creates `directory` with mode 0700 if it is missing, and locks it against other processes.
 StatusOr<std::unique_ptr<Disk>> open_posix_disk(const std::filesystem::path& directory);
 

@@ -1,4 +1,7 @@
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "base/files.h"
 #include "index/call_evaluation.h"
@@ -127,6 +130,42 @@ TEST_F(StorageTest, CorruptFilesGiveDataLossUntilTheyAreQuarantined) {
     ASSERT_TRUE(store->remove_quarantined_data().ok());
     EXPECT_FALSE(std::filesystem::exists(tables.string() + ".corrupt"));
   }
+}
+
+TEST_F(StorageTest, MissingCurrentFileGivesDataLossAndKeepsTheTables) {
+  const std::filesystem::path tables = directory / "tables";
+  std::filesystem::copy("tests/data/index-v1/tables", tables);
+  ASSERT_TRUE(open_rocksdb_store(tables).ok());
+  std::filesystem::remove(tables / "CURRENT");
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_TRUE(absl::IsDataLoss(open_rocksdb_store(tables).value()->get_value("key").status()));
+    EXPECT_TRUE(std::filesystem::exists(tables / "000009.sst"));
+  }
+}
+
+TEST_F(StorageTest, ResumesAfterAFailedFlushAndWaitsForEachLaterOne) {
+  ASSERT_TRUE(open_store().ok());
+  const auto write_and_sync = [&](const std::string& key) {
+    RETURN_IF_ERROR(store->write_batch({{Mutation::Kind::kPut, key, std::string(1 << 20, 'v')}}));
+    return store->sync_data();
+  };
+  rlimit original_limit{};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit small_limit{1000, original_limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small_limit);
+  const Status failure = write_and_sync("failed");
+  setrlimit(RLIMIT_FSIZE, &original_limit);
+  EXPECT_THAT(get_message(failure), testing::HasSubstr("File too large"));
+  store->sync_data().IgnoreError();  // It reports the error again, and resumes.
+
+  for (const char* key : {"first", "second"}) {
+    const uint64_t previous_size = store->get_disk_size();
+    ASSERT_EQ(write_and_sync(key), absl::OkStatus());
+    EXPECT_GT(store->get_disk_size(), previous_size) << key;
+  }
+  ASSERT_TRUE(open_store().ok());
+  EXPECT_TRUE(store->get_value("failed").value().has_value());
 }
 
 TEST_F(StorageTest, DeletionLeavesNoTraceInAnyFile) {
