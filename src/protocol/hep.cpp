@@ -10,9 +10,12 @@ enum ChunkType : uint16_t {
   kIpv6Destination = 6,
   kSourcePort = 7,
   kDestinationPort = 8,
+  kProtocolType = 11,
   kPayload = 15,
   kCorrelationId = 17,
 };
+
+enum ProtocolType : uint8_t { kRtp = 4, kKeyExport = 103 };
 
 void store_chunk(uint16_t type, ByteView value, HepPacket& packet) {
   Endpoint& endpoint = type % 2 == 1 ? packet.source : packet.destination;
@@ -22,6 +25,8 @@ void store_chunk(uint16_t type, ByteView value, HepPacket& packet) {
     endpoint.address = IpAddress::from_ipv6(value.data());
   } else if ((type == kSourcePort || type == kDestinationPort) && value.size() == 2) {
     endpoint.port = load_be16(value.data());
+  } else if (type == kProtocolType && value.size() == 1) {
+    packet.reveals_media = value[0] == kRtp || value[0] == kKeyExport;
   } else if (type == kPayload) {
     packet.payload = as_text(value);
   } else if (type == kCorrelationId) {

@@ -15,6 +15,7 @@ struct HepPacket {
   Endpoint destination;
   std::string_view correlation_id;  // Points into the input, as does `payload`.
   std::string_view payload;
+  bool reveals_media = false;  // `payload` is RTP or a media encryption key.
 };
 
 // Returns the size in the header, or nothing if `input` does not start with a HEP version 3 header.

@@ -10,6 +10,7 @@
 #include "signaling/control_session.h"
 #include "signaling/hop_overflows.h"
 #include "signaling/leg_lifetime.h"
+#include "signaling/leg_records.h"
 #include "signaling/linking.h"
 #include "signaling/mgcp_handler.h"
 #include "signaling/packet_history.h"
@@ -90,13 +91,33 @@ class Tracker::Implementation : public MessageSink {
   MessageResult handle_message(const TransportMessage& message) override {
     const std::optional<HepPacket> hep = parse_hep_packet(message.text);
     if (!hep) return handle_plain_message(message, false);
-    const MessageResult result = handle_plain_message(
-        {message.time, hep->source, hep->destination, message.direction, hep->payload}, true);
-    if (result.size > 0) return {hep->size, result.owner};
-    // Other HEP payloads, such as RTCP reports and logs, name their call.
-    return {
-        hep->size,
-        make_owner(state_.legs.find_only_leg(hash_call_id(hep->correlation_id, state_.options.hash_key)))};
+    // A token without the media scope can fetch a call's HEP packets.
+    return {hep->size, hep->reveals_media ? MessageOwner{} : handle_hep_payload(*hep, message)};
+  }
+
+  // The payload can be a TCP segment with several messages.
+  MessageOwner handle_hep_payload(const HepPacket& hep, const TransportMessage& message) {
+    std::vector<MessageOwner> owners;
+    std::string_view remaining = hep.payload;
+    while (!remaining.empty()) {
+      const auto [size, owner] = handle_plain_message(
+          {message.time, hep.source, hep.destination, message.direction, remaining}, true);
+      if (size == 0) break;
+      if (owner.kind == MessageOwner::Kind::kCall &&
+          std::ranges::count(owners, owner.call_key, &MessageOwner::call_key) == 0) {
+        owners.push_back(owner);
+      }
+      remaining.remove_prefix(std::min(remaining.find_first_not_of("\r\n", size), remaining.size()));
+    }
+    // Other payloads, such as RTCP reports and logs, name their call.
+    if (remaining.size() == hep.payload.size())
+      return make_owner(state_.legs.find_only_leg(hash_call_id(hep.correlation_id, state_.options.hash_key)));
+    if (owners.size() == 1) return owners[0];
+    for (const MessageOwner& owner : owners) {
+      publish_gap(state_, *state_.legs.find_leg(owner.leg), {message.time, state_.now + 1}, "ambiguous",
+                  "a HEP packet also holds a message of another call");
+    }
+    return {};
   }
 
   MessageResult handle_plain_message(const TransportMessage& message, bool is_hep_copy) {

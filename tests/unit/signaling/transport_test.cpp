@@ -39,6 +39,28 @@ TEST_F(TransportTest, HepCopyReplacesTlsHopAndMayDuplicateOtherHops) {
   EXPECT_EQ(count_packets("proxy", incoming), 6u);
 }
 
+TEST_F(TransportTest, HepPayloadWithSeveralMessagesIsWithheldIfTheirCallsDiffer) {
+  const TestDialog other{kCallerHop, "b"};
+  send_datagram(kCollectorHop, encode_hep(kCallerHop, incoming.format_invite() + incoming.format_invite()));
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
+  send_datagram(kCollectorHop,
+                encode_hep(kCallerHop, incoming.format_invite() + "\r\n" + other.format_invite()));
+  EXPECT_EQ(count_packets("proxy", incoming), 1u);
+  EXPECT_EQ(count_packets("proxy", other), 0u);
+  for (const TestDialog& dialog : {incoming, other})
+    EXPECT_THAT(get_gap_reasons("proxy", dialog), ElementsAre("ambiguous"));
+}
+
+TEST_F(TransportTest, HepCopiesOfAudioAndKeysAreNotSignaling) {
+  send_invite(incoming);
+  for (const auto& [protocol_type, packet_count] : {std::pair(4, 1u), {103, 1u}, {100, 2u}}) {
+    const std::string chunks = encode_hep(kCallerHop, "{}", "a").substr(6) + encode_integer(11, 4) +
+                               encode_integer(7, 2) + encode_integer(protocol_type, 1);
+    send_datagram(kCollectorHop, "HEP3" + encode_integer(6 + chunks.size(), 2) + chunks);
+    EXPECT_EQ(count_packets("proxy", incoming), packet_count) << protocol_type;
+  }
+}
+
 TEST_F(TransportTest, OnlySegmentOfDifferentCallsIsReframed) {
   const TestDialog other{kCallerHop, "b"};
   const std::string shared = incoming.format_invite() + other.format_invite();
