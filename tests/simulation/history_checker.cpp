@@ -7,6 +7,7 @@
 #include "api/call_reader.h"
 #include "dump/dump_writer.h"
 #include "manifest/manifest_json.h"
+#include "manifest/timeouts.h"
 
 namespace callcap {
 namespace {
@@ -64,7 +65,8 @@ Timestamp HistoryChecker::get_seal_deadline(const CallHistory& call) const {
       !outline.has_feature(traffic::Feature::kDirectMedia))
     return deadline;
   for (const traffic::NodeWindow& window : faults_.get_fault_windows()) {
-    if (window.node.starts_with("gw") && is_affected(call, {window}))
+    const bool can_hide_silence = window.start <= call.range.end + kTailDuration;
+    if (window.node.starts_with("gw") && can_hide_silence && is_affected(call, {window}))
       deadline = std::max(deadline, window.end + traffic::kMaxSealDelay);
   }
   return deadline;

@@ -187,21 +187,47 @@ TEST_F(SealingTest, CallWhoseNodesAllDiedSealsOnTime) {
   EXPECT_LE(find_call("call").sealed_at(), failure_time + 56 * kSecond);
 }
 
-TEST_F(SealingTest, CallWhoseOnlyMediaNodeDiedStaysUnsealedUntilItsBye) {
-  start_cluster();
-  const TestLeg leg = make_leg("call");
-  const Timestamp answered_at = cluster->get_time();
-  get_publisher("proxy").publish_record(leg.make_state("proxy", answered_at));
-  cluster->run_for(10 * kSecond);
-  get_publisher("relay").publish_record(leg.make_fragment("relay", cluster->get_time()));
-  cluster->run_for(10 * kSecond);
-  get_node("relay").lose_power();
-  cluster->run_for(5 * kMinute);
-  EXPECT_EQ(find_call("call").state(), pb::Manifest::NOT_YET_SEALED);
-  get_publisher("proxy").publish_record(leg.make_state("proxy", answered_at, cluster->get_time()));
-  cluster->run_for(2 * kMinute);
-  EXPECT_THAT(find_call("call"), is_sealed_on_time());
+class DeadMediaNodeTest : public IndexFixture {
+ protected:
+  TestLeg start_call_and_kill_relay() {
+    start_cluster();
+    TestLeg leg = make_leg("call");
+    get_publisher("proxy").publish_record(leg.make_state("proxy", leg.start));
+    cluster->run_for(10 * kSecond);
+    get_publisher("relay").publish_record(leg.make_fragment("relay", cluster->get_time()));
+    cluster->run_for(10 * kSecond);
+    get_node("relay").lose_power();
+    cluster->run_for(5 * kMinute);
+    EXPECT_EQ(find_call("call").state(), pb::Manifest::NOT_YET_SEALED);
+    return leg;
+  }
+
+  // The lookup follows `deadline`, so it cannot be what seals the call.
+  void expect_sealed_with_relay_gap(Timestamp deadline) {
+    cluster->run_for(deadline + kMinute - cluster->get_time());
+    const pb::Manifest manifest = find_call("call");
+    EXPECT_EQ(manifest.state(), pb::Manifest::SEALED);
+    EXPECT_LE(manifest.sealed_at(), deadline);
+    EXPECT_THAT(manifest.gaps(), testing::Contains(testing::Property(&pb::ManifestGap::node, "relay")));
+  }
+};
+
+TEST_F(DeadMediaNodeTest, CallStaysUnsealedUntilItsBye) {
+  const TestLeg leg = start_call_and_kill_relay();
+  get_publisher("proxy").publish_record(leg.make_state("proxy", leg.start, cluster->get_time()));
+  expect_sealed_with_relay_gap(cluster->get_time() + kMinute);
   EXPECT_EQ(find_call("call").end_reason(), "bye");
+}
+
+TEST_F(DeadMediaNodeTest, CallWithoutByeIsSealedWithinAMinuteOfTheNodesReturn) {
+  start_call_and_kill_relay();
+  get_node("relay").start_process();
+  expect_sealed_with_relay_gap(cluster->get_time() + kMinute);
+}
+
+TEST_F(DeadMediaNodeTest, CallWithoutByeIsSealedAfterFourHours) {
+  const Timestamp last_media = start_call_and_kill_relay().start + 10 * kSecond;
+  expect_sealed_with_relay_gap(last_media + 4 * kHour + kMinute);
 }
 
 TEST_F(SealingTest, IndexOutageDoesNotSealCallsInProgress) {
