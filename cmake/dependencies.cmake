@@ -24,3 +24,7 @@ file(GLOB static_archives ${archive_directory}/libabsl_*.a)
 foreach(name jemalloc_pic rocksdb gflags snappy bz2 lz4 zstd protobuf xxhash)
   list(APPEND static_archives ${archive_directory}/lib${name}.a)
 endforeach()
+
+# In libstdc++ 12, std::stable_sort and std::inplace_merge call a deprecated function.
+add_library(stable_algorithms INTERFACE)
+target_compile_options(stable_algorithms INTERFACE -Wno-deprecated-declarations)

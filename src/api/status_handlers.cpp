@@ -16,9 +16,9 @@ using MetricTotals = std::map<std::string, double>;
 
 // The first status of a large cluster needs a TLS handshake with every node, so a node counts as down only
 // when no other has answered for kStatusSilenceTimeout.
-constexpr Duration kMinCertificateValidity = 30 * kDay;
 constexpr Duration kNodeStatusTimeout = 5 * kSecond;
 constexpr Duration kStatusSilenceTimeout = kSecond;
+constexpr Duration kMinCertificateValidity = 30 * kDay;
 constexpr size_t kMaxOutageCountPerNode = 10;
 
 struct ClusterReport {

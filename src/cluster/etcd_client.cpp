@@ -93,18 +93,21 @@ std::shared_ptr<httplib::Client> EtcdClient::create_connection(const EtcdUrl& ur
   return connection;
 }
 
-std::shared_ptr<httplib::Client> EtcdClient::create_watch_connection(const EtcdUrl& url, std::chrono::seconds read_timeout) {
+std::shared_ptr<httplib::Client> EtcdClient::create_watch_connection(const EtcdUrl& url,
+                                                                     std::chrono::seconds read_timeout) {
   const auto connection = create_connection(url);
   connection->set_read_timeout(read_timeout);
   const std::lock_guard lock(mutex_);
   return watch_connection_ = connection;
 }
 
-StatusOr<std::string> EtcdClient::post_request(const std::string& path, const std::string& body, bool starts_watch) {
+StatusOr<std::string> EtcdClient::post_request(const std::string& path, const std::string& body,
+                                               bool starts_watch) {
   std::string error;
   for (size_t attempt = 0; attempt < urls_.size(); ++attempt, ++url_index_) {
     const EtcdUrl& url = urls_[url_index_ % urls_.size()];
-    const auto connection = starts_watch ? create_watch_connection(url, kRangeTimeout) : create_connection(url);
+    const auto connection =
+        starts_watch ? create_watch_connection(url, kRangeTimeout) : create_connection(url);
     const httplib::Result result = connection->Post(path, body, "application/json");
     if (result && result->status == 200) return result->body;
     error = fmt::format("etcd at {}: {}", url.text,
@@ -119,7 +122,8 @@ StatusOr<int64_t> EtcdClient::compare_and_put(const EtcdEntry& entry) {
   transaction["compare"][0] = {
       {"key", key}, {"target", "MOD"}, {"mod_revision", std::to_string(entry.revision)}};
   transaction["success"][0]["request_put"] = {{"key", key}, {"value", absl::Base64Escape(entry.value)}};
-  ASSIGN_OR_RETURN(const std::string body, post_request("/v3/kv/txn", transaction.dump(), /*starts_watch=*/false));
+  ASSIGN_OR_RETURN(const std::string body,
+                   post_request("/v3/kv/txn", transaction.dump(), /*starts_watch=*/false));
   const Json response = Json::parse(body, nullptr, false);
   if (get_field(response, "succeeded") != true)
     return absl::AbortedError(entry.key + " was modified concurrently");
@@ -127,7 +131,8 @@ StatusOr<int64_t> EtcdClient::compare_and_put(const EtcdEntry& entry) {
 }
 
 Status EtcdClient::watch_prefix(const std::string& prefix, const ChangeHandler& on_change) {
-  ASSIGN_OR_RETURN(const std::string body, post_request("/v3/kv/range", make_prefix_range(prefix).dump(), /*starts_watch=*/true));
+  ASSIGN_OR_RETURN(const std::string body,
+                   post_request("/v3/kv/range", make_prefix_range(prefix).dump(), /*starts_watch=*/true));
   const Json response = Json::parse(body, nullptr, false);
   int64_t revision = get_store_revision(response);
   if (revision == 0) return absl::UnavailableError("etcd's range response has no revision");

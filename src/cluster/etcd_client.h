@@ -47,7 +47,8 @@ class EtcdClient {
  private:
   std::shared_ptr<httplib::Client> create_connection(const EtcdUrl& url) const;
   // cancel_watch ends the requests of the result.
-  std::shared_ptr<httplib::Client> create_watch_connection(const EtcdUrl& url, std::chrono::seconds read_timeout);
+  std::shared_ptr<httplib::Client> create_watch_connection(const EtcdUrl& url,
+                                                           std::chrono::seconds read_timeout);
   StatusOr<std::string> post_request(const std::string& path, const std::string& body, bool starts_watch);
   Status stream_changes(const std::string& prefix, int64_t& revision, const ChangeHandler& on_change);
 

@@ -15,8 +15,8 @@ constexpr uint32_t kCacheFormatVersion = 1;
 
 constexpr Duration kRetryDelay = 500 * kMillisecond;
 constexpr Duration kRetrySpreadPerNode = 30 * kMillisecond;
-// etcd sends each change to each node in a message of its own. After this many within kBurstInterval, as when a
-// fleet starts, a node ends its watch and later reads all entries with one request.
+// etcd sends each change to each node in a message of its own. After this many within kBurstInterval, as when
+// a fleet starts, a node ends its watch and later reads all entries with one request.
 constexpr int kMaxBurstMessageCount = 24;
 constexpr Duration kBurstInterval = 20 * kSecond;
 
@@ -90,7 +90,8 @@ void EtcdMembership::watch_entries() {
           return ++burst_message_count < kMaxBurstMessageCount;
         });
     if (is_stopping_) return;
-    if (burst_message_count < kMaxBurstMessageCount) loop_.post_callback([this, status] { set_connection_status(status); });
+    if (burst_message_count < kMaxBurstMessageCount)
+      loop_.post_callback([this, status] { set_connection_status(status); });
     // A retry reads all entries, so retries are spread out if the cluster is large or etcd was slow to fail.
     const Timestamp now = loop_.get_monotonic_time();
     const Duration spread = node_count_ * kRetrySpreadPerNode + (has_answered ? 0 : 2 * (now - start_time));

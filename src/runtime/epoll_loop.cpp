@@ -11,7 +11,8 @@
 namespace callcap {
 namespace {
 
-// A loop without a timer in that interval wakes for the first deferred input, and lets more arrive for this long.
+// A loop without a timer in that interval wakes for the first deferred input, and lets more arrive for this
+// long.
 constexpr Duration kDeferredInputDelay = 50 * kMillisecond;
 constexpr Duration kTimerSlack = 100 * kMillisecond;
 constexpr Duration kMinDelayWithSlack = kSecond;
@@ -148,8 +149,10 @@ Timestamp EpollLoop::prepare_wakeup() {
     if (id.first >= wakeup_time) break;
     wakeup_time = std::min(wakeup_time, id.first + timer.slack);
   }
-  const bool is_idle = !is_deferred_input_expected_ && deferred_job_count_ == 0 && wakeup_time > next_deferred_poll_time_;
-  if (const uint32_t events = is_idle ? uint32_t{EPOLLIN} : 0; watches_.at(deferred_epoll_.get()).events != events)
+  const bool is_idle =
+      !is_deferred_input_expected_ && deferred_job_count_ == 0 && wakeup_time > next_deferred_poll_time_;
+  if (const uint32_t events = is_idle ? uint32_t{EPOLLIN} : 0;
+      watches_.at(deferred_epoll_.get()).events != events)
     set_watched_events(deferred_epoll_.get(), events);
   return is_idle ? wakeup_time : std::min(wakeup_time, next_deferred_poll_time_);
 }

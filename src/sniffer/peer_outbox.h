@@ -50,7 +50,8 @@ class PeerOutbox {
   NodeContext& context_;
   const uint64_t session_id_;
   std::map<std::string, Channel> channels_;
-  std::map<std::string_view, const Channel*> busy_channels_;  // Those with updates. Keys are those of `channels_`.
+  std::map<std::string_view, const Channel*>
+      busy_channels_;  // Those with updates. Keys are those of `channels_`.
   size_t backlog_size_ = 0;
 };
 
