@@ -243,6 +243,11 @@ void Attributor::update_identity(const MediaBinding& previous, const MediaBindin
 void Attributor::apply_change(const BindingChange& change) {
   for (const uint32_t index : state_.streams.find_slots(change.endpoint)) {
     Stream& stream = state_.streams.get_slot(index);
+    // A callee's bindings do not name the root, and those of a partitioned B2BUA arrive after the verdict.
+    for (StreamRange& range : stream.ranges) {
+      if (range.verdict.is_attributed() && !range.verdict.is_attributed_to(change.call))
+        range.verdict.call.root = state_.bindings.find_root(range.verdict.call);
+    }
     if (change.is_end) {
       // Without an SSRC, nothing would distinguish the next call's first packets.
       if (!has_ssrc(stream)) split_range(stream, change.time);

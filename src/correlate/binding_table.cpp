@@ -84,6 +84,15 @@ std::vector<MediaBinding> BindingTable::list_leg_bindings(const LegId& leg) cons
   return result;
 }
 
+LegId BindingTable::find_root(const CallReference& call) const {
+  const auto entry = bindings_by_leg_.find(call.leg);
+  if (call.root != call.leg || entry == bindings_by_leg_.end()) return call.root;
+  for (const MediaBinding* binding : entry->second) {
+    if (binding->call.root != call.leg && binding->call.is_same_call(call)) return binding->call.root;
+  }
+  return call.root;
+}
+
 CallReference BindingTable::select_media_leg(const CallReference& call) const {
   CallReference result = call;
   if (bindings_by_leg_.contains(call.root)) result.leg = call.root;

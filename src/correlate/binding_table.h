@@ -66,6 +66,8 @@ class BindingTable {
   std::vector<MediaBinding> list_leg_bindings(const LegId& leg) const;
   // Returns CallReference::reuse_time, from the other bindings of the leg.
   Timestamp find_reuse_time(const CallReference& call) const;
+  // Returns the root of `call`, or the one that a binding names if `call` knows no parent of its leg.
+  LegId find_root(const CallReference& call) const;
   // Returns the leg that gets the call's media: the root if it has a binding here.
   CallReference select_media_leg(const CallReference& call) const;
 

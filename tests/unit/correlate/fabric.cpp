@@ -13,7 +13,11 @@ constexpr Duration kStep = 100 * kMillisecond;
 constexpr Duration kChannelDelay = 100 * kMillisecond;
 constexpr double kHopSeconds = 0.0005;
 
-LegId get_leg(const Call& call) { return make_leg_id(call.get_call_id(), "from-" + call.get_call_id(), 0); }
+LegId get_leg(const std::string& call_id) { return make_leg_id(call_id, "from-" + call_id, 0); }
+
+bool has_leg(const Call& call, const LegId& leg) {
+  return leg == get_leg(call.get_call_id()) || leg == get_leg(call.get_call_id() + call.b2bua_suffix);
+}
 
 Route get_rtcp_route(Route route) {
   for (Hop& hop : route) {
@@ -86,7 +90,8 @@ void Fabric::send_sip(double time, const Call& call, SipStep step, int invite_nu
   const Endpoint caller = {call.caller_public.address, 5060};
   const Endpoint callee = {call.callee.address, 5060};
   const auto send_hop = [&](double hop_time, const Hop& hop, const Endpoint& media) {
-    std::string message = make_sip_message(call.get_call_id(), step, media, invite_number);
+    const std::string suffix = hop.source == callee || hop.destination == callee ? call.b2bua_suffix : "";
+    std::string message = make_sip_message(call.get_call_id() + suffix, step, media, invite_number);
     if (!call.reused_id.empty())
       message.insert(message.find("\r\nFrom"), call.id);  // Changes the Via branch.
     send_udp(hop_time, {hop}, as_bytes(message), call.id);
@@ -185,7 +190,7 @@ CallResult Fabric::check_call(const Call& call) const {
     for (const auto& [content, placement_key, record] : node.fragments) {
       const Fragment fragment = parse_fragment(content).value();
       const Timestamp scope_time = record.time() - record.fragment().call_age_milliseconds() * kMillisecond;
-      if (fragment.leg != get_leg(call) || !call.scope.contains(scope_time)) continue;
+      if (!has_leg(call, fragment.leg) || !call.scope.contains(scope_time)) continue;
       for (const uint64_t key : record.fragment().resolved_gap_keys()) resolved_keys.insert(key);
       for (const Track& track : fragment.tracks) {
         EXPECT_EQ(std::ranges::count(fragment.tracks, track.key, &Track::key), 1);
@@ -221,7 +226,7 @@ std::vector<pb::Record> Fabric::get_records(const Call& call, std::string_view a
                                             pb::Record::FactCase fact) const {
   std::vector<pb::Record> records;
   for (const pb::Record& record : nodes_.at(get_node_name(address)).records) {
-    if (record.fact_case() == fact && from_proto(record.leg()) == get_leg(call)) records.push_back(record);
+    if (record.fact_case() == fact && has_leg(call, from_proto(record.leg()))) records.push_back(record);
   }
   return records;
 }

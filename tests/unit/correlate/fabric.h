@@ -30,7 +30,8 @@ struct Call {
   Endpoint core;           // The relay's port for the callee.
   Endpoint callee;
   std::string_view proxy = kProxy;
-  std::string reused_id;  // If not empty, the call has the Call-ID and tags of this earlier call.
+  std::string reused_id;     // If not empty, the call has the Call-ID and tags of this earlier call.
+  std::string b2bua_suffix;  // If not empty, the proxy appends it to the Call-ID of the callee's leg.
   TimeRange scope = {0, kMaxTimestamp};  // The time in which the index gives the LegId to this call.
 
   const std::string& get_call_id() const { return reused_id.empty() ? id : reused_id; }

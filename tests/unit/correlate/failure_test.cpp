@@ -80,6 +80,27 @@ TEST(FailureTest, TrackWithAttributedStartIsCompletedAfterPartition) {
   expect_exact_call(fabric, second);
 }
 
+TEST(FailureTest, CallerThatMovesDuringAPartitionOfTheB2buaLosesNothing) {
+  Fabric fabric;
+  Call call = make_call(1);
+  call.b2bua_suffix = "_b2b-1";
+  Call moved = call;
+  moved.caller.port += 2;
+  moved.caller_public = moved.caller;
+  fabric.send_call(0, 2, make_call(2), 20);
+  fabric.get_node(kProxy).partition = get_range(2.5, 12);
+  fabric.start_call(3, call);
+  fabric.send_rtp(3.32, 8.4, get_caller_route(call), 10, call.id);
+  fabric.send_rtp(3.32, 8.4, get_callee_route(call), 11, call.id);
+  fabric.start_call(8, moved, 2);
+  fabric.send_rtp(8.42, 15, get_caller_route(moved), 10, call.id);
+  fabric.send_rtp(8.42, 15, get_callee_route(moved), 11, call.id);
+  fabric.end_call(15, call);
+  fabric.run_until(60);
+  expect_exact_call(fabric, call);
+  EXPECT_TRUE(fabric.get_records(call, kRelay, pb::Record::kEvent).empty());
+}
+
 TEST(FailureTest, AttributionsOfAbsentStreamsAreBounded) {
   Fabric fabric;
   const Call call = make_call(1);
