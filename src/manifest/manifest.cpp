@@ -104,11 +104,19 @@ void add_streams(const Call& call, pb::Manifest& manifest) {
   for (const pb::Record* record : streams) *manifest.add_streams() = *record;
 }
 
+// If a node missed the final message, the manifest's end includes the media that trailed that message.
+Timestamp find_signaled_end(const pb::Manifest& manifest) {
+  Timestamp end = 0;
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    if (leg.state().end_reason() == manifest.end_reason()) end = std::max(end, leg.state().end());
+  }
+  return end != 0 ? end : manifest.end();
+}
+
 // A node reports a foreign stream from the bindings that it has. If signaling is late or lost, it can take
 // one call's legs or attempts for several calls, or the port's next call for a stream that disturbs this one.
 bool is_unproven_foreign_stream(const pb::Record& record, const pb::Manifest& manifest) {
   const pb::EventRecord& event = record.event();
-  if (!event.kind().starts_with("foreign_stream")) return false;
   // An event has no SSRC, so the time of its first or last packet identifies its stream.
   const auto is_same_stream = [&](const pb::Record& own) {
     const pb::StreamRecord& stream = own.stream();
@@ -116,8 +124,22 @@ bool is_unproven_foreign_stream(const pb::Record& record, const pb::Manifest& ma
            stream.destination() == event.destination() &&
            (stream.range().start() == event.range().start() || stream.range().end() == event.range().end());
   };
-  return event.packet_count() == 0 || event.range().start() >= manifest.end() ||
+  return event.packet_count() == 0 || event.range().start() >= find_signaled_end(manifest) ||
          std::ranges::any_of(manifest.streams(), is_same_stream);
+}
+
+// Needs the end, gaps and streams of `manifest`.
+void add_events(const Call& call, pb::Manifest& manifest) {
+  // After an outage during the setup, what a node takes for another call can be an unlinked leg of this one.
+  const bool may_lack_leg = std::ranges::any_of(manifest.gaps(), [&](const pb::ManifestGap& gap) {
+    return gap.reason() == "signaling_outage" && gap.range().start() <= call.get_start();
+  });
+  for (const pb::Record* record : call.get_records(pb::Record::kEvent)) {
+    const std::string& kind = record->event().kind();
+    if (kind.starts_with("foreign_stream") && (may_lack_leg || is_unproven_foreign_stream(*record, manifest)))
+      continue;
+    if (kind != "wrong_latch" || !may_lack_leg) *manifest.add_events() = *record;
+  }
 }
 
 void add_related_calls(const Call& call, pb::Manifest& manifest) {
@@ -154,9 +176,7 @@ pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const C
   manifest.set_end_reason(end.reason);
   for (pb::ManifestGap& gap : gaps) *manifest.add_gaps() = std::move(gap);
   add_streams(call, manifest);
-  for (const pb::Record* record : call.get_records(pb::Record::kEvent)) {
-    if (!is_unproven_foreign_stream(*record, manifest)) *manifest.add_events() = *record;
-  }
+  add_events(call, manifest);
 
   const std::map<TrackId, TrackSource> tracks = select_tracks(call);
   std::set<const pb::Record*> listed;

@@ -138,7 +138,7 @@ class DumpCheck:
             return
         counts["observations_expected_without_failure"] += len(self._truth)
         counts["observations_missing_without_failure"] += len(self.missing)
-        if reasons - {"ambiguous"}:
+        if reasons - {"ambiguous"} or (failures and self.missing):
             gaps = sorted({(gap["node"], gap["reason"]) for gap in manifest["gaps"]})
             self._report.add_violation("unexplained_gap", f"{gaps}, {len(self.missing)} packets missing")
 

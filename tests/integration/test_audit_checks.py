@@ -183,6 +183,8 @@ CASES = [
     ("deleted_call_returned", [*SEALED, Answer("search_deleted", 200, {"calls": [{}]})], {}),
     ("invalid_answer", [SEALED[0], build_revision(gaps=build_gaps())[1]], {}),
     ("unexplained_gap", SEALED_WITH_GAP, {"faults": [replace(RELAY_FAILURE, kind="partition")]}),
+    ("unexplained_gap", build_revision(INCOMPLETE_PACKETS, gaps=build_gaps(reason="ambiguous")),
+     {"faults": [replace(RELAY_FAILURE, kind="pause")]}),
     (None, SEALED_WITH_GAP, {"faults": [replace(RELAY_FAILURE, kind="partition", end=1000)]}),
     ("excessive_loss", SEALED_WITH_GAP, {"faults": [replace(RELAY_FAILURE, start=LOSS_TIME + 0.5)]}),
     ("wrong_metadata", build_revision(final_status=503), {}),

@@ -414,6 +414,26 @@ TEST_F(ManifestTest, ForeignStreamHasPacketsOfAnotherCallDuringThisOne) {
     EXPECT_EQ(count_findings(3, 30, 250), 0);
     EXPECT_EQ(count_findings(31, 36, 250), 0);
   }
+  for (const char* kind : {"foreign_stream", "foreign_stream_forwarded", "wrong_latch"}) {
+    event.set_kind(kind);
+    set_coverage("proxy", {{-1000, 10}, {12, 1000}});
+    EXPECT_EQ(count_findings(3, 8, 250), 1);
+    set_coverage("proxy", {{-1000, 1}, {3, 1000}});
+    EXPECT_EQ(count_findings(3, 8, 250), 0);
+  }
+}
+
+TEST_F(ManifestTest, PortsNextCallIsNoForeignStreamWhileMediaTrailsAMissedBye) {
+  add_answered_call(30);
+  add_bye(28, {"gateway"});
+  set_coverage("proxy", {{-1000, 27}, {32, 1000}});
+  pb::EventRecord& event =
+      *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_event();
+  event.set_kind("foreign_stream");
+  event.set_packet_count(250);
+  *event.mutable_range() = to_proto(TimeRange{get_time(29), get_time(34)});
+  EXPECT_EQ(describe_end(), "bye 30");
+  EXPECT_THAT(build_single_manifest().events(), IsEmpty());
 }
 
 TEST_F(ManifestTest, OutageBeforeALegsLastStateCannotHideItsBye) {
