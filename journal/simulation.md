@@ -77,8 +77,6 @@ gap, and get a new revision at their BYE.
 
 ## Not solved
 
-- A shard move has no learner stage. With a large index, a second failure makes the shard unavailable for the whole copy.
-- A cluster that shrinks below the width of its segments survives one failure, not two, and status does not say so.
 - In a8029 at 6f75def, a B2BUA's sniffer lost its state and missed the CANCEL of a ringing call. The call was not sealed
   60 s later, although its outgoing leg had ended. The cause is not confirmed.
 - The HTTP API, etcd's propagation delay and CPU time are not simulated.

@@ -17,8 +17,8 @@ it. The rows marked † got their test together with the fix. Hostile input went
 | rtpengine's ng manual; pcapng statistics, from two Rust readers' manuals | `force-relay`; drop counters | Drops below |
 
 A second pass opened parts of rtpproxy's source, Kamailio's HEP sender, etcd's API, RocksDB's flush, tcx, cpp-httplib
-0.11.4 and the pcapng draft. The only mismatch was rtpproxy's notify socket, below. The HEP specification and RocksDB's
-MANIFEST sync and `Resume` were not opened. The rest of ng was compared with notes taken from its source.
+0.11.4 and the pcapng draft. The only mismatch was rtpproxy's notify socket, below.
+The rest of ng was compared with notes taken from its source. A third pass covered [HEP](#hep) and [RocksDB](#rocksdb).
 
 ## Faults fixed
 
@@ -48,6 +48,38 @@ MANIFEST sync and `Resume` were not opened. The rest of ng was compared with not
 These passed unchanged and are now tests: unlinked B2BUAs that keep or rewrite RTP headers, a relay that alternates
 between its own audio and forwarding, RFC 6263 keep-alives, TCP keep-alive probes, equal addresses on two VLANs, five
 calls on one port, and the limits of the leg and connection tables. `test_public_interface.py` checks all six states.
+
+## HEP
+
+Opened in `sipcapture/HEP`: draft-dubovikov-eep-hep-01, which follows revision 38 of the specification, the registry of
+protocol types, and the notes on chunks and lengths. The specification's PDF was not opened.
+
+| Rule | Code before | Now |
+|---|---|---|
+| Header, chunk layout, address and port chunks, skipping unknown and vendor chunks, stream framing | Matches | |
+| The payload is a captured packet's, so a TCP segment can hold several messages | **Foreign packet:** the first message's call got all, and the others were not read | All are read. If their calls differ, each gets a gap instead |
+| The payload can be RTP (type 4), or exported keys (103), which must not be stored with other data | Stored as signaling of the call in the correlation ID, so scope `signaling` could read them | In no dump |
+| A receiver drops a packet with a malformed chunk | Uses the chunks before it | Kept, as for malformed SIP |
+| Timestamp chunks | Ignored | Kept, because the sender's clock is not cluster time |
+| Compressed payloads; the optional `EEP1` identifier; the proposed 32-bit length | Not read | Not fixed |
+
+## RocksDB
+
+Opened at v7.8.3, which Debian 12 has: `error_handler.cc`, and `Resume`, `FlushMemTable`, `WaitForFlushMemTables` and the start of
+`Recover`. For the syncs, I only located the calls. The first four faults were reproduced one after another in
+`storage_test.cpp`, three of them with a file size limit.
+
+| Rule | Code before | Now |
+|---|---|---|
+| A file writer asserts that it is not used after an error, and Debian's build has assertions | **The node aborted** at the next message after a failed write to `LOG` | Errors go to the node's log |
+| An I/O error of a flush, compaction or MANIFEST write is fatal unless it is ENOSPC, and `Resume` refuses a fatal error | Assumed that `Resume` clears any I/O error, so the tables stayed read-only | A listener lowers the severity. The failed table or MANIFEST is written to a new file |
+| `ClearBGError` leaves `is_db_stopped_` set, so every later `Flush` returns OK without waiting | **The journal was trimmed before its rows were synced**, from the first recovery until a restart | `sync_data` waits until no immutable memtable is left |
+| Without `CURRENT`, `create_if_missing` makes an empty database | The first start reported corruption, and **the second deleted the tables**, also on a standalone node | Always reported as corruption |
+| A flush syncs the table, the database's directory and the MANIFEST | Matches, but nothing synced that directory's own entry | Synced when it is created. No test |
+| Without a WAL, a crash undoes all writes after the last flush | Matches: the journal is trimmed only after a flush | |
+| File ingestion | Not used | |
+
+The live test of a full disk had passed with all of these, and the simulation does not use RocksDB.
 
 ## Review of the checker
 

@@ -1,0 +1,54 @@
+# Review of the changes since 0.1.0
+
+## Problem
+
+Several authors changed the hook, the cut, the transport, the index and some tests at the same time. A model that wrote none of
+them read the changes from b289569 to 4e71630 in `src/`, `proto/`, `tests/` and `tools/`, except those in `src/codec`,
+`src/findings` and `seal_filter_test.cpp`. The verdicts are model-labelled.
+
+## Code
+
+**The hook did not load on Linux 6.1**, so no sniffer could start on Debian 12. That verifier rounds each stack frame up to
+32 bytes, and the deepest call chain took 544 of 512. All tests passed, because they ran on a newer kernel. The main function kept both
+summands of the shard index on its stack. Without one it has 160 bytes and the chain exactly 512, so there is no margin.
+`test_hook_stack.py` now computes that size on any kernel.
+
+Reading found no fault in these parts. It is no proof, and nothing ran on a CPU with weak memory ordering.
+
+| Part | Why it holds |
+|---|---|
+| Media shards | The compare-and-swap rejects a stale write offset, and orders the read of the released offset before the copy. The unlock is a release and the reader's load an acquire. A stale `full_shard_count` lasts until the next release, and its drops are counted |
+| The cut's thread | It owns the log and the builders. Signaling for a slice that is being cut gets its own fragment, the buffer pool has a mutex, and the future is destroyed first |
+| Peer cursors | They are taken before the poll, so they can only be too old, which repeats an update. The poll's new destinations are added |
+| `SO_RCVLOWAT` | It never exceeds the bytes that must follow, because a started frame is never cancelled. It is updated after every read |
+| Seal filter | It only delays a read, until at most 55 s after the end. The quorum's rows still decide |
+| Shard moves, lost nodes | Both staying replicas must have caught up. Every reachable node must report the loss, which a node of 0.1.0 never does |
+| Added parity | A generator row does not depend on the parity count. A chunk beyond the catalog entry is never taken for an orphan, so after a lost catalog update it can stay until it expires |
+| Formats | `MessageOwner` keeps its serialized size, and the checkpoint's new section is optional. The rings are replaced, as the changelog says |
+
+The [specification audit](specification-audit.md#hep) has the faults in the use of HEP and RocksDB, which 0.1.0 has too.
+
+## A call without a BYE whose media nodes are all down
+
+Such a call now stays unsealed until a media node returns, or for 4 hours. Its records are the same as those of a call in
+progress, so any rule is wrong for one of the two:
+
+| Rule | Wrong for | Effect |
+|---|---|---|
+| Seal at the last evidence, as in 0.1.0 | Every call that continues on the failed node | `sealed`, with a false end and without its later signaling, against promise 4 |
+| Wait | Those that also end without a BYE | `not_yet_sealed` after 60 s, against the wording of promise 1. No packet is lost, but the dump cannot be fetched meanwhile |
+
+**Waiting is right.** It needs a second fault to be wrong, it gives a late answer instead of a false one, and a call on hold or
+without captured media was already treated so. It remains an exception to promise 1, which `docs/guarantees.md` states.
+
+## Changed tests
+
+| Change | Verdict |
+|---|---|
+| `MissingByeEndsAtLastMediaOnlyIfSilenceIsCovered`: `capture_lost 30` became `capture_lost 500` | Right: 500 is the end of the proxy's coverage, so the call is open. The old expectation remains for a relay that returns. But no test showed that the sealer ends the wait. `DeadMediaNodeTest` now does, within 60 s of the return and of the 4 hours |
+| Simulation: a later seal deadline for `missing_bye` with `direct_media` | Needed, also for a pause or partition. It was too wide, because it included faults that start after the call's window is published; those no longer count. With a destroyed gateway the deadline is beyond the run, so only the unit test checks that seal |
+| Read-ahead of 256 slices instead of 40 | Sound: it is the new bound, and the test still exceeds it |
+| Live faults start 12 s earlier for early revisions | Stricter for needless gaps, which were ignored. The final check has the true times |
+| `misrouted_in_outage`, `multiple_matches` and needless `shed` gaps are no longer excused; new conditions on shed calls | Stricter |
+| The simulated shed filter matches RTP timestamps | It follows the hook, whose own test checks both edges |
+| `get_links` omits `reversed_tags`; test tracks have odd keys for signaling; `RowCache` merges | Sound: the first has its own test, and the others follow the product |
