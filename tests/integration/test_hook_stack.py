@@ -19,7 +19,8 @@ def compile_functions(architecture):
     options = ["-target", "bpfel", "-mcpu=v3", "-O2", f"-DHOST_{architecture}"]
     options += ["-isystem", f"/usr/include/{sysconfig.get_config_var('MULTIARCH')}"]
     assembly = run_command("clang-19", *options, "-S", SOURCE_FILE, "-o", "-").stdout
-    return dict(re.findall(r"^\t\.type\t(\w+),@function(.*?)^\.Lfunc_end", assembly, re.DOTALL | re.MULTILINE))
+    pattern = r"^\t\.type\t(\w+),@function(.*?)^\.Lfunc_end"
+    return dict(re.findall(pattern, assembly, re.DOTALL | re.MULTILINE))
 
 
 def compute_stack_size(functions, name):
