@@ -78,5 +78,6 @@ gap, and get a new revision at their BYE.
 ## Not solved
 
 - In a8029 at 6f75def, a B2BUA's sniffer lost its state and missed the CANCEL of a ringing call. The call was not sealed
-  60 s later, although its outgoing leg had ended. The cause is not confirmed.
+  60 s later, although its outgoing leg had ended. Gaps from the next calls on its ports counted as activity, because only an
+  end of the same leg could end an unanswered one. Any leg's end now does, if the node missed that time.
 - The HTTP API, etcd's propagation delay and CPU time are not simulated.

@@ -18,6 +18,7 @@ class CallEndFinder {
     for (const pb::Record* record : call.get_records(pb::Record::kLegState)) {
       last_signaling_ = std::max(last_signaling_, record->time());
       has_transit_node_ |= record->leg_state().is_transit();
+      last_end_ = std::max(last_end_, record->leg_state().end());
       if (has_dialog(record->leg_state()))
         last_dialog_end_ = std::max(last_dialog_end_, record->leg_state().end());
     }
@@ -89,12 +90,6 @@ class CallEndFinder {
     });
   }
 
-  static Timestamp find_last_end(const CallLeg& leg) {
-    Timestamp end = 0;
-    for (const pb::Record* record : leg.states) end = std::max(end, record->leg_state().end());
-    return end;
-  }
-
   // A node that missed the final message can take its retransmission for the end.
   Timestamp find_first_end(const CallLeg& leg, const pb::Record& record) const {
     const Timestamp end = record.leg_state().end();
@@ -134,8 +129,7 @@ class CallEndFinder {
       return {.time = last_activity, .is_open = true};
     // Another leg's BYE or a downstream rejection, while this node was down, probably ended this leg too.
     // Only captured media disproves that, because the ports' next calls give this one gaps.
-    const Timestamp other_end =
-        call_.is_answered() ? last_dialog_end_ : std::max(last_dialog_end_, find_last_end(leg));
+    const Timestamp other_end = call_.is_answered() ? last_dialog_end_ : last_end_;
     const bool has_missed_end = last_media_ <= other_end + kMediaTrailDuration &&
                                 !coverage.get_signaling_ranges().contains_range(
                                     {std::max(record.time(), other_end - kSecond), other_end + 1});
@@ -276,6 +270,7 @@ class CallEndFinder {
   Timestamp last_gap_ = 0;
   bool has_capture_gap_ = false;
   Timestamp last_signaling_ = 0;
+  Timestamp last_end_ = 0;
   Timestamp last_dialog_end_ = 0;
   bool has_transit_node_ = false;
   // The call's media nodes are down, so only signaling can end it.
