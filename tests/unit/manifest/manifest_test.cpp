@@ -384,6 +384,17 @@ TEST_F(ManifestTest, GapsOfThePortsNextCallDoNotDelayARejectionThatTheProxyMisse
   EXPECT_EQ(describe_end(), "ringing_timeout 325");
 }
 
+TEST_F(ManifestTest, GapsOfThePortsNextCallDoNotDelayACancelThatTheB2buaMissed) {
+  const TestLeg child{"child", leg.start + kMillisecond};
+  records = {leg.make_state("proxy"), child.make_state("proxy"), child.make_link(pb::LinkRecord::PARENT, leg),
+             leg.make_fragment("relay", get_time(2)), child.make_state("gateway", 0, get_time(2))};
+  add_relay_gap(10, 25);
+  set_coverage("proxy", {{-1000, 1}, {12, 1000}});
+  EXPECT_EQ(describe_end(), "capture_lost 2");
+  set_coverage("proxy", {{-1000, 1000}});
+  EXPECT_EQ(describe_end(), "ringing_timeout 325");
+}
+
 TEST_F(ManifestTest, ResolvedGapDoesNotDelayTheEnd) {
   add_answered_call(10);
   add_relay_gap(12, 30).set_key(7);
