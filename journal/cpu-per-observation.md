@@ -67,13 +67,34 @@ Two comparisons do not count, because the generator lacked CPU and fell about 25
 202,000 observations per CPU-second for the baseline and 254,000 for the current build. The other gave 311,000 for callcap,
 274,000 for pcapsipdump, which wrote 14% fewer bytes than usual, and 124,000 for VoIPmonitor.
 
+## Second pass
+
+These are steady-state figures for seconds 20 to 40 of 2,000 calls on 12 nodes, in ns per observation. The two columns are
+from different times on a shared machine. The linked entries have each change's own gain.
+
+| Threads | Release 0.1.0 | After | Entry |
+|---|--:|--:|---|
+| Hook | 390 | 270 | [Array shards](capture-hook.md) |
+| Event loop | 590 | 453 | [Wakeups per batch](capture-log-io.md), [connections](scaling.md) |
+| Capture and cut | 395 | 354 | [The cut](engine-packet-path.md), [signaling](signaling-tracker.md) |
+| Compaction | 291 | 178 | [Store](store-cpu.md) |
+| Log and segment writes | 118 | 94 | |
+| Index workers | 54 | 24 | [Index](index-cpu.md) |
+| Process | 1,447 | 1,103 | |
+
+- ThinLTO again gave nothing: 1,170 against 1,153 ns, and 1,075 against 1,103.
+- A whole run costs about 550 ns more than its steady state. In a 40 s run, the first use of memory took 4.2 s, and the 40 s
+  until the last seal about 7 s.
+- The benchmark's kernel time, a difference between two runs, ranged from -817 to 1,086 ns. It cannot resolve the hook on a
+  shared machine. One run printed 733,000 observations per CPU-second with a negative kernel time, which does not count.
+- What remains has no large item: TCP is about 190 ns and AES-GCM 90 ns for 290 bytes, and the 100 ms log cycle about 170 ns.
+
 ## Not built
 
 | Idea | Its whole share of the profile, ns |
 |---|--:|
 | Recycled log files, which need no block allocation or inode write | 38 |
 | A packet record smaller than 28 bytes on the wire: its copies, and 10% of the bulk transport | 50 |
-| Faster G.711 kernels | 105 |
 
 The hook alone costs about as much as tcpdump's kernel copy in three of four runs. Matching tcpdump would leave 370 to
 550 ns for everything else, which is the calculated limit.
@@ -82,4 +103,4 @@ The hook alone costs about as much as tcpdump's kernel copy in three of four run
 
 With 10,000 calls on one relay, the 256 MiB media ring holds 0.55 s, and it stayed full enough to shed calls while 12 nodes
 wrote 450 MB/s to one disk. With 1 GiB, the capture thread reached its admission limit on Zen 3 and shed 3.6%. The slice cut
-is about 28% of that thread and the checkpoint 12%. Moving the cut to a worker is the next step.
+is about 28% of that thread and the checkpoint 12%. The cut now has [its own thread](engine-packet-path.md).

@@ -1,6 +1,6 @@
 # The test on 400 machines
 
-[docs/performance.md](../docs/performance.md#separate-machines) has the figures of the run.
+[docs/performance.md](../docs/performance.md#separate-machines) has the figures of the second run.
 
 ## Rehearsal
 
@@ -9,14 +9,46 @@ slowest seal took 47.2 s, and fetch p50, p99 and maximum were 36, 123 and 310 ms
 observations per CPU-second, against 433,000 on 400 machines a few changes later. On one-core machines the generator ran up
 to 59 ms late, so the large run had at least two cores everywhere.
 
-## What the large run showed
+## The first run
+
+One run of `bench/fleet/400_machines.json` at commit 534ee66, seed 40001, on 400 AMD EPYC virtual machines of 2 to 8 cores:
+12 index nodes, 24 proxies, 247 relays and 117 gateways. Their network was a user-space tunnel with a 2 ms round trip, and
+their processors differed by up to a factor of 2. The scenario has 67,000 concurrent calls, about 1,700 new calls/s and
+6 M packets/s for 330 s including a 20 s ramp, with Zipf load and clocks 80 ms apart. The busiest relay was destroyed after
+217 s and an index node after 256 s. Unplanned, another relay lost its links to about 30% of the machines for five minutes.
+
+| Figure | Result |
+|---|---|
+| Observations per second | 18.9 M |
+| CPU of all callcap processes, without the hook | 43.6 cores, or 433,000 observations per CPU-second |
+| Busiest relay: 2,260 calls, 432,000 observations/s | 0.41 cores without the hook; 1.16 GiB with the rings |
+| Disk bytes per wire byte, with index and parity | 0.170 |
+| Shed calls; packets dropped by the hook | 0; 0 |
+| Seals later than 60 s, by the surviving index nodes' counters | 0 of 593,648 |
+
+| Checker | 12,000 sampled calls | All 19,909 calls of the destroyed relay |
+|---|---|---|
+| Exact calls | 11,610 | 11,510 |
+| Foreign packets, duplicates, causal order violations | 0 | 0 |
+| Observations in gaps, outside the planned outage | 0.036% | 0.001% |
+| **Missing observations outside any gap** | **5** of 136 M | **4** of 206 M |
+| Calls with a needless gap; with a timestamp over 290 ms late | 8; 187 | 0; 159 |
+| Seal delay p50, p99, maximum | 45.0, 55.1, 55.5 s | 55.0, 55.6, 56.1 s |
+| Fetch p50, p99, maximum | 141 ms, **1.4 s, 6.4 s** | 79 ms, **0.86 s, 6.8 s** |
+
+The checker therefore **failed** this run, and the fetch target is missed. The generator ran 310 to 690 ms late on the
+machines with the missing observations, against 200 ms that the checker was told, so they were probably inside gaps: the
+same delays added to capture files give the same reports, and none with the true bound.
+The fetch times come from clients that also checked the dumps, on 16 threads and 8 cores.
+
+## What the first run showed
 
 - **A partial partition stalled a relay's whole output.** One relay could not reach about 30% of the store nodes. Some of its
   fragments timed out on several of them in turn, which the sniffer took for overloaded stores. It deferred everything to
   its log, and its calls sealed with gaps until the links returned 280 s later. The simulation had only partitioned whole
   nodes. It now has partial partitions, and a fragment fails over to a store that answers a probe.
 - **Takeover was slower than on one machine.** It began 5.7 s after the relay was destroyed, and published the last slice too
-  late for calls that were due, which sealed with a needless gap of under a second. This is not fixed.
+  late for calls that were due, which sealed with a needless gap of under a second.
 - **A dead relay costs packets on the gateways too.** Without the relay's attributions, gateways withheld 8.2 M observations of
   5,758 of its calls as `ambiguous`.
 - **Connections.** A sniffer held about 800, twice the expected number, probably because both ends connect at once.
@@ -33,6 +65,20 @@ calls showed nothing. With 8,294 calls, the checker reported 153 silent losses a
 of single RTCP packets arriving at the stalled gateway, and none at 1,000 ms. That supports the explanation without proving it
 for those nine.
 
-The run was not repeated on a later commit. The two fetches over 5 s were both of calls near the start of their client's list,
+The two fetches over 5 s were both of calls near the start of their client's list,
 and no API node counted a slow fetch, which points to the tunnel's delay on first contact. `bench.fleet fetch` was added
 afterwards, to time fetches from a client that is not saturated.
+
+## The second run
+
+A rehearsal on 20 machines (commit bfd7ca2, seed 201, 3,000 calls, a relay and an index node destroyed) passed on 900 sampled calls
+and all 3,099 of the relay. The large run differed from the first in method: the checker was told a lateness of 1,000 ms, four
+machines shared it by time window, and the clients contacted every API node every few seconds, so the tunnel stayed warm. The
+generator's worst lateness turned out to be 200 ms, so that bound was wider than necessary.
+
+- The tunnel reported dead links on one to five changing machines while the cluster was idle. I replaced one gateway before the
+  traffic, saw the fault move to others, and started anyway. No call had a gap until the planned outage.
+- The takeover began at most 5.1 s after the destruction, whose exact time is unknown, and took 8.8 s. No gap was needless.
+- A sniffer held 447 connections instead of 818.
+- The light client's p50 and p99 rose steadily from 32 and 132 ms to 66 and 461 ms. Longer calls are sealed later, and the
+  checkers' load grew with them, but I did not show that this is the whole cause.
