@@ -52,3 +52,21 @@ without captured media was already treated so. It remains an exception to promis
 | `misrouted_in_outage`, `multiple_matches` and needless `shed` gaps are no longer excused; new conditions on shed calls | Stricter |
 | The simulated shed filter matches RTP timestamps | It follows the hook, whose own test checks both edges |
 | `get_links` omits `reversed_tags`; test tracks have odd keys for signaling; `RowCache` merges | Sound: the first has its own test, and the others follow the product |
+
+## Test on a minimal system
+
+No package mirror was reachable, so neither debootstrap nor `scripts/test-package` could run. The root had only the installed files
+of Debian's required packages, those in `scripts/packages` and their dependencies: 575 packages. That does not test
+`scripts/install-packages`. It ran 4d19e88 with a filled compiler cache. The release build had more cores, and each row had two.
+
+| Step | Result |
+|---|---|
+| `make demo`, `make test-unit` | Passed in 73 s and 62 s |
+| `make test-sanitizers`, `make test-simulation` | Passed in 13 and 16 minutes. Other work shared the simulation's cores |
+| `make test-integration`, in three parts | 286 passed and 1 failed, in 32 minutes. 28 of them passed only once the root had OpenSSL's configuration link and dpkg's file lists |
+| `test_service.py`, in such a root under systemd and Linux 6.1 | Passed, at b24c509 |
+
+**Not fixed:** `test_sanitizer_reports_nothing` had one report, from a replaced index node. Both accesses are in cpp-httplib, which is
+not instrumented and has no symbols for them: a 3-byte comparison, and the allocation of a 64-byte block. That fits the static set
+of method names in its request parser, whose initialization guard ThreadSanitizer cannot see. It can recur when a node's first two
+requests are concurrent.
