@@ -62,6 +62,7 @@ class HttpsServer final : public ApiServer, private httplib::Server {
       set_response(has_body(request) ? make_size_refusal() : handler_(convert_request(request)), response);
       return HandlerResponse::Handled;
     });
+    initialize_parser();
     threads_.post_job([this] { accept_connections(); });
   }
 
@@ -77,6 +78,16 @@ class HttpsServer final : public ApiServer, private httplib::Server {
     HttpResponse response = make_error_response(absl::InvalidArgumentError("a request must have no body"));
     response.status = 413;
     return response;
+  }
+
+  // httplib builds a static table for its first request. ThreadSanitizer cannot see that table's guard, so
+  // this parses an invalid request before any other thread can.
+  void initialize_parser() {
+    constexpr std::string_view kRequest = "GET / HTTP/0.0\r\n\r\n";
+    httplib::detail::BufferStream stream;
+    stream.write(kRequest.data(), kRequest.size());
+    bool is_closed = false;
+    process_request(stream, true, is_closed, nullptr);
   }
 
   void accept_connections() {
