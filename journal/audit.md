@@ -23,12 +23,17 @@ commands.
 | api, architecture | Node order, causal order and times hold, also across clock steps | `node_order`, `causal_order`, `decreasing_time`, `wrong_timestamp` |
 | attribution, architecture | A failed node or etcd gives no gap in other calls; at most 0.1% is ambiguous | `unexplained_gap`, `excessive_gaps` |
 | api | Tokens, scopes and revocation apply on every node at once | `invalid_token_accepted`, `valid_token_refused`, `scope_exceeded` |
-| api | Every download is in the audit log | `download_not_logged` |
-| index | Search finds a call by number; a deleted call is hidden at once | `wrong_search_result`, `deleted_call_returned` |
+| api | Every download, search, view and modification is in the audit log | `download_not_logged`, `action_not_logged` |
+| index | Search finds a call, also a shed one, by either number; a deleted call is hidden at once, also a kept one | `wrong_search_result`, `deleted_call_returned` |
+| api | The pages of a search have each call once, newest first | `wrong_listing` |
+| guarantees | A kill, pause or partition loses nothing; a power loss at most the 250 ms before it | `unexplained_gap`, `excessive_loss` |
+| api | A manifest has the call's numbers, final status, times and end reason | `wrong_metadata` |
+| api | pcap, `deduplicate`, `signaling_only`, an `id` and a pasted Call-ID agree with the dump | `wrong_view` |
+| findings | Audio to a wrong address is reported; a gap is never evidence of a fault | `missed_finding`, `false_finding` |
 
 These promises are not audited: speed at the full load of 60,000 calls; survival of two lost machines; scrubbing and
-corrupt disks; no loss in a restart that fits in the rings (the check accepts a gap there); retention and `keep`;
-decommissioning, upgrades and credential rotation; findings, audio and the web page; the command-line clients and
+corrupt disks; repair after 5 or 10 minutes; retention; decommissioning, upgrades and credential rotation; the detection
+of other audio faults; audio, the ladder, status, metrics and the web page; the command-line clients and
 `split`; SIP over anything but UDP and IPv4; relay control; linking rules other than Call-ID and `X-CID`; stated limits;
 format compatibility.
 
@@ -40,8 +45,8 @@ one node, against configured budgets of 220 calls or 40,000 observations/s. Call
 media, re-INVITEs and stale senders, and ports are reused after 0.4 s. Relays see neither SIP nor control.
 
 Clients send each request to a random node, failed ones included, and store every answer. They query each call while it
-runs and around its seal, and every Call-ID after the faults. Each single request to a working node must succeed. Faults
-overlap, which is harsher than the promise of one failed machine. A power loss drops unsynced writes and the pinned
+runs and around its seal, and every Call-ID after the faults. Each single request to a working node must succeed. In runs 1 to 5,
+faults overlap, which is harsher than the promise of one failed machine. A power loss drops unsynced writes and the pinned
 rings, but does not reboot the kernel. `signaling_slowed` compares the time to send a SIP frame on a captured and on an
 uncaptured interface.
 
@@ -67,7 +72,7 @@ uncaptured interface.
 
 ## Repeats on one machine
 
-**The final repeat ran on one machine, not on separate machines.** A scratch script of this audit continued after
+The last repeat before release 0.1.0 ran on one machine. A scratch script of this audit continued after
 `cluster up` had failed, expanded an empty path to `rm -rf /*`, and deleted system directories of the development
 machine. Virtual machines could not be started after that. The script was never in the repository.
 
@@ -77,7 +82,7 @@ etcd), an empty disk (proxy, relay, index, store), a partition (proxy, index, st
 pause (proxy, index). This audit therefore did not test the final code with lost unsynced writes, slow or full disks, or
 clock steps.
 
-| | Run 3 | Run 4 | Run 5, final |
+| | Run 3 | Run 4 | Run 5 |
 |---|---|---|---|
 | Commit; seed | 1e8d988; 150946 | f090f62; 641338 | 4b0d8fd; 496530 |
 | Requests; revisions compared | 32,326; 4,156 | 32,731; 4,293 | 32,346; 4,190 |
@@ -88,6 +93,34 @@ clock steps.
 | Violations | `deleted_call_returned` 1, `sealed_in_progress` 1 | None | None |
 
 Runs 4 and 5 have the same product source. The two open violations below did not occur in them, but can recur.
+
+## Repeats on separate machines after release 0.1.0
+
+Another model, which had written none of the product or the check, repeated the audit and extended it. It wrote the fixes
+for what it found. The machines and load are those of runs 1 and 2, except that the client has 8 cores. One node fails at a
+time, and the plan's fault times are replaced by the recorded ones before the check. The last fault destroys an index
+node for good, so the sweep runs without it. Disks, clocks and etcd do not fail in these runs.
+
+| | Run 6 | Run 7 |
+|---|---|---|
+| Commit; seed | 483e90d; 80107 | 42a5f2e; 417903 |
+| Traffic; calls; requests | 300 s; 6,500; 54,389 | 360 s; 8,300; 71,773 |
+| Power loss | relay, proxy, gateway, index | relay, proxy, gateway, index |
+| Destroyed | relay, index | proxy, gateway, index |
+| Partition; one-way partition | proxy, gateway; relay, index | relay, index; proxy, gateway |
+| Pause; kill | relay, index; proxy, gateway | proxy, gateway; relay, index |
+| Overload | relay | gateway, proxy |
+| Revisions; views compared | 6,848; none | 9,020; 1,824 |
+| Observations of calls with no power loss or destroyed node; missing | 9,622,341; 0 | 8,522,919; 0 |
+| Longest loss before a failure, in calls already answered | 24 ms | 66 ms |
+| Seal delay p50, p99, maximum | 45.4, 55.9, 56.1 s, without one call of 363 s | 45.5, 56.0, 56.1 s |
+| Fetch p50, p99, maximum, with the TLS handshake | 59, 232, 729 ms | 62, 241, 916 ms |
+| SIP send p99, overloaded and uncaptured | Not measured: relays see no SIP | 129 and 28 us |
+| Violations | `late_seal` 1, `wrong_listing` 1, `false_finding`: `foreign_stream_forwarded` in 52 calls and `foreign_stream` in 6 | `unexplained_gap` 1 |
+
+A call whose proxy failed during its setup counts its observations once per Call-ID. A failure's start is the time of the
+command that injected it, up to 0.6 s before it took effect, so the loss before it is a lower bound. Seeds 12 to 17 below
+ran between these two runs.
 
 ## Development runs on a local cluster
 
@@ -101,6 +134,12 @@ Runs 4 and 5 have the same product source. The two open violations below did not
 | 6 | 1,200 | Three overloads, index paused | `unexplained_gap` 11 |
 | 7 | 600 | Proxy loses its rings five times | `silent_loss` 1 |
 | 8, 9 | 840 each | Proxies return with empty disks | `silent_loss` 3, `late_seal` in 3 calls |
+| 12 | 2,450 | Lost rings, partitions, a pause and an overload | `excessive_loss` in 2 calls, `false_finding` in 5 |
+| 13 | 2,000 | Proxies lose their rings four times, and four other faults | `false_finding` in 9 calls |
+| 14 | 1,680 | Seven partitions, pauses and kills | None, and no gap |
+| 15 | 1,680 | Lost rings six times, and a partition | `false_finding` 1 |
+| 16 | 2,600 | Eight faults on sniffers, of six kinds | None |
+| 17 | 2,000 | A proxy and a gateway are down for 45 s | None |
 
 ## Violations
 
@@ -115,15 +154,27 @@ Runs 4 and 5 have the same product source. The two open violations below did not
 | `node_order` | Packets of two legs with the same timestamp both had rank 0 | Fixed. `EqualTimesKeepCaptureOrderAcrossLegs` |
 | `deleted_call_returned` | A relay published a record after the range of the tombstone, which gave a sealed call with no packets | Fixed. `GapAfterATombstoneDoesNotRestoreTheCall` |
 | `unexplained_gap` | A call on a shed call's 5-tuple had a `shed` gap that hid nothing | Fixed independently: the SSRC must be equal too |
+| `late_seal`, 363 s, and `wrong_listing` for the same call | A proxy missed a rejection. The gaps from the ports' next calls counted as activity after the outage, so the call waited for the ringing timeout | Fixed: only captured media shows that a call outlasted an outage. `GapsOfThePortsNextCallDoNotDelayARejectionThatTheProxyMissed`, `ResolvedGapDoesNotDelayTheEnd` |
+| `false_finding` after a call's end | The end of a binding was lost or late, so the port's next call was a foreign stream | Fixed in the manifest. `ForeignStreamHasPacketsOfAnotherCallDuringThisOne`, `PortsNextCallIsNoForeignStreamWhileMediaTrailsAMissedBye` |
+| `false_finding` for a call's own stream | Without the proxy's bindings, a relay took two legs or attempts of one call for two calls | Fixed in the manifest, because only the index knows the final links. A call with a missed setup now loses true findings of these kinds too |
+| `excessive_loss`, 17 packets in an `ambiguous` gap | A re-INVITE during a B2BUA's partition. The relay had attributed the stream to the gateway's leg, and took the root's late binding for another call's | Fixed. `CallerThatMovesDuringAPartitionOfTheB2buaLosesNothing` |
+| `unexplained_gap` in run 7 | A complete dump had the outage of the gateway of its ports' next call. During a proxy's partition, that gateway reported an `ambiguous` gap in both calls, which made it a node of both even after the gap was resolved. This is inferred from the calls' times; the records were not saved | Open. No packet was missing |
 | `late_seal`, 60.2 s | Only a partitioned proxy had seen the leg. It was sealed 2 s after the partition ended | Open. No other node knows that the leg exists |
 | `sealed_in_progress` | A B2BUA was down during setup, so a rejected attempt became a call of its own, and was sealed while the next attempt continued. Its gaps cover the rest | Open. Only the B2BUA links legs |
 
 ## Changes to the check
 
-All were made after local runs and before run 1. Another model reviewed and accepted them as they are described here.
+These were made after local runs and before run 1. Another model reviewed and accepted them as they are described here.
 
 - It required all Call-IDs of a call to give one growing dump. If the B2BUA failed during setup, the legs are separate
   dumps. Each Call-ID is then checked alone, and each dump must still cover the whole call with packets or gaps.
 - The timestamp tolerance is the sum of the emitters' lateness, not the largest, because the merge moves a node's times.
 - The client repeats a fetch whose revision changed between manifest and dump, and deletes by every Call-ID.
 - Run 1 accepted a `shed` gap that hid no packet, as the manual did. Seven dumps had a `shed` gap. Later runs do not.
+
+These were made during and after run 6. None accepts anything that the earlier check rejected, and no other model has
+reviewed them.
+
+- The last five rows of the promise table and `action_not_logged` are new. Run 6 has no requests for views or `keep`.
+- The traffic's relay never followed a re-INVITE, which the product correctly reported in 684 calls of run 6. It now
+  ignores 30% of them, and the check requires that finding. Those calls are not counted as violations.
