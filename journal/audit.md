@@ -158,7 +158,7 @@ ran between these two runs.
 | `false_finding` after a call's end | The end of a binding was lost or late, so the port's next call was a foreign stream | Fixed in the manifest. `ForeignStreamHasPacketsOfAnotherCallDuringThisOne`, `PortsNextCallIsNoForeignStreamWhileMediaTrailsAMissedBye` |
 | `false_finding` for a call's own stream | Without the proxy's bindings, a relay took two legs or attempts of one call for two calls | Fixed in the manifest, because only the index knows the final links. A call with a missed setup now loses true findings of these kinds too |
 | `excessive_loss`, 17 packets in an `ambiguous` gap | A re-INVITE during a B2BUA's partition. The relay had attributed the stream to the gateway's leg, and took the root's late binding for another call's | Fixed. `CallerThatMovesDuringAPartitionOfTheB2buaLosesNothing` |
-| `unexplained_gap` in run 7 | A complete dump had the outage of the gateway of its ports' next call. During a proxy's partition, that gateway reported an `ambiguous` gap in both calls, which made it a node of both even after the gap was resolved. This is inferred from the calls' times; the records were not saved | Open. No packet was missing |
+| `unexplained_gap` in run 7 | A complete dump had the outage of the gateway of its ports' next call. During a proxy's partition, that gateway reported an `ambiguous` gap in both calls, which made it a node of both even after the gap was resolved. This is inferred from the calls' times; the records were not saved | Fixed after run 7, without another run. `OutageOfANodeWithOnlyAResolvedGapIsNoGap` |
 | `late_seal`, 60.2 s | Only a partitioned proxy had seen the leg. It was sealed 2 s after the partition ended | Open. No other node knows that the leg exists |
 | `sealed_in_progress` | A B2BUA was down during setup, so a rejected attempt became a call of its own, and was sealed while the next attempt continued. Its gaps cover the rest | Open. Only the B2BUA links legs |
 

@@ -264,8 +264,10 @@ ShardMask Call::get_shards() const {
 
 std::set<std::string> Call::get_nodes() const {
   std::set<std::string> nodes;
+  const std::set<uint64_t> resolved_keys = find_resolved_gap_keys();
   for (const CallLeg& leg : legs) {
     for (const pb::Record* record : leg.records) {
+      if (record->gap().key() != 0 && resolved_keys.contains(record->gap().key())) continue;
       if (record->link().relation() != pb::LinkRecord::RELATED) nodes.insert(record->node());
       if (record->has_expectation()) nodes.insert(record->expectation().expected_node());
     }

@@ -29,6 +29,7 @@ struct Call {
   Timestamp get_start() const;
   ShardMask get_shards() const;
   // The nodes that reported the call or that another node expects to hold packets of it.
+  // A resolved gap is no report.
   std::set<std::string> get_nodes() const;
   std::vector<const pb::Record*> get_records(pb::Record::FactCase fact) const;
   // The keys of the gaps whose packets were later added to this call, or attributed to other calls.

@@ -395,6 +395,17 @@ TEST_F(ManifestTest, GapsOfThePortsNextCallDoNotDelayACancelThatTheB2buaMissed) 
   EXPECT_EQ(describe_end(), "ringing_timeout 325");
 }
 
+TEST_F(ManifestTest, OutageOfANodeWithOnlyAResolvedGapIsNoGap) {
+  add_bye(10);
+  add_relay_gap(12, 15).set_key(7);
+  set_coverage("relay", {{-1000, 20}, {30, 1000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay node_down 20 30"));
+  pb::GapRecord& resolution = add_relay_gap(12, 15);
+  resolution.set_key(7);
+  resolution.set_is_resolved(true);
+  EXPECT_THAT(build_single_manifest().gaps(), IsEmpty());
+}
+
 TEST_F(ManifestTest, ResolvedGapDoesNotDelayTheEnd) {
   add_answered_call(10);
   add_relay_gap(12, 30).set_key(7);
