@@ -267,7 +267,7 @@ std::set<std::string> Call::get_nodes() const {
   const std::set<uint64_t> resolved_keys = find_resolved_gap_keys();
   for (const CallLeg& leg : legs) {
     for (const pb::Record* record : leg.records) {
-      if (record->gap().key() != 0 && resolved_keys.contains(record->gap().key())) continue;
+      if (resolved_keys.contains(record->gap().key())) continue;
       if (record->link().relation() != pb::LinkRecord::RELATED) nodes.insert(record->node());
       if (record->has_expectation()) nodes.insert(record->expectation().expected_node());
     }
@@ -298,6 +298,7 @@ std::set<uint64_t> Call::find_resolved_gap_keys() const {
       for (const uint64_t key : record->fragment().resolved_gap_keys()) keys.insert(key);
     }
   }
+  keys.erase(0);  // A gap without a key is never resolved.
   return keys;
 }
 

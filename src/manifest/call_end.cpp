@@ -63,7 +63,7 @@ class CallEndFinder {
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.records) {
         if (!record->has_gap() || has_ended_on(leg, record->node())) continue;
-        if (record->gap().key() != 0 && resolved_keys.contains(record->gap().key())) continue;
+        if (resolved_keys.contains(record->gap().key())) continue;
         gaps.push_back(record);
         if (is_overflow(record) && record->gap().range().end() > last_media_)
           lossless_nodes.erase(record->node());

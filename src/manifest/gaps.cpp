@@ -29,7 +29,7 @@ class GapFinder {
     const std::set<uint64_t> resolved_keys = call_.find_resolved_gap_keys();
     for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
       const pb::GapRecord& gap = record->gap();
-      if (gap.key() != 0 && resolved_keys.contains(gap.key())) continue;
+      if (resolved_keys.contains(gap.key())) continue;
       if (gap.has_holder() && std::ranges::count(call_.legs, from_proto(gap.holder()), &CallLeg::id) > 0)
         continue;
       if (is_log_continued(record->node(), gap.log_end())) continue;

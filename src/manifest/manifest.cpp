@@ -115,7 +115,7 @@ Timestamp find_signaled_end(const pb::Manifest& manifest) {
 
 // A node reports a foreign stream from the bindings that it has. If signaling is late or lost, it can take
 // one call's legs or attempts for several calls, or the port's next call for a stream that disturbs this one.
-bool is_unproven_foreign_stream(const pb::Record& record, const pb::Manifest& manifest) {
+bool is_unproven_foreign_stream(const pb::Record& record, const pb::Manifest& manifest, Timestamp signaled_end) {
   const pb::EventRecord& event = record.event();
   // An event has no SSRC, so the time of its first or last packet identifies its stream.
   const auto is_same_stream = [&](const pb::Record& own) {
@@ -124,7 +124,7 @@ bool is_unproven_foreign_stream(const pb::Record& record, const pb::Manifest& ma
            stream.destination() == event.destination() &&
            (stream.range().start() == event.range().start() || stream.range().end() == event.range().end());
   };
-  return event.packet_count() == 0 || event.range().start() >= find_signaled_end(manifest) ||
+  return event.packet_count() == 0 || event.range().start() >= signaled_end ||
          std::ranges::any_of(manifest.streams(), is_same_stream);
 }
 
@@ -134,9 +134,10 @@ void add_events(const Call& call, pb::Manifest& manifest) {
   const bool may_lack_leg = std::ranges::any_of(manifest.gaps(), [&](const pb::ManifestGap& gap) {
     return gap.reason() == "signaling_outage" && gap.range().start() <= call.get_start();
   });
+  const Timestamp signaled_end = find_signaled_end(manifest);
   for (const pb::Record* record : call.get_records(pb::Record::kEvent)) {
     const std::string& kind = record->event().kind();
-    if (kind.starts_with("foreign_stream") && (may_lack_leg || is_unproven_foreign_stream(*record, manifest)))
+    if (kind.starts_with("foreign_stream") && (may_lack_leg || is_unproven_foreign_stream(*record, manifest, signaled_end)))
       continue;
     if (kind != "wrong_latch" || !may_lack_leg) *manifest.add_events() = *record;
   }
