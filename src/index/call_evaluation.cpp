@@ -94,7 +94,7 @@ std::vector<pb::Row> list_required_writes(const RowSet& legs, const Call& call,
                                           const pb::Manifest& manifest) {
   std::vector<pb::Row> writes;
   for (const CallLeg& leg : call.legs) {
-    pb::Row row = make_record_row(make_seal_record(leg, manifest));
+    pb::Row row = manifest.state() == pb::Manifest::NOT_YET_SEALED ? make_row(make_leg_key(leg.id), "") : make_record_row(make_seal_record(leg, manifest));
     const MergedRow& merged = legs.rows.at(row.key());
     row.set_values(subtract_values(row.values(), merged.values) + merged.unreplicated_values);
     if (!row.values().empty()) writes.push_back(std::move(row));
@@ -109,7 +109,7 @@ void complete_evaluation(const RowSet& legs, const Call& call, const CoverageSna
   result.is_newly_sealed = sealed_at == 0 && is_ready_to_seal(call, result.end, coverage);
   result.manifest =
       build_manifest(call, result.end, coverage.table, result.is_newly_sealed ? coverage.time : sealed_at);
-  if (result.is_final()) result.required_writes = list_required_writes(legs, call, result.manifest);
+  result.required_writes = list_required_writes(legs, call, result.manifest);
 }
 
 std::string truncate_coverage(const std::string& key, std::string_view values, Timestamp end) {

@@ -81,10 +81,10 @@ Task<> ManifestReader::write_results(std::vector<EvaluatedCall>& calls, const Co
     if (call.is_final()) window_end = std::max(window_end, call.end.time + kTailDuration);
   }
   std::vector<pb::Row> rows = coverage.get_unreplicated_rows(window_end);
-  for (EvaluatedCall& call : calls) std::ranges::move(call.required_writes, std::back_inserter(rows));
+  for (const EvaluatedCall& call : calls) std::ranges::copy(call.required_writes, std::back_inserter(rows));
   const ShardFailures failures = co_await quorum_.write_rows(std::move(rows), coverage.shards);
   for (EvaluatedCall& call : calls) {
-    if (call.is_final()) call.status = failures.check_shards(call.shards);
+    if (call.is_final() || !call.required_writes.empty()) call.status = failures.check_shards(call.shards);
   }
 }
 

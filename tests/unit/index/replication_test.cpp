@@ -34,6 +34,27 @@ TEST_F(ReplicationTest, LookupWritesBackOnlyTheCoverageThatItsAnswerNeeds) {
   expect_complete_calls("new", 1);
 }
 
+TEST_F(ReplicationTest, UnsealedCallThatOneQuorumFoundIsFoundByEveryLaterQuorum) {
+  start_cluster();
+  publish_calls("reused", 1);
+  cluster->run_for(10 * kSecond);
+  for (const char* replica : {"index2", "index3"}) {
+    cluster->set_link_blocked("proxy", replica, true);
+    cluster->set_link_blocked("index1", replica, true);
+  }
+  for (const char* call_id : {"new", "reused0"})
+    get_publisher("proxy").publish_record(make_leg(call_id).make_state("proxy"));
+  cluster->run_for(2 * kSecond);
+
+  for (const char* unreachable_replica : {"index3", "index1", "index2"}) {
+    SCOPED_TRACE(unreachable_replica);
+    cluster->set_link_blocked("client", unreachable_replica, true);
+    EXPECT_EQ(find_calls("new").value().size(), 1u);
+    EXPECT_EQ(find_calls("reused0").value().size(), 2u);
+    cluster->set_link_blocked("client", unreachable_replica, false);
+  }
+}
+
 TEST_F(ReplicationTest, PublisherAcknowledgesOnlyAQuorum) {
   start_cluster();
   get_node("index1").kill_process();
