@@ -13,6 +13,9 @@
 namespace callcap::faults {
 namespace {
 
+// ICMP errors for at most this long can come from a port that is not open yet.
+constexpr Duration kMaxTransientDuration = 3500 * kMillisecond;
+
 IpAddress get_address(const std::string& endpoint) { return decode_endpoint(endpoint).address; }
 
 // RFC 1918, RFC 6598 and RFC 4193.
@@ -60,7 +63,6 @@ const pb::MediaHop& find_quoted_hop(const CallMedia& call, const pb::MediaHop& h
 RangeSet find_recurring_errors(const pb::MediaHop& hop, Timestamp end) {
   // A host's rate limit applies to all streams from one sender together.
   constexpr Duration kMaxErrorInterval = 5 * kSecond;
-  constexpr Duration kMaxTransientDuration = 3500 * kMillisecond;
   const auto& times = hop.icmp_times();
   RangeSet result;
   for (int index = 1, run_start_index = 0; index < times.size() && times[index] < end; ++index) {
@@ -88,7 +90,13 @@ RangeSet get_unreachable_times(const CallMedia& call, const pb::MediaHop& hop) {
     return RangeSet({first_error_time, kMaxTimestamp}) & sending_times;
   const TimeRange period = get_enclosing_range(sending_times);
   if (*quoted.icmp_times().rbegin() < period.start) return {};
-  return find_recurring_errors(quoted, period.end - kMaxTeardownDelay) & sending_times;
+  const TimeRange steady_period = {hop.range().start() + kMaxTransientDuration,
+                                   period.end - kMaxTeardownDelay};
+  // Loss and rate limits can leave single errors. They suffice if the receiver's RTCP confirms them.
+  const bool is_confirmed =
+      hop.receiver_rtcp().report_count() > 0 && hop.receiver_rtcp().report_block_count() == 0 &&
+      std::ranges::any_of(hop.icmp_times(), [&](Timestamp time) { return steady_period.contains(time); });
+  return is_confirmed ? sending_times : find_recurring_errors(quoted, steady_period.end) & sending_times;
 }
 
 std::string describe_misdirection(const CallMedia& call, const pb::MediaHop& hop) {
@@ -118,16 +126,33 @@ bool is_behind_nat(const CallMedia& call, const pb::MediaHop& hop, const pb::Med
          (is_signaling_address(call.manifest, actual) && !is_signaling_address(call.manifest, announced));
 }
 
+// Returns the time at which the stream of `hop` moved to `destination` for the rest of the call, or
+// kMaxTimestamp. The range of `hop` can extend beyond it, because a relay forwards a sender that outlasts the
+// call to the peer of the port's next call.
+Timestamp find_move_time(const CallMedia& call, const pb::MediaHop& hop, const std::string& destination) {
+  const Duration late_duration =
+      std::max<Duration>(0, hop.range().end() - get_enclosing_range(call.talk_times).end);
+  for (const pb::MediaHop* other : call.hops) {
+    const Duration early_duration = other->range().start() - hop.range().start();
+    if (other->destination() != destination || other->ssrc() != hop.ssrc() || early_duration < 0) continue;
+    const Duration audio_duration =
+        static_cast<Duration>(get_first_observation(hop).packet_count() * kUsualPacketTime);
+    if (!call.is_sustained(audio_duration - early_duration - late_duration)) return other->range().start();
+  }
+  return kMaxTimestamp;
+}
+
 // `reverse` arrives at the source of `hop`, which sends elsewhere during `unanswered_times`.
 std::optional<Fault> check_destination(const CallMedia& call, const pb::MediaHop& hop,
                                        const pb::MediaHop& reverse, const RangeSet& unanswered_times) {
   const RangeSet overlap = unanswered_times & get_active_times(reverse);
   if (!call.is_sustained(get_total_duration(overlap))) return std::nullopt;
   const bool is_sent_to_sdp_address = hop.destination() == reverse.sdp_address();
-  const RangeSet times = overlap - call.collect_active_times([&](const pb::MediaHop& other) {
-    return other.destination() == reverse.source() ||
-           (!is_sent_to_sdp_address && other.destination() == reverse.sdp_address());
-  });
+  const RangeSet times = overlap.get_intersection({0, find_move_time(call, hop, reverse.source())}) -
+                         call.collect_active_times([&](const pb::MediaHop& other) {
+                           return other.destination() == reverse.source() ||
+                                  (!is_sent_to_sdp_address && other.destination() == reverse.sdp_address());
+                         });
   if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
   if (is_sent_to_sdp_address ? !is_behind_nat(call, hop, reverse) : !hop.has_sent()) return std::nullopt;
 

@@ -248,6 +248,32 @@ TEST_F(FindingsTest, ReportsIcmpErrorsOnlyIfTheyPersist) {
               ElementsAre("one_way_audio relay callee_to_caller", "icmp_unreachable relay callee_to_caller"));
 }
 
+TEST_F(FindingsTest, ReportsASingleIcmpErrorDuringTheCallIfRtcpConfirmsIt) {
+  pb::StreamRecord& rtcp =
+      add_stream("gw", Direction::kEgress, kGateway, kRelayCore, pb::StreamRecord::CALLEE);
+  rtcp.set_protocol("rtcp");
+  rtcp.mutable_rtcp()->set_report_count(1);
+  set_icmp_errors(kToGateway, {0, 19.8});
+  EXPECT_THAT(list_findings(), IsEmpty());
+  set_icmp_errors(kToGateway, {8});
+  EXPECT_THAT(list_findings(),
+              ElementsAre("one_way_audio relay caller_to_callee", "icmp_unreachable relay caller_to_callee"));
+  rtcp.mutable_rtcp()->set_report_block_count(1);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, StreamThatReturnsToItsOldDestinationIsMisdirectedOnlyDuringTheCall) {
+  constexpr char kMovedCaller[] = "198.18.0.1:4002";
+  set_period({kFromCaller, kToCaller}, 0, 5);
+  add_stream("relay", Direction::kIngress, kMovedCaller, kRelayAccess, pb::StreamRecord::CALLER, 5, 20);
+  add_stream("relay", Direction::kEgress, kRelayAccess, kMovedCaller, pb::StreamRecord::CALLEE, 5, 7);
+  get_stream(kToCaller).set_packet_count(450);
+  *get_stream(kToCaller).mutable_range() = make_range(0, 25);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  *get_stream(kToCaller).mutable_range() = make_range(0, 20);
+  EXPECT_THAT(list_findings(), testing::Contains("media_to_wrong_address relay callee_to_caller"));
+}
+
 TEST_F(FindingsTest, ShortWrongLatchIsNotOneWayAudio) {
   latch_wrongly_until(0.5);
   EXPECT_THAT(list_findings(), ElementsAre("wrong_latch relay callee_to_caller"));
