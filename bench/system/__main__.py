@@ -77,13 +77,19 @@ def measure_correlating_peers(arguments: argparse.Namespace, scenario: JsonObjec
 
 
 def print_comparison(results: list[JsonObject]) -> None:
-    print(f"\n{'':20}  disk bytes/wire byte  observations/CPU-second  process ns  kernel ns")
+    print(f"\n{'':42}  {'whole run':46}  second half of the traffic")
+    print(
+        f"{'':20}  disk bytes/wire byte  observations/CPU-second  process ns  kernel ns"
+        "  observations/CPU-second  process ns"
+    )
     for result in results:
+        steady = "  {steady_observations_per_cpu_second:23,.0f}  {steady_process_nanoseconds:10.0f}"
         dropped = f"  ({result['dropped_count']:,} dropped)" if result.get("dropped_count") else ""
         print(
             f"{result['tool']:20}  {result['disk_bytes_per_wire_byte']:20.3f}"
             f"  {result['observations_per_cpu_second']:23,.0f}"
-            f"  {result['process_nanoseconds']:10.0f}  {result['kernel_nanoseconds']:9.0f}{dropped}"
+            f"  {result['process_nanoseconds']:10.0f}  {result['kernel_nanoseconds']:9.0f}"
+            f"{steady.format(**result) if 'steady_process_nanoseconds' in result else ''}{dropped}"
         )
     print("Only callcap's figures include an index and redundancy.\n")
 
@@ -96,7 +102,6 @@ def print_callcap_details(result: JsonObject) -> None:
         + f" (not counted) on {result['node_count']} nodes",
         "Check": f"{check['exact_call_count']:,} of {check['call_count']:,} calls exact, "
         f"{check['gap_share']:.4%} of observations in gaps",
-        "Second half": f"{result['steady_process_nanoseconds']:,.0f} ns of process time per observation",
         "Generator": f"at most {generator['max_lateness_ms']:,.0f} ms late",
     }
     for name, node in result["busiest_nodes"].items():
@@ -115,8 +120,9 @@ def main() -> None:
     report_progress("Capturing the traffic with callcap")
     options = RunOptions(arguments.node_option, arguments.index_nodes, arguments.clients, arguments.sample)
     measurements = [measure_callcap(scenario, options)]
-    uncaptured_seconds = measurements[0].uncaptured_generator_cpu_seconds
     if not arguments.no_tcpdump:
+        report_progress("Sending the traffic with no capture")
+        uncaptured_seconds = measure_uncaptured_generator(topology, scenario)
         report_progress("Capturing the traffic with tcpdump")
         measurements += measure_tcpdump(topology, scenario, uncaptured_seconds)
     measurements += measure_correlating_peers(arguments, scenario)

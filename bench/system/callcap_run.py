@@ -1,16 +1,16 @@
 """Measures a callcap cluster at its default settings."""
 
 import contextlib
+import ctypes
 import os
 import re
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from bench.system.measurement import Measurement, measure_disk_bytes, measure_uncaptured_generator
+from bench.system.measurement import Measurement, measure_disk_bytes, measure_steady_state
 from tools.harness.cluster import Cluster, JsonObject, add_service_nodes, start_cluster
-from tools.harness.processes import get_cpu_seconds
+from tools.harness.processes import HarnessError, get_cpu_seconds
 from tools.harness.program import report_progress
 from tools.harness.traffic import Playback, get_topology, list_calls, play_traffic
 
@@ -20,6 +20,8 @@ FINAL_EXIT_CODES = (0, 5)  # sealed and not_captured
 BUSIEST_NODES = ("relay1", "proxy1", "index1")
 # The other directories of a node hold logs, whose size does not grow with the retention period.
 RETAINED_DIRECTORIES = ("segments", "index")
+BPF_STATS_RUN_TIME = 0
+PROGRAM_RUN_TIME = re.compile(r"prog_id:\s*(\d+)\s*run_time_ns:\s*(\d+)")
 
 
 @dataclass(frozen=True)
@@ -30,10 +32,26 @@ class RunOptions:
     sample_size: int  # 0 checks every call.
 
 
-def read_cpu_seconds(cluster: Cluster) -> dict[str, float]:
-    etcd_pid = int(Path(cluster.description["etcd"]["pid_file"]).read_text().split()[0])
-    pids = {"etcd": etcd_pid} | {name: node.get_pid() for name, node in cluster.nodes.items()}
-    return {name: get_cpu_seconds(pid) for name, pid in pids.items()}
+@contextlib.contextmanager
+def enable_bpf_statistics() -> Iterator[None]:
+    """Makes the kernel time every BPF program, which adds two clock reads to each run."""
+    descriptor = ctypes.CDLL("libbpf.so.1").bpf_enable_stats(BPF_STATS_RUN_TIME)
+    if descriptor < 0:
+        raise HarnessError(f"cannot enable BPF statistics: {os.strerror(-descriptor)}")
+    try:
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def read_hook_seconds(pid: int) -> float:
+    """Returns the run time of the BPF programs that the process has open."""
+    nanoseconds_by_program = {}
+    for path in Path(f"/proc/{pid}/fdinfo").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            for program, nanoseconds in PROGRAM_RUN_TIME.findall(path.read_text()):
+                nanoseconds_by_program[program] = int(nanoseconds)
+    return sum(nanoseconds_by_program.values()) / 1e9
 
 
 def read_peak_memory_bytes(pid: int) -> int:
@@ -67,56 +85,45 @@ def add_benchmark_nodes(topology: JsonObject, index_count: int = DEFAULT_INDEX_N
     return add_service_nodes(topology, index_count, store_count)
 
 
-def count_observations(cluster: Cluster) -> float:
-    sniffers = [name for name, node in cluster.nodes.items() if node.interface_names]
-    return sum(cluster.get_metrics(name)["sniffer_observations_total"] for name in sniffers)
-
-
-def measure_steady_state(playback: Playback) -> JsonObject:
-    """Returns the CPU use in the second half of the traffic, and the peak memory of the busiest nodes."""
-    cluster, duration = playback.cluster, playback.scenario["duration_seconds"]
-    playback.sleep_until(duration / 2)
-    initial_cpu, initial_count = read_cpu_seconds(cluster), count_observations(cluster)
-    playback.sleep_until(duration)
-    final_cpu, final_count = read_cpu_seconds(cluster), count_observations(cluster)
-    busiest_nodes = {
-        name: {
-            "cores": (final_cpu[name] - initial_cpu[name]) / (duration / 2),
-            "memory_bytes": read_peak_memory_bytes(cluster.nodes[name].get_pid()),
-        }
-        for name in BUSIEST_NODES
-    }
-    nanoseconds = 1e9 * (sum(final_cpu.values()) - sum(initial_cpu.values())) / (final_count - initial_count)
-    return {"busiest_nodes": busiest_nodes, "steady_process_nanoseconds": nanoseconds}
-
-
 def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
     topology = get_topology(scenario)
     with (
-        ThreadPoolExecutor(1) as pool,
+        enable_bpf_statistics(),
         start_cluster(add_benchmark_nodes(topology, options.index_count), options.node_options) as cluster,
         play_traffic(cluster, scenario) as playback,
     ):
+        pids = {node.name: node.get_pid() for node in (cluster.etcd, *cluster.nodes.values())}
         playback.sleep_until(0)
-        initial_cpu = read_cpu_seconds(cluster)
-        steady_state = measure_steady_state(playback)
+        initial_cpu_seconds = {name: get_cpu_seconds(pid) for name, pid in pids.items()}
+        steady_state = measure_steady_state(playback, pids)
+        busiest_nodes = {
+            name: {
+                "cores": steady_state.cpu_seconds_by_process[name] / steady_state.seconds,
+                "memory_bytes": read_peak_memory_bytes(pids[name]),
+            }
+            for name in BUSIEST_NODES
+        }
         generator = playback.wait_for_end()
 
-        report_progress("Waiting until the last call is sealed, and sending the traffic with no capture")
-        uncaptured = pool.submit(measure_uncaptured_generator, topology, scenario)
+        report_progress("Waiting until the last call is sealed")
         wait_for_last_seal(playback)
-        cpu_seconds = {name: total - initial_cpu[name] for name, total in read_cpu_seconds(cluster).items()}
+        cpu_seconds = {name: get_cpu_seconds(pid) - initial_cpu_seconds[name] for name, pid in pids.items()}
+        hook_seconds = {name: read_hook_seconds(pid) for name, pid in pids.items()}
+        if not hook_seconds[BUSIEST_NODES[0]]:
+            raise HarnessError(f"the kernel reports no run time for the hook of {BUSIEST_NODES[0]}")
         disk_bytes = measure_disk_use(cluster)
 
         report_progress("Fetching and checking the calls")
         details = {
             "node_count": len(cluster.nodes),
             "cpu_seconds_by_process": cpu_seconds,
+            "hook_seconds_by_process": hook_seconds,
             "disk_bytes": disk_bytes,
-            **steady_state,
+            "busiest_nodes": busiest_nodes,
             "check": playback.check_calls("--sample", options.sample_size, client_count=options.client_count),
         }
     retained_bytes = sum(disk_bytes[name] for name in RETAINED_DIRECTORIES)
+    kernel_seconds, process_seconds = sum(hook_seconds.values()), sum(cpu_seconds.values())
     return Measurement(
-        "callcap", generator, uncaptured.result(), sum(cpu_seconds.values()), retained_bytes, details
+        "callcap", generator, kernel_seconds, process_seconds, steady_state, retained_bytes, details
     )

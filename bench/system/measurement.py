@@ -1,12 +1,23 @@
 """What all capture tools are measured by."""
 
 import contextlib
-from collections.abc import Iterable, Iterator
+import json
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from tools.harness.cluster import Cluster, JsonObject, add_service_nodes, start_cluster
-from tools.harness.traffic import play_traffic
+from tools.harness.processes import get_cpu_seconds, run_command
+from tools.harness.traffic import Playback, play_traffic
+
+
+@dataclass
+class SteadyState:
+    """The second half of the traffic, which excludes a tool's start and its time after the last packet."""
+
+    seconds: float
+    observation_count: int
+    cpu_seconds_by_process: dict[str, float]
 
 
 @dataclass
@@ -15,24 +26,48 @@ class Measurement:
 
     tool: str
     generator: JsonObject
-    uncaptured_generator_cpu_seconds: float
+    kernel_cpu_seconds: float
     process_cpu_seconds: float
+    steady_state: SteadyState | None
     disk_bytes: int
     details: JsonObject = field(default_factory=dict)
 
     def summarize_costs(self) -> JsonObject:
-        # The kernel runs tc filters and packet socket copies on the sending thread.
-        kernel_seconds = self.generator["cpu_seconds"] - self.uncaptured_generator_cpu_seconds
-        observation_count = self.generator["observation_count"]
-        return {
+        process_nanoseconds = 1e9 * self.process_cpu_seconds / self.generator["observation_count"]
+        kernel_nanoseconds = 1e9 * self.kernel_cpu_seconds / self.generator["observation_count"]
+        costs = {
             "tool": self.tool,
             "disk_bytes_per_wire_byte": self.disk_bytes / self.generator["wire_bytes"],
-            "observations_per_cpu_second": observation_count / (self.process_cpu_seconds + kernel_seconds),
-            "process_nanoseconds": 1e9 * self.process_cpu_seconds / observation_count,
-            "kernel_nanoseconds": 1e9 * kernel_seconds / observation_count,
+            "observations_per_cpu_second": 1e9 / (process_nanoseconds + kernel_nanoseconds),
+            "process_nanoseconds": process_nanoseconds,
+            "kernel_nanoseconds": kernel_nanoseconds,
             "generator": self.generator,
-            **self.details,
         }
+        if steady := self.steady_state:
+            steady_nanoseconds = 1e9 * sum(steady.cpu_seconds_by_process.values()) / steady.observation_count
+            costs["steady_process_nanoseconds"] = steady_nanoseconds
+            costs["steady_observations_per_cpu_second"] = 1e9 / (steady_nanoseconds + kernel_nanoseconds)
+        return costs | self.details
+
+
+def count_observations(cluster: Cluster) -> int:
+    return sum(
+        link["stats64"]["rx"]["packets"] + link["stats64"]["tx"]["packets"]
+        for node in cluster.nodes.values()
+        if node.interface_names
+        for link in json.loads(run_command("ip", "-netns", node.namespace, "-json", "-stats", "link").stdout)
+        if link["ifname"] in node.interface_names
+    )
+
+
+def measure_steady_state(playback: Playback, pids: Mapping[str, int]) -> SteadyState:
+    duration = playback.scenario["duration_seconds"]
+    playback.sleep_until(duration / 2)
+    initial_cpu_seconds = {name: get_cpu_seconds(pid) for name, pid in pids.items()}
+    initial_count = count_observations(playback.cluster)
+    playback.sleep_until(duration)
+    cpu_seconds = {name: get_cpu_seconds(pid) - initial_cpu_seconds[name] for name, pid in pids.items()}
+    return SteadyState(duration / 2, count_observations(playback.cluster) - initial_count, cpu_seconds)
 
 
 def measure_disk_bytes(directories: Iterable[Path]) -> int:

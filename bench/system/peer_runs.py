@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from bench.system.measurement import Measurement, create_interfaces, measure_disk_bytes
+from bench.system.measurement import Measurement, create_interfaces, measure_disk_bytes, measure_steady_state
 from tools.harness.cluster import Cluster, JsonObject
 from tools.harness.processes import Argument, HarnessError, run_command, start_command
 from tools.harness.traffic import play_traffic
@@ -74,6 +74,8 @@ def run_capture(
             log_file = Path(f"{directory}.log")
             processes[log_file] = stack.enter_context(start_command(*command, log_file=log_file))
         with play_traffic(cluster, scenario) as playback:
+            pids = {log_file.stem: process.pid for log_file, process in processes.items()}
+            steady_state = measure_steady_state(playback, pids)
             generator = playback.wait_for_end()
         time.sleep(FLUSH_SECONDS)
 
@@ -85,7 +87,9 @@ def run_capture(
             process.wait()
         cpu_seconds = get_child_cpu_seconds() - initial_cpu_seconds
     disk_bytes = measure_disk_bytes(directory for _, _, directory in list_output_directories(cluster))
-    return Measurement(tool, generator, uncaptured_seconds, cpu_seconds, disk_bytes)
+    # The kernel copies to packet sockets on the sending thread.
+    kernel_seconds = generator["cpu_seconds"] - uncaptured_seconds
+    return Measurement(tool, generator, kernel_seconds, cpu_seconds, steady_state, disk_bytes)
 
 
 def measure_tcpdump(
@@ -104,6 +108,7 @@ def measure_tcpdump(
             plain,
             tool="tcpdump -w, zstd -1",
             process_cpu_seconds=plain.process_cpu_seconds + get_child_cpu_seconds() - initial_cpu_seconds,
+            steady_state=None,
             disk_bytes=measure_disk_bytes([output_directory]),
         )
     return [plain, compressed]
