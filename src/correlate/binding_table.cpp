@@ -5,15 +5,14 @@
 namespace callcap {
 namespace {
 
-void add_to_index(auto& index, const auto& key, const MediaBinding& binding) {
-  auto& bindings = index[key];
+void insert_binding(auto& bindings, const MediaBinding& binding) {
   bindings.insert(std::ranges::lower_bound(bindings, binding.id, {}, &MediaBinding::id), &binding);
 }
 
-void remove_from_index(auto& index, const auto& key, const MediaBinding& binding) {
-  const auto entry = index.find(key);
-  entry->second.erase(std::ranges::find(entry->second, &binding));
-  if (entry->second.empty()) index.erase(entry);
+bool is_linked(const MediaBinding& binding) { return binding.call.root != binding.call.leg; }
+
+auto get_indexed_fields(const MediaBinding& binding) {
+  return std::tie(binding.call.leg, binding.call.root, binding.local, binding.local_rtcp);
 }
 
 }  // namespace
@@ -41,12 +40,14 @@ std::optional<MediaBinding> BindingTable::store_binding(const MediaBinding& bind
   std::optional<MediaBinding> previous;
   const auto [position, is_new] = entries_.try_emplace(binding.id);
   Entry& entry = position->second;
+  const bool changes_indexes = is_new || get_indexed_fields(*entry.binding) != get_indexed_fields(binding);
   if (!is_new) {
-    remove_from_indexes(entry.binding);
-    previous = std::move(entry.binding);
+    if (changes_indexes) remove_from_indexes(*entry.binding);
+    previous = std::move(*entry.binding);
   }
-  entry = {std::max(now, binding.range.end) + kRetention, binding};
-  add_to_indexes(entry.binding);
+  entry.expiry_time = std::max(now, binding.range.end) + kRetention;
+  *entry.binding = binding;
+  if (changes_indexes) add_to_indexes(*entry.binding);
   return previous;
 }
 
@@ -54,7 +55,7 @@ Timestamp BindingTable::find_reuse_time(const CallReference& call) const {
   Timestamp time = 0;
   const auto entry = bindings_by_leg_.find(call.leg);
   if (entry == bindings_by_leg_.end()) return time;
-  for (const MediaBinding* other : entry->second) {
+  for (const MediaBinding* other : entry->second.bindings) {
     if (other->call.reuse_time <= call.time) time = std::max(time, other->call.reuse_time);
     if (other->has_peer() && other->range.end <= call.call_start)
       time = std::max({time, other->range.end, call.call_start - kTimeTolerance});
@@ -63,9 +64,9 @@ Timestamp BindingTable::find_reuse_time(const CallReference& call) const {
 }
 
 void BindingTable::expire_bindings(Timestamp now, const std::function<bool(const MediaBinding&)>& is_needed) {
-  std::erase_if(entries_, [&](const auto& item) {
-    if (item.second.expiry_time > now || is_needed(item.second.binding)) return false;
-    remove_from_indexes(item.second.binding);
+  absl::erase_if(entries_, [&](const auto& item) {
+    if (item.second.expiry_time > now || is_needed(*item.second.binding)) return false;
+    remove_from_indexes(*item.second.binding);
     return true;
   });
 }
@@ -79,16 +80,17 @@ std::span<const MediaBinding* const> BindingTable::find_bindings(const Endpoint&
 std::vector<MediaBinding> BindingTable::list_leg_bindings(const LegId& leg) const {
   std::vector<MediaBinding> result;
   if (const auto entry = bindings_by_leg_.find(leg); entry != bindings_by_leg_.end()) {
-    for (const MediaBinding* binding : entry->second) result.push_back(*binding);
+    for (const MediaBinding* binding : entry->second.bindings) result.push_back(*binding);
   }
   return result;
 }
 
 LegId BindingTable::find_root(const CallReference& call) const {
+  if (call.root != call.leg) return call.root;
   const auto entry = bindings_by_leg_.find(call.leg);
-  if (call.root != call.leg || entry == bindings_by_leg_.end()) return call.root;
-  for (const MediaBinding* binding : entry->second) {
-    if (binding->call.root != call.leg && binding->call.is_same_call(call)) return binding->call.root;
+  if (entry == bindings_by_leg_.end() || entry->second.linked_count == 0) return call.root;
+  for (const MediaBinding* binding : entry->second.bindings) {
+    if (is_linked(*binding) && binding->call.is_same_call(call)) return binding->call.root;
   }
   return call.root;
 }
@@ -101,20 +103,28 @@ CallReference BindingTable::select_media_leg(const CallReference& call) const {
 }
 
 void BindingTable::rebuild_indexes() {
-  for (const auto& [id, entry] : entries_) add_to_indexes(entry.binding);
+  for (const auto& [id, entry] : entries_) add_to_indexes(*entry.binding);
 }
 
 void BindingTable::add_to_indexes(const MediaBinding& binding) {
-  add_to_index(bindings_by_leg_, binding.call.leg, binding);
-  add_to_index(bindings_by_endpoint_, binding.local, binding);
-  if (binding.local != binding.local_rtcp) add_to_index(bindings_by_endpoint_, binding.local_rtcp, binding);
+  LegBindings& leg = bindings_by_leg_[binding.call.leg];
+  insert_binding(leg.bindings, binding);
+  leg.linked_count += is_linked(binding);
+  insert_binding(bindings_by_endpoint_[binding.local], binding);
+  if (binding.local != binding.local_rtcp) insert_binding(bindings_by_endpoint_[binding.local_rtcp], binding);
 }
 
 void BindingTable::remove_from_indexes(const MediaBinding& binding) {
-  remove_from_index(bindings_by_leg_, binding.call.leg, binding);
-  remove_from_index(bindings_by_endpoint_, binding.local, binding);
-  if (binding.local != binding.local_rtcp)
-    remove_from_index(bindings_by_endpoint_, binding.local_rtcp, binding);
+  const auto leg = bindings_by_leg_.find(binding.call.leg);
+  std::erase(leg->second.bindings, &binding);
+  leg->second.linked_count -= is_linked(binding);
+  if (leg->second.bindings.empty()) bindings_by_leg_.erase(leg);
+  for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
+    const auto entry = bindings_by_endpoint_.find(endpoint);
+    entry->second.erase(std::ranges::find(entry->second, &binding));
+    if (entry->second.empty()) bindings_by_endpoint_.erase(entry);
+    if (binding.local == binding.local_rtcp) break;
+  }
 }
 
 }  // namespace callcap

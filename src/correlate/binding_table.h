@@ -1,10 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <functional>
-#include <map>
+#include <memory>
 #include <span>
 #include <string>
 
@@ -78,17 +79,22 @@ class BindingTable {
  private:
   struct Entry {
     Timestamp expiry_time = 0;
-    MediaBinding binding;
+    std::unique_ptr<MediaBinding> binding = std::make_unique<MediaBinding>();  // The indexes point to it.
 
-    void serialize(auto& archive) { archive(expiry_time, binding); }
+    void serialize(auto& archive) { archive(expiry_time, *binding); }
+  };
+
+  struct LegBindings {
+    std::vector<const MediaBinding*> bindings;
+    size_t linked_count = 0;  // Of the bindings whose root is another leg.
   };
 
   void add_to_indexes(const MediaBinding& binding);
   void remove_from_indexes(const MediaBinding& binding);
 
-  std::map<uint64_t, Entry> entries_;
+  absl::btree_map<uint64_t, Entry> entries_;
   absl::flat_hash_map<Endpoint, absl::InlinedVector<const MediaBinding*, 4>> bindings_by_endpoint_;
-  absl::flat_hash_map<LegId, std::vector<const MediaBinding*>> bindings_by_leg_;
+  absl::flat_hash_map<LegId, LegBindings> bindings_by_leg_;
 };
 
 }  // namespace callcap
