@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -26,12 +27,17 @@ struct EngineOptions {
   std::vector<std::string> extra_call_id_suffixes;
   // Bound on buffered packet bytes. Beyond it, unattributed packets are discarded first, with gaps.
   size_t memory_limit = size_t{2} << 30;
+  // If set, it takes the content of each fragment as soon as that is built, and returns its storage_key. The
+  // engine then holds one fragment at a time instead of those of a slice, but the call that cuts a slice
+  // blocks for the whole cut. It suits input that can wait (journal/split-io.md). Checkpoints omit it.
+  std::function<uint64_t(const SerializedFragment&)> store_fragment;
 };
 
 struct EmittedFragment {
-  SerializedFragment content;
+  SerializedFragment content;  // Empty if EngineOptions::store_fragment took it.
   uint64_t placement_key = 0;  // The call_id_hash of the call's root leg, as far as this node knows it.
   pb::Record record;           // The FragmentRecord, complete except for its location.
+  uint64_t storage_key = 0;
 
   size_t get_size() const { return content.tracks.size() + content.payloads.size(); }
 };

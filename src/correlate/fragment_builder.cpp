@@ -27,6 +27,23 @@ pb::Record make_fragment_record(const Fragment& fragment) {
 
 }  // namespace
 
+void PayloadBuffer::defer_copies() {
+  constexpr size_t kTypicalPayloadSize = 150;
+  references_.reserve(expected_size_ / kTypicalPayloadSize + 1);
+}
+
+SharedBytes PayloadBuffer::share_payloads() const {
+  if (!defers_copies()) return buffer_.share_range(0, size_);
+  constexpr size_t kPrefetchDistance = 16;
+  const PooledBuffer buffer = allocate_unpooled_buffer(size_);
+  uint8_t* position = buffer.view.data();
+  for (size_t index = 0; index < references_.size(); ++index) {
+    prefetch_packet(references_[std::min(index + kPrefetchDistance, references_.size() - 1)].data(), 0);
+    position = std::copy_n(references_[index].data(), references_[index].size(), position);
+  }
+  return buffer.share_range(0, size_);
+}
+
 void PayloadBuffer::grow_buffer(size_t additional_size) {
   PooledBuffer buffer =
       allocate_unpooled_buffer(std::max<size_t>(expected_size_, size_t{size_} * 3 / 2 + additional_size));
@@ -64,6 +81,10 @@ void FragmentSet::allocate_buffers(BufferPool& pool) {
   }
 }
 
+void FragmentSet::defer_copies() {
+  for (FragmentBuilder& builder : builders_) builder.payloads.defer_copies();
+}
+
 void FragmentSet::emit_fragments(const EngineOptions& options, int64_t slice,
                                  std::vector<EmittedFragment>& output) {
   for (FragmentBuilder& builder : builders_) {
@@ -82,6 +103,8 @@ void FragmentSet::emit_fragments(const EngineOptions& options, int64_t slice,
       emitted.record.mutable_fragment()->add_resolved_gap_keys(key);
     for (const uint32_t key : builder.partial_track_keys)
       emitted.record.mutable_fragment()->add_partial_track_keys(key);
+    if (options.store_fragment)
+      emitted.storage_key = options.store_fragment(std::exchange(emitted.content, {}));
   }
 }
 

@@ -19,21 +19,33 @@ class PayloadBuffer {
   size_t get_expected_size() const { return expected_size_; }
   // Makes append_payload write to `buffer` until it is full. Call it before append_payload.
   void set_buffer(PooledBuffer buffer) { buffer_ = std::move(buffer); }
+  // Makes append_payload keep references, which must stay valid until share_payloads copies them. Call it
+  // instead of set_buffer.
+  void defer_copies();
 
   // Returns the offset of the copy of `payload`.
   uint32_t append_payload(ByteView payload) {
-    if (buffer_.view.size() - size_ < payload.size()) [[unlikely]]
-      grow_buffer(payload.size());
-    std::copy(payload.begin(), payload.end(), buffer_.view.data() + size_);
+    if (defers_copies()) {
+      references_.push_back(payload);
+    } else {
+      if (buffer_.view.size() - size_ < payload.size()) [[unlikely]]
+        grow_buffer(payload.size());
+      std::copy(payload.begin(), payload.end(), buffer_.view.data() + size_);
+    }
     return std::exchange(size_, size_ + payload.size());
   }
-  void prefetch_end() const { prefetch_packet(buffer_.view.data(), size_); }
-  SharedBytes share_payloads() const { return buffer_.share_range(0, size_); }
+  void prefetch_end() const {
+    if (defers_copies()) return prefetch_line(references_.data(), references_.size() * sizeof(ByteView));
+    prefetch_packet(buffer_.view.data(), size_);
+  }
+  SharedBytes share_payloads() const;
 
  private:
+  bool defers_copies() const { return references_.capacity() > 0; }
   void grow_buffer(size_t additional_size);
 
   PooledBuffer buffer_;
+  std::vector<ByteView> references_;
   uint32_t size_ = 0;
   uint32_t expected_size_ = 0;
 };
@@ -55,6 +67,8 @@ class FragmentSet {
   FragmentBuilder& get_builder(const CallReference& call);
   // Gives each builder a buffer of its expected payload size.
   void allocate_buffers(BufferPool& pool);
+  // Calls PayloadBuffer::defer_copies for each builder.
+  void defer_copies();
   // Moves the fragments to `output`.
   void emit_fragments(const EngineOptions& options, int64_t slice, std::vector<EmittedFragment>& output);
 

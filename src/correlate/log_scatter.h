@@ -19,6 +19,7 @@ class LogScatter {
   LogScatter(LogSlice log, std::span<const CaptureInterface> interfaces);
 
   std::span<const LogTrack> get_tracks() const { return log_.tracks; }
+  const std::vector<SharedBytes>& get_chunks() const { return log_.chunks; }
   // Tracks without a builder are discarded. `has_whole_call` is false if the packets can join a call that has
   // packets of this slice in another builder.
   void set_builder(uint32_t track, FragmentBuilder& builder, bool has_whole_call);

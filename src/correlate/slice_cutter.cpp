@@ -110,9 +110,15 @@ class SliceCutter::Cut {
     for (uint32_t track = 0; track < scatter_.get_tracks().size(); ++track) plan_track(track);
     for (auto& [key, builder] : input.ip_fragments) defer_track(key.first) = std::move(builder);
     plan_signaling(input);
-    fragments_.allocate_buffers(pool);
-    built_fragments_ = std::async(remaining_tick_count_ > 1 ? std::launch::async : std::launch::deferred,
-                                  [this] { return build_fragments(); });
+    if (options_.store_fragment) {
+      fragments_.defer_copies();
+      start_build(std::launch::deferred);
+      const std::vector<SharedBytes> referenced_chunks = scatter_.get_chunks();
+      built_fragments_.wait();
+    } else {
+      fragments_.allocate_buffers(pool);
+      start_build(remaining_tick_count_ > 1 ? std::launch::async : std::launch::deferred);
+    }
   }
 
   size_t get_log_size() const { return log_size_; }
@@ -180,6 +186,10 @@ class SliceCutter::Cut {
                       builder.payloads.add_expected_size(assigned.packet.frame.size());
                       signaling_.push_back({&assigned, &builder, first_key});
                     });
+  }
+
+  void start_build(std::launch policy) {
+    built_fragments_ = std::async(policy, [this] { return build_fragments(); });
   }
 
   // Must not use `state_`.

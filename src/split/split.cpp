@@ -33,7 +33,8 @@ class Splitter {
     const EngineOptions engine_options{.node = name,
                                        .hash_key = kSplitHashKey,
                                        .extra_parent_headers = options_.extra_parent_headers,
-                                       .extra_call_id_suffixes = options_.extra_call_id_suffixes};
+                                       .extra_call_id_suffixes = options_.extra_call_id_suffixes,
+                                       .store_fragment = std::bind_front(&Splitter::spill_fragment, this)};
     nodes_.emplace(name, Node{std::move(reader), std::make_unique<Engine>(engine_options, layout_.topology)});
     coverage_.add_node(name, clock_offset);
   }
@@ -104,9 +105,13 @@ class Splitter {
     report_.read_packet_count += packets.size();
   }
 
+  uint64_t spill_fragment(const SerializedFragment& content) {
+    unemitted_fragments_.emplace(next_storage_key_, spill_file_.write_fragment(content));
+    return next_storage_key_++;
+  }
+
   Status collect_output(const std::string& name, Node& node) {
     EngineOutput output = node.engine->take_output();
-    node.engine->take_log_batch();
     node.complete_until = output.complete_until;
     for (const auto& [destination, update] : output.peer_updates) {
       const auto peer = nodes_.find(destination);
@@ -118,7 +123,8 @@ class Splitter {
       collector_.add_record(std::move(record), time_);
     }
     for (EmittedFragment& emitted : output.fragments) {
-      ASSIGN_OR_RETURN(const SpilledFragment spilled, spill_file_.write_fragment(emitted.content));
+      ASSIGN_OR_RETURN(const SpilledFragment spilled,
+                       std::move(unemitted_fragments_.extract(emitted.storage_key).mapped()));
       collector_.add_fragment(std::move(emitted.record), spilled, time_);
     }
     return absl::OkStatus();
@@ -179,6 +185,8 @@ class Splitter {
   const SplitOptions& options_;
   const InputLayout& layout_;
   SpillFile spill_file_;
+  absl::flat_hash_map<uint64_t, StatusOr<SpilledFragment>> unemitted_fragments_;  // By storage key.
+  uint64_t next_storage_key_ = 0;
   InputCoverage coverage_;
   SplitReport report_;
   CallWriter writer_;

@@ -68,6 +68,33 @@ TEST_P(RandomTrafficTest, EveryCallIsExact) {
   }
 }
 
+TEST_P(RandomTrafficTest, StoredFragmentsEqualEmittedFragments) {
+  Fabric emitting(Fabric::Layout::kSingleFile);
+  Fabric storing(Fabric::Layout::kSingleFile);
+  std::vector<SerializedFragment> contents;
+  const auto store_fragment = [&](const SerializedFragment& content) {
+    contents.push_back(content);
+    return contents.size() - 1;
+  };
+  Fabric::Node& node = storing.get_node(kRelay);
+  node.engine = std::make_unique<Engine>(
+      EngineOptions{.node = "file", .interfaces = {{"eth0"}}, .store_fragment = store_fragment},
+      storing.get_topology());
+  node.engine->advance_time(get_time(0));
+  for (Fabric* fabric : {&emitting, &storing}) {
+    send_random_calls(*fabric, GetParam());
+    fabric->run_until(50);
+  }
+
+  ASSERT_FALSE(contents.empty());
+  ASSERT_EQ(node.fragments.size(), contents.size());
+  for (EmittedFragment& emitted : node.fragments) {
+    EXPECT_EQ(emitted.get_size(), 0);
+    emitted.content = contents.at(emitted.storage_key);
+  }
+  EXPECT_EQ(hash_fragments(node.fragments, 0), hash_fragments(emitting.get_node(kRelay).fragments, 0));
+}
+
 TEST_P(RandomTrafficTest, ReplayFromAnyCheckpointGivesSameFragments) {
   struct CaptureLog {
     std::vector<SharedBytes> batches;

@@ -187,7 +187,7 @@ CallResult Fabric::check_call(const Call& call) const {
     for (const auto& [time, packet] : packets_) {
       if (packet.node == name && packet.owner == call.id && time < now_) missing.emplace(time, packet.frame);
     }
-    for (const auto& [content, placement_key, record] : node.fragments) {
+    for (const auto& [content, placement_key, record, storage_key] : node.fragments) {
       const Fragment fragment = parse_fragment(content).value();
       const Timestamp scope_time = record.time() - record.fragment().call_age_milliseconds() * kMillisecond;
       if (!has_leg(call, fragment.leg) || !call.scope.contains(scope_time)) continue;
