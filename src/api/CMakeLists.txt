@@ -1,5 +1,5 @@
 callcap_add_module(api
-  DEPENDS callcap_cluster callcap_codec callcap_dump callcap_manifest PkgConfig::httplib
+  DEPENDS callcap_cluster callcap_codec callcap_dump callcap_manifest PkgConfig::httplib PkgConfig::zstd
   TEST_DEPENDS callcap_client callcap_simulator)
 
 set(web_directory ${PROJECT_SOURCE_DIR}/web)

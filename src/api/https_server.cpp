@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "api/https_connection.h"
+#include "api/zstd_writer.h"
 #include "base/tls_groups.h"
 #include "runtime/socket.h"
 #include "runtime/thread_pool.h"
@@ -59,7 +60,8 @@ class HttpsServer final : public ApiServer, private httplib::Server {
         handler_(std::move(handler)) {
     svr_sock_ = listener_.get();  // Without it, httplib treats the server as stopping and streams no body.
     set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
-      set_response(has_body(request) ? make_size_refusal() : handler_(convert_request(request)), response);
+      set_response(has_body(request) ? make_size_refusal() : handler_(convert_request(request)),
+                   request.has_header("Accept-Encoding"), response);
       return HandlerResponse::Handled;
     });
     initialize_parser();
@@ -111,7 +113,10 @@ class HttpsServer final : public ApiServer, private httplib::Server {
     const auto prepare_request = [&](httplib::Request& request) {
       is_reusable = !has_body(request);
       request.ranges.clear();
-      request.headers.erase("Accept-Encoding");  // httplib would use Brotli at its slowest setting.
+      // httplib would apply other codings itself, and Brotli at its slowest setting.
+      const bool uses_zstd = accepts_zstd(request.get_header_value("Accept-Encoding"));
+      request.headers.erase("Accept-Encoding");
+      if (uses_zstd) request.set_header("Accept-Encoding", "zstd");
     };
     while (std::exchange(is_reusable, false) && !is_stopping_) {
       connection.start_request(std::chrono::microseconds(request_timeout_), kMaxRequestSize);
@@ -123,7 +128,7 @@ class HttpsServer final : public ApiServer, private httplib::Server {
     connection.close_gracefully();
   }
 
-  void set_response(HttpResponse source, httplib::Response& response) {
+  void set_response(HttpResponse source, bool uses_zstd, httplib::Response& response) {
     response.status = source.status;
     for (const auto& [name, value] : source.headers) response.set_header(name, value);
     if (!source.write_body) {
@@ -131,6 +136,7 @@ class HttpsServer final : public ApiServer, private httplib::Server {
       response.body = std::move(source.body);
       return;
     }
+    if (uses_zstd) compress_body(source, response);
     // httplib's own chunked encoding copies each chunk several times.
     response.set_header("Transfer-Encoding", "chunked");
     response.set_content_provider(source.content_type,
@@ -140,6 +146,15 @@ class HttpsServer final : public ApiServer, private httplib::Server {
                                       spdlog::warn("download failed: {}", get_message(status));
                                     return status.ok();
                                   });
+  }
+
+  void compress_body(HttpResponse& source, httplib::Response& response) {
+    response.set_header("Content-Encoding", "zstd");
+    source.write_body = [this, write_body = std::move(source.write_body)](const HttpResponse::Sink& sink) {
+      ZstdWriter writer(compression_threads_, sink);
+      RETURN_IF_ERROR(write_body([&](ByteView bytes) { return writer.write_bytes(bytes); }));
+      return writer.finish_body();
+    };
   }
 
   Status stream_body(const HttpResponse& response, httplib::DataSink& sink) {
@@ -167,6 +182,7 @@ class HttpsServer final : public ApiServer, private httplib::Server {
   FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
   std::atomic<bool> is_stopping_ = false;
   std::atomic<size_t> connection_count_ = 0;
+  ThreadPool compression_threads_{"compression", get_cpu_count()};
   ThreadPool threads_{"https", kMaxConnectionCount + 1};  // Last, so that its threads end first.
 };
 

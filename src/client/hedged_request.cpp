@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "client/api_connection.h"
+#include "client/zstd_reader.h"
 
 namespace callcap {
 namespace {
@@ -90,16 +91,25 @@ class AttemptGroup {
     connection->set_read_timeout(request_.read_timeout);
     ApiResponse response{.url = connection->get_url()};
     httplib::Request request{.method = request_.method, .path = request_.target};
+    request.set_header("Accept-Encoding", "zstd");
+    std::optional<ZstdReader> decompressor;
     request.response_handler = [&](const httplib::Response& head) {
       response.status = head.status;
       for (const auto& [name, value] : head.headers) response.headers[absl::AsciiStrToLower(name)] = value;
+      if (head.get_header_value("Content-Encoding") == "zstd") decompressor.emplace();
       return true;
     };
     size_t offset = 0;
-    request.content_receiver = [&](const char* data, size_t size, uint64_t /*offset*/, uint64_t /*total*/) {
-      return receive_bytes(response, std::exchange(offset, offset + size), {data, size});
+    bool is_cancelled = false;
+    const ZstdReader::Consumer receive = [&](std::string_view bytes) {
+      is_cancelled = !receive_bytes(response, std::exchange(offset, offset + bytes.size()), bytes);
+      return !is_cancelled;
     };
-    const httplib::Error error = connection->send(request).error();
+    request.content_receiver = [&](const char* data, size_t size, uint64_t /*offset*/, uint64_t /*total*/) {
+      return decompressor ? decompressor->decompress_bytes({data, size}, receive) : receive({data, size});
+    };
+    httplib::Error error = connection->send(request).error();
+    if (decompressor && !decompressor->is_complete() && !is_cancelled) error = httplib::Error::Read;
     finish_attempt(connection, std::move(response), error);
   }
 

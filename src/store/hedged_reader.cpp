@@ -25,10 +25,11 @@ bool merge_read(ChunkRead& merged, const ChunkRead& read) {
 }  // namespace
 
 Task<StatusOr<SharedBytes>> HedgedReader::read_chunk(ChunkRead read) {
-  if (read.mode != ChunkRead::Mode::kRange) co_return co_await read_with_hedge(std::move(read));
+  if (read.mode != ChunkRead::Mode::kRange)
+    co_return co_await read_with_hedge(std::move(read), std::make_shared<ReadGroup>());
   const Future<StatusOr<SharedBytes>> result(context_.loop);
   queued_reads_.emplace(std::pair(ChunkId{read.segment->id(), read.chunk_index}, read.offset),
-                        QueuedRead{read, result});
+                        QueuedRead{read, result, queued_reads_.size()});
   if (queued_reads_.size() == 1) context_.loop.spawn_task(start_queued_reads());
   co_await result.wait_until_ready();
   co_return std::move(result.get_value());
@@ -37,41 +38,64 @@ Task<StatusOr<SharedBytes>> HedgedReader::read_chunk(ChunkRead read) {
 Task<> HedgedReader::start_queued_reads() {
   co_await sleep_for(context_.loop, 0);
   const auto reads = std::exchange(queued_reads_, {});
+  // In the order of the requests, so that on a slow link a call's first blocks arrive first.
+  std::map<size_t, MergedRead> ordered_reads;
   for (auto entry = reads.begin(); entry != reads.end();) {
-    ChunkRead merged = entry->second.read;
-    std::vector<QueuedRead> parts;
+    MergedRead merged{entry->second.read};
+    size_t sequence_number = SIZE_MAX;
     do {
-      parts.push_back(entry->second);
-    } while (++entry != reads.end() && merge_read(merged, entry->second.read));
-    context_.loop.spawn_task(read_merged_range(std::move(merged), std::move(parts)));
+      merged.parts.push_back(entry->second);
+      sequence_number = std::min(sequence_number, entry->second.sequence_number);
+    } while (++entry != reads.end() && merge_read(merged.read, entry->second.read));
+    ordered_reads.emplace(sequence_number, std::move(merged));
+  }
+  std::map<uint64_t, std::shared_ptr<ReadGroup>> groups;
+  for (auto& [sequence_number, merged] : ordered_reads) {
+    std::shared_ptr<ReadGroup>& group = groups[merged.read.segment->id()];
+    if (!group) group = std::make_shared<ReadGroup>();
+    context_.loop.spawn_task(read_merged_range(std::move(merged), group));
   }
 }
 
-Task<> HedgedReader::read_merged_range(ChunkRead merged, std::vector<QueuedRead> parts) {
-  const StatusOr<SharedBytes> bytes = co_await read_with_hedge(merged);
-  for (const QueuedRead& part : parts) {
+Task<> HedgedReader::read_merged_range(MergedRead merged, std::shared_ptr<ReadGroup> group) {
+  const StatusOr<SharedBytes> bytes = co_await read_with_hedge(merged.read, group);
+  for (const QueuedRead& part : merged.parts) {
     if (bytes.ok()) {
-      part.result.set_value(bytes->get_subrange(part.read.offset - merged.offset, part.read.size));
-    } else if (parts.size() == 1) {
+      part.result.set_value(bytes->get_subrange(part.read.offset - merged.read.offset, part.read.size));
+    } else if (merged.parts.size() == 1) {
       part.result.set_value(bytes.status());
     } else {
       // Chunks that are damaged at different offsets can still supply each part.
-      context_.loop.spawn_task(read_merged_range(part.read, {part}));
+      context_.loop.spawn_task(read_merged_range({part.read, {part}}, group));
     }
   }
 }
 
-Task<StatusOr<SharedBytes>> HedgedReader::read_with_hedge(ChunkRead read) {
+// A reconstruction needs all but the parity count of the holders. If more are slow, or responses still
+// arrive, the bottleneck is probably this node's link, which a reconstruction would load up to 19 times as
+// much.
+bool HedgedReader::should_hedge(const ChunkRead& read, const ReadGroup& group) const {
+  return degraded_read_count_ < kMaxHedgedReadCount &&
+         group.pending_counts.size() <= get_parity_count(*read.segment) &&
+         context_.loop.get_monotonic_time() >= group.last_response_time + kHedgeDelay;
+}
+
+Task<StatusOr<SharedBytes>> HedgedReader::read_with_hedge(ChunkRead read, std::shared_ptr<ReadGroup> group) {
   if (get_parity_count(*read.segment) == 0) co_return co_await read_from_holder(context_, read);
   const std::string& holder = read.segment->holders(read.chunk_index);
   TaskGroup<StatusOr<SharedBytes>> attempts(context_.loop);
   attempts.add_task(read_from_holder(context_, read));
   std::optional<StatusOr<SharedBytes>> first;
+  ++group->pending_counts[read.chunk_index];
   for (Duration delay = kHedgeDelay; !context_.peers.is_suspected(holder); delay = kHedgeRetryInterval) {
     first = co_await attempts.take_next(delay);
-    if (first || degraded_read_count_ < kMaxHedgedReadCount) break;
+    if (first || should_hedge(read, *group)) break;
   }
-  if (first && first->ok()) co_return *first;
+  if (--group->pending_counts[read.chunk_index] == 0) group->pending_counts.erase(read.chunk_index);
+  if (first && first->ok()) {
+    group->last_response_time = context_.loop.get_monotonic_time();
+    co_return *first;
+  }
 
   attempts.add_task(run_degraded_read(read));
   if (!first) first = co_await attempts.take_next();

@@ -19,11 +19,22 @@ class HedgedReader {
   struct QueuedRead {
     ChunkRead read;
     Future<StatusOr<SharedBytes>> result;
+    size_t sequence_number = 0;
+  };
+  // The reads of one segment that started together.
+  struct ReadGroup {
+    std::map<size_t, size_t> pending_counts;  // By chunk index, without zeros.
+    Timestamp last_response_time = 0;
+  };
+  struct MergedRead {
+    ChunkRead read;
+    std::vector<QueuedRead> parts;
   };
 
   Task<> start_queued_reads();
-  Task<> read_merged_range(ChunkRead merged, std::vector<QueuedRead> parts);
-  Task<StatusOr<SharedBytes>> read_with_hedge(ChunkRead read);
+  Task<> read_merged_range(MergedRead merged, std::shared_ptr<ReadGroup> group);
+  Task<StatusOr<SharedBytes>> read_with_hedge(ChunkRead read, std::shared_ptr<ReadGroup> group);
+  bool should_hedge(const ChunkRead& read, const ReadGroup& group) const;
   Task<StatusOr<SharedBytes>> run_degraded_read(ChunkRead read);
 
   NodeContext& context_;

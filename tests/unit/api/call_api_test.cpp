@@ -1,4 +1,6 @@
+#include "api/zstd_writer.h"
 #include "client/api_connection.h"
+#include "client/zstd_reader.h"
 #include "runtime/socket.h"
 #include "unit/api/api_fixture.h"
 
@@ -54,6 +56,58 @@ TEST_F(ApiTest, ClientSendsConsecutiveRequestsOnOneConnection) {
     EXPECT_THAT(response->get_header_value("Server-Timing"), HasSubstr("audit;dur="));
   }
   EXPECT_EQ(socket_count, 1);
+}
+
+TEST_F(ApiTest, CompressesADumpOnlyForAClientThatAcceptsZstd) {
+  const std::string expected = add_call(TestCall(), 59 * kSecond);
+  const ClientOptions client{{make_url(server->get_port())}, "secret", directory + "/ca.pem"};
+  ApiConnection connection(parse_node_url(client.urls[0]).value(), client);
+  for (const char* codings : {"gzip, br", "zstd;q=0", "br, zstd ; q=0.000", "zstd2", "zstd;q=x", "*"}) {
+    const httplib::Result response = connection.Get("/v1/calls/call1/pcapng", {{"Accept-Encoding", codings}});
+    ASSERT_TRUE(response && response->body == expected) << codings;
+    EXPECT_FALSE(response->has_header("Content-Encoding"));
+  }
+  for (const char* codings : {"zstd", "gzip, deflate, br, zstd", "ZSTD; q=0.5, gzip"}) {
+    const httplib::Result response = connection.Get("/v1/calls/call1/pcapng", {{"Accept-Encoding", codings}});
+    ASSERT_TRUE(response) << codings;
+    EXPECT_EQ(response->get_header_value("Content-Encoding"), "zstd");
+    EXPECT_LT(response->body.size(), expected.size() / 3);
+    std::string dump(expected.size(), 0);
+    EXPECT_EQ(ZSTD_decompress(dump.data(), dump.size(), response->body.data(), response->body.size()),
+              dump.size());
+    EXPECT_TRUE(dump == expected) << codings;
+  }
+  EXPECT_EQ(send_request("GET", "/v1/calls/call1/pcapng").headers["content-encoding"], "zstd");
+}
+
+TEST(ZstdReader, ReadsAnyDivisionOfABodyAndDetectsTruncation) {
+  for (const size_t line_count : {0, 1, 500'000}) {
+    ThreadPool threads("test", 2);
+    std::string expected;
+    std::string body;
+    ZstdWriter writer(threads, [&](ByteView bytes) {
+      body += as_text(bytes);
+      return absl::OkStatus();
+    });
+    for (size_t index = 0; index < line_count; ++index) {
+      const std::string line = std::to_string(index / 100) + " packet\n";
+      expected += line;
+      ASSERT_TRUE(writer.write_bytes(as_bytes(line)).ok());
+    }
+    ASSERT_TRUE(writer.finish_body().ok());
+    for (const size_t part_size : {size_t{1}, size_t{4096}, body.size()}) {
+      ZstdReader reader;
+      std::string content;
+      const auto append_content = [&](std::string_view bytes) { return !content.append(bytes).empty(); };
+      const std::string_view truncated(body.data(), body.size() - 1);
+      for (size_t offset = 0; offset < truncated.size(); offset += part_size)
+        ASSERT_TRUE(reader.decompress_bytes(truncated.substr(offset, part_size), append_content));
+      EXPECT_FALSE(reader.is_complete());
+      ASSERT_TRUE(reader.decompress_bytes({&body.back(), 1}, append_content));
+      EXPECT_TRUE(reader.is_complete() && content == expected);
+      EXPECT_FALSE(reader.decompress_bytes("not a zstd frame", append_content));
+    }
+  }
 }
 
 TEST_F(ApiTest, ClientRefusesACertificateOfAnotherAuthorityOrHost) {
@@ -119,11 +173,11 @@ TEST_F(ApiTest, FailurePartWayIsAnErrorToTheClient) {
 }
 
 TEST_F(ApiTest, ClientContinuesAFailedOrStalledDownloadOnAnotherConnection) {
-  const std::string expected = add_call(TestCall(), 19 * kSecond);
+  const std::string expected = add_call(TestCall(), 59 * kSecond);
   const ApiClient client = make_client("secret", {make_url(server->get_port())});
-  run_on_loop([&] { store.blocks_to_fail_once = {3}; });
+  run_on_loop([&] { store.blocks_to_fail_once = {11}; });
   EXPECT_TRUE(download_dump(client).value() == expected);
-  run_on_loop([&] { store.blocks_to_stall_once = {3}; });
+  run_on_loop([&] { store.blocks_to_stall_once = {11}; });
   EXPECT_TRUE(download_dump(client).value() == expected);
 }
 

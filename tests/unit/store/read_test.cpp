@@ -30,6 +30,22 @@ TEST(StoreReadTest, MergesTheReadsOfNeighbouringBlocksAlsoWithoutTwoHolders) {
   }
 }
 
+TEST(StoreReadTest, HedgesForOneSlowHolderButNotIfAllAreSlow) {
+  StoreCluster cluster(12);
+  cluster.write_slices(40, 1, 300);
+  const pb::Segment segment = cluster.get_segments().at(0);
+  const size_t direct_count = read_all_blocks_at_once(cluster);
+  for (int index = 0; index < segment.holders_size(); ++index)
+    cluster.get_node(segment.holders(index)).get_disk().set_latency((40 + 5 * index) * kMillisecond);
+  EXPECT_EQ(read_all_blocks_at_once(cluster), direct_count);
+
+  for (const std::string& holder : segment.holders()) cluster.get_node(holder).get_disk().set_latency(0);
+  cluster.get_node(segment.holders(0)).get_disk().set_latency(kSecond);
+  const Timestamp start = cluster.get_time();
+  EXPECT_GT(read_all_blocks_at_once(cluster), direct_count);
+  EXPECT_LT(cluster.get_time() - start, 40 * kMillisecond);
+}
+
 // Writes `call_count` calls through one store node, and returns a manifest with a random block of each
 // stripe.
 pb::Manifest write_long_call(StoreCluster& cluster, Duration duration, size_t call_count) {
