@@ -10,6 +10,10 @@ CommandLine::CommandLine()
   root_.require_subcommand(0, 1);
 }
 
+bool CommandLine::has_command(const std::string& name) const {
+  return !root_.get_subcommands([&](const CLI::App* command) { return command->get_name() == name; }).empty();
+}
+
 void CommandLine::set_action(CLI::App& command, Action action) {
   command.callback([this, action = std::move(action)] {
     if (!selected_action_) selected_action_ = action;

@@ -20,6 +20,7 @@ class CommandLine {
   CLI::App& add_command(const std::string& name, const std::string& description) {
     return *root_.add_subcommand(name, description);
   }
+  bool has_command(const std::string& name) const;
   // Runs `action` after parsing, if the arguments select `command`. Options must live in state that it
   // captures.
   void set_action(CLI::App& command, Action action);

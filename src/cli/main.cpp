@@ -26,17 +26,16 @@ void configure_allocator(int argument_count, char** arguments, char** /*environm
 // Runs before the initializers of shared libraries, which allocate.
 [[gnu::section(".preinit_array"), gnu::used]] auto* const kConfigureAllocator = configure_allocator;
 
-}  // namespace
-
-int main(int argument_count, char** arguments) {
-  callcap::CommandLine command_line;
+// Omits the other commands if `name` is a client command, because declaring them takes a tenth of its
+// start-up.
+void add_commands(callcap::CommandLine& command_line, const std::string& name) {
   // Clients of the HTTP API.
-  callcap::add_fetch_command(command_line);
-  callcap::add_show_command(command_line);
-  callcap::add_search_command(command_line);
-  callcap::add_audio_command(command_line);
-  callcap::add_status_command(command_line);
-  callcap::add_admin_commands(command_line);
+  for (const auto add_command :
+       {callcap::add_fetch_command, callcap::add_show_command, callcap::add_search_command,
+        callcap::add_audio_command, callcap::add_status_command, callcap::add_admin_commands}) {
+    add_command(command_line);
+    if (command_line.has_command(name)) return;
+  }
 
   // Commands on capture files.
   callcap::add_split_command(command_line);
@@ -47,7 +46,13 @@ int main(int argument_count, char** arguments) {
   callcap::add_node_commands(command_line);
   callcap::add_cluster_command(command_line);
   callcap::add_manual_commands(command_line);
+}
 
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  callcap::CommandLine command_line;
+  add_commands(command_line, argument_count > 1 ? arguments[1] : "");
   const int exit_code = command_line.run_command(argument_count, arguments);
   // Skips the libraries' exit handlers, which only free memory.
   std::fflush(nullptr);

@@ -32,7 +32,7 @@ class OutputFile {
   std::string temporary_path_;  // Empty if the output is written directly.
   std::FILE* stream_ = nullptr;
   size_t size_ = 0;
-  char buffer_[size_t{256} << 10];
+  char buffer_[size_t{64} << 10];
 };
 
 }  // namespace callcap

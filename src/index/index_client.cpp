@@ -46,8 +46,7 @@ class QuorumIndexClient : public IndexClient {
       CO_ASSIGN_OR_RETURN(calls, co_await read_calls({id->leg}, id->start));
     }
     if (calls.empty()) {
-      CO_ASSIGN_OR_RETURN(std::vector<LegId> legs, co_await find_legs(identifier));
-      CO_ASSIGN_OR_RETURN(calls, co_await read_calls(std::move(legs), std::nullopt));
+      CO_ASSIGN_OR_RETURN(calls, co_await read_calls_by_call_id(identifier));
     }
     std::vector<pb::Manifest> manifests;
     for (EvaluatedCall& call : calls) manifests.push_back(std::move(call.manifest));
@@ -143,21 +142,23 @@ class QuorumIndexClient : public IndexClient {
   }
 
  private:
-  Task<StatusOr<std::vector<LegId>>> find_legs(std::string call_id) {
+  Task<StatusOr<std::vector<EvaluatedCall>>> read_calls_by_call_id(std::string call_id) {
     const uint64_t hash = hash_call_id(call_id, context_.hash_key);
     const KeyRange range = {make_leg_key({hash, 0}),
                             make_leg_key({hash, ~uint64_t{0}}) + std::string(kLegKeySize, '\xff')};
-    const RowSet rows = co_await quorum_.read_range(range, get_leg_shard({hash}), kMaxTagCount);
+    RowSet rows = co_await quorum_.read_range(range, get_leg_shard({hash}), kMaxTagCount);
     CO_RETURN_IF_ERROR(rows.failures.error);
     std::vector<LegId> legs;
     for (const auto& [key, row] : rows.rows) legs.push_back(parse_leg_key(key));
-    co_return legs;
+    co_return co_await read_calls(std::move(legs), std::nullopt, std::move(rows));
   }
 
   // Returns the calls that have one of `legs`, at `time` if it is given.
   Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs,
-                                                        std::optional<Timestamp> time) {
-    CO_ASSIGN_OR_RETURN(std::vector<EvaluatedCall> calls, co_await reader_.read_calls(legs));
+                                                        std::optional<Timestamp> time,
+                                                        std::optional<RowSet> leg_rows = std::nullopt) {
+    CO_ASSIGN_OR_RETURN(std::vector<EvaluatedCall> calls,
+                        co_await reader_.read_calls(legs, std::move(leg_rows)));
     std::erase_if(calls, [&](const EvaluatedCall& call) {
       return std::ranges::none_of(call.legs, [&](const LegScope& leg) {
         return std::ranges::count(legs, leg.id) && (!time || leg.scope.contains(*time));

@@ -28,11 +28,11 @@ Task<StatusOr<CoverageSnapshot>> ManifestReader::read_coverage(std::set<std::str
                              .rows = std::move(rows)};
 }
 
-Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys) {
+Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std::optional<RowSet> key_rows) {
   RowSet legs;
   for (size_t depth = 0; !keys.empty() && depth < kMaxLinkDepth && legs.rows.size() < kMaxLinkedLegCount;
        ++depth) {
-    RowSet level = co_await quorum_.read_keys(keys);
+    RowSet level = depth == 0 && key_rows ? std::move(*key_rows) : co_await quorum_.read_keys(keys);
     legs.failures.add_failures(level.failures);
     std::set<std::string> linked_keys;
     for (const std::string& key : keys) {
@@ -47,19 +47,22 @@ Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys) {
   co_return legs;
 }
 
-Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vector<LegId> legs) {
+Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vector<LegId> legs,
+                                                                      std::optional<RowSet> leg_rows) {
   const CoverageSnapshot no_coverage{.time = context_.clock.get_time()};
-  co_return co_await read_calls(std::move(legs), no_coverage);
+  co_return co_await read_calls(std::move(legs), no_coverage, std::move(leg_rows));
 }
 
-Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(
-    std::vector<LegId> legs, const CoverageSnapshot& known_coverage) {
+Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vector<LegId> legs,
+                                                                      const CoverageSnapshot& known_coverage,
+                                                                      std::optional<RowSet> leg_rows) {
   std::set<std::string> keys;
   for (const LegId& leg : legs) keys.insert(make_leg_key(leg));
   std::optional<CoverageSnapshot> new_coverage;
   for (int round = 0; round < kMaxRoundCount; ++round) {
     const CoverageSnapshot& coverage = new_coverage ? *new_coverage : known_coverage;
-    const RowSet rows = co_await read_linked_legs({keys.begin(), keys.end()});
+    const RowSet rows =
+        co_await read_linked_legs({keys.begin(), keys.end()}, std::exchange(leg_rows, std::nullopt));
     CallEvaluation evaluation = co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
       return evaluate_calls(rows, coverage, context_.retention);
     });

@@ -14,13 +14,16 @@ class ManifestReader {
   Task<StatusOr<CoverageSnapshot>> read_coverage(std::set<std::string> keys, ShardMask shards);
 
   // Returns the calls that have one of `legs`, and calls that share a reused LegId with those. Reads coverage
-  // only if `known_coverage` is not sufficient.
+  // only if `known_coverage` is not sufficient. `leg_rows` are the rows of `legs`, if the caller has read
+  // them after `known_coverage`.
   Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs,
-                                                        const CoverageSnapshot& known_coverage);
-  Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs);
+                                                        const CoverageSnapshot& known_coverage,
+                                                        std::optional<RowSet> leg_rows = std::nullopt);
+  Task<StatusOr<std::vector<EvaluatedCall>>> read_calls(std::vector<LegId> legs,
+                                                        std::optional<RowSet> leg_rows = std::nullopt);
 
  private:
-  Task<RowSet> read_linked_legs(std::vector<std::string> keys);
+  Task<RowSet> read_linked_legs(std::vector<std::string> keys, std::optional<RowSet> key_rows);
   Task<> write_results(std::vector<EvaluatedCall>& calls, const CoverageSnapshot& coverage);
 
   NodeContext& context_;
