@@ -23,7 +23,7 @@ double get_metric(const pb::NodeStatus& status, std::string_view name) {
 
 }  // namespace
 
-Status FaultInjector::run_random_fault() {
+Status FaultInjector::run_random_fault(bool targets_sniffer) {
   struct Fault {
     std::string_view kind;
     void (FaultInjector::*inject)(SimulatedNode&, Duration);
@@ -55,11 +55,13 @@ Status FaultInjector::run_random_fault() {
        &pb::NodeInfo::is_index},
   };
   static constexpr Duration kMaxDurations[] = {2 * kSecond, 15 * kSecond, 2 * kMinute};
-  system_.run_for(random_.generate_uniform(kSecond, 25 * kSecond));
-  const auto& [kind, inject, has_role] = kFaults[random_.generate_random() % std::size(kFaults)];
+  system_.run_for(random_.generate_uniform(kSecond, (targets_sniffer ? 10 : 25) * kSecond));
+  std::vector<Fault> faults(std::begin(kFaults), std::end(kFaults));
+  if (targets_sniffer) std::erase_if(faults, [](const Fault& fault) { return fault.has_role == &pb::NodeInfo::is_index; });
+  const auto& [kind, inject, has_role] = faults[random_.generate_random() % faults.size()];
   const Duration duration = random_.generate_uniform(
       50 * kMillisecond, kMaxDurations[random_.generate_random() % std::size(kMaxDurations)]);
-  SimulatedNode& node = choose_node(has_role);
+  SimulatedNode& node = choose_node(targets_sniffer ? &pb::NodeInfo::is_sniffer : has_role);
   record_fault(kind, node, duration);
   (this->*inject)(node, duration);
   spdlog::warn("the fault has ended");

@@ -11,7 +11,8 @@ class FaultInjector {
   FaultInjector(SimulatedSystem& system, uint64_t seed) : system_(system), random_(~seed) {}
 
   // Runs the simulation through one fault, and until the cluster is healthy. Fails if that takes too long.
-  Status run_random_fault();
+  // With `targets_sniffer`, the fault is on a sniffer and follows the previous one sooner.
+  Status run_random_fault(bool targets_sniffer);
   // Destroys a machine for good, and returns at once.
   void destroy_random_node();
   // If more than one index node is destroyed, replaces them as an operator would, to regain the quorums.

@@ -124,6 +124,7 @@ void HistoryChecker::fail_call(CallHistory& call, const Status& status) {
 Task<Status> HistoryChecker::check_answer(CallHistory& call, bool is_final) {
   const Timestamp request_time = system_.get_time();
   const std::optional<pb::Manifest> previous = call.sealed_manifest;
+  const bool was_found = call.is_found;
   const bool was_shed = call.is_shed;
   CO_ASSIGN_OR_RETURN(std::vector<pb::Manifest> matches,
                       co_await roles_.get_index_client().find_calls(call.call_id));
@@ -139,6 +140,8 @@ Task<Status> HistoryChecker::check_answer(CallHistory& call, bool is_final) {
   const auto nearest = std::ranges::min_element(
       matches, {}, [&](const pb::Manifest& match) { return std::abs(match.start() - call.range.start); });
   const pb::Manifest* manifest = matches.empty() ? nullptr : &*nearest;
+  if (!manifest && was_found) co_return make_violation("is no longer found");
+  call.is_found |= manifest != nullptr;
   const bool is_shed = manifest && manifest->state() == pb::Manifest::NOT_CAPTURED;
   // A leg that was sealed by itself stays sealed when late records link it to a shed call.
   const bool may_have_late_link = manifest && manifest->state() == pb::Manifest::SEALED &&
