@@ -7,8 +7,6 @@ namespace {
 
 using Kind = Verdict::Kind;
 
-// RTP that stopped longer ago than this says nothing about the owner of other packets on its addresses.
-constexpr Duration kRelatedStreamTimeout = 10 * kSecond;
 // A node can revise a verdict that attributes nothing for as long as it keeps the packets.
 constexpr Duration kRevisionTimeout = 5 * kMinute;
 
@@ -274,12 +272,14 @@ class Evaluator {
     if (stream_.key.kind != StreamKind::kRtp) return std::nullopt;
     Consensus consensus;
     Consensus adjacent;  // Calls with identical RTP can leave several streams that the range could continue.
+    bool continues_copy = false;
     for (const Endpoint& endpoint : {stream_.key.source, stream_.key.destination}) {
       for (const uint32_t index : state_.streams.find_slots(endpoint)) {
         const Stream& other = state_.streams.get_slot(index);
         if (!is_successor(other, stream_, range_index_)) continue;
         (other.last_time > range_.start - kTimeTolerance ? adjacent : consensus)
             .add_range(other.ranges.back());
+        continues_copy |= !other.is_received && other.counters.forwarded_packet_count > other.counters.packet_count / 2;
       }
     }
     std::optional<Assessment> result = adjacent.get_result(Evidence::kContinuity);
@@ -287,7 +287,9 @@ class Evaluator {
     if (!result) return assess_restart();
     if (!has_conflicting_pair(result->verdict)) return result;
     // A gateway can keep one SSRC per port. A relay that forwards a stale sender also forwards the real one.
-    return has_concurrent_stream(state_, stream_, range_index_) ? make_conflict(result->verdict) : addresses_;
+    // A loss or a shed filter can hide the original of that sender's copy.
+    const bool lacks_original = continues_copy && !stream_.is_received && range_.origins.empty();
+    return lacks_original || has_concurrent_stream(state_, stream_, range_index_) ? make_conflict(result->verdict) : addresses_;
   }
 
   // A sender that changes its SSRC or sequence number keeps its addresses, and its call if that holds them.

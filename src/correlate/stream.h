@@ -15,6 +15,8 @@ namespace callcap {
 
 // Of a range without a final verdict.
 inline constexpr Duration kEvaluationInterval = kSecond;
+// RTP that stopped longer ago than this says nothing about the owner of other packets on its addresses.
+inline constexpr Duration kRelatedStreamTimeout = 10 * kSecond;
 
 enum class StreamKind : uint8_t { kRtp, kRtcp, kStun, kDtls, kZrtp, kUdp, kIcmp };
 

@@ -19,6 +19,15 @@ bool can_merge_first_ranges(const Stream& stream) {
          ranges[0].verdict.has_same_owner(ranges[1].verdict);
 }
 
+// True if a range of `other` has the SSRC of the first range of `rtp`, and can have its sender despite a pause.
+bool can_have_same_sender(const Stream& rtp, const Stream& other, size_t range_index) {
+  if (rtp.key.kind != StreamKind::kRtp || other.key.ssrc != rtp.key.ssrc) return false;
+  if (other.key.kind == StreamKind::kRtp) return rtp.ranges.size() == 1 && is_successor(rtp, other, range_index);
+  const TimeRange window = {rtp.ranges[0].start - kTimeTolerance, rtp.get_last_packet_time(0) + kRelatedStreamTimeout + 1};
+  return other.key.kind == StreamKind::kRtcp && other.key.source.address == rtp.key.source.address &&
+         other.key.destination.address == rtp.key.destination.address && window.contains(other.ranges[range_index].start);
+}
+
 // Call it before the first range of `lost` is removed.
 void mark_lost_evidence(const Stream& lost, const Stream& stream, StreamRange& range) {
   range.has_lost_evidence = true;
@@ -67,24 +76,29 @@ void StreamSweeper::remove_all_streams() {
 std::vector<StreamSweeper::DependentRange> StreamSweeper::find_dependent_ranges(const Stream& stream) const {
   const TimeRange window = {stream.ranges[0].start - kSecond, stream.get_last_packet_time(0) + kSecond};
   std::vector<DependentRange> result;
-  const auto add_ranges = [&](Stream* other, bool includes_unknown) {
+  enum Relation { kCopy, kSamePort, kAdjacentPort };
+  const auto add_ranges = [&](Stream* other, Relation relation) {
     if (!other || other == &stream) return;
     // Another sender to the same address competes also if it started earlier.
     const bool is_competitor = other->key.kind == StreamKind::kRtp &&
                                other->key.destination == stream.key.destination &&
                                other->key.source != stream.key.source && other->last_time >= window.start;
-    for (StreamRange& range : other->ranges) {
-      const bool is_concurrent = range.start < window.end && (is_competitor || range.start >= window.start);
-      const bool is_included = range.verdict.kind != Verdict::Kind::kUnknown || includes_unknown;
-      if (is_included && !range.verdict.is_attributed() && is_concurrent) result.push_back({other, &range});
+    for (size_t index = 0; index < other->ranges.size(); ++index) {
+      StreamRange& range = other->ranges[index];
+      if (range.verdict.is_attributed() || (range.verdict.kind == Verdict::Kind::kUnknown && relation != kCopy)) continue;
+      const bool is_concurrent = relation != kAdjacentPort && range.start < window.end && (is_competitor || range.start >= window.start);
+      if (is_concurrent || can_have_same_sender(stream, *other, index)) result.push_back({other, &range});
     }
   };
-  for (const StreamId id : stream.dependents) add_ranges(state_.streams.find_stream(id), true);
+  for (const StreamId id : stream.dependents) add_ranges(state_.streams.find_stream(id), kCopy);
   if (stream.key.kind != StreamKind::kRtp || stream.ranges[0].verdict.kind == Verdict::Kind::kUnknown)
     return result;
-  for (const Endpoint& endpoint : {stream.key.source, stream.key.destination}) {
+  for (Endpoint endpoint : {stream.key.source, stream.key.destination}) {
+    for (const Relation relation : {kSamePort, kAdjacentPort}) {
     for (const uint32_t index : state_.streams.find_slots(endpoint))
-      add_ranges(&state_.streams.get_slot(index), false);
+      add_ranges(&state_.streams.get_slot(index), relation);
+    ++endpoint.port;
+    }
   }
   return result;
 }

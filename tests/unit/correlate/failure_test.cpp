@@ -304,6 +304,43 @@ TEST(FailureTest, ForwardedStaleSenderStaysOutOfTheNextCallDuringFaults) {
   }
 }
 
+TEST(FailureTest, ForwardedStaleSenderWhoseOriginalIsHiddenStaysOutOfTheNextCall) {
+  for (const bool is_next_caller_silent : {false, true}) {
+    Fabric fabric;
+    const Call first = make_call(1);
+    Call second = make_call(2);
+    second.access = first.access;
+    second.core = first.core;
+    fabric.send_call(1, 4, first, 10);
+    fabric.start_call(7, second);
+    if (!is_next_caller_silent) fabric.send_rtp(7.32, 14, get_caller_route(second), 20, second.id);
+    fabric.send_rtp(7.4, 9, {{second.core, second.callee}}, 10, first.id);
+    fabric.end_call(14, second);
+    fabric.run_until(90);
+    const CallResult result = fabric.check_call(second);
+    EXPECT_EQ(result.foreign_count + result.lost_count + result.withheld_count, 0) << "is_next_caller_silent=" << is_next_caller_silent;
+  }
+}
+
+TEST(FailureTest, StaleRtcpStaysOutOfTheNextCallAfterItsRtpHasExpired) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = first;
+  second.id = "second";
+  fabric.start_call(1, first);
+  fabric.send_rtp(1.32, 4, get_caller_route(first), 10, first.id);
+  fabric.end_call(4, first);
+  fabric.send_call(7, 14, second, 20);
+  Hop rtcp_hop = {first.caller, first.access};
+  ++rtcp_hop.source.port;
+  ++rtcp_hop.destination.port;
+  fabric.send_udp(8, {rtcp_hop}, make_rtcp_packet(10, 0), first.id);
+  fabric.run_until(90);
+  const CallResult result = fabric.check_call(second);
+  EXPECT_EQ(result.foreign_count + result.lost_count + result.withheld_count, 0);
+  EXPECT_EQ(fabric.check_call(first).lost_count, 0);
+}
+
 TEST(FailureTest, RtcpOfSilentGatewayIsCaptured) {
   Fabric fabric;
   const Call call = make_call(1);
