@@ -39,8 +39,9 @@ HistoryChecker::HistoryChecker(SimulatedSystem& system, const traffic::TrafficMo
     calls_.push_back(
         {index, plan.call_ids[0], {start_time + model.get_calls()[index].start, start_time + plan.end}});
     for (CallHistory& earlier : calls_) {
-      if (earlier.index < index && earlier.call_id == plan.call_ids[0])
-        earlier.reuse_time = std::min(earlier.reuse_time, calls_.back().range.start);
+      if (earlier.index == index || earlier.call_id != plan.call_ids[0]) continue;
+      earlier.reuse_time = std::min(earlier.reuse_time, calls_.back().range.start);
+      calls_.back().is_reuse = true;
     }
     client_.get_context().loop.spawn_task(poll_call(calls_.back()));
   }
@@ -48,12 +49,7 @@ HistoryChecker::HistoryChecker(SimulatedSystem& system, const traffic::TrafficMo
 
 Timestamp HistoryChecker::get_seal_deadline() const {
   Timestamp deadline = 0;
-  for (const CallHistory& call : calls_) {
-    // The fault of a destroyed node outlasts the run.
-    const bool is_reachable = get_seal_deadline(call) <= system_.get_time() + traffic::kMaxSealDelay;
-    deadline =
-        std::max(deadline, is_reachable ? get_seal_deadline(call) : call.range.end + traffic::kMaxSealDelay);
-  }
+  for (const CallHistory& call : calls_) deadline = std::max(deadline, get_seal_deadline(call));
   return deadline;
 }
 
@@ -134,7 +130,7 @@ Task<Status> HistoryChecker::check_answer(CallHistory& call, bool is_final) {
   }
   // Other calls may have used the same Call-ID.
   std::erase_if(matches, [&](const pb::Manifest& match) {
-    return match.start() < call.range.start - kSecond ||
+    return match.start() < call.range.start - (call.is_reuse ? kMaxClockError : kSecond) ||
            match.start() > std::min(call.range.end + kSecond, call.reuse_time - kMaxClockError);
   });
   const auto nearest = std::ranges::min_element(
