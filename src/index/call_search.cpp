@@ -40,10 +40,13 @@ Task<StatusOr<std::map<std::string, CallSummary>>> resolve_positions(ManifestRea
   for (const EvaluatedCall& call : calls) {
     if (absl::IsResourceExhausted(call.status)) continue;
     CO_RETURN_IF_ERROR(call.status);
-    const std::string position = encode_search_position({call.manifest.start(), call.legs.front().id});
+    // Until the seal, a replica knows only the start of the root leg.
+    const Timestamp start = call.is_final() ? call.manifest.start() : call.manifest.legs(0).state().start();
+    const std::string position = encode_search_position({start, call.legs.front().id});
     if (std::binary_search(response.positions().begin(), response.positions().end(), position) &&
         matches_conditions(join_terms(make_search_entry(call.manifest)), conditions)) {
       summaries[position] = make_call_summary(call.manifest);
+      summaries[position].start = start;
     }
   }
   co_return summaries;

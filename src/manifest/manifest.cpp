@@ -115,7 +115,8 @@ Timestamp find_signaled_end(const pb::Manifest& manifest) {
 
 // A node reports a foreign stream from the bindings that it has. If signaling is late or lost, it can take
 // one call's legs or attempts for several calls, or the port's next call for a stream that disturbs this one.
-bool is_unproven_foreign_stream(const pb::Record& record, const pb::Manifest& manifest, Timestamp signaled_end) {
+bool is_unproven_foreign_stream(const pb::Record& record, const pb::Manifest& manifest,
+                                Timestamp signaled_end) {
   const pb::EventRecord& event = record.event();
   // An event has no SSRC, so the time of its first or last packet identifies its stream.
   const auto is_same_stream = [&](const pb::Record& own) {
@@ -137,7 +138,8 @@ void add_events(const Call& call, pb::Manifest& manifest) {
   const Timestamp signaled_end = find_signaled_end(manifest);
   for (const pb::Record* record : call.get_records(pb::Record::kEvent)) {
     const std::string& kind = record->event().kind();
-    if (kind.starts_with("foreign_stream") && (may_lack_leg || is_unproven_foreign_stream(*record, manifest, signaled_end)))
+    if (kind.starts_with("foreign_stream") &&
+        (may_lack_leg || is_unproven_foreign_stream(*record, manifest, signaled_end)))
       continue;
     if (kind != "wrong_latch" || !may_lack_leg) *manifest.add_events() = *record;
   }
@@ -155,10 +157,22 @@ void add_related_calls(const Call& call, pb::Manifest& manifest) {
   }
 }
 
+// A node that missed the setup knows the root leg only from a later message, such as the BYE.
+Timestamp find_call_start(const Call& call) {
+  const CallLeg& root = call.get_root();
+  const auto is_sealed_with_root_start = [&](const pb::Record* record) {
+    return record->seal().search_entry().call_start() == root.start;
+  };
+  if (root.states.empty() || !call.is_start_missed() ||
+      std::ranges::any_of(root.records, is_sealed_with_root_start))
+    return root.start;
+  return std::max(root.scope.start, std::min(call.get_start(), root.records.front()->time()));
+}
+
 pb::Manifest describe_call(const Call& call, const CallEnd& end) {
   pb::Manifest manifest;
-  manifest.set_id(format_manifest_id({call.get_root().start, call.get_root().id}));
-  manifest.set_start(call.get_root().start);
+  manifest.set_start(find_call_start(call));
+  manifest.set_id(format_manifest_id({manifest.start(), call.get_root().id}));
   if (!end.is_open) {
     manifest.set_end(end.time);
     manifest.set_end_reason(end.reason);

@@ -57,6 +57,24 @@ TEST_F(ClientTest, SearchPagesThroughManyHoursInOrder) {
     EXPECT_EQ(search_call_ids({.to_number = "15550100002", .page_size = page_size}), expected);
 }
 
+TEST_F(ClientTest, CallWhoseProxyMissedTheSetupStartsAtItsFirstEvidence) {
+  start_cluster();
+  const TestLeg leg = make_leg("call");
+  get_publisher("relay").publish_record(leg.make_expectation("relay", "proxy", 0));
+  cluster->run_for(20 * kSecond);
+  const std::string id = find_call("call").id();
+  pb::Record bye = make_leg("call").make_state("proxy", 0, cluster->get_time());
+  bye.mutable_leg_state()->set_is_start_missed(true);
+  get_publisher("proxy").publish_record(bye);
+  for (const Duration delay : {2 * kSecond, kMinute}) {
+    cluster->run_for(delay);
+    EXPECT_EQ(find_call("call").id(), id);
+    EXPECT_EQ(find_call(id).start(), leg.start);
+    EXPECT_THAT(search_call_ids({}), ElementsAre("call"));
+  }
+  EXPECT_THAT(search_call_ids({.start_range = {leg.start, leg.start + kSecond}}), ElementsAre("call"));
+}
+
 TEST_F(ClientTest, SearchRefusesMalformedInput) {
   start_cluster();
   EXPECT_TRUE(absl::IsInvalidArgument(run_task(get_client().search_calls({.page_token = "xyz"})).status()));

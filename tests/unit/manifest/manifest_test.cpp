@@ -294,6 +294,19 @@ TEST_F(ManifestTest, CallWithoutStartAndMediaEndsAtItsLastSignaling) {
   EXPECT_EQ(describe_end(), "capture_lost 2");
 }
 
+TEST_F(ManifestTest, CallWithAMissedSetupStartsWithItsFirstLegUnlessItWasSealedOtherwise) {
+  const TestLeg root{"root@host", get_time(30)};
+  records = {root.make_state("proxy", 0, get_time(30)), leg.make_state("gateway", get_time(2), get_time(30)),
+             leg.make_link(pb::LinkRecord::PARENT, root)};
+  records[0].mutable_leg_state()->set_is_start_missed(true);
+  EXPECT_EQ(build_single_manifest().start(), records[1].leg_state().start());
+  records.emplace_back(make_record(root.get_id(), "", root.start))
+      .mutable_seal()
+      ->mutable_search_entry()
+      ->set_call_start(root.start);
+  EXPECT_EQ(build_single_manifest().start(), root.start);
+}
+
 TEST_F(ManifestTest, DialogWithAFailedRelayStaysOpenUntilAnotherMediaNodeCapturesSilence) {
   add_answered_call(0);
   records[1].mutable_leg_state()->add_media_nodes("relay");
