@@ -1,14 +1,12 @@
 """Measures fetch latency during the fleet test. It does not check dumps, so the client's CPU adds little."""
 
 import bisect
-import http.client
 import os
 import random
-import ssl
 import time
-import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 
+from bench.system.dump_client import DumpClient
 from tools.harness.cluster import JsonObject
 from tools.harness.traffic import list_calls
 
@@ -34,31 +32,22 @@ def measure_fetches(scenario: JsonObject) -> JsonObject:
         for call in list_calls(scenario)
         if call["end_seconds"] - call["start_seconds"] <= MAX_CALL_SECONDS
     )
-    hosts = [urllib.parse.urlsplit(url).netloc for url in os.environ["CALLCAP_URL"].split(",")]
-    context = ssl.create_default_context(cafile=os.environ["CALLCAP_CA_FILE"])
-    headers = {"Authorization": f"Bearer {os.environ['CALLCAP_TOKEN']}"}
+    urls = os.environ["CALLCAP_URL"].split(",")
     latencies: dict[int, list[float]] = {}
     failures: list[tuple[str, int]] = []
 
     def run_client(client_index: int) -> None:
-        connection = http.client.HTTPSConnection(hosts[client_index % len(hosts)], context=context)
+        client = DumpClient(urls[client_index % len(urls)], os.environ)
         while (elapsed := time.time() - scenario["start_unix_seconds"]) < scenario["duration_seconds"]:
             time.sleep(0.05)
             sealed_count = bisect.bisect(calls, (elapsed - SEAL_SECONDS, ""))
             if sealed_count == 0:
                 continue
             _, call_id = calls[random.randrange(sealed_count)]
-            start = time.monotonic()
-            connection.request(
-                "GET", f"/v1/calls/{urllib.parse.quote(call_id, safe='')}/pcapng", None, headers
-            )
-            response = connection.getresponse()
-            response.read()
-            latencies.setdefault(int(elapsed - elapsed % INTERVAL_SECONDS), []).append(
-                time.monotonic() - start
-            )
-            if response.status != 200:
-                failures.append((call_id, response.status))
+            status, seconds = client.time_fetch(call_id)
+            latencies.setdefault(int(elapsed - elapsed % INTERVAL_SECONDS), []).append(seconds)
+            if status != 200:
+                failures.append((call_id, status))
 
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
         list(executor.map(run_client, range(CLIENT_COUNT)))

@@ -1,4 +1,4 @@
-"""Measures client commands, from process start to exit, while a cluster captures and its nodes fail."""
+"""Measures client commands, from process start to exit, and HTTPS requests, under load and node failures."""
 
 import argparse
 import itertools
@@ -12,8 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 from threading import Timer
 
 from bench.system.callcap_run import add_benchmark_nodes, evict_page_cache
+from bench.system.dump_client import DumpClient
 from tools.harness.cluster import Cluster, start_cluster
-from tools.harness.processes import CALLCAP, HarnessError
+from tools.harness.processes import CALLCAP, HarnessError, run_command
 from tools.harness.program import report_progress, run_program
 from tools.harness.traffic import get_topology, list_calls, play_traffic
 
@@ -22,7 +23,9 @@ FAULT_DELAY_SECONDS = 2
 MEAN_PAUSE_SECONDS = 0.5
 SETUP_SECONDS = 15
 SEAL_SECONDS = 60
-MEASUREMENT_SECONDS = 65
+MEASUREMENT_SECONDS = 90
+HTTPS_CLIENT_COUNT = 6
+HTTPS_PAUSE_SECONDS = 0.05
 
 
 def time_command(cluster: Cluster, *arguments: str) -> float:
@@ -60,7 +63,39 @@ def run_clients(cluster: Cluster, call_ids: list[str], client_count: int, mean_p
         return list(itertools.chain.from_iterable(pool.map(run_client, range(client_count))))
 
 
+def run_https_clients(cluster: Cluster, call_ids: list[str], node_names: list[str]) -> list[float]:
+    """Fetches `call_ids` with equal frequencies for PHASE_SECONDS, as the fleet test's clients do."""
+    evict_page_cache(cluster)
+    deadline = time.monotonic() + PHASE_SECONDS
+
+    def run_client(client_index: int) -> list[float]:
+        url = cluster.nodes[node_names[client_index % len(node_names)]].url
+        client = DumpClient(url, cluster.client_environment)
+        latencies = []
+        while time.monotonic() < deadline:
+            time.sleep(HTTPS_PAUSE_SECONDS)
+            status, seconds = client.time_fetch(call_id := random.choice(call_ids))
+            if status != 200:
+                raise HarnessError(f"the fetch of {call_id} from {url} gave status {status}")
+            latencies.append(seconds)
+        return latencies
+
+    with ThreadPoolExecutor(HTTPS_CLIENT_COUNT) as pool:
+        return list(itertools.chain.from_iterable(pool.map(run_client, range(HTTPS_CLIENT_COUNT))))
+
+
+def limit_link_rates(cluster: Cluster, megabits_per_second: int) -> None:
+    """Limits each direction of each node's management link."""
+    queue = ("root", "tbf", "rate", f"{megabits_per_second}mbit", "burst", "256kb", "latency", "100ms")
+    for node in cluster.description["nodes"]:
+        ends = {node["namespace"]: "management"}
+        ends[cluster.description["hub_namespace"]] = node["management_peer"]
+        for namespace, interface_name in ends.items():
+            run_command("tc", "-n", namespace, "qdisc", "add", "dev", interface_name, *queue)
+
+
 def measure_fetches(cluster: Cluster, call_ids: list[str], client_count: int) -> None:
+    print_latencies("HTTPS", run_https_clients(cluster, call_ids, ["index1", "index2", "index3"]))
     print_latencies("fetch", run_clients(cluster, call_ids, client_count, MEAN_PAUSE_SECONDS))
     print_latencies("fetch without pauses", run_clients(cluster, call_ids, client_count, 0))
     for node, fault in (("store1", signal.SIGSTOP), ("index1", signal.SIGSTOP), ("index1", signal.SIGKILL)):
@@ -70,6 +105,9 @@ def measure_fetches(cluster: Cluster, call_ids: list[str], client_count: int) ->
         print_latencies(f"fetch, {fault.name} to {node}", latencies)
         if fault == signal.SIGSTOP:
             os.kill(pid, signal.SIGCONT)
+    with cluster.pause_node("store1"):
+        latencies = run_https_clients(cluster, call_ids, ["index2", "index3"])
+    print_latencies("HTTPS without both nodes", latencies)
 
 
 def measure_single_commands(cluster: Cluster, call_id: str) -> None:
@@ -88,6 +126,7 @@ def main() -> None:
     parser.add_argument("--calls", type=int, default=2000, help="concurrent calls")
     parser.add_argument("--clients", type=int, default=50, help="concurrent fetch clients")
     parser.add_argument("--talk-seconds", type=int, default=180, help="duration of the longest fetched call")
+    parser.add_argument("--link-mbit", type=int, help="rate of each node's link (default: unlimited)")
     arguments = parser.parse_args()
     measurement_start = arguments.talk_seconds + SETUP_SECONDS + SEAL_SECONDS
     scenario = {
@@ -102,6 +141,8 @@ def main() -> None:
     longest_call = max(calls, key=lambda call: float(call["end_seconds"] - call["start_seconds"]))
     topology = add_benchmark_nodes(get_topology(scenario))
     with start_cluster(topology) as cluster, play_traffic(cluster, scenario) as playback:
+        if arguments.link_mbit:
+            limit_link_rates(cluster, arguments.link_mbit)
         report_progress(f"Capturing for {measurement_start} s, seed {scenario['seed']}")
         playback.sleep_until(measurement_start)
         measure_single_commands(cluster, longest_call["call_ids"][0])
