@@ -8,12 +8,13 @@ from .evidence import CLOCK_TOLERANCE, Evidence, Report
 from .pcapng import Dump, read_dump
 from .record import Exchange
 from .traffic import compute_truth
-from .views import VIEW_CHECKS
+from .views import COMPLETE_VIEW_CHECKS, VIEW_CHECKS
 
 STATES = {200: "sealed", 404: "not_found", 409: "not_yet_sealed", 410: "not_captured"}
 INDEXING_SECONDS = 5
 # Additional calls keep a node overloaded until they end.
 OVERLOAD_DECAY_SECONDS = 30
+MODIFICATIONS = ("keep", "create_token", "revoke_token")
 
 
 def describe_exchange(exchange: Exchange) -> str:
@@ -28,6 +29,7 @@ class CallCheck:
         self._call = call
         self._report = Report()
         self._truth = compute_truth(evidence.plan, call)
+        self._exchanges = exchanges
         self._answers = [exchange for exchange in exchanges if exchange.status not in (0, 503)]
         deletion_start = min((exchange.start for exchange in exchanges if exchange.operation == "delete"),
                              default=float("inf"))
@@ -43,6 +45,7 @@ class CallCheck:
         self._check_revisions()
         self._check_views()
         self._check_access()
+        self._check_modifications()
         self._check_search()
         return self._report
 
@@ -105,7 +108,8 @@ class CallCheck:
         faults = self._evidence.find_faults(call.start - OVERLOAD_DECAY_SECONDS, call.answer)
         if body.get("node") not in call.get_nodes() or not body.get("reason") or not body.get("time"):
             self._reject_answer("invalid_answer", answer, "without the node, time and reason of the shedding")
-        elif not any(fault.kind in ("overload", "disk_full") for fault in faults):
+        elif not any(fault.kind == "overload" or (fault.kind, fault.node) == ("disk_full", body["node"])
+                     for fault in faults):
             self._reject_answer("shed_without_overload", answer, f"for {body['reason']} on {body['node']}")
 
     def _read_dump(self, answer: Exchange) -> Dump:
@@ -151,13 +155,29 @@ class CallCheck:
         """Compares each other representation with the dump that has its revision."""
         dumps = {answer.headers["Callcap-Revision"]: answer for answer in self._select_answers("dump")
                  if answer.status == 200}
-        for answer in self._select_answers(*VIEW_CHECKS):
+        checks = VIEW_CHECKS | COMPLETE_VIEW_CHECKS
+        for answer in self._select_answers(*checks):
+            dump_answer = dumps.get(answer.headers.get("Callcap-Revision", ""))
+            if answer.operation in COMPLETE_VIEW_CHECKS:
+                dump_answer = self._find_complete_dump(answer.start)
             if answer.status != 200:
                 self._reject_answer("wrong_view", answer)
-            elif dump_answer := dumps.get(answer.headers["Callcap-Revision"]):
+            elif dump_answer:
                 self._report.counts["views"] += 1
-                if not VIEW_CHECKS[answer.operation](*map(self._record.read_body, (answer, dump_answer))):
+                if not checks[answer.operation](*map(self._record.read_body, (answer, dump_answer))):
                     self._reject_answer("wrong_view", answer)
+
+    def _find_complete_dump(self, time: float) -> Exchange | None:
+        """Returns a dump without gaps from before `time`. No later revision can have other packets."""
+        return next((answer for answer in self._select_answers("dump")
+                     if answer.end <= time and answer.headers.get("Callcap-Gap-Count") == "0"), None)
+
+    def _check_modifications(self) -> None:
+        """Only a retry may be refused, because an attempt without an answer can have taken effect."""
+        first_attempts = {exchange.operation: exchange for exchange in reversed(self._exchanges)}
+        for answer in self._select_answers(*MODIFICATIONS):
+            if answer.status != 200 and answer is first_attempts[answer.operation]:
+                self._reject_answer("modification_refused", answer)
 
     def _check_access(self) -> None:
         for answer in self._select_answers("invalid_token"):

@@ -24,7 +24,7 @@ MAX_REQUESTS_PER_NODE = 6
 RETRY_COUNT = 6
 NO_CALL = -1
 VIEW_RESOURCES = {"pcap": "pcap", "deduplicated": "pcapng?deduplicate=true",
-                  "signaling_only": "pcapng?signaling_only=true"}
+                  "signaling_only": "pcapng?signaling_only=true", "audio": "wav", "messages": "messages"}
 
 # A sequence of requests that yields the time at which it must be resumed.
 Session = Iterator[float]

@@ -12,7 +12,8 @@ CLOCK_TOLERANCE = 0.15
 # Faults that excuse neither a gap nor a failed request.
 NON_FAILURE_KINDS = ("overload", "clock_step")
 # Failures after which a node delivers everything that it captured.
-LOSSLESS_KINDS = ("kill", "pause", "partition", "one_way_partition", "slow_disk")
+LOSSLESS_KINDS = ("kill", "pause", "partition", "one_way_partition", "slow_disk", "disk_full", "old_disk",
+                  "corrupt_disk")
 
 
 class Evidence:

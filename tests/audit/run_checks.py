@@ -93,8 +93,8 @@ def split_histories(evidence: Evidence, call: Call, exchanges: list[Exchange]) -
     """
     if not evidence.has_failure([call.proxy], call.start - RECOVERY_SECONDS, call.answer + INDEXING_SECONDS):
         return [exchanges]
-    return [[exchange for exchange in exchanges
-             if quote(call_id) in exchange.request or exchange.operation in ("search", "delete")]
+    return [[exchange for exchange in exchanges if quote(call_id) in exchange.request
+             or exchange.operation in ("search", "search_deleted", "delete")]
             for call_id in call.get_call_ids()]
 
 

@@ -1,10 +1,13 @@
 """Shows by mutation of a correct record that each check of tests/audit can fail."""
 
+import io
 import json
 import re
 import struct
+import wave
 from dataclasses import dataclass, field, replace
 from datetime import datetime, timezone
+from itertools import zip_longest
 from pathlib import Path
 from urllib.parse import quote
 
@@ -16,6 +19,7 @@ from tests.audit.plan import Fault, Plan
 from tests.audit.record import Exchange, Record
 from tests.audit.run_checks import check_run
 from tests.audit.traffic import compute_truth
+from tests.audit.views import decode_mu_law
 
 PLAN = Plan(469, 1_800_000_000, 25, 0.05, ["proxy1"], ["relay1"], ["gw1"], [])
 [CALL] = draw_calls(PLAN)
@@ -81,8 +85,27 @@ def build_view(operation, body):
 
 
 def build_pcap(packets):
-    return bytes(24) + b"".join(struct.pack("<IIII", 0, 0, len(frame), len(frame)) + frame
-                                for (_, _, frame), _ in packets)
+    data = bytes(24)
+    for (_, _, frame), time in packets:
+        seconds, microseconds = divmod(round((PLAN.start_unix_seconds + time) * 1e6), 10 ** 6)
+        data += struct.pack("<IIII", seconds, microseconds, len(frame), len(frame)) + frame
+    return data
+
+
+def build_messages(packets):
+    return {"messages": [{"text": text.decode()} for text in {frame[42:] for (_, _, frame), _ in packets}]}
+
+
+def build_wav(*points):
+    channels = [b"".join(frame[54:] for (point, is_outbound, frame), _ in PACKETS
+                         if point == channel_point and not is_outbound and len(frame) == 214)
+                for channel_point in points]
+    output = io.BytesIO()
+    with wave.open(output, "wb") as file:
+        file.setparams((2, 2, 8000, 0, "NONE", ""))
+        file.writeframes(b"".join(struct.pack("<hh", *map(decode_mu_law, codes))
+                                  for codes in zip_longest(*channels, fillvalue=0xFF)))
+    return output.getvalue()
 
 
 def build_gaps(node="relay1", start=0, end=30, reason="node_down"):
@@ -199,6 +222,15 @@ CASES = [
     ("wrong_view", build_view("pcap", build_pcap(INCOMPLETE_PACKETS)), {}),
     ("wrong_view", build_view("deduplicated", build_pcapng(PACKETS)), {}),
     ("wrong_view", build_view("signaling_only", build_pcapng(SIGNALING_PACKETS[1:])), {}),
+    ("wrong_view", build_view("pcap", build_pcap([(PACKETS[0][0], 0), *PACKETS[1:]])), {}),
+    (None, build_view("messages", build_messages(SIGNALING_PACKETS)), {}),
+    ("wrong_view", build_view("messages", build_messages(SIGNALING_PACKETS[1:])), {}),
+    (None, build_view("audio", build_wav("relay1/access", "relay1/core")), {}),
+    ("wrong_view", build_view("audio", build_wav("relay1/core", "relay1/access")), {}),
+    ("modification_refused", [*SEALED, Answer("keep", 404)], {}),
+    ("unexplained_gap", SEALED_WITH_GAP, {"faults": [replace(RELAY_FAILURE, kind="old_disk")]}),
+    (None, [SHED], {"faults": [replace(RELAY_FAILURE, kind="disk_full")]}),
+    ("shed_without_overload", [SHED], {"faults": [Fault("index2", "disk_full", 0, 30)]}),
 ]
 
 
