@@ -100,9 +100,15 @@ void UnsealedLegs::add_record(const LegId& id, const pb::Record& record, Timesta
   const Timestamp start_time = get_scope_time(record);
   auto start = std::ranges::find(leg.starts, start_time, &Start::time);
   if (start == leg.starts.end()) start = leg.starts.insert(start, {.time = start_time});
-  if (record.time() < start->record_time) return;
-  start->record_time = record.time();
-  start->terms = join_terms(make_search_entry(record));
+  const bool has_numbers =
+      !record.has_shed() || !record.shed().from_number().empty() || !record.shed().to_number().empty();
+  if (std::pair(has_numbers, record.time()) < std::pair(start->has_numbers, start->record_time)) return;
+  *start = {start_time, record.time(), join_terms(make_search_entry(record)), has_numbers};
+  // A shed call starts at its first refusal, which can be from a node that sees no SIP.
+  const auto source = std::ranges::find_if(leg.starts, &Start::has_numbers);
+  for (Start& other : leg.starts) {
+    if (!other.has_numbers && source != leg.starts.end()) other.terms = source->terms;
+  }
 }
 
 std::vector<LegId> UnsealedLegs::find_due_legs(Timestamp now, ShardMask shards,

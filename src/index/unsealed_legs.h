@@ -41,6 +41,7 @@ class UnsealedLegs {
     Timestamp time = 0;
     Timestamp record_time = 0;
     std::string terms;
+    bool has_numbers = false;
   };
   struct Leg {
     Timestamp due_time = kMaxTimestamp;

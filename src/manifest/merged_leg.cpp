@@ -88,7 +88,9 @@ pb::ManifestLeg merge_leg(const Call& call, const CallLeg& leg) {
   std::set<std::string> nodes;
   for (const pb::Record* record : leg.records) {
     if (record->has_leg_state() || record->has_fragment() || record->has_shed()) nodes.insert(record->node());
-    if (record->has_shed() && leg.states.empty()) {
+    // A node that sees no SIP publishes its refusal without numbers.
+    if (record->has_shed() && leg.states.empty() && state.from_number().empty() &&
+        state.to_number().empty()) {
       state.set_from_number(record->shed().from_number());
       state.set_to_number(record->shed().to_number());
     }

@@ -159,7 +159,8 @@ class CallCheck:
         for answer in self._select_answers(*checks):
             dump_answer = dumps.get(answer.headers.get("Callcap-Revision", ""))
             if answer.operation in COMPLETE_VIEW_CHECKS:
-                dump_answer = self._find_complete_dump(answer.start)
+                if not (dump_answer := self._find_complete_dump(answer.start)):
+                    continue
             if answer.status != 200:
                 self._reject_answer("wrong_view", answer)
             elif dump_answer:

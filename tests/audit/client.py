@@ -110,7 +110,7 @@ class Client:
                     break
         yield call.end + 61
         status = self._fetch_leg(call, call_id)
-        if status in (200, 410) and call.index % 10 == 0:
+        if status == 410 or (status == 200 and call.index % 10 == 0):
             self._search_call(call, "search")
         if status != 200:
             return
@@ -134,7 +134,8 @@ class Client:
 
     def _download_views(self, call: Call, call_id: str) -> None:
         for operation, resource in VIEW_RESOURCES.items():
-            self._send(call.index, operation, f"GET /v1/calls/{quote(call_id)}/{resource}")
+            if operation != "audio" or "rejected" not in call.features:
+                self._send(call.index, operation, f"GET /v1/calls/{quote(call_id)}/{resource}")
         dump = self._download_dump(call, "alias", f" Call-ID: {call_id} ")
         self._download_dump(call, "alias", dump.headers.get("Callcap-Id", call_id))
 

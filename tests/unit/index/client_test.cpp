@@ -44,6 +44,23 @@ TEST_F(ClientTest, SearchFindsSealedShedAndRunningCalls) {
   }
 }
 
+TEST_F(ClientTest, SearchFindsACallThatANodeWithoutSipShed) {
+  start_cluster();
+  for (const Duration proxy_delay : {-kMillisecond, Duration{0}, kMillisecond}) {
+    TestLeg on_relay = make_leg("shed" + std::to_string(proxy_delay));
+    TestLeg on_proxy = on_relay;
+    on_relay.from_number = on_relay.to_number = "";
+    on_proxy.to_number = std::to_string(kSecond + proxy_delay);
+    on_proxy.start += proxy_delay;
+    get_publisher("relay").publish_record(on_relay.make_shed("relay"));
+    get_publisher("proxy").publish_record(on_proxy.make_shed("relay"));
+    for (const Duration duration : {3 * kSecond, kMinute}) {
+      cluster->run_for(duration);
+      EXPECT_THAT(search_call_ids({.to_number = on_proxy.to_number}), ElementsAre(on_proxy.call_id));
+    }
+  }
+}
+
 TEST_F(ClientTest, SearchPagesThroughManyHoursInOrder) {
   start_cluster();
   std::vector<std::string> expected;
