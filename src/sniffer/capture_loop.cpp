@@ -151,7 +151,7 @@ pb::BatchMetadata CaptureLoop::save_progress() {
 }
 
 Task<> CaptureLoop::append_batch(CapturedBatch batch, SharedBytes encoded_batch) {
-  const BatchWrites writes = write_batch(batch.metadata, std::move(encoded_batch));
+  const BatchWrites writes = write_batch(batch.metadata, std::move(encoded_batch), batch.is_deferrable);
   // Files are removed after a batch that records the progress, so that a restart does not look for them.
   log_.remove_files(published_.time, options_.disk_budget * kDiskBudgetHeadroom);
   uncommitted_.push_back({writes, context_.loop.get_monotonic_time(), batch.metadata.ring_position(),
@@ -166,14 +166,14 @@ Task<> CaptureLoop::start_file(LogBatch checkpoint) {
     return encode_batch(checkpoint.metadata, {&checkpoint.payload, 1});
   });
   log_.start_file(get_slice(checkpoint.metadata.end_time()));
-  write_batch(checkpoint.metadata, std::move(encoded_batch));
+  write_batch(checkpoint.metadata, std::move(encoded_batch), /*is_deferrable=*/false);
   checkpoint_size_ = log_.get_files().rbegin()->second.size;
 }
 
 CaptureLoop::BatchWrites CaptureLoop::write_batch(const pb::BatchMetadata& metadata,
-                                                  SharedBytes encoded_batch) {
+                                                  SharedBytes encoded_batch, bool is_deferrable) {
   written_size_ += encoded_batch.size();
-  const LocalLog::PendingWrite write = log_.append_batch(std::move(encoded_batch));
+  const LocalLog::PendingWrite write = log_.append_batch(std::move(encoded_batch), is_deferrable);
   return {write.result, mirror_.send_batch(write.chunk, metadata)};
 }
 

@@ -49,7 +49,7 @@ class CaptureLoop {
   Task<> append_batch(CapturedBatch batch, SharedBytes encoded_batch);
   Task<> start_file(LogBatch checkpoint);
   // Starts the local and the mirror write.
-  BatchWrites write_batch(const pb::BatchMetadata& metadata, SharedBytes encoded_batch);
+  BatchWrites write_batch(const pb::BatchMetadata& metadata, SharedBytes encoded_batch, bool is_deferrable);
   Task<> monitor_disk_space();
   void report_metrics(pb::NodeStatus& status) const;
 

@@ -64,6 +64,9 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
     return result;
   if (!has_backlog) update_offset();
   result.batch = finish_batch(std::move(poll.position));
+  const BatchOutput& batch_output = result.batch->output;
+  result.batch->is_deferrable =
+      !has_input && !is_idle && batch_output.fragments.empty() && !batch_output.coverage;
   if (time_ == slice_end && input.is_checkpoint_due) result.batch->checkpoint = engine_.save_checkpoint();
   return result;
 }

@@ -30,6 +30,8 @@ struct CapturedBatch {
   size_t peer_update_count = 0;  // Of the received updates in the batch.
   BatchOutput output;
   std::optional<LogBatch> checkpoint;  // The state after the batch.
+  // No packet, peer update, fragment or coverage waits for its commit, and the next batch follows soon.
+  bool is_deferrable = false;
 };
 
 struct CaptureResult {

@@ -17,9 +17,9 @@ LocalLog::LocalLog(EventLoop& loop, Disk& disk, uint64_t incarnation,
   }
 }
 
-LocalLog::PendingWrite LocalLog::append_batch(SharedBytes batch) {
+LocalLog::PendingWrite LocalLog::append_batch(SharedBytes batch, bool is_deferrable) {
   auto& [file_slice, file] = *files_.rbegin();
-  PendingWrite write{{file_slice, file.size, std::move(batch)}, Future<Status>(loop_)};
+  PendingWrite write{{file_slice, file.size, std::move(batch), is_deferrable}, Future<Status>(loop_)};
   file.size += write.chunk.bytes.size();
   size_ += write.chunk.bytes.size();
   if (file.has_failed) {

@@ -28,7 +28,7 @@ class LocalLog {
 
   // Later batches go to a new file. The first must be a checkpoint.
   void start_file(int64_t file_slice) { files_.try_emplace(file_slice); }
-  PendingWrite append_batch(SharedBytes batch);
+  PendingWrite append_batch(SharedBytes batch, bool is_deferrable = false);
   // Removes the files that end at or before `published_time`, and then the oldest files until at most
   // `size_limit` bytes remain. Keeps the current file.
   void remove_files(Timestamp published_time, uint64_t size_limit);

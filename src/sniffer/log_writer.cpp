@@ -6,6 +6,19 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxOpenFiles = 3;
+constexpr Duration kMaxWriteDeferral = 500 * kMillisecond;
+
+// Adjacent chunks share a write, because each direct write waits for the disk.
+Status write_chunks(File& file, std::span<const LogChunk> chunks) {
+  while (!chunks.empty()) {
+    const uint64_t offset = chunks.front().offset;
+    std::vector<ByteView> pieces;
+    for (uint64_t end = offset; !chunks.empty() && chunks.front().offset == end; chunks = chunks.subspan(1))
+      end += pieces.emplace_back(chunks.front().bytes.get_view()).size();
+    RETURN_IF_ERROR(file.write_pieces_at(offset, pieces));
+  }
+  return absl::OkStatus();
+}
 
 }  // namespace
 
@@ -19,12 +32,18 @@ Future<Status> LogWriter::write_chunk(LogChunk chunk) {
   Group& group = get_next_group();
   group.size += chunk.bytes.size();
   backlog_size_ += chunk.bytes.size();
-  group.chunks_by_file[chunk.file_slice].push_back(std::move(chunk));
-  return start_commit();
+  const LogChunk& queued = group.chunks_by_file[chunk.file_slice].emplace_back(std::move(chunk));
+  return queued.is_deferrable ? start_commit() : flush_chunks();
 }
 
 Future<Status> LogWriter::remove_file(int64_t file_slice) {
   get_next_group().removed_files.push_back(file_slice);
+  return flush_chunks();
+}
+
+Future<Status> LogWriter::flush_chunks() {
+  get_next_group().is_flush_requested = true;
+  flush_requested_.notify_all();
   return start_commit();
 }
 
@@ -42,6 +61,8 @@ Future<Status> LogWriter::start_commit() {
 Task<> LogWriter::commit_groups() {
   is_committing_ = true;
   while (next_group_) {
+    co_await flush_requested_.wait_until([this] { return next_group_->is_flush_requested; },
+                                         kMaxWriteDeferral);
     const Group group = *std::exchange(next_group_, std::nullopt);
     Status status =
         co_await run_in_worker(loop_, WorkerPool::kLog, [&] { return commit_group(group); }, completion_);
@@ -70,7 +91,7 @@ Status LogWriter::write_file(int64_t file_slice, std::span<const LogChunk> chunk
                      disk_.open_file(name_.get_path(file_slice), Disk::OpenMode::kCreateIfMissing));
   }
   File& file = *open_files_[file_slice];
-  for (const LogChunk& chunk : chunks) RETURN_IF_ERROR(file.write_at(chunk.offset, chunk.bytes.get_view()));
+  RETURN_IF_ERROR(write_chunks(file, chunks));
   return file.sync_data();
 }
 

@@ -10,6 +10,7 @@ struct LogChunk {
   int64_t file_slice = 0;
   uint64_t offset = 0;
   SharedBytes bytes;
+  bool is_deferrable = false;  // Its write may wait up to 500 ms, to share a sync with later chunks.
 };
 
 // Writes the files of one log copy with group commit: the chunks queued during one sync share the next. Used
@@ -23,12 +24,15 @@ class LogWriter {
         disk_(disk),
         name_(std::move(name)),
         backlog_limit_(backlog_limit),
-        completion_(completion) {}
+        completion_(completion),
+        flush_requested_(loop) {}
 
   // The future is ready once `chunk` is synced or has failed.
   Future<Status> write_chunk(LogChunk chunk);
   // Removes the file after all earlier writes.
   Future<Status> remove_file(int64_t file_slice);
+  // Ends the wait of deferrable chunks. The future is ready after all earlier writes.
+  Future<Status> flush_chunks();
 
   const LogName& get_name() const { return name_; }
   size_t get_backlog_size() const { return backlog_size_; }
@@ -39,6 +43,7 @@ class LogWriter {
     std::map<int64_t, std::vector<LogChunk>> chunks_by_file;
     std::vector<int64_t> removed_files;
     size_t size = 0;
+    bool is_flush_requested = false;
   };
 
   Group& get_next_group();
@@ -52,6 +57,7 @@ class LogWriter {
   const LogName name_;
   const size_t backlog_limit_;
   const JobCompletion completion_;
+  Condition flush_requested_;
   size_t backlog_size_ = 0;
   std::optional<Group> next_group_;
   bool is_committing_ = false;

@@ -122,8 +122,8 @@ class MirrorRole final : public Role {
     response.set_copy_generation(copy.generation);
     if (request.file_slice() < copy.first_retained_slice) co_return response;
     copy.files.insert(request.file_slice());
-    const Future<Status> result =
-        copy.writer.write_chunk({request.file_slice(), request.offset(), message.attachments[0]});
+    const Future<Status> result = copy.writer.write_chunk(
+        {request.file_slice(), request.offset(), message.attachments[0], request.is_deferrable()});
     copy.remove_files_before(copy.first_retained_slice);
     co_await result.wait_until_ready();
     CO_RETURN_IF_ERROR(result.get_value());
@@ -145,6 +145,8 @@ class MirrorRole final : public Role {
 
   Task<StatusOr<WithAttachments<pb::Empty>>> read_chunk(pb::MirrorReadRequest request) {
     const LogName log{kMirrorDirectory, request.session_id()};
+    if (const auto entry = copies_.find(log.id); entry != copies_.end() && !entry->second.is_closed)
+      co_await entry->second.writer.flush_chunks().wait_until_ready();
     CO_ASSIGN_OR_RETURN(SharedBytes bytes, co_await run_in_worker(context_.loop, WorkerPool::kLog, [&] {
                           return read_log_range(context_.disk, log.get_path(request.file_slice()),
                                                 request.offset(), kReadSize);

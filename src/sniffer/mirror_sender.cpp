@@ -84,6 +84,7 @@ Task<bool> MirrorSender::write_chunk(std::shared_ptr<Session> session, LogChunk 
   request.body.set_session_id(session->id);
   request.body.set_file_slice(chunk.file_slice);
   request.body.set_offset(chunk.offset);
+  request.body.set_is_deferrable(chunk.is_deferrable);
   request.body.set_first_retained_slice(log_.get_files().begin()->first);
   *request.body.mutable_published() = to_proto(published_);
   *request.body.mutable_log_end() = to_proto(log_end_);

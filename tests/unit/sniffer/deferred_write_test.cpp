@@ -1,0 +1,94 @@
+#include "sniffer/log_writer.h"
+#include "unit/sniffer/sniffer_cluster.h"
+
+namespace callcap::testing {
+namespace {
+
+class LogWriterTest : public ::testing::Test {
+ protected:
+  LogWriterTest() {
+    pb::NodeInfo info;
+    info.set_name("node");
+    node = &cluster.add_node(info, [](NodeContext& context) {
+      return std::make_shared<LogWriter>(context.loop, context.disk, LogName{"log", 1}, 1 << 20);
+    });
+  }
+
+  Future<Status> write_text(uint64_t offset, std::string_view text, bool is_deferrable) {
+    const SharedBytes bytes(Bytes(text.begin(), text.end()));
+    return node->get_roles<LogWriter>()->write_chunk({0, offset, bytes, is_deferrable});
+  }
+  std::string read_text() {
+    const SimulatedDisk::Snapshot files = node->get_disk().take_snapshot();
+    return files.empty() ? "" : std::string(as_text(files.begin()->second));
+  }
+
+  SimulatedCluster cluster{{.seed = 1}};
+  SimulatedNode* node = nullptr;
+};
+
+TEST_F(LogWriterTest, DeferrableChunksAreAcknowledgedOnlyAfterTheirSharedSync) {
+  const Future<Status> first = write_text(0, "ab", true);
+  cluster.run_for(400 * kMillisecond);
+  const Future<Status> second = write_text(2, "cd", true);
+  cluster.run_for(50 * kMillisecond);
+  EXPECT_FALSE(first.is_ready());
+  EXPECT_EQ(read_text(), "");
+  cluster.run_for(100 * kMillisecond);
+  EXPECT_TRUE(first.is_ready() && second.is_ready());
+  node->get_disk().lose_power();
+  EXPECT_EQ(read_text(), "abcd");
+}
+
+TEST_F(LogWriterTest, OtherChunkEndsTheDeferralAndEachKeepsItsOffset) {
+  const Future<Status> deferred = write_text(4, "ef", true);
+  cluster.run_for(50 * kMillisecond);
+  write_text(0, "ab", true);
+  write_text(2, "cd", false);
+  cluster.run_for(50 * kMillisecond);
+  EXPECT_TRUE(deferred.is_ready());
+  EXPECT_EQ(read_text(), "abcdef");
+}
+
+// The relay has no traffic, but its calls are not yet sealed.
+class EmptyBatchTest : public SnifferClusterTest {
+ protected:
+  EmptyBatchTest() {
+    start_cluster();
+    schedule_calls(2 * kSecond);
+    run_to_random_phase(20 * kSecond);
+  }
+
+  pb::Coverage find_last_coverage() {
+    pb::Coverage last;
+    for (const FakeBackend::Item& item : backend.items) {
+      const auto* coverage = std::get_if<pb::Coverage>(&item);
+      if (coverage && coverage->node() == "relay" && coverage->range().end() > last.range().end())
+        last = *coverage;
+    }
+    return last;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, EmptyBatchTest, ::testing::Range(1, 9));
+
+TEST_P(EmptyBatchTest, MirrorCoversTheTimeUntilADestruction) {
+  const Timestamp failure_time = cluster.get_time();
+  get_relay().lose_power();
+  cluster.run_for(15 * kSecond);
+  EXPECT_GE(find_last_coverage().range().end(), failure_time - 150 * kMillisecond);
+}
+
+TEST_P(EmptyBatchTest, ImmediateRebootContinuesTheLog) {
+  const Timestamp failure_time = cluster.get_time();
+  const Timestamp state_start = find_last_coverage().state_start();
+  get_relay().lose_power();
+  reset_rings("relay");
+  get_relay().start_process();
+  cluster.run_for(20 * kSecond);
+  EXPECT_GT(find_last_coverage().range().end(), failure_time + kSliceDuration);
+  EXPECT_EQ(find_last_coverage().state_start(), state_start);
+}
+
+}  // namespace
+}  // namespace callcap::testing
