@@ -160,18 +160,22 @@ class KernelSource final : public PacketSource {
     };
     std::array<uint64_t, hook::kBufferCount> keys;
     for (size_t index = 0; index < keys.size(); ++index) keys[index] = get_key(index);
-    while (true) {
-      uint64_t oldest_key = UINT64_MAX;
-      for (const uint64_t key : keys) oldest_key = std::min(oldest_key, key);
-      position_.watermark_ns = std::max<uint64_t>(position_.watermark_ns, oldest_key / kKeyScale);
-      if (position_.watermark_ns >= limit_ns) return;
+    for (uint64_t oldest_key = std::ranges::min(keys);;) {
       const size_t index = oldest_key % kKeyScale;
       RingReader& buffer = buffers_[index];
-      batch_.add_record(*buffer.get_record(), to_timestamp(position_.watermark_ns));
-      buffer.skip_record();
-      if (buffer.is_record_busy()) return;
-      keys[index] = get_key(index);
-      if (batch_.is_full()) batch_.flush_observations(consumer);
+      uint64_t key = std::exchange(keys[index], UINT64_MAX);
+      oldest_key = UINT64_MAX;
+      for (const uint64_t other_key : keys) oldest_key = std::min(oldest_key, other_key);
+      // A CPU handles packets in bursts, so consecutive records are often in one buffer.
+      for (; key < oldest_key; key = get_key(index)) {
+        position_.watermark_ns = std::max<uint64_t>(position_.watermark_ns, key / kKeyScale);
+        if (position_.watermark_ns >= limit_ns) return;
+        batch_.add_record(*buffer.get_record(), to_timestamp(position_.watermark_ns));
+        buffer.skip_record();
+        if (buffer.is_record_busy()) return;
+        if (batch_.is_full()) batch_.flush_observations(consumer);
+      }
+      keys[index] = key;
     }
   }
 

@@ -7,21 +7,28 @@
 namespace callcap {
 namespace {
 
-pb::Record make_fragment_record(const Fragment& fragment) {
-  pb::Record record = make_record(fragment.leg, fragment.node, 0);
+pb::Record make_fragment_record(const EngineOptions& options, int64_t slice, const FragmentBuilder& builder) {
+  pb::Record record = make_record(builder.call.leg, options.node, 0);
   pb::FragmentRecord& fact = *record.mutable_fragment();
-  fact.set_incarnation(fragment.incarnation);
-  fact.set_slice(fragment.slice);
+  fact.set_incarnation(options.incarnation);
+  fact.set_slice(slice);
   fact.set_first_packet_offset(UINT32_MAX);
-  for (const Track& track : fragment.tracks) {
-    const uint32_t last_offset = track.packets.back().time_offset;
+  for (size_t index = 0; index < builder.tracks.size(); ++index) {
+    const Track& track = builder.tracks[index];
+    const ByteView records = builder.layout.records[index];
+    const uint32_t first_offset = load_unaligned<PacketRecord>(records.data()).time_offset;
+    const uint32_t last_offset =
+        load_unaligned<PacketRecord>(records.last(sizeof(PacketRecord)).data()).time_offset;
     fact.add_track_keys(track.key);
-    fact.add_track_packet_counts(track.packets.size());
-    fact.set_first_packet_offset(std::min(fact.first_packet_offset(), track.packets.front().time_offset));
+    fact.add_track_packet_counts(records.size() / sizeof(PacketRecord));
+    fact.set_first_packet_offset(std::min(fact.first_packet_offset(), first_offset));
     fact.set_last_packet_offset(std::max(fact.last_packet_offset(), last_offset));
     if (!track.is_signaling) fact.set_last_media_offset(std::max(fact.last_media_offset(), last_offset));
   }
-  record.set_time(get_slice_start(fragment.slice) + fact.first_packet_offset());
+  record.set_time(get_slice_start(slice) + fact.first_packet_offset());
+  fact.set_call_age_milliseconds(std::max<Duration>(0, record.time() - builder.call.time) / kMillisecond);
+  for (const uint64_t key : builder.resolved_gap_keys) fact.add_resolved_gap_keys(key);
+  for (const uint32_t key : builder.partial_track_keys) fact.add_partial_track_keys(key);
   return record;
 }
 
@@ -85,24 +92,26 @@ void FragmentSet::defer_copies() {
   for (FragmentBuilder& builder : builders_) builder.payloads.defer_copies();
 }
 
+void FragmentSet::lay_out_fragments(const EngineOptions& options, int64_t slice) {
+  Fragment fragment = {.node = options.node, .incarnation = options.incarnation, .slice = slice};
+  for (FragmentBuilder& builder : builders_) {
+    if (!builder.layout.tracks.empty()) continue;
+    fragment.leg = builder.call.leg;
+    fragment.tracks.swap(builder.tracks);
+    builder.layout = lay_out_fragment(fragment, builder.reserved_counts);
+    fragment.tracks.swap(builder.tracks);
+  }
+}
+
 void FragmentSet::emit_fragments(const EngineOptions& options, int64_t slice,
                                  std::vector<EmittedFragment>& output) {
+  lay_out_fragments(options, slice);
   for (FragmentBuilder& builder : builders_) {
     if (builder.tracks.empty()) continue;
-    const Fragment fragment = {.leg = builder.call.leg,
-                               .node = options.node,
-                               .incarnation = options.incarnation,
-                               .slice = slice,
-                               .tracks = std::move(builder.tracks),
-                               .payloads = std::exchange(builder.payloads, {}).share_payloads()};
-    EmittedFragment& emitted = output.emplace_back(
-        serialize_fragment(fragment), builder.call.root.call_id_hash, make_fragment_record(fragment));
-    emitted.record.mutable_fragment()->set_call_age_milliseconds(
-        std::max<Duration>(0, emitted.record.time() - builder.call.time) / kMillisecond);
-    for (const uint64_t key : builder.resolved_gap_keys)
-      emitted.record.mutable_fragment()->add_resolved_gap_keys(key);
-    for (const uint32_t key : builder.partial_track_keys)
-      emitted.record.mutable_fragment()->add_partial_track_keys(key);
+    EmittedFragment& emitted =
+        output.emplace_back(SerializedFragment{builder.layout.tracks, builder.payloads.share_payloads()},
+                            builder.call.root.call_id_hash, make_fragment_record(options, slice, builder));
+    builder = {};
     if (options.store_fragment)
       emitted.storage_key = options.store_fragment(std::exchange(emitted.content, {}));
   }

@@ -54,6 +54,9 @@ class PayloadBuffer {
 struct FragmentBuilder {
   PayloadBuffer payloads;
   std::vector<Track> tracks;
+  // The packet counts of the first tracks, whose records are written to `layout` instead of Track::packets.
+  std::vector<uint32_t> reserved_counts;
+  FragmentLayout layout;
   CallReference call;
   std::vector<uint64_t> resolved_gap_keys;
   std::vector<uint32_t> partial_track_keys;
@@ -69,6 +72,8 @@ class FragmentSet {
   void allocate_buffers(BufferPool& pool);
   // Calls PayloadBuffer::defer_copies for each builder.
   void defer_copies();
+  // Sets the layout of each builder that has none. Its tracks must not change afterwards.
+  void lay_out_fragments(const EngineOptions& options, int64_t slice);
   // Moves the fragments to `output`.
   void emit_fragments(const EngineOptions& options, int64_t slice, std::vector<EmittedFragment>& output);
 

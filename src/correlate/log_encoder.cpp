@@ -25,6 +25,7 @@ uint32_t LogEncoder::add_track(const log_format::TrackDefinition& definition, By
   CALLCAP_CHECK(track < log_format::kMaxTrackCount);
   slice_.tracks.push_back({.stream = stream});
   append_entry(log_format::kTrack, track, header, definition, static_cast<uint8_t>(header.size()));
+  slice_.track_entries.push_back({definition, {cursor_ - header.size(), header.size()}});
   return track;
 }
 

@@ -17,11 +17,17 @@ struct LogTrack {
   uint32_t payload_size = 0;  // Excludes copies.
 };
 
+struct LogTrackEntry {
+  log_format::TrackDefinition definition;
+  ByteView header;  // In LogSlice::chunks.
+};
+
 // The log entries of one slice, which are also the engine's packet buffer. No entry spans two chunks.
 struct LogSlice {
   int64_t slice = 0;
   std::vector<SharedBytes> chunks;
   std::vector<LogTrack> tracks;
+  std::vector<LogTrackEntry> track_entries;  // Separate from `tracks`, which every packet uses.
   size_t byte_count = 0;
 };
 

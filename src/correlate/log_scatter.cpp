@@ -14,22 +14,30 @@ Track make_track(std::span<const CaptureInterface> interfaces, uint32_t key,
 LogScatter::LogScatter(LogSlice log, std::span<const CaptureInterface> interfaces)
     : log_(std::move(log)), interfaces_(interfaces), targets_(log_.tracks.size()) {}
 
-void LogScatter::set_builder(uint32_t track, FragmentBuilder& builder, bool has_whole_call) {
+void LogScatter::set_builder(uint32_t track, FragmentBuilder& builder, Role role) {
   const auto [entry, is_new] = builder_indexes_.try_emplace(&builder, builders_.size());
   if (is_new) builders_.push_back(&builder);
   targets_[track].builder_index = entry->second;
-  targets_[track].has_whole_call = has_whole_call;
+  targets_[track].role = role;
   builder.payloads.add_expected_size(log_.tracks[track].payload_size);
 }
 
-void LogScatter::add_track(uint32_t track, const log_format::TrackDefinition& definition, ByteView header) {
-  Target& target = targets_[track];
-  if (target.builder_index == 0) return;
-  std::vector<Track>& tracks = builders_[target.builder_index]->tracks;
-  target.track_index = tracks.size();
-  tracks.push_back(make_track(interfaces_, 2 * track, definition));
-  tracks.back().header.assign(header.begin(), header.end());
-  target.packets.reserve(log_.tracks[track].packet_count);
+void LogScatter::add_tracks() {
+  for (uint32_t index = 0; index < targets_.size(); ++index) {
+    Target& target = targets_[index];
+    if (target.builder_index == 0) continue;
+    FragmentBuilder& builder = *builders_[target.builder_index];
+    const auto& [definition, header] = log_.track_entries[index];
+    target.track_index = builder.tracks.size();
+    Track& track = builder.tracks.emplace_back(make_track(interfaces_, 2 * index, definition));
+    track.header.assign(header.begin(), header.end());
+    if (target.role == Role::kDeferred) {
+      track.packets.resize(log_.tracks[index].packet_count);
+      target.next_record = reinterpret_cast<uint8_t*>(track.packets.data());
+    } else {
+      builder.reserved_counts.push_back(log_.tracks[index].packet_count);
+    }
+  }
 }
 
 [[gnu::always_inline]] inline void LogScatter::add_packet(const LoggedPacket& packet) {
@@ -41,7 +49,7 @@ void LogScatter::add_track(uint32_t track, const log_format::TrackDefinition& de
 // The rank is the packet's order among all observations with its time, or 0 wherever that gives the same
 // order within its call, because zeros compress best.
 inline uint16_t LogScatter::take_tie_rank(Timestamp time, const Target& target) {
-  if (!target.has_whole_call) unranked_time_ = time;
+  if (target.role != Role::kFirstLeg) unranked_time_ = time;
   const uint32_t previous_builder_index = std::exchange(builder_index_, target.builder_index);
   if (std::exchange(time_, time) != time) return node_rank_ = 0;
   node_rank_ += node_rank_ < UINT16_MAX;
@@ -50,7 +58,8 @@ inline uint16_t LogScatter::take_tie_rank(Timestamp time, const Target& target) 
 }
 
 // The tag of a payload holds the builder that has it and its offset there.
-inline uint32_t LogScatter::store_payload(const LoggedPacket& packet, uint32_t builder_index) {
+[[gnu::always_inline]] inline uint32_t LogScatter::store_payload(const LoggedPacket& packet,
+                                                                 uint32_t builder_index) {
   if (!packet.payload_tag) return payloads_[builder_index].append_payload(packet.payload);
   if (*packet.payload_tag >> 32 != builder_index)
     *packet.payload_tag =
@@ -64,7 +73,7 @@ void LogScatter::scatter_block() {
   for (const LoggedPacket& packet : packets) {
     const Target& target = targets_[packet.track];
     __builtin_prefetch(&payloads_[target.builder_index]);
-    prefetch_line(target.packets.data(), (target.packets.size() + 1) * sizeof(PacketRecord) - 1);
+    prefetch_line(target.next_record, sizeof(PacketRecord) - 1);
   }
   for (const LoggedPacket& packet : packets) {
     if (!packet.is_copy) payloads_[targets_[packet.track].builder_index].prefetch_end();
@@ -74,14 +83,20 @@ void LogScatter::scatter_block() {
     Target& target = targets_[packet.track];
     const uint16_t tie_rank = take_tie_rank(packet.time, target);
     if (target.builder_index == 0) continue;
-    PacketRecord& record = target.packets.emplace_back() = packet.make_record();
+    PacketRecord record = packet.make_record();
     record.time_offset = packet.time - slice_start;
     record.tie_rank = tie_rank;
     record.payload_offset = store_payload(packet, target.builder_index);
+    store_unaligned(target.next_record, record);
+    target.next_record += sizeof(record);
   }
 }
 
 void LogScatter::scatter_log() {
+  for (Target& target : targets_) {
+    if (target.role != Role::kDeferred)
+      target.next_record = builders_[target.builder_index]->layout.records[target.track_index].data();
+  }
   payloads_.resize(builders_.size());
   tie_times_.resize(builders_.size(), -1);
   for (size_t index = 1; index < builders_.size(); ++index)
@@ -106,10 +121,6 @@ void LogScatter::scatter_log() {
 
   for (size_t index = 1; index < builders_.size(); ++index)
     builders_[index]->payloads = std::move(payloads_[index]);
-  for (Target& target : targets_) {
-    if (target.builder_index != 0)
-      builders_[target.builder_index]->tracks[target.track_index].packets = std::move(target.packets);
-  }
 }
 
 }  // namespace callcap

@@ -15,28 +15,36 @@ Track make_track(std::span<const CaptureInterface> interfaces, uint32_t key,
 // state of the engine, so it can run on another thread.
 class LogScatter {
  public:
+  enum class Role : uint8_t {
+    kFirstLeg,  // The builder is the first fragment of its call in this slice.
+    kOtherLeg,
+    kDeferred,  // The builder is no fragment, and gets its records in Track::packets.
+  };
+
   // `interfaces` and the builders must outlive the object.
   LogScatter(LogSlice log, std::span<const CaptureInterface> interfaces);
 
   std::span<const LogTrack> get_tracks() const { return log_.tracks; }
   const std::vector<SharedBytes>& get_chunks() const { return log_.chunks; }
-  // Tracks without a builder are discarded. `has_whole_call` is false if the packets can join a call that has
-  // packets of this slice in another builder.
-  void set_builder(uint32_t track, FragmentBuilder& builder, bool has_whole_call);
-  // Appends the tracks and their payloads to the builders, and releases the log.
+  // Tracks without a builder are discarded.
+  void set_builder(uint32_t track, FragmentBuilder& builder, Role role);
+  // Adds the tracks, without their packets, to the builders, which must have none yet.
+  void add_tracks();
+  // Writes the records and payloads, and releases the log. The fragments must have their layouts.
   void scatter_log();
 
  private:
   friend LogDecoder;
 
-  struct alignas(32) Target {
-    std::vector<PacketRecord> packets;
+  struct Target {
+    uint8_t* next_record = nullptr;
     uint32_t builder_index = 0;  // 0 if the track has no builder.
-    uint32_t track_index : 31 = 0;
-    bool has_whole_call : 1 = false;
+    Role role = Role::kDeferred;
+    uint32_t track_index : 24 = 0;
   };
 
-  void add_track(uint32_t track, const log_format::TrackDefinition& definition, ByteView header);
+  void add_track(uint32_t /*track*/, const log_format::TrackDefinition& /*definition*/, ByteView /*header*/) {
+  }
   void add_packet(const LoggedPacket& packet);
   void add_control(log_format::ControlType /*type*/, ByteView /*body*/) {}
 

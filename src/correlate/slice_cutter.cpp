@@ -160,7 +160,8 @@ class SliceCutter::Cut {
     const bool is_deferred = summary.sole_owner ? summary.has_late_verdict
                                                 : (summary.has_pending || summary.has_provisional ||
                                                    summary.has_captured || summary.has_candidates);
-    if (is_deferred) return scatter_.set_builder(index, defer_track(track.stream), false);
+    if (is_deferred)
+      return scatter_.set_builder(index, defer_track(track.stream), LogScatter::Role::kDeferred);
     mark_released(*stream, range_);
     if (!summary.sole_owner) {
       state_.statistics.discarded_packet_count += track.packet_count;
@@ -168,7 +169,8 @@ class SliceCutter::Cut {
     }
     const CallReference& call = summary.sole_owner->call;
     const bool is_first_leg = first_legs_by_root_.try_emplace(call.root, call.leg).first->second == call.leg;
-    scatter_.set_builder(index, fragments_.get_builder(call), is_first_leg);
+    scatter_.set_builder(index, fragments_.get_builder(call),
+                         is_first_leg ? LogScatter::Role::kFirstLeg : LogScatter::Role::kOtherLeg);
   }
 
   void plan_signaling(BufferedSlice& input) {
@@ -194,13 +196,15 @@ class SliceCutter::Cut {
 
   // Must not use `state_`.
   std::vector<EmittedFragment> build_fragments() {
-    scatter_.scatter_log();
+    scatter_.add_tracks();
     for (size_t index = 0; index < signaling_.size(); ++index) {
       const Bytes& upcoming = signaling_[std::min(index + 4, signaling_.size() - 1)].assigned->packet.frame;
       prefetch_memory(upcoming.data(), upcoming.size());
       const auto& [assigned, builder, first_key] = signaling_[index];
       insert_signaling_packet(options_, *assigned, first_key, *builder);
     }
+    fragments_.lay_out_fragments(options_, get_slice(range_.start));
+    scatter_.scatter_log();
     std::vector<EmittedFragment> fragments;
     fragments_.emit_fragments(options_, get_slice(range_.start), fragments);
     return fragments;

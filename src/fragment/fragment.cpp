@@ -1,5 +1,6 @@
 #include "fragment/fragment.h"
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,13 +13,6 @@ namespace {
 
 constexpr uint8_t kFormatVersion = 1;
 constexpr size_t kMinSerializedTrackSize = 10;
-
-void write_track(const Track& track, ByteWriter& writer) {
-  write_track_descriptor(track, track.header, writer);
-  writer.write_varint(track.packets.size());
-  writer.write_bytes(
-      {reinterpret_cast<const uint8_t*>(track.packets.data()), track.packets.size() * sizeof(PacketRecord)});
-}
 
 ByteView read_packet_bytes(ByteReader& reader) {
   return reader.read_bytes(reader.read_count(sizeof(PacketRecord)) * sizeof(PacketRecord));
@@ -56,20 +50,45 @@ void write_frame(const Fragment& fragment, const Track& track, const PacketRecor
               destination + track.header.size());
 }
 
-SerializedFragment serialize_fragment(const Fragment& fragment) {
-  constexpr size_t kTypicalMetadataSize = 128;
-  size_t capacity = kTypicalMetadataSize;
-  for (const Track& track : fragment.tracks) {
-    capacity += kTypicalMetadataSize + track.packets.size() * sizeof(PacketRecord);
-  }
-  Bytes output;
-  output.reserve(capacity);
-  ByteWriter writer(output);
+FragmentLayout lay_out_fragment(const Fragment& fragment, std::span<const uint32_t> reserved_counts) {
+  constexpr size_t kTypicalDescriptorSize = 128;
+  const std::vector<Track>& tracks = fragment.tracks;
+  const auto get_packet_count = [&](size_t index) {
+    return index < reserved_counts.size() ? reserved_counts[index] : tracks[index].packets.size();
+  };
+  Bytes descriptors;
+  descriptors.reserve((1 + tracks.size()) * kTypicalDescriptorSize);
+  ByteWriter writer(descriptors);
   writer.write_fixed(kFormatVersion);
   write_fragment_descriptor(fragment, writer);
-  writer.write_varint(fragment.tracks.size());
-  for (const Track& track : fragment.tracks) write_track(track, writer);
-  return {SharedBytes(std::move(output)), fragment.payloads};
+  writer.write_varint(tracks.size());
+  absl::InlinedVector<size_t, 32> descriptor_offsets = {descriptors.size()};
+  size_t packet_count = 0;
+  for (size_t index = 0; index < tracks.size(); ++index) {
+    write_track_descriptor(tracks[index], tracks[index].header, writer);
+    writer.write_varint(get_packet_count(index));
+    descriptor_offsets.push_back(descriptors.size());
+    packet_count += get_packet_count(index);
+  }
+
+  const size_t size = descriptors.size() + packet_count * sizeof(PacketRecord);
+  const std::shared_ptr<uint8_t[]> storage(new uint8_t[size]);
+  FragmentLayout layout{{storage, {storage.get(), size}}, std::vector<MutableByteView>(tracks.size())};
+  uint8_t* cursor = std::copy_n(descriptors.data(), descriptor_offsets[0], storage.get());
+  for (size_t index = 0; index < tracks.size(); ++index) {
+    cursor = std::copy(descriptors.data() + descriptor_offsets[index],
+                       descriptors.data() + descriptor_offsets[index + 1], cursor);
+    const MutableByteView records = {cursor, get_packet_count(index) * sizeof(PacketRecord)};
+    if (index >= reserved_counts.size())
+      std::copy_n(reinterpret_cast<const uint8_t*>(tracks[index].packets.data()), records.size(), cursor);
+    layout.records[index] = records;
+    cursor += records.size();
+  }
+  return layout;
+}
+
+SerializedFragment serialize_fragment(const Fragment& fragment) {
+  return {lay_out_fragment(fragment, {}).tracks, fragment.payloads};
 }
 
 StatusOr<Fragment> parse_fragment(const SerializedFragment& serialized) {

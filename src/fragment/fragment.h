@@ -80,6 +80,15 @@ struct SerializedFragment {
   SharedBytes payloads;
 };
 
+// A serialized fragment whose packet records can still be written. They are not aligned.
+struct FragmentLayout {
+  SharedBytes tracks;
+  std::vector<MutableByteView> records;  // By track, inside `tracks`.
+};
+
+// Serializes `fragment`, with uninitialized space for `reserved_counts[index]` packets in place of those of
+// each of its first tracks.
+FragmentLayout lay_out_fragment(const Fragment& fragment, std::span<const uint32_t> reserved_counts);
 SerializedFragment serialize_fragment(const Fragment& fragment);
 // Validates every offset and size, so write_frame is safe on the result.
 StatusOr<Fragment> parse_fragment(const SerializedFragment& serialized);
