@@ -13,7 +13,7 @@ CLOCK_TOLERANCE = 0.15
 NON_FAILURE_KINDS = ("overload", "clock_step")
 # Failures after which a node delivers everything that it captured.
 LOSSLESS_KINDS = ("kill", "pause", "partition", "one_way_partition", "slow_disk", "disk_full", "old_disk",
-                  "corrupt_disk")
+                  "empty_disk", "corrupt_disk")
 
 
 class Evidence:
