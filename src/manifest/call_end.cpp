@@ -28,11 +28,14 @@ class CallEndFinder {
 
   CallEnd find_end() const {
     CallEnd end;
+    Timestamp last_evidence = std::max(call_.get_start(), last_media_ - kMediaTrailDuration);
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.states) {
         const pb::LegRecord& state = record->leg_state();
         CallEnd state_end = state.end() != 0 ? CallEnd{find_first_end(leg, *record), state.end_reason()}
                                              : infer_end(leg, *record);
+        const bool is_retransmission = state_end.time < state.end();
+        if (!is_retransmission) last_evidence = std::max(last_evidence, record->time());
         const bool is_open = end.is_open || state_end.is_open;
         if (state_end.time > end.time) end = std::move(state_end);
         end.is_open = is_open;
@@ -45,8 +48,6 @@ class CallEndFinder {
     const bool follows_media = (may_follow_media && end.time <= end.last_media) ||
                                (last_dialog_end_ < end.time && (last_media_ != 0 || has_capture_gap_) &&
                                 call_.is_answered() && !is_on_hold() && !is_only_dialog_observed_);
-    const Timestamp last_evidence =
-        std::max({call_.get_start(), last_signaling_, last_media_ - kMediaTrailDuration});
     end.earliest_time = follows_media ? std::min(end.time, last_evidence) : end.time;
     return end;
   }

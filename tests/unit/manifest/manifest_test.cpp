@@ -64,11 +64,15 @@ class ManifestTest : public testing::Test {
     return gap;
   }
 
-  std::vector<pb::Manifest> build_manifests(Timestamp sealed_at = 1) const {
+  std::vector<Call> get_calls() const {
     std::vector<const pb::Record*> pointers;
     for (const pb::Record& record : records) pointers.push_back(&record);
+    return assemble_calls(pointers);
+  }
+
+  std::vector<pb::Manifest> build_manifests(Timestamp sealed_at = 1) const {
     std::vector<pb::Manifest> manifests;
-    for (const Call& call : assemble_calls(pointers)) {
+    for (const Call& call : get_calls()) {
       manifests.push_back(build_manifest(call, find_call_end(call, coverage), coverage, sealed_at));
     }
     return manifests;
@@ -372,6 +376,15 @@ TEST_F(ManifestTest, RetransmittedByeAfterAnOutageDoesNotDelayTheEnd) {
   EXPECT_EQ(describe_end(), "bye 61");
   set_coverage("proxy", {{-1000, 25}, {50, 1000}});
   EXPECT_EQ(describe_end(), "bye 30");
+}
+
+TEST_F(ManifestTest, RetransmittedByeAndTrailingMediaTogetherDoNotDelayTheSeal) {
+  const TestLeg child{"child@host", get_time(1)};
+  records = {leg.make_state("proxy", get_time(2), get_time(40)), child.make_link(pb::LinkRecord::PARENT, leg),
+             child.make_state("proxy", get_time(2)), child.make_state("gateway", get_time(2), get_time(30)), leg.make_fragment("relay", get_time(36))};
+  set_coverage("proxy", {{-1000, 25}, {35, 20000}});
+  const Call call = get_calls().at(0);
+  EXPECT_EQ(find_call_end(call, coverage).earliest_time, get_time(36) - kMediaTrailDuration);
 }
 
 TEST_F(ManifestTest, GapsOfThePortsNextCallDoNotDelayAnEndThatTheB2buaMissed) {
