@@ -182,11 +182,14 @@ class Evaluator {
     for (; first != last; ++first) consensus.add_verdict(first->second, first->second.is_attributed());
     std::optional<Assessment> result = consensus.get_result(Evidence::kUpstream);
     if (!result || result->verdict.kind == Kind::kUnknown) return std::nullopt;
-    // Only RTP shows that packets before the upstream node's first have the same sender.
-    const bool is_unproven =
-        has_missed_start && stream_.key.kind != StreamKind::kRtp && !is_holder(result->verdict);
+    // Only RTP shows that packets before the upstream node's first have the same sender. For RTCP, all RTP
+    // with its SSRC must agree.
+    const bool is_unproven = has_missed_start && stream_.key.kind != StreamKind::kRtp &&
+                             !(stream_.key.kind == StreamKind::kRtcp && is_holder(result->verdict) &&
+                               assess_locally().verdict.has_same_owner(result->verdict));
     if (result->verdict.kind == Kind::kAmbiguous || is_unproven)
       result->verdict.add_candidates(assess_locally().verdict);
+    result->is_final &= !is_unproven;
     return result;
   }
 
@@ -279,7 +282,8 @@ class Evaluator {
         if (!is_successor(other, stream_, range_index_)) continue;
         (other.last_time > range_.start - kTimeTolerance ? adjacent : consensus)
             .add_range(other.ranges.back());
-        continues_copy |= !other.is_received && other.counters.forwarded_packet_count > other.counters.packet_count / 2;
+        continues_copy |=
+            !other.is_received && other.counters.forwarded_packet_count > other.counters.packet_count / 2;
       }
     }
     std::optional<Assessment> result = adjacent.get_result(Evidence::kContinuity);
@@ -289,7 +293,9 @@ class Evaluator {
     // A gateway can keep one SSRC per port. A relay that forwards a stale sender also forwards the real one.
     // A loss or a shed filter can hide the original of that sender's copy.
     const bool lacks_original = continues_copy && !stream_.is_received && range_.origins.empty();
-    return lacks_original || has_concurrent_stream(state_, stream_, range_index_) ? make_conflict(result->verdict) : addresses_;
+    return lacks_original || has_concurrent_stream(state_, stream_, range_index_)
+               ? make_conflict(result->verdict)
+               : addresses_;
   }
 
   // A sender that changes its SSRC or sequence number keeps its addresses, and its call if that holds them.

@@ -19,6 +19,8 @@ bool has_leg(const Call& call, const LegId& leg) {
   return leg == get_leg(call.get_call_id()) || leg == get_leg(call.get_call_id() + call.b2bua_suffix);
 }
 
+}  // namespace
+
 Route get_rtcp_route(Route route) {
   for (Hop& hop : route) {
     ++hop.source.port;
@@ -26,8 +28,6 @@ Route get_rtcp_route(Route route) {
   }
   return route;
 }
-
-}  // namespace
 
 Call make_call(int number) {
   const Endpoint caller = make_endpoint(fmt::format("198.19.0.{}", number), 7000 + 2 * number);

@@ -52,6 +52,7 @@ inline Route get_caller_route(const Call& call) {
 inline Route get_callee_route(const Call& call) {
   return {{call.callee, call.core}, {call.access, call.caller_public}};
 }
+Route get_rtcp_route(Route route);
 
 // The differences between one call's output and its packets.
 struct CallResult {

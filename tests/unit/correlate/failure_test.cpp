@@ -318,7 +318,8 @@ TEST(FailureTest, ForwardedStaleSenderWhoseOriginalIsHiddenStaysOutOfTheNextCall
     fabric.end_call(14, second);
     fabric.run_until(90);
     const CallResult result = fabric.check_call(second);
-    EXPECT_EQ(result.foreign_count + result.lost_count + result.withheld_count, 0) << "is_next_caller_silent=" << is_next_caller_silent;
+    EXPECT_EQ(result.foreign_count + result.lost_count + result.withheld_count, 0)
+        << "is_next_caller_silent=" << is_next_caller_silent;
   }
 }
 
@@ -331,14 +332,29 @@ TEST(FailureTest, StaleRtcpStaysOutOfTheNextCallAfterItsRtpHasExpired) {
   fabric.send_rtp(1.32, 4, get_caller_route(first), 10, first.id);
   fabric.end_call(4, first);
   fabric.send_call(7, 14, second, 20);
-  Hop rtcp_hop = {first.caller, first.access};
-  ++rtcp_hop.source.port;
-  ++rtcp_hop.destination.port;
-  fabric.send_udp(8, {rtcp_hop}, make_rtcp_packet(10, 0), first.id);
+  fabric.send_udp(8, get_rtcp_route({{first.caller, first.access}}), make_rtcp_packet(10, 0), first.id);
   fabric.run_until(90);
   const CallResult result = fabric.check_call(second);
   EXPECT_EQ(result.foreign_count + result.lost_count + result.withheld_count, 0);
   EXPECT_EQ(fabric.check_call(first).lost_count, 0);
+}
+
+TEST(FailureTest, StaleRtcpAndFaxThatARelayForwardedInItsOutageStayOutOfTheNextCall) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = make_call(2);
+  second.access = first.access;
+  const Route stale_route = {{first.caller, first.access}, {second.core, second.callee}};
+  fabric.get_node(kRelay).outage = get_range(4.5, 12);
+  fabric.send_call(1, 4, first, 10);
+  fabric.send_call(5, 25, second, 10);
+  fabric.send_rtp(5.4, 9, stale_route, 10, first.id, -500);
+  fabric.send_udp(7, get_rtcp_route(stale_route), make_rtcp_packet(10, 99), first.id);
+  fabric.send_udp(7, stale_route, Bytes(40, 5), first.id);
+  fabric.send_udp(16, get_caller_route(second), Bytes(40, 6), second.id);
+  fabric.run_until(90);
+  const CallResult result = fabric.check_call(second);
+  EXPECT_EQ(result.foreign_count + result.lost_count, 0);
 }
 
 TEST(FailureTest, RtcpOfSilentGatewayIsCaptured) {
