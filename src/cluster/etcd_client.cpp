@@ -1,185 +1,159 @@
 #include "cluster/etcd_client.h"
 
-#include <absl/strings/escaping.h>
-#include <absl/strings/numbers.h>
 #include <fmt/core.h>
-#include <httplib.h>
 
-#include <nlohmann/json.hpp>
+#include <random>
 #include <regex>
 
-#include "base/tls_groups.h"
+#include "cluster/grpc_call.h"
+#include "proto/etcd.pb.h"
 
 namespace callcap {
 namespace {
 
-using Json = nlohmann::json;
+constexpr char kRangeMethod[] = "/etcdserverpb.KV/Range";
+constexpr char kTransactionMethod[] = "/etcdserverpb.KV/Txn";
+constexpr char kWatchMethod[] = "/etcdserverpb.Watch/Watch";
 
-constexpr std::chrono::seconds kRequestTimeout{3};
+constexpr Duration kRequestTimeout = 3 * kSecond;
 // Long, because etcd would still do the work of an abandoned read, and again for its repetition.
-constexpr std::chrono::seconds kRangeTimeout{30};
-// A silent watch is replaced after a random time in this range, because its member may have failed without
-// closing it. With a constant, all nodes would reconnect at the same time after the last change.
-constexpr int kMinWatchTimeoutSeconds = 25;
-constexpr int kMaxWatchTimeoutSeconds = 55;
+constexpr Duration kRangeTimeout = 30 * kSecond;
+// A silent watch is probed after a random time in this range, because its member may have failed without
+// closing it. With a constant, all nodes would probe at the same time after the last change.
+constexpr Duration kMinProbeInterval = 15 * kSecond;
+constexpr Duration kMaxProbeInterval = 45 * kSecond;
+constexpr Duration kProbeTimeout = 10 * kSecond;
 
-// The JSON API omits fields that have their default value.
-const Json& get_field(const Json& object, const char* name) {
-  static const Json kNull;
-  const auto field = object.find(name);
-  return field == object.end() ? kNull : *field;
+EtcdEntry decode_entry(const pb::etcd::KeyValue& entry) {
+  return {entry.key(), entry.value(), entry.mod_revision()};
 }
 
-int64_t decode_integer(const Json& value) {
-  int64_t integer = 0;
-  return value.is_string() && absl::SimpleAtoi(value.get<std::string>(), &integer) ? integer : 0;
-}
-
-std::string decode_bytes(const Json& value) {
-  std::string bytes;
-  if (value.is_string()) absl::Base64Unescape(value.get<std::string>(), &bytes);
-  return bytes;
-}
-
-EtcdEntry decode_entry(const Json& entry) {
-  return {decode_bytes(get_field(entry, "key")), decode_bytes(get_field(entry, "value")),
-          decode_integer(get_field(entry, "mod_revision"))};
-}
-
-int64_t get_store_revision(const Json& response) {
-  return decode_integer(get_field(get_field(response, "header"), "revision"));
-}
-
-Json make_prefix_range(const std::string& prefix) {
-  std::string end = prefix;
-  ++end.back();
-  return {{"key", absl::Base64Escape(prefix)}, {"range_end", absl::Base64Escape(end)}};
+void set_prefix_range(auto& request, std::string prefix) {
+  request.set_key(prefix);
+  ++prefix.back();
+  request.set_range_end(prefix);
 }
 
 // Returns false if the watch cannot continue from `revision`, after a compaction or a restore from an old
 // disk.
-bool report_changes(const Json& result, int64_t& revision, const EtcdClient::ChangeHandler& on_change) {
-  if (get_field(result, "canceled") == true || get_store_revision(result) < revision) return false;
+bool report_changes(const std::string& message, int64_t& revision,
+                    const EtcdClient::ChangeHandler& on_change) {
+  pb::etcd::WatchResponse response;
+  if (!response.ParseFromString(message) || response.canceled() || response.header().revision() < revision)
+    return false;
   std::vector<EtcdEntry> entries;
-  for (const Json& event : get_field(result, "events")) {
-    EtcdEntry& entry = entries.emplace_back(decode_entry(get_field(event, "kv")));
+  for (const pb::etcd::WatchResponse::Event& event : response.events()) {
+    EtcdEntry& entry = entries.emplace_back(decode_entry(event.kv()));
     revision = entry.revision;
-    if (get_field(event, "type") == "DELETE") entry.revision = 0;
+    if (event.type() == pb::etcd::WatchResponse::Event::DELETE) entry.revision = 0;
   }
   return entries.empty() || on_change(std::move(entries), false);
+}
+
+StatusOr<std::string> receive_watch_response(GrpcCall& call) {
+  std::random_device random;
+  StatusOr<std::string> message =
+      call.receive_message(std::uniform_int_distribution(kMinProbeInterval, kMaxProbeInterval)(random));
+  if (!absl::IsDeadlineExceeded(message.status())) return message;
+  pb::etcd::WatchRequest probe;
+  probe.mutable_progress_request();
+  RETURN_IF_ERROR(call.send_message(probe.SerializeAsString(), /*is_last=*/false));
+  return call.receive_message(kProbeTimeout);
 }
 
 }  // namespace
 
 StatusOr<EtcdUrl> parse_etcd_url(std::string_view text) {
-  const std::regex pattern(R"(\s*(https://(?:[\w.-]+|\[[0-9a-fA-F:]+\]):(\d{1,5}))/?\s*)");
+  const std::regex pattern(R"(\s*(https://(?:([\w.-]+)|\[([0-9a-fA-F:]+)\]):(\d{1,5}))/?\s*)");
   std::cmatch match;
-  if (!std::regex_match(text.begin(), text.end(), match, pattern) || std::stoi(match[2]) > UINT16_MAX) {
+  if (!std::regex_match(text.begin(), text.end(), match, pattern) || std::stoi(match[4]) > UINT16_MAX) {
     return absl::InvalidArgumentError(
         fmt::format("etcd URL '{}' must have the form https://HOST:PORT", text));
   }
-  return EtcdUrl{match[1], static_cast<uint16_t>(std::stoi(match[2]))};
+  return EtcdUrl{match[1], match[match[2].matched ? 2 : 3], static_cast<uint16_t>(std::stoi(match[4]))};
 }
 
-std::shared_ptr<httplib::Client> EtcdClient::create_connection(const EtcdUrl& url) const {
-  auto connection = std::make_shared<httplib::Client>(url.text, files_.certificate_file, files_.key_file);
-  if (connection->is_valid()) SSL_CTX_set1_groups_list(connection->ssl_context(), kTlsGroups);
-  connection->set_ca_cert_path(files_.ca_file);
-  connection->enable_server_certificate_verification(true);
-  connection->set_tcp_nodelay(true);
-  connection->set_connection_timeout(kRequestTimeout);
-  connection->set_read_timeout(kRequestTimeout);
-  connection->set_write_timeout(kRequestTimeout);
-  return connection;
-}
-
-std::shared_ptr<httplib::Client> EtcdClient::create_watch_connection(const EtcdUrl& url,
-                                                                     std::chrono::seconds read_timeout) {
-  const auto connection = create_connection(url);
-  connection->set_read_timeout(read_timeout);
+StatusOr<std::shared_ptr<GrpcCall>> EtcdClient::start_call(const EtcdUrl& url, std::string_view method,
+                                                           const std::string& request) {
+  ASSIGN_OR_RETURN(const TlsContext context, create_tls_context(files_));
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);  // etcd 3.4 has no later version.
+  const bool is_watch = method == kWatchMethod;
+  // With this header, a member that is partitioned from the leader ends the watch, instead of staying silent.
+  ASSIGN_OR_RETURN(
+      std::shared_ptr<GrpcCall> call,
+      GrpcCall::start_call(*context, url.host, url.port, method, {is_watch ? "hasleader" : "", "true"}));
+  RETURN_IF_ERROR(call->send_message(request, /*is_last=*/!is_watch));
   const std::lock_guard lock(mutex_);
-  return watch_connection_ = connection;
+  if (method != kTransactionMethod) watch_call_ = call;
+  return call;
 }
 
-StatusOr<std::string> EtcdClient::post_request(const std::string& path, const std::string& body,
-                                               bool starts_watch) {
+template <typename Response>
+StatusOr<Response> EtcdClient::send_request(std::string_view method, const std::string& request,
+                                            Duration timeout) {
   std::string error;
   for (size_t attempt = 0; attempt < urls_.size(); ++attempt, ++url_index_) {
     const EtcdUrl& url = urls_[url_index_ % urls_.size()];
-    const auto connection =
-        starts_watch ? create_watch_connection(url, kRangeTimeout) : create_connection(url);
-    const httplib::Result result = connection->Post(path, body, "application/json");
-    if (result && result->status == 200) return result->body;
+    const StatusOr<std::shared_ptr<GrpcCall>> call = start_call(url, method, request);
+    const StatusOr<std::string> message = call.ok() ? (*call)->receive_message(timeout) : call.status();
+    if (Response response; message.ok() && response.ParseFromString(*message) && response.has_header())
+      return response;
     error = fmt::format("etcd at {}: {}", url.text,
-                        result ? result->body : httplib::to_string(result.error()) + " error");
+                        message.ok() ? "malformed response" : get_message(message.status()));
   }
   return absl::UnavailableError(error);
 }
 
 StatusOr<int64_t> EtcdClient::compare_and_put(const EtcdEntry& entry) {
-  const std::string key = absl::Base64Escape(entry.key);
-  Json transaction;
-  transaction["compare"][0] = {
-      {"key", key}, {"target", "MOD"}, {"mod_revision", std::to_string(entry.revision)}};
-  transaction["success"][0]["request_put"] = {{"key", key}, {"value", absl::Base64Escape(entry.value)}};
-  ASSIGN_OR_RETURN(const std::string body,
-                   post_request("/v3/kv/txn", transaction.dump(), /*starts_watch=*/false));
-  const Json response = Json::parse(body, nullptr, false);
-  if (get_field(response, "succeeded") != true)
-    return absl::AbortedError(entry.key + " was modified concurrently");
-  return get_store_revision(response);
+  pb::etcd::TxnRequest request;
+  pb::etcd::TxnRequest::Compare& compare = *request.add_compare();
+  compare.set_key(entry.key);
+  compare.set_target(pb::etcd::TxnRequest::Compare::MOD);
+  compare.set_mod_revision(entry.revision);
+  pb::etcd::TxnRequest::Put& put = *request.add_success()->mutable_request_put();
+  put.set_key(entry.key);
+  put.set_value(entry.value);
+  ASSIGN_OR_RETURN(
+      const auto response,
+      send_request<pb::etcd::TxnResponse>(kTransactionMethod, request.SerializeAsString(), kRequestTimeout));
+  if (!response.succeeded()) return absl::AbortedError(entry.key + " was modified concurrently");
+  return response.header().revision();
 }
 
 Status EtcdClient::watch_prefix(const std::string& prefix, const ChangeHandler& on_change) {
-  ASSIGN_OR_RETURN(const std::string body,
-                   post_request("/v3/kv/range", make_prefix_range(prefix).dump(), /*starts_watch=*/true));
-  const Json response = Json::parse(body, nullptr, false);
-  int64_t revision = get_store_revision(response);
-  if (revision == 0) return absl::UnavailableError("etcd's range response has no revision");
+  pb::etcd::RangeRequest request;
+  set_prefix_range(request, prefix);
+  ASSIGN_OR_RETURN(const auto response, send_request<pb::etcd::RangeResponse>(
+                                            kRangeMethod, request.SerializeAsString(), kRangeTimeout));
   std::vector<EtcdEntry> entries;
-  for (const Json& entry : get_field(response, "kvs")) entries.push_back(decode_entry(entry));
+  for (const pb::etcd::KeyValue& entry : response.kvs()) entries.push_back(decode_entry(entry));
   if (!on_change(std::move(entries), true)) return absl::OkStatus();
-  while (true) RETURN_IF_ERROR(stream_changes(prefix, revision, on_change));
+  const EtcdUrl& url = urls_[url_index_ % urls_.size()];
+  int64_t revision = response.header().revision();
+  while (true)
+    RETURN_IF_ERROR(add_context(stream_changes(url, prefix, revision, on_change), "etcd at " + url.text));
 }
 
-// Reports the changes after `revision` and advances it. Returns OK if the stream timed out.
-Status EtcdClient::stream_changes(const std::string& prefix, int64_t& revision,
+// Reports the changes after `revision` and advances it. Returns OK if a probe had no response, which some
+// versions of etcd omit until the first change.
+Status EtcdClient::stream_changes(const EtcdUrl& url, const std::string& prefix, int64_t& revision,
                                   const ChangeHandler& on_change) {
-  const EtcdUrl& url = urls_[url_index_ % urls_.size()];
-  std::random_device random;
-  const std::chrono::seconds timeout(
-      std::uniform_int_distribution(kMinWatchTimeoutSeconds, kMaxWatchTimeoutSeconds)(random));
-  const auto connection = create_watch_connection(url, timeout);
-  Json body = {{"create_request", make_prefix_range(prefix)}};
-  body["create_request"]["start_revision"] = std::to_string(revision + 1);
-  httplib::Request request;
-  request.method = "POST";
-  request.path = "/v3/watch";
-  // A member that is partitioned from the leader then ends the watch, instead of staying silent.
-  request.set_header("Grpc-Metadata-hasleader", "true");
-  request.body = body.dump();
-  std::string input;
-  std::optional<std::chrono::steady_clock::time_point> last_input_time;
-  request.content_receiver = [&](const char* data, size_t size, uint64_t /*offset*/,
-                                 uint64_t /*total_size*/) {
-    last_input_time = std::chrono::steady_clock::now();
-    input.append(data, size);
-    for (size_t line_end = 0; (line_end = input.find('\n')) != std::string::npos;
-         input.erase(0, line_end + 1)) {
-      const Json line = Json::parse(input.substr(0, line_end), nullptr, false);
-      if (!report_changes(get_field(line, "result"), revision, on_change)) return false;
-    }
-    return true;
-  };
-  connection->send(request);
-  if (last_input_time && std::chrono::steady_clock::now() - *last_input_time >= timeout)
-    return absl::OkStatus();
-  return absl::UnavailableError("etcd at " + url.text + " ended the watch");
+  pb::etcd::WatchRequest request;
+  set_prefix_range(*request.mutable_create_request(), prefix);
+  request.mutable_create_request()->set_start_revision(revision + 1);
+  ASSIGN_OR_RETURN(const std::shared_ptr<GrpcCall> call,
+                   start_call(url, kWatchMethod, request.SerializeAsString()));
+  StatusOr<std::string> message = call->receive_message(kRangeTimeout);
+  RETURN_IF_ERROR(message.status());
+  for (; message.ok(); message = receive_watch_response(*call)) {
+    if (!report_changes(*message, revision, on_change)) return absl::UnavailableError("the watch ended");
+  }
+  return absl::IsDeadlineExceeded(message.status()) ? absl::OkStatus() : message.status();
 }
 
 void EtcdClient::cancel_watch() {
   const std::lock_guard lock(mutex_);
-  if (watch_connection_) watch_connection_->stop();
+  if (const std::shared_ptr<GrpcCall> call = watch_call_.lock()) call->cancel_call();
 }
 
 }  // namespace callcap

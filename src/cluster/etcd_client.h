@@ -1,16 +1,13 @@
 #pragma once
 
 #include <atomic>
-#include <chrono>
 #include <mutex>
 
 #include "runtime/tls_network.h"
 
-namespace httplib {
-class Client;
-}
-
 namespace callcap {
+
+class GrpcCall;
 
 struct EtcdEntry {
   std::string key;
@@ -21,12 +18,13 @@ struct EtcdEntry {
 // The host and port of an etcd member.
 struct EtcdUrl {
   std::string text;
+  std::string host;
   uint16_t port = 0;
 };
 
 StatusOr<EtcdUrl> parse_etcd_url(std::string_view text);
 
-// A client of etcd's v3 JSON API. Methods block, try each member in turn, and are thread-safe.
+// A client of etcd's v3 gRPC API. Methods block, try each member in turn, and are thread-safe.
 class EtcdClient {
  public:
   // `is_complete` means that the entries are all that exist, not only those that changed. Returns false
@@ -45,18 +43,18 @@ class EtcdClient {
   void cancel_watch();
 
  private:
-  std::shared_ptr<httplib::Client> create_connection(const EtcdUrl& url) const;
-  // cancel_watch ends the requests of the result.
-  std::shared_ptr<httplib::Client> create_watch_connection(const EtcdUrl& url,
-                                                           std::chrono::seconds read_timeout);
-  StatusOr<std::string> post_request(const std::string& path, const std::string& body, bool starts_watch);
-  Status stream_changes(const std::string& prefix, int64_t& revision, const ChangeHandler& on_change);
+  StatusOr<std::shared_ptr<GrpcCall>> start_call(const EtcdUrl& url, std::string_view method,
+                                                 const std::string& request);
+  template <typename Response>
+  StatusOr<Response> send_request(std::string_view method, const std::string& request, Duration timeout);
+  Status stream_changes(const EtcdUrl& url, const std::string& prefix, int64_t& revision,
+                        const ChangeHandler& on_change);
 
   std::vector<EtcdUrl> urls_;
   TlsFiles files_;
   std::atomic<size_t> url_index_ = 0;
-  std::mutex mutex_;  // Guards `watch_connection_`.
-  std::shared_ptr<httplib::Client> watch_connection_;
+  std::mutex mutex_;  // Guards `watch_call_`.
+  std::weak_ptr<GrpcCall> watch_call_;
 };
 
 }  // namespace callcap
