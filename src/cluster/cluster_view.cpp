@@ -9,6 +9,7 @@ ClusterView::ClusterView(pb::ClusterState state) : state_(std::move(state)) {
             [](const pb::NodeInfo* left, const pb::NodeInfo* right) { return left->name() < right->name(); });
   auto topology = std::make_shared<Topology>();
   for (const pb::NodeInfo& node : state_.nodes()) {
+    nodes_by_name_.emplace(node.name(), &node);
     for (const pb::OwnedAddress& owned : node.addresses()) {
       const std::optional<IpAddress> address = parse_ip_address(owned.address());
       if (!address) continue;
@@ -22,9 +23,8 @@ ClusterView::ClusterView(pb::ClusterState state) : state_(std::move(state)) {
 }
 
 const pb::NodeInfo* ClusterView::find_node(std::string_view name) const {
-  const auto node = std::partition_point(get_nodes().begin(), get_nodes().end(),
-                                         [&](const pb::NodeInfo& other) { return other.name() < name; });
-  return node != get_nodes().end() && node->name() == name ? &*node : nullptr;
+  const auto entry = nodes_by_name_.find(absl::string_view(name.data(), name.size()));
+  return entry == nodes_by_name_.end() ? nullptr : entry->second;
 }
 
 std::shared_ptr<const ClusterView> ClusterView::replace_node(pb::NodeInfo node) const {

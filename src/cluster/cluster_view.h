@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
 
 #include "base/topology.h"
@@ -11,6 +13,7 @@ namespace callcap {
 class ClusterView {
  public:
   explicit ClusterView(pb::ClusterState state);
+  ClusterView(const ClusterView&) = delete;
 
   const pb::ClusterState& get_state() const { return state_; }
   // Sorted by name. Includes nodes that are down or decommissioned.
@@ -24,6 +27,7 @@ class ClusterView {
 
  private:
   pb::ClusterState state_;
+  absl::flat_hash_map<std::string, const pb::NodeInfo*> nodes_by_name_;
   std::shared_ptr<const Topology> topology_;
 };
 

@@ -13,6 +13,17 @@ constexpr Duration kMaxProbeInterval = 2 * kSecond;
 
 void Peers::start_serving() {
   register_rpc(network_, kProbe, [](pb::Empty request) -> Task<StatusOr<pb::Empty>> { co_return request; });
+  bundler_.start_serving();
+}
+
+Task<StatusOr<Message>> Peers::send_bundled_request(std::string home_node, std::string node,
+                                                    const char* method, Message request, Duration timeout) {
+  const Timestamp deadline = loop_.get_monotonic_time() + timeout;
+  if (std::optional<std::string> body = co_await bundler_.send_request(home_node, node, method, request.body))
+    co_return Message{*std::move(body)};
+  // If this process was paused, the deadline has passed through no fault of `node`.
+  const Duration remaining = std::max(deadline - loop_.get_monotonic_time(), timeout / 2);
+  co_return co_await send_request(std::move(node), method, std::move(request), remaining);
 }
 
 Task<StatusOr<Message>> Peers::send_request(std::string node, std::string method, Message request,

@@ -1,8 +1,6 @@
 #pragma once
 
-#include "cluster/membership.h"
-#include "runtime/event_loop.h"
-#include "runtime/network.h"
+#include "cluster/request_bundler.h"
 
 namespace callcap {
 
@@ -12,8 +10,12 @@ inline constexpr RpcMethod<pb::Empty, pb::Empty> kProbe{"node.probe", RpcDeliver
 // RPC to nodes by name, with a failure detector that all roles share. Used on the event loop only.
 class Peers {
  public:
-  Peers(EventLoop& loop, Network& network, Membership& membership)
-      : loop_(loop), network_(network), membership_(membership) {}
+  Peers(EventLoop& loop, Network& network, Membership& membership,
+        int min_bundling_node_count = kMinBundlingNodeCount)
+      : loop_(loop),
+        network_(network),
+        membership_(membership),
+        bundler_(loop, network, membership, *this, min_bundling_node_count) {}
 
   // Serializes `request` before it returns, so the task owns its arguments. `node` may be this node.
   template <typename Request, typename Response>
@@ -23,22 +25,37 @@ class Peers {
         send_request(std::move(node), method.name, internal::encode_request(method, request), timeout));
   }
 
+  // As call_rpc, for background requests without attachments that may take 0.2 s longer. In a large cluster,
+  // requests with the same `home_node` share their messages. That is the sender if it writes to a few nodes
+  // that all write to, and the destination if a few senders write to all.
+  template <typename Request, typename Response>
+  Task<StatusOr<Response>> call_bundled_rpc(std::string home_node, std::string node,
+                                            RpcMethod<Request, Response> method,
+                                            const std::type_identity_t<Request>& request, Duration timeout) {
+    return internal::decode_response<Response>(
+        send_bundled_request(std::move(home_node), std::move(node), method.name,
+                             {request.SerializeAsString(), {}, method.delivery}, timeout));
+  }
+
   // True from a request to `node` that timed out or was Unavailable until `node` answers a request or a
   // background probe. A hint for choosing among nodes, never a reason to skip a required one.
   bool is_suspected(std::string_view node) const { return suspected_nodes_.contains(node); }
 
   Task<Status> send_probe(std::string node);
-  // Answers the probes of other nodes.
+  // Answers the probes and bundles of other nodes.
   void start_serving();
 
  private:
   Task<StatusOr<Message>> send_request(std::string node, std::string method, Message request,
                                        Duration timeout);
+  Task<StatusOr<Message>> send_bundled_request(std::string home_node, std::string node, const char* method,
+                                               Message request, Duration timeout);
   Task<> probe_node(std::string node, uint64_t suspicion_id);
 
   EventLoop& loop_;
   Network& network_;
   Membership& membership_;
+  RequestBundler bundler_;
   std::map<std::string, uint64_t, std::less<>> suspected_nodes_;  // To the ID of the suspicion.
   uint64_t next_suspicion_id_ = 0;
 };

@@ -52,7 +52,8 @@ Task<bool> send_batches(PublisherState& state, const std::string& node, ShardMas
   pb::WriteRowsRequest request;
   request.set_epoch(layout->map.epoch());
   for (const auto& batch : delivery.batches) request.add_batches(batch->bytes);
-  const auto response = co_await state.context.peers.call_rpc(node, kPublishRows, request, kIndexRpcTimeout);
+  const auto response = co_await state.context.peers.call_bundled_rpc(state.context.name, node, kPublishRows,
+                                                                      request, kIndexRpcTimeout);
   if (!response.ok()) co_return false;
 
   state.layouts.update_layout(response->state().shard_map());

@@ -157,6 +157,7 @@ class Node {
     node.set_is_sniffer(options_.is_sniffer);
     node.set_is_store(options_.is_store);
     node.set_is_index(options_.is_index);
+    node.set_serves_bundles(true);
     ASSIGN_OR_RETURN(const DiskSpace space, disk_->get_space());
     set_disk_space(node, registration_, space);
     if (!options_.is_sniffer) return node;

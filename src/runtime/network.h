@@ -44,9 +44,10 @@ class Network {
   // `handler` lives as long as the network, so it may be a capturing coroutine lambda.
   void register_handler(std::string method, Handler handler);
 
- protected:
   // Returns Unavailable if `method` has no handler, as while a node starts.
   Task<StatusOr<Message>> dispatch_request(std::string method, Message request);
+
+ protected:
   static Status make_timeout_error(Duration timeout);
 
  private:

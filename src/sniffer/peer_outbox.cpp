@@ -15,6 +15,11 @@ constexpr Duration kFastRetryPeriod = 10 * kSecond;
 constexpr Duration kFastRetryDelay = 100 * kMillisecond;
 constexpr Duration kSlowRetryDelay = kSecond;
 
+bool has_only_watermark(const pb::PeerDeliveryRequest& request) {
+  return request.updates_size() == 1 && request.updates(0).signaling().empty() &&
+         request.updates(0).media().empty();
+}
+
 }  // namespace
 
 std::vector<pb::QueuedPeerUpdate> make_queued_updates(std::vector<AddressedPeerUpdate> updates,
@@ -78,7 +83,7 @@ Task<> PeerOutbox::send_or_retry(Channel& channel) {
     while (!channel.updates.empty() && channel.updates.front().queued_at() < expiry) {
       remove_first_update(channel);
     }
-    channel.next_unsent_number = channel.first_number;
+    channel.next_unsent_number = channel.direct_end_number = channel.first_number;
     if (channel.updates.empty() || co_await send_request(channel, 0)) break;
   }
   channel.is_retrying = false;
@@ -90,17 +95,24 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
   pb::PeerDeliveryRequest request;
   request.set_sender(context_.name);
   request.set_session_id(session_id_);
-  request.set_first_number(channel.next_unsent_number);
+  request.set_first_number(std::max(channel.direct_end_number, channel.first_number));
   request.set_first_retained_number(channel.first_number);
-  size_t index = channel.next_unsent_number - channel.first_number;
+  size_t index = request.first_number() - channel.first_number;
   for (size_t size = 0; index < channel.updates.size() && size < size_limit; ++index) {
     *request.add_updates() = channel.updates[index].update();
     size += channel.updates[index].ByteSizeLong();
   }
   const uint64_t end_number = channel.next_unsent_number = channel.first_number + index;
 
-  const StatusOr<pb::Empty> response = co_await context_.peers.call_rpc(
-      channel.updates.front().destination(), kDeliverPeerUpdates, request, kRequestTimeout);
+  const std::string& node = channel.updates.front().destination();
+  StatusOr<pb::Empty> response;
+  if (has_only_watermark(request)) {
+    response =
+        co_await context_.peers.call_bundled_rpc(node, node, kDeliverPeerUpdates, request, kRequestTimeout);
+  } else {
+    channel.direct_end_number = end_number;
+    response = co_await context_.peers.call_rpc(node, kDeliverPeerUpdates, request, kRequestTimeout);
+  }
   while (response.ok() && channel.first_number < end_number) remove_first_update(channel);
   co_return response.ok();
 }

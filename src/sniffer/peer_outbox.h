@@ -39,6 +39,8 @@ class PeerOutbox {
     size_t size = 0;
     uint64_t first_number = 0;  // Of updates.front().
     uint64_t next_unsent_number = 0;
+    // Later updates may be in a bundle. The next request repeats them, because it can overtake that bundle.
+    uint64_t direct_end_number = 0;
     bool is_retrying = false;
   };
 

@@ -15,7 +15,11 @@ struct SimulatedSystem::Process {
 };
 
 SimulatedSystem::SimulatedSystem(const traffic::TrafficModel& model, int index_node_count, bool is_overloaded)
-    : SimulatedCluster({.seed = model.get_scenario().seed, .synchronize_clocks = true}),
+    : SimulatedCluster(
+          {.seed = model.get_scenario().seed,
+           .synchronize_clocks = true,
+           // Even seeds bundle their requests as a large cluster does.
+           .min_bundling_node_count = model.get_scenario().seed % 2 == 0 ? 0 : kMinBundlingNodeCount}),
       is_overloaded_(is_overloaded) {
   const auto topology =
       nlohmann::json::parse(model.get_topology().format_json(traffic::TopologyFormat::kLiveCluster));

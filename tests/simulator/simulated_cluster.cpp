@@ -28,7 +28,7 @@ struct SimulatedNode::Process {
   Process(SimulatedNode& node, SimulatedCluster& cluster, const SimulationOptions& options)
       : loop(cluster, node.clocks_, node.disk_),
         network(cluster, cluster.get_links(), loop, node.address_),
-        peers(loop, network, cluster.get_membership()),
+        peers(loop, network, cluster.get_membership(), options.min_bundling_node_count),
         true_clock(cluster, loop),
         synchronized_clock(node.info_.name(), loop, network, node.disk_, cluster.get_membership()),
         context{.name = node.info_.name(),
@@ -121,6 +121,7 @@ SimulatedNode& SimulatedCluster::add_node(pb::NodeInfo info, SimulatedNode::Role
     info.set_free_disk_sixteenths(16);
   }
   info.set_registered_at(get_time());
+  info.set_serves_bundles(true);
   membership_.register_node(info);
   std::unique_ptr<SimulatedNode>& node = nodes_[info.name()];
   node = std::make_unique<SimulatedNode>(*this, info, std::move(create_roles));

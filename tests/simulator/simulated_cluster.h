@@ -69,6 +69,7 @@ struct SimulationOptions {
   // Runs SynchronizedClock before the roles start. Otherwise cluster time is true time and roles start at
   // once.
   bool synchronize_clocks = false;
+  int min_bundling_node_count = kMinBundlingNodeCount;
 };
 
 // Nodes on virtual time, network and disks. Equal seeds and calls give equal runs.

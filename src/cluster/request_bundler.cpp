@@ -1,0 +1,117 @@
+#include "cluster/request_bundler.h"
+
+#include "base/hash.h"
+#include "cluster/peers.h"
+
+namespace callcap {
+namespace {
+
+// A larger body costs more to copy through a hub than its own message does.
+constexpr size_t kMaxBodySize = size_t{16} << 10;
+// Of the queued and unanswered requests, each counted with kRequestOverhead. Others are sent directly.
+constexpr size_t kMaxPendingSize = size_t{64} << 20;
+constexpr size_t kRequestOverhead = 512;
+// A node answers a bundle after this time without the missing responses, so that they delay no others.
+constexpr Duration kPartialResponseDelay = kSecond;
+constexpr Duration kFallbackDelay = kPartialResponseDelay + 400 * kMillisecond;
+constexpr Duration kBundleTimeout = 3 * kSecond;
+
+}  // namespace
+
+void RequestBundler::start_serving() {
+  register_rpc(network_, kDeliverBundle,
+               [this](pb::RequestBundle bundle) { return serve_bundle(std::move(bundle)); });
+}
+
+const pb::NodeInfo* RequestBundler::find_hub(const std::string& home_node) {
+  if (auto view = membership_.get_view(); view != view_) {
+    view_ = std::move(view);
+    hubs_.clear();
+    for (const pb::NodeInfo& node : view_->get_nodes()) {
+      if (node.is_index() && node.serves_bundles() && !node.is_decommissioned()) hubs_.push_back(&node);
+    }
+  }
+  if (hubs_.empty() || view_->get_nodes().size() < min_node_count_) return nullptr;
+  return hubs_[hash_text(home_node) % hubs_.size()];
+}
+
+Task<std::optional<std::string>> RequestBundler::send_request(const std::string& home_node,
+                                                              const std::string& node, const char* method,
+                                                              const std::string& body) {
+  const pb::NodeInfo* hub = find_hub(home_node);
+  if (!hub || body.size() > kMaxBodySize) co_return std::nullopt;
+  const pb::NodeInfo* destination = view_->find_node(node);
+  if (!destination || !destination->serves_bundles() || peers_.is_suspected(node)) co_return std::nullopt;
+  pb::RequestBundle::Request request;
+  if (destination != hub) request.set_destination(node);
+  request.set_method(method);
+  request.set_body(body);
+  const Response response = queue_request(hub_outbox_, hub->name(), std::move(request));
+  if (!co_await response.wait_until_ready(kFallbackDelay)) co_return std::nullopt;
+  co_return std::move(response.get_value());
+}
+
+RequestBundler::Response RequestBundler::queue_request(Outbox& outbox, const std::string& node,
+                                                       pb::RequestBundle::Request request) {
+  Response response(loop_);
+  if (pending_size_ >= kMaxPendingSize || peers_.is_suspected(node)) {
+    response.set_value(std::nullopt);
+    return response;
+  }
+  if (outbox.bundles.empty()) loop_.spawn_task(flush_outbox(outbox));
+  Bundle& bundle = outbox.bundles[node];
+  const size_t size = request.body().size() + kRequestOverhead;
+  bundle.size += size;
+  pending_size_ += size;
+  *bundle.requests.add_requests() = std::move(request);
+  return bundle.responses.emplace_back(std::move(response));
+}
+
+Task<> RequestBundler::flush_outbox(Outbox& outbox) {
+  co_await sleep_for(loop_, outbox.delay);
+  for (auto& [node, bundle] : std::exchange(outbox.bundles, {}))
+    loop_.spawn_task(send_bundle(node, std::move(bundle)));
+}
+
+Task<> RequestBundler::send_bundle(std::string node, Bundle bundle) {
+  StatusOr<pb::ResponseBundle> result =
+      co_await peers_.call_rpc(std::move(node), kDeliverBundle, bundle.requests, kBundleTimeout);
+  pending_size_ -= bundle.size;
+  for (int index = 0; index < std::ssize(bundle.responses); ++index) {
+    std::optional<std::string> body;
+    if (result.ok() && index < result->responses_size() && result->responses(index).is_successful())
+      body = std::move(*result->mutable_responses(index)->mutable_body());
+    bundle.responses[index].set_value(std::move(body));
+  }
+}
+
+Task<StatusOr<pb::ResponseBundle>> RequestBundler::serve_bundle(pb::RequestBundle bundle) {
+  const Timestamp deadline = loop_.get_monotonic_time() + kPartialResponseDelay;
+  std::vector<Response> responses;
+  for (pb::RequestBundle::Request& request : *bundle.mutable_requests()) {
+    if (request.destination().empty()) {
+      loop_.spawn_task(serve_request(request, responses.emplace_back(loop_)));
+    } else {
+      const std::string destination = std::exchange(*request.mutable_destination(), {});
+      responses.push_back(queue_request(destination_outbox_, destination, std::move(request)));
+    }
+  }
+  pb::ResponseBundle result;
+  for (const Response& response : responses) {
+    if (!response.is_ready()) co_await response.wait_until_ready(deadline - loop_.get_monotonic_time());
+    pb::ResponseBundle::Response& added = *result.add_responses();
+    if (!response.is_ready() || !response.get_value()) continue;
+    added.set_is_successful(true);
+    if (!response.get_value()->empty()) added.set_body(*std::move(response.get_value()));
+  }
+  co_return result;
+}
+
+// Takes the content of `request` before it suspends.
+Task<> RequestBundler::serve_request(pb::RequestBundle::Request& request, Response response) {
+  StatusOr<Message> result = co_await network_.dispatch_request(std::move(*request.mutable_method()),
+                                                                {std::move(*request.mutable_body())});
+  response.set_value(result.ok() ? std::optional(std::move(result->body)) : std::nullopt);
+}
+
+}  // namespace callcap
