@@ -1,9 +1,9 @@
 """Measures `callcap split` and other tools on one generated capture file."""
 
 import argparse
+import json
 import os
 import secrets
-import shutil
 import tempfile
 import time
 from pathlib import Path
@@ -16,7 +16,7 @@ from tools.harness.traffic import run_traffic_command
 
 
 def measure_command(tool: str, command: list[Argument], output_directory: Path, packet_count: int) -> None:
-    """Runs `command` in an empty network namespace, and removes its output."""
+    """Runs `command` in an empty network namespace, and empties the files that it wrote."""
     output_directory.mkdir()
     log_file = Path(f"{output_directory}.log")
     start = time.monotonic()
@@ -30,13 +30,18 @@ def measure_command(tool: str, command: list[Argument], output_directory: Path, 
         f"{measure_disk_bytes([output_directory]) / 1e6:,.0f} MB written",
         flush=True,
     )
-    shutil.rmtree(output_directory)
+    # After a deletion, ext4 without a journal searches past the freed inodes for each file of the next tool.
+    for path in filter(Path.is_file, output_directory.rglob("*")):
+        os.truncate(path, 0)
+    output_directory.rename(tempfile.mkdtemp(dir=output_directory.parent))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python3 -m bench.system.split", description=__doc__)
     parser.add_argument("--calls", type=int, default=2000, help="concurrent calls")
     parser.add_argument("--seconds", type=int, default=15, help="duration of the traffic")
+    parser.add_argument("--scenario", type=json.loads, default={}, help="JSON that overrides scenario keys")
+    parser.add_argument("--baseline", type=Path, metavar="BINARY", help="also measure another callcap")
     parser.add_argument("--runs", type=int, default=3, help="alternating runs of each tool")
     parser.add_argument("--pcapsipdump", type=Path, metavar="BINARY", help="also measure pcapsipdump")
     parser.add_argument("--voipmonitor", type=Path, metavar="BINARY", help="also measure VoIPmonitor")
@@ -45,10 +50,12 @@ def main() -> None:
     scenario = {"seed": seed, "concurrent_calls": arguments.calls, "duration_seconds": arguments.seconds}
     with tempfile.TemporaryDirectory(prefix="callcap-") as directory:
         capture, output = Path(directory) / "capture.pcap", Path(directory) / "output"
-        generator = run_traffic_command("generate", scenario, "--output-file", capture)
+        generator = run_traffic_command("generate", scenario | arguments.scenario, "--output-file", capture)
         packet_count = generator["observation_count"]
         print(f"{packet_count:,} packets, {capture.stat().st_size / 1e6:,.0f} MB, seed {seed}")
         commands: dict[str, list[Argument]] = {"callcap": [CALLCAP, "split", capture, "-o", output]}
+        if arguments.baseline:
+            commands["baseline"] = [arguments.baseline, "split", capture, "-o", output]
         if arguments.pcapsipdump:
             commands["pcapsipdump"] = [arguments.pcapsipdump, "-f", "-r", capture, "-d", output / "%i.pcap"]
         if arguments.voipmonitor:
