@@ -72,4 +72,10 @@ void BufferPool::free_unused_chunks() {
   free_list_->minimum_size = free_list_->chunks.size();
 }
 
+PooledBuffer BufferArena::allocate_buffer(size_t size) {
+  if (size > kChunkSize / 8) return allocate_unpooled_buffer(size);
+  if (remainder_.view.size() < size) remainder_ = pool_->allocate_chunk();
+  return {remainder_.owner, std::exchange(remainder_.view, remainder_.view.subspan(size)).first(size)};
+}
+
 }  // namespace callcap

@@ -17,8 +17,8 @@ struct PooledBuffer {
 // Returns uninitialized memory that shares no storage with other buffers.
 PooledBuffer allocate_unpooled_buffer(size_t size);
 
-// Recycles huge-page chunks, because a page fault costs more than copying the page's packets. One thread
-// allocates. Any thread may release a chunk, also after the pool is destroyed.
+// Recycles huge-page chunks, because a page fault costs more than copying the page's packets. Thread-safe. A
+// chunk may be released after the pool is destroyed.
 class BufferPool {
  public:
   static constexpr size_t kChunkSize = size_t{2} << 20;
@@ -32,6 +32,19 @@ class BufferPool {
  private:
   struct FreeList;
   std::shared_ptr<FreeList> free_list_;
+};
+
+// Divides the chunks of a pool into small buffers. One thread uses it at a time.
+class BufferArena {
+ public:
+  // `pool` must outlive the last allocate_buffer.
+  explicit BufferArena(BufferPool& pool) : pool_(&pool) {}
+
+  PooledBuffer allocate_buffer(size_t size);
+
+ private:
+  BufferPool* pool_;
+  PooledBuffer remainder_;
 };
 
 }  // namespace callcap

@@ -39,8 +39,11 @@ void PayloadBuffer::defer_copies() {
   references_.reserve(expected_size_ / kTypicalPayloadSize + 1);
 }
 
-SharedBytes PayloadBuffer::share_payloads() const {
-  if (!defers_copies()) return buffer_.share_range(0, size_);
+ByteChain PayloadBuffer::take_payloads() {
+  if (!defers_copies()) {
+    finish_piece();
+    return std::exchange(finished_pieces_, {});
+  }
   constexpr size_t kPrefetchDistance = 16;
   const PooledBuffer buffer = allocate_unpooled_buffer(size_);
   uint8_t* position = buffer.view.data();
@@ -51,11 +54,20 @@ SharedBytes PayloadBuffer::share_payloads() const {
   return buffer.share_range(0, size_);
 }
 
-void PayloadBuffer::grow_buffer(size_t additional_size) {
-  PooledBuffer buffer =
-      allocate_unpooled_buffer(std::max<size_t>(expected_size_, size_t{size_} * 3 / 2 + additional_size));
-  std::copy_n(buffer_.view.data(), size_, buffer.view.data());
-  buffer_ = std::move(buffer);
+void PayloadBuffer::start_piece(size_t minimum_size) {
+  constexpr size_t kMaxPooledPieceSize = 16 << 10;
+  finish_piece();
+  const size_t size = expected_size_ > size_ ? expected_size_ - size_ : size_ / 2;
+  piece_ = arena_ ? arena_->allocate_buffer(std::max(minimum_size, std::min(size, kMaxPooledPieceSize)))
+                  : allocate_unpooled_buffer(std::max(minimum_size, size));
+  cursor_ = piece_.view.data();
+  limit_ = cursor_ + piece_.view.size();
+}
+
+void PayloadBuffer::finish_piece() {
+  finished_pieces_.append_piece({std::move(piece_.owner), {piece_.view.data(), cursor_}});
+  piece_ = {};
+  cursor_ = limit_ = nullptr;
 }
 
 FragmentBuilder& FragmentSet::get_builder(const CallReference& call) {
@@ -73,19 +85,11 @@ FragmentBuilder& FragmentSet::get_builder(const CallReference& call) {
   return builder;
 }
 
-void FragmentSet::allocate_buffers(BufferPool& pool) {
-  // A builder without a pooled buffer allocates its own at its first payload.
-  constexpr size_t kMaxPooledSize = BufferPool::kChunkSize / 8;
+void FragmentSet::set_pool(BufferPool& pool) {
   constexpr size_t kMinPooledBuilderCount = 16;
   if (builders_.size() < kMinPooledBuilderCount) return;
-  PooledBuffer remainder;
-  for (FragmentBuilder& builder : builders_) {
-    const size_t size = builder.payloads.get_expected_size();
-    if (size > kMaxPooledSize) continue;
-    if (remainder.view.size() < size) remainder = pool.allocate_chunk();
-    builder.payloads.set_buffer({remainder.owner, remainder.view.first(size)});
-    remainder.view = remainder.view.subspan(size);
-  }
+  BufferArena& arena = arena_.emplace(pool);
+  for (FragmentBuilder& builder : builders_) builder.payloads.set_arena(arena);
 }
 
 void FragmentSet::defer_copies() {
@@ -109,7 +113,7 @@ void FragmentSet::emit_fragments(const EngineOptions& options, int64_t slice,
   for (FragmentBuilder& builder : builders_) {
     if (builder.tracks.empty()) continue;
     EmittedFragment& emitted =
-        output.emplace_back(SerializedFragment{builder.layout.tracks, builder.payloads.share_payloads()},
+        output.emplace_back(SerializedFragment{builder.layout.tracks, builder.payloads.take_payloads()},
                             builder.call.root.call_id_hash, make_fragment_record(options, slice, builder));
     builder = {};
     if (options.store_fragment)

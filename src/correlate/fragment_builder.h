@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
+#include <optional>
 
 #include "correlate/buffer_pool.h"
 #include "correlate/engine.h"
@@ -12,15 +13,15 @@
 
 namespace callcap {
 
-// The concatenated payloads of one fragment.
+// The concatenated payloads of one fragment. Those of an arena are allocated in pieces as they arrive, so a
+// cut reuses the log's chunks while it releases them.
 class PayloadBuffer {
  public:
   void add_expected_size(size_t size) { expected_size_ += size; }
-  size_t get_expected_size() const { return expected_size_; }
-  // Makes append_payload write to `buffer` until it is full. Call it before append_payload.
-  void set_buffer(PooledBuffer buffer) { buffer_ = std::move(buffer); }
-  // Makes append_payload keep references, which must stay valid until share_payloads copies them. Call it
-  // instead of set_buffer.
+  // `arena` must outlive the last append_payload.
+  void set_arena(BufferArena& arena) { arena_ = &arena; }
+  // Makes append_payload keep references, which must stay valid until take_payloads copies them. Call it
+  // instead of set_arena.
   void defer_copies();
 
   // Returns the offset of the copy of `payload`.
@@ -28,26 +29,32 @@ class PayloadBuffer {
     if (defers_copies()) {
       references_.push_back(payload);
     } else {
-      if (buffer_.view.size() - size_ < payload.size()) [[unlikely]]
-        grow_buffer(payload.size());
-      std::copy(payload.begin(), payload.end(), buffer_.view.data() + size_);
+      if (static_cast<size_t>(limit_ - cursor_) < payload.size()) [[unlikely]]
+        start_piece(payload.size());
+      cursor_ = std::copy(payload.begin(), payload.end(), cursor_);
     }
     return std::exchange(size_, size_ + payload.size());
   }
   void prefetch_end() const {
     if (defers_copies()) return prefetch_line(references_.data(), references_.size() * sizeof(ByteView));
-    prefetch_packet(buffer_.view.data(), size_);
+    prefetch_packet(cursor_, 0);
   }
-  SharedBytes share_payloads() const;
+  ByteChain take_payloads();
 
  private:
   bool defers_copies() const { return references_.capacity() > 0; }
-  void grow_buffer(size_t additional_size);
+  void start_piece(size_t minimum_size);
+  void finish_piece();
 
-  PooledBuffer buffer_;
+  // Every packet uses the fields before `arena_`, which share a cache line.
+  alignas(64) uint8_t* cursor_ = nullptr;
+  uint8_t* limit_ = nullptr;
   std::vector<ByteView> references_;
   uint32_t size_ = 0;
   uint32_t expected_size_ = 0;
+  BufferArena* arena_ = nullptr;
+  PooledBuffer piece_;
+  ByteChain finished_pieces_;
 };
 
 // The tracks and payloads of one fragment under construction.
@@ -68,8 +75,9 @@ class FragmentSet {
  public:
   // The reference stays valid for the life of the set.
   FragmentBuilder& get_builder(const CallReference& call);
-  // Gives each builder a buffer of its expected payload size.
-  void allocate_buffers(BufferPool& pool);
+  // Makes the existing builders allocate from `pool` if there are enough of them to fill a chunk. The set
+  // must not move afterwards.
+  void set_pool(BufferPool& pool);
   // Calls PayloadBuffer::defer_copies for each builder.
   void defer_copies();
   // Sets the layout of each builder that has none. Its tracks must not change afterwards.
@@ -78,6 +86,7 @@ class FragmentSet {
   void emit_fragments(const EngineOptions& options, int64_t slice, std::vector<EmittedFragment>& output);
 
  private:
+  std::optional<BufferArena> arena_;
   std::deque<FragmentBuilder> builders_;
   absl::flat_hash_map<LegId, absl::InlinedVector<FragmentBuilder*, 1>> builders_by_leg_;
 };

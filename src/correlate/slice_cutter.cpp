@@ -116,7 +116,7 @@ class SliceCutter::Cut {
       const std::vector<SharedBytes> referenced_chunks = scatter_.get_chunks();
       built_fragments_.wait();
     } else {
-      fragments_.allocate_buffers(pool);
+      fragments_.set_pool(pool);
       start_build(remaining_tick_count_ > 1 ? std::launch::async : std::launch::deferred);
     }
   }
@@ -135,7 +135,7 @@ class SliceCutter::Cut {
       deferred.add_track({.stream = stream,
                           .range = range,
                           .track = std::move(track),
-                          .payloads = builder.payloads.share_payloads()});
+                          .payloads = builder.payloads.take_payloads().concatenate_pieces()});
     }
   }
 

@@ -98,7 +98,7 @@ StatusOr<Fragment> parse_fragment(const SerializedFragment& serialized) {
         fmt::format("fragment has format version {}, expected {}", version, kFormatVersion));
   }
   Fragment fragment = read_fragment_descriptor(reader);
-  fragment.payloads = serialized.payloads;
+  fragment.payloads = serialized.payloads.concatenate_pieces();
   fragment.tracks.resize(reader.read_count(kMinSerializedTrackSize));
   for (Track& track : fragment.tracks) track = read_track(reader);
   if (reader.has_failed() || !reader.get_remaining().empty()) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/byte_chain.h"
 #include "base/leg_id.h"
 #include "base/observation.h"
 #include "base/status.h"
@@ -74,10 +75,10 @@ inline size_t get_frame_size(const Track& track, const PacketRecord& packet) {
 void write_frame(const Fragment& fragment, const Track& track, const PacketRecord& packet,
                  uint8_t* destination);
 
-// The uncompressed wire form of a fragment. `payloads` is Fragment::payloads, not a copy.
+// The uncompressed wire form of a fragment.
 struct SerializedFragment {
   SharedBytes tracks;
-  SharedBytes payloads;
+  ByteChain payloads;  // A single piece is shared with Fragment::payloads.
 };
 
 // A serialized fragment whose packet records can still be written. They are not aligned.

@@ -24,6 +24,9 @@ struct Message {
   std::string body;
   std::vector<SharedBytes> attachments;
   RpcDelivery delivery = RpcDelivery::kImmediate;  // Set by the sender of a request.
+  // If a request has any, the receiver's attachments are the concatenations of this many of the sender's
+  // each.
+  std::vector<uint32_t> piece_counts;
 };
 
 // Request and response RPC between nodes, over mutual TLS. Used on the event loop only.
@@ -59,6 +62,7 @@ template <typename Body>
 struct WithAttachments {
   Body body;
   std::vector<SharedBytes> attachments;
+  std::vector<uint32_t> piece_counts;  // See Message.
 };
 
 // A typed method. Request and Response are protobuf messages, optionally inside WithAttachments.
@@ -76,7 +80,9 @@ Message encode_message(const Body& body) {
 }
 template <typename Body>
 Message encode_message(const WithAttachments<Body>& value) {
-  return {value.body.SerializeAsString(), value.attachments};
+  return {.body = value.body.SerializeAsString(),
+          .attachments = value.attachments,
+          .piece_counts = value.piece_counts};
 }
 template <typename Request, typename Response>
 Message encode_request(RpcMethod<Request, Response> method, const Request& request) {

@@ -26,8 +26,9 @@ Status check_message_size(uint64_t size) {
 
 StatusOr<std::vector<SharedBytes>> encode_rpc_frame(RpcFrame frame) {
   Message& message = frame.message;
+  if (message.piece_counts.empty()) message.piece_counts.assign(message.attachments.size(), 1);
   const size_t metadata_size =
-      message.attachments.size() * sizeof(uint32_t) + frame.method.size() + message.body.size();
+      message.piece_counts.size() * sizeof(uint32_t) + frame.method.size() + message.body.size();
   size_t total_size = metadata_size;
   for (const SharedBytes& attachment : message.attachments) total_size += attachment.size();
   RETURN_IF_ERROR(check_message_size(total_size));
@@ -35,11 +36,14 @@ StatusOr<std::vector<SharedBytes>> encode_rpc_frame(RpcFrame frame) {
   const Buffer prefix(sizeof(FrameHeader) + metadata_size);
   store_unaligned(prefix.data(), FrameHeader{kRpcVersion, static_cast<uint8_t>(frame.status_code),
                                              static_cast<uint16_t>(frame.method.size()),
-                                             static_cast<uint32_t>(message.attachments.size()),
+                                             static_cast<uint32_t>(message.piece_counts.size()),
                                              static_cast<uint32_t>(message.body.size()), frame.request_id});
   uint8_t* output = prefix.data() + sizeof(FrameHeader);
-  for (const SharedBytes& attachment : message.attachments) {
-    store_unaligned<uint32_t>(output, attachment.size());
+  auto piece = message.attachments.begin();
+  for (const uint32_t piece_count : message.piece_counts) {
+    uint32_t attachment_size = 0;
+    for (uint32_t index = 0; index < piece_count; ++index) attachment_size += piece++->size();
+    store_unaligned(output, attachment_size);
     output += sizeof(uint32_t);
   }
   std::memcpy(output, frame.method.data(), frame.method.size());

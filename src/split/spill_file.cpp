@@ -27,8 +27,9 @@ StatusOr<SpilledFragment> SpillFile::write_fragment(const SerializedFragment& se
   } else {
     size_ = spilled.offset + slot_size;
   }
-  RETURN_IF_ERROR(write_fully(descriptor_, spilled.offset,
-                              {serialized.tracks.get_view(), serialized.payloads.get_view()}, path_));
+  const SharedBytes payloads = serialized.payloads.concatenate_pieces();
+  RETURN_IF_ERROR(
+      write_fully(descriptor_, spilled.offset, {serialized.tracks.get_view(), payloads.get_view()}, path_));
   return spilled;
 }
 

@@ -136,7 +136,9 @@ FragmentSender::BatchEntry FragmentSender::add_to_batch(const BatchKey& key, uin
   const int index = batch->request.body.placement_keys_size();
   batch->request.body.add_placement_keys(placement_key);
   batch->request.attachments.push_back(std::move(fragment.tracks));
-  batch->request.attachments.push_back(std::move(fragment.payloads));
+  batch->request.piece_counts.push_back(1);
+  std::ranges::copy(fragment.payloads.get_pieces(), std::back_inserter(batch->request.attachments));
+  batch->request.piece_counts.push_back(fragment.payloads.get_pieces().size());
   batch->size += size;
   return {std::move(batch), index};
 }

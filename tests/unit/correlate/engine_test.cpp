@@ -22,9 +22,9 @@ std::vector<uint64_t> hash_fragments(const std::vector<EmittedFragment>& fragmen
   for (const EmittedFragment& emitted : fragments) {
     if (emitted.record.fragment().slice() < first_slice) continue;
     const SerializedFragment& serialized = emitted.content;
-    hashes.push_back(hash_bytes(
-        serialized.tracks.get_view(),
-        hash_bytes(serialized.payloads.get_view(), hash_text(emitted.record.SerializeAsString()))));
+    hashes.push_back(hash_bytes(serialized.tracks.get_view(),
+                                hash_bytes(serialized.payloads.concatenate_pieces().get_view(),
+                                           hash_text(emitted.record.SerializeAsString()))));
   }
   return hashes;
 }

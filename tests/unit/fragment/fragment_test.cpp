@@ -69,8 +69,9 @@ TEST(FragmentTest, RejectsEveryTruncation) {
     EXPECT_TRUE(absl::IsDataLoss(
         parse_fragment({serialized.tracks.get_subrange(0, size), serialized.payloads}).status()));
   }
-  EXPECT_TRUE(
-      absl::IsDataLoss(parse_fragment({serialized.tracks, serialized.payloads.get_subrange(0, 3)}).status()));
+  EXPECT_TRUE(absl::IsDataLoss(
+      parse_fragment({serialized.tracks, serialized.payloads.concatenate_pieces().get_subrange(0, 3)})
+          .status()));
 }
 
 TEST(FragmentTest, RejectsAHeaderOfTheWrongSize) {

@@ -108,6 +108,21 @@ TEST_F(TlsNetworkTest, EchoesConcurrentMessagesOfAllSizes) {
   }
 }
 
+TEST_F(TlsNetworkTest, ConcatenatesThePiecesOfRemoteAndLocalAttachments) {
+  TestProcess server(files);
+  TestProcess client(files);
+  Message request{.piece_counts = {1, 0, 3}};
+  for (const char* piece : {"a", "bc", "", "d"}) request.attachments.emplace_back(std::string(piece));
+  for (const TestProcess* destination : {&server, &client}) {
+    const Message response =
+        client.send_request(destination->get_endpoint(), "test.echo", request).get().value();
+    std::vector<std::string_view> texts;
+    for (const SharedBytes& attachment : response.attachments)
+      texts.push_back(as_text(attachment.get_view()));
+    EXPECT_THAT(texts, testing::ElementsAre("a", "", "bcd"));
+  }
+}
+
 TEST_F(TlsNetworkTest, ReportsErrorsAndKeepsTheConnection) {
   TestProcess server(files);
   TestProcess client(files);
