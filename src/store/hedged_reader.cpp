@@ -71,13 +71,12 @@ Task<> HedgedReader::read_merged_range(MergedRead merged, std::shared_ptr<ReadGr
   }
 }
 
-// A reconstruction needs all but the parity count of the holders. If more are slow, or responses still
-// arrive, the bottleneck is probably this node's link, which a reconstruction would load up to 19 times as
-// much.
+// A reconstruction needs all but the parity count of the holders. If more are slow, or others have only just
+// finished, the bottleneck is probably this node's link, which it would load up to 19 times as much.
 bool HedgedReader::should_hedge(const ChunkRead& read, const ReadGroup& group) const {
   return degraded_read_count_ < kMaxHedgedReadCount &&
          group.pending_counts.size() <= get_parity_count(*read.segment) &&
-         context_.loop.get_monotonic_time() >= group.last_response_time + kHedgeDelay;
+         context_.loop.get_monotonic_time() >= group.last_completion_time + kHedgeDelay;
 }
 
 Task<StatusOr<SharedBytes>> HedgedReader::read_with_hedge(ChunkRead read, std::shared_ptr<ReadGroup> group) {
@@ -91,11 +90,12 @@ Task<StatusOr<SharedBytes>> HedgedReader::read_with_hedge(ChunkRead read, std::s
     first = co_await attempts.take_next(delay);
     if (first || should_hedge(read, *group)) break;
   }
-  if (--group->pending_counts[read.chunk_index] == 0) group->pending_counts.erase(read.chunk_index);
-  if (first && first->ok()) {
-    group->last_response_time = context_.loop.get_monotonic_time();
-    co_return *first;
+  const bool has_succeeded = first && first->ok();
+  if (--group->pending_counts[read.chunk_index] == 0) {
+    group->pending_counts.erase(read.chunk_index);
+    if (has_succeeded) group->last_completion_time = context_.loop.get_monotonic_time();
   }
+  if (has_succeeded) co_return *first;
 
   attempts.add_task(run_degraded_read(read));
   if (!first) first = co_await attempts.take_next();

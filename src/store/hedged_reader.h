@@ -24,7 +24,7 @@ class HedgedReader {
   // The reads of one segment that started together.
   struct ReadGroup {
     std::map<size_t, size_t> pending_counts;  // By chunk index, without zeros.
-    Timestamp last_response_time = 0;
+    Timestamp last_completion_time = 0;       // When a holder last answered its final read.
   };
   struct MergedRead {
     ChunkRead read;

@@ -71,6 +71,22 @@ pb::Manifest write_long_call(StoreCluster& cluster, Duration duration, size_t ca
   return manifest;
 }
 
+TEST(StoreReadTest, HedgesForAHolderThatAnswersItsQueueSlowly) {
+  StoreCluster cluster(3);
+  const pb::Manifest manifest = write_long_call(cluster, 3 * kMinute, 4);
+  const uint64_t segment_id = manifest.fragments(0).fragment().location().segment_id();
+  const std::vector<pb::Segment> segments = cluster.get_segments();
+  SimulatedDisk& disk =
+      cluster.get_node(std::ranges::find(segments, segment_id, &pb::Segment::id)->holders(0)).get_disk();
+  disk.set_latency(20 * kMillisecond);
+  disk.serialize_jobs([&] { return cluster.get_time(); });
+  const Timestamp start = cluster.get_time();
+  CallReader reader(cluster.get_node("relay").get_context().loop, cluster.get_client(), manifest);
+  while (!reader.is_finished())
+    ASSERT_EQ(cluster.run_task(reader.read_next_slice()).status(), absl::OkStatus());
+  EXPECT_LT(cluster.get_time() - start, 100 * kMillisecond);
+}
+
 TEST(StoreReadTest, ReadsAnHourInFiveSecondsFromHardDisksWithFewHedgedReads) {
   StoreCluster cluster(12);
   const pb::Manifest manifest = write_long_call(cluster, kHour, 4);
