@@ -1,5 +1,3 @@
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
@@ -8,6 +6,7 @@
 #include "api/handlers.h"
 #include "findings/findings.h"
 #include "manifest/manifest_json.h"
+#include "protocol/pasted_text.h"
 
 namespace callcap {
 namespace {
@@ -15,13 +14,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr size_t kMaxListedOutageCount = 100;
-
-// Accepts a whole header line, as copied from a SIP message.
-std::string strip_header_name(const std::string& identifier) {
-  constexpr absl::string_view kHeaderName = "Call-ID: ";
-  if (!absl::StartsWithIgnoreCase(identifier, kHeaderName)) return identifier;
-  return std::string(absl::StripAsciiWhitespace(identifier.substr(kHeaderName.size())));
-}
 
 pb::ManifestGap make_lag_gap(const NodeCoverage& node, Timestamp now, const char* reason,
                              const char* message) {
@@ -129,8 +121,8 @@ HttpResponse report_not_captured(const pb::Manifest& manifest) {
 
 StatusOr<SearchQuery> parse_search_query(const ApiRequest& request) {
   const HttpRequest& http = request.http;
-  SearchQuery query{.from_number = http.get_parameter("from"),
-                    .to_number = http.get_parameter("to"),
+  SearchQuery query{.from_number = parse_pasted_number(http.get_parameter("from")),
+                    .to_number = parse_pasted_number(http.get_parameter("to")),
                     .node = http.get_parameter("node"),
                     .finding = http.get_parameter("finding"),
                     .page_token = http.get_parameter("page_token")};
@@ -161,7 +153,7 @@ Json make_summary_json(const CallSummary& call) {
 
 ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
   ApiBackend& backend = request.backend;
-  const std::string identifier = strip_header_name(request.argument);
+  const std::string identifier = parse_pasted_call_id(request.argument);
   auto manifests = backend.run_on_loop([&] { return backend.index.find_calls(identifier); });
   RETURN_IF_ERROR(to_unavailable(manifests.status()));
   if (manifests->empty()) return report_not_found(backend, identifier);

@@ -21,7 +21,10 @@ std::optional<absl::CivilDay> parse_day(absl::string_view text, absl::CivilDay t
 
   if (text == "today" || text.empty()) return today;
   if (text == "yesterday") return today - 1;
-  if (absl::CivilDay day; text.size() <= kDateSize && absl::ParseCivilTime(text, &day)) return day;
+  // Abseil would read "08-01-27" as a day of the year 8.
+  const bool has_full_year = text.find('-') == 4;
+  if (absl::CivilDay day; has_full_year && text.size() <= kDateSize && absl::ParseCivilTime(text, &day))
+    return day;
   const bool excludes_today = absl::ConsumePrefix(&text, "last ");
   for (size_t index = 0; index < std::size(kWeekdays) && text.size() >= kMinAbbreviationSize; ++index) {
     if (absl::StartsWith(kWeekdays[index], text)) {

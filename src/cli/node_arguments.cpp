@@ -85,12 +85,8 @@ void NodeArguments::add_capture_options() {
                   "Ring for all other traffic; a power of two");
   add_duration_option(command_, "--batch-interval", options_.sniffer.batch_interval, kMillisecond, kSecond,
                       "Interval at which the capture log is synced and mirrored");
-  add_list_option(command_, "--parent-header", options_.sniffer.extra_parent_headers, "NAME",
-                  "Additional SIP header that holds the parent leg's Call-ID")
-      ->check(make_pattern_validator(R"([-\w.!%*+`'~]+)", "a header name such as X-Original-Call-ID"));
-  add_list_option(command_, "--call-id-suffix", options_.sniffer.extra_call_id_suffixes, "SUFFIX",
-                  "Additional suffix that a B2BUA appends to the parent leg's Call-ID")
-      ->check(make_pattern_validator("[!-~]+", "a suffix such as -out"));
+  add_linking_options(command_, options_.sniffer.extra_parent_headers,
+                      options_.sniffer.extra_call_id_suffixes);
 }
 
 void NodeArguments::add_budget_options() {

@@ -18,4 +18,8 @@ CLI::Option* add_list_option(CLI::App& command, const char* name, std::vector<st
 // Accepts the values that match the regular expression `pattern`, which `expected_form` describes.
 CLI::Validator make_pattern_validator(const char* pattern, const char* expected_form);
 
+// Adds --parent-header and --call-id-suffix.
+void add_linking_options(CLI::App& command, std::vector<std::string>& parent_headers,
+                         std::vector<std::string>& call_id_suffixes);
+
 }  // namespace callcap

@@ -1,4 +1,3 @@
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -6,6 +5,8 @@
 
 #include "cli/command_line.h"
 #include "cli/commands.h"
+#include "cli/option_types.h"
+#include "protocol/pasted_text.h"
 #include "split/split.h"
 
 namespace callcap {
@@ -30,7 +31,6 @@ struct ProgressPrinter {
 
 StatusOr<int> run_split(SplitOptions options) {
   if (options.input == "-") options.input = "/dev/stdin";
-  absl::StripAsciiWhitespace(&options.call_id);
   if (isatty(STDERR_FILENO)) options.report_progress = ProgressPrinter();
   const StatusOr<SplitReport> report = split_capture(options);
   if (options.report_progress) fmt::print(stderr, kClearLine);
@@ -67,15 +67,14 @@ void add_split_command(CommandLine& command_line) {
       .add_option("-o,--output-directory", options->output_directory,
                   "Where to write <id>.pcapng and <id>.json")
       ->required();
-  command.add_option("--call-id", options->call_id, "Write only the call that has a leg with this Call-ID");
-  command
-      .add_option("--parent-header", options->extra_parent_headers,
-                  "Another SIP header that holds the Call-ID of a leg's parent")
-      ->allow_extra_args(false);
-  command
-      .add_option("--call-id-suffix", options->extra_call_id_suffixes,
-                  "Another suffix that a B2BUA appends to the Call-ID of a leg's parent")
-      ->allow_extra_args(false);
+  command.add_option("--call-id", options->call_id, "Write only the call that has a leg with this Call-ID")
+      ->transform(parse_pasted_call_id)
+      ->check([](const std::string& value) { return value.empty() ? "must not be empty" : ""; });
+  add_linking_options(command, options->extra_parent_headers, options->extra_call_id_suffixes);
+  // The input may follow these options.
+  for (const char* name : {"--parent-header", "--call-id-suffix"})
+    command.get_option(name)->allow_extra_args(false);
+  command.footer("For rotated files: mergecap -w - trace*.pcap | callcap split - -o calls");
   command_line.set_action(command, [options] { return run_split(*options); });
 }
 

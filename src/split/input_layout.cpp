@@ -96,6 +96,12 @@ StatusOr<InputLayout> read_input_layout(const fs::path& path) {
     return InputLayout{{{"capture", {{path}}}}, std::make_shared<Topology>(), get_file_size(path)};
   }
   const fs::path topology_path = path / "topology.json";
+  if (std::error_code error; !fs::exists(topology_path, error) && !error) {
+    return absl::NotFoundError(
+        fmt::format("{} does not exist. To split several files of one capture, use: mergecap -w - FILE... | "
+                    "callcap split - -o DIR",
+                    topology_path.string()));
+  }
   ASSIGN_OR_RETURN(const std::string text, read_text_file(topology_path));
   StatusOr<InputLayout> layout = parse_topology(path, text);
   RETURN_IF_ERROR(add_context(layout.status(), topology_path.string()));

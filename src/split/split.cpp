@@ -65,6 +65,7 @@ class Splitter {
     NodeReader reader;
     std::unique_ptr<Engine> engine;
     size_t interface_count = 0;  // That the engine knows.
+    uint64_t truncated_packet_count = 0;
     Timestamp complete_until = 0;
     bool is_finished = false;
   };
@@ -103,6 +104,7 @@ class Splitter {
     node.engine->add_observations(packets);
     coverage_.add_packet_range(name, {packets.front().time, packets.back().time + 1});
     report_.read_packet_count += packets.size();
+    node.truncated_packet_count += std::ranges::count_if(packets, &Observation::truncated_size);
   }
 
   uint64_t spill_fragment(const SerializedFragment& content) {
@@ -176,6 +178,12 @@ class Splitter {
           fmt::format("{}: the capturing program dropped {} packets at unknown times, so any call may lack "
                       "packets outside its gaps",
                       name, count));
+    }
+    if (node.truncated_packet_count > 0) {
+      report_.warnings.push_back(
+          fmt::format("{}: the capture's snapshot length truncated {} packets; truncated SIP can hide a call "
+                      "or its media",
+                      name, node.truncated_packet_count));
     }
     if (const uint64_t count = node.engine->get_statistics().malformed_packet_count; count > 0) {
       report_.warnings.push_back(fmt::format("{}: {} packets are malformed", name, count));

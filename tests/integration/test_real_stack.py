@@ -138,7 +138,7 @@ def test_call_id_of_any_leg_selects_one_call(tmp_path):
     recording = Recording("d2-masked-call-id-no-header")
     root_id, masked_id = recording.call_ids["call2"]
     expected = split_calls(recording.directory, tmp_path / "all")[root_id]
-    dumps = split_calls(recording.directory, tmp_path / "one", "--call-id", f" {masked_id}\r\n")
+    dumps = split_calls(recording.directory, tmp_path / "one", "--call-id", f" Call-ID: {masked_id}\r\n")
     assert dumps == {root_id: expected}
 
     result = run_split(recording.directory, tmp_path / "none", "--call-id", "unknown")
@@ -189,3 +189,21 @@ def test_damaged_file_gives_calls_with_gaps_and_warning(kept_size, message, tmp_
 def test_input_that_is_no_capture_is_refused(tmp_path):
     result = run_split(DATA_DIRECTORY / "README.md", tmp_path)
     assert result.returncode == 1 and b"README.md: not a pcap or pcapng file" in result.stderr
+
+
+@pytest.mark.parametrize("option, value", [("--call-id", " "), ("--parent-header", "X-Parent:")])
+def test_invalid_option_value_is_refused(option, value, tmp_path):
+    result = run_split(DATA_DIRECTORY / SCENARIOS[0], tmp_path, option, value)
+    assert result.returncode == 2 and option.encode() in result.stderr
+
+
+def test_directory_without_topology_names_the_command_for_rotated_files(tmp_path):
+    result = run_split(tmp_path, tmp_path / "output")
+    assert result.returncode == 1 and b"topology.json" in result.stderr and b"mergecap" in result.stderr
+
+
+def test_snapshot_length_gives_warning(tmp_path):
+    content = bytearray(encode_pcap(Recording(SCENARIOS[0]).packets[:2]))
+    content[36:40] = (9000).to_bytes(4, "little")  # The first packet's original length.
+    result = run_split("-", tmp_path, input=content)
+    assert result.returncode == 0 and b"snapshot length truncated 1 packets" in result.stderr

@@ -46,7 +46,8 @@ TEST(TimeExpression, ParsesInstants) {
 }
 
 TEST(TimeExpression, NamesAnInvalidValue) {
-  for (const char* text : {"soon", "2027-02-30", "25:00", "12", "3 months", "01/05/2027", "last"}) {
+  for (const char* text : {"soon", "2027-02-30", "25:00", "12", "3 months", "01/05/2027", "08-01-27",
+                           "27-01-08 14:30", "last"}) {
     EXPECT_THAT(get_message(parse_time_expression(text, kNow, kZone).status()), testing::HasSubstr(text));
   }
 }
