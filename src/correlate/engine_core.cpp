@@ -252,13 +252,26 @@ void EngineCore::refresh_legs() {
   if (phase == 0) {
     for (const std::string& node : tracker_->get_binding_destinations()) watermarks_.add_destination(node);
   }
+  // Each pass has independent loads, whose cache misses overlap.
+  std::vector<const Stream*> streams;
   for (uint32_t index = phase; index < state_.streams.get_slot_count(); index += kTicksPerSlice) {
     const Stream& stream = state_.streams.get_slot(index);
     if (stream.ranges.empty() || stream.last_time < state_.now - kSliceDuration) continue;
-    const Verdict& verdict = stream.ranges.back().verdict;
-    for (const MediaBinding* binding : state_.bindings.find_bindings(stream.get_local_endpoint())) {
-      if (verdict.is_attributed_to(binding->call)) tracker_->refresh_leg(binding->call.leg);
+    prefetch_memory(&stream.key, sizeof(StreamKey));
+    prefetch_memory(&stream.ranges.back().verdict, sizeof(Verdict));
+    streams.push_back(&stream);
+  }
+  std::vector<std::pair<const Verdict*, const CallReference*>> candidates;
+  for (const Stream* stream : streams) {
+    for (const MediaBinding* binding : state_.bindings.find_bindings(stream->get_local_endpoint())) {
+      prefetch_memory(&binding->call, sizeof(CallReference));
+      candidates.emplace_back(&stream->ranges.back().verdict, &binding->call);
     }
+  }
+  std::optional<LegId> previous_leg;
+  for (const auto& [verdict, call] : candidates) {
+    if (verdict->is_attributed_to(*call) && std::exchange(previous_leg, call->leg) != call->leg)
+      tracker_->refresh_leg(call->leg);
   }
 }
 
