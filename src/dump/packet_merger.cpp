@@ -52,13 +52,15 @@ void PacketMerger::enqueue_track(const SelectedTrack& selected) {
         address_hash = hash_packet_addresses(*view);
       }
     }
-    packets.push_back({.time = get_slice_start(fragment->slice) + record.time_offset,
-                       .identity = track_hash ? *track_hash + prefix_hash : 0,
-                       .address_hash = address_hash,
-                       .interface_index = interface_index,
-                       .fragment = fragment,
-                       .track = track,
-                       .record = &record});
+    // Copying a temporary would stall on the narrower stores of its fields.
+    QueuedPacket& packet = packets.emplace_back();
+    packet.time = get_slice_start(fragment->slice) + record.time_offset;
+    packet.identity = track_hash ? *track_hash + prefix_hash : 0;
+    packet.address_hash = address_hash;
+    packet.interface_index = interface_index;
+    packet.fragment = fragment;
+    packet.track = track;
+    packet.record = &record;
   }
   const auto is_earlier = [](const QueuedPacket& left, const QueuedPacket& right) {
     return left.time != right.time ? left.time < right.time : left.record->tie_rank < right.record->tie_rank;

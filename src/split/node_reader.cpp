@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint16_t kLinkTypeCookedV1 = 113;
 constexpr uint16_t kLinkTypeCookedV2 = 276;
+constexpr size_t kTypicalHeaderSize = 64;
 
 Direction find_link_direction(uint16_t link_type, ByteView frame,
                               const std::optional<MacAddress>& own_address) {
@@ -108,6 +109,8 @@ void NodeReader::label_packets(Source& source, std::span<Observation> packets) {
     if (source.interface_indexes.back() == interfaces_.size()) interfaces_.push_back(std::move(interface));
   }
   for (Observation& packet : packets) {
+    // The reorder window of a busy capture is larger than the CPU's cache.
+    prefetch_memory(packet.frame.data(), std::min(packet.frame.size(), kTypicalHeaderSize));
     packet.interface_index = source.interface_indexes[packet.interface_index];
     const uint16_t link_type = interfaces_[packet.interface_index].link_type;
     if (packet.direction == Direction::kUnknown)

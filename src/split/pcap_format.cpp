@@ -29,10 +29,10 @@ class PcapFormat final : public CaptureFormat {
       }
       if (input.size() < kRecordHeaderSize + size) break;
       const uint32_t fraction = order_.load_32(&input[4]);
-      packets.push_back(
-          {.time = order_.load_32(&input[0]) * kSecond + (has_nanoseconds_ ? fraction / 1000 : fraction),
-           .frame = input.subspan(kRecordHeaderSize, size),
-           .truncated_size = std::max(order_.load_32(&input[12]), size) - size});
+      Observation& packet = packets.emplace_back();
+      packet.time = order_.load_32(&input[0]) * kSecond + (has_nanoseconds_ ? fraction / 1000 : fraction);
+      packet.frame = input.subspan(kRecordHeaderSize, size);
+      packet.truncated_size = std::max(order_.load_32(&input[12]), size) - size;
       input = input.subspan(kRecordHeaderSize + size);
     }
     return absl::OkStatus();

@@ -150,12 +150,12 @@ class PcapngFormat final : public CaptureFormat {
         find_option(body.subspan(kHeaderSize + round_up(size, 4)), pcapng::kPacketFlagsOption);
     const uint32_t direction = flags.size() == 4 ? order_.load_32(flags.data()) & 3 : 0;
     last_time_ = interface.convert_time(uint64_t{order_.load_32(&body[4])} << 32 | order_.load_32(&body[8]));
-    packets.push_back(
-        {.time = last_time_,
-         .frame = body.subspan(kHeaderSize, size),
-         .truncated_size = std::max(order_.load_32(&body[16]), size) - size,
-         .interface_index = interface.index,
-         .direction = direction == 3 ? Direction::kUnknown : static_cast<Direction>(direction)});
+    Observation& packet = packets.emplace_back();
+    packet.time = last_time_;
+    packet.frame = body.subspan(kHeaderSize, size);
+    packet.truncated_size = std::max(order_.load_32(&body[16]), size) - size;
+    packet.interface_index = interface.index;
+    packet.direction = direction == 3 ? Direction::kUnknown : static_cast<Direction>(direction);
     return absl::OkStatus();
   }
 
