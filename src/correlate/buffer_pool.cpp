@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <future>
 #include <mutex>
 
 #include "base/status.h"
@@ -11,6 +12,10 @@ namespace callcap {
 namespace {
 
 constexpr size_t kChunkSize = BufferPool::kChunkSize;
+// While a large pool grows, page faults could take half of the capture thread's time, so another thread keeps
+// spare chunks ready (journal/engine-packet-path.md).
+constexpr size_t kMinCountWithSpares = 200;
+constexpr size_t kMaxSpareCount = 48;
 
 // Maps a chunk at an address that is a multiple of its size, as a transparent huge page requires.
 uint8_t* map_chunk() {
@@ -34,20 +39,46 @@ PooledBuffer allocate_unpooled_buffer(size_t size) {
 
 struct BufferPool::FreeList {
   ~FreeList() {
+    if (spare_job.valid()) spare_job.wait();
     for (uint8_t* chunk : chunks) munmap(chunk, kChunkSize);
   }
 
   uint8_t* take_chunk() {
     const std::lock_guard lock(mutex);
-    if (chunks.empty()) return nullptr;
+    if (2 * chunks.size() < get_spare_count() &&
+        (!spare_job.valid() || spare_job.wait_for(std::chrono::seconds(0)) == std::future_status::ready)) {
+      spare_job = std::async(std::launch::async, [this] { add_spare_chunks(); });
+    }
+    if (chunks.empty()) {
+      ++mapped_count;
+      return map_chunk();
+    }
     uint8_t* chunk = chunks.back();
     chunks.pop_back();
     minimum_size = std::min(minimum_size, chunks.size());
     return chunk;
   }
 
+  // Requires `mutex`.
+  size_t get_spare_count() const {
+    return mapped_count < kMinCountWithSpares ? 0 : std::min(mapped_count / 8, kMaxSpareCount);
+  }
+
+  // Maps chunks and faults them in until there are enough spare ones.
+  void add_spare_chunks() {
+    for (std::unique_lock lock(mutex); chunks.size() < get_spare_count(); ++mapped_count) {
+      lock.unlock();
+      uint8_t* chunk = map_chunk();
+      madvise(chunk, kChunkSize, MADV_POPULATE_WRITE);
+      lock.lock();
+      chunks.push_back(chunk);
+    }
+  }
+
   std::mutex mutex;
   std::vector<uint8_t*> chunks;
+  size_t mapped_count = 0;
+  std::future<void> spare_job;
   size_t minimum_size = 0;  // Of `chunks` since the last free_unused_chunks.
 };
 
@@ -55,7 +86,6 @@ BufferPool::BufferPool() : free_list_(std::make_shared<FreeList>()) {}
 
 PooledBuffer BufferPool::allocate_chunk() {
   uint8_t* chunk = free_list_->take_chunk();
-  if (!chunk) chunk = map_chunk();
   const auto release_chunk = [free_list = free_list_](uint8_t* released) {
     const std::lock_guard lock(free_list->mutex);
     free_list->chunks.push_back(released);
@@ -65,7 +95,8 @@ PooledBuffer BufferPool::allocate_chunk() {
 
 void BufferPool::free_unused_chunks() {
   const std::lock_guard lock(free_list_->mutex);
-  for (size_t count = free_list_->minimum_size; count > 0; --count) {
+  for (size_t count = free_list_->minimum_size; count > free_list_->get_spare_count(); --count) {
+    --free_list_->mapped_count;
     munmap(free_list_->chunks.back(), kChunkSize);
     free_list_->chunks.pop_back();
   }

@@ -29,5 +29,17 @@ TEST(PayloadBufferTest, OffsetsSpanPiecesWhateverSizeWasExpected) {
   }
 }
 
+TEST(BufferPoolTest, ChunksOfALargePoolAreDistinctAndOutliveIt) {
+  std::vector<PooledBuffer> chunks;
+  {
+    BufferPool pool;
+    for (uint8_t index = 0; index < 210; ++index) {
+      chunks.emplace_back(pool.allocate_chunk()).view.back() = index;
+      pool.free_unused_chunks();
+    }
+  }
+  for (size_t index = 0; index < chunks.size(); ++index) EXPECT_EQ(chunks[index].view.back(), index);
+}
+
 }  // namespace
 }  // namespace callcap
