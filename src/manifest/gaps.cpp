@@ -65,6 +65,7 @@ class GapFinder {
                std::min(window_.end, binding_end + kTailDuration)},
               "binding_not_delivered",
               fmt::format("{} did not receive the call's media address from {}", node, record->node()));
+      if (expectation.range().end() == 0) unbound_nodes_.insert(node);
     }
   }
 
@@ -110,6 +111,11 @@ class GapFinder {
       }
       add_call_gap(tail, /*may_hide_leg=*/true, "relay_outage",
                    fmt::format("{} may have forwarded media that outlasted the call to this node", node));
+    }
+    for (const std::string& node : unbound_nodes_) {
+      if (signaling_nodes.contains(node) && !may_forward_call(node)) continue;
+      add_call_gap({end_.time, window_.end}, /*may_hide_leg=*/true, "signaling_outage",
+                   fmt::format("{} lacks a media address of the call, and may have forwarded media that outlasted it to this node", node));
     }
   }
 
@@ -279,6 +285,7 @@ class GapFinder {
   const CoverageTable& table_;
   TimeRange window_;
   std::map<std::string, CallCoverage> nodes_;
+  std::set<std::string> unbound_nodes_;  // They lack a binding from SDP. Set by add_binding_gaps.
   std::map<std::string, RangeSet> gap_ranges_;
   std::map<std::tuple<std::string, std::string, std::string>, RangeSet>
       gaps_;  // By node, reason and message.

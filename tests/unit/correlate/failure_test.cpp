@@ -357,6 +357,23 @@ TEST(FailureTest, StaleRtcpAndFaxThatARelayForwardedInItsOutageStayOutOfTheNextC
   EXPECT_EQ(result.foreign_count + result.lost_count, 0);
 }
 
+TEST(FailureTest, RelayReportsTheGapOfTheNodeToWhichItForwardsWithheldMedia) {
+  Fabric fabric;
+  const Call first = make_carrier_call(1);
+  Call second = make_call(2);
+  second.access = first.access;
+  second.caller = second.caller_public = first.caller;
+  fabric.get_node(kGateway).partition = get_range(0, 100);
+  fabric.send_call(1, 4, first, 10);
+  fabric.send_rtp(4, 5.1, {{first.caller, first.access}}, 10, first.id);
+  fabric.send_call(4.79, 14, second, 20);
+  fabric.send_rtp(5.1, 9, get_caller_route(second), 10, first.id);
+  fabric.run_until(40);
+  EXPECT_TRUE(std::ranges::any_of(fabric.get_records(first, kRelay, pb::Record::kGap), [](const pb::Record& record) {
+    return record.node() == kGateway && record.gap().range().start() < get_time(5.11) && record.gap().range().end() > get_time(8.98);
+  }));
+}
+
 TEST(FailureTest, RtcpOfSilentGatewayIsCaptured) {
   Fabric fabric;
   const Call call = make_call(1);

@@ -528,6 +528,15 @@ TEST_F(ManifestTest, RelayOutageAffectsOtherNodesOnlyIfMediaMayContinue) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other relay_outage 41 67"));
 }
 
+TEST_F(ManifestTest, RelayThatLacksABindingMayForwardStaleMediaToAnyNode) {
+  add_answered_call(30);
+  add_bye(30);
+  records.push_back(leg.make_expectation("proxy", "relay", 8));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other signaling_outage 30 67"));
+  records.push_back(leg.make_receipt("relay", 8));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+}
+
 TEST_F(ManifestTest, InviteForwardedAtTheEndOfAnOutageMayHideItsParent) {
   pb::Record proxy_state = leg.make_state("proxy", get_time(2), get_time(30));
   proxy_state.mutable_leg_state()->set_is_start_missed(true);
