@@ -19,9 +19,13 @@ narrowed each exemption that could hide a fault, and ran the tests again. The ve
 | Live: 40% of the budget is used, instead of 4% of the calls admitted | No promise names a share, and the cost is documented | Kept |
 | Checker: an outage explains later `ambiguous` gaps of its calls (9412a84, 70afe42) | No promise is broken, but no test bounds these gaps. One machine fault run withheld 298,255 of 6.2 million observations in them, some also inside other gaps | Kept |
 
-## One new relaxation
+## New relaxations
 
 A call now stays open while its dialog is observed and all its media nodes are down, because sealing it would be wrong for
 every call in progress. A direct-media call without a BYE is then indistinguishable from those until its gateway returns,
 and 6 of about 490 seeds failed the 60 s check with such a call. For that pair of features only, the simulation starts the
 60 s at the end of the gateway's fault. A second model reviewed that change.
+
+An outage during a call without a BYE also explains its later `end_missed` gap (`all_features` seed 20899). The B2BUA had missed
+the setup, so the root leg had no attributed media whose silence could end it. A call that continues on hold has the same records,
+and needs that gap.

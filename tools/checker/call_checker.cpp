@@ -114,9 +114,11 @@ class CallChecker {
            (answer.has_unlisted_outages || std::ranges::any_of(answer.gaps, hides_start));
   }
 
+  bool lacks_bye() const { return model_.get_calls()[index_].has_feature(Feature::kMissingBye); }
+
   bool is_caused_by_outage(ReportedGap gap) const {
     // These gaps outlast an outage during the call, because it took evidence or state.
-    if (gap.reason == "ambiguous" || gap.reason == "signaling_outage" || gap.reason == "state_lost")
+    if (gap.reason == "ambiguous" || gap.reason == "signaling_outage" || gap.reason == "state_lost" || (gap.reason == "end_missed" && lacks_bye()))
       gap.window.start = std::min(gap.window.start, start_time_ + plan_.packets[0].time);
     return overlaps_outage(gap.window);
   }
@@ -250,7 +252,7 @@ class CallChecker {
     // BYE might continue after the end of a capture file.
     const bool is_unavoidable =
         gap.reason == "ambiguous" ||
-        (gap.reason == "end_of_input" && model_.get_calls()[index_].has_feature(Feature::kMissingBye));
+        (gap.reason == "end_of_input" && lacks_bye());
     if (missing_count == 0 && !is_unavoidable && !is_caused_by_outage(gap))
       add_violation(Violation::kNeedlessGap, detail);
   }
