@@ -80,7 +80,7 @@ class Engine::Implementation : public EngineCore {
   // Reuses the previous checkpoint's memory, because page faults can take longer than the serialization.
   std::shared_ptr<Bytes> acquire_checkpoint_buffer() {
     if (checkpoint_buffer_.use_count() != 1 ||
-        checkpoint_buffer_->size() < checkpoint_buffer_->capacity() / 8)
+        checkpoint_buffer_->size() < checkpoint_buffer_->capacity() / 16)
       checkpoint_buffer_ = std::make_shared<Bytes>();
     return checkpoint_buffer_;
   }
@@ -221,7 +221,9 @@ SharedBytes Engine::save_checkpoint() const {
   const std::shared_ptr<Bytes> buffer = implementation_->acquire_checkpoint_buffer();
   Bytes& checkpoint = *buffer;
   checkpoint.resize(kCheckpointHeaderSize);
-  checkpoint.reserve(kCheckpointBytesPerStream * get_statistics().active_stream_count);
+  const size_t estimated_size = kCheckpointBytesPerStream * get_statistics().active_stream_count;
+  // Unused capacity takes no memory, and saves page faults while the load grows.
+  if (checkpoint.capacity() < estimated_size) checkpoint.reserve(4 * estimated_size);
   ByteWriter(checkpoint).write_sized_bytes(options);
   implementation_->save_state(checkpoint);
   store_unaligned(&checkpoint[0], kFormatVersion);
