@@ -87,8 +87,8 @@ class IndexBenchmark {
     for (uint64_t index = first_index; index < std::min(end_index, options_.prefill_call_count); ++index) {
       start = first_start + kPrefillDuration / options_.prefill_call_count * index;
       SyntheticCall call = make_synthetic_call(index, start);
+      std::ranges::move(make_seal_records(call), std::back_inserter(records));
       for (auto& [time, record] : call.records) records.push_back(std::move(record));
-      std::ranges::move(call.seal_records, std::back_inserter(records));
     }
     CALLCAP_CHECK(
         table.store_rows(

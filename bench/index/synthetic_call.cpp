@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "index/search_terms.h"
+#include "index/call_evaluation.h"
 
 namespace callcap {
 namespace {
@@ -28,7 +28,6 @@ class CallBuilder {
     call_.end =
         answered_at - static_cast<Duration>(38 * kSecond * std::log(std::ldexp(generate_random() | 1, -64)));
     add_signaling(root, "proxy", answered_at, call_.end);
-    add_seal(root).mutable_search_entry()->CopyFrom(make_search_entry(root.make_state("proxy", answered_at)));
     if (generate_random() % 10 < 3) add_child(root, 0, start + kSecond);
     const TestLeg child = add_child(root, answered_at, call_.end);
     add_media(root, "relay", 8);
@@ -41,14 +40,6 @@ class CallBuilder {
   std::string generate_number() { return fmt::format("+1{:010}", generate_random() % 10'000'000'000); }
   std::string generate_endpoint() { return "\xc6\x12" + encode_key_integer(generate_random()).substr(4); }
 
-  pb::SealRecord& add_seal(const TestLeg& leg) {
-    pb::SealRecord& seal =
-        *call_.seal_records.emplace_back(make_record(leg.get_id(), "", leg.start)).mutable_seal();
-    seal.set_sealed_at(call_.end + 45 * kSecond);
-    seal.set_last_start_offset(kMillisecond);
-    return seal;
-  }
-
   TestLeg add_child(const TestLeg& root, Timestamp answered_at, Timestamp end) {
     TestLeg child = make_leg(root.start + generate_random() % kMillisecond);
     child.from_number = root.from_number;
@@ -58,7 +49,6 @@ class CallBuilder {
     call_.records.emplace_back(child.start, root.make_link(pb::LinkRecord::CHILD, child));
     call_.records.emplace_back(child.start, child.make_link(pb::LinkRecord::PARENT, root));
     call_.records.emplace_back(child.start, child.make_expectation("proxy", "gateway", 0));
-    *add_seal(child).mutable_parent() = to_proto(root.get_id());
     return child;
   }
 
@@ -124,6 +114,25 @@ TestLeg make_synthetic_root(uint64_t index, Timestamp start) { return CallBuilde
 
 SyntheticCall make_synthetic_call(uint64_t index, Timestamp start) {
   return CallBuilder(index).build_call(start);
+}
+
+std::vector<pb::Record> make_seal_records(const SyntheticCall& call) {
+  RowSet legs;
+  for (const auto& [time, record] : call.records)
+    append_record(legs.rows[make_leg_key(from_proto(record.leg()))].values, record);
+  for (auto& [key, row] : legs.rows) row.values = merge_values(key, row.values);
+  CoverageSnapshot coverage{
+      .time = call.end + kMinute, .shards = kAllShards, .rows = {.settled_shards = kAllShards}};
+  coverage.keys = evaluate_calls(legs, coverage, kDay).coverage_keys;
+  const CallEvaluation evaluation = evaluate_calls(legs, coverage, kDay);
+  CALLCAP_CHECK(evaluation.calls.size() == 1 && evaluation.calls[0].is_newly_sealed);
+  std::vector<pb::Record> seals;
+  for (const pb::Row& row : evaluation.calls[0].required_writes) {
+    seals.push_back(select_records(row.values(), {pb::Record::kSeal}).at(0));
+    *seals.back().mutable_leg() = to_proto(parse_leg_key(row.key()));
+    seals.back().mutable_seal()->set_sealed_at(call.end + 45 * kSecond);
+  }
+  return seals;
 }
 
 std::vector<pb::Row> group_into_rows(std::vector<pb::Record> records) {

@@ -12,12 +12,13 @@ inline constexpr std::array kSyntheticSniffers = {"proxy", "relay", "gateway"};
 struct SyntheticCall {
   Timestamp end = 0;
   std::vector<std::pair<Timestamp, pb::Record>> records;  // With the time at which each is published.
-  std::vector<pb::Record> seal_records;
 };
 
 // Everything but the start time follows from `index`.
 TestLeg make_synthetic_root(uint64_t index, Timestamp start);
 SyntheticCall make_synthetic_call(uint64_t index, Timestamp start);
+// Returns what a sealer writes. A lookup would replace any other seal, and wait for the sync of that write.
+std::vector<pb::Record> make_seal_records(const SyntheticCall& call);
 
 std::vector<pb::Row> group_into_rows(std::vector<pb::Record> records);
 

@@ -1,1 +1,1 @@
-callcap_add_module(checker DEPENDS callcap_traffic absl::flat_hash_map absl::time PkgConfig::httplib)
+callcap_add_module(checker DEPENDS callcap_traffic absl::flat_hash_map absl::time PkgConfig::httplib PkgConfig::zstd)

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <httplib.h>
+#include <zstd.h>
 
 #include "checker/parallel_check.h"
 #include "traffic/live_output.h"
@@ -19,6 +20,20 @@ std::string encode_path_segment(std::string_view text) {
   return encoded;
 }
 
+std::string decompress_frames(std::string_view frames) {
+  const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
+  std::string content;
+  std::string block(ZSTD_DStreamOutSize(), 0);
+  size_t result = 0;
+  for (ZSTD_inBuffer input{frames.data(), frames.size()}; input.pos < input.size && !ZSTD_isError(result);) {
+    ZSTD_outBuffer output{block.data(), block.size()};
+    result = ZSTD_decompressStream(context.get(), &output, &input);
+    content.append(block, 0, output.pos);
+  }
+  if (result != 0) throw std::runtime_error("the response body is not a sequence of whole zstd frames");
+  return content;
+}
+
 // Keeps one connection to each API node, and uses one node until it fails.
 class ApiClient {
  public:
@@ -27,6 +42,7 @@ class ApiClient {
       httplib::Client& connection = connections_.emplace_back(url);
       connection.set_ca_cert_path(access.ca_file);
       connection.set_bearer_token_auth(access.token);
+      connection.set_default_headers({{"Accept-Encoding", "zstd"}});
       connection.set_keep_alive(true);
       connection.set_tcp_nodelay(true);
       connection.set_connection_timeout(std::chrono::seconds(2));
@@ -40,6 +56,8 @@ class ApiClient {
     // One more attempt than there are nodes, because a server may have closed an idle connection.
     for (size_t attempt = 0; attempt <= connections_.size(); ++attempt, ++url_index_) {
       httplib::Result result = connections_[url_index_ % connections_.size()].Get(path);
+      if (result && result->get_header_value("Content-Encoding") == "zstd")
+        result->body = decompress_frames(result->body);
       if (result && result->status != 503) return std::move(*result);
       errors += "; " + (result ? result->body : httplib::to_string(result.error()));
     }

@@ -25,9 +25,9 @@ std::vector<Step> make_steps() {
   std::map<int64_t, std::vector<pb::Record>> records;
   for (int64_t index = 0; index < kCallCount; ++index) {
     SyntheticCall call = make_synthetic_call(index, kFirstStart + index * kSecond / kCallRate);
-    for (auto& [time, record] : call.records) records[time / kBatchInterval].push_back(std::move(record));
-    for (const pb::Record& record : call.seal_records)
+    for (const pb::Record& record : make_seal_records(call))
       records[record.seal().sealed_at() / kBatchInterval].push_back(record);
+    for (auto& [time, record] : call.records) records[time / kBatchInterval].push_back(std::move(record));
   }
   std::vector<Step> steps;
   for (auto& [index, step_records] : records) {

@@ -62,7 +62,9 @@ TEST_F(SealFilterTest, SendsNoReadBeforeTheCallCanBeSealed) {
   EXPECT_LE(get_read_count(), initial_count + 6);  // Coverage and the leg, from three replicas.
   EXPECT_THAT(find_call("call").sealed_at() - end, testing::AllOf(testing::Gt(0), testing::Le(49 * kSecond)));
   const uint64_t count_before_lookup = get_read_count();
+  cluster->get_links().request_counts["index.write_rows"] = 0;
   find_call("call");
+  EXPECT_EQ(cluster->get_links().request_counts["index.write_rows"], 0);
   EXPECT_EQ(get_read_count(), count_before_lookup + 9);  // The leg, coverage, and the leg again.
 }
 
