@@ -89,6 +89,26 @@ from different times on a shared machine. The linked entries have each change's 
   shared machine. One run printed 733,000 observations per CPU-second with a negative kernel time, which does not count.
 - What remains has no large item: TCP is about 190 ns and AES-GCM 90 ns for 290 bytes, and the 100 ms log cycle about 170 ns.
 
+## Third pass
+
+The benchmark now takes the hook's time from the kernel's counter, and times the second half of the traffic for every tool.
+The steady state of the second pass had ended before the first seal. Sealing and index flushes add about 75 ns.
+
+[Lower memory use](engine-packet-path.md#memory-and-page-faults) and
+[shared syncs of empty batches](capture-log-io.md#wakeups-per-batch) were kept. Profile-guided optimization, trained on the
+benchmark itself, gave 1,290 against 1,335 ns. That does not pay for a second build or a committed profile.
+
+Bulk transport is the largest item, at about 1 ns per byte for 290 bytes. Its TCP segments already average 41 KB, so only
+fewer bytes would help. These designs were worked out but not built, and their gains are estimates:
+
+| Design | Gain, ns | Why not |
+|---|--:|---|
+| Encode a call on its gateway, whose fragments then need no transfer | 70 | With two gateways or two relays in a call, the nodes disagree about the encoder, and payloads are stored twice. It also doubles a busy gateway's CPU |
+| Send a digest for payloads that an upstream node has too, with 9-byte records | 45 | A late or lost fragment would make the store refuse the call's other fragments, so an overload would add traffic |
+| The same digests in the mirrored log | 45 more | One node's loss would become its neighbor's too |
+| Recycled log files | 35 | Recovery relies on a file's name, end and first checkpoint, and all three would have stale values |
+| Small polls on the event loop | 25 | A poll that reattaches a hook would block all requests for 150 ms per interface |
+
 ## Not built
 
 | Idea | Its whole share of the profile, ns |

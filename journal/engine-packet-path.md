@@ -49,6 +49,32 @@ observation on the cut's thread:
 One load had 80% of the samples of the inner function. It read 32 bits of a field that was just stored as 16, so it waited for
 all earlier stores. Fixing that only moved the samples to the stores: the pass is bound by memory.
 
+## Memory and page faults
+
+On a virtual machine whose host takes free pages back, the first use of a huge page cost up to 7 ms. Page faults were 11% of a
+benchmark run, and half of the capture thread's time in a 10 s ramp to 10,000 calls. The relay with 2,000 calls peaked at 1,022 or
+1,082 MiB, by seed. Each row is one pair of live clusters, which ran at the same time except in the ramp.
+
+| Change | Figure | Before | After | Kept |
+|---|---|--:|--:|---|
+| Packet records written into the serialized fragment | The cut's thread, ns | 101 | 73 | Yes |
+| | Relay with 2,000 calls, MiB | 1,082 | 1,029 | |
+| Payloads in 16 KiB pieces, taken from the chunks that the cut has just released | The same | 1,027 | 913 | Yes |
+| A thread that faults in spare chunks | The log's faults on the capture thread in the ramp, ms/s | 221 | 51 | Yes |
+| | All its faults, ms/s | 351 | 369 | |
+| A cache of 16 large buffers | The same | 369 | 206 | Yes |
+| | Clearing pages on 12 nodes at 2,000 calls, ms/s | 25 | 12 | |
+| Merging the rings in runs of one shard | `poll_packets` on 12 nodes, ms/s | 16.9; 15.0 | 14.6; 13.8 | Yes |
+| Blocks of 128 packets, with prefetches between the packets | Finding and recording them, ms/s | 46 | 44 | No |
+
+The spare chunks gained nothing alone. The faults moved to the 19 MB batch buffers, probably because the allocator splits a freed
+one for small requests. The two together lowered the thread's busiest 2 s from 85% to 69%.
+
+I expected the recorder to wait for memory. Its samples are instead spread evenly over about 370 instructions per packet.
+
+With the default 256 MiB media ring, 10,000 calls now shed nothing, but lose up to 0.5% of their packets. A checkpoint then has 77 MB
+and stops the polls for 240 to 510 ms, and the ring holds 550 ms.
+
 ## Misses
 
 With the load average above 100, the final code took 104 to 163 ns per observation at 2,000 calls and 169 to 229 ns at

@@ -85,7 +85,8 @@ SharedBytes::SharedBytes(std::string text) {
 }
 
 Buffer::Buffer(size_t size) : size_(size) {
-  if (size >= LargeBufferCache::kMinSize && size <= LargeBufferCache::kMaxSize) {
+  if (!__has_feature(address_sanitizer) && size >= LargeBufferCache::kMinSize &&
+      size <= LargeBufferCache::kMaxSize) {
     static auto* const cache = new LargeBufferCache;  // A buffer can outlive static objects.
     storage_ = cache->allocate_buffer(size);
   } else {

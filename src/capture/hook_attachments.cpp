@@ -183,12 +183,14 @@ bool HookAttachments::has_periodic_check_failed(uint64_t now_ns) {
     if (is_detached_) return true;
     check_start_ns_ = now_ns;
     timeout = kPeriodicCheckTimeout;
-    periodic_check_ = std::async(std::launch::async, [this] {
+    std::packaged_task<bool()> check([this] {
       const auto scope = NetworkNamespaceScope::enter_namespace(options_.network_namespace);
       return scope.ok() && std::ranges::all_of(attachments_, [&](const Attachment& attachment) {
                return is_attached(attachment);
              });
     });
+    periodic_check_ = check.get_future();
+    check_thread_.post_job(std::move(check));
   }
   if (periodic_check_.wait_for(timeout) != std::future_status::ready) return false;
   if (!periodic_check_.get()) return true;

@@ -6,6 +6,7 @@
 
 #include "capture/kernel_source.h"
 #include "capture/pin_directory.h"
+#include "runtime/thread_pool.h"
 
 namespace callcap {
 
@@ -55,8 +56,8 @@ class HookAttachments {
   bool is_detached_ = false;
   uint64_t verified_ns_ = 0;
   uint64_t check_start_ns_ = 0;
-  // True if all programs are attached. Its thread reads the other members, so it is destroyed first.
-  std::future<bool> periodic_check_;
+  std::future<bool> periodic_check_;          // True if all programs are attached.
+  ThreadPool check_thread_{"hook-check", 1};  // It reads the other members, so it is destroyed first.
 };
 
 // Fails unless every interface exists and has a supported link type.
