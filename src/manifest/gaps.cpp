@@ -4,6 +4,7 @@
 
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
+#include "records/links.h"
 
 namespace callcap {
 namespace {
@@ -34,6 +35,11 @@ class GapFinder {
         continue;
       if (is_log_continued(record->node(), gap.log_end())) continue;
       const Timestamp start = gap.range().start();
+      if (gap.reason() == kUnlinkedLegReason) {
+        if (gap.has_holder() || from_proto(record->leg()) == call_.get_root().id)
+          add_call_gap({start, get_hidden_end(!call_.is_answered())}, /*may_hide_leg=*/true, "ambiguous", gap.message());
+        continue;
+      }
       if (end_.reason == "media_timeout" && start >= window_.end) continue;
       add_gap(record->node(), {start, std::max(gap.range().end(), start + 1)}, gap.reason(), gap.message());
     }

@@ -164,12 +164,13 @@ void publish_reversed_id(TrackerState& state, const Leg& leg, const LegId& rever
 }
 
 void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, std::string_view reason,
-                 std::string_view message) {
+                 std::string_view message, std::optional<LegId> holder) {
   if (leg.admission == Admission::kShed) return;
   pb::GapRecord& gap = *state.add_record(leg.id, std::max(leg.start, range.start)).mutable_gap();
   *gap.mutable_range() = to_proto(range);
   gap.set_reason(std::string(reason));
   gap.set_message(std::string(message));
+  if (holder) *gap.mutable_holder() = to_proto(*holder);
 }
 
 void publish_event(TrackerState& state, const Leg& leg, const Hop& hop, std::string_view kind,

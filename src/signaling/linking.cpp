@@ -1,6 +1,7 @@
 #include "signaling/linking.h"
 
 #include "protocol/text.h"
+#include "records/links.h"
 #include "signaling/call_identity.h"
 #include "signaling/leg_records.h"
 #include "signaling/link_keys.h"
@@ -91,6 +92,11 @@ bool holds_relay_addresses(const TrackerState& state, const Leg& leg) {
   return leg.is_active() && leg.relay_allocation_time > state.signaling_loss_end;
 }
 
+bool has_same_numbers(const Leg& left, const Leg& right) {
+  return get_number_suffix(left.from_number) == get_number_suffix(right.from_number) &&
+         get_number_suffix(left.to_number) == get_number_suffix(right.to_number);
+}
+
 // Two outside peers may send the same constant to two hosts, which looks like a B2BUA with two addresses.
 bool is_corroborated(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key,
                      const Hop& hop) {
@@ -98,8 +104,7 @@ bool is_corroborated(const TrackerState& state, const Leg& child, const Leg& par
       (key.rule >= kIcid && key.rule <= kCiscoGuid) ||
       (key.rule == kParentHeader && key.key != state.make_key(kCallId, parent.call_id));
   return !is_shared_value || has_received_invite(parent, hop.source.host, false) ||
-         (get_number_suffix(child.from_number) == get_number_suffix(parent.from_number) &&
-          get_number_suffix(child.to_number) == get_number_suffix(parent.to_number));
+has_same_numbers(child, parent);
 }
 
 bool may_be_parent(const TrackerState& state, const Leg& candidate, LinkRule rule, const Hop& hop) {
@@ -119,12 +124,25 @@ bool may_be_parent(const TrackerState& state, const Leg& candidate, LinkRule rul
          may_continue_route(candidate, hop);
 }
 
-// Returns the latest leg of the only call that `key` matches on the sender of `hop`, or null.
-Leg* find_parent(const TrackerState& state, const Leg& child, const LinkKey& key, const Hop& hop) {
+// True if `key` is a Call-ID that all of several `legs` have.
+bool is_reused_call_id(const LinkKey& key, const std::vector<Leg*>& legs) {
+  return key.rule <= kParentHeader && legs.size() > 1 && std::ranges::count(legs, legs[0]->call_id, &Leg::call_id) == std::ssize(legs);
+}
+
+// Returns the legs that `key` matches on the sender of `hop`.
+std::vector<Leg*> find_possible_parents(const TrackerState& state, const Leg& child, const LinkKey& key, const Hop& hop) {
   std::vector<Leg*> candidates = find_legs(state, key.key);
   std::erase_if(candidates,
                 [&](const Leg* leg) { return leg == &child || !may_be_parent(state, *leg, key.rule, hop); });
+  return candidates;
+}
+
+// Returns the latest leg of the only call that `key` matches, or null.
+Leg* find_parent(const TrackerState& state, const Leg& child, const LinkKey& key, const Hop& hop) {
+  std::vector<Leg*> candidates = find_possible_parents(state, child, key, hop);
   if (candidates.empty()) return nullptr;
+  const auto is_other_use = [&](const Leg* leg) { return !leg->has_pending_attempt() || !has_same_numbers(child, *leg); };
+  if (is_reused_call_id(key, candidates) && !std::ranges::all_of(candidates, is_other_use)) std::erase_if(candidates, is_other_use);
   Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
   const auto is_compatible = [&](const Leg* leg) {
     const bool is_earlier_use = key.rule <= kParentHeader && leg->call_id == latest->call_id &&
@@ -134,6 +152,18 @@ Leg* find_parent(const TrackerState& state, const Leg& child, const LinkKey& key
   return std::ranges::all_of(candidates, is_compatible) && is_corroborated(state, child, *latest, key, hop)
              ? latest
              : nullptr;
+}
+
+// A leg whose INVITE names a Call-ID belongs to one of the calls that have it.
+void report_unlinked_leg(TrackerState& state, const Leg& leg, const InviteKeys& keys, const Hop& hop) {
+  constexpr std::string_view kMessage = "a leg is not linked, because several calls in progress have its parent's Call-ID";
+  for (const LinkKey& key : keys.parent_keys) {
+    const std::vector<Leg*> candidates = find_possible_parents(state, leg, key, hop);
+    if (!is_reused_call_id(key, candidates)) continue;
+    for (const Leg* candidate : candidates) publish_gap(state, *candidate, {state.now, state.now + 1}, kUnlinkedLegReason, kMessage, leg.id);
+    const Timestamp call_start = std::ranges::min(candidates, {}, &Leg::call_start)->call_start;
+    return publish_gap(state, leg, {call_start - kSecond, state.now + 1}, kUnlinkedLegReason, kMessage);
+  }
 }
 
 uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::string_view target) {
@@ -163,6 +193,7 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
     link_legs(state, leg, *replaced, "replaces");
     relate_legs(state, leg, *replaced, "replaces");
   }
+  if (event.hop.is_sent_locally() && leg.parents.empty()) report_unlinked_leg(state, leg, keys, event.hop);
   if (const Leg* joined = find_named_dialog(state, keys.related_dialog))
     relate_legs(state, leg, *joined, "conference");
   for (const Leg* referrer :

@@ -537,6 +537,18 @@ TEST_F(ManifestTest, RelayThatLacksABindingMayForwardStaleMediaToAnyNode) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
 }
 
+TEST_F(ManifestTest, UnlinkedLegMayBeOnAnyNodeUntilItIsLinked) {
+  add_answered_call(30);
+  add_bye(30);
+  const TestLeg child{"child@host", get_time(1)};
+  pb::GapRecord& gap = add_relay_gap(1, 2);
+  gap.set_reason("unlinked_leg");
+  *gap.mutable_holder() = to_proto(child.get_id());
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other ambiguous 1 67"));
+  records.push_back(child.make_link(pb::LinkRecord::PARENT, leg));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+}
+
 TEST_F(ManifestTest, InviteForwardedAtTheEndOfAnOutageMayHideItsParent) {
   pb::Record proxy_state = leg.make_state("proxy", get_time(2), get_time(30));
   proxy_state.mutable_leg_state()->set_is_start_missed(true);

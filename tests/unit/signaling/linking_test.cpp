@@ -111,6 +111,28 @@ TEST_F(LinkingTest, MediaAddressOfLegWhoseEndMayBeLostLinksNothing) {
   EXPECT_THAT(get_links("proxy", other), ElementsAre("RELATED a numbers_and_time"));
 }
 
+TEST_F(LinkingTest, NumbersChooseBetweenPendingCallsWithOneCallId) {
+  incoming.headers = "To: <sip:442012345678@host>\r\n";
+  send_invite(incoming);
+  const TestDialog other{.flow = kCallerHop, .from_tag = "other-caller"};
+  send_invite(other);
+  send_invite({.flow = kGatewayHop, .call_id = "a-b2b_1", .headers = incoming.headers});
+  const pb::LinkRecord link = get_records("proxy", pb::Record::kLink).at(0).link();
+  EXPECT_EQ(link.relation(), pb::LinkRecord::PARENT);
+  EXPECT_EQ(link.other().tag_hash(), incoming.get_leg().tag_hash);
+  EXPECT_THAT(get_gap_reasons("proxy", other), IsEmpty());
+}
+
+TEST_F(LinkingTest, LegOfEitherOfTwoEqualCallsGivesEachAGap) {
+  const TestDialog redial{.flow = kCallerHop, .from_tag = "other-caller"};
+  outgoing = {kGatewayHop, "a-b2b_1"};
+  for (const TestDialog& dialog : {incoming, redial, outgoing}) send_invite(dialog);
+  for (const TestDialog& dialog : {incoming, redial, outgoing}) {
+    EXPECT_THAT(get_links("proxy", dialog), IsEmpty());
+    EXPECT_THAT(get_gap_reasons("proxy", dialog), ElementsAre("unlinked_leg"));
+  }
+}
+
 TEST_F(LinkingTest, ConstantHeaderYieldsToNextRule) {
   incoming.headers = "P-Charging-Vector: icid-value=constant\r\n";
   send_invite(incoming);
