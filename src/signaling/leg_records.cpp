@@ -130,9 +130,9 @@ void publish_leg(TrackerState& state, Leg& leg) {
   if (time == 0) return;
   if (leg.admission == Admission::kShed) {
     // The first node of a leg knows its numbers, and the refusing node depends on no other.
-    // A relay links legs whose first node may be down.
-    const bool is_linked_without_sip = !leg.has_sip && !(leg.parents.empty() && leg.children.empty());
-    if (leg.is_entry || leg.refusing_node == kThisNode || is_linked_without_sip)
+    // A node that links legs passes a refusal between them, and the first node may never get it.
+    const bool is_linked = !leg.parents.empty() || !leg.children.empty();
+    if (leg.is_entry || leg.refusing_node == kThisNode || is_linked)
       publish_refusal(state, leg, std::max(time, leg.call_start));
     return;
   }

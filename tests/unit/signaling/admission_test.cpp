@@ -101,6 +101,15 @@ TEST_P(RefusalTest, LegThatReplacesADialogIsNotRefused) {
   EXPECT_EQ(count_packets("gateway", outgoing), 3u);
 }
 
+TEST_F(AdmissionTest, B2buaBehindAnotherNodePublishesItsChildsRefusalForTheParent) {
+  nodes["relay"].tracker->set_admission(0, 0, "cpu");
+  send_invite({kGatewayHop.get_reverse()});
+  send_invite({make_flow("198.18.1.1:5060", "198.18.1.9:5060"), "a-b2b_1"});
+  advance_time(kSecond);
+  EXPECT_TRUE(std::ranges::any_of(get_records("proxy", pb::Record::kShed),
+                                  [](const pb::Record& record) { return record.shed().call_id() == "a"; }));
+}
+
 TEST_F(AdmissionTest, LegThatJoinsDirectlyAfterTheAnswerIsNotRefused) {
   send_invite(incoming);
   send_response(incoming, 200);
