@@ -374,6 +374,22 @@ TEST(FailureTest, RelayReportsTheGapOfTheNodeToWhichItForwardsWithheldMedia) {
   }));
 }
 
+TEST(FailureTest, IdenticalRtpFromAnotherHostDoesNotContinueAnEndedCallAfterAnOutage) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = make_call(2);
+  second.access = first.access;
+  fabric.get_node(kRelay).outage = get_range(6, 16);
+  fabric.get_node(kProxy).partition = get_range(6, 30);
+  fabric.send_call(1, 4, first, 10);
+  fabric.start_call(12, second);
+  fabric.send_rtp(12.32, 25, get_caller_route(second), 10, second.id, 11);
+  fabric.end_call(25, second);
+  fabric.run_until(90);
+  EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
+  EXPECT_EQ(fabric.check_call(second).lost_count, 0);
+}
+
 TEST(FailureTest, RtcpOfSilentGatewayIsCaptured) {
   Fabric fabric;
   const Call call = make_call(1);
