@@ -28,6 +28,7 @@ class CallEndFinder {
 
   CallEnd find_end() const {
     CallEnd end;
+    bool has_missed_end = false;
     Timestamp last_evidence = std::max(call_.get_start(), last_media_ - kMediaTrailDuration);
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.states) {
@@ -35,7 +36,9 @@ class CallEndFinder {
         CallEnd state_end = state.end() != 0 ? CallEnd{find_first_end(leg, *record), state.end_reason()}
                                              : infer_end(leg, *record);
         const bool is_retransmission = state_end.time < state.end();
-        if (!is_retransmission) last_evidence = std::max(last_evidence, record->time());
+        const std::optional<Timestamp> missed_end = find_missed_media_end(*record);
+        has_missed_end |= missed_end && !is_retransmission;
+        if (!is_retransmission) last_evidence = std::max(last_evidence, missed_end.value_or(record->time()));
         const bool is_open = end.is_open || state_end.is_open;
         if (state_end.time > end.time) end = std::move(state_end);
         end.is_open = is_open;
@@ -45,7 +48,7 @@ class CallEndFinder {
     if (end.time == 0) end = {.time = std::max(call_.get_start(), last_media_), .is_open = true};
     if (end.is_open) end.reason = "capture_lost";
     end.last_media = std::max(last_media_, last_gap_);
-    const bool follows_media = (may_follow_media && end.time <= end.last_media) ||
+    const bool follows_media = has_missed_end || (may_follow_media && end.time <= end.last_media) ||
                                (last_dialog_end_ < end.time && (last_media_ != 0 || has_capture_gap_) &&
                                 call_.is_answered() && !is_on_hold() && !is_only_dialog_observed_);
     end.earliest_time = follows_media ? std::min(end.time, last_evidence) : end.time;
@@ -110,6 +113,22 @@ class CallEndFinder {
       }
     }
     return missed_end != 0 ? missed_end : end;
+  }
+
+  // Returns the earliest end of a dialog whose media stopped while its node missed signaling. The BYE that
+  // the node saw later may be a retransmission.
+  std::optional<Timestamp> find_missed_media_end(const pb::Record& record) const {
+    const Timestamp media_end = std::max(last_media_, last_gap_);
+    const pb::LegRecord& state = record.leg_state();
+    if (!has_dialog(state) ||
+        !TimeRange{state.end() - kTailDuration, state.end() - kSecond}.contains(media_end))
+      return std::nullopt;
+    const TimeRange possible_ends = {media_end - kMediaTrailDuration, media_end + kSecond};
+    const CallCoverage coverage(coverage_, record.node(), kMaxTimestamp, 0);
+    if (coverage.get_observed_until() <= state.end() ||
+        coverage.get_signaling_ranges().contains_range(possible_ends))
+      return std::nullopt;
+    return possible_ends.start;
   }
 
   // Infers the end of a leg on a node that has published none.

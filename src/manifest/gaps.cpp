@@ -28,16 +28,20 @@ class GapFinder {
 
   void add_reported_gaps() {
     const std::set<uint64_t> resolved_keys = call_.find_resolved_gap_keys();
+    const auto final_takeover_gaps = find_final_takeover_gaps();
     for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
       const pb::GapRecord& gap = record->gap();
       if (resolved_keys.contains(gap.key())) continue;
       if (gap.has_holder() && std::ranges::count(call_.legs, from_proto(gap.holder()), &CallLeg::id) > 0)
         continue;
-      if (is_log_continued(record->node(), gap.log_end())) continue;
+      if (is_log_continued(record->node(), gap.log_end()) &&
+          !final_takeover_gaps.contains({gap.key(), gap.log_end()}))
+        continue;
       const Timestamp start = gap.range().start();
       if (gap.reason() == kUnlinkedLegReason) {
         if (gap.has_holder() || from_proto(record->leg()) == call_.get_root().id)
-          add_call_gap({start, get_hidden_end(!call_.is_answered())}, /*may_hide_leg=*/true, "ambiguous", gap.message());
+          add_call_gap({start, get_hidden_end(!call_.is_answered())}, /*may_hide_leg=*/true, "ambiguous",
+                       gap.message());
         continue;
       }
       if (end_.reason == "media_timeout" && start >= window_.end) continue;
@@ -121,7 +125,9 @@ class GapFinder {
     for (const std::string& node : unbound_nodes_) {
       if (signaling_nodes.contains(node) && !may_forward_call(node)) continue;
       add_call_gap({end_.time, window_.end}, /*may_hide_leg=*/true, "signaling_outage",
-                   fmt::format("{} lacks a media address of the call, and may have forwarded media that outlasted it to this node", node));
+                   fmt::format("{} lacks a media address of the call, and may have forwarded media that "
+                               "outlasted it to this node",
+                               node));
     }
   }
 
@@ -167,6 +173,17 @@ class GapFinder {
     const auto entry = nodes_.find(node);
     return log_end != 0 && entry != nodes_.end() &&
            entry->second.get_captured_ranges().contains_range({log_end, log_end + 1});
+  }
+
+  // Returns their keys and log ends, which a relay's gap shares with its copy for the stream's receiver.
+  std::set<std::pair<uint64_t, Timestamp>> find_final_takeover_gaps() const {
+    std::set<std::pair<uint64_t, Timestamp>> gaps;
+    for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
+      const pb::GapRecord& gap = record->gap();
+      if (gap.key() != 0 && gap.log_end() != 0 && !is_log_continued(record->node(), gap.log_end()))
+        gaps.emplace(gap.key(), gap.log_end());
+    }
+    return gaps;
   }
 
   void add_uncovered_range(const std::string& node, TimeRange range) {

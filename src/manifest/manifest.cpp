@@ -160,13 +160,20 @@ void add_related_calls(const Call& call, pb::Manifest& manifest) {
 // A node that missed the setup knows the root leg only from a later message, such as the BYE.
 Timestamp find_call_start(const Call& call) {
   const CallLeg& root = call.get_root();
-  const auto is_sealed_with_root_start = [&](const pb::Record* record) {
-    return record->seal().search_entry().call_start() == root.start;
-  };
-  if (root.states.empty() || !call.is_start_missed() ||
-      std::ranges::any_of(root.records, is_sealed_with_root_start))
-    return root.start;
-  return std::max(root.scope.start, std::min(call.get_start(), root.records.front()->time()));
+  if (!call.is_start_missed()) return root.start;
+  std::set<Timestamp> sealed_starts;
+  for (const pb::Record* record : root.records) {
+    if (record->seal().has_search_entry()) sealed_starts.insert(record->seal().search_entry().call_start());
+  }
+  if (sealed_starts == std::set{root.start}) return root.start;
+  // A gap can precede the call, so a relay's control session is better evidence.
+  const auto session = std::ranges::find_if(
+      root.records, [](const pb::Record* record) { return !record->expectation().call_id().empty(); });
+  Timestamp start = (session == root.records.end() ? root.records.front() : *session)->time();
+  for (const CallLeg& leg : call.legs) {
+    if (!leg.states.empty()) start = std::min(start, leg.start);
+  }
+  return std::max(root.scope.start, start);
 }
 
 pb::Manifest describe_call(const Call& call, const CallEnd& end) {

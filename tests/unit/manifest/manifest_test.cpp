@@ -309,6 +309,43 @@ TEST_F(ManifestTest, CallWithAMissedSetupStartsWithItsFirstLegUnlessItWasSealedO
       ->mutable_search_entry()
       ->set_call_start(root.start);
   EXPECT_EQ(build_single_manifest().start(), root.start);
+  // In a cluster with two releases, a call can have a seal of each.
+  const Timestamp child_start = records[1].leg_state().start();
+  records.emplace_back(make_record(root.get_id(), "", root.start))
+      .mutable_seal()
+      ->mutable_search_entry()
+      ->set_call_start(child_start);
+  EXPECT_EQ(build_single_manifest().start(), child_start);
+}
+
+TEST_F(ManifestTest, CallThatOnlyARelaySawStartsAtItsSessionDespiteAnEarlierGap) {
+  records = {leg.make_expectation("relay", "proxy", 0)};
+  records[0].mutable_expectation()->set_call_id(leg.call_id);
+  add_relay_gap(-1, 5);
+  records.back().set_time(get_time(-1));
+  EXPECT_EQ(build_single_manifest().start(), leg.start);
+}
+
+TEST_F(ManifestTest, ReceiversGapFromATakeoverIsVoidOnlyIfTheRelaysLogContinues) {
+  add_answered_call(30);
+  add_bye(30);
+  for (const char* node : {"relay", "other"}) {
+    pb::GapRecord& gap = add_relay_gap(35, 38);
+    gap.set_reason("ambiguous");
+    gap.set_key(1);
+    gap.set_log_end(get_time(38));
+    records.back().set_node(node);
+  }
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  set_coverage("relay", {{-1000, 38}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other ambiguous 35 38"));
+}
+
+TEST_F(ManifestTest, ByeLongAfterMediaThatEndedInAnOutageDoesNotDelayTheSeal) {
+  records = {leg.make_state("proxy", get_time(2), get_time(58)), leg.make_fragment("relay", get_time(30))};
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(58));
+  set_coverage("proxy", {{-1000, 25}, {55, 20000}});
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(30) - kMediaTrailDuration);
 }
 
 TEST_F(ManifestTest, DialogWithAFailedRelayStaysOpenUntilAnotherMediaNodeCapturesSilence) {
@@ -381,7 +418,8 @@ TEST_F(ManifestTest, RetransmittedByeAfterAnOutageDoesNotDelayTheEnd) {
 TEST_F(ManifestTest, RetransmittedByeAndTrailingMediaTogetherDoNotDelayTheSeal) {
   const TestLeg child{"child@host", get_time(1)};
   records = {leg.make_state("proxy", get_time(2), get_time(40)), child.make_link(pb::LinkRecord::PARENT, leg),
-             child.make_state("proxy", get_time(2)), child.make_state("gateway", get_time(2), get_time(30)), leg.make_fragment("relay", get_time(36))};
+             child.make_state("proxy", get_time(2)), child.make_state("gateway", get_time(2), get_time(30)),
+             leg.make_fragment("relay", get_time(36))};
   set_coverage("proxy", {{-1000, 25}, {35, 20000}});
   const Call call = get_calls().at(0);
   EXPECT_EQ(find_call_end(call, coverage).earliest_time, get_time(36) - kMediaTrailDuration);
