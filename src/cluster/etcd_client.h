@@ -46,7 +46,7 @@ class EtcdClient {
   StatusOr<std::shared_ptr<GrpcCall>> start_call(const EtcdUrl& url, std::string_view method,
                                                  const std::string& request);
   template <typename Response>
-  StatusOr<Response> send_request(std::string_view method, const std::string& request, Duration timeout);
+  StatusOr<Response> send_request(std::string_view method, const auto& request, Duration timeout);
   Status stream_changes(const EtcdUrl& url, const std::string& prefix, int64_t& revision,
                         const ChangeHandler& on_change);
 

@@ -33,6 +33,7 @@ constexpr uint32_t kStreamId = 1;
 constexpr std::string_view kConnectionPreface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 constexpr std::string_view kAlpnProtocols = "\x02h2";
 constexpr size_t kMessageHeaderSize = 5;
+constexpr size_t kMaxReceivedMessageSize = size_t{64} << 20;
 
 std::string encode_be32(uint32_t value) {
   std::array<uint8_t, sizeof(value)> bytes{};
@@ -127,6 +128,7 @@ Status GrpcCall::send_message(std::string_view message, bool is_last) {
   const std::string data = ('\0' + encode_be32(message.size())).append(message);
   for (std::string_view unsent = data; !unsent.empty();) {
     const int64_t size = std::min({std::ssize(unsent), kMaxPayloadSize, connection_window_, stream_window_});
+    if (has_ended_) break;  // receive_message reports it.
     if (size <= 0) {
       RETURN_IF_ERROR(receive_frame(kIoTimeout));
       continue;
@@ -143,7 +145,11 @@ Status GrpcCall::send_message(std::string_view message, bool is_last) {
 StatusOr<std::string> GrpcCall::receive_message(Duration timeout) {
   const auto get_size = [this] { return load_be32(&as_bytes(messages_)[1]); };
   while (messages_.size() < kMessageHeaderSize || messages_.size() < kMessageHeaderSize + get_size()) {
-    if (has_ended_) return absl::UnavailableError("the server refused or ended the request; see its log");
+    if (messages_.size() >= kMessageHeaderSize && get_size() > kMaxReceivedMessageSize) {
+      return absl::UnavailableError(
+          fmt::format("response of {} bytes exceeds the limit of {}", get_size(), kMaxReceivedMessageSize));
+    }
+    if (has_ended_) return absl::AbortedError("the server ended the request");
     RETURN_IF_ERROR(receive_frame(timeout));
   }
   std::string message = messages_.substr(kMessageHeaderSize, get_size());
@@ -188,6 +194,7 @@ Status GrpcCall::receive_frame(Duration timeout) {
     payload = payload.subspan(1, payload.size() - 1 - payload[0]);
   }
   if (type == kData) messages_ += as_text(payload);
+  // GOAWAY needs no handling: the server then finishes the stream or closes the connection.
   has_ended_ |= type == kResetStream || ((type == kData || type == kHeaders) && (flags & kEndStreamFlag));
   return absl::OkStatus();
 }

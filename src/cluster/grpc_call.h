@@ -18,7 +18,8 @@ class GrpcCall {
 
   // `is_last` ends the requests of the call.
   Status send_message(std::string_view message, bool is_last);
-  // Returns DeadlineExceeded if the server sends nothing for `timeout`. The call can then continue.
+  // Returns DeadlineExceeded if the server sends nothing for `timeout`. The call can then continue. Returns
+  // Aborted if the server has ended the call.
   StatusOr<std::string> receive_message(Duration timeout);
   // Makes the current and all later methods fail.
   void cancel_call() const;

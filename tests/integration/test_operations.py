@@ -71,12 +71,12 @@ class Deployment:
         if deletes_data:
             shutil.rmtree(self.host.directory / name / "data")
 
-    def get_resource(self, name, path):
+    def get_resource(self, name, path, *curl_options):
         """Returns the body of a successful response, or None."""
         directory, port = self.host.directory / name, 2379 if name in ETCD_MEMBERS else 7443
         result = self.host.run_command(
             "curl", "--fail", "--noproxy", "*", "--max-time", 10, "--oauth2-bearer", self.get_admin_token(),
-            "--cacert", directory / "ca.pem", "--cert", directory / "cert.pem",
+            "--cacert", directory / "ca.pem", "--cert", directory / "cert.pem", *curl_options,
             "--key", directory / "key.pem", f"https://{ADDRESSES[name]}:{port}{path}", exit_codes=range(100))
         return None if result.returncode else result.stdout
 
@@ -184,6 +184,20 @@ def test_authority_rotation(deployment, tmp_path):
     (old / "ca.pem").write_text(old_certificate)
     result = deployment.run_client("status", "--ca-file", old / "ca.pem", exit_codes=(1,))
     assert "certificate" in result.stderr
+
+
+def test_refusal_of_etcd_names_its_reason(deployment):
+    def set_alarm(action):
+        body = json.dumps({"action": action, "memberID": 1, "alarm": "NOSPACE"})
+        # etcd refuses the admin token of callcap.
+        assert deployment.get_resource("etcd1", "/v3/maintenance/alarm", "-H", "Authorization:", "-d", body)
+
+    set_alarm("ACTIVATE")
+    try:
+        result = deployment.run_client("decommission", "index1", exit_codes=(1,))
+    finally:
+        set_alarm("DEACTIVATE")
+    assert "database space exceeded" in result.stderr
 
 
 def test_node_removal(deployment):
