@@ -7,7 +7,7 @@
 
 // Options for jemalloc, as in `callcap` but without huge pages.
 extern "C" {
-const char* malloc_conf = "narenas:2,oversize_threshold:0,dirty_decay_ms:30000";
+const char* malloc_conf = "narenas:1,oversize_threshold:0,dirty_decay_ms:30000";
 }
 
 namespace callcap {

@@ -17,10 +17,12 @@ namespace {
 // commands.
 void configure_allocator(int argument_count, char** arguments, char** /*environment*/) {
   const std::string_view command = argument_count > 1 ? arguments[1] : "";
-  if (command != "node" && command != "split") return;
-  malloc_conf =
-      "narenas:2,oversize_threshold:0,dirty_decay_ms:120000,lg_extent_max_active_fit:20,thp:always,"
-      "metadata_thp:auto";
+#define BULK_OPTIONS \
+  "oversize_threshold:0,dirty_decay_ms:120000,lg_extent_max_active_fit:20,thp:always,metadata_thp:auto"
+  // In one arena, each stage of a slice reuses the memory of the previous one. The threads of split run at
+  // once.
+  if (command == "node") malloc_conf = "narenas:1," BULK_OPTIONS;
+  if (command == "split") malloc_conf = "narenas:2," BULK_OPTIONS;
 }
 
 // Runs before the initializers of shared libraries, which allocate.

@@ -52,7 +52,7 @@ uint64_t PublishQueue::add_record(pb::Record record) {
   const LegId leg = from_proto(record.leg());
   const size_t shard = get_shard(leg.call_id_hash);
   Queue& queue = queues_[shard];
-  std::string& values = queue.open_rows[make_leg_key(leg)];
+  std::string& values = queue.open_rows[leg];
   const size_t previous_size = values.size();
   append_record(values, std::move(record));
   queue.open_size += values.size() - previous_size;
@@ -83,8 +83,8 @@ void PublishQueue::close_batches(Timestamp now) {
 void PublishQueue::close_batch(size_t shard) {
   Queue& queue = queues_[shard];
   pb::RowBatch rows;
-  for (auto& [key, values] : std::exchange(queue.open_rows, {}))
-    *rows.add_rows() = make_row(key, std::move(values));
+  for (auto& [leg, values] : std::exchange(queue.open_rows, {}))
+    *rows.add_rows() = make_row(make_leg_key(leg), std::move(values));
   backlog_size_ -= std::exchange(queue.open_size, 0);
   add_batch(queue, rows, get_shard_bit(shard), std::exchange(queue.first_open_sequence, kNoSequence));
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <deque>
 
 #include "index/row.h"
@@ -48,7 +50,7 @@ class PublishQueue {
   static constexpr uint64_t kNoSequence = std::numeric_limits<uint64_t>::max();
 
   struct Queue {
-    std::map<std::string, std::string> open_rows;
+    absl::btree_map<LegId, std::string> open_rows;
     size_t open_size = 0;
     uint64_t first_open_sequence = kNoSequence;
     std::deque<std::shared_ptr<Batch>> pending;

@@ -13,7 +13,7 @@ namespace callcap {
 namespace {
 
 void sort_values(std::vector<std::string_view>& values) {
-  std::ranges::sort(values);
+  if (!std::ranges::is_sorted(values)) std::ranges::sort(values);
   values.erase(std::ranges::unique(values).begin(), values.end());
 }
 
@@ -151,6 +151,9 @@ void append_record(std::string& values, pb::Record record) {
 
 std::vector<std::string_view> split_values(std::string_view values) {
   constexpr size_t kTypicalValueSize = 64;
+  constexpr size_t kMaxPrefetchSize = size_t{32} << 10;
+  // Each size is found from the previous one, so cache misses would otherwise not overlap.
+  prefetch_memory(values.data(), std::min(values.size(), kMaxPrefetchSize));
   std::vector<std::string_view> result;
   result.reserve(values.size() / kTypicalValueSize);
   for (ByteReader reader(as_bytes(values)); !reader.get_remaining().empty();) {

@@ -37,10 +37,8 @@ EpollLoop::EpollLoop(Duration clock_offset)
              std::make_unique<ThreadPool>("disk", 8),
              std::make_unique<ThreadPool>("index", 4),
              std::make_unique<ThreadPool>("query", 16)} {
-  watch_descriptor(wakeup_.get(), EPOLLIN, [this](uint32_t /*events*/) {
-    eventfd_t count = 0;
-    eventfd_read(wakeup_.get(), &count);
-  });
+  // Each write is an edge, so the 64-bit counter is never read.
+  watch_descriptor(wakeup_.get(), EPOLLIN | EPOLLET, [](uint32_t /*events*/) {});
   watch_descriptor(deferred_epoll_.get(), 0, [this](uint32_t /*events*/) {
     is_deferred_input_expected_ = true;
     next_deferred_poll_time_ = get_monotonic_time() + kDeferredInputDelay;

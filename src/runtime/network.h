@@ -18,8 +18,8 @@ inline constexpr size_t kMaxMessageSize = size_t{256} << 20;
 // its receiver wakes for another reason.
 enum class RpcDelivery { kImmediate, kDeferredResponse, kDeferred };
 
-// A request or response. Attachments carry bulk data without copies. A received attachment has its own
-// allocation, aligned as by Buffer.
+// A request or response. Attachments carry bulk data without copies. Received attachments may share
+// an allocation. A single one is aligned as by Buffer.
 struct Message {
   std::string body;
   std::vector<SharedBytes> attachments;

@@ -6,6 +6,9 @@ namespace callcap {
 namespace {
 
 constexpr uint8_t kRpcVersion = 1;
+// Consecutive attachments share a buffer of up to this size, which saves allocations, and lets the TLS
+// records that span them be decrypted without a copy.
+constexpr size_t kMaxSharedBufferSize = size_t{256} << 10;
 
 struct [[gnu::packed]] FrameHeader {
   uint8_t version;
@@ -66,21 +69,33 @@ StatusOr<std::optional<RpcFrame>> RpcFrameDecoder::commit_input(size_t size) {
     if (section_ == Section::kMetadata) {
       RETURN_IF_ERROR(parse_metadata());
     } else {
-      attachments.push_back(buffer_.share_prefix(buffer_.size()));
+      const SharedBytes bytes = buffer_.share_prefix(buffer_.size());
+      for (size_t offset = 0; attachments.size() < buffered_attachment_end_;
+           offset += attachments.back().size())
+        attachments.push_back(bytes.get_subrange(offset, attachment_sizes_[attachments.size()]));
       unfinished_attachment_size_ -= buffer_.size();
     }
     if (attachments.size() == attachment_sizes_.size()) {
       expect_header();
       return std::exchange(frame_, {});
     }
-    buffer_ = Buffer(attachment_sizes_[attachments.size()]);
+    expect_attachments();
   }
   return std::nullopt;
 }
 
+void RpcFrameDecoder::expect_attachments() {
+  size_t& end = buffered_attachment_end_ = frame_.message.attachments.size();
+  size_t size = attachment_sizes_[end++];
+  while (end < attachment_sizes_.size() && size + attachment_sizes_[end] <= kMaxSharedBufferSize)
+    size += attachment_sizes_[end++];
+  buffer_ = Buffer(size);
+}
+
 void RpcFrameDecoder::expect_header() {
   section_ = Section::kHeader;
-  buffer_ = Buffer(sizeof(FrameHeader));
+  if (!header_buffer_.data()) header_buffer_ = Buffer(sizeof(FrameHeader));
+  buffer_ = header_buffer_;
   filled_size_ = 0;
 }
 
@@ -112,6 +127,7 @@ Status RpcFrameDecoder::parse_metadata() {
   }
   frame_.method = as_text(input.first(method_size_));
   frame_.message.body = as_text(input.subspan(method_size_));
+  frame_.message.attachments.reserve(attachment_sizes_.size());
   section_ = Section::kAttachment;
   unfinished_attachment_size_ = total_size - buffer_.size();
   return check_message_size(total_size);

@@ -37,16 +37,19 @@ class RpcFrameDecoder {
   enum class Section { kHeader, kMetadata, kAttachment };
 
   void expect_header();
+  void expect_attachments();
   Status parse_header();
   Status parse_metadata();
 
   Section section_ = Section::kHeader;
+  Buffer header_buffer_;
   Buffer buffer_;
   size_t filled_size_ = 0;
   RpcFrame frame_;
   size_t method_size_ = 0;
   std::vector<uint32_t> attachment_sizes_;
   size_t unfinished_attachment_size_ = 0;
+  size_t buffered_attachment_end_ = 0;  // The index after that of the last attachment in `buffer_`.
 };
 
 }  // namespace callcap

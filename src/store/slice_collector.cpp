@@ -10,7 +10,8 @@ namespace {
 
 constexpr size_t kMaxBufferedSize = size_t{2} << 30;
 constexpr size_t kMaxGroupSize = size_t{32} << 20;
-constexpr size_t kGroupsPerJob = 64;
+// About 50 ms of work. Each further thread has its own scratch memory to fill, and starts with cold caches.
+constexpr size_t kJobSize = size_t{40} << 20;
 // Lets fragments that several senders repeat at the same time meet.
 constexpr Duration kMinCollectionDuration = 100 * kMillisecond;
 
@@ -97,8 +98,9 @@ Task<> SliceCollector::store_collection(int64_t slice) {
 
   const std::span<Group> groups = collection.groups;
   std::vector<Task<std::vector<SharedBytes>>> jobs;
-  for (size_t start = 0; start < groups.size(); start += kGroupsPerJob) {
-    jobs.push_back(encode_groups(groups.subspan(start, std::min(kGroupsPerJob, groups.size() - start))));
+  for (size_t start = 0, end = 0; start < groups.size(); start = end) {
+    for (size_t size = 0; end < groups.size() && size < kJobSize; ++end) size += groups[end].size;
+    jobs.push_back(encode_groups(groups.subspan(start, end - start)));
   }
   std::vector<SegmentWriter::PendingLocation> locations;
   for (std::vector<SharedBytes>& blocks : co_await wait_for_all(context_.loop, std::move(jobs))) {
