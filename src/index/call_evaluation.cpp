@@ -94,7 +94,9 @@ std::vector<pb::Row> list_required_writes(const RowSet& legs, const Call& call,
                                           const pb::Manifest& manifest) {
   std::vector<pb::Row> writes;
   for (const CallLeg& leg : call.legs) {
-    pb::Row row = manifest.state() == pb::Manifest::NOT_YET_SEALED ? make_row(make_leg_key(leg.id), "") : make_record_row(make_seal_record(leg, manifest));
+    pb::Row row = manifest.state() == pb::Manifest::NOT_YET_SEALED
+                      ? make_row(make_leg_key(leg.id), "")
+                      : make_record_row(make_seal_record(leg, manifest));
     const MergedRow& merged = legs.rows.at(row.key());
     row.set_values(subtract_values(row.values(), merged.values) + merged.unreplicated_values);
     if (!row.values().empty()) writes.push_back(std::move(row));
@@ -176,6 +178,20 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     evaluation.calls.push_back(std::move(result));
   }
   return evaluation;
+}
+
+std::set<std::string> predict_coverage_keys(const RowSet& legs, Timestamp now) {
+  std::set<std::string> keys;
+  google::protobuf::Arena arena;
+  for (const Call& call : assemble_calls(parse_records(legs, arena))) {
+    std::set<std::string> nodes;
+    for (const pb::Record* record : call.get_records(pb::Record::kSeal))
+      nodes.merge(list_entry_nodes(record->seal().search_entry()));
+    if (nodes.empty()) return {};
+    nodes.merge(call.get_nodes());
+    keys.merge(list_coverage_keys(call, nodes, now));
+  }
+  return keys;
 }
 
 CoverageTable make_coverage_table(const RowSet& coverage_rows, const ClusterView& view) {

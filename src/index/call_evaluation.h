@@ -51,6 +51,10 @@ struct CallEvaluation {
 // `legs` has a row, possibly empty, for each leg that was read.
 CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& coverage, Duration retention);
 
+// Returns the coverage keys that evaluate_calls will probably request once the linked legs are read too, or
+// nothing unless all of `legs` are sealed roots, whose seals name the nodes of their other legs.
+std::set<std::string> predict_coverage_keys(const RowSet& legs, Timestamp now);
+
 CoverageTable make_coverage_table(const RowSet& coverage_rows, const ClusterView& view);
 
 }  // namespace callcap

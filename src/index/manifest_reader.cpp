@@ -14,6 +14,14 @@ constexpr size_t kMaxLinkedLegCount = 20'000;
 // A round is repeated only if a node joined one of the calls during it.
 constexpr int kMaxRoundCount = 8;
 
+std::vector<LegId> list_linked_legs(const MergedRow& row) {
+  std::vector<LegId> legs;
+  for (const pb::Record& record : select_records(row.values, {pb::Record::kLink})) {
+    if (may_join_legs(record.link())) legs.push_back(from_proto(record.link().other()));
+  }
+  return legs;
+}
+
 }  // namespace
 
 Task<StatusOr<CoverageSnapshot>> ManifestReader::read_coverage(std::set<std::string> keys, ShardMask shards) {
@@ -36,9 +44,7 @@ Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std
     legs.failures.add_failures(level.failures);
     std::set<std::string> linked_keys;
     for (const std::string& key : keys) {
-      for (const pb::Record& record : select_records(level.rows[key].values, {pb::Record::kLink})) {
-        if (may_join_legs(record.link())) linked_keys.insert(make_leg_key(from_proto(record.link().other())));
-      }
+      for (const LegId& leg : list_linked_legs(level.rows[key])) linked_keys.insert(make_leg_key(leg));
     }
     legs.rows.merge(level.rows);
     keys.assign(linked_keys.begin(), linked_keys.end());
@@ -50,7 +56,22 @@ Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std
 Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vector<LegId> legs,
                                                                       std::optional<RowSet> leg_rows) {
   const CoverageSnapshot no_coverage{.time = context_.clock.get_time()};
-  co_return co_await read_calls(std::move(legs), no_coverage, std::move(leg_rows));
+  std::set<std::string> coverage_keys;
+  if (leg_rows) {
+    coverage_keys = co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
+      return predict_coverage_keys(*leg_rows, no_coverage.time);
+    });
+  }
+  if (coverage_keys.empty()) co_return co_await read_calls(std::move(legs), no_coverage, std::move(leg_rows));
+
+  // The linked legs are then read only once, after the coverage.
+  for (const auto& [key, row] : leg_rows->rows)
+    std::ranges::copy(list_linked_legs(row), std::back_inserter(legs));
+  ShardMask shards = 0;
+  for (const LegId& leg : legs) shards |= get_leg_shard(leg);
+  CO_ASSIGN_OR_RETURN(const CoverageSnapshot coverage,
+                      co_await read_coverage(std::move(coverage_keys), shards));
+  co_return co_await read_calls(std::move(legs), coverage);
 }
 
 Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vector<LegId> legs,

@@ -71,6 +71,14 @@ pb::SearchEntry make_search_entry(const pb::Record& record) {
   return make_entry(get_scope_time(record), terms);
 }
 
+std::set<std::string> list_entry_nodes(const pb::SearchEntry& entry) {
+  std::set<std::string> nodes;
+  for (const std::string& term : entry.terms()) {
+    if (term.starts_with(kNodeKind)) nodes.insert(term.substr(1));
+  }
+  return nodes;
+}
+
 CallSummary make_call_summary(const pb::Manifest& manifest) {
   std::set<std::string> nodes;
   for (const pb::ManifestLeg& leg : manifest.legs()) nodes.insert(leg.nodes().begin(), leg.nodes().end());

@@ -14,6 +14,7 @@ inline constexpr size_t kSearchPositionSize = 24;
 pb::SearchEntry make_search_entry(const pb::Manifest& manifest);
 // `record` has a LegRecord or a ShedRecord.
 pb::SearchEntry make_search_entry(const pb::Record& record);
+std::set<std::string> list_entry_nodes(const pb::SearchEntry& entry);
 CallSummary make_call_summary(const pb::Manifest& manifest);
 
 // The most selective condition is first. Returns InvalidArgument for a number without digits or letters.

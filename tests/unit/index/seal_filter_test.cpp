@@ -68,6 +68,23 @@ TEST_F(SealFilterTest, SendsNoReadBeforeTheCallCanBeSealed) {
   EXPECT_EQ(get_read_count(), count_before_lookup + 9);  // The leg, coverage, and the leg again.
 }
 
+TEST_F(SealFilterTest, LookupOfASealedRootReadsItsChildOnlyOnce) {
+  start_cluster();
+  const TestLeg root = make_leg("call");
+  const TestLeg child = make_child_leg(root);
+  for (const pb::Record& record :
+       {root.make_state("proxy", 0, root.start + kSecond), root.make_link(pb::LinkRecord::CHILD, child),
+        child.make_link(pb::LinkRecord::PARENT, root), child.make_state("relay", 0, root.start + kSecond)}) {
+    get_publisher("proxy").publish_record(record);
+  }
+  cluster->run_for(2 * kMinute);
+  const uint64_t initial_count = get_read_count();
+  const pb::Manifest manifest = find_call(root.call_id);
+  EXPECT_EQ(get_read_count(), initial_count + 9);  // The root, coverage, and both legs.
+  EXPECT_EQ(manifest.legs_size(), 2);
+  EXPECT_EQ(manifest.SerializeAsString(), find_call(child.call_id).SerializeAsString());
+}
+
 TEST_F(SealFilterTest, SealsOnTheTimeoutWhenTheLegsHaveDifferentReplicas) {
   start_cluster(12);
   std::vector<TestLeg> roots;
