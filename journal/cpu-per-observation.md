@@ -99,13 +99,20 @@ The steady state of the second pass had ended before the first seal. Sealing and
 benchmark itself, gave 1,290 against 1,335 ns. That does not pay for a second build or a committed profile.
 
 Bulk transport is the largest item, at about 1 ns per byte for 290 bytes. Its TCP segments already average 41 KB, so only
-fewer bytes would help. These designs were worked out but not built, and their gains are estimates:
+fewer bytes would help.
+
+`bench/alternatives/packed_fragments` has 11-byte packet records, and sends one digest in place of the payloads that an upstream node
+captured too. I expected it to save 45 ns. Built into the sender and the store, it restored all 61,149 fragments of a run and cut
+the cluster's traffic by 20%, but took 1,295 against 1,308 ns. Encryption and TCP saved about 60 ns, and its own copies and passes took
+most of that. A late fragment would also make the store refuse the call's others, so an overload would add traffic. It is worth
+another look only where bandwidth is scarce.
+
+These designs were worked out but not built, and their gains are estimates:
 
 | Design | Gain, ns | Why not |
 |---|--:|---|
 | Encode a call on its gateway, whose fragments then need no transfer | 70 | With two gateways or two relays in a call, the nodes disagree about the encoder, and payloads are stored twice. It also doubles a busy gateway's CPU |
-| Send a digest for payloads that an upstream node has too, with 9-byte records | 45 | A late or lost fragment would make the store refuse the call's other fragments, so an overload would add traffic |
-| The same digests in the mirrored log | 45 more | One node's loss would become its neighbor's too |
+| Such digests in the mirrored log | 45 | One node's loss would become its neighbor's too |
 | Recycled log files | 35 | Recovery relies on a file's name, end and first checkpoint, and all three would have stale values |
 | Small polls on the event loop | 25 | A poll that reattaches a hook would block all requests for 150 ms per interface |
 

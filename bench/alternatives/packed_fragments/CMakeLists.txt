@@ -1,0 +1,2 @@
+callcap_add_benchmark(packed_fragment_benchmark
+  SOURCES packed_fragment_benchmark.cpp packed_fragment.cpp DEPENDS callcap_codec_corpus)
