@@ -160,12 +160,15 @@ void add_related_calls(const Call& call, pb::Manifest& manifest) {
 // A node that missed the setup knows the root leg only from a later message, such as the BYE.
 Timestamp find_call_start(const Call& call) {
   const CallLeg& root = call.get_root();
-  if (!call.is_start_missed()) return root.start;
+  const auto has_seen_invite = [](const pb::Record* record) { return !record->leg_state().is_start_missed(); };
+  if (std::ranges::any_of(root.states, has_seen_invite)) return root.start;
   std::set<Timestamp> sealed_starts;
   for (const pb::Record* record : root.records) {
     if (record->seal().has_search_entry()) sealed_starts.insert(record->seal().search_entry().call_start());
   }
   if (sealed_starts == std::set{root.start}) return root.start;
+  const auto refusal = std::ranges::find_if(root.records, &pb::Record::has_shed);
+  if (refusal != root.records.end()) return std::min(root.start, (*refusal)->time());
   // A gap can precede the call, so a relay's control session is better evidence.
   const auto session = std::ranges::find_if(
       root.records, [](const pb::Record* record) { return !record->expectation().call_id().empty(); });

@@ -380,9 +380,12 @@ TEST_F(ManifestTest, HoldDoesNotCountOnANodeThatMissedLaterSignaling) {
   EXPECT_EQ(describe_end(), "media_timeout 30");
 }
 
-TEST_F(ManifestTest, ShedCallStartsAtItsRefusalDespiteAnEarlierGap) {
+TEST_F(ManifestTest, ShedCallStartsAtItsRefusalDespiteAnEarlierGapOrALaterBye) {
   records = {leg.make_shed("proxy"), make_record(leg.get_id(), "relay", get_time(-5))};
   records.back().mutable_gap()->set_reason("ambiguous");
+  EXPECT_EQ(build_manifests(0).at(0).start(), leg.start);
+  const TestLeg late_leg{leg.call_id, get_time(20)};
+  records.emplace_back(late_leg.make_state("gateway")).mutable_leg_state()->set_is_start_missed(true);
   EXPECT_EQ(build_manifests(0).at(0).start(), leg.start);
 }
 
