@@ -21,6 +21,14 @@ bool can_filter_match(const Stream& stream, uint64_t prefix) {
   });
 }
 
+// True if `range` repeats the RTP of `filtered` from its first packet, which precedes every filter's
+// timestamps, and `stream` lacks no packet until `end`.
+bool is_complete_replay(const Stream& filtered, const Stream& stream, const StreamRange& range,
+                        Timestamp end) {
+  return stream.id != filtered.id && range.first_prefix == filtered.ranges.front().first_prefix &&
+         stream.errors.lost_packet_count == 0 && stream.last_time >= end;
+}
+
 }  // namespace
 
 void FilterManager::capture_endpoint(const Endpoint& endpoint, const LegId& leg, Timestamp start) {
@@ -76,9 +84,11 @@ bool FilterManager::can_have_hidden_packets(const ShedOverlap& overlap) const {
     if (stream.key.kind != StreamKind::kRtp || !stream.key.has_same_addresses(overlap.key)) continue;
     for (const StreamRange& range : stream.ranges) {
       if (range.start < window.start || range.verdict.is_shed) continue;
-      const bool can_match = stream.key.ssrc == overlap.key.ssrc &&
-                             (filtered == slots.end() ||
-                              can_filter_match(state_.streams.get_slot(*filtered), range.first_prefix));
+      const bool can_match =
+          stream.key.ssrc == overlap.key.ssrc &&
+          (filtered == slots.end() ||
+           (can_filter_match(state_.streams.get_slot(*filtered), range.first_prefix) &&
+            !is_complete_replay(state_.streams.get_slot(*filtered), stream, range, overlap.range.end)));
       if (can_match && range.start < window.end) return true;
       has_other_sender |= !can_match;
     }
@@ -157,6 +167,8 @@ void FilterManager::update_shed_filter(Stream& stream) {
 
 void FilterManager::yield_shed_filter(Stream& stream, const MediaBinding& binding) {
   if (stream.has_shed_filter) emit_shed_filter(stream, false);
+  // A binding from a backlog can be of a call before the shed one.
+  if (stream.first_time > binding.range.start + kEarlyMediaTime) return;
   const TimeRange hidden = {std::max(binding.call_start, binding.range.start - kSecond), stream.shed_until};
   // The filter also hides the new call if that has the same addresses and SSRC.
   if (!binding.is_shed && !hidden.is_empty() &&

@@ -369,9 +369,11 @@ TEST(FailureTest, RelayReportsTheGapOfTheNodeToWhichItForwardsWithheldMedia) {
   fabric.send_call(4.79, 14, second, 20);
   fabric.send_rtp(5.1, 9, get_caller_route(second), 10, first.id);
   fabric.run_until(40);
-  EXPECT_TRUE(std::ranges::any_of(fabric.get_records(first, kRelay, pb::Record::kGap), [](const pb::Record& record) {
-    return record.node() == kGateway && record.gap().range().start() < get_time(5.11) && record.gap().range().end() > get_time(8.98);
-  }));
+  EXPECT_TRUE(
+      std::ranges::any_of(fabric.get_records(first, kRelay, pb::Record::kGap), [](const pb::Record& record) {
+        return record.node() == kGateway && record.gap().range().start() < get_time(5.11) &&
+               record.gap().range().end() > get_time(8.98);
+      }));
 }
 
 TEST(FailureTest, IdenticalRtpFromAnotherHostDoesNotContinueAnEndedCallAfterAnOutage) {
@@ -625,6 +627,40 @@ TEST(FilterTest, ShedFilterGivesNoGapToTheSameSsrcWithOtherTimestamps) {
   fabric.end_call(30, admitted);
   fabric.run_until(60);
   expect_exact_call(fabric, admitted);
+}
+
+TEST(FilterTest, ShedFilterGivesNoGapToACompleteReplayOfTheSameRtp) {
+  for (const double hidden_seconds : {0.0, 0.1}) {
+    Fabric fabric;
+    const Call shed = make_call(1);
+    Call admitted = shed;
+    admitted.id = "admitted";
+    admitted.proxy = kOtherProxy;
+    fabric.get_node(kProxy).engine->set_admission(0, 100, "overload");
+    fabric.send_call(1, 20, shed, 10);
+    fabric.start_call(20.1, admitted);
+    fabric.send_rtp(20.42, 20.46, get_caller_route(admitted), 10, admitted.id, 19.1);
+    fabric.send_rtp(20.46 + hidden_seconds, 30, get_caller_route(admitted), 10, admitted.id, 19.1);
+    fabric.end_call(30, admitted);
+    fabric.run_until(60);
+    EXPECT_EQ(fabric.check_call(admitted).gap_count > 0, hidden_seconds > 0);
+  }
+}
+
+TEST(FilterTest, ShedFilterOfALaterCallGivesNoGapToACallWhoseBindingIsLate) {
+  Fabric fabric;
+  const Call shed = make_call(1);
+  Call admitted = shed;
+  admitted.id = "admitted";
+  admitted.proxy = kOtherProxy;
+  fabric.get_node(kProxy).engine->set_admission(0, 100, "overload");
+  fabric.get_node(kOtherProxy).partition = get_range(0, 60);
+  fabric.send_call(1, 10, admitted, 20);
+  fabric.send_call(50, 70, shed, 10);
+  fabric.run_until(120);
+  for (const pb::Record& record : fabric.get_records(admitted, kRelay, pb::Record::kGap))
+    EXPECT_NE(record.gap().reason(), "shed");
+  EXPECT_EQ(fabric.check_call(admitted).lost_count, 0);
 }
 
 TEST(FailureTest, RelayThatLostMediaDoesNotDenyAStreamThatItForwarded) {
