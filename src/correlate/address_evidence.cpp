@@ -126,7 +126,18 @@ bool is_one_call(const BindingMatches& matches) {
   });
 }
 
+// A signaling loss that hid the setup of the call of `binding` can hide the port's previous call too. A
+// stream from that time can be the previous call's, unless it outlasts a stale sender and has no rival.
+bool can_precede_call(const Subject& subject, const MediaBinding& binding) {
+  const Timestamp run_start = subject.stream.get_run_start(subject.range_index);
+  return binding.call_start == 0 && run_start < binding.range.start &&
+         !subject.state.peers.has_all_bindings({run_start, binding.range.start}) &&
+         (subject.end < binding.range.start + kMaxStaleTime ||
+          has_concurrent_stream(subject.state, subject.stream, subject.range_index));
+}
+
 bool is_confirmed(const Subject& subject, const BindingMatch& match) {
+  if (can_precede_call(subject, *match.binding)) return false;
   const PeerTable& peers = subject.state.peers;
   if (match.timing == Timing::kEnded) {
     return peers.has_all_bindings({match.binding->range.end, subject.start + kTimeTolerance});

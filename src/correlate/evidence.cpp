@@ -283,7 +283,8 @@ class Evaluator {
         if (!is_successor(other, stream_, range_index_)) continue;
         (other.last_time > range_.start - kTimeTolerance ? adjacent : consensus)
             .add_range(other.ranges.back());
-        has_unobserved_host_change |= other.key.source.address != stream_.key.source.address && !state_.peers.has_all_bindings({other.last_time, range_.start});
+        has_unobserved_host_change |= other.key.source.address != stream_.key.source.address &&
+                                      !state_.peers.has_all_bindings({other.last_time, range_.start});
         continues_copy |=
             !other.is_received && other.counters.forwarded_packet_count > other.counters.packet_count / 2;
       }
@@ -292,8 +293,10 @@ class Evaluator {
     const bool follows_pause = !result;
     if (!result) result = consensus.get_result(Evidence::kContinuity);
     if (!result) return assess_restart();
-    // After a pause, another host's identical RTP can fit by chance, and the binding of its call may be missing.
-    if (follows_pause && has_unobserved_host_change && !is_confirmed_holder(result->verdict)) return make_conflict(result->verdict);
+    // After a pause, another host's identical RTP can fit by chance, and the binding of its call may be
+    // missing.
+    if (follows_pause && has_unobserved_host_change && !is_confirmed_holder(result->verdict))
+      return make_conflict(result->verdict);
     if (!has_conflicting_pair(result->verdict)) return result;
     // A gateway can keep one SSRC per port. A relay that forwards a stale sender also forwards the real one.
     // A loss or a shed filter can hide the original of that sender's copy.
@@ -349,7 +352,12 @@ class Evaluator {
         newest = match.binding;
       }
     }
-    return newest && !verdict.is_attributed_to(newest->call);
+    if (!newest || verdict.is_attributed_to(newest->call)) return false;
+    // Without the proxy's bindings, a failover looks like a reuse of the LegId. The caller's binding spans
+    // both.
+    CallReference current = newest->call;
+    current.time = std::max(current.time, range_.start);
+    return !verdict.is_attributed_to(current);
   }
 
   bool has_holder() const { return std::ranges::any_of(matches_, &BindingMatch::is_current); }
@@ -361,7 +369,8 @@ class Evaluator {
   bool is_holder(const Verdict& verdict) const { return verdict.is_attributed() && is_holder(verdict.call); }
   bool is_confirmed_holder(const Verdict& verdict) const {
     return std::ranges::any_of(matches_, [&](const BindingMatch& match) {
-      return match.is_current() && verdict.is_attributed_to(match.binding->call) && state_.peers.is_confirmed(*match.binding, range_.start);
+      return match.is_current() && verdict.is_attributed_to(match.binding->call) &&
+             state_.peers.is_confirmed(*match.binding, range_.start);
     });
   }
   bool has_holder_among(const std::vector<LegId>& legs) const {
