@@ -18,7 +18,7 @@ class MissedSetupTest : public ::testing::Test {
 
   void expect_only_own_packets() {
     fabric.start_call(10, next);
-    fabric.send_rtp(11.5, 20, get_caller_route(next), 20, next.id);
+    fabric.send_rtp(13.5, 20, get_caller_route(next), 20, next.id);
     fabric.send_rtp(10.32, 20, get_callee_route(next), 21, next.id);
     fabric.start_call(12, next, 2);
     fabric.end_call(20, next);
@@ -36,7 +36,7 @@ class MissedSetupTest : public ::testing::Test {
 TEST_F(MissedSetupTest, StaleSenderOnTheCallersHostStaysOutOfTheNextCall) {
   next.caller.address = next.caller_public.address = hidden.caller.address;
   fabric.send_call(4, 9.5, hidden, 10);
-  fabric.send_rtp(9.5, 11, {{hidden.caller, hidden.access}}, 10, hidden.id);
+  fabric.send_rtp(9.5, 12.6, {{hidden.caller, hidden.access}}, 10, hidden.id);
   expect_only_own_packets();
 }
 
