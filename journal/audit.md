@@ -26,16 +26,18 @@ commands.
 | api | Every download, search, view and modification is in the audit log | `download_not_logged`, `action_not_logged` |
 | index | Search finds a call, also a shed one, by either number; a deleted call is hidden at once, also a kept one | `wrong_search_result`, `deleted_call_returned` |
 | api | The pages of a search have each call once, newest first | `wrong_listing` |
-| guarantees | A kill, pause or partition loses nothing; a power loss at most the 250 ms before it | `unexplained_gap`, `excessive_loss` |
+| guarantees | A kill, pause, partition or disk fault loses nothing; a power loss at most the 250 ms before it | `unexplained_gap`, `excessive_loss` |
 | api | A manifest has the call's numbers, final status, times and end reason | `wrong_metadata` |
-| api | pcap, `deduplicate`, `signaling_only`, an `id` and a pasted Call-ID agree with the dump | `wrong_view` |
+| api, cli | pcap, `deduplicate`, `signaling_only`, audio, the ladder, an `id` and a pasted Call-ID agree with the dump | `wrong_view` |
+| api | Any node keeps a call and creates or revokes a token | `modification_refused` |
+| guarantees | A call that a lookup has found stays found | `state_regression` |
 | findings | Audio to a wrong address is reported; a gap is never evidence of a fault | `missed_finding`, `false_finding` |
 
-These promises are not audited: speed at the full load of 60,000 calls; survival of two lost machines; scrubbing and
-corrupt disks; repair after 5 or 10 minutes; retention; decommissioning, upgrades and credential rotation; the detection
-of other audio faults; audio, the ladder, status, metrics and the web page; the command-line clients and
-`split`; SIP over anything but UDP and IPv4; relay control; linking rules other than Call-ID and `X-CID`; stated limits;
-format compatibility.
+These promises are not audited: speed at the full load of 60,000 calls; survival of two lost machines; scrubbing; repair
+after 5 or 10 minutes; retention; adding and removing index nodes; credential rotation; the detection of other audio faults;
+search by time, status, node or finding; zstd downloads; status, metrics and the web page; the command-line clients and
+`split`; SIP over anything but UDP and IPv4; calls without a BYE; relay control; linking rules other than Call-ID and `X-CID`;
+stated limits; data of release 0.1.0.
 
 ## Method
 
@@ -122,6 +124,39 @@ A call whose proxy failed during its setup counts its observations once per Call
 command that injected it, up to 0.6 s before it took effect, so the loss before it is a lower bound. Seeds 12 to 17 below
 ran between these two runs.
 
+## Repeats on separate machines after release 0.2.0
+
+A third model repeated the audit on the machines of run 6, now with every kind of fault, and wrote the fixes for what it
+found. Each run is on the commit in its column. One node fails at a time. Clock steps of an hour, the etcd outage and overloads overlap
+the other faults. A slow disk has 1 MiB/s and 10 or 20 operations/s. An old disk is a copy from 2 to 4 minutes earlier. A corrupt
+disk has 64 random bytes in every 50,000 of each file over 64 KiB, written while the node runs.
+
+Run 10 starts on 0.2.0 and upgrades one node at a time during its first 216 s. It also adds 52 store nodes in one failure domain
+and decommissions them 40 s later, so from then on the cluster has the 64 members at which requests travel through hubs.
+
+| | Run 8 | Run 9 | Run 10 |
+|---|---|---|---|
+| Commit; seed | 00395d1; 219382 | f0a287b; 197841 | 58b96da; 139603 |
+| Traffic; calls; requests | 530 s; 11,700; 99,051 | 490 s; 10,900; 93,647 | 470 s; 9,900; 85,522 |
+| Power loss | relay, proxy, gateway, index, store | relay, proxy, gateway, index | relay, both proxies, gateway, index |
+| Destroyed | relay, index | proxy, index | index |
+| Partition; one-way partition | proxy, index; relay | relay; proxy | proxy; index |
+| Pause; kill | index, proxy; gateway | gateway, relay; index, relay | index, relay; none |
+| Slow disk; full disk | relay, index; gateway, index, proxy | proxy; relay, store | index; index |
+| Old disk; empty disk; corrupt disk | store, index, relay; none; store | proxy, gateway; index, relay; index, relay | |
+| Clock step; etcd down | relay, index, proxy; 95 s | gateway, index; 38 s | |
+| Overload | proxy, relay | gateway, relay | proxy |
+| Revisions; views compared | 11,955; 2,736 | 11,432; 3,169 | 10,271; 3,023 |
+| Observations of calls with no power loss or destroyed node; missing | 22,701,015; 0 | 18,592,608; 0 | 17,371,269; 58 |
+| Longest loss before a failure | None | 67 ms | None |
+| Seal delay p50, p99, maximum | 45.0, 55.6, 56.1 s | 45.0, 55.8, 56.2 s | 45.0, 50.5, 52.1 s |
+| Fetch p50, p99, maximum, with the TLS handshake | 73, 257, 945 ms | 69, 218, 1,112 ms | 78, 267, 1,038 ms |
+| SIP send p99, overloaded and uncaptured | 137 and 31 us | 42 and 17 us | 105 and 25 us |
+| Violations | `wrong_search_result` 1 | None | `foreign_packet` in 1 call, `unexplained_gap` 1 |
+
+The first check of run 8 also reported 140 failed or slow requests. A script had left the pauses, restarts and disk faults, and the
+auditor one partition, out of the list of injected faults. The table has the check of the same record with the complete list.
+
 ## Development runs on a local cluster
 
 | Seed | Calls | Faults | Violations of the product |
@@ -159,8 +194,11 @@ ran between these two runs.
 | `false_finding` for a call's own stream | Without the proxy's bindings, a relay took two legs or attempts of one call for two calls | Fixed in the manifest, because only the index knows the final links. A call with a missed setup now loses true findings of these kinds too |
 | `excessive_loss`, 17 packets in an `ambiguous` gap | A re-INVITE during a B2BUA's partition. The relay had attributed the stream to the gateway's leg, and took the root's late binding for another call's | Fixed. `CallerThatMovesDuringAPartitionOfTheB2buaLosesNothing` |
 | `unexplained_gap` in run 7 | A complete dump had the outage of the gateway of its ports' next call. During a proxy's partition, that gateway reported an `ambiguous` gap in both calls, which made it a node of both even after the gap was resolved. This is inferred from the calls' times; the records were not saved | Fixed after run 7, without another run. `OutageOfANodeWithOnlyAResolvedGapIsNoGap` |
-| `late_seal`, 60.2 s | Only a partitioned proxy had seen the leg. It was sealed 2 s after the partition ended | Open. No other node knows that the leg exists |
-| `sealed_in_progress` | A B2BUA was down during setup, so a rejected attempt became a call of its own, and was sealed while the next attempt continued. Its gaps cover the rest | Open. Only the B2BUA links legs |
+| `wrong_search_result` in run 8 | A relay sees no SIP, so its refusal has no numbers, and it replaced those of the proxy. 160 of the 396 distinct answers about calls that a relay shed had no numbers | Fixed. `SearchFindsACallThatANodeWithoutSipShed` |
+| `foreign_packet` in run 10, 260 in a dump | A proxy's outage hid a whole call and the INVITE of the next call on its ports, whose caller had the same host. A binding without a known call start applied to every earlier stream. Unit tests showed the same fault without a stale sender, for equal address pairs | Fixed: such a stream must outlast the binding's start by 5 s and have no rival. `MissedSetupTest`. A sender that outlasts its call by longer than that, on the addresses of a silent party, is still attributed wrongly |
+| `unexplained_gap` in run 10, 58 packets | During a proxy's partition, the relay took a failover for a reuse of the Call-ID. The caller's late binding then conflicted with its own call after a re-INVITE | Fixed. `FailoverAndReinviteDuringAPartitionOfTheProxyLoseNothing` |
+| `late_seal`, 60.2 s | Only a partitioned proxy had seen the leg. It was sealed 2 s after the partition ended | [Open](promise-exceptions.md). No other node knows that the leg exists |
+| `sealed_in_progress` | A B2BUA was down during setup, so a rejected attempt became a call of its own, and was sealed while the next attempt continued. Its gaps cover the rest | [Open](promise-exceptions.md). Only the B2BUA links legs |
 
 ## Changes to the check
 
@@ -172,9 +210,18 @@ These were made after local runs and before run 1. Another model reviewed and ac
 - The client repeats a fetch whose revision changed between manifest and dump, and deletes by every Call-ID.
 - Run 1 accepted a `shed` gap that hid no packet, as the manual did. Seven dumps had a `shed` gap. Later runs do not.
 
-These were made during and after run 6. None accepts anything that the earlier check rejected, and no other model has
-reviewed them.
+These were made during and after run 6. The third model reviewed them: none accepts anything that the earlier check
+rejected. `excessive_loss` allows 400 ms, because the clock tolerance adds to the promised 250 ms.
 
 - The last five rows of the promise table and `action_not_logged` are new. Run 6 has no requests for views or `keep`.
 - The traffic's relay never followed a re-INVITE, which the product correctly reported in 684 calls of run 6. It now
   ignores 30% of them, and the check requires that finding. Those calls are not counted as violations.
+
+That review found the following omissions. Each change only rejects more, and no other model has reviewed them. Run 8 has no
+requests for audio or the ladder.
+
+- A full, old, empty or corrupt disk excused gaps, although the guarantees promise no loss. A full disk also excused shedding on
+  any other node.
+- Nothing checked the answers to `keep` and to token changes, or the times in a pcap file.
+- A deleted call's search result was ignored if its proxy had failed during the setup.
+- Only a tenth of the shed calls were searched for. Now all are.

@@ -64,7 +64,7 @@ class CallCheck:
             if answer.status not in STATES:
                 self._reject_answer("invalid_answer", answer)
                 continue
-            if previous_status in (200, 410) and answer.status != previous_status:
+            if answer.status != previous_status and (previous_status in (200, 410) or answer.status == 404):
                 self._reject_answer("state_regression", answer, f"after {previous_status}")
             previous_status = answer.status
             if (answer.operation, answer.status) != ("dump", 200):

@@ -165,6 +165,8 @@ CASES = [
     ("late_seal", build_revision(sealed_at=format_time(CALL.end + 60.5)), {}),
     ("sealed_in_progress", [replace(SEALED[0], start=CALL.end - 0.5), *SEALED], {}),
     ("state_regression", [*SEALED, replace(SHED, leg_index=1)], {"faults": [OVERLOAD]}),
+    ("state_regression",
+     [*(replace(answer, start=CALL.start) for answer in (UNSEALED, build_not_found([]))), *SEALED], {}),
     ("dump_shrank", SEALED + SEALED_WITH_GAP, {"faults": [RELAY_FAILURE]}),
     ("unstable_revision", SEALED + build_revision(comment=b"changed"), {}),
     ("foreign_packet", build_revision([*PACKETS, (("relay1/core", False, bytes(214)), CALL.end + 3)]), {}),
