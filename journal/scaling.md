@@ -130,3 +130,47 @@ TCP keepalives also grow with the cluster, and are not attributed to their proce
 1,000 nodes with 150 calls each and all packets are not measured. Extrapolated with 120 µs per request, the 155 requests/s of the 398
 machines cost 14% more than the 56 of 20 nodes, and the target allows 195. That count is unknown at 1,000 nodes, and may well be higher.
 The next steps are fewer watermarks per pair of proxy and media node, and coverage that index nodes forward in batches.
+
+## Third attempt: bundles
+
+`scale_simulation` with 10 calls per node named the requests that grow from 20 to 300 nodes: peer updates from 5.0 to 15.5 per node
+and second, index writes from 2.1 to 4.0, and fragments from 2.4 to 5.3. A profile of 500 against 20 nodes gave 87 µs for each added
+request, half of it in the kernel, and four packets. No function stood out, so only fewer messages could help.
+
+| Option | Result |
+|---|---|
+| Watermarks without a response | Not built. It halves their cost, which still grows with proxies times media nodes |
+| One watermark per slice for established calls | Not built. Every attribution waits for the oldest watermark |
+| [Bundles through a hub](../docs/formats/rpc.md#request-bundles), for watermarks and index writes | Kept. Responses are end to end, so a hub holds no state that matters, and the sender falls back to a direct request |
+
+Each row is one run with 10 calls per node and a third of the packets, beside its own 20-node cluster.
+
+| 500 nodes against 20 | Sniffer requests/s | Packets/s per sniffer | Sniffer CPU, ms/s | CPU per observation, µs |
+|---|--:|--:|--:|--:|
+| Release 0.2.0 | 46.9; 25.0 | 187; 92 | 13.2; 11.4 | 15.99; 13.99 (+14%) |
+| Bundles, and a hash table of node names | 24.9; 24.8 | 110; 91 | 10.5; 9.6 | 12.88; 11.86 (+9%) |
+| With the changes below, and unrelated ones | 25.0; 25.0 | 118; 92 | 9.6; 9.0 | 11.76; 11.25 (+5%) |
+
+A bundle adds about 0.2 s to a watermark or an index write, and a paused hub up to 1.4 s until it is suspected. Bindings and
+attributions are never bundled.
+
+### The first 1,000-node run failed
+
+It gave 22.6 µs against 12.0 and 12.5, on 20 vCPUs without idle time. Bundles then missed their deadline and were repeated
+directly, which restored the earlier 53 requests/s. It showed three further faults:
+
+| Fault | Change |
+|---|---|
+| Nodes rebuilt and saved their view again and again, for at least 0.7 ms/s. They share one tmpfs, so all had probably reported less free space at once | Changes of disk space wait 30 ms per node for a common rebuild. Not measured alone |
+| The direct repetition of a watermark had less time left than its receiver waits for a commit, so a slow receiver was suspected | The receiver waits half as long for a repeated request |
+| The benchmark started its traffic with a quarter of the handshakes outstanding, and 0.44 per node and second were still running when it measured | It waits for all connections |
+
+### The start
+
+etcd's JSON gateway had needed 83 CPU-seconds for a start of 1,000 nodes. With its gRPC API, etcd used 24, and all nodes were ready
+after 65 s instead of about 170. Those runs are from different times. At 500 nodes, etcd's time fell from 20 s to 10 s. A silent watch is
+now probed instead of reopened, which cut a node's etcd thread from 0.13 to 0.01 ms/s, and etcd from 0.18 to 0.03 ms/s per node.
+
+The client is our own 200 lines of HTTP/2, which is a cost. nghttp2's headers were not available. The gRPC library and libcurl were not
+tried, because they would add threads to every node or shared libraries to the start of every command. The client decodes no headers, so
+its first version lost etcd's error texts. A refused request is now repeated on the JSON gateway for its reason.

@@ -36,3 +36,38 @@ Pinned to one CPU, in one run each, a small request cost 117 µs with gRPC and 3
 - Prefetching a record's plaintext made AES-GCM slower: 0.16-0.18 ns per byte against 0.11-0.12 from memory and 0.07 from
   the cache. Copying it into the cache first gave 0.135.
 - Half of a small request is the cost of waking an idle virtual CPU. No transport fixes that: send fewer requests.
+
+## Second pass: what a byte and a message still cost
+
+Each row compares concurrent clusters of 12 nodes with 2,000 calls, in ms/s of all nodes together. One ms/s is 1.8 ns per observation,
+and differences under 4% are noise. I hoped for a third of the event loop's time, and **got none that can be told from noise**.
+
+| Change | Figure | Without | With | Kept |
+|---|---|--:|--:|---|
+| CUBIC instead of this machine's BBR, whose pacing I suspected of small segments | Event loop | 323 | 317 | No |
+| | Packets/s | 5,405 | 6,647 | |
+| Fixed socket buffers of 4 MiB | Event loop | 279 | 272 | No |
+| Each node on one CPU, for warm caches and no inter-processor wakeups | Process, CPU-seconds in 30 s | 22.7 | 22.4 | No |
+| The program's code on huge pages | Process, CPU-seconds in 30 s | 18.3 | 18.0 | No |
+| No huge pages for the heap, two pairs | Process, first 25 s | 726, 641 | 684, 626 | No |
+| | Process, next 35 s | 625, 553 | 670, 572 | |
+| No netfilter on the local cluster's bridge, which would only improve the benchmark | Event loop | 245 | 236 | No |
+| One allocator arena instead of two | Sum of peak memory, MiB | 4,617 | 4,351 | Yes |
+| With it, encoding jobs of 40 MiB instead of 64 blocks, and the next row | Compute threads | 98 | 85 | Yes |
+| Attachments share buffers of 256 KiB | Frame decoder and `receive_input`, ms per run | 281 | 130 | Yes |
+| An edge-triggered wakeup descriptor, which is never read | `read`, ms per run | 50 | 0 | Yes |
+| Prefetching an index row before splitting it | `read_varint`, ms per run | 290 | 180 | Yes |
+| All kept changes, two pairs | Process, CPU-seconds until the last seal | 47.5, 50.2 | 47.3, 49.5 | |
+
+Cipher variants alternated every 61 records inside the running nodes, which removes the noise. None was kept.
+
+| ns per byte | As it is | Variants | Warm cache |
+|---|--:|---|--:|
+| Encryption | 0.190 | Prefetching 6 KiB ahead in steps of 1.5 or 4.5 KiB: 0.178, 0.195. Copying first: 0.177 | 0.096 |
+| Decryption | 0.130 | In place, then `memcpy`: 0.139. In place, then non-temporal stores: 0.164 | 0.107 |
+
+- The first use of a huge page costs 2.8 to 3.6 ns per byte on this virtual machine, and that of small pages 0.5. The guest returns free
+  huge pages to its host, so the host's page fault is probably most of it. That is 4 to 5 s of a run of 50, and none of a long one.
+- In a run of 48 CPU-seconds, the event loop takes 18: 6.6 in `send` and `recv`, 2.9 in AES-GCM, 1.4 in page faults, 1.1 in sleeping and
+  waking, and 5.7 in user code of which only `memmove` exceeds 0.12.
+- A store node without traffic takes 1.0 ms/s. The rest of the fixed cost is the sniffers' 100 ms cycle.

@@ -100,7 +100,7 @@ class LoopbackCluster:
         return nodes
 
     def is_ready(self) -> bool:
-        """Returns whether every node is ready, and the remaining handshakes fit in the warmup."""
+        """Returns whether every node is ready, and has on average as many connections as peers."""
         for name, process in self.processes.items():
             if process.poll() is not None:
                 raise HarnessError(f"{name} exited:\n{(self._log_directory / f'{name}.log').read_text()}")
@@ -109,7 +109,7 @@ class LoopbackCluster:
         nodes = [node for node in self.get_nodes() if node["state"] == "ready"]
         connection_count = sum(node["metrics"]["rpc_connections"] for node in nodes)
         print(f"{len(nodes)} nodes are ready, with {connection_count:.0f} connections", flush=True)
-        return len(nodes) == node_count and connection_count >= 0.75 * node_count * (node_count - 1)
+        return len(nodes) == node_count and connection_count >= node_count * (node_count - 1)
 
     def start_traffic(self) -> float:
         """Returns the monotonic time at which the scenario starts."""

@@ -14,7 +14,9 @@ constexpr char kCachePath[] = "cluster/state";
 constexpr uint32_t kCacheFormatVersion = 1;
 
 constexpr Duration kRetryDelay = 500 * kMillisecond;
-constexpr Duration kRetrySpreadPerNode = 30 * kMillisecond;
+constexpr Duration kRetrySpreadPerNode = 10 * kMillisecond;
+// Disks fill evenly, so many nodes report less free space at about the same time. Those changes share a view.
+constexpr Duration kDiskSpaceDelayPerNode = 30 * kMillisecond;
 // etcd sends each change to each node in a message of its own. After this many within kBurstInterval, as when
 // a fleet starts, a node ends its watch and later reads all entries with one request.
 constexpr int kMaxBurstMessageCount = 24;
@@ -51,6 +53,7 @@ Task<> EtcdMembership::load_state() {
 void EtcdMembership::register_node(pb::NodeInfo node) {
   local_node_ = std::move(node);
   local_change_time_ = loop_.get_wall_time() - kRegistrationInterval;
+  view_update_time_ = -kMaxTimestamp;
   apply_entries({}, false);
 }
 
@@ -107,9 +110,18 @@ void EtcdMembership::set_connection_status(const Status& status) {
 }
 
 void EtcdMembership::apply_entries(std::vector<EtcdEntry> entries, bool is_complete) {
+  const Timestamp now = loop_.get_monotonic_time();
+  for (const EtcdEntry& entry : entries) {
+    const std::string& known_value = entries_[entry.key].value;
+    if (entry.value == known_value) continue;
+    changed_keys_.insert(entry.key);
+    const bool may_wait =
+        entry.key.starts_with(kNodePrefix) && differ_only_in_disk_space(entry.value, known_value);
+    view_update_time_ =
+        std::min(view_update_time_, now + (may_wait ? node_count_ * kDiskSpaceDelayPerNode : 0));
+  }
   if (is_complete) entries_.clear();
   for (EtcdEntry& entry : entries) {
-    changed_keys_.insert(entry.key);
     EtcdEntry& known = entries_[entry.key];
     if (entry.revision == 0 || entry.revision > known.revision) known = std::move(entry);
   }
@@ -118,7 +130,8 @@ void EtcdMembership::apply_entries(std::vector<EtcdEntry> entries, bool is_compl
 }
 
 void EtcdMembership::update_view() {
-  if (std::exchange(applied_change_count_, change_count_) == change_count_) return;
+  if (loop_.get_monotonic_time() < view_update_time_) return;
+  view_update_time_ = kMaxTimestamp;
   pb::ClusterState state;
   *state.mutable_shard_map() = view_->get_shard_map();
   std::map<std::string, pb::NodeInfo> nodes;
@@ -143,7 +156,6 @@ void EtcdMembership::update_view() {
 Task<> EtcdMembership::maintain_view() {
   std::shared_ptr<const ClusterView> saved_view;
   while (true) {
-    const uint64_t change_count = change_count_;
     update_view();
     Status status;
     if (const auto view = view_; view != saved_view) {
@@ -154,7 +166,7 @@ Task<> EtcdMembership::maintain_view() {
       if (status.ok()) saved_view = view;
     }
     co_await sleep_for(loop_, status.ok() ? get_min_update_interval(*view_) : kRetryDelay);
-    if (status.ok()) co_await changed_.wait_until([&] { return change_count_ != change_count; });
+    co_await changed_.wait_until([&] { return view_update_time_ != kMaxTimestamp || view_ != saved_view; });
   }
 }
 

@@ -53,9 +53,9 @@ class EtcdMembership : public Membership {
   Status connection_status_ = absl::UnavailableError("etcd has not answered yet");
   Condition changed_;
   uint64_t change_count_ = 0;
-  uint64_t applied_change_count_ = 0;    // When `view_` was last updated.
-  std::set<std::string> changed_keys_;   // Since then.
-  std::atomic<int64_t> node_count_ = 0;  // Of the view, for the watcher thread.
+  std::set<std::string> changed_keys_;          // Since `view_` was last updated.
+  Timestamp view_update_time_ = kMaxTimestamp;  // The monotonic time from which its next update is due.
+  std::atomic<int64_t> node_count_ = 0;         // Of the view, for the watcher thread.
   std::atomic<bool> is_stopping_ = false;
   std::future<void> watcher_;
 };

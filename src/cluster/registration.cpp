@@ -48,4 +48,15 @@ void set_disk_space(pb::NodeInfo& node, const pb::NodeInfo& previous, const Disk
                                                 : std::ceil(free_sixteenths));
 }
 
+bool differ_only_in_disk_space(const std::string& left, const std::string& right) {
+  const auto remove_disk_space = [](const std::string& bytes) {
+    pb::NodeInfo node;
+    if (!node.ParseFromString(bytes)) return bytes;
+    node.clear_disk_total_bytes();
+    node.clear_free_disk_sixteenths();
+    return node.SerializeAsString();
+  };
+  return remove_disk_space(left) == remove_disk_space(right);
+}
+
 }  // namespace callcap

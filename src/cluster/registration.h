@@ -18,5 +18,7 @@ pb::NodeInfo make_decommissioned(pb::NodeInfo node, Timestamp now);
 // Sets the disk fields of `node`. It keeps the values of `previous` while they are nearly right, because
 // every change is sent to all nodes.
 void set_disk_space(pb::NodeInfo& node, const pb::NodeInfo& previous, const DiskSpace& space);
+// Both arguments are serialized NodeInfo messages.
+bool differ_only_in_disk_space(const std::string& left, const std::string& right);
 
 }  // namespace callcap

@@ -11,6 +11,8 @@ constexpr size_t kMaxQueuedUpdates = 100'000;
 // How long a request waits for the requests that it overtook.
 constexpr Duration kReorderTimeout = 200 * kMillisecond;
 constexpr Duration kCommitTimeout = 2500 * kMillisecond;
+// A request that repeats a bundled one has only the rest of its timeout.
+constexpr Duration kRepeatedCommitTimeout = kCommitTimeout / 2;
 
 }  // namespace
 
@@ -43,6 +45,7 @@ Task<StatusOr<pb::Empty>> PeerInbox::receive_updates(pb::PeerDeliveryRequest req
     co_return absl::ResourceExhaustedError(fmt::format("{} peer updates are queued", updates_.size()));
   }
   uint64_t number = request.first_number();
+  const bool is_repeated = number + request.updates_size() <= sender.next_number;
   for (pb::PeerUpdate& update : *request.mutable_updates()) {
     if (number++ < sender.next_number) continue;
     updates_.push_back(std::move(update));
@@ -53,7 +56,7 @@ Task<StatusOr<pb::Empty>> PeerInbox::receive_updates(pb::PeerDeliveryRequest req
 
   const bool is_committed = co_await commit_.wait_until(
       [this, required_count = received_count_] { return committed_count_ >= required_count; },
-      kCommitTimeout);
+      is_repeated ? kRepeatedCommitTimeout : kCommitTimeout);
   if (!is_committed) co_return absl::AbortedError("the updates are not yet durable in the capture log");
   co_return pb::Empty();
 }

@@ -38,6 +38,16 @@ TEST(Registration, DecommissioningSurvivesARestart) {
   EXPECT_FALSE(is_owned(node, "198.18.0.1", 350));
 }
 
+TEST(Registration, DistinguishesDiskSpaceFromOtherChanges) {
+  pb::NodeInfo node = make_node("relay", "198.18.0.1");
+  const std::string original = node.SerializeAsString();
+  set_disk_space(node, {}, {.total_bytes = 1000, .free_bytes = 500});
+  EXPECT_TRUE(differ_only_in_disk_space(node.SerializeAsString(), original));
+  EXPECT_FALSE(differ_only_in_disk_space(node.SerializeAsString(), ""));
+  node.add_addresses()->set_address("198.18.0.2");
+  EXPECT_FALSE(differ_only_in_disk_space(node.SerializeAsString(), original));
+}
+
 TEST(Peers, SuspectsANodeUntilItAnswersAProbe) {
   SimulatedCluster cluster;
   const auto create_no_roles = [](NodeContext& /*context*/) { return nullptr; };

@@ -23,6 +23,10 @@ class PeerChannelTest : public ::testing::Test {
                             return roles;
                           })
                 .get_roles<PeerInbox>();
+    pb::NodeInfo hub;
+    hub.set_name("hub");
+    hub.set_is_index(true);
+    cluster.add_node(hub, [](NodeContext& /*context*/) { return nullptr; });
     info.set_name("sender");
     outbox =
         cluster.add_node(info, [](NodeContext& context) { return std::make_shared<PeerOutbox>(context); })
@@ -32,9 +36,11 @@ class PeerChannelTest : public ::testing::Test {
   void send_update(const std::string& destination = "receiver", size_t size = 10) {
     AddressedPeerUpdate addressed{destination};
     addressed.update.set_watermark(sent_count++);
-    addressed.update.add_signaling(std::string(size, 'x'));
+    if (size > 0) addressed.update.add_signaling(std::string(size, 'x'));
     outbox->send_updates(make_queued_updates({addressed}, 1, cluster.get_time()));
   }
+
+  void send_watermark() { send_update("receiver", 0); }
 
   void receive_and_commit() {
     const std::vector<pb::PeerUpdate> updates = inbox->take_updates();
@@ -42,7 +48,7 @@ class PeerChannelTest : public ::testing::Test {
     inbox->commit_updates(updates.size());
   }
 
-  SimulatedCluster cluster;
+  SimulatedCluster cluster{{.min_bundling_node_count = 0}};
   PeerInbox* inbox;
   PeerOutbox* outbox;
   int64_t sent_count = 0;
@@ -80,6 +86,27 @@ TEST_F(PeerChannelTest, DeliversOnceAndInOrderOverLossyLinks) {
   std::iota(expected.begin(), expected.end(), 0);
   EXPECT_EQ(received, expected);
   EXPECT_EQ(outbox->get_backlog_size(), 0U);
+}
+
+TEST_F(PeerChannelTest, WatermarkInAPausedHubDelaysNoBinding) {
+  cluster.get_node("hub").set_paused(true);
+  send_watermark();
+  cluster.run_for(20 * kMillisecond);
+  EXPECT_TRUE(inbox->take_updates().empty());
+  send_update();
+  cluster.run_for(20 * kMillisecond);
+  receive_and_commit();
+  EXPECT_EQ(received, (std::vector<int64_t>{0, 1}));
+  cluster.get_node("hub").set_paused(false);
+  cluster.run_for(5 * kSecond);
+  EXPECT_TRUE(inbox->take_updates().empty());
+  EXPECT_EQ(outbox->get_backlog_size(), 0U);
+}
+
+TEST_F(PeerChannelTest, ReceiverThatCannotCommitIsNotSuspected) {
+  send_watermark();
+  const Peers& peers = cluster.get_node("sender").get_context().peers;
+  EXPECT_FALSE(cluster.run_until([&] { return peers.is_suspected("receiver"); }, 10 * kSecond));
 }
 
 TEST_F(PeerChannelTest, BacklogOfADeadPeerIsBoundedAndDisplacesNoOtherPeer) {
