@@ -100,6 +100,9 @@ bool has_same_numbers(const Leg& left, const Leg& right) {
 // Two outside peers may send the same constant to two hosts, which looks like a B2BUA with two addresses.
 bool is_corroborated(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key,
                      const Hop& hop) {
+  // A loss may hide both the rejection of `parent` and the INVITE of the next call with its Call-ID.
+  if (key.rule <= kParentHeader && parent.answered_at == 0 && parent.start < state.signaling_loss_end)
+    return has_same_numbers(child, parent);
   const bool is_shared_value =
       (key.rule >= kIcid && key.rule <= kCiscoGuid) ||
       (key.rule == kParentHeader && key.key != state.make_key(kCallId, parent.call_id));

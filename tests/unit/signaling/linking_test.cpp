@@ -133,6 +133,18 @@ TEST_F(LinkingTest, LegOfEitherOfTwoEqualCallsGivesEachAGap) {
   }
 }
 
+TEST_F(LinkingTest, CallWhoseRejectionMayBeLostIsNoParentOfALegWithOtherNumbers) {
+  send_invite(incoming);
+  nodes["proxy"].tracker->add_signaling_loss({now, now + kSecond});
+  advance_time(2 * kSecond);
+  const TestDialog other{.flow = kGatewayHop, .call_id = "a-b2b_1", .headers = "To: <sip:442012345678@host>\r\n"};
+  send_invite(other);
+  EXPECT_THAT(get_links("proxy", other), IsEmpty());
+  outgoing = {kGatewayHop, "a-b2b_2"};
+  send_invite(outgoing);
+  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("PARENT a call_id_suffix"));
+}
+
 TEST_F(LinkingTest, ConstantHeaderYieldsToNextRule) {
   incoming.headers = "P-Charging-Vector: icid-value=constant\r\n";
   send_invite(incoming);
