@@ -107,7 +107,7 @@ bool is_corroborated(const TrackerState& state, const Leg& child, const Leg& par
       (key.rule >= kIcid && key.rule <= kCiscoGuid) ||
       (key.rule == kParentHeader && key.key != state.make_key(kCallId, parent.call_id));
   return !is_shared_value || has_received_invite(parent, hop.source.host, false) ||
-has_same_numbers(child, parent);
+         has_same_numbers(child, parent);
 }
 
 bool may_be_parent(const TrackerState& state, const Leg& candidate, LinkRule rule, const Hop& hop) {
@@ -129,11 +129,13 @@ bool may_be_parent(const TrackerState& state, const Leg& candidate, LinkRule rul
 
 // True if `key` is a Call-ID that all of several `legs` have.
 bool is_reused_call_id(const LinkKey& key, const std::vector<Leg*>& legs) {
-  return key.rule <= kParentHeader && legs.size() > 1 && std::ranges::count(legs, legs[0]->call_id, &Leg::call_id) == std::ssize(legs);
+  return key.rule <= kParentHeader && legs.size() > 1 &&
+         std::ranges::count(legs, legs[0]->call_id, &Leg::call_id) == std::ssize(legs);
 }
 
 // Returns the legs that `key` matches on the sender of `hop`.
-std::vector<Leg*> find_possible_parents(const TrackerState& state, const Leg& child, const LinkKey& key, const Hop& hop) {
+std::vector<Leg*> find_possible_parents(const TrackerState& state, const Leg& child, const LinkKey& key,
+                                        const Hop& hop) {
   std::vector<Leg*> candidates = find_legs(state, key.key);
   std::erase_if(candidates,
                 [&](const Leg* leg) { return leg == &child || !may_be_parent(state, *leg, key.rule, hop); });
@@ -144,8 +146,11 @@ std::vector<Leg*> find_possible_parents(const TrackerState& state, const Leg& ch
 Leg* find_parent(const TrackerState& state, const Leg& child, const LinkKey& key, const Hop& hop) {
   std::vector<Leg*> candidates = find_possible_parents(state, child, key, hop);
   if (candidates.empty()) return nullptr;
-  const auto is_other_use = [&](const Leg* leg) { return !leg->has_pending_attempt() || !has_same_numbers(child, *leg); };
-  if (is_reused_call_id(key, candidates) && !std::ranges::all_of(candidates, is_other_use)) std::erase_if(candidates, is_other_use);
+  const auto is_other_use = [&](const Leg* leg) {
+    return !leg->has_pending_attempt() || !has_same_numbers(child, *leg);
+  };
+  if (is_reused_call_id(key, candidates) && !std::ranges::all_of(candidates, is_other_use))
+    std::erase_if(candidates, is_other_use);
   Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
   const auto is_compatible = [&](const Leg* leg) {
     const bool is_earlier_use = key.rule <= kParentHeader && leg->call_id == latest->call_id &&
@@ -159,11 +164,13 @@ Leg* find_parent(const TrackerState& state, const Leg& child, const LinkKey& key
 
 // A leg whose INVITE names a Call-ID belongs to one of the calls that have it.
 void report_unlinked_leg(TrackerState& state, const Leg& leg, const InviteKeys& keys, const Hop& hop) {
-  constexpr std::string_view kMessage = "a leg is not linked, because several calls in progress have its parent's Call-ID";
+  constexpr std::string_view kMessage =
+      "a leg is not linked, because several calls in progress have its parent's Call-ID";
   for (const LinkKey& key : keys.parent_keys) {
     const std::vector<Leg*> candidates = find_possible_parents(state, leg, key, hop);
     if (!is_reused_call_id(key, candidates)) continue;
-    for (const Leg* candidate : candidates) publish_gap(state, *candidate, {state.now, state.now + 1}, kUnlinkedLegReason, kMessage, leg.id);
+    for (const Leg* candidate : candidates)
+      publish_gap(state, *candidate, {state.now, state.now + 1}, kUnlinkedLegReason, kMessage, leg.id);
     const Timestamp call_start = std::ranges::min(candidates, {}, &Leg::call_start)->call_start;
     return publish_gap(state, leg, {call_start - kSecond, state.now + 1}, kUnlinkedLegReason, kMessage);
   }
@@ -193,6 +200,9 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
     break;
   }
   if (Leg* replaced = find_named_dialog(state, keys.replaced_dialog)) {
+    // A later hop can report the link before this node reads the INVITE, and then fail to publish it.
+    if (leg.parents.empty() && leg.ancestry.depth > 0 && leg.ancestry.root == replaced->ancestry.root)
+      publish_link(state, leg, *replaced, pb::LinkRecord::PARENT, "replaces");
     link_legs(state, leg, *replaced, "replaces");
     relate_legs(state, leg, *replaced, "replaces");
   }

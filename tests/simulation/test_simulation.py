@@ -45,6 +45,10 @@ def test_promises_hold_under_faults(scenario, step):
     assert_promises_hold(run_simulations(scenario, SEEDS[::step]))
 
 
+def test_promises_hold_under_frequent_faults_of_sniffers():
+    assert_promises_hold(run_simulations(ORDINARY_CALLS, SEEDS[::15], "--sniffer-faults"))
+
+
 @pytest.mark.parametrize("scenario", [ORDINARY_CALLS, DIFFICULT_CALLS])
 def test_promises_hold_under_overload_and_faults(scenario):
     results = run_simulations(scenario, SEEDS[::5], "--overload")

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include "proto/signaling.pb.h"
+#include "records/conversions.h"
 #include "unit/signaling/tracker_fixture.h"
 
 namespace callcap::test_packets {
@@ -137,12 +139,28 @@ TEST_F(LinkingTest, CallWhoseRejectionMayBeLostIsNoParentOfALegWithOtherNumbers)
   send_invite(incoming);
   nodes["proxy"].tracker->add_signaling_loss({now, now + kSecond});
   advance_time(2 * kSecond);
-  const TestDialog other{.flow = kGatewayHop, .call_id = "a-b2b_1", .headers = "To: <sip:442012345678@host>\r\n"};
+  const TestDialog other{
+      .flow = kGatewayHop, .call_id = "a-b2b_1", .headers = "To: <sip:442012345678@host>\r\n"};
   send_invite(other);
   EXPECT_THAT(get_links("proxy", other), IsEmpty());
   outgoing = {kGatewayHop, "a-b2b_2"};
   send_invite(outgoing);
   EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("PARENT a call_id_suffix"));
+}
+
+TEST_F(LinkingTest, ProxyPublishesAReplacementThatTheNextHopReportedFirst) {
+  offer_call();
+  answer_call();
+  const TestDialog transfer{
+      .flow = kCallerHop, .call_id = "b", .headers = "Replaces: a;from-tag=a-caller;to-tag=callee\r\n"};
+  pb::SignalingItem item;
+  *item.mutable_leg() = to_proto(transfer.get_leg());
+  item.set_time(now);
+  *item.mutable_ancestry()->mutable_root() = to_proto(incoming.get_leg());
+  item.mutable_ancestry()->set_depth(1);
+  nodes["proxy"].tracker->add_peer_item("gateway", item.SerializeAsString());
+  send_invite(transfer);
+  EXPECT_THAT(get_links("proxy", transfer), ElementsAre("PARENT a replaces"));
 }
 
 TEST_F(LinkingTest, ConstantHeaderYieldsToNextRule) {
