@@ -26,6 +26,8 @@ No failure in 600 new seeds bounds the rate at about 0.5%, so the aim of well un
 ## Violations
 
 Seeds are of `all_features` (a), `difficult_calls` (d) or `ordinary_calls` (o), at the commit where they were found.
+Those marked r had `--sniffer-faults` and a mix that a script drew for the seed: `all_features` with six features at 50%, 20
+calls for 60 s, and one or two nodes per role. The script is not in the repository.
 
 | Violation | Seeds | Cause | Fix |
 |---|---|---|---|
@@ -58,6 +60,17 @@ Seeds are of `all_features` (a), `difficult_calls` (d) or `ordinary_calls` (o), 
 | | a5097 | A forwarded copy was evaluated before its original | Received streams come first |
 | | a5086 | An outage before a leg's last state counted as a missed BYE | Only later ones count |
 | | a66 | A takeover expected a receipt for an attribution that it never sent | The expectation is void once the log continues |
+| Foreign packets | a20223 (overload) | A paused stale sender lost its conflict with the next call when the RTP that it continued expired. A unit test showed the same for RTCP, without any fault | That RTP counts as lost evidence |
+| | r20834 | A gateway extended a relay's verdict to RTCP from the relay's outage | All RTP with that SSRC must agree |
+| | a21356 (sniffers) | After an outage, identical RTP from another host continued an ended call | Ambiguous while bindings are missing |
+| | r22067 | An outage hid a rejection and the next INVITE with that Call-ID, whose child joined the first call | The numbers must be equal |
+| Silent loss | r21145 | Two pending calls had the parent's Call-ID, so the child joined neither | The numbers decide, or all get a gap |
+| | r21226 (overload) | A B2BUA passed a refusal upstream after the first proxy had removed the leg | The B2BUA publishes it |
+| | a22076 (sniffers) | A gateway reported a transfer's link before the proxy read the INVITE, so only the gateway published it | Both do |
+| | a20844 (sniffers) | Only the receiver of withheld stale media reported its gap, and the seal did not wait for it | The relay reports it too |
+| Start after the end | a20359, a21775 (overload) | The start was the proxy's first message, here a retransmitted BYE | The first evidence of any leg |
+| Not sealed in 60 s | r20774, r21362 | A retransmitted BYE after an outage counted as activity | The timeout starts at the end of the media |
+| Needless gaps | a21198, r21696 (overload) | The shed filter of identical RTP, or of a later call | Neither counts |
 
 For open segments, a lease that the writer renews in the catalog was also written. It allows repair after 45 s, and
 never ends for an idle writer. Closing the chunks on their holders needs no catalog writes.
@@ -68,6 +81,8 @@ gap, and get a new revision at their BYE.
 ## Checks that were wrong
 
 - A later call that reused the Call-ID within a second was taken for a call that had been missed (d150080).
+- The reverse too: the last two packets of a call were taken for a missed call that reused its Call-ID (r20524).
+- The final check could precede a seal deadline that the checker itself allowed (a20456).
 - I first failed a run for any withheld packet without an outage. That is stricter than the promises, and about 3% of
   the seeds still failed it. The test now asserts the limit of 0.1% over all seeds. Measured: none in 60 ordinary
   seeds, and 0.0067% in 403 difficult ones.
@@ -80,4 +95,7 @@ gap, and get a new revision at their BYE.
 - In a8029 at 6f75def, a B2BUA's sniffer lost its state and missed the CANCEL of a ringing call. The call was not sealed
   60 s later, although its outgoing leg had ended. Gaps from the next calls on its ports counted as activity, because only an
   end of the same leg could end an unanswered one. Any leg's end now does, if the node missed that time.
+- In a21918 (overload), a shed call's sender continued on the addresses of the next call. That call got the documented `shed` gap
+  for a continued SSRC, which the simulation rejects in a call without a fault.
+- If an outage hides a rejection and a redial with the same Call-ID and numbers, the redial's child leg still joins the first call.
 - The HTTP API, etcd's propagation delay and CPU time are not simulated.
