@@ -175,6 +175,7 @@ auditor one partition, out of the list of injected faults. The table has the che
 | 15 | 1,680 | Lost rings six times, and a partition | `false_finding` 1 |
 | 16 | 2,600 | Eight faults on sniffers, of six kinds | None |
 | 17 | 2,000 | A proxy and a gateway are down for 45 s | None |
+| 18 | 2,320 | Proxies lose their rings five times, with two partitions and a pause | `shed_without_overload` in 10 histories |
 
 ## Violations
 
@@ -197,6 +198,7 @@ auditor one partition, out of the list of injected faults. The table has the che
 | `wrong_search_result` in run 8 | A relay sees no SIP, so its refusal has no numbers, and it replaced those of the proxy. 160 of the 396 distinct answers about calls that a relay shed had no numbers | Fixed. `SearchFindsACallThatANodeWithoutSipShed` |
 | `foreign_packet` in run 10, 260 in a dump | A proxy's outage hid a whole call and the INVITE of the next call on its ports, whose caller had the same host. A binding without a known call start applied to every earlier stream. Unit tests showed the same fault without a stale sender, for equal address pairs | Fixed: such a stream must outlast the binding's start by 5 s and have no rival. `MissedSetupTest`. A sender that outlasts its call by longer than that, on the addresses of a silent party, is still attributed wrongly |
 | `unexplained_gap` in run 10, 58 packets | During a proxy's partition, the relay took a failover for a reuse of the Call-ID. The caller's late binding then conflicted with its own call after a re-INVITE | Fixed. `FailoverAndReinviteDuringAPartitionOfTheProxyLoseNothing` |
+| `shed_without_overload`, seed 18 | A relay counted calls whose BYE a proxy had missed for 1 to 2 minutes after their media. This is inferred from the call rates | Fixed: they count for 15 s. `CallWhoseMediaStoppedCountsFor15Seconds` |
 | `late_seal`, 60.2 s | Only a partitioned proxy had seen the leg. It was sealed 2 s after the partition ended | [Open](promise-exceptions.md). No other node knows that the leg exists |
 | `sealed_in_progress` | A B2BUA was down during setup, so a rejected attempt became a call of its own, and was sealed while the next attempt continued. Its gaps cover the rest | [Open](promise-exceptions.md). Only the B2BUA links legs |
 

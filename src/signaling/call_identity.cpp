@@ -10,7 +10,7 @@ constexpr uint32_t kMaxLinkDepth = 64;
 // A call is in setup until this long after its answer, and a peer's statement of that holds this long.
 constexpr Duration kSetupMargin = 2 * kSecond;
 // A leg whose media stopped this long ago causes no load, whether or not its BYE was seen.
-constexpr Duration kIdleTimeout = kMinute;
+constexpr Duration kIdleTimeout = 15 * kSecond;
 // A leg with neither signaling nor media this long after a signaling loss probably ended during the loss.
 constexpr Duration kRecountDelay = 8 * kSecond;
 
@@ -233,12 +233,14 @@ void set_leg_counted(TrackerState& state, Leg& leg, bool is_counted) {
 }
 
 void update_leg_count(TrackerState& state, Leg& leg) {
-  const bool is_idle = leg.last_media_time != 0 && state.now > leg.last_media_time + kIdleTimeout;
+  const bool is_idle = leg.last_media_time != 0 && state.now >= leg.last_media_time + kIdleTimeout;
   const bool may_have_ended =
       state.now >= state.signaling_loss_end + kRecountDelay &&
       std::max(leg.last_signaling_time, leg.last_media_time) < state.signaling_loss_end;
   set_leg_counted(state, leg,
                   leg.admission == Admission::kAdmitted && leg.is_active() && !is_idle && !may_have_ended);
+  if (leg.is_counted && leg.last_media_time != 0)
+    state.legs.schedule_timer(leg, leg.last_media_time + kIdleTimeout);
 }
 
 void recount_legs_after_loss(TrackerState& state, Timestamp previous_time) {

@@ -77,6 +77,19 @@ TEST_F(AdmissionTest, CallWhoseByeMayBeInASignalingLossStopsCounting) {
   EXPECT_EQ(nodes["gateway"].tracker->get_statistics().active_call_count, 1u);
 }
 
+TEST_F(AdmissionTest, CallWhoseMediaStoppedCountsFor15Seconds) {
+  offer_call();
+  answer_call();
+  const auto& tracker = nodes["relay"].tracker;
+  for (const int seconds : {5, 5, 14}) {
+    tracker->refresh_leg(incoming.get_leg());
+    advance_time(seconds * kSecond);
+    EXPECT_EQ(tracker->get_statistics().active_call_count, 1u);
+  }
+  advance_time(2 * kSecond);
+  EXPECT_EQ(tracker->get_statistics().active_call_count, 0u);
+}
+
 TEST_F(AdmissionTest, EstablishedCallIsNotRefusedByNodeThatJoinsLater) {
   send_invite(incoming);
   send_response(incoming, 200);
