@@ -81,4 +81,5 @@ generator's worst lateness turned out to be 200 ms, so that bound was wider than
 - The takeover began at most 5.1 s after the destruction, whose exact time is unknown, and took 8.8 s. No gap was needless.
 - A sniffer held 447 connections instead of 818.
 - The light client's p50 and p99 rose steadily from 32 and 132 ms to 66 and 461 ms. Longer calls are sealed later, and the
-  checkers' load grew with them, but I did not show that this is the whole cause.
+  checkers' load grew with them, but I did not show that this is the whole cause. [Later analysis](download-size.md) found
+  that it was mostly transfer time.

@@ -43,3 +43,21 @@ The lookup's p99 follows the competition for CPU, at 3.6 to 4.6 reads in every r
 Full size has five levels instead of three, and each adds a filter read: 7 reads per row, 16 for a call's 2.3 legs, and
 2,843 + 2 x 720 for a number search. I assumed 0.25 ms per read, added that time to the measured lookup, and scaled the
 search's p99 with its median. Memory is scaled by 128. The virtual disk's host may have cached what the guest evicted.
+
+## The lookup's tail was a write
+
+In a later run on a new prefill of the same size, the slow lookups came once per second, at the publishers' tick, and no read was
+slow. Each lookup ended with a journal sync. The prefill's seals only resembled a sealer's, so every lookup replaced one and waited
+behind the publisher's batch. The lookup of a real sealed call writes nothing, which a test now checks, and the prefill now gets its
+seals from the product's code. The earlier figures include that write.
+
+Two rounds of 30 s each in one process, at a load average of 20 to 27 and the normal priority:
+
+| Cold lookup, ms | p50 | p99 |
+|---|--:|--:|
+| As before | 4.5, 4.8 | 31, 25 |
+| With [one round trip less](download-size.md#changes) | 5.0, 5.2 | 42, 31 |
+| Also without the write | 3.6, 4.0 | 15, 22 |
+
+The last row skipped the write on the old prefill. The corrected prefill ran only with 100,000 calls, where none of 923 lookups and
+searches wrote. So the target is met through lower load and a correct benchmark. A round trip on loopback is too short to show.

@@ -71,3 +71,4 @@ corpus, and 1,019 were identical. The G.711 coder's output was identical after e
 | A second block format with 32 lanes of 16-bit integers | 35, and 90 in decoding | Twice as many models must adapt, which I estimate at 1% of the disk. A rolling upgrade would need both encoders |
 | Gateways send payload digests, and bytes only on request | 40, mostly transport | A second round trip within the slice's schedule |
 | Decoding the sections of several blocks in one loop | 60 in decoding | A fetch already decodes blocks on several threads |
+| Encoding the noise and speech sections in one loop, because the rANS step is bound by its latency | 4 to 8 | It needs a second copy of each pipeline, for under 1% of the system's CPU |
