@@ -47,7 +47,7 @@ Task<std::optional<std::string>> RequestBundler::send_request(const std::string&
   request.set_method(method);
   request.set_body(body);
   const Response response = queue_request(hub_outbox_, hub->name(), std::move(request));
-  if (!co_await response.wait_until_ready(kFallbackDelay)) co_return std::nullopt;
+  co_await response.wait_until_ready();
   co_return std::move(response.get_value());
 }
 
@@ -74,8 +74,12 @@ Task<> RequestBundler::flush_outbox(Outbox& outbox) {
 }
 
 Task<> RequestBundler::send_bundle(std::string node, Bundle bundle) {
+  const EventLoop::TimerId fallback_timer = loop_.start_timer(kFallbackDelay, [&bundle] {
+    for (const Response& response : bundle.responses) response.set_value(std::nullopt);
+  });
   StatusOr<pb::ResponseBundle> result =
       co_await peers_.call_rpc(std::move(node), kDeliverBundle, bundle.requests, kBundleTimeout);
+  loop_.cancel_timer(fallback_timer);
   pending_size_ -= bundle.size;
   for (int index = 0; index < std::ssize(bundle.responses); ++index) {
     std::optional<std::string> body;
