@@ -83,3 +83,14 @@ generator's worst lateness turned out to be 200 ms, so that bound was wider than
 - The light client's p50 and p99 rose steadily from 32 and 132 ms to 66 and 461 ms. Longer calls are sealed later, and the
   checkers' load grew with them, but I did not show that this is the whole cause. [Later analysis](download-size.md) found
   that it was mostly transfer time.
+
+## On 80 machines
+
+Request bundles and compressed downloads came after the second run, so a fifth of the fleet repeated it at the same load per machine.
+
+The first attempt (commit 7b96f17, seed 8003) failed its check by my mistake. The command reached the machines 25 s after the
+scenario's start, and each generator caught up at its own speed, so for 35 s the machines disagreed about event times by seconds.
+Calls of that time had causal order violations, packets outside their gaps, late seals and two matches, and one dump had 20 foreign
+packets. The examples that I read were all from those 35 s. The product assumes at most 200 ms, and no network gives such input.
+
+The repeat (commit b3ec12d, seed 8004) passed. Its fetch p99 again rose with the length of the fetchable calls, from 55 to 104 ms.
