@@ -63,6 +63,7 @@ calls for 60 s, and one or two nodes per role. The script is not in the reposito
 | Foreign packets | a20223 (overload) | A paused stale sender lost its conflict with the next call when the RTP that it continued expired. A unit test showed the same for RTCP, without any fault | That RTP counts as lost evidence |
 | | r20834 | A gateway extended a relay's verdict to RTCP from the relay's outage | All RTP with that SSRC must agree |
 | | a21356 (sniffers) | After an outage, identical RTP from another host continued an ended call | Ambiguous while bindings are missing |
+| | a22172 (overload) | An ICMP error for lost media followed the previous call's RTP on the same addresses, before its binding arrived | The same |
 | | r22067 | An outage hid a rejection and the next INVITE with that Call-ID, whose child joined the first call | The numbers must be equal |
 | Silent loss | r21145 | Two pending calls had the parent's Call-ID, so the child joined neither | The numbers decide, or all get a gap |
 | | r21226 (overload) | A B2BUA passed a refusal upstream after the first proxy had removed the leg | The B2BUA publishes it |

@@ -226,7 +226,13 @@ class Evaluator {
     if (auto result = running.get_result(Evidence::kRelatedStream)) return result;
     std::optional<Assessment> result = stopped.get_result(Evidence::kRelatedStream);
     if (!result || !result->verdict.is_attributed()) return std::nullopt;
-    if (!has_holder() || is_holder(result->verdict)) return result;
+    if (!has_holder() || is_holder(result->verdict)) {
+      // Only an SSRC excludes a later call on the same addresses whose binding is missing.
+      const bool is_proved =
+          stream_.key.kind == StreamKind::kRtcp || is_confirmed_holder(result->verdict) ||
+          state_.peers.has_all_bindings({range_.start - kRelatedStreamTimeout, range_.start});
+      return is_proved ? result : make_conflict(result->verdict);
+    }
     if (stream_.key.kind != StreamKind::kRtcp) return std::nullopt;
     return addresses_.verdict.is_attributed() ? make_conflict(result->verdict) : result;
   }

@@ -392,6 +392,21 @@ TEST(FailureTest, IdenticalRtpFromAnotherHostDoesNotContinueAnEndedCallAfterAnOu
   EXPECT_EQ(fabric.check_call(second).lost_count, 0);
 }
 
+TEST(FailureTest, StoppedRtpDoesNotTakeOtherPacketsOfACallWhoseBindingIsMissing) {
+  Fabric fabric;
+  const Call first = make_call(1);
+  Call second = first;
+  second.id = "second";
+  fabric.get_node(kProxy).partition = get_range(4.5, 20);
+  fabric.send_call(1, 4, first, 10);
+  fabric.start_call(7, second);
+  fabric.send_udp(8, {{second.caller, second.access}}, Bytes(40, 5), second.id);
+  fabric.end_call(12, second);
+  fabric.run_until(60);
+  EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
+  EXPECT_EQ(fabric.check_call(second).lost_count, 0);
+}
+
 TEST(FailureTest, RtcpOfSilentGatewayIsCaptured) {
   Fabric fabric;
   const Call call = make_call(1);
