@@ -23,6 +23,17 @@ Failing seeds of seeds run. Each row has the fixes for the rows above it.
 
 No failure in 600 new seeds bounds the rate at about 0.5%, so the aim of well under 1 in 1,000 is not shown.
 
+A later sweep ran 2,192 seeds from 20000 to 22256 on nine commits from 00395d1 to 5c56279, each with the fixes so far. Most faults
+of a default run miss the traffic or hit a node that sees none, so `--sniffer-faults` was added. Failures did not become rarer
+during the sweep, so the last two rows will find more.
+
+| Scenario | Failing seeds |
+|---|---|
+| `ordinary_calls` and `difficult_calls`, with and without `--overload` | 0 of 821 |
+| `all_features` | 2 of 226 |
+| `all_features`, `--overload` | 6 of 126 |
+| `--sniffer-faults`, mostly on random mixes | 15 of 1,019 |
+
 ## Violations
 
 Seeds are of `all_features` (a), `difficult_calls` (d) or `ordinary_calls` (o), at the commit where they were found.
