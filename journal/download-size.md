@@ -79,7 +79,9 @@ average of 100. The seeds differ. Two other such pairs of runs ended with an uns
 | `fetch` of the longest call | 673, 825 | 128, 312 |
 
 The changed build alone, with 1,000 calls, 50 clients, unlimited links and a load average of 28 to 55, had a p99 of 68 ms with
-HTTPS, and 119 ms without the two nodes. With `fetch` it was 253 ms, and 192 to 349 ms across failures.
+HTTPS, and 119 ms without the two nodes. With `fetch` it was 253 ms, and 192 to 349 ms across failures. At a load average of 200
+to 550, these were 209 and 199 ms, and 2.4 to 4.3 s. One more run, at 150, ended with an unsealed call. Each generator thread needs
+0.3 cores, so the generator was probably late in such runs.
 
 The run on 400 machines was not repeated. A fifth of its slope gives 150 ms for a p99 call if the 106 ms stay. Part of those were
 probably queueing behind the checker's uncompressed downloads, so the checker now requests zstd too.
