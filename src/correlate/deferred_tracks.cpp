@@ -150,7 +150,8 @@ void DeferredTracks::report_gaps(DeferredTrack& deferred) {
                      (is_attributed ? " were lost in a restart before their binding arrived"
                                     : " were withheld because the evidence does not identify one call"))
         .set_key(get_gap_key(deferred));
-    // The candidate's signaling may not name the receiver of a forwarded copy, so its seal need not wait for that node's gap.
+    // The candidate's signaling may not name the receiver of a forwarded copy, so its seal need not wait for
+    // that node's gap.
     if (is_attributed || stream.is_received || stream.counters.forwarded_packet_count == 0) continue;
     if (const std::string* receiver = state_.find_remote_owner(stream.key.destination.address, range.start)) {
       pb::Record copy = state_.output.records.back();

@@ -19,13 +19,17 @@ bool can_merge_first_ranges(const Stream& stream) {
          ranges[0].verdict.has_same_owner(ranges[1].verdict);
 }
 
-// True if a range of `other` has the SSRC of the first range of `rtp`, and can have its sender despite a pause.
+// True if a range of `other` has the SSRC of the first range of `rtp`, and can have its sender despite a
+// pause.
 bool can_have_same_sender(const Stream& rtp, const Stream& other, size_t range_index) {
   if (rtp.key.kind != StreamKind::kRtp || other.key.ssrc != rtp.key.ssrc) return false;
-  if (other.key.kind == StreamKind::kRtp) return rtp.ranges.size() == 1 && is_successor(rtp, other, range_index);
-  const TimeRange window = {rtp.ranges[0].start - kTimeTolerance, rtp.get_last_packet_time(0) + kRelatedStreamTimeout + 1};
+  if (other.key.kind == StreamKind::kRtp)
+    return rtp.ranges.size() == 1 && is_successor(rtp, other, range_index);
+  const TimeRange window = {rtp.ranges[0].start - kTimeTolerance,
+                            rtp.get_last_packet_time(0) + kRelatedStreamTimeout + 1};
   return other.key.kind == StreamKind::kRtcp && other.key.source.address == rtp.key.source.address &&
-         other.key.destination.address == rtp.key.destination.address && window.contains(other.ranges[range_index].start);
+         other.key.destination.address == rtp.key.destination.address &&
+         window.contains(other.ranges[range_index].start);
 }
 
 // Call it before the first range of `lost` is removed.
@@ -85,8 +89,11 @@ std::vector<StreamSweeper::DependentRange> StreamSweeper::find_dependent_ranges(
                                other->key.source != stream.key.source && other->last_time >= window.start;
     for (size_t index = 0; index < other->ranges.size(); ++index) {
       StreamRange& range = other->ranges[index];
-      if (range.verdict.is_attributed() || (range.verdict.kind == Verdict::Kind::kUnknown && relation != kCopy)) continue;
-      const bool is_concurrent = relation != kAdjacentPort && range.start < window.end && (is_competitor || range.start >= window.start);
+      if (range.verdict.is_attributed() ||
+          (range.verdict.kind == Verdict::Kind::kUnknown && relation != kCopy))
+        continue;
+      const bool is_concurrent = relation != kAdjacentPort && range.start < window.end &&
+                                 (is_competitor || range.start >= window.start);
       if (is_concurrent || can_have_same_sender(stream, *other, index)) result.push_back({other, &range});
     }
   };
@@ -95,9 +102,9 @@ std::vector<StreamSweeper::DependentRange> StreamSweeper::find_dependent_ranges(
     return result;
   for (Endpoint endpoint : {stream.key.source, stream.key.destination}) {
     for (const Relation relation : {kSamePort, kAdjacentPort}) {
-    for (const uint32_t index : state_.streams.find_slots(endpoint))
-      add_ranges(&state_.streams.get_slot(index), relation);
-    ++endpoint.port;
+      for (const uint32_t index : state_.streams.find_slots(endpoint))
+        add_ranges(&state_.streams.get_slot(index), relation);
+      ++endpoint.port;
     }
   }
   return result;

@@ -160,7 +160,9 @@ void add_related_calls(const Call& call, pb::Manifest& manifest) {
 // A node that missed the setup knows the root leg only from a later message, such as the BYE.
 Timestamp find_call_start(const Call& call) {
   const CallLeg& root = call.get_root();
-  const auto has_seen_invite = [](const pb::Record* record) { return !record->leg_state().is_start_missed(); };
+  const auto has_seen_invite = [](const pb::Record* record) {
+    return !record->leg_state().is_start_missed();
+  };
   if (std::ranges::any_of(root.states, has_seen_invite)) return root.start;
   std::set<Timestamp> sealed_starts;
   for (const pb::Record* record : root.records) {

@@ -8,7 +8,8 @@ namespace callcap {
 // tag. If a leg has that id, both are one dialog.
 inline constexpr char kReversedTagsEvidence[] = "reversed_tags";
 
-// The reason of the gaps of a leg that has several possible parents. In each of those, `holder` is that leg. A manifest extends them to all nodes, as `ambiguous` gaps.
+// The reason of the gaps of a leg that has several possible parents. In each of those, `holder` is that leg.
+// A manifest extends them to all nodes, as `ambiguous` gaps.
 inline constexpr char kUnlinkedLegReason[] = "unlinked_leg";
 
 // False if `link` only lists another call.

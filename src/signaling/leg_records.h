@@ -16,7 +16,8 @@ void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::Lin
                   std::string_view evidence);
 // See kReversedTagsEvidence.
 void publish_reversed_id(TrackerState& state, const Leg& leg, const LegId& reversed_id);
-void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, std::string_view reason, std::string_view message, std::optional<LegId> holder = std::nullopt);
+void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, std::string_view reason,
+                 std::string_view message, std::optional<LegId> holder = std::nullopt);
 void publish_event(TrackerState& state, const Leg& leg, const Hop& hop, std::string_view kind,
                    std::string_view message);
 

@@ -57,7 +57,8 @@ Status FaultInjector::run_random_fault(bool targets_sniffer) {
   static constexpr Duration kMaxDurations[] = {2 * kSecond, 15 * kSecond, 2 * kMinute};
   system_.run_for(random_.generate_uniform(kSecond, (targets_sniffer ? 10 : 25) * kSecond));
   std::vector<Fault> faults(std::begin(kFaults), std::end(kFaults));
-  if (targets_sniffer) std::erase_if(faults, [](const Fault& fault) { return fault.has_role == &pb::NodeInfo::is_index; });
+  if (targets_sniffer)
+    std::erase_if(faults, [](const Fault& fault) { return fault.has_role == &pb::NodeInfo::is_index; });
   const auto& [kind, inject, has_role] = faults[random_.generate_random() % faults.size()];
   const Duration duration = random_.generate_uniform(
       50 * kMillisecond, kMaxDurations[random_.generate_random() % std::size(kMaxDurations)]);

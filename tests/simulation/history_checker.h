@@ -37,7 +37,7 @@ class HistoryChecker {
     Timestamp reuse_time = kMaxTimestamp;  // The start of the next call with the same Call-ID.
     std::optional<pb::Manifest> sealed_manifest;
     std::map<std::string, uint64_t> dump_hashes;  // By revision.
-    bool is_reuse = false;  // An earlier call has the Call-ID.
+    bool is_reuse = false;                        // An earlier call has the Call-ID.
     bool is_found = false;
     bool is_shed = false;
     bool has_failed = false;

@@ -37,7 +37,8 @@ traffic::Scenario make_scenario(const std::string& path, uint64_t seed) {
   return scenario;
 }
 
-bool run_simulation(const traffic::TrafficModel& model, int fault_count, bool is_overloaded, bool targets_sniffers) {
+bool run_simulation(const traffic::TrafficModel& model, int fault_count, bool is_overloaded,
+                    bool targets_sniffers) {
   const uint64_t seed = model.get_scenario().seed;
   SimulatedSystem system(model, /*index_node_count=*/3 + seed % 3, is_overloaded);
   auto formatter = std::make_unique<spdlog::pattern_formatter>();
@@ -97,7 +98,8 @@ int main(int argument_count, char** arguments) {
   command.add_option("SEED", seed, "Seed of the traffic, the faults and all timing")->required();
   command.add_option("--fault-count", fault_count, "Faults, one after another")->capture_default_str();
   command.add_flag("--overload", is_overloaded, "Give the sniffers budgets that make them shed calls");
-  command.add_flag("--sniffer-faults", targets_sniffers, "Inject faults only on sniffers, at shorter intervals");
+  command.add_flag("--sniffer-faults", targets_sniffers,
+                   "Inject faults only on sniffers, at shorter intervals");
   CLI11_PARSE(command, argument_count, arguments);
   return callcap::run_simulation(callcap::traffic::TrafficModel(callcap::make_scenario(scenario_file, seed)),
                                  fault_count, is_overloaded, targets_sniffers)

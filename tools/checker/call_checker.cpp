@@ -118,7 +118,8 @@ class CallChecker {
 
   bool is_caused_by_outage(ReportedGap gap) const {
     // These gaps outlast an outage during the call, because it took evidence or state.
-    if (gap.reason == "ambiguous" || gap.reason == "signaling_outage" || gap.reason == "state_lost" || (gap.reason == "end_missed" && lacks_bye()))
+    if (gap.reason == "ambiguous" || gap.reason == "signaling_outage" || gap.reason == "state_lost" ||
+        (gap.reason == "end_missed" && lacks_bye()))
       gap.window.start = std::min(gap.window.start, start_time_ + plan_.packets[0].time);
     return overlaps_outage(gap.window);
   }
@@ -250,9 +251,7 @@ class CallChecker {
     add_occurrence(report_.gaps_by_reason[gap.reason], missing_count, detail);
     // An ambiguous packet gives a gap in each candidate call, of which only one lacks it. A call without a
     // BYE might continue after the end of a capture file.
-    const bool is_unavoidable =
-        gap.reason == "ambiguous" ||
-        (gap.reason == "end_of_input" && lacks_bye());
+    const bool is_unavoidable = gap.reason == "ambiguous" || (gap.reason == "end_of_input" && lacks_bye());
     if (missing_count == 0 && !is_unavoidable && !is_caused_by_outage(gap))
       add_violation(Violation::kNeedlessGap, detail);
   }
