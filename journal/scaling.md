@@ -174,3 +174,27 @@ now probed instead of reopened, which cut a node's etcd thread from 0.13 to 0.01
 The client is our own 200 lines of HTTP/2, which is a cost. nghttp2's headers were not available. The gRPC library and libcurl were not
 tried, because they would add threads to every node or shared libraries to the start of every command. The client decodes no headers, so
 its first version lost etcd's error texts. A refused request is now repeated on the JSON gateway for its reason.
+
+### Results
+
+One run of 20 s per load, by a script that starts the clusters of `bench.scale` and plays their traffic at the same time. The 20 vCPUs
+were 85 to 100% busy. Data is on tmpfs, there is no hook, and no dump was checked. The smaller load was one commit of the bundler earlier.
+
+| Calls per sniffer; share of RTP packets | 5; 1/10 | 5; 1/10 | 10; 1/3 | 10; 1/3 |
+|---|--:|--:|--:|--:|
+| Nodes | 20 | 1,000 | 20 | 1,000 |
+| Observations/s per sniffer | 133, 142 | 141 | 940, 837 | 920 |
+| Sniffer CPU, ms/s | 7.2, 7.2 | 8.6 | 10.7, 10.1 | 11.7 |
+| Sniffer requests/s | 21, 22 | 21 | 25, 24 | 26 |
+| Index nodes × CPU, ms/s | 3 × 5.0, 4.0 | 22 × 59 | 3 × 6.3, 5.7 | 22 × 69 |
+| Nodes with a problem | 0 | 0 | 0 | 0 |
+| Mean seal delay, s; late seals; calls with a gap | | | 44.5; 0; 0 | 45.7; 0; 0 |
+| Seconds until all nodes are ready; until all pairs are connected | | 33; 156 | | 48; 140 |
+| **CPU per observation, µs** | 63.4, 59.1 | **70.6 (+15%)** | 13.1, 13.9 | **14.4 (+7%)** |
+
+The percentages compare with the mean of the two small clusters. Against the cheaper one they are +19% and +10%, so the target is met,
+with little margin at the smaller load. Sizes that run one after the other do not share their caches and load, and are not comparable.
+
+Bundles were also checked on 66 local nodes with real hooks: 538 of 538 calls were exact, and the longest seal delay was 45.6 s. In a first
+run the generator was 38 s late. Its 544 calls were exact, but seal delays, which count from the planned end, reached 82 s. The second run gave
+the generator 55 s to start. Even seeds of the simulation use bundles too.
