@@ -235,7 +235,7 @@ void set_leg_counted(TrackerState& state, Leg& leg, bool is_counted) {
 void update_leg_count(TrackerState& state, Leg& leg) {
   const bool is_idle = leg.last_media_time != 0 && state.now >= leg.last_media_time + kIdleTimeout;
   const bool may_have_ended =
-      state.now >= state.signaling_loss_end + kRecountDelay &&
+      (!leg.is_counted || state.now >= state.signaling_loss_end + kRecountDelay) &&
       std::max(leg.last_signaling_time, leg.last_media_time) < state.signaling_loss_end;
   set_leg_counted(state, leg,
                   leg.admission == Admission::kAdmitted && leg.is_active() && !is_idle && !may_have_ended);

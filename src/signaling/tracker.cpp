@@ -33,7 +33,7 @@ class Tracker::Implementation : public MessageSink {
 
   bool add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
                   uint16_t tie_rank) {
-    state_.now = std::max(state_.now, observation.time);
+    recount_legs_after_loss(state_, std::exchange(state_.now, std::max(state_.now, observation.time)));
     if (extractor_.add_packet(observation, packet, link_type, tie_rank)) return true;
     const std::optional<IcmpError> error = decode_icmp_error(observation.frame, packet);
     const MessageOwner owner = error ? find_quoted_owner(error->quoted) : MessageOwner{};

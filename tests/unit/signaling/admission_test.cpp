@@ -77,6 +77,23 @@ TEST_F(AdmissionTest, CallWhoseByeMayBeInASignalingLossStopsCounting) {
   EXPECT_EQ(nodes["gateway"].tracker->get_statistics().active_call_count, 1u);
 }
 
+TEST_F(AdmissionTest, CallFromBeforeALossStopsCountingOnABusyNodeAndStaysUncounted) {
+  offer_call();
+  answer_call();
+  advance_time(2 * kSecond);
+  const auto& tracker = nodes["proxy"].tracker;
+  tracker->add_signaling_loss({now - kSecond, now});
+  now += 9 * kSecond;  // A packet, and no timer, is the first input after the delay.
+  tracker->add_packet({.time = now}, {}, kLinkTypeRawIp, 0);
+  advance_time(kSecond);
+  EXPECT_EQ(tracker->get_statistics().active_call_count, 0u);
+
+  advance_time(45 * kSecond);
+  tracker->add_signaling_loss({now - kSecond, now});
+  advance_time(7 * kSecond);
+  EXPECT_EQ(tracker->get_statistics().active_call_count, 0u);
+}
+
 TEST_F(AdmissionTest, CallWhoseMediaStoppedCountsFor15Seconds) {
   offer_call();
   answer_call();
