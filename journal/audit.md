@@ -133,26 +133,30 @@ disk has 64 random bytes in every 50,000 of each file over 64 KiB, written while
 
 Run 10 starts on 0.2.0 and upgrades one node at a time during its first 216 s. It also adds 52 store nodes in one failure domain
 and decommissions them 40 s later, so from then on the cluster has the 64 members at which requests travel through hubs.
+Runs 11 and 12 add and decommission those nodes too, after 135 and 307 s.
 
-| | Run 8 | Run 9 | Run 10 |
-|---|---|---|---|
-| Commit; seed | 00395d1; 219382 | f0a287b; 197841 | 58b96da; 139603 |
-| Traffic; calls; requests | 530 s; 11,700; 99,051 | 490 s; 10,900; 93,647 | 470 s; 9,900; 85,522 |
-| Power loss | relay, proxy, gateway, index, store | relay, proxy, gateway, index | relay, both proxies, gateway, index |
-| Destroyed | relay, index | proxy, index | index |
-| Partition; one-way partition | proxy, index; relay | relay; proxy | proxy; index |
-| Pause; kill | index, proxy; gateway | gateway, relay; index, relay | index, relay; none |
-| Slow disk; full disk | relay, index; gateway, index, proxy | proxy; relay, store | index; index |
-| Old disk; empty disk; corrupt disk | store, index, relay; none; store | proxy, gateway; index, relay; index, relay | |
-| Clock step; etcd down | relay, index, proxy; 95 s | gateway, index; 38 s | |
-| Overload | proxy, relay | gateway, relay | proxy |
-| Revisions; views compared | 11,955; 2,736 | 11,432; 3,169 | 10,271; 3,023 |
-| Observations of calls with no power loss or destroyed node; missing | 22,701,015; 0 | 18,592,608; 0 | 17,371,269; 58 |
-| Longest loss before a failure | None | 67 ms | None |
-| Seal delay p50, p99, maximum | 45.0, 55.6, 56.1 s | 45.0, 55.8, 56.2 s | 45.0, 50.5, 52.1 s |
-| Fetch p50, p99, maximum, with the TLS handshake | 73, 257, 945 ms | 69, 218, 1,112 ms | 78, 267, 1,038 ms |
-| SIP send p99, overloaded and uncaptured | 137 and 31 us | 42 and 17 us | 105 and 25 us |
-| Violations | `wrong_search_result` 1 | None | `foreign_packet` in 1 call, `unexplained_gap` 1 |
+**Run 12 has the product source of release 0.3.0 and found no violation.** Three of the four runs before it found faults that
+all earlier runs and tests had missed, some in one call of 10,000, so one clean run does not exclude others.
+
+| | Run 8 | Run 9 | Run 10 | Run 11 | Run 12 |
+|---|---|---|---|---|---|
+| Commit; seed | 00395d1; 219382 | f0a287b; 197841 | 58b96da; 139603 | bd85533; 369720 | afd0a14; 448820 |
+| Traffic; calls; requests | 530 s; 11,700; 99,051 | 490 s; 10,900; 93,647 | 470 s; 9,900; 85,522 | 370 s; 7,900; 69,039 | 570 s; 12,500; 107,924 |
+| Power loss | relay, proxy, gateway, index, store | relay, proxy, gateway, index | relay, both proxies, gateway, index | relay, each proxy twice, gateway | relay, one proxy twice, gateway, index, store |
+| Destroyed | relay, index | proxy, index | index | index | relay, index |
+| Partition; one-way partition | proxy, index; relay | relay; proxy | proxy; index | both proxies, relay, gateway; proxy | proxy, index; relay |
+| Pause; kill | index, proxy; gateway | gateway, relay; index, relay | index, relay; none | proxy, gateway; none | index, proxy; gateway |
+| Slow disk; full disk | relay, index; gateway, index, proxy | proxy; relay, store | index; index | | relay, index; gateway, index, proxy |
+| Old disk; empty disk; corrupt disk | store, index, relay; none; store | proxy, gateway; index, relay; index, relay | | none; proxy; none | store, index, relay; gateway, index; store |
+| Clock step; etcd down | relay, index, proxy; 95 s | gateway, index; 38 s | | none; 50 s | relay, index, proxy; 85 s |
+| Overload | proxy, relay | gateway, relay | proxy | relay | proxy, relay |
+| Revisions; views compared | 11,955; 2,736 | 11,432; 3,169 | 10,271; 3,023 | 8,946; 2,092 | 12,878; 3,740 |
+| Observations of calls with no power loss or destroyed node; missing | 22,701,015; 0 | 18,592,608; 0 | 17,371,269; 58 | 8,222,769; 0 | 22,817,247; 0 |
+| Longest loss before a failure | None | 67 ms | None | 21 ms | 67 ms |
+| Seal delay p50, p99, maximum | 45.0, 55.6, 56.1 s | 45.0, 55.8, 56.2 s | 45.0, 50.5, 52.1 s | 46.1, 55.4, 56.1 s | 45.0, 55.6, 56.7 s |
+| Fetch p50, p99, maximum, with the TLS handshake | 73, 257, 945 ms | 69, 218, 1,112 ms | 78, 267, 1,038 ms | 74, 252, 840 ms | 66, 232, 1,283 ms |
+| SIP send p99, overloaded and uncaptured | 137 and 31 us | 42 and 17 us | 105 and 25 us | Not measured | 93 and 16 us |
+| Violations | `wrong_search_result` 1 | None | `foreign_packet` in 1 call, `unexplained_gap` 1 | `shed_without_overload` in 53 calls | None |
 
 The first check of run 8 also reported 140 failed or slow requests. A script had left the pauses, restarts and disk faults, and the
 auditor one partition, out of the list of injected faults. The table has the check of the same record with the complete list.
@@ -175,7 +179,7 @@ auditor one partition, out of the list of injected faults. The table has the che
 | 15 | 1,680 | Lost rings six times, and a partition | `false_finding` 1 |
 | 16 | 2,600 | Eight faults on sniffers, of six kinds | None |
 | 17 | 2,000 | A proxy and a gateway are down for 45 s | None |
-| 18 | 2,320 | Proxies lose their rings five times, with two partitions and a pause | `shed_without_overload` in 10 histories |
+| 18 | 2,320 | Proxies lose their rings five times, with two partitions and a pause | `shed_without_overload` in 10 histories. None with the same seed after the fix |
 
 ## Violations
 
@@ -199,6 +203,7 @@ auditor one partition, out of the list of injected faults. The table has the che
 | `foreign_packet` in run 10, 260 in a dump | A proxy's outage hid a whole call and the INVITE of the next call on its ports, whose caller had the same host. A binding without a known call start applied to every earlier stream. Unit tests showed the same fault without a stale sender, for equal address pairs | Fixed: such a stream must outlast the binding's start by 5 s and have no rival. `MissedSetupTest`. A sender that outlasts its call by longer than that, on the addresses of a silent party, is still attributed wrongly |
 | `unexplained_gap` in run 10, 58 packets | During a proxy's partition, the relay took a failover for a reuse of the Call-ID. The caller's late binding then conflicted with its own call after a re-INVITE | Fixed. `FailoverAndReinviteDuringAPartitionOfTheProxyLoseNothing` |
 | `shed_without_overload`, seed 18 | A relay counted calls whose BYE a proxy had missed for 1 to 2 minutes after their media. This is inferred from the call rates | Fixed: they count for 15 s. `CallWhoseMediaStoppedCountsFor15Seconds` |
+| `shed_without_overload` in run 11 | The earlier fix did not work on a busy node: a packet between two ticks skipped the recount after a loss. A second loss also made the calls of the first count again. The test fixture ran the timers before every packet, which hid the first cause | Fixed. `CallFromBeforeALossStopsCountingOnABusyNodeAndStaysUncounted` |
 | `late_seal`, 60.2 s | Only a partitioned proxy had seen the leg. It was sealed 2 s after the partition ended | [Open](promise-exceptions.md). No other node knows that the leg exists |
 | `sealed_in_progress` | A B2BUA was down during setup, so a rejected attempt became a call of its own, and was sealed while the next attempt continued. Its gaps cover the rest | [Open](promise-exceptions.md). Only the B2BUA links legs |
 
@@ -227,3 +232,4 @@ requests for audio or the ladder.
 - Nothing checked the answers to `keep` and to token changes, or the times in a pcap file.
 - A deleted call's search result was ignored if its proxy had failed during the setup.
 - Only a tenth of the shed calls were searched for. Now all are.
+- `not_found` after `not_yet_sealed` was accepted. Runs 11 and 12 reject it.

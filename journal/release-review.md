@@ -1,12 +1,12 @@
-# Review of the changes since 0.1.0
+# Reviews of the releases
 
-## Problem
+## Release 0.2.0
 
 Several authors changed the hook, the cut, the transport, the index and some tests at the same time. A model that wrote none of
 them read the changes from b289569 to 4e71630 in `src/`, `proto/`, `tests/` and `tools/`, except those in `src/codec`,
 `src/findings` and `seal_filter_test.cpp`. The verdicts are model-labelled.
 
-## Code
+### Code
 
 **The hook did not load on Linux 6.1**, so no sniffer could start on Debian 12. That verifier rounds each stack frame up to
 32 bytes, and the deepest call chain took 544 of 512. All tests passed, because they ran on a newer kernel. The main function kept both
@@ -28,7 +28,7 @@ Reading found no fault in these parts. It is no proof, and nothing ran on a CPU 
 
 The [specification audit](specification-audit.md#hep) has the faults in the use of HEP and RocksDB, which 0.1.0 has too.
 
-## A call without a BYE whose media nodes are all down
+### A call without a BYE whose media nodes are all down
 
 Such a call now stays unsealed until a media node returns, or for 4 hours. Its records are the same as those of a call in
 progress, so any rule is wrong for one of the two:
@@ -41,7 +41,7 @@ progress, so any rule is wrong for one of the two:
 **Waiting is right.** It needs a second fault to be wrong, it gives a late answer instead of a false one, and a call on hold or
 without captured media was already treated so. It remains an exception to promise 1, which `docs/guarantees.md` states.
 
-## Changed tests
+### Changed tests
 
 | Change | Verdict |
 |---|---|
@@ -53,7 +53,7 @@ without captured media was already treated so. It remains an exception to promis
 | The simulated shed filter matches RTP timestamps | It follows the hook, whose own test checks both edges |
 | `get_links` omits `reversed_tags`; test tracks have odd keys for signaling; `RowCache` merges | Sound: the first has its own test, and the others follow the product |
 
-## Test on a minimal system
+### Test on a minimal system
 
 No package mirror was reachable, so neither debootstrap nor `scripts/test-package` could run. The root had only the installed files
 of Debian's required packages, those in `scripts/packages` and their dependencies: 575 packages. That does not test
@@ -70,3 +70,58 @@ of Debian's required packages, those in `scripts/packages` and their dependencie
 not instrumented and has no symbols for them: a 3-byte comparison, and the allocation of a 64-byte block. That fits the static set
 of method names in its request parser, whose initialization guard ThreadSanitizer cannot see. It can recur when a node's first two
 requests are concurrent.
+
+## Release 0.3.0
+
+Another model read `src/codec` and the changes in `src/findings` up to 00395d1, and then the changes in `src/`, `proto/`, `tests/`
+and `tools/` from there to afd0a14. It wrote only the fixes that [the audit](audit.md) lists for runs 8 to 11, and no other model has
+reviewed those. The verdicts are model-labelled.
+
+### Code
+
+Reading found no fault in the codec. It was rewritten with an unchanged format, and only one stored block tested that, so the
+encoders of 0.1.0 and 0.2.0 were each run against the other's decoder. All of 100,000 blocks, with 25.6 million observations,
+decoded exactly in each direction. They had mutated records and headers, and constant, square-wave, impulse and sine audio.
+0.3.0 does not change the codec or the hook.
+
+| Finding | Outcome |
+|---|---|
+| A slow holder's own responses postponed the hedge of its remaining reads | Fixed in 9cb5f46 |
+| A relay's gap for the receiver of a withheld stream was void after a mirror's takeover, because its `log_end` was compared with the receiver's coverage | Fixed in 2f03529 |
+| A node of 0.2.0 could change the `id` of a call that 0.3.0 had sealed with an earlier start | Fixed in 2f03529 |
+| The cache of large buffers hid their overflows from AddressSanitizer, and the manual omitted its memory | Fixed in 74382bb |
+| The HTTP/2 client for etcd had no test and no bound on a message, and lost etcd's error texts | Fixed in 43cb461. It is still hand-written, and repeats a refused request on the JSON gateway to get the text |
+
+Includes run only toward earlier modules. No source file has more than 450 lines. `serialize_fragment` and
+`G711Coder::decode_samples` have no caller in `src/`.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The simulation's final check waits for each call's seal deadline | Sound: no deadline moved |
+| A call that reuses a Call-ID matches no manifest that starts over 50 ms before it | Sound: the earlier call's own check covers that manifest |
+| An outage during a call without a BYE explains its `end_missed` gap | A relaxation, accepted: a call on hold has the same records, and a missing packet still needs a gap |
+| The test of a resumed download has a longer call and fails at a later block | Sound: a zstd frame delays the first bytes |
+
+### Test in a clean Debian 12 root
+
+No package mirror was reachable, so a local one was built. The real debootstrap, apt, `scripts/install-packages` and
+`scripts/test-package` ran against it. It differs from a real mirror in these ways:
+
+- 301 of the root's 573 packages were repacked from installed files, with their control data and maintainer scripts. The others
+  are Debian's files. The mirror is unsigned, and has no package that the development machine never had.
+- `nodejs` is NodeSource's package, so `tsc` did not run on Debian's.
+- `linux-image-cloud-amd64` has Debian's 6.1.197 kernel with a BusyBox initramfs. It lacked a call of `depmod`, which failed the first
+  package test. The root of that test was created before the script ran, because the script uses the default mirror.
+
+The root ran 00395d1 as the root user, with a copy of a compiler cache that missed for many files. 0.3.0 has the same `Makefile`
+and package lists. `make test` ran as its five parts, two at a time, each on two cores that other work shared. No package was missing.
+
+| Step | Result |
+|---|---|
+| `make demo`, `make package` | Passed in 15 minutes, with the installation and the build, and in 25 s |
+| `make lint`, `make test-unit`, `make test-sanitizers`, `make test-simulation` | Passed |
+| `make test-integration` | 281 passed, 3 were skipped and 9 had errors in their setup, in 36 minutes |
+| Those 9 again | Passed. Two had run before the ThreadSanitizer build existed. For seven, SIPp had failed 50 of 4,000 calls in the run without capture, just after the machine's load average was 1,355 |
+| `scripts/test-package` | Passed on 0.2.0, built in that root, and on 0.3.0 (afd0a14), built outside it |
