@@ -45,6 +45,6 @@ An empty batch costs its sniffer and mirror about 1.7 ms together, nearly all in
 |---|---|
 | Encode the batch in the capture job, let the local write's result wait for the next poll, and set `SO_RCVLOWAT` to the rest of a large frame | Kept. Measured only together, side by side: event loop wakeups of 12 nodes fell from 950 to 599 per second, and its time from 632 to 548 ns per observation. That build also had the next row |
 | Let the mirror's result wait too | Rejected. Each batch then stays in the rings for another 100 ms, and the test of a 2 s restart overflowed them by up to 2% |
-| Let both writes of a batch without input wait up to 500 ms for later ones. The mirror still gets it at once, and acknowledges it after its sync | Kept. Such batches were 22% of a benchmark run, because they continue until the last seal |
+| Let both writes of a batch without input wait up to 500 ms for later ones. The mirror still gets it at once, and acknowledges it after its sync | Kept. Such batches were 22% of a benchmark run, because they continue until the last seal. In separate runs, 12 nodes without traffic took 145 ms/s before and 84 to 100 ms/s after, and their log threads then woke about 115 times per second |
 | Let the mirror acknowledge from memory and sync once per second | Not built. It would save about a quarter of the cost, but a mirror with a full disk would go unnoticed for a second |
 | 150 or 200 ms batches on lightly loaded nodes | Not built. It would save a third to a half, and leave no slack below the 250 ms bound |
