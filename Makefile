@@ -12,7 +12,7 @@ THREADED_MODULES := api capture client correlate runtime split
 build_targets = cmake --preset $(1) --log-level WARNING >/dev/null && cmake --build $(2) --target $(3)
 
 .PHONY: build demo bench package test test-packages test-build lint test-unit test-sanitizers test-simulation \
-	test-integration clean
+	test-fuzz test-integration clean
 .NOTPARALLEL:
 
 build:
@@ -30,7 +30,7 @@ package: build
 	@scripts/install-packages package
 	cmake --build build --target package
 
-test: lint test-unit test-sanitizers test-simulation test-integration
+test: lint test-unit test-sanitizers test-fuzz test-simulation test-integration
 
 test-packages:
 	@scripts/install-packages build demo package test
@@ -50,11 +50,16 @@ test-sanitizers: test-packages
 	$(call build_targets,tsan,build-tsan,$(THREADED_MODULES:=_test) callcap)
 	$(CTEST) build-tsan --tests-regex '^($(subst $() ,|,$(THREADED_MODULES)))[.]'
 
+test-fuzz: test-packages
+	$(call build_targets,fuzz,build-fuzz,fuzzers)
+	$(PYTHON) -m pytest tests/fuzz --numprocesses $(CORE_COUNT)
+
 test-simulation: test-build
 	$(PYTHON) -m pytest tests/simulation --numprocesses $(CORE_COUNT)
 
 test-integration: test-build
+	scripts/build-previous-release
 	scripts/run-as-root $(PYTHON) -m pytest tests/integration --numprocesses $(INTEGRATION_JOB_COUNT) --dist loadfile
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz
+	rm -rf build build-asan build-tsan build-fuzz build-previous-release

@@ -181,7 +181,7 @@ auditor one partition, out of the list of injected faults. The table has the che
 | 17 | 2,000 | A proxy and a gateway are down for 45 s | None |
 | 18 | 2,320 | Proxies lose their rings five times, with two partitions and a pause | `shed_without_overload` in 10 histories. None with the same seed after the fix |
 
-## Violations
+## Violations of the runs above
 
 | Violation | Cause | Outcome |
 |---|---|---|
@@ -233,3 +233,89 @@ requests for audio or the ladder.
 - A deleted call's search result was ignored if its proxy had failed during the setup.
 - Only a tenth of the shed calls were searched for. Now all are.
 - `not_found` after `not_yet_sealed` was accepted. Runs 11 and 12 reject it.
+
+## Three sites after release 0.3.0
+
+A fourth model, which had written none of the product and changed none of it, ran the audit on 21 virtual machines. Each of three
+sites had an index node of 4 cores, and a proxy, three relays and two gateways of 2 cores that also stored data. The round trips
+were 30, 60 and 80 ms, the MTU 1,500, and the clocks up to 80 ms apart. These were the audit's first runs with relays that
+encode their own calls, the compressed capture log, block format 2 and the new API server.
+
+These promises were added to those above:
+
+| Source | Promise | Check |
+|---|---|---|
+| guarantees | Promises 2 and 3 hold under any number of faults | Faults overlap |
+| sites | While a site is lost, the others' calls are exact, sealed in time and fetchable, and no answer is wrong | Each `unavailable` from a working node is compared with the call's sites. Clients run in every site |
+| addresses | Media follows a moving address | `address_move` excuses nothing |
+| formats | Derived SRTP and converted payloads are restored exactly | The carrier mix, byte for byte |
+| index | A hot shard seals every call in time | 22 rejected calls/s with one Call-ID, about 80 times a shard's share |
+| cluster-time | No wrong clock changes a time or expires a call | Steps from -2 hours to 400 days excuse nothing |
+
+Two clusters ran side by side on the same machines, so each fault hit both.
+
+- **Cluster A** carried `bench/fleet/21_machines_3_sites.json`, 600 calls and 172,000 observations/s, and the hot shard. A client in each
+  site recorded its answers about 150 calls with `tools/harness/faults`. `callcap-traffic check` judged the revisions that they saw, and every call
+  after the faults, while the destroyed machines were still missing.
+- **Cluster B** carried `tests/audit` at 12 calls/s, from just before the first fault. It had the address moves, and overloads of 20 more calls/s
+  against a limit of 110 calls per node.
+
+Runs 13 and 15 began with 210 s without faults, on links of 100 Mbit/s. That cap was lifted for the faults, because the
+clients download uncompressed dumps. **Run 15 has the final C++ source, 0a53d9d.**
+
+| | Run 13 | Run 14 | Run 15 |
+|---|---|---|---|
+| Commit; seeds of A and B | de654b0; 644240, 190912 | 05e4b44; 77980, 780361 | 0a53d9d; 700836, 569337 |
+| Mix and duration of A | Carrier, 370 s | First, 120 s | Carrier, 320 s |
+| A site | Cut off for 40 s | Cut off and without power for 25 s | Cut off for 30 s |
+| Power loss; destroyed | relay, proxy, index; relay, index | gateway, relay; none | gateway, proxy, relay; relay, index |
+| Pause; kill; one-way partition | gateway, index, relay; gateway; none | proxy, index; two relays; relay | gateway, index, relay; gateway; none |
+| Wrong clock | index, proxy, relay | gateway, proxy, index at its restart | index, proxy, relay |
+| Overload; address moves, each there and back | proxy, relay; 4 | gateway, proxy; 4 | proxy, relay; 3 |
+| A: calls; observations | 5,817; 60.9 M | 2,248; 18.7 M | 5,037; 52.1 M |
+| A: recorded requests; revisions | 4,444; 149 | 2,553; 137 | 3,589; 151 |
+| A: longest seal delay | 56.0 s | 56.8 s | 57.7 s |
+| A: hot calls, all sealed; longest delay of every 20th | 2,640; 48.6 s | 2,530; 49.4 s | 2,200; 47.2 s |
+| B: calls; requests; revisions; views | 2,680; 26,903; 2,540; 733 | 2,240; 19,149; 1,918; 526 | 2,060; 17,379; 1,916; 529 |
+| B: histories that ended as `not_captured` | 359 | 437 | 339 |
+| B: observations of calls with no power loss or destroyed node; missing, in gaps | 4,723,890; 450 | 2,737,044; 0 | 2,577,507; 0 |
+| B: seal delay p50, p99, maximum | 45.2, 56.0, 56.1 s | 44.1, 55.9, **74.8 s** | 45.1, 56.0, 57.2 s |
+| B: fetch p50, p99, maximum, uncompressed, across sites and with the TLS handshake | 0.54, 1.56, 2.82 s | 0.45, 1.42, 2.54 s | 0.44, 1.77, **5.11 s** |
+| B: SIP send p99, overloaded and uncaptured | 142 and 23 us | 173 and 51 us | 99 and 17 us |
+| B: `unavailable` from working nodes; of those, for calls outside the lost site | 3,570; 0 | 548; 0 | 25; 0 |
+| Foreign packets, silent losses, changed or shrunk dumps | 0 | 0 | 0 |
+
+[Performance](../docs/performance.md#three-sites) has the figures of run 15 without faults. Per wire byte, run 13 sent 0.0125 bytes between sites and 0.66
+in all, wrote 1.11 and stored 0.196. Its fetch p99 was 331, 293 and 521 ms.
+
+| Violation | Runs: calls | Cause | Outcome |
+|---|---|---|---|
+| The manifest lacks up to 40 s of media that the dump has, and reports `no_audio` or `media_lost_between_nodes` | 14: 3 | A stream's record was published during a hold. A dead proxy in another site kept that range alive as evidence, and the resumed packets extended it | Fixed. `StreamThatResumesWhileAnotherProxyIsSilentHasRecords` |
+| False `one_way_audio` on a gateway, also without a fault | 13: 7 | Equal G.729 or AMR frames in both directions made the gateway look like a relay | Fixed. `GatewayThatEchoesARelaysAudioIsNoRelay` |
+| `late_seal`, 74.8 s | 14: 1 | Proxy, relay and gateway were all without power at the BYE. The call's end moved to the end of a later `ambiguous` gap | **Open.** Beyond the promise of one failure |
+| `unexplained_gap`: `address_moved` on dead nodes that never carried the call, also proxies and other sites | 13: 106. 14: 14. 15: 8 | Almost all of these calls had an address that moved between two healthy relays | **Not fixed.** The guarantees now state it |
+| `excessive_loss`: packets from up to 1.6 s before a relay's failure are in an `ambiguous` gap, also on the healthy gateway | 13: 4. 14: 1 | Streams, often of RTCP, whose owner the relay had not yet reported | **Not fixed.** The guarantees now state it, but only for the last second |
+| `missed_finding`: no `media_to_wrong_address` | 13: 32. 14: 32. 15: 25 | If only the port is wrong, the finding now needs 10 s instead of 2 s | **Not fixed.** The manual states it. The check keeps its limit |
+| `needless_gap` in a first revision, absent from the last | 14: 3 | Two calls that began while their site was down were sealed before their nodes had published the coverage. One had an `address_moved` gap that the checker did not excuse | **Open** |
+| `slow_answer`, 5.11 s | 15: 1 | The serving node had 2 cores and was also running A's checker with 8 threads. That is the likely cause, but it was not confirmed | **Open** |
+| `sealed_in_progress` | 15: 1 | A B2BUA was down during the first attempt. The caller's audio between relay and gateway, which began 2.4 s after the outage, was also withheld until the call's end | [Open](promise-exceptions.md), as in run 1 |
+| False `foreign_stream_forwarded`, 1 s after the call's end | 15: 1 | The proxy missed the BYE of a call on a moved address. Not examined further | **Open** |
+| `excessive_loss`, 54 packets in an `ambiguous` gap | 15: 1 | The address moved 0.4 s after the BYE, and the standby withheld a sender that outlasted its call | **Open** |
+
+In A, the checker also missed the findings of 4, 2 and 3 calls with an audio fault, all while nodes failed. They were not examined.
+
+Three kinds of report were errors of the audit:
+
+- Run 13 reported `false_finding` in 1,163 histories. The traffic's RTCP had no report blocks, which by RFC 3550 means that nothing arrives. It has
+  them from run 14 on. A device that never sends report blocks would get `no_audio` in the same way.
+- Run 13 reported `needless_gap` in 90 calls and 12 recorded revisions. The auditor had guessed the end of an outage 1.1 s before the node's logged start, and all 28
+  examples in the reports lie in that second. Later runs take the time from the log.
+- Run 14 reported one `wrong_view`. The audio check expected each relay's share of a stream to be contiguous, although the address
+  had moved away and back. It now joins the relays' shares, and the saved answer passes.
+
+The clients of A also waited up to 9.5 s for `unavailable` about a lost site's calls, or inside that site, because they let requests to unreachable nodes time out.
+
+Not covered: calls through real Kamailio and rtpengine, for which see the [carrier test](carrier-test.md); packet loss on the links; slow, full,
+old or corrupt disks; an etcd outage; an upgrade; a real reboot, so no node lost its confirmed time; spread segments; a site that is lost for over
+40 s; moves of proxy or gateway addresses; overload at default budgets; the full load. The scripts that started the clusters and injected the faults are
+not in the repository.

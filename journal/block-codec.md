@@ -57,4 +57,4 @@ squares gave 4.54 at twice the time, and updating from the forward error alone g
 
 Encoding takes 187 to 209 ns per observation in the quieter runs and 316 ns in the worst. Decoding takes 272 to 326 ns. Both miss
 the goal of 167 ns. A three-minute call of 54,000 observations still decodes in about 16 ms (extrapolated).
-[Later work](store-cpu.md) cut both by 40%.
+[Later work](store-cpu.md) cut both by 40%, and [format 2](g711-models.md) has a pitch predictor.

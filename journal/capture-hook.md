@@ -59,6 +59,17 @@ finds a shard locked treats it like a full one. In profiles of the 12-node bench
 A quarter of the rest was the cache miss on the filter entry, so the shard's header is now loaded first and the two misses
 overlap. That step was not measured alone. On a separate machine, the kernel's own counter gave 221 ns for the result.
 
+## Skipping the filter entry
+
+The filter entry of plain RTP only chooses between two rings that the process merges anyway. The hook now reads it only once a quarter of the
+shard is in use, on a mirror port, or while a stream is shed. In three pairs of concurrent clusters, the kernel's counter fell from 401, 370
+and 433 ns to 353, 349 and 409 ns. Two clusters without the change had given 432 and 443 ns.
+
+The cost is that a flood of unmatched RTP can take a quarter of the media ring. A limit of one half would reach the fill at which commits
+become urgent. The flag replaces padding in the shard, so the rings of 0.3.0 stay valid during an upgrade.
+
+One program for all interfaces of a direction saved 52 ns in an experiment, but only by sharing it among six sniffers on one machine. It was not built.
+
 ## When to read the clock
 
 The plan was to read it after `bpf_ringbuf_reserve`, so that a record beyond the write offset is never older than the poll. But a
@@ -84,3 +95,13 @@ The inlined path loaded on Linux 7.3 and failed on 6.1 with "combined stack size
 now runs the tests there. That run also showed that the tests wrongly assumed that veth delivers a frame before `send` returns.
 
 Verification takes about 150 ms per interface and direction, so a restart keeps the attached program if the object's hash is unchanged.
+
+## Position among other tc programs
+
+`cls_bpf` runs the newest filter of a priority first, and a tcx program can ask for first position. One that returns `TC_ACT_OK`
+then hides all traffic while the hook is still attached. Verification now lists the programs that precede the hook, and attaches it again
+if one of them is foreign. Treating every program as foreign would make two nodes on one interface displace each other forever. A
+program's name needs `CAP_SYS_ADMIN`, so a node announces its program IDs as abstract socket addresses instead.
+
+An xfrm interface has no link header, but a decrypted packet reaches tc with the Ethernet header of its ESP packet. The hook read
+that as an unknown IP version, so a call had 252 of 505 packets. It now compares the frame with the kernel's network header.

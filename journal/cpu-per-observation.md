@@ -131,3 +131,41 @@ The hook alone costs about as much as tcpdump's kernel copy in three of four run
 With 10,000 calls on one relay, the 256 MiB media ring holds 0.55 s, and it stayed full enough to shed calls while 12 nodes
 wrote 450 MB/s to one disk. With 1 GiB, the capture thread reached its admission limit on Zen 3 and shed 3.6%. The slice cut
 is about 28% of that thread and the checkpoint 12%. The cut now has [its own thread](engine-packet-path.md).
+
+## Gain of 0.3.0 over the baseline
+
+Three alternating runs each of `python3 -m bench.system --calls 2000 --no-tcpdump --sample 1000` on 32 vCPUs with AVX2, with
+`CALLCAP_BUILD_DIRECTORY` selecting the build. The checker passed in all six.
+
+| | Tag `baseline` | Release 0.3.0 |
+|---|--:|--:|
+| Process ns per observation | 2,261, 2,291, 2,458 | 1,520, 1,656, 1,460 |
+| Hook ns | 598, 644, 724 | 300, 361, 303 |
+| Observations per CPU-second | 350,000, 341,000, 314,000 | 550,000, 496,000, 567,000 |
+| The same in the second half | 408,000, 387,000, 352,000 | 673,000, 583,000, 671,000 |
+| Disk bytes per wire byte | 0.186, 0.187, 0.186 | 0.186, 0.189, 0.188 |
+| Fetch p99 after the traffic, ms | 32, 37, 35 | 23, 35, 25 |
+
+The median rate is 1.6 times the baseline's.
+
+## Cost of the correctness fixes after 0.3.0
+
+Three alternating runs each of `python3 -m bench.system --calls 2000 --no-tcpdump --sample 1000` on 32 vCPUs with AVX2, before block
+format 2 and the [new data path](data-path.md). Both use the later generator and checker, with `CALLCAP_BUILD_DIRECTORY` selecting `callcap`.
+Each run has a new seed and 60 s of the first mix. All 1,000 sampled calls were exact in all six.
+
+| | Release 0.3.0 | With the fixes | Target |
+|---|--:|--:|--:|
+| Process ns per observation | 1,635, 1,477, 1,552 | 1,515, 1,766, 1,687 | |
+| Hook ns | 322, 312, 333 | 278, 319, 327 | |
+| Observations per CPU-second | 511,000, 559,000, 530,000 | 558,000, 480,000, 497,000 | |
+| The same in the second half | 666,000, 642,000, 631,000 | 663,000, 588,000, 593,000 | 2 times 0.3.0 |
+| Disk bytes per wire byte | 0.187, 0.188, 0.187 | 0.186, 0.186, 0.188 | |
+| Bytes sent between nodes per wire byte | 1.36, 1.36, 1.36 | 1.37, 1.37, 1.37 | 0.70 |
+| Bytes written to disk per wire byte | 1.37, 1.37, 1.37 | 1.40, 1.41, 1.40 | 0.95 |
+| Busier relay: cores without the hook | 0.125, 0.137, 0.138 | 0.132, 0.150, 0.145 | |
+| Its peak memory, MiB | 715, 713, 719 | 744, 734, 749 | |
+| Fetch p99 after the traffic, ms | 22, 23, 39 | 25, 32, 26 | |
+| Longest seal delay, s | 47.0, 48.0, 47.7 | 48.0, 47.8, 47.8 | 60 |
+
+The median rate in the second half is 8% below that of 0.3.0, although the ranges overlap.

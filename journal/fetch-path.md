@@ -5,7 +5,7 @@
 **Server.** The source of cpp-httplib 0.11 showed that its accept loop cannot keep the API's limits: a backlog of 5, no bound
 on the length or duration of a request, and `select()`, which fails above descriptor 1023 in a process that also runs
 RocksDB. It also compresses JSON with Brotli whenever a browser offers it. callcap therefore accepts connections and runs
-TLS itself, and uses the library only to parse and write HTTP.
+TLS itself. [Boost.Beast later replaced the library](api-connections.md).
 
 **Failover.** A paused node accepts connections and never answers, so a sequential retry needs a timeout that is either slow
 or gives up on healthy nodes. The client instead starts the next node after 100 ms without progress and keeps both. One
@@ -104,3 +104,6 @@ row is the current code with the earlier limits.
 
 The limit of 16 hedges had not bounded their cost: a slot was freed when the original read won, while the reconstruction was
 still queued on ten disks. Only compressed blocks are held that far ahead. Decoding stays within 16 slices.
+
+**Many calls.** `search --output-directory` fetched one call at a time, so each call's lookup and audit sync added up. With eight
+connections, 500 calls take 2.1 s instead of 7.7 s (medians of five alternating runs at a load average of 82).

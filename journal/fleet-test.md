@@ -1,7 +1,5 @@
 # The test on 400 machines
 
-[docs/performance.md](../docs/performance.md#separate-machines) has the figures of the second run.
-
 ## Rehearsal
 
 On 20 machines with 3,000 calls (808,000 observations/s, commit dc29daf, seed 101), all 600 sampled calls were exact. The
@@ -71,6 +69,34 @@ afterwards, to time fetches from a client that is not saturated.
 
 ## The second run
 
+One run of `bench/fleet/400_machines.json` at commit 9018026, before 0.2.0, seed 40002, on 400 virtual machines of 2 to 8 cores:
+12 index nodes, 24 proxies, 247 relays and 117 gateways. Their network was a user-space tunnel with a 2 ms round trip, and
+their processors can differ by a factor of 2. The scenario has 67,000 concurrent calls, about 1,700 new calls/s and
+6 M packets/s for 330 s including a 20 s ramp, with Zipf load and clocks 80 ms apart. The busiest relay, with about 2,200 calls, was
+destroyed after 218 to 224 s, and an index node after 257 s. The counters are those of the 398 surviving machines.
+
+| Figure | Result |
+|---|---|
+| Observations per second, from 150 to 210 s | 17.8 M |
+| CPU of all callcap processes without the hook, from 32 to 58 s, before any fetch | 29.1 cores, or 591,000 observations per CPU-second |
+| The same from 150 to 210 s, with about 140 fetches/s | 36.4 cores, or 489,000 |
+| Hook, by `kernel.bpf_stats_enabled` for 30 s | 316 ns |
+| Disk bytes per wire byte, with index and parity | 0.167 |
+| Shed calls; packets dropped by the hook | 0; 0 |
+| Seal delay of all calls: mean, maximum, later than 60 s | 46.1 s, 56.7 s, none |
+| 14,123 fetches by six light clients: p50, p99, maximum | 45 ms, **291 ms**, 720 ms |
+| Their p99 per 30 s: before the failures; after them | 132 to 260 ms; 282 to **461 ms** |
+
+| Checker, which passed | 12,000 sampled calls | All 19,061 calls of the destroyed relay |
+|---|---|---|
+| Exact calls; the others have gaps for the outage | 11,854 | 11,043 |
+| Foreign packets, silent losses, duplicates, causal order violations, needless gaps | 0 | 0 |
+| Observations in gaps that the outage does not explain | 0 | 0 |
+| Longest seal delay | 56.0 s | 56.6 s |
+| Longest fetch | 0.87 s | 0.81 s |
+
+The checker allowed 50 ms of clock error and 1,000 ms of generator lateness. The generator was at most 200 ms late.
+
 A rehearsal on 20 machines (commit bfd7ca2, seed 201, 3,000 calls, a relay and an index node destroyed) passed on 900 sampled calls
 and all 3,099 of the relay. The large run differed from the first in method: the checker was told a lateness of 1,000 ms, four
 machines shared it by time window, and the clients contacted every API node every few seconds, so the tunnel stayed warm. The
@@ -93,4 +119,15 @@ scenario's start, and each generator caught up at its own speed, so for 35 s the
 Calls of that time had causal order violations, packets outside their gaps, late seals and two matches, and one dump had 20 foreign
 packets. The examples that I read were all from those 35 s. The product assumes at most 200 ms, and no network gives such input.
 
-The repeat (commit b3ec12d, seed 8004) passed. Its fetch p99 again rose with the length of the fetchable calls, from 55 to 104 ms.
+The repeat at commit b3ec12d, shortly before 0.3.0, had seed 8004 and the same load per machine: 3 index nodes, 5 proxies, 49 relays,
+23 gateways and 13,400 calls for 300 s. The busiest relay was destroyed after 202 s, and an index node after 237 s.
+
+| Figure | Result |
+|---|---|
+| Observations per second; per CPU-second without the hook, before any fetch and with about 75 fetches/s | 3.7 M; 649,000 and 561,000 |
+| Shed calls; dropped packets; late seals; longest seal delay | 0; 0; 0; 56.2 s |
+| 17,482 fetches: p50, p99, maximum | 27 ms, 85 ms, 323 ms |
+| Their p99 per 30 s: before the failures; from then on | 55 to 72 ms; 88 to 104 ms |
+| Checker, on 4,000 sampled calls and the relay's 3,731 that ended from 150 to 290 s | Passed, allowing 400 ms of generator lateness. The actual was 244 ms |
+
+Its fetch p99 again rose with the length of the fetchable calls, from 55 to 104 ms.

@@ -35,3 +35,16 @@ journal are replayed. The first design's extra bytes are garbage that a later co
   inside its call's window. The next run had a p99 of 321 ms, so that was not the main cause, which is still unknown.
 - Search keys are written with the row, 2 s after the seal, and the call had already left the list of unsealed legs. A
   test that searched every second found the call missing in between.
+
+## Smaller chunks
+
+The tables are about 3% of the disk. These are the mean sizes of 665 leg rows of the carrier mix, which have 4,236 bytes and 530 fields each:
+
+| Encoding | Bytes |
+|---|--:|
+| zstd level 1, as in the product | 1,735 |
+| Levels 3, 6 and 19 | 1,685, 1,639, 1,590 |
+| Field numbers, text and numbers in separate streams, with differences and references to earlier values, then level 1 | 1,508 |
+
+I expected a third from the last, which was only a script that counted bytes. It saves 13% of the chunks, or 0.4% of the disk, for a parse of every field, so
+the format is unchanged. Times, keys and counts alone take 570 incompressible bytes. Only fewer records would save much.

@@ -8,8 +8,10 @@ narrowed each exemption that could hide a fault, and ran the tests again. The ve
 | Relaxation | Verdict | Now |
 |---|---|---|
 | Checker: `misrouted_in_outage` (8b3eafd) | It excused a silent loss, which the `relay_outage` gap has covered since | Removed. No seed needed it |
+| Carrier judge: a fault on the receiver's port needs its own cause | The check was wrong: a relay that latched onto another call's sender sent nothing to that port | `one_way_audio` with `wrong_latch` suffices if tcpdump shows that over half of that direction's audio went to the other sender |
 | Simulation: any fault explains a `shed` gap | Too wide: a `shed` gap that hid packets passed without any fault | Only a call with a fault on one of its nodes may have one. The 0.1% bound applies under overload too. Measured: 0.025% in 100 ordinary seeds, and 0.010% in 147 difficult ones |
 | Simulation: a shed call may become sealed | Right only for a late link to a sealed leg | It needs a fault and several legs |
+| Simulation: a call may be shed although its packets precede the fault that allows shedding | The check was wrong, as a second model agreed: a stopped proxy read the INVITE from its ring 18 s later, when all disks were full (seed 3001662) | The call counts until the end of that fault of the shedding node which contains its start |
 | Live: `multiple_matches` is ignored in a call with a fault (97f323d) | **Hid a fault.** Without it, 2 of 1,852 calls were divided in two | Removed. The index joins both legs |
 | Live: needless `shed` gaps under overload | **Hid a fault** that has since been fixed | Removed. None in 719 admitted calls |
 | Live: needless gaps are ignored in all early revisions (8ff43cc) | Too wide: the cause is a fault's delay of the slices before it | A fault explains gaps from 12 s before it |
@@ -29,3 +31,87 @@ and 6 of about 490 seeds failed the 60 s check with such a call. For that pair o
 An outage during a call without a BYE also explains its later `end_missed` gap (`all_features` seed 20899). The B2BUA had missed
 the setup, so the root leg had no attributed media whose silence could end it. A call that continues on hold has the same records,
 and needs that gap.
+
+A call whose nodes were all paused at its deadline cannot be in the index by then. The simulation now allows it the documented 5 s,
+from the first lookup that finds it (seed 105764). A second model reviewed that change.
+
+A unit test expected 1 s of withheld packets, 18 s after the last media, to move a call's end. In the carrier test such bursts were the
+port's next call, and gave about 1 in 3,000 calls a wrong end and false outages. The test now expects that only of a burst that still runs when
+the timeout expires. A second model approved this, because the burst stays inside a gap and both outcomes are asserted.
+
+## The upgrade test
+
+It allowed needless gaps in 1% of the calls. Three runs without that allowance had them in 2, 1 and 2 calls, from two causes.
+
+| Gap | Verdict | Now |
+|---|---|---|
+| `start_missed` before a call whose INVITE is in its dump | **A fault.** A node without state met the dialog under another tag, and linked the real leg to that alias, which became the root | An alias that starts after the answer is always the child |
+| `node_down` on a gateway that did not carry the call | The check was wrong. The proxy was down at the BYE, and the gateway held withheld packets of which the call was a candidate. It then really restarted | Explained only inside both that node's injected outage and an explained `signaling_outage` gap on it |
+
+Eight more runs showed three further cases, all in calls that had lost their state on a node.
+
+| Gap | Verdict | Now |
+|---|---|---|
+| `relay_outage` that starts between two pieces of a `state_lost` gap | The check was wrong: a manifest divides a gap around an `ambiguous` one | The state counts as lost from the first piece to the last |
+| A piece of a `binding_not_delivered` gap that ends before the outage | The same division | Contiguous pieces are judged together |
+| `ambiguous` gaps that start over 10 s from an outage, with up to 1.2% of the observations | The node without state cannot name the owner. This widens an exemption, and no second model has reviewed it | Explained only while the call has a `state_lost` gap. At most 0.004% remain |
+
+Two of eight later runs had a `node_down` gap of 0.1 s in the last slice of two calls, 70 s after the last restart. In the run whose
+manifests were kept, every node of these calls had lost their state, and they were sealed 2 s and 7 s before their real end. Such calls now
+[stay open](calls-without-state.md), and the test checks their first revision again.
+
+The test also upgraded a relay last, when no node of 0.3.0 was left to publish its log, and excused 15 s of loss there. It now follows the
+manual's order, with a store node last, and allows 0.25 s on every node. The other order still loses those seconds, inside a gap.
+A second model reviewed that change.
+
+## Review of the changes after ffe418c
+
+A model that wrote none of them read each change to the checker, the harness, the simulation, the carrier judge and the
+integration tests, and each removed or changed assertion of the unit tests. It ran no test. It approved the changes that the
+other sections describe for shedding, paused nodes, fetch time, sites, wrong latches and the upgrade order, and these:
+
+| Change | Why it is sound |
+|---|---|
+| Checker: `has_unlisted_outages` ignores `not_yet_indexed` entries | The API lists them but omits them from `outage_count`, so the old comparison missed a truncated list. The flag is now true exactly if over 100 outages exist |
+| Carrier judge: a fault is effective only if audio was due | With nothing due, 0 received packets looked like a total loss. Audio is logged as due before a sender's fault drops it, so no kind of fault is excluded |
+| A fragment that reaches a kept call late is no longer expected to expire | The old test asserted a loss. `call_keeper_test.cpp` requires the copy, and still requires a gap if the block expired first. The simulation now keeps calls with gaps too |
+| A dialog has 5 expectations instead of 4 | The relay must now confirm the offer too, and the test still requires each receipt |
+| A local RPC does not concatenate its pieces | The contract changed, and both results are asserted exactly |
+| The tests of oversized and slow requests left `access_test.cpp` | They are in `https_server_test.cpp`, with more cases |
+| The browser runs in the hub's namespace; reproducers are padded and sorted; a simulated node sees its own addresses without etcd | These change the environment and no assertion |
+
+It rejected these:
+
+| Change | Objection | Proposed replacement |
+|---|---|---|
+| Checker: `is_unrecognizable` excuses the silent loss of a stale sender that an outside relay forwards | Any fault of the receiver or proxy since the call's start counts, even a slow disk or a pause of 1 ms. If the receiver captured the stream and only its report is late, the case is decidable | Accept only outages, on the receiver only within 10 s of the packet. Done, without a count of what is excused |
+| The 0.1% limit on withheld observations applies to all fixed plans together | Each of the 31 earlier plans had to meet it. A large plan now hides a regression in a small one | A limit for each plan, with named exceptions. Done |
+| The reproducers of seeds 100493, 105657, 106206, 107736, 108026, 111529 and 114099 were deleted | No fixed plan replays them | Replay them, and keep those that take seconds. Done: all pass, and six are plans |
+| The test of consecutive requests uses httplib as its client | It no longer shows that callcap's client reuses a connection | Done: `ClientSendsConsecutiveRequestsOnOneConnection` tests `ApiConnection` |
+| `test_service.py` upgrades the package during a second call | With AF_PACKET, nothing checks that call | Done: the test requires its `node_down` gap. It has not run with AF_PACKET since |
+| The upgrade test always leaves a node of 0.3.0 to publish each log | No test now shows that an unpublished log of 0.3.0 gives a gap, as in every upgrade of a standalone node | Done: `test_upgrade_without_takeover.py` stops all nodes at once |
+
+## Older exemptions that are not approved
+
+These are still in the tests.
+
+- The simulation counts a node with a memory or disk budget as being in an outage for the whole run, and two failed domains as an
+  outage of every node. In a plan with any limit, any node may shed any call.
+- The carrier judge lets two kinds of packet be missing without a gap: those of a sender's handover to its next call, and a stale
+  sender's packets that a relay forwards in another call's session. It counts them as `omitted_optional`.
+- A `not_found` answer with over 100 outages needs none that covers the call.
+
+## Two corrections of the simulation's checks
+
+A second model reviewed and approved both.
+
+| Violation | Verdict | Now |
+|---|---|---|
+| `slow_fetch` of 5.02 s with a round trip of 200 ms | The check was wrong: the time included a lookup and a fetch for each other leg | A fetch's time is its own lookup and download |
+| `fetch_failure` and `needless_gap` in a site with two failure domains while the largest site was paused | The check was wrong: such a site stores its calls in the largest one | A fault of a whole site is also a fault of the sites that store in it |
+
+## The sites test
+
+It once measured 0.11 cross-site bytes per wire byte, against a limit of 0.05. A relay had started before the rest of its site,
+and mirrored to another site for 28 s. For a while, the test delayed its traffic until every mirror was in its owner's site. That
+hid a fault: the move waited for the next log file and then for a trial of 15 s. It now needs neither, and the delay is removed.

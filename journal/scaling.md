@@ -171,9 +171,9 @@ etcd's JSON gateway had needed 83 CPU-seconds for a start of 1,000 nodes. With i
 after 65 s instead of about 170. Those runs are from different times. At 500 nodes, etcd's time fell from 20 s to 10 s. A silent watch is
 now probed instead of reopened, which cut a node's etcd thread from 0.13 to 0.01 ms/s, and etcd from 0.18 to 0.03 ms/s per node.
 
-The client is our own 200 lines of HTTP/2, which is a cost. nghttp2's headers were not available. The gRPC library and libcurl were not
-tried, because they would add threads to every node or shared libraries to the start of every command. The client decodes no headers, so
-its first version lost etcd's error texts. A refused request is now repeated on the JSON gateway for its reason.
+The client uses nghttp2, which replaced 200 lines of hand-written HTTP/2. The gRPC library and libcurl were not
+tried, because they would add threads to every node or shared libraries to the start of every command. The hand-written client
+decoded no headers, so it ignored `grpc-status` and had to repeat a refused request on the JSON gateway for its reason.
 
 ### Results
 

@@ -1,10 +1,105 @@
 # What the simulation found
 
+## Release 0.4.0: drawn plans
+
+The simulation of 0.3.0 passed although that release lost packets with a one-hour outage or a wrong clock at boot, because its faults
+were short, sequential and on one node. Now a seed draws the whole [plan](../docs/simulation.md#plans), and the lookups use the
+API's own `not_found` logic.
+
+An idle hour of a running cluster costs about 1.7 CPU-seconds, nearly all in heartbeats and polls. Skipping those would skip the
+code under test, so only 0.1% of the seeds keep a cluster running through a day-long fault. Longer times come from a `blackout`,
+in which no node runs. A seed takes 3 to 4 CPU-seconds.
+
+### Sweeps
+
+Each sweep has new seeds. A seed that exceeded the sweep's wall time limit was not checked to its end.
+
+| Commit | Seeds | With a violation | Over the time limit |
+|---|---|---|---|
+| b6d5648, nearly the product of 0.3.0 | 371 | 71 (19%) | 6 |
+| 10c61ce | 1,800 from 1000 | 81 (4.5%) | 8 over 60 s |
+| c33ab3f (attribution by elimination) with local changes | 4,000 from 3000 | 290 (7.3%), 195 of them from one alert that never ended | 19 over 60 s |
+| d4beae2, with uncaptured nodes and more call features | 4,000 from 10000 | 83 (2.1%) | 32 over 40 s |
+| 0f744f0 | 7,946 from 20000 | 73 (0.92%) | 33 over 40 s |
+| b117ba5 | 19,838 from 30000 | 126 (0.64%), about 60% of them with an address move | 14 over 240 s |
+| e6fe47b | 20,000 from 100000 | 117 (0.59%), 63 of them with an address move | 25 over 180 s |
+| 1ab0eaa | 16,000 from 1000000 | 23 (0.14%) | 33 over 100 s |
+| 2ccfc1a | 20,000 from 3000000 | 75 (0.38%), about 45 of them from one new rule for `address_moved` gaps | 37 over 120 s |
+| 48540b5, with the new data path and block format | 20,000 from 4000000 | 33 (0.17%) | 27 over 150 s |
+| 74f7af9 | 18,929 from 5000000 | 30 (0.16%) | 12 over 150 s |
+| 0a53d9d | 20,000 from 6000000 | 20 (0.10%) | 7 over 420 s |
+| 263cbfa | 20,000 from 7000000 | 34 (0.17%) | 11 over 240 s |
+| The same, with withheld packets stored after 5 s | 20,000 from 8000000 | 16 (0.08%) | 12 over 200 s |
+
+The aim was 20,000 seeds without a violation, and it is missed. Seeds with a foreign packet or a silent loss fell from 46 at
+e6fe47b to 10, 8, 3, 5, 2, 4 and 4 in the later sweeps, so that rate has stopped falling. The sweep of 0a53d9d had 705,567 calls and
+1.0 billion observations, of which 0.0034% were withheld without an outage. One seed of 2ccfc1a lost sealed data, because a repair
+shortened a segment.
+
+### Violations
+
+Most fixes are described in the journal of their module, and have a plan in `tests/simulation/plans/`. These are the others.
+
+| Violation | Cause | Fix |
+|---|---|---|
+| Silent loss | A node gave a receipt for a binding from before the start of its state | No such receipt, and a receipt has its binding's time |
+| | An outage hid an offer, a node's SIP role or the dialog of a transfer; a parent leg was shed | Each gives a gap |
+| | An outage hid a call's start or end for over 4 hours | The gap extends for a day |
+| False `not_found` | The call's records arrived between the lookup and the read of the coverage | The lookup is repeated |
+| | Lagging nodes were cut from a list of over 100 outages | They are listed |
+| Duplicate packets | A retained track was emitted again for another leg of its call | An emitted packet keeps its leg |
+| Dump shrank silently | A deletion was interrupted | A `deleted` gap |
+| Needless gap | A restart lost the memory copy of packets that were already emitted | The checkpoint has their ranges |
+
+### Checks that were wrong
+
+- Too weak: any outage excused every later `ambiguous` gap of a call. Such a gap must now start within 10 s of the outage.
+- Too weak: the simulation built its own `not_found` answer, which hid both false ones above.
+- Too strict: no packet passes between a machine and its standby, so their observations have no causal order.
+- Too strict: an outage just before a call can hide another possible parent of its leg, which then must stay unlinked.
+- Too strict: a node cannot register a moved address without etcd, so the outage of a move lasts until etcd returns.
+- Too strict: the final check could precede the last revision of a call whose end was missed. It now waits until 60 s after the
+  reported end.
+
+### Not solved
+
+These are the violations of the last three sweeps, and none is diagnosed. Each bold seed has its plan in the repository:
+`build/callcap-simulate tests/simulation/known-failures/SEED.json SEED`.
+
+| Violation | Seeds | Examples and notes |
+|---|---|---|
+| `foreign_packet`, `silent_loss` | 10 | **7018832**, **8009737** and **8019823** need no fault. **8007743** has both violations, and **7005734**, **7017125**, **7017939** and **8012762** have a loss. **6000757** has 168 foreign packets, with equal SSRCs while a gateway and a relay restart on corrupt disks. Their own call has a `silent_loss`. **6018708** has 102, with identical RTP in one-way partitions |
+| `changed_dump` | 2 | **6015364** and **6019100** got a new revision after the final destruction |
+| `no_longer_sealed` | 1 | **6013805** has a call without a BYE |
+| `no_recovery` | 1 | After an index outage of over 4 hours, **6019231** reports 10,538 segments with too few reachable chunks. No fetch failed |
+| `late_seal` | 7 | **6002806**, **7010147**, **8005120** |
+| `causal_order`, `slow_fetch` | 2, 4 | **7015859**; 7005077 |
+| `needless_gap`, `needless_revision` | 33, 10 | **6015090** needs no fault; **6003927** |
+
+These are known from earlier sweeps, or from reading the code:
+
+- **1005074** is sealed after 4 hours. An outage hides its failover and it has no BYE, so its records equal those of a running call.
+- In **5012571** the check probably takes an earlier call for the one that reuses its Call-ID. **5005442** has a needless gap.
+- A call of 4 hours takes 5.2 to 5.6 s to fetch on slow links (1011645 and 5014780).
+- A call whose end is uncertain can be sealed on the timeout before its tail is published. That revision has `not_yet_published`
+  gaps. Waiting instead would miss the 60 s whenever the earlier end is the true one.
+- If an outside relay forwards a stale sender to a node that is cut off, the report reaches the proxy too late to give a gap.
+
+The simulation itself has these limits:
+
+- Timeouts and recovery paths are counted by their log messages, alerts, gap reasons and end reasons, not by probes in the code.
+  No seed reaches `hold_timeout`, and only a fixed plan reaches `dialog_timeout`.
+- Every proxy is captured.
+- About 0.05% of the seeds exceed the time limit of a sweep, which then does not judge them.
+- No plan sets a separate retention for media, or has enough failure domains for a wide segment.
+
+## Release 0.3.0: sequential faults
+
 A run injects three faults, each once the cluster reports no problem, and then destroys two machines. It takes about
 3 to 5 CPU-seconds. The faults have their own random source, so a seed keeps its schedule when the nodes' code changes.
 With a shared source, I could not tell whether a fix had worked or the seed had only changed its faults.
 
-## Sweeps
+### Sweeps
 
 Failing seeds of seeds run. Each row has the fixes for the rows above it.
 
@@ -34,7 +129,7 @@ during the sweep, so the last two rows will find more.
 | `all_features`, `--overload` | 6 of 126 |
 | `--sniffer-faults`, mostly on random mixes | 15 of 1,019 |
 
-## Violations
+### Violations
 
 Seeds are of `all_features` (a), `difficult_calls` (d) or `ordinary_calls` (o), at the commit where they were found.
 Those marked r had `--sniffer-faults` and a mix that a script drew for the seed: `all_features` with six features at 50%, 20
@@ -90,7 +185,7 @@ never ends for an idle writer. Closing the chunks on their holders needs no cata
 Sealing a call whose only media node is down also seals such calls that are still in progress. They have an `end_missed`
 gap, and get a new revision at their BYE.
 
-## Checks that were wrong
+### Checks that were wrong
 
 - A later call that reused the Call-ID within a second was taken for a call that had been missed (d150080).
 - The reverse too: the last two packets of a call were taken for a missed call that reused its Call-ID (r20524).
@@ -102,7 +197,7 @@ gap, and get a new revision at their BYE.
   call that becomes sealed because one of its legs already was. With overload and faults together, 0.38% of the
   observations of sealed calls were in gaps without an outage (65 seeds), which the test does not bound.
 
-## Not solved
+### Not solved
 
 - In a8029 at 6f75def, a B2BUA's sniffer lost its state and missed the CANCEL of a ringing call. The call was not sealed
   60 s later, although its outgoing leg had ended. Gaps from the next calls on its ports counted as activity, because only an
@@ -110,4 +205,3 @@ gap, and get a new revision at their BYE.
 - In a21918 (overload), a shed call's sender continued on the addresses of the next call. That call got the documented `shed` gap
   for a continued SSRC, which the simulation rejects in a call without a fault.
 - If an outage hides a rejection and a redial with the same Call-ID and numbers, the redial's child leg still joins the first call.
-- The HTTP API, etcd's propagation delay and CPU time are not simulated.

@@ -65,3 +65,20 @@ to the probe interval. The times below are from pausing a relay with 2,000 calls
 | Also repeating a probe at once after a timeout, and replaying 32 observations per engine call | 3.7 | 9.0 |
 
 A restarting owner refuses probes instead of ignoring them, so it still has 4 s.
+
+## One observation in a dump twice
+
+A live run with SIGKILL and partitions once had two duplicate RTP packets, and its logs were not kept. The hook, the ring reader
+and the generator have no path that repeats a frame. About 70 simulated runs with 50 concurrent calls and 10 to 12 such faults each had no
+duplicate. Reading the code gave two causes and a sweep gave a third. Which of them caused the live failure is unknown.
+
+| Cause | Fix |
+|---|---|
+| After SIGKILL, the mirror had batches that the local log lacked. If the clock offset changed in them, the takeover and the owner put one packet in two slices | The offset changes only in the first half of a slice, so its batch is committed before the slice ends |
+| A takeover gave a whole track to one leg, and the owner a part of it to another. Only whole tracks were deduplicated | A divided track records the indexes of its packets, and the manifest lists their union |
+| When a track's earlier packets were attributed late, its later ones were emitted again under another key | An owner keeps its key, and the union ignores that part of the key |
+
+The union also ended a dump that shrank: the owner's packets 5 to 49 had replaced the takeover's packets 0 to 25.
+
+Two other fixes for the first cause were not built. Downloading the mirror's tail at every restart costs up to 500 ms while the rings
+fill, and fails if the mirror is unreachable. Removing equal frames in the dump would also remove the network's real duplicates.

@@ -1,36 +1,71 @@
-import {ApiError, getCallPath, getToken, removeToken} from './api.js';
+import {ApiError, getCallPath} from './api.js';
 import {renderCallPage} from './call_page.js';
-import {createErrorNotice} from './dom.js';
+import {createErrorNotice, updateNode} from './dom.js';
 import {renderHealthPage} from './health_page.js';
 import {renderSearchPage} from './search_page.js';
 import {renderSignInPage} from './sign_in_page.js';
+import {getToken, removeToken, shareToken} from './token.js';
+
+// A page with the class "refreshing" is rendered again at this interval. It must have no event listeners.
+const REFRESH_INTERVAL_MS = 5000;
 
 const main = /** @type {HTMLElement} */ (document.querySelector('main'));
 const lookupForm = /** @type {HTMLFormElement} */ (document.getElementById('lookup'));
 let navigationCount = 0;
 
-async function renderRoute() {
-  if (!getToken()) return renderSignInPage(showRoute);
-  const [, page, argument] = location.hash.match(/^#\/(\w+)[/?]?(.*)$/) ?? [];
+/** @param {string} text A typed address may have a "%" that starts no escape. */
+function decodeArgument(text) {
   try {
-    if (page === 'calls') return await renderCallPage(decodeURIComponent(argument), showRoute);
-    if (page === 'health') return await renderHealthPage(showRoute);
-    return await renderSearchPage(new URLSearchParams(argument), navigateTo);
-  } catch (error) {
-    if (!(error instanceof ApiError && error.status === 401)) return createErrorNotice(error);
-    removeToken();
-    return renderSignInPage(showRoute);
+    return decodeURIComponent(text);
+  } catch {
+    return text;
   }
 }
 
-async function showRoute() {
+/** @returns {Promise<HTMLElement>} */
+async function renderRoute() {
+  if (!getToken()) return renderSignInPage(() => showRoute());
+  const [, page, argument] = location.hash.match(/^#\/(\w+)[/?]?(.*)$/) ?? [];
+  try {
+    if ((page === 'calls' || page === 'provisional') && argument) {
+      return await renderCallPage(decodeArgument(argument), page === 'provisional');
+    }
+    if (page === 'health') return await renderHealthPage();
+    return await renderSearchPage(new URLSearchParams(argument), navigateTo);
+  } catch (error) {
+    if (error instanceof ApiError && error.status === 401) {
+      removeToken();
+      return renderRoute();
+    }
+    const notice = createErrorNotice(error);
+    if (!(error instanceof ApiError && error.status < 500)) {
+      notice.classList.add('refreshing');
+      notice.append(' Retrying…');
+    }
+    return notice;
+  }
+}
+
+/** @param {number} navigation */
+function scheduleRefresh(navigation) {
+  setTimeout(() => {
+    if (navigation !== navigationCount) return;
+    if (document.hidden) scheduleRefresh(navigation);
+    else showRoute(true);
+  }, REFRESH_INTERVAL_MS);
+}
+
+async function showRoute(isRefresh = false) {
   const navigation = ++navigationCount;
   main.setAttribute('aria-busy', 'true');
   const page = await renderRoute();
   if (navigation !== navigationCount) return;
-  main.replaceChildren(page);
+  const isRefreshing = page.classList.contains('refreshing');
+  if (isRefresh && isRefreshing && main.firstChild) updateNode(main.firstChild, page);
+  else main.replaceChildren(page);
+  if (isRefreshing) scheduleRefresh(navigation);
   main.setAttribute('aria-busy', 'false');
-  document.title = `${page.querySelector('h1')?.textContent ?? 'Error'} · callcap`;
+  document.title = `${main.querySelector('h1')?.textContent ?? 'Error'} · callcap`;
   document.body.classList.toggle('signed-in', Boolean(getToken()));
   for (const link of document.querySelectorAll('nav a')) {
     link.classList.toggle('current', (location.hash || '#/search').startsWith(String(link.getAttribute('href'))));
@@ -39,8 +74,12 @@ async function showRoute() {
 
 /** @param {string} hash */
 function navigateTo(hash) {
-  if (location.hash === hash) showRoute();
-  else location.hash = hash;
+  if (location.hash !== hash) {
+    location.hash = hash;
+    return;
+  }
+  history.replaceState(null, '');
+  showRoute();
 }
 
 lookupForm.addEventListener('submit', (event) => {
@@ -53,5 +92,8 @@ document.getElementById('sign-out')?.addEventListener('click', () => {
   removeToken();
   showRoute();
 });
-addEventListener('hashchange', () => showRoute().then(() => scrollTo(0, 0)));
-showRoute();
+main.addEventListener('click', () => history.replaceState({...history.state, scrollY}, ''));
+addEventListener('hashchange', () => showRoute().then(() => scrollTo(0, history.state?.scrollY ?? 0)));
+// A reload asks for current results.
+history.replaceState(null, '');
+shareToken(() => showRoute()).then(() => showRoute());

@@ -1,7 +1,5 @@
-import {ApiError, getCallPath, requestJson, requestObjectUrl} from './api.js';
-import {
-  createActionButton, createBadge, createCard, createErrorNotice, createHtml, createTable, scheduleReload,
-} from './dom.js';
+import {ApiError, createObjectUrl, getCallPath, requestFile, requestJson, saveFile} from './api.js';
+import {createActionButton, createBadge, createCard, createErrorNotice, createHtml, createTable} from './dom.js';
 import {
   TIME_ZONE, formatCount, formatDuration, formatName, formatTime, getFindingTone, getSecondsBetween,
 } from './format.js';
@@ -19,18 +17,43 @@ class CallActions {
    */
   constructor(manifest, mayReadMedia) {
     this.id = manifest.id;
+    this.start = Date.parse(manifest.start);
+    this.isProvisional = manifest.state !== 'sealed';
+    this.mayReadMedia = mayReadMedia;
     this.canPlay = mayReadMedia && manifest.media_path.some((hop) => hop.is_playable);
     this.output = createHtml('div', {class: 'action-output'});
+    this.downloadError = createHtml('div');
+  }
+
+  /**
+   * @param {Record<string, string>} parameters
+   * @param {string} suffix Of the file name.
+   */
+  async downloadFile(parameters, suffix) {
+    const query = new URLSearchParams({...parameters, provisional: String(this.isProvisional)});
+    const file = await requestFile(`${getCallPath(this.id)}/pcapng?${query}`);
+    const name = `${this.id}${this.mayReadMedia ? '' : '-signaling'}${suffix}${this.isProvisional ? '.provisional' : ''}`;
+    saveFile(file, `${name}.pcapng`);
+  }
+
+  /** @param {string[]} addresses Suggested peers. */
+  createExportForm(addresses) {
+    const peerInput = createHtml('input', {name: 'peer', list: 'peer-addresses', placeholder: 'Address or prefix'});
+    const payloadInput = createHtml('input', {type: 'checkbox', checked: true});
+    const download = () => this.downloadFile({peer: peerInput.value, no_payload: String(payloadInput.checked)}, '.partial');
+    return createHtml('div', {class: 'export-form'},
+      createHtml('label', {}, 'Only this peer’s packets, without node names', peerInput),
+      createHtml('datalist', {id: 'peer-addresses'}, addresses.map((value) => createHtml('option', {value}))),
+      createHtml('label', {class: 'checkbox'}, payloadInput, 'Omit audio, DTMF digits and keys'),
+      createActionButton('Download partial file', this.downloadError, download));
   }
 
   /** @param {boolean} isDeduplicated */
   createDownloadButton(isDeduplicated) {
-    const download = async () => {
-      const href = await requestObjectUrl(`${getCallPath(this.id)}/pcapng?deduplicate=${isDeduplicated}`);
-      createHtml('a', {href, download: `${this.id}${isDeduplicated ? '-deduplicated' : ''}.pcapng`}).click();
-    };
-    if (!isDeduplicated) return createActionButton('Download pcapng', this.output, download, 'primary');
-    const button = createActionButton('Download deduplicated', this.output, download);
+    const download = () => this.downloadFile({deduplicate: String(isDeduplicated)}, isDeduplicated ? '-deduplicated' : '');
+    const label = this.mayReadMedia ? 'Download pcapng' : 'Download signaling';
+    if (!isDeduplicated) return createActionButton(label, this.downloadError, download, 'primary');
+    const button = createActionButton('Download deduplicated', this.downloadError, download);
     button.title = 'One observation per network hop, as Wireshark’s RTP analysis needs';
     return button;
   }
@@ -38,13 +61,28 @@ class CallActions {
   /** @param {number} [hopNumber] Both parties if absent. */
   createPlayButton(hopNumber) {
     const play = async () => {
-      const url = await requestObjectUrl(`${getCallPath(this.id)}/wav?hop=${hopNumber ?? ''}`);
+      const url = createObjectUrl(await requestFile(`${getCallPath(this.id)}/wav?hop=${hopNumber ?? ''}`));
       this.output.replaceChildren(createHtml('div', {class: 'card player'},
         createHtml('span', {}, hopNumber ? `Hop ${hopNumber}` : 'As spoken: caller left, callee right'),
         createHtml('audio', {src: url, controls: true, autoplay: true}),
         createHtml('a', {href: url, download: `${this.id}.wav`}, 'Save WAV')));
     };
     return this.canPlay && createActionButton(hopNumber ? 'Play' : 'Play audio', this.output, play);
+  }
+
+  createDtmfButton() {
+    const list = async () => {
+      /** @type {{events: DtmfEvent[], is_truncated: boolean, has_expired_payloads?: boolean}} */
+      const {events, is_truncated: isTruncated, has_expired_payloads: hasExpiredPayloads} =
+        await requestJson(`${getCallPath(this.id)}/dtmf`);
+      const rows = events.map((event) => [`${((Date.parse(event.time) - this.start) / 1000).toFixed(2)} s`,
+        formatName(event.direction), event.digit, `${event.duration_ms} ms`, event.transport === 'rtp' ? 'RTP' : 'SIP INFO']);
+      this.output.replaceChildren(createCard(isTruncated ? 'The first DTMF digits' : 'DTMF digits', rows.length > 0 ?
+        createTable(['Time', 'Direction', 'Digit', 'Duration', 'Transport'], rows) :
+        createHtml('p', {class: 'empty'}, 'The call has no readable DTMF events.'),
+      !!hasExpiredPayloads && createHtml('p', {class: 'notice'}, 'Digits in expired media payloads are not listed.')));
+    };
+    return this.mayReadMedia && !this.isProvisional && createActionButton('List DTMF', this.output, list);
   }
 }
 
@@ -109,57 +147,77 @@ function createLegCards({legs, related_calls: relatedCalls}) {
   ];
 }
 
+/** @param {MediaHop[]} hops */
+function explainUnplayableHops(hops) {
+  const reasons = new Set(hops.filter((hop) => hop.media_type === 'audio' && !hop.is_playable)
+    .map((hop) => `${hop.is_encrypted ? 'encrypted ' : ''}${hop.codec || 'audio of an unknown codec'}`));
+  return reasons.size > 0 && createHtml('p', {class: 'muted unplayable'},
+    `The player cannot decode ${[...reasons].join(' or ')}. The download has the packets.`);
+}
+
 /**
  * @param {Manifest} manifest
  * @param {string} scope
  */
-function renderSealedCall(manifest, scope) {
+function renderStoredCall(manifest, scope) {
   const actions = new CallActions(manifest, scope !== 'signaling');
   const ladderPlaceholder = createHtml('p', {class: 'empty'}, 'Loading…');
-  requestJson(`${getCallPath(manifest.id)}/messages`)
-    .then((ladder) => createLadder(ladder, manifest.start), createErrorNotice)
-    .then((element) => ladderPlaceholder.replaceWith(element));
+  const exportCard = createCard('File for a carrier');
+  requestJson(`${getCallPath(manifest.id)}/messages?provisional=${actions.isProvisional}`).then(
+    (/** @type {Ladder} */ ladder) => {
+      ladderPlaceholder.replaceWith(createLadder(ladder, manifest.start));
+      const peers = ladder.participants.filter((participant) => !participant.is_node);
+      exportCard.append(actions.createExportForm(peers.flatMap((peer) => peer.addresses)));
+    }, (error) => ladderPlaceholder.replaceWith(createErrorNotice(error)));
   return createHtml('div', {class: 'page'},
     createHeading(manifest,
-      [actions.createPlayButton(), actions.createDownloadButton(true), actions.createDownloadButton(false)]),
+      [actions.createPlayButton(), actions.createDtmfButton(),
+        actions.createDownloadButton(true), actions.createDownloadButton(false)]),
+    !actions.mayReadMedia && createHtml('p', {class: 'notice scope'},
+      'Your token has scope “signaling”. The packet count is that of the whole call, but your download has no media, ' +
+      'and media keys are masked.'),
+    actions.downloadError,
     actions.output,
     createHtml('div', {class: 'findings'}, createFindings(manifest)),
-    createCard('Media path', manifest.media_path.length ?
-      [createMediaDiagram(manifest), createHopTable(manifest.media_path, (hop) => actions.createPlayButton(hop))] :
+    actions.isProvisional && createHtml('p', {class: 'notice warning'},
+      'Provisional: this is what was stored when the page was loaded. The media path and findings follow with the seal.'),
+    !actions.isProvisional && createCard('Media path', manifest.media_path.length ?
+      [createMediaDiagram(manifest), createHopTable(manifest.media_path, (hop) => actions.createPlayButton(hop)),
+        actions.mayReadMedia && explainUnplayableHops(manifest.media_path)] :
       createHtml('p', {class: 'empty'}, 'No node saw RTP of this call.')),
-    createCard('Timeline', createTimeline(manifest)),
+    !actions.isProvisional && createCard('Timeline', createTimeline(manifest)),
     manifest.gaps.length > 0 && createCard('Capture gaps', createGapTable(manifest.gaps)),
     createCard('Signaling', ladderPlaceholder),
-    createLegCards(manifest));
+    createLegCards(manifest),
+    exportCard);
 }
 
-/**
- * @param {any} body The answer for a state other than sealed.
- * @param {() => void} reload
- */
-function renderOtherState(body, reload) {
+/** @param {any} body The answer for a state other than sealed. */
+function renderOtherState(body) {
   /** @type {Record<string, string | undefined>} */
   const titles = {not_found: 'Call not found', multiple_matches: 'Several calls match', unavailable: 'Unavailable'};
-  const page = createHtml('div', {class: 'page'},
+  const mayChange = body.state === 'not_yet_sealed' || body.state === 'unavailable';
+  return createHtml('div', {class: mayChange ? 'page refreshing' : 'page'},
     body.id ? createHeading(body) : createHtml('h1', {}, titles[body.state]),
     createHtml('p', {class: 'notice warning'}, body.message),
-    body.calls && createCard('Calls', createCallTable(body.calls)),
+    body.state === 'not_yet_sealed' &&
+      createHtml('a', {href: `#/provisional/${encodeURIComponent(body.id)}`}, 'Show what is stored so far'),
+    body.calls && createCard('Calls', createCallTable(body.calls, true)),
     body.outage_count > 0 &&
       createCard('Outages that could hide the call', createGapTable(body.outages.slice(0, body.outage_count))));
-  if (body.state === 'not_yet_sealed' || body.state === 'unavailable') scheduleReload(page, reload);
-  return page;
 }
 
 /**
  * @param {string} identifier
- * @param {() => void} reload
+ * @param {boolean} isProvisional
  */
-export async function renderCallPage(identifier, reload) {
+export async function renderCallPage(identifier, isProvisional) {
   try {
-    const [manifest, identity] = await Promise.all([requestJson(getCallPath(identifier)), requestJson('identity')]);
-    return renderSealedCall(manifest, identity.scope);
+    const [manifest, identity] =
+      await Promise.all([requestJson(`${getCallPath(identifier)}?provisional=${isProvisional}`), requestJson('identity')]);
+    return renderStoredCall(manifest, identity.scope);
   } catch (error) {
-    if (error instanceof ApiError && error.body.state) return renderOtherState(error.body, reload);
+    if (error instanceof ApiError && error.body.state) return renderOtherState(error.body);
     throw error;
   }
 }

@@ -95,14 +95,18 @@ export function createActionButton(label, errorContainer, action, className = ''
 }
 
 /**
- * Calls `reload` after a delay if `page` is still shown.
- * @param {HTMLElement} page
- * @param {() => void} reload
+ * Makes `current` equal to `next` and keeps its unchanged nodes, and so the selection and scroll positions in them.
+ * Event listeners are not transferred.
+ * @param {ChildNode} current
+ * @param {ChildNode} next
  */
-export function scheduleReload(page, reload) {
-  const RELOAD_DELAY_MS = 5000;
-  setTimeout(() => {
-    if (page.isConnected && document.hidden) scheduleReload(page, reload);
-    else if (page.isConnected) reload();
-  }, RELOAD_DELAY_MS);
+export function updateNode(current, next) {
+  if (current.isEqualNode(next)) return;
+  if (!current.cloneNode().isEqualNode(next.cloneNode())) {
+    current.replaceWith(next);
+    return;
+  }
+  const [children, nextChildren] = [[...current.childNodes], [...next.childNodes]];
+  nextChildren.forEach((child, index) => children[index] ? updateNode(children[index], child) : current.appendChild(child));
+  children.slice(nextChildren.length).forEach((child) => child.remove());
 }

@@ -7,7 +7,8 @@ import {formatCount} from './format.js';
  * @param {string | null} sdpAddress
  */
 function describeEnd(endpoint, observation, sdpAddress = null) {
-  const note = observation ? `${observation.node}/${observation.interface}` : sdpAddress && `SDP ${sdpAddress}`;
+  const capturePoint = [observation?.node, observation?.interface].filter(Boolean).join('/');
+  const note = observation?.is_tapped ? `seen by ${capturePoint}` : capturePoint || (sdpAddress && `SDP ${sdpAddress}`);
   return [createHtml('code', {}, endpoint), note && createHtml('small', {class: 'muted'}, ` ${note}`)];
 }
 
@@ -31,12 +32,13 @@ export function createHopTable(hops, createPlayButton) {
       createHtml('span', {class: 'muted'}, String(index + 1)),
       createHtml('span', {class: `legend ${hop.direction}`}, hop.direction.split('_')[0]),
       describeEnd(hop.source, hop.sent, hop.sdp_address),
-      [...describeEnd(hop.destination, hop.received), ' ', hop.is_broken && createBadge('broken', 'bad')],
-      hop.codec,
+      [...describeEnd(hop.destination, hop.received), ' ', hop.is_broken && createBadge('broken', 'bad'),
+        hop.is_not_forwarded && createBadge('not forwarded', 'bad')],
+      [hop.codec, hop.media_type !== 'audio' && ` (${hop.media_type})`, ' ', hop.is_encrypted && createBadge('SRTP', 'neutral')],
       [...counts].map(formatCount).join(' → '),
       `${last.loss_percent.toFixed(1)}%`,
       `${last.jitter_ms.toFixed(1)} ms`,
-      !hop.is_broken && last.mos?.toFixed(1),
+      last.mos?.toFixed(1),
       createHtml('small', {class: 'muted wrapping'}, describeFeedback(hop)),
       hop.is_playable && createPlayButton(index + 1),
     ];

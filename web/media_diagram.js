@@ -34,7 +34,7 @@ function mapHostsToNodes(hops) {
   const nodes = new Map();
   for (const hop of hops) {
     if (hop.sent) nodes.set(getHost(hop.source), hop.sent.node);
-    if (hop.received) nodes.set(getHost(hop.destination), hop.received.node);
+    if (hop.received && !hop.received.is_tapped) nodes.set(getHost(hop.destination), hop.received.node);
   }
   return nodes;
 }
@@ -65,7 +65,8 @@ function collectEdges(manifest, nodesByHost) {
   }
   // A party that sends nothing has no hop, but the finding says where the hop should be.
   for (const {kind, source, destination, direction} of manifest.findings) {
-    if (kind.endsWith('_audio') && source && destination) getEdge(source, destination, direction).isBroken = true;
+    const hasHop = manifest.media_path.some((hop) => hop.is_not_forwarded && hop.destination === destination);
+    if (kind.endsWith('_audio') && source && destination && !hasHop) getEdge(source, destination, direction).isBroken = true;
   }
   return [...edges.values()].filter((edge) => edge.left !== edge.right);
 }
@@ -120,11 +121,11 @@ function drawEdge(edge, left, right, convergesRight) {
  * @param {string} name
  * @param {Point} center
  * @param {string} role
- * @param {boolean} isNode
+ * @param {string} className
  */
-function drawParty(name, {x, y}, role, isNode) {
+function drawParty(name, {x, y}, role, className) {
   const MAX_NAME_LENGTH = 18;
-  return createSvg('g', {class: isNode ? 'party node' : 'party', transform: `translate(${x},${y})`},
+  return createSvg('g', {class: `party ${className}`, transform: `translate(${x},${y})`},
     createSvg('title', {}, name),
     createSvg('rect', {x: -BOX_WIDTH / 2, y: -BOX_HEIGHT / 2, width: BOX_WIDTH, height: BOX_HEIGHT, rx: 9}),
     createSvg('text', {class: 'name', y: -3},
@@ -136,6 +137,8 @@ function drawParty(name, {x, y}, role, isNode) {
 export function createMediaDiagram(manifest) {
   const nodesByHost = mapHostsToNodes(manifest.media_path);
   const nodeNames = new Set(nodesByHost.values());
+  const droppingParties = new Set(manifest.media_path.filter((hop) => hop.is_not_forwarded)
+    .map((hop) => getHost(hop.destination)).map((host) => nodesByHost.get(host) ?? host));
   const edges = collectEdges(manifest, nodesByHost);
   if (!edges.length) return null;
   const columns = assignColumns(edges);
@@ -150,7 +153,8 @@ export function createMediaDiagram(manifest) {
       y: height / 2 + (rowIndex - (column.length - 1) / 2) * ROW_HEIGHT, rowCount: column.length};
     const isLast = !edges.some((edge) => edge.left === name);
     const role = columnIndex === 0 ? 'caller’s side' : isLast ? 'callee’s side' : 'relay';
-    return drawParty(name, centers[name], role, nodeNames.has(name));
+    if (droppingParties.has(name)) return drawParty(name, centers[name], '✕ does not forward', 'broken');
+    return drawParty(name, centers[name], role, nodeNames.has(name) ? 'node' : '');
   }));
   const arrows = edges.map((edge) => {
     const [left, right] = [centers[edge.left], centers[edge.right]];

@@ -1,5 +1,6 @@
-import {requestResource, storeToken} from './api.js';
+import {requestResource} from './api.js';
 import {createErrorNotice, createHtml} from './dom.js';
+import {parsePastedToken, storeToken} from './token.js';
 
 /** @param {() => void} onSignedIn */
 export function renderSignInPage(onSignedIn) {
@@ -10,8 +11,8 @@ export function renderSignInPage(onSignedIn) {
   /** @param {Event} event */
   async function signIn(event) {
     event.preventDefault();
-    const token = tokenInput.value.trim();
     try {
+      const token = parsePastedToken(tokenInput.value);
       await requestResource('identity', token);
       storeToken(token, persistInput.checked);
       onSignedIn();

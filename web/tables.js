@@ -3,18 +3,24 @@ import {createBadge, createHtml, createTable} from './dom.js';
 import {formatDuration, formatName, formatTime, getFindingTone, getSecondsBetween} from './format.js';
 
 /** @param {CallSummary[]} calls */
-export function createCallTable(calls) {
-  const table = createTable(['Start', 'Caller', 'Callee', '>Duration', 'Status', 'Nodes', 'Findings'],
+export function createCallTable(calls, showsIds = false) {
+  const titles = ['Start', 'Caller', 'Callee', '>Duration', 'Status', '>MOS', '>Loss', 'Peers', 'Nodes', 'Findings',
+    ...showsIds ? ['Id'] : []];
+  const table = createTable(titles,
     calls.map((call) => [
       createHtml('a', {href: `#/${getCallPath(call.id)}`}, formatTime(call.start)),
       call.from,
       call.to,
       call.end && formatDuration(getSecondsBetween(call.start, call.end)),
       String(call.final_status || ''),
-      createHtml('span', {class: 'muted wrapping'}, call.nodes?.join(', ')),
+      call.mos?.toFixed(1),
+      call.loss_percent?.toFixed(1).concat('%'),
+      createHtml('span', {class: 'wrapping'}, call.peers.join(', ')),
+      createHtml('span', {class: 'muted wrapping'}, call.nodes.join(', ')),
       createHtml('div', {class: 'badges'},
         call.state !== 'sealed' && createBadge(formatName(call.state), 'neutral'),
-        call.findings?.map((kind) => createBadge(formatName(kind), getFindingTone(kind)))),
+        call.findings.map((kind) => createBadge(formatName(kind), getFindingTone(kind)))),
+      ...showsIds ? [createHtml('code', {}, call.id)] : [],
     ]));
   table.classList.add('calls');
   return table;
@@ -22,9 +28,9 @@ export function createCallTable(calls) {
 
 /** @param {Gap[]} gaps */
 export function createGapTable(gaps) {
-  return createTable(['Node', 'Start', '>Duration', 'Reason', 'Details'], gaps.map((gap) => [
+  return createTable(['Node', 'Start', 'End', '>Duration', 'Reason', 'Details'], gaps.map((gap) => [
     gap.node,
-    createHtml('time', {title: `${gap.start} to ${gap.end}`}, formatTime(gap.start)),
+    ...[gap.start, gap.end].map((time) => createHtml('time', {title: time}, formatTime(time))),
     formatDuration(getSecondsBetween(gap.start, gap.end)),
     createBadge(formatName(gap.reason), 'warning'),
     createHtml('span', {class: 'wrapping'}, gap.message),

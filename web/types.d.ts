@@ -34,6 +34,7 @@ interface Leg {
 interface HopObservation {
   node: string;
   interface: string;
+  is_tapped: boolean;
   packet_count: number;
   loss_percent: number;
   jitter_ms: number;
@@ -46,6 +47,7 @@ interface MediaHop {
   destination: string;
   sdp_address: string | null;
   codec: string;
+  media_type: string;
   start: string;
   end: string;
   sent: HopObservation | null;
@@ -53,6 +55,8 @@ interface MediaHop {
   icmp_error_count: number;
   receiver_rtcp: {report_count: number; report_block_count: number; cumulative_lost: number} | null;
   is_broken: boolean;
+  is_not_forwarded: boolean;
+  is_encrypted: boolean;
   is_playable: boolean;
 }
 
@@ -98,16 +102,36 @@ interface CallSummary {
   from: string;
   to: string;
   start: string;
-  end?: string | null;
-  final_status?: number;
-  nodes?: string[];
-  findings?: string[];
+  end: string | null;
+  final_status: number;
+  nodes: string[];
+  peers: string[];
+  loss_percent: number | null;
+  mos: number | null;
+  findings: string[];
+}
+
+interface SearchResults {
+  calls: CallSummary[];
+  next_page_token: string | null;
+}
+
+interface SiteStatus {
+  name: string;
+  node_count: number;
+  ready_node_count: number;
+  stores_own_calls: boolean;
+  has_index_majority: boolean;
+  days_that_fit: number | null;
 }
 
 interface NodeStatus {
   name: string;
+  site: string;
   state: string;
   roles: string[];
+  capture_method: string | null;
+  uses_mirror_port: boolean;
   problems: string[];
   lag_seconds: number | null;
   outages: Gap[];
@@ -127,7 +151,18 @@ interface ClusterStatus {
     degraded_segment_count: number;
     unreadable_segment_count: number;
     retention_days: number;
+    rtp_header_retention_days: number;
+    payload_retention_days: number;
     days_that_fit: number | null;
   };
+  sites: SiteStatus[];
   nodes: NodeStatus[];
+}
+
+interface DtmfEvent {
+  time: string;
+  direction: string;
+  digit: string;
+  duration_ms: number;
+  transport: string;
 }

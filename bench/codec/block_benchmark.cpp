@@ -13,6 +13,11 @@ const Corpus& get_relay_and_gateway_corpus() {
   return corpus;
 }
 
+const Corpus& get_carrier_corpus() {
+  static const Corpus corpus = generate_corpus(kCarrierScenario);
+  return corpus;
+}
+
 const Corpus& get_relay_only_g711_corpus() {
   static const Corpus corpus = generate_corpus(R"({"concurrent_calls": 300, "duration_seconds": 40, "seed": 8,
       "capture_gateways": false, "mix": {"g729": 0, "srtp": 0}})");
@@ -39,9 +44,10 @@ void measure_encoding(benchmark::State& state, const Corpus& corpus, EncodeGroup
 
 void encode_per_call(benchmark::State& state, const Corpus& (*get_corpus)()) {
   const Corpus& corpus = get_corpus();
-  measure_encoding(state, corpus, [&](size_t index) { return encode_block(corpus.groups[index]).size(); });
+  measure_encoding(state, corpus, [&](size_t index) { return corpus.encode_group(index).size(); });
 }
 BENCHMARK_CAPTURE(encode_per_call, relay_and_gateway, get_relay_and_gateway_corpus);
+BENCHMARK_CAPTURE(encode_per_call, carrier, get_carrier_corpus);
 BENCHMARK_CAPTURE(encode_per_call, relay_only_g711, get_relay_only_g711_corpus);
 
 void encode_per_node(benchmark::State& state) {
@@ -60,7 +66,9 @@ void encode_one_section(benchmark::State& state) {
   for (const std::vector<Fragment>& group : corpus.groups)
     contents.push_back(extract_sections(group)[state.range()]);
   measure_encoding(state, corpus, [&](size_t index) {
-    return codec::encode_section(static_cast<codec::Section>(state.range()), contents[index]).size();
+    return codec::encode_section(static_cast<codec::Section>(state.range()), contents[index],
+                                 kBlockFormatVersion)
+        .size();
   });
   for (const Bytes& content : contents) {
     state.counters["input_per_wire_byte"] +=
@@ -69,16 +77,17 @@ void encode_one_section(benchmark::State& state) {
 }
 BENCHMARK(encode_one_section)->DenseRange(0, codec::kSectionCount - 1);
 
-void decode_per_call(benchmark::State& state) {
-  const Corpus& corpus = get_relay_and_gateway_corpus();
+void decode_per_call(benchmark::State& state, const Corpus& (*get_corpus)()) {
+  const Corpus& corpus = get_corpus();
   std::vector<Bytes> blocks;
-  for (const std::vector<Fragment>& group : corpus.groups) blocks.push_back(encode_block(group));
+  for (size_t index = 0; index < corpus.groups.size(); ++index) blocks.push_back(corpus.encode_group(index));
   for ([[maybe_unused]] auto iteration : state) {
     for (const Bytes& block : blocks) CALLCAP_CHECK(decode_block(block).ok());
   }
   report_time_per_observation(state, corpus);
 }
-BENCHMARK(decode_per_call);
+BENCHMARK_CAPTURE(decode_per_call, relay_and_gateway, get_relay_and_gateway_corpus);
+BENCHMARK_CAPTURE(decode_per_call, carrier, get_carrier_corpus);
 
 }  // namespace
 }  // namespace callcap

@@ -6,7 +6,9 @@
 #include <unordered_map>
 
 #include "codec/packet_matcher.h"
+#include "codec/srtp_key_cache.h"
 #include "fragment/header_layout.h"
+#include "traffic/files.h"
 #include "traffic/observation_stream.h"
 
 namespace callcap {
@@ -51,7 +53,8 @@ class CorpusFragmentBuilder {
                .interface = {interface_name},
                .direction = static_cast<Direction>(tap.direction),
                .header = {header.begin(), header.end()},
-               .ip_offset = kIpOffset};
+               .ip_offset = kIpOffset,
+               .is_signaling = header.empty()};
     }
     track.packets.push_back(record);
   }
@@ -67,6 +70,12 @@ class CorpusFragmentBuilder {
   std::unordered_map<uint64_t, uint32_t> payload_offsets_;
   Bytes payloads_;
 };
+
+void collect_srtp_keys(Corpus& corpus) {
+  SrtpKeyCache cache;
+  for (const std::vector<Fragment>& group : corpus.groups)
+    corpus.srtp_keys.push_back(cache.collect_keys(group[0].leg.call_id_hash, group));
+}
 
 }  // namespace
 
@@ -93,6 +102,26 @@ Corpus generate_corpus(std::string_view scenario_json) {
           {{hash_integer(call_index), hash_integer(call_index, 1)}, node, hash_text(node), slice}));
     }
   }
+  collect_srtp_keys(corpus);
+  return corpus;
+}
+
+Corpus load_recording(const std::string& path) {
+  constexpr size_t kSourceHostOffset = kIpOffset + 15;
+  constexpr char kRelayHost = 2;
+  const std::vector<traffic::RecordedFrame> frames = traffic::read_pcap_file(path);
+  Corpus corpus{.observation_count = frames.size()};
+  std::map<int64_t, CorpusFragmentBuilder> builders;
+  for (const auto& [capture_time, frame] : frames) {
+    using enum traffic::PacketDirection;
+    const Timestamp time = capture_time - frames[0].time + kSecond;
+    builders[get_slice(time)].add_frame({0, frame[kSourceHostOffset] == kRelayHost ? kEgress : kIngress},
+                                        "lo", time % kSliceDuration, as_bytes(frame));
+    corpus.wire_size += frame.size();
+  }
+  for (auto& [slice, builder] : builders)
+    corpus.groups.push_back({builder.finish_fragment({.node = "relay", .slice = slice})});
+  collect_srtp_keys(corpus);
   return corpus;
 }
 

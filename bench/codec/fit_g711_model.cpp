@@ -3,70 +3,66 @@
 
 #include <fmt/ranges.h>
 
-#include <filesystem>
-#include <random>
+#include <map>
 #include <set>
+#include <utility>
 
-#include "base/files.h"
-#include "codec/g711_coder.h"
+#include "codec/g711_spectrum.h"
 #include "codec/payload_classifier.h"
+#include "traffic/scenario.h"
+#include "traffic/speech.h"
 
 namespace callcap::codec {
 namespace {
 
 constexpr size_t kPacketSize = 160;
 constexpr size_t kStreamSize = 250 * kPacketSize;
-constexpr int kBlockCount = 200;
+constexpr int kBlockCount = 240;
 
 struct Example {
   G711Law law;
   Bytes samples;
 };
 
-std::vector<int16_t> load_speech() {
-  constexpr size_t kWavHeaderSize = 44;
-  std::set<std::filesystem::path> paths;
-  for (const std::string voice : {"it_IT_m_Carlo", "ru_RU_f_IvrvoiceRU"}) {
-    for (const auto& entry : std::filesystem::directory_iterator("/usr/share/asterisk/sounds/" + voice)) {
-      if (entry.path().extension() == ".wav") paths.insert(entry.path());
-    }
+using Examples = std::map<G711Model, std::vector<Example>>;
+
+// Appends each distinct packet of `stream` to `noise` or `speech`.
+void divide_stream(std::string_view stream, Example& noise, Example& speech) {
+  std::vector<DistinctPayload> payloads;
+  std::set<std::string_view> packets;
+  for (size_t offset = 0; offset < stream.size(); offset += kPacketSize) {
+    const std::string_view packet = stream.substr(offset, kPacketSize);
+    if (packets.insert(packet).second)
+      payloads.push_back({as_bytes(packet), noise.law == G711Law::kMuLaw ? 0 : 8});
   }
-  std::vector<int16_t> samples;
-  for (const std::filesystem::path& path : paths) {
-    const std::string content = read_text_file(path).value();
-    for (size_t offset = kWavHeaderSize; offset + 2 <= content.size(); offset += 2) {
-      samples.push_back(load_unaligned<int16_t>(&as_bytes(content)[offset]));
-    }
+  classify_payloads(payloads);
+  for (const DistinctPayload& payload : payloads) {
+    const bool is_noise = payload.section == Section::kMuLawNoise || payload.section == Section::kALawNoise;
+    Bytes& samples = (is_noise ? noise : speech).samples;
+    samples.insert(samples.end(), payload.bytes.begin(), payload.bytes.end());
   }
-  return samples;
 }
 
-uint8_t quantize_sample(G711Law law, double sample) {
-  const bool is_mu_law = law == G711Law::kMuLaw;
-  const unsigned magnitude =
-      std::min(static_cast<unsigned>(std::abs(sample) / 4) + (is_mu_law ? 33 : 0), 8191u);
-  const unsigned segment = std::bit_width(magnitude >> 6);
-  const unsigned mantissa = magnitude >> std::max(segment + 1, is_mu_law ? 1u : 2u) & 15;
-  return (sample < 0 ? 0 : 0x80) | ((segment << 4 | mantissa) ^ get_magnitude_mask(law));
-}
-
-// Returns talkspurts and pauses over background noise, which is white on half of the lines and low-pass
-// otherwise.
-Bytes synthesize_stream(std::span<const int16_t> speech, G711Law law, std::mt19937_64& random) {
-  std::uniform_real_distribution<double> uniform;
-  std::normal_distribution<double> normal;
-  const double gain = 0.3 * std::pow(4, uniform(random));
-  const double noise_level = 8 * std::pow(8, uniform(random));
-  const double noise_pole = std::max(0.0, 1.6 * uniform(random) - 0.8);
-  speech = speech.subspan(random() % (speech.size() - kStreamSize));
-  Bytes codes;
-  bool is_talking = random() % 2;
-  for (double noise = 0; codes.size() < kStreamSize;) {
-    if (random() % 12000 == 0) is_talking = !is_talking;
-    noise = noise * noise_pole + noise_level * normal(random);
-    codes.push_back(quantize_sample(law, noise + is_talking * gain * speech[codes.size()]));
+// Two thirds of the blocks have the audio of the carrier mix, and the others that of the first mix.
+Examples generate_examples() {
+  const traffic::SpeechSynthesizer synthesizer(traffic::Scenario().speech_directory,
+                                               traffic::VoiceSet::kFitting);
+  traffic::Random random(1);
+  Examples examples;
+  for (int block = 0; block < kBlockCount; ++block) {
+    Example noise{block % 2 == 0 ? G711Law::kMuLaw : G711Law::kALaw};
+    Example speech{noise.law};
+    for (const bool is_caller : {false, true}) {
+      traffic::Voice voice = traffic::draw_voice(random);
+      if (block % 3 != 0) voice.playback = traffic::CarrierAudio::draw_playback(block, is_caller, random);
+      std::string stream(kStreamSize, 0);
+      synthesizer.write_g711(voice, 0, noise.law == G711Law::kALaw, stream);
+      divide_stream(stream, noise, speech);
+    }
+    examples[select_noise_model(noise.law, noise.samples)].push_back(noise);
+    examples[kSpeechModel].push_back(speech);
   }
-  return codes;
+  return examples;
 }
 
 double measure_bits_per_sample(const G711Parameters& parameters, std::span<const Example> examples) {
@@ -83,7 +79,9 @@ double measure_bits_per_sample(const G711Parameters& parameters, std::span<const
 void fit_parameters(G711Parameters parameters, std::span<const Example> examples) {
   std::vector<float*> values = {&parameters.energy_rate,       &parameters.initial_energy,
                                 &parameters.fast_scale_rate,   &parameters.slow_scale_rate,
-                                &parameters.slow_scale_weight, &parameters.initial_scale};
+                                &parameters.slow_scale_weight, &parameters.initial_scale,
+                                &parameters.min_scale,         &parameters.pitch_step_size};
+  for (float& value : parameters.pitch_scale_weights) values.push_back(&value);
   for (float& value : parameters.step_sizes) values.push_back(&value);
   for (float& value : parameters.shape) values.push_back(&value);
   double best_bits = measure_bits_per_sample(parameters, examples);
@@ -105,39 +103,18 @@ void fit_parameters(G711Parameters parameters, std::span<const Example> examples
     }
   }
   fmt::print(
-      "{:.4f} bits per sample: {{{}, {:.3g}, {:.3g}, {{{:.3g}}}, {:.3g}, {:.3g}, {:.3g}, {:.3g}, "
-      "{{{:.3g}}}}}\n",
-      best_bits, parameters.order, parameters.energy_rate, parameters.initial_energy,
-      fmt::join(parameters.step_sizes, ", "), parameters.fast_scale_rate, parameters.slow_scale_rate,
-      parameters.slow_scale_weight, parameters.initial_scale, fmt::join(parameters.shape, ", "));
+      "{:.4f} bits per sample: {:#.3g}f, {:#.3g}f, {{{:#.3g}f}}, {:#.3g}f, {:#.3g}f, {:#.3g}f, {:#.3g}f, "
+      "{:#.3g}f, "
+      "{{{:#.3g}f}}, {:#.3g}f, {{{:#.3g}f}}\n",
+      best_bits, parameters.energy_rate, parameters.initial_energy, fmt::join(parameters.step_sizes, "f, "),
+      parameters.fast_scale_rate, parameters.slow_scale_rate, parameters.slow_scale_weight,
+      parameters.initial_scale, parameters.min_scale, fmt::join(parameters.shape, "f, "),
+      parameters.pitch_step_size, fmt::join(parameters.pitch_scale_weights, "f, "));
 }
 
 void fit_models() {
-  const std::vector<int16_t> speech = load_speech();
-  std::mt19937_64 random(1);
-  std::vector<Example> noise_examples;
-  std::vector<Example> speech_examples;
-  for (int block = 0; block < kBlockCount; ++block) {
-    const G711Law law = block % 2 == 0 ? G711Law::kMuLaw : G711Law::kALaw;
-    noise_examples.push_back({law});
-    speech_examples.push_back({law});
-    for (int direction = 0; direction < 2; ++direction) {
-      const Bytes stream = synthesize_stream(speech, law, random);
-      std::vector<DistinctPayload> payloads;
-      for (size_t offset = 0; offset < kStreamSize; offset += kPacketSize) {
-        payloads.push_back({{&stream[offset], kPacketSize}, law == G711Law::kMuLaw ? 0 : 8});
-      }
-      classify_payloads(payloads);
-      for (const DistinctPayload& payload : payloads) {
-        const bool is_noise =
-            payload.section == Section::kMuLawNoise || payload.section == Section::kALawNoise;
-        Bytes& samples = (is_noise ? noise_examples : speech_examples).back().samples;
-        samples.insert(samples.end(), payload.bytes.begin(), payload.bytes.end());
-      }
-    }
-  }
-  fit_parameters(kNoiseParameters, noise_examples);
-  fit_parameters(kSpeechParameters, speech_examples);
+  for (const auto& [model, examples] : generate_examples())
+    fit_parameters(kAllG711Parameters[model], examples);
 }
 
 }  // namespace

@@ -6,9 +6,10 @@ import socket
 import sys
 from pathlib import Path
 
-from bench.fleet.clock import measure_clock_offset_ms, serve_time
+from bench.fleet.clock import measure_clock_offset_ms, request_start_seconds, serve_time
 from bench.fleet.latency import measure_fetches
 from bench.fleet.machine import Machine, list_nodes
+from bench.fleet.report import measure_fleet
 from tools.harness.processes import CALLCAP_TRAFFIC, CORE_COUNT, run_command
 from tools.harness.program import run_program
 
@@ -26,10 +27,19 @@ def start_machine(arguments: argparse.Namespace) -> None:
 
 
 def play_share(arguments: argparse.Namespace) -> None:
+    """Also writes the scenario with its start time to scenario.json in the machine's directory."""
+    scenario = json.loads(arguments.scenario.read_text())
+    scenario["start_unix_seconds"] = request_start_seconds(
+        arguments.first_host, scenario["seed"], arguments.delay_seconds
+    )
+    scenario_file = arguments.directory / "scenario.json"
+    scenario_file.write_text(json.dumps(scenario))
+    if not (arguments.directory / "cluster.json").exists():
+        return  # An index node has no traffic.
     result = run_command(
         CALLCAP_TRAFFIC,
         "play",
-        arguments.scenario,
+        scenario_file,
         f"--cluster={arguments.directory}/cluster.json",
         f"--threads={(CORE_COUNT + 1) // 2}",
         f"--clock-correction-ms={measure_clock_offset_ms(arguments.first_host)}",
@@ -38,7 +48,9 @@ def play_share(arguments: argparse.Namespace) -> None:
 
 
 def print_fetch_latency(arguments: argparse.Namespace) -> None:
-    print(json.dumps(measure_fetches(json.loads(arguments.scenario.read_text()))))
+    scenario = json.loads(arguments.scenario.read_text())
+    end_seconds = arguments.end_seconds or scenario["duration_seconds"]
+    print(json.dumps(measure_fetches(scenario, arguments.clients, end_seconds), indent=1))
 
 
 def main() -> None:
@@ -49,11 +61,17 @@ def main() -> None:
     start = commands.add_parser("start", help="start this machine's node")
     start.set_defaults(action=start_machine)
     play = commands.add_parser("play", help="send this machine's share of the traffic")
+    play.add_argument("--delay-seconds", type=int, default=60, help="until the traffic starts")
     play.set_defaults(action=play_share)
     serve = commands.add_parser("serve-time", help="answer the clock probes of `play`; `start` runs it")
     serve.set_defaults(action=lambda arguments: serve_time(arguments.first_host))
     fetch = commands.add_parser("fetch", help="measure fetch latency during the traffic")
     fetch.set_defaults(action=print_fetch_latency)
+    fetch.add_argument("--clients", type=int, default=6)
+    fetch.add_argument("--end-seconds", type=float, help="scenario time (default: its duration)")
+    report = commands.add_parser("report", help="print CPU, traffic and disk per observation, and the totals")
+    report.add_argument("--seconds", type=float, default=30)
+    report.set_defaults(action=lambda arguments: print(json.dumps(measure_fleet(arguments.seconds))))
     for command in (start, play, fetch):
         command.add_argument("--scenario", type=Path, required=True)
     for command in (start, play):

@@ -5,7 +5,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from tools.harness.cluster import JsonObject
+from tools.harness.cluster import JsonObject, add_service_nodes
 from tools.harness.processes import CALLCAP, Argument, run_command
 from tools.harness.traffic import get_topology
 
@@ -17,9 +17,9 @@ HTTP_PORT = 7443
 
 
 def list_nodes(scenario: JsonObject, index_count: int) -> list[JsonObject]:
-    """Returns each machine's node: index nodes, then proxies, relays and gateways, the busiest first."""
-    indexes = [{"name": f"index{number + 1}", "interfaces": []} for number in range(index_count)]
-    return [*indexes, *get_topology(scenario)["nodes"]]
+    """Returns each machine's node, by site: index nodes, proxies, relays and gateways, the busiest first."""
+    nodes = add_service_nodes(get_topology(scenario), index_count)["nodes"]
+    return sorted(nodes, key=lambda node: (node.get("site", ""), "interfaces" in node))
 
 
 @dataclass(frozen=True)
@@ -86,7 +86,7 @@ class Machine:
 
     def start_node(self, etcd_address: str, extra_options: list[str]) -> None:
         options = ["--roles=index"]
-        if self.node["interfaces"]:
+        if "interfaces" in self.node:
             self.create_interfaces()
             if not Path("/sys/fs/bpf").is_mount():
                 run_command("mount", "-t", "bpf", "bpf", "/sys/fs/bpf")
@@ -96,6 +96,8 @@ class Machine:
                 f"--test-clock-offset-ms={round(self.node['clock_offset_ms'])}",
                 *(f"--interface={interface['name']}" for interface in self.node["interfaces"]),
             ]
+        if "site" in self.node:
+            options.append(f"--site={self.node['site']}")
         self.start_process(
             "node",
             CALLCAP,

@@ -16,7 +16,7 @@ BenchmarkNode::BenchmarkNode(const std::filesystem::path& directory, bool is_ind
     listener_ = open_tls_network(loop_, endpoint, load_node_credentials(directory).value().files).value();
     info_.set_rpc_endpoint(encode_endpoint(listener_.endpoint));
   });
-  peers_.emplace(loop_, *listener_.network, membership_);
+  peers_.emplace(info_.name(), loop_, *listener_.network, membership_);
   context_.emplace(NodeContext{.name = info_.name(),
                                .hash_key = kSyntheticHashKey,
                                .loop = loop_,

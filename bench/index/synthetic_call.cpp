@@ -123,8 +123,8 @@ std::vector<pb::Record> make_seal_records(const SyntheticCall& call) {
   for (auto& [key, row] : legs.rows) row.values = merge_values(key, row.values);
   CoverageSnapshot coverage{
       .time = call.end + kMinute, .shards = kAllShards, .rows = {.settled_shards = kAllShards}};
-  coverage.keys = evaluate_calls(legs, coverage, kDay).coverage_keys;
-  const CallEvaluation evaluation = evaluate_calls(legs, coverage, kDay);
+  coverage.keys = evaluate_calls(legs, coverage, 0).coverage_keys;
+  const CallEvaluation evaluation = evaluate_calls(legs, coverage, 0);
   CALLCAP_CHECK(evaluation.calls.size() == 1 && evaluation.calls[0].is_newly_sealed);
   std::vector<pb::Record> seals;
   for (const pb::Row& row : evaluation.calls[0].required_writes) {

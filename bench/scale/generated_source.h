@@ -20,7 +20,7 @@ class GeneratedSource : public PacketSource {
   PollResult poll_packets(Timestamp until, const Consumer& consumer) override;
   void release_position(std::string_view /*position*/) override {}
   void update_filters(std::span<const FilterUpdate> /*updates*/) override {}
-  void remove_stale_filters() override {}
+  bool remove_stale_filters() override { return false; }
 
  private:
   struct Packet {

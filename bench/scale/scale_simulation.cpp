@@ -16,17 +16,18 @@ constexpr Duration kMeasuredDuration = 5 * kSecond;
 
 int count_index_nodes(int node_count) { return std::max(3, node_count * 9 / 400); }
 
-traffic::Scenario make_scenario(int node_count, int calls_per_node, Duration failure_duration) {
+Plan make_plan(int node_count, int calls_per_node, Duration failure_duration) {
   const int sniffer_count = node_count - count_index_nodes(node_count);
-  traffic::Scenario scenario;
-  scenario.start_unix_time = SimulatedSystem::kTrafficStartTime;
-  scenario.proxy_count = std::max(2, node_count * 24 / 400);
-  scenario.gateway_count = node_count * 120 / 400;
-  scenario.relay_count = sniffer_count - scenario.proxy_count - scenario.gateway_count;
-  scenario.concurrent_calls = calls_per_node * sniffer_count;
-  scenario.packet_rate_divisor = 100;
-  scenario.duration = kWarmupDuration + kMeasuredDuration + failure_duration;
-  return scenario;
+  const int proxy_count = std::max(2, node_count * 24 / 400);
+  const int gateway_count = node_count * 120 / 400;
+  return {
+      .scenario = {{"proxies", proxy_count},
+                   {"gateways", gateway_count},
+                   {"relays", sniffer_count - proxy_count - gateway_count},
+                   {"concurrent_calls", calls_per_node * sniffer_count},
+                   {"packet_rate_divisor", 100},
+                   {"duration_seconds", (kWarmupDuration + kMeasuredDuration + failure_duration) / kSecond}},
+      .index_node_count = count_index_nodes(node_count)};
 }
 
 void print_request_rates(SimulatedSystem& system, int node_count) {
@@ -82,9 +83,7 @@ int main(int argument_count, char** arguments) {
                      "Time to continue without a relay and an index node");
   CLI11_PARSE(command, argument_count, arguments);
   const callcap::Duration failure_duration = failure_seconds * callcap::kSecond;
-  const callcap::traffic::TrafficModel model(
-      callcap::make_scenario(node_count, calls_per_node, failure_duration));
-  callcap::SimulatedSystem system(model, callcap::count_index_nodes(node_count), /*is_overloaded=*/false);
+  callcap::SimulatedSystem system(callcap::make_plan(node_count, calls_per_node, failure_duration));
   callcap::print_request_rates(system, node_count);
   if (failure_duration > 0) callcap::print_failure_results(system, failure_duration);
 }

@@ -1,2 +1,6 @@
 callcap_add_benchmark(stripe_benchmark SOURCES stripe_benchmark.cpp DEPENDS callcap_store)
 target_include_directories(stripe_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+
+callcap_add_benchmark(width_simulation
+  SOURCES width_simulation.cpp ${PROJECT_SOURCE_DIR}/tests/unit/store/store_cluster.cpp
+  DEPENDS callcap_store callcap_simulator GTest::gtest)

@@ -2,6 +2,7 @@
 #include <benchmark/benchmark.h>
 
 #include "runtime/posix_disk.h"
+#include "store/erasure_code.h"
 #include "store/stripe.h"
 #include "support/temporary_directory.h"
 
@@ -51,16 +52,28 @@ void write_stripes(benchmark::State& state) {
   });
 }
 
+// Reconstructs one block of the first piece, as a degraded read does.
+void reconstruct_block(benchmark::State& state) {
+  const std::vector<Bytes> pieces(state.range(0), Bytes(kBlockSize, 1));
+  std::vector<CodedPiece> sources;
+  sources.reserve(pieces.size());
+  for (const Bytes& piece : pieces) sources.push_back({sources.size() + 1, piece});
+  Bytes block(kBlockSize);
+  for (auto iteration : state) reconstruct_piece(sources, 0, block.data());
+}
+
 void add_widths(benchmark::internal::Benchmark* benchmark) {
   // A segment of ten minutes has 120 stripes.
   benchmark->ArgNames({"data", "parity", "calls"})->Iterations(120);
   for (const int call_count : {25, 150}) {
     benchmark->Args({1, 1, call_count});
     for (const int data_count : {1, 4, 8, 10, 18, 30}) benchmark->Args({data_count, 2, call_count});
+    for (const int data_count : {36, 60}) benchmark->Args({data_count, 3, call_count});
   }
 }
 
 BENCHMARK(encode_stripes)->Apply(add_widths);
+BENCHMARK(reconstruct_block)->ArgName("data")->Arg(18)->Arg(36)->Arg(60);
 BENCHMARK(write_stripes)->Apply(add_widths);
 
 }  // namespace

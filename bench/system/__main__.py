@@ -25,6 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--calls", type=int, default=min(1000, 150 * CORE_COUNT), help="concurrent calls")
     parser.add_argument("--seconds", type=int, default=60, help="duration of the traffic")
     parser.add_argument("--relays", type=int, default=2, help="number of relays")
+    parser.add_argument("--mix", choices=("first", "carrier"), default="first", help="the traffic mix")
     parser.add_argument("--relay-only", action="store_true", help="G.711 only, with no capture on gateways")
     parser.add_argument("--scenario", type=json.loads, default={}, help="JSON that overrides scenario keys")
     parser.add_argument("--node-option", action="append", default=[], help="an argument for every node")
@@ -47,6 +48,7 @@ def build_scenario(arguments: argparse.Namespace) -> JsonObject:
         "relays": arguments.relays,
         "clock_spread_ms": 80,
         "capture_gateways": not arguments.relay_only,
+        "base_mix": arguments.mix,
         "mix": {"g729": 0, "srtp": 0} if arguments.relay_only else {},
         **arguments.scenario,
     }
@@ -100,6 +102,8 @@ def print_callcap_details(result: JsonObject) -> None:
         "Traffic": f"{generator['observation_count']:,} observations, {generator['wire_bytes']:,} bytes",
         "Disk": ", ".join(f"{name} {size / 1e6:,.1f} MB" for name, size in result["disk_bytes"].items())
         + f" (not counted) on {result['node_count']} nodes",
+        "Per wire byte": f"{result['sent_bytes_per_wire_byte']:.2f} bytes sent between nodes, "
+        f"{result['written_bytes_per_wire_byte']:.2f} written to disk",
         "Check": f"{check['exact_call_count']:,} of {check['call_count']:,} calls exact, "
         f"{check['gap_share']:.4%} of observations in gaps",
         "Generator": f"at most {generator['max_lateness_ms']:,.0f} ms late",
@@ -116,7 +120,8 @@ def main() -> None:
     arguments = parse_arguments()
     scenario = build_scenario(arguments)
     topology = get_topology(scenario)
-    print(f"{arguments.calls:,} calls for {arguments.seconds} s, seed {arguments.seed}", flush=True)
+    load = f"{arguments.calls:,} calls for {arguments.seconds} s"
+    print(f"{load}, {arguments.mix} mix, seed {arguments.seed}", flush=True)
     report_progress("Capturing the traffic with callcap")
     options = RunOptions(arguments.node_option, arguments.index_nodes, arguments.clients, arguments.sample)
     measurements = [measure_callcap(scenario, options)]

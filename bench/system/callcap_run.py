@@ -112,6 +112,8 @@ def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
         if not hook_seconds[BUSIEST_NODES[0]]:
             raise HarnessError(f"the kernel reports no run time for the hook of {BUSIEST_NODES[0]}")
         disk_bytes = measure_disk_use(cluster)
+        journal_directories = [node.data_directory / "index" / "journal" for node in cluster.nodes.values()]
+        index_journal_bytes = measure_disk_bytes(journal_directories)
 
         report_progress("Fetching and checking the calls")
         details = {
@@ -119,6 +121,7 @@ def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
             "cpu_seconds_by_process": cpu_seconds,
             "hook_seconds_by_process": hook_seconds,
             "disk_bytes": disk_bytes,
+            "index_journal_bytes": index_journal_bytes,  # Included in disk_bytes["index"].
             "busiest_nodes": busiest_nodes,
             "check": playback.check_calls("--sample", options.sample_size, client_count=options.client_count),
         }

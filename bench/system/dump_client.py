@@ -2,6 +2,7 @@
 
 import ctypes
 import http.client
+import re
 import ssl
 import time
 import urllib.parse
@@ -30,6 +31,8 @@ class DumpClient:
         self._headers = {"Authorization": f"Bearer {environment['CALLCAP_TOKEN']}", "Accept-Encoding": "zstd"}
         self._zstd = load_zstd()
         self._dump = ctypes.create_string_buffer(0)
+        # The Server-Timing header of the last response.
+        self.step_milliseconds: dict[str, float] = {}
 
     def time_fetch(self, call_id: str) -> tuple[int, float]:
         """Returns the HTTP status, and the seconds from the request to the last decompressed byte."""
@@ -39,6 +42,8 @@ class DumpClient:
         body = response.read()
         if response.getheader("Content-Encoding") == "zstd":
             self._decompress_body(body)
+        steps = re.findall(r"(\w+);dur=([\d.]+)", response.getheader("Server-Timing", ""))
+        self.step_milliseconds = {name: float(duration) for name, duration in steps}
         return response.status, time.monotonic() - start
 
     def _decompress_body(self, body: bytes) -> None:

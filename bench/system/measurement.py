@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -18,6 +19,7 @@ class SteadyState:
     seconds: float
     observation_count: int
     cpu_seconds_by_process: dict[str, float]
+    byte_counts: dict[str, int]  # As count_bytes returns them.
 
 
 @dataclass
@@ -47,17 +49,42 @@ class Measurement:
             steady_nanoseconds = 1e9 * sum(steady.cpu_seconds_by_process.values()) / steady.observation_count
             costs["steady_process_nanoseconds"] = steady_nanoseconds
             costs["steady_observations_per_cpu_second"] = 1e9 / (steady_nanoseconds + kernel_nanoseconds)
+            for name in ("sent", "written"):
+                costs[f"{name}_bytes_per_wire_byte"] = steady.byte_counts[name] / steady.byte_counts["wire"]
         return costs | self.details
 
 
-def count_observations(cluster: Cluster) -> int:
-    return sum(
-        link["stats64"]["rx"]["packets"] + link["stats64"]["tx"]["packets"]
+def list_link_statistics(cluster: Cluster, is_captured: bool) -> list[JsonObject]:
+    """Returns the counters of the nodes' captured interfaces, or else of their management interfaces."""
+    return [
+        link["stats64"]
         for node in cluster.nodes.values()
-        if node.interface_names
+        if node.interface_names or not is_captured
         for link in json.loads(run_command("ip", "-netns", node.namespace, "-json", "-stats", "link").stdout)
-        if link["ifname"] in node.interface_names
-    )
+        if link["ifname"] in (node.interface_names if is_captured else ["management"])
+    ]
+
+
+def sum_captured_counter(cluster: Cluster, name: str) -> int:
+    links = list_link_statistics(cluster, is_captured=True)
+    return sum(link["rx"][name] + link["tx"][name] for link in links)
+
+
+def count_observations(cluster: Cluster) -> int:
+    return sum_captured_counter(cluster, "packets")
+
+
+def read_written_bytes(pid: int) -> int:
+    return int(re.findall(r"^write_bytes: (\d+)", Path(f"/proc/{pid}/io").read_text(), re.MULTILINE)[0])
+
+
+def count_bytes(cluster: Cluster, pids: Mapping[str, int]) -> dict[str, int]:
+    """Returns the bytes on the captured interfaces, sent between the nodes, and written to disk."""
+    return {
+        "wire": sum_captured_counter(cluster, "bytes"),
+        "sent": sum(link["tx"]["bytes"] for link in list_link_statistics(cluster, is_captured=False)),
+        "written": sum(map(read_written_bytes, pids.values())),
+    }
 
 
 def measure_steady_state(playback: Playback, pids: Mapping[str, int]) -> SteadyState:
@@ -65,9 +92,13 @@ def measure_steady_state(playback: Playback, pids: Mapping[str, int]) -> SteadyS
     playback.sleep_until(duration / 2)
     initial_cpu_seconds = {name: get_cpu_seconds(pid) for name, pid in pids.items()}
     initial_count = count_observations(playback.cluster)
+    initial_bytes = count_bytes(playback.cluster, pids)
     playback.sleep_until(duration)
     cpu_seconds = {name: get_cpu_seconds(pid) - initial_cpu_seconds[name] for name, pid in pids.items()}
-    return SteadyState(duration / 2, count_observations(playback.cluster) - initial_count, cpu_seconds)
+    observation_count = count_observations(playback.cluster) - initial_count
+    final_bytes = count_bytes(playback.cluster, pids)
+    byte_counts = {name: size - initial_bytes[name] for name, size in final_bytes.items()}
+    return SteadyState(duration / 2, observation_count, cpu_seconds, byte_counts)
 
 
 def measure_disk_bytes(directories: Iterable[Path]) -> int:

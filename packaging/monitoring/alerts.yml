@@ -1,44 +1,45 @@
+# The label `kind` names the section of docs/alerts.md that has the procedure.
 groups:
   - name: callcap-sealing-and-durability
     rules:
       - alert: CallcapLateSeal
         expr: increase(callcap_index_late_seals_total[5m]) > 0
-        labels: {severity: critical}
+        labels: {severity: critical, kind: late_seals}
         annotations: {summary: "{{ $labels.instance }} sealed calls more than 60 s after their end."}
       - alert: CallcapUnreadableSegments
         expr: sum(callcap_store_unreadable_segments) > 0
-        labels: {severity: critical}
+        labels: {severity: critical, kind: unreadable_segments}
         annotations: {summary: "{{ $value }} segments cannot be read. Start the store nodes that are down."}
       - alert: CallcapDegradedSegments
         expr: sum(callcap_store_degraded_segments) > 0
         for: 1h
-        labels: {severity: warning}
+        labels: {severity: warning, kind: awaiting_repair}
         annotations: {summary: "{{ $value }} segments have not regained their full redundancy."}
       - alert: CallcapReducedFailureTolerance
         expr: sum(callcap_store_reduced_tolerance_segments) > 0 and on() count(callcap_ready) > 1
         for: 1h
-        labels: {severity: warning}
+        labels: {severity: warning, kind: reduced_failure_tolerance}
         annotations: {summary: "{{ $value }} segments do not survive the loss of two failure domains. Add store nodes."}
       - alert: CallcapCertificateExpiring
         expr: callcap_certificate_validity_seconds < 30 * 86400
-        labels: {severity: warning}
+        labels: {severity: warning, kind: certificate_expiring}
         annotations: {summary: "The certificate of {{ $labels.instance }} or its CA expires in {{ $value | humanizeDuration }}."}
       - alert: CallcapIndexReplicaBehind
-        expr: callcap_index_catching_up_shards > 0
+        expr: callcap_alert{kind="index_replica_stale"} == 1
         for: 15m
-        labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} does not count as a replica of {{ $value }} shards."}
+        labels: {severity: warning, kind: index_replica_stale}
+        annotations: {summary: "{{ $labels.instance }} has an index replica that may lack writes."}
       - alert: CallcapLogNotMirrored
-        expr: callcap_sniffer_mirrored == 0 and on() count(callcap_ready) > 1
+        expr: callcap_alert{kind="log_not_mirrored"} == 1
         for: 1m
-        labels: {severity: warning}
+        labels: {severity: warning, kind: log_not_mirrored}
         annotations: {summary: "The capture log of {{ $labels.instance }} has only one copy."}
 
   - name: callcap-attribution
     rules:
       - alert: CallcapAmbiguousPackets
         expr: rate(callcap_sniffer_ambiguous_packets_total[15m]) > 0.001 * rate(callcap_sniffer_observations_total[15m])
-        labels: {severity: warning}
+        labels: {severity: warning, kind: ambiguous_packets}
         annotations: {summary: "{{ $labels.instance }} withholds over 0.1% of packets, because their call is undecidable."}
 
   - name: callcap-gaps
@@ -46,45 +47,151 @@ groups:
       - alert: CallcapNodeDown
         expr: up{job="callcap"} == 0 or callcap_ready == 0
         for: 1m
-        labels: {severity: critical}
+        labels: {severity: critical, kind: node_down}
         annotations: {summary: "{{ $labels.instance }} is down or not ready. `callcap status` gives the reason."}
       - alert: CallcapEtcdUnreachable
         expr: callcap_etcd_connected == 0
         for: 15m
-        labels: {severity: warning}
+        labels: {severity: warning, kind: etcd_unreachable}
         annotations: {summary: "{{ $labels.instance }} cannot reach etcd, so it misses new nodes and addresses."}
       - alert: CallcapPacketsDropped
         expr: increase(callcap_sniffer_dropped_packets_total[5m]) > 0
-        labels: {severity: warning}
+        labels: {severity: warning, kind: packets_dropped}
         annotations: {summary: "A capture ring overflowed on {{ $labels.instance }}."}
       - alert: CallcapPublishLag
         expr: callcap_sniffer_publish_lag_seconds > 18
         for: 1m
-        labels: {severity: warning}
+        labels: {severity: warning, kind: publish_lag}
         annotations: {summary: "{{ $labels.instance }} publishes so late that its calls are first sealed with gaps."}
       - alert: CallcapCallsWithGaps
         expr: sum(rate(callcap_index_calls_with_gaps_total[15m])) > 0.01 * sum(rate(callcap_index_sealed_calls_total[15m]))
-        labels: {severity: warning}
+        labels: {severity: warning, kind: calls_with_gaps}
         annotations: {summary: "Over 1% of calls are sealed with gaps."}
 
   - name: callcap-fetch
     rules:
       - alert: CallcapSlowFetch
         expr: increase(callcap_api_slow_fetches_total[15m]) > 0
-        labels: {severity: warning}
+        labels: {severity: warning, kind: slow_fetches}
         annotations: {summary: "A fetch through {{ $labels.instance }} took more than 5 s."}
       - alert: CallcapFetchUnavailable
         expr: increase(callcap_api_unavailable_total[15m]) > 0
-        labels: {severity: critical}
+        labels: {severity: critical, kind: index_unavailable}
         annotations: {summary: "{{ $labels.instance }} answered `unavailable`."}
 
   - name: callcap-overload
     rules:
       - alert: CallcapSheddingCalls
         expr: increase(callcap_sniffer_shed_calls_total[5m]) > 0
-        labels: {severity: critical}
+        labels: {severity: critical, kind: shedding_calls}
         annotations: {summary: "{{ $labels.instance }} sheds new calls. `callcap status` gives the reason."}
       - alert: CallcapStorageAlmostFull
         expr: sum(callcap_store_disk_free_bytes) < 0.125 * sum(callcap_store_disk_total_bytes)
-        labels: {severity: warning}
+        labels: {severity: warning, kind: disk_full}
         annotations: {summary: "Under 1/8 of the disk space is free. At 1/16, new calls are shed."}
+      - alert: CallcapRetentionDoesNotFit
+        expr: >-
+          sum((callcap_store_write_bytes_per_second - callcap_store_early_expiry_bytes_per_second
+          or callcap_store_write_bytes_per_second) * callcap_retention_seconds)
+          > sum(callcap_store_stored_bytes + callcap_store_disk_free_bytes - callcap_store_disk_total_bytes / 16)
+        for: 1h
+        labels: {severity: warning, kind: retention_does_not_fit}
+        annotations: {summary: "The disks will be full before the first calls expire."}
+
+  - name: callcap-node-alerts
+    rules:
+      - alert: CallcapNodeStarting
+        expr: callcap_alert{kind="node_starting"} == 1
+        for: 2m
+        labels: {severity: warning, kind: node_starting}
+        annotations: {summary: "{{ $labels.instance }} has not finished starting."}
+      - alert: CallcapClockUnconfirmed
+        expr: callcap_alert{kind="clock_unconfirmed"} == 1
+        for: 1m
+        labels: {severity: critical, kind: clock_unconfirmed}
+        annotations: {summary: "{{ $labels.instance }} exchanges no data, because no majority has confirmed its time."}
+      - alert: CallcapClockError
+        expr: callcap_alert{kind="clock_error"} == 1
+        for: 5m
+        labels: {severity: warning, kind: clock_error}
+        annotations: {summary: "{{ $labels.instance }} may be over 200 ms from cluster time."}
+      - alert: CallcapWallClockWrong
+        expr: callcap_alert{kind="wall_clock_wrong"} == 1
+        for: 5m
+        labels: {severity: warning, kind: wall_clock_wrong}
+        annotations: {summary: "{{ $labels.instance }} has a wall clock that is over 1 s from cluster time."}
+      - alert: CallcapExpiryDelayed
+        expr: callcap_alert{kind="expiry_delayed"} == 1
+        for: 5m
+        labels: {severity: warning, kind: expiry_delayed}
+        annotations: {summary: "{{ $labels.instance }} expires calls late, because the time stepped or no node ran."}
+      - alert: CallcapPeerRefused
+        expr: callcap_alert{kind="peer_refused"} == 1
+        for: 1m
+        labels: {severity: warning, kind: peer_refused}
+        annotations: {summary: "{{ $labels.instance }} refuses requests that a node's name or roles do not allow."}
+      - alert: CallcapDiskAlmostFull
+        expr: callcap_alert{kind="disk_almost_full"} == 1
+        for: 15m
+        labels: {severity: warning, kind: disk_almost_full}
+        annotations: {summary: "{{ $labels.instance }} has under 1/8 of its disk free."}
+      - alert: CallcapHookInactive
+        expr: callcap_alert{kind="hook_inactive"} == 1
+        for: 1m
+        labels: {severity: critical, kind: hook_inactive}
+        annotations: {summary: "{{ $labels.instance }} does not see its traffic, because its hook is detached or hidden."}
+      - alert: CallcapDuplicateAddress
+        expr: callcap_alert{kind="duplicate_address"} == 1
+        for: 15m
+        labels: {severity: warning, kind: duplicate_address}
+        annotations: {summary: "{{ $labels.instance }} has an address that another node of its site has registered."}
+      - alert: CallcapPacketsUnaccounted
+        expr: callcap_alert{kind="packets_unaccounted"} == 1
+        for: 1m
+        labels: {severity: critical, kind: packets_unaccounted}
+        annotations: {summary: "{{ $labels.instance }} read packets that it neither stored nor recorded as missing."}
+      - alert: CallcapTableFull
+        expr: callcap_alert{kind="table_full"} == 1
+        for: 1m
+        labels: {severity: critical, kind: table_full}
+        annotations: {summary: "{{ $labels.instance }} has a table that is full."}
+      - alert: CallcapLogWriteFailed
+        expr: callcap_alert{kind="log_write_failed"} == 1
+        for: 1m
+        labels: {severity: warning, kind: log_write_failed}
+        annotations: {summary: "{{ $labels.instance }} cannot write its capture log."}
+      - alert: CallcapMirrorLagging
+        expr: callcap_alert{kind="mirror_lagging"} == 1
+        for: 2m
+        labels: {severity: warning, kind: mirror_lagging}
+        annotations: {summary: "{{ $labels.instance }} has a mirror that lags, so its loss could lose over 250 ms."}
+      - alert: CallcapPeerUpdatesDropped
+        expr: callcap_alert{kind="peer_updates_dropped"} == 1
+        for: 1m
+        labels: {severity: warning, kind: peer_updates_dropped}
+        annotations: {summary: "{{ $labels.instance }} has dropped updates for an unreachable node."}
+      - alert: CallcapDiskFull
+        expr: callcap_alert{kind="disk_full"} == 1
+        for: 1m
+        labels: {severity: critical, kind: disk_full}
+        annotations: {summary: "{{ $labels.instance }} has no space for further calls."}
+      - alert: CallcapStoreFailed
+        expr: callcap_alert{kind="store_failed"} == 1
+        for: 2m
+        labels: {severity: critical, kind: store_failed}
+        annotations: {summary: "{{ $labels.instance }} cannot store calls."}
+      - alert: CallcapTooFewFailureDomains
+        expr: callcap_alert{kind="too_few_failure_domains"} == 1
+        for: 15m
+        labels: {severity: warning, kind: too_few_failure_domains}
+        annotations: {summary: "{{ $labels.instance }} has too few failure domains for its data."}
+      - alert: CallcapAwaitingRepair
+        expr: callcap_alert{kind="awaiting_repair"} == 1
+        for: 30m
+        labels: {severity: warning, kind: awaiting_repair}
+        annotations: {summary: "{{ $labels.instance }} has data that awaits repair."}
+      - alert: CallcapIndexStorageFailed
+        expr: callcap_alert{kind="index_storage_failed"} == 1
+        for: 1m
+        labels: {severity: critical, kind: index_storage_failed}
+        annotations: {summary: "{{ $labels.instance }} cannot write its index."}

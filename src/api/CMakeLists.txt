@@ -1,6 +1,6 @@
 callcap_add_module(api
-  DEPENDS callcap_cluster callcap_codec callcap_dump callcap_manifest PkgConfig::httplib PkgConfig::zstd
-  TEST_DEPENDS callcap_client callcap_simulator)
+  DEPENDS callcap_index callcap_cluster callcap_codec callcap_dump callcap_manifest Boost::headers PkgConfig::zstd
+  TEST_DEPENDS callcap_client callcap_simulator PkgConfig::httplib)
 
 set(web_directory ${PROJECT_SOURCE_DIR}/web)
 file(GLOB assets CONFIGURE_DEPENDS ${web_directory}/*.html ${web_directory}/*.css ${web_directory}/*.js

@@ -3,15 +3,13 @@
 #include <nlohmann/json.hpp>
 
 #include "api/audit_log.h"
-#include "api/call_reader.h"
 #include "api/handlers.h"
+#include "index/call_keeper.h"
 
 namespace callcap {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-constexpr size_t kMaxConcurrentCopyCount = 64;
 
 HttpResponse make_confirmation(const std::string& message) {
   return make_json_response({{"message", message}});
@@ -24,35 +22,20 @@ Json make_token_json(const pb::Token& token) {
           {"revoked_at", token.revoked_at() == 0 ? Json() : Json(format_time(token.revoked_at()))}};
 }
 
-Task<Status> replace_with_kept_copy(StoreClient& store, pb::BlockLocation& location) {
-  CO_ASSIGN_OR_RETURN(location, co_await store.keep_block(location));
-  co_return absl::OkStatus();
-}
-
-Task<Status> copy_and_keep_call(ApiBackend& backend, const pb::Manifest& manifest) {
-  std::map<BlockId, pb::BlockLocation> blocks = list_blocks(manifest);
-  TaskGroup<Status> copies(backend.node.loop);
-  Status status;
-  for (auto& [id, location] : blocks) {
-    if (copies.get_pending_count() == kMaxConcurrentCopyCount) status.Update(*co_await copies.take_next());
-    if (status.ok()) copies.add_task(replace_with_kept_copy(backend.store, location));
-  }
-  while (const std::optional<Status> result = co_await copies.take_next()) status.Update(*result);
-  CO_RETURN_IF_ERROR(status);
-
-  std::vector<pb::Record> records(manifest.fragments().begin(), manifest.fragments().end());
-  for (pb::Record& record : records) {
-    *record.mutable_fragment()->mutable_location() = blocks.at(get_block_id(record.fragment().location()));
-  }
-  co_return co_await backend.index.keep_call(manifest, std::move(records));
-}
-
 }  // namespace
+
+Task<Status> copy_and_keep_call(EventLoop& loop, IndexClient& index, StoreClient& store,
+                                pb::Manifest manifest) {
+  std::vector<pb::Record> records(manifest.fragments().begin(), manifest.fragments().end());
+  CO_RETURN_IF_ERROR(co_await copy_blocks(loop, records, std::bind_front(&StoreClient::keep_block, &store)));
+  co_return co_await index.keep_call(manifest, std::move(records));
+}
 
 ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest) {
   ApiBackend& backend = request.backend;
   RETURN_IF_ERROR(request.write_audit_entry("keep", manifest.id()));
-  RETURN_IF_ERROR(to_unavailable(backend.run_on_loop([&] { return copy_and_keep_call(backend, manifest); })));
+  RETURN_IF_ERROR(to_unavailable(backend.run_on_loop(
+      [&] { return copy_and_keep_call(backend.node.loop, backend.index, backend.store, manifest); })));
   return make_confirmation(fmt::format("call {} is kept until it is deleted", manifest.id()));
 }
 

@@ -29,7 +29,9 @@ constexpr Route kRoutes[] = {
     {"GET", "v1/calls/*", pb::Token::SIGNALING, handle_call<get_manifest>},
     {"GET", "v1/calls/*/pcapng", pb::Token::SIGNALING, handle_call<download_dump>},
     {"GET", "v1/calls/*/pcap", pb::Token::SIGNALING, handle_call<download_dump>},
+    {"GET", "v1/calls/*/withheld.pcapng", pb::Token::MEDIA, handle_call<download_withheld_packets>},
     {"GET", "v1/calls/*/wav", pb::Token::MEDIA, handle_call<download_audio>},
+    {"GET", "v1/calls/*/dtmf", pb::Token::MEDIA, handle_call<list_dtmf_events>},
     {"GET", "v1/calls/*/messages", pb::Token::SIGNALING, handle_call<get_messages>},
     {"POST", "v1/calls/*/keep", pb::Token::ADMIN, handle_call<keep_call>},
     {"DELETE", "v1/calls/*", pb::Token::ADMIN, handle_call<delete_call>},
@@ -88,14 +90,8 @@ std::optional<HttpResponse> serve_public_resource(ApiBackend& backend, const std
   return std::nullopt;
 }
 
-ApiResult route_request(ApiBackend& backend, const HttpRequest& request) {
-  if (request.method == "GET" && request.path.size() <= 1) {
-    const std::string name = request.path.empty() ? "index.html" : request.path[0];
-    if (std::optional<HttpResponse> response = serve_public_resource(backend, name))
-      return *std::move(response);
-  }
-  const Timestamp start_time = backend.node.loop.get_monotonic_time();
-  ASSIGN_OR_RETURN(const pb::Token token, authenticate_request(backend, request));
+ApiResult route_request(ApiBackend& backend, const HttpRequest& request, const pb::Token& token,
+                        Timestamp start_time) {
   for (const Route& route : kRoutes) {
     const std::optional<std::string> argument = match_route(route, request);
     if (!argument) continue;
@@ -108,16 +104,25 @@ ApiResult route_request(ApiBackend& backend, const HttpRequest& request) {
       fmt::format("the API has no {} /{}", request.method, fmt::join(request.path, "/")));
 }
 
-HttpResponse handle_request(ApiBackend& backend, const HttpRequest& request) {
-  ApiResult result = route_request(backend, request);
+HttpResponse create_response(ApiBackend& backend, const HttpRequest& request) {
+  if (request.method == "GET" && request.path.size() <= 1) {
+    const std::string name = request.path.empty() ? "index.html" : request.path[0];
+    if (std::optional<HttpResponse> response = serve_public_resource(backend, name))
+      return *std::move(response);
+  }
+  const Timestamp start_time = backend.node.loop.get_monotonic_time();
+  const StatusOr<pb::Token> token = authenticate_request(backend, request);
+  ApiResult result = token.ok() ? route_request(backend, request, *token, start_time) : token.status();
   HttpResponse response = result.ok() ? std::move(*result) : make_error_response(result.status());
-  ++backend.counters.request_count;
   if (!result.ok() && response.status == 503) ++backend.counters.unavailable_count;
+  response.is_authenticated = token.ok();
+  return response;
+}
+
+HttpResponse handle_request(ApiBackend& backend, const HttpRequest& request) {
+  HttpResponse response = create_response(backend, request);
+  ++backend.counters.request_count;
   if (response.status == 401) response.headers["WWW-Authenticate"] = "Bearer";
-  response.headers["Cache-Control"] = "no-store";
-  response.headers["Content-Security-Policy"] =
-      "default-src 'self'; media-src blob:; base-uri 'none'; frame-ancestors 'none'";
-  response.headers["X-Content-Type-Options"] = "nosniff";
   return response;
 }
 
@@ -127,7 +132,8 @@ StatusOr<std::unique_ptr<ApiServer>> start_api_server(ApiOptions options, NodeCo
                                                       IndexClient& index, StoreClient& store) {
   const std::shared_ptr<ApiBackend> backend(
       new ApiBackend{context, index, store, TokenStore(index, options.admin_token_hash),
-                     std::counting_semaphore<>(options.max_download_count)});
+                     DownloadBudget(options.max_download_count, options.download_memory_allowance,
+                                    options.shared_download_memory_size)});
   return start_https_server(
       options, [backend](const HttpRequest& request) { return handle_request(*backend, request); });
 }

@@ -18,8 +18,13 @@ struct ApiOptions {
   std::string admin_token_hash;
   // A connection that has not delivered a whole request in this time is closed.
   Duration request_timeout = 5 * kSecond;
+  // Of the connections whose request is not being answered. One more evicts one of them.
+  size_t max_waiting_connection_count = 2048;
   // Requests that read packets beyond this many at a time are refused at once.
   size_t max_download_count = 64;
+  // So are those that need more memory than their own allowance plus what is left of the shared size.
+  size_t download_memory_allowance = size_t{8} << 20;
+  size_t shared_download_memory_size = size_t{1} << 30;
 };
 
 // The HTTPS API and the web page, on their own threads. The destructor stops them and waits for requests in

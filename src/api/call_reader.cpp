@@ -1,7 +1,10 @@
 #include "api/call_reader.h"
 
+#include <set>
+
 #include "api/http_message.h"
 #include "codec/block.h"
+#include "dump/reduced_fragment.h"
 #include "dump/track_selector.h"
 
 namespace callcap {
@@ -15,25 +18,62 @@ constexpr size_t kMaxReadAheadSliceCount = 256;
 constexpr size_t kMaxReadAheadStoredSize = size_t{12} << 20;
 constexpr size_t kMaxDecodeAheadSliceCount = 16;
 constexpr size_t kMaxDecodeAheadStoredSize = size_t{2} << 20;
+// A decoded packet's record and merge entry, and what its payload takes beyond its stored size.
+constexpr size_t kDecodedPacketOverhead = 200;
+constexpr int kMaxRetryCount = 3;
+constexpr Duration kRetryDelay = 500 * kMillisecond;
 
-Task<StatusOr<Fragments>> decode_fragments(EventLoop& loop, Future<StatusOr<SharedBytes>> read) {
+size_t estimate_memory(const std::deque<pb::Manifest>& slices) {
+  size_t total_stored_size = 0;
+  size_t max_stored_size = 1;
+  size_t max_decoded_size = 0;
+  for (const pb::Manifest& slice : slices) {
+    size_t size = 0;
+    for (const auto& [id, location] : list_blocks(slice)) size += location.size();
+    total_stored_size += size;
+    max_stored_size = std::max(max_stored_size, size);
+    for (const pb::Record& record : slice.fragments()) {
+      for (const uint32_t count : record.fragment().track_packet_counts())
+        size += count * kDecodedPacketOverhead;
+    }
+    max_decoded_size = std::max(max_decoded_size, size);
+  }
+  const size_t ahead_count =
+      std::min(kMaxDecodeAheadSliceCount, kMaxDecodeAheadStoredSize / max_stored_size + 1);
+  // The consumer's batches hold as many slices as are decoded ahead, and its merge holds two.
+  const size_t decoded_count = std::min(slices.size(), 2 * ahead_count + 2);
+  return std::min(total_stored_size, kMaxReadAheadStoredSize + max_stored_size) +
+         decoded_count * max_decoded_size;
+}
+
+bool is_transient(const Status& status) {
+  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsResourceExhausted(status);
+}
+
+Task<StatusOr<Fragments>> decode_fragments(EventLoop& loop, Future<StatusOr<SharedBytes>> read,
+                                           pb::BlockLocation::Content content) {
   co_await read.wait_until_ready();
-  CO_ASSIGN_OR_RETURN(const SharedBytes block, std::move(read.get_value()));
-  co_return co_await run_in_worker(loop, WorkerPool::kQuery, [&] { return decode_block(block.get_view()); });
+  CO_ASSIGN_OR_RETURN(const SharedBytes block, read.get_value());
+  co_return co_await run_in_worker(loop, WorkerPool::kQuery, [&]() -> StatusOr<Fragments> {
+    ASSIGN_OR_RETURN(Fragments fragments, decode_block(block.get_view()));
+    if (content == pb::BlockLocation::COMPLETE) return fragments;
+    for (Fragment& fragment : fragments) RETURN_IF_ERROR(restore_frame_sizes(fragment));
+    return fragments;
+  });
 }
 
 // An unreadable block does no harm if others hold its tracks, as after a recovery or for a kept call.
-Task<StatusOr<Fragments>> decode_slice(EventLoop& loop, pb::Manifest slice,
+Task<StatusOr<Fragments>> decode_slice(EventLoop& loop, std::shared_ptr<const pb::Manifest> slice,
                                        std::vector<Future<StatusOr<SharedBytes>>> blocks) {
   Fragments fragments;
   Status read_status;
-  for (const auto& read : blocks) {
-    StatusOr<Fragments> block = co_await decode_fragments(loop, read);
+  for (size_t index = 0; const auto& [id, location] : list_blocks(*slice)) {
+    StatusOr<Fragments> block = co_await decode_fragments(loop, blocks[index++], location.content());
     read_status.Update(block.status());
     if (block.ok()) std::ranges::move(*block, std::back_inserter(fragments));
   }
-  if (!read_status.ok() && (fragments.empty() || !TrackSelector(slice).select_tracks(fragments).ok())) {
-    co_return to_unavailable(add_context(read_status, "cannot read the call's packets"));
+  if (!read_status.ok() && (fragments.empty() || !TrackSelector(*slice).select_tracks(fragments).ok())) {
+    co_return read_status;
   }
   co_return fragments;
 }
@@ -54,19 +94,24 @@ CallReader::CallReader(EventLoop& loop, StoreClient& store, const pb::Manifest& 
     pb::Manifest& unread = unread_slices_.emplace_back();
     for (const pb::Record* record : records) *unread.add_fragments() = *record;
   }
+  memory_estimate_ = estimate_memory(unread_slices_);
+}
+
+CallReader::SliceRead CallReader::start_slice_read(pb::Manifest slice) {
+  SliceRead read{std::move(slice)};
+  for (const auto& [id, location] : list_blocks(read.slice)) {
+    read.stored_size += location.size();
+    read.blocks.push_back(start_task(loop_, store_.read_block(location)));
+  }
+  return read;
 }
 
 void CallReader::start_reads() {
   if (reads_.size() > kMaxReadAheadSliceCount / 2 || read_ahead_size_ > kMaxReadAheadStoredSize / 2) return;
   while (!unread_slices_.empty() && reads_.size() < kMaxReadAheadSliceCount &&
          read_ahead_size_ < kMaxReadAheadStoredSize) {
-    SliceRead& read = reads_.emplace_back(SliceRead{std::move(unread_slices_.front())});
+    read_ahead_size_ += reads_.emplace_back(start_slice_read(std::move(unread_slices_.front()))).stored_size;
     unread_slices_.pop_front();
-    for (const auto& [id, location] : list_blocks(read.slice)) {
-      read.stored_size += location.size();
-      read.blocks.push_back(start_task(loop_, store_.read_block(location)));
-    }
-    read_ahead_size_ += read.stored_size;
   }
 }
 
@@ -77,26 +122,69 @@ void CallReader::start_decoding() {
     reads_.pop_front();
     read_ahead_size_ -= stored_size;
     decode_ahead_size_ += stored_size;
+    const auto records = std::make_shared<const pb::Manifest>(std::move(slice));
     decodings_.push_back(
-        {start_task(loop_, decode_slice(loop_, std::move(slice), std::move(blocks))), stored_size});
+        {records, start_task(loop_, decode_slice(loop_, records, std::move(blocks))), stored_size});
   }
 }
 
+std::vector<CallReader::SliceRead> CallReader::list_first_segment_reads() const {
+  std::vector<SliceRead> first_reads;
+  std::set<uint64_t> segment_ids;
+  for (const SliceRead& read : reads_) {
+    const size_t known_count = segment_ids.size();
+    for (const pb::Record& record : read.slice.fragments())
+      segment_ids.insert(record.fragment().location().segment_id());
+    if (segment_ids.size() > known_count) first_reads.push_back(read);
+  }
+  return first_reads;
+}
+
+Task<Status> CallReader::check_reads(std::vector<SliceRead> reads) {
+  for (const SliceRead& read : reads) {
+    bool has_failed = false;
+    for (const auto& block : read.blocks) {
+      co_await block.wait_until_ready();
+      has_failed |= !block.get_value().ok();
+    }
+    if (!has_failed) continue;
+    const auto slice = std::make_shared<const pb::Manifest>(read.slice);
+    CO_RETURN_IF_ERROR((co_await decode_slice(loop_, slice, read.blocks)).status());
+  }
+  co_return absl::OkStatus();
+}
+
 Task<StatusOr<Fragments>> CallReader::read_next_slice() {
+  StatusOr<Fragments> fragments = co_await read_with_retries();
+  if (fragments.ok()) co_return fragments;
+  has_failed_ = true;
+  co_return to_unavailable(add_context(fragments.status(), "cannot read the call's packets"));
+}
+
+Task<StatusOr<Fragments>> CallReader::read_with_retries() {
   start_reads();
+  std::vector<SliceRead> first_reads;
+  if (!has_returned_slice_) first_reads = list_first_segment_reads();
   start_decoding();
+  CO_RETURN_IF_ERROR(co_await check_reads(std::move(first_reads)));
   const SliceDecoding decoding = std::move(decodings_.front());
   decodings_.pop_front();
   decode_ahead_size_ -= decoding.stored_size;
   co_await decoding.fragments.wait_until_ready();
-  co_return std::move(decoding.fragments.get_value());
+  StatusOr<Fragments> fragments = std::move(decoding.fragments.get_value());
+  const int retry_limit = std::exchange(has_returned_slice_, true) ? kMaxRetryCount : 0;
+  for (int retry = 0; retry < retry_limit && is_transient(fragments.status()); ++retry) {
+    co_await sleep_for(loop_, loop_.generate_random() % (kRetryDelay << retry));
+    fragments = co_await decode_slice(loop_, decoding.slice, start_slice_read(*decoding.slice).blocks);
+  }
+  co_return fragments;
 }
 
 Task<CallReader::SliceBatch> CallReader::read_slice_batch() {
   SliceBatch batch;
   do {
     batch.push_back(co_await read_next_slice());
-  } while (batch.size() < kMaxDecodeAheadSliceCount / 2 && !decodings_.empty() &&
+  } while (!has_failed_ && batch.size() < kMaxDecodeAheadSliceCount / 2 && !decodings_.empty() &&
            decodings_.front().fragments.is_ready());
   co_return batch;
 }

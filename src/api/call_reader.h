@@ -3,18 +3,13 @@
 #include <deque>
 
 #include "proto/manifest.pb.h"
+#include "records/block_id.h"
 #include "runtime/synchronization.h"
 #include "store/store_client.h"
 
 namespace callcap {
 
 // The segment, the stripe and the offset in it.
-using BlockId = std::tuple<uint64_t, uint64_t, uint32_t>;
-
-inline BlockId get_block_id(const pb::BlockLocation& location) {
-  return {location.segment_id(), location.stripe_offset(), location.offset()};
-}
-
 std::map<BlockId, pb::BlockLocation> list_blocks(const pb::Manifest& manifest);
 
 // Reads and decodes the blocks of a call in parallel, a bounded distance ahead of its consumer. Its tasks run
@@ -32,9 +27,14 @@ class CallReader {
   // With `signaling_only`, skips the slices that have no signaling.
   CallReader(EventLoop& loop, StoreClient& store, const pb::Manifest& manifest, bool signaling_only = false);
 
-  bool is_finished() const { return unread_slices_.empty() && reads_.empty() && decodings_.empty(); }
+  bool is_finished() const {
+    return has_failed_ || (unread_slices_.empty() && reads_.empty() && decodings_.empty());
+  }
+  // The peak memory of reading the call and merging its packets.
+  size_t get_memory_estimate() const { return memory_estimate_; }
   // Returns fragments that hold every listed track of the next slice, or Unavailable. Requires
-  // !is_finished().
+  // !is_finished(). The first slice fails if any segment within the read-ahead is unreadable. After it, a
+  // response has begun, so transient failures are retried.
   Task<StatusOr<std::vector<Fragment>>> read_next_slice();
   // Returns the results of read_next_slice for the next slice and for a few more that are already decoded. A
   // consumer on another thread then waits for the event loop less often.
@@ -47,12 +47,18 @@ class CallReader {
     size_t stored_size = 0;
   };
   struct SliceDecoding {
+    std::shared_ptr<const pb::Manifest> slice;
     Future<StatusOr<std::vector<Fragment>>> fragments;
     size_t stored_size;
   };
 
+  SliceRead start_slice_read(pb::Manifest slice);
   void start_reads();
   void start_decoding();
+  // Returns the started reads that are the first of a segment.
+  std::vector<SliceRead> list_first_segment_reads() const;
+  Task<Status> check_reads(std::vector<SliceRead> reads);
+  Task<StatusOr<std::vector<Fragment>>> read_with_retries();
 
   EventLoop& loop_;
   StoreClient& store_;
@@ -61,6 +67,9 @@ class CallReader {
   size_t read_ahead_size_ = 0;
   std::deque<SliceDecoding> decodings_;
   size_t decode_ahead_size_ = 0;
+  size_t memory_estimate_ = 0;
+  bool has_returned_slice_ = false;
+  bool has_failed_ = false;
 };
 
 }  // namespace callcap

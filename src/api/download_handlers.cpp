@@ -6,9 +6,12 @@
 #include "api/call_reader.h"
 #include "api/handlers.h"
 #include "base/time_units.h"
+#include "dump/dtmf_lister.h"
 #include "dump/dump_writer.h"
+#include "dump/key_masker.h"
 #include "dump/ladder_builder.h"
 #include "dump/wav_writer.h"
+#include "manifest/media_expiry.h"
 
 namespace callcap {
 namespace {
@@ -16,7 +19,7 @@ namespace {
 constexpr Duration kSlowStartDuration = 500 * kMillisecond;
 constexpr Duration kSlowReadDuration = 5 * kSecond;
 
-// The packets of one call on their way to one client. Holds one of the backend's download slots.
+// The packets of one call on their way to one client. Holds a reservation of the download budget.
 class Download {
  public:
   // Returns once the request is in the audit log and the first slice is read, so that most failures are
@@ -24,14 +27,15 @@ class Download {
   static StatusOr<std::shared_ptr<Download>> start_download(const ApiRequest& request,
                                                             std::string_view action, pb::Manifest manifest,
                                                             bool signaling_only) {
-    if (!request.backend.download_slots.try_acquire()) {
+    CallReader reader(request.backend.node.loop, request.backend.store, manifest, signaling_only);
+    if (!request.backend.download_budget.try_reserve(reader.get_memory_estimate())) {
       return absl::UnavailableError(
           fmt::format("node {} is at its limit of concurrent fetches: retry, or use another node",
                       request.backend.node.name));
     }
     const EventLoop& loop = request.backend.node.loop;
     const Timestamp lookup_end = loop.get_monotonic_time();
-    std::shared_ptr<Download> download(new Download(request.backend, std::move(manifest), signaling_only));
+    std::shared_ptr<Download> download(new Download(request.backend, std::move(manifest), std::move(reader)));
     RETURN_IF_ERROR(request.write_audit_entry(action, download->manifest_.id()));
     const Timestamp audit_end = loop.get_monotonic_time();
     download->advance_batch();
@@ -48,7 +52,7 @@ class Download {
 
   ~Download() {
     if (next_batch_.valid()) next_batch_.wait();
-    backend_.download_slots.release();
+    backend_.download_budget.release_reservation(reader_.get_memory_estimate());
     ++backend_.counters.download_count;
     if (read_duration_ > kSlowReadDuration) ++backend_.counters.slow_download_count;
   }
@@ -70,10 +74,8 @@ class Download {
   }
 
  private:
-  Download(ApiBackend& backend, pb::Manifest manifest, bool signaling_only)
-      : backend_(backend),
-        manifest_(std::move(manifest)),
-        reader_(backend.node.loop, backend.store, manifest_, signaling_only) {
+  Download(ApiBackend& backend, pb::Manifest manifest, CallReader reader)
+      : backend_(backend), manifest_(std::move(manifest)), reader_(std::move(reader)) {
     request_next_batch();
   }
 
@@ -115,6 +117,26 @@ HttpResponse make_file_response(const pb::Manifest& manifest, std::string_view e
                       {"Callcap-Gap-Count", std::to_string(manifest.gaps_size())}}};
 }
 
+void set_capture_body(HttpResponse& response, const std::shared_ptr<Download>& download,
+                      const DumpOptions& options) {
+  response.headers["Server-Timing"] = download->get_timing();
+  response.write_body = [download, options](const HttpResponse::Sink& sink) {
+    DumpWriter writer(download->get_manifest(), options, sink);
+    RETURN_IF_ERROR(download->feed_slices(writer));
+    return writer.finish_dump();
+  };
+}
+
+Status remove_expired_audio(pb::Manifest& manifest) {
+  if (list_reduced_slices(manifest).empty()) return absl::OkStatus();
+  remove_media_tracks(manifest, pb::BlockLocation::RTP_HEADERS);
+  for (const pb::Record& record : manifest.fragments()) {
+    if (std::ranges::any_of(record.fragment().track_keys(), [](uint32_t key) { return key % 2 == 0; }))
+      return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError("the call has no audio: its media payloads are past their retention");
+}
+
 }  // namespace
 
 ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
@@ -123,20 +145,46 @@ ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
   DumpOptions options{.format = is_pcap ? DumpOptions::Format::kPcap : DumpOptions::Format::kPcapng};
   ASSIGN_OR_RETURN(options.deduplicate, request.http.get_flag("deduplicate"));
   ASSIGN_OR_RETURN(options.signaling_only, request.http.get_flag("signaling_only"));
-  options.signaling_only |= request.token.scope() < pb::Token::MEDIA;
+  ASSIGN_OR_RETURN(options.omits_payload, request.http.get_flag("no_payload"));
+  if (const std::string peer = request.http.get_parameter("peer"); !peer.empty()) {
+    ASSIGN_OR_RETURN(options.peer, parse_ip_prefix(peer));
+  }
+  options.is_provisional = manifest.state() == pb::Manifest::NOT_YET_SEALED;
+  options.masks_keys = request.token.scope() < pb::Token::MEDIA;
+  options.signaling_only |= options.masks_keys;
 
-  HttpResponse response = make_file_response(
-      manifest, extension, is_pcap ? "application/vnd.tcpdump.pcap" : "application/x-pcapng");
-  response.headers["Callcap-Content"] = options.signaling_only ? "signaling" : "all";
+  // Classic pcap has no comment, so its name is the only mark of a partial file.
+  std::string mark = options.peer || options.omits_payload ? "partial" : "";
+  if (options.is_provisional) mark += mark.empty() ? "provisional" : ".provisional";
+  HttpResponse response =
+      make_file_response(manifest, mark.empty() ? extension : mark + '.' + extension,
+                         is_pcap ? "application/vnd.tcpdump.pcap" : "application/x-pcapng");
+  response.headers["Callcap-Content"] = !mark.empty() ? mark : options.signaling_only ? "signaling" : "all";
   ASSIGN_OR_RETURN(auto download,
                    Download::start_download(request, options.signaling_only ? "fetch_signaling" : "fetch",
                                             std::move(manifest), options.signaling_only));
-  response.headers["Server-Timing"] = download->get_timing();
-  response.write_body = [download, options](const HttpResponse::Sink& sink) {
-    DumpWriter writer(download->get_manifest(), options, sink);
-    RETURN_IF_ERROR(download->feed_slices(writer));
-    return writer.finish_dump();
-  };
+  set_capture_body(response, download, options);
+  return response;
+}
+
+ApiResult download_withheld_packets(const ApiRequest& request, pb::Manifest manifest) {
+  ASSIGN_OR_RETURN(const bool omits_payload, request.http.get_flag("no_payload"));
+  if (omits_payload || !request.http.get_parameter("peer").empty())
+    return absl::InvalidArgumentError("peer and no_payload do not apply to withheld packets");
+  DumpOptions options{.is_withheld = true};
+  ASSIGN_OR_RETURN(options.deduplicate, request.http.get_flag("deduplicate"));
+  ApiBackend& backend = request.backend;
+  const auto fragments = backend.run_on_loop([&] { return backend.index.find_withheld_fragments(manifest); });
+  RETURN_IF_ERROR(to_unavailable(fragments.status()));
+  manifest.mutable_fragments()->Assign(fragments->begin(), fragments->end());
+  skip_expired_blocks(manifest, std::bind_front(&ClusterClock::subtract_elapsed_time, &backend.node.clock));
+  report_expired_media(manifest);
+
+  HttpResponse response = make_file_response(manifest, request.http.path.back(), "application/x-pcapng");
+  response.headers["Callcap-Content"] = "withheld";
+  ASSIGN_OR_RETURN(auto download, Download::start_download(request, "fetch_withheld", std::move(manifest),
+                                                           /*signaling_only=*/false));
+  set_capture_body(response, download, options);
   return response;
 }
 
@@ -152,11 +200,29 @@ ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest) {
   });
   RETURN_IF_ERROR(download->feed_slices(merger));
   RETURN_IF_ERROR(merger.finish_merge());
-  return make_json_response(ladder.finish_ladder());
+  nlohmann::ordered_json body = ladder.finish_ladder();
+  if (request.token.scope() < pb::Token::MEDIA) {
+    for (auto& message : body["messages"])
+      message["text"] = mask_media_keys(message["text"].get<std::string>());
+  }
+  return make_json_response(body);
+}
+
+ApiResult list_dtmf_events(const ApiRequest& request, pb::Manifest manifest) {
+  const bool has_expired_payloads = !list_reduced_slices(manifest).empty();
+  remove_media_tracks(manifest, pb::BlockLocation::RTP_HEADERS);
+  ASSIGN_OR_RETURN(auto download, Download::start_download(request, "fetch_dtmf", std::move(manifest),
+                                                           /*signaling_only=*/false));
+  DtmfLister lister(download->get_manifest());
+  RETURN_IF_ERROR(download->feed_slices(lister));
+  ASSIGN_OR_RETURN(auto body, lister.finish_list());
+  if (has_expired_payloads) body["has_expired_payloads"] = true;
+  return make_json_response(body);
 }
 
 ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest) {
   ASSIGN_OR_RETURN(const uint32_t hop_number, request.http.get_integer("hop", 1, UINT16_MAX, 0));
+  RETURN_IF_ERROR(remove_expired_audio(manifest));
   ASSIGN_OR_RETURN(const std::vector<int> hops, select_audio_hops(manifest, hop_number));
   HttpResponse response = make_file_response(manifest, "wav", "audio/wav");
   ASSIGN_OR_RETURN(auto download, Download::start_download(request, "fetch_audio", std::move(manifest),

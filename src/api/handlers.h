@@ -1,19 +1,17 @@
 #pragma once
 
-#include <semaphore>
-
 #include "api/api_server.h"
+#include "api/call_lookup.h"
+#include "api/download_budget.h"
 #include "api/http_message.h"
 #include "api/token_store.h"
 #include "runtime/blocking_wait.h"
 
-// The handlers of authenticated requests. They run on connection threads and block on the event loop.
+// The handlers of authenticated requests. They run on request threads and block on the event loop.
 namespace callcap {
 
 inline constexpr uint32_t kDefaultPageSize = 50;
 inline constexpr uint32_t kMaxPageSize = 1000;
-// A healthy node's coverage trails the present by a slice and the time that it takes to store it.
-inline constexpr Duration kMaxNormalIndexLag = 20 * kSecond;
 
 struct ApiCounters {
   std::atomic<uint64_t> request_count;
@@ -29,7 +27,7 @@ struct ApiBackend {
   IndexClient& index;
   StoreClient& store;
   TokenStore tokens;
-  std::counting_semaphore<> download_slots;
+  DownloadBudget download_budget;
   ApiCounters counters;
 
   // Calls `create_task` on the event loop and blocks until the task has finished.
@@ -62,9 +60,15 @@ using CallHandler = ApiResult (*)(const ApiRequest&, pb::Manifest);
 // state.
 ApiResult handle_call_request(const ApiRequest& request, CallHandler handler);
 
+// Copies the blocks of a sealed call to segments that never expire, and exempts its records from retention.
+Task<Status> copy_and_keep_call(EventLoop& loop, IndexClient& index, StoreClient& store,
+                                pb::Manifest manifest);
+
 ApiResult get_manifest(const ApiRequest& request, pb::Manifest manifest);
 ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest);
+ApiResult download_withheld_packets(const ApiRequest& request, pb::Manifest manifest);
 ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest);
+ApiResult list_dtmf_events(const ApiRequest& request, pb::Manifest manifest);
 ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest);
 ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest);
 ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest);

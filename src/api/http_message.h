@@ -36,6 +36,8 @@ struct HttpResponse {
   // If set, it produces the body. After an error the connection closes without the last chunk, which every
   // HTTP client reports as a failure.
   std::function<Status(const Sink&)> write_body;
+  // The request had a valid token. Only then may `write_body` be set, or a thread wait for the client.
+  bool is_authenticated = false;
 };
 
 HttpResponse make_json_response(const nlohmann::ordered_json& body, int status = 200);

@@ -1,100 +1,93 @@
 #include "api/https_connection.h"
 
-#include <poll.h>
+#include <sys/socket.h>
+
+#include "runtime/socket.h"
 
 namespace callcap {
 namespace {
 
-// Long enough for Wireshark to start at the other end of a pipe.
-constexpr std::chrono::milliseconds kWriteTimeout = std::chrono::seconds(30);
-constexpr std::chrono::milliseconds kCloseTimeout{250};
-// Without it, every 16 KiB TLS record costs a system call and a wakeup of the client.
-constexpr long kWriteBufferSize = 272 << 10;
+constexpr size_t kReadSize = size_t{16} << 10;
 
 }  // namespace
 
-HttpsConnection::HttpsConnection(FileDescriptor socket, SSL_CTX& context, int stop_event)
-    : socket_(std::move(socket)), stop_event_(stop_event), session_(SSL_new(&context)) {
-  const int timeout_ms = kWriteTimeout.count();
-  setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
-  BIO* input = BIO_new_socket(socket_.get(), BIO_NOCLOSE);
-  BIO* buffer = BIO_new(BIO_f_buffer());
-  CALLCAP_CHECK(session_ && input && buffer && BIO_set_write_buffer_size(buffer, kWriteBufferSize) == 1 &&
-                BIO_up_ref(input) == 1);
-  SSL_set_bio(session_.get(), input, BIO_push(buffer, input));
-  SSL_set_accept_state(session_.get());
-}
+HttpsConnection::HttpsConnection(FileDescriptor socket, SSL_CTX& context)
+    : socket_(std::move(socket), context), client_address_(get_peer_address(socket_.get_descriptor())) {}
 
-void HttpsConnection::start_request(std::chrono::microseconds timeout, size_t max_size) {
-  request_deadline_ = Deadline::clock::now() + timeout;
-  remaining_request_size_ = max_size;
-}
-
-void HttpsConnection::close_gracefully() {
-  if (has_failed_) return;
-  SSL_shutdown(session_.get());
-  shutdown(socket_.get(), SHUT_WR);
-  const Deadline deadline = Deadline::clock::now() + kCloseTimeout;
-  char discarded[16384];
-  while (wait_for_socket(POLLIN, deadline) && recv(socket_.get(), discarded, sizeof(discarded), 0) > 0) {
+void HttpsConnection::advance_state() {
+  while (state_ != State::kHasRequest && state_ != State::kClosed) {
+    const StatusOr<bool> has_progress = state_ == State::kReceiving ? receive_request()
+                                        : state_ == State::kSending ? send_output()
+                                                                    : discard_input();
+    if (!has_progress.ok()) state_ = State::kClosed;
+    if (!has_progress.value_or(false)) return;
   }
 }
 
-bool HttpsConnection::wait_for_socket(short events, Deadline deadline) const {
-  pollfd descriptors[] = {{socket_.get(), events}, {stop_event_, POLLIN}};
-  while (descriptors[0].revents == 0) {
-    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Deadline::clock::now());
-    if (timeout.count() <= 0) return false;
-    poll(descriptors, std::size(descriptors), static_cast<int>(timeout.count()));
-    if (descriptors[1].revents != 0) return false;
+uint32_t HttpsConnection::get_awaited_events() const {
+  return state_ == State::kClosing ? uint32_t{EPOLLIN} : socket_.get_awaited_events();
+}
+
+StatusOr<bool> HttpsConnection::receive_request() {
+  const size_t terminator_offset = input_.find(kHeadTerminator, searched_size_);
+  const bool is_complete = terminator_offset != std::string::npos;
+  if (!is_complete && input_.size() <= kMaxRequestHeadSize) {
+    searched_size_ = input_.size() - std::min(input_.size(), kHeadTerminator.size());
+    char buffer[kReadSize];
+    ASSIGN_OR_RETURN(const size_t size, socket_.try_read(buffer, sizeof(buffer)));
+    input_.append(buffer, size);
+    return size > 0;
+  }
+
+  const size_t head_size = is_complete ? terminator_offset + kHeadTerminator.size() : input_.size();
+  auto result = parse_request_head(std::string_view(input_).substr(0, head_size));
+  input_.erase(0, head_size);
+  searched_size_ = 0;
+  if (const auto* refusal = std::get_if<HttpResponse>(&result)) {
+    queue_response(*refusal);
+  } else {
+    request_ = std::get<ParsedRequest>(std::move(result));
+    request_.request.client_address = format_ip_address(client_address_);
+    state_ = State::kHasRequest;
   }
   return true;
 }
 
-template <typename Operation>
-ssize_t HttpsConnection::run_tls_operation(Operation operation, Deadline deadline) {
-  while (!has_failed_) {
-    const int result = operation();
-    if (result > 0) return result;
-    const int error = SSL_get_error(session_.get(), result);
-    ERR_clear_error();
-    const bool would_block = error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE;
-    has_failed_ = !would_block || !wait_for_socket(error == SSL_ERROR_WANT_READ ? POLLIN : POLLOUT, deadline);
+void HttpsConnection::queue_response(const HttpResponse& response) {
+  is_authenticated_ = false;
+  output_ = format_response_head(response, request_.format.is_persistent);
+  if (!request_.format.omits_body) output_ += response.body;
+  sent_size_ = 0;
+  state_ = State::kSending;
+}
+
+StatusOr<bool> HttpsConnection::send_output() {
+  ASSIGN_OR_RETURN(const size_t size, socket_.try_write(std::string_view(output_).substr(sent_size_)));
+  sent_size_ += size;
+  if (sent_size_ == output_.size()) end_request();
+  return size > 0;
+}
+
+void HttpsConnection::finish_response(const Status& status) {
+  is_authenticated_ = true;
+  if (status.ok()) {
+    end_request();
+  } else {
+    state_ = State::kClosed;
   }
-  return -1;
 }
 
-ssize_t HttpsConnection::read(char* destination, size_t size) {
-  if (remaining_request_size_ == 0) return -1;
-  const auto allowed_size = static_cast<int>(std::min(size, remaining_request_size_));
-  const ssize_t result = run_tls_operation(
-      [&] { return SSL_read(session_.get(), destination, allowed_size); }, request_deadline_);
-  if (result > 0) remaining_request_size_ -= result;
-  return result;
+void HttpsConnection::end_request() {
+  const bool is_persistent = std::exchange(request_, {}).format.is_persistent;
+  if (!is_persistent) socket_.shut_down_output();
+  state_ = is_persistent ? State::kReceiving : State::kClosing;
 }
 
-ssize_t HttpsConnection::write(const char* source, size_t size) {
-  const Deadline deadline = Deadline::clock::now() + kWriteTimeout;
-  return run_tls_operation([&] { return SSL_write(session_.get(), source, static_cast<int>(size)); },
-                           deadline);
-}
-
-void HttpsConnection::flush_output() {
-  const Deadline deadline = Deadline::clock::now() + kWriteTimeout;
-  BIO* buffer = SSL_get_wbio(session_.get());
-  while (!has_failed_ && BIO_flush(buffer) <= 0)
-    has_failed_ = !BIO_should_retry(buffer) || !wait_for_socket(POLLOUT, deadline);
-}
-
-void HttpsConnection::get_remote_ip_and_port(std::string& address, int& /*port*/) const {
-  sockaddr_storage storage{};
-  auto* peer = reinterpret_cast<sockaddr*>(&storage);
-  socklen_t size = sizeof(storage);
-  char text[NI_MAXHOST];
-  if (getpeername(socket_.get(), peer, &size) == 0 &&
-      getnameinfo(peer, size, text, sizeof(text), nullptr, 0, NI_NUMERICHOST) == 0) {
-    address = text;
-  }
+StatusOr<bool> HttpsConnection::discard_input() {
+  char buffer[kReadSize];
+  const ssize_t size = recv(socket_.get_descriptor(), buffer, sizeof(buffer), 0);
+  if (size == 0 || (size < 0 && errno != EAGAIN)) return absl::UnavailableError("the connection is closed");
+  return false;  // One read for each event, so that a fast sender cannot occupy the thread.
 }
 
 }  // namespace callcap

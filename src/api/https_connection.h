@@ -1,50 +1,58 @@
 #pragma once
 
-#include <httplib.h>
-
-#include <chrono>
-
-#include "base/file_descriptor.h"
-#include "runtime/openssl.h"
+#include "api/http_codec.h"
+#include "base/address.h"
+#include "runtime/tls_socket.h"
 
 namespace callcap {
 
-// An accepted TLS connection on which each request has a deadline and a size limit. One thread uses it.
-class HttpsConnection final : public httplib::Stream {
+// The steps of an accepted connection that never block. One thread uses it at a time.
+class HttpsConnection {
  public:
-  // Every wait ends as soon as `stop_event` is readable.
-  HttpsConnection(FileDescriptor socket, SSL_CTX& context, int stop_event);
+  enum class State {
+    kReceiving,   // The TLS handshake or a request.
+    kHasRequest,  // Until queue_response or finish_response.
+    kSending,     // The response of queue_response.
+    kClosing,     // Input is discarded until the client closes, because a reset could destroy the response.
+    kClosed,
+  };
 
-  // Starts the deadline and the size limit for the next request. The first one includes the TLS handshake.
-  void start_request(std::chrono::microseconds timeout, size_t max_size);
-  // Sends what write() has buffered.
-  void flush_output();
-  // Closes the connection without a reset, which could discard the response.
-  void close_gracefully();
+  HttpsConnection(FileDescriptor socket, SSL_CTX& context);
 
-  ssize_t read(char* destination, size_t size) override;
-  ssize_t write(const char* source, size_t size) override;
-  bool is_readable() const override { return !has_failed_; }
-  bool is_writable() const override { return !has_failed_; }
-  void get_remote_ip_and_port(std::string& address, int& port) const override;
-  void get_local_ip_and_port(std::string& /*address*/, int& /*port*/) const override {}
-  // httplib uses this only to refuse descriptors that select() cannot handle, and this class uses poll().
-  socket_t socket() const override { return 0; }
+  // Continues until the socket must have get_awaited_events(), or the state is kHasRequest or kClosed.
+  void advance_state();
+  State get_state() const { return state_; }
+  uint32_t get_awaited_events() const;
+
+  const IpAddress& get_client_address() const { return client_address_; }
+  TlsSocket& get_socket() { return socket_; }
+  // True if the latest request had a valid token.
+  bool is_authenticated() const { return is_authenticated_; }
+
+  // These require kHasRequest.
+  const ParsedRequest& get_request() const { return request_; }
+  // Leaves the sending of `response`, which has no write_body, to advance_state.
+  void queue_response(const HttpResponse& response);
+  // Takes the result of writing the response to an authenticated request to get_socket().
+  void finish_response(const Status& status);
 
  private:
-  using Deadline = std::chrono::steady_clock::time_point;
+  // These return false if the socket would block.
+  StatusOr<bool> receive_request();
+  StatusOr<bool> send_output();
+  StatusOr<bool> discard_input();
 
-  bool wait_for_socket(short events, Deadline deadline) const;
-  // Repeats the SSL_read or SSL_write `operation` until it makes progress. Returns -1 on failure.
-  template <typename Operation>
-  ssize_t run_tls_operation(Operation operation, Deadline deadline);
+  void end_request();
 
-  FileDescriptor socket_;
-  int stop_event_;
-  OpenSslPointer<SSL, SSL_free> session_;
-  Deadline request_deadline_;
-  size_t remaining_request_size_ = 0;
-  bool has_failed_ = false;
+  TlsSocket socket_;
+  IpAddress client_address_;
+  State state_ = State::kReceiving;
+  bool is_authenticated_ = false;
+  std::string input_;
+  size_t searched_size_ = 0;  // No kHeadTerminator starts in this prefix of `input_`.
+  ParsedRequest request_;
+  std::string output_;
+  size_t sent_size_ = 0;
 };
 
 }  // namespace callcap

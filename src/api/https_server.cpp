@@ -1,24 +1,29 @@
 #include "api/https_server.h"
 
-#include <absl/strings/str_split.h>
-#include <poll.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
 
 #include <csignal>
 
+#include "api/eviction_order.h"
 #include "api/https_connection.h"
-#include "api/zstd_writer.h"
+#include "api/response_writer.h"
 #include "base/tls_groups.h"
 #include "runtime/socket.h"
-#include "runtime/thread_pool.h"
 #include "runtime/tls_handshake.h"
 
 namespace callcap {
 namespace {
 
-constexpr size_t kMaxConnectionCount = 512;
-constexpr size_t kMaxRequestSize = size_t{32} << 10;
+using State = HttpsConnection::State;
+
+constexpr size_t kMaxHandlerCount = 512;
+// Long enough for Wireshark to start at the other end of a pipe.
+constexpr Duration kResponseTimeout = 30 * kSecond;
+constexpr Duration kCloseTimeout = 250 * kMillisecond;
 
 StatusOr<TlsContext> create_https_context(const ApiOptions& options) {
   TlsContext context(SSL_CTX_new(TLS_server_method()));
@@ -28,162 +33,151 @@ StatusOr<TlsContext> create_https_context(const ApiOptions& options) {
   SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set1_groups_list(context.get(), kTlsGroups);
   SSL_CTX_set_num_tickets(context.get(), 0);  // Commands never resume a session.
+  // A read returns after each record without data, so that a stream of them cannot occupy the thread.
+  SSL_CTX_clear_mode(context.get(), SSL_MODE_AUTO_RETRY);
   RETURN_IF_ERROR(load_tls_identity(*context, options.certificate_file, options.key_file));
   return context;
 }
 
-bool has_body(const httplib::Request& request) {
-  return request.has_header("Transfer-Encoding") || request.get_header_value<uint64_t>("Content-Length") != 0;
+// The node's other roles keep at least half of the process's descriptors.
+size_t limit_connection_count(size_t count) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? std::min<size_t>(count, limit.rlim_cur / 2) : count;
 }
 
-HttpRequest convert_request(const httplib::Request& request) {
-  HttpRequest result{.method = request.method == "HEAD" ? "GET" : request.method,
-                     .parameters = {request.params.begin(), request.params.end()},
-                     .authorization = request.get_header_value("Authorization"),
-                     .client_address = request.remote_addr};
-  // request.path is already decoded, which turns "%2F" in a Call-ID into a separator.
-  const std::string encoded_path = request.target.substr(0, request.target.find('?'));
-  for (const auto segment : absl::StrSplit(encoded_path, '/', absl::SkipEmpty())) {
-    result.path.push_back(httplib::detail::decode_url(std::string(segment), false));
-  }
-  return result;
-}
-
-// httplib parses requests and writes responses. Its own accept loop is not used, because that has a backlog
-// of 5, no bound on the size or duration of a request, and fails on descriptors above 1023.
-class HttpsServer final : public ApiServer, private httplib::Server {
+// One event loop owns every waiting connection, and may evict any of them. A handler thread owns a connection
+// while it answers a complete request, and waits for the client only if that request is authenticated.
+class HttpsServer final : public ApiServer {
  public:
-  HttpsServer(FileDescriptor listener, TlsContext context, Duration request_timeout, HttpHandler handler)
+  HttpsServer(FileDescriptor listener, TlsContext context, const ApiOptions& options, HttpHandler handler)
       : listener_(std::move(listener)),
         context_(std::move(context)),
-        request_timeout_(request_timeout),
+        request_timeout_(options.request_timeout),
+        max_waiting_count_(limit_connection_count(options.max_waiting_connection_count)),
         handler_(std::move(handler)) {
-    svr_sock_ = listener_.get();  // Without it, httplib treats the server as stopping and streams no body.
-    set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
-      set_response(has_body(request) ? make_size_refusal() : handler_(convert_request(request)),
-                   request.has_header("Accept-Encoding"), response);
-      return HandlerResponse::Handled;
+    loop_.watch_descriptor(listener_.get(), EPOLLIN, [this](uint32_t /*events*/) { accept_client(); });
+    loop_thread_ = std::thread([this] {
+      pthread_setname_np(pthread_self(), "https-loop");
+      loop_.run_until_stopped();
     });
-    initialize_parser();
-    threads_.post_job([this] { accept_connections(); });
   }
 
   ~HttpsServer() override {
-    is_stopping_ = true;
     eventfd_write(stop_event_.get(), 1);
+    loop_.request_stop();
+    loop_thread_.join();
   }
 
   uint16_t get_port() const override { return get_local_port(listener_.get()); }
 
  private:
-  static HttpResponse make_size_refusal() {
-    HttpResponse response = make_error_response(absl::InvalidArgumentError("a request must have no body"));
-    response.status = 413;
-    return response;
+  struct WaitingConnection {
+    std::unique_ptr<HttpsConnection> connection;
+    EvictionOrder::Entry eviction_entry;
+    EventLoop::TimerId timer;
+  };
+
+  void accept_client() {
+    FileDescriptor socket = accept_connection(loop_, listener_.get());
+    if (!socket.is_valid()) return;
+    const int timeout_ms = kResponseTimeout / kMillisecond;
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
+    add_connection(std::make_unique<HttpsConnection>(std::move(socket), *context_));
   }
 
-  // httplib builds a static table for its first request. ThreadSanitizer cannot see that table's guard, so
-  // this parses an invalid request before any other thread can.
-  void initialize_parser() {
-    constexpr std::string_view kRequest = "GET / HTTP/0.0\r\n\r\n";
-    httplib::detail::BufferStream stream;
-    stream.write(kRequest.data(), kRequest.size());
-    bool is_closed = false;
-    process_request(stream, true, is_closed, nullptr);
+  // Starts the timeout of the connection's state.
+  void add_connection(std::unique_ptr<HttpsConnection> connection) {
+    const State state = connection->get_state();
+    if (state == State::kClosed) return;
+    if (waiting_.size() >= max_waiting_count_) remove_connection(eviction_order_.select_victim());
+    const uint64_t id = next_id_++;
+    if (state == State::kHasRequest) {
+      queued_ids_.insert(id);
+    } else {
+      loop_.watch_descriptor(connection->get_socket().get_descriptor(), connection->get_awaited_events(),
+                             [this, id](uint32_t /*events*/) { advance_connection(id); });
+    }
+    const EvictionOrder::Entry entry{connection->get_client_address(), connection->is_authenticated(), id};
+    eviction_order_.add_entry(entry);
+    const Duration timeout = state == State::kReceiving ? request_timeout_
+                             : state == State::kClosing ? kCloseTimeout
+                                                        : kResponseTimeout;
+    waiting_[id] = {std::move(connection), entry,
+                    loop_.start_timer(timeout, [this, id] { remove_connection(id); })};
   }
 
-  void accept_connections() {
-    pollfd descriptors[] = {{listener_.get(), POLLIN}, {stop_event_.get(), POLLIN}};
-    while (!is_stopping_) {
-      poll(descriptors, std::size(descriptors), -1);
-      FileDescriptor socket = accept_connection(listener_.get());
-      if (!socket.is_valid() && errno != EAGAIN) std::this_thread::sleep_for(std::chrono::milliseconds(10));
-      if (!socket.is_valid() || connection_count_ >= kMaxConnectionCount) continue;
-      ++connection_count_;
-      threads_.post_job([this, socket = std::move(socket)]() mutable {
-        serve_connection(std::move(socket));
-        --connection_count_;
+  std::unique_ptr<HttpsConnection> remove_connection(uint64_t id) {
+    auto [connection, eviction_entry, timer] = std::move(waiting_.extract(id).mapped());
+    loop_.cancel_timer(timer);
+    if (queued_ids_.erase(id) == 0) loop_.unwatch_descriptor(connection->get_socket().get_descriptor());
+    eviction_order_.remove_entry(eviction_entry);
+    return std::move(connection);
+  }
+
+  void advance_connection(uint64_t id) {
+    HttpsConnection& connection = *waiting_.at(id).connection;
+    const State previous_state = connection.get_state();
+    connection.advance_state();
+    if (connection.get_state() == previous_state) {
+      loop_.set_watched_events(connection.get_socket().get_descriptor(), connection.get_awaited_events());
+      return;
+    }
+    add_connection(remove_connection(id));
+    start_handlers();
+  }
+
+  void start_handlers() {
+    for (; !queued_ids_.empty() && handler_count_ < kMaxHandlerCount; ++handler_count_) {
+      handler_threads_.post_job([this, connection = remove_connection(*queued_ids_.begin())]() mutable {
+        answer_request(*connection);
+        loop_.post_callback([this, connection = std::move(connection)]() mutable {
+          --handler_count_;
+          add_connection(std::move(connection));
+          start_handlers();
+        });
       });
     }
   }
 
-  void serve_connection(FileDescriptor socket) {
-    HttpsConnection connection(std::move(socket), *context_, stop_event_.get());
-    bool is_reusable = true;
-    const auto prepare_request = [&](httplib::Request& request) {
-      is_reusable = !has_body(request);
-      request.ranges.clear();
-      // httplib would apply other codings itself, and Brotli at its slowest setting.
-      const bool uses_zstd = accepts_zstd(request.get_header_value("Accept-Encoding"));
-      request.headers.erase("Accept-Encoding");
-      if (uses_zstd) request.set_header("Accept-Encoding", "zstd");
-    };
-    while (std::exchange(is_reusable, false) && !is_stopping_) {
-      connection.start_request(std::chrono::microseconds(request_timeout_), kMaxRequestSize);
-      bool is_closed = false;
-      const bool is_answered = process_request(connection, false, is_closed, prepare_request);
-      connection.flush_output();
-      if (!is_answered || is_closed) break;
+  // Runs on a handler thread.
+  void answer_request(HttpsConnection& connection) {
+    const auto& [request, format] = connection.get_request();
+    HttpResponse response = call_handler(request);
+    if (response.is_authenticated) {
+      connection.finish_response(writer_.send_response(connection.get_socket(), std::move(response), format));
+    } else {
+      connection.queue_response(response);
     }
-    connection.close_gracefully();
+    connection.advance_state();
   }
 
-  void set_response(HttpResponse source, bool uses_zstd, httplib::Response& response) {
-    response.status = source.status;
-    for (const auto& [name, value] : source.headers) response.set_header(name, value);
-    if (!source.write_body) {
-      response.set_header("Content-Type", source.content_type);
-      response.body = std::move(source.body);
-      return;
+  HttpResponse call_handler(const HttpRequest& request) const {
+    try {
+      return handler_(request);
+    } catch (const std::exception& exception) {
+      spdlog::error("a request handler failed: {}", exception.what());
+      return make_error_response(absl::InternalError("the request failed: see the node's log"));
     }
-    if (uses_zstd) compress_body(source, response);
-    // httplib's own chunked encoding copies each chunk several times.
-    response.set_header("Transfer-Encoding", "chunked");
-    response.set_content_provider(source.content_type,
-                                  [this, source](size_t /*offset*/, httplib::DataSink& sink) {
-                                    const Status status = stream_body(source, sink);
-                                    if (!status.ok() && !absl::IsCancelled(status))
-                                      spdlog::warn("download failed: {}", get_message(status));
-                                    return status.ok();
-                                  });
   }
 
-  void compress_body(HttpResponse& source, httplib::Response& response) {
-    response.set_header("Content-Encoding", "zstd");
-    source.write_body = [this, write_body = std::move(source.write_body)](const HttpResponse::Sink& sink) {
-      ZstdWriter writer(compression_threads_, sink);
-      RETURN_IF_ERROR(write_body([&](ByteView bytes) { return writer.write_bytes(bytes); }));
-      return writer.finish_body();
-    };
-  }
+  const FileDescriptor listener_;
+  const TlsContext context_;
+  const Duration request_timeout_;
+  const size_t max_waiting_count_;
+  const HttpHandler handler_;
+  const FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
+  ResponseWriter writer_{{std::chrono::milliseconds(kResponseTimeout / kMillisecond), stop_event_.get()}};
+  EpollLoop loop_;
 
-  Status stream_body(const HttpResponse& response, httplib::DataSink& sink) {
-    const auto send_chunk = [&](ByteView bytes) {
-      const std::string header = fmt::format("{:x}\r\n", bytes.size());
-      for (const std::string_view text :
-           {std::string_view(header), as_text(bytes), std::string_view("\r\n")}) {
-        if (is_stopping_ || !sink.write(text.data(), text.size()))
-          return absl::CancelledError("the connection is closed");
-      }
-      return absl::OkStatus();
-    };
-    // An empty chunk ends the body.
-    RETURN_IF_ERROR(response.write_body(
-        [&](ByteView bytes) { return bytes.empty() ? absl::OkStatus() : send_chunk(bytes); }));
-    RETURN_IF_ERROR(send_chunk({}));
-    sink.done();
-    return absl::OkStatus();
-  }
+  // Only `loop_thread_` uses these.
+  std::map<uint64_t, WaitingConnection> waiting_;
+  std::set<uint64_t> queued_ids_;  // The waiting connections with a complete request.
+  EvictionOrder eviction_order_;
+  uint64_t next_id_ = 0;
+  size_t handler_count_ = 0;
 
-  FileDescriptor listener_;
-  TlsContext context_;
-  Duration request_timeout_;
-  HttpHandler handler_;
-  FileDescriptor stop_event_{eventfd(0, EFD_CLOEXEC)};
-  std::atomic<bool> is_stopping_ = false;
-  std::atomic<size_t> connection_count_ = 0;
-  ThreadPool compression_threads_{"compression", get_cpu_count()};
-  ThreadPool threads_{"https", kMaxConnectionCount + 1};  // Last, so that its threads end first.
+  std::thread loop_thread_;
+  ThreadPool handler_threads_{"https", kMaxHandlerCount};  // Last, so that its threads end first.
 };
 
 }  // namespace
@@ -192,8 +186,7 @@ StatusOr<std::unique_ptr<ApiServer>> start_https_server(const ApiOptions& option
   std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to sockets without MSG_NOSIGNAL.
   ASSIGN_OR_RETURN(TlsContext context, create_https_context(options));
   ASSIGN_OR_RETURN(FileDescriptor listener, open_listener(options.listen_endpoint));
-  return std::make_unique<HttpsServer>(std::move(listener), std::move(context), options.request_timeout,
-                                       std::move(handler));
+  return std::make_unique<HttpsServer>(std::move(listener), std::move(context), options, std::move(handler));
 }
 
 }  // namespace callcap

@@ -5,7 +5,7 @@
 
 namespace callcap {
 
-// Called concurrently, on one thread per connection.
+// Called concurrently, on one thread per request.
 using HttpHandler = std::function<HttpResponse(const HttpRequest&)>;
 
 // Serves HTTP/1.1 over TLS with bounds on connections, request size and request time. Requests have no body.

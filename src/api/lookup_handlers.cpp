@@ -1,4 +1,9 @@
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -6,6 +11,7 @@
 #include "api/handlers.h"
 #include "findings/findings.h"
 #include "manifest/manifest_json.h"
+#include "manifest/media_expiry.h"
 #include "protocol/pasted_text.h"
 
 namespace callcap {
@@ -13,89 +19,47 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr size_t kMaxListedOutageCount = 100;
-
-pb::ManifestGap make_lag_gap(const NodeCoverage& node, Timestamp now, const char* reason,
-                             const char* message) {
-  pb::ManifestGap gap;
-  gap.set_node(node.node);
-  gap.mutable_range()->set_start(node.covered_until);
-  gap.mutable_range()->set_end(now);
-  gap.set_reason(reason);
-  gap.set_message(message);
-  return gap;
+Json make_summary_json(const CallSummary& call, const Topology& topology) {
+  std::vector<std::string> peers;
+  for (const IpAddress& address : call.sip_addresses) {
+    if (topology.get_history(address).empty()) peers.push_back(format_ip_address(address));
+  }
+  return {{"id", call.id},
+          {"call_id", call.call_id},
+          {"state", get_state_name(call.state)},
+          {"from", call.from_number},
+          {"to", call.to_number},
+          {"start", format_time(call.start)},
+          {"end", call.end == 0 ? Json() : Json(format_time(call.end))},
+          {"final_status", call.final_status},
+          {"nodes", call.nodes},
+          {"peers", peers},
+          {"mos", call.mos ? Json(*call.mos) : Json()},
+          {"loss_percent", call.loss_percent ? Json(*call.loss_percent) : Json()},
+          {"findings", call.finding_kinds}};
 }
 
-// Returns the time ranges in which a call could have been missed, newest first.
-std::vector<pb::ManifestGap> list_outages(const std::vector<NodeCoverage>& coverage, Timestamp now) {
-  std::vector<pb::ManifestGap> outages;
-  for (const NodeCoverage& node : coverage) {
-    outages.insert(outages.end(), node.outages.begin(), node.outages.end());
-    const bool is_lag_listed =
-        !node.outages.empty() && node.outages.front().range().end() > node.covered_until;
-    if (is_lag_listed || now - node.covered_until <= kMaxNormalIndexLag) continue;
-    outages.push_back(
-        make_lag_gap(node, now, "index_lag", "the node is down, or its records have not reached the index"));
-  }
-  std::ranges::stable_sort(outages, std::greater(),
-                           [](const pb::ManifestGap& gap) { return gap.range().end(); });
-  return outages;
+Task<std::shared_ptr<const Topology>> read_topology(const NodeContext& node) {
+  co_return node.membership.get_view()->get_topology();
 }
 
-// Returns each lag of up to kMaxNormalIndexLag, longest first. It can be the start of an outage.
-std::vector<pb::ManifestGap> list_normal_lags(const std::vector<NodeCoverage>& coverage, Timestamp now) {
-  std::vector<pb::ManifestGap> lags;
-  for (const NodeCoverage& node : coverage) {
-    if (now - node.covered_until > kMaxNormalIndexLag) continue;
-    lags.push_back(make_lag_gap(node, now, "not_yet_indexed", "the node has not yet published this range"));
-  }
-  std::ranges::stable_sort(lags, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
-  return lags;
-}
-
-ApiResult report_not_found(ApiBackend& backend, const std::string& identifier) {
-  const auto coverage = backend.run_on_loop([&] { return backend.index.get_coverage(); });
-  RETURN_IF_ERROR(to_unavailable(coverage.status()));
-  const Timestamp now = backend.node.clock.get_time();
-  const std::string horizon = format_time(now - backend.node.retention);
-  std::vector<pb::ManifestGap> outages = list_outages(*coverage, now);
-  const std::vector<pb::ManifestGap> lags = list_normal_lags(*coverage, now);
-  std::string message =
-      fmt::format("no call with Call-ID \"{}\" was found; calls are retained since {}", identifier, horizon);
-  if (!outages.empty()) message += fmt::format("; capture outages that could hide it: {}", outages.size());
-  if (!lags.empty()) {
-    message += fmt::format("; a call that began after {} may not be indexed yet",
-                           format_time(lags.front().range().start()));
-  }
-  Json body = {{"state", "not_found"},
-               {"message", message},
-               {"retention_horizon", horizon},
-               {"outage_count", outages.size()},
-               {"outages", Json::array()}};
-  outages.insert(outages.end(), lags.begin(), lags.end());
-  for (const pb::ManifestGap& outage :
-       std::span(outages).first(std::min(outages.size(), kMaxListedOutageCount))) {
-    body["outages"].push_back(make_gap_json(outage));
-  }
-  return make_json_response(body, 404);
-}
-
-HttpResponse report_multiple_matches(const std::vector<pb::Manifest>& manifests) {
+HttpResponse report_multiple_matches(ApiBackend& backend, const std::vector<pb::Manifest>& manifests) {
+  const auto topology = backend.run_on_loop([&] { return read_topology(backend.node); });
   Json calls = Json::array();
-  for (const pb::Manifest& manifest : manifests) {
-    const Json call = make_manifest_json(manifest);
-    Json& summary = calls.emplace_back();
-    for (const char* key : {"id", "state", "start", "from", "to"}) summary[key] = call.value(key, Json());
-  }
+  for (const pb::Manifest& manifest : manifests)
+    calls.push_back(make_summary_json(make_call_summary(manifest), *topology));
   const std::string message =
       fmt::format("{} calls used this Call-ID: request one by its id", manifests.size());
   return make_json_response({{"state", "multiple_matches"}, {"message", message}, {"calls", calls}}, 300);
 }
 
-HttpResponse report_not_yet_sealed(const pb::Manifest& manifest, Timestamp now) {
+HttpResponse report_not_yet_sealed(pb::Manifest manifest, Timestamp now) {
   constexpr Duration kShortestSealDelay = 40 * kSecond;
   constexpr Duration kMaxRetryDelay = 10 * kSecond;
 
+  manifest.clear_gaps();
+  manifest.clear_packet_count();
+  manifest.clear_revision();
   Json body = make_manifest_json(manifest);
   const bool has_ended = manifest.end() != 0;
   body["message"] =
@@ -119,15 +83,58 @@ HttpResponse report_not_captured(const pb::Manifest& manifest) {
   return make_json_response(body, 410);
 }
 
+// A duration may also be "1h30m", or "1:30:00" as search results show it. The result is then in seconds.
+std::optional<double> parse_bound(std::string text, bool is_duration) {
+  std::erase(text, ' ');
+  if (absl::Duration duration; is_duration && absl::ParseDuration(text, &duration))
+    return absl::ToDoubleSeconds(duration);
+  double value = 0;
+  for (const auto part :
+       absl::StrSplit(absl::StripSuffix(text, "%"), absl::MaxSplits(':', is_duration ? 2 : 0))) {
+    double part_value = 0;
+    if (!absl::SimpleAtod(part, &part_value) || std::signbit(part_value)) return std::nullopt;
+    value = 60 * value + part_value;
+  }
+  return value;
+}
+
+StatusOr<ValueBounds> parse_bounds(const HttpRequest& http, const std::string& name) {
+  const bool is_duration = name == "duration";
+  ValueBounds bounds;
+  for (const auto& [prefix, bound] :
+       {std::pair("min_", &bounds.minimum), std::pair("max_", &bounds.maximum)}) {
+    const std::string text = http.get_parameter(prefix + name);
+    if (text.empty()) continue;
+    *bound = parse_bound(text, is_duration);
+    if (!(*bound >= 0))
+      return absl::InvalidArgumentError(fmt::format("{}{} is \"{}\", expected a number such as {}", prefix,
+                                                    name, text, is_duration ? "90, 1:30 or 1m30s" : "3.5"));
+  }
+  return bounds;
+}
+
 StatusOr<SearchQuery> parse_search_query(const ApiRequest& request) {
   const HttpRequest& http = request.http;
   SearchQuery query{.from_number = parse_pasted_number(http.get_parameter("from")),
                     .to_number = parse_pasted_number(http.get_parameter("to")),
+                    .either_number = parse_pasted_number(http.get_parameter("number")),
                     .node = http.get_parameter("node"),
                     .finding = http.get_parameter("finding"),
                     .page_token = http.get_parameter("page_token")};
   ASSIGN_OR_RETURN(query.start_range, request.get_time_range());
-  ASSIGN_OR_RETURN(query.final_status, http.get_integer("status", 200, 699, 0));
+  if (const std::string status = http.get_parameter("status");
+      status.size() == 3 && absl::EndsWithIgnoreCase(status, "xx") && status[0] >= '2' && status[0] <= '6') {
+    query.status_class = status[0] - '0';
+  } else {
+    ASSIGN_OR_RETURN(query.final_status, http.get_integer("status", 200, 699, 0));
+  }
+  if (const std::string peer = http.get_parameter("peer"); !peer.empty()) {
+    ASSIGN_OR_RETURN(query.peer, parse_ip_prefix(peer));
+  }
+  ASSIGN_OR_RETURN(query.duration_seconds, parse_bounds(http, "duration"));
+  ASSIGN_OR_RETURN(query.mos, parse_bounds(http, "mos"));
+  ASSIGN_OR_RETURN(query.loss_percent, parse_bounds(http, "loss"));
+  ASSIGN_OR_RETURN(query.lists_worst_first, http.get_flag("worst"));
   ASSIGN_OR_RETURN(query.page_size, http.get_integer("page_size", 1, kMaxPageSize, kDefaultPageSize));
   if (!query.finding.empty() && std::ranges::count(kFindingKinds, query.finding) == 0) {
     return absl::InvalidArgumentError(
@@ -136,34 +143,27 @@ StatusOr<SearchQuery> parse_search_query(const ApiRequest& request) {
   return query;
 }
 
-Json make_summary_json(const CallSummary& call) {
-  return {{"id", call.id},
-          {"call_id", call.call_id},
-          {"state", get_state_name(call.state)},
-          {"from", call.from_number},
-          {"to", call.to_number},
-          {"start", format_time(call.start)},
-          {"end", call.end == 0 ? Json() : Json(format_time(call.end))},
-          {"final_status", call.final_status},
-          {"nodes", call.nodes},
-          {"findings", call.finding_kinds}};
-}
-
 }  // namespace
 
 ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
   ApiBackend& backend = request.backend;
   const std::string identifier = parse_pasted_call_id(request.argument);
-  auto manifests = backend.run_on_loop([&] { return backend.index.find_calls(identifier); });
-  RETURN_IF_ERROR(to_unavailable(manifests.status()));
-  if (manifests->empty()) return report_not_found(backend, identifier);
-  if (manifests->size() > 1) return report_multiple_matches(*manifests);
-  pb::Manifest& manifest = manifests->front();
-  if (manifest.state() == pb::Manifest::NOT_YET_SEALED)
-    return report_not_yet_sealed(manifest, backend.node.clock.get_time());
+  ASSIGN_OR_RETURN(bool is_provisional, request.http.get_flag("provisional"));
+  is_provisional &= handler == get_manifest || handler == get_messages || handler == download_dump;
+  StatusOr<CallLookup> lookup = backend.run_on_loop([&] { return look_up_call(backend.index, identifier); });
+  RETURN_IF_ERROR(to_unavailable(lookup.status()));
+  auto& [manifests, coverage] = *lookup;
+  if (manifests.empty()) return report_not_found(backend.node, identifier, coverage);
+  if (manifests.size() > 1) return report_multiple_matches(backend, manifests);
+  pb::Manifest& manifest = manifests.front();
+  if (manifest.state() == pb::Manifest::NOT_YET_SEALED && !is_provisional)
+    return report_not_yet_sealed(std::move(manifest), backend.node.clock.get_time());
   // The record of a shed call holds its numbers, so it can be erased too.
   if (manifest.state() == pb::Manifest::NOT_CAPTURED && handler != delete_call)
     return report_not_captured(manifest);
+  skip_expired_blocks(manifest, std::bind_front(&ClusterClock::subtract_elapsed_time, &backend.node.clock));
+  // A kept record supersedes its original only for the tracks that it lists.
+  if (handler != keep_call) report_expired_media(manifest);
   return handler(request, std::move(manifest));
 }
 
@@ -180,8 +180,13 @@ ApiResult search_calls(const ApiRequest& request) {
   ASSIGN_OR_RETURN(const SearchPage page,
                    backend.run_on_loop([&] { return backend.index.search_calls(query); }));
   Json calls = Json::array();
-  for (const CallSummary& call : page.calls) calls.push_back(make_summary_json(call));
-  return make_page_response("calls", calls, page.next_page_token);
+  const auto topology = backend.run_on_loop([&] { return read_topology(backend.node); });
+  for (const CallSummary& call : page.calls) calls.push_back(make_summary_json(call, *topology));
+  HttpResponse response = make_page_response("calls", calls, page.next_page_token);
+  if (query.start_range.start != 0) response.headers["Callcap-Since"] = format_time(query.start_range.start);
+  if (query.start_range.end != kMaxTimestamp)
+    response.headers["Callcap-Until"] = format_time(query.start_range.end);
+  return response;
 }
 
 }  // namespace callcap

@@ -1,6 +1,7 @@
 #include "api/time_expression.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 #include <fmt/format.h>
 
@@ -12,6 +13,29 @@ namespace callcap {
 namespace {
 
 constexpr size_t kDateSize = std::string_view("2027-01-05").size();
+
+// A date without a year is the most recent one.
+std::optional<absl::CivilDay> parse_named_month(absl::string_view text, absl::CivilDay today) {
+  std::string date = absl::StrReplaceAll(text, {{",", " "},
+                                                {".", " "},
+                                                {"-", " "},
+                                                {"1st", "1"},
+                                                {"2nd", "2"},
+                                                {"3rd", "3"},
+                                                {"th", ""},
+                                                {"thu", "thu"},
+                                                {" of ", " "}});
+  for (const std::string& year :
+       {std::string(), std::to_string(today.year()), std::to_string(today.year() - 1)}) {
+    for (const char* format : {"%d %b %E4Y", "%b %d %E4Y", "%a %d %b %E4Y", "%a %b %d %E4Y"}) {
+      absl::Time time;
+      if (!absl::ParseTime(format, date + ' ' + year, &time, nullptr)) continue;
+      const absl::CivilDay day = absl::ToCivilDay(time, absl::UTCTimeZone());
+      if (year.empty() || day <= today) return day;
+    }
+  }
+  return std::nullopt;
+}
 
 std::optional<absl::CivilDay> parse_day(absl::string_view text, absl::CivilDay today) {
   // In the order of absl::Weekday.
@@ -31,7 +55,7 @@ std::optional<absl::CivilDay> parse_day(absl::string_view text, absl::CivilDay t
       return absl::PrevWeekday(excludes_today ? today : today + 1, static_cast<absl::Weekday>(index));
     }
   }
-  return std::nullopt;
+  return parse_named_month(text, today);
 }
 
 std::optional<absl::Duration> parse_age(absl::string_view text) {
@@ -74,15 +98,23 @@ Timestamp to_timestamp(absl::Time time) {
   return std::clamp<Timestamp>(absl::ToUnixMicros(time), 0, kMaxTimestamp);
 }
 
+TimeRange get_day_range(absl::CivilDay day, absl::TimeZone zone) {
+  return {to_timestamp(absl::FromCivil(day, zone)), to_timestamp(absl::FromCivil(day + 1, zone))};
+}
+
+std::string normalize_text(std::string_view text) {
+  std::string normalized = absl::AsciiStrToLower(std::string(text));
+  absl::RemoveExtraAsciiWhitespace(&normalized);
+  return normalized;
+}
+
 }  // namespace
 
 StatusOr<TimeRange> parse_time_expression(std::string_view text, Timestamp now, absl::TimeZone zone) {
-  std::string normalized = absl::AsciiStrToLower(std::string(text));
-  absl::RemoveExtraAsciiWhitespace(&normalized);
+  const std::string normalized = normalize_text(text);
   const absl::Time current_time = absl::FromUnixMicros(now);
   if (const std::optional<absl::CivilDay> day = parse_day(normalized, absl::ToCivilDay(current_time, zone))) {
-    return TimeRange{to_timestamp(absl::FromCivil(*day, zone)),
-                     to_timestamp(absl::FromCivil(*day + 1, zone))};
+    return get_day_range(*day, zone);
   }
   if (const std::optional<absl::Time> time = parse_instant(normalized, current_time, zone)) {
     return TimeRange{to_timestamp(*time), to_timestamp(*time)};
@@ -102,6 +134,9 @@ StatusOr<TimeRange> resolve_time_filter(const TimeFilter& filter, Timestamp now,
     }
     ASSIGN_OR_RETURN(range, parse_time_expression(filter.on, now, zone));
     if (!range.is_empty()) return range;
+    if (const std::optional<absl::Duration> age = parse_age(normalize_text(filter.on));
+        age && *age % absl::Hours(24) == absl::ZeroDuration())
+      return get_day_range(absl::ToCivilDay(absl::FromUnixMicros(now), zone) - *age / absl::Hours(24), zone);
     return absl::InvalidArgumentError(
         fmt::format("on is \"{}\", expected a day such as \"last tuesday\"", filter.on));
   }

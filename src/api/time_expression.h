@@ -9,7 +9,7 @@ namespace callcap {
 
 // Parses a time as people type it. A day gives the whole day in `zone`, and anything else an empty range.
 //
-//   days:     2027-01-05, today, yesterday, tuesday, last tuesday
+//   days:     2027-01-05, 5 Jan, January 5 2027, today, yesterday, tuesday, last tuesday
 //   instants: now, 14:30, yesterday 14:30:15, 2027-01-05 14:30, 2027-01-05T14:30:00+01:00, 90m, 2 hours ago
 //
 // A weekday is the most recent one, which may be today. With "last" it is before today.
@@ -19,7 +19,7 @@ StatusOr<TimeRange> parse_time_expression(std::string_view text, Timestamp now, 
 struct TimeFilter {
   std::string since;
   std::string until;  // A day is included in the range.
-  std::string on;     // A day.
+  std::string on;     // A day, or an age in whole days.
 };
 
 StatusOr<TimeRange> resolve_time_filter(const TimeFilter& filter, Timestamp now, absl::TimeZone zone);

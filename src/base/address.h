@@ -26,6 +26,7 @@ struct IpAddress {
   bool is_ipv4() const { return load_unaligned<uint64_t>(&bytes[0]) == 0 && load_be32(&bytes[8]) == 0xffff; }
   // True for 0.0.0.0 and ::.
   bool is_unspecified() const { return is_ipv4() ? load_be32(&bytes[12]) == 0 : *this == IpAddress{}; }
+  bool is_multicast() const { return is_ipv4() ? bytes[12] >> 4 == 0xe : bytes[0] == 0xff; }
   // True for loopback and IPv6 link-local addresses, which do not identify a node in the cluster.
   bool is_host_scoped() const;
 

@@ -63,7 +63,8 @@ class PacketSource {
   virtual void release_position(std::string_view position) = 0;
   virtual void update_filters(std::span<const FilterUpdate> updates) = 0;
   // Removes the filters of earlier processes that this process has not installed again.
-  virtual void remove_stale_filters() = 0;
+  // Returns true if one was a shed filter, which may have hidden packets until now.
+  virtual bool remove_stale_filters() = 0;
 };
 
 }  // namespace callcap

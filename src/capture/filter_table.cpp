@@ -23,10 +23,27 @@ uint32_t get_bit_index(const Endpoint& endpoint, uint32_t flag) {
 
 }  // namespace
 
+FilterTable::FilterTable(hook::SharedState& state) : state_(state) {
+  for (const auto& bucket : state_.shed_entries)
+    has_stale_shed_filters_ |= std::ranges::any_of(bucket, &hook::ShedEntry::stream_hash);
+}
+
 void FilterTable::set_excluded_tcp_ports(std::span<const uint16_t> ports) {
   Bytes bitmap(sizeof(state_.excluded_tcp_ports));
   for (const uint16_t port : ports) bitmap[port / 8] |= 1 << port % 8;
   std::ranges::copy(bitmap, state_.excluded_tcp_ports);
+}
+
+void FilterTable::set_mirrored_addresses(const std::set<IpAddress>& addresses) {
+  Bytes bitmap(sizeof(state_.unmirrored_addresses), addresses.empty() ? 0 : 0xff);
+  for (const IpAddress& address : addresses) {
+    const hook::HookEndpoint endpoint = to_hook_endpoint({address});
+    const uint32_t index = hook::hash_address(&endpoint) % hook::kMirroredAddressBitCount;
+    bitmap[index / 8] &= ~(1 << index % 8);
+  }
+  std::ranges::copy(bitmap, state_.unmirrored_addresses);
+  has_mirrored_addresses_ = !addresses.empty();
+  update_shard_flags();
 }
 
 void FilterTable::apply_updates(std::span<const FilterUpdate> updates, uint64_t now_ns) {
@@ -49,17 +66,31 @@ void FilterTable::apply_updates(std::span<const FilterUpdate> updates, uint64_t 
         break;
     }
   }
+  update_shard_flags();
 }
 
-void FilterTable::remove_stale_filters() {
+bool FilterTable::remove_stale_filters() {
   Bytes entries(sizeof(state_.filter_entries));
   for (const auto& [bit_index, count] : bit_reference_counts_) entries[bit_index / 8] |= 1 << bit_index % 8;
   std::ranges::copy(entries, state_.filter_entries);
 
+  bool had_shed_filter = false;
   for (auto& bucket : state_.shed_entries) {
     for (hook::ShedEntry& entry : bucket) {
-      if (!shed_filters_.contains(entry.stream_hash)) entry = {};
+      if (!shed_filters_.contains(entry.stream_hash))
+        had_shed_filter |= std::exchange(entry, {}).stream_hash != 0;
     }
+  }
+  has_stale_shed_filters_ = false;
+  update_shard_flags();
+  return had_shed_filter;
+}
+
+void FilterTable::update_shard_flags() {
+  const uint32_t flag = !has_stale_shed_filters_ && !has_mirrored_addresses_ && shed_filters_.empty();
+  for (hook::MediaShard& shard : state_.media_shards) {
+    // A store would take the cache line from the CPU that writes the shard.
+    if (shard.accepts_unfiltered_rtp != flag) shard.accepts_unfiltered_rtp = flag;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <set>
 #include <span>
 
 #include "base/media_filter.h"
@@ -14,12 +15,14 @@ namespace callcap {
 class FilterTable {
  public:
   // `state` must outlive the object.
-  explicit FilterTable(hook::SharedState& state) : state_(state) {}
+  explicit FilterTable(hook::SharedState& state);
 
   void set_excluded_tcp_ports(std::span<const uint16_t> ports);
+  // Unless `addresses` is empty, the hook skips most RTP between other addresses.
+  void set_mirrored_addresses(const std::set<IpAddress>& addresses);
   void apply_updates(std::span<const FilterUpdate> updates, uint64_t now_ns);
   // Removes the filters that this object did not install.
-  void remove_stale_filters();
+  bool remove_stale_filters();
 
  private:
   struct ShedFilter {
@@ -27,6 +30,8 @@ class FilterTable {
     uint64_t expiry_ns = 0;
   };
 
+  // Sets MediaShard::accepts_unfiltered_rtp.
+  void update_shard_flags();
   uint64_t hash_stream(const FilterUpdate& update) const;
   void add_shed_filter(const FilterUpdate& update, uint64_t now_ns);
   void remove_shed_filter(uint64_t stream_hash);
@@ -40,6 +45,8 @@ class FilterTable {
   // The number of filters that need each bit of SharedState::filter_entries.
   absl::flat_hash_map<uint32_t, uint32_t> bit_reference_counts_;
   uint64_t next_expiry_scan_ns_ = 0;
+  bool has_stale_shed_filters_ = false;  // Those of an earlier process.
+  bool has_mirrored_addresses_ = false;
 };
 
 }  // namespace callcap

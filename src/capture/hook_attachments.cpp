@@ -1,17 +1,17 @@
 #include "capture/hook_attachments.h"
 
+#include <bpf/bpf.h>
 #include <linux/netlink.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
-#include <net/if_arp.h>
 #include <spdlog/spdlog.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <chrono>
 
 #include "capture/hook_point.h"
+#include "capture/network_link.h"
 #include "capture/network_namespace.h"
 
 namespace callcap {
@@ -22,35 +22,6 @@ namespace {
 constexpr uint64_t kVerificationIntervalNs = 1'000'000'000;
 constexpr std::chrono::milliseconds kPeriodicCheckTimeout{500};
 
-struct Link {
-  uint16_t link_type = 0;
-  bool is_loopback = false;
-};
-
-StatusOr<Link> query_link(const FileDescriptor& socket, const std::string& name) {
-  ifreq request{};
-  name.copy(request.ifr_name, IFNAMSIZ - 1);
-  if (name.size() >= IFNAMSIZ || name.find(':') != std::string::npos ||
-      ioctl(socket.get(), SIOCGIFHWADDR, &request) != 0) {
-    return absl::NotFoundError(
-        fmt::format("interface '{}' does not exist; `ip link` lists the interfaces", name));
-  }
-  switch (const unsigned type = request.ifr_hwaddr.sa_family) {
-    case ARPHRD_ETHER:
-    case ARPHRD_LOOPBACK:
-      return Link{kLinkTypeEthernet, type == ARPHRD_LOOPBACK};
-    case ARPHRD_NONE:
-    case ARPHRD_PPP:
-    case ARPHRD_RAWIP:
-      return Link{kLinkTypeRawIp, false};
-    default:
-      return absl::InvalidArgumentError(fmt::format(
-          "interface {} has hardware type {}, which is neither Ethernet nor raw IP; capture on the interface "
-          "that carries it",
-          name, type));
-  }
-}
-
 StatusOr<FileDescriptor> subscribe_to_link_changes() {
   FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
   const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_TC};
@@ -59,6 +30,14 @@ StatusOr<FileDescriptor> subscribe_to_link_changes() {
     return make_system_error(errno, "cannot subscribe to rtnetlink notifications");
   }
   return netlink;
+}
+
+uint32_t get_program_id(const FileDescriptor& program) {
+  bpf_prog_info info;
+  std::memset(&info, 0, sizeof(info));
+  uint32_t info_size = sizeof(info);
+  bpf_obj_get_info_by_fd(program.get(), &info, &info_size);
+  return info.id;
 }
 
 }  // namespace
@@ -106,11 +85,16 @@ Status HookAttachments::add_attachments(const std::string& interface_name) {
   return absl::OkStatus();
 }
 
-bool HookAttachments::is_attached(const Attachment& attachment) const {
+bool HookAttachments::is_active(const Attachment& attachment) {
   const hook::InterfaceEntry& entry = state_.interfaces[attachment.interface_index];
   const uint32_t program_id = entry.programs[attachment.is_egress].id;
-  return program_id != 0 &&
-         HookPoint(options_.bpf_directory, entry.name, attachment.is_egress).get_program_id() == program_id;
+  const HookPoint point(options_.bpf_directory, entry.name, attachment.is_egress);
+  if (program_id == 0 || point.get_program_id() != program_id) return false;
+  passive_programs_.announce_program(program_id);
+  const StatusOr<std::vector<uint32_t>> preceding_ids = point.list_preceding_programs();
+  return preceding_ids.ok() && std::ranges::all_of(*preceding_ids, [&](uint32_t id) {
+           return passive_programs_.contains_program(id);
+         });
 }
 
 Status HookAttachments::attach_program(Attachment& attachment) {
@@ -123,17 +107,19 @@ Status HookAttachments::attach_program(Attachment& attachment) {
   const HookPoint point(options_.bpf_directory, entry.name, attachment.is_egress);
   hook::AttachedProgram& attached = entry.programs[attachment.is_egress];
   attachment.ifindex = static_cast<int>(if_nametoindex(entry.name));
-  const bool was_attached = is_attached(attachment);
-  if (was_attached && attached.object_hash == get_hook_object_hash()) return absl::OkStatus();
+  const bool was_active = is_active(attachment);
+  if (was_active && attached.object_hash == get_hook_object_hash()) return absl::OkStatus();
 
   if (!attachment.program.is_valid()) {
     const hook::ProgramConstants constants{static_cast<uint8_t>(attachment.interface_index),
                                            attachment.is_egress, link.link_type == kLinkTypeEthernet,
-                                           media_shard_size_};
+                                           get_media_element_shift(media_shard_size_), media_shard_size_};
     ASSIGN_OR_RETURN(attachment.program, load_hook_program(maps_, constants));
+    passive_programs_.announce_program(get_program_id(attachment.program));
   }
+  if (!was_active) RETURN_IF_ERROR(add_context(point.detach_program(), context));
   RETURN_IF_ERROR(add_context(point.attach_program(attachment.program.get(), options_.allows_tcx), context));
-  if (!was_attached) state_.attached_since_ns = get_monotonic_time_ns();
+  if (!was_active) state_.attached_since_ns = get_monotonic_time_ns();
   attached = {point.get_program_id(), get_hook_object_hash()};
   return absl::OkStatus();
 }
@@ -162,12 +148,17 @@ bool HookAttachments::drain_notifications() {
   struct {
     nlmsghdr header;
     ifinfomsg link;
+    std::array<uint8_t, 1024> attributes;
   } notification{};
   bool is_relevant = false;
   while (true) {
-    if (recv(notifications_.get(), &notification, sizeof(notification), 0) >= 0) {
-      is_relevant |= is_detached_ ||
-                     std::ranges::count(attachments_, notification.link.ifi_index, &Attachment::ifindex) > 0;
+    if (const ssize_t size = recv(notifications_.get(), &notification, sizeof(notification), 0); size >= 0) {
+      const bool is_own =
+          std::ranges::count(attachments_, notification.link.ifi_index, &Attachment::ifindex) > 0;
+      is_relevant |= is_detached_ || is_own;
+      const std::optional<CompetingFilter> filter = parse_competing_filter(
+          {reinterpret_cast<const uint8_t*>(&notification), static_cast<size_t>(size)});
+      if (is_own && filter) added_program_ids_.push_back(filter->program_id);
     } else if (errno == ENOBUFS) {
       is_relevant = true;
     } else {
@@ -186,7 +177,7 @@ bool HookAttachments::has_periodic_check_failed(uint64_t now_ns) {
     std::packaged_task<bool()> check([this] {
       const auto scope = NetworkNamespaceScope::enter_namespace(options_.network_namespace);
       return scope.ok() && std::ranges::all_of(attachments_, [&](const Attachment& attachment) {
-               return is_attached(attachment);
+               return is_active(attachment);
              });
     });
     periodic_check_ = check.get_future();
@@ -204,9 +195,14 @@ std::optional<uint64_t> HookAttachments::verify_attachments() {
   if (drain_notifications() || has_periodic_check_failed(now_ns)) {
     if (periodic_check_.valid()) periodic_check_.get();
     const Status status = attach_programs();
+    // Such a filter may have been removed already.
+    for (const uint32_t program_id : std::exchange(added_program_ids_, {})) {
+      if (!passive_programs_.contains_program(program_id)) state_.attached_since_ns = get_monotonic_time_ns();
+    }
     const bool is_attached_again = status.ok() && state_.attached_since_ns >= now_ns;
     if (!status.ok() && !is_detached_) spdlog::error("the capture hook is detached: {}", get_message(status));
-    if (is_attached_again) spdlog::warn("attached the capture hook again");
+    if (is_attached_again)
+      spdlog::warn("the capture hook was detached or behind another tc program, and is active again");
     if (!is_detached_ && (is_attached_again || !status.ok())) detached_since_ns = verified_ns_;
     is_detached_ = !status.ok();
     verified_ns_ = now_ns;

@@ -5,13 +5,14 @@
 #include <vector>
 
 #include "capture/kernel_source.h"
+#include "capture/passive_programs.h"
 #include "capture/pin_directory.h"
 #include "runtime/thread_pool.h"
 
 namespace callcap {
 
-// Keeps the hook attached to a node's interfaces, and advances SharedState::attached_since_ns whenever it was
-// missing from one.
+// Keeps the hook in first position on a node's interfaces, and advances SharedState::attached_since_ns
+// whenever it was missing from one or behind a program that can hide packets.
 class HookAttachments {
  public:
   // `pinned` must outlive the object.
@@ -42,7 +43,8 @@ class HookAttachments {
   Status add_attachments(const std::string& interface_name);
   Status attach_program(Attachment& attachment);
   Status attach_programs();
-  bool is_attached(const Attachment& attachment) const;
+  // True if the program is attached, and only passive programs precede it.
+  bool is_active(const Attachment& attachment);
   // Returns true if a notification may concern the node's interfaces.
   bool drain_notifications();
   bool has_periodic_check_failed(uint64_t now_ns);
@@ -53,6 +55,8 @@ class HookAttachments {
   KernelSourceOptions options_;
   std::vector<Attachment> attachments_;
   FileDescriptor notifications_;
+  PassivePrograms passive_programs_;         // Only `check_thread_` uses it while `periodic_check_` is valid.
+  std::vector<uint32_t> added_program_ids_;  // Of the competing tc filters added since the last verification.
   bool is_detached_ = false;
   uint64_t verified_ns_ = 0;
   uint64_t check_start_ns_ = 0;

@@ -18,6 +18,8 @@ alignas(8) constexpr uint8_t kHookObject[] = {
 #include "hook.bpf.inc"
 };
 
+constexpr const char* kCapabilityMessage =
+    "permission denied; capture needs root, or CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON";
 constexpr const char* kBufferArrayName = "ring_buffers";
 constexpr std::array kObjectMapNames = {
     kBufferArrayName,   "signaling_flows", "flow_probes", "verdict_cache", kRingNames[hook::kMediaRing],
@@ -50,21 +52,17 @@ StatusOr<FileDescriptor> duplicate_descriptor(int descriptor) {
 }
 
 Status add_ring_buffers(const RingSizes& ring_sizes, HookMaps& maps) {
-  std::array<uint32_t, hook::kMediaRing> indexes;
-  std::array<int, hook::kMediaRing> buffers;
-  for (uint32_t index = 0; index < buffers.size(); ++index) {
+  for (uint32_t index = 0; index < hook::kMediaRing; ++index) {
     const std::string name = kRingNames[index];
     const auto size = static_cast<uint32_t>(ring_sizes[index]);
-    indexes[index] = index;
-    buffers[index] = bpf_map_create(BPF_MAP_TYPE_RINGBUF, name.c_str(), 0, 0, size, nullptr);
-    if (buffers[index] < 0) return make_bpf_error(-buffers[index], "cannot create BPF map " + name);
-    maps[name] = FileDescriptor(buffers[index]);
+    const int buffer = bpf_map_create(BPF_MAP_TYPE_RINGBUF, name.c_str(), 0, 0, size, nullptr);
+    if (buffer < 0) return make_bpf_error(-buffer, "cannot create BPF map " + name);
+    maps[name] = FileDescriptor(buffer);
+    // An array of maps has no batch update before Linux 5.19.
+    const int result = bpf_map_update_elem(maps.at(kBufferArrayName).get(), &index, &buffer, BPF_ANY);
+    if (result < 0) return make_bpf_error(-result, "cannot register BPF map " + name);
   }
-  // Each system call that updates an array of maps waits for an RCU grace period.
-  uint32_t count = buffers.size();
-  const int result =
-      bpf_map_update_batch(maps.at(kBufferArrayName).get(), indexes.data(), buffers.data(), &count, nullptr);
-  return result < 0 ? make_bpf_error(-result, "cannot register the ring buffers") : absl::OkStatus();
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -75,9 +73,10 @@ void redirect_libbpf_log() {
 
 Status make_bpf_error(int error_number, std::string_view context) {
   if (error_number != EPERM) return make_system_error(error_number, context);
-  return absl::PermissionDeniedError(fmt::format(
-      "{}: permission denied; capture needs root, or CAP_BPF, CAP_NET_ADMIN and CAP_PERFMON", context));
+  return absl::PermissionDeniedError(fmt::format("{}: {}", context, kCapabilityMessage));
 }
+
+bool is_capability_error(const Status& status) { return get_message(status).ends_with(kCapabilityMessage); }
 
 uint64_t get_hook_object_hash() { return hash_bytes(kHookObject); }
 
@@ -90,10 +89,12 @@ std::vector<std::string> list_hook_map_names() {
 StatusOr<HookMaps> create_hook_maps(const RingSizes& ring_sizes) {
   ASSIGN_OR_RETURN(const BpfObject object, open_object());
   bpf_program__set_autoload(bpf_object__next_program(object.get(), nullptr), false);
-  bpf_map__set_value_size(bpf_object__find_map_by_name(object.get(), kRingNames[hook::kMediaRing]),
-                          get_media_shard_size(ring_sizes) + hook::kShardOverhead);
+  bpf_map* media_ring = bpf_object__find_map_by_name(object.get(), kRingNames[hook::kMediaRing]);
+  const uint8_t element_shift = get_media_element_shift(get_media_shard_size(ring_sizes));
+  bpf_map__set_value_size(media_ring, (1 << element_shift) + hook::kElementOverhead);
+  bpf_map__set_max_entries(media_ring, ring_sizes[hook::kMediaRing] >> element_shift);
   if (const int result = bpf_object__load(object.get()); result < 0) {
-    return make_bpf_error(-result, "cannot create the BPF maps (needs Linux 6.1 with CONFIG_BPF_SYSCALL)");
+    return make_bpf_error(-result, "cannot create the BPF maps (needs Linux 5.14 with CONFIG_BPF_SYSCALL)");
   }
   HookMaps maps;
   for (const char* name : kObjectMapNames) {
@@ -114,7 +115,7 @@ StatusOr<FileDescriptor> load_hook_program(const HookMaps& maps, const hook::Pro
   }
   if (const int result = bpf_object__load(object.get()); result < 0) {
     return make_bpf_error(-result,
-                          "cannot load the BPF program (needs Linux 6.1 and CAP_PERFMON; the debug log "
+                          "cannot load the BPF program (needs Linux 5.14 and CAP_PERFMON; the debug log "
                           "has the verifier's output)");
   }
   return duplicate_descriptor(bpf_program__fd(bpf_object__next_program(object.get(), nullptr)));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
 #include <map>
 #include <string>
@@ -30,6 +31,10 @@ inline uint32_t get_media_shard_size(const RingSizes& ring_sizes) {
   return ring_sizes[hook::kMediaRing] / hook::kMediaShardCount;
 }
 
+inline uint8_t get_media_element_shift(size_t shard_size) {
+  return std::min<int>(std::countr_zero(shard_size), hook::kMaxElementShift);
+}
+
 std::vector<std::string> list_hook_map_names();
 
 // Creates the ring buffers and the maps that the embedded BPF object defines.
@@ -43,6 +48,9 @@ StatusOr<FileDescriptor> load_hook_program(const HookMaps& maps, const hook::Pro
 
 // Like make_system_error, but names the required capabilities if `error_number` is EPERM.
 Status make_bpf_error(int error_number, std::string_view context);
+
+// True for the result of make_bpf_error for EPERM. The verifier rejects a program with EACCES.
+bool is_capability_error(const Status& status);
 
 // libbpf rejects options whose padding is not zero.
 template <typename Options>

@@ -33,6 +33,17 @@ uint32_t HookPoint::get_program_id() const {
   return program_id != 0 ? program_id : get_attached_program_id(filter_);
 }
 
+StatusOr<std::vector<uint32_t>> HookPoint::list_preceding_programs() const {
+  std::vector<uint32_t> program_ids = list_tcx_programs(link_);
+  if (const uint32_t own_id = get_attached_program_id(link_)) {
+    program_ids.erase(std::ranges::find(program_ids, own_id), program_ids.end());
+  } else {
+    ASSIGN_OR_RETURN(const std::vector<uint32_t> filter_ids, callcap::list_preceding_programs(filter_));
+    program_ids.insert(program_ids.end(), filter_ids.begin(), filter_ids.end());
+  }
+  return program_ids;
+}
+
 Status HookPoint::attach_program(int program_descriptor, bool allows_tcx) const {
   if (get_attached_program_id(link_) != 0 || (allows_tcx && get_attached_program_id(filter_) == 0)) {
     Status status = attach_tcx_link(link_, program_descriptor);

@@ -32,11 +32,9 @@ class KernelSource final : public PacketSource {
 
   Status start_capture(const KernelSourceOptions& options) {
     filters_.set_excluded_tcp_ports(options.excluded_tcp_ports);
+    filters_.set_mirrored_addresses(options.mirrored_addresses);
     for (size_t index = 0; index < buffers_.size(); ++index) {
-      const size_t ring = get_ring_of_buffer(index);
-      ASSIGN_OR_RETURN(
-          buffers_[index],
-          RingReader::open_buffer(index, pinned_.maps.at(kRingNames[ring]).get(), pinned_.ring_sizes[ring]));
+      ASSIGN_OR_RETURN(buffers_[index], RingReader::open_buffer(pinned_, index));
     }
     RETURN_IF_ERROR(attachments_.attach_interfaces());
     interfaces_ = get_recorded_interfaces(*pinned_.state);
@@ -99,7 +97,7 @@ class KernelSource final : public PacketSource {
   void update_filters(std::span<const FilterUpdate> updates) override {
     filters_.apply_updates(updates, get_monotonic_time_ns());
   }
-  void remove_stale_filters() override { filters_.remove_stale_filters(); }
+  bool remove_stale_filters() override { return filters_.remove_stale_filters(); }
 
  private:
   Timestamp to_timestamp(uint64_t time_ns) const {
@@ -170,7 +168,9 @@ class KernelSource final : public PacketSource {
       for (; key < oldest_key; key = get_key(index)) {
         position_.watermark_ns = std::max<uint64_t>(position_.watermark_ns, key / kKeyScale);
         if (position_.watermark_ns >= limit_ns) return;
-        batch_.add_record(*buffer.get_record(), to_timestamp(position_.watermark_ns));
+        const hook::RecordHeader& record = *buffer.get_record();
+        batch_.add_record(record, &record + 1, pinned_.state->interfaces[record.interface_index].link_type,
+                          to_timestamp(position_.watermark_ns));
         buffer.skip_record();
         if (buffer.is_record_busy()) return;
         if (batch_.is_full()) batch_.flush_observations(consumer);
@@ -226,7 +226,7 @@ StatusOr<std::unique_ptr<PacketSource>> open_kernel_source(const KernelSourceOpt
   const RingSizes ring_sizes = get_ring_sizes(options);
   ASSIGN_OR_RETURN(const auto scope, NetworkNamespaceScope::enter_namespace(options.network_namespace));
   ASSIGN_OR_RETURN(PinDirectory directory, PinDirectory::open_directory(options.bpf_directory));
-  ASSIGN_OR_RETURN(std::optional<PinnedMaps> pinned, directory.open_maps());
+  ASSIGN_OR_RETURN(std::optional<PinnedMaps> pinned, open_pinned_maps(options.bpf_directory));
   if (pinned && pinned->ring_sizes != ring_sizes) {
     spdlog::warn("discarding the rings in {} because their sizes changed", options.bpf_directory.string());
     RETURN_IF_ERROR(detach_recorded_interfaces(*pinned, options.bpf_directory));
@@ -247,7 +247,7 @@ Status remove_kernel_hooks(const std::vector<std::string>& interface_names,
   std::error_code error;
   if (std::filesystem::exists(bpf_directory, error)) {
     ASSIGN_OR_RETURN(const PinDirectory directory, PinDirectory::open_directory(bpf_directory));
-    ASSIGN_OR_RETURN(const std::optional<PinnedMaps> pinned, directory.open_maps());
+    ASSIGN_OR_RETURN(const std::optional<PinnedMaps> pinned, open_pinned_maps(bpf_directory));
     if (pinned) RETURN_IF_ERROR(detach_recorded_interfaces(*pinned, bpf_directory));
     RETURN_IF_ERROR(directory.remove_maps());
     std::filesystem::remove(bpf_directory, error);  // It stays if it is a mount point or has other entries.

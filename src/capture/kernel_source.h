@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -10,8 +11,13 @@
 
 namespace callcap {
 
+enum class CaptureMethod : uint8_t { kAutomatic, kHook, kPacketSocket };
+
 struct KernelSourceOptions {
   std::vector<std::string> interface_names;
+  // If not empty, the interfaces are mirror ports, and the node captures the machine with these addresses.
+  std::set<IpAddress> mirrored_addresses;
+  CaptureMethod method = CaptureMethod::kAutomatic;
   // The network namespace of the interfaces. Empty for that of the calling threads.
   std::filesystem::path network_namespace;
   // A directory on a bpffs, created if necessary, that holds this node's rings between processes.

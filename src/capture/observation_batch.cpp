@@ -87,7 +87,7 @@ MutableByteView ObservationBatch::concatenate_frame(std::initializer_list<ByteVi
 
 void ObservationBatch::insert_vlan_tag(const hook::RecordHeader& record) {
   ByteView& frame = observations_.back().frame;
-  if (!record.is_ethernet || frame.size() < kEtherTypeOffset) return;
+  if (frame.size() < kEtherTypeOffset) return;
   std::array<uint8_t, kVlanTagSize> tag;
   store_be16(&tag[0], record.vlan_type == hook::kVlan8021Ad ? ETH_P_8021AD : ETH_P_8021Q);
   store_be16(&tag[2], record.vlan_tci);

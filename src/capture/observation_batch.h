@@ -1,5 +1,7 @@
 #pragma once
 
+#include <linux/if_ether.h>
+
 #include <vector>
 
 #include "base/packet_source.h"
@@ -11,15 +13,19 @@ namespace callcap {
 // tags and splits UDP aggregates. Other frames are not copied.
 class ObservationBatch {
  public:
-  // `record` and its frame must stay valid until flush_observations.
-  void add_record(const hook::RecordHeader& record, Timestamp time) {
+  // `frame` must stay valid until flush_observations. `link_type` is that of the record's interface.
+  void add_record(const hook::RecordHeader& record, const void* frame, uint16_t link_type, Timestamp time,
+                  uint32_t truncated_size = 0) {
     Observation& observation = observations_.emplace_back();
     observation.time = time;
-    observation.frame = {reinterpret_cast<const uint8_t*>(&record + 1), record.frame_size};
+    observation.frame = {static_cast<const uint8_t*>(frame), record.frame_size};
+    observation.truncated_size = truncated_size;
     observation.interface_index = record.interface_index;
     observation.direction = record.is_egress ? Direction::kEgress : Direction::kIngress;
-    if (record.vlan_type != hook::kNoVlan) insert_vlan_tag(record);
-    if (record.udp_segment_size != 0) split_udp_aggregate(record.udp_segment_size, record.is_ethernet);
+    const bool is_ethernet = link_type == kLinkTypeEthernet;
+    if (record.is_ethernet && !is_ethernet) observation.frame = observation.frame.subspan(ETH_HLEN);
+    if (is_ethernet && record.vlan_type != hook::kNoVlan) insert_vlan_tag(record);
+    if (record.udp_segment_size != 0) split_udp_aggregate(record.udp_segment_size, is_ethernet);
   }
 
   // A full batch still fits in the L1 or L2 cache.

@@ -27,7 +27,8 @@ StatusOr<bpf_map_info> get_map_info(const FileDescriptor& map) {
 }
 
 StatusOr<MemoryMapping<hook::SharedState>> map_shared_state(const HookMaps& maps) {
-  return map_bpf_memory<hook::SharedState>(maps.at(kSharedStateMapName).get(), 0, sizeof(hook::SharedState));
+  return map_kernel_memory<hook::SharedState>(maps.at(kSharedStateMapName).get(), 0,
+                                              sizeof(hook::SharedState));
 }
 
 }  // namespace
@@ -53,10 +54,10 @@ StatusOr<PinDirectory> PinDirectory::open_directory(const std::filesystem::path&
   return PinDirectory(path, std::move(lock));
 }
 
-StatusOr<std::optional<PinnedMaps>> PinDirectory::open_maps() const {
+StatusOr<std::optional<PinnedMaps>> open_pinned_maps(const std::filesystem::path& directory) {
   PinnedMaps pinned;
   for (const std::string& name : list_hook_map_names()) {
-    const std::string path = path_ / name;
+    const std::string path = directory / name;
     const int result = bpf_obj_get(path.c_str());
     if (result == -ENOENT) return std::nullopt;
     if (result < 0) return make_bpf_error(-result, fmt::format("cannot open pinned map {}", path));
@@ -68,7 +69,7 @@ StatusOr<std::optional<PinnedMaps>> PinDirectory::open_maps() const {
   if (pinned.state->abi_version != hook::kAbiVersion) return std::nullopt;
   for (size_t ring = 0; ring < hook::kRingCount; ++ring) {
     ASSIGN_OR_RETURN(const bpf_map_info info, get_map_info(pinned.maps.at(kRingNames[ring])));
-    const size_t entry_size = ring == hook::kMediaRing ? info.value_size - hook::kShardOverhead : 1;
+    const size_t entry_size = ring == hook::kMediaRing ? info.value_size - hook::kElementOverhead : 1;
     pinned.ring_sizes[ring] = info.max_entries * entry_size;
   }
   return pinned;

@@ -14,6 +14,9 @@ struct PinnedMaps {
   RingSizes ring_sizes{};
 };
 
+// Returns no value if a map is missing from `directory` or has another ABI version.
+StatusOr<std::optional<PinnedMaps>> open_pinned_maps(const std::filesystem::path& directory);
+
 // A bpffs directory that keeps the hook's maps alive between processes. The object holds an exclusive lock on
 // it, because a ring can have only one consumer.
 class PinDirectory {
@@ -21,8 +24,6 @@ class PinDirectory {
   // Creates the directory if necessary.
   static StatusOr<PinDirectory> open_directory(const std::filesystem::path& path);
 
-  // Returns no value if a map is missing or has another ABI version.
-  StatusOr<std::optional<PinnedMaps>> open_maps() const;
   // Replaces the pinned maps with empty ones whose read position is at `start_time_ns`.
   StatusOr<PinnedMaps> create_maps(const RingSizes& ring_sizes, uint64_t start_time_ns) const;
   Status remove_maps() const;

@@ -3,8 +3,7 @@
 #include <linux/bpf.h>
 
 #include "base/bytes.h"
-#include "capture/bpf/abi.h"
-#include "capture/memory_mapping.h"
+#include "capture/pin_directory.h"
 
 namespace callcap {
 
@@ -12,8 +11,9 @@ namespace callcap {
 // from releasing it. Offsets count bytes since the ring was created.
 class RingReader {
  public:
-  // `map_descriptor` and `ring_size` are those of the whole ring that has the buffer `buffer_index`.
-  static StatusOr<RingReader> open_buffer(size_t buffer_index, int map_descriptor, size_t ring_size);
+  // `pinned` must outlive the reader. `buffer_index` is below hook::kBufferCount.
+  static StatusOr<RingReader> open_buffer(const PinnedMaps& pinned, size_t buffer_index);
+  static StatusOr<RingReader> open_ring_buffer(int map_descriptor, size_t size);
 
   uint64_t get_read_offset() const { return read_offset_; }
   bool contains_offset(uint64_t offset) const {
@@ -41,8 +41,6 @@ class RingReader {
   }
 
  private:
-  Status map_ring_buffer(int map_descriptor);
-  Status map_shard(int map_descriptor, size_t shard_index);
   uint64_t load_write_offset() const {
     return __atomic_load_n(write_offset_, __ATOMIC_ACQUIRE) & ~uint64_t{hook::kShardLockBit};
   }
@@ -51,7 +49,9 @@ class RingReader {
     constexpr size_t kPrefetchDistance = 2048;
     constexpr size_t kCacheLineSize = 64;
     for (record_ = nullptr; read_offset_ < end_offset_; read_offset_ = next_offset_) {
-      const uint8_t* start = data_ + (read_offset_ & (size_ - 1));
+      const size_t wrapped_offset = read_offset_ & (size_ - 1);
+      const uint8_t* start =
+          data_ + wrapped_offset + (wrapped_offset >> hook::kMaxElementShift) * element_overhead_;
       for (size_t line = 0; line < 4; ++line)
         __builtin_prefetch(start + kPrefetchDistance + line * kCacheLineSize);
       const uint32_t length = __atomic_load_n(reinterpret_cast<const uint32_t*>(start), __ATOMIC_ACQUIRE);
@@ -70,6 +70,7 @@ class RingReader {
   const __u64* write_offset_ = nullptr;
   const uint8_t* data_ = nullptr;
   size_t size_ = 0;
+  size_t element_overhead_ = 0;
   uint64_t read_offset_ = 0;
   uint64_t next_offset_ = 0;
   uint64_t end_offset_ = 0;

@@ -2,8 +2,12 @@
 
 #include <bpf/libbpf.h>
 #include <fmt/format.h>
+#include <linux/pkt_cls.h>
+#include <linux/rtnetlink.h>
+#include <sys/socket.h>
 
 #include "capture/hook_object.h"
+#include "capture/netlink_attributes.h"
 
 namespace callcap {
 namespace {
@@ -31,7 +35,54 @@ uint32_t query_program_id(const bpf_tc_hook& hook, const TcFilter& filter) {
   return bpf_tc_query(&hook, &options) == 0 ? options.prog_id : 0;
 }
 
+constexpr uint32_t kIngressParent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_INGRESS);
+constexpr uint32_t kEgressParent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS);
+
+struct FilterMessage {
+  nlmsghdr header;
+  tcmsg filter;
+};
+
 }  // namespace
+
+std::optional<CompetingFilter> parse_competing_filter(ByteView message) {
+  if (message.size() < sizeof(FilterMessage)) return std::nullopt;
+  const auto [header, filter] = load_unaligned<FilterMessage>(message.data());
+  const ByteView attributes = message.subspan(sizeof(FilterMessage));
+  if (header.nlmsg_type != RTM_NEWTFILTER || filter.tcm_handle == 0 ||
+      filter.tcm_info >> 16 != kFilterPriority ||
+      (filter.tcm_parent != kIngressParent && filter.tcm_parent != kEgressParent) ||
+      find_integer_attribute(attributes, TCA_CHAIN) != 0) {
+    return std::nullopt;
+  }
+  return CompetingFilter{filter.tcm_handle,
+                         find_integer_attribute(find_attribute(attributes, TCA_OPTIONS), TCA_BPF_ID)};
+}
+
+// The kernel dumps the filters in the order in which they run.
+StatusOr<std::vector<uint32_t>> list_preceding_programs(const TcFilter& filter) {
+  constexpr size_t kMaxDatagramSize = 32 << 10;
+  const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const FilterMessage request{
+      {sizeof(FilterMessage), RTM_GETTFILTER, NLM_F_REQUEST | NLM_F_DUMP},
+      {.tcm_ifindex = filter.ifindex, .tcm_parent = filter.is_egress ? kEgressParent : kIngressParent}};
+  std::vector<uint32_t> program_ids;
+  Bytes buffer(kMaxDatagramSize);
+  ssize_t size = send(netlink.get(), &request, sizeof(request), 0);
+  while (size > 0 && (size = TEMP_FAILURE_RETRY(recv(netlink.get(), buffer.data(), buffer.size(), 0))) > 0) {
+    for (ByteView messages = ByteView(buffer).first(size); !messages.empty();) {
+      const auto header = load_unaligned<nlmsghdr>(messages.data());
+      if (header.nlmsg_type != RTM_NEWTFILTER) return absl::NotFoundError("the tc filter does not exist");
+      if (const std::optional<CompetingFilter> other =
+              parse_competing_filter(messages.first(header.nlmsg_len))) {
+        if (other->handle == make_options(filter).handle) return program_ids;
+        program_ids.push_back(other->program_id);
+      }
+      messages = messages.subspan(NLMSG_ALIGN(header.nlmsg_len));
+    }
+  }
+  return make_system_error(errno, "cannot list the tc filters");
+}
 
 uint32_t get_attached_program_id(const TcFilter& filter) {
   return query_program_id(make_hook(filter.ifindex, filter.is_egress), filter);

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <vector>
 
+#include "base/bytes.h"
 #include "base/status.h"
 
 namespace callcap {
@@ -15,6 +18,19 @@ struct TcFilter {
 
 // Returns zero if the filter does not exist.
 uint32_t get_attached_program_id(const TcFilter& filter);
+
+// Returns the program IDs of the filters that run before `filter`, with 0 for a classic BPF program.
+StatusOr<std::vector<uint32_t>> list_preceding_programs(const TcFilter& filter);
+
+// A filter that runs before the hook if it was added after it.
+struct CompetingFilter {
+  uint32_t handle = 0;
+  uint32_t program_id = 0;
+};
+
+// Returns nothing unless the rtnetlink `message` describes a filter with the hook's parent, chain and
+// priority.
+std::optional<CompetingFilter> parse_competing_filter(ByteView message);
 
 // Creates the filter or atomically replaces its program.
 Status attach_tc_filter(const TcFilter& filter, int program_descriptor);

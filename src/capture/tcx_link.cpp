@@ -21,16 +21,22 @@ bpf_attach_type get_attach_type(const TcxLink& link) {
 
 }  // namespace
 
+std::vector<uint32_t> list_tcx_programs(const TcxLink& link) {
+  std::vector<uint32_t> program_ids(kMaxTcxProgramCount);
+  uint32_t program_count = program_ids.size();
+  const int result =
+      bpf_prog_query(link.ifindex, get_attach_type(link), 0, nullptr, program_ids.data(), &program_count);
+  program_ids.resize(result == 0 ? program_count : 0);
+  return program_ids;
+}
+
 uint32_t get_attached_program_id(const TcxLink& link) {
   const FileDescriptor descriptor(bpf_obj_get(link.pin_path.c_str()));
   bpf_link_info info;
   std::memset(&info, 0, sizeof(info));
   uint32_t info_size = sizeof(info);
   if (!descriptor.is_valid() || bpf_obj_get_info_by_fd(descriptor.get(), &info, &info_size) != 0) return 0;
-  std::array<uint32_t, kMaxTcxProgramCount> program_ids{};
-  uint32_t program_count = program_ids.size();
-  bpf_prog_query(link.ifindex, get_attach_type(link), 0, nullptr, program_ids.data(), &program_count);
-  return std::ranges::count(program_ids, info.prog_id) != 0 ? info.prog_id : 0;
+  return std::ranges::count(list_tcx_programs(link), info.prog_id) != 0 ? info.prog_id : 0;
 }
 
 Status attach_tcx_link(const TcxLink& link, int program_descriptor) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "base/status.h"
 
@@ -15,6 +16,9 @@ struct TcxLink {
 
 // Returns zero unless the link exists and is attached to `link.ifindex`.
 uint32_t get_attached_program_id(const TcxLink& link);
+
+// Returns the IDs of all tcx programs of the interface and direction, in the order in which they run.
+std::vector<uint32_t> list_tcx_programs(const TcxLink& link);
 
 // Creates the link or atomically replaces its program. Returns Unimplemented if the kernel has no tcx.
 Status attach_tcx_link(const TcxLink& link, int program_descriptor);

@@ -163,14 +163,15 @@ StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options,
   } while (!page_token.empty() && items.size() < options.limit);
 
   if (options.prints_json) {
-    page[listing.item_name] = std::move(items);
+    page[listing.item_name] = items;
     print_json(page);
-    return 0;
+  } else {
+    print_table(listing, items, zone);
+    if (!page_token.empty())
+      fmt::print(stderr, "For more {}, raise --limit or add --page-token {}\n", listing.item_name,
+                 page_token);
   }
-  print_table(listing, items, zone);
-  if (!page_token.empty())
-    fmt::print(stderr, "For older {}, raise --limit or add --page-token {}\n", listing.item_name, page_token);
-  return 0;
+  return listing.process_items ? listing.process_items(items) : 0;
 }
 
 }  // namespace callcap

@@ -39,6 +39,8 @@ struct Listing {
   QueryParameters parameters;
   std::vector<std::string> titles;
   std::function<std::vector<std::string>(const Json& item, absl::TimeZone zone)> make_row;
+  // If set, it gets all items after they are printed, and returns the exit code.
+  std::function<StatusOr<int>(const Json& items)> process_items;
 };
 
 // Adds the connection options to `command` and runs `action` with a client for them.

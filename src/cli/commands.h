@@ -19,6 +19,7 @@ void add_fetch_command(CommandLine& command_line);
 void add_show_command(CommandLine& command_line);
 void add_search_command(CommandLine& command_line);
 void add_audio_command(CommandLine& command_line);
+void add_dtmf_command(CommandLine& command_line);
 void add_status_command(CommandLine& command_line);
 void add_admin_commands(CommandLine& command_line);
 

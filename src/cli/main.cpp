@@ -11,14 +11,15 @@ const char* malloc_conf = "narenas:1";  // Options for jemalloc.
 
 namespace {
 
-// Packet buffers are reused once per slice, so freed memory is kept for many slices, for requests of any
+// Packet buffers are reused once per slice, so freed memory is kept for 15 minutes, for requests of any
 // size, instead of being returned to the kernel and faulted in again (journal/transport.md). Huge pages save
 // page faults and TLB misses (journal/cpu-per-observation.md), but clearing them would slow down short
-// commands.
+// commands. By default, nearly every large allocation would trigger a collection of the thread cache.
 void configure_allocator(int argument_count, char** arguments, char** /*environment*/) {
   const std::string_view command = argument_count > 1 ? arguments[1] : "";
-#define BULK_OPTIONS \
-  "oversize_threshold:0,dirty_decay_ms:120000,lg_extent_max_active_fit:20,thp:always,metadata_thp:auto"
+#define BULK_OPTIONS                                                                                     \
+  "oversize_threshold:0,dirty_decay_ms:900000,lg_extent_max_active_fit:20,thp:always,metadata_thp:auto," \
+  "tcache_gc_incr_bytes:16777216"
   // In one arena, each stage of a slice reuses the memory of the previous one. The threads of split run at
   // once.
   if (command == "node") malloc_conf = "narenas:1," BULK_OPTIONS;
@@ -34,7 +35,8 @@ void add_commands(callcap::CommandLine& command_line, const std::string& name) {
   // Clients of the HTTP API.
   for (const auto add_command :
        {callcap::add_fetch_command, callcap::add_show_command, callcap::add_search_command,
-        callcap::add_audio_command, callcap::add_status_command, callcap::add_admin_commands}) {
+        callcap::add_audio_command, callcap::add_dtmf_command, callcap::add_status_command,
+        callcap::add_admin_commands}) {
     add_command(command_line);
     if (command_line.has_command(name)) return;
   }
@@ -50,9 +52,25 @@ void add_commands(callcap::CommandLine& command_line, const std::string& name) {
   callcap::add_manual_commands(command_line);
 }
 
+// OpenSSL assumes SSE4.1 wherever AES-NI exists. Only a virtual CPU model can violate that.
+bool has_inconsistent_cpu_features() {
+#ifdef __x86_64__
+  return __builtin_cpu_supports("aes") && !__builtin_cpu_supports("sse4.1");
+#else
+  return false;
+#endif
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  if (has_inconsistent_cpu_features()) {
+    std::fputs(
+        "callcap: the CPU has AES-NI without SSE4.1, which OpenSSL does not support; give the virtual "
+        "machine both or neither\n",
+        stderr);
+    return 1;
+  }
   callcap::CommandLine command_line;
   add_commands(command_line, argument_count > 1 ? arguments[1] : "");
   const int exit_code = command_line.run_command(argument_count, arguments);

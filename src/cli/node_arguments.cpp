@@ -17,6 +17,20 @@ StatusOr<Endpoint> parse_listen_endpoint(std::string_view option, const std::str
       "{} '{}' must have the form IP:PORT, such as 198.18.0.1:7100 or [2001:db8::1]:7100", option, text));
 }
 
+Status check_retention_order(const NodeOptions& options) {
+  std::pair limit("--retention", options.retention);
+  for (const auto& option : {std::pair("--rtp-header-retention", options.rtp_header_retention),
+                             std::pair("--payload-retention", options.payload_retention)}) {
+    if (option.second > limit.second) {
+      return absl::InvalidArgumentError(fmt::format("{} of {} s exceeds {} of {} s", option.first,
+                                                    option.second / kSecond, limit.first,
+                                                    limit.second / kSecond));
+    }
+    if (option.second != 0) limit = option;
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 NodeArguments::NodeArguments(CLI::App& command) : command_(command) {
@@ -52,8 +66,19 @@ void NodeArguments::add_node_options() {
       .add_option("--failure-domain", options_.failure_domain,
                   "Nodes that can fail together share it (default: the host name)")
       ->type_name("NAME");
+  command_.add_option("--site", options_.site, "The node's data centre (default: one site for all nodes)")
+      ->type_name("NAME");
+  command_.add_flag("--spread-segments", options_.spreads_segments,
+                    "Spread finished segments over the sites, so that they survive the loss of one");
   add_duration_option(command_, "--retention", options_.retention, kMinute, 36500 * kDay,
                       "Age at which calls expire; the same on all nodes");
+  add_duration_option(command_, "--rtp-header-retention", options_.rtp_header_retention, kMinute,
+                      36500 * kDay,
+                      "Age at which media packets expire and only signaling stays (default: --retention)")
+      ->default_str("");
+  add_duration_option(command_, "--payload-retention", options_.payload_retention, kMinute, 36500 * kDay,
+                      "Age at which audio and other media payloads expire (default: --rtp-header-retention)")
+      ->default_str("");
   command_.add_option("--test-clock-offset-ms", clock_offset_ms_, "Shift every clock that the node reads")
       ->type_name("N")
       ->check(make_pattern_validator(R"([-+]?\d{1,12})", "an integer of at most 12 digits"));
@@ -67,6 +92,13 @@ void NodeArguments::add_capture_options() {
       .add_option("--interface-namespace", capture.network_namespace,
                   "Network namespace of the interfaces, such as /run/netns/voice; needs CAP_SYS_ADMIN")
       ->type_name("FILE");
+  add_list_option(command_, "--mirrored-address", mirrored_addresses_, "IP",
+                  "Address of the machine to capture, if the interfaces are mirror ports");
+  command_
+      .add_option("--capture-method", capture_method_,
+                  "hook, af-packet, or auto for the hook where the kernel can load it (default: auto)")
+      ->type_name("METHOD")
+      ->check(make_pattern_validator("auto|hook|af-packet", "auto, hook or af-packet"));
   add_list_option(command_, "--advertised-address", advertised_addresses_, "PUBLIC_IP=LOCAL_IP",
                   "Address that SDP gives for a local address behind NAT");
   command_
@@ -112,6 +144,7 @@ StatusOr<NodeOptions> NodeArguments::resolve_options() {
   if (!config_file_.empty()) RETURN_IF_ERROR(apply_config_file(command_, config_file_));
   RETURN_IF_ERROR(check_required_options());
   RETURN_IF_ERROR(check_node_name(options_.name));
+  RETURN_IF_ERROR(check_retention_order(options_));
   RETURN_IF_ERROR(resolve_roles());
   RETURN_IF_ERROR(resolve_addresses());
   RETURN_IF_ERROR(resolve_capture());
@@ -199,6 +232,19 @@ Status NodeArguments::resolve_capture() {
                                         "' must have the form PUBLIC_IP=LOCAL_IP");
     options_.advertised_addresses[*public_address] = *local_address;
   }
+  for (const std::string& text : mirrored_addresses_) {
+    const std::optional<IpAddress> address = parse_ip_address(text);
+    if (!address) return absl::InvalidArgumentError("--mirrored-address '" + text + "' is not an IP address");
+    if (!options_.is_sniffer)
+      return absl::InvalidArgumentError("--mirrored-address needs the sniffer role in --roles");
+    if (options_.hep_endpoint) {
+      return absl::InvalidArgumentError(
+          "--hep-listen needs an address of this machine, so it cannot be combined with --mirrored-address");
+    }
+    capture.mirrored_addresses.insert(*address);
+  }
+  if (capture_method_ == "hook") capture.method = CaptureMethod::kHook;
+  if (capture_method_ == "af-packet") capture.method = CaptureMethod::kPacketSocket;
   capture.bpf_directory = get_bpf_directory();
   return absl::OkStatus();
 }

@@ -35,6 +35,8 @@ class NodeArguments {
   std::string rpc_endpoint_;
   std::string http_endpoint_;
   std::string hep_endpoint_;
+  std::string capture_method_;
+  std::vector<std::string> mirrored_addresses_;
   std::vector<std::string> advertised_addresses_;
   int64_t clock_offset_ms_ = 0;
 };

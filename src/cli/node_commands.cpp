@@ -2,6 +2,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "capture/capture_method.h"
 #include "cli/commands.h"
 #include "cli/node_arguments.h"
 #include "node/node.h"
@@ -30,6 +31,7 @@ Status check_config(NodeArguments& arguments) {
   ASSIGN_OR_RETURN(const NodeOptions options, arguments.resolve_options());
   RETURN_IF_ERROR(check_node_environment(options));
   fmt::print("The configuration of node {} is valid.\n", options.name);
+  if (options.is_sniffer) fmt::print("It {}.\n", choose_capture_method(options.capture.method).description);
   return absl::OkStatus();
 }
 

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "cli/client_command.h"
+#include "cli/call_download.h"
 #include "cli/commands.h"
 #include "client/text_format.h"
 
@@ -16,7 +16,9 @@ std::vector<std::string> make_call_row(const Json& call, absl::TimeZone zone) {
           get_text(call, "to"),
           call.at("final_status") == 0 ? "" : get_text(call, "final_status"),
           get_text(call, "id"),
-          get_text(call, call.at("state") == "sealed" ? "findings" : "state")};
+          get_text(call, call.at("state") == "sealed" ? "findings" : "state"),
+          call.value("mos", Json()).is_null() ? "" : fmt::format("{:.1f}", call.at("mos").get<double>()),
+          get_text(call, "peers")};
 }
 
 }  // namespace
@@ -24,29 +26,65 @@ std::vector<std::string> make_call_row(const Json& call, absl::TimeZone zone) {
 void add_search_command(CommandLine& command_line) {
   struct Options : ListOptions {
     QueryParameters parameters;
+    std::string output_directory;
+    ContentOptions content;
   };
   auto options = std::make_shared<Options>();
-  CLI::App& command =
-      command_line.add_command("search", "Find calls by number, time, status, node or finding");
+  CLI::App& command = command_line.add_command(
+      "search", "Find calls by number, peer, time, status, node, finding or quality");
   command
       .add_option("--from", options->parameters["from"],
-                  "Caller; punctuation is ignored, and a final * matches a prefix")
+                  "Caller, in national or international form; a final * matches a prefix")
       ->type_name("NUMBER");
   command.add_option("--to", options->parameters["to"], "Callee, in the same form")->type_name("NUMBER");
-  command.add_option("--status", options->parameters["status"], "Final SIP status, such as 503")
+  command.add_option("--number", options->parameters["number"], "Caller or callee")->type_name("NUMBER");
+  command
+      .add_option("--status", options->parameters["status"],
+                  "Final SIP status of the call or of any attempt, such as 503 or 5xx")
       ->type_name("CODE");
   command.add_option("--node", options->parameters["node"], "A node that carried the call")
       ->type_name("NAME");
   command.add_option("--finding", options->parameters["finding"], "Such as one_way_audio")->type_name("KIND");
+  command.add_option("--peer", options->parameters["peer"], "A SIP address of any attempt")
+      ->type_name("IP[/PREFIX]");
+  for (const auto& [name, unit] :
+       {std::pair("duration", "SECONDS"), std::pair("mos", "SCORE"), std::pair("loss", "PERCENT")}) {
+    for (const auto& [bound, description] : {std::pair("min", "At least"), std::pair("max", "At most")}) {
+      command
+          .add_option(fmt::format("--{}-{}", bound, name),
+                      options->parameters[fmt::format("{}_{}", bound, name)],
+                      fmt::format("{} this {}", description, name))
+          ->type_name(unit);
+    }
+  }
+  command.add_flag_callback(
+      "--worst", [options] { options->parameters["worst"] = "true"; },
+      "Only calls with a MOS below 4, the worst first");
   options->add_options(command);
+  command
+      .add_option("--output-directory", options->output_directory, "Fetch every result into this directory")
+      ->type_name("DIR");
+  command
+      .add_flag_callback(
+          "--peer-only", [options] { options->content.peer = options->parameters["peer"]; },
+          "In those files, keep only what --peer sent or received")
+      ->needs("--peer");
+  options->content.add_options(command);
+  for (const char* name : {"--peer-only", "--no-payload", "--signaling-only", "--deduplicate", "--format"})
+    command.get_option(name)->needs("--output-directory");
   command.footer("Example: callcap search --from '+1 (202) 555-0134' --on 'last tuesday'");
   set_client_action(command_line, command, [options](const ApiClient& client) {
-    return print_listing(client, *options,
-                         {"calls",
-                          "calls",
-                          options->parameters,
-                          {"START", ">DURATION", "FROM", "TO", "STATUS", "ID", "FINDINGS"},
-                          make_call_row});
+    Listing listing{"calls",
+                    "calls",
+                    options->parameters,
+                    {"START", ">DURATION", "FROM", "TO", "STATUS", "ID", "FINDINGS", "MOS", "PEERS"},
+                    make_call_row};
+    if (!options->output_directory.empty()) {
+      listing.process_items = [&](const Json& calls) {
+        return download_calls(client, calls, options->output_directory, options->content);
+      };
+    }
+    return print_listing(client, *options, std::move(listing));
   });
 }
 

@@ -17,6 +17,7 @@ struct ShowOptions {
   ConnectionOptions connection;
   bool prints_json = false;
   bool prints_messages = false;
+  bool is_provisional = false;
 };
 
 void print_call(const Json& manifest, const ShowOptions& options) {
@@ -60,17 +61,20 @@ StatusOr<int> show_call(const ShowOptions& options) {
     return show_split_output(path, options);
   }
   ASSIGN_OR_RETURN(const ApiClient client, options.connection.create_client());
-  ASSIGN_OR_RETURN(const ApiResponse response, client.send_request("GET", make_call_target(options.call_id)));
+  const QueryParameters parameters = {{"provisional", fmt::to_string(options.is_provisional)}};
+  ASSIGN_OR_RETURN(const ApiResponse response,
+                   client.send_request("GET", make_call_target(options.call_id, "", parameters)));
   if (response.status != 200) {
     if (options.prints_json) print_json(Json::parse(response.body));
     return report_refusal(response);
   }
   Json manifest = Json::parse(response.body);
-  return handle_response(client.send_request("GET", make_call_target(manifest.at("id"), "messages")),
-                         [&](const Json& ladder) {
-                           manifest["signaling"] = ladder;
-                           print_call(manifest, options);
-                         });
+  return handle_response(
+      client.send_request("GET", make_call_target(manifest.at("id"), "messages", parameters)),
+      [&](const Json& ladder) {
+        manifest["signaling"] = ladder;
+        print_call(manifest, options);
+      });
 }
 
 }  // namespace
@@ -82,6 +86,8 @@ void add_show_command(CommandLine& command_line) {
   add_call_id_argument(command, options->call_id);
   command.add_flag("--messages", options->prints_messages, "Also print the text of every message");
   command.add_flag("--json", options->prints_json, "Print the manifest, with the ladder under \"signaling\"");
+  command.add_flag("--provisional", options->is_provisional,
+                   "If the call is not yet sealed, show what is stored so far");
   options->connection.add_options(command);
   command.footer("CALL_ID may also be a .pcapng or .json file written by `callcap split`.");
   command_line.set_action(command,

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/cfg/env.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -30,6 +31,7 @@ struct ProgressPrinter {
 };
 
 StatusOr<int> run_split(SplitOptions options) {
+  spdlog::cfg::load_env_levels();
   if (options.input == "-") options.input = "/dev/stdin";
   if (isatty(STDERR_FILENO)) options.report_progress = ProgressPrinter();
   const StatusOr<SplitReport> report = split_capture(options);
@@ -46,6 +48,11 @@ StatusOr<int> run_split(SplitOptions options) {
                report->call_count == 1 ? "call" : "calls", report->incomplete_call_count,
                options.output_directory.string(), report->written_packet_count, report->read_packet_count);
   }
+  if (report->has_missing_gaps) {
+    return absl::DataLossError(
+        "the input showed a loss after calls of that time were written, so they lack its gap; "
+        "give the input as a file instead of a pipe");
+  }
   if (report->has_unread_input) return absl::DataLossError("part of the input could not be read");
   constexpr int kNotFoundExitCode = 4;
   return is_call_missing ? kNotFoundExitCode : 0;
@@ -58,10 +65,9 @@ void add_split_command(CommandLine& command_line) {
   CLI::App& command =
       command_line.add_command("split", "Split capture files into one pcapng and manifest per call");
   command
-      .add_option(
-          "input", options->input,
-          "A pcap or pcapng file, optionally gzip-compressed; - for standard input; or a directory of "
-          "<node>/<interface>.pcap with a topology.json")
+      .add_option("input", options->input,
+                  "A pcap or pcapng file, plain, gzip or zstd; - for standard input; or a directory of "
+                  "<node>/<interface>.pcap with a topology.json")
       ->required();
   command
       .add_option("-o,--output-directory", options->output_directory,

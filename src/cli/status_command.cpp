@@ -8,12 +8,29 @@
 namespace callcap {
 namespace {
 
+std::string describe_health(const Json& status) {
+  if (!status.at("is_healthy")) return "needs attention";
+  const size_t count = status.value("warnings", Json::array()).size();
+  return count == 0 ? "healthy" : fmt::format("healthy but with {} warning{}", count, count == 1 ? "" : "s");
+}
+
+// `text` is a problem or warning, after its node's name if it has one. Nodes of release 0.3.0 report no
+// kinds.
+std::string format_alert(const Json& status, const std::string& text) {
+  for (const Json& alert : status.value("alerts", Json::array())) {
+    const std::string prefix = alert.at("node").is_null() ? "" : alert.at("node").get<std::string>() + ": ";
+    if (text == prefix + alert.at("message").get<std::string>())
+      return fmt::format("  {} [{}]\n", make_printable(text), get_text(alert, "kind"));
+  }
+  return fmt::format("  {}\n", make_printable(text));
+}
+
 void print_summary(const Json& status) {
   const Json& nodes = status.at("nodes");
   const Json& capture = status.at("capture");
   const Json& storage = status.at("storage");
   fmt::print(
-      "Cluster     {}, {} of {} nodes ready\n", status.at("is_healthy") ? "healthy" : "needs attention",
+      "Cluster     {}, {} of {} nodes ready\n", describe_health(status),
       std::count_if(nodes.begin(), nodes.end(), [](const Json& node) { return node.at("state") == "ready"; }),
       nodes.size());
   fmt::print("Shedding    {}; {} calls shed since the nodes started\n",
@@ -28,15 +45,28 @@ void print_summary(const Json& status) {
              days_that_fit.is_null()
                  ? "no forecast before calls are stored"
                  : fmt::format("{:.1f} days fit at the current rate", days_that_fit.get<double>()));
+  // Release 0.3.0 has no such field.
+  if (storage.value("payload_retention_days", storage.at("retention_days")) == storage.at("retention_days"))
+    return;
+  fmt::print(
+      "            RTP headers {:.3g} days, payloads {:.3g} days; the forecast scales these in proportion\n",
+      storage.at("rtp_header_retention_days").get<double>(),
+      storage.at("payload_retention_days").get<double>());
 }
 
-void print_status(const Json& status) {
-  print_summary(status);
-  TextTable table({"NODE", "ROLES", "STATE", ">CALLS", ">COVERAGE LAG", "LAST OUTAGE"});
-  std::string problems;
-  for (const Json& problem : status.at("problems"))
-    problems += fmt::format("  {}\n", make_printable(problem.get<std::string>()));
-  for (const Json& node : status.at("nodes")) {
+void print_site_heading(const Json& site) {
+  const std::string name = get_text(site, "name");
+  fmt::print("\n{}: {} of {} nodes ready", name.empty() ? "Default site" : "Site " + name,
+             get_text(site, "ready_node_count"), get_text(site, "node_count"));
+  if (const Json& days = site.at("days_that_fit"); !days.is_null())
+    fmt::print("; {:.1f} days fit", days.get<double>());
+  if (!site.at("stores_own_calls")) fmt::print("; too few failure domains to store its own calls");
+  if (site.at("has_index_majority")) fmt::print("; the index does not survive its loss");
+}
+
+void print_node_table(const Json& nodes) {
+  TextTable table({"NODE", "ROLES", "STATE", ">CALLS", ">COVERAGE LAG", "CAPTURE", "LAST OUTAGE"});
+  for (const Json& node : nodes) {
     const Json& lag = node.at("lag_seconds");
     const Json call_count = node.at("metrics").value("sniffer_active_calls", Json());
     const Json& outages = node.at("outages");
@@ -44,17 +74,38 @@ void print_status(const Json& status) {
         {get_text(node, "name"), get_text(node, "roles"), get_text(node, "state"),
          call_count.is_null() ? "" : fmt::format("{:.0f}", call_count.get<double>()),
          lag.is_null() ? "" : fmt::format("{:.0f} s", lag.get<double>()),
+         get_text(node, "capture_method") + (node.value("uses_mirror_port", false) ? ",mirror-port" : ""),
          outages.empty() ? "" : get_text(outages[0], "reason") + " until " + get_text(outages[0], "end")});
-    for (const Json& problem : node.at("problems")) {
-      problems +=
-          fmt::format("  {}: {}\n", get_text(node, "name"), make_printable(problem.get<std::string>()));
-    }
   }
   fmt::print("\n{}", table.render_text());
+}
+
+// Nodes of release 0.3.0 report no sites.
+void print_nodes_by_site(const Json& status) {
+  std::map<std::string, Json> nodes_by_site;
+  for (const Json& node : status.at("nodes")) nodes_by_site[node.value("site", "")].push_back(node);
+  for (const auto& [name, nodes] : nodes_by_site) {
+    for (const Json& site : status.value("sites", Json::array())) {
+      if (nodes_by_site.size() > 1 && site.at("name") == name) print_site_heading(site);
+    }
+    print_node_table(nodes);
+  }
+}
+
+void print_status(const Json& status) {
+  print_summary(status);
+  print_nodes_by_site(status);
+  std::string problems;
+  for (const Json& problem : status.at("problems")) problems += format_alert(status, problem);
+  for (const Json& node : status.at("nodes")) {
+    for (const Json& problem : node.at("problems")) {
+      problems += format_alert(status, get_text(node, "name") + ": " + problem.get<std::string>());
+    }
+  }
   if (!problems.empty()) fmt::print("\nProblems\n{}", problems);
   const Json warnings = status.value("warnings", Json::array());
   if (!warnings.empty()) fmt::print("\nWarnings\n");
-  for (const Json& warning : warnings) fmt::print("  {}\n", make_printable(warning.get<std::string>()));
+  for (const Json& warning : warnings) fmt::print("{}", format_alert(status, warning));
 }
 
 }  // namespace

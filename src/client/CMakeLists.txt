@@ -1,1 +1,1 @@
-callcap_add_module(client DEPENDS callcap_dump OpenSSL::SSL PkgConfig::httplib PkgConfig::zstd)
+callcap_add_module(client DEPENDS callcap_dump callcap_runtime Boost::headers PkgConfig::zstd)

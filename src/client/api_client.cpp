@@ -58,6 +58,12 @@ StatusOr<ApiClient> ApiClient::create_client(ClientOptions options) {
   return ApiClient(std::move(options));
 }
 
+ApiClient ApiClient::clone_client(size_t index) const {
+  ClientOptions options = options_;
+  std::ranges::rotate(options.urls, options.urls.begin() + index % options.urls.size());
+  return ApiClient(std::move(options));
+}
+
 StatusOr<ApiResponse> ApiClient::send_request(const std::string& method, const std::string& target) const {
   if (options_.urls.size() > 1 && !(connection_ && connection_->is_reusable())) {
     RETURN_IF_ERROR(

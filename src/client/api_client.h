@@ -38,6 +38,8 @@ std::string make_request_target(const std::vector<std::string>& segments,
 class ApiClient {
  public:
   static StatusOr<ApiClient> create_client(ClientOptions options);
+  // Returns a client for another thread. Consecutive values of `index` prefer different nodes.
+  ApiClient clone_client(size_t index) const;
 
   // Any request but GET goes to only one node.
   StatusOr<ApiResponse> send_request(const std::string& method, const std::string& target) const;

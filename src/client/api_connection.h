@@ -1,9 +1,7 @@
 #pragma once
 
-#include <httplib.h>
-
-#include "base/file_descriptor.h"
 #include "client/api_client.h"
+#include "runtime/tls_socket.h"
 
 namespace callcap {
 
@@ -15,26 +13,50 @@ struct NodeAddress {
 
 StatusOr<NodeAddress> parse_node_url(std::string url);
 
+// PEM files. An empty `ca_file` selects the system's certificate authorities, and an empty `certificate_file`
+// sends no client certificate.
+struct ClientTlsFiles {
+  std::string ca_file;
+  std::string certificate_file;
+  std::string key_file;
+};
+
+struct ClientRequest {
+  std::string method;
+  std::string target;
+  std::string token;  // Empty for none.
+  std::chrono::seconds read_timeout;
+  // Takes the body after decompression, and returns false to end the request with Aborted. If it is null, the
+  // body is stored in the response.
+  std::function<bool(std::string_view)> consume_body;
+};
+
 // A persistent HTTPS connection to one node, which opens with its first request. One thread uses it at a
 // time.
-class ApiConnection final : public httplib::SSLClient {
+class ApiConnection {
  public:
-  ApiConnection(const NodeAddress& address, const ClientOptions& options);
+  ApiConnection(NodeAddress address, ClientTlsFiles files);
 
-  const std::string& get_url() const { return url_; }
+  // Sets the status and headers of `response` before it passes on the body. Blocks SIGPIPE on the calling
+  // thread.
+  Status send_request(const ClientRequest& request, ApiResponse& response);
+
+  const std::string& get_url() const { return address_.url; }
   // False once the node may have closed the connection for being idle.
   bool is_reusable() const;
-  // Makes the current and all later requests fail. Thread-safe.
+  // Makes the current and all later requests fail when they next wait. Thread-safe.
   void cancel_requests();
 
  private:
-  bool process_socket(const Socket& socket, std::function<bool(httplib::Stream&)> callback) override;
+  StatusOr<FileDescriptor> connect_socket() const;
+  Status open_connection();
+  Status receive_response(const ClientRequest& request, ApiResponse& response);
 
-  std::string url_;
+  const NodeAddress address_;
+  const ClientTlsFiles files_;
+  const FileDescriptor stop_event_;
+  std::unique_ptr<TlsSocket> socket_;
   std::chrono::steady_clock::time_point last_response_time_;
-  std::mutex cancellation_mutex_;  // Guards the remaining members.
-  FileDescriptor socket_copy_;
-  bool is_cancelled_ = false;
 };
 
 }  // namespace callcap

@@ -41,10 +41,13 @@ std::string format_offsets(const Json& object, const Json& manifest) {
 std::string render_summary(const Json& manifest) {
   const Duration duration =
       std::max<Duration>(0, get_timestamp(manifest, "end") - get_timestamp(manifest, "start"));
-  return fmt::format("  {} -> {}, status {}, ended by {}\n  Start {}, duration {}, {} packets\n",
-                     get_text(manifest, "from"), get_text(manifest, "to"), get_text(manifest, "final_status"),
-                     get_text(manifest, "end_reason"), get_text(manifest, "start"),
-                     format_call_duration(duration), get_text(manifest, "packet_count"));
+  const bool is_in_progress = manifest.at("state") != "sealed" && get_timestamp(manifest, "end") == 0;
+  return fmt::format("  {} -> {}, status {}, {}\n  Start {}, {}{} packets\n", get_text(manifest, "from"),
+                     get_text(manifest, "to"), get_text(manifest, "final_status"),
+                     is_in_progress ? "in progress" : "ended by " + get_text(manifest, "end_reason"),
+                     get_text(manifest, "start"),
+                     is_in_progress ? "" : "duration " + format_call_duration(duration) + ", ",
+                     get_text(manifest, "packet_count"));
 }
 
 std::string render_findings(const Json& manifest, const ReportOptions& options) {
@@ -91,12 +94,16 @@ std::string render_legs(const Json& manifest) {
 
 std::string describe_hop_end(const Json& hop, const char* endpoint_key, const char* observation_key) {
   const std::string node = get_text(hop.at(observation_key), "node");
+  if (!node.empty() && hop.at(observation_key).value("is_tapped", false))
+    return fmt::format("{} (seen by {})", get_text(hop, endpoint_key), node);
   return (node.empty() ? "" : node + ' ') + get_text(hop, endpoint_key);
 }
 
 std::string describe_hop_notes(const Json& hop) {
   std::vector<std::string> notes;
   if (hop.at("is_broken")) notes.emplace_back("BROKEN");
+  if (hop.value("is_not_forwarded", false)) notes.emplace_back("NOT FORWARDED");
+  if (hop.value("is_encrypted", false)) notes.emplace_back("SRTP");
   if (!hop.at("sdp_address").is_null()) notes.push_back("SDP " + get_text(hop, "sdp_address"));
   if (hop.at("icmp_error_count") != 0) notes.push_back(get_text(hop, "icmp_error_count") + " ICMP");
   if (const Json& rtcp = hop.at("receiver_rtcp"); !rtcp.is_null()) {
@@ -148,10 +155,16 @@ std::string render_call_report(const Json& manifest, const ReportOptions& option
   add_section("Legs", render_legs(manifest));
   add_section("Signaling", render_ladder(ladder, get_timestamp(manifest, "start"), options.width));
   if (options.includes_message_text) add_section("Messages", render_messages(ladder));
-  add_section("Media path", render_media_path(manifest));
+  const bool is_sealed = manifest.at("state") == "sealed";
+  if (is_sealed) add_section("Media path", render_media_path(manifest));
   // Last, so that they stay on the screen.
   add_section("Gaps", render_gaps(manifest));
-  add_section("Findings", render_findings(manifest, options));
+  if (is_sealed) {
+    add_section("Findings", render_findings(manifest, options));
+  } else {
+    add_section("Provisional",
+                "  The call is not yet sealed. Its media path and findings follow with the seal.\n");
+  }
   return fmt::to_string(fmt::join(sections, "\n"));
 }
 

@@ -1,45 +1,19 @@
 #include "client/hedged_request.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <condition_variable>
+#include <mutex>
 #include <optional>
+#include <thread>
 
 #include "client/api_connection.h"
-#include "client/zstd_reader.h"
 
 namespace callcap {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-std::string describe_error(httplib::Error error) {
-  switch (error) {
-    case httplib::Error::Connection:
-      return "cannot connect";
-    case httplib::Error::ConnectionTimeout:
-      return "the connection timed out";
-    case httplib::Error::SSLConnection:
-      return "the TLS handshake failed or timed out";
-    case httplib::Error::SSLLoadingCerts:
-      return "the CA file holds no PEM certificate";
-    case httplib::Error::SSLServerVerification:
-      return "its certificate is not valid for this address and CA (set CALLCAP_CA_FILE to the cluster's "
-             "ca.pem)";
-    case httplib::Error::Canceled:
-      return "the call has a new revision";
-    default:
-      return "the response is incomplete";
-  }
-}
-
-// OpenSSL writes to sockets without MSG_NOSIGNAL.
-void block_broken_pipe_signal() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGPIPE);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-}
 
 // The concurrent attempts of one request.
 class AttemptGroup {
@@ -60,7 +34,9 @@ class AttemptGroup {
       const size_t failure_count = failures_.size();
       last_progress_time_ = Clock::now();
       threads_.emplace_back([this, url, reused = std::exchange(connection, nullptr)] {
-        run_attempt(reused ? reused : std::make_shared<ApiConnection>(*parse_node_url(url), options_));
+        run_attempt(
+            reused ? reused
+                   : std::make_shared<ApiConnection>(*parse_node_url(url), ClientTlsFiles{options_.ca_file}));
       });
       while (!result_ && failures_.size() == failure_count && Clock::now() < last_progress_time_ + delay) {
         changed_.wait_until(lock, last_progress_time_ + delay);
@@ -87,30 +63,14 @@ class AttemptGroup {
 
   void run_attempt(const std::shared_ptr<ApiConnection>& connection) {
     if (!register_connection(connection)) return;
-    block_broken_pipe_signal();
-    connection->set_read_timeout(request_.read_timeout);
-    ApiResponse response{.url = connection->get_url()};
-    httplib::Request request{.method = request_.method, .path = request_.target};
-    request.set_header("Accept-Encoding", "zstd");
-    std::optional<ZstdReader> decompressor;
-    request.response_handler = [&](const httplib::Response& head) {
-      response.status = head.status;
-      for (const auto& [name, value] : head.headers) response.headers[absl::AsciiStrToLower(name)] = value;
-      if (head.get_header_value("Content-Encoding") == "zstd") decompressor.emplace();
-      return true;
-    };
+    ApiResponse response;
     size_t offset = 0;
-    bool is_cancelled = false;
-    const ZstdReader::Consumer receive = [&](std::string_view bytes) {
-      is_cancelled = !receive_bytes(response, std::exchange(offset, offset + bytes.size()), bytes);
-      return !is_cancelled;
+    const auto consume_body = [&](std::string_view bytes) {
+      return receive_bytes(response, std::exchange(offset, offset + bytes.size()), bytes);
     };
-    request.content_receiver = [&](const char* data, size_t size, uint64_t /*offset*/, uint64_t /*total*/) {
-      return decompressor ? decompressor->decompress_bytes({data, size}, receive) : receive({data, size});
-    };
-    httplib::Error error = connection->send(request).error();
-    if (decompressor && !decompressor->is_complete() && !is_cancelled) error = httplib::Error::Read;
-    finish_attempt(connection, std::move(response), error);
+    const Status status = connection->send_request(
+        {request_.method, request_.target, options_.token, request_.read_timeout, consume_body}, response);
+    finish_attempt(connection, std::move(response), status);
   }
 
   // Returns false to end the attempt.
@@ -132,10 +92,12 @@ class AttemptGroup {
   }
 
   void finish_attempt(const std::shared_ptr<ApiConnection>& connection, ApiResponse response,
-                      httplib::Error error) {
+                      const Status& status) {
     const std::lock_guard lock(mutex_);
-    if (error != httplib::Error::Success) {
-      failures_.push_back(response.url + ": " + describe_error(error));
+    if (!status.ok()) {
+      failures_.push_back(
+          fmt::format("{}: {}", response.url,
+                      absl::IsAborted(status) ? "the call has a new revision" : get_message(status)));
     } else if (response.status == 503) {
       failures_.push_back(response.url);
       unavailable_response_ = std::move(response);

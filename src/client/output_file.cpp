@@ -10,10 +10,20 @@
 namespace callcap {
 namespace {
 
-std::atomic<const char*> path_to_remove_on_signal = nullptr;
+std::array<std::atomic<const char*>, OutputFile::kMaxOpenCount> paths_to_remove_on_signal;
+
+// Null stands for a free element.
+void replace_path_to_remove(const char* old_path, const char* new_path) {
+  CALLCAP_CHECK(std::ranges::any_of(paths_to_remove_on_signal, [&](std::atomic<const char*>& element) {
+    const char* expected = old_path;
+    return element.compare_exchange_strong(expected, new_path);
+  }));
+}
 
 void remove_file_and_terminate(int signal_number) {
-  if (const char* path = path_to_remove_on_signal) unlink(path);
+  for (const char* path : paths_to_remove_on_signal) {
+    if (path) unlink(path);
+  }
   std::signal(signal_number, SIG_DFL);
   std::raise(signal_number);
 }
@@ -58,7 +68,7 @@ void OutputFile::open_temporary_file() {
   const int descriptor = mkstemp(path.data());
   if (descriptor < 0) return;
   temporary_path_ = std::move(path);
-  path_to_remove_on_signal = temporary_path_.c_str();
+  replace_path_to_remove(nullptr, temporary_path_.c_str());
   for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
     if (std::signal(signal_number, remove_file_and_terminate) == SIG_IGN) std::signal(signal_number, SIG_IGN);
   }
@@ -67,8 +77,9 @@ void OutputFile::open_temporary_file() {
 
 OutputFile::~OutputFile() {
   if (stream_) std::fclose(stream_);
-  if (!temporary_path_.empty()) unlink(temporary_path_.c_str());
-  path_to_remove_on_signal = nullptr;
+  if (temporary_path_.empty()) return;
+  unlink(temporary_path_.c_str());
+  replace_path_to_remove(temporary_path_.c_str(), nullptr);
 }
 
 Status OutputFile::write_bytes(ByteView bytes) {

@@ -15,6 +15,8 @@ std::string make_file_stem(std::string_view text);
 // nothing remains after an error or a terminating signal. A process has one at a time.
 class OutputFile {
  public:
+  static constexpr size_t kMaxOpenCount = 8;  // In one process.
+
   // `path` is "-" for standard output, or empty for a file in the working directory that commit_file names.
   static StatusOr<std::unique_ptr<OutputFile>> open_output(const std::string& path);
   ~OutputFile();

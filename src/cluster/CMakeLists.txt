@@ -1,1 +1,1 @@
-callcap_add_module(cluster DEPENDS callcap_records callcap_runtime PkgConfig::httplib TEST_DEPENDS callcap_simulator)
+callcap_add_module(cluster DEPENDS callcap_records callcap_runtime PkgConfig::nghttp2 TEST_DEPENDS callcap_simulator)

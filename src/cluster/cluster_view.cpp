@@ -10,6 +10,7 @@ ClusterView::ClusterView(pb::ClusterState state) : state_(std::move(state)) {
   auto topology = std::make_shared<Topology>();
   for (const pb::NodeInfo& node : state_.nodes()) {
     nodes_by_name_.emplace(node.name(), &node);
+    if (node.is_sniffer() && !node.is_decommissioned()) topology->set_site(node.name(), node.site());
     for (const pb::OwnedAddress& owned : node.addresses()) {
       const std::optional<IpAddress> address = parse_ip_address(owned.address());
       if (!address) continue;
@@ -20,11 +21,17 @@ ClusterView::ClusterView(pb::ClusterState state) : state_(std::move(state)) {
     }
   }
   topology_ = std::move(topology);
+  store_pools_ = StorePools(state_.nodes());
 }
 
 const pb::NodeInfo* ClusterView::find_node(std::string_view name) const {
   const auto entry = nodes_by_name_.find(absl::string_view(name.data(), name.size()));
   return entry == nodes_by_name_.end() ? nullptr : entry->second;
+}
+
+std::string_view ClusterView::get_site(std::string_view node) const {
+  const pb::NodeInfo* info = find_node(node);
+  return info ? info->site() : std::string_view();
 }
 
 std::shared_ptr<const ClusterView> ClusterView::replace_node(pb::NodeInfo node) const {

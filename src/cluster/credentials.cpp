@@ -11,7 +11,7 @@
 
 #include "base/files.h"
 #include "base/hash.h"
-#include "runtime/openssl.h"
+#include "runtime/tls_handshake.h"
 
 namespace callcap {
 namespace {
@@ -22,7 +22,8 @@ using Key = OpenSslPointer<EVP_PKEY, EVP_PKEY_free>;
 using Certificate = OpenSslPointer<X509, X509_free>;
 
 constexpr int kCaValidityDays = 20 * 365;
-constexpr int kNodeValidityDays = 5 * 365;
+// Apple's clients refuse a server certificate that is valid for over 825 days.
+constexpr int kNodeValidityDays = 820;
 constexpr char kSecretsLabel[] = "CALLCAP CLUSTER SECRETS V1";
 
 struct ClusterSecrets {
@@ -209,8 +210,12 @@ StatusOr<NodeCredentials> load_node_credentials(const Path& directory) {
   RETURN_IF_ERROR(
       add_context(status, "--credentials must be an output directory of `callcap issue-certificate`"));
   ASSIGN_OR_RETURN(const Timestamp expires_at, read_chain_expiry(files));
-  return NodeCredentials{
-      files, secrets->hash_key, {secrets->admin_token_hash, sizeof(secrets->admin_token_hash)}, expires_at};
+  ASSIGN_OR_RETURN(const std::vector<Certificate> chain, read_certificates(files.certificate_file));
+  return NodeCredentials{files,
+                         secrets->hash_key,
+                         {secrets->admin_token_hash, sizeof(secrets->admin_token_hash)},
+                         expires_at,
+                         get_common_name(*chain.front())};
 }
 
 std::string generate_token() {

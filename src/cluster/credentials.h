@@ -21,6 +21,7 @@ struct NodeCredentials {
   uint64_t hash_key = 0;
   std::string admin_token_hash;  // As returned by hash_token.
   Timestamp expires_at = 0;      // The earlier expiry of the node's certificate and its CA's.
+  std::string name;              // In the certificate.
 };
 
 StatusOr<NodeCredentials> load_node_credentials(const std::filesystem::path& directory);

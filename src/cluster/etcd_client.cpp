@@ -1,9 +1,6 @@
 #include "cluster/etcd_client.h"
 
-#include <absl/strings/ascii.h>
 #include <fmt/core.h>
-#include <google/protobuf/util/json_util.h>
-#include <httplib.h>
 
 #include <random>
 #include <regex>
@@ -53,22 +50,6 @@ bool report_changes(const std::string& message, int64_t& revision,
   return entries.empty() || on_change(std::move(entries), false);
 }
 
-// Repeats a refused request on etcd's JSON gateway, which puts the reason in the body. Every request is a
-// read or conditional, so its repetition is harmless.
-std::string query_refusal_reason(const EtcdUrl& url, const TlsFiles& files, std::string_view method,
-                                 const google::protobuf::Message& request) {
-  httplib::Client client(url.text, files.certificate_file, files.key_file);
-  client.set_ca_cert_path(files.ca_file);
-  client.enable_server_certificate_verification(true);
-  client.set_connection_timeout(kRequestTimeout / kSecond);
-  client.set_read_timeout(kRequestTimeout / kSecond);
-  std::string body;
-  CALLCAP_CHECK(google::protobuf::util::MessageToJsonString(request, &body).ok());
-  const std::string path = "/v3/kv" + absl::AsciiStrToLower(std::string(method.substr(method.rfind('/'))));
-  const httplib::Result result = client.Post(path, body, "application/json");
-  return result && result->status != 200 ? result->body : "the request failed; see the log of etcd";
-}
-
 StatusOr<std::string> receive_watch_response(GrpcCall& call) {
   std::random_device random;
   StatusOr<std::string> message =
@@ -113,11 +94,11 @@ StatusOr<Response> EtcdClient::send_request(std::string_view method, const auto&
   for (size_t attempt = 0; attempt < urls_.size(); ++attempt, ++url_index_) {
     const EtcdUrl& url = urls_[url_index_ % urls_.size()];
     const StatusOr<std::shared_ptr<GrpcCall>> call = start_call(url, method, request.SerializeAsString());
-    const StatusOr<std::string> message = call.ok() ? (*call)->receive_message(timeout) : call.status();
+    const StatusOr<std::string> message =
+        call.ok() ? (*call)->receive_unary_response(timeout) : call.status();
     if (Response response; message.ok() && response.ParseFromString(*message) && response.has_header())
       return response;
     error = message.ok() ? "malformed response" : get_message(message.status());
-    if (absl::IsAborted(message.status())) error = query_refusal_reason(url, files_, method, request);
     error = fmt::format("etcd at {}: {}", url.text, error);
   }
   return absl::UnavailableError(error);

@@ -52,9 +52,20 @@ Task<> EtcdMembership::load_state() {
 
 void EtcdMembership::register_node(pb::NodeInfo node) {
   local_node_ = std::move(node);
-  local_change_time_ = loop_.get_wall_time() - kRegistrationInterval;
+  local_change_time_ = loop_.get_monotonic_time() - kRegistrationInterval;
   view_update_time_ = -kMaxTimestamp;
   apply_entries({}, false);
+}
+
+void EtcdMembership::set_monotonic_offset(Duration offset) {
+  if (std::exchange(monotonic_offset_, offset)) return;
+  view_update_time_ = -kMaxTimestamp;
+  apply_entries({}, false);
+  update_view();
+}
+
+Timestamp EtcdMembership::to_cluster_time(Timestamp monotonic_time) const {
+  return monotonic_time + monotonic_offset_.value_or(loop_.get_wall_time() - loop_.get_monotonic_time());
 }
 
 Task<Status> EtcdMembership::update_shard_map(pb::ShardMap shard_map) {
@@ -67,8 +78,9 @@ Task<Status> EtcdMembership::decommission_node(std::string name) {
   update_view();
   const pb::NodeInfo* node = view_->find_node(name);
   if (!node) co_return make_unknown_node_error(name);
-  co_return co_await put_value(kNodePrefix + name,
-                               make_decommissioned(*node, loop_.get_wall_time()).SerializeAsString());
+  co_return co_await put_value(
+      kNodePrefix + name,
+      make_decommissioned(*node, to_cluster_time(loop_.get_monotonic_time())).SerializeAsString());
 }
 
 // Runs on its own thread.
@@ -146,7 +158,9 @@ void EtcdMembership::update_view() {
     }
   }
   pb::NodeInfo& local_node = nodes[local_node_.name()];
-  local_node = merge_registration(local_node, local_node_, local_change_time_);
+  local_node = monotonic_offset_ || local_node.registered_at() == 0
+                   ? merge_registration(local_node, local_node_, to_cluster_time(local_change_time_))
+                   : merge_settings(local_node, local_node_);
   node_count_ = std::ssize(nodes);
   for (auto& [name, node] : nodes) *state.add_nodes() = std::move(node);
   if (state.SerializeAsString() != view_->get_state().SerializeAsString())

@@ -29,6 +29,9 @@ class EtcdMembership : public Membership {
   Task<Status> decommission_node(std::string name) override;
   bool is_new_node() const override { return is_new_node_; }
 
+  // Gives the confirmed cluster time. Until then, a registered node keeps its previous addresses.
+  void set_monotonic_offset(Duration offset);
+
   // Why the node is not following etcd, or OK.
   const Status& get_connection_status() const { return connection_status_; }
 
@@ -36,6 +39,7 @@ class EtcdMembership : public Membership {
   void watch_entries();
   void set_connection_status(const Status& status);
   void apply_entries(std::vector<EtcdEntry> entries, bool is_complete);
+  Timestamp to_cluster_time(Timestamp monotonic_time) const;
   void update_view();
   Task<> maintain_view();
   Task<> write_back_state();
@@ -49,7 +53,8 @@ class EtcdMembership : public Membership {
   std::shared_ptr<const ClusterView> view_ = std::make_shared<ClusterView>(pb::ClusterState());
   pb::NodeInfo local_node_;
   bool is_new_node_ = false;
-  Timestamp local_change_time_ = 0;
+  Timestamp local_change_time_ = 0;  // Monotonic.
+  std::optional<Duration> monotonic_offset_;
   Status connection_status_ = absl::UnavailableError("etcd has not answered yet");
   Condition changed_;
   uint64_t change_count_ = 0;

@@ -11,51 +11,21 @@ namespace {
 // Of connecting, the handshake and each write.
 constexpr Duration kIoTimeout = 3 * kSecond;
 
-enum FrameType : uint8_t {
-  kData = 0,
-  kHeaders = 1,
-  kResetStream = 3,
-  kSettings = 4,
-  kPing = 6,
-  kWindowUpdate = 8
-};
-constexpr uint8_t kEndStreamFlag = 1;
-constexpr uint8_t kAcknowledgementFlag = 1;
-constexpr uint8_t kEndHeadersFlag = 4;
-constexpr uint8_t kPaddedFlag = 8;
-constexpr char kInitialWindowSizeSetting = 4;
-constexpr size_t kSettingSize = 6;
-constexpr size_t kFrameHeaderSize = 9;
-constexpr int64_t kMaxPayloadSize = 16384;
-// Never replenished: after this many bytes, the call times out.
-constexpr uint32_t kReceiveWindowSize = 1 << 30;
-constexpr uint32_t kStreamId = 1;
-constexpr std::string_view kConnectionPreface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+// Holds a large response, which would otherwise take a round trip for each 64 KiB.
+constexpr int32_t kReceiveWindowSize = 16 << 20;
 constexpr std::string_view kAlpnProtocols = "\x02h2";
 constexpr size_t kMessageHeaderSize = 5;
 constexpr size_t kMaxReceivedMessageSize = size_t{64} << 20;
 
-std::string encode_be32(uint32_t value) {
-  std::array<uint8_t, sizeof(value)> bytes{};
-  store_be32(bytes.data(), value);
-  return std::string(as_text(bytes));
+// nghttp2 copies both strings.
+nghttp2_nv make_header(std::string_view name, std::string_view value) {
+  return {const_cast<uint8_t*>(as_bytes(name).data()), const_cast<uint8_t*>(as_bytes(value).data()),
+          name.size(), value.size(), NGHTTP2_NV_FLAG_NONE};
 }
 
-std::string encode_frame(FrameType type, uint8_t flags, uint32_t stream_id, std::string_view payload) {
-  return (encode_be32(payload.size() << 8 | type) + static_cast<char>(flags) + encode_be32(stream_id))
-      .append(payload);
-}
-
-// A string literal without Huffman coding (RFC 7541, sections 5.1 and 5.2).
-std::string encode_literal(std::string_view text) {
-  constexpr size_t kMaxPrefix = 127;
-  std::string output(1, static_cast<char>(std::min(text.size(), kMaxPrefix)));
-  if (text.size() >= kMaxPrefix) {
-    size_t remainder = text.size() - kMaxPrefix;
-    for (; remainder > 0x7f; remainder >>= 7) output += static_cast<char>(remainder | 0x80);
-    output += static_cast<char>(remainder);
-  }
-  return output.append(text);
+Status check_http2_result(ssize_t result) {
+  if (result >= 0) return absl::OkStatus();
+  return absl::UnavailableError(fmt::format("HTTP/2: {}", nghttp2_strerror(static_cast<int>(result))));
 }
 
 Status make_tls_error() {
@@ -76,24 +46,61 @@ StatusOr<std::shared_ptr<GrpcCall>> GrpcCall::start_call(
       fmt::format("{}:{}", host.find(':') == std::string::npos ? host : "[" + host + "]", port);
   const auto call = std::make_shared<GrpcCall>();
   RETURN_IF_ERROR(call->open_connection(context, host, authority));
-  const decltype(metadata) fields[] = {{":method", "POST"},
-                                       {":scheme", "https"},
-                                       {":path", method},
-                                       {":authority", authority},
-                                       {"content-type", "application/grpc"},
-                                       {"te", "trailers"},
-                                       metadata};
-  std::string headers;
-  for (const auto& [name, value] : fields) {
-    if (!name.empty()) headers += '\0' + encode_literal(name) + encode_literal(value);
-  }
-  RETURN_IF_ERROR(call->send_bytes(
-      std::string(kConnectionPreface) +
-      encode_frame(kSettings, 0, 0,
-                   std::string{0, kInitialWindowSizeSetting} + encode_be32(kReceiveWindowSize)) +
-      encode_frame(kWindowUpdate, 0, 0, encode_be32(kReceiveWindowSize)) +
-      encode_frame(kHeaders, kEndHeadersFlag, kStreamId, headers)));
+  call->create_session();
+  std::vector headers = {make_header(":method", "POST"),
+                         make_header(":scheme", "https"),
+                         make_header(":path", method),
+                         make_header(":authority", authority),
+                         make_header("content-type", "application/grpc"),
+                         make_header("te", "trailers")};
+  if (!metadata.first.empty()) headers.push_back(make_header(metadata.first, metadata.second));
+  const nghttp2_data_provider provider{.read_callback = [](nghttp2_session*, int32_t, uint8_t* buffer,
+                                                           size_t size, uint32_t* flags, nghttp2_data_source*,
+                                                           void* self) {
+    return static_cast<GrpcCall*>(self)->take_request_data({buffer, size}, *flags);
+  }};
+  call->stream_id_ = nghttp2_submit_request(call->session_.get(), nullptr, headers.data(), headers.size(),
+                                            &provider, nullptr);
+  RETURN_IF_ERROR(check_http2_result(call->stream_id_));
+  RETURN_IF_ERROR(call->send_frames());
   return call;
+}
+
+void GrpcCall::create_session() {
+  nghttp2_session_callbacks* callbacks = nullptr;
+  CALLCAP_CHECK(nghttp2_session_callbacks_new(&callbacks) == 0);
+  nghttp2_session_callbacks_set_on_header_callback(
+      callbacks, [](nghttp2_session*, const nghttp2_frame*, const uint8_t* name, size_t name_size,
+                    const uint8_t* value, size_t value_size, uint8_t, void* self) {
+        static_cast<GrpcCall*>(self)->store_header(as_text({name, name_size}), as_text({value, value_size}));
+        return 0;
+      });
+  nghttp2_session_callbacks_set_on_data_chunk_recv_callback(
+      callbacks, [](nghttp2_session*, uint8_t, int32_t, const uint8_t* data, size_t size, void* self) {
+        static_cast<GrpcCall*>(self)->received_data_ += as_text({data, size});
+        return 0;
+      });
+  // A stream that the server has ended is not closed while this side may still send.
+  nghttp2_session_callbacks_set_on_frame_recv_callback(callbacks, [](nghttp2_session*,
+                                                                     const nghttp2_frame* frame, void* self) {
+    const bool has_content = frame->hd.type == NGHTTP2_DATA || frame->hd.type == NGHTTP2_HEADERS;
+    static_cast<GrpcCall*>(self)->has_ended_ |= has_content && (frame->hd.flags & NGHTTP2_FLAG_END_STREAM);
+    return 0;
+  });
+  nghttp2_session_callbacks_set_on_stream_close_callback(callbacks,
+                                                         [](nghttp2_session*, int32_t, uint32_t, void* self) {
+                                                           static_cast<GrpcCall*>(self)->has_ended_ = true;
+                                                           return 0;
+                                                         });
+  nghttp2_session* session = nullptr;
+  CALLCAP_CHECK(nghttp2_session_client_new(&session, callbacks, this) == 0);
+  session_.reset(session);
+  nghttp2_session_callbacks_del(callbacks);
+  const nghttp2_settings_entry settings[] = {{NGHTTP2_SETTINGS_ENABLE_PUSH, 0},
+                                             {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kReceiveWindowSize}};
+  CALLCAP_CHECK(nghttp2_submit_settings(session, NGHTTP2_FLAG_NONE, settings, std::size(settings)) == 0);
+  CALLCAP_CHECK(nghttp2_session_set_local_window_size(session, NGHTTP2_FLAG_NONE, 0, kReceiveWindowSize) ==
+                0);
 }
 
 Status GrpcCall::open_connection(SSL_CTX& context, const std::string& host, const std::string& authority) {
@@ -119,93 +126,90 @@ Status GrpcCall::open_connection(SSL_CTX& context, const std::string& host, cons
 
 void GrpcCall::cancel_call() const { shutdown(socket_, SHUT_RDWR); }
 
-Status GrpcCall::send_bytes(std::string_view bytes) {
-  return SSL_write(ssl_.get(), bytes.data(), static_cast<int>(bytes.size())) > 0 ? absl::OkStatus()
-                                                                                 : make_tls_error();
+void GrpcCall::store_header(std::string_view name, std::string_view value) {
+  if (name == "grpc-status") status_code_ = value;
+  if (name == "grpc-message") status_message_ = value;
+  if (name == ":status" && value != "200") {
+    status_message_ = fmt::format("HTTP status {}", value);
+    nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, stream_id_, NGHTTP2_CANCEL);
+  }
+}
+
+ssize_t GrpcCall::take_request_data(MutableByteView buffer, uint32_t& flags) {
+  if (unsent_data_.empty()) return NGHTTP2_ERR_DEFERRED;
+  const size_t size = std::min(buffer.size(), unsent_data_.size());
+  std::memcpy(buffer.data(), unsent_data_.data(), size);
+  unsent_data_.erase(0, size);
+  if (unsent_data_.empty() && is_last_request_) flags |= NGHTTP2_DATA_FLAG_EOF;
+  return static_cast<ssize_t>(size);
+}
+
+Status GrpcCall::send_frames() {
+  Bytes output;
+  for (const uint8_t* data = nullptr; const ssize_t size = nghttp2_session_mem_send(session_.get(), &data);) {
+    RETURN_IF_ERROR(check_http2_result(size));
+    output.insert(output.end(), data, data + size);
+  }
+  if (!output.empty() && SSL_write(ssl_.get(), output.data(), static_cast<int>(output.size())) <= 0)
+    return make_tls_error();
+  return absl::OkStatus();
+}
+
+Status GrpcCall::receive_frames(Duration timeout) {
+  if (!nghttp2_session_want_read(session_.get())) return absl::UnavailableError("the server violated HTTP/2");
+  set_socket_timeout(socket_, SO_RCVTIMEO, timeout);
+  std::array<uint8_t, kMaxTlsPlaintextSize> buffer;
+  const int size = SSL_read(ssl_.get(), buffer.data(), buffer.size());
+  const bool is_interrupted = errno == EINTR;
+  if (size > 0) {
+    RETURN_IF_ERROR(check_http2_result(nghttp2_session_mem_recv(session_.get(), buffer.data(), size)));
+    return has_ended_ ? absl::OkStatus() : send_frames();
+  }
+  if (SSL_get_error(ssl_.get(), size) != SSL_ERROR_WANT_READ) return make_tls_error();
+  if (is_interrupted) return absl::OkStatus();
+  return absl::DeadlineExceededError(fmt::format("no response within {} s", timeout / kSecond));
 }
 
 Status GrpcCall::send_message(std::string_view message, bool is_last) {
-  const std::string data = ('\0' + encode_be32(message.size())).append(message);
-  for (std::string_view unsent = data; !unsent.empty();) {
-    const int64_t size = std::min({std::ssize(unsent), kMaxPayloadSize, connection_window_, stream_window_});
-    if (has_ended_) break;  // receive_message reports it.
-    if (size <= 0) {
-      RETURN_IF_ERROR(receive_frame(kIoTimeout));
-      continue;
-    }
-    const uint8_t flags = is_last && size == std::ssize(unsent) ? kEndStreamFlag : 0;
-    RETURN_IF_ERROR(send_bytes(encode_frame(kData, flags, kStreamId, unsent.substr(0, size))));
-    unsent.remove_prefix(size);
-    connection_window_ -= size;
-    stream_window_ -= size;
-  }
+  std::array<uint8_t, kMessageHeaderSize> header{};
+  store_be32(&header[1], message.size());
+  unsent_data_.append(as_text(header)).append(message);
+  is_last_request_ = is_last;
+  nghttp2_session_resume_data(session_.get(), stream_id_);
+  RETURN_IF_ERROR(send_frames());
+  // If the call has ended, receive_message reports it.
+  while (!unsent_data_.empty() && !has_ended_) RETURN_IF_ERROR(receive_frames(kIoTimeout));
   return absl::OkStatus();
+}
+
+Status GrpcCall::make_end_error() const {
+  return absl::AbortedError(fmt::format("the server ended the request with grpc-status {:?}: {}",
+                                        status_code_,
+                                        status_message_.empty() ? "no reason given" : status_message_));
 }
 
 StatusOr<std::string> GrpcCall::receive_message(Duration timeout) {
-  const auto get_size = [this] { return load_be32(&as_bytes(messages_)[1]); };
-  while (messages_.size() < kMessageHeaderSize || messages_.size() < kMessageHeaderSize + get_size()) {
-    if (messages_.size() >= kMessageHeaderSize && get_size() > kMaxReceivedMessageSize) {
+  const auto get_size = [this] { return load_be32(&as_bytes(received_data_)[1]); };
+  while (received_data_.size() < kMessageHeaderSize ||
+         received_data_.size() < kMessageHeaderSize + get_size()) {
+    if (has_ended_) return make_end_error();
+    if (received_data_.size() >= kMessageHeaderSize && get_size() > kMaxReceivedMessageSize) {
       return absl::UnavailableError(
           fmt::format("response of {} bytes exceeds the limit of {}", get_size(), kMaxReceivedMessageSize));
     }
-    if (has_ended_) return absl::AbortedError("the server ended the request");
-    RETURN_IF_ERROR(receive_frame(timeout));
+    RETURN_IF_ERROR(receive_frames(timeout));
   }
-  std::string message = messages_.substr(kMessageHeaderSize, get_size());
-  messages_.erase(0, kMessageHeaderSize + message.size());
+  std::string message = received_data_.substr(kMessageHeaderSize, get_size());
+  received_data_.erase(0, kMessageHeaderSize + message.size());
   return message;
 }
 
-Status GrpcCall::receive_bytes(size_t min_input_size, Duration timeout) {
-  while (input_.size() < min_input_size) {
-    set_socket_timeout(socket_, SO_RCVTIMEO, timeout);
-    std::array<char, kMaxTlsPlaintextSize> buffer;
-    const int size = SSL_read(ssl_.get(), buffer.data(), buffer.size());
-    const bool is_interrupted = errno == EINTR;
-    if (size > 0) {
-      input_.append(buffer.data(), size);
-    } else if (SSL_get_error(ssl_.get(), size) != SSL_ERROR_WANT_READ) {
-      return make_tls_error();
-    } else if (!is_interrupted) {
-      return absl::DeadlineExceededError(fmt::format("no response within {} s", timeout / kSecond));
-    }
-  }
-  return absl::OkStatus();
-}
-
-Status GrpcCall::receive_frame(Duration timeout) {
-  RETURN_IF_ERROR(receive_bytes(kFrameHeaderSize, timeout));
-  const size_t frame_size = kFrameHeaderSize + (load_be32(as_bytes(input_).data()) >> 8);
-  RETURN_IF_ERROR(receive_bytes(frame_size, timeout));
-  const Bytes frame(input_.data(), input_.data() + frame_size);
-  input_.erase(0, frame_size);
-  const uint8_t type = frame[3];
-  const uint8_t flags = frame[4];
-  ByteView payload = ByteView(frame).subspan(kFrameHeaderSize);
-  if (type == kSettings && !(flags & kAcknowledgementFlag)) return apply_settings(payload);
-  if (type == kPing && !(flags & kAcknowledgementFlag))
-    return send_bytes(encode_frame(kPing, kAcknowledgementFlag, 0, as_text(payload)));
-  if (type == kWindowUpdate && payload.size() == sizeof(uint32_t))
-    (load_be32(&frame[5]) == 0 ? connection_window_ : stream_window_) += load_be32(payload.data());
-  if (type == kData && (flags & kPaddedFlag)) {
-    if (payload.empty() || payload[0] >= payload.size())
-      return absl::UnavailableError("malformed HTTP/2 padding");
-    payload = payload.subspan(1, payload.size() - 1 - payload[0]);
-  }
-  if (type == kData) messages_ += as_text(payload);
-  // GOAWAY needs no handling: the server then finishes the stream or closes the connection.
-  has_ended_ |= type == kResetStream || ((type == kData || type == kHeaders) && (flags & kEndStreamFlag));
-  return absl::OkStatus();
-}
-
-Status GrpcCall::apply_settings(ByteView payload) {
-  for (; payload.size() >= kSettingSize; payload = payload.subspan(kSettingSize)) {
-    if (load_be16(payload.data()) != kInitialWindowSizeSetting) continue;
-    const int64_t size = load_be32(&payload[2]);
-    stream_window_ += size - std::exchange(initial_stream_window_, size);
-  }
-  return send_bytes(encode_frame(kSettings, kAcknowledgementFlag, 0, {}));
+StatusOr<std::string> GrpcCall::receive_unary_response(Duration timeout) {
+  ASSIGN_OR_RETURN(std::string message, receive_message(timeout));
+  const Status end = receive_message(timeout).status();
+  if (end.ok()) return absl::UnavailableError("the server sent a second response");
+  if (!absl::IsAborted(end) || status_code_ != "0") return end;
+  return message;
 }
 
 }  // namespace callcap

@@ -1,13 +1,13 @@
 #pragma once
 
+#include <nghttp2/nghttp2.h>
+
 #include "runtime/tls_handshake.h"
 
 namespace callcap {
 
-// One gRPC call on a TLS connection of its own, with the part of HTTP/2 (RFC 9113) that a single stream
-// needs. It skips response headers, so a call that the server refuses has no error text. The gRPC library
-// would add its threads and periodic wakeups to every node. Methods block, and only cancel_call is
-// thread-safe.
+// One gRPC call on a TLS connection of its own. The gRPC library would add its threads and periodic wakeups
+// to every node. Methods block, and only cancel_call is thread-safe.
 class GrpcCall {
  public:
   // Verifies that the server's certificate is valid for `host`, which is a name or an address. `metadata` is
@@ -19,27 +19,33 @@ class GrpcCall {
   // `is_last` ends the requests of the call.
   Status send_message(std::string_view message, bool is_last);
   // Returns DeadlineExceeded if the server sends nothing for `timeout`. The call can then continue. Returns
-  // Aborted if the server has ended the call.
+  // Aborted, with the status of the server, if that has ended the call.
   StatusOr<std::string> receive_message(Duration timeout);
+  // Returns the only message of a call, once the server has ended the call with the status OK.
+  StatusOr<std::string> receive_unary_response(Duration timeout);
   // Makes the current and all later methods fail.
   void cancel_call() const;
 
  private:
   Status open_connection(SSL_CTX& context, const std::string& host, const std::string& authority);
-  Status send_bytes(std::string_view bytes);
-  Status receive_bytes(size_t min_input_size, Duration timeout);
-  Status receive_frame(Duration timeout);
-  Status apply_settings(ByteView payload);
+  void create_session();
+  void store_header(std::string_view name, std::string_view value);
+  ssize_t take_request_data(MutableByteView buffer, uint32_t& flags);
+  Status send_frames();
+  Status receive_frames(Duration timeout);
+  Status make_end_error() const;
 
   OpenSslPointer<SSL, SSL_free> ssl_;
-  int socket_ = -1;       // Owned by `ssl_`.
-  std::string input_;     // Received bytes from the start of the next frame.
-  std::string messages_;  // Received DATA payloads from the start of the next message.
-  // Flow control of the sent data, with the initial values of section 6.9.2.
-  int64_t connection_window_ = 65535;
-  int64_t stream_window_ = 65535;
-  int64_t initial_stream_window_ = 65535;
+  int socket_ = -1;  // Owned by `ssl_`.
+  std::unique_ptr<nghttp2_session, decltype(&nghttp2_session_del)> session_{nullptr, nghttp2_session_del};
+  int32_t stream_id_ = 0;
+  std::string unsent_data_;
+  bool is_last_request_ = false;
+  std::string received_data_;  // From the start of the next message.
   bool has_ended_ = false;
+  // The trailers grpc-status and grpc-message.
+  std::string status_code_;
+  std::string status_message_;
 };
 
 }  // namespace callcap

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/alerts.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/membership.h"
 #include "cluster/peers.h"
@@ -7,8 +8,7 @@
 
 namespace callcap {
 
-// What a role needs from its node, real or simulated. It outlives the roles, and the clock is synchronized
-// before they start.
+// What a role needs from its node, real or simulated. It outlives the roles.
 struct NodeContext {
   std::string name;
   std::string failure_domain;
@@ -23,6 +23,20 @@ struct NodeContext {
   Membership& membership;
   Peers& peers;
   ClusterClock& clock;
+  bool spreads_segments = false;  // See NodeOptions for this and the next two fields.
+  Duration payload_retention = 0;
+  Duration rtp_header_retention = 0;
+  // What this node has received from each index node, as in pb::WriteMarks. See index/write_marks.h.
+  struct WriteMarks {
+    Timestamp mark = 0;
+    Timestamp unverified_mark = 0;
+
+    bool operator==(const WriteMarks&) const = default;
+  };
+  std::map<std::string, WriteMarks> replica_write_marks;
+
+  // Data from before this time is past its retention.
+  Timestamp get_retention_horizon() const { return clock.subtract_elapsed_time(retention); }
 };
 
 // Every node answers with the combined status of its roles.
@@ -35,7 +49,7 @@ class Role {
 
   // Registers RPC handlers and spawns background tasks. Called once, on the event loop.
   virtual void start_serving() = 0;
-  // Appends metrics and problems to `status`, and clears is_ready if the role is not performing its job.
+  // Appends metrics and alerts to `status`, and clears is_ready if the role is not performing its job.
   virtual void report_status(pb::NodeStatus& status) const = 0;
 };
 

@@ -21,9 +21,10 @@ bool is_initiator(const std::string& node, const std::string& peer) {
 Task<> connect_to_peer(NodeContext& context, const pb::NodeInfo& peer, bool is_index) {
   const Endpoint endpoint = decode_endpoint(peer.rpc_endpoint());
   if (is_index)
-    (co_await call_rpc(context.network, endpoint, kImmediateProbe, {}, kConnectTimeout)).IgnoreError();
+    (co_await call_rpc(context.network, endpoint, kImmediateProbe, {}, kConnectTimeout, peer.name()))
+        .IgnoreError();
   if (is_initiator(context.name, peer.name()))
-    (co_await call_rpc(context.network, endpoint, kProbe, {}, kConnectTimeout)).IgnoreError();
+    (co_await call_rpc(context.network, endpoint, kProbe, {}, kConnectTimeout, peer.name())).IgnoreError();
 }
 
 // Starts at a random peer, so that the nodes do not all connect to the same one at a time.

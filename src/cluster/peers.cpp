@@ -5,9 +5,19 @@
 namespace callcap {
 namespace {
 
+constexpr Duration kFilterPollInterval = 50 * kMillisecond;
 constexpr Duration kProbeTimeout = kSecond;
 constexpr Duration kMinProbeInterval = 250 * kMillisecond;
 constexpr Duration kMaxProbeInterval = 2 * kSecond;
+
+// Each slower response raises an estimated round trip by this fraction, so that it follows a longer route.
+constexpr int kRoundTripGrowthDivisor = 256;
+
+size_t get_message_size(const Message& message) {
+  size_t size = message.body.size();
+  for (const SharedBytes& attachment : message.attachments) size += attachment.size();
+  return size;
+}
 
 }  // namespace
 
@@ -28,8 +38,16 @@ Task<StatusOr<Message>> Peers::send_bundled_request(std::string home_node, std::
 
 Task<StatusOr<Message>> Peers::send_request(std::string node, std::string method, Message request,
                                             Duration timeout) {
+  for (; !network_.may_send_request(method); timeout -= kFilterPollInterval) {
+    co_await sleep_for(loop_, kFilterPollInterval);
+    if (timeout <= 2 * kFilterPollInterval)
+      co_return absl::DeadlineExceededError(node + ": not asked, because this node's time is not confirmed");
+  }
+  request.peer_name = node;
   const pb::NodeInfo* info = membership_.get_view()->find_node(node);
   if (!info) co_return absl::UnavailableError(node + ": node is not registered");
+  const Timestamp start = loop_.get_monotonic_time();
+  const size_t request_size = get_message_size(request);
   StatusOr<Message> response = co_await network_.send_request(decode_endpoint(info->rpc_endpoint()), method,
                                                               std::move(request), timeout);
   if (!absl::IsUnavailable(response.status()) && !absl::IsDeadlineExceeded(response.status())) {
@@ -39,7 +57,22 @@ Task<StatusOr<Message>> Peers::send_request(std::string node, std::string method
     loop_.spawn_task(probe_node(node, next_suspicion_id_++));
   }
   if (!response.ok()) co_return add_context(response.status(), node);
+  record_exchange(node, request_size + get_message_size(*response), loop_.get_monotonic_time() - start);
   co_return response;
+}
+
+void Peers::record_exchange(std::string_view node, size_t size, Duration duration) {
+  const std::shared_ptr<const ClusterView> view = membership_.get_view();
+  const std::string_view site = view->get_site(node);
+  if (site == view->get_site(local_node_)) return;
+  cross_site_byte_count_ += size;
+  Duration& round_trip = site_round_trips_.try_emplace(std::string(site), duration).first->second;
+  round_trip = std::min(duration, round_trip + round_trip / kRoundTripGrowthDivisor + 1);
+}
+
+Duration Peers::get_site_round_trip(std::string_view node) const {
+  const auto entry = site_round_trips_.find(membership_.get_view()->get_site(node));
+  return entry == site_round_trips_.end() ? 0 : entry->second;
 }
 
 Task<Status> Peers::send_probe(std::string node) {

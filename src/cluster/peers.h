@@ -10,9 +10,10 @@ inline constexpr RpcMethod<pb::Empty, pb::Empty> kProbe{"node.probe", RpcDeliver
 // RPC to nodes by name, with a failure detector that all roles share. Used on the event loop only.
 class Peers {
  public:
-  Peers(EventLoop& loop, Network& network, Membership& membership,
+  Peers(std::string local_node, EventLoop& loop, Network& network, Membership& membership,
         int min_bundling_node_count = kMinBundlingNodeCount)
-      : loop_(loop),
+      : local_node_(std::move(local_node)),
+        loop_(loop),
         network_(network),
         membership_(membership),
         bundler_(loop, network, membership, *this, min_bundling_node_count) {}
@@ -41,6 +42,11 @@ class Peers {
   // background probe. A hint for choosing among nodes, never a reason to skip a required one.
   bool is_suspected(std::string_view node) const { return suspected_nodes_.contains(node); }
 
+  // The shortest recent round trip to the site of `node`, or 0 if that is this node's site.
+  Duration get_site_round_trip(std::string_view node) const;
+  // Of this node's requests to other sites, and of their responses.
+  uint64_t get_cross_site_byte_count() const { return cross_site_byte_count_; }
+
   Task<Status> send_probe(std::string node);
   // Answers the probes and bundles of other nodes.
   void start_serving();
@@ -50,14 +56,18 @@ class Peers {
                                        Duration timeout);
   Task<StatusOr<Message>> send_bundled_request(std::string home_node, std::string node, const char* method,
                                                Message request, Duration timeout);
+  void record_exchange(std::string_view node, size_t size, Duration duration);
   Task<> probe_node(std::string node, uint64_t suspicion_id);
 
+  const std::string local_node_;
   EventLoop& loop_;
   Network& network_;
   Membership& membership_;
   RequestBundler bundler_;
   std::map<std::string, uint64_t, std::less<>> suspected_nodes_;  // To the ID of the suspicion.
   uint64_t next_suspicion_id_ = 0;
+  std::map<std::string, Duration, std::less<>> site_round_trips_;
+  uint64_t cross_site_byte_count_ = 0;
 };
 
 }  // namespace callcap

@@ -18,7 +18,12 @@ pb::NodeInfo merge_registration(const pb::NodeInfo& stored, pb::NodeInfo current
       new_addresses[{owned.address(), owned.local_address()}] = owned;
   }
   current.clear_addresses();
+  const auto limit_time = [&](Timestamp time) {
+    return time > now + kRegistrationInterval && !stored.is_decommissioned() ? now : time;
+  };
   for (pb::OwnedAddress owned : stored.addresses()) {
+    owned.mutable_range()->set_start(limit_time(owned.range().start()));
+    owned.mutable_range()->set_end(limit_time(owned.range().end()));
     if (owned.range().end() == 0 && new_addresses.erase({owned.address(), owned.local_address()}) == 0)
       owned.mutable_range()->set_end(now);
     if (owned.range().end() == 0 || owned.range().end() > now - kAddressHistoryDuration)
@@ -28,7 +33,14 @@ pb::NodeInfo merge_registration(const pb::NodeInfo& stored, pb::NodeInfo current
     owned.mutable_range()->set_start(now);
     *current.add_addresses() = std::move(owned);
   }
-  current.set_registered_at(stored.registered_at() != 0 ? stored.registered_at() : now);
+  current.set_registered_at(stored.registered_at() != 0 ? limit_time(stored.registered_at()) : now);
+  current.set_is_decommissioned(stored.is_decommissioned());
+  return current;
+}
+
+pb::NodeInfo merge_settings(const pb::NodeInfo& stored, pb::NodeInfo current) {
+  *current.mutable_addresses() = stored.addresses();
+  current.set_registered_at(stored.registered_at());
   current.set_is_decommissioned(stored.is_decommissioned());
   return current;
 }

@@ -11,7 +11,11 @@ inline constexpr Duration kRegistrationInterval = 2 * kSecond;
 
 // Returns the registration of a node that now has the settings and addresses of `current`. It keeps the
 // registration time, decommissioning and address history of `stored`, which is empty for a new node.
+// Times after `now` are from a wrong clock, and become `now`.
 pb::NodeInfo merge_registration(const pb::NodeInfo& stored, pb::NodeInfo current, Timestamp now);
+
+// As merge_registration, but it changes no address.
+pb::NodeInfo merge_settings(const pb::NodeInfo& stored, pb::NodeInfo current);
 
 pb::NodeInfo make_decommissioned(pb::NodeInfo node, Timestamp now);
 

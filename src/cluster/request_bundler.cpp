@@ -19,8 +19,12 @@ constexpr Duration kBundleTimeout = 3 * kSecond;
 }  // namespace
 
 void RequestBundler::start_serving() {
-  register_rpc(network_, kDeliverBundle,
-               [this](pb::RequestBundle bundle) { return serve_bundle(std::move(bundle)); });
+  network_.register_handler(kDeliverBundle.name, [this](Message message) -> Task<StatusOr<Message>> {
+    pb::RequestBundle bundle;
+    if (!bundle.ParseFromString(message.body)) co_return absl::InvalidArgumentError("malformed bundle");
+    CO_ASSIGN_OR_RETURN(const auto responses, co_await serve_bundle(message.peer_name, std::move(bundle)));
+    co_return Message{responses.SerializeAsString()};
+  });
 }
 
 const pb::NodeInfo* RequestBundler::find_hub(const std::string& home_node) {
@@ -28,11 +32,14 @@ const pb::NodeInfo* RequestBundler::find_hub(const std::string& home_node) {
     view_ = std::move(view);
     hubs_.clear();
     for (const pb::NodeInfo& node : view_->get_nodes()) {
-      if (node.is_index() && node.serves_bundles() && !node.is_decommissioned()) hubs_.push_back(&node);
+      if (node.is_index() && node.serves_bundles() && !node.is_decommissioned())
+        hubs_[node.site()].push_back(&node);
     }
   }
   if (hubs_.empty() || view_->get_nodes().size() < min_node_count_) return nullptr;
-  return hubs_[hash_text(home_node) % hubs_.size()];
+  const auto site = hubs_.find(view_->get_site(home_node));
+  const std::vector<const pb::NodeInfo*>& hubs = (site == hubs_.end() ? hubs_.begin() : site)->second;
+  return hubs[hash_text(home_node) % hubs.size()];
 }
 
 Task<std::optional<std::string>> RequestBundler::send_request(const std::string& home_node,
@@ -89,13 +96,19 @@ Task<> RequestBundler::send_bundle(std::string node, Bundle bundle) {
   }
 }
 
-Task<StatusOr<pb::ResponseBundle>> RequestBundler::serve_bundle(pb::RequestBundle bundle) {
+Task<StatusOr<pb::ResponseBundle>> RequestBundler::serve_bundle(std::string sender,
+                                                                pb::RequestBundle bundle) {
   const Timestamp deadline = loop_.get_monotonic_time() + kPartialResponseDelay;
   std::vector<Response> responses;
   for (pb::RequestBundle::Request& request : *bundle.mutable_requests()) {
+    Message message{.body = std::move(*request.mutable_body()), .peer_name = sender};
     if (request.destination().empty()) {
-      loop_.spawn_task(serve_request(request, responses.emplace_back(loop_)));
+      loop_.spawn_task(serve_request(request.method(), std::move(message), responses.emplace_back(loop_)));
+    } else if (!network_.authorize_request(request.method(), message).ok()) {
+      // The destination sees only this node's name.
+      responses.emplace_back(loop_).set_value(std::nullopt);
     } else {
+      request.set_body(std::move(message.body));
       const std::string destination = std::exchange(*request.mutable_destination(), {});
       responses.push_back(queue_request(destination_outbox_, destination, std::move(request)));
     }
@@ -111,10 +124,8 @@ Task<StatusOr<pb::ResponseBundle>> RequestBundler::serve_bundle(pb::RequestBundl
   co_return result;
 }
 
-// Takes the content of `request` before it suspends.
-Task<> RequestBundler::serve_request(pb::RequestBundle::Request& request, Response response) {
-  StatusOr<Message> result = co_await network_.dispatch_request(std::move(*request.mutable_method()),
-                                                                {std::move(*request.mutable_body())});
+Task<> RequestBundler::serve_request(std::string method, Message request, Response response) {
+  StatusOr<Message> result = co_await network_.dispatch_request(std::move(method), std::move(request));
   response.set_value(result.ok() ? std::optional(std::move(result->body)) : std::nullopt);
 }
 

@@ -51,8 +51,8 @@ class RequestBundler {
   Response queue_request(Outbox& outbox, const std::string& node, pb::RequestBundle::Request request);
   Task<> flush_outbox(Outbox& outbox);
   Task<> send_bundle(std::string node, Bundle bundle);
-  Task<StatusOr<pb::ResponseBundle>> serve_bundle(pb::RequestBundle bundle);
-  Task<> serve_request(pb::RequestBundle::Request& request, Response response);
+  Task<StatusOr<pb::ResponseBundle>> serve_bundle(std::string sender, pb::RequestBundle bundle);
+  Task<> serve_request(std::string method, Message request, Response response);
 
   EventLoop& loop_;
   Network& network_;
@@ -60,7 +60,7 @@ class RequestBundler {
   Peers& peers_;
   const int min_node_count_;
   std::shared_ptr<const ClusterView> view_;
-  std::vector<const pb::NodeInfo*> hubs_;  // Of `view_`.
+  std::map<std::string_view, std::vector<const pb::NodeInfo*>> hubs_;  // Of `view_`, by site.
   Outbox hub_outbox_;
   Outbox destination_outbox_{kCollectionDelay};
   size_t pending_size_ = 0;

@@ -1,4 +1,5 @@
-callcap_add_module(codec DEPENDS callcap_fragment PkgConfig::hwy PkgConfig::zstd)
+callcap_add_module(codec DEPENDS callcap_fragment callcap_protocol PkgConfig::hwy PkgConfig::zstd
+                   TEST_DEPENDS callcap_codec_corpus)
 target_compile_options(
   callcap_codec
   PRIVATE # The G.711 model must round identically on every CPU, so the compiler may not fuse operations.

@@ -3,6 +3,8 @@
 #include "codec/block.h"
 #include "codec/block_format.h"
 #include "codec/decoding_budget.h"
+#include "codec/derived_payloads.h"
+#include "codec/frame_normalizer.h"
 #include "codec/packet_coder.h"
 #include "codec/payload_chunks.h"
 #include "fragment/descriptors.h"
@@ -32,16 +34,16 @@ std::vector<Fragment> decode_metadata(ByteReader& reader, DecodingBudget& budget
 }
 
 // The start of each section in the concatenation of all decoded sections, and the end of the last.
-using SectionOffsets = std::array<size_t, kSectionCount + 1>;
+using SectionOffsets = std::array<size_t, kCopiedIndex + 2>;
 
 // Fills the offsets and sizes of `payloads`.
 std::optional<SectionOffsets> read_payload_table(size_t metadata_size, TableView payloads,
                                                  BitReader& reader) {
   Column sections(payloads.row_count);
   read_difference_column(sections, reader);
-  std::array<IndexRuns, kSectionCount> section_runs;
+  std::array<IndexRuns, kCopiedIndex + 1> section_runs;
   for (size_t start = 0, size = 0; start < sections.size(); start += size) {
-    if (sections[start] >= kSectionCount) return std::nullopt;
+    if (sections[start] > kCopiedIndex) return std::nullopt;
     size = count_leading_values(ColumnView(sections).subspan(start), sections[start]);
     section_runs[sections[start]].push_back(
         {static_cast<uint32_t>(start), static_cast<uint32_t>(size), true});
@@ -49,7 +51,7 @@ std::optional<SectionOffsets> read_payload_table(size_t metadata_size, TableView
 
   SectionOffsets offsets{};
   size_t offset = 0;
-  for (size_t section = 0; section < kSectionCount; ++section) {
+  for (size_t section = 0; section <= kCopiedIndex; ++section) {
     if (section == kTextIndex) offset += metadata_size;
     Column sizes(count_new_indexes(section_runs[section]));
     read_column(sizes, reader);
@@ -69,16 +71,23 @@ std::optional<SectionOffsets> read_payload_table(size_t metadata_size, TableView
   return offsets;
 }
 
-std::optional<SharedBytes> read_sections(const SectionOffsets& offsets, ByteReader& reader) {
-  const Buffer content(offsets.back());
+bool read_sections(uint32_t version, const SectionOffsets& offsets, const Buffer& content,
+                   ByteReader& reader) {
   std::array<SectionDecoding, kSectionCount> sections;
   for (size_t index = 0; index < kSectionCount; ++index) {
     const size_t size = offsets[index + 1] - offsets[index];
     if (size > 0)
       sections[index] = {reader.read_sized_bytes(), content.get_view().subspan(offsets[index], size)};
   }
-  if (!decode_sections(sections)) return std::nullopt;
-  return content.share_prefix(content.size());
+  return decode_sections(sections, version);
+}
+
+void restore_frames(const SectionOffsets& offsets, MutableByteView content, TableView payloads) {
+  for (size_t index = 0; index < payloads.row_count; ++index) {
+    const size_t offset = payloads[kOffsetColumn][index];
+    if (offset >= offsets[kTextIndex] && offset < offsets[kTextIndex + 1])
+      restore_frame(content.subspan(offset, payloads[kSizeColumn][index]));
+  }
 }
 
 CALLCAP_MULTIVERSIONED void compute_payload_sums(ByteView content, TableView payloads) {
@@ -95,9 +104,10 @@ StatusOr<std::vector<Fragment>> decode_block(ByteView block) {
     return absl::DataLossError(fmt::format("block of {} bytes has malformed {}", block.size(), part));
   };
   ByteReader reader(block);
-  if (const auto version = reader.read_fixed<uint8_t>(); version != kFormatVersion) {
+  const uint32_t version = reader.read_fixed<uint8_t>();
+  if (version == 0 || version > kBlockFormatVersion) {
     return absl::DataLossError(
-        fmt::format("block has format version {}, expected {}", version, kFormatVersion));
+        fmt::format("block has format version {}, expected 1 to {}", version, kBlockFormatVersion));
   }
   DecodingBudget budget(block.size());
   const size_t metadata_size = reader.read_varint<uint32_t>();
@@ -108,17 +118,26 @@ StatusOr<std::vector<Fragment>> decode_block(ByteView block) {
   const std::optional<SectionOffsets> offsets =
       read_payload_table(metadata_size, payloads.get_view(), columns);
   if (!offsets || !budget.charge_cost(offsets->back())) return make_error("payload sizes");
-  const std::optional<SharedBytes> content = read_sections(*offsets, reader);
-  if (!content) return make_error("sections");
+  const std::optional<Derivations> derivations =
+      version >= 2 ? read_derivations(payload_count, budget, columns) : Derivations();
+  if (!derivations) return make_error("derivations");
+  const size_t ciphertext_size = sum_ciphertext_sizes(*derivations, payloads.get_view());
+  if (!budget.charge_cost(ciphertext_size) || offsets->back() + ciphertext_size > UINT32_MAX)
+    return make_error("payload sizes");
+  const Buffer content(offsets->back() + ciphertext_size);
+  if (!read_sections(version, *offsets, content, reader)) return make_error("sections");
+  if (version >= 2) restore_frames(*offsets, content.get_view(), payloads.get_view());
+  if (!derive_payloads(*derivations, (*offsets)[kCopiedIndex], content.get_view(), payloads.get_view()))
+    return make_error("derivations");
 
-  ByteReader metadata(content->get_view().subspan((*offsets)[kTextIndex], metadata_size));
+  ByteReader metadata(content.get_view().subspan((*offsets)[kTextIndex], metadata_size));
   std::vector<Fragment> fragments = decode_metadata(metadata, budget);
   if (metadata.has_failed()) return make_error("metadata");
 
-  compute_payload_sums(content->get_view(), payloads.get_view());
+  compute_payload_sums(content.get_view(), payloads.get_view());
   PacketCoder packet_coder(payloads.get_view(), count_observations(fragments));
   for (Fragment& fragment : fragments) {
-    fragment.payloads = *content;
+    fragment.payloads = content.share_prefix(content.size());
     for (Track& track : fragment.tracks) {
       if (!packet_coder.read_packets(track, columns)) return make_error("packet columns");
       track.header = xor_header_with_first_packet(track);

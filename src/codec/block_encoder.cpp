@@ -1,7 +1,11 @@
 #include "codec/block.h"
 #include "codec/block_format.h"
+#include "codec/copy_finder.h"
 #include "codec/decoding_budget.h"
+#include "codec/frame_normalizer.h"
 #include "codec/packet_coder.h"
+#include "codec/payload_chunks.h"
+#include "codec/payload_decryptor.h"
 #include "codec/scratch_array.h"
 #include "fragment/descriptors.h"
 
@@ -31,7 +35,7 @@ Bytes encode_metadata(std::span<const Fragment> fragments, DecodingBudget& budge
 
 // Consecutive payloads of one section.
 using PayloadRun = std::span<const DistinctPayload>;
-using SectionRuns = std::array<absl::InlinedVector<PayloadRun, 32>, kSectionCount>;
+using SectionRuns = std::array<absl::InlinedVector<PayloadRun, 32>, kCopiedIndex + 1>;
 
 SectionRuns group_by_section(std::span<const DistinctPayload> payloads) {
   SectionRuns runs;
@@ -61,41 +65,40 @@ void write_payload_table(std::span<const DistinctPayload> payloads, const Sectio
   }
 }
 
+CALLCAP_MULTIVERSIONED void concatenate_payloads(std::span<const PayloadRun> runs, uint8_t* destination) {
+  for (const PayloadRun run : runs) {
+    for (const DistinctPayload& payload : run) destination = copy_payload(payload.bytes, destination);
+  }
+}
+
+// `frames` is the concatenation of `runs`.
+void normalize_frames(std::span<const PayloadRun> runs, MutableByteView frames) {
+  for (const PayloadRun run : runs) {
+    for (const DistinctPayload& payload : run) {
+      normalize_frame(frames.first(payload.bytes.size()));
+      frames = frames.subspan(payload.bytes.size());
+    }
+  }
+}
+
 // Returns the compressed concatenation of `prefix` and `runs`.
-Bytes encode_payloads(Section section, ByteView prefix, std::span<const PayloadRun> runs,
-                      DecodingBudget& budget) {
+Bytes encode_payloads(Section section, ByteView prefix, std::span<const PayloadRun> runs, uint32_t version) {
   size_t size = prefix.size();
   for (const PayloadRun run : runs) {
     for (const DistinctPayload& payload : run) size += payload.bytes.size();
   }
   if (size == 0) return {};
-  budget.charge_cost(size);
   const ScratchArray<uint8_t> content(size);
-  uint8_t* end = content.data();
-  ByteView pending = prefix;  // Adjacent payloads are copied together.
-  for (const PayloadRun run : runs) {
-    for (const DistinctPayload& payload : run) {
-      if (payload.bytes.data() == pending.data() + pending.size()) {
-        pending = {pending.data(), pending.size() + payload.bytes.size()};
-      } else {
-        end = std::copy(pending.begin(), pending.end(), end);
-        pending = payload.bytes;
-      }
-    }
-  }
-  std::copy(pending.begin(), pending.end(), end);
-  return encode_section(section, content.get_view());
+  concatenate_payloads(runs, std::copy(prefix.begin(), prefix.end(), content.data()));
+  if (section == Section::kText && version >= 2)
+    normalize_frames(runs, content.get_view().subspan(prefix.size()));
+  return encode_section(section, content.get_view(), version);
 }
 
 void write_tracks(std::span<const Fragment> fragments, const BlockMatches& matches, BitWriter& writer) {
   Table<kPayloadColumnCount> payloads(matches.payloads.size());
   const MutableColumnView sums = payloads.get_view()[kSumColumn];
-  size_t total_size = 0;
-  for (size_t index = 0; index < sums.size(); ++index) {
-    sums[index] = matches.payloads[index].word_sum;
-    total_size += matches.payloads[index].bytes.size();
-  }
-  CALLCAP_CHECK(total_size <= INT32_MAX);
+  for (size_t index = 0; index < sums.size(); ++index) sums[index] = matches.payloads[index].word_sum;
   PacketCoder packet_coder(payloads.get_view(), matches.packet_count);
   auto track_matches = matches.tracks.begin();
   for (const Fragment& fragment : fragments) {
@@ -103,30 +106,59 @@ void write_tracks(std::span<const Fragment> fragments, const BlockMatches& match
   }
 }
 
+size_t sum_sizes(std::span<const DistinctPayload> payloads) {
+  size_t size = 0;
+  for (const DistinctPayload& payload : payloads) size += payload.bytes.size();
+  CALLCAP_CHECK(size <= INT32_MAX);
+  return size;
+}
+
+// Makes the payloads of `matches` plaintexts, which `buffers` may hold.
+Derivations find_derivations(std::span<const Fragment> fragments, const CallKeys& keys, BlockMatches& matches,
+                             std::vector<Buffer>& buffers) {
+  Derivations derivations;
+  const auto tracks = list_track_payloads(fragments, matches);
+  buffers = decrypt_payloads(tracks, keys, derivations);
+  if (!buffers.empty() || has_mixed_formats(tracks))
+    derivations.copy_groups = extract_copies(tracks, matches.payloads);
+  return derivations;
+}
+
 }  // namespace
 
-Bytes encode_block(std::span<const Fragment> fragments) {
-  const BlockMatches matches = match_packets(fragments);
+Bytes encode_block(std::span<const Fragment> fragments, const BlockOptions& options) {
+  BlockMatches matches = match_packets(fragments);
+  std::vector<Buffer> plaintext_buffers;
+  std::optional<Derivations> derivations;
+  if (options.version >= 2)
+    derivations = find_derivations(fragments, options.srtp_keys, matches, plaintext_buffers);
+
   const SectionRuns section_runs = group_by_section(matches.payloads);
+  DecodingBudget budget;
   BitWriter columns;
   write_payload_table(matches.payloads, section_runs, columns);
+  if (derivations) {
+    write_derivations(*derivations, budget, columns);
+    budget.charge_cost(derivations->sum_ciphertext_sizes(
+        [&](size_t index) { return matches.payloads[index].bytes.size(); }));
+  }
   write_tracks(fragments, matches, columns);
 
-  DecodingBudget budget;
-  budget.charge_cost(matches.payloads.size() * DecodingBudget::kPayloadCost);
+  budget.charge_cost(matches.payloads.size() * DecodingBudget::kPayloadCost + sum_sizes(matches.payloads));
   const Bytes metadata = encode_metadata(fragments, budget);
   std::array<Bytes, kSectionCount> sections;
   size_t max_size = kMaxFramingSize + columns.get_bytes().size();
   for (size_t index = 0; index < kSectionCount; ++index) {
     const ByteView prefix = index == kTextIndex ? metadata : ByteView();
-    sections[index] = encode_payloads(static_cast<Section>(index), prefix, section_runs[index], budget);
+    sections[index] =
+        encode_payloads(static_cast<Section>(index), prefix, section_runs[index], options.version);
     max_size += sections[index].size();
   }
 
   Bytes block;
   block.reserve(max_size);
   ByteWriter writer(block);
-  writer.write_fixed(kFormatVersion);
+  writer.write_fixed(static_cast<uint8_t>(options.version));
   writer.write_varint(metadata.size());
   writer.write_sized_bytes(columns.get_bytes());
   for (const Bytes& section : sections) {

@@ -8,7 +8,6 @@
 // What the encoder and the decoder of blocks share. See docs/formats/block.md.
 namespace callcap::codec {
 
-inline constexpr uint8_t kFormatVersion = 1;
 inline constexpr auto kTextIndex = static_cast<size_t>(Section::kText);
 
 // A header template normally holds the fields of the track's first packet, so this XOR clears them. It is its

@@ -12,6 +12,7 @@ class DecodingBudget {
   static constexpr uint64_t kPayloadCost = 64;
   static constexpr uint64_t kPacketCost = 128;
   static constexpr uint64_t kTrackOrFragmentCost = 256;
+  static constexpr uint64_t kKeyOrGroupCost = 2048;
 
   explicit DecodingBudget(size_t block_size = SIZE_MAX) : block_size_(block_size) {}
 

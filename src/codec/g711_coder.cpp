@@ -4,12 +4,14 @@
 
 #include "codec/g711_lanes.h"
 #include "codec/g711_ranks.h"
+#include "codec/g711_unused_codes.h"
 #include "codec/scratch_array.h"
 
 namespace callcap::codec {
 namespace {
 
 constexpr size_t kMinSampleCount = kLaneSeedSize + kLaneCount * kLaneCount;
+constexpr size_t kTrailerCapacity = 64;
 
 size_t get_lane_size(size_t sample_count) { return (sample_count - kLaneSeedSize) / kLaneCount; }
 
@@ -23,7 +25,15 @@ Bytes G711Coder::encode_samples(G711Law law, ByteView samples) const {
     const size_t lane_size = get_lane_size(samples.size());
     const ScratchArray<uint8_t> ranks(lane_size * kLaneCount);
     convert_codes_to_ranks(law, &samples[kLaneSeedSize], ranks.get_view());
-    Bytes encoded = kernels_.encode_lanes(parameters_, law, ranks.get_view(), samples.data());
+    const bool has_unused_codes = parameters_.structure.has_unused_codes();
+    const LaneModel model{parameters_, law,
+                          has_unused_codes ? find_unused_codes(ranks.get_view()) : UnusedCodes{}};
+    const ScratchArray<uint16_t> buffer(ranks.get_view().size() + kStatesSize / sizeof(uint16_t));
+    const ByteView words = kernels_.encode_lanes(model, ranks.get_view(), samples.data(), buffer.data());
+    Bytes encoded;
+    encoded.reserve(words.size() + kTrailerCapacity);
+    encoded.assign(words.begin(), words.end());
+    if (has_unused_codes) append_unused_codes(model.unused_codes, encoded);
     const ByteView remainder = samples.last(samples.size() % kLaneCount);
     encoded.insert(encoded.end(), remainder.begin(), remainder.end());
     if (encoded.size() < samples.size()) return encoded;
@@ -43,16 +53,23 @@ bool G711Coder::decode_inputs(std::span<const Decoding> inputs) {
     const size_t remainder_size = samples.size() % kLaneCount;
     if (samples.size() < kMinSampleCount || encoded.size() < remainder_size) return false;
     std::ranges::copy(encoded.last(remainder_size), samples.last(remainder_size).begin());
-    const size_t encoded_size = encoded.size() - remainder_size;
+    ByteView words = encoded.first(encoded.size() - remainder_size);
+    const std::optional<UnusedCodes> unused_codes =
+        coder->parameters_.structure.has_unused_codes() ? pop_unused_codes(words) : UnusedCodes{};
+    if (!unused_codes) return false;
+    const size_t encoded_size = words.size();
     const size_t rank_count = get_lane_size(samples.size()) * kLaneCount;
     const MutableByteView buffer = buffers.emplace_back(rank_count + kPaddingSize + encoded_size).get_view();
     std::copy_n(encoded.data(), encoded_size, std::fill_n(&buffer[rank_count], kPaddingSize, 0));
-    lane_inputs.push_back({coder->parameters_, &coder->quantiles_, law, buffer.last(encoded_size),
-                           buffer.first(rank_count), samples.data()});
+    lane_inputs.push_back({{coder->parameters_, law, *unused_codes},
+                           &coder->quantiles_,
+                           buffer.last(encoded_size),
+                           buffer.first(rank_count),
+                           samples.data()});
   }
   if (!lane_inputs.empty() && !inputs[0].coder->kernels_.decode_lanes(lane_inputs)) return false;
   for (const LaneDecoding& input : lane_inputs)
-    convert_ranks_to_codes(input.law, input.ranks, input.seed + kLaneSeedSize);
+    convert_ranks_to_codes(input.model.law, input.ranks, input.seed + kLaneSeedSize);
   return true;
 }
 

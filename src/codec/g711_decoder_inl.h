@@ -55,21 +55,22 @@ HWY_INLINE Floats estimate_deviation(const Quantiles& quantiles, Ints central_of
 
 // Decodes one row per call of each method from guess_ranks to finish_row. The words of a row are in lane
 // order and are read from the end, so the groups and their lanes are held in reverse order.
-template <int kOrder>
+template <G711Structure kStructure>
 class RowDecoder {
  public:
+  using Histories = std::array<typename ResidualModel<kStructure>::History, kGroupCount>;
+
   // `input.encoded` holds at least the states, and is preceded by kLaneCount readable words.
-  HWY_INLINE explicit RowDecoder(const LaneDecoding& input)
-      : input_(input),
-        quantizer_(input.law),
-        next_row_(reinterpret_cast<int8_t*>(input.ranks.data())),
-        word_count_((std::ssize(input.encoded) - ptrdiff_t{kStatesSize}) / 2) {
+  HWY_INLINE RowDecoder(const LaneDecoding& input, Histories& histories)
+      : input_(input), word_count_((std::ssize(input.encoded) - ptrdiff_t{kStatesSize}) / 2) {
     int32_t states[kLaneCount];
     std::memcpy(states, input.encoded.last(kStatesSize).data(), kStatesSize);
 #pragma unroll kGroupUnrollCount
     for (size_t index = 0; index < kGroupCount; ++index) {
-      groups_[index].predictor.reset_state(input.parameters);
-      groups_[index].error_scale.reset_state(input.parameters);
+      groups_[index].predictor.reset_state(input.model.parameters);
+      groups_[index].residual_model.reset_state(input.model.parameters, &histories[index]);
+      groups_[index].quantizer.reset_state(
+          input.model.law, hn::Reverse(kInts, load_unused_codes(input.model, get_first_lane(index))));
       groups_[index].rank = hn::Zero(kInts);
       groups_[index].state = hn::Reverse(kInts, hn::LoadU(kInts, states + get_first_lane(index)));
     }
@@ -78,11 +79,11 @@ class RowDecoder {
   HWY_INLINE void guess_ranks() {
 #pragma unroll kGroupUnrollCount
     for (Group& group : groups_) {
-      group.prediction = group.predictor.get_prediction();
-      group.scale = group.error_scale.get_scale(input_.parameters);
+      group.prediction = group.residual_model.refine_prediction(input_.model.parameters, row_,
+                                                                group.predictor.get_prediction());
       // Speech is refined twice, and starts from the previous rank so as not to wait for its longer
       // predictor.
-      if (kOrder == kNoiseOrder) group.rank = quantizer_.get_rank(group.prediction);
+      if (!kStructure.is_speech) group.rank = group.quantizer.get_rank(group.prediction);
     }
     refine_guesses();
   }
@@ -92,16 +93,15 @@ class RowDecoder {
 #pragma unroll kGroupUnrollCount
     for (Group& group : groups_) {
       const Ints central_offset = get_low_word(group.state) - (group.rank + broadcast_value(kCentralSlot));
-      group.rank = quantizer_.get_rank(
-          hn::MulAdd(estimate_deviation(*input_.quantiles, central_offset), group.scale, group.prediction));
+      group.rank = group.quantizer.get_rank(hn::MulAdd(estimate_deviation(*input_.quantiles, central_offset),
+                                                       group.residual_model.get_scale(), group.prediction));
     }
   }
 
   HWY_INLINE void compute_slots() {
 #pragma unroll kGroupUnrollCount
     for (Group& group : groups_) {
-      const Floats lower_bound = quantizer_.get_lower_bound(group.rank);
-      const Floats upper_bound = quantizer_.get_upper_bound(group.rank);
+      const auto [lower_bound, upper_bound] = group.quantizer.get_interval(group.rank);
       const Ints lower = count_slots(group, lower_bound);
       const Ints upper = count_slots(group, upper_bound);
       group.max_slot_offset = upper - lower;
@@ -132,7 +132,10 @@ class RowDecoder {
         if (!hn::AllFalse(kInts, min_rank > max_rank)) return false;
         const Floats step = hn::ConvertTo(kFloats, group.slot_offset) /
                             hn::ConvertTo(kFloats, group.max_slot_offset + broadcast_value(1));
-        group.rank = hn::Clamp(group.rank + hn::ConvertTo(kInts, step), min_rank, max_rank);
+        // A rank with one slot may be unused, and then says nothing about the density.
+        const Ints distance =
+            hn::IfThenElseZero(group.max_slot_offset > hn::Zero(kInts), hn::ConvertTo(kInts, step));
+        group.rank = hn::Clamp(group.rank + distance, min_rank, max_rank);
       }
       compute_slots();
     } while (!are_ranks_correct());
@@ -164,18 +167,21 @@ class RowDecoder {
     for (size_t index = 0; index < kGroupCount; ++index) {
       Group& group = groups_[index];
       hn::StoreU(hn::DemoteTo(kBytes, hn::Reverse(kInts, group.rank)), kBytes,
-                 next_row_ + get_first_lane(index));
-      group.predictor.add_sample(input_.parameters, group.amplitude);
-      group.error_scale.add_error(input_.parameters, group.amplitude - group.prediction);
+                 reinterpret_cast<int8_t*>(&input_.ranks[row_ * kLaneCount + get_first_lane(index)]));
+      const Floats residual = group.amplitude - group.predictor.get_prediction();
+      group.predictor.add_sample(input_.model.parameters, row_, group.amplitude);
+      group.residual_model.add_sample(input_.model.parameters, row_, group.rank, residual,
+                                      group.amplitude - group.prediction);
+      group.residual_model.update_history(row_ + 1);
     }
-    next_row_ += kLaneCount;
+    ++row_;
   }
 
   // Decodes the remaining rows and the seed.
   HWY_INLINE bool finish_decoding() {
-    while (next_row_ != reinterpret_cast<int8_t*>(input_.ranks.data()) + input_.ranks.size()) {
+    while (row_ < input_.ranks.size() / kLaneCount) {
       guess_ranks();
-      if (kOrder == kSpeechOrder) refine_guesses();
+      if (kStructure.is_speech) refine_guesses();
       compute_slots();
       if (!correct_ranks()) return false;
       pop_symbols();
@@ -194,10 +200,10 @@ class RowDecoder {
 
  private:
   struct Group {
-    Predictor<kOrder> predictor;
-    ErrorScale error_scale;
+    Predictor<kStructure> predictor;
+    ResidualModel<kStructure> residual_model;
+    Quantizer quantizer;
     Floats prediction;
-    Floats scale;
     Ints state;
     Ints rank;
     // The state's slot and the last slot of `rank`, relative to its first slot.
@@ -211,8 +217,8 @@ class RowDecoder {
   }
 
   HWY_INLINE Ints count_slots(const Group& group, Floats amplitude) const {
-    const Floats deviation = (amplitude - group.prediction) * (broadcast_value(1.0f) / group.scale);
-    return count_slots_below(deviation, get_tail_divisor<kOrder>(input_.parameters, deviation));
+    const Floats deviation = (amplitude - group.prediction) * group.residual_model.get_inverse_scale();
+    return count_slots_below(deviation, get_tail_divisor<kStructure>(input_.model.parameters, deviation));
   }
 
   HWY_INLINE bool are_ranks_correct() const {
@@ -225,15 +231,25 @@ class RowDecoder {
 
   Group groups_[kGroupCount];
   LaneDecoding input_;
-  Quantizer quantizer_;
-  int8_t* next_row_;
+  size_t row_ = 0;
   ptrdiff_t word_count_;
 };
 
+template <G711Structure kStructure>
+HWY_NOINLINE bool finish_decoding(RowDecoder<kStructure> argument) {
+  // A local copy stays in registers.
+  RowDecoder<kStructure> decoder = argument;
+  return decoder.finish_decoding();
+}
+
 // Each row depends on the one before it, so one section alone leaves most execution units idle.
-inline bool decode_interleaved(const LaneDecoding& noise_input, const LaneDecoding& speech_input) {
-  RowDecoder<kNoiseOrder> noise(noise_input);
-  RowDecoder<kSpeechOrder> speech(speech_input);
+template <G711Structure kNoise>
+HWY_NOINLINE bool decode_interleaved(const LaneDecoding& noise_input, const LaneDecoding& speech_input) {
+  constexpr G711Structure kSpeech = kNoise.is_fused ? kSpeechStructure : kVersion1SpeechStructure;
+  typename RowDecoder<kNoise>::Histories noise_histories;
+  typename RowDecoder<kSpeech>::Histories speech_histories;
+  RowDecoder<kNoise> noise(noise_input, noise_histories);
+  RowDecoder<kSpeech> speech(speech_input, speech_histories);
   for (size_t count = std::min(noise_input.ranks.size(), speech_input.ranks.size()) / kLaneCount; count > 0;
        --count) {
     speech.guess_ranks();
@@ -247,25 +263,33 @@ inline bool decode_interleaved(const LaneDecoding& noise_input, const LaneDecodi
     speech.pop_symbols();
     speech.finish_row();
   }
-  return noise.finish_decoding() && speech.finish_decoding();
+  return finish_decoding(noise) && finish_decoding(speech);
+}
+
+// Decodes the first one or two of `inputs`. Returns their number, or zero if one is malformed.
+template <G711Structure kStructure>
+size_t decode_leading_inputs(std::span<const LaneDecoding> inputs) {
+  if constexpr (!kStructure.is_speech) {
+    const G711Structure next = inputs.size() > 1 ? inputs[1].model.parameters.structure : kStructure;
+    if (next.is_speech && next.is_fused == kStructure.is_fused)
+      return decode_interleaved<kStructure>(inputs[0], inputs[1]) ? 2 : 0;
+  }
+  typename RowDecoder<kStructure>::Histories histories;
+  return finish_decoding(RowDecoder<kStructure>(inputs[0], histories)) ? 1 : 0;
 }
 
 inline bool decode_lanes(std::span<const LaneDecoding> inputs) {
   for (const LaneDecoding& input : inputs) {
     if (input.encoded.size() < kStatesSize || input.encoded.size() % 2 != 0) return false;
   }
-  bool is_valid = true;
-  for (size_t index = 0; is_valid && index < inputs.size(); ++index) {
-    const LaneDecoding& input = inputs[index];
-    if (input.parameters.order == kSpeechOrder) {
-      is_valid = RowDecoder<kSpeechOrder>(input).finish_decoding();
-    } else if (index + 1 < inputs.size() && inputs[index + 1].parameters.order == kSpeechOrder) {
-      is_valid = decode_interleaved(input, inputs[++index]);
-    } else {
-      is_valid = RowDecoder<kNoiseOrder>(input).finish_decoding();
-    }
+  while (!inputs.empty()) {
+    const size_t count = visit_structure(
+        inputs[0].model.parameters.structure,
+        [&]<G711Structure kStructure>() { return decode_leading_inputs<kStructure>(inputs); });
+    if (count == 0) return false;
+    inputs = inputs.subspan(count);
   }
-  return is_valid;
+  return true;
 }
 
 }  // namespace callcap::codec::HWY_NAMESPACE

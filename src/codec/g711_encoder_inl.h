@@ -10,14 +10,13 @@
 #include "codec/g711_model_inl.h"
 #include "codec/scratch_array.h"
 
+#define CALLCAP_INLINE_LAMBDA HWY_ATTR __attribute__((always_inline))
+
 HWY_BEFORE_NAMESPACE();
 namespace callcap::codec::HWY_NAMESPACE {
 
 // The bounds of a sample's quantization interval, as prediction errors divided by their scale.
-struct Deviations {
-  Floats lower;
-  Floats upper;
-};
+using Deviations = Interval;
 
 // The rANS slots of a sample.
 struct SlotRange {
@@ -40,46 +39,78 @@ template <typename... Stages>
 HWY_INLINE void run_pipeline(size_t row_count, Stages... stages) {
   static_assert(sizeof...(stages) <= kRingSize);
   for (size_t step = 0; step < row_count + sizeof...(stages) - 1; ++step) {
+    // Between the first and last steps, every stage has a row and its ring index is a constant.
+    for (; kGroupCount <= kGroupUnrollCount && step != 0 && step % kRingSize == 0 &&
+           step + kRingSize <= row_count;
+         step += kRingSize) {
+#pragma unroll
+      for (size_t offset = 0; offset < kRingSize; ++offset) {
+        size_t row = step / kRingSize * kRingSize + offset;
+        (stages(row--), ...);
+      }
+    }
     size_t row = step;
     ((row < row_count ? stages(row) : void(), --row), ...);
   }
 }
 
-template <int kOrder>
-HWY_NOINLINE void compute_deviations(const G711Parameters& shared_parameters, G711Law law, ByteView ranks,
+// Runs the model on one group of lanes, as a pipeline of three stages.
+template <G711Structure kStructure, bool kHasUnusedCodes>
+HWY_NOINLINE void compute_deviations(const LaneModel& model, ByteView ranks, size_t group,
                                      Deviations* HWY_RESTRICT deviations) {
-  const G711Parameters parameters = shared_parameters;
-  const Quantizer quantizer(law);
+  const G711Parameters parameters = model.parameters;
+  const size_t row_count = ranks.size() / kLaneCount;
+  Quantizer quantizer;
+  quantizer.reset_state(model.law,
+                        kHasUnusedCodes ? load_unused_codes(model, group * kWidth) : hn::Zero(kInts));
+  Predictor<kStructure> predictor;
+  predictor.reset_state(parameters);
+  typename ResidualModel<kStructure>::History history;
+  ResidualModel<kStructure> residual_model;
+  residual_model.reset_state(parameters, &history);
   struct {
-    Floats lower_bound, upper_bound, amplitude, prediction;
-  } ring[kRingSize] = {};
-  for (size_t group = 0; group < kGroupCount; ++group) {
-    Predictor<kOrder> predictor;
-    predictor.reset_state(parameters);
-    ErrorScale scale;
-    scale.reset_state(parameters);
-    run_pipeline(
-        ranks.size() / kLaneCount,
-        [&](size_t row) HWY_ATTR {
-          auto& sample = ring[row % kRingSize];
-          const Ints rank = load_ranks(ranks, row * kGroupCount + group);
-          sample.lower_bound = quantizer.get_lower_bound(rank);
-          sample.upper_bound = quantizer.get_upper_bound(rank);
-          sample.amplitude = get_midpoint(sample.lower_bound, sample.upper_bound);
-        },
-        [&](size_t row) HWY_ATTR {
-          auto& sample = ring[row % kRingSize];
-          sample.prediction = predictor.get_prediction();
-          predictor.add_sample(parameters, sample.amplitude);
-        },
-        [&](size_t row) HWY_ATTR {
-          const auto sample = ring[row % kRingSize];
-          const Floats inverse_scale = broadcast_value(1.0f) / scale.get_scale(parameters);
-          deviations[row * kGroupCount + group] = {(sample.lower_bound - sample.prediction) * inverse_scale,
-                                                   (sample.upper_bound - sample.prediction) * inverse_scale};
-          scale.add_error(parameters, sample.amplitude - sample.prediction);
-        });
+    Interval interval;
+    Floats amplitude, prediction;
+  } ring[kRingSize];
+
+  // The first two stages run past the last row, and repeat it.
+  const auto load_row = [&](size_t row) CALLCAP_INLINE_LAMBDA {
+    auto& sample = ring[row % kRingSize];
+    sample.interval =
+        quantizer.get_interval(load_ranks(ranks, std::min(row, row_count - 1) * kGroupCount + group));
+    sample.amplitude = get_midpoint(sample.interval.lower, sample.interval.upper);
+  };
+  const auto predict_row = [&](size_t row) CALLCAP_INLINE_LAMBDA {
+    auto& sample = ring[row % kRingSize];
+    sample.prediction = predictor.get_prediction();
+    predictor.add_sample(parameters, row, sample.amplitude);
+  };
+  const auto finish_row = [&](size_t row) CALLCAP_INLINE_LAMBDA {
+    const auto sample = ring[row % kRingSize];
+    const size_t index = row * kGroupCount + group;
+    const Floats prediction = residual_model.refine_prediction(parameters, row, sample.prediction);
+    const Floats inverse_scale = residual_model.get_inverse_scale();
+    deviations[index] = {(sample.interval.lower - prediction) * inverse_scale,
+                         (sample.interval.upper - prediction) * inverse_scale};
+    residual_model.add_sample(parameters, row, load_ranks(ranks, index), sample.amplitude - sample.prediction,
+                              sample.amplitude - prediction);
+  };
+  load_row(0);
+  load_row(1);
+  predict_row(0);
+  constexpr size_t kTilePairCount = kStructure.has_pitch_predictor() ? kTileRowCount / 2 : UINT32_MAX;
+  for (size_t pair = 0; pair < row_count / 2;) {
+    for (const size_t end = std::min(pair + kTilePairCount, row_count / 2); pair < end; ++pair) {
+#pragma unroll kGroupUnrollCount
+      for (size_t offset = 0; offset < 2; ++offset) {
+        load_row(2 * pair + offset + 2);
+        predict_row(2 * pair + offset + 1);
+        finish_row(2 * pair + offset);
+      }
+    }
+    residual_model.update_history(2 * pair);
   }
+  if (row_count % 2 != 0) finish_row(row_count - 1);
 }
 
 // Encodes one symbol per lane, and appends the words that the states shift out. May overwrite kWidth words.
@@ -103,7 +134,7 @@ HWY_INLINE Ints push_symbol(Ints state, const SlotRange& range, uint16_t*& words
 }
 
 // Encodes the rows from last to first. Returns the end of the words and final states that it appends.
-template <int kOrder>
+template <G711Structure kStructure>
 HWY_NOINLINE uint16_t* push_rows(const G711Parameters& shared_parameters, ByteView ranks,
                                  const Deviations* deviations, const uint8_t* seed, uint16_t* words) {
   // A local copy stays in registers.
@@ -121,27 +152,27 @@ HWY_NOINLINE uint16_t* push_rows(const G711Parameters& shared_parameters, ByteVi
     Ints lower_count, upper_count;
     SlotRange range;
   } ring[kRingSize][kGroupCount] = {};
-  const auto make_stage = [&](auto process_group) HWY_ATTR {
-    return [&, process_group](size_t step) HWY_ATTR {
+  const auto make_stage = [&](auto process_group) CALLCAP_INLINE_LAMBDA {
+    return [&, process_group](size_t step) CALLCAP_INLINE_LAMBDA {
 #pragma unroll kGroupUnrollCount
       for (size_t group = 0; group < kGroupCount; ++group)
         process_group(ring[step % kRingSize][group], (row_count - 1 - step) * kGroupCount + group);
     };
   };
-  run_pipeline(row_count, make_stage([&](auto& sample, size_t index) HWY_ATTR {
-                 sample.tail_divisors = {get_tail_divisor<kOrder>(parameters, deviations[index].lower),
-                                         get_tail_divisor<kOrder>(parameters, deviations[index].upper)};
+  run_pipeline(row_count, make_stage([&](auto& sample, size_t index) CALLCAP_INLINE_LAMBDA {
+                 sample.tail_divisors = {get_tail_divisor<kStructure>(parameters, deviations[index].lower),
+                                         get_tail_divisor<kStructure>(parameters, deviations[index].upper)};
                }),
-               make_stage([&](auto& sample, size_t index) HWY_ATTR {
+               make_stage([&](auto& sample, size_t index) CALLCAP_INLINE_LAMBDA {
                  sample.lower_count = count_slots_below(deviations[index].lower, sample.tail_divisors.lower);
                  sample.upper_count = count_slots_below(deviations[index].upper, sample.tail_divisors.upper);
                }),
-               make_stage([&](auto& sample, size_t index) HWY_ATTR {
+               make_stage([&](auto& sample, size_t index) CALLCAP_INLINE_LAMBDA {
                  const Ints size = sample.upper_count - sample.lower_count + broadcast_value(1);
                  sample.range = {get_low_word(sample.lower_count) + load_ranks(ranks, index), size,
                                  broadcast_value(1.0f) / hn::ConvertTo(kFloats, size)};
                }),
-               make_stage([&](auto& sample, size_t index) HWY_ATTR {
+               make_stage([&](auto& sample, size_t index) CALLCAP_INLINE_LAMBDA {
                  Ints& state = states[index % kGroupCount];
                  state = push_symbol(state, sample.range, words);
                }));
@@ -149,17 +180,17 @@ HWY_NOINLINE uint16_t* push_rows(const G711Parameters& shared_parameters, ByteVi
   return words + kStatesSize / sizeof(uint16_t);
 }
 
-inline Bytes encode_lanes(const G711Parameters& parameters, G711Law law, ByteView ranks,
-                          const uint8_t* seed) {
-  const bool is_noise = parameters.order == kNoiseOrder;
+inline ByteView encode_lanes(const LaneModel& model, ByteView ranks, const uint8_t* seed, uint16_t* words) {
   const ScratchArray<Deviations> deviations(ranks.size() / kWidth);
-  (is_noise ? compute_deviations<kNoiseOrder> : compute_deviations<kSpeechOrder>)(parameters, law, ranks,
-                                                                                  deviations.data());
-  const ScratchArray<uint16_t> words(ranks.size() + kStatesSize / sizeof(uint16_t));
-  const uint16_t* end =
-      (is_noise ? push_rows<kNoiseOrder> : push_rows<kSpeechOrder>)(parameters, ranks, deviations.data(),
-                                                                    seed, words.data());
-  return {reinterpret_cast<const uint8_t*>(words.data()), reinterpret_cast<const uint8_t*>(end)};
+  const uint16_t* end = visit_structure(model.parameters.structure, [&]<G711Structure kStructure>() {
+    const auto compute_group = model.unused_codes == UnusedCodes{}
+                                   ? compute_deviations<kStructure, false>
+                                   : compute_deviations<kStructure, kStructure.has_unused_codes()>;
+    for (size_t group = 0; group < kGroupCount; ++group)
+      compute_group(model, ranks, group, deviations.data());
+    return push_rows<kStructure>(model.parameters, ranks, deviations.data(), seed, words);
+  });
+  return ByteView(reinterpret_cast<const uint8_t*>(words), reinterpret_cast<const uint8_t*>(end));
 }
 
 }  // namespace callcap::codec::HWY_NAMESPACE

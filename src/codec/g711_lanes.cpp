@@ -18,7 +18,8 @@ HWY_BEFORE_NAMESPACE();
 namespace callcap::codec::HWY_NAMESPACE {
 namespace {
 
-[[maybe_unused]] const LaneKernels kKernels = {hwy::TargetName(HWY_TARGET), encode_lanes, decode_lanes};
+[[maybe_unused]] const LaneKernels kKernels = {hwy::TargetName(HWY_TARGET), HWY_NATIVE_FMA != 0, encode_lanes,
+                                               decode_lanes};
 
 }  // namespace
 }  // namespace callcap::codec::HWY_NAMESPACE

@@ -8,6 +8,7 @@ namespace callcap::codec {
 inline constexpr size_t kLaneCount = 16;
 // The initial rANS state of each lane carries two bytes of data.
 inline constexpr size_t kLaneSeedSize = 2 * kLaneCount;
+inline constexpr size_t kStatesSize = kLaneCount * sizeof(int32_t);
 
 // The number of set bits below each bit of a byte.
 inline constexpr auto kLowerBitCounts = [] {
@@ -19,11 +20,31 @@ inline constexpr auto kLowerBitCounts = [] {
   return counts;
 }();
 
+// Calls the template `visitor` with `structure` as its template argument.
+template <typename Visitor>
+auto visit_structure(G711Structure structure, Visitor visitor) {
+  if (structure == kNoiseStructure) return visitor.template operator()<kNoiseStructure>();
+  if (structure == kResonantNoiseStructure) return visitor.template operator()<kResonantNoiseStructure>();
+  if (structure == kSpeechStructure) return visitor.template operator()<kSpeechStructure>();
+  if (structure == kVersion1NoiseStructure) return visitor.template operator()<kVersion1NoiseStructure>();
+  return visitor.template operator()<kVersion1SpeechStructure>();
+}
+
+// For each lane, a bit mask of the codes that it lacks. Bit m is magnitude m with either sign.
+using UnusedCodes = std::array<uint32_t, kLaneCount>;
+inline constexpr uint32_t kUnusedMagnitudeMask = (1u << 30) - 1;
+inline constexpr uint32_t kUnusedNegativeZero = 1u << 31;
+
+struct LaneModel {
+  G711Parameters parameters;
+  G711Law law = G711Law::kMuLaw;
+  UnusedCodes unused_codes{};
+};
+
 // The arguments and the result of encode_lanes, for the opposite direction.
 struct LaneDecoding {
-  G711Parameters parameters;
+  LaneModel model;
   const Quantiles* quantiles = nullptr;
-  G711Law law = G711Law::kMuLaw;
   ByteView encoded;  // Preceded by kLaneCount readable words.
   MutableByteView ranks;
   uint8_t* seed = nullptr;
@@ -32,9 +53,11 @@ struct LaneDecoding {
 // The coder's loops, compiled for one instruction set. All instruction sets give the same bytes.
 struct LaneKernels {
   const char* name;
+  bool has_fused_multiply_add;  // Otherwise it is emulated, and fused models take ten times as long.
   // `ranks` holds rows of one sample per lane. A rank is the index of a G.711 code in order of amplitude,
-  // from -128 to 127. `seed` has kLaneSeedSize bytes.
-  Bytes (*encode_lanes)(const G711Parameters& parameters, G711Law law, ByteView ranks, const uint8_t* seed);
+  // from -128 to 127. `seed` has kLaneSeedSize bytes. The result is in `words`, which has space for one word
+  // per rank and the states.
+  ByteView (*encode_lanes)(const LaneModel& model, ByteView ranks, const uint8_t* seed, uint16_t* words);
   // Returns false if any input is malformed.
   bool (*decode_lanes)(std::span<const LaneDecoding> inputs);
 };

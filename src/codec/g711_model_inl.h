@@ -7,98 +7,28 @@
 #define CALLCAP_CODEC_G711_MODEL_INL_H
 #endif
 
-#include <hwy/highway.h>
+#include <variant>
 
-#include "codec/g711_lanes.h"
+#include "codec/g711_pitch_inl.h"
+#include "codec/g711_quantizer_inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace callcap::codec::HWY_NAMESPACE {
 
-namespace hn = hwy::HWY_NAMESPACE;
-
-constexpr hn::CappedTag<float, kLaneCount> kFloats;
-constexpr hn::Rebind<int32_t, decltype(kFloats)> kInts;
-constexpr hn::Rebind<uint32_t, decltype(kFloats)> kUnsignedInts;
-constexpr hn::Rebind<uint16_t, decltype(kFloats)> kWords;
-constexpr hn::Rebind<int8_t, decltype(kFloats)> kBytes;
-using Floats = hn::Vec<decltype(kFloats)>;
-using Ints = hn::Vec<decltype(kInts)>;
-
-constexpr size_t kWidth = hn::MaxLanes(kFloats);
-constexpr size_t kGroupCount = kLaneCount / kWidth;
-// Unrolling the many groups of a narrow instruction set takes minutes to compile.
-constexpr size_t kGroupUnrollCount = kGroupCount <= 2 ? 2 : 1;
-constexpr size_t kStatesSize = kLaneCount * sizeof(int32_t);
-constexpr int32_t kMinState = 1 << 16;
-// Adding this to a float from 0 to 2^23 leaves the nearest integer in its low bits.
-constexpr float kRoundingBias = 0x1p23f;
-// G.711 magnitudes have a 3-bit exponent and a 4-bit mantissa, so they map to the bits of floats from 32.
-constexpr int32_t kFloatBitsOf32 = std::bit_cast<int32_t>(32.0f);
-constexpr int kMantissaShift = 19;
-
-HWY_INLINE Floats broadcast_value(float value) { return hn::Set(kFloats, value); }
-HWY_INLINE Ints broadcast_value(int32_t value) { return hn::Set(kInts, value); }
-HWY_INLINE Floats get_midpoint(Floats lower, Floats upper) { return (lower + upper) * broadcast_value(0.5f); }
-HWY_INLINE Ints get_low_word(Ints value) { return value & broadcast_value(0xffff); }
-HWY_INLINE Ints get_high_word(Ints value) {
-  return hn::BitCast(kInts, hn::ShiftRight<16>(hn::BitCast(kUnsignedInts, value)));
-}
-
-// Within 6% of 1 / value. The hardware approximations differ between CPUs.
-HWY_INLINE Floats approximate_reciprocal(Floats value) {
-  return hn::BitCast(kFloats, broadcast_value(0x7ef311c7) - hn::BitCast(kInts, value));
-}
-
-// Converts between ranks and amplitudes on a 14-bit scale.
-class Quantizer {
- public:
-  explicit Quantizer(G711Law law)
-      : bias_(law == G711Law::kMuLaw ? 33 : 32),
-        gain_(law == G711Law::kMuLaw ? 2 : 0.5f),
-        offset_(law == G711Law::kMuLaw ? -64 : 0),
-        inverse_gain_(1 / gain_) {}
-
-  HWY_INLINE Floats get_lower_bound(Ints rank) const {
-    return get_bound(hn::ShiftLeft<kMantissaShift>(rank));
-  }
-  HWY_INLINE Floats get_upper_bound(Ints rank) const {
-    return get_bound(hn::ShiftLeft<kMantissaShift>(rank) + broadcast_value(1 << kMantissaShift));
-  }
-
-  HWY_INLINE Ints get_rank(Floats amplitude) const {
-    const Floats biased = hn::Max(hn::Abs(amplitude) + broadcast_value(bias_),
-                                  hn::Abs(amplitude) * broadcast_value(inverse_gain_));
-    const Ints magnitude =
-        hn::ShiftRight<kMantissaShift>(hn::BitCast(kInts, biased) - broadcast_value(kFloatBitsOf32));
-    return hn::Min(magnitude, broadcast_value(127)) ^ hn::BroadcastSignBit(hn::BitCast(kInts, amplitude));
-  }
-
- private:
-  HWY_INLINE Floats get_bound(Ints shifted_rank) const {
-    const Floats biased = hn::BitCast(kFloats, hn::Abs(shifted_rank) + broadcast_value(kFloatBitsOf32));
-    // This is exact, fused or not. It is the result in the first segment of A-law. In µ-law it is the result
-    // for rank zero, because the unsigned comparison rejects the negative alternative.
-    const Floats linear = hn::MulAdd(biased, broadcast_value(gain_), broadcast_value(offset_));
-    const auto magnitude = hn::Min(hn::BitCast(kUnsignedInts, biased - broadcast_value(bias_)),
-                                   hn::BitCast(kUnsignedInts, linear));
-    return hn::CopySignToAbs(hn::BitCast(kFloats, magnitude), hn::BitCast(kFloats, shifted_rank));
-  }
-
-  float bias_;
-  float gain_;
-  float offset_;
-  float inverse_gain_;
-};
-
 // Returns the square root of the ratio of one half to the probability of the tail beyond `deviation`, which
-// is a prediction error divided by its scale.
-template <int kOrder>
+// is a prediction error divided by its scale. The result may be infinite.
+template <G711Structure kStructure>
 HWY_INLINE Floats get_tail_divisor(const G711Parameters& parameters, Floats deviation) {
-  const Floats distance = hn::Min(hn::Abs(deviation), broadcast_value(kMaxDeviation));
+  const Floats distance = hn::Abs(deviation);
+  const Floats linear_factor = broadcast_value(parameters.shape[0]);
   Floats square_factor = broadcast_value(parameters.shape[1]);
-  if constexpr (kOrder == kNoiseOrder) square_factor += distance * broadcast_value(parameters.shape[2]);
-  const Floats power = (broadcast_value(1.0f) + distance * broadcast_value(parameters.shape[0])) +
-                       (distance * distance) * square_factor;
+  if constexpr (!kStructure.is_speech)
+    square_factor = multiply_add<kStructure>(distance, broadcast_value(parameters.shape[2]), square_factor);
+  const Floats one = broadcast_value(1.0f);
+  const Floats power =
+      kStructure.is_fused
+          ? fuse_multiply_add(distance, fuse_multiply_add(distance, square_factor, linear_factor), one)
+          : (one + distance * linear_factor) + (distance * distance) * square_factor;
   return power * power;
 }
 
@@ -111,29 +41,49 @@ HWY_INLINE Ints count_slots_below(Floats deviation, Floats tail_divisor) {
                                 broadcast_value(kRoundingBias + kCentralSlot));
 }
 
-// Two moving averages of the absolute prediction error.
+// Two moving averages of the absolute prediction error. A fused model keeps each divided by its rate.
+template <G711Structure kStructure>
 class ErrorScale {
  public:
   HWY_INLINE void reset_state(const G711Parameters& parameters) {
-    fast_scale_ = slow_scale_ = broadcast_value(parameters.initial_scale);
+    fast_scale_ =
+        broadcast_value(parameters.initial_scale / (kStructure.is_fused ? parameters.fast_scale_rate : 1));
+    slow_scale_ =
+        broadcast_value(parameters.initial_scale / (kStructure.is_fused ? parameters.slow_scale_rate : 1));
+    fast_weight_ = parameters.fast_scale_rate * (1 - parameters.slow_scale_weight);
+    slow_weight_ = parameters.slow_scale_rate * parameters.slow_scale_weight;
   }
-  HWY_INLINE Floats get_scale(const G711Parameters& parameters) const {
-    return fast_scale_ + (slow_scale_ - fast_scale_) * broadcast_value(parameters.slow_scale_weight) +
-           broadcast_value(0.0625f);
+
+  HWY_INLINE Floats get_scale(const G711Parameters& parameters, Floats min_scale) const {
+    if constexpr (!kStructure.is_fused)
+      return fast_scale_ + (slow_scale_ - fast_scale_) * broadcast_value(parameters.slow_scale_weight) +
+             min_scale;
+    return fuse_multiply_add(fast_scale_, broadcast_value(fast_weight_),
+                             fuse_multiply_add(slow_scale_, broadcast_value(slow_weight_), min_scale));
   }
+
   HWY_INLINE void add_error(const G711Parameters& parameters, Floats error) {
-    fast_scale_ += (hn::Abs(error) - fast_scale_) * broadcast_value(parameters.fast_scale_rate);
-    slow_scale_ += (hn::Abs(error) - slow_scale_) * broadcast_value(parameters.slow_scale_rate);
+    fast_scale_ = update_average(fast_scale_, hn::Abs(error), parameters.fast_scale_rate);
+    slow_scale_ = update_average(slow_scale_, hn::Abs(error), parameters.slow_scale_rate);
   }
 
  private:
+  static HWY_INLINE Floats update_average(Floats average, Floats value, float rate) {
+    return kStructure.is_fused ? fuse_multiply_add(average, broadcast_value(1 - rate), value)
+                               : average + (value - average) * broadcast_value(rate);
+  }
+
   Floats fast_scale_;
   Floats slow_scale_;
+  float fast_weight_;
+  float slow_weight_;
 };
 
 // A gradient adaptive lattice filter.
-template <int kOrder>
+template <G711Structure kStructure>
 class Predictor {
+  static constexpr int kOrder = kStructure.order;
+
  public:
   HWY_INLINE void reset_state(const G711Parameters& parameters) {
     for (int stage = 0; stage < kOrder; ++stage) {
@@ -148,7 +98,17 @@ class Predictor {
     return hn::IfThenElseZero(hn::Abs(sum) < broadcast_value(16384.0f), sum);
   }
 
-  HWY_INLINE void add_sample(const G711Parameters& parameters, Floats amplitude) {
+  HWY_INLINE void add_sample(const G711Parameters& parameters, size_t row, Floats amplitude) {
+    if (row % kStructure.adaptation_interval == 0) {
+      filter_sample<true>(parameters, amplitude);
+    } else {
+      filter_sample<false>(parameters, amplitude);
+    }
+  }
+
+ private:
+  template <bool kAdapts>
+  HWY_INLINE void filter_sample(const G711Parameters& parameters, Floats amplitude) {
     Floats forward = amplitude;
     Floats next_backward = amplitude;
     Floats step = hn::Zero(kFloats);
@@ -156,28 +116,100 @@ class Predictor {
 #pragma unroll
     for (unsigned stage = 0; stage < kOrder; ++stage) {
       const Floats backward = backward_errors_[stage];
-      if (std::popcount(stage) <= 1) {
+      if (kAdapts && std::popcount(stage) <= 1) {
         Floats& energy = energies_[std::bit_width(stage)];
-        energy = energy * broadcast_value(1 - parameters.energy_rate) +
-                 (forward * forward + (backward * backward + broadcast_value(1.0f)));
-        step = approximate_reciprocal(energy) * broadcast_value(parameters.step_sizes[std::bit_width(stage)]);
+        const Floats power = multiply_add<kStructure>(
+            forward, forward, multiply_add<kStructure>(backward, backward, broadcast_value(1.0f)));
+        energy = multiply_add<kStructure>(energy, broadcast_value(1 - parameters.energy_rate), power);
+        const float step_size = parameters.step_sizes[std::bit_width(stage)];
+        step = kStructure.is_fused ? approximate_quotient(step_size, energy)
+                                   : approximate_quotient(1, energy) * broadcast_value(step_size);
       }
+      Floats& reflection = reflections_[stage];
       const Floats next_forward = amplitude - partial_predictions_[stage];
       backward_errors_[stage] = next_backward;
-      next_backward = backward - reflections_[stage] * forward;
-      reflections_[stage] += (next_forward * backward + next_backward * forward) * step;
+      next_backward = multiply_add<kStructure>(hn::Neg(reflection), forward, backward);
+      // The forward error alone is enough after the first stage.
+      Floats gradient = next_forward * backward;
+      if (!kStructure.is_fused || stage == 0)
+        gradient = multiply_add<kStructure>(next_backward, forward, gradient);
+      if (kAdapts) reflection = multiply_add<kStructure>(gradient, step, reflection);
       forward = next_forward;
-      const Floats term = reflections_[stage] * backward_errors_[stage];
-      sum = stage == 0 ? term : sum + term;
+      sum = stage == 0 ? reflection * amplitude
+                       : multiply_add<kStructure>(reflection, backward_errors_[stage], sum);
       partial_predictions_[stage] = sum;
     }
   }
 
- private:
   Floats reflections_[kOrder];
   Floats backward_errors_[kOrder];
   Floats partial_predictions_[kOrder];
   Floats energies_[std::bit_width(unsigned{kOrder - 1}) + 1];
+};
+
+// Predicts the residual of a Predictor from that of the previous pitch period, if the structure has a pitch
+// predictor, and gives the scale of the remaining error.
+template <G711Structure kStructure>
+class ResidualModel {
+ public:
+  // It is a separate object, so that this one stays in registers.
+  using History = std::conditional_t<kStructure.has_pitch_predictor(), PitchHistory, std::monostate>;
+
+  HWY_INLINE void reset_state(const G711Parameters& parameters, History* history) {
+    error_scale_.reset_state(parameters);
+    for (Floats& weight : weights_) weight = hn::Zero(kFloats);
+    history_ = history;
+  }
+
+  // Returns the expected amplitude, and updates the scale.
+  HWY_INLINE Floats refine_prediction(const G711Parameters& parameters, size_t row, Floats prediction) {
+    Floats min_scale = broadcast_value(parameters.min_scale);
+    if constexpr (kStructure.has_pitch_predictor()) {
+#pragma unroll
+      for (size_t tap = 0; tap < PitchHistory::kTapCount; ++tap) {
+        const Floats lagged = history_->get_lagged_residual(row, tap);
+        prediction = fuse_multiply_add(weights_[tap], lagged, prediction);
+        if (tap == 0) continue;
+        min_scale = fuse_multiply_add(hn::Abs(lagged),
+                                      broadcast_value(parameters.pitch_scale_weights[tap - 1]), min_scale);
+      }
+    }
+    scale_ = error_scale_.get_scale(parameters, min_scale);
+    inverse_scale_ = broadcast_value(1.0f) / scale_;
+    return prediction;
+  }
+
+  HWY_INLINE Floats get_scale() const { return scale_; }
+  HWY_INLINE Floats get_inverse_scale() const { return inverse_scale_; }
+
+  // `residual` and `error` are the amplitude minus the argument and the result of refine_prediction.
+  HWY_INLINE void add_sample(const G711Parameters& parameters, size_t row, Ints rank, Floats residual,
+                             Floats error) {
+    error_scale_.add_error(parameters, error);
+    if constexpr (kStructure.has_pitch_predictor()) {
+      history_->add_row(row, residual, rank);
+      // Least mean squares. The limit on the error bounds each step, so the weights stay finite.
+      const Floats limited_error = hn::CopySignToAbs(hn::Min(hn::Abs(error), scale_ + scale_), error);
+      const Floats step = limited_error * approximate_quotient(parameters.pitch_step_size, scale_ * scale_);
+#pragma unroll
+      for (size_t tap = 0; tap < PitchHistory::kTapCount; ++tap)
+        weights_[tap] = fuse_multiply_add(step, history_->get_lagged_residual(row, tap), weights_[tap]);
+    }
+  }
+
+  // Must be called after each tile of rows, and may be called after any row.
+  HWY_INLINE void update_history(size_t row_count) {
+    if constexpr (kStructure.has_pitch_predictor()) {
+      if (HWY_UNLIKELY(row_count % kTileRowCount == 0)) history_->finish_tile(row_count - kTileRowCount);
+    }
+  }
+
+ private:
+  ErrorScale<kStructure> error_scale_;
+  Floats weights_[PitchHistory::kTapCount];
+  Floats scale_;
+  Floats inverse_scale_;
+  History* history_;
 };
 
 }  // namespace callcap::codec::HWY_NAMESPACE

@@ -36,6 +36,7 @@ class PacketMatcher {
  public:
   explicit PacketMatcher(size_t observation_count)
       : packets_(observation_count), slots_(std::bit_ceil(2 * observation_count)) {
+    std::ranges::fill(slots_.get_view(), 0);
     const size_t typical_payload_count = observation_count / 2;
     result_.payloads.reserve(typical_payload_count);
   }
@@ -88,12 +89,12 @@ class PacketMatcher {
 
   // Returns the slot of `payload`, or an empty slot for it.
   CALLCAP_ALWAYS_INLINE uint32_t& find_slot(ByteView payload, uint32_t hash) {
-    size_t index = uint64_t{hash} * slots_.size() >> 32;
+    size_t index = uint64_t{hash} * slots_.get_view().size() >> 32;
     for (size_t probe_count = 1; slots_[index] != 0; ++probe_count) {
       const Packet& packet = packets_[slots_[index] - 1];
       if (packet.payload_hash == hash && has_same_bytes(payload, {packet.payload_data, packet.payload_size}))
         break;
-      index = (index + probe_count) & (slots_.size() - 1);
+      index = (index + probe_count) & (slots_.get_view().size() - 1);
       if (probe_count == kMaxProbeCount) slots_[index] = 0;
     }
     return slots_[index];
@@ -145,7 +146,7 @@ class PacketMatcher {
   ScratchArray<Packet> packets_;
   size_t earlier_packet_count_ = 0;  // Only the packets of earlier tracks can be repeated.
   // An open addressing hash table of payloads. A slot is zero, or one plus the index of the first packet.
-  std::vector<uint32_t> slots_;
+  ScratchArray<uint32_t> slots_;
   // The later packets of payloads that recur, such as digital silence, by payload index and sequence number.
   absl::flat_hash_map<std::pair<uint32_t, uint16_t>, uint32_t> recurring_packets_;
 };

@@ -34,6 +34,17 @@ CALLCAP_ALWAYS_INLINE uint64_t sum_payload(ByteView payload) {
 // Returns the result of internet_checksum::sum_words.
 inline uint16_t fold_payload_sum(uint64_t sum) { return __builtin_bswap16(internet_checksum::fold_sum(sum)); }
 
+// Returns the end of the copy.
+CALLCAP_ALWAYS_INLINE uint8_t* copy_payload(ByteView payload, uint8_t* destination) {
+  if (payload.size() < kPayloadChunkSize) return std::copy(payload.begin(), payload.end(), destination);
+  const size_t last_offset = payload.size() - kPayloadChunkSize;
+  for (size_t offset = 0; offset < last_offset; offset += kPayloadChunkSize)
+    reinterpret_cast<PayloadChunk<uint8_t>*>(destination + offset)->lanes =
+        get_chunk<uint8_t>(payload, offset).lanes;
+  std::memcpy(destination + last_offset, &payload[last_offset], kPayloadChunkSize);
+  return destination + payload.size();
+}
+
 CALLCAP_ALWAYS_INLINE bool has_same_bytes(ByteView left, ByteView right) {
   if (left.size() != right.size()) return false;
   if (left.data() == right.data()) return true;

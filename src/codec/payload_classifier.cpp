@@ -9,8 +9,6 @@
 namespace callcap::codec {
 namespace {
 
-constexpr uint8_t kMuLawPayloadType = 0;
-constexpr uint8_t kALawPayloadType = 8;
 // The mean absolute difference between neighbouring magnitudes, which is 42.7 for random bytes.
 constexpr uint32_t kMaxAudioMeanStep = 33;
 // A level is the mean of the 7-bit magnitudes of a payload's G.711 codes, in this fixed point.

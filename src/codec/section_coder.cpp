@@ -3,9 +3,11 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "base/status.h"
-#include "codec/g711_coder.h"
+#include "codec/g711_lanes.h"
+#include "codec/g711_spectrum.h"
 #include "codec/text_dictionary.h"
 
 namespace callcap::codec {
@@ -58,21 +60,52 @@ G711Law get_law(Section section) {
                                                                              : G711Law::kALaw;
 }
 
-const G711Coder& get_g711_coder(Section section) {
-  static const G711Coder noise_coder(kNoiseParameters);
-  static const G711Coder speech_coder(kSpeechParameters);
-  return section == Section::kMuLawNoise || section == Section::kALawNoise ? noise_coder : speech_coder;
+bool is_noise(Section section) { return section == Section::kMuLawNoise || section == Section::kALawNoise; }
+
+const G711Coder& get_g711_coder(size_t model_index) {
+  static const auto coders = std::apply(
+      [](const auto&... parameters) { return std::array{G711Coder(parameters)...}; }, kAllG711Parameters);
+  return coders[model_index];
+}
+
+G711Model get_version1_model(Section section) {
+  return is_noise(section) ? kVersion1NoiseModel : kVersion1SpeechModel;
+}
+
+G711Model select_model(Section section, ByteView content, uint32_t version) {
+  static const bool has_fused_multiply_add = list_supported_kernels().front()->has_fused_multiply_add;
+  if (version == 1 || !has_fused_multiply_add) return get_version1_model(section);
+  return is_noise(section) ? select_noise_model(get_law(section), content) : kSpeechModel;
+}
+
+Bytes encode_g711_section(Section section, ByteView content, uint32_t version) {
+  const size_t model_index = select_model(section, content, version);
+  Bytes encoded = get_g711_coder(model_index).encode_samples(get_law(section), content);
+  if (version >= 2) encoded.push_back(static_cast<uint8_t>(model_index));
+  if (encoded.size() >= content.size()) encoded.assign(content.begin(), content.end());
+  return encoded;
+}
+
+std::optional<G711Coder::Decoding> parse_g711_section(Section section, SectionDecoding input,
+                                                      uint32_t version) {
+  size_t model_index = get_version1_model(section);
+  if (version >= 2) {
+    if (input.encoded.empty() || input.encoded.back() >= kAllG711Parameters.size()) return std::nullopt;
+    model_index = input.encoded.back();
+    input.encoded = input.encoded.first(input.encoded.size() - 1);
+  }
+  return G711Coder::Decoding{&get_g711_coder(model_index), get_law(section), input.encoded, input.content};
 }
 
 }  // namespace
 
-Bytes encode_section(Section section, ByteView content) {
-  if (is_g711(section)) return get_g711_coder(section).encode_samples(get_law(section), content);
+Bytes encode_section(Section section, ByteView content, uint32_t version) {
+  if (is_g711(section)) return encode_g711_section(section, content, version);
   if (section == Section::kText || is_compressible(content)) return compress_with_zstd(section, content);
   return {content.begin(), content.end()};
 }
 
-bool decode_sections(const std::array<SectionDecoding, kSectionCount>& sections) {
+bool decode_sections(const std::array<SectionDecoding, kSectionCount>& sections, uint32_t version) {
   std::vector<G711Coder::Decoding> g711_inputs;
   for (size_t index = 0; index < kSectionCount; ++index) {
     const auto section = static_cast<Section>(index);
@@ -80,7 +113,9 @@ bool decode_sections(const std::array<SectionDecoding, kSectionCount>& sections)
     if (encoded.size() == content.size()) {
       std::copy(encoded.begin(), encoded.end(), content.data());
     } else if (is_g711(section)) {
-      g711_inputs.push_back({&get_g711_coder(section), get_law(section), encoded, content});
+      const std::optional<G711Coder::Decoding> input = parse_g711_section(section, sections[index], version);
+      if (!input) return false;
+      g711_inputs.push_back(*input);
     } else if (!decompress_with_zstd(encoded, content)) {
       return false;
     }

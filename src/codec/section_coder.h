@@ -17,8 +17,8 @@ enum class Section : uint8_t {
 };
 inline constexpr size_t kSectionCount = 6;
 
-// The result is never longer than `content`. Thread-safe.
-Bytes encode_section(Section section, ByteView content);
+// `version` is that of the block format. The result is never longer than `content`. Thread-safe.
+Bytes encode_section(Section section, ByteView content, uint32_t version);
 
 struct SectionDecoding {
   ByteView encoded;
@@ -26,6 +26,6 @@ struct SectionDecoding {
 };
 
 // Returns false if any section is malformed. Thread-safe.
-bool decode_sections(const std::array<SectionDecoding, kSectionCount>& sections);
+bool decode_sections(const std::array<SectionDecoding, kSectionCount>& sections, uint32_t version);
 
 }  // namespace callcap::codec

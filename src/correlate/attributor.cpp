@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "attribution/evidence_text.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -16,6 +17,13 @@ constexpr Duration kMinEvaluationAge = kSecond;
 constexpr Duration kRequestAge = 1800 * kMillisecond;
 constexpr Duration kMaxProvisionalAge = kMaxPendingTime + 2 * kSecond;
 constexpr Duration kSpeculativeAge = kMinute;
+// A contested range stays provisional for up to this time after its last packet.
+constexpr Duration kMaxContestedTime = 5 * kMinute;
+// The outage of a proxy keeps ranges provisional for its whole duration. Those that ended kStaleRangeAge ago
+// are evaluated only in one of kStaleIntervalCount intervals, or when they are reopened. The count is a power
+// of two, as are the ages at which requests are repeated.
+constexpr Duration kStaleRangeAge = kMaxContestedTime + kMinute;
+constexpr int64_t kStaleIntervalCount = 16;
 
 // In a sender's backlog, the end of a binding arrives within this time after its start. The binding's receipt
 // is published later.
@@ -25,29 +33,27 @@ constexpr Duration kSilenceTimeout = 3 * kSecond;
 // Bounds the chains of forwarded copies that one change or one final evaluation follows.
 constexpr int kMaxHopCount = 8;
 
-bool has_ssrc(const Stream& stream) {
-  return stream.key.kind == StreamKind::kRtp || stream.key.kind == StreamKind::kRtcp;
+void set_root(Verdict& verdict, const LegId& root) {
+  CallReference call = verdict.get_call();
+  call.root = root;
+  verdict.refine_call(call);
 }
 
-// True if a stream that is no longer known could have prevented the verdict of `evaluation`.
-bool needs_lost_evidence(const Stream& stream, size_t range_index, const Evaluation& evaluation) {
+// Interpolates the counters of `stream` at `time`, which is inside the given range.
+StreamCounters estimate_counters(const Stream& stream, size_t range_index, Timestamp time) {
   const StreamRange& range = stream.ranges[range_index];
-  const Verdict& verdict = evaluation.verdict;
-  if (verdict.evidence == Evidence::kUpstream) return false;
-  if (!verdict.is_attributed() || (range.is_continuous && range_index == 0)) return true;
-  // With weaker evidence, a rival that the same call owns shows that this range is a second sender.
-  const bool is_strong =
-      verdict.evidence == Evidence::kBothAddresses || verdict.evidence == Evidence::kRelatedStream;
-  if (is_strong && (!range.has_lost_rival || verdict.call.has_leg(range.rival_owner))) return false;
-  if (verdict.evidence == Evidence::kSignalingAddress && !range.has_lost_rival) return false;
-  if (range.has_lost_origin) return true;
-  if (verdict.evidence == Evidence::kForwardedCopy || verdict.evidence == Evidence::kQuotedPacket)
-    return false;
-  if (range.is_continuous && verdict.has_same_owner(stream.ranges[range_index - 1].verdict)) return false;
-  return std::ranges::none_of(evaluation.matches, [&](const BindingMatch& match) {
-    return match.binding->call.leg == range.unconfirmed_owner &&
-           verdict.is_attributed_to(match.binding->call);
-  });
+  const StreamCounters& first = range.start_counters;
+  const StreamCounters& last = range_index + 1 < stream.ranges.size()
+                                   ? stream.ranges[range_index + 1].start_counters
+                                   : stream.counters;
+  const double share = static_cast<double>(time - range.start) /
+                       static_cast<double>(stream.get_last_packet_time(range_index) + 1 - range.start);
+  const auto interpolate_count = [&]<typename Count>(Count start, Count end) {
+    return start + static_cast<Count>(static_cast<double>(end - start) * share);
+  };
+  return {interpolate_count(first.byte_count, last.byte_count),
+          interpolate_count(first.packet_count, last.packet_count),
+          interpolate_count(first.forwarded_packet_count, last.forwarded_packet_count)};
 }
 
 bool has_undecided_origin(const EngineState& state, const StreamRange& range) {
@@ -60,46 +66,34 @@ bool has_undecided_origin(const EngineState& state, const StreamRange& range) {
   });
 }
 
-// Replaces the upstream node's reference to a call by this node's.
-void localize_call(CallReference& call, const BindingMatches& matches) {
+// Returns this node's reference to the call that another node names `call`.
+CallReference localize_call(CallReference call, const BindingMatches& matches) {
   const auto get_rank = [&](const BindingMatch& match) {
     const CallReference& other = match.binding->call;
     return std::tuple(call.is_same_call(other), other.call_start <= call.time + kTimeTolerance,
                       other.call_start);
   };
   const auto best = std::ranges::max_element(matches, {}, get_rank);
-  if (best == matches.end() || !call.is_same_call(best->binding->call)) return;
+  if (best == matches.end() || !call.is_same_call(best->binding->call)) return call;
   const Timestamp time = call.time;
   call = best->binding->call;
   call.time = time;
   call.call_start = std::min(call.call_start, time);
+  return call;
 }
 
-// True if another node gives the packets of a range to the previous range's call until it learns otherwise.
+// True if another node gives the packets of a range to their previous owner until it learns otherwise.
 bool is_verdict_urgent(const EngineState& state, const Stream& stream, size_t range_index) {
-  return range_index > 0 && stream.is_sent && stream.ranges[range_index].is_continuous &&
-         stream.ranges[range_index - 1].verdict.is_attributed() &&
+  return stream.is_sent && stream.ranges[range_index].previous_owner != LegId{} &&
          state.find_remote_owner(stream.key.destination.address, state.now);
-}
-
-// Replaces the verdict of `evaluation` by that of `range`, with the legs of both as candidates.
-void withhold_range(const StreamRange& range, Evaluation& evaluation) {
-  const Verdict unsafe = std::exchange(evaluation.verdict, range.verdict);
-  evaluation.is_final = false;
-  if (range.verdict.kind != Verdict::Kind::kForeign) return evaluation.verdict.add_candidates(unsafe);
-  for (const LegId& leg : unsafe.get_affected_legs()) {
-    const auto is_holder = [&](const BindingMatch& match) {
-      return match.is_current() && match.binding->call.has_leg(leg);
-    };
-    if (std::ranges::none_of(evaluation.matches, is_holder)) evaluation.verdict.insert_candidate(leg);
-  }
 }
 
 // True if the packets of an unattributed range are worth keeping for a binding that is delayed.
 bool can_binding_arrive(const EngineState& state, const Stream& stream, const StreamRange& range,
                         Duration age) {
-  if (state.peers.has_silent_sender(std::max(range.start, state.now - kSilenceTimeout))) return true;
-  if (!has_ssrc(stream) && range.verdict.kind == Verdict::Kind::kUnknown) return age < kAttributionDelay;
+  if (state.coverage.has_silent_source(std::max(range.start, state.now - kSilenceTimeout))) return true;
+  if (!stream.key.has_ssrc() && range.verdict.get_kind() == Verdict::Kind::kUnknown)
+    return age < kAttributionDelay;
   // A node that has sent no binding recently is not known to be silent.
   const bool has_spare_memory = state.deferred_byte_count < state.options.memory_limit / 64;
   // A restarted engine can read its backlog before its peers deliver their bindings again.
@@ -107,15 +101,36 @@ bool can_binding_arrive(const EngineState& state, const Stream& stream, const St
   return age < (has_spare_memory ? kSpeculativeAge : kMaxProvisionalAge);
 }
 
-void trace_verdict(const EngineState& state, const Stream& stream, const StreamRange& range) {
+// Returns the number of kEvaluationInterval from one evaluation of a provisional range to the next.
+int64_t get_interval_count(const Stream& stream, size_t range_index, Timestamp next_evaluation_time) {
+  const Timestamp stale_time = stream.get_last_packet_time(range_index) + kStaleRangeAge;
+  return next_evaluation_time > stale_time ? kStaleIntervalCount : 1;
+}
+
+// The removal of a stream that eliminated an ended call does not make that call a candidate again.
+void remove_eliminated_candidates(const StreamRange& range, Evaluation& evaluation) {
+  const bool has_new_evidence = range.state == State::kPending || range.next_evaluation_time == 0;
+  if (!range.has_lost_evidence || has_new_evidence) return;
+  for (const BindingMatch& match : evaluation.matches) {
+    const CallReference& call = match.binding->call;
+    const auto is_leg_of_call = [&](const LegId& leg) { return call.has_leg(leg); };
+    if (match.phase == BindingMatch::Phase::kEnded &&
+        std::ranges::none_of(range.verdict.candidates, is_leg_of_call) &&
+        !is_holder(evaluation.matches, call))
+      std::erase_if(evaluation.verdict.candidates, is_leg_of_call);
+  }
+}
+
+void trace_verdict(const EngineState& state, const Stream& stream, const StreamRange& range,
+                   const RangeEvidence& evidence) {
   if (!spdlog::should_log(spdlog::level::trace)) return;
   std::vector<uint16_t> legs;
   for (const LegId& leg : range.verdict.get_affected_legs()) legs.push_back(leg.tag_hash);
-  spdlog::trace("{} at {}: {} ssrc={:08x} from {}: {} evidence={} legs={:04x} final={} lost_evidence={}",
+  spdlog::trace("{} at {}: {} ssrc={:08x} from {}: {} evidence={} legs={:04x} final={} lost_evidence={} {}",
                 state.options.node, format_time(state.now), format_addresses(stream.key), stream.key.ssrc,
                 format_time(range.start), pb::AttributedRange::Kind_Name(to_proto(range).kind()),
                 get_evidence_name(range.verdict.evidence), fmt::join(legs, ","), range.state == State::kFinal,
-                range.has_lost_evidence);
+                range.has_lost_evidence, format_evidence(evidence));
 }
 
 void trace_binding(const EngineState& state, const MediaBinding& binding) {
@@ -141,65 +156,108 @@ void Attributor::add_binding(MediaBinding binding) {
   }
   const bool is_duplicate =
       is_new &&
-      std::ranges::any_of(state_.bindings.find_bindings(binding.local), [&](const MediaBinding* other) {
-        return other->id != binding.id && other->peer == binding.peer &&
-               other->local_rtcp == binding.local_rtcp && other->call.is_same_call(binding.call) &&
-               std::abs(other->range.start - binding.range.start) < kTimeTolerance;
-      });
+      std::ranges::any_of(state_.bindings.list_call_bindings(binding.call, binding.local),
+                          [&](const MediaBinding* other) {
+                            return other->id != binding.id && other->peer == binding.peer &&
+                                   other->local_rtcp == binding.local_rtcp &&
+                                   std::abs(other->range.start - binding.range.start) < kTimeTolerance;
+                          });
   const bool has_ended = binding.range.end < (previous ? previous->range.end : kMaxTimestamp);
-  const Timestamp earliest_media_time = binding.get_earliest_media_time();
-  for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
-    if (has_ended) changes_.push_back({binding.range.end, 0, endpoint, binding.call, true});
-    if (is_new) {
-      changes_.push_back(
-          {binding.range.start, earliest_media_time, endpoint, binding.call, false, is_duplicate});
+  for (const Endpoint& endpoint : binding.list_endpoints()) {
+    BindingChange change = make_change(binding, endpoint);
+    change.is_duplicate = is_duplicate;
+    if (has_ended && binding.has_local()) {
+      BindingChange& end = changes_.emplace_back(change);
+      end.time = binding.range.end;
+      end.is_end = true;
     }
-    if (is_new && !binding.is_shed) {
-      filters_.capture_endpoint(endpoint, binding.call.leg, earliest_media_time);
-      if (!find_discards(binding, endpoint).is_empty())
-        late_bindings_.push_back({state_.now + kBacklogTime, binding.id, endpoint});
-    }
-    if (binding.local == binding.local_rtcp) break;
+    if (is_new) changes_.push_back(change);
+    if (!is_new || binding.is_shed) continue;
+    if (binding.has_local())
+      filters_.capture_endpoint(endpoint, binding.call.leg, change.earliest_media_time);
+    if (!find_discards(binding, endpoint).is_empty())
+      late_bindings_.push_back({state_.now + kBacklogTime, binding.id, endpoint});
   }
-  if (!is_new) return;
-  for (const uint32_t index : state_.streams.find_slots(binding.local)) {
+  // Media of the peer can also use a local port that no SDP announced.
+  if (is_new && !binding.is_shed && binding.has_local() && binding.has_peer()) {
+    for (const Endpoint& endpoint : {binding.peer, binding.peer_rtcp})
+      filters_.capture_endpoint(endpoint, binding.call.leg, binding.get_earliest_media_time());
+  }
+  if (has_ended && !binding.has_local()) filters_.add_unannounced_port(binding, binding.range);
+  if (!is_new || !binding.has_local()) return;
+  for (const uint32_t index : find_affected_slots(make_change(binding, binding.local))) {
     Stream& stream = state_.streams.get_slot(index);
     if (!stream.ranges.back().verdict.is_attributed_to(binding.call))
       filters_.yield_shed_filter(stream, binding);
   }
 }
 
+Attributor::BindingChange Attributor::make_change(const MediaBinding& binding, const Endpoint& endpoint) {
+  return {
+      .time = binding.range.start,
+      .earliest_media_time = binding.has_local() ? binding.get_earliest_media_time() : binding.range.start,
+      .endpoint = endpoint,
+      .peer = !binding.has_local()        ? Endpoint{}
+              : endpoint == binding.local ? binding.peer
+                                          : binding.peer_rtcp,
+      .nat_address = binding.is_offer() || binding.signaling_address == binding.peer.address
+                         ? IpAddress{}
+                         : binding.signaling_address,
+      .call = binding.call};
+}
+
+StreamTable::Slots Attributor::find_affected_slots(const BindingChange& change) const {
+  const StreamTable& streams = state_.streams;
+  if (const auto all = streams.find_slots(change.endpoint); all.size() <= kMaxUnsharedCount)
+    return {all.begin(), all.end()};
+  // An address that many calls share does not make the call a candidate for a stream that has an owner.
+  StreamTable::Slots slots = streams.find_undecided_slots(change.endpoint);
+  std::ranges::copy(streams.find_slots(change.peer), std::back_inserter(slots));
+  if (!change.nat_address.is_unspecified())
+    std::ranges::copy(streams.find_slots(change.endpoint, change.nat_address), std::back_inserter(slots));
+  return slots;
+}
+
 TimeRange Attributor::find_discards(const MediaBinding& binding, const Endpoint& endpoint) const {
+  // The call's last RTCP can start after its end, and a sender can outlast it.
   return discards_.find_overlap(
-      endpoint, {binding.get_earliest_media_time(), binding.range.end},
-      [&](const Discard& discard) { return !binding.call.has_leg(discard.known_call); });
+      endpoint, {binding.get_earliest_media_time(), binding.range.end + kTimeTolerance},
+      [&](const Discard& discard) { return !binding.call.has_leg(discard.known_call); }, kMaxTrailDuration);
 }
 
 void Attributor::report_late_bindings(Timestamp time) {
   std::erase_if(late_bindings_, [&](const LateBinding& late) {
     if (late.report_time > time) return false;
-    for (const MediaBinding* binding : state_.bindings.find_bindings(late.endpoint)) {
-      if (binding->id == late.id)
-        report_discarded_packets(binding->call.leg, late.endpoint, find_discards(*binding, late.endpoint));
-    }
+    if (const MediaBinding* binding = state_.bindings.find_binding(late.id))
+      report_discarded_packets(binding->call.leg, late.endpoint, find_discards(*binding, late.endpoint));
     return true;
   });
 }
 
 void Attributor::report_discarded_packets(const LegId& leg, const Endpoint& endpoint, const TimeRange& range,
-                                          const Verdict& earlier_verdict) {
+                                          const Verdict& earlier_verdict, bool is_ambiguous) {
   if (range.is_empty()) return;
   pb::GapRecord& gap = state_.add_gap(
-      leg, range, "late_binding",
+      leg, range, is_ambiguous ? "ambiguous" : "late_binding",
       "Packets on " + format_endpoint(endpoint) + " were discarded before their call was known");
-  if (earlier_verdict.is_captured()) *gap.mutable_holder() = to_proto(earlier_verdict.call.leg);
+  if (earlier_verdict.is_captured()) *gap.mutable_holder() = to_proto(earlier_verdict.get_call().leg);
+  if (earlier_verdict.is_attributed()) return;
+  // An earlier candidate has the packets or a gap, and can be another leg of the same call.
+  for (const LegId& candidate : earlier_verdict.get_affected_legs()) {
+    const auto joins_legs = [&](const MediaBinding* binding) {
+      return binding->call.has_leg(leg) && binding->call.has_leg(candidate);
+    };
+    if (!gap.has_holder() || std::ranges::any_of(state_.bindings.find_bindings(endpoint), joins_legs))
+      *gap.mutable_holder() = to_proto(candidate);
+  }
 }
 
 void Attributor::report_released_packets(const Stream& stream, size_t range_index, const Verdict& verdict) {
   const StreamRange& range = stream.ranges[range_index];
   // A pending range's released packets had the verdict of the range that it was split from.
-  const Verdict& replaced =
-      stream.ranges[range_index - (range.state == State::kPending && range_index > 0)].verdict;
+  size_t replaced_index = range_index;
+  while (replaced_index > 0 && stream.ranges[replaced_index].state == State::kPending) --replaced_index;
+  const Verdict& replaced = stream.ranges[replaced_index].verdict;
   TimeRange released = range.released;
   for (const StreamRange& next : std::span(stream.ranges).subspan(range_index + 1)) {
     if (next.state != State::kPending || next.released.is_empty()) break;
@@ -208,7 +266,8 @@ void Attributor::report_released_packets(const Stream& stream, size_t range_inde
   if (released.is_empty() || (verdict.is_attributed() && verdict.has_same_owner(replaced))) return;
   for (const LegId& leg : verdict.get_affected_legs()) {
     if (std::ranges::count(replaced.get_affected_legs(), leg) == 0)
-      report_discarded_packets(leg, stream.get_local_endpoint(), released, replaced);
+      report_discarded_packets(leg, stream.get_local_endpoint(), released, replaced,
+                               replaced.is_captured() && !verdict.is_attributed());
   }
 }
 
@@ -219,21 +278,21 @@ void Attributor::link_ended_bindings(const LegIdentity& identity) {
       continue;
     binding.call.root = identity.root;
     add_binding(binding);
-    for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
-      for (const uint32_t index : state_.streams.find_slots(endpoint))
+    for (const Endpoint& endpoint : binding.list_endpoints()) {
+      for (const uint32_t index : state_.streams.find_undecided_slots(endpoint))
         reopen_ranges(state_.streams.get_slot(index));
     }
   }
 }
 
 void Attributor::update_identity(const MediaBinding& previous, const MediaBinding& binding) {
-  for (const Endpoint& endpoint : {binding.local, binding.local_rtcp}) {
+  for (const Endpoint& endpoint : binding.list_endpoints()) {
     for (const uint32_t index : state_.streams.find_slots(endpoint)) {
       Stream& stream = state_.streams.get_slot(index);
       for (StreamRange& range : stream.ranges) {
         if (!range.verdict.is_attributed_to(previous.call)) continue;
         stream.needs_shed_filter |= binding.is_shed;
-        range.verdict.call.root = binding.call.root;
+        set_root(range.verdict, binding.call.root);
         range.verdict.is_shed |= binding.is_shed;
       }
     }
@@ -241,17 +300,18 @@ void Attributor::update_identity(const MediaBinding& previous, const MediaBindin
 }
 
 void Attributor::apply_change(const BindingChange& change) {
-  for (const uint32_t index : state_.streams.find_slots(change.endpoint)) {
+  for (const uint32_t index : find_affected_slots(change)) {
     Stream& stream = state_.streams.get_slot(index);
     // A callee's bindings do not name the root, and those of a partitioned B2BUA arrive after the verdict.
     for (StreamRange& range : stream.ranges) {
       if (range.verdict.is_attributed() && !range.verdict.is_attributed_to(change.call))
-        range.verdict.call.root = state_.bindings.find_root(range.verdict.call);
+        set_root(range.verdict, state_.bindings.find_root(range.verdict.get_call()));
     }
     if (change.is_end) {
       // Without an SSRC, nothing would distinguish the next call's first packets.
-      if (!has_ssrc(stream)) split_range(stream, change.time);
+      if (!stream.key.has_ssrc()) split_range(stream, change.time);
       if (stream.has_shed_filter) filters_.update_shed_filter(stream);
+      reopen_ranges(stream);
     } else if (change.is_duplicate) {
       reopen_ranges(stream);
     } else if (!stream.find_range(change.time).verdict.is_attributed_to(change.call)) {
@@ -259,11 +319,8 @@ void Attributor::apply_change(const BindingChange& change) {
       const bool is_running = stream.key.kind == StreamKind::kRtp &&
                               stream.get_last_packet_time(range_index) >= change.time &&
                               stream.get_run_start(range_index) < change.earliest_media_time;
-      split_range(stream, is_running ? change.earliest_media_time : change.time);
-      // The early split has no effect if a later range already exists.
-      if (is_running && stream.find_range(change.time).start != change.earliest_media_time) {
-        split_range(stream, change.time);
-      }
+      if (is_running) split_range(stream, change.earliest_media_time);
+      split_range(stream, change.time);
       reopen_ranges(stream);
     }
   }
@@ -277,22 +334,48 @@ void Attributor::split_range(Stream& stream, Timestamp time) {
     const StreamRange& range = stream.ranges[index];
     if (time <= range.start || time > stream.get_last_packet_time(index)) return;
     const bool is_last = index + 1 == stream.ranges.size();
-    StreamRange remainder{
-        .start = time,
-        .previous_packet_time = time - 1,
-        .first_prefix = range.first_prefix,
-        .start_counters = is_last ? stream.counters : stream.ranges[index + 1].start_counters,
-        .start_errors = is_last ? stream.errors : stream.ranges[index + 1].start_errors,
-        .is_continuous = true,
-        .is_mixed = range.is_mixed,
-        .origins = range.origins,
-        .released = intersect_ranges(range.released, {time, kMaxTimestamp})};
+    StreamRange remainder{.start = time,
+                          .previous_packet_time = time - 1,
+                          .first_prefix = range.first_prefix,
+                          .start_counters = estimate_counters(stream, index, time),
+                          .start_errors = is_last ? stream.errors : stream.ranges[index + 1].start_errors,
+                          .is_continuous = true,
+                          .is_mixed = range.is_mixed,
+                          .origins = range.origins,
+                          .numbering_sources = range.numbering_sources,
+                          .has_lost_evidence = range.has_lost_evidence && !range.verdict.is_attributed(),
+                          .released = intersect_ranges(range.released, {time, kMaxTimestamp})};
     stream.ranges[index].released = intersect_ranges(range.released, {0, time});
     stream.ranges.insert(stream.ranges.begin() + index + 1, std::move(remainder));
     state_.streams.queue_stream(stream);
   }
   for (const StreamId id : stream.dependents) {
-    if (Stream* dependent = state_.streams.find_stream(id)) split_range(*dependent, time);
+    Stream* dependent = state_.streams.find_stream(id);
+    if (!dependent) continue;
+    split_range(*dependent, time);
+    for (StreamRange& range : dependent->ranges) {
+      if (range.start >= time && std::ranges::count(range.origins, stream.id, &Origin::stream) > 0)
+        revoke_verdict(*dependent, range);
+    }
+  }
+}
+
+void Attributor::revoke_verdict(Stream& stream, StreamRange& range) {
+  if (!range.verdict.is_attributed() || get_slice(range.start) < get_slice(state_.now - kAttributionDelay))
+    return;
+  range.previous_owner = range.verdict.get_call().root;
+  range.verdict = {};
+  range.state = State::kPending;
+  range.next_evaluation_time = 0;
+  state_.streams.queue_stream(stream);
+}
+
+void Attributor::apply_splits() {
+  for (const auto& [id, time] : std::exchange(splits_, {})) {
+    Stream& stream = *state_.streams.find_stream(id);
+    // The sweeper has merged older ranges that got the same owner.
+    if (time > state_.now - kStreamIdleTimeout || !stream.find_range(time).verdict.is_attributed())
+      split_range(stream, time);
   }
 }
 
@@ -329,18 +412,24 @@ void Attributor::evaluate_ranges() {
     }
   }
   for (Stream* stream : sent_streams) evaluate_stream(*stream, 0);
+  apply_splits();
+  send_watermark_requests();
 }
 
 void Attributor::finalize_ranges() {
   report_late_bindings(kMaxTimestamp);
   evaluate_ranges();
+  is_input_finished_ = true;
   for (const Duration minimum_age : {kMinEvaluationAge, kMaxPendingTime}) {
     for (int pass = 0; pass < kMaxHopCount; ++pass) {
       for (const StreamId id : state_.streams.take_queued_streams()) {
         evaluate_stream(*state_.streams.find_stream(id), minimum_age);
       }
+      if (pass < kMaxHopCount / 2) apply_splits();
     }
   }
+  splits_.clear();
+  is_input_finished_ = false;
 }
 
 void Attributor::evaluate_stream(Stream& stream, Duration minimum_age) {
@@ -349,49 +438,91 @@ void Attributor::evaluate_stream(Stream& stream, Duration minimum_age) {
     const StreamRange& range = stream.ranges[index];
     if (range.state == State::kFinal) continue;
     const Duration age = std::max(state_.now - range.start, minimum_age);
-    const bool is_due =
-        age >= kMinEvaluationAge && (range.next_evaluation_time <= state_.now || minimum_age > 0);
+    const bool is_scheduled =
+        range.next_evaluation_time <= state_.now &&
+        age / kEvaluationInterval % get_interval_count(stream, index, range.next_evaluation_time) == 0;
+    const bool is_due = age >= kMinEvaluationAge && (is_scheduled || minimum_age > 0);
     // The receiver does not wait for the verdict of unrelated UDP.
     if (is_due && update_range(stream, index, age) && !first_changed_index &&
-        (has_ssrc(stream) || range.verdict.kind != Verdict::Kind::kUnknown)) {
+        (stream.key.has_ssrc() || range.verdict.get_kind() != Verdict::Kind::kUnknown)) {
       first_changed_index = index;
     }
     if (range.state != State::kFinal) state_.streams.queue_stream(stream);
   }
+  if (std::ranges::all_of(stream.ranges,
+                          [](const StreamRange& range) { return range.verdict.is_attributed(); }))
+    state_.streams.mark_decided(stream);
   if (!first_changed_index || !stream.is_sent || stream.key.kind == StreamKind::kIcmp) return;
-  if (const std::string* receiver = state_.find_remote_owner(stream.key.destination.address, state_.now)) {
-    send_attribution(stream, *first_changed_index, *receiver);
+  const IpAddress& destination = stream.key.destination.address;
+  if (!state_.find_remote_owner(destination, state_.now)) return;
+  // Each node that has had a floating address since the range began can have received its packets.
+  const TimeRange times = {stream.ranges[*first_changed_index].start, state_.now + 1};
+  for (const AddressOwner* owner :
+       state_.topology->list_owners(destination, times, AddressOwner::Basis::kSendsMedia)) {
+    if (owner->node != state_.options.node)
+      send_attribution(stream, *first_changed_index, owner->node,
+                       make_peer_key(stream, *state_.topology, state_.now));
   }
 }
 
 bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) {
   StreamRange& range = stream.ranges[range_index];
-  Evaluation evaluation = evaluate_range(state_, stream, range_index);
-  // A node that lags behind this one cannot answer yet, so the request is repeated at doubling intervals.
-  range.needs_request |= range.state == State::kProvisional &&
-                         std::has_single_bit(static_cast<uint64_t>(age / kEvaluationInterval));
-  if (evaluation.awaited_node && age >= kRequestAge && std::exchange(range.needs_request, false)) {
-    range.has_sent_request = true;
-    send_request(stream, range, *evaluation.awaited_node);
+  if (range.is_continuous && range_index > 0) {
+    const StreamRange& previous = stream.ranges[range_index - 1];
+    range.previous_owner =
+        previous.verdict.is_attributed() ? previous.verdict.get_call().root : previous.previous_owner;
   }
-  if (!range.has_lost_evidence) {
-    range.unconfirmed_owner = evaluation.unconfirmed_owner.value_or(LegId{});
-  } else if (needs_lost_evidence(stream, range_index, evaluation)) {
-    withhold_range(range, evaluation);
+  range.has_lost_evidence |= lacks_evidence_stream(state_.streams, range);
+  const EvidenceSources sources = {state_.streams,  state_.bindings,         state_.peers,
+                                   state_.coverage, *state_.topology,        state_.options.node,
+                                   state_.now,      state_.last_packet_time, is_input_finished_};
+  const std::string* sending_node =
+      stream.is_received ? state_.find_remote_owner(stream.key.source.address, range.start) : nullptr;
+  Evaluation evaluation = evaluate_range({sources, stream, range_index, sending_node});
+  remove_eliminated_candidates(range, evaluation);
+  std::ranges::copy(evaluation.splits, std::back_inserter(splits_));
+  range.is_relayed = evaluation.is_relayed;
+  range.follows_takeover = evaluation.follows_takeover;
+  range.evidence_streams = std::move(evaluation.evidence_streams);
+  const int64_t interval_count = get_interval_count(stream, range_index, state_.now + kEvaluationInterval);
+  for (const StreamVersion& version : range.evidence_streams) {
+    Timestamp& needed_until = state_.streams.find_stream(version.id)->needed_until;
+    needed_until = std::max(needed_until, state_.now + (interval_count + 1) * kEvaluationInterval);
+  }
+  // A node that lags behind this one cannot answer yet, so the request is repeated at doubling intervals.
+  const bool is_request_due =
+      std::has_single_bit(static_cast<uint64_t>(age / kEvaluationInterval)) &&
+      (range.state == State::kProvisional || age % kEvaluationInterval < kTickInterval);
+  range.needs_request |= (range.state == State::kProvisional || age > kAnswerWindow) && is_request_due;
+  if (evaluation.awaits_upstream && age >= kRequestAge && std::exchange(range.needs_request, false)) {
+    range.has_sent_request = true;
+    send_request(stream, range);
+  }
+  if (!evaluation.verdict.is_attributed() && is_request_due) {
+    for (const BindingMatch& match : evaluation.matches)
+      state_.coverage.request_binding_watermark(*match.binding, range.start + 1);
+    // The sending node's verdict normally arrives by itself.
+    if ((stream.key.kind != StreamKind::kUdp || !evaluation.matches.empty()) &&
+        (!evaluation.awaits_upstream || age >= kRequestAge))
+      state_.coverage.request_all_watermarks(std::min(state_.now, range.start + kAnswerWindow) -
+                                             kTimeTolerance);
   }
   const bool was_pending = range.state == State::kPending;
-  if (was_pending && !evaluation.is_final && evaluation.verdict.kind == Verdict::Kind::kAmbiguous &&
-      age < kMaxPendingTime && !is_verdict_urgent(state_, stream, range_index)) {
+  if (was_pending && evaluation.verdict.get_kind() == Verdict::Kind::kAmbiguous && age < kMaxPendingTime &&
+      !is_verdict_urgent(state_, stream, range_index)) {
     return false;
   }
   const bool is_changed = was_pending || !evaluation.verdict.has_same_owner(range.verdict);
+  range.verdict.has_unknown_candidate = evaluation.verdict.has_unknown_candidate;
   if (is_changed) set_verdict(stream, range_index, evaluation);
-  const bool can_change = evaluation.awaited_node || evaluation.expects_revision ||
+  const bool can_change = evaluation.awaits_upstream ||
+                          (evaluation.is_contested &&
+                           state_.now < stream.get_last_packet_time(range_index) + kMaxContestedTime) ||
                           has_undecided_origin(state_, range) ||
                           can_binding_arrive(state_, stream, range, age);
-  range.state = evaluation.is_final || !can_change ? State::kFinal : State::kProvisional;
+  range.state = range.verdict.is_attributed() || !can_change ? State::kFinal : State::kProvisional;
   range.next_evaluation_time = state_.now + kEvaluationInterval;
-  if (is_changed || range.state == State::kFinal) trace_verdict(state_, stream, range);
+  if (is_changed || range.state == State::kFinal) trace_verdict(state_, stream, range, evaluation.evidence);
   return is_changed;
 }
 
@@ -399,8 +530,9 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
   StreamRange& range = stream.ranges[range_index];
   Verdict& verdict = evaluation.verdict;
   if (verdict.is_attributed()) {
-    if (verdict.evidence == Evidence::kUpstream) localize_call(verdict.call, evaluation.matches);
-    verdict.call = state_.bindings.select_media_leg(verdict.call);
+    if (verdict.evidence == Evidence::kUpstream)
+      verdict.refine_call(localize_call(verdict.get_call(), evaluation.matches));
+    verdict.refine_call(state_.bindings.select_media_leg(verdict.get_call()));
   }
 
   report_released_packets(stream, range_index, verdict);
@@ -410,9 +542,9 @@ void Attributor::set_verdict(Stream& stream, size_t range_index, Evaluation& eva
   reporter_.add_verdict(stream, range_index, evaluation.matches);
   if (range.verdict.is_captured() && !range.is_continuous && stream.key.kind != StreamKind::kIcmp) {
     const bool has_own_binding = std::ranges::any_of(evaluation.matches, [&](const BindingMatch& match) {
-      return range.verdict.is_attributed_to(match.binding->call);
+      return match.has_local_address() && range.verdict.is_attributed_to(match.binding->call);
     });
-    filters_.capture_endpoint(stream.get_local_endpoint(), range.verdict.call.leg,
+    filters_.capture_endpoint(stream.get_local_endpoint(), range.verdict.get_call().leg,
                               range.start - (has_own_binding ? 0 : kEarlyMediaTime));
   }
   if (!was_provisional) return;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "correlate/evidence.h"
+#include "attribution/evidence.h"
 #include "correlate/stream_sweeper.h"
 
 namespace callcap {
@@ -35,12 +35,14 @@ class Attributor {
     Timestamp time = 0;
     Timestamp earliest_media_time = 0;
     Endpoint endpoint;
+    Endpoint peer;
+    IpAddress nat_address;  // The source of the peer's SIP if that is not in `peer`, or unspecified.
     CallReference call;
     bool is_end = false;
     bool is_duplicate = false;  // Another node has already reported the same start.
 
     void serialize(auto& archive) {
-      archive(time, earliest_media_time, endpoint, call, is_end, is_duplicate);
+      archive(time, earliest_media_time, endpoint, peer, nat_address, call, is_end, is_duplicate);
     }
   };
 
@@ -55,29 +57,43 @@ class Attributor {
 
   TimeRange find_discards(const MediaBinding& binding, const Endpoint& endpoint) const;
   void report_late_bindings(Timestamp time);
+  // If `is_ambiguous`, another call has the packets, and `leg` has only become a candidate for them.
   void report_discarded_packets(const LegId& leg, const Endpoint& endpoint, const TimeRange& range,
-                                const Verdict& earlier_verdict = {});
+                                const Verdict& earlier_verdict = {}, bool is_ambiguous = false);
   // Call it before `verdict` replaces that of the range.
   void report_released_packets(const Stream& stream, size_t range_index, const Verdict& verdict);
   void update_identity(const MediaBinding& previous, const MediaBinding& binding);
+  static BindingChange make_change(const MediaBinding& binding, const Endpoint& endpoint);
+  // Returns the streams whose verdict can depend on `change`.
+  StreamTable::Slots find_affected_slots(const BindingChange& change) const;
   void apply_change(const BindingChange& change);
   void split_range(Stream& stream, Timestamp time);
+  // Makes a range pending again, unless its slice has been cut.
+  void revoke_verdict(Stream& stream, StreamRange& range);
+  void apply_splits();
   void reopen_ranges(Stream& stream, int depth = 0);
   void apply_attribution(Stream& stream, const pb::StreamAttribution& received,
                          const UpstreamAttribution& upstream);
-  void send_request(const Stream& stream, const StreamRange& range, const std::string& sender);
+  void send_watermark_requests();
+  void send_request(const Stream& stream, const StreamRange& range);
+  // For a stream that this node received until its address moved to `sender`.
+  void hand_over_verdict(const std::string& sender, const pb::MediaItem& request_item);
   void answer_request(const std::string& sender, const pb::MediaItem& request_item);
 
   void evaluate_stream(Stream& stream, Duration minimum_age);
   // Returns true if the range got a new verdict.
   bool update_range(Stream& stream, size_t range_index, Duration age);
   void set_verdict(Stream& stream, size_t range_index, Evaluation& evaluation);
-  void send_attribution(const Stream& stream, size_t first_range_index, const std::string& destination);
+  // `destination` knows the stream by `peer_key`.
+  void send_attribution(const Stream& stream, size_t first_range_index, const std::string& destination,
+                        const StreamKey& peer_key);
 
   EngineState& state_;
   FilterManager& filters_;
   StreamReporter& reporter_;
   const DiscardHistory& discards_;
+  bool is_input_finished_ = false;
+  SplitRequests splits_;  // Of the current pass over the queued streams.
   std::vector<BindingChange> changes_;
   std::vector<LateBinding> late_bindings_;
 };

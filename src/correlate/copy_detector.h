@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "correlate/log_encoder.h"
+#include "slicing/log_encoder.h"
 
 namespace callcap {
 
@@ -95,6 +95,13 @@ class CopyDetector {
   // constant.
   const Packet* find_equal_payload(const Fingerprint& fingerprint);
 
+  // Calls `visit` with the stream index of each of the last `count` packets.
+  void visit_recent_streams(uint32_t count, const auto& visit) const {
+    for (uint32_t age = 1; age <= std::min(count, get_packet_count()); ++age)
+      visit(packets_[(next_position_ - age) % kCapacity].stream_index);
+  }
+
+  uint32_t get_packet_count() const { return std::min(older_count_ + recent_count_, kCapacity); }
   // Removes the packets that were added before the previous call.
   void expire_packets();
   // Call it at the end of a slice.
@@ -109,7 +116,6 @@ class CopyDetector {
 
   // A search first adds the new packets to the buckets, which costs less in bulk than in add_packet.
   void update_buckets();
-  uint32_t get_packet_count() const { return std::min(older_count_ + recent_count_, kCapacity); }
   uint16_t get_age(uint16_t position) const { return next_position_ - 1 - position; }
   const Packet* find_packet(uint16_t position) const {
     return get_age(position) < get_packet_count() ? &packets_[position % kCapacity] : nullptr;

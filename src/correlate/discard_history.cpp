@@ -1,6 +1,6 @@
 #include "correlate/discard_history.h"
 
-#include "correlate/loss_history.h"
+#include "attribution/loss_history.h"
 
 namespace callcap {
 
@@ -19,21 +19,23 @@ void DiscardHistory::add_discard(const Endpoint& endpoint, const Discard& discar
 }
 
 TimeRange DiscardHistory::find_overlap(const Endpoint& endpoint, const TimeRange& window,
-                                       Predicate is_relevant) const {
-  TimeRange overlap = intersect_ranges(evicted_range_, window);
+                                       Predicate is_relevant, Duration trail_duration) const {
+  const TimeRange limit = {window.start, window.end + trail_duration};
+  TimeRange overlap = evicted_range_.overlaps(window) ? intersect_ranges(evicted_range_, limit) : TimeRange{};
   for (const Generation& generation : generations_) {
     if (!generation.extent.overlaps(window)) continue;
     const auto entry = generation.discards.find(endpoint);
     if (entry == generation.discards.end()) continue;
     for (const Discard& discard : entry->second) {
-      if (is_relevant(discard)) overlap = enclose_ranges(overlap, intersect_ranges(discard.range, window));
+      if (discard.range.overlaps(window) && is_relevant(discard))
+        overlap = enclose_ranges(overlap, intersect_ranges(discard.range, limit));
     }
   }
   return overlap;
 }
 
 void DiscardHistory::expire_streams(Timestamp time) {
-  while (!generations_.empty() && generations_.front().extent.end < time) evict_oldest_generation();
+  while (generations_.size() > 1 && generations_.front().extent.end < time) evict_oldest_generation();
 }
 
 void DiscardHistory::evict_oldest_generation() {

@@ -27,9 +27,11 @@ class DiscardHistory {
   using Predicate = absl::FunctionRef<bool(const Discard&)>;
 
   void add_discard(const Endpoint& endpoint, const Discard& discard);
-  // Returns a range that contains every relevant discard of `endpoint` in `window`, or an empty one.
-  TimeRange find_overlap(const Endpoint& endpoint, const TimeRange& window, Predicate is_relevant) const;
-  // Removes the addresses of streams that ended before `time`.
+  // Returns a range that contains every relevant discard of `endpoint` in `window`, or an empty one. A
+  // discard that outlasts `window` counts for up to `trail_duration` longer.
+  TimeRange find_overlap(const Endpoint& endpoint, const TimeRange& window, Predicate is_relevant,
+                         Duration trail_duration = 0) const;
+  // Removes the addresses of streams that ended before `time`, except for the latest generation.
   void expire_streams(Timestamp time);
 
   void serialize(auto& archive) { archive(generations_, evicted_range_); }

@@ -4,6 +4,7 @@
 
 #include "correlate/engine_core.h"
 #include "correlate/log_replayer.h"
+#include "correlate/log_version.h"
 #include "fragment/archive.h"
 
 namespace callcap {
@@ -11,8 +12,6 @@ namespace {
 
 using log_format::ControlType;
 
-// Covers the log entries and the fields of every serialize function.
-constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kCheckpointHeaderSize = 8;
 constexpr size_t kCheckpointBytesPerStream = 1024;  // An estimate.
 
@@ -26,8 +25,9 @@ struct Admission {
 
 void serialize_options(auto& archive, EngineOptions& options) {
   auto interface_count = static_cast<uint16_t>(options.interfaces.size());
-  archive(options.node, options.incarnation, options.hash_key, options.extra_parent_headers,
-          options.extra_call_id_suffixes, options.memory_limit, interface_count);
+  archive.serialize_fields(options.node, options.incarnation, options.state_start, options.hash_key,
+                           options.extra_parent_headers, options.extra_call_id_suffixes, options.memory_limit,
+                           interface_count);
   options.interfaces.resize(interface_count);
   for (CaptureInterface& interface : options.interfaces) archive(interface.name, interface.link_type);
 }
@@ -49,11 +49,11 @@ class Engine::Implementation : public EngineCore {
   }
 
   uint16_t add_interface(const CaptureInterface& interface) {
-    std::vector<CaptureInterface>& interfaces = get_options().interfaces;
+    const std::vector<CaptureInterface>& interfaces = get_options().interfaces;
     const size_t index = std::ranges::find(interfaces, interface) - interfaces.begin();
     if (index == interfaces.size()) {
       log_control(ControlType::kInterface, interface.name, interface.link_type);
-      interfaces.push_back(interface);
+      append_interface(interface);
     }
     return index;
   }
@@ -142,6 +142,12 @@ class Engine::Implementation : public EngineCore {
         update_options(options);
         return true;
       }
+      case ControlType::kTopology: {
+        TopologyChange change;
+        if (!read_fields(change)) return false;
+        apply_topology_change(change);
+        return true;
+      }
       case ControlType::kFinishInput:
         finish_input();
         return true;
@@ -153,13 +159,16 @@ class Engine::Implementation : public EngineCore {
   std::shared_ptr<Bytes> checkpoint_buffer_;
 };
 
-Engine::Engine(EngineOptions options, std::shared_ptr<const Topology> topology)
-    : implementation_(std::make_unique<Implementation>(std::move(options), std::move(topology))) {}
+Engine::Engine(EngineOptions options, const std::shared_ptr<const Topology>& topology)
+    : implementation_(std::make_unique<Implementation>(std::move(options), *topology)) {}
 
 Engine::~Engine() = default;
 
-void Engine::set_topology(std::shared_ptr<const Topology> topology) {
-  implementation_->set_topology(std::move(topology));
+void Engine::set_topology(const std::shared_ptr<const Topology>& topology) {
+  const TopologyChange change = topology->compute_change_from(implementation_->get_registered_topology());
+  if (change.is_empty()) return;
+  implementation_->log_control(ControlType::kTopology, change);
+  implementation_->apply_topology_change(change);
 }
 
 void Engine::update_options(const EngineOptions& options) {
@@ -226,17 +235,16 @@ SharedBytes Engine::save_checkpoint() const {
   if (checkpoint.capacity() < estimated_size) checkpoint.reserve(4 * estimated_size);
   ByteWriter(checkpoint).write_sized_bytes(options);
   implementation_->save_state(checkpoint);
-  store_unaligned(&checkpoint[0], kFormatVersion);
+  store_unaligned(&checkpoint[0], kCaptureLogVersion);
   store_unaligned(&checkpoint[4], compute_crc32c(ByteView(checkpoint).subspan(kCheckpointHeaderSize)));
   return {buffer, checkpoint};
 }
 
-StatusOr<std::unique_ptr<Engine>> Engine::restore_checkpoint(std::string_view checkpoint,
-                                                             std::shared_ptr<const Topology> topology) {
+StatusOr<std::unique_ptr<Engine>> Engine::restore_checkpoint(std::string_view checkpoint) {
   ByteReader reader(as_bytes(checkpoint));
-  if (const auto version = reader.read_fixed<uint32_t>(); version != kFormatVersion) {
+  if (const auto version = reader.read_fixed<uint32_t>(); version != kCaptureLogVersion) {
     return absl::FailedPreconditionError(
-        fmt::format("the engine checkpoint has format version {}, expected {}", version, kFormatVersion));
+        fmt::format("the engine checkpoint has format version {}, expected {}", version, kCaptureLogVersion));
   }
   const auto checksum = reader.read_fixed<uint32_t>();
   if (checksum != compute_crc32c(reader.get_remaining())) {
@@ -245,7 +253,7 @@ StatusOr<std::unique_ptr<Engine>> Engine::restore_checkpoint(std::string_view ch
   EngineOptions options;
   ArchiveReader archive(reader.read_sized_bytes());
   serialize_options(archive, options);
-  auto engine = std::make_unique<Engine>(std::move(options), std::move(topology));
+  auto engine = std::make_unique<Engine>(std::move(options), std::make_shared<Topology>());
   RETURN_IF_ERROR(engine->implementation_->restore_state(reader.get_remaining()));
   engine->take_log_batch();
   return engine;

@@ -8,19 +8,19 @@
 
 #include "base/media_filter.h"
 #include "base/packet_source.h"
+#include "base/table_use.h"
 #include "base/topology.h"
 #include "fragment/fragment.h"
 #include "proto/peer.pb.h"
 #include "proto/records.pb.h"
+#include "slicing/emitted_fragment.h"
 
 namespace callcap {
-
-// The engine emits a slice once its time is this far past the end of the slice.
-inline constexpr Duration kAttributionDelay = 2 * kSecond;
 
 struct EngineOptions {
   std::string node;
   uint64_t incarnation = 0;
+  Timestamp state_start = 0;  // Another incarnation may have captured the earlier packets.
   uint64_t hash_key = 0;
   std::vector<CaptureInterface> interfaces;
   std::vector<std::string> extra_parent_headers;
@@ -31,15 +31,11 @@ struct EngineOptions {
   // engine then holds one fragment at a time instead of those of a slice, but the call that cuts a slice
   // blocks for the whole cut. It suits input that can wait (journal/split-io.md). Checkpoints omit it.
   std::function<uint64_t(const SerializedFragment&)> store_fragment;
-};
-
-struct EmittedFragment {
-  SerializedFragment content;  // Empty if EngineOptions::store_fragment took it.
-  uint64_t placement_key = 0;  // The call_id_hash of the call's root leg, as far as this node knows it.
-  pb::Record record;           // The FragmentRecord, complete except for its location.
-  uint64_t storage_key = 0;
-
-  size_t get_size() const { return content.tracks.size() + content.payloads.size(); }
+  // If false, undecided packets stay in memory and are never emitted. Checkpoints omit it.
+  bool stores_withheld_packets = true;
+  // If false, a node of the topology that has sent no update is assumed to have no binding. Checkpoints omit
+  // it.
+  bool expects_site_peers = true;
 };
 
 struct AddressedPeerUpdate {
@@ -62,11 +58,15 @@ struct EngineStatistics {
   uint64_t observation_count = 0;
   uint64_t observed_byte_count = 0;
   uint64_t malformed_packet_count = 0;
+  uint64_t undecoded_packet_count = 0;  // In an encrypted or unknown tunnel or link layer.
   uint64_t discarded_packet_count = 0;
   uint64_t ambiguous_packet_count = 0;
+  uint64_t unaccounted_packet_count = 0;  // See PacketLedger. Any is a defect.
   uint64_t admitted_call_count = 0;
   uint64_t shed_call_count = 0;
   uint64_t active_call_count = 0;
+  TableUse fullest_table;
+  uint64_t signaling_overflow_count = 0;  // Of the losses that a full signaling table has caused.
   uint64_t active_stream_count = 0;
   uint64_t buffered_byte_count = 0;
 };
@@ -75,10 +75,11 @@ struct EngineStatistics {
 // live capture, log recovery, `callcap split` and the simulation. One thread uses it at a time.
 class Engine {
  public:
-  Engine(EngineOptions options, std::shared_ptr<const Topology> topology);
+  Engine(EngineOptions options, const std::shared_ptr<const Topology>& topology);
   ~Engine();
 
-  void set_topology(std::shared_ptr<const Topology> topology);
+  // Replaces the addresses that nodes have registered. The change is logged.
+  void set_topology(const std::shared_ptr<const Topology>& topology);
   // Replaces extra_parent_headers, extra_call_id_suffixes and memory_limit. The change is logged.
   void update_options(const EngineOptions& options);
   // Returns the index of `interface`, and appends it to the interface list if it is new.
@@ -105,11 +106,11 @@ class Engine {
   // Applies the inputs of a batch again, with the same outputs.
   Status replay_log_batch(const SharedBytes& batch);
 
-  // Serializes the options and all state except buffered packets. Call it directly after advance_time(start
-  // of a slice) and take_log_batch. The restored engine emits that slice and all later ones in full.
+  // Serializes the options, the topology and all state except buffered packets. Call it directly after
+  // advance_time(start of a slice) and take_log_batch. The restored engine emits that slice and all later
+  // ones in full.
   SharedBytes save_checkpoint() const;
-  static StatusOr<std::unique_ptr<Engine>> restore_checkpoint(std::string_view checkpoint,
-                                                              std::shared_ptr<const Topology> topology);
+  static StatusOr<std::unique_ptr<Engine>> restore_checkpoint(std::string_view checkpoint);
 
  private:
   class Implementation;

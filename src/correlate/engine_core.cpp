@@ -1,7 +1,15 @@
 #include "correlate/engine_core.h"
 
+#include <spdlog/spdlog.h>
+
+#include "correlate/inherited_media.h"
+#include "correlate/trailing_streams.h"
 #include "fragment/archive.h"
+#include "protocol/ip_reassembler.h"
+#include "protocol/tunnel_heuristics.h"
+#include "protocol/turn.h"
 #include "records/conversions.h"
+#include "records/gap_reason.h"
 
 namespace callcap {
 namespace {
@@ -10,6 +18,8 @@ namespace {
 constexpr Duration kMaxIdleTickTime = 30 * kSecond;
 // Media without a binding may use this share of each limit.
 constexpr size_t kUnmatchedPercent = 75;
+// A node admits no new call while a table is this full.
+constexpr size_t kAdmissionPercent = 95;
 
 Timestamp get_next_tick(Timestamp time) { return (time / kTickInterval + 1) * kTickInterval; }
 
@@ -17,20 +27,27 @@ std::unique_ptr<Tracker> make_tracker(const EngineState& state) {
   const EngineOptions& options = state.options;
   return std::make_unique<Tracker>(
       TrackerOptions{options.node, options.hash_key, options.extra_parent_headers,
-                     options.extra_call_id_suffixes},
+                     options.extra_call_id_suffixes, options.state_start},
       state.topology);
 }
 
-const char* get_loss_reason(CaptureLoss::Scope scope) {
-  if (scope == CaptureLoss::Scope::kNodeDown) return "node_down";
-  return scope == CaptureLoss::Scope::kDetached ? "capture_detached" : "capture_overflow";
+FragmentOptions make_fragment_options(const EngineOptions& options) {
+  return {options.node, options.incarnation, options.interfaces, options.store_fragment,
+          options.stores_withheld_packets};
+}
+
+GapReason get_loss_reason(CaptureLoss::Scope scope) {
+  if (scope == CaptureLoss::Scope::kNodeDown) return GapReason::kNodeDown;
+  return scope == CaptureLoss::Scope::kDetached ? GapReason::kCaptureDetached : GapReason::kCaptureOverflow;
 }
 
 }  // namespace
 
-EngineCore::EngineCore(EngineOptions options, std::shared_ptr<const Topology> topology)
-    : state_{.options = std::move(options), .topology = std::move(topology)},
-      tracker_(make_tracker(state_)) {}
+EngineCore::EngineCore(EngineOptions options, const Topology& topology)
+    : addresses_(options.node, topology),
+      state_{.options = std::move(options), .topology = addresses_.take_changed_topology()},
+      tracker_(make_tracker(state_)),
+      cutter_(make_fragment_options(state_.options), owners_, ledger_, pool_) {}
 
 void EngineCore::update_options(const EngineOptions& options) {
   state_.options.extra_parent_headers = options.extra_parent_headers;
@@ -41,9 +58,37 @@ void EngineCore::update_options(const EngineOptions& options) {
   CALLCAP_CHECK(tracker_->restore_state(tracker_state).ok());
 }
 
-void EngineCore::set_topology(std::shared_ptr<const Topology> topology) {
-  state_.topology = topology;
-  tracker_->set_topology(std::move(topology));
+void EngineCore::append_interface(const CaptureInterface& interface) {
+  state_.options.interfaces.push_back(interface);
+  cutter_.add_interface(interface);
+}
+
+void EngineCore::apply_topology_change(const TopologyChange& change) {
+  // The next owner of an address sees the ends of this node's bindings.
+  if (const std::optional<Timestamp> time = addresses_.find_release_time(change))
+    state_.coverage.add_address_release({std::min(*time, state_.now), std::max(*time, state_.now) + 1});
+  addresses_.apply_change(change);
+  update_topology();
+}
+
+void EngineCore::update_topology() {
+  if (std::shared_ptr<const Topology> topology = addresses_.take_changed_topology()) {
+    report_trailing_streams(state_, *topology);
+    state_.topology = topology;
+    tracker_->set_topology(std::move(topology));
+  }
+  drain_tracker();
+}
+
+void EngineCore::claim_addresses() {
+  if (const auto update =
+          addresses_.examine_streams(state_.streams, state_.bindings, *tracker_, state_.now)) {
+    for (const auto& [node, site] : get_registered_topology().get_sites()) {
+      if (node != state_.options.node) state_.peer_updates[node].MergeFrom(*update);
+    }
+  }
+  update_topology();
+  shared_addresses_.examine_streams();
 }
 
 void EngineCore::add_observations(std::span<const Observation> observations, bool enforces_limits) {
@@ -68,6 +113,7 @@ size_t EngineCore::add_block(std::span<const Observation> observations, bool enf
       decode_observation(observation, enforces_limits);
   }
   state_.statistics.observation_count += count;
+  ledger_.add_packets(get_slice(state_.now), count);
   state_.last_packet_time = state_.now;
   return count;
 }
@@ -78,10 +124,53 @@ void EngineCore::decode_observation(const Observation& observation, bool enforce
   const DecodeResult result = decode_frame(state_.options.interfaces[observation.interface_index].link_type,
                                            observation.frame, packet);
   state_.statistics.malformed_packet_count += result == DecodeResult::kMalformed;
-  if (result != DecodeResult::kDecoded) return;
-  if (may_be_signaling(packet) && add_signaling(observation, packet)) return;
-  const std::optional<MediaFrame> frame = decode_media_frame(observation, packet);
-  if (frame && (!enforces_limits || admit_media(frame->key))) recorder_.add_packet(observation, *frame);
+  state_.statistics.undecoded_packet_count += result == DecodeResult::kUnknownHeader;
+  if (result == DecodeResult::kUnknownHeader && tracker_->add_undecoded_packet({}, state_.now))
+    log_packet(observation);
+  if (result != DecodeResult::kDecoded) return add_outcome(PacketOutcome::kUnrelated);
+  if (packet.is_found_by_heuristic) last_heuristic_time_ = state_.now;
+  const std::optional<MediaFrame> frame = route_packet(observation, packet);
+  if (!frame) return;
+  if (enforces_limits && !admit_media(frame->key)) return add_outcome(PacketOutcome::kDiscarded);
+  recorder_.add_packet(observation, *frame);
+}
+
+std::optional<MediaFrame> EngineCore::route_packet(const Observation& observation,
+                                                   const DecodedPacket& packet) {
+  tracker_->add_turn_packet(packet);
+  if (packet.protocol == kProtocolTcp && !packet.is_fragment()) {
+    if (const std::optional<DecodedPacket> segment = tcp_media_.match_segment(packet))
+      return make_tcp_media_frame(observation, *segment);
+  }
+  // TURN data is like a tunnel if the capture lacks its allocation.
+  const bool is_tunnel = is_opaque_tunnel(packet) || has_turn_media(packet);
+  if (is_tunnel && !filters_.is_captured(packet.source) && !filters_.is_captured(packet.destination)) {
+    ++state_.statistics.undecoded_packet_count;
+    const bool is_logged_below = packet.protocol == kProtocolUdp || packet.protocol == kProtocolTcp;
+    if ((!packet.is_udp() || confirm_udp_tunnel(packet)) &&
+        tracker_->add_undecoded_packet(HostPair{packet.source.address, packet.destination.address},
+                                       state_.now) &&
+        !is_logged_below)
+      log_packet(observation);
+    if (!is_logged_below) {
+      add_outcome(PacketOutcome::kUnrelated);
+      return std::nullopt;
+    }
+  }
+  if (may_be_signaling(packet) && add_signaling(observation, packet)) {
+    add_outcome(PacketOutcome::kParsed);
+    return std::nullopt;
+  }
+  std::optional<MediaFrame> frame = decode_media_frame(observation, packet);
+  if (!frame) add_outcome(PacketOutcome::kUnrelated);
+  return frame;
+}
+
+bool EngineCore::confirm_udp_tunnel(const DecodedPacket& packet) {
+  const uint64_t ports = uint64_t{packet.source.port} << 16 | packet.destination.port;
+  const uint64_t signature =
+      hash_bytes(packet.payload.first(std::min<size_t>(2, packet.payload.size())), ports);
+  return std::exchange(tunnel_signatures_[signature % tunnel_signatures_.size()], signature) == signature;
 }
 
 bool EngineCore::add_signaling(const Observation& observation, const DecodedPacket& packet) {
@@ -89,13 +178,17 @@ bool EngineCore::add_signaling(const Observation& observation, const DecodedPack
   timed.time = state_.now;
   const uint16_t link_type = state_.options.interfaces[observation.interface_index].link_type;
   if (!tracker_->add_packet(timed, packet, link_type, log_.get_next_tie_rank(state_.now))) return false;
+  log_packet(observation);
+  drain_tracker();
+  return true;
+}
+
+void EngineCore::log_packet(const Observation& observation) {
   const log_format::TrackDefinition definition = {observation.interface_index, observation.direction, 0,
                                                   observation.truncated_size};
   const auto [track, is_new] = signaling_tracks_.try_emplace(definition);
   if (is_new) track->second = log_.add_track(definition, {}, {});
   log_.append_verbatim(track->second, state_.now, observation.frame);
-  drain_tracker();
-  return true;
 }
 
 bool EngineCore::admit_media(const StreamKey& key) {
@@ -128,13 +221,16 @@ void EngineCore::drain_tracker() {
     items.clear();
   };
   drain_items(output.packets,
-              [&](AssignedPacket& packet) { cutter_.add_signaling_packet(std::move(packet)); });
+              [&](AssignedPacket& packet) { cutter_.add_signaling_packet(std::move(packet), state_.now); });
   drain_items(output.identity_changes, [&](const LegIdentity& identity) {
     cutter_.update_identity(identity);
     attributor_.link_ended_bindings(identity);
   });
-  drain_items(output.bindings,
-              [&](Binding& binding) { attributor_.add_binding(make_media_binding(std::move(binding))); });
+  drain_items(output.bindings, [&](Binding& binding) {
+    if (binding.local.port != 0) watermarks_.add_local_binding();
+    tcp_media_.store_binding(binding);
+    attributor_.add_binding(make_media_binding(std::move(binding)));
+  });
   drain_items(output.media_datagrams, [&](const MediaDatagram& datagram) { add_datagram(datagram); });
   drain_items(output.peer_items, [&](PeerItem& item) {
     if (item.is_binding) watermarks_.add_destination(item.destination);
@@ -143,9 +239,35 @@ void EngineCore::drain_tracker() {
   drain_items(output.records,
               [&](pb::Record& record) { state_.output.records.push_back(std::move(record)); });
   drain_items(output.losses, [&](pb::Loss& loss) {
-    state_.peers.add_local_signaling_loss(from_proto(loss.range()));
+    if (loss.address_owner().empty()) state_.coverage.add_local_signaling_loss(from_proto(loss.range()));
     state_.output.losses.push_back(std::move(loss));
   });
+}
+
+void EngineCore::drain_cutter() {
+  SlicingOutput output = cutter_.take_output();
+  std::ranges::move(output.records, std::back_inserter(state_.output.records));
+  for (EmittedFragment& fragment : output.fragments) {
+    if (!state_.options.store_fragment && fragment.origin.rtp_routes.empty())
+      fragment.origin.media_nodes = tracker_->list_media_nodes(from_proto(fragment.record.leg()));
+  }
+  std::ranges::move(output.fragments, std::back_inserter(state_.output.fragments));
+  state_.statistics.discarded_packet_count += output.discarded_packet_count;
+  state_.statistics.ambiguous_packet_count += output.ambiguous_packet_count;
+  state_.deferred_byte_count = cutter_.get_deferred_byte_count();
+}
+
+void EngineCore::check_conservation(int64_t end_slice) {
+  for (const PacketLedger::Imbalance& imbalance : ledger_.close_slices(end_slice)) {
+    const TimeRange range = get_slice_range(imbalance.slice);
+    spdlog::error("the slice of {} at {} is reported as lost, because it has {}", state_.options.node,
+                  format_time(range.start), imbalance.description);
+    state_.statistics.unaccounted_packet_count += imbalance.packet_count;
+    pb::Loss& loss = state_.output.losses.emplace_back();
+    *loss.mutable_range() = to_proto(range);
+    loss.set_reason(get_gap_reason_name(GapReason::kUnaccounted));
+    loss.set_affects_signaling(true);
+  }
 }
 
 void EngineCore::add_datagram(const MediaDatagram& datagram) {
@@ -157,13 +279,17 @@ void EngineCore::add_datagram(const MediaDatagram& datagram) {
   const std::optional<MediaFrame> frame = decode_media_frame(observation, packet);
   if (!frame || !admit_media(frame->key)) return;
   const StreamId stream = recorder_.add_reassembled_packet(observation, *frame);
+  static_assert(kReassemblyTimeout + 2 * kTickInterval < kAttributionDelay);
   for (const CapturedPacket& fragment : datagram.fragments) cutter_.add_ip_fragment(stream, fragment);
 }
 
 void EngineCore::add_peer_update(const pb::PeerUpdate& update) {
-  state_.peers.add_watermark(update);
+  state_.coverage.add_update(update);
+  watermarks_.add_peer_update(update);
   for (const std::string& item : update.signaling()) tracker_->add_peer_item(update.sender(), item);
-  drain_tracker();
+  report_trailing_streams(state_, update);
+  addresses_.add_peer_update(update);
+  update_topology();
   pb::MediaItem item;
   for (const std::string& serialized : update.media()) {
     if (item.ParseFromString(serialized)) attributor_.add_media_item(update.sender(), item);
@@ -172,14 +298,24 @@ void EngineCore::add_peer_update(const pb::PeerUpdate& update) {
 
 void EngineCore::add_capture_loss(const CaptureLoss& loss) {
   if (loss.range.is_empty()) return;
-  if (loss.scope == CaptureLoss::Scope::kUnmatched) return filters_.add_unmatched_loss(loss.range);
-  if (loss.scope == CaptureLoss::Scope::kFilterDelay) return filters_.add_filter_delay(loss.range);
+  // The hook puts all packets of a tunnel that it cannot enter in the unmatched ring, also signaling.
+  const bool may_lose_signaling =
+      last_heuristic_time_ != 0 && loss.range.start < last_heuristic_time_ + kHour;
+  if (loss.scope == CaptureLoss::Scope::kUnmatched && !may_lose_signaling)
+    return filters_.add_unmatched_loss(loss.range);
+  if (loss.scope == CaptureLoss::Scope::kFilterDelay) {
+    state_.coverage.add_backlog(loss.range);
+    return filters_.add_filter_delay(loss.range);
+  }
   pb::Loss& reported = state_.output.losses.emplace_back();
   *reported.mutable_range() = to_proto(loss.range);
-  reported.set_reason(get_loss_reason(loss.scope));
+  reported.set_reason(get_gap_reason_name(get_loss_reason(loss.scope)));
   reported.set_affects_signaling(loss.scope != CaptureLoss::Scope::kMedia);
-  if (!reported.affects_signaling()) return filters_.add_unmatched_loss(loss.range);
-  state_.peers.add_local_signaling_loss(loss.range);
+  if (!reported.affects_signaling()) {
+    state_.coverage.add_local_media_loss(loss.range);
+    return filters_.add_unmatched_loss(loss.range);
+  }
+  state_.coverage.add_local_signaling_loss(loss.range);
   future_signaling_losses_.push_back(loss.range);
   apply_signaling_losses();
   drain_tracker();
@@ -199,7 +335,7 @@ void EngineCore::advance_time(Timestamp time) {
   if (get_slice(time) != get_slice(state_.now)) log_.append_time_advance(time);
   if (state_.now == 0) {
     // Other nodes may hold bindings from an earlier engine of this node, whose ends they will never receive.
-    state_.peers.add_local_signaling_loss({0, time});
+    state_.coverage.add_local_signaling_loss({0, std::max(time, state_.options.state_start)});
     run_tick(time - time % kTickInterval);
   }
   const Timestamp idle_limit = state_.now + kMaxIdleTickTime;
@@ -217,11 +353,23 @@ void EngineCore::run_tick(Timestamp time) {
   apply_signaling_losses();
   tracker_->advance_time(time);
   drain_tracker();
+  if (time % kSecond == 0) claim_addresses();
+  if (!recorder_.has_recent_packets()) state_.coverage.add_media_silence({time - kTickInterval, time});
+  state_.coverage.advance_time(time);
   recorder_.expire_recent_packets();
   attributor_.evaluate_ranges();
   filters_.report_exposures(time - kAttributionDelay);
+  if (time % kSliceDuration == kAttributionDelay) {
+    const TimeRange slice = get_slice_range(get_slice(time) - 1);
+    filters_.add_open_offers(slice);
+    shared_addresses_.report_losses(slice);
+    report_inherited_media(state_, slice);
+  }
   filters_.remove_unused_filters();
-  cutter_.cut_due_slices();
+  // Undecided packets pin their streams.
+  const bool is_table_full = state_.streams.get_stream_count() > StreamTable::kMaxStreamCount / 3;
+  cutter_.cut_due_slices(time, is_table_full ? 0 : state_.options.memory_limit);
+  drain_cutter();
   sweeper_.sweep_streams();
   if (time % kSliceDuration == kSecond) expire_tables();
   if (time % kSecond == 0) watermarks_.queue_watermarks();
@@ -234,17 +382,10 @@ void EngineCore::finish_slice(int64_t next_slice) {
 }
 
 void EngineCore::expire_tables() {
-  state_.bindings.expire_bindings(
-      state_.now, [this](const MediaBinding& binding) { return can_affect_open_verdict(state_, binding); });
-  // Without its upstream verdict, a withheld range would be attributed on local evidence.
-  state_.peers.expire_entries(state_.now, [this](const StreamKey& peer_key) {
-    return std::ranges::any_of(state_.streams.find_slots(peer_key.destination), [&](uint32_t index) {
-      const Stream& stream = state_.streams.get_slot(index);
-      return !std::ranges::all_of(stream.ranges, &Verdict::is_attributed, &StreamRange::verdict) &&
-             make_peer_key(stream, *state_.topology, state_.now) == peer_key;
-    });
-  });
-  pool_.free_unused_chunks();
+  sweeper_.expire_evidence();
+  // The demand varies between slices, and mapping a chunk again costs a huge page fault.
+  if (state_.now % kMinute < kSliceDuration) pool_.free_unused_chunks();
+  tcp_media_.expire_bindings(state_.now);
 }
 
 void EngineCore::refresh_legs() {
@@ -263,7 +404,11 @@ void EngineCore::refresh_legs() {
   }
   std::vector<std::pair<const Verdict*, const CallReference*>> candidates;
   for (const Stream* stream : streams) {
-    for (const MediaBinding* binding : state_.bindings.find_bindings(stream->get_local_endpoint())) {
+    std::span bindings = state_.bindings.find_bindings(stream->get_local_endpoint());
+    BindingList own_bindings;
+    if (bindings.size() > kMaxUnsharedCount)
+      bindings = own_bindings = state_.bindings.list_call_bindings(stream->ranges.back().verdict.get_call());
+    for (const MediaBinding* binding : bindings) {
       prefetch_memory(&binding->call, sizeof(CallReference));
       candidates.emplace_back(&stream->ranges.back().verdict, &binding->call);
     }
@@ -280,9 +425,13 @@ void EngineCore::finish_input() {
   drain_tracker();
   attributor_.finalize_ranges();
   filters_.report_exposures(kMaxTimestamp);
+  shared_addresses_.report_losses(
+      {get_slice_start(get_slice(state_.now - kAttributionDelay)), kMaxTimestamp});
   const int64_t next_slice = get_slice(state_.now) + 1;
   finish_slice(next_slice);
-  cutter_.cut_all_slices();
+  cutter_.cut_all_slices(state_.now);
+  drain_cutter();
+  check_conservation(next_slice);
   sweeper_.remove_all_streams();
   recorder_.restore_state({});
   complete_until_ = std::exchange(state_.now, get_slice_start(next_slice));
@@ -290,8 +439,11 @@ void EngineCore::finish_input() {
 
 EngineOutput EngineCore::take_output() {
   watermarks_.flush_updates();
-  const Timestamp reported_until = std::min(cutter_.get_complete_until(), filters_.get_reported_until());
+  drain_cutter();
+  const Timestamp reported_until =
+      std::min(cutter_.get_complete_until(state_.now), filters_.get_reported_until());
   complete_until_ = std::max(complete_until_, get_slice_start(get_slice(reported_until)));
+  check_conservation(get_slice(complete_until_));
   state_.output.complete_until = complete_until_;
   return std::exchange(state_.output, {});
 }
@@ -304,6 +456,13 @@ EngineStatistics EngineCore::get_statistics() const {
   statistics.shed_call_count = calls.shed_call_count;
   statistics.active_call_count = calls.active_call_count;
   statistics.active_stream_count = state_.streams.get_stream_count();
+  statistics.signaling_overflow_count = calls.overflow_count;
+  statistics.fullest_table =
+      std::max({calls.fullest_table,
+                TableUse{TableUse::Table::kStreams, statistics.active_stream_count,
+                         StreamTable::kMaxStreamCount * kAdmissionPercent / 100},
+                TableUse{TableUse::Table::kAttributions, state_.peers.get_attribution_count(),
+                         PeerTable::kMaxAttributionCount * kAdmissionPercent / 100}});
   statistics.buffered_byte_count = get_buffered_byte_count();
   return statistics;
 }
@@ -320,11 +479,21 @@ Status EngineCore::restore_state(ByteView input) {
   std::string tracker_state;
   archive(*this, copies, tracker_state);
   if (archive.has_failed()) return absl::DataLossError("the engine checkpoint is truncated");
+  addresses_.apply_change({});
+  state_.topology = addresses_.take_changed_topology();
+  tracker_->set_topology(state_.topology);
   state_.streams.rebuild_indexes();
   state_.bindings.rebuild_indexes();
   recorder_.restore_state(copies);
   recorder_.start_slice(get_slice(state_.now));
-  cutter_.resume_from_checkpoint();
+  std::vector<StreamId> streams;
+  for (uint32_t index = 0; index < state_.streams.get_slot_count(); ++index) {
+    if (const Stream& stream = state_.streams.get_slot(index); !stream.ranges.empty())
+      streams.push_back(stream.id);
+  }
+  ledger_.close_slices(get_slice(state_.now));
+  cutter_.resume_from_checkpoint(state_.now, streams);
+  drain_cutter();
   filters_.emit_all_filters();
   return tracker_->restore_state(as_bytes(tracker_state));
 }

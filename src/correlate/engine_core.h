@@ -1,10 +1,14 @@
 #pragma once
 
+#include "correlate/address_table.h"
 #include "correlate/attributor.h"
 #include "correlate/media_recorder.h"
-#include "correlate/slice_cutter.h"
+#include "correlate/shared_address_monitor.h"
+#include "correlate/stream_owner_table.h"
+#include "correlate/tcp_media_table.h"
 #include "correlate/watermark_sender.h"
 #include "signaling/tracker.h"
+#include "slicing/slice_cutter.h"
 
 namespace callcap {
 
@@ -12,10 +16,11 @@ namespace callcap {
 // slices. Engine logs the other inputs, and documents the functions that it has too.
 class EngineCore {
  public:
-  EngineCore(EngineOptions options, std::shared_ptr<const Topology> topology);
+  EngineCore(EngineOptions options, const Topology& topology);
 
   void update_options(const EngineOptions& options);
-  void set_topology(std::shared_ptr<const Topology> topology);
+  void append_interface(const CaptureInterface& interface);
+  void apply_topology_change(const TopologyChange& change);
   // A replay does not enforce limits, because the log holds only the packets that were accepted.
   void add_observations(std::span<const Observation> observations, bool enforces_limits);
   void add_peer_update(const pb::PeerUpdate& update);
@@ -33,11 +38,12 @@ class EngineCore {
   Status restore_state(ByteView input);
 
   void serialize(auto& archive) {
-    archive(state_, future_signaling_losses_, filters_, reporter_, discards_, attributor_, cutter_,
-            watermarks_);
+    archive(state_, addresses_, future_signaling_losses_, filters_, reporter_, discards_, attributor_,
+            cutter_, watermarks_, tcp_media_, shared_addresses_, last_heuristic_time_, tunnel_signatures_);
   }
 
   EngineOptions& get_options() { return state_.options; }
+  const Topology& get_registered_topology() const { return addresses_.get_registered_topology(); }
   LogEncoder& get_log() { return log_; }
   Tracker& get_tracker() { return *tracker_; }
   Timestamp get_time() const { return state_.now; }
@@ -46,6 +52,12 @@ class EngineCore {
   // Returns the number of observations that it consumed, which end before the next tick.
   size_t add_block(std::span<const Observation> observations, bool enforces_limits);
   void decode_observation(const Observation& observation, bool enforces_limits);
+  // Returns the frame if it is possible media, and otherwise enters the outcome of the packet.
+  std::optional<MediaFrame> route_packet(const Observation& observation, const DecodedPacket& packet);
+  // Logs a packet that is in no stream.
+  void log_packet(const Observation& observation);
+  // Random UDP can resemble a tunnel, but does not repeat its ports and its channel number or key identifier.
+  bool confirm_udp_tunnel(const DecodedPacket& packet);
   bool add_signaling(const Observation& observation, const DecodedPacket& packet);
   bool admit_media(const StreamKey& key);
   size_t get_buffered_byte_count() const { return log_.get_byte_count() + cutter_.get_byte_count(); }
@@ -54,12 +66,19 @@ class EngineCore {
   }
   void apply_signaling_losses();
   void drain_tracker();
+  void drain_cutter();
+  void add_outcome(PacketOutcome outcome) { ledger_.add_outcome(get_slice(state_.now), outcome); }
+  // Reports each slice before `end_slice` whose packets are not conserved as a loss.
+  void check_conservation(int64_t end_slice);
   void add_datagram(const MediaDatagram& datagram);
   void run_tick(Timestamp time);
   void finish_slice(int64_t next_slice);
   void expire_tables();
   void refresh_legs();
+  void claim_addresses();
+  void update_topology();
 
+  AddressTable addresses_;
   EngineState state_;
   std::unique_ptr<Tracker> tracker_;
   BufferPool pool_;
@@ -70,12 +89,18 @@ class EngineCore {
   DiscardHistory discards_;
   Attributor attributor_{state_, filters_, reporter_, discards_};
   StreamSweeper sweeper_{state_, filters_, reporter_, discards_};
-  SliceCutter cutter_{state_, pool_};
+  StreamOwnerTable owners_{state_};
+  PacketLedger ledger_;
+  SliceCutter cutter_;
   WatermarkSender watermarks_{state_};
+  SharedAddressMonitor shared_addresses_{state_};
   std::map<log_format::TrackDefinition, uint32_t> signaling_tracks_;  // In the log of the current slice.
   std::optional<CaptureLoss> overload_loss_;
   std::vector<TimeRange> future_signaling_losses_;
   Timestamp complete_until_ = 0;
+  TcpMediaTable tcp_media_;
+  Timestamp last_heuristic_time_ = 0;  // Of a packet with DecodedPacket::is_found_by_heuristic.
+  std::array<uint64_t, 64> tunnel_signatures_{};
 };
 
 }  // namespace callcap

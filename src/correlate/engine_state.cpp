@@ -1,11 +1,18 @@
 #include "correlate/engine_state.h"
 
+#include "attribution/binding_match.h"
 #include "records/conversions.h"
 
 namespace callcap {
 
 const std::string* EngineState::find_remote_owner(const IpAddress& address, Timestamp time) const {
-  const AddressOwner* owner = topology->find_owner(address, time);
+  const AddressOwner* owner = topology->find_owner(address, time, AddressOwner::Basis::kSendsMedia);
+  if (!owner) {
+    const Topology::Owners owners =
+        topology->list_owners(address, {time - kMaxReleaseError, time}, AddressOwner::Basis::kSendsMedia);
+    if (!owners.empty())
+      owner = std::ranges::max(owners, {}, [](const AddressOwner* other) { return other->range.end; });
+  }
   return owner && owner->node != options.node ? &owner->node : nullptr;
 }
 

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "correlate/binding_table.h"
+#include "attribution/evidence_coverage.h"
+#include "attribution/peer_table.h"
 #include "correlate/engine.h"
-#include "correlate/peer_table.h"
 #include "correlate/stream_table.h"
 
 namespace callcap {
@@ -12,6 +12,8 @@ namespace callcap {
 // The engine does its periodic work at the multiples of this interval, so a replay repeats it exactly.
 inline constexpr Duration kTickInterval = 100 * kMillisecond;
 inline constexpr int64_t kTicksPerSlice = kSliceDuration / kTickInterval;
+// A gap for a sender that outlasts its call and cannot be followed has this length.
+inline constexpr Duration kMaxTrailDuration = kMinute;
 
 // The tables and the output that the parts of one engine share.
 struct EngineState {
@@ -23,13 +25,15 @@ struct EngineState {
   StreamTable streams;
   BindingTable bindings;
   PeerTable peers;
+  EvidenceCoverage coverage;
   size_t deferred_byte_count = 0;
 
   EngineStatistics statistics;
   EngineOutput output;
   std::map<std::string, pb::PeerUpdate> peer_updates;  // Not yet in `output`, by destination.
 
-  // Returns the other node that owns `address`, or null.
+  // Returns the other node that owns `address`, or null. An address that was just released and has no new
+  // owner yet can still be its last owner's.
   const std::string* find_remote_owner(const IpAddress& address, Timestamp time) const;
 
   // Appends a record whose fact the caller sets.
@@ -39,7 +43,7 @@ struct EngineState {
   void add_media_item(const std::string& destination, const pb::MediaItem& item);
 
   void serialize(auto& archive) {
-    archive(now, last_packet_time, delayed_until, streams, bindings, peers, statistics);
+    archive(now, last_packet_time, delayed_until, streams, bindings, peers, coverage, statistics);
   }
 };
 

@@ -26,7 +26,8 @@ bool can_filter_match(const Stream& stream, uint64_t prefix) {
 bool is_complete_replay(const Stream& filtered, const Stream& stream, const StreamRange& range,
                         Timestamp end) {
   return stream.id != filtered.id && range.first_prefix == filtered.ranges.front().first_prefix &&
-         stream.errors.lost_packet_count == 0 && stream.last_time >= end;
+         stream.errors.lost_packet_count == 0 && !stream.rtp_statistics.has_skipped_packets() &&
+         stream.last_time >= end;
 }
 
 }  // namespace
@@ -34,6 +35,7 @@ bool is_complete_replay(const Stream& filtered, const Stream& stream, const Stre
 void FilterManager::capture_endpoint(const Endpoint& endpoint, const LegId& leg, Timestamp start) {
   const auto [entry, is_new] = installation_times_.try_emplace(endpoint, get_update_time());
   if (is_new) state_.output.filter_updates.push_back({FilterUpdate::Action::kCapture, endpoint});
+  has_had_filter_ = true;
   const TimeRange range = {start, entry->second + kFilterLatency};
   if (range.is_empty()) return;
   if (!exposures_.empty() && exposures_.back().leg == leg) {
@@ -42,6 +44,18 @@ void FilterManager::capture_endpoint(const Endpoint& endpoint, const LegId& leg,
     exposures_.push_back({leg, range});
   }
   exposures_.back().request_time = state_.now;
+}
+
+void FilterManager::add_unannounced_port(const MediaBinding& offer, const TimeRange& range) {
+  if (!offer.is_shed && (has_had_filter_ || !offer.is_forwarded))
+    exposures_.push_back({offer.call.leg, {range.start, range.end + kFilterLatency}, state_.now});
+}
+
+void FilterManager::add_open_offers(const TimeRange& slice) {
+  if (!has_media_loss(slice)) return;
+  for (const MediaBinding* offer : state_.bindings.list_received_offers()) {
+    if (offer->range.start < slice.end) add_unannounced_port(*offer, intersect_ranges(offer->range, slice));
+  }
 }
 
 void FilterManager::add_filter_delay(const TimeRange& range) {
@@ -121,6 +135,7 @@ Timestamp FilterManager::get_reported_until() const {
 
 bool FilterManager::is_endpoint_in_use(const Endpoint& endpoint) const {
   return !std::ranges::all_of(state_.bindings.find_bindings(endpoint), &MediaBinding::is_shed) ||
+         !std::ranges::all_of(state_.bindings.find_peer_bindings(endpoint), &MediaBinding::is_shed) ||
          std::ranges::any_of(state_.streams.find_slots(endpoint), [&](uint32_t index) {
            const auto& ranges = state_.streams.get_slot(index).ranges;
            return std::ranges::any_of(ranges,

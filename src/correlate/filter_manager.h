@@ -15,6 +15,10 @@ class FilterManager {
 
   // Directs `endpoint` to the media ring. Media of `leg` can have used it since `start`.
   void capture_endpoint(const Endpoint& endpoint, const LegId& leg, Timestamp start);
+  // During `range`, the answerer can have sent from a port that no SDP announced, and so no filter matched.
+  void add_unannounced_port(const MediaBinding& offer, const TimeRange& range);
+  // Does so for `slice` and each open offer, whose end the node may miss.
+  void add_open_offers(const TimeRange& slice);
   bool is_captured(const Endpoint& endpoint) const { return installation_times_.contains(endpoint); }
   // Call it for a loss of all media too.
   void add_unmatched_loss(const TimeRange& range) { unmatched_losses_.add_range(range); }
@@ -35,7 +39,8 @@ class FilterManager {
   void yield_shed_filter(Stream& stream, const MediaBinding& binding);
 
   void serialize(auto& archive) {
-    archive(installation_times_, next_checked_endpoint_, exposures_, unmatched_losses_, shed_overlaps_);
+    archive(installation_times_, has_had_filter_, next_checked_endpoint_, exposures_, unmatched_losses_,
+            shed_overlaps_);
   }
 
  private:
@@ -65,6 +70,7 @@ class FilterManager {
 
   EngineState& state_;
   absl::btree_map<Endpoint, Timestamp> installation_times_;
+  bool has_had_filter_ = false;  // False on a node that only forwards offers.
   Endpoint next_checked_endpoint_;
   std::vector<Exposure> exposures_;
   LossHistory unmatched_losses_;

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "correlate/log_decoder.h"
+#include "slicing/log_decoder.h"
 
 namespace callcap {
 

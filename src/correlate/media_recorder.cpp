@@ -12,6 +12,11 @@ namespace {
 // A stream without an origin searches for one in its first packets and then at this interval.
 constexpr uint16_t kInitialSearchCount = 4;
 constexpr uint32_t kSearchInterval = 16;
+// A transcoder sends within this many received packets of its input, whose numbering it keeps within these
+// errors.
+constexpr uint32_t kMaxTranscoderDistance = 1024;
+constexpr int kMaxTranscoderSequenceError = 3;
+constexpr int kMaxTranscoderTimestampError = 3000;
 constexpr size_t kMaxOriginCount = 16;
 constexpr size_t kMaxDependentCount = 16;
 constexpr size_t kMaxRangesPerStream = 2048;
@@ -21,6 +26,9 @@ constexpr size_t kMinRangeLimit = 4;
 // A larger step in the sequence number starts a range, because the route of the packets may have changed.
 constexpr int kMaxSequenceStep = 16;
 constexpr int kMaxCountedLoss = 3000;
+constexpr Duration kSuspiciousJitter = 8 * kMillisecond;
+// A check of the clock rate costs a cache miss. Two intervals exceed the second that a measurement needs.
+constexpr Duration kClockCheckInterval = 550 * kMillisecond;
 constexpr Duration kMaxIcmpDelay = 5 * kSecond;
 // The last sequence space takes all further senders, each in a range of its own.
 constexpr uint32_t kSequenceSpaceCount = 4;
@@ -53,14 +61,42 @@ void count_icmp_error(Stream& stream, Timestamp time) {
   if (is_due && times.size() < kMaxIcmpTimeCount) times.push_back(time);
 }
 
-void count_rtcp_reports(Stream& stream, ByteView payload) {
+void count_rtcp_reports(Stream& stream, ByteView payload, Timestamp time) {
   const std::optional<RtcpReports> reports = parse_rtcp_reports(payload);
   if (!reports) return;
   stream.errors.report_count += reports->report_count;
   stream.errors.report_block_count += reports->block_count;
-  if (reports->block_count == 0) return;
-  stream.reported_loss = reports->last_block.cumulative_lost;
-  stream.reported_jitter = reports->last_block.jitter;
+  stream.rtcp_statistics.add_reports(*reports, time);
+}
+
+// Call it before the packet with `prefix` is added. Returns the loss to add to the stream's counter.
+uint32_t count_irregular_packet(Stream& stream, uint64_t prefix, uint32_t skipped_count, Timestamp time) {
+  const uint8_t payload_type = get_payload_type(stream.last_prefix);
+  if (get_payload_type(prefix) != payload_type)
+    stream.rtp_statistics.end_payload_run(payload_type, stream.counters.packet_count, stream.last_time);
+  const Duration media_duration =
+      int64_t{get_timestamp_delta(stream.last_prefix, prefix)} * stream.tick_duration >> 8;
+  return stream.rtp_statistics.add_interruption({stream.last_time, time}, media_duration, skipped_count);
+}
+
+// True if the next packet of `stream`, which has no sequence numbers, follows a pause in which another call
+// can have obtained its addresses unnoticed.
+bool may_have_changed_call(const EngineState& state, const Stream& stream) {
+  if (stream.last_time + kSecond >= state.now) return false;
+  if (state.coverage.find_local_loss_start({stream.last_time, state.now}) != kMaxTimestamp) return true;
+  const Verdict& verdict = stream.ranges.back().verdict;
+  const auto is_open = [&](const MediaBinding* binding) {
+    return binding->range.end + kTimeTolerance > state.now;
+  };
+  if (!verdict.is_attributed()) return stream.key.kind == StreamKind::kRtcp || !verdict.candidates.empty();
+  return std::ranges::none_of(
+      state.bindings.list_call_bindings(verdict.get_call(), stream.get_local_endpoint()), is_open);
+}
+
+// A wrong clock rate looks like high jitter. SDP does not give the rate after every change of the codec.
+[[gnu::noinline]] void check_clock_rate(Stream& stream, uint64_t prefix, Timestamp time) {
+  stream.set_tick_duration(
+      stream.rtp_statistics.measure_tick_duration(time, static_cast<uint32_t>(prefix), stream.tick_duration));
 }
 
 }  // namespace
@@ -79,7 +115,7 @@ void MediaRecorder::predict_slots(std::span<const Observation> observations, uin
   for (size_t index = 0; index < observations.size(); ++index) {
     slots[index] = state_.streams.find_slot(hashes[index]);
     if (slots[index] == kNoIndex) continue;
-    const auto* stream = reinterpret_cast<const uint8_t*>(&state_.streams.get_slot(slots[index]));
+    const auto* stream = reinterpret_cast<const uint8_t*>(&state_.streams.get_slot(slots[index]).last_time);
     __builtin_prefetch(stream, 1);
     __builtin_prefetch(stream + 64, 1);
   }
@@ -251,7 +287,7 @@ void MediaRecorder::analyze_packet(Stream& stream, const MediaFrame& frame) {
   } else if (stream.key.kind == StreamKind::kIcmp) {
     link_quoted_streams(stream, frame);
   } else {
-    if (stream.needs_new_range) start_range(stream, true);
+    if (stream.needs_new_range || may_have_changed_call(state_, stream)) start_range(stream, true);
     const auto hash = static_cast<uint32_t>(hash_bytes(frame.payload));
     fingerprint = {hash, hash, static_cast<uint32_t>(frame.payload.size())};
   }
@@ -260,7 +296,7 @@ void MediaRecorder::analyze_packet(Stream& stream, const MediaFrame& frame) {
     if (stream.is_received) {
       stream.recent_position = copies_.add_packet(fingerprint, stream.id.index, stream.recent_position, {});
     }
-    if (stream.key.kind == StreamKind::kRtcp) count_rtcp_reports(stream, frame.payload);
+    if (stream.key.kind == StreamKind::kRtcp) count_rtcp_reports(stream, frame.payload, state_.now);
   }
 }
 
@@ -281,17 +317,22 @@ inline void MediaRecorder::finish_packet(Stream& stream, const Observation& obse
   stream.range_packet_count += stream.range_packet_count < kInitialSearchCount;
 }
 
-inline void MediaRecorder::follow_sequence(Stream& stream, uint64_t prefix) {
+[[gnu::always_inline]] inline void MediaRecorder::follow_sequence(Stream& stream, uint64_t prefix) {
   const int32_t timestamp_delta = get_timestamp_delta(stream.last_prefix, prefix);
   const Duration elapsed = state_.now - stream.last_time;
   if (stream.needs_new_range || !is_next_rtp_packet(stream.last_prefix, prefix)) [[unlikely]] {
     return follow_irregular_sequence(stream, prefix);
   }
   // RFC 3550 interarrival jitter. Telephone events repeat a timestamp, and a marker bit follows a pause.
-  if (timestamp_delta != 0 && (stream.last_prefix ^ prefix) >> 48 == 0 && elapsed < kSecond) {
+  if ((stream.last_prefix ^ prefix) >> 48 != 0 || elapsed >= kMinPauseDuration) [[unlikely]] {
+    stream.errors.lost_packet_count += count_irregular_packet(stream, prefix, 0, state_.now);
+  } else if (timestamp_delta != 0) {
     const auto deviation =
         static_cast<uint32_t>(std::abs(elapsed - (int64_t{timestamp_delta} * stream.tick_duration >> 8)));
     stream.scaled_jitter += deviation - ((stream.scaled_jitter + 8) >> 4);
+    if (stream.scaled_jitter > 16 * kSuspiciousJitter &&
+        state_.now / kClockCheckInterval != stream.last_time / kClockCheckInterval) [[unlikely]]
+      check_clock_rate(stream, prefix, state_.now);
   }
   stream.last_prefix = prefix;
 }
@@ -300,14 +341,14 @@ void MediaRecorder::follow_irregular_sequence(Stream& stream, uint64_t prefix) {
   const bool is_continuous = !stream.ranges.empty() &&
                              is_rtp_continuation(stream.last_prefix, prefix, state_.now - stream.last_time);
   const int step = is_continuous ? get_sequence_delta(stream.last_prefix, prefix) : 1;
+  // A reordered packet was counted as lost when its successor arrived.
+  int32_t lost_count = step < 0 ? -1 : 0;
+  if (step > 0 && !stream.ranges.empty())
+    lost_count = count_irregular_packet(stream, prefix, step <= kMaxCountedLoss ? step - 1 : 0, state_.now);
   if (step > 0) stream.last_prefix = prefix;
   if (stream.ranges.empty()) stream.first_sequence_number = prefix >> 32;
   if (!is_continuous || stream.needs_new_range || step > kMaxSequenceStep) start_range(stream, is_continuous);
-  // A reordered packet was counted as lost when its successor arrived.
-  if (step < 0) --stream.errors.lost_packet_count;
-  if (step > 1 && step <= kMaxSequenceStep) stream.errors.lost_packet_count += step - 1;
-  if (step > kMaxSequenceStep && step <= kMaxCountedLoss)
-    stream.ranges.back().skipped_packet_count = step - 1;
+  stream.errors.lost_packet_count += lost_count;
 }
 
 void MediaRecorder::start_range(Stream& stream, bool is_continuous) {
@@ -352,6 +393,8 @@ const CopyDetector::Packet* MediaRecorder::search_origins(Stream& stream, const 
   if (!has_equal_header) matches.push_back(copies_.find_equal_payload(fingerprint));
   const auto is_invalid = [&](const auto* match) { return !match || match->stream_index == stream.id.index; };
   matches.erase(std::remove_if(matches.begin(), matches.end(), is_invalid), matches.end());
+  if (!has_equal_header && stream.range_packet_count == 0 && stream.key.kind == StreamKind::kRtp)
+    find_numbering_sources(stream);
   if (matches.empty()) return nullptr;
 
   const auto known = std::ranges::find_if(
@@ -373,6 +416,21 @@ const CopyDetector::Packet* MediaRecorder::search_origins(Stream& stream, const 
   return original;
 }
 
+void MediaRecorder::find_numbering_sources(Stream& stream) {
+  const uint64_t prefix = stream.last_prefix;
+  std::vector<StreamId>& sources = stream.ranges.back().numbering_sources;
+  copies_.visit_recent_streams(kMaxTranscoderDistance, [&](uint32_t index) {
+    const Stream& input = state_.streams.get_slot(index);
+    if (std::abs(get_sequence_delta(prefix, input.last_prefix)) <= kMaxTranscoderSequenceError &&
+        std::abs(int64_t{get_timestamp_delta(prefix, input.last_prefix)}) <= kMaxTranscoderTimestampError &&
+        input.key.kind == StreamKind::kRtp && input.key.source != stream.key.source &&
+        !input.ranges.empty() && sources.size() < kMaxOriginCount &&
+        std::ranges::count(sources, input.id) == 0) {
+      sources.push_back(input.id);
+    }
+  });
+}
+
 void MediaRecorder::add_origin(Stream& stream, Stream& origin, bool has_equal_header) {
   StreamRange& range = stream.ranges.back();
   if (range.origins.size() == kMaxOriginCount || has_origin(range, origin.id.index)) return;
@@ -384,7 +442,7 @@ void MediaRecorder::add_origin(Stream& stream, Stream& origin, bool has_equal_he
 
 void MediaRecorder::link_quoted_streams(Stream& stream, const MediaFrame& frame) {
   absl::InlinedVector<Stream*, 2> quoted_streams;
-  for (const uint32_t index : state_.streams.find_slots(stream.key.source)) {
+  for (const uint32_t index : state_.streams.find_flow_slots(stream.key)) {
     Stream& other = state_.streams.get_slot(index);
     if (other.key.kind != StreamKind::kIcmp && other.key.has_same_addresses(stream.key) &&
         other.last_time > state_.now - (frame.quoted_kind ? kMaxIcmpDelay : kSecond) &&
@@ -404,7 +462,7 @@ void MediaRecorder::link_quoted_streams(Stream& stream, const MediaFrame& frame)
   }
   for (Stream* quoted : quoted_streams) {
     add_origin(stream, *quoted, true);
-    count_icmp_error(*quoted, state_.now);
+    if (frame.is_quoted_packet_discarded) count_icmp_error(*quoted, state_.now);
   }
 }
 

@@ -27,6 +27,7 @@ class MediaRecorder {
   // it.
   StreamId add_reassembled_packet(const Observation& observation, const MediaFrame& frame);
 
+  bool has_recent_packets() const { return copies_.get_packet_count() > 0; }
   void expire_recent_packets() { copies_.expire_packets(); }
   void start_slice(int64_t slice);
 
@@ -54,6 +55,7 @@ class MediaRecorder {
   void start_range(Stream& stream, bool is_continuous);
   const CopyDetector::Packet* find_original(Stream& stream, const Fingerprint& fingerprint);
   const CopyDetector::Packet* search_origins(Stream& stream, const Fingerprint& fingerprint);
+  void find_numbering_sources(Stream& stream);
   void add_origin(Stream& stream, Stream& origin, bool has_equal_header);
   void link_quoted_streams(Stream& stream, const MediaFrame& frame);
 

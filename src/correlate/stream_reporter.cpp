@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/payload_format.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -15,24 +16,28 @@ void set_descriptor(Stream& stream, StreamRange& range, const BindingMatch& matc
   const MediaBinding& binding = *match.binding;
   range.descriptor.media_type = binding.media_type;
   range.descriptor.is_encrypted = binding.is_encrypted;
-  range.descriptor.is_signaled = match.has_both_addresses && !match.is_superseded;
-  if (!match.has_both_addresses) {
+  range.descriptor.is_signaled = match.has_both_addresses() && !match.is_superseded;
+  if (!match.has_both_addresses()) {
     range.descriptor.sdp_address = stream.key.kind == StreamKind::kRtcp ? binding.peer_rtcp : binding.peer;
   }
+  range.descriptor.is_source = match.is_source;
+  if (range.descriptor.is_signaled)
+    range.descriptor.sender =
+        (binding.peer_party == Party::kCaller) != match.is_source ? Party::kCaller : Party::kCallee;
   if (stream.key.kind != StreamKind::kRtp) return;
-  const std::vector<PayloadFormat> formats = parse_rtp_maps(binding.rtp_maps);
-  const auto payload =
-      std::ranges::find(formats, get_payload_type(range.first_prefix), &PayloadFormat::payload_type);
-  if (payload == formats.end()) return;
-  range.descriptor.codec = payload->codec;
-  const auto tick_duration = static_cast<uint16_t>(256 * kSecond / std::max(payload->clock_rate, 8000u));
-  if (std::exchange(stream.tick_duration, tick_duration) != tick_duration) stream.scaled_jitter = 0;
+  range.descriptor.rtp_maps = binding.rtp_maps;
+  const PayloadFormat format =
+      find_payload_format(binding.rtp_maps, get_payload_type(stream.last_prefix), match.is_source);
+  if (format.clock_rate != 0) stream.set_tick_duration(get_tick_duration(format.clock_rate));
 }
 
 // Returns the binding of the range's own call that describes the range best, or null.
-const BindingMatch* find_own_match(const Verdict& verdict, const BindingMatches& matches) {
-  const auto get_rank = [](const BindingMatch& match) {
-    return std::tuple(match.has_both_addresses, match.binding->has_peer(), match.timing,
+const BindingMatch* find_own_match(const StreamRange& range, const BindingMatches& matches) {
+  const Verdict& verdict = range.verdict;
+  const auto get_rank = [&](const BindingMatch& match) {
+    return std::tuple(match.has_both_addresses(), match.binding->has_peer(), match.phase,
+                      has_payload_type(match.binding->rtp_maps, match.binding->media_type,
+                                       get_payload_type(range.first_prefix)),
                       match.binding->range.start);
   };
   const BindingMatch* best = nullptr;
@@ -44,36 +49,36 @@ const BindingMatch* find_own_match(const Verdict& verdict, const BindingMatches&
 }
 
 const char* get_protocol_name(StreamKind kind) {
-  static constexpr std::array kNames = {"rtp", "rtcp", "stun", "dtls", "zrtp", "udp"};
+  static constexpr std::array kNames = {"rtp", "rtcp", "stun", "dtls", "zrtp", "udp", "icmp", "tcp"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
 }  // namespace
 
-void StreamReporter::add_verdict(Stream& stream, size_t range_index, const BindingMatches& matches) {
+void StreamReporter::add_verdict(Stream& stream, size_t range_index, BindingMatches matches) {
+  matches.erase(std::remove_if(matches.begin(), matches.end(), std::not_fn(&BindingMatch::has_local_address)),
+                matches.end());
   StreamRange& range = stream.ranges[range_index];
   const Verdict& verdict = range.verdict;
-  const BindingMatch* own_match = find_own_match(verdict, matches);
+  const BindingMatch* own_match = find_own_match(range, matches);
   if (own_match) set_descriptor(stream, range, *own_match);
   // The record at the end of the range follows the coverage of its packets.
   if (verdict.is_captured() && stream.key.kind != StreamKind::kIcmp)
     report_unsignaled_receiver(stream, range_index);
   if (stream.key.kind != StreamKind::kRtp) return;
 
-  if (own_match && own_match->is_current()) stream.errors.lost_packet_count += range.skipped_packet_count;
-
-  if (verdict.is_captured() && stream.is_sent && !(own_match && own_match->has_both_addresses) &&
-      holds_address(verdict.call, stream.key) && is_sent_to_foreign_sender(stream, range)) {
-    start_event(kWrongLatch, stream, range, verdict.call);
+  if (verdict.is_captured() && stream.is_sent && !(own_match && own_match->has_both_addresses()) &&
+      holds_address(verdict.get_call(), stream.key) && is_sent_to_foreign_sender(stream, range)) {
+    start_event(kWrongLatch, stream, range, verdict.get_call());
   }
   const bool is_owner_current = std::ranges::any_of(matches, [&](const BindingMatch& match) {
     return match.is_current() && match.binding->range.end > state_.now &&
            verdict.is_attributed_to(match.binding->call);
   });
-  if (is_owner_current || (!verdict.is_attributed() && verdict.kind != Verdict::Kind::kForeign)) return;
+  if (is_owner_current || (!verdict.is_attributed() && verdict.get_kind() != Verdict::Kind::kForeign)) return;
   for (const BindingMatch& match : matches) {
     const MediaBinding& binding = *match.binding;
-    if (match.timing == BindingMatch::Timing::kEnded || binding.is_shed ||
+    if (match.phase == BindingMatch::Phase::kEnded || binding.is_shed ||
         verdict.is_attributed_to(binding.call) ||
         (own_match && own_match->binding->range.start > binding.range.start) ||
         stream.get_run_end(range_index) < binding.range.start) {
@@ -96,6 +101,14 @@ bool StreamReporter::is_sent_to_foreign_sender(const Stream& stream, const Strea
     has_foreign_sender |= verdict.is_attributed();
   }
   return has_foreign_sender;
+}
+
+bool StreamReporter::has_reverse_range(const Stream& stream,
+                                       absl::FunctionRef<bool(const StreamRange&)> predicate) const {
+  return std::ranges::any_of(state_.streams.list_flow_streams(stream.key), [&](const StreamHistory* reverse) {
+    return reverse->key.kind == StreamKind::kRtp && reverse->key.source == stream.key.destination &&
+           reverse->key.destination == stream.key.source && std::ranges::any_of(reverse->ranges, predicate);
+  });
 }
 
 bool StreamReporter::holds_address(const CallReference& call, const StreamKey& key) const {
@@ -123,6 +136,19 @@ void StreamReporter::report_events(bool is_final) {
         holds_address(event.affected_call, stream->key)) {
       return false;
     }
+    if (event.kind == kWrongLatch) {
+      // The supposed foreign sender may have continued into the affected call.
+      const auto can_be_own = [&](const StreamRange& range) {
+        return range.verdict.is_attributed_to(event.affected_call) ||
+               std::ranges::any_of(range.verdict.get_affected_legs(),
+                                   [&](const LegId& leg) { return event.affected_call.has_leg(leg); });
+      };
+      const auto is_pending = [](const StreamRange& range) {
+        return range.state == StreamRange::State::kPending;
+      };
+      if (has_reverse_range(*stream, can_be_own)) return true;
+      if (!is_final && has_reverse_range(*stream, is_pending)) return false;
+    }
     pb::EventRecord& record = *state_.add_record(event.affected_call.leg, event.start).mutable_event();
     record.set_kind(event.kind);
     record.set_message((event.kind == kWrongLatch ? "This call's RTP went to another call's sender, from "
@@ -141,23 +167,23 @@ void StreamReporter::report_unsignaled_receiver(const Stream& stream, size_t ran
   const std::string* receiver = state_.find_remote_owner(stream.key.destination.address, range.start);
   if (!receiver || !stream.is_sent || range.descriptor.is_signaled) return;
   pb::ExpectationRecord& record =
-      *state_.add_record(range.verdict.call.leg, range.start).mutable_expectation();
+      *state_.add_record(range.verdict.get_call().leg, range.start).mutable_expectation();
   record.set_expected_node(*receiver);
   record.set_binding_key(get_receipt_key(stream.key));
   *record.mutable_range() = to_proto(
       TimeRange{range.start - kTimeTolerance, stream.get_last_packet_time(range_index) + kTimeTolerance});
 }
 
-void StreamReporter::report_first_range(const Stream& stream) {
-  const StreamRange& range = stream.ranges.front();
-  const bool is_last = stream.ranges.size() == 1;
-  const StreamCounters& counters = is_last ? stream.counters : stream.ranges[1].start_counters;
-  const ErrorCounters& errors = is_last ? stream.errors : stream.ranges[1].start_errors;
+void StreamReporter::report_range(const Stream& stream, size_t range_index) {
+  const StreamRange& range = stream.ranges[range_index];
+  const bool is_last = stream.ranges.size() == range_index + 1;
+  const StreamCounters& counters = is_last ? stream.counters : stream.ranges[range_index + 1].start_counters;
+  const ErrorCounters& errors = is_last ? stream.errors : stream.ranges[range_index + 1].start_errors;
   const uint32_t packet_count = counters.packet_count - range.start_counters.packet_count;
   if (!range.verdict.is_captured() || stream.key.kind == StreamKind::kIcmp || packet_count == 0) return;
 
-  report_unsignaled_receiver(stream, 0);
-  pb::StreamRecord& record = *state_.add_record(range.verdict.call.leg, range.start).mutable_stream();
+  report_unsignaled_receiver(stream, range_index);
+  pb::StreamRecord& record = *state_.add_record(range.verdict.get_call().leg, range.start).mutable_stream();
   record.set_interface(state_.options.interfaces[stream.key.interface_index].name);
   if (stream.is_sent != stream.is_received) {
     record.set_direction(static_cast<uint32_t>(stream.is_sent ? Direction::kEgress : Direction::kIngress));
@@ -166,7 +192,7 @@ void StreamReporter::report_first_range(const Stream& stream) {
   record.set_destination(encode_endpoint(stream.key.destination));
   record.set_ssrc(stream.key.ssrc);
   record.set_protocol(get_protocol_name(stream.key.kind));
-  *record.mutable_range() = to_proto(TimeRange{range.start, stream.get_last_packet_time(0) + 1});
+  *record.mutable_range() = to_proto(TimeRange{range.start, stream.get_last_packet_time(range_index) + 1});
   record.set_packet_count(packet_count);
   record.set_byte_count(counters.byte_count - range.start_counters.byte_count);
   record.set_forwarded_packet_count(
@@ -175,23 +201,25 @@ void StreamReporter::report_first_range(const Stream& stream) {
   if (record.icmp_error_count() > 0)
     record.mutable_icmp_times()->Add(stream.icmp_times.begin(), stream.icmp_times.end());
   record.set_evidence(std::string(get_evidence_name(range.verdict.evidence)));
-  record.set_sender(static_cast<pb::StreamRecord::Party>(range.verdict.sender));
+  // An echo is a copy of the other party's packet, so the signaled addresses take precedence.
+  record.set_sender(static_cast<pb::StreamRecord::Party>(
+      range.descriptor.is_signaled ? range.descriptor.sender : range.verdict.sender));
   record.set_is_encrypted(range.descriptor.is_encrypted);
   record.set_media_type(range.descriptor.media_type);
   if (range.descriptor.sdp_address.port != 0)
     record.set_sdp_address(encode_endpoint(range.descriptor.sdp_address));
   if (stream.key.kind == StreamKind::kRtp) {
-    record.set_lost_packet_count(
-        std::max(0, errors.lost_packet_count - range.start_errors.lost_packet_count));
     record.set_jitter(stream.scaled_jitter / 16);
-    record.set_payload_type(get_payload_type(range.first_prefix));
-    record.set_codec(range.descriptor.codec);
+    RtpStatistics statistics = stream.rtp_statistics;
+    statistics.end_payload_run(get_payload_type(stream.last_prefix), stream.counters.packet_count,
+                               stream.last_time);
+    statistics.fill_record(range.descriptor.rtp_maps, range.descriptor.is_source,
+                           errors.lost_packet_count - range.start_errors.lost_packet_count, record);
   } else if (stream.key.kind == StreamKind::kRtcp) {
     pb::RtcpSummary& rtcp = *record.mutable_rtcp();
     rtcp.set_report_count(errors.report_count - range.start_errors.report_count);
     rtcp.set_report_block_count(errors.report_block_count - range.start_errors.report_block_count);
-    rtcp.set_cumulative_lost(stream.reported_loss);
-    rtcp.set_jitter(stream.reported_jitter);
+    stream.rtcp_statistics.fill_summary(rtcp);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "correlate/address_evidence.h"
+#include "attribution/binding_match.h"
+#include "correlate/engine_state.h"
 
 namespace callcap {
 
@@ -11,9 +12,9 @@ class StreamReporter {
   explicit StreamReporter(EngineState& state) : state_(state) {}
 
   // Call it when a range gets a verdict. Sets the range's descriptor and starts the events that it causes.
-  void add_verdict(Stream& stream, size_t range_index, const BindingMatches& matches);
-  // Emits the StreamRecord of the first range of `stream` if a call captures it.
-  void report_first_range(const Stream& stream);
+  void add_verdict(Stream& stream, size_t range_index, BindingMatches matches);
+  // Emits the StreamRecord of a range if a call captures it.
+  void report_range(const Stream& stream, size_t range_index);
   // Emits the events that have ended, or all events if `is_final`.
   void report_events(bool is_final);
 
@@ -33,6 +34,8 @@ class StreamReporter {
   void start_event(std::string_view kind, const Stream& stream, const StreamRange& range,
                    const CallReference& call);
   bool is_sent_to_foreign_sender(const Stream& stream, const StreamRange& range) const;
+  // True if a range of the RTP in the opposite direction satisfies `predicate`.
+  bool has_reverse_range(const Stream& stream, absl::FunctionRef<bool(const StreamRange&)> predicate) const;
   // Makes a node that no SDP of the call names an expected node, because the stream goes to it.
   void report_unsignaled_receiver(const Stream& stream, size_t range_index);
   bool holds_address(const CallReference& call, const StreamKey& key) const;

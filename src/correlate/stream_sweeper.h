@@ -20,18 +20,16 @@ class StreamSweeper {
   // Call it at every tick.
   void sweep_streams();
   void remove_all_streams();
+  // Removes the bindings and upstream attributions that no undecided range needs. Call it once per slice.
+  void expire_evidence();
 
  private:
-  struct DependentRange {
-    const Stream* stream;
-    StreamRange* range;
-  };
-
-  // Returns the unattributed ranges of other streams for which the first range of `stream` can be evidence.
-  std::vector<DependentRange> find_dependent_ranges(const Stream& stream) const;
-  bool can_retire_first_range(const Stream& stream, Timestamp horizon) const;
+  // Reports the ranges that ended before `horizon`, and returns their number.
+  size_t report_ended_ranges(Stream& stream, Timestamp horizon);
+  bool is_first_range_needed(const Stream& stream) const;
+  bool is_binding_needed(const MediaBinding& binding) const;
   void record_discard(const Stream& stream);
-  void retire_first_range(Stream& stream);
+  void remove_first_range(Stream& stream);
 
   EngineState& state_;
   FilterManager& filters_;

@@ -3,6 +3,14 @@
 #include <algorithm>
 
 namespace callcap {
+namespace {
+
+uint16_t hash_hosts(const IpAddress& left, const IpAddress& right) {
+  using AddressBytes = std::array<uint8_t, sizeof(IpAddress)>;
+  return hash_bytes(std::bit_cast<AddressBytes>(left)) + hash_bytes(std::bit_cast<AddressBytes>(right));
+}
+
+}  // namespace
 
 Stream& StreamTable::add_stream(const StreamKey& key) {
   if (free_slots_.empty()) {
@@ -19,6 +27,11 @@ Stream& StreamTable::add_stream(const StreamKey& key) {
 }
 
 void StreamTable::add_to_indexes(const Stream& stream) {
+  summaries_.resize(streams_.size());
+  const auto is_attributed = [](const StreamRange& range) { return range.verdict.is_attributed(); };
+  summaries_[stream.id.index] = {stream.key.ssrc,
+                                 hash_hosts(stream.key.source.address, stream.key.destination.address),
+                                 !std::ranges::all_of(stream.ranges, is_attributed)};
   indexes_by_key_[stream.key] = stream.id.index;
   indexes_by_endpoint_[stream.key.source].push_back(stream.id.index);
   indexes_by_endpoint_[stream.key.destination].push_back(stream.id.index);
@@ -57,12 +70,46 @@ std::span<const uint32_t> StreamTable::find_slots(const Endpoint& endpoint) cons
   return entry->second;
 }
 
+StreamTable::Slots StreamTable::find_slots(const Endpoint& endpoint, uint32_t ssrc) const {
+  Slots slots;
+  std::ranges::copy_if(find_slots(endpoint), std::back_inserter(slots),
+                       [&](uint32_t index) { return summaries_[index].ssrc == ssrc; });
+  return slots;
+}
+
+StreamTable::Slots StreamTable::find_slots(const Endpoint& endpoint, const IpAddress& host) const {
+  const uint16_t hash = hash_hosts(endpoint.address, host);
+  Slots slots;
+  std::ranges::copy_if(find_slots(endpoint), std::back_inserter(slots),
+                       [&](uint32_t index) { return summaries_[index].host_hash == hash; });
+  return slots;
+}
+
+StreamTable::Slots StreamTable::find_undecided_slots(const Endpoint& endpoint) const {
+  Slots slots;
+  std::ranges::copy_if(find_slots(endpoint), std::back_inserter(slots),
+                       [&](uint32_t index) { return summaries_[index].is_undecided; });
+  return slots;
+}
+
+std::span<const uint32_t> StreamTable::find_flow_slots(const StreamKey& key) const {
+  return std::ranges::min(find_slots(key.source), find_slots(key.destination), {},
+                          &std::span<const uint32_t>::size);
+}
+
+StreamList StreamTable::make_list(std::span<const uint32_t> slots) const {
+  StreamList list;
+  for (const uint32_t index : slots) list.push_back(&streams_[index]);
+  return list;
+}
+
 void StreamTable::set_header_hash(Stream& stream, uint32_t header_hash) {
   indexes_by_hash_.erase(std::exchange(stream.header_hash, header_hash));
   indexes_by_hash_[header_hash] = stream.id.index;
 }
 
 void StreamTable::queue_stream(Stream& stream) {
+  summaries_[stream.id.index].is_undecided = true;
   if (!std::exchange(stream.is_queued, true)) queued_streams_.push_back(stream.id);
 }
 

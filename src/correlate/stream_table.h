@@ -10,8 +10,10 @@
 namespace callcap {
 
 // The streams of one node. add_stream invalidates references to streams.
-class StreamTable {
+class StreamTable final : public StreamIndex {
  public:
+  using Slots = absl::InlinedVector<uint32_t, 16>;
+
   static constexpr size_t kMaxStreamCount = 400'000;
   static constexpr size_t kMaxStreamsPerEndpoint = 8192;
 
@@ -33,6 +35,25 @@ class StreamTable {
   // Returns the slots of the streams from or to `endpoint`, the oldest first.
   std::span<const uint32_t> find_slots(const Endpoint& endpoint) const;
 
+  // These return subsets of find_slots, without reading the other streams.
+  Slots find_slots(const Endpoint& endpoint, uint32_t ssrc) const;
+  // Has every stream between `endpoint` and `host`.
+  Slots find_slots(const Endpoint& endpoint, const IpAddress& host) const;
+  // Has every stream with a range that is not attributed.
+  Slots find_undecided_slots(const Endpoint& endpoint) const;
+  // Has every stream between the addresses of `key`.
+  std::span<const uint32_t> find_flow_slots(const StreamKey& key) const;
+
+  const StreamHistory* find_history(StreamId id) const override { return find_stream(id); }
+  size_t count_streams(const Endpoint& endpoint) const override { return find_slots(endpoint).size(); }
+  StreamList list_streams(const Endpoint& endpoint) const override { return make_list(find_slots(endpoint)); }
+  StreamList list_streams(const Endpoint& endpoint, uint32_t ssrc) const override {
+    return make_list(find_slots(endpoint, ssrc));
+  }
+  StreamList list_flow_streams(const StreamKey& key) const override {
+    return make_list(find_flow_slots(key));
+  }
+
   // A cache from the hash of a frame's header to the slot of its stream, or kNoIndex.
   void prefetch_slot(uint32_t header_hash) const { indexes_by_hash_.prefetch(header_hash); }
   uint32_t find_slot(uint32_t header_hash) const {
@@ -44,16 +65,26 @@ class StreamTable {
   // Adds `stream` to the streams that have ranges to evaluate.
   void queue_stream(Stream& stream);
   std::vector<StreamId> take_queued_streams();
+  // Call it when all ranges of `stream` are attributed.
+  void mark_decided(const Stream& stream) { summaries_[stream.id.index].is_undecided = false; }
 
   void serialize(auto& archive) { archive(streams_, free_slots_, last_generation_, queued_streams_); }
   // Call it after the table was read from an archive.
   void rebuild_indexes();
 
  private:
+  struct Summary {
+    uint32_t ssrc = 0;
+    uint16_t host_hash = 0;
+    bool is_undecided = false;
+  };
+
+  StreamList make_list(std::span<const uint32_t> slots) const;
   bool is_valid(StreamId id) const { return id.generation != 0 && streams_[id.index].id == id; }
   void add_to_indexes(const Stream& stream);
 
   std::vector<Stream> streams_;
+  std::vector<Summary> summaries_;  // By slot.
   std::vector<uint32_t> free_slots_;
   uint32_t last_generation_ = 0;
   std::vector<StreamId> queued_streams_;

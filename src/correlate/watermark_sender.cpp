@@ -10,7 +10,39 @@ constexpr Duration kLossRepetitionTime = 10 * kSecond;
 
 }  // namespace
 
+void WatermarkSender::add_destination(const std::string& node) {
+  binding_times_[node] = state_.now;
+  role_ = pb::PeerUpdate::PROXY;
+}
+
+void WatermarkSender::add_local_binding() {
+  if (role_ == pb::PeerUpdate::UNDETERMINED) role_ = pb::PeerUpdate::MEDIA;
+}
+
+void WatermarkSender::add_peer_update(const pb::PeerUpdate& update) {
+  if (update.previous_watermark() == 0 && is_site_peer(update.sender()))
+    state_.peer_updates.try_emplace(update.sender());
+}
+
+bool WatermarkSender::is_site_peer(const std::string& node) const {
+  const auto& sites = state_.topology->get_sites();
+  const auto own = sites.find(state_.options.node);
+  const auto other = sites.find(node);
+  return state_.options.expects_site_peers && own != sites.end() && other != sites.end() && own != other &&
+         own->second == other->second;
+}
+
+void WatermarkSender::announce_role() {
+  const bool is_new_role = std::exchange(announced_role_, role_) != role_;
+  for (const auto& [node, site] : state_.topology->get_sites()) {
+    if (!is_site_peer(node)) continue;
+    state_.coverage.expect_source(node, state_.now);
+    if (is_new_role || !last_watermarks_.contains(node)) state_.peer_updates.try_emplace(node);
+  }
+}
+
 void WatermarkSender::queue_watermarks() {
+  announce_role();
   // An expired destination gets one more update, which tells it not to expect another.
   for (const auto& [node, time] : binding_times_) state_.peer_updates.try_emplace(node);
   std::erase_if(binding_times_,
@@ -20,19 +52,20 @@ void WatermarkSender::queue_watermarks() {
 void WatermarkSender::flush_updates() {
   for (auto& [node, update] : state_.peer_updates) {
     update.set_sender(state_.options.node);
+    update.set_role(role_);
     update.set_watermark(state_.now);
+    update.set_previous_watermark(std::exchange(last_watermarks_[node], state_.now));
     update.set_is_periodic(binding_times_.contains(node));
-    for (const TimeRange& loss : state_.peers.get_local_signaling_losses().get_ranges()) {
+    for (const TimeRange& loss : state_.coverage.get_local_signaling_losses().get_ranges()) {
       // The time before this engine is in every update, because any node may hold an earlier engine's
       // bindings.
-      if (loss.start == 0 || loss.end + kLossRepetitionTime > last_flush_time_) {
+      if (loss.start == 0 || loss.end + kLossRepetitionTime > update.previous_watermark()) {
         *update.add_signaling_losses() = to_proto(loss);
       }
     }
     state_.output.peer_updates.push_back({node, std::move(update)});
   }
   state_.peer_updates.clear();
-  last_flush_time_ = state_.now;
 }
 
 }  // namespace callcap

@@ -1,1 +1,2 @@
-callcap_add_module(dump DEPENDS callcap_findings callcap_fragment callcap_protocol)
+callcap_add_module(dump DEPENDS callcap_manifest callcap_fragment callcap_protocol opus spandsp ${CMAKE_DL_LIBS}
+                   TEST_DEPENDS callcap_traffic)

@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include <algorithm>
+#include <optional>
 
 namespace callcap {
 namespace {
@@ -38,6 +39,25 @@ std::vector<Transit> find_shortest_transits(std::span<const PacketQueue> queues)
   return transits;
 }
 
+std::optional<std::vector<Duration>> solve_offsets(std::span<const PacketQueue> queues,
+                                                   std::span<const Transit> transits) {
+  std::vector<Duration> offsets;
+  for (const PacketQueue& queue : queues) offsets.push_back(queue.offset);
+  // Bellman-Ford: a solvable system of difference constraints settles within one round per node.
+  bool has_changed = true;
+  for (size_t round = 0; has_changed && round < queues.size(); ++round) {
+    has_changed = false;
+    for (const Transit& transit : transits) {
+      const Duration required = offsets[transit.sender] - transit.duration;
+      if (offsets[transit.receiver] >= required) continue;
+      offsets[transit.receiver] = required;
+      has_changed = true;
+    }
+  }
+  if (has_changed) return std::nullopt;
+  return offsets;
+}
+
 }  // namespace
 
 void PacketMatcher::match_packets(std::span<PacketQueue> queues, bool allows_translation) {
@@ -54,6 +74,24 @@ void PacketMatcher::match_packets(std::span<PacketQueue> queues, bool allows_tra
       group_.push_back(candidates_[index]);
     }
     match_group(queues, allows_translation);
+  }
+  if (incomplete_groups_.empty()) return;
+  // The other matches give the transit time of a hop, or at least the clock offsets. With those, the times
+  // show which copies are missing.
+  const std::vector<Transit> transits = find_shortest_transits(queues);
+  const auto offsets = solve_offsets(queues, transits).value_or(std::vector<Duration>(queues.size()));
+  for (const auto& [sent, received] : std::exchange(incomplete_groups_, {})) {
+    const size_t sender = sent[0].queue;
+    const size_t receiver = received[0].queue;
+    const auto transit = std::ranges::find_if(
+        transits, [&](const Transit& item) { return item.sender == sender && item.receiver == receiver; });
+    const Duration expected_transit =
+        transit != transits.end() ? transit->duration : offsets[sender] - offsets[receiver];
+    // The sender has missed the copies that arrived long before its first one.
+    const Timestamp earliest_arrival = sent[0].packet->time + expected_transit - kRetransmissionTolerance;
+    const auto first_received = std::ranges::lower_bound(
+        received, earliest_arrival, {}, [](const Candidate& copy) { return copy.packet->time; });
+    pair_in_order(queues, sent, {first_received, received.end()}, expected_transit);
   }
 }
 
@@ -101,14 +139,11 @@ void PacketMatcher::match_group(std::span<PacketQueue> queues, bool allows_trans
   if (allows_translation && !unmatched_.empty()) match_copies(queues, unmatched_);
 }
 
-// Pairs copies in order. A copy that was lost, or that only one node captured, is skipped because its
-// successor fits better.
 bool PacketMatcher::match_copies(std::span<PacketQueue> queues, std::span<const Candidate> copies) {
   sent_.clear();
   received_.clear();
   for (const Candidate& copy : copies) (is_sent(*copy.packet) ? sent_ : received_).push_back(copy);
   if (sent_.empty() || received_.empty()) return false;
-  const auto get_time = [](const Candidate& copy) { return copy.packet->time; };
   if (copies.size() > 2) {
     const auto get_order = [](const Candidate& copy) {
       return std::tuple(copy.packet->time, copy.queue, copy.packet);
@@ -116,8 +151,20 @@ bool PacketMatcher::match_copies(std::span<PacketQueue> queues, std::span<const 
     std::ranges::sort(sent_, {}, get_order);
     std::ranges::sort(received_, {}, get_order);
   }
-  std::span<const Candidate> sent = sent_;
-  std::span<const Candidate> received = received_;
+  if (sent_.size() == received_.size()) {
+    pair_in_order(queues, sent_, received_, 0);
+  } else {
+    incomplete_groups_.emplace_back(sent_, received_);
+  }
+  return true;
+}
+
+// A copy that was lost, or that only one node captured, is skipped because its successor fits better.
+void PacketMatcher::pair_in_order(std::span<PacketQueue> queues, std::span<const Candidate> sent,
+                                  std::span<const Candidate> received, Duration expected_transit) {
+  const auto get_time = [&](const Candidate& copy) {
+    return copy.packet->time + (is_sent(*copy.packet) ? expected_transit : 0);
+  };
   while (!sent.empty() && !received.empty()) {
     const bool is_sent_first = get_time(sent[0]) <= get_time(received[0]);
     std::span<const Candidate>& earlier = is_sent_first ? sent : received;
@@ -125,33 +172,23 @@ bool PacketMatcher::match_copies(std::span<PacketQueue> queues, std::span<const 
     const Duration distance = later_time - get_time(earlier[0]);
     const bool has_better_successor = distance > kRetransmissionTolerance && earlier.size() > 1 &&
                                       get_time(earlier[1]) - later_time <= kRetransmissionTolerance;
-    if (has_better_successor || !match_pair(queues, sent[0], received[0])) {
+    const bool has_closer_surplus = earlier.size() > std::min(sent.size(), received.size()) &&
+                                    std::abs(get_time(earlier[1]) - later_time) < distance;
+    if (has_better_successor || has_closer_surplus || !match_pair(queues, sent[0], received[0])) {
       earlier = earlier.subspan(1);
       continue;
     }
     sent = sent.subspan(1);
     received = received.subspan(1);
   }
-  return true;
 }
 
-bool raise_offsets(std::span<PacketQueue> queues) {
-  const std::vector<Transit> transits = find_shortest_transits(queues);
-  std::vector<Duration> offsets;
-  for (const PacketQueue& queue : queues) offsets.push_back(queue.offset);
-  // Bellman-Ford: a solvable system of difference constraints settles within one round per node.
-  bool has_changed = true;
-  for (size_t round = 0; has_changed && round < queues.size(); ++round) {
-    has_changed = false;
-    for (const Transit& transit : transits) {
-      const Duration required = offsets[transit.sender] - transit.duration;
-      if (offsets[transit.receiver] >= required) continue;
-      offsets[transit.receiver] = required;
-      has_changed = true;
-    }
-  }
-  if (has_changed) return false;
-  for (size_t index = 0; index < queues.size(); ++index) queues[index].offset = offsets[index];
+bool raise_offsets(std::span<PacketQueue> queues, Duration tolerance) {
+  std::vector<Transit> transits = find_shortest_transits(queues);
+  for (Transit& transit : transits) transit.duration += tolerance;
+  const std::optional<std::vector<Duration>> offsets = solve_offsets(queues, transits);
+  if (!offsets) return false;
+  for (size_t index = 0; index < queues.size(); ++index) queues[index].offset = (*offsets)[index];
   return true;
 }
 

@@ -30,6 +30,12 @@ class PacketMatcher {
   void match_group(std::span<PacketQueue> queues, bool allows_translation);
   // Returns false unless `copies` has both a sent and a received packet.
   bool match_copies(std::span<PacketQueue> queues, std::span<const Candidate> copies);
+  // `expected_transit` is the time from sending to receiving, on the nodes' uncorrected clocks.
+  static void pair_in_order(std::span<PacketQueue> queues, std::span<const Candidate> sent,
+                            std::span<const Candidate> received, Duration expected_transit);
+
+  // The sent and the received copies of each packet that has more of one kind than of the other.
+  std::vector<std::pair<std::vector<Candidate>, std::vector<Candidate>>> incomplete_groups_;
 
   // Kept between calls only to reuse their memory.
   std::vector<uint32_t> slots_;  // A hash table of each identity's last candidate, with linear probing.
@@ -43,6 +49,7 @@ class PacketMatcher {
 // Raises the offsets of `queues` by the least amounts with which no matched packet is received before it is
 // sent. Leaves them unchanged and returns false if no such amounts exist, as when a clock's error changes
 // within the queues.
-bool raise_offsets(std::span<PacketQueue> queues);
+// A packet may remain received up to `tolerance` before it is sent.
+bool raise_offsets(std::span<PacketQueue> queues, Duration tolerance = 0);
 
 }  // namespace callcap

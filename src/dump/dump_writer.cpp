@@ -7,8 +7,11 @@
 
 #include "base/time_units.h"
 #include "dump/capture_encoder.h"
+#include "dump/key_masker.h"
+#include "dump/media_payload.h"
 #include "dump/packet_view.h"
 #include "dump/printable_text.h"
+#include "manifest/media_expiry.h"
 
 namespace callcap {
 namespace {
@@ -16,7 +19,10 @@ namespace {
 constexpr size_t kFlushSize = size_t{64} << 10;
 constexpr Duration kMinReportedOffsetChange = kMillisecond;
 
-std::string describe_gap(const pb::ManifestGap& gap) {
+std::string describe_gap(const pb::ManifestGap& gap, const DumpOptions& options) {
+  if (options.peer)
+    return fmt::format("Gap: from {} to {}", format_time(gap.range().start()),
+                       format_time(gap.range().end()));
   return make_printable(fmt::format("Gap: node {} from {} to {}, reason {}{}{}", gap.node(),
                                     format_time(gap.range().start()), format_time(gap.range().end()),
                                     gap.reason(), gap.message().empty() ? "" : ": ", gap.message()));
@@ -24,12 +30,22 @@ std::string describe_gap(const pb::ManifestGap& gap) {
 
 std::string make_section_comment(const pb::Manifest& manifest, const DumpOptions& options) {
   std::string comment = fmt::format("Call: {}\n", make_printable(manifest.id()));
+  if (options.is_withheld)
+    comment.insert(0,
+                   "Withheld packets: this file is not the dump. Its packets may belong to other calls.\n");
   for (const pb::ManifestLeg& leg : manifest.legs()) {
-    comment += fmt::format("Leg: {}\n", make_printable(leg.state().call_id()));
+    if (!options.peer) comment += fmt::format("Leg: {}\n", make_printable(leg.state().call_id()));
   }
-  for (const pb::ManifestGap& gap : manifest.gaps()) comment += describe_gap(gap) + '\n';
+  for (const pb::ManifestGap& gap : manifest.gaps()) comment += describe_gap(gap, options) + '\n';
   if (manifest.gaps().empty()) comment += "No gaps.\n";
   if (options.signaling_only) comment += "Signaling only: media packets are omitted.\n";
+  if (options.is_provisional)
+    comment += "Provisional: the call is not yet sealed, and later packets are missing.\n";
+  if (options.peer)
+    comment += fmt::format("Partial: only packets from or to {}.\n", format_ip_prefix(*options.peer));
+  if (options.omits_payload)
+    comment += "Partial: media payloads are omitted, and keys and DTMF digits are replaced by X.\n";
+  if (options.masks_keys) comment += "Media keys in SDP and DTMF digits are replaced by X.\n";
   if (options.deduplicate) comment += "Deduplicated: one observation per network hop.\n";
   return comment;
 }
@@ -70,6 +86,7 @@ class DumpWriter::Implementation {
  public:
   Implementation(const pb::Manifest& manifest, DumpOptions options, Sink sink)
       : options_(options),
+        reduced_slices_(list_reduced_slices(manifest)),
         sink_(std::move(sink)),
         encoder_(options.format == DumpOptions::Format::kPcap
                      ? make_pcap_encoder(output_)
@@ -80,25 +97,42 @@ class DumpWriter::Implementation {
   }
 
   Status add_slice(std::vector<Fragment> fragments) {
-    RETURN_IF_ERROR(merger_.add_slice(std::move(fragments)));
+    if (options_.masks_keys || options_.omits_payload)
+      fragments = key_masker_.exchange_slice(std::move(fragments));
+    if (!fragments.empty()) RETURN_IF_ERROR(merger_.add_slice(std::move(fragments)));
     return sink_status_;
   }
 
   Status finish_dump() {
+    RETURN_IF_ERROR(add_slice({}));
     RETURN_IF_ERROR(merger_.finish_merge());
+    if (options_.peer && interface_count_ == 0) {
+      return absl::InvalidArgumentError(fmt::format("the call has no {}packet from or to {}",
+                                                    options_.signaling_only ? "signaling " : "",
+                                                    format_ip_prefix(*options_.peer)));
+    }
     if (interface_count_ != 0) mark_gaps_until(kMaxTimestamp);
     flush_output();
     return sink_status_;
   }
 
  private:
-  void add_packet(const MergedPacket& packet) {
+  bool is_exchanged_with_peer(const MergedPacket& packet) const {
+    const std::optional<PacketView> view = view_packet(packet.fragment, packet.track, packet.record);
+    return view && (options_.peer->contains_address(view->ip.source.address) ||
+                    options_.peer->contains_address(view->ip.destination.address));
+  }
+
+  void add_packet(MergedPacket packet) {
+    if (options_.peer && !is_exchanged_with_peer(packet)) return;
+    if (options_.omits_payload || reduced_slices_.contains(packet.fragment.slice))
+      packet.omitted_size = get_media_payload_size(packet.fragment, packet.track, packet.record);
     if (packet.node_index >= reported_offsets_.size()) reported_offsets_.resize(packet.node_index + 1);
     if (options_.deduplicate && duplicates_.is_duplicate(packet)) return;
     if (output_.get_view().size() >= kFlushSize) flush_output();
     encoder_->add_packet(packet, get_interface_id(packet));
     if (!unmarked_gaps_.empty()) mark_gaps_until(packet.time);
-    if (packet.offset != reported_offsets_[packet.node_index]) mark_offset_change(packet);
+    if (!options_.peer && packet.offset != reported_offsets_[packet.node_index]) mark_offset_change(packet);
   }
 
   uint32_t get_interface_id(const MergedPacket& packet) {
@@ -106,7 +140,8 @@ class DumpWriter::Implementation {
     std::optional<uint32_t>& id = interface_ids_[packet.interface_index];
     if (!id) {
       const CaptureInterface& interface = packet.track.interface;
-      encoder_->add_interface(make_printable(packet.fragment.node + '/' + interface.name),
+      encoder_->add_interface(options_.peer ? fmt::format("capture/{}", interface_count_)
+                                            : make_printable(packet.fragment.node + '/' + interface.name),
                               interface.link_type);
       id = interface_count_++;
     }
@@ -116,7 +151,7 @@ class DumpWriter::Implementation {
   // A gap is marked on the first packet from its start on, or else on the last packet.
   void mark_gaps_until(Timestamp time) {
     while (!unmarked_gaps_.empty() && unmarked_gaps_.begin()->first <= time) {
-      encoder_->add_comment(describe_gap(*unmarked_gaps_.begin()->second));
+      encoder_->add_comment(describe_gap(*unmarked_gaps_.begin()->second, options_));
       unmarked_gaps_.erase(unmarked_gaps_.begin());
     }
   }
@@ -135,11 +170,13 @@ class DumpWriter::Implementation {
   }
 
   DumpOptions options_;
+  const std::map<int64_t, pb::BlockLocation::Content> reduced_slices_;
   Sink sink_;
   Status sink_status_;
   DumpBuffer output_;
   std::unique_ptr<CaptureEncoder> encoder_;
   PacketMerger merger_;
+  KeyMasker key_masker_;
   DuplicateFilter duplicates_;
   std::vector<Duration> reported_offsets_;              // By node index.
   std::vector<std::optional<uint32_t>> interface_ids_;  // By MergedPacket::interface_index.

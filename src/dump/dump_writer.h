@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/ip_prefix.h"
 #include "fragment/fragment.h"
 #include "proto/manifest.pb.h"
 
@@ -15,6 +16,11 @@ struct DumpOptions {
   Format format = Format::kPcapng;
   bool deduplicate = false;
   bool signaling_only = false;
+  bool masks_keys = false;
+  bool omits_payload = false;    // Also masks keys and DTMF digits in signaling.
+  std::optional<IpPrefix> peer;  // Keeps only its packets, and names no node or leg.
+  bool is_provisional = false;
+  bool is_withheld = false;  // The manifest's fragments are withheld packets, and the file states that.
 };
 
 // Merges a call's fragments into one capture file in causal order, with memory bounded by a few slices. The
@@ -30,6 +36,7 @@ class DumpWriter {
   // Takes all fragments of one slice. Slices come in increasing order. Tracks that the manifest does not list
   // are ignored, and overlapping fragments are merged as FragmentRecord specifies.
   Status add_slice(std::vector<Fragment> fragments);
+  // Returns InvalidArgument, with nothing written, if the peer of the options has no packet.
   Status finish_dump();
 
  private:

@@ -110,7 +110,9 @@ class LadderBuilder::Implementation final : private MessageSink {
   using CapturePoint = std::pair<std::string, CaptureInterface>;
 
   MessageResult handle_message(const TransportMessage& message) override {
-    const std::optional<HepPacket> hep = parse_hep_packet(message.text);
+    std::optional<HepPacket> hep = parse_hep_packet(message.text);
+    std::string decompressed;
+    if (hep) decompress_hep_payload(*hep, decompressed);
     const TransportMessage content =
         hep ? TransportMessage{message.time, hep->source, hep->destination, message.direction, hep->payload}
             : message;

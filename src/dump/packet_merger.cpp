@@ -33,7 +33,7 @@ Status PacketMerger::finish_merge() {
 }
 
 void PacketMerger::enqueue_track(const SelectedTrack& selected) {
-  const auto& [fragment, track, packet_count] = selected;
+  const auto& [fragment, track, records] = selected;
   const auto& nodes = selector_.get_nodes();
   const size_t node_index = std::ranges::lower_bound(nodes, fragment->node) - nodes.begin();
   std::vector<QueuedPacket>& packets = queues_[node_index].packets;
@@ -43,7 +43,7 @@ void PacketMerger::enqueue_track(const SelectedTrack& selected) {
   std::optional<uint64_t>
       track_hash;  // The identity without hash_rtp_prefix, which is 0 in a verbatim track.
   uint64_t address_hash = 0;
-  for (const PacketRecord& record : std::span(track->packets).first(packet_count)) {
+  for (const PacketRecord& record : records) {
     const uint64_t prefix_hash = hash_rtp_prefix(record.rtp_prefix.data());
     if (is_matchable && (!track_hash || track->header.empty())) {
       track_hash.reset();
@@ -65,21 +65,29 @@ void PacketMerger::enqueue_track(const SelectedTrack& selected) {
   const auto is_earlier = [](const QueuedPacket& left, const QueuedPacket& right) {
     return left.time != right.time ? left.time < right.time : left.record->tie_rank < right.record->tie_rank;
   };
-  const auto added = packets.end() - packet_count;
+  const auto added = packets.end() - records.size();
   if (!std::is_sorted(added, packets.end(), is_earlier))
     std::ranges::stable_sort(added, packets.end(), is_earlier);
   std::ranges::inplace_merge(packets, added, is_earlier);
-  waiting_count_ += packet_count;
+  waiting_count_ += records.size();
 }
 
 void PacketMerger::update_offsets() {
   if (queues_.size() == 1) return;
+  for (size_t index = 0; index < exact_offsets_.size(); ++index)
+    queues_[index].offset = exact_offsets_[index];
+  exact_offsets_.clear();
+  bool is_solved = false;
   // Matches across address translation are a guess, which is withdrawn if it contradicts the other matches.
   for (const bool allows_translation : {true, false}) {
     matcher_.match_packets(queues_, allows_translation);
-    if (raise_offsets(queues_)) break;
+    is_solved = raise_offsets(queues_);
+    if (is_solved) break;
   }
-  if (last_time_ != 0) return;
+  if (last_time_ != 0) {
+    if (!is_solved) approximate_offsets();
+    return;
+  }
   // Nothing has been merged yet, so all times can still move: the median node keeps its own.
   std::vector<Duration> offsets;
   for (const PacketQueue& queue : queues_) {
@@ -89,6 +97,17 @@ void PacketMerger::update_offsets() {
   for (PacketQueue& queue : queues_) {
     if (!queue.packets.empty()) queue.offset -= offsets[(offsets.size() - 1) / 2];
   }
+}
+
+// No constant offsets fit a clock that is slewed. These apply to one slice, so that their errors do not add
+// up.
+void PacketMerger::approximate_offsets() {
+  constexpr Duration kMinTolerance = 8 * kMillisecond;
+  constexpr Duration kMaxTolerance =
+      64 * kMillisecond;  // Exceeds the fastest slew during the waiting packets.
+  for (const PacketQueue& queue : queues_) exact_offsets_.push_back(queue.offset);
+  Duration tolerance = kMinTolerance;
+  while (tolerance <= kMaxTolerance && !raise_offsets(queues_, tolerance)) tolerance *= 2;
 }
 
 void PacketMerger::merge_until(Timestamp horizon) {

@@ -13,10 +13,11 @@ struct MergedPacket {
   const Fragment& fragment;
   const Track& track;
   const PacketRecord& record;
-  size_t node_index;         // In the sorted names of the nodes with packets.
-  uint32_t interface_index;  // Identifies the node and its interface within the call.
-  Timestamp time;            // Corrected. Never decreases.
-  Duration offset;           // The correction that currently applies to the node.
+  size_t node_index;          // In the sorted names of the nodes with packets.
+  uint32_t interface_index;   // Identifies the node and its interface within the call.
+  Timestamp time;             // Corrected. Never decreases.
+  Duration offset;            // The correction that currently applies to the node.
+  uint32_t omitted_size = 0;  // Bytes at the end of the frame that a capture file leaves out.
 };
 
 // Identifies the node, interface and direction of `packet` within its call.
@@ -41,6 +42,7 @@ class PacketMerger {
  private:
   void enqueue_track(const SelectedTrack& selected);
   void update_offsets();
+  void approximate_offsets();
   void merge_until(Timestamp horizon);
   size_t resolve_dependencies(size_t queue_index) const;
   void emit_next(size_t queue_index);
@@ -52,6 +54,7 @@ class PacketMerger {
   PacketMatcher matcher_;
   std::deque<std::vector<Fragment>> slices_;  // Own what the queues point to.
   std::vector<PacketQueue> queues_;
+  std::vector<Duration> exact_offsets_;  // Of `queues_`, while those have approximate ones.
   std::map<std::pair<size_t, CaptureInterface>, uint32_t> interface_indexes_;
   size_t waiting_count_ = 0;
   Timestamp last_time_ = 0;

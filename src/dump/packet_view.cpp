@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "fragment/header_layout.h"
+#include "protocol/turn.h"
 
 namespace callcap {
 namespace {
@@ -22,6 +23,7 @@ void view_rtp_packet(const Track& track, const PacketRecord& record, ByteView pa
 bool view_frame(uint16_t link_type, ByteView frame, PacketView& packet) {
   DecodedPacket& ip = packet.ip;
   if (decode_frame(link_type, frame, ip) != DecodeResult::kDecoded) return false;
+  if (ip.is_udp()) ip.payload = unwrap_turn_media(ip.payload);
   if (ip.is_udp() && classify_media_payload(ip.payload) == MediaProtocol::kRtp) {
     std::memcpy(packet.rtp_header.emplace().data(), ip.payload.data(), kRtpFixedHeaderSize);
     ip.payload = ip.payload.subspan(kRtpFixedHeaderSize);

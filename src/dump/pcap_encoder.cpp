@@ -1,4 +1,5 @@
 #include "dump/capture_encoder.h"
+#include "dump/media_payload.h"
 #include "protocol/frame_layout.h"
 
 namespace callcap {
@@ -36,13 +37,14 @@ class PcapEncoder final : public CaptureEncoder {
 
   void add_packet(const MergedPacket& packet, uint32_t /*interface_id*/) override {
     frame_.resize(get_frame_size(packet.track, packet.record));
-    write_frame(packet.fragment, packet.track, packet.record, frame_.data());
+    write_merged_frame(packet, frame_.data());
     if (packet.track.interface.link_type != kLinkTypeEthernet)
       convert_to_ethernet(packet.track.interface.link_type, frame_);
+    frame_.resize(frame_.size() - std::min<size_t>(frame_.size(), packet.omitted_size));
     const auto size = static_cast<uint32_t>(frame_.size());
     output_.append_value(std::array{static_cast<uint32_t>(packet.time / kSecond),
                                     static_cast<uint32_t>(packet.time % kSecond), size,
-                                    size + packet.track.truncated_size});
+                                    size + packet.omitted_size + packet.track.truncated_size});
     std::ranges::copy(frame_, output_.append_uninitialized(size));
   }
 

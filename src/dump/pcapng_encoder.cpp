@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "dump/capture_encoder.h"
+#include "dump/media_payload.h"
 #include "dump/pcapng_constants.h"
 
 namespace callcap {
@@ -34,17 +35,18 @@ class PcapngEncoder final : public CaptureEncoder {
   }
 
   void add_packet(const MergedPacket& packet, uint32_t interface_id) override {
-    const auto size = static_cast<uint32_t>(get_frame_size(packet.track, packet.record));
+    const auto size =
+        static_cast<uint32_t>(get_frame_size(packet.track, packet.record)) - packet.omitted_size;
     const auto direction = static_cast<uint32_t>(packet.track.direction);
     const uint32_t length = kPacketHeaderSize + round_up(size, sizeof(uint32_t)) +
                             (direction != 0 ? kFlagsOptionSize : 0) + kBlockEndSize;
     block_start_ = output_.get_view().size();
-    uint8_t* block = output_.append_uninitialized(length);
+    uint8_t* block = output_.append_uninitialized(length + packet.omitted_size);
     store_unaligned(block, std::array<uint32_t, 7>{pcapng::kEnhancedPacketBlock, length, interface_id,
                                                    static_cast<uint32_t>(packet.time >> 32),
                                                    static_cast<uint32_t>(packet.time), size,
-                                                   size + packet.track.truncated_size});
-    write_frame(packet.fragment, packet.track, packet.record, block + kPacketHeaderSize);
+                                                   size + packet.omitted_size + packet.track.truncated_size});
+    write_merged_frame(packet, block + kPacketHeaderSize);
     store_unaligned<uint32_t>(block + kPacketHeaderSize + size, 0);  // Padding.
     uint8_t* block_end = block + length - kBlockEndSize;
     if (direction != 0) {
@@ -53,6 +55,7 @@ class PcapngEncoder final : public CaptureEncoder {
           std::array<uint32_t, 2>{pcapng::kPacketFlagsOption | sizeof(direction) << 16, direction});
     }
     store_unaligned(block_end, std::array<uint32_t, 2>{pcapng::kEndOfOptions, length});
+    output_.remove_suffix(packet.omitted_size);
     if (!packet.track.comment.empty()) add_comment(packet.track.comment);
   }
 

@@ -16,30 +16,52 @@ struct TrackId {
   LegId leg;
   uint64_t incarnation = 0;
   uint32_t key = 0;
+  uint32_t variant = 0;  // As get_track_variant.
 
   auto operator<=>(const TrackId&) const = default;
 };
 
-using TrackMap = absl::btree_map<TrackId, SelectedTrack>;
+struct ListedTrack {
+  const Fragment* fragment = nullptr;
+  const Track* track = nullptr;
+  uint32_t packet_count = 0;  // The listed prefix of track->packets.
+  RangeSet omitted_indexes;
+};
+
+using TrackMap = absl::btree_map<TrackId, ListedTrack>;
 
 void list_tracks(const pb::Record& record, TrackMap& tracks) {
   const pb::FragmentRecord& fragment = record.fragment();
   const int track_count = std::min(fragment.track_keys_size(), fragment.track_packet_counts_size());
+  const LegId leg = from_proto(fragment.has_withheld_stream() ? fragment.withheld_stream() : record.leg());
   for (int index = 0; index < track_count; ++index) {
-    SelectedTrack& listed =
-        tracks[{record.node(), from_proto(record.leg()), fragment.incarnation(), fragment.track_keys(index)}];
-    listed.packet_count = std::max<size_t>(listed.packet_count, fragment.track_packet_counts(index));
+    ListedTrack& listed = tracks[{record.node(), leg, fragment.incarnation(), fragment.track_keys(index),
+                                  get_track_variant(fragment, index)}];
+    listed.packet_count = std::max(listed.packet_count, fragment.track_packet_counts(index));
+    if (!fragment.omitted_runs().empty())
+      listed.omitted_indexes.add_ranges(
+          get_packet_indexes(fragment.omitted_runs(), fragment.track_keys(index)));
   }
+}
+
+// Prefers the listed version of a track to a longer one that a later revision may list. Of two equally long
+// versions, the whole one ends first.
+std::pair<size_t, int64_t> get_mismatch(const Track& track, uint32_t variant) {
+  const int64_t end = track.packets.empty() ? 0 : track.packets.back().time_offset;
+  return {track.packets.size(), variant == 0 ? end : -end};
 }
 
 void resolve_tracks(const Fragment& fragment, TrackMap& tracks) {
   for (const Track& track : fragment.tracks) {
-    const auto listed = tracks.find({fragment.node, fragment.leg, fragment.incarnation, track.key});
-    if (listed == tracks.end() || track.packets.size() < listed->second.packet_count) continue;
-    // Prefers the listed version of a track to a longer one that a later revision may list.
-    if (listed->second.track && listed->second.track->packets.size() <= track.packets.size()) continue;
-    listed->second.fragment = &fragment;
-    listed->second.track = &track;
+    const auto packet_count = static_cast<uint32_t>(track.packets.size());
+    for (const uint32_t variant : {0U, packet_count}) {
+      const auto entry = tracks.find({fragment.node, fragment.leg, fragment.incarnation, track.key, variant});
+      if (entry == tracks.end() || packet_count < entry->second.packet_count) continue;
+      ListedTrack& listed = entry->second;
+      if (listed.track && get_mismatch(*listed.track, variant) <= get_mismatch(track, variant)) continue;
+      listed.fragment = &fragment;
+      listed.track = &track;
+    }
   }
 }
 
@@ -85,7 +107,10 @@ StatusOr<std::vector<SelectedTrack>> TrackSelector::select_tracks(std::span<cons
                                              id.key, id.node, selected.packet_count,
                                              format_time(get_slice_start(slice))));
     }
-    result.push_back(selected);
+    const RangeSet indexes = selected.omitted_indexes.get_complement({0, selected.packet_count});
+    for (const auto& [start, end] : indexes.get_ranges())
+      result.push_back({selected.fragment, selected.track,
+                        std::span(selected.track->packets).subspan(start, end - start)});
   }
   return result;
 }

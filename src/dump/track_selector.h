@@ -10,11 +10,12 @@
 
 namespace callcap {
 
-// A track that the manifest lists. The pointers refer to the fragments given to select_tracks.
+// Consecutive packets of a track that the manifest lists. The pointers refer to the fragments given to
+// select_tracks.
 struct SelectedTrack {
   const Fragment* fragment = nullptr;
   const Track* track = nullptr;
-  size_t packet_count = 0;  // The listed prefix of track->packets.
+  std::span<const PacketRecord> packets;
 };
 
 using RecordsBySlice = std::map<int64_t, std::vector<const pb::Record*>>;

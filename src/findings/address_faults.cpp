@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/address.h"
-#include "findings/faults.h"
+#include "findings/outages.h"
 #include "records/conversions.h"
 #include "records/icmp_sampling.h"
 
@@ -15,8 +15,7 @@ namespace {
 
 // ICMP errors for at most this long can come from a port that is not open yet.
 constexpr Duration kMaxTransientDuration = 3500 * kMillisecond;
-
-IpAddress get_address(const std::string& endpoint) { return decode_endpoint(endpoint).address; }
+constexpr Duration kMaxTeardownDelay = 500 * kMillisecond;
 
 // RFC 1918, RFC 6598 and RFC 4193.
 bool is_private(const IpAddress& address) {
@@ -35,10 +34,6 @@ bool is_signaling_address(const pb::Manifest& manifest, const IpAddress& address
   return false;
 }
 
-const pb::HopObservation& get_first_observation(const pb::MediaHop& hop) {
-  return hop.has_sent() ? hop.sent() : hop.received();
-}
-
 bool reports_no_reception(const pb::MediaHop& hop) {
   // The first report can precede the first packet.
   return hop.receiver_rtcp().report_count() > 1 && hop.receiver_rtcp().report_block_count() == 0;
@@ -53,10 +48,11 @@ bool is_explained(const pb::MediaHop& hop, const std::vector<Fault>& faults) {
 
 // Rate limits can confine a destination's ICMP errors to an earlier stream. Returns `hop` if no hop has any.
 const pb::MediaHop& find_quoted_hop(const CallMedia& call, const pb::MediaHop& hop) {
-  const auto quoted = std::ranges::find_if(call.hops, [&](const pb::MediaHop* other) {
-    return other->icmp_error_count() != 0 && other->destination() == hop.destination();
+  const auto& hops = call.manifest.media_path();
+  const auto quoted = std::ranges::find_if(hops, [&](const pb::MediaHop& other) {
+    return other.icmp_error_count() != 0 && other.destination() == hop.destination();
   });
-  return hop.icmp_error_count() != 0 || quoted == call.hops.end() ? hop : **quoted;
+  return hop.icmp_error_count() != 0 || quoted == hops.end() ? hop : *quoted;
 }
 
 // Returns the times at which errors about `hop` recur, ignoring the errors from `end` on.
@@ -77,13 +73,15 @@ RangeSet find_recurring_errors(const pb::MediaHop& hop, Timestamp end) {
 
 // Errors at the start and end of a stream are normal, because the ports do not open and close at once.
 RangeSet get_unreachable_times(const CallMedia& call, const pb::MediaHop& hop) {
-  constexpr Duration kMaxTeardownDelay = 500 * kMillisecond;
   const pb::MediaHop& quoted = find_quoted_hop(call, hop);
   if (quoted.icmp_times().empty()) return {};
   const Timestamp first_error_time = quoted.icmp_times(0);
   const RangeSet sending_times = get_active_times(hop) & call.talk_times;
+  if (hop.icmp_error_count() * 10 >= std::max(hop.sent().packet_count(), hop.received().packet_count()) * 9)
+    return sending_times;
   const RangeSet open_times = call.collect_active_times([&](const pb::MediaHop& other) {
-    return get_address(other.source()) == get_address(hop.destination());
+    return get_address(other.source()) == get_address(hop.destination()) ||
+           (hop.has_received() && other.sent().node() == hop.received().node());
   });
   // Rate limits can suppress all further errors.
   if (open_times.get_intersection({first_error_time + kMaxTeardownDelay, kMaxTimestamp}).is_empty())
@@ -120,7 +118,11 @@ std::string describe_misdirection(const CallMedia& call, const pb::MediaHop& hop
 bool is_behind_nat(const CallMedia& call, const pb::MediaHop& hop, const pb::MediaHop& reverse) {
   const IpAddress announced = get_address(hop.destination());
   const IpAddress actual = get_address(reverse.source());
-  if (announced == actual || hop.receiver_rtcp().report_block_count() > 1) return false;
+  const pb::RtcpSummary& rtcp = hop.receiver_rtcp();
+  // The reports may describe another call's stream. Release 0.3.0 did not record which.
+  const bool is_received =
+      rtcp.report_block_count() > 1 && (rtcp.reported_ssrc() == hop.ssrc() || rtcp.reported_ssrc() == 0);
+  if (announced == actual || is_received) return false;
   return (is_private(announced) && !is_private(actual)) || reports_no_reception(hop) ||
          call.is_sustained(get_total_duration(get_unreachable_times(call, hop))) ||
          (is_signaling_address(call.manifest, actual) && !is_signaling_address(call.manifest, announced));
@@ -142,19 +144,50 @@ Timestamp find_move_time(const CallMedia& call, const pb::MediaHop& hop, const s
   return kMaxTimestamp;
 }
 
-// `reverse` arrives at the source of `hop`, which sends elsewhere during `unanswered_times`.
-std::optional<Fault> check_destination(const CallMedia& call, const pb::MediaHop& hop,
-                                       const pb::MediaHop& reverse, const RangeSet& unanswered_times) {
-  const RangeSet overlap = unanswered_times & get_active_times(reverse);
-  if (!call.is_sustained(get_total_duration(overlap))) return std::nullopt;
-  const bool is_sent_to_sdp_address = hop.destination() == reverse.sdp_address();
+// True if `hop` goes to the SDP address of the sender of `reverse`. A stream that precedes its SDP does not
+// have that address, but a relay knows no other one from which it never received.
+bool is_sdp_address_of(const CallMedia& call, const pb::MediaHop& hop, const pb::MediaHop& reverse) {
+  if (!reverse.sdp_address().empty()) return hop.destination() == reverse.sdp_address();
+  return reverse.range().start() < hop.range().start() &&
+         std::ranges::none_of(
+             call.hops, [&](const pb::MediaHop* other) { return other->source() == hop.destination(); });
+}
+
+// A party that changes only its source port may still receive on the old one.
+bool may_still_receive(const pb::MediaHop& hop, const pb::MediaHop& reverse, const RangeSet& times) {
+  constexpr Duration kMaxRtcpInterval = 7500 * kMillisecond;
+  const bool has_errors =
+      hop.icmp_error_count() != 0 &&
+      (hop.icmp_times().empty() || hop.icmp_times(0) < get_enclosing_range(times).end - kMaxTeardownDelay);
+  if (get_address(hop.destination()) != get_address(reverse.source()) || has_errors) return false;
+  return get_total_duration(times) < 10 * kSecond ||
+         hop.receiver_rtcp().reception_time() > get_enclosing_range(times).start + kMaxRtcpInterval;
+}
+
+// `reverse` arrives at the sender of `hop`, which sends elsewhere during `unanswered_times`.
+std::optional<Outage> check_destination(const CallMedia& call, const pb::MediaHop& hop,
+                                        const pb::MediaHop& reverse, const RangeSet& unanswered_times) {
+  const bool is_latest = std::ranges::none_of(call.hops, [&](const pb::MediaHop* other) {
+    return other->direction() == reverse.direction() &&
+           (other->range().start() > reverse.range().end() - kMaxPathDelay ||
+            (other->received().node() == reverse.received().node() &&
+             other->range().end() > reverse.range().end()));
+  });
+  // A party keeps its address while it is silent.
+  const RangeSet overlap = is_latest && reverse.suppresses_silence()
+                               ? unanswered_times.get_intersection({reverse.range().start(), kMaxTimestamp})
+                               : unanswered_times & get_active_times(reverse);
+  if (get_total_duration(overlap) < kMinOutageDuration) return std::nullopt;
+  const bool is_sent_to_sdp_address = is_sdp_address_of(call, hop, reverse);
   const RangeSet times = overlap.get_intersection({0, find_move_time(call, hop, reverse.source())}) -
                          call.collect_active_times([&](const pb::MediaHop& other) {
                            return other.destination() == reverse.source() ||
                                   (!is_sent_to_sdp_address && other.destination() == reverse.sdp_address());
                          });
-  if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
-  if (is_sent_to_sdp_address ? !is_behind_nat(call, hop, reverse) : !hop.has_sent()) return std::nullopt;
+  if (get_total_duration(times) < kMinOutageDuration) return std::nullopt;
+  if (is_sent_to_sdp_address ? !is_behind_nat(call, hop, reverse)
+                             : !hop.has_sent() || may_still_receive(hop, reverse, times))
+    return std::nullopt;
 
   const std::string& node = get_first_observation(hop).node();
   pb::Finding finding =
@@ -166,25 +199,29 @@ std::optional<Fault> check_destination(const CallMedia& call, const pb::MediaHop
                                   describe_endpoint(hop.destination()), get_listener_name(hop.direction()),
                                   describe_endpoint(reverse.source())));
   finding.set_evidence(describe_misdirection(call, hop));
-  return Fault{finding, get_total_duration(times)};
+  return Outage{finding, &get_first_observation(hop), times};
 }
 
-std::optional<Fault> find_misdirection(const CallMedia& call, const pb::MediaHop& hop) {
-  if (hop.has_sent() && hop.has_received()) return std::nullopt;
-  const RangeSet unanswered_times =
-      (get_active_times(hop) & call.talk_times) - call.collect_active_times([&](const pb::MediaHop& other) {
-        return other.source() == hop.destination();
-      });
-  for (const pb::MediaHop* reverse : call.hops) {
-    if (reverse->destination() != hop.source()) continue;
-    if (std::optional<Fault> fault = check_destination(call, hop, *reverse, unanswered_times)) return fault;
+void find_misdirections(const CallMedia& call, const pb::MediaHop& hop, std::vector<Outage>& outages) {
+  if (hop.has_sent() && hop.has_received()) return;
+  RangeSet unanswered_times = get_active_times(hop) & call.talk_times;
+  for (const pb::MediaHop* other : call.hops) {
+    if (other->source() == hop.destination()) unanswered_times.remove_range(from_proto(other->range()));
   }
-  return std::nullopt;
+  for (const pb::MediaHop* reverse : call.hops) {
+    // After a fork, a relay can send from another port than the one on which it receives the party.
+    const bool is_same_party = hop.has_sent() && reverse->received().node() == hop.sent().node() &&
+                               reverse->sdp_address() == hop.destination() &&
+                               reverse->direction() != hop.direction();
+    if (reverse->destination() != hop.source() && !is_same_party) continue;
+    if (std::optional<Outage> outage = check_destination(call, hop, *reverse, unanswered_times))
+      outages.push_back(*std::move(outage));
+  }
 }
 
-std::optional<Fault> find_icmp_errors(const CallMedia& call, const pb::MediaHop& hop) {
+std::optional<Outage> find_icmp_errors(const CallMedia& call, const pb::MediaHop& hop) {
   const RangeSet times = get_unreachable_times(call, hop);
-  if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
+  if (get_total_duration(times) < kMinOutageDuration) return std::nullopt;
   const pb::HopObservation& observation = get_first_observation(hop);
   pb::Finding finding =
       make_hop_finding("icmp_unreachable", hop, observation.node(), get_enclosing_range(times));
@@ -192,18 +229,18 @@ std::optional<Fault> find_icmp_errors(const CallMedia& call, const pb::MediaHop&
                                   observation.node(), get_speaker_name(hop.direction()),
                                   describe_endpoint(hop.destination())));
   finding.set_evidence(describe_misdirection(call, hop));
-  return Fault{finding, get_total_duration(times)};
+  return Outage{finding, &observation, times};
 }
 
 }  // namespace
 
 void find_address_faults(const CallMedia& call, std::vector<Fault>& faults) {
+  std::vector<Outage> outages;
   for (const pb::MediaHop* hop : call.hops) {
-    const std::optional<Fault> misdirection =
-        is_explained(*hop, faults) ? std::nullopt : find_misdirection(call, *hop);
-    if (misdirection) faults.push_back(*misdirection);
-    if (const std::optional<Fault> unreachable = find_icmp_errors(call, *hop)) faults.push_back(*unreachable);
+    if (!is_explained(*hop, faults)) find_misdirections(call, *hop, outages);
+    if (std::optional<Outage> outage = find_icmp_errors(call, *hop)) outages.push_back(*std::move(outage));
   }
+  confirm_outages(call, outages, faults);
 }
 
 }  // namespace callcap::faults

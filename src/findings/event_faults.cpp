@@ -6,6 +6,7 @@
 
 #include "findings/faults.h"
 #include "findings/findings.h"
+#include "records/conversions.h"
 
 namespace callcap::faults {
 namespace {
@@ -32,10 +33,19 @@ std::vector<pb::Record> merge_events(const pb::Manifest& manifest) {
   return merged;
 }
 
-void describe_wrong_latch(const pb::EventRecord& event, Fault& fault) {
+// An event also counts video and the audio of forks that lost, so the hops give the duration.
+void describe_wrong_latch(const CallMedia& call, const pb::EventRecord& event, Fault& fault) {
   pb::Finding& finding = fault.finding;
-  fault.lost_audio = std::min<Duration>(event.range().end() - event.range().start(),
-                                        event.packet_count() * kUsualPacketTime);
+  RangeSet times;
+  uint64_t packet_count = 0;
+  for (const pb::MediaHop* hop : call.hops) {
+    if (hop->source() != event.source() || hop->destination() != event.destination()) continue;
+    times.add_ranges(get_active_times(*hop));
+    packet_count += get_first_observation(*hop).packet_count();
+  }
+  fault.lost_audio = std::min<Duration>(
+      get_total_duration(call.talk_times.get_intersection(from_proto(event.range())) & times),
+      std::min(packet_count, event.packet_count()) * kUsualPacketTime);
   finding.set_message(fmt::format(
       "{} latched onto {}, a sender of another call, and sent the {}'s audio there", finding.node(),
       describe_endpoint(event.destination()), get_speaker_name(finding.direction())));
@@ -62,8 +72,10 @@ void find_event_faults(const CallMedia& call, std::vector<Fault>& faults) {
                                        describe_endpoint(event.source()),
                                        describe_endpoint(event.destination())));
     }
-    if (event.kind() == "wrong_latch") describe_wrong_latch(event, fault);
-    if (event.kind() == "foreign_stream") {
+    if (event.kind() == "wrong_latch") {
+      describe_wrong_latch(call, event, fault);
+      if (fault.lost_audio < kMinSustainedDuration) faults.pop_back();
+    } else if (event.kind() == "foreign_stream") {
       finding.set_message(fmt::format(
           "another call's RTP arrives on this call's port on {}; it is not in this dump", record.node()));
     } else if (event.kind() == "foreign_stream_forwarded") {

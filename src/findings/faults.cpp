@@ -4,31 +4,37 @@
 
 #include "base/address.h"
 #include "base/time_units.h"
+#include "findings/forks.h"
 #include "records/conversions.h"
 
 namespace callcap::faults {
 
-CallMedia::CallMedia(const pb::Manifest& call) : manifest(call) {
-  Timestamp last_media_time = 0;
+// A node can receive on an advertised address.
+bool is_reverse_hop(const pb::MediaHop& hop, const pb::MediaHop& reverse) {
+  return reverse.destination() == hop.source() ||
+         (hop.has_sent() && reverse.received().node() == hop.sent().node() &&
+          decode_endpoint(reverse.destination()).port == decode_endpoint(hop.source()).port);
+}
+
+CallMedia::CallMedia(const pb::Manifest& call) : manifest(call), talk_times(get_talk_times(call)) {
   for (const pb::MediaHop& hop : manifest.media_path()) {
     if (hop.media_type().empty()) hops.push_back(&hop);
-    last_media_time = std::max(last_media_time, hop.range().end());
   }
-  if (manifest.legs().empty() || manifest.legs(0).state().answered_at() == 0) return;
-  const pb::LegRecord& originator = manifest.legs(0).state();
-  RangeSet holds;
-  for (const pb::ManifestLeg& leg : manifest.legs()) {
-    const Timestamp leg_end = leg.state().end() == 0 ? kMaxTimestamp : leg.state().end();
-    for (const pb::TimeRange& hold : leg.state().holds())
-      holds.add_range({hold.start(), hold.end() == 0 ? leg_end : hold.end()});
+  for (const pb::MediaHop* hop : hops) {
+    if (2 * hop->sent().forwarded_packet_count() > hop->sent().packet_count() ||
+        std::ranges::any_of(hops, [&](const pb::MediaHop* input) { return is_input_of(*input, *hop); }))
+      relayed_hops_.insert(hop);
   }
-  talk_times =
-      RangeSet({originator.answered_at(), originator.end() == 0 ? last_media_time : originator.end()}) -
-      holds;
+  if (may_have_uncaptured_conversation(*this)) talk_times = {};
+  hops = list_conversation_hops(*this);
+}
+
+bool CallMedia::is_broken(Duration duration) const {
+  return is_sustained(duration) && duration >= std::min(get_total_duration(talk_times) / 2, 5 * kSecond);
 }
 
 bool CallMedia::is_sustained(Duration duration) const {
-  return duration >= std::clamp(get_total_duration(talk_times) / 2, 400 * kMillisecond, 2 * kSecond);
+  return duration >= std::clamp(get_total_duration(talk_times) / 2, kMinSustainedDuration, 2 * kSecond);
 }
 
 pb::Finding make_hop_finding(const char* kind, const pb::MediaHop& hop, const std::string& node,

@@ -1,11 +1,18 @@
 #pragma once
 
+#include <optional>
+#include <set>
+
 #include "findings/media_path.h"
 
 // The rules behind add_findings.
 namespace callcap::faults {
 
 inline constexpr Duration kUsualPacketTime = 20 * kMillisecond;
+// A shorter condition can be a transient of call setup or teardown, even in the shortest call.
+inline constexpr Duration kMinSustainedDuration = 400 * kMillisecond;
+// In a call with this much talk time, a few packets can be all that a party has to say.
+inline constexpr Duration kMinConversationDuration = 5 * kSecond;
 
 // What the rules need to know about a call.
 struct CallMedia {
@@ -14,26 +21,38 @@ struct CallMedia {
 
   // True if a condition lasted too long to be a transient of call setup or teardown.
   bool is_sustained(Duration duration) const;
+  // True if a direction that lacks audio for `duration` counts as broken.
+  bool is_broken(Duration duration) const;
+  // True if the node that sends `hop` is not its origin.
+  bool is_relayed(const pb::MediaHop& hop) const { return relayed_hops_.contains(&hop); }
 
-  // The union of the active times of the hops that satisfy `predicate`.
+  // The union of the active times of the audio hops that satisfy `predicate`. Those of all forks count,
+  // because these times refute faults.
   template <typename Predicate>
   RangeSet collect_active_times(Predicate predicate) const {
     RangeSet times;
-    for (const pb::MediaHop* hop : hops) {
-      if (predicate(*hop)) times.add_ranges(get_active_times(*hop));
+    for (const pb::MediaHop& hop : manifest.media_path()) {
+      if (hop.media_type().empty() && predicate(hop)) times.add_ranges(get_active_times(hop));
     }
     return times;
   }
 
   const pb::Manifest& manifest;
-  std::vector<const pb::MediaHop*> hops;  // Audio only.
-  RangeSet talk_times;                    // The call is answered and no leg is on hold.
+  std::vector<const pb::MediaHop*> hops;  // Audio only, without that of forks that lost.
+  // The call is answered and no leg is on hold. Empty if `hops` may not be of the conversation.
+  RangeSet talk_times;
+
+ private:
+  std::set<const pb::MediaHop*> relayed_hops_;
 };
 
 struct Fault {
   pb::Finding finding;
   Duration lost_audio = 0;  // How much of the audio in finding.direction() did not reach its listener.
 };
+
+// True if `reverse` arrives at the port from which `hop` leaves.
+bool is_reverse_hop(const pb::MediaHop& hop, const pb::MediaHop& reverse);
 
 // Returns a finding that is located on `hop`, without message and evidence.
 pb::Finding make_hop_finding(const char* kind, const pb::MediaHop& hop, const std::string& node,
@@ -48,5 +67,7 @@ const char* get_listener_name(std::string_view direction);
 void find_event_faults(const CallMedia& call, std::vector<Fault>& faults);
 void find_address_faults(const CallMedia& call, std::vector<Fault>& faults);
 void find_loss_faults(const CallMedia& call, std::vector<Fault>& faults);
+// The finding has no kind, because it is reported only as the cause of missing audio.
+std::optional<Fault> find_silence_fault(const CallMedia& call, const char* direction);
 
 }  // namespace callcap::faults

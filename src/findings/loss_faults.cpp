@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/address.h"
-#include "findings/faults.h"
+#include "findings/outages.h"
 #include "findings/stream_quality.h"
 #include "records/conversions.h"
 
@@ -16,15 +16,49 @@ namespace {
 
 constexpr double kMinReportedLossRatio = 0.02;
 constexpr int64_t kMinReportedLostCount = 5;
+constexpr int64_t kMinSparseLostCount = 2;
+// A pause of about 2 s can be listed in the records of only one capture point.
+constexpr Duration kMaxUncertainPause = 3 * kSecond;
 
 // True if the node that received `hop` should pass it on, unlike a gateway.
 bool is_received_by_relay(const CallMedia& call, const pb::MediaHop& hop) {
-  return std::ranges::any_of(call.hops, [&](const pb::MediaHop* other) {
-    if (other->received().node() != hop.received().node()) return false;
-    return other->received().forwarded_packet_count() * 2 > other->received().packet_count() ||
-           (!other->direction().empty() && other->direction() != hop.direction() &&
-            other->destination() != hop.destination());
-  });
+  const std::string& node = hop.received().node();
+  const RangeSet arrival_times = fill_pauses(call.collect_active_times([&](const pb::MediaHop& other) {
+    return other.received().node() == node && other.direction() != hop.direction();
+  }),
+                                             kMaxUncertainPause);
+  Duration relayed_duration = 0;
+  Duration output_duration = 0;
+  bool receives_both_directions = false;
+  for (const pb::MediaHop* other : call.hops) {
+    if (other->sent().node() == node && is_reverse_hop(*other, hop)) {
+      const RangeSet times = get_active_times(other->sent());
+      output_duration += get_total_duration(times);
+      if (call.is_relayed(*other)) relayed_duration += get_total_duration(times & arrival_times);
+    }
+    if (other->received().node() != node) continue;
+    // An echo has copies too, but they leave in the opposite direction.
+    const auto continues_hop = [&](const pb::MediaHop* output) {
+      return output->sent().node() == node && !is_reverse_hop(*output, *other) &&
+             (output->direction().empty() || other->direction().empty() ||
+              output->direction() == other->direction());
+    };
+    if (2 * other->received().forwarded_packet_count() > other->received().packet_count() &&
+        std::ranges::any_of(call.hops, continues_hop))
+      return true;
+    receives_both_directions |=
+        !other->direction().empty() && other->direction() != hop.direction() &&
+        other->destination() != hop.destination() &&
+        get_total_duration(get_active_times(*other) & call.talk_times) >= kMinSustainedDuration;
+  }
+  return 4 * relayed_duration > 3 * output_duration || (receives_both_directions && output_duration == 0);
+}
+
+// Returns the talk times at which `observation` of `hop` is active and the next capture point is not.
+RangeSet find_missing_times(const CallMedia& call, const pb::MediaHop& hop,
+                            const pb::HopObservation& observation, const RangeSet& downstream_times) {
+  return (get_active_times(observation) & call.talk_times) -
+         fill_pauses(downstream_times, hop.suppresses_silence() ? kMaxUncertainPause : 0);
 }
 
 // A stream is active also while silence suppression pauses it, so the packet counts must confirm that about
@@ -33,6 +67,9 @@ bool is_received_by_relay(const CallMedia& call, const pb::MediaHop& hop) {
 bool is_confirmed_by_counts(const CallMedia& call, const pb::HopObservation& observation,
                             const RangeSet& times, uint64_t downstream_count) {
   constexpr double kMinShareOfMeanRate = 0.25;
+  if (downstream_count + kMinReportedLostCount > observation.packet_count()) return false;
+  if (get_total_duration((get_active_times(observation) & call.talk_times) - times) < kMinSustainedDuration)
+    return true;
   const double share =
       static_cast<double>(get_total_duration(times)) / get_total_duration(get_active_times(observation));
   const Duration late_duration =
@@ -41,13 +78,6 @@ bool is_confirmed_by_counts(const CallMedia& call, const pb::HopObservation& obs
                                 std::max<Duration>(0, late_duration) / kUsualPacketTime;
   return missing_count >=
          std::max<double>(kMinReportedLostCount, kMinShareOfMeanRate * share * observation.packet_count());
-}
-
-// A tap reports packets in both directions as received.
-bool has_capture_directions(const pb::Manifest& manifest, const std::string& node) {
-  return std::ranges::none_of(manifest.streams(), [&](const pb::Record& record) {
-    return record.node() == node && record.stream().direction() == 0;
-  });
 }
 
 // True if the opposite direction passes through a relay at the destination of `hop`, and a tap sees both of
@@ -89,18 +119,38 @@ RangeSet find_unbridged_times(const pb::Manifest& manifest) {
   return unbridged_times;
 }
 
-std::optional<Fault> find_unforwarded_media(const CallMedia& call, const pb::MediaHop& hop) {
+// A transcoder's packets are no copies, and it drops most comfort noise. The copies of a relay that stalled
+// come too late to be recognized.
+uint64_t count_forwarded_packets(const CallMedia& call, const pb::MediaHop& hop) {
+  constexpr uint64_t kMaxComfortNoiseCount = 20;
+  const TimeRange range = {hop.range().start(), get_enclosing_range(call.talk_times).end};
+  uint64_t output_count = 0;
+  for (const pb::MediaHop* other : call.hops) {
+    if (other->sent().node() != hop.received().node() || other->direction() != hop.direction() ||
+        !from_proto(other->range()).overlaps(range))
+      continue;
+    const bool is_transcoded =
+        other->codec() != hop.codec() && from_proto(other->range()).overlaps(from_proto(hop.range()));
+    if (is_transcoded || other->ssrc() == hop.ssrc()) output_count += other->sent().packet_count();
+    if (is_transcoded && hop.suppresses_silence()) output_count += kMaxComfortNoiseCount;
+  }
+  return std::max(output_count, hop.received().forwarded_packet_count());
+}
+
+std::optional<Outage> find_unforwarded_media(const CallMedia& call, const pb::MediaHop& hop) {
   if (!hop.has_received() || hop.direction().empty()) return std::nullopt;
   const std::string& node = hop.received().node();
-  const bool is_tap = !has_capture_directions(call.manifest, node);
+  const bool is_tap = std::ranges::any_of(call.hops, [&](const pb::MediaHop* other) {
+    return other->received().node() == node && other->received().is_tapped();
+  });
   const RangeSet sending_times = call.collect_active_times([&](const pb::MediaHop& other) {
     return (is_tap ? other.destination() != hop.destination() : other.sent().node() == node) &&
            (other.direction().empty() || other.direction() == hop.direction());
   });
-  const RangeSet times = (get_active_times(hop.received()) & call.talk_times) - sending_times -
+  const RangeSet times = find_missing_times(call, hop, hop.received(), sending_times) -
                          get_gap_times(call.manifest, node) - find_unbridged_times(call.manifest);
-  if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
-  if (!is_confirmed_by_counts(call, hop.received(), times, hop.received().forwarded_packet_count()))
+  if (get_total_duration(times) < kMinOutageDuration) return std::nullopt;
+  if (!is_confirmed_by_counts(call, hop.received(), times, count_forwarded_packets(call, hop)))
     return std::nullopt;
   if (is_tap ? !is_tapped_relay(call, hop) : !is_received_by_relay(call, hop)) return std::nullopt;
   pb::Finding finding = make_hop_finding("media_not_forwarded", hop, node, get_enclosing_range(times));
@@ -111,7 +161,7 @@ std::optional<Fault> find_unforwarded_media(const CallMedia& call, const pb::Med
                                    hop.received().packet_count(), describe_endpoint(hop.source()),
                                    describe_endpoint(hop.destination()),
                                    hop.received().forwarded_packet_count()));
-  return Fault{finding, get_total_duration(times)};
+  return Outage{finding, &hop.received(), times};
 }
 
 // Returns an empty name if no node is known to use the destination address of `hop`.
@@ -124,12 +174,18 @@ std::string find_destination_node(const CallMedia& call, const pb::MediaHop& hop
   return "";
 }
 
-std::optional<Fault> find_undelivered_media(const CallMedia& call, const pb::MediaHop& hop) {
+std::optional<Outage> find_undelivered_media(const CallMedia& call, const pb::MediaHop& hop) {
   const std::string receiver = hop.has_sent() ? find_destination_node(call, hop) : "";
   if (receiver.empty()) return std::nullopt;
-  const RangeSet times = (get_active_times(hop.sent()) & call.talk_times) - get_active_times(hop.received()) -
-                         get_gap_times(call.manifest, receiver);
-  if (!call.is_sustained(get_total_duration(times))) return std::nullopt;
+  // A NAT can change any address and port, so each arrival of the stream counts.
+  RangeSet arrival_times = call.collect_active_times([&](const pb::MediaHop& other) {
+    return !other.has_sent() && other.received().node() == receiver && other.ssrc() == hop.ssrc() &&
+           other.direction() == hop.direction();
+  });
+  arrival_times.add_ranges(get_active_times(hop.received()));
+  const RangeSet times =
+      find_missing_times(call, hop, hop.sent(), arrival_times) - get_gap_times(call.manifest, receiver);
+  if (get_total_duration(times) < kMinOutageDuration) return std::nullopt;
   if (!is_confirmed_by_counts(call, hop.sent(), times, hop.received().packet_count())) return std::nullopt;
   pb::Finding finding =
       make_hop_finding("media_lost_between_nodes", hop, receiver, get_enclosing_range(times));
@@ -137,7 +193,19 @@ std::optional<Fault> find_undelivered_media(const CallMedia& call, const pb::Med
                                   get_speaker_name(hop.direction()), hop.sent().node(), receiver));
   finding.set_evidence(fmt::format("{} packets were sent to {}, and {} arrived", hop.sent().packet_count(),
                                    describe_endpoint(hop.destination()), hop.received().packet_count()));
-  return Fault{finding, get_total_duration(times)};
+  return Outage{finding, &hop.sent(), times};
+}
+
+// Counts the packets of the direction of `hop` that pass the node of `observation` in the same way.
+uint64_t count_captured_packets(const CallMedia& call, const pb::MediaHop& hop,
+                                const pb::HopObservation& observation) {
+  uint64_t count = 0;
+  for (const pb::MediaHop* other : call.hops) {
+    const pb::HopObservation& end = &observation == &hop.sent() ? other->sent() : other->received();
+    if (other->direction() == hop.direction() && end.node() == observation.node())
+      count += end.packet_count();
+  }
+  return count;
 }
 
 // Reports the packets that are missing at `observation` but not at `upstream`, which may be empty.
@@ -148,7 +216,24 @@ std::optional<Fault> find_added_loss(const CallMedia& call, const pb::MediaHop& 
       static_cast<int64_t>(observation.network_lost_count() - upstream.network_lost_count());
   const uint64_t expected_count = observation.packet_count() + observation.network_lost_count();
   const double ratio = static_cast<double>(lost_count) / static_cast<double>(expected_count);
-  if (lost_count < kMinReportedLostCount || ratio < kMinReportedLossRatio) return std::nullopt;
+  if (get_total_duration(call.talk_times.get_intersection(from_proto(hop.range()))) < kMinSustainedDuration)
+    return std::nullopt;
+  // An outage counts by its duration, however long the call is.
+  const RangeSet interruptions =
+      call.talk_times.get_intersection(from_proto(hop.range())) - get_active_times(observation);
+  const Duration outage_duration =
+      hop.suppresses_silence()
+          ? 0
+          : std::min(get_total_duration(interruptions - get_gap_times(call.manifest, observation.node())),
+                     lost_count * 2 * kUsualPacketTime);
+  // Silence suppression can leave a whole conversation with few packets.
+  const bool is_sparse =
+      hop.suppresses_silence() &&
+      lost_count >= 2 * kMinReportedLossRatio * count_captured_packets(call, hop, observation) &&
+      get_total_duration(call.talk_times) >= kMinConversationDuration;
+  if (lost_count < (is_sparse ? kMinSparseLostCount : kMinReportedLostCount) ||
+      (ratio < kMinReportedLossRatio && !call.is_sustained(outage_duration)))
+    return std::nullopt;
   // A gap hides how much was already missing upstream.
   const bool is_located =
       get_total_duration(get_active_times(hop) & get_gap_times(call.manifest, upstream.node())) == 0;
@@ -159,8 +244,9 @@ std::optional<Fault> find_added_loss(const CallMedia& call, const pb::MediaHop& 
   finding.set_evidence(fmt::format("{} of {} sequence numbers are missing at {}/{}, outside capture gaps",
                                    lost_count, expected_count, observation.node(), observation.interface()));
   constexpr double kUnintelligibleLossRatio = 0.5;
-  const Duration duration = get_total_duration(get_active_times(hop) & call.talk_times);
-  return Fault{finding, ratio < kUnintelligibleLossRatio ? 0 : static_cast<Duration>(ratio * duration)};
+  const Duration duration = get_total_duration(call.talk_times.get_intersection(from_proto(hop.range())));
+  return Fault{finding,
+               ratio < kUnintelligibleLossRatio ? outage_duration : static_cast<Duration>(ratio * duration)};
 }
 
 std::optional<Fault> find_network_loss(const CallMedia& call, const pb::MediaHop& hop) {
@@ -186,9 +272,29 @@ uint64_t count_diverted_packets(const CallMedia& call, const pb::MediaHop& hop) 
   return count;
 }
 
+// Returns how many more packets of the direction of `hop` enter its relay during the call than leave it. A
+// relay may renumber a stream without dropping any.
+uint64_t count_dropped_packets(const CallMedia& call, const pb::MediaHop& hop) {
+  const auto count_packets = [&](const pb::HopObservation& observation) -> int64_t {
+    if (observation.node() != hop.sent().node()) return 0;
+    const RangeSet times = get_active_times(observation);
+    return observation.packet_count() * get_total_duration(times & call.talk_times) /
+           std::max<Duration>(1, get_total_duration(times));
+  };
+  int64_t count = 0;
+  int64_t total_count = 0;  // Exact, unlike the share of the talk time.
+  for (const pb::MediaHop& other : call.manifest.media_path()) {
+    if (other.direction() != hop.direction() || !other.media_type().empty()) continue;
+    count += count_packets(other.received()) - count_packets(other.sent());
+    if (other.received().node() == hop.sent().node()) total_count += other.received().packet_count();
+    if (other.sent().node() == hop.sent().node()) total_count -= other.sent().packet_count();
+  }
+  return std::max<int64_t>(0, std::min(count, total_count));
+}
+
 std::optional<Fault> find_relay_loss(const CallMedia& call, const pb::MediaHop& hop) {
   const pb::HopObservation& output = hop.sent();
-  if (output.network_lost_count() == 0 || output.forwarded_packet_count() == 0) return std::nullopt;
+  if (output.network_lost_count() == 0 || !call.is_relayed(hop)) return std::nullopt;
   uint64_t explained_count = count_diverted_packets(call, hop);
   uint64_t unforwarded_count = 0;
   for (const pb::MediaHop* other : call.hops) {
@@ -198,6 +304,7 @@ std::optional<Fault> find_relay_loss(const CallMedia& call, const pb::MediaHop& 
     unforwarded_count +=
         input.packet_count() - std::min(input.packet_count(), input.forwarded_packet_count());
   }
+  unforwarded_count = std::min(unforwarded_count, count_dropped_packets(call, hop));
   pb::HopObservation baseline;
   baseline.set_node(output.node());
   baseline.set_network_lost_count(
@@ -206,15 +313,31 @@ std::optional<Fault> find_relay_loss(const CallMedia& call, const pb::MediaHop& 
   return find_added_loss(call, hop, baseline, output, "inside " + output.node());
 }
 
+std::optional<Fault> find_sender_loss(const CallMedia& call, const pb::MediaHop& hop) {
+  const pb::HopObservation& output = hop.sent();
+  if (output.network_lost_count() == 0 || call.is_relayed(hop)) return std::nullopt;
+  // A relay's announcement is not the party's audio.
+  if (2 * output.packet_count() < count_captured_packets(call, hop, output) &&
+      std::ranges::any_of(call.hops, [&](const pb::MediaHop* other) {
+        return other->source() == hop.source() && call.is_relayed(*other);
+      }))
+    return std::nullopt;
+  return find_added_loss(call, hop, {}, output, "before it leaves " + output.node());
+}
+
 }  // namespace
 
 void find_loss_faults(const CallMedia& call, std::vector<Fault>& faults) {
+  std::vector<Outage> outages;
   for (const pb::MediaHop* hop : call.hops) {
-    for (const auto rule :
-         {find_unforwarded_media, find_undelivered_media, find_network_loss, find_relay_loss}) {
+    for (const auto rule : {find_unforwarded_media, find_undelivered_media}) {
+      if (std::optional<Outage> outage = rule(call, *hop)) outages.push_back(*std::move(outage));
+    }
+    for (const auto rule : {find_network_loss, find_relay_loss, find_sender_loss}) {
       if (std::optional<Fault> fault = rule(call, *hop)) faults.push_back(*std::move(fault));
     }
   }
+  confirm_outages(call, outages, faults);
 }
 
 }  // namespace callcap::faults

@@ -1,6 +1,7 @@
 #include "findings/media_path.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
 
 #include <algorithm>
 #include <map>
@@ -10,12 +11,31 @@
 #include "base/address.h"
 #include "base/observation.h"
 #include "findings/stream_quality.h"
+#include "findings/translated_hops.h"
 #include "records/conversions.h"
 
 namespace callcap {
 namespace {
 
 using StreamRecords = std::vector<const pb::Record*>;
+
+// Maps the nodes that share an address to their group.
+using NodeGroups = std::map<std::string, std::set<std::string>>;
+
+void add_handovers(const StreamRecords& records, NodeGroups& groups) {
+  std::map<std::pair<std::string_view, uint32_t>, const pb::Record*> first_records;
+  for (const pb::Record* record : records)
+    first_records.try_emplace({record->node(), record->stream().direction()}, record);
+  for (const auto& [key, record] : first_records) {
+    for (const auto& [other_key, other] : first_records) {
+      if (!is_handover(*record, *other)) continue;
+      std::set<std::string> group = {record->node(), other->node()};
+      group.merge(groups[record->node()]);
+      group.merge(groups[other->node()]);
+      for (const std::string& node : group) groups[node] = group;
+    }
+  }
+}
 
 bool is_egress(const pb::StreamRecord& stream) {
   return stream.direction() == static_cast<uint32_t>(Direction::kEgress);
@@ -30,9 +50,10 @@ void add_to_observation(const pb::Manifest& manifest, const pb::Record& record,
                         pb::HopObservation& observation) {
   const pb::StreamRecord& stream = record.stream();
   if (stream.packet_count() > observation.packet_count()) observation.set_jitter(stream.jitter());
-  observation.set_node(record.node());
+  observation.set_is_tapped(stream.direction() == static_cast<uint32_t>(Direction::kUnknown));
   observation.set_interface(stream.interface());
-  *observation.add_ranges() = stream.range();
+  const RangeSet active_times = get_active_times(stream);
+  for (const TimeRange& range : active_times.get_ranges()) *observation.add_ranges() = to_proto(range);
   observation.set_packet_count(observation.packet_count() + stream.packet_count());
   observation.set_forwarded_packet_count(observation.forwarded_packet_count() +
                                          stream.forwarded_packet_count());
@@ -41,62 +62,162 @@ void add_to_observation(const pb::Manifest& manifest, const pb::Record& record,
 }
 
 // Where several interfaces saw one end of the hop, as with a bond and its member, the busiest one counts.
-void set_observations(const pb::Manifest& manifest, const StreamRecords& records, pb::MediaHop& hop) {
-  std::map<std::tuple<bool, std::string, std::string>, pb::HopObservation> observations;
+void set_observations(const pb::Manifest& manifest, const StreamRecords& records, const NodeGroups& groups,
+                      pb::MediaHop& hop) {
+  std::map<std::tuple<bool, std::string_view, std::string_view>, uint64_t> packet_counts;
+  std::map<std::pair<bool, std::string_view>, std::pair<uint64_t, std::string_view>> busiest_interfaces;
   for (const pb::Record* record : records) {
-    add_to_observation(
-        manifest, *record,
-        observations[{is_egress(record->stream()), record->node(), record->stream().interface()}]);
+    const pb::StreamRecord& stream = record->stream();
+    const uint64_t count = packet_counts[{is_egress(stream), record->node(), stream.interface()}] +=
+        stream.packet_count();
+    auto& busiest = busiest_interfaces[{is_egress(stream), record->node()}];
+    if (count > busiest.first) busiest = {count, stream.interface()};
+  }
+  std::map<std::pair<bool, std::string>, pb::HopObservation> observations;
+  for (const pb::Record* record : records) {
+    const bool is_sent = is_egress(record->stream());
+    if (record->stream().interface() != busiest_interfaces[{is_sent, record->node()}].second) continue;
+    const auto group = groups.find(record->node());
+    const std::string node =
+        group == groups.end() ? record->node() : absl::StrJoin(group->second, kNodeSeparator);
+    add_to_observation(manifest, *record, observations[{is_sent, node}]);
   }
   for (auto& [key, observation] : observations) {
-    pb::HopObservation& chosen = std::get<bool>(key) ? *hop.mutable_sent() : *hop.mutable_received();
+    observation.set_node(key.second);
+    pb::HopObservation& chosen = key.first ? *hop.mutable_sent() : *hop.mutable_received();
     if (observation.packet_count() > chosen.packet_count()) chosen = std::move(observation);
   }
 }
 
-pb::MediaHop make_hop(const pb::Manifest& manifest, const StreamRecords& records) {
+// A transcoder numbers its own packets, and skips numbers in pauses. They are loss only if its input has
+// loss.
+void limit_transcoded_loss(const std::vector<pb::MediaHop>& hops, pb::MediaHop& hop) {
+  if (hop.sent().network_lost_count() == 0 ||
+      2 * hop.sent().forwarded_packet_count() > hop.sent().packet_count())
+    return;
+  std::optional<double> input_ratio;
+  for (const pb::MediaHop& input : hops) {
+    if (is_input_of(input, hop) && (input.codec() != hop.codec() || input.ssrc() != hop.ssrc()))
+      input_ratio = std::max(input_ratio.value_or(0), get_loss_ratio(input.received()));
+  }
+  if (input_ratio && *input_ratio < get_loss_ratio(hop.sent())) {
+    hop.mutable_sent()->set_network_lost_count(
+        std::llround(hop.sent().packet_count() * *input_ratio / (1 - *input_ratio)));
+  }
+}
+
+// Only the sender knows which sequence numbers it sent elsewhere.
+void limit_received_loss(const pb::Manifest& manifest, const std::vector<pb::MediaHop>& hops,
+                         pb::MediaHop& hop) {
+  constexpr Duration kMinPacketTime = 10 * kMillisecond;
+  if (!hop.has_sent() || hop.received().network_lost_count() == 0) return;
+  const TimeRange range = from_proto(hop.range());
+  const bool is_diverted = std::ranges::any_of(hops, [&](const pb::MediaHop& other) {
+    return &other != &hop && other.sent().node() == hop.sent().node() && other.ssrc() == hop.ssrc() &&
+           other.direction() == hop.direction() && range.overlaps(from_proto(other.range()));
+  });
+  const RangeSet gaps =
+      get_gap_times(manifest, hop.sent().node()) & get_talk_times(manifest).get_intersection(range);
+  const uint64_t expected_count = hop.sent().packet_count() + hop.sent().network_lost_count() +
+                                  (is_diverted ? 0 : get_total_duration(gaps) / kMinPacketTime);
+  hop.mutable_received()->set_network_lost_count(
+      std::min(hop.received().network_lost_count(),
+               expected_count - std::min(expected_count, hop.received().packet_count())));
+}
+
+// Both ends of a hop see an error, and the nodes that share one end see different ones.
+void set_icmp_errors(const StreamRecords& records, const NodeGroups& groups, pb::MediaHop& hop) {
+  struct Errors {
+    uint64_t count = 0;
+    std::set<Timestamp> times;
+  };
+  std::map<std::tuple<bool, std::string_view, std::string_view>, Errors> errors_by_capture_point;
+  for (const pb::Record* record : records) {
+    const pb::StreamRecord& stream = record->stream();
+    if (stream.icmp_error_count() == 0) continue;
+    const auto group = groups.find(record->node());
+    const std::string& node = group == groups.end() ? record->node() : *group->second.begin();
+    Errors& errors = errors_by_capture_point[{is_egress(stream), node, stream.interface()}];
+    errors.count += stream.icmp_error_count();
+    errors.times.insert(stream.icmp_times().begin(), stream.icmp_times().end());
+    if (errors.count <= hop.icmp_error_count()) continue;
+    hop.set_icmp_error_count(errors.count);
+    hop.mutable_icmp_times()->Assign(errors.times.begin(), errors.times.end());
+  }
+}
+
+pb::MediaHop make_hop(const pb::Manifest& manifest, const StreamRecords& records, const NodeGroups& groups) {
   const pb::StreamRecord& largest = std::ranges::max(records, {}, [](const pb::Record* record) {
                                       return record->stream().packet_count();
                                     })->stream();
   pb::MediaHop hop;
-  hop.set_direction(get_direction_name(largest));
   hop.set_source(largest.source());
   hop.set_destination(largest.destination());
   hop.set_ssrc(largest.ssrc());
   hop.set_codec(absl::AsciiStrToUpper(largest.codec()));
-  set_observations(manifest, records, hop);
+  set_observations(manifest, records, groups, hop);
+  set_icmp_errors(records, groups, hop);
   *hop.mutable_range() = to_proto(get_enclosing_range(get_active_times(hop)));
+  const pb::Record* first = std::ranges::min(
+      records, {}, [](const pb::Record* record) { return record->stream().range().start(); });
+  hop.set_direction(get_direction_name(groups.empty() ? largest : first->stream()));
   for (const pb::Record* record : records) {
     const pb::StreamRecord& stream = record->stream();
     if (hop.direction().empty()) hop.set_direction(get_direction_name(stream));
     if (hop.codec().empty()) hop.set_codec(absl::AsciiStrToUpper(stream.codec()));
+    if (stream.has_suppresses_silence())
+      hop.set_suppresses_silence(hop.suppresses_silence() || stream.suppresses_silence());
     if (stream.is_encrypted()) hop.set_is_encrypted(true);
     if (hop.media_type().empty()) hop.set_media_type(stream.media_type());
     if (!is_egress(stream) && !stream.sdp_address().empty()) hop.set_sdp_address(stream.sdp_address());
-    if (stream.icmp_error_count() <= hop.icmp_error_count()) continue;
-    hop.set_icmp_error_count(stream.icmp_error_count());
-    *hop.mutable_icmp_times() = stream.icmp_times();
   }
   return hop;
 }
 
-// With advertised addresses, the two ends of a hop see different IP addresses but the same ports.
-void join_translated_hops(std::vector<pb::MediaHop>& hops) {
-  const auto get_key = [](const pb::MediaHop& hop) {
-    return std::tuple(hop.ssrc(), decode_endpoint(hop.source()).port,
-                      decode_endpoint(hop.destination()).port);
-  };
-  std::map<std::tuple<uint32_t, uint16_t, uint16_t>, pb::MediaHop*> unreceived_hops;
-  for (pb::MediaHop& hop : hops) {
-    if (!hop.has_received()) unreceived_hops[get_key(hop)] = &hop;
+// A mirror port, a tunnel and a loopback interface give all packets one direction. That shows when a node
+// receives packets both from and for one host, or sends both.
+void mark_tapped_hops(std::vector<pb::MediaHop>& hops) {
+  std::set<std::tuple<bool, std::string, IpAddress>> local_hosts;
+  for (const pb::MediaHop& hop : hops) {
+    if (hop.has_sent()) local_hosts.emplace(true, hop.sent().node(), get_address(hop.source()));
+    if (hop.has_received() && !hop.received().is_tapped())
+      local_hosts.emplace(false, hop.received().node(), get_address(hop.destination()));
+  }
+  std::set<std::pair<std::string, std::string>> taps;
+  for (const pb::MediaHop& hop : hops) {
+    // A relay that sends to itself shows both directions.
+    if (hop.sent().node() == hop.received().node()) continue;
+    if (local_hosts.contains({true, hop.sent().node(), get_address(hop.destination())}))
+      taps.emplace(hop.sent().node(), hop.sent().interface());
+    if (local_hosts.contains({false, hop.received().node(), get_address(hop.source())}))
+      taps.emplace(hop.received().node(), hop.received().interface());
   }
   for (pb::MediaHop& hop : hops) {
-    pb::MediaHop* first_half = hop.has_sent() ? nullptr : unreceived_hops[get_key(hop)];
-    if (!first_half || first_half->has_received() || first_half->sent().node() == hop.received().node())
-      continue;
-    first_half->set_allocated_received(hop.release_received());
+    if (!hop.has_received() && taps.contains({hop.sent().node(), hop.sent().interface()}))
+      hop.set_allocated_received(hop.release_sent());
+    if (taps.contains({hop.received().node(), hop.received().interface()}))
+      hop.mutable_received()->set_is_tapped(true);
   }
-  std::erase_if(hops, [](const pb::MediaHop& hop) { return !hop.has_sent() && !hop.has_received(); });
+}
+
+// A relay that takes a call over can only guess which party is the caller. An address keeps its party, so the
+// earliest hop that uses the address after the answer decides.
+void keep_directions_after_handover(const pb::Manifest& manifest, std::vector<pb::MediaHop>& hops) {
+  const Timestamp answer_time = get_enclosing_range(get_talk_times(manifest)).start;
+  std::ranges::stable_sort(hops, {}, [](const pb::MediaHop& hop) { return hop.range().start(); });
+  std::map<std::string_view, bool> sends_caller_audio;
+  for (pb::MediaHop& hop : hops) {
+    if (hop.direction().empty() || hop.range().end() < answer_time) continue;
+    bool is_from_caller = hop.direction() == kCallerToCallee;
+    if (const auto source = sends_caller_audio.find(hop.source()); source != sends_caller_audio.end()) {
+      is_from_caller = source->second;
+    } else if (sends_caller_audio.contains(hop.destination())) {
+      is_from_caller = !sends_caller_audio[hop.destination()];
+    }
+    hop.set_direction(is_from_caller ? kCallerToCallee : kCalleeToCaller);
+    sends_caller_audio.try_emplace(hop.source(), is_from_caller);
+    sends_caller_audio.try_emplace(hop.destination(), !is_from_caller);
+  }
 }
 
 // Relays keep the SSRC, so hops with one SSRC have one direction, unless both parties use it.
@@ -214,13 +335,30 @@ std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest) {
     groups[{stream.source(), stream.destination(), stream.ssrc()}].push_back(&record);
   }
   std::vector<pb::MediaHop> hops;
-  for (const auto& [key, records] : groups) hops.push_back(make_hop(manifest, records));
-  join_translated_hops(hops);
+  NodeGroups node_groups;
+  for (const auto& [key, records] : groups) add_handovers(records, node_groups);
+  for (const auto& [key, records] : groups) hops.push_back(make_hop(manifest, records, node_groups));
   keep_largest_hops(hops);
+  mark_tapped_hops(hops);
+  join_translated_hops(hops);
+  if (!node_groups.empty()) keep_directions_after_handover(manifest, hops);
   infer_directions(hops);
   infer_codecs(hops);
   add_receiver_rtcp(manifest, hops);
-  return sort_hops(hops);
+  hops = sort_hops(hops);
+  for (pb::MediaHop& hop : hops) {
+    limit_transcoded_loss(hops, hop);
+    limit_received_loss(manifest, hops, hop);
+  }
+  return hops;
+}
+
+RangeSet fill_pauses(RangeSet times, Duration max_duration) {
+  const RangeSet pauses = times.get_complement(get_enclosing_range(times));
+  for (const TimeRange& pause : pauses.get_ranges()) {
+    if (pause.end - pause.start <= max_duration) times.add_range(pause);
+  }
+  return times;
 }
 
 RangeSet get_active_times(const pb::HopObservation& observation) {
@@ -228,17 +366,32 @@ RangeSet get_active_times(const pb::HopObservation& observation) {
   for (const pb::TimeRange& range : observation.ranges()) times.add_range(from_proto(range));
   // Consecutive ranges of a running stream are a packet time apart.
   constexpr Duration kMaxPacketInterval = 200 * kMillisecond;
-  const RangeSet pauses = times.get_complement(get_enclosing_range(times));
-  for (const TimeRange& pause : pauses.get_ranges()) {
-    if (pause.end - pause.start <= kMaxPacketInterval) times.add_range(pause);
-  }
-  return times;
+  return fill_pauses(std::move(times), kMaxPacketInterval);
 }
 
 RangeSet get_active_times(const pb::MediaHop& hop) {
   RangeSet times = get_active_times(hop.sent());
   times.add_ranges(get_active_times(hop.received()));
   return times;
+}
+
+bool is_input_of(const pb::MediaHop& input, const pb::MediaHop& output) {
+  if (!output.has_sent() || input.received().node() != output.sent().node() ||
+      input.direction() != output.direction() || input.media_type() != output.media_type() ||
+      &input == &output)
+    return false;
+  const bool is_converted = input.codec() != output.codec() || input.is_encrypted() != output.is_encrypted();
+  if (input.ssrc() != output.ssrc() && !is_converted && output.sent().forwarded_packet_count() == 0)
+    return false;
+  TimeRange range = get_enclosing_range(get_active_times(input.received()));
+  if (is_converted) range.end += kMaxPathDelay;
+  return range.contains(get_enclosing_range(get_active_times(output.sent())).start);
+}
+
+bool is_playable(const pb::MediaHop& hop) {
+  const auto is_codec = [&](const char* name) { return strcasecmp(hop.codec().c_str(), name) == 0; };
+  return std::ranges::any_of(std::array{"PCMU", "PCMA", "G722", "G729", "opus"}, is_codec) &&
+         (!hop.is_encrypted() || hop.has_srtp_keys());
 }
 
 double get_loss_ratio(const pb::HopObservation& observation) {

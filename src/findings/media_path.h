@@ -2,25 +2,34 @@
 
 #include <vector>
 
-#include "base/range_algebra.h"
-#include "proto/manifest.pb.h"
+#include "findings/stream_records.h"
 
 namespace callcap {
 
 inline constexpr char kCallerToCallee[] = "caller_to_callee";
 inline constexpr char kCalleeToCaller[] = "callee_to_caller";
+// Between the observations of one packet on its path, including a relay's transcoding.
+inline constexpr Duration kMaxPathDelay = 150 * kMillisecond;
 
 // Joins the RTP stream records of all nodes into hops, in the order of Manifest::media_path.
 std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest);
 
+inline const pb::HopObservation& get_first_observation(const pb::MediaHop& hop) {
+  return hop.has_sent() ? hop.sent() : hop.received();
+}
+
+// Joins the ranges of `times` that are at most `max_duration` apart.
+RangeSet fill_pauses(RangeSet times, Duration max_duration);
 RangeSet get_active_times(const pb::HopObservation& observation);
 // The times at which either end of `hop` saw the stream running.
 RangeSet get_active_times(const pb::MediaHop& hop);
 
-// True for unencrypted G.711, which can be exported as WAV.
-inline bool is_playable(const pb::MediaHop& hop) {
-  return (hop.codec() == "PCMU" || hop.codec() == "PCMA") && !hop.is_encrypted();
-}
+// True if the node that sends `output` can have made it from `input`, also by transcoding. A node that is
+// both ends of a call receives a stream only after it has sent it.
+bool is_input_of(const pb::MediaHop& input, const pb::MediaHop& output);
+
+// True if the hop can be exported as WAV.
+bool is_playable(const pb::MediaHop& hop);
 
 double get_loss_ratio(const pb::HopObservation& observation);
 

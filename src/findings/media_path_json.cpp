@@ -21,11 +21,12 @@ Json make_observation_json(const pb::MediaHop& hop, const pb::HopObservation& ob
   Json json = make_large_json_object();
   json["node"] = observation.node();
   json["interface"] = observation.interface();
+  json["is_tapped"] = observation.is_tapped();
   json["packet_count"] = observation.packet_count();
   json["network_lost_count"] = observation.network_lost_count();
   json["loss_percent"] = round_to_hundredths(100 * loss_ratio);
   json["jitter_ms"] = round_to_hundredths(to_milliseconds(observation.jitter()));
-  json["mos"] = hop.media_type().empty() ? Json(round_to_hundredths(mos)) : Json();
+  json["mos"] = hop.media_type().empty() && !hop.is_broken() ? Json(round_to_hundredths(mos)) : Json();
   return json;
 }
 
@@ -68,6 +69,8 @@ Json make_media_path_json(const pb::Manifest& manifest) {
     json["icmp_error_count"] = hop.icmp_error_count();
     json["receiver_rtcp"] = make_rtcp_json(hop.receiver_rtcp());
     json["is_broken"] = hop.is_broken();
+    json["is_not_forwarded"] = hop.is_not_forwarded();
+    json["is_encrypted"] = hop.is_encrypted();
     json["is_playable"] = is_playable(hop);
     hops.push_back(std::move(json));
   }

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "records/conversions.h"
+#include "records/gap_reason.h"
 
 namespace callcap {
 namespace {
@@ -29,7 +30,12 @@ uint64_t estimate_uncaptured_count(const pb::Manifest& manifest, const pb::Recor
 
   const pb::StreamRecord& stream = record.stream();
   const TimeRange range = from_proto(stream.range());
-  const RangeSet gaps = RangeSet(range) & get_gap_times(manifest, record.node());
+  RangeSet gaps = RangeSet(range) & get_gap_times(manifest, record.node());
+  // A record ends where its stream is withheld, so such a gap in its active times is another stream's.
+  const auto may_hide_packets = [&](const pb::ManifestGap& gap) {
+    return gap.node() == record.node() && !has_reason(gap, GapReason::kAmbiguous);
+  };
+  if (std::ranges::none_of(manifest.gaps(), may_hide_packets)) gaps.remove_ranges(get_active_times(stream));
   const Duration gap_duration = get_total_duration(gaps);
   if (gap_duration == 0) return 0;
   const double mean_rate = static_cast<double>(stream.packet_count() + stream.lost_packet_count()) /
@@ -38,15 +44,129 @@ uint64_t estimate_uncaptured_count(const pb::Manifest& manifest, const pb::Recor
          gaps.get_ranges().size() * kBoundaryPacketCount;
 }
 
-}  // namespace
-
-RangeSet get_gap_times(const pb::Manifest& manifest, std::string_view node) {
-  RangeSet times;
-  for (const pb::ManifestGap& gap : manifest.gaps()) {
-    if (gap.node() == node) times.add_range(from_proto(gap.range()));
-  }
-  return times;
+// True if `other` can hold the sequence numbers that `record` lacks, because its sender or route changed for
+// a time.
+bool is_same_sequence(const pb::Record& record, const pb::Record& other) {
+  const pb::StreamRecord& left = record.stream();
+  const pb::StreamRecord& right = other.stream();
+  return &record != &other && left.ssrc() == right.ssrc() && right.protocol() == "rtp" &&
+         (record.node() == other.node() || is_handover(record, other)) &&
+         left.direction() == right.direction() &&
+         (left.source() == right.source() || left.destination() == right.destination() ||
+          (left.direction() != 0 && left.sender() == right.sender()));
 }
+
+// Counts the packets of other records that fill `interruption`, also if they arrive just after it.
+int64_t count_packets_within(const pb::Manifest& manifest, const pb::Record& record,
+                             const pb::StreamRecord::Interruption& interruption) {
+  constexpr Duration kMaxReorderingDelay = 100 * kMillisecond;
+  int64_t count = 0;
+  for (const pb::Record& other : manifest.streams()) {
+    TimeRange range = from_proto(interruption.range());
+    if (other.stream().packet_count() <= interruption.skipped_count()) range.end += kMaxReorderingDelay;
+    if (is_same_sequence(record, other) && range.contains(other.stream().range().start()))
+      count += other.stream().packet_count();
+  }
+  return count;
+}
+
+// Returns the sequence numbers that the interruptions of `record` skip although no audio was lost.
+int64_t count_harmless_skips(const pb::Manifest& manifest, const pb::Record& record) {
+  // A sender follows an answer or a hold within this time.
+  constexpr Duration kReactionTime = kSecond;
+  const pb::StreamRecord& stream = record.stream();
+  if (stream.interruptions().empty()) return 0;
+  RangeSet expected_times = get_talk_times(manifest);
+  for (const pb::Record& other : manifest.streams()) {
+    if (is_same_sequence(record, other)) expected_times.remove_ranges(get_active_times(other.stream()));
+  }
+  const Duration packet_time = std::clamp<Duration>(
+      get_total_duration(get_active_times(stream)) / stream.packet_count(), 1, 20 * kMillisecond);
+  int64_t count = 0;
+  for (const pb::StreamRecord::Interruption& interruption : stream.interruptions()) {
+    const TimeRange range = from_proto(interruption.range());
+    const Duration duration = range.end - range.start;
+    const Duration excused = get_total_duration(expected_times.get_complement(range));
+    const int64_t skipped_count = interruption.skipped_count();
+    // The sender cannot have sent that many packets in this time.
+    const bool is_renumbering = skipped_count > 2 * duration / packet_time + 2;
+    if (is_renumbering || (excused > packet_time && duration - excused < kReactionTime)) {
+      count += skipped_count;
+    } else {
+      count += std::clamp(count_packets_within(manifest, record, interruption),
+                          skipped_count * excused / std::max<Duration>(duration, 1), skipped_count);
+    }
+  }
+  return count;
+}
+
+// Packets with an unrelated timestamp or another port form a stream of their own, and leave holes in the
+// original.
+int64_t count_separated_packets(const pb::Manifest& manifest, const pb::Record& record) {
+  const pb::StreamRecord& stream = record.stream();
+  int64_t count = 0;
+  for (const pb::Record& other_record : manifest.streams()) {
+    const pb::StreamRecord& other = other_record.stream();
+    if (other_record.node() != record.node() || !is_same_sequence(record, other_record) ||
+        other.interface() != stream.interface())
+      continue;
+    const RangeSet times = get_active_times(other);
+    count += other.packet_count() * get_total_duration(times & get_active_times(stream)) /
+             std::max<Duration>(1, get_total_duration(times));
+  }
+  return count;
+}
+
+// Two nodes do not share a capture path.
+bool is_lossy_on_another_node(const pb::Manifest& manifest, const pb::Record& record) {
+  return std::ranges::any_of(manifest.streams(), [&](const pb::Record& other) {
+    return other.node() != record.node() && other.stream().ssrc() == record.stream().ssrc() &&
+           2 * other.stream().lost_packet_count() > record.stream().lost_packet_count();
+  });
+}
+
+// A receiver can count the packets of a stream that restarts with the same SSRC as duplicates, which cancel
+// its losses.
+bool may_have_restarted(const pb::Manifest& manifest, const pb::Record& record) {
+  constexpr Duration kMaxClockError = 200 * kMillisecond;
+  const pb::StreamRecord& stream = record.stream();
+  return std::ranges::any_of(manifest.streams(), [&](const pb::Record& other) {
+    const pb::StreamRecord& earlier = other.stream();
+    return other.node() != record.node() && earlier.protocol() == "rtp" && earlier.ssrc() == stream.ssrc() &&
+           earlier.destination() == stream.destination() &&
+           earlier.range().start() < stream.range().start() - kMaxClockError &&
+           earlier.range().end() < stream.range().start() + kMaxClockError;
+  });
+}
+
+// Returns the share of `lost_count` that the receiver's RTCP does not refute. The rest is missing only in the
+// capture, as when a mirror port drops packets.
+double get_confirmed_share(const pb::Manifest& manifest, const pb::StreamRecord& stream, int64_t lost_count) {
+  const pb::RtcpSummary* report = nullptr;
+  for (const pb::Record& record : manifest.streams()) {
+    const pb::RtcpSummary& rtcp = record.stream().rtcp();
+    if (rtcp.reported_ssrc() == stream.ssrc() && rtcp.reception_time() < record.stream().range().end() &&
+        is_rtcp_between(record.stream(), stream.destination(), stream.source()) &&
+        rtcp.reception_time() > (report ? report->reception_time() : stream.range().start())) {
+      report = &rtcp;
+    }
+  }
+  if (!report) return 1;
+  int64_t later_count = 0;
+  for (const pb::StreamRecord::Interruption& interruption : stream.interruptions()) {
+    if (interruption.range().end() > report->reception_time() - kSecond / 2)
+      later_count += interruption.skipped_count();
+  }
+  const RangeSet active_times = get_active_times(stream);
+  const double covered_share =
+      static_cast<double>(get_total_duration(active_times.get_intersection({0, report->reception_time()}))) /
+      std::max<Duration>(1, get_total_duration(active_times));
+  if (covered_share < 0.5) return 1;
+  const double share = (std::max(0, report->cumulative_lost()) / covered_share + later_count) / lost_count;
+  return share < 0.25 ? share : 1;
+}
+
+}  // namespace
 
 double estimate_mos(std::string_view codec, double loss_ratio, Duration jitter) {
   const CodecRating& rating = *std::ranges::find_if(kCodecRatings, [&](const CodecRating& candidate) {
@@ -67,10 +187,19 @@ StreamQuality get_stream_quality(const pb::Manifest& manifest, const pb::Record&
   StreamQuality quality;
   if (statistics.protocol() != "rtp" || statistics.packet_count() == 0) return quality;
   const uint64_t missing_count = statistics.lost_packet_count();
-  quality.network_lost_count =
-      missing_count - std::min(missing_count, estimate_uncaptured_count(manifest, stream));
+  const int64_t lost_count =
+      missing_count == 0
+          ? 0
+          : static_cast<int64_t>(missing_count - estimate_uncaptured_count(manifest, stream)) -
+                count_harmless_skips(manifest, stream) - count_separated_packets(manifest, stream);
+  if (lost_count > 0) {
+    const double share = is_lossy_on_another_node(manifest, stream) || may_have_restarted(manifest, stream)
+                             ? 1
+                             : get_confirmed_share(manifest, statistics, lost_count);
+    quality.network_lost_count = std::llround(lost_count * share);
+  }
   quality.loss_ratio = static_cast<double>(quality.network_lost_count) /
-                       static_cast<double>(statistics.packet_count() + missing_count);
+                       static_cast<double>(statistics.packet_count() + quality.network_lost_count);
   quality.jitter = statistics.jitter();
   quality.mos = estimate_mos(statistics.codec(), quality.loss_ratio, quality.jitter);
   return quality;

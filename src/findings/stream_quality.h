@@ -2,13 +2,13 @@
 
 #include <optional>
 
-#include "base/range_algebra.h"
-#include "proto/manifest.pb.h"
+#include "findings/stream_records.h"
 
 namespace callcap {
 
 struct StreamQuality {
-  // Missing sequence numbers that no capture gap on the stream's node can explain.
+  // Missing sequence numbers that neither the capture, a change of route nor the sender's numbering can
+  // explain.
   uint64_t network_lost_count = 0;
   double loss_ratio = 0;  // network_lost_count over expected packets, from 0 to 1.
   Duration jitter = 0;
@@ -21,7 +21,5 @@ StreamQuality get_stream_quality(const pb::Manifest& manifest, const pb::Record&
 // Estimates listening quality with the E-model (ITU-T G.107). Network delay is not observable, so only the
 // jitter buffer's delay counts. An unknown codec is rated as G.711.
 double estimate_mos(std::string_view codec, double loss_ratio, Duration jitter);
-
-RangeSet get_gap_times(const pb::Manifest& manifest, std::string_view node);
 
 }  // namespace callcap

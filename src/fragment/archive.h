@@ -11,19 +11,64 @@
 // Checkpoint serialization. A class lists its fields once, for both directions, in a member function
 // `void serialize(auto& archive) { archive(field, ...); }`. Trivially copyable types without that function
 // are copied as bytes, so they must have neither padding nor pointers.
+//
+// Within one format version, a field list or a copied struct may only gain fields at its end. A reader leaves
+// the fields that its input lacks unchanged, and fails if the input has more fields or other field types.
 namespace callcap {
+namespace archive_schema {
+
+template <typename T, typename Archive>
+concept HasFieldList = requires(T& object, Archive& archive) { object.serialize(archive); };
+
+// Equal for types that have the same encoding at their outermost level.
+template <typename T, typename Archive>
+constexpr uint8_t get_type_code() {
+  if (HasFieldList<T, Archive>) return 1;
+  if (std::is_scalar_v<T>) return (std::is_floating_point_v<T> ? 32 : 64) + sizeof(T) % 32;
+  if (std::is_trivially_copyable_v<T>) return 2;
+  return std::is_same_v<T, std::string> ? 3 : 4;
+}
+
+// Element N is a hash of the type codes of the first N fields.
+template <typename Archive, typename... Fields>
+inline constexpr auto kTypeHashes = [] {
+  static_assert(sizeof...(Fields) <= UINT8_MAX);
+  uint8_t hash = 0;
+  return std::array<uint8_t, sizeof...(Fields) + 1>{
+      hash, (hash = static_cast<uint8_t>(hash * 37 + get_type_code<Fields, Archive>()))...};
+}();
+
+struct FieldListHeader {
+  uint8_t field_count = 0;
+  uint8_t type_hash = 0;
+};
+
+}  // namespace archive_schema
 
 class ArchiveWriter {
  public:
   explicit ArchiveWriter(Bytes& output) : writer_(output) {}
 
+  // Inside a serialize function, `values` are a field list. Elsewhere they have no header.
   void operator()(const auto&... values) {
+    depth_ > 0 ? serialize_fields(values...) : write_values(values...);
+  }
+
+  // Writes a field list.
+  template <typename... Fields>
+  void serialize_fields(const Fields&... fields) {
+    write_fixed(archive_schema::FieldListHeader{
+        sizeof...(Fields), archive_schema::kTypeHashes<ArchiveWriter, Fields...>.back()});
+    write_values(fields...);
+  }
+
+ private:
+  void write_values(const auto&... values) {
     ++depth_;
     (write_value(values), ...);
     if (--depth_ == 0) flush_buffer();
   }
 
- private:
   // Appending each small field to the output separately costs several times more than copying it here.
   template <typename T>
   void write_fixed(const T& value) {
@@ -52,10 +97,11 @@ class ArchiveWriter {
 
   template <typename T>
   void write_value(const T& value) {
-    if constexpr (requires(T& object) { object.serialize(*this); }) {
+    if constexpr (archive_schema::HasFieldList<T, ArchiveWriter>) {
       const_cast<T&>(value).serialize(*this);
     } else if constexpr (std::is_trivially_copyable_v<T>) {
       static_assert(std::has_unique_object_representations_v<T> || std::is_floating_point_v<T>);
+      if constexpr (!std::is_scalar_v<T>) write_size(sizeof(T));
       write_fixed(value);
     } else if constexpr (std::is_same_v<T, std::string>) {
       write_size(value.size());
@@ -67,7 +113,7 @@ class ArchiveWriter {
   }
   template <typename Key, typename Value>
   void write_value(const std::pair<Key, Value>& entry) {
-    (*this)(entry.first, entry.second);
+    write_values(entry.first, entry.second);
   }
 
   static constexpr size_t kBufferSize = 1024;
@@ -78,22 +124,44 @@ class ArchiveWriter {
   int depth_ = 0;
 };
 
-// Reads into default-constructed objects. After an error, has_failed() is true and every value is zero.
+// Reads into default-constructed objects. After an error, has_failed() is true and the objects are invalid.
 class ArchiveReader {
  public:
   explicit ArchiveReader(ByteView input) : reader_(input) {}
 
-  void operator()(auto&... values) { (read_value(values), ...); }
+  void operator()(auto&... values) {
+    depth_ > 0 ? serialize_fields(values...) : read_values(SIZE_MAX, values...);
+  }
+
+  template <typename... Fields>
+  void serialize_fields(Fields&... fields) {
+    const auto [field_count, type_hash] = reader_.read_fixed<archive_schema::FieldListHeader>();
+    const auto& type_hashes = archive_schema::kTypeHashes<ArchiveReader, Fields...>;
+    if (field_count > sizeof...(Fields) || type_hash != type_hashes[field_count]) return reader_.set_failed();
+    read_values(field_count, fields...);
+  }
+
   bool has_failed() const { return reader_.has_failed(); }
   bool is_at_end() const { return reader_.get_remaining().empty(); }
 
  private:
+  // Reads at most the first `count` of `values`.
+  void read_values(size_t count, auto&... values) {
+    ++depth_;
+    [[maybe_unused]] size_t index = 0;
+    ((index++ < count ? read_value(values) : void()), ...);
+    --depth_;
+  }
+
   template <typename T>
   void read_value(T& value) {
-    if constexpr (requires { value.serialize(*this); }) {
+    if constexpr (archive_schema::HasFieldList<T, ArchiveReader>) {
       value.serialize(*this);
-    } else if constexpr (std::is_trivially_copyable_v<T>) {
+    } else if constexpr (std::is_scalar_v<T>) {
       value = reader_.read_fixed<T>();
+    } else if constexpr (std::is_trivially_copyable_v<T>) {
+      std::ranges::copy(reader_.read_bytes(reader_.read_varint(sizeof(T))),
+                        reinterpret_cast<uint8_t*>(&value));
     } else if constexpr (std::is_same_v<T, std::string>) {
       value = as_text(reader_.read_sized_bytes());
     } else if constexpr (requires { typename T::mapped_type; }) {
@@ -109,6 +177,7 @@ class ArchiveReader {
   }
 
   ByteReader reader_;
+  int depth_ = 0;
 };
 
 }  // namespace callcap

@@ -17,8 +17,15 @@ inline constexpr Duration kSliceDuration = 5 * kSecond;
 
 inline constexpr int64_t get_slice(Timestamp time) { return time / kSliceDuration; }
 inline constexpr Timestamp get_slice_start(int64_t slice) { return slice * kSliceDuration; }
+inline TimeRange get_slice_range(int64_t slice) {
+  return {get_slice_start(slice), get_slice_start(slice + 1)};
+}
 
 inline constexpr size_t kMaxPayloadSize = size_t{1} << 24;
+
+// Exceeds the key of every whole media track. Each further call with the same LegId adds it to the key of its
+// part.
+inline constexpr uint32_t kTrackKeysPerCall = 1 << 26;
 
 // The parts of one observation that differ from its track's header template.
 struct PacketRecord {

@@ -2,16 +2,43 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "fragment/fragment.h"
 #include "index/search_terms.h"
 #include "manifest/kept_call.h"
 #include "manifest/manifest.h"
+#include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
+#include "manifest/withheld_packets.h"
 #include "records/conversions.h"
+#include "records/inherited_media.h"
 #include "records/links.h"
 
 namespace callcap {
 namespace {
+
+// Far above the difference between the clocks of two nodes.
+constexpr Duration kMaxClockLead = 10 * kSecond;
+
+// The timeline in which the call started.
+uint32_t get_timeline(const Call& call) {
+  std::optional<uint32_t> timeline;
+  uint32_t last_timeline = 0;  // The records that the index writes have none.
+  for (const CallLeg& leg : call.legs) {
+    for (const pb::Record* record : leg.records) {
+      last_timeline = std::max(last_timeline, record->timeline());
+      if (record->has_leg_state() || record->has_shed())
+        timeline = std::min(record->timeline(), timeline.value_or(record->timeline()));
+    }
+  }
+  return timeline.value_or(last_timeline);
+}
+
+// A call in the future is from before a step back of cluster time, so all its timeouts have passed.
+Timestamp get_evaluation_time(const Call& call, Timestamp now) {
+  return call.get_start() > now + kMaxClockLead ? kMaxTimestamp : now;
+}
 
 std::vector<const pb::Record*> parse_records(const RowSet& legs, google::protobuf::Arena& arena) {
   std::vector<const pb::Record*> records;
@@ -24,6 +51,8 @@ std::vector<const pb::Record*> parse_records(const RowSet& legs, google::protobu
       records.push_back(record);
     }
   }
+  for (pb::Record& fragment : make_claimed_fragments(records))
+    records.push_back(&(*google::protobuf::Arena::CreateMessage<pb::Record>(&arena) = std::move(fragment)));
   return records;
 }
 
@@ -53,7 +82,8 @@ std::set<std::string> list_coverage_keys(const Call& call, const std::set<std::s
       last_time = std::max({last_time, record->time(), get_slice_start(record->fragment().slice() + 1)});
     }
   }
-  const int64_t last_day = std::min(now, last_time + kInactivityTimeout + kTailDuration) / kDay;
+  const int64_t last_day =
+      std::min(get_evaluation_time(call, now), last_time + kInactivityTimeout + kTailDuration) / kDay;
   std::set<std::string> keys;
   for (int64_t day = (call.get_start() - kInactivityTimeout) / kDay; day <= last_day; ++day) {
     for (const std::string& node : nodes) keys.insert(make_coverage_key(day, node));
@@ -61,16 +91,18 @@ std::set<std::string> list_coverage_keys(const Call& call, const std::set<std::s
   return keys;
 }
 
-bool is_ready_to_seal(const Call& call, const CallEnd& end, const CoverageSnapshot& coverage) {
+bool is_ready_to_seal(const Call& call, const CallEnd& end, const CoverageSnapshot& coverage,
+                      const CoverageTable& table) {
   if (call.find_refusal()) return false;
   // Coverage that is missing on unsettled replicas may be missing only because the index was down.
-  if (coverage.time >= end.earliest_time + kSealTimeout &&
+  if (get_evaluation_time(call, coverage.time) >= end.earliest_time + kSealTimeout &&
       !(call.get_shards() & ~coverage.rows.settled_shards))
     return true;
-  return is_published_until(coverage.table, call.get_nodes(), call.get_shards(), end.time + kTailDuration);
+  return is_published_until(table, call.get_nodes(), call.get_shards(), end.time + kTailDuration);
 }
 
-pb::Record make_seal_record(const CallLeg& leg, const pb::Manifest& manifest) {
+pb::Record make_seal_record(const CallLeg& leg, const EvaluatedCall& call) {
+  const pb::Manifest& manifest = call.manifest;
   pb::Record record = make_record(leg.id, "", leg.start);
   Timestamp last_start = leg.start;
   for (const pb::Record* other : leg.records) {
@@ -82,6 +114,7 @@ pb::Record make_seal_record(const CallLeg& leg, const pb::Manifest& manifest) {
   seal.set_sealed_at(manifest.sealed_at());
   seal.set_last_start_offset(last_start - record.time());
   seal.set_is_shed(manifest.state() == pb::Manifest::NOT_CAPTURED);
+  seal.set_awaits_keep(call.awaits_keep());
   if (leg.parent) {
     *seal.mutable_parent() = to_proto(*leg.parent);
   } else {
@@ -90,28 +123,159 @@ pb::Record make_seal_record(const CallLeg& leg, const pb::Manifest& manifest) {
   return record;
 }
 
-std::vector<pb::Row> list_required_writes(const RowSet& legs, const Call& call,
-                                          const pb::Manifest& manifest) {
+// Returns, by row, the counterparts of the links between legs of `call` that are in only one of their rows.
+// With them, a lookup reaches all legs from any one.
+std::map<LegId, std::string> make_missing_links(const Call& call) {
+  std::map<LegId, const CallLeg*> legs;
+  for (const CallLeg& leg : call.legs) legs.emplace(leg.id, &leg);
+  std::map<std::pair<LegId, LegId>, const pb::Record*> links;
+  for (const pb::Record* record : call.get_records(pb::Record::kLink)) {
+    const LegId other = from_proto(record->link().other());
+    if (may_join_legs(record->link()) && legs.contains(other))
+      links.try_emplace({from_proto(record->leg()), other}, record);
+  }
+  std::map<LegId, std::string> missing_links;
+  for (const auto& [ids, record] : links) {
+    if (links.contains({ids.second, ids.first})) continue;
+    pb::Record counterpart = *record;
+    pb::LinkRecord& link = *counterpart.mutable_link();
+    *link.mutable_other() = record->leg();
+    if (link.relation() != pb::LinkRecord::RELATED) {
+      link.set_relation(link.relation() == pb::LinkRecord::PARENT ? pb::LinkRecord::CHILD
+                                                                  : pb::LinkRecord::PARENT);
+      link.set_other_call_id(legs.at(ids.first)->call_id);
+    }
+    append_record(missing_links[ids.second], std::move(counterpart));
+  }
+  return missing_links;
+}
+
+std::vector<pb::Row> list_required_writes(const RowSet& legs, const Call& call, const EvaluatedCall& result) {
+  std::map<LegId, std::string> missing_links = make_missing_links(call);
   std::vector<pb::Row> writes;
   for (const CallLeg& leg : call.legs) {
-    pb::Row row = manifest.state() == pb::Manifest::NOT_YET_SEALED
-                      ? make_row(make_leg_key(leg.id), "")
-                      : make_record_row(make_seal_record(leg, manifest));
+    pb::Row row = make_row(make_leg_key(leg.id), missing_links[leg.id]);
+    if (result.is_final()) append_record(*row.mutable_values(), make_seal_record(leg, result));
+    // A dump must not depend on the row of a withheld stream, which the deletion of another call can erase.
+    for (const pb::Record* record : leg.records) {
+      if (record->fragment().has_withheld_stream()) append_record(*row.mutable_values(), *record);
+    }
     const MergedRow& merged = legs.rows.at(row.key());
-    row.set_values(subtract_values(row.values(), merged.values) + merged.unreplicated_values);
+    row.set_values(subtract_values(merge_values(row.key(), row.values()), merged.values) +
+                   merged.unreplicated_values);
     if (!row.values().empty()) writes.push_back(std::move(row));
   }
   return writes;
 }
 
+void require_coverage(const Call& call, const std::set<std::string>& nodes, const CoverageSnapshot& coverage,
+                      CallEvaluation& evaluation) {
+  std::set<std::string> keys = list_coverage_keys(call, nodes, coverage.time);
+  evaluation.needs_coverage |=
+      std::ranges::any_of(keys, [&](const std::string& key) { return !coverage.keys.contains(key); });
+  evaluation.coverage_keys.merge(keys);
+}
+
+// Lets the nodes that have lost the state of a call postpone its seal while it continues, or start the seal's
+// timeout if its media had stopped when they returned.
+void adjust_open_end(const Call& call, const CoverageSnapshot& coverage, CallEnd& end,
+                     CallEvaluation& evaluation) {
+  const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
+  const std::map<std::string, Timestamp> restarts = find_restarted_media_nodes(call, end, table);
+  std::set<std::string> names;
+  for (const auto& nodes : {restarts, find_state_losses(call, table)}) {
+    for (const auto& [node, time] : nodes) names.insert(make_inherited_media_name(node));
+  }
+  if (names.empty()) return;
+  require_coverage(call, names, coverage, evaluation);
+  const InheritedMedia& media = coverage.timelines.get_inherited_media();
+  const auto has_media = [&](const auto& restart) { return has_inherited_media(call, restart.first, media); };
+  if (!restarts.empty() && std::ranges::none_of(restarts, has_media))
+    end.earliest_time =
+        std::min(end.earliest_time, std::ranges::min(std::views::values(restarts)) - kMediaTrailDuration);
+  CallEnd advanced = end;
+  const Timestamp progress = find_last_progress(call, end, table, media);
+  advanced.time = std::max(end.time, progress);
+  advanced.earliest_time = std::max(end.earliest_time, progress);
+  if (!is_ready_to_seal(call, advanced, coverage, table)) end = std::move(advanced);
+}
+
+// Finds the end, and requires the coverage of all sniffers if any may have replaced a node of the call.
+CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEvaluation& evaluation) {
+  const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
+  CallEnd end = find_call_end(call, table);
+  if (end.is_open && find_seal_time(call) == 0) adjust_open_end(call, coverage, end, evaluation);
+  const bool has_gap_list = find_seal_time(call) != 0 || is_ready_to_seal(call, end, coverage, table);
+  if ((has_gap_list && !find_owner_outages(call, end, table).is_empty()) ||
+      !find_bypass_times(call, end, table).is_empty()) {
+    const auto nodes = std::views::keys(table);
+    require_coverage(call, {nodes.begin(), nodes.end()}, coverage, evaluation);
+  }
+  return end;
+}
+
 void complete_evaluation(const RowSet& legs, const Call& call, const CoverageSnapshot& coverage,
-                         EvaluatedCall& result) {
-  result.end = find_call_end(call, coverage.table);
+                         ManifestScope scope, EvaluatedCall& result) {
+  const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   const Timestamp sealed_at = find_seal_time(call);
-  result.is_newly_sealed = sealed_at == 0 && is_ready_to_seal(call, result.end, coverage);
-  result.manifest =
-      build_manifest(call, result.end, coverage.table, result.is_newly_sealed ? coverage.time : sealed_at);
-  result.required_writes = list_required_writes(legs, call, result.manifest);
+  result.is_newly_sealed = sealed_at == 0 && is_ready_to_seal(call, result.end, coverage, table);
+  if (scope == ManifestScope::kFinalCalls && sealed_at == 0 && !result.is_newly_sealed &&
+      !call.find_refusal()) {
+    result.manifest.set_state(pb::Manifest::NOT_YET_SEALED);
+  } else {
+    result.manifest =
+        build_manifest(call, result.end, table, result.is_newly_sealed ? coverage.time : sealed_at);
+    for (pb::WithheldRange& range : list_withheld_ranges(call))
+      *result.manifest.add_withheld_ranges() = std::move(range);
+  }
+  result.required_writes = list_required_writes(legs, call, result);
+}
+
+// If no remaining record has the INVITE, the root leg can start long after its first packets.
+Timestamp find_retention_start(const Call& call) {
+  Timestamp start = call.get_root().start;
+  for (const pb::Record* record : call.get_root().records) {
+    if (record->has_fragment()) start = std::min(start, get_slice_start(record->fragment().slice() + 1));
+  }
+  return start;
+}
+
+// False for what nodes still publish about an expired call: gaps, events, and SIP that changes no state.
+bool has_call_evidence(const Call& call) {
+  return call.legs.size() > 1 || std::ranges::any_of(call.get_root().records, [](const pb::Record* record) {
+           if (record->has_fragment()) return record->fragment().has_last_media_offset();
+           return !record->has_gap() && !record->has_event();
+         });
+}
+
+// Returns the result for a row that gives no call, if a lookup must not just omit it.
+std::optional<EvaluatedCall> evaluate_row(const RowSet& legs, const std::string& key, const MergedRow& row) {
+  const LegId leg = parse_leg_key(key);
+  Status status = check_leg_row(legs, leg);
+  if (status.ok() && select_records(row.unreplicated_values, {pb::Record::kDeletion}).empty())
+    return std::nullopt;
+  EvaluatedCall result{
+      .status = std::move(status), .legs = {{leg, {0, kMaxTimestamp}}}, .shards = get_leg_shard(leg)};
+  result.is_deleted = result.status.ok();
+  if (result.is_deleted) result.required_writes = {make_row(key, row.unreplicated_values)};
+  return result;
+}
+
+void finish_deletion(const Call& call, EvaluatedCall& result) {
+  result.is_deleted = true;
+  if (call.get_start() >= call.deletion_end) return;
+  for (pb::Record& record : make_tombstones(result.legs, call.get_start(), call.deletion_end))
+    result.required_writes.push_back(make_record_row(std::move(record)));
+}
+
+void list_unkept_records(const Call& call, EvaluatedCall& result) {
+  const std::set<const pb::Record*> unkept_fragments = find_unkept_fragments(call);
+  for (const CallLeg& leg : call.legs) {
+    result.has_unkept_leg |= std::ranges::none_of(leg.records, &pb::Record::has_keep);
+    for (const pb::Record* record : leg.records) {
+      if (unkept_fragments.contains(record)) result.unkept_fragments.push_back(*record);
+    }
+  }
 }
 
 std::string truncate_coverage(const std::string& key, std::string_view values, Timestamp end) {
@@ -146,34 +310,37 @@ std::vector<pb::Row> CoverageSnapshot::get_unreplicated_rows(Timestamp end) cons
   return result;
 }
 
-CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& coverage, Duration retention) {
+CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& coverage,
+                              Timestamp retention_horizon, ManifestScope scope) {
   CallEvaluation evaluation;
   for (const auto& [key, row] : legs.rows) {
-    const LegId leg = parse_leg_key(key);
-    if (Status status = check_leg_row(legs, leg); !status.ok()) {
-      evaluation.calls.push_back({.status = std::move(status), .legs = {{leg, {0, kMaxTimestamp}}}});
-    }
+    if (auto result = evaluate_row(legs, key, row)) evaluation.calls.push_back(*std::move(result));
   }
   google::protobuf::Arena arena;
   for (Call& call : assemble_calls(parse_records(legs, arena))) {
     EvaluatedCall result{
         .status = check_call_rows(legs, call), .nodes = call.get_nodes(), .shards = call.get_shards()};
-    const bool is_expired = call.get_root().start < coverage.time - retention;
-    if ((is_expired && call.get_records(pb::Record::kKeep).empty()) || result.nodes.empty()) continue;
+    const bool is_expired = find_retention_start(call) < std::max(retention_horizon, legs.retention_horizon);
+    const bool is_kept = !call.get_records(pb::Record::kKeep).empty();
+    if ((is_expired && !is_kept) || result.nodes.empty() || !has_call_evidence(call)) continue;
+    if (is_kept) list_unkept_records(call, result);
     if (is_expired) expire_unkept_fragments(call, arena);
-    for (const CallLeg& leg : call.legs) result.legs.push_back({leg.id, leg.scope});
-    if (result.status.ok()) {
-      std::set<std::string> keys = list_coverage_keys(call, result.nodes, coverage.time);
-      evaluation.needs_coverage |=
-          !(result.shards & coverage.shards) ||
-          std::ranges::any_of(keys, [&](const std::string& key) { return !coverage.keys.contains(key); });
-      evaluation.coverage_keys.merge(keys);
+    for (const CallLeg& leg : call.legs) result.legs.push_back({leg.id, leg.scope, leg.start, leg.parent});
+    if (result.status.ok() && call.deletion_end != 0) {
+      finish_deletion(call, result);
+    } else if (result.status.ok()) {
+      require_coverage(call, result.nodes, coverage, evaluation);
+      // Past retention, a replica has only the coverage that its own kept legs need.
+      const bool lacks_kept_coverage = is_expired && (result.shards & ~coverage.shards);
+      evaluation.needs_coverage |= !(result.shards & coverage.shards) || lacks_kept_coverage;
       evaluation.coverage_shards |= result.shards;
-      if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, result);
+      if (!evaluation.needs_coverage) result.end = evaluate_end(call, coverage, evaluation);
+      if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, scope, result);
       // A seal on the timeout needs the state of the replicas of all the call's shards.
-      evaluation.needs_coverage |= !result.is_final() &&
-                                   coverage.time >= result.end.earliest_time + kSealTimeout &&
-                                   (result.shards & ~coverage.requested_shards);
+      evaluation.needs_coverage |=
+          !result.is_final() &&
+          get_evaluation_time(call, coverage.time) >= result.end.earliest_time + kSealTimeout &&
+          (result.shards & ~coverage.requested_shards);
     }
     evaluation.calls.push_back(std::move(result));
   }
@@ -194,22 +361,33 @@ std::set<std::string> predict_coverage_keys(const RowSet& legs, Timestamp now) {
   return keys;
 }
 
-CoverageTable make_coverage_table(const RowSet& coverage_rows, const ClusterView& view) {
-  CoverageTable table;
+CoverageTimelines::CoverageTimelines(const RowSet& coverage_rows, const ClusterView& view) {
   for (const pb::NodeInfo& node : view.get_nodes()) {
-    if (node.is_sniffer()) table[node.name()].membership = get_membership(node);
+    if (node.is_sniffer()) empty_table_[node.name()].membership = get_membership(node);
   }
   for (const auto& [key, row] : coverage_rows.rows) {
     for (const std::string_view value : split_values(row.values)) {
       auto entry = parse_message<pb::Coverage>(value);
-      std::vector<pb::Coverage>& entries = table[entry.node()].entries;
-      entries.push_back(std::move(entry));
+      if (entry.range().start() >= entry.range().end()) continue;
+      if (key.ends_with(kInheritedMediaSuffix)) {
+        for (const pb::Loss& loss : entry.losses())
+          inherited_media_[{entry.node(), loss.binding_key()}].add_range(from_proto(loss.range()));
+        continue;
+      }
+      CoverageTable& table = tables_.try_emplace(entry.timeline(), empty_table_).first->second;
+      add_coverage_entry(table, std::move(entry));
     }
   }
-  for (auto& [node, history] : table) {
-    if (history.entries.size() > 1) history.entries = merge_coverage(history.entries);
+  for (auto& [timeline, table] : tables_) {
+    for (auto& [node, history] : table) {
+      if (history.entries.size() > 1) history.entries = merge_coverage(history.entries);
+    }
   }
-  return table;
+}
+
+const CoverageTable& CoverageTimelines::get_table(uint32_t timeline) const {
+  const auto table = tables_.find(timeline);
+  return table == tables_.end() ? empty_table_ : table->second;
 }
 
 }  // namespace callcap

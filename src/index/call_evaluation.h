@@ -1,10 +1,26 @@
 #pragma once
 
 #include "index/quorum_client.h"
-#include "manifest/call_end.h"
+#include "index/tombstones.h"
+#include "manifest/lost_state.h"
 
 // The pure part of a lookup: from rows to manifests, and to the writes that make them final.
 namespace callcap {
+
+// The coverage of all sniffers, separately for each timeline of cluster time.
+class CoverageTimelines {
+ public:
+  CoverageTimelines() = default;
+  CoverageTimelines(const RowSet& coverage_rows, const ClusterView& view);
+
+  const CoverageTable& get_table(uint32_t timeline) const;
+  const InheritedMedia& get_inherited_media() const { return inherited_media_; }
+
+ private:
+  CoverageTable empty_table_;  // Has the membership of each node.
+  std::map<uint32_t, CoverageTable> tables_;
+  InheritedMedia inherited_media_;
+};
 
 // Coverage is published after the records that it covers are on a quorum. It therefore holds for rows that
 // are read after it, and only for those.
@@ -14,16 +30,11 @@ struct CoverageSnapshot {
   ShardMask requested_shards = 0;
   ShardMask shards = 0;  // Those whose quorum was read.
 
-  CoverageTable table;
+  CoverageTimelines timelines;
   RowSet rows;
 
   // Returns the values to write back for the rows in which the replicas differ before `end`.
   std::vector<pb::Row> get_unreplicated_rows(Timestamp end) const;
-};
-
-struct LegScope {
-  LegId id;
-  TimeRange scope;
 };
 
 struct EvaluatedCall {
@@ -36,7 +47,13 @@ struct EvaluatedCall {
   bool is_newly_sealed = false;
   // Seal records and unreplicated records. They must be on a quorum before `manifest` is given to a client.
   std::vector<pb::Row> required_writes;
+  // It has no `manifest`, and may be reported as absent once `required_writes` are on a quorum.
+  bool is_deleted = false;
+  // What a kept call has received since it was kept.
+  std::vector<pb::Record> unkept_fragments;
+  bool has_unkept_leg = false;
 
+  bool awaits_keep() const { return is_final() && (has_unkept_leg || !unkept_fragments.empty()); }
   bool is_final() const { return status.ok() && manifest.state() != pb::Manifest::NOT_YET_SEALED; }
 };
 
@@ -48,13 +65,15 @@ struct CallEvaluation {
   ShardMask coverage_shards = 0;
 };
 
+// With kFinalCalls, the manifest of a call that is not yet sealed has only its state.
+enum class ManifestScope : uint8_t { kAllCalls, kFinalCalls };
+
 // `legs` has a row, possibly empty, for each leg that was read.
-CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& coverage, Duration retention);
+CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& coverage,
+                              Timestamp retention_horizon, ManifestScope scope = ManifestScope::kAllCalls);
 
 // Returns the coverage keys that evaluate_calls will probably request once the linked legs are read too, or
 // nothing unless all of `legs` are sealed roots, whose seals name the nodes of their other legs.
 std::set<std::string> predict_coverage_keys(const RowSet& legs, Timestamp now);
-
-CoverageTable make_coverage_table(const RowSet& coverage_rows, const ClusterView& view);
 
 }  // namespace callcap

@@ -12,9 +12,9 @@ constexpr size_t kMaxPageSize = 1000;
 // No further request is started for a page after this long.
 constexpr Duration kPageTimeout = kSecond;
 
-StatusOr<pb::SearchRequest> make_first_request(const SearchQuery& query) {
+StatusOr<pb::SearchRequest> make_first_request(const SearchQuery& query, int quality_class) {
   pb::SearchRequest request;
-  ASSIGN_OR_RETURN(*request.mutable_conditions(), make_search_conditions(query));
+  ASSIGN_OR_RETURN(*request.mutable_conditions(), make_search_conditions(query, quality_class));
   request.set_min_call_start(query.start_range.start);
   request.set_first_position(get_first_position_before(query.start_range.end));
   request.set_limit(std::clamp<size_t>(query.page_size, 1, kMaxPageSize));
@@ -52,11 +52,9 @@ Task<StatusOr<std::map<std::string, CallSummary>>> resolve_positions(ManifestRea
   co_return summaries;
 }
 
-}  // namespace
-
-Task<StatusOr<SearchPage>> find_search_page(EventLoop& loop, QuorumClient& quorum, ManifestReader& reader,
-                                            SearchQuery query) {
-  CO_ASSIGN_OR_RETURN(pb::SearchRequest request, make_first_request(query));
+Task<StatusOr<SearchPage>> find_newest_calls(EventLoop& loop, QuorumClient& quorum, ManifestReader& reader,
+                                             const SearchQuery& query, int quality_class) {
+  CO_ASSIGN_OR_RETURN(pb::SearchRequest request, make_first_request(query, quality_class));
   const Timestamp deadline = loop.get_monotonic_time() + kPageTimeout;
   SearchPage page;
   do {
@@ -73,6 +71,29 @@ Task<StatusOr<SearchPage>> find_search_page(EventLoop& loop, QuorumClient& quoru
   } while (!request.first_position().empty() && page.calls.size() < request.limit() &&
            loop.get_monotonic_time() < deadline);
   page.next_page_token = absl::BytesToHexString(request.first_position());
+  co_return page;
+}
+
+}  // namespace
+
+Task<StatusOr<SearchPage>> find_search_page(EventLoop& loop, QuorumClient& quorum, ManifestReader& reader,
+                                            SearchQuery query) {
+  if (!query.lists_worst_first) co_return co_await find_newest_calls(loop, quorum, reader, query, 0);
+  // The page token starts with the digit of its quality class.
+  int quality_class = query.page_token.empty() ? 0 : query.page_token[0] - '0';
+  query.page_token.erase(0, 1);
+  SearchPage page;
+  while (quality_class < kQualityClassCount && query.page_size > 0) {
+    CO_ASSIGN_OR_RETURN(SearchPage part,
+                        co_await find_newest_calls(loop, quorum, reader, query, quality_class));
+    query.page_size -= part.calls.size();
+    std::ranges::move(part.calls, std::back_inserter(page.calls));
+    query.page_token = part.next_page_token;
+    if (!query.page_token.empty()) break;
+    ++quality_class;
+  }
+  if (quality_class < kQualityClassCount)
+    page.next_page_token = std::to_string(quality_class) + query.page_token;
   co_return page;
 }
 

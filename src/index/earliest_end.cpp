@@ -1,6 +1,7 @@
 #include "index/earliest_end.h"
 
 #include "fragment/fragment.h"
+#include "manifest/call.h"
 #include "manifest/timeouts.h"
 
 namespace callcap {
@@ -41,8 +42,8 @@ std::optional<EarliestEnd> find_earliest_end(std::string_view values) {
   const auto may_supersede_first = [&](const pb::Record& other) { return may_supersede(other, first); };
   if (state.is_start_missed() || (!has_ended && std::ranges::any_of(states, may_supersede_first)))
     return std::nullopt;
-  return EarliestEnd{has_ended ? state.end() : std::max(first.time(), last_media), has_ended, state.start(),
-                     first.node(), std::move(nodes)};
+  return EarliestEnd{has_ended ? state.end() : std::max(get_signaling_time(first), last_media), has_ended,
+                     state.start(), first.node(), std::move(nodes)};
 }
 
 }  // namespace callcap

@@ -1,9 +1,11 @@
 #include "index/index_client.h"
 
+#include "index/call_keeper.h"
 #include "index/call_search.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
 #include "manifest/timeouts.h"
+#include "manifest/withheld_packets.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -14,6 +16,8 @@ constexpr Duration kCatchUpTimeout = 4500 * kMillisecond;
 // A lookup by Call-ID returns the calls of at most this many From tags.
 constexpr size_t kMaxTagCount = 200;
 constexpr size_t kScanRowCount = 2000;
+// A longer time from a node's registration to its first coverage is an outage.
+constexpr Duration kMaxFirstStartDuration = 30 * kSecond;
 
 std::optional<CatalogEntry> parse_catalog_entry(const std::string& key, const MergedRow& row, Timestamp now) {
   if (row.values.empty()) return std::nullopt;
@@ -22,14 +26,25 @@ std::optional<CatalogEntry> parse_catalog_entry(const std::string& key, const Me
   return CatalogEntry{key.substr(1), value.version(), value.value(), value.expires_at()};
 }
 
+Timestamp find_first_covered_time(const CoverageTable& table) {
+  Timestamp time = kMaxTimestamp;
+  for (const auto& [node, history] : table) {
+    for (const pb::Coverage& entry : history.entries) time = std::min(time, entry.range().start());
+  }
+  return time;
+}
+
 NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& node,
                                 Timestamp retention_start) {
   const CallCoverage coverage(table, node, kMaxTimestamp, kAllShards);
   NodeCoverage summary{.node = node, .covered_until = coverage.get_published_until()};
   if (summary.covered_until == 0) return summary;
+  const Timestamp registration_time = table.at(node).membership.start;
+  const Timestamp first_time = coverage.get_published_ranges().get_ranges().front().start;
   const Timestamp start =
-      std::max(retention_start, coverage.get_published_ranges().get_ranges().front().start);
-  summary.outages = coverage.find_gaps({start, summary.covered_until});
+      std::max(retention_start,
+               first_time <= registration_time + kMaxFirstStartDuration ? first_time : registration_time);
+  summary.outages = coverage.find_gaps(RangeSet({start, summary.covered_until}));
   std::ranges::sort(summary.outages, std::greater(),
                     [](const pb::ManifestGap& gap) { return gap.range().start(); });
   return summary;
@@ -53,12 +68,34 @@ class QuorumIndexClient : public IndexClient {
     co_return manifests;
   }
 
+  Task<StatusOr<std::vector<pb::Record>>> find_withheld_fragments(pb::Manifest manifest) override {
+    std::map<std::string, RangeSet> ranges_by_key;
+    for (const pb::WithheldRange& entry : manifest.withheld_ranges()) {
+      if (!entry.is_resolved())
+        ranges_by_key[make_leg_key(from_proto(entry.stream()))].add_range(from_proto(entry.range()));
+    }
+    std::vector<std::string> keys;
+    for (const auto& [key, ranges] : ranges_by_key) keys.push_back(key);
+    RowSet rows = co_await quorum_.read_keys(std::move(keys));
+    CO_RETURN_IF_ERROR(rows.failures.error);
+    std::vector<pb::Record> fragments;
+    for (const auto& [key, ranges] : ranges_by_key) {
+      const LegId stream = parse_leg_key(key);
+      for (pb::Record& record : select_records(rows.rows[key].values, {pb::Record::kWithheld})) {
+        *record.mutable_leg() = to_proto(stream);
+        if (ranges.contains_range({record.time(), record.time() + 1}))
+          fragments.push_back(make_withheld_fragment(record, stream, record.time()));
+      }
+    }
+    co_return fragments;
+  }
+
   Task<StatusOr<SearchPage>> search_calls(SearchQuery query) override {
     return find_search_page(context_.loop, quorum_, reader_, std::move(query));
   }
 
   Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() override {
-    const Timestamp retention_start = std::max<Timestamp>(0, context_.clock.get_time() - context_.retention);
+    const Timestamp retention_start = std::max<Timestamp>(0, context_.get_retention_horizon());
     KeyRange range = {make_coverage_key(retention_start / kDay, ""), make_coverage_key(kMaxTimestamp, "")};
     RowSet rows;
     while (!range.start.empty()) {
@@ -69,41 +106,41 @@ class QuorumIndexClient : public IndexClient {
     }
     const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
     co_return co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
-      const CoverageTable table = make_coverage_table(rows, *view);
+      const uint32_t timeline = context_.clock.get_timeline();
+      const CoverageTable table = CoverageTimelines(rows, *view).get_table(timeline);
+      const Timestamp start = timeline == 0 ? retention_start : find_first_covered_time(table);
       std::vector<NodeCoverage> summaries;
       for (const auto& [node, history] : table)
-        summaries.push_back(summarize_coverage(table, node, retention_start));
+        summaries.push_back(summarize_coverage(table, node, std::max(start, retention_start)));
       return summaries;
     });
   }
 
   Task<Status> keep_call(pb::Manifest manifest, std::vector<pb::Record> kept_fragments) override {
     for (pb::Record& record : kept_fragments) record.mutable_fragment()->set_is_kept(true);
-    CO_RETURN_IF_ERROR(co_await write_records(std::move(kept_fragments)));
-    std::vector<pb::Record> records;
-    for (const pb::ManifestLeg& leg : manifest.legs()) {
-      pb::KeepRecord& keep =
-          *records.emplace_back(make_record(from_proto(leg.id()), "", leg.state().start())).mutable_keep();
-      if (records.size() == 1) *keep.mutable_search_entry() = make_search_entry(manifest);
-    }
-    co_return co_await write_records(std::move(records));
+    CO_RETURN_IF_ERROR(co_await quorum_.write_records(std::move(kept_fragments)));
+    co_return co_await quorum_.write_records(make_keep_records(manifest));
   }
 
   Task<Status> delete_call(pb::Manifest manifest) override {
     CO_ASSIGN_OR_RETURN(const auto calls,
                         co_await read_calls({from_proto(manifest.legs(0).id())}, manifest.start()));
+    // Withheld packets go first, because only the call's records refer to them.
     std::vector<pb::Record> records;
+    for (const EvaluatedCall& call : calls) {
+      for (const pb::WithheldRange& entry : call.manifest.withheld_ranges()) {
+        records.emplace_back(make_record(from_proto(entry.stream()), "", entry.range().start()))
+            .mutable_deletion()
+            ->set_end(entry.range().end());
+      }
+    }
+    if (!records.empty()) CO_RETURN_IF_ERROR(co_await quorum_.write_records(std::exchange(records, {})));
     for (const EvaluatedCall& call : calls) {
       const Timestamp end = std::max(context_.clock.get_time(),
                                      call.end.time + (call.end.is_open ? kInactivityTimeout : kTailDuration));
-      for (const LegScope& leg : call.legs) {
-        const Timestamp start = std::max(leg.scope.start, call.manifest.start() - kRingingTimeout);
-        records.emplace_back(make_record(leg.id, "", start))
-            .mutable_deletion()
-            ->set_end(std::min(leg.scope.end, end));
-      }
+      std::ranges::move(make_tombstones(call.legs, call.manifest.start(), end), std::back_inserter(records));
     }
-    co_return co_await write_records(std::move(records));
+    co_return co_await quorum_.write_records(std::move(records));
   }
 
   Task<Status> put_entry(CatalogEntry entry) override {
@@ -166,12 +203,6 @@ class QuorumIndexClient : public IndexClient {
     });
     for (const EvaluatedCall& call : calls) CO_RETURN_IF_ERROR(call.status);
     co_return calls;
-  }
-
-  Task<Status> write_records(std::vector<pb::Record> records) {
-    std::vector<pb::Row> rows;
-    for (pb::Record& record : records) rows.push_back(make_record_row(std::move(record)));
-    co_return (co_await quorum_.write_rows(std::move(rows))).error;
   }
 
   // Returns the entries of `rows` once they are on a quorum, so that no later read returns an older one.

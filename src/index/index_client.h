@@ -1,34 +1,37 @@
 #pragma once
 
+#include "base/ip_prefix.h"
 #include "cluster/catalog.h"
 #include "cluster/node_context.h"
+#include "index/call_summary.h"
 #include "proto/manifest.pb.h"
 
 namespace callcap {
 
-struct SearchQuery {
-  // Only digits and letters are compared. A trailing '*' matches by prefix.
-  std::string from_number;
-  std::string to_number;
-  TimeRange start_range = {0, kMaxTimestamp};
-  uint32_t final_status = 0;
-  std::string node;
-  std::string finding;
-  size_t page_size = 50;
-  std::string page_token;
+// Both bounds are inclusive.
+struct ValueBounds {
+  std::optional<double> minimum;
+  std::optional<double> maximum;
 };
 
-struct CallSummary {
-  std::string id;
-  std::string call_id;
+struct SearchQuery {
+  // For parse_number_query.
   std::string from_number;
   std::string to_number;
-  Timestamp start = 0;
-  Timestamp end = 0;
+  std::string either_number;
+  TimeRange start_range = {0, kMaxTimestamp};
   uint32_t final_status = 0;
-  pb::Manifest::State state = pb::Manifest::NOT_YET_SEALED;
-  std::vector<std::string> nodes;
-  std::vector<std::string> finding_kinds;
+  uint32_t status_class = 0;  // The first digit of the status.
+  std::string node;
+  std::string finding;
+  std::optional<IpPrefix> peer;
+  ValueBounds duration_seconds;
+  ValueBounds mos;
+  ValueBounds loss_percent;
+  // Selects the calls with a MOS below 4, by their quality class.
+  bool lists_worst_first = false;
+  size_t page_size = 50;
+  std::string page_token;
 };
 
 struct SearchPage {
@@ -48,13 +51,16 @@ class IndexClient : public Catalog {
  public:
   // `identifier` is the Call-ID of any leg, or a manifest id. Returns every matching call, oldest first.
   virtual Task<StatusOr<std::vector<pb::Manifest>>> find_calls(std::string identifier) = 0;
+  // Returns the withheld packets that may be the call's, as fragment records.
+  virtual Task<StatusOr<std::vector<pb::Record>>> find_withheld_fragments(pb::Manifest manifest) = 0;
   virtual Task<StatusOr<SearchPage>> search_calls(SearchQuery query) = 0;
   virtual Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() = 0;
 
   // Exempts the call from retention. `kept_fragments` are its fragment records with locations that never
   // expire.
   virtual Task<Status> keep_call(pb::Manifest manifest, std::vector<pb::Record> kept_fragments) = 0;
-  // Erases the call's records, and with them the keys of its blocks.
+  // Erases the call's records, and with them the keys of its blocks and of the withheld packets that may be
+  // its own.
   virtual Task<Status> delete_call(pb::Manifest manifest) = 0;
 };
 

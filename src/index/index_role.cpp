@@ -7,9 +7,9 @@ namespace {
 
 class IndexRole : public Role {
  public:
-  IndexRole(NodeContext& context, KeyValueStore& store)
+  IndexRole(NodeContext& context, KeyValueStore& store, Timestamp* resident_mark)
       : loop_(context.loop),
-        replica_(context, store),
+        replica_(context, store, resident_mark),
         replication_(context, replica_),
         sealer_(context, replica_, replication_) {}
 
@@ -36,8 +36,8 @@ class IndexRole : public Role {
 
 }  // namespace
 
-std::unique_ptr<Role> make_index_role(NodeContext& context, KeyValueStore& store) {
-  return std::make_unique<IndexRole>(context, store);
+std::unique_ptr<Role> make_index_role(NodeContext& context, KeyValueStore& store, Timestamp* resident_mark) {
+  return std::make_unique<IndexRole>(context, store, resident_mark);
 }
 
 }  // namespace callcap

@@ -12,6 +12,7 @@ namespace {
 constexpr const char* kDirectory = "index/journal";
 constexpr Duration kMaxFileAge = 20 * kSecond;
 constexpr uint64_t kMaxFileSize = uint64_t{128} << 20;
+constexpr size_t kMaxFrameHeaderSize = 14;
 // Not 0, so that a range of zero bytes is not a valid frame.
 constexpr uint32_t kChecksumSeed = 1;
 
@@ -47,7 +48,7 @@ StatusOr<Timestamp> Journal::replay_files(Timestamp last_file_id, const BatchHan
       const auto checksum = reader.read_fixed<uint32_t>();
       const ByteView batch = reader.read_sized_bytes();
       if (!reader.has_failed() && compute_crc32c(batch, kChecksumSeed) == checksum) {
-        handler(as_text(batch), file_id);
+        handler(as_text(batch), file_id, first_damaged_id != kMaxTimestamp);
       } else {
         first_damaged_id = std::min(first_damaged_id, file_id);
       }
@@ -57,13 +58,17 @@ StatusOr<Timestamp> Journal::replay_files(Timestamp last_file_id, const BatchHan
 }
 
 StatusOr<Timestamp> Journal::append_batches(const std::vector<std::string>& batches, Timestamp now) {
-  if (!file_ || now >= file_id_ + kMaxFileAge || file_size_ >= kMaxFileSize) {
+  if (!file_ || now >= creation_time_ + kMaxFileAge || file_size_ >= kMaxFileSize) {
     const Timestamp file_id = std::max(now, file_id_ + 1);
     ASSIGN_OR_RETURN(file_, disk_.open_file(get_path(file_id), Disk::OpenMode::kCreateIfMissing));
     file_id_ = file_id;
+    creation_time_ = now;
     file_size_ = 0;
   }
+  size_t max_size = 0;
+  for (const std::string& batch : batches) max_size += batch.size() + kMaxFrameHeaderSize;
   Bytes frames;
+  frames.reserve(max_size);
   ByteWriter writer(frames);
   for (const std::string& batch : batches) {
     writer.write_fixed(compute_crc32c(as_bytes(batch), kChecksumSeed));

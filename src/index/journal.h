@@ -12,7 +12,7 @@ namespace callcap {
 // block. One thread appends at a time, and another may replay or remove files meanwhile.
 class Journal {
  public:
-  using BatchHandler = std::function<void(std::string_view batch, Timestamp file_id)>;
+  using BatchHandler = std::function<void(std::string_view batch, Timestamp file_id, bool follows_damage)>;
 
   explicit Journal(Disk& disk) : disk_(disk) {}
 
@@ -31,6 +31,7 @@ class Journal {
   Disk& disk_;
   std::shared_ptr<File> file_;
   std::atomic<Timestamp> file_id_ = 0;
+  Timestamp creation_time_ = 0;  // Less than `file_id_` after cluster time has stepped back.
   uint64_t file_size_ = 0;
 };
 

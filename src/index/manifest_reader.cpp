@@ -3,21 +3,25 @@
 #include <fmt/format.h>
 
 #include "manifest/timeouts.h"
+#include "manifest/withheld_packets.h"
 #include "records/conversions.h"
 #include "records/links.h"
 
 namespace callcap {
 namespace {
 
-constexpr size_t kMaxLinkDepth = 256;
 constexpr size_t kMaxLinkedLegCount = 20'000;
 // A round is repeated only if a node joined one of the calls during it.
 constexpr int kMaxRoundCount = 8;
 
+// Includes the streams whose withheld packets the row has yet to receive.
 std::vector<LegId> list_linked_legs(const MergedRow& row) {
-  std::vector<LegId> legs;
-  for (const pb::Record& record : select_records(row.values, {pb::Record::kLink})) {
-    if (may_join_legs(record.link())) legs.push_back(from_proto(record.link().other()));
+  std::vector<LegId> legs = list_claimed_streams(select_records(row.values, {pb::Record::kGap}));
+  if (!legs.empty())
+    legs = list_claimed_streams(select_records(row.values, {pb::Record::kGap, pb::Record::kFragment}));
+  for (const pb::Record& record : select_records(row.values, {pb::Record::kLink, pb::Record::kDeletion})) {
+    if (record.has_link() && may_join_legs(record.link())) legs.push_back(from_proto(record.link().other()));
+    for (const auto& leg : record.deletion().linked_legs()) legs.push_back(from_proto(leg.id()));
   }
   return legs;
 }
@@ -32,16 +36,16 @@ Task<StatusOr<CoverageSnapshot>> ManifestReader::read_coverage(std::set<std::str
                              .keys = std::move(keys),
                              .requested_shards = shards,
                              .shards = shards & ~rows.failures.shards,
-                             .table = make_coverage_table(rows, *context_.membership.get_view()),
+                             .timelines = CoverageTimelines(rows, *context_.membership.get_view()),
                              .rows = std::move(rows)};
 }
 
 Task<RowSet> ManifestReader::read_linked_legs(std::vector<std::string> keys, std::optional<RowSet> key_rows) {
   RowSet legs;
-  for (size_t depth = 0; !keys.empty() && depth < kMaxLinkDepth && legs.rows.size() < kMaxLinkedLegCount;
-       ++depth) {
-    RowSet level = depth == 0 && key_rows ? std::move(*key_rows) : co_await quorum_.read_keys(keys);
+  while (!keys.empty() && legs.rows.size() + keys.size() <= kMaxLinkedLegCount) {
+    RowSet level = key_rows ? *std::exchange(key_rows, std::nullopt) : co_await quorum_.read_keys(keys);
     legs.failures.add_failures(level.failures);
+    legs.retention_horizon = std::max(legs.retention_horizon, level.retention_horizon);
     std::set<std::string> linked_keys;
     for (const std::string& key : keys) {
       for (const LegId& leg : list_linked_legs(level.rows[key])) linked_keys.insert(make_leg_key(leg));
@@ -85,13 +89,16 @@ Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vecto
     const RowSet rows =
         co_await read_linked_legs({keys.begin(), keys.end()}, std::exchange(leg_rows, std::nullopt));
     CallEvaluation evaluation = co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
-      return evaluate_calls(rows, coverage, context_.retention);
+      return evaluate_calls(rows, coverage, context_.get_retention_horizon(), scope_);
     });
     if (!evaluation.needs_coverage) {
       co_await write_results(evaluation.calls, coverage);
       co_return std::move(evaluation.calls);
     }
     for (const auto& [key, row] : rows.rows) keys.insert(key);
+    // Quorums can differ in the records that are on one replica only, so nothing is dropped from the request.
+    evaluation.coverage_keys.insert(coverage.keys.begin(), coverage.keys.end());
+    evaluation.coverage_shards |= coverage.requested_shards;
     CO_ASSIGN_OR_RETURN(new_coverage, co_await read_coverage(std::move(evaluation.coverage_keys),
                                                              evaluation.coverage_shards));
   }
@@ -110,6 +117,7 @@ Task<> ManifestReader::write_results(std::vector<EvaluatedCall>& calls, const Co
   for (EvaluatedCall& call : calls) {
     if (call.is_final() || !call.required_writes.empty()) call.status = failures.check_shards(call.shards);
   }
+  std::erase_if(calls, [](const EvaluatedCall& call) { return call.is_deleted && call.status.ok(); });
 }
 
 }  // namespace callcap

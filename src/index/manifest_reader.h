@@ -8,7 +8,8 @@ namespace callcap {
 // lookup never waits for a sealer. Used on the event loop only.
 class ManifestReader {
  public:
-  ManifestReader(NodeContext& context, QuorumClient& quorum) : context_(context), quorum_(quorum) {}
+  ManifestReader(NodeContext& context, QuorumClient& quorum, ManifestScope scope = ManifestScope::kAllCalls)
+      : context_(context), quorum_(quorum), scope_(scope) {}
 
   // Fails if none of `shards` has a quorum.
   Task<StatusOr<CoverageSnapshot>> read_coverage(std::set<std::string> keys, ShardMask shards);
@@ -28,6 +29,7 @@ class ManifestReader {
 
   NodeContext& context_;
   QuorumClient& quorum_;
+  ManifestScope scope_;
 };
 
 }  // namespace callcap

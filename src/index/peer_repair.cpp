@@ -11,6 +11,11 @@ constexpr Duration kMaxRoundInterval = 15 * kSecond;
 // Per round, so that a large shard does not delay the repair of the others.
 constexpr Duration kMaxTableScanDuration = 500 * kMillisecond;
 constexpr size_t kCopiedRowCount = 512;
+constexpr size_t kMinWindowRowCount = 32;
+constexpr size_t kMaxWindowRowCount = 8 * kCopiedRowCount;
+constexpr Duration kTargetWindowDuration = kSecond;
+// The request has an empty attachment, which gives it a separate connection, so that it delays no lookup.
+constexpr RpcMethod<WithAttachments<pb::ReadRowsRequest>, pb::ReadRowsResponse> kCopyRows{kReadRows.name};
 
 pb::RepairCursor& find_or_add_cursor(pb::RepairProgress& progress, std::string peer) {
   for (pb::RepairCursor& cursor : *progress.mutable_cursors()) {
@@ -41,9 +46,11 @@ Task<Status> PeerRepair::run_round() {
   const Timestamp start_time = context_.loop.get_monotonic_time();
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   if (layout->map.epoch() == 0) co_return absl::AbortedError("the shard map is not known yet");
-  const ShardMask shards = layout->get_shards(context_.name) & layout->get_shards(cursor_.peer());
-  const ShardMask incoming_shards =
-      layout->get_incoming_shards(context_.name) & layout->get_staying_shards(cursor_.peer());
+  const ShardMask peer_shards = layout->get_shards(cursor_.peer());
+  // The node that this replica has replaced in a shard stays its peer until the shard is current.
+  const ShardMask taken_shards = cursor_.shards() & ~peer_shards & ~replica_.get_current_shards();
+  const ShardMask shards = layout->get_shards(context_.name) & (peer_shards | taken_shards);
+  const ShardMask incoming_shards = layout->get_incoming_shards(context_.name) & peer_shards;
   const ShardMask followed_shards = (shards | incoming_shards) & ~replica_.get_shards_being_removed();
   if (generation_ != replica_.get_generation() || !(scan_.shard & followed_shards)) scan_ = {};
   epoch_ = layout->map.epoch();
@@ -69,7 +76,8 @@ Task<Status> PeerRepair::run_round() {
 
   copied_shards_ = incoming_shards & cursor_.shards();
   synchronized_shards_ |= pending_shards;
-  authoritative_shards_ |= pending_shards & buffered.state().current_shards();
+  authoritative_shards_ |=
+      pending_shards & (buffered.state().current_shards() | buffered.state().retired_shards());
   last_round_time_ = context_.loop.get_monotonic_time();
   co_return absl::OkStatus();
 }
@@ -121,23 +129,40 @@ Task<StatusOr<pb::ListDigestsResponse>> PeerRepair::repair_page(const pb::ListDi
   if (listing.state().epoch() != epoch_) co_return absl::AbortedError("the peer has another shard map epoch");
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> keys,
                       co_await read_store([&] { return replica_.get_store().find_differing_keys(listing); }));
-  std::vector<Task<Status>> copies;
-  for (size_t offset = 0; offset < keys.size(); offset += kCopiedRowCount) {
-    copies.push_back(
-        copy_rows(std::span(keys).subspan(offset, std::min(kCopiedRowCount, keys.size() - offset))));
+  for (std::span<const std::string> remaining = keys; !remaining.empty();) {
+    const size_t count = std::min(window_row_count_, remaining.size());
+    CO_RETURN_IF_ERROR(co_await copy_window(remaining.first(count)));
+    remaining = remaining.subspan(count);
   }
-  for (const Status& status : co_await wait_for_all(context_.loop, std::move(copies)))
-    CO_RETURN_IF_ERROR(status);
   if (replica_.get_generation() != generation_) co_return absl::AbortedError("local rows were removed");
   co_return listing;
+}
+
+// The response to a request that timed out still occupies the link, so the window follows the link's rate.
+Task<Status> PeerRepair::copy_window(std::span<const std::string> keys) {
+  const Timestamp start_time = context_.loop.get_monotonic_time();
+  std::vector<Task<Status>> copies;
+  for (size_t offset = 0; offset < keys.size(); offset += kCopiedRowCount)
+    copies.push_back(copy_rows(keys.subspan(offset, std::min(kCopiedRowCount, keys.size() - offset))));
+  Status status;
+  for (const Status& copy_status : co_await wait_for_all(context_.loop, std::move(copies)))
+    status.Update(copy_status);
+  const Duration duration = context_.loop.get_monotonic_time() - start_time;
+  if (duration > kTargetWindowDuration) {
+    window_row_count_ = std::max<size_t>(kMinWindowRowCount, keys.size() * kTargetWindowDuration / duration);
+  } else if (status.ok() && keys.size() == window_row_count_ && 2 * duration <= kTargetWindowDuration) {
+    window_row_count_ = std::min(2 * window_row_count_, kMaxWindowRowCount);
+  }
+  co_return status;
 }
 
 Task<Status> PeerRepair::copy_rows(std::span<const std::string> keys) {
   pb::ReadRowsRequest request;
   request.set_epoch(epoch_);
   request.mutable_selection()->mutable_keys()->Assign(keys.begin(), keys.end());
-  CO_ASSIGN_OR_RETURN(const auto response, co_await context_.peers.call_rpc(cursor_.peer(), kReadRows,
-                                                                            request, kRepairRpcTimeout));
+  CO_ASSIGN_OR_RETURN(const auto response,
+                      co_await context_.peers.call_rpc(cursor_.peer(), kCopyRows, {request, {SharedBytes()}},
+                                                       kRepairRpcTimeout));
   CO_ASSIGN_OR_RETURN(const pb::RowBatch missing, co_await read_store([&] {
                         return replica_.get_store().find_missing_values(response);
                       }));

@@ -21,7 +21,7 @@ class PeerRepair {
   // The shards for which the replica has everything that the peer had at some time after this process
   // started.
   ShardMask get_synchronized_shards() const { return synchronized_shards_ & cursor_.shards(); }
-  // Those of them for which the peer had itself caught up.
+  // Those of them for which the peer had itself caught up, or had until this replica replaced it.
   ShardMask get_authoritative_shards() const { return authoritative_shards_ & get_synchronized_shards(); }
   // The monotonic time at which the last successful round ended.
   Timestamp get_last_round_time() const { return last_round_time_; }
@@ -41,6 +41,7 @@ class PeerRepair {
   Task<StatusOr<pb::ListDigestsResponse>> repair_source(pb::ListDigestsRequest::Source source,
                                                         ShardMask shards);
   Task<StatusOr<pb::ListDigestsResponse>> repair_page(const pb::ListDigestsRequest& request);
+  Task<Status> copy_window(std::span<const std::string> keys);
   Task<Status> copy_rows(std::span<const std::string> keys);
 
   NodeContext& context_;
@@ -53,6 +54,7 @@ class PeerRepair {
   ShardMask synchronized_shards_ = 0;
   ShardMask authoritative_shards_ = 0;
   Timestamp last_round_time_;
+  size_t window_row_count_ = 256;  // The rows that are requested at once.
   uint64_t repaired_row_count_ = 0;
 };
 

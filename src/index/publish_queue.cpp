@@ -1,5 +1,7 @@
 #include "index/publish_queue.h"
 
+#include <ranges>
+
 #include "base/range_algebra.h"
 #include "records/conversions.h"
 
@@ -12,17 +14,24 @@ constexpr size_t kMaxDeliverySizePerShard = 128 << 10;
 constexpr size_t kMaxSmallBatchCount = 4;
 // A replica that lags for longer gets the batch from its peers.
 constexpr Duration kDurableBatchLifetime = 20 * kSecond;
+// After this time, a replica may have lost a batch that no other one has: with its disk, or by a move of the
+// shard.
+constexpr Duration kMaxConfirmationAge = 5 * kSecond;
 // Coverage waits this long for all shards before it is published for some.
 constexpr Duration kPartialCoverageDelay = 1500 * kMillisecond;
 
 pb::RowBatch make_coverage_rows(pb::Coverage coverage) {
   const TimeRange range = from_proto(coverage.range());
+  std::map<std::string, pb::Coverage> entries = extract_unattributed_media(coverage);
+  entries[coverage.node()] = coverage;
   pb::RowBatch rows;
   for (int64_t day = range.start / kDay; day * kDay < range.end; ++day) {
-    *coverage.mutable_range() = to_proto(intersect_ranges(range, {day * kDay, (day + 1) * kDay}));
-    pb::Row& row = *rows.add_rows();
-    row.set_key(make_coverage_key(day, coverage.node()));
-    append_value(*row.mutable_values(), coverage.SerializeAsString());
+    for (auto& [node, entry] : entries) {
+      *entry.mutable_range() = to_proto(intersect_ranges(range, {day * kDay, (day + 1) * kDay}));
+      pb::Row& row = *rows.add_rows();
+      row.set_key(make_coverage_key(day, node));
+      append_value(*row.mutable_values(), entry.SerializeAsString());
+    }
   }
   return rows;
 }
@@ -98,11 +107,18 @@ void PublishQueue::add_batch(Queue& queue, const pb::RowBatch& rows, ShardMask s
 bool PublishQueue::release_coverage(Timestamp now) {
   Queue& queue = queues_.back();
   const size_t previous_count = queue.pending.size();
-  for (WaitingCoverage& waiting : waiting_coverage_) {
+  for (size_t shard = 0; shard < kShardCount && !waiting_coverage_.empty(); ++shard) {
+    const uint64_t sequence = queues_[shard].get_first_pending_sequence();
+    if (std::exchange(first_pending_sequences_[shard], sequence) != sequence) blocked_coverage_count_ = 0;
+  }
+  bool is_blocked_prefix = true;
+  for (WaitingCoverage& waiting : std::views::drop(waiting_coverage_, blocked_coverage_count_)) {
     ShardMask lagging = 0;
     for (size_t shard = 0; shard < kShardCount; ++shard) {
-      if (queues_[shard].get_first_pending_sequence() < waiting.sequence) lagging |= get_shard_bit(shard);
+      if (first_pending_sequences_[shard] < waiting.sequence) lagging |= get_shard_bit(shard);
     }
+    is_blocked_prefix &= lagging == waiting.coverage.lagging_shards();
+    blocked_coverage_count_ += is_blocked_prefix;
     if (lagging == waiting.coverage.lagging_shards() || (lagging != 0 && now < waiting.partial_release_time))
       continue;
     waiting.coverage.set_lagging_shards(lagging);
@@ -146,6 +162,8 @@ PublishQueue::Delivery PublishQueue::select_batches(std::string_view node, Shard
 void PublishQueue::confirm_delivery(const Delivery& delivery, const std::string& node,
                                     ShardMask current_shards, const ShardLayout& layout, Timestamp now) {
   for (const std::shared_ptr<Batch>& batch : delivery.batches) {
+    if (!batch->durable_at && now > batch->confirmed_at + kMaxConfirmationAge) batch->holders.clear();
+    batch->confirmed_at = now;
     batch->holders[node] |= current_shards;
     if (batch->durable_at || !is_on_quorum(*batch, layout)) continue;
     batch->durable_at = now;

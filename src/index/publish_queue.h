@@ -19,6 +19,7 @@ class PublishQueue {
     uint64_t first_sequence = 0;
     // The nodes that have stored the batch, with the shards for which that counts.
     std::map<std::string, ShardMask, std::less<>> holders;
+    Timestamp confirmed_at = 0;  // When the last of `holders` answered.
     std::optional<Timestamp> durable_at;
   };
 
@@ -70,6 +71,9 @@ class PublishQueue {
 
   std::array<Queue, kShardCount + 1> queues_;  // The last is for coverage.
   std::deque<WaitingCoverage> waiting_coverage_;
+  // This many first entries of `waiting_coverage_` cannot be released until one of the sequences changes.
+  size_t blocked_coverage_count_ = 0;
+  std::array<uint64_t, kShardCount> first_pending_sequences_{};
   uint64_t last_sequence_ = 0;
   size_t backlog_size_ = 0;
 };

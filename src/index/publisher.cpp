@@ -5,6 +5,7 @@
 #include "index/publish_queue.h"
 #include "index/rpc_methods.h"
 #include "index/ticks.h"
+#include "index/write_marks.h"
 #include "runtime/synchronization.h"
 
 namespace callcap {
@@ -16,6 +17,15 @@ constexpr Duration kClockOffsetTolerance = 2 * kMillisecond;
 // A round sends a request to every index node. Records that decide the answer to a lookup start one at the
 // next kPublisherTick. The others wait for the next coverage, without which no call is sealed.
 constexpr Duration kMaxRecordDelay = 5 * kSecond;
+// After this many consecutive failures, a replica gets empty requests until it answers one. If only its
+// answers are lost, it would otherwise apply the same backlog in every round.
+constexpr int kMaxFailedDeliveryCount = 30;
+
+// What a publisher knows of one index node.
+struct Cursor {
+  ShardMask current_shards = 0;
+  int64_t failure_count = 0;
+};
 
 // Shared with the background tasks, which can outlive the publisher.
 struct PublisherState {
@@ -43,32 +53,36 @@ struct PublisherState {
   bool is_stopped = false;
 };
 
-// Returns true if there is more to send at once. Updates `current_shards` from the response.
-Task<bool> send_batches(PublisherState& state, const std::string& node, ShardMask& current_shards) {
+// Returns true if there is more to send at once. Updates `cursor` from the response.
+Task<bool> send_batches(PublisherState& state, const std::string& node, Cursor& cursor) {
   const std::shared_ptr<const ShardLayout> layout = state.layouts.get_layout();
+  const ShardMask shards = layout->get_shards(node);
+  const bool is_probe = shards != 0 && cursor.failure_count >= kMaxFailedDeliveryCount;
   const PublishQueue::Delivery delivery =
-      state.queue.select_batches(node, layout->get_shards(node), current_shards);
-  if (delivery.batches.empty() && !delivery.needs_state) co_return false;
+      is_probe ? PublishQueue::Delivery() : state.queue.select_batches(node, shards, cursor.current_shards);
+  if (!is_probe && delivery.batches.empty() && !delivery.needs_state) co_return false;
   pb::WriteRowsRequest request;
   request.set_epoch(layout->map.epoch());
   for (const auto& batch : delivery.batches) request.add_batches(batch->bytes);
   const auto response = co_await state.context.peers.call_bundled_rpc(state.context.name, node, kPublishRows,
                                                                       request, kIndexRpcTimeout);
+  cursor.failure_count = response.ok() ? 0 : cursor.failure_count + 1;
   if (!response.ok()) co_return false;
 
   state.layouts.update_layout(response->state().shard_map());
-  current_shards = response->state().current_shards();
+  record_write_mark(state.context, node, response->state());
+  cursor.current_shards = response->state().current_shards();
   const Timestamp now = state.context.loop.get_monotonic_time();
-  state.queue.confirm_delivery(delivery, node, current_shards, *state.layouts.get_layout(), now);
+  state.queue.confirm_delivery(delivery, node, cursor.current_shards, *state.layouts.get_layout(), now);
   if (state.queue.release_coverage(now)) state.start_round();
-  co_return delivery.has_more;
+  co_return is_probe || delivery.has_more;
 }
 
 Task<> run_cursor(std::shared_ptr<PublisherState> state, std::string node) {
-  ShardMask current_shards = 0;
+  Cursor cursor;
   while (!state->is_stopped) {
     const uint64_t round = state->round;
-    if (co_await send_batches(*state, node, current_shards)) continue;
+    if (co_await send_batches(*state, node, cursor)) continue;
     co_await state->round_started.wait_until([&] { return state->round != round; });
   }
 }
@@ -98,7 +112,11 @@ class QuorumPublisher : public Publisher {
 
   uint64_t publish_record(pb::Record record) override {
     if (record.leg_state().is_transit()) sip_role_ = pb::Coverage::TRANSIT;
-    if (record.leg_state().answered_at() != 0) sip_role_ = std::max(sip_role_, pb::Coverage::ENDPOINT);
+    // A node that missed the setup, or the parent of a leg that it sent, cannot tell whether it forwards
+    // calls.
+    const pb::LegRecord& state = record.leg_state();
+    if (state.answered_at() != 0 && !state.is_start_missed() && !state.is_originated())
+      sip_role_ = std::max(sip_role_, pb::Coverage::ENDPOINT);
     const bool is_urgent = record.has_leg_state() || record.has_link() || record.has_shed();
     state_->close_time = std::min(
         state_->close_time, state_->context.loop.get_monotonic_time() + (is_urgent ? 0 : kMaxRecordDelay));

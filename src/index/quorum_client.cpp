@@ -4,6 +4,7 @@
 
 #include "index/rpc_methods.h"
 #include "index/search_table.h"
+#include "index/write_marks.h"
 #include "runtime/synchronization.h"
 
 namespace callcap {
@@ -11,6 +12,8 @@ namespace {
 
 // How long a read waits for a settled quorum once it has a quorum.
 constexpr Duration kSettledQuorumTimeout = 20 * kMillisecond;
+// How long a write waits for the third replica before it asks a witness.
+constexpr Duration kLastReplicaTimeout = 10 * kMillisecond;
 constexpr Duration kCatchUpRetryDelay = 200 * kMillisecond;
 
 template <typename Response>
@@ -52,6 +55,19 @@ void keep_first_bound(std::string& bound, const std::string& other) {
   if (!other.empty() && (bound.empty() || other < bound)) bound = other;
 }
 
+Timestamp find_retention_horizon(const std::vector<std::pair<ShardMask, pb::ReadRowsResponse>>& responses) {
+  std::multimap<Timestamp, ShardMask> shards_by_horizon;
+  for (const auto& [shards, response] : responses)
+    shards_by_horizon.emplace(response.state().retention_horizon(), shards);
+  Timestamp result = 0;
+  ShardMask retained_shards = 0;
+  for (const auto& [horizon, shards] : shards_by_horizon) {
+    if (shards & ~retained_shards) result = horizon;
+    retained_shards |= shards;
+  }
+  return result;
+}
+
 }  // namespace
 
 std::vector<pb::Row> RowSet::get_unreplicated_rows() const {
@@ -67,6 +83,9 @@ struct QuorumClient::Answers {
   std::vector<std::pair<ShardMask, Response>> responses;  // With the shards for which each counts.
   ShardFailures failures;
   ShardMask settled_shards = 0;
+  std::shared_ptr<const ShardLayout> layout;
+  ShardLayout::NodeShards answering_nodes;  // With all their shards.
+  TaskGroup<std::pair<std::string, StatusOr<Response>>> requests;
 };
 
 template <typename Request, typename Response, typename MakeRequest>
@@ -75,7 +94,8 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
                                                                    Duration catch_up_wait) {
   const Timestamp start = context_.loop.get_monotonic_time();
   const std::shared_ptr<const ShardLayout> layout = layouts_.get_layout();
-  TaskGroup<std::pair<std::string, StatusOr<Response>>> group(context_.loop);
+  Answers<Response> answers{.layout = layout, .requests = decltype(answers.requests)(context_.loop)};
+  auto& group = answers.requests;
   std::map<std::string, std::string> problems;
   for (const auto& [node, node_shards] : layout->node_shards) {
     if (!(node_shards & shards)) continue;
@@ -85,7 +105,6 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
     problems[node] = node + ": no answer";
   }
 
-  Answers<Response> answers;
   QuorumCounter answered(*layout);
   QuorumCounter settled(*layout);
   QuorumCounter reachable(*layout);
@@ -102,6 +121,7 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
     auto& [node, response] = *next;
     problems[node] = response.ok() ? node + ": catching up" : get_message(response.status());
     if (!response.ok()) continue;
+    record_write_mark(context_, node, response->state());
     if (response->state().epoch() > layout->map.epoch()) {
       layouts_.update_layout(response->state().shard_map());
       co_return co_await query_replicas(method, shards, std::move(make_request));
@@ -110,6 +130,7 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
     const ShardMask counted = requested & response->state().current_shards();
     if (counted == requested) problems.erase(node);
     reachable.add_replica(requested);
+    answers.answering_nodes[node] = layout->get_shards(node);
     answered.add_replica(counted);
     if (response->state().is_settled()) settled.add_replica(counted);
     answers.responses.emplace_back(counted, *std::move(response));
@@ -126,7 +147,9 @@ Task<QuorumClient::Answers<Response>> QuorumClient::query_replicas(RpcMethod<Req
 }
 
 RowSet QuorumClient::merge_answers(Answers<pb::ReadRowsResponse> answers) {
-  RowSet result{.failures = answers.failures, .settled_shards = answers.settled_shards};
+  RowSet result{.failures = answers.failures,
+                .settled_shards = answers.settled_shards,
+                .retention_horizon = find_retention_horizon(answers.responses)};
   std::map<std::string, std::vector<const pb::Row*>> copies_by_key;
   for (const auto& [shards, response] : answers.responses) {
     if (shards != 0) keep_first_bound(result.next_key, response.next_key());
@@ -169,7 +192,7 @@ Task<RowSet> QuorumClient::read_range(KeyRange range, ShardMask shards, size_t r
 Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards) {
   ShardMask shards = 0;
   for (const pb::Row& row : rows) shards |= get_target_shards(row.key(), coverage_shards);
-  const auto answers = co_await query_replicas(kWriteRows, shards, [&](ShardMask node_shards) {
+  auto answers = co_await query_replicas(kWriteRows, shards, [&](ShardMask node_shards) {
     pb::RowBatch batch;
     for (const pb::Row& row : rows) {
       if (get_row_shards(row.key()) & node_shards) *batch.add_rows() = row;
@@ -178,7 +201,37 @@ Task<ShardFailures> QuorumClient::write_rows(std::vector<pb::Row> rows, ShardMas
     request.add_batches(batch.SerializeAsString());
     return request;
   });
+  if (const ShardMask failed_shards = co_await witness_write(answers, shards & ~answers.failures.shards)) {
+    answers.failures.add_failures(
+        {failed_shards,
+         absl::UnavailableError("two index replicas have the write, but no third node answers")});
+  }
   co_return answers.failures;
+}
+
+Task<Status> QuorumClient::write_records(std::vector<pb::Record> records) {
+  std::vector<pb::Row> rows;
+  for (pb::Record& record : records) rows.push_back(make_record_row(std::move(record)));
+  co_return (co_await write_rows(std::move(rows))).error;
+}
+
+Task<ShardMask> QuorumClient::witness_write(Answers<pb::WriteRowsResponse>& answers, ShardMask shards) {
+  if (shards == 0 || !requires_witnesses(*context_.membership.get_view())) co_return 0;
+  const Timestamp deadline = context_.loop.get_monotonic_time() + kLastReplicaTimeout;
+  while (true) {
+    ShardMask incomplete_shards = 0;
+    bool is_answer_expected = true;
+    for (const auto& [node, node_shards] : answers.layout->node_shards) {
+      if (!(node_shards & shards) || answers.answering_nodes.contains(node)) continue;
+      incomplete_shards |= node_shards & shards;
+      is_answer_expected &= !context_.peers.is_suspected(node);
+    }
+    if (incomplete_shards == 0) co_return 0;
+    const auto next = co_await answers.requests.take_next(
+        is_answer_expected ? deadline - context_.loop.get_monotonic_time() : 0);
+    if (!next) co_return co_await store_write_marks(context_, answers.answering_nodes, incomplete_shards);
+    if (next->second.ok()) answers.answering_nodes[next->first] = answers.layout->get_shards(next->first);
+  }
 }
 
 Task<StatusOr<pb::SearchResponse>> QuorumClient::search_calls(pb::SearchRequest request) {

@@ -31,6 +31,8 @@ struct RowSet {
   std::string next_key;  // If not empty, the range was read only up to this key.
   ShardFailures failures;
   ShardMask settled_shards = 0;  // A quorum of these shards' replicas has ReplicaState.is_settled.
+  // All answering replicas of some shard may have removed rows of the calls that started before this time.
+  Timestamp retention_horizon = 0;
 
   std::vector<pb::Row> get_unreplicated_rows() const;
 };
@@ -50,6 +52,7 @@ class QuorumClient {
   // Coverage rows are read from and written to the replicas of `coverage_shards`.
   Task<RowSet> read_keys(std::vector<std::string> keys, ShardMask coverage_shards = 0);
   Task<ShardFailures> write_rows(std::vector<pb::Row> rows, ShardMask coverage_shards = 0);
+  Task<Status> write_records(std::vector<pb::Record> records);
   Task<RowSet> read_range(KeyRange range, ShardMask shards, size_t row_limit);
   // Merges the responses for all shards.
   Task<StatusOr<pb::SearchResponse>> search_calls(pb::SearchRequest request);
@@ -65,6 +68,8 @@ class QuorumClient {
   template <typename Request, typename Response, typename MakeRequest>
   Task<Answers<Response>> query_replicas(RpcMethod<Request, Response> method, ShardMask shards,
                                          MakeRequest make_request, Duration catch_up_wait = 0);
+  // Returns those of `shards` whose write is neither on all replicas nor known to a witness.
+  Task<ShardMask> witness_write(Answers<pb::WriteRowsResponse>& answers, ShardMask shards);
   ShardMask get_available_shards(const ShardLayout& layout) const;
   static RowSet merge_answers(Answers<pb::ReadRowsResponse> answers);
 

@@ -11,17 +11,26 @@ namespace {
 
 constexpr size_t kMaxQueuedSize = size_t{256} << 20;
 constexpr Duration kRetryDelay = kSecond;
+// A copied row leaves the write buffer within this time.
+constexpr Duration kMaxStoreDelay = 10 * kMinute;
 // A longer interval between ticks means that the process was paused.
 constexpr Duration kMaxTickInterval = 4 * kSecond;
 // Publishers retry within this time once the replica takes writes again.
 constexpr Duration kSettlingDuration = kIndexRpcTimeout + 2 * kSecond;
 
+// Includes the time that does not count towards retention.
+Duration get_effective_retention(const NodeContext& context) {
+  const Timestamp horizon = context.get_retention_horizon();
+  return context.clock.get_time() - horizon;
+}
+
 }  // namespace
 
-Replica::Replica(NodeContext& context, KeyValueStore& store)
+Replica::Replica(NodeContext& context, KeyValueStore& store, Timestamp* resident_mark)
     : context_(context),
       store_(store),
-      rows_(context.disk, store, context.retention),
+      resident_mark_(resident_mark),
+      rows_(context.disk, store, get_effective_retention(context)),
       layouts_(context.membership),
       next_commit_(context.loop),
       work_queued_(context.loop) {}
@@ -44,10 +53,13 @@ Task<> Replica::open_replica() {
   context_.loop.spawn_task(commit_batches());
   pb::RepairProgress progress;
   co_await retry_until_success([&]() -> Status {
-    ASSIGN_OR_RETURN(progress, rows_.replay_journal());
+    ASSIGN_OR_RETURN(progress, rows_.replay_journal(context_.clock.get_time()));
     return absl::OkStatus();
   });
   progress_ = std::move(progress);
+  write_mark_ = rows_.get_replayed_write_mark();
+  matches_resident_mark_ = resident_mark_ && *resident_mark_ != 0 && *resident_mark_ <= write_mark_;
+  unverified_mark_ = std::max(write_mark_ + 1, context_.clock.get_time());
   register_query_handlers();
   context_.loop.spawn_task(detect_pauses());
   context_.loop.spawn_task(maintain_store());
@@ -62,6 +74,7 @@ Task<std::invoke_result_t<Function>> Replica::answer_query(uint64_t request_epoc
   auto response = co_await run_in_worker(context_.loop, pool, std::move(function));
   check_corruption(response.status());
   state.set_current_shards(state.current_shards() & current_shards_);
+  state.set_retired_shards(state.retired_shards() & retired_shards_);
   if (response.ok()) *response->mutable_state() = std::move(state);
   co_return response;
 }
@@ -96,6 +109,7 @@ Task<StatusOr<pb::WriteRowsResponse>> Replica::answer_write(pb::WriteRowsRequest
   auto& batches = *request.mutable_batches();
   CO_RETURN_IF_ERROR(co_await write_batches(
       {std::make_move_iterator(batches.begin()), std::make_move_iterator(batches.end())}));
+  if (resident_mark_ && current_shards_ != 0) *resident_mark_ = std::max(write_mark_, unverified_mark_);
   // The state is taken last, so that a write that a new replica's copy may have missed reveals
   // the new epoch.
   pb::WriteRowsResponse response;
@@ -127,6 +141,7 @@ std::shared_ptr<const ShardLayout> Replica::get_layout() {
   if (layout->map.epoch() == 0) return layout;
   assigned_shards_ = layout->get_shards(context_.name);
   incoming_shards_ = layout->get_incoming_shards(context_.name);
+  retired_shards_ = (retired_shards_ | current_shards_) & ~assigned_shards_;
   current_shards_ &= assigned_shards_;
   progress_.set_initialized_shards(progress_.initialized_shards() & assigned_shards_);
   progress_.set_stored_shards(progress_.stored_shards() | assigned_shards_ | incoming_shards_);
@@ -141,7 +156,7 @@ void Replica::check_corruption(const Status& status) {
 
 void Replica::reset_progress() {
   ++generation_;
-  current_shards_ = 0;
+  current_shards_ = retired_shards_ = 0;
   is_quarantine_released_ = false;
   progress_.set_initialized_shards(0);
   for (pb::RepairCursor& cursor : *progress_.mutable_cursors()) cursor.set_shards(0);
@@ -162,6 +177,7 @@ Task<> Replica::quarantine_corrupt_tables() {
 void Replica::add_current_shards(ShardMask shards) {
   if (!corruption_status_.ok()) return;
   if (current_shards_ == 0) last_interruption_time_ = context_.loop.get_monotonic_time();
+  last_copy_time_ = context_.loop.get_monotonic_time();
   current_shards_ |= shards & assigned_shards_;
   progress_.set_initialized_shards(progress_.initialized_shards() | current_shards_);
 }
@@ -173,6 +189,10 @@ pb::ReplicaState Replica::make_state(uint64_t request_epoch) {
   state.set_epoch(layout->map.epoch());
   if (request_epoch < state.epoch()) *state.mutable_shard_map() = layout->map;
   state.set_current_shards(current_shards_);
+  state.set_retired_shards(retired_shards_);
+  state.set_write_mark(write_mark_);
+  state.set_retention_horizon(context_.get_retention_horizon());
+  if (current_shards_ != 0 && has_unverified_shards()) state.set_unverified_mark(unverified_mark_);
   state.set_is_settled(now <= last_tick_time_ + kMaxTickInterval &&
                        now >= last_interruption_time_ + kSettlingDuration);
   return state;
@@ -201,15 +221,24 @@ Task<Status> Replica::write_batches(std::vector<std::string> batches) {
   co_return commit.get_value();
 }
 
+Timestamp Replica::get_next_write_mark() const {
+  if (current_shards_ == 0 || has_unverified_shards()) return write_mark_;
+  return std::max({write_mark_ + 1, unverified_mark_, context_.clock.get_time()});
+}
+
 Task<> Replica::commit_batches() {
   while (co_await work_queued_.wait_until([this] { return !queued_batches_.empty(); })) {
-    const std::vector<std::string> batches = std::exchange(queued_batches_, {});
+    std::vector<std::string> batches = std::exchange(queued_batches_, {});
+    pb::RowBatch mark;
+    mark.set_write_mark(get_next_write_mark());
+    if (mark.write_mark() != 0) batches.push_back(mark.SerializeAsString());
     const Future<Status> commit = std::exchange(next_commit_, Future<Status>(context_.loop));
     written_byte_count_ += std::exchange(queued_size_, 0);
     write_status_ = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&] {
       return rows_.write_batches(batches, context_.clock.get_time());
     });
     if (!write_status_.ok()) last_interruption_time_ = context_.loop.get_monotonic_time();
+    if (write_status_.ok() && mark.write_mark() != 0) write_mark_ = mark.write_mark();
     commit.set_value(write_status_);
   }
 }
@@ -239,19 +268,28 @@ Task<Status> Replica::run_maintenance_step() {
     const ShardMask removed_shards =
         progress.stored_shards() & removable_shards_ & ~assigned_shards_ & ~incoming_shards_;
     shards_being_removed_ = removed_shards;
+    retired_shards_ &= ~removed_shards;
     generation_ += removed_shards != 0;
     const bool is_quarantine_released = std::exchange(is_quarantine_released_, false);
+    const Timestamp now = context_.loop.get_monotonic_time();
+    if (current_shards_ != assigned_shards_ || incoming_shards_ != 0) last_copy_time_ = now;
+    const bool has_stored_copied_rows = now > last_copy_time_ + kMaxStoreDelay;
     uint64_t disk_size = 0;
     CO_ASSIGN_OR_RETURN(
         has_more, co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&]() -> StatusOr<bool> {
           disk_size = store_.get_disk_size();
+          rows_.set_retention(get_effective_retention(context_));
           if (is_quarantine_released) RETURN_IF_ERROR(store_.remove_quarantined_data());
           RETURN_IF_ERROR(rows_.save_progress(progress));
           if (removed_shards != 0) RETURN_IF_ERROR(rows_.remove_shards(removed_shards));
-          ASSIGN_OR_RETURN(const bool has_expired, rows_.remove_expired_data(context_.clock.get_time()));
+
           ASSIGN_OR_RETURN(const bool has_flushed, rows_.flush_due_rows(context_.clock.get_time()));
           RETURN_IF_ERROR(rows_.trim_journal());
-          return has_expired || has_flushed;
+          // A keep record protects its row only once it is in the table.
+          if (has_flushed) return true;
+          if (has_stored_copied_rows)
+            RETURN_IF_ERROR(rows_.remove_expired_coverage(context_.clock.get_time()));
+          return rows_.remove_expired_data(context_.clock.get_time());
         }));
     disk_size_ = disk_size;
     shards_being_removed_ = 0;
@@ -279,8 +317,11 @@ void Replica::report_status(pb::NodeStatus& status) const {
   for (const Status* error : {&write_status_, &corruption_status_, &maintenance_status_}) {
     if (error->ok()) continue;
     status.set_is_ready(false);
-    status.add_problems("index storage failed: " + get_message(*error));
+    raise_alert(status, "index_storage_failed", "index storage failed: " + get_message(*error));
   }
+  if (rows_.get_unsealed_leg_count() >= UnsealedLegs::kMaxLegCount)
+    raise_alert(status, "table_full",
+                "the table of unsealed legs is full, so further calls are sealed only by a lookup");
   add_metric(status, "index_shards", "Index shards of which this node is a replica.",
              std::popcount(assigned_shards_));
   add_metric(status, "index_unsealed_legs", "Legs in this node's shards that are not yet sealed.",

@@ -10,7 +10,8 @@ namespace callcap {
 // Serves the RowStore of a node and runs its background work. Used on the event loop only.
 class Replica {
  public:
-  Replica(NodeContext& context, KeyValueStore& store);
+  // `resident_mark` may be null. See index/resident_mark.h.
+  Replica(NodeContext& context, KeyValueStore& store, Timestamp* resident_mark);
 
   // Retries until the store is open, and then starts serving.
   Task<> open_replica();
@@ -23,6 +24,14 @@ class Replica {
   ShardMask get_assigned_shards() const { return assigned_shards_; }
   ShardMask get_current_shards() const { return current_shards_; }
   void add_current_shards(ShardMask shards);
+  // True until each shard that was current on this disk is current again.
+  bool has_unverified_shards() const { return progress_.initialized_shards() & ~current_shards_; }
+  // It stays at its replayed value while has_unverified_shards().
+  Timestamp get_write_mark() const { return write_mark_; }
+  Timestamp get_unverified_mark() const { return unverified_mark_; }
+  // True if the resident mark showed at the start that the disk has every write that this machine
+  // acknowledged.
+  bool matches_resident_mark() const { return matches_resident_mark_; }
   // The data of `shards` is removed unless they are assigned or moving to this node.
   void set_removable_shards(ShardMask shards) { removable_shards_ = shards; }
   // Rows of these shards can disappear, so repair must not compare them.
@@ -57,6 +66,7 @@ class Replica {
                                                     Function function);
   void reset_progress();
   Task<> quarantine_corrupt_tables();
+  Timestamp get_next_write_mark() const;
   Task<> commit_batches();
   Task<> detect_pauses();
   Task<> maintain_store();
@@ -65,20 +75,26 @@ class Replica {
 
   NodeContext& context_;
   KeyValueStore& store_;
+  Timestamp* resident_mark_;
+  bool matches_resident_mark_ = false;
   RowStore rows_;
   ShardLayoutCache layouts_;
   pb::RepairProgress progress_;
   ShardMask assigned_shards_ = 0;
   ShardMask current_shards_ = 0;
   ShardMask incoming_shards_ = 0;
+  ShardMask retired_shards_ = 0;
   ShardMask copied_shards_ = 0;
   ShardMask removable_shards_ = 0;
   ShardMask shards_being_removed_ = 0;
   std::vector<std::string> lost_nodes_;
   uint64_t generation_ = 0;
+  Timestamp write_mark_ = 0;
+  Timestamp unverified_mark_ = 0;
   bool is_quarantine_released_ = false;
   // Monotonic times.
   Timestamp last_tick_time_ = 0;
+  Timestamp last_copy_time_ = context_.loop.get_monotonic_time();  // When a shard was last being copied.
   Timestamp last_interruption_time_ = 0;
 
   std::vector<std::string> queued_batches_;

@@ -5,6 +5,7 @@
 #include "base/time_units.h"
 #include "index/rpc_methods.h"
 #include "index/ticks.h"
+#include "index/write_marks.h"
 
 namespace callcap {
 namespace {
@@ -14,12 +15,17 @@ constexpr Duration kCatchUpPollInterval = 200 * kMillisecond;
 constexpr Duration kStateTimeout = 2 * kSecond;
 // A replica catches up without a peer that has not answered for this long.
 constexpr Duration kUnreachableTimeout = 3 * kSecond;
+constexpr Duration kWitnessRetryDelay = 2 * kSecond;
+constexpr size_t kMaxListedNodeCount = 10;
+constexpr Duration kMaxNormalRepairLag = kMinute;
 // Longer than a reboot, because replacing a node copies all its shards.
 constexpr Duration kLostNodeTimeout = 10 * kMinute;
 
 }  // namespace
 
 Task<> Replication::follow_peers() {
+  verification_.emplace(context_, replica_.get_write_mark(), replica_.get_unverified_mark());
+  context_.loop.spawn_task(verify_disk());
   while (true) {
     const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
     for (const pb::NodeInfo& node : view->get_nodes()) {
@@ -61,6 +67,7 @@ Task<> Replication::exchange_states(std::string name, Peer& peer) {
         co_await context_.peers.call_rpc(name, kExchangeState, request, kStateTimeout);
     peer.state.reset();
     if (state.ok()) {
+      record_write_mark(context_, name, *state);
       replica_.update_layout(state->shard_map());
       peer.state = *std::move(state);
       peer.last_contact_time = context_.loop.get_monotonic_time();
@@ -104,43 +111,75 @@ void Replication::update_move_state() {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   QuorumCounter sources(*layout);
   std::vector<std::string> lost_nodes;
+  ShardMask awaited_shards = 0;
   for (const auto& [name, peer] : peers_) {
-    sources.add_replica(peer.repair.get_copied_shards());
+    sources.add_replica(peer.repair.get_copied_shards() & layout->get_staying_shards(name));
+    if (peer.state) awaited_shards |= peer.state->current_shards() & ~peer.repair.get_copied_shards();
     if ((layout->get_shards(name) | layout->get_incoming_shards(name)) && !peer.state &&
         context_.loop.get_monotonic_time() > peer.last_contact_time + kLostNodeTimeout) {
       lost_nodes.push_back(name);
     }
   }
-  replica_.set_copied_shards(sources.get_quorum_shards());
+  replica_.set_copied_shards(sources.get_quorum_shards() & ~awaited_shards);
+  const ShardMask own_shards = layout->get_shards(context_.name) | layout->get_incoming_shards(context_.name);
+  moved_shards_ = (moved_shards_ | sources.get_quorum_shards()) & own_shards & ~replica_.get_current_shards();
   replica_.set_lost_nodes(std::move(lost_nodes));
 }
 
-// Every acknowledged write is on at least one other replica, so copying from all of them is always
-// sufficient. If one is unreachable, the remaining one is sufficient unless neither it nor this disk is known
-// to have data.
+Task<> Replication::verify_disk() {
+  while (true) {
+    co_await sleep_for(context_.loop, kWitnessRetryDelay);
+    if (!replica_.has_unverified_shards()) co_return;
+    if (std::ranges::any_of(peers_, [](const auto& entry) { return !entry.second.state; }))
+      co_await verification_->query_witnesses();
+  }
+}
+
+// Every acknowledged write is on two replicas. So a replica may count once it has copied from all the others,
+// or if it still has every write that it acknowledged.
 bool Replication::has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const {
   const ShardMask shard_bit = get_shard_bit(shard);
-  bool has_data = replica_.get_progress().initialized_shards() & shard_bit;
-  int unreachable_count = 0;
+  bool has_current_peer = false;
+  std::vector<std::string> unreachable_nodes;
   for (const std::string& name : replicas.nodes()) {
     if (name == context_.name) continue;
     if (!peers_.contains(name)) return false;
     const Peer& peer = peers_.at(name);
-    has_data |= (peer.repair.get_authoritative_shards() & shard_bit) != 0;
+    has_current_peer |= (peer.repair.get_authoritative_shards() & shard_bit) != 0;
     if (peer.repair.get_synchronized_shards() & shard_bit) continue;
     if (peer.state || context_.loop.get_monotonic_time() < peer.last_contact_time + kUnreachableTimeout)
       return false;
-    ++unreachable_count;
+    unreachable_nodes.push_back(name);
   }
-  return unreachable_count == 0 ||
-         (has_data && (unreachable_count == 1 || has_only_decommissioned_peers(replicas)));
+  if (unreachable_nodes.empty()) return true;
+
+  const bool was_current = replica_.get_progress().initialized_shards() & shard_bit;
+  // Decommissioning a dead node gives up the writes that only it has.
+  const bool are_decommissioned = std::ranges::all_of(unreachable_nodes, [&](const std::string& name) {
+    return context_.membership.get_view()->find_node(name)->is_decommissioned();
+  });
+  if (are_decommissioned) return was_current || has_current_peer;
+  if (unreachable_nodes.size() > 1) return false;
+  if (!was_current) return has_current_peer && has_copied_from_predecessor(shard_bit);
+  return is_disk_latest(unreachable_nodes.front());
 }
 
-bool Replication::has_only_decommissioned_peers(const pb::ShardReplicas& replicas) const {
-  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-  return std::all_of(replicas.nodes().begin(), replicas.nodes().end(), [&](const std::string& name) {
-    return name == context_.name || view->find_node(name)->is_decommissioned();
-  });
+// The predecessor and any other replica together have every write from before the move.
+bool Replication::has_copied_from_predecessor(ShardMask shard) const {
+  return (moved_shards_ & shard) && std::ranges::any_of(peers_, [&](const auto& entry) {
+           const auto& [name, peer] = entry;
+           return peer.repair.get_authoritative_shards() & ~replica_.get_layout()->get_shards(name) & shard;
+         });
+}
+
+// A write that only this replica and `unreachable_node` have is known to a third node, which can be any.
+bool Replication::is_disk_latest(const std::string& unreachable_node) const {
+  if (verification_->is_refuted()) return false;
+  if (replica_.matches_resident_mark()) return true;
+  if (!std::ranges::all_of(verification_->list_missing_witnesses(),
+                           [&](const std::string& name) { return name == unreachable_node; }))
+    return false;
+  return verification_->is_confirmed() && requires_witnesses(*context_.membership.get_view());
 }
 
 void Replication::update_shard_states() {
@@ -168,6 +207,12 @@ Task<> Replication::update_shard_map() {
   const ReplicaReports reports = collect_reports();
   if (reports.reachable_nodes.begin()->first != context_.name) co_return;
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
+  // The nearest peers answer first, and they may share a failure domain.
+  const auto is_first_answer_due = [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return !peer.state && context_.loop.get_monotonic_time() < peer.last_contact_time + kStateTimeout;
+  };
+  if (layout->map.epoch() == 0 && std::ranges::any_of(peers_, is_first_answer_due)) co_return;
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   if (std::tie(layout, view, reports) == inputs_without_moves_) co_return;
   const std::optional<pb::ShardMap> map =
@@ -192,28 +237,58 @@ ShardMask Replication::get_primary_shards() {
   return primary;
 }
 
+std::string Replication::describe_catch_up(int shard_count) const {
+  std::string message = fmt::format("the index replica is catching up on {} shards", shard_count);
+  const ShardMask pending = replica_.get_assigned_shards() & ~replica_.get_current_shards();
+  for (const auto& [name, peer] : peers_) {
+    if (!peer.state &&
+        (replica_.get_layout()->get_shards(name) & pending & ~peer.repair.get_synchronized_shards()))
+      message += fmt::format("; {} may have writes that it lacks, and does not answer", name);
+  }
+  if (verification_ && replica_.has_unverified_shards() && !verification_->is_refuted()) {
+    std::vector<std::string> witnesses = verification_->list_missing_witnesses();
+    witnesses.resize(std::min(witnesses.size(), kMaxListedNodeCount));
+    if (verification_->is_confirmed() && witnesses.size() > 1)
+      message += fmt::format("; its disk cannot be verified without {}", fmt::join(witnesses, ", "));
+  }
+  return message;
+}
+
 void Replication::report_status(pb::NodeStatus& status) const {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   const int pending_count = std::popcount(replica_.get_assigned_shards() & ~replica_.get_current_shards());
   if (layout->map.epoch() == 0 || pending_count > 0) {
     status.set_is_ready(false);
-    status.add_problems(pending_count > 0
-                            ? fmt::format("the index replica is catching up on {} shards", pending_count)
-                            : fmt::format("the index is waiting for {} running index nodes", kReplicaCount));
+    raise_alert(status, pending_count > 0 ? "index_replica_stale" : "node_starting",
+                pending_count > 0
+                    ? describe_catch_up(pending_count)
+                    : fmt::format("the index is waiting for {} running index nodes", kReplicaCount));
   }
   if (const size_t count = count_colocated_shards(layout->map, *context_.membership.get_view())) {
-    status.add_problems(fmt::format("{} index shards have two replicas in one failure domain", count));
+    raise_alert(status, "too_few_failure_domains",
+                fmt::format("{} index shards have two replicas in one failure domain", count));
   }
   for (const auto& [name, shards] : layout->node_shards) {
     const pb::NodeInfo* node = context_.membership.get_view()->find_node(name);
     if (!node || !node->is_decommissioned()) continue;
-    status.add_problems(fmt::format("{} index shards have not yet moved from the decommissioned node {}",
-                                    std::popcount(shards), name));
+    raise_alert(status, "awaiting_repair",
+                fmt::format("{} index shards have not yet moved from the decommissioned node {}",
+                            std::popcount(shards), name));
+  }
+  if (const size_t count = count_spreading_moves(layout->map, *context_.membership.get_view())) {
+    raise_alert(
+        status, "awaiting_repair",
+        fmt::format("{} index shards have not yet moved to distinct failure domains or sites", count));
   }
   Duration lag = 0;
   for (const auto& [name, peer] : peers_) {
-    if (layout->get_shards(name) & replica_.get_assigned_shards()) {
-      lag = std::max(lag, context_.loop.get_monotonic_time() - peer.repair.get_last_round_time());
+    if (!(layout->get_shards(name) & replica_.get_assigned_shards())) continue;
+    const Duration peer_lag = context_.loop.get_monotonic_time() - peer.repair.get_last_round_time();
+    lag = std::max(lag, peer_lag);
+    if (peer_lag > kMaxNormalRepairLag) {
+      raise_alert(
+          status, "index_replica_stale",
+          fmt::format("the index replica has not been compared with {} for {} s", name, peer_lag / kSecond));
     }
   }
   uint64_t repaired_row_count = 0;

@@ -2,6 +2,7 @@
 
 #include "index/peer_repair.h"
 #include "index/shard_planner.h"
+#include "index/write_marks.h"
 
 namespace callcap {
 
@@ -31,14 +32,19 @@ class Replication {
   Task<> sleep_until_poll() const;
   ReplicaReports collect_reports();
   void update_move_state();
+  Task<> verify_disk();
   bool has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const;
-  bool has_only_decommissioned_peers(const pb::ShardReplicas& replicas) const;
+  bool has_copied_from_predecessor(ShardMask shard) const;
+  bool is_disk_latest(const std::string& unreachable_node) const;
+  std::string describe_catch_up(int shard_count) const;
   void update_shard_states();
   Task<> update_shard_map();
 
   NodeContext& context_;
   Replica& replica_;
   std::map<std::string, Peer> peers_;
+  std::optional<DiskVerification> verification_;  // Set once the replica is open.
+  ShardMask moved_shards_ = 0;  // Not yet current, but copied from both other replicas during a move.
   // The latest inputs for which plan_shard_map returned nothing.
   std::tuple<std::shared_ptr<const ShardLayout>, std::shared_ptr<const ClusterView>, ReplicaReports>
       inputs_without_moves_;

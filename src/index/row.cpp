@@ -12,8 +12,19 @@
 namespace callcap {
 namespace {
 
+using WireFormat = google::protobuf::internal::WireFormatLite;
+using OutputStream = google::protobuf::io::CodedOutputStream;
+
+void append_varint(std::string& output, uint64_t value) {
+  std::array<uint8_t, 10> bytes{};
+  output.append(as_text({bytes.data(), OutputStream::WriteVarint64ToArray(value, bytes.data())}));
+}
+
 void sort_values(std::vector<std::string_view>& values) {
-  if (!std::ranges::is_sorted(values)) std::ranges::sort(values);
+  // Most inputs are a canonical row followed by a few new values, or by another copy of the row.
+  const auto sorted_end = std::ranges::is_sorted_until(values);
+  if (!std::is_sorted(sorted_end, values.end())) std::sort(sorted_end, values.end());
+  std::ranges::inplace_merge(values, sorted_end);
   values.erase(std::ranges::unique(values).begin(), values.end());
 }
 
@@ -65,16 +76,15 @@ std::string merge_coverage_values(const std::vector<std::string_view>& values) {
 // malformed or `visit` returns false.
 template <typename Visitor>
 bool visit_fields(std::string_view message, Visitor visit) {
-  using Format = google::protobuf::internal::WireFormatLite;
   google::protobuf::io::CodedInputStream input(as_bytes(message).data(), static_cast<int>(message.size()));
   while (const uint32_t tag = input.ReadTag()) {
-    if (Format::GetTagWireType(tag) != Format::WIRETYPE_LENGTH_DELIMITED) {
-      if (!Format::SkipField(&input, tag)) return false;
+    if (WireFormat::GetTagWireType(tag) != WireFormat::WIRETYPE_LENGTH_DELIMITED) {
+      if (!WireFormat::SkipField(&input, tag)) return false;
       continue;
     }
     int size = 0;
     if (!input.ReadVarintSizeAsInt(&size) || !input.Skip(size) ||
-        !visit(Format::GetTagFieldNumber(tag), message.substr(input.CurrentPosition() - size, size))) {
+        !visit(WireFormat::GetTagFieldNumber(tag), message.substr(input.CurrentPosition() - size, size))) {
       return false;
     }
   }
@@ -138,15 +148,23 @@ ShardMask get_row_shards(std::string_view key) {
 }
 
 void append_value(std::string& values, std::string_view value) {
-  std::array<uint8_t, 10> size{};
-  values.append(size.data(),
-                google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(value.size(), size.data()));
+  append_varint(values, value.size());
   values.append(value);
 }
 
 void append_record(std::string& values, pb::Record record) {
   record.clear_leg();
-  append_value(values, record.SerializeAsString());
+  const size_t size = record.ByteSizeLong();
+  append_varint(values, size);
+  values.resize(values.size() + size);
+  record.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&values[values.size() - size]));
+}
+
+[[gnu::flatten]] std::optional<std::string_view> take_value(std::string_view& values) {
+  ByteReader reader(as_bytes(values));
+  const ByteView value = reader.read_sized_bytes();
+  values = as_text(reader.get_remaining());
+  return reader.has_failed() ? std::nullopt : std::optional(as_text(value));
 }
 
 std::vector<std::string_view> split_values(std::string_view values) {
@@ -156,10 +174,7 @@ std::vector<std::string_view> split_values(std::string_view values) {
   prefetch_memory(values.data(), std::min(values.size(), kMaxPrefetchSize));
   std::vector<std::string_view> result;
   result.reserve(values.size() / kTypicalValueSize);
-  for (ByteReader reader(as_bytes(values)); !reader.get_remaining().empty();) {
-    const ByteView value = reader.read_sized_bytes();
-    if (!reader.has_failed()) result.push_back(as_text(value));
-  }
+  while (const auto value = take_value(values)) result.push_back(*value);
   return result;
 }
 
@@ -205,29 +220,42 @@ pb::Row make_record_row(pb::Record record) {
   return row;
 }
 
-RecordHeader read_record_header(std::string_view value) {
+[[gnu::flatten]] RecordHeader read_record_header(std::string_view value) {
   RecordHeader header;
   // `time` is the only field of Record that is not length-delimited, and the fact is serialized last.
   for (ByteReader reader(as_bytes(value)); !reader.get_remaining().empty();) {
     const uint64_t field = reader.read_varint() >> 3;
     if (field == pb::Record::kTimeFieldNumber) {
       header.time = reader.read_varint();
-    } else if (field >= pb::Record::kLegState && field <= pb::Record::kDeletion) {
+    } else if (field >= pb::Record::kLegState && field <= pb::Record::kWithheld) {
       header.fact = static_cast<pb::Record::FactCase>(field);
       break;
-    } else {
-      reader.read_sized_bytes();
+    } else if (const ByteView content = reader.read_sized_bytes(); field == pb::Record::kNodeFieldNumber) {
+      header.node = as_text(content);
     }
   }
   return header;
 }
 
+const pb::Record& parse_record(std::string_view value, google::protobuf::Arena& arena) {
+  pb::Record& record = *google::protobuf::Arena::CreateMessage<pb::Record>(&arena);
+  if (!record.ParseFromArray(value.data(), static_cast<int>(value.size()))) record.Clear();
+  return record;
+}
+
+bool contains_fact(std::string_view values, std::initializer_list<pb::Record::FactCase> facts) {
+  while (const auto value = take_value(values)) {
+    if (std::ranges::count(facts, read_record_header(*value).fact)) return true;
+  }
+  return false;
+}
+
 std::vector<pb::Record> select_records(std::string_view values,
                                        std::initializer_list<pb::Record::FactCase> facts) {
   std::vector<pb::Record> records;
-  for (const std::string_view value : split_values(values)) {
-    if (std::ranges::count(facts, read_record_header(value).fact))
-      records.push_back(parse_message<pb::Record>(value));
+  while (const auto value = take_value(values)) {
+    if (std::ranges::count(facts, read_record_header(*value).fact))
+      records.push_back(parse_message<pb::Record>(*value));
   }
   return records;
 }

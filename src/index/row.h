@@ -46,6 +46,8 @@ ShardMask get_row_shards(std::string_view key);
 void append_value(std::string& values, std::string_view value);
 // Appends `record` without its leg, which is in the row key.
 void append_record(std::string& values, pb::Record record);
+// Removes the first value from `values`. Returns nothing at their end, or if the value is truncated.
+std::optional<std::string_view> take_value(std::string_view& values);
 std::vector<std::string_view> split_values(std::string_view values);
 // Returns the canonical form of a concatenation of values: sorted, and without duplicate or superseded
 // values.
@@ -67,11 +69,15 @@ pb::Row make_record_row(pb::Record record);
 
 // The fields of a serialized Record that can be read without parsing its fact.
 struct RecordHeader {
+  std::string_view node;
   Timestamp time = 0;
   pb::Record::FactCase fact = pb::Record::FACT_NOT_SET;
 };
 
 RecordHeader read_record_header(std::string_view value);
+// Returns an empty record if `value` is malformed.
+const pb::Record& parse_record(std::string_view value, google::protobuf::Arena& arena);
+bool contains_fact(std::string_view values, std::initializer_list<pb::Record::FactCase> facts);
 // Parses the records of a leg row that have one of `facts`.
 std::vector<pb::Record> select_records(std::string_view values,
                                        std::initializer_list<pb::Record::FactCase> facts);

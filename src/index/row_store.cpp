@@ -40,14 +40,17 @@ Status RowStore::open_store(Timestamp now) {
   return absl::OkStatus();
 }
 
-StatusOr<pb::RepairProgress> RowStore::replay_journal() {
+StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
   ASSIGN_OR_RETURN(
       const Timestamp damaged_file_id,
-      journal_.replay_files(last_replayed_file_id_, [&](std::string_view batch, Timestamp file_id) {
-        std::vector<RowView> rows;
-        append_batch_rows(rows, batch);
-        apply_rows(rows, file_id, file_id);
-      }));
+      journal_.replay_files(
+          last_replayed_file_id_, [&](std::string_view batch, Timestamp file_id, bool follows_damage) {
+            std::vector<RowView> rows;
+            append_batch_rows(rows, batch);
+            apply_rows(rows, file_id, std::min(file_id, now));
+            if (const Timestamp mark = rows.empty() ? parse_message<pb::RowBatch>(batch).write_mark() : 0)
+              replayed_write_mark_ = follows_damage ? kLostWritesMark : mark;
+          }));
 
   ASSIGN_OR_RETURN(const std::optional<std::string> saved, store_.get_value(make_progress_key()));
   auto progress = parse_message<pb::RepairProgress>(saved.value_or(""));
@@ -135,7 +138,12 @@ Status RowStore::quarantine_tables(Timestamp now) {
 }
 
 Status RowStore::save_progress(const pb::RepairProgress& progress) {
-  return store_.write_batch({{Mutation::Kind::kPut, make_progress_key(), progress.SerializeAsString()}});
+  RETURN_IF_ERROR(
+      store_.write_batch({{Mutation::Kind::kPut, make_progress_key(), progress.SerializeAsString()}}));
+  // A replica that has lost this mask needs both peers after a restart.
+  if (progress.initialized_shards() != synced_initialized_shards_) RETURN_IF_ERROR(store_.sync_data());
+  synced_initialized_shards_ = progress.initialized_shards();
+  return absl::OkStatus();
 }
 
 Status RowStore::remove_shards(ShardMask shards) {
@@ -198,7 +206,7 @@ StatusOr<pb::SearchResponse> RowStore::search_calls(pb::SearchRequest request, S
                                                     std::vector<std::string> unsealed_positions,
                                                     Timestamp now) const {
   request.set_first_position(std::max(request.first_position(), get_first_position_before(now + kHour)));
-  return search_table(store_, request, part, std::move(unsealed_positions), now - retention_);
+  return search_table(store_, request, part, std::move(unsealed_positions), now - table_.get_retention());
 }
 
 StatusOr<pb::ListDigestsResponse> RowStore::list_digests(const pb::ListDigestsRequest& request,

@@ -9,24 +9,32 @@
 
 namespace callcap {
 
+// A write mark that no witness confirms.
+inline constexpr Timestamp kLostWritesMark = -1;
+
 // The local storage of a replica: journal, write buffer and tables. Methods block. Any
 // number of threads may read while one thread writes and another maintains.
 class RowStore {
  public:
   RowStore(Disk& disk, KeyValueStore& store, Duration retention)
-      : store_(store), retention_(retention), journal_(disk), table_(store, retention) {}
+      : store_(store), journal_(disk), table_(store, retention) {}
 
   // Enables writing.
   Status open_store(Timestamp now);
   // Enables reading and maintenance. Returns the last saved repair progress that the recovered data supports.
-  StatusOr<pb::RepairProgress> replay_journal();
+  StatusOr<pb::RepairProgress> replay_journal(Timestamp now);
+  // The last RowBatch.write_mark of the replayed journal, or kLostWritesMark if batches before it are
+  // damaged. 0 if there is none.
+  Timestamp get_replayed_write_mark() const { return replayed_write_mark_; }
 
   // Writing. Each of `batches` is a serialized RowBatch. They are durable on return.
   Status write_batches(const std::vector<std::string>& batches, Timestamp now);
 
   // Maintenance. Each bool result is true if there may be more to do.
   StatusOr<bool> flush_due_rows(Timestamp now);
+  void set_retention(Duration retention) { table_.set_retention(retention); }
   StatusOr<bool> remove_expired_data(Timestamp now);
+  Status remove_expired_coverage(Timestamp now) { return table_.remove_expired_coverage(now); }
   Status trim_journal();
   // Continues with empty tables.
   Status quarantine_tables(Timestamp now);
@@ -57,7 +65,7 @@ class RowStore {
   StatusOr<pb::ReadRowsResponse> read_range(const KeyRange& range, size_t limit) const;
 
   KeyValueStore& store_;
-  Duration retention_;
+
   Journal journal_;
   WriteBuffer buffer_;
   RowTable table_;
@@ -66,8 +74,10 @@ class RowStore {
   // Repair skips the values that `buffer_` has, so `unsealed_legs_` must gain and lose a shard's rows with
   // it.
   std::mutex buffering_mutex_;
+  Timestamp replayed_write_mark_ = 0;
   Timestamp last_replayed_file_id_ = 0;
   Timestamp first_retained_file_id_ = 0;
+  ShardMask synced_initialized_shards_ = 0;
 };
 
 }  // namespace callcap

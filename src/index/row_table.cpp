@@ -4,6 +4,7 @@
 
 #include "index/chunk.h"
 #include "index/search_table.h"
+#include "manifest/timeouts.h"
 
 namespace callcap {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr std::string_view kFormatVersion = "1";
 // Lets a call that is being read or kept at the end of its retention stay whole.
 constexpr Duration kExpiryDelay = kMinute;
+// A manifest depends on no coverage that is further from its records.
+constexpr Duration kCoverageMargin = 2 * kInactivityTimeout;
 // A replica that was away for longer compares all rows instead.
 constexpr Duration kMaxLogAge = 3 * kDay;
 constexpr size_t kMaxExpiredChunkCount = 4096;
@@ -33,20 +36,33 @@ KeyRange get_leg_range(size_t shard) {
           make_prefix_range(make_call_id_prefix(first_hash | (~uint64_t{0} >> kShardBitCount))).end};
 }
 
-// The retention period of a chunk starts at this time. Coverage never expires, because kept calls need it.
-Timestamp get_retention_start(std::string_view key, std::string_view values, Timestamp now) {
-  if (get_table(key) == Table::kCoverage) return kMaxTimestamp;
-  Timestamp start = 0;
-  for (const std::string_view value : split_values(values)) {
-    start = get_table(key) == Table::kLegs
-                ? std::max(start, read_record_header(value).time)
-                : std::max(now, parse_message<pb::CatalogValue>(value).expires_at());
+// What storing a leg row needs to know of its records.
+struct LegRowSummary {
+  Timestamp last_time = 0;  // A deletion must outlast every record that it rejects.
+  bool has_deletion = false;
+  bool is_kept = false;
+  std::string search_values;  // The records with a search entry.
+};
+
+LegRowSummary summarize_leg_row(std::string_view values) {
+  LegRowSummary summary;
+  while (const auto value = take_value(values)) {
+    const RecordHeader header = read_record_header(*value);
+    const bool is_deletion = header.fact == pb::Record::kDeletion;
+    summary.last_time = std::max(
+        summary.last_time, is_deletion ? parse_message<pb::Record>(*value).deletion().end() : header.time);
+    summary.has_deletion |= is_deletion;
+    summary.is_kept |= header.fact == pb::Record::kKeep;
+    if (header.fact == pb::Record::kKeep || header.fact == pb::Record::kSeal)
+      append_value(summary.search_values, *value);
   }
-  return start;
+  return summary;
 }
 
-bool contains_fact(std::string_view values, pb::Record::FactCase fact) {
-  return !select_records(values, {fact}).empty();
+// `values` are the canonical ones of a catalog or coverage row. Coverage is not in the expiry queue.
+Timestamp get_retention_start(std::string_view key, std::string_view values, Timestamp now) {
+  if (get_table(key) == Table::kCoverage) return kMaxTimestamp;
+  return std::max(now, parse_message<pb::CatalogValue>(take_value(values).value_or("")).expires_at());
 }
 
 }  // namespace
@@ -117,22 +133,25 @@ Status RowTable::add_row(const pb::Row& row, const LegPredicate& is_unsealed, Up
   if (get_table(key) != Table::kLegs) {
     ASSIGN_OR_RETURN(const pb::Row stored, read_row(key));
     const std::string merged = merge_values(key, stored.values() + row.values());
-    if (merged != stored.values()) add_chunk(key, merged, update);
+    if (merged != stored.values())
+      add_chunk(key, merged, get_retention_start(key, merged, update.now), update);
     return absl::OkStatus();
   }
   std::string values = merge_values(key, row.values());
-  const bool has_deletion =
-      has_marker(Marker::kHasDeletion, key) || contains_fact(values, pb::Record::kDeletion);
-  if (has_deletion) RETURN_IF_ERROR(take_stored_values(key, values, update));
-  const bool is_kept =
-      (has_marker(Marker::kKept, key) && !has_deletion) || contains_fact(values, pb::Record::kKeep);
+  LegRowSummary summary = summarize_leg_row(values);
+  const bool has_deletion = summary.has_deletion || has_marker(Marker::kHasDeletion, key);
+  if (has_deletion) {
+    RETURN_IF_ERROR(take_stored_values(key, values, update));
+    summary = summarize_leg_row(values);
+  }
+  const bool is_kept = summary.is_kept || (has_marker(Marker::kKept, key) && !has_deletion);
   set_marker(Marker::kHasDeletion, key, has_deletion, update);
   set_marker(Marker::kKept, key, is_kept, update);
   set_marker(Marker::kUnsealed, key, is_unsealed(parse_leg_key(key)), update);
-  if (!values.empty() &&
-      (is_kept || get_retention_start(key, values, update.now) >= get_expiry_horizon(update.now))) {
-    add_chunk(key, values, update);
-    std::ranges::move(make_search_mutations(key, values), std::back_inserter(update.mutations));
+  if (!values.empty() && (is_kept || summary.last_time >= get_expiry_horizon(update.now))) {
+    add_chunk(key, values, summary.last_time, update);
+    std::ranges::move(make_search_mutations(key, summary.search_values),
+                      std::back_inserter(update.mutations));
   }
   return absl::OkStatus();
 }
@@ -152,11 +171,11 @@ Status RowTable::take_stored_values(const std::string& key, std::string& values,
   return absl::OkStatus();
 }
 
-void RowTable::add_chunk(const std::string& key, const std::string& values, Update& update) const {
+void RowTable::add_chunk(const std::string& key, const std::string& values, Timestamp retention_start,
+                         Update& update) const {
   const pb::RowDigest chunk = make_row_digest(key, values);
   update.mutations.push_back({Mutation::Kind::kPut, make_chunk_key(chunk), compress_chunk(values)});
   *update.changes.add_digests() = chunk;
-  const Timestamp retention_start = get_retention_start(key, values, update.now);
   if (retention_start < kMaxTimestamp) *update.expiries[retention_start / kMinute].add_digests() = chunk;
 }
 
@@ -185,6 +204,33 @@ StatusOr<bool> RowTable::remove_expired_data(Timestamp now) {
   }
   RETURN_IF_ERROR(store_.write_batch(mutations));
   return true;
+}
+
+Status RowTable::remove_expired_coverage(Timestamp now) {
+  const int64_t first_needed_day = (get_expiry_horizon(now) - kCoverageMargin) / kDay;
+  if (first_needed_day <= first_unscanned_coverage_day_) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const RangeSet kept_days, list_kept_days());
+  const RangeSet expired_days = kept_days.get_complement({0, first_needed_day});
+  for (const TimeRange& days : expired_days.get_ranges())
+    RETURN_IF_ERROR(remove_range({make_coverage_key(days.start, ""), make_coverage_key(days.end, "")}));
+  first_unscanned_coverage_day_ = first_needed_day;
+  return absl::OkStatus();
+}
+
+StatusOr<RangeSet> RowTable::list_kept_days() const {
+  const std::string prefix = make_marker_key(Marker::kKept, "");
+  RangeSet days;
+  for (const std::string& marker : markers_) {
+    if (!marker.starts_with(prefix)) continue;
+    ASSIGN_OR_RETURN(const pb::Row row, read_row(marker.substr(prefix.size())));
+    TimeRange times{kMaxTimestamp, 0};
+    for (const std::string_view value : split_values(row.values())) {
+      if (const Timestamp time = read_record_header(value).time)
+        times = {std::min(times.start, time), std::max(times.end, time)};
+    }
+    days.add_range({(times.start - kCoverageMargin) / kDay, (times.end + kCoverageMargin) / kDay + 1});
+  }
+  return days;
 }
 
 Status RowTable::remove_shard(size_t shard) {
@@ -311,7 +357,7 @@ Timestamp RowTable::get_expiry_horizon(Timestamp now) const {
 }
 
 Timestamp RowTable::get_log_horizon(Timestamp now) const {
-  return (now - std::clamp(retention_, 5 * kMinute, kMaxLogAge)) / kMinute * kMinute;
+  return (now - std::clamp(get_retention(), 5 * kMinute, kMaxLogAge)) / kMinute * kMinute;
 }
 
 }  // namespace callcap

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "base/range_set.h"
 #include "index/row.h"
 
 namespace callcap {
@@ -17,11 +18,19 @@ class RowTable {
 
   RowTable(KeyValueStore& store, Duration retention) : store_(store), retention_(retention) {}
 
+  // The difference between the present time and the retention horizon. Thread-safe.
+  Duration get_retention() const { return retention_; }
+  void set_retention(Duration retention) { retention_ = retention; }
+
   // Checks the format version. Returns the keys of the rows that were unsealed when they were last stored.
   StatusOr<std::vector<std::string>> open_table(Timestamp now);
   Status store_rows(const std::vector<pb::Row>& rows, const LegPredicate& is_unsealed, Timestamp now);
   // Removes some of what is past retention. Returns true if there may be more.
   StatusOr<bool> remove_expired_data(Timestamp now);
+  // Removes the coverage of the days that no retained or kept leg of this table needs. Requires that the
+  // table has all
+  // kept legs of its shards.
+  Status remove_expired_coverage(Timestamp now);
   Status remove_shard(size_t shard);
   // The ranges in which deletion records have erased values since the previous call.
   std::vector<KeyRange> take_erased_ranges() { return std::exchange(erased_ranges_, {}); }
@@ -44,18 +53,21 @@ class RowTable {
 
   Status add_row(const pb::Row& row, const LegPredicate& is_unsealed, Update& update);
   Status take_stored_values(const std::string& key, std::string& values, Update& update);
-  void add_chunk(const std::string& key, const std::string& values, Update& update) const;
+  void add_chunk(const std::string& key, const std::string& values, Timestamp retention_start,
+                 Update& update) const;
   static std::string make_marker_key(Marker marker, std::string_view row_key);
   bool has_marker(Marker marker, std::string_view row_key) const;
   void set_marker(Marker marker, std::string_view row_key, bool is_set, Update& update) const;
+  StatusOr<RangeSet> list_kept_days() const;
   Status remove_range(const KeyRange& range);
   Timestamp get_expiry_horizon(Timestamp now) const;
   Timestamp get_log_horizon(Timestamp now) const;
 
   KeyValueStore& store_;
-  Duration retention_;
+  std::atomic<Duration> retention_;
   absl::flat_hash_set<std::string> markers_;  // The keys of Table::kMarkers.
   std::vector<KeyRange> erased_ranges_;
+  int64_t first_unscanned_coverage_day_ = 0;
   std::atomic<Timestamp> log_position_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "proto/index.pb.h"
+#include "proto/records.pb.h"
 #include "runtime/network.h"
 
 namespace callcap {
@@ -13,6 +14,8 @@ inline constexpr RpcMethod<pb::SearchRequest, pb::SearchResponse> kSearchCalls{"
 inline constexpr RpcMethod<pb::ListDigestsRequest, pb::ListDigestsResponse> kListDigests{
     "index.list_digests"};
 inline constexpr RpcMethod<pb::ExchangeStateRequest, pb::ReplicaState> kExchangeState{"index.exchange_state"};
+// Served by store nodes. See StoreClient::keep_block.
+inline constexpr RpcMethod<pb::BlockLocation, pb::BlockLocation> kKeepBlock{"store.keep_block"};
 
 inline constexpr Duration kIndexRpcTimeout = 3 * kSecond;
 

@@ -1,5 +1,7 @@
 #include "index/sealer.h"
 
+#include <fmt/format.h>
+
 #include "base/time_units.h"
 #include "index/ticks.h"
 #include "manifest/timeouts.h"
@@ -10,6 +12,8 @@ namespace {
 // Short, so that a shard without a quorum hardly delays the calls of other shards.
 constexpr Duration kSuspectedNodeTimeout = 20 * kMillisecond;
 constexpr Duration kRetryDelay = 2 * kSecond;
+constexpr Duration kMaxRetryDelay = 30 * kSecond;
+constexpr Duration kKeepRetryDelay = 10 * kSecond;
 // Below kTailDuration, so that a call that ends directly after one check is checked again in time.
 constexpr Duration kOpenCallCheckInterval = 30 * kSecond;
 constexpr Duration kPromisedSealDelay = 60 * kSecond;
@@ -26,8 +30,9 @@ Sealer::Sealer(NodeContext& context, Replica& replica, Replication& replication)
       replication_(replication),
       unsealed_legs_(replica.get_store().get_unsealed_legs()),
       quorum_(context, kSuspectedNodeTimeout),
-      reader_(context, quorum_),
-      filter_(replica.get_store()) {}
+      reader_(context, quorum_, ManifestScope::kFinalCalls),
+      filter_(replica.get_store()),
+      keeper_(context, quorum_, unsealed_legs_) {}
 
 Task<> Sealer::seal_continuously() {
   while (true) {
@@ -48,7 +53,7 @@ Task<> Sealer::seal_due_calls() {
   const std::vector<LegId>& legs = selection.legs;
   if (legs.empty()) co_return;
   const StatusOr<CoverageSnapshot> coverage = co_await read_recent_coverage(selection);
-  if (!coverage.ok()) co_return;
+  if (!coverage.ok()) co_return schedule_retries(legs);
 
   TaskGroup<Status> batches(context_.loop);
   for (auto first = legs.begin(); first != legs.end();) {
@@ -83,15 +88,19 @@ Task<StatusOr<CoverageSnapshot>> Sealer::read_recent_coverage(const SealFilter::
 }
 
 Task<Status> Sealer::seal_legs(std::vector<LegId> legs, const CoverageSnapshot& coverage) {
-  CO_ASSIGN_OR_RETURN(const std::vector<EvaluatedCall> calls, co_await reader_.read_calls(legs, coverage));
-  std::map<LegId, const EvaluatedCall*> unsealed_calls;  // The oldest of each leg.
-  for (const EvaluatedCall& call : calls) {
+  const StatusOr<std::vector<EvaluatedCall>> calls = co_await reader_.read_calls(legs, coverage);
+  if (!calls.ok()) {
+    schedule_retries(legs);
+    co_return calls.status();
+  }
+  std::map<LegId, const EvaluatedCall*> unfinished_calls;  // The oldest of each leg.
+  for (const EvaluatedCall& call : *calls) {
     if (call.is_final() && call.is_newly_sealed) count_seal(call.manifest);
-    if (call.is_final() || absl::IsResourceExhausted(call.status)) continue;
-    for (const LegScope& leg : call.legs) unsealed_calls.emplace(leg.id, &call);
+    if ((call.is_final() && !call.awaits_keep()) || absl::IsResourceExhausted(call.status)) continue;
+    for (const LegScope& leg : call.legs) unfinished_calls.emplace(leg.id, &call);
   }
   for (const LegId& leg : legs) {
-    if (const auto call = unsealed_calls.find(leg); call != unsealed_calls.end()) {
+    if (const auto call = unfinished_calls.find(leg); call != unfinished_calls.end()) {
       unsealed_legs_.set_due_time(leg, schedule_call(leg, *call->second));
     } else {
       // The quorum that was read may lack a record that has only just reached this replica.
@@ -101,10 +110,29 @@ Task<Status> Sealer::seal_legs(std::vector<LegId> legs, const CoverageSnapshot& 
   co_return absl::OkStatus();
 }
 
-// Returns the earliest time at which the call can be ready.
+// Returns the time of the retry. Its delay grows with the duration of the outage, because every attempt reads
+// the whole backlog. A lookup seals a call without waiting for it.
+Timestamp Sealer::record_failure() {
+  const Timestamp now = context_.clock.get_time();
+  if (now > outage_.end + 2 * kMaxRetryDelay) outage_.start = now;
+  outage_.end = now;
+  return now + std::min((now - outage_.start) / 16, kMaxRetryDelay);
+}
+
+void Sealer::schedule_retries(std::span<const LegId> legs) {
+  const Timestamp retry_time = record_failure();
+  for (const LegId& leg : legs) unsealed_legs_.set_due_time(leg, retry_time);
+}
+
+// Returns the time at which to read the call again.
 Timestamp Sealer::schedule_call(const LegId& leg, const EvaluatedCall& call) {
   const Timestamp now = context_.clock.get_time();
-  if (!call.status.ok()) return now + kRetryDelay;
+  if (!call.status.ok()) return std::max(record_failure(), now + kRetryDelay);
+  if (call.awaits_keep()) {
+    const LegId& root = call.legs.front().id;
+    keeper_.start_keeping(leg, root, replication_.get_primary_shards() & get_leg_shard(root));
+    return now + kKeepRetryDelay;
+  }
   if (!call.end.is_open) {
     filter_.add_ended_call(leg, call.end.time, call.nodes, call.shards);
     return call.end.time + kTailDuration;
@@ -122,6 +150,7 @@ void Sealer::count_seal(const pb::Manifest& manifest) {
   const Duration delay = now - manifest.end();
   ++sealed_count_;
   late_count_ += delay > kPromisedSealDelay;
+  recent_late_seals_.add_events(context_.loop.get_monotonic_time(), delay > kPromisedSealDelay);
   with_gaps_count_ += !manifest.gaps().empty();
   total_delay_ += delay;
   Duration& max_delay = max_delays_[now / kSecond];
@@ -129,6 +158,9 @@ void Sealer::count_seal(const pb::Manifest& manifest) {
 }
 
 void Sealer::report_status(pb::NodeStatus& status) const {
+  if (const uint64_t count = recent_late_seals_.get_count(context_.loop.get_monotonic_time()))
+    raise_alert(status, "late_seals",
+                fmt::format("{} calls were sealed more than 60 s after their end", count));
   Duration max_delay = 0;
   for (const auto& [second, delay] : max_delays_) max_delay = std::max(max_delay, delay);
   add_metric(status, "index_sealed_calls_total", "Calls that this node's sealer sealed.", sealed_count_);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "index/manifest_reader.h"
+#include "index/call_keeper.h"
 #include "index/replication.h"
 #include "index/seal_filter.h"
 
@@ -20,6 +20,8 @@ class Sealer {
   Task<> seal_due_calls();
   Task<StatusOr<CoverageSnapshot>> read_recent_coverage(const SealFilter::Selection& selection);
   Task<Status> seal_legs(std::vector<LegId> legs, const CoverageSnapshot& coverage);
+  Timestamp record_failure();
+  void schedule_retries(std::span<const LegId> legs);
   Timestamp schedule_call(const LegId& leg, const EvaluatedCall& call);
   void count_seal(const pb::Manifest& manifest);
 
@@ -30,9 +32,12 @@ class Sealer {
   QuorumClient quorum_;
   ManifestReader reader_;
   SealFilter filter_;
+  CallKeeper keeper_;
 
+  TimeRange outage_;  // From the first to the last of the latest series of failed attempts.
   uint64_t sealed_count_ = 0;
   uint64_t late_count_ = 0;
+  RecentEvents recent_late_seals_;
   uint64_t with_gaps_count_ = 0;
   Duration total_delay_ = 0;
   std::map<int64_t, Duration> max_delays_;  // By second of sealing, for the last minute.

@@ -26,15 +26,12 @@ std::string make_term_prefix(int64_t bucket, const std::string& term) {
 
 std::string_view get_position(std::string_view key) { return key.substr(key.size() - kSearchPositionSize); }
 
-bool has_indexed_term(const pb::SearchRequest& request) {
-  return !request.conditions().empty() && is_indexed_term(request.conditions(0).term());
-}
-
 class TableSearch {
  public:
   TableSearch(KeyValueStore& store, const pb::SearchRequest& request)
       : store_(store),
         request_(request),
+        key_terms_(list_candidate_keys(request.conditions())),
         range_{request.first_position(), get_first_position_before(request.min_call_start())} {}
 
   void add_match(std::string_view position) {
@@ -74,25 +71,25 @@ class TableSearch {
   }
 
   Status search_bucket(int64_t bucket) {
-    if (!has_indexed_term(request_)) return search_by_time(bucket);
-    const pb::SearchCondition& condition = request_.conditions(0);
-    const std::string exact_prefix = make_term_prefix(bucket, condition.term());
-    const KeyRange keys = condition.is_prefix()
-                              ? make_prefix_range(make_bucket_prefix(bucket) + condition.term())
-                              : KeyRange{exact_prefix + range_.start, exact_prefix + range_.end};
-    std::vector<std::string> candidates;
+    if (key_terms_.empty()) return search_by_time(bucket);
+    std::set<std::string> candidates;
     size_t key_count = 0;
-    RETURN_IF_ERROR(store_.scan_range(keys, [&](std::string_view key, std::string_view) {
-      if (range_.contains_key(get_position(key))) candidates.emplace_back(get_position(key));
-      return ++key_count <= kMaxPrefixKeyCount;
-    }));
+    for (const auto& [term, is_prefix] : key_terms_) {
+      const std::string exact_prefix = make_term_prefix(bucket, term);
+      const KeyRange keys = is_prefix ? make_prefix_range(make_bucket_prefix(bucket) + term)
+                                      : KeyRange{exact_prefix + range_.start, exact_prefix + range_.end};
+      RETURN_IF_ERROR(store_.scan_range(keys, [&](std::string_view key, std::string_view) {
+        if (range_.contains_key(get_position(key))) candidates.emplace(get_position(key));
+        return ++key_count <= kMaxPrefixKeyCount;
+      }));
+    }
     work_ += key_count;
     if (key_count > kMaxPrefixKeyCount) return search_by_time(bucket);
-    std::ranges::sort(candidates);
     return check_candidates(bucket, candidates);
   }
 
-  Status check_candidates(int64_t bucket, const std::vector<std::string>& positions) {
+  Status check_candidates(int64_t bucket, const std::set<std::string>& positions) {
+    // The client discards the few other numbers that have the same subscriber digits.
     const bool needs_terms = request_.conditions_size() > 1;
     for (const std::string& position : positions) {
       if (!charge_work(position, needs_terms ? kPointReadWork : 0)) break;
@@ -118,6 +115,7 @@ class TableSearch {
 
   KeyValueStore& store_;
   const pb::SearchRequest& request_;
+  std::vector<KeyTerm> key_terms_;
   KeyRange range_;  // Of positions.
   bool is_truncated_ = false;
   int64_t work_ = 0;
@@ -137,9 +135,8 @@ std::vector<Mutation> make_search_mutations(std::string_view row_key, std::strin
     const int64_t bucket = record.has_keep() ? kKeptBucket : entry.call_start() / kHour;
     const std::string position = encode_search_position({entry.call_start(), parse_leg_key(row_key)});
     entries[make_term_prefix(bucket, "") + position] += join_terms(entry);
-    for (const std::string& term : entry.terms()) {
-      if (is_indexed_term(term)) entries.try_emplace(make_term_prefix(bucket, term) + position);
-    }
+    for (const std::string& term : list_key_terms(entry))
+      entries.try_emplace(make_term_prefix(bucket, term) + position);
   }
   std::vector<Mutation> mutations;
   for (auto& [key, value] : entries) mutations.push_back({Mutation::Kind::kPut, key, std::move(value)});
@@ -151,7 +148,7 @@ KeyRange get_expired_search_range(Timestamp time) {
 }
 
 std::vector<SearchPart> list_search_parts(const pb::SearchRequest& request) {
-  const int64_t count = has_indexed_term(request) ? kTermSearchPartCount : 1;
+  const int64_t count = list_candidate_keys(request.conditions()).empty() ? 1 : kTermSearchPartCount;
   std::vector<SearchPart> parts;
   while (std::ssize(parts) < count) parts.push_back({std::ssize(parts), count});
   return parts;

@@ -1,8 +1,12 @@
 #include "index/search_terms.h"
 
-#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <charconv>
+
+#include "base/time_units.h"
+#include "index/number_matching.h"
 #include "index/row.h"
 #include "manifest/call.h"
 
@@ -14,21 +18,79 @@ constexpr char kToKind = 't';
 constexpr char kFindingKind = 'k';
 constexpr char kStatusKind = 's';
 constexpr char kNodeKind = 'n';
-constexpr size_t kMaxNumberLength = 64;
+constexpr char kAddressKind = 'a';
+constexpr char kDurationKind = 'd';
+constexpr char kMosKind = 'm';
+constexpr char kLossKind = 'l';
+constexpr char kQualityKind = 'q';
+constexpr char kSubscriberKind = 'e';  // Only in keys, which release 0.3.0 did not write.
 
-std::string make_number_term(char kind, std::string_view number) {
-  std::string term(1, kind);
-  for (const char character : number) {
-    if (absl::ascii_isalnum(character) && term.size() <= kMaxNumberLength)
-      term += absl::ascii_tolower(character);
-  }
-  return term;
+bool is_number_term(std::string_view term) {
+  return term.starts_with(kFromKind) || term.starts_with(kToKind);
+}
+
+std::string make_number_term(char kind, std::string_view number) { return kind + normalize_number(number); }
+
+// The whole bytes of `prefix` in hexadecimal, after the IP version.
+std::string make_address_term(const IpPrefix& prefix) {
+  const size_t start = prefix.address.is_ipv4() ? 12 : 0;
+  const std::string_view bytes = as_text(prefix.address.bytes).substr(start, prefix.bit_count / 8 - start);
+  return std::string{kAddressKind, prefix.address.is_ipv4() ? '4' : '6'} +
+         absl::BytesToHexString({bytes.data(), bytes.size()});
+}
+
+// The first and last value of a partial byte follow a '/'.
+std::string make_address_condition(const IpPrefix& prefix) {
+  if (prefix.bit_count % 8 == 0) return make_address_term(prefix);
+  const int host_mask = 0xff >> prefix.bit_count % 8;
+  const int value = prefix.address.bytes[prefix.bit_count / 8];
+  return fmt::format("{}/{:02x}{:02x}", make_address_term(prefix), value & ~host_mask, value | host_mask);
+}
+
+bool matches_address(std::string_view term, std::string_view condition) {
+  const size_t size = condition.find('/');
+  if (!term.starts_with(condition.substr(0, size))) return false;
+  if (size == std::string_view::npos) return true;
+  const std::string_view value = term.substr(size, 2);
+  return condition.size() == size + 5 && value >= condition.substr(size + 1, 2) &&
+         value <= condition.substr(size + 3);
+}
+
+double parse_value(std::string_view text) {
+  double value = 0;
+  std::from_chars(text.begin(), text.end(), value);
+  return value;
+}
+
+void add_bounds(char kind, const ValueBounds& bounds, SearchConditions& conditions) {
+  if (bounds.minimum) conditions.Add()->set_term(fmt::format("{}>{}", kind, *bounds.minimum));
+  if (bounds.maximum) conditions.Add()->set_term(fmt::format("{}<{}", kind, *bounds.maximum));
+}
+
+// Returns the number of `condition` as it is stored if SIP has it with a '+'.
+std::string_view get_plus_form(const pb::SearchCondition& condition) {
+  const std::string_view number = std::string_view(condition.term()).substr(1);
+  return number.substr(number.starts_with("00") && number.find_first_not_of('0') == 2 ? 2 : 0);
 }
 
 template <typename Message>
 void add_number_terms(const Message& message, std::set<std::string>& terms) {
   terms.insert(make_number_term(kFromKind, message.from_number()));
   terms.insert(make_number_term(kToKind, message.to_number()));
+}
+
+void add_leg_terms(const pb::LegRecord& leg, std::set<std::string>& terms) {
+  add_number_terms(leg, terms);
+  for (const std::string& number : leg.other_from_numbers())
+    terms.insert(make_number_term(kFromKind, number));
+  for (const std::string& number : leg.other_to_numbers()) terms.insert(make_number_term(kToKind, number));
+  terms.insert(kStatusKind + std::to_string(leg.final_status()));
+  for (const pb::Attempt& attempt : leg.attempts()) {
+    terms.insert(kStatusKind + std::to_string(attempt.final_status()));
+    for (const std::string* endpoint : {&attempt.source(), &attempt.destination()}) {
+      if (!endpoint->empty()) terms.insert(make_address_term({decode_endpoint(*endpoint).address}));
+    }
+  }
 }
 
 pb::SearchEntry make_entry(Timestamp call_start, const std::set<std::string>& terms) {
@@ -40,33 +102,78 @@ pb::SearchEntry make_entry(Timestamp call_start, const std::set<std::string>& te
   return entry;
 }
 
+bool matches_term(std::string_view term, const pb::SearchCondition& condition) {
+  if (const std::string_view expected = condition.term(); !is_number_term(expected)) {
+    if (expected.size() < 2 || !term.starts_with(expected[0])) return false;
+    if (term[0] == kAddressKind) return matches_address(term, expected);
+    if (term[0] == kDurationKind || term[0] == kMosKind || term[0] == kLossKind) {
+      const double difference = parse_value(term.substr(1)) - parse_value(expected.substr(2));
+      return expected[1] == '<' ? difference <= 0 : difference >= 0;
+    }
+    return condition.is_prefix() ? term.starts_with(expected) : term == expected;
+  }
+  if (!is_number_term(term) || (term[0] != condition.term()[0] && !condition.is_either_party())) return false;
+  const std::string_view query = std::string_view(condition.term()).substr(1);
+  term.remove_prefix(1);
+  return condition.is_prefix() ? term.starts_with(query) || term.starts_with(get_plus_form(condition))
+                               : is_same_number(query, condition.is_international(), term);
+}
+
 bool matches_condition(std::string_view joined_terms, const pb::SearchCondition& condition) {
   for (size_t end = 0; (end = joined_terms.find('\0')) != std::string_view::npos;
        joined_terms.remove_prefix(end + 1)) {
-    const std::string_view term = joined_terms.substr(0, end);
-    if (condition.is_prefix() ? term.starts_with(condition.term()) : term == condition.term()) return true;
+    if (matches_term(joined_terms.substr(0, end), condition)) return true;
   }
   return false;
+}
+
+// Returns an empty string unless `term` is a number with subscriber digits.
+std::string make_subscriber_term(std::string_view term) {
+  const std::string_view digits = is_number_term(term) ? get_subscriber_digits(term.substr(1)) : "";
+  return digits.empty() ? "" : kSubscriberKind + std::string(digits);
+}
+
+std::vector<KeyTerm> list_number_keys(const pb::SearchCondition& condition) {
+  std::set<std::string> terms = {condition.is_prefix() ? "" : make_subscriber_term(condition.term())};
+  for (const char kind : {kFromKind, kToKind}) {
+    if (kind == condition.term()[0] || condition.is_either_party())
+      terms.insert({kind + condition.term().substr(1), kind + std::string(get_plus_form(condition))});
+  }
+  terms.erase("");
+  std::vector<KeyTerm> keys;
+  for (const std::string& term : terms) keys.push_back({term, condition.is_prefix()});
+  return keys;
+}
+
+KeyTerm make_address_key(const std::string& quality_term, const std::string& condition) {
+  const std::string term = condition.substr(0, condition.find('/'));
+  const size_t full_size = 2 + (term[1] == '4' ? 8 : 32);
+  return {quality_term + term, term.size() < full_size};
 }
 
 }  // namespace
 
 pb::SearchEntry make_search_entry(const pb::Manifest& manifest) {
   const CallSummary summary = make_call_summary(manifest);
-  std::set<std::string> terms = {kStatusKind + std::to_string(summary.final_status)};
-  for (const pb::ManifestLeg& leg : manifest.legs()) add_number_terms(leg.state(), terms);
+  std::set<std::string> terms;
+  for (const pb::ManifestLeg& leg : manifest.legs()) add_leg_terms(leg.state(), terms);
   for (const std::string& node : summary.nodes) terms.insert(kNodeKind + node);
   for (const std::string& kind : summary.finding_kinds) terms.insert(kFindingKind + kind);
+  if (summary.state == pb::Manifest::SEALED)
+    terms.insert(fmt::format("{}{:.1f}", kDurationKind, to_seconds(summary.end - summary.start)));
+  if (summary.loss_percent) terms.insert(fmt::format("{}{}", kLossKind, *summary.loss_percent));
+  if (summary.mos) terms.insert(fmt::format("{}{}", kMosKind, *summary.mos));
+  if (summary.mos && *summary.mos < kQualityClassCount)
+    terms.insert(fmt::format("{}{}", kQualityKind, *summary.mos == 1 ? 0 : static_cast<int>(*summary.mos)));
   return make_entry(manifest.start(), terms);
 }
 
 pb::SearchEntry make_search_entry(const pb::Record& record) {
-  std::set<std::string> terms = {kNodeKind + record.node(),
-                                 kStatusKind + std::to_string(record.leg_state().final_status())};
+  std::set<std::string> terms = {kNodeKind + record.node()};
   if (record.has_shed()) {
     add_number_terms(record.shed(), terms);
   } else {
-    add_number_terms(record.leg_state(), terms);
+    add_leg_terms(record.leg_state(), terms);
   }
   return make_entry(get_scope_time(record), terms);
 }
@@ -79,46 +186,64 @@ std::set<std::string> list_entry_nodes(const pb::SearchEntry& entry) {
   return nodes;
 }
 
-CallSummary make_call_summary(const pb::Manifest& manifest) {
-  std::set<std::string> nodes;
-  for (const pb::ManifestLeg& leg : manifest.legs()) nodes.insert(leg.nodes().begin(), leg.nodes().end());
-  std::set<std::string> finding_kinds;
-  for (const pb::Finding& finding : manifest.findings()) finding_kinds.insert(finding.kind());
-  const pb::LegRecord& root = manifest.legs(0).state();
-  return {.id = manifest.id(),
-          .call_id = root.call_id(),
-          .from_number = root.from_number(),
-          .to_number = root.to_number(),
-          .start = manifest.start(),
-          .end = manifest.end(),
-          .final_status = root.final_status(),
-          .state = manifest.state(),
-          .nodes = {nodes.begin(), nodes.end()},
-          .finding_kinds = {finding_kinds.begin(), finding_kinds.end()}};
-}
-
-StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query) {
+StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query, int quality_class) {
   SearchConditions conditions;
-  for (const auto& [kind, number] :
-       {std::pair(kFromKind, query.from_number), std::pair(kToKind, query.to_number)}) {
-    if (number.empty() || number == "*") continue;
+  for (const std::string* text : {&query.from_number, &query.to_number, &query.either_number}) {
+    if (text->empty() || *text == "*") continue;
+    ASSIGN_OR_RETURN(const NumberQuery number, parse_number_query(*text));
     pb::SearchCondition& condition = *conditions.Add();
-    condition.set_term(make_number_term(kind, number));
-    condition.set_is_prefix(number.ends_with('*'));
-    if (condition.term().size() == 1) {
-      return absl::InvalidArgumentError(fmt::format("number \"{}\" has no digits or letters", number));
-    }
+    condition.set_term((text == &query.to_number ? kToKind : kFromKind) + number.number);
+    condition.set_is_prefix(number.is_prefix);
+    condition.set_is_international(number.is_international);
+    condition.set_is_either_party(text == &query.either_number);
+    if (condition.term().size() > conditions[0].term().size())
+      conditions.SwapElements(0, conditions.size() - 1);
   }
-  if (conditions.size() == 2 && conditions[0].term().size() < conditions[1].term().size())
-    conditions.SwapElements(0, 1);
   if (!query.finding.empty()) conditions.Add()->set_term(kFindingKind + query.finding);
-  if (query.final_status != 0) conditions.Add()->set_term(kStatusKind + std::to_string(query.final_status));
+  // The keys of a quality class continue with an address or a node, so these conditions are adjacent.
+  if (query.lists_worst_first) conditions.Add()->set_term(kQualityKind + std::to_string(quality_class));
+  if (query.peer) conditions.Add()->set_term(make_address_condition(*query.peer));
   if (!query.node.empty()) conditions.Add()->set_term(kNodeKind + query.node);
+  if (query.final_status != 0 || query.status_class != 0) {
+    pb::SearchCondition& condition = *conditions.Add();
+    condition.set_is_prefix(query.final_status == 0);
+    condition.set_term(kStatusKind +
+                       std::to_string(condition.is_prefix() ? query.status_class : query.final_status));
+  }
+  add_bounds(kDurationKind, query.duration_seconds, conditions);
+  add_bounds(kMosKind, query.mos, conditions);
+  add_bounds(kLossKind, query.loss_percent, conditions);
   return conditions;
 }
 
-bool is_indexed_term(std::string_view term) {
-  return term.starts_with(kFromKind) || term.starts_with(kToKind) || term.starts_with(kFindingKind);
+std::vector<std::string> list_key_terms(const pb::SearchEntry& entry) {
+  const auto quality = std::ranges::find_if(
+      entry.terms(), [](const std::string& term) { return term.starts_with(kQualityKind); });
+  std::vector<std::string> keys;
+  for (const std::string& term : entry.terms()) {
+    const char kind = term[0];
+    if (is_number_term(term) || kind == kFindingKind || kind == kAddressKind || kind == kQualityKind)
+      keys.push_back(term);
+    if (quality != entry.terms().end() && (kind == kAddressKind || kind == kNodeKind))
+      keys.push_back(*quality + term);
+    if (std::string subscriber_term = make_subscriber_term(term); !subscriber_term.empty())
+      keys.push_back(std::move(subscriber_term));
+  }
+  return keys;
+}
+
+std::vector<KeyTerm> list_candidate_keys(const SearchConditions& conditions) {
+  if (conditions.empty()) return {};
+  const std::string& term = conditions[0].term();
+  if (is_number_term(term)) return list_number_keys(conditions[0]);
+  if (term[0] == kAddressKind) return {make_address_key("", term)};
+  if (term[0] == kQualityKind && conditions.size() > 1) {
+    const std::string& scope = conditions[1].term();
+    if (scope[0] == kAddressKind) return {make_address_key(term, scope)};
+    if (scope[0] == kNodeKind) return {{term + scope}};
+  }
+  if (term[0] == kQualityKind || term[0] == kFindingKind) return {{term}};
+  return {};
 }
 
 std::string join_terms(const pb::SearchEntry& entry) {

@@ -4,23 +4,34 @@
 #include "manifest/manifest_id.h"
 #include "proto/index.pb.h"
 
-// A term is one searchable property of a call: a letter for its kind, and a value.
+// A term is one searchable property of a call: a letter for its kind, and a value. A condition has the
+// same form, or compares a numeric value, as "m<3.5" does.
 namespace callcap {
 
 using SearchConditions = google::protobuf::RepeatedPtrField<pb::SearchCondition>;
 
 inline constexpr size_t kSearchPositionSize = 24;
+// Class 0 has broken audio. Any other class is the integer part of the MOS.
+inline constexpr int kQualityClassCount = 4;
 
 pb::SearchEntry make_search_entry(const pb::Manifest& manifest);
 // `record` has a LegRecord or a ShedRecord.
 pb::SearchEntry make_search_entry(const pb::Record& record);
 std::set<std::string> list_entry_nodes(const pb::SearchEntry& entry);
-CallSummary make_call_summary(const pb::Manifest& manifest);
 
-// The most selective condition is first. Returns InvalidArgument for a number without digits or letters.
-StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query);
-// True for the kinds of term that have their own keys. Other terms only filter.
-bool is_indexed_term(std::string_view term);
+// The most selective condition is first. Returns InvalidArgument for a malformed number. `quality_class`
+// applies if the query lists the worst calls.
+StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query, int quality_class);
+// Returns the terms under which a call has keys. Its other terms only filter.
+std::vector<std::string> list_key_terms(const pb::SearchEntry& entry);
+
+// The keys of one term, or of all terms that start with it.
+struct KeyTerm {
+  std::string term;
+  bool is_prefix = false;
+};
+// Returns keys that together list every call that matches `conditions`, or none if they only filter.
+std::vector<KeyTerm> list_candidate_keys(const SearchConditions& conditions);
 
 // Returns the terms as one string, for matches_conditions.
 std::string join_terms(const pb::SearchEntry& entry);

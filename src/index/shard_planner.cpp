@@ -10,11 +10,16 @@ using NodeNames = std::vector<std::string>;
 // Per target and epoch. It bounds the time in which the target copies unsealed rows and does not yet count.
 constexpr int kMaxCompletedMoveCount = 8;
 
-size_t count_in_domain(const NodeNames& nodes, const ClusterView& view, const std::string& failure_domain) {
+size_t count_in_domain(const NodeNames& nodes, const ClusterView& view, const pb::NodeInfo& member) {
   return std::ranges::count_if(nodes, [&](const std::string& name) {
     const pb::NodeInfo* node = view.find_node(name);
-    return node && node->failure_domain() == failure_domain;
+    return node && node->site() == member.site() && node->failure_domain() == member.failure_domain();
   });
+}
+
+size_t count_in_site(const NodeNames& nodes, const ClusterView& view, const pb::NodeInfo& member) {
+  return std::ranges::count_if(nodes,
+                               [&](const std::string& name) { return view.get_site(name) == member.site(); });
 }
 
 NodeNames list_other_replicas(const pb::ShardReplicas& replicas, const std::string& node) {
@@ -72,7 +77,7 @@ class ShardPlanner {
     const std::optional<std::string> target = choose_node(shard, staying);
     if (!target || !can_copy_shard(shard, source, staying)) return false;
     Cost target_cost = get_cost(*target, staying);
-    ++target_cost.second;
+    ++target_cost.shard_count;
     if (target_cost >= get_cost(source, staying)) return false;
     adjust_count(source, -1);
     adjust_count(*target, 1);
@@ -105,12 +110,18 @@ class ShardPlanner {
     return true;
   }
 
-  // The number of other replicas in the node's failure domain, and the node's number of shards.
-  using Cost = std::pair<size_t, int>;
+  struct Cost {
+    size_t domain_replica_count = 0;  // The other replicas in the node's failure domain,
+    size_t site_replica_count = 0;    // and in its site.
+    int shard_count = 0;
+
+    auto operator<=>(const Cost&) const = default;
+  };
 
   Cost get_cost(const std::string& node, const NodeNames& others) const {
-    if (!shard_counts_.contains(node)) return {others.size() + 1, 0};
-    return {count_in_domain(others, view_, view_.find_node(node)->failure_domain()), shard_counts_.at(node)};
+    if (!shard_counts_.contains(node)) return {.domain_replica_count = others.size() + 1};
+    const pb::NodeInfo& info = *view_.find_node(node);
+    return {count_in_domain(others, view_, info), count_in_site(others, view_, info), shard_counts_.at(node)};
   }
 
   std::optional<std::string> choose_node(size_t shard, const NodeNames& others) const {
@@ -178,8 +189,21 @@ size_t count_colocated_shards(const pb::ShardMap& map, const ClusterView& view) 
     const NodeNames nodes(replicas.nodes().begin(), replicas.nodes().end());
     return std::ranges::any_of(nodes, [&](const std::string& name) {
       const pb::NodeInfo* node = view.find_node(name);
-      return node && count_in_domain(nodes, view, node->failure_domain()) > 1;
+      return node && count_in_domain(nodes, view, *node) > 1;
     });
+  });
+}
+
+size_t count_spreading_moves(const pb::ShardMap& map, const ClusterView& view) {
+  return std::count_if(map.shards().begin(), map.shards().end(), [&](const pb::ShardReplicas& replicas) {
+    const pb::NodeInfo* source = view.find_node(replicas.outgoing_node());
+    const pb::NodeInfo* target = view.find_node(replicas.incoming_node());
+    if (!source || !target) return false;
+    const NodeNames staying = list_other_replicas(replicas, source->name());
+    const auto count_neighbors = [&](const pb::NodeInfo& node) {
+      return std::pair(count_in_domain(staying, view, node), count_in_site(staying, view, node));
+    };
+    return count_neighbors(*target) < count_neighbors(*source);
   });
 }
 

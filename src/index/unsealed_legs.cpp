@@ -10,6 +10,7 @@ namespace {
 // The primary replica of a root leg normally seals within this time of the end. If it has not, it may lack
 // the call's records.
 constexpr Duration kOverdueDelay = 51 * kSecond;
+constexpr size_t kArenaSize = size_t{32} << 10;
 
 }  // namespace
 
@@ -18,15 +19,18 @@ void UnsealedLegs::apply_rows(std::span<const RowView> rows, Timestamp now) {
   for (const RowView& row : rows) {
     if (get_table(row.key) == Table::kLegs) legs_.prefetch(parse_leg_key(row.key));
   }
+  alignas(std::max_align_t) std::array<char, kArenaSize> arena_block;  // NOLINT(*-member-init)
+  google::protobuf::Arena arena(arena_block.data(), arena_block.size());
   for (const RowView& row : rows) {
-    if (get_table(row.key) == Table::kLegs) apply_row(row, now);
+    if (get_table(row.key) == Table::kLegs) apply_row(row, now, arena);
   }
 }
 
-void UnsealedLegs::apply_row(const RowView& row, Timestamp now) {
+void UnsealedLegs::apply_row(const RowView& row, Timestamp now, google::protobuf::Arena& arena) {
   const LegId id = parse_leg_key(row.key);
   RangeSet finished;
-  for (const std::string_view value : split_values(row.values)) {
+  for (std::string_view values = row.values; !values.empty();) {
+    const std::string_view value = take_value(values).value_or("");
     const RecordHeader header = read_record_header(value);
     switch (header.fact) {
       // If the sniffers that see its SIP fail, a leg has no other records.
@@ -38,10 +42,18 @@ void UnsealedLegs::apply_row(const RowView& row, Timestamp now) {
       case pb::Record::kShed:
       case pb::Record::kLink:
       case pb::Record::kExpectation:
-        add_record(id, parse_message<pb::Record>(value), now);
+        add_record(id, parse_record(value, arena), now);
         break;
       case pb::Record::kSeal:
-        finished.add_range(add_seal(id, parse_message<pb::Record>(value)));
+        finished.add_range(add_seal(id, parse_record(value, arena), now));
+        break;
+      // The next read turns a claim into a fragment.
+      case pb::Record::kGap:
+        if (parse_message<pb::Record>(value).gap().claims_withheld()) track_leg(id, header.time, now);
+        break;
+      // Fragments can have arrived while the blocks were copied.
+      case pb::Record::kKeep:
+        track_kept_leg(id, header.time, now);
         break;
       case pb::Record::kDeletion:
         finished.add_range({header.time, parse_message<pb::Record>(value).deletion().end()});
@@ -53,7 +65,12 @@ void UnsealedLegs::apply_row(const RowView& row, Timestamp now) {
   if (!finished.is_empty()) remove_starts(id, finished);
 }
 
-TimeRange UnsealedLegs::add_seal(const LegId& id, const pb::Record& record) {
+void UnsealedLegs::track_kept_leg(const LegId& id, Timestamp record_time, Timestamp now) {
+  if (Leg* const leg = track_leg(id, record_time, now)) leg->may_await_keep = true;
+}
+
+TimeRange UnsealedLegs::add_seal(const LegId& id, const pb::Record& record, Timestamp now) {
+  if (record.seal().awaits_keep()) track_kept_leg(id, record.time(), now);
   const pb::SearchEntry& entry = record.seal().search_entry();
   if (entry.call_start() != 0) unstored_terms_[{entry.call_start(), id}] += join_terms(entry);
   return {record.time(), record.time() + record.seal().last_start_offset() + 1};
@@ -67,7 +84,7 @@ void UnsealedLegs::remove_starts(const LegId& id, const RangeSet& finished) {
                 [&](const Start& start) { return finished.contains_range({start.time, start.time + 1}); });
   // A relay session after the end can be another call with this LegId, which has no start of its own.
   const bool may_be_reused = leg.last_end != 0 && leg.last_session_time > leg.last_end + kSecond;
-  if (leg.starts.empty() && !may_be_reused) legs_.erase(entry);
+  if (leg.starts.empty() && !may_be_reused && !leg.may_await_keep) legs_.erase(entry);
 }
 
 void UnsealedLegs::confirm_stored_row(const pb::Row& row) {

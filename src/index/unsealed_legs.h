@@ -10,7 +10,8 @@
 
 namespace callcap {
 
-// The legs of a replica that may belong to an unsealed call, for sealing and search. Thread-safe.
+// The legs of a replica that may belong to an unsealed call, or to a kept one with late records, for sealing,
+// keeping and search. Thread-safe.
 class UnsealedLegs {
  public:
   // Further legs are not tracked. A lookup still seals them.
@@ -51,15 +52,17 @@ class UnsealedLegs {
     Timestamp last_session_time = 0;  // When a relay last started a session with this LegId.
     Timestamp updated_at = 0;
     bool has_parent = false;
+    bool may_await_keep = false;  // Only remove_leg removes such a leg.
     std::vector<Start> starts;
   };
 
   // These require `mutex_`. track_leg returns null beyond kMaxLegCount.
   Leg* track_leg(const LegId& id, Timestamp record_time, Timestamp now);
-  void apply_row(const RowView& row, Timestamp now);
+  void apply_row(const RowView& row, Timestamp now, google::protobuf::Arena& arena);
   void add_record(const LegId& id, const pb::Record& record, Timestamp now);
   // Returns the range of the starts that `record` seals.
-  TimeRange add_seal(const LegId& id, const pb::Record& record);
+  TimeRange add_seal(const LegId& id, const pb::Record& record, Timestamp now);
+  void track_kept_leg(const LegId& id, Timestamp record_time, Timestamp now);
   void remove_starts(const LegId& id, const RangeSet& finished);
 
   mutable std::mutex mutex_;

@@ -13,10 +13,8 @@ constexpr Duration kCoverageFlushInterval = 30 * kSecond;
 Duration get_flush_delay(const RowView& row, Timestamp now) {
   if (get_table(row.key) == Table::kCoverage) return kCoverageFlushInterval - now % kCoverageFlushInterval;
   if (get_table(row.key) == Table::kCatalog) return 10 * kSecond;
-  const bool is_final = std::ranges::any_of(split_values(row.values), [](std::string_view value) {
-    const pb::Record::FactCase fact = read_record_header(value).fact;
-    return fact == pb::Record::kSeal || fact == pb::Record::kKeep || fact == pb::Record::kDeletion;
-  });
+  const bool is_final =
+      contains_fact(row.values, {pb::Record::kSeal, pb::Record::kKeep, pb::Record::kDeletion});
   return is_final ? 2 * kSecond : 150 * kSecond;
 }
 

@@ -1,1 +1,1 @@
-callcap_add_module(local_cluster DEPENDS callcap_cluster PkgConfig::httplib)
+callcap_add_module(local_cluster DEPENDS callcap_cluster callcap_client)

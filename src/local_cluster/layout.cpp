@@ -99,6 +99,7 @@ StatusOr<LocalProcess> make_node_process(const ClusterLayout& layout, int slot, 
       .is_started_automatically = definition.value("autostart", true)};
   add_option(node, "name", name);
   add_option(node, "failure-domain", name);
+  if (const std::string site = definition.value("site", ""); !site.empty()) add_option(node, "site", site);
   add_option(node, "roles", fmt::to_string(fmt::join(node.roles, ",")));
   add_option(node, "config", layout.get_node_config_file());
   add_option(node, "credentials", node.get_credentials_directory());

@@ -1,15 +1,17 @@
 #include "local_cluster/local_cluster.h"
 
 #include <fmt/core.h>
-#include <httplib.h>
 #include <linux/capability.h>
 #include <sys/syscall.h>
 
 #include <csignal>
 #include <sstream>
+#include <thread>
 
 #include "base/files.h"
+#include "client/api_connection.h"
 #include "cluster/credentials.h"
+#include "index/resident_mark.h"
 #include "local_cluster/namespaces.h"
 #include "local_cluster/processes.h"
 
@@ -87,21 +89,21 @@ Status make_start_error(const LocalProcess& process, std::string_view problem) {
 Status wait_until_ready(const LocalProcess& process, const std::string& path,
                         std::span<const LocalProcess> peers) {
   const Path credentials = process.get_credentials_directory();
-  httplib::Client client(process.url, credentials / "cert.pem", credentials / "key.pem");
-  client.set_ca_cert_path(credentials / "ca.pem");
-  client.set_connection_timeout(2);
-  client.set_tcp_nodelay(true);
+  ASSIGN_OR_RETURN(NodeAddress address, parse_node_url(process.url));
+  ApiConnection connection(std::move(address),
+                           {credentials / "ca.pem", credentials / "cert.pem", credentials / "key.pem"});
   const auto deadline = std::chrono::steady_clock::now() + kReadinessTimeout;
   while (!is_interrupted) {
-    const httplib::Result result = client.Get(path);
-    if (result && result->status == 200) return absl::OkStatus();
+    ApiResponse response;
+    const Status status = connection.send_request(
+        {.method = "GET", .target = path, .read_timeout = std::chrono::seconds(5)}, response);
+    if (status.ok() && response.status == 200) return absl::OkStatus();
     for (const LocalProcess& peer : peers) {
       if (peer.is_started_automatically && !is_process_running(peer)) return make_start_error(peer, "exited");
     }
     if (std::chrono::steady_clock::now() > deadline) {
       return make_start_error(
-          process,
-          "is not ready: " + (result ? result->body : httplib::to_string(result.error()) + " error"));
+          process, "is not ready: " + (status.ok() ? response.body : std::string(get_message(status))));
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(50));
   }
@@ -130,6 +132,15 @@ Status create_cluster(const ClusterLayout& layout, const std::string& node_confi
   RETURN_IF_ERROR(create_node_namespaces(layout));
   RETURN_IF_ERROR(start_processes(layout, {&layout.etcd, 1}, "/health"));
   return start_processes(layout, layout.nodes, "/readyz");
+}
+
+void remove_resident_marks(const ClusterLayout& layout) {
+  for (const auto& node : layout.nodes) {
+    const StatusOr<NodeCredentials> credentials = load_node_credentials(node.get_credentials_directory());
+    std::error_code error;
+    if (credentials.ok())
+      std::filesystem::remove(get_resident_mark_path(node.name, credentials->hash_key), error);
+  }
 }
 
 }  // namespace
@@ -166,6 +177,7 @@ Status stop_local_cluster(const Path& directory, bool keep_data) {
     RETURN_IF_ERROR(layout.status());
     kill_processes(layout->nodes);
     kill_processes({&layout->etcd, 1});
+    remove_resident_marks(*layout);
     RETURN_IF_ERROR(remove_namespaces(*layout));
   }
   if (keep_data) return write_text_file(directory / kSlotFile, "");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fragment/fragment.h"
+#include "manifest/deletions.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
 #include "records/links.h"
@@ -9,40 +11,39 @@
 namespace callcap {
 namespace {
 
-// A record can precede the start of its leg by the clock error between two nodes.
-constexpr Duration kScopeMargin = 100 * kMillisecond;
+constexpr size_t kMaxDialogDepth = 16;
 
 using RecordSpan = std::span<const pb::Record* const>;
 
+// Orders by leg, time and serialized form. That form starts with the node and the fact's tag, so only
+// records that tie on those are serialized.
 void sort_and_deduplicate(std::vector<const pb::Record*>& records) {
-  using Key = std::tuple<LegId, Timestamp, std::string>;
-  std::vector<std::pair<Key, const pb::Record*>> keyed;
-  keyed.reserve(records.size());
+  struct Entry {
+    std::tuple<LegId, Timestamp, size_t, std::string_view, pb::Record::FactCase> key;
+    const pb::Record* record;
+  };
+  std::vector<Entry> entries;
+  entries.reserve(records.size());
   for (const pb::Record* record : records) {
-    keyed.emplace_back(Key(from_proto(record->leg()), record->time(), record->SerializeAsString()), record);
+    const size_t node_rank = record->node().empty() ? SIZE_MAX : record->node().size();
+    entries.push_back(
+        {{from_proto(record->leg()), record->time(), node_rank, record->node(), record->fact_case()},
+         record});
   }
-  std::ranges::sort(keyed, {}, &std::pair<Key, const pb::Record*>::first);
+  std::ranges::sort(entries, {}, &Entry::key);
   records.clear();
-  for (size_t index = 0; index < keyed.size(); ++index) {
-    if (index == 0 || keyed[index].first != keyed[index - 1].first) records.push_back(keyed[index].second);
+  for (auto first = entries.begin(), last = first; first != entries.end(); first = last) {
+    last =
+        std::find_if(first + 1, entries.end(), [&](const Entry& entry) { return entry.key != first->key; });
+    if (last == first + 1) {
+      records.push_back(first->record);
+      continue;
+    }
+    std::map<std::string, const pb::Record*> ties;
+    for (const Entry& entry : std::span(first, last))
+      ties.emplace(entry.record->SerializeAsString(), entry.record);
+    for (const auto& [bytes, record] : ties) records.push_back(record);
   }
-}
-
-// A node that missed the end of a deleted call can report on it after the range of its tombstone. Such
-// records are no call, unless signaling has used the LegId again.
-void remove_deleted_legs(std::vector<const pb::Record*>& records) {
-  std::set<LegId> deleted_legs;
-  for (const pb::Record* record : records) {
-    if (record->has_deletion()) deleted_legs.insert(from_proto(record->leg()));
-  }
-  if (deleted_legs.empty()) return;
-  for (const pb::Record* record : records) {
-    if (record->has_leg_state() || record->has_shed() || !record->expectation().call_id().empty())
-      deleted_legs.erase(from_proto(record->leg()));
-  }
-  std::erase_if(records, [&](const pb::Record* record) {
-    return record->has_deletion() || deleted_legs.contains(from_proto(record->leg()));
-  });
 }
 
 std::vector<const pb::Record*> find_latest_states(RecordSpan records) {
@@ -96,13 +97,15 @@ Timestamp find_scope_end(const CallLeg& leg, Timestamp next_start) {
 bool is_reuse_on_relay(const CallLeg& leg, const pb::Record& record) {
   if (record.expectation().call_id().empty() || leg.states.empty()) return false;
   Timestamp last_end = 0;
-  Duration retry_window = kTailDuration;
+  bool is_answered = false;
   for (const pb::Record* other : leg.states) {
     if (other->leg_state().end() == 0) return false;
     last_end = std::max(last_end, other->leg_state().end());
-    if (other->leg_state().answered_at() != 0) retry_window = kSecond;
+    is_answered |= other->leg_state().answered_at() != 0;
   }
-  return record.time() > last_end + retry_window;
+  const Timestamp loss_end = record.expectation().lacks_offer_since();
+  const bool lacks_offer = record.expectation().lacks_offer() || (loss_end != 0 && loss_end < last_end);
+  return record.time() > last_end + (is_answered && !lacks_offer ? kSecond : kTailDuration);
 }
 
 // Appends the legs of `records`, which have one LegId.
@@ -159,8 +162,9 @@ class LegForest {
     for (const Edge& edge : edges_) {
       if (!edge.is_only_alias) apply_edge(edge);
     }
+    // Both legs are one dialog, so they are in one call also if the child has another parent.
     for (Edge edge : edges_) {
-      if (!is_alias(edge)) continue;
+      if (!is_alias(legs_[edge.child], legs_[edge.parent])) continue;
       edge.child = find_root(edge.child);
       apply_edge(edge);
     }
@@ -219,17 +223,36 @@ class LegForest {
     if (link.relation() == pb::LinkRecord::CHILD) std::swap(edge.child, edge.parent);
     edge.is_only_alias = link.relation() == pb::LinkRecord::RELATED;
     if (edge.is_only_alias && legs_[index].start < legs_[*other].start) std::swap(edge.child, edge.parent);
+    // A B2BUA's node that missed the incoming INVITE takes its Call-ID for that of a mere relay session.
+    const bool is_child_upstream = edge.evidence == "relay_session" &&
+                                   !has_received_invite(legs_[edge.parent], record.node()) &&
+                                   has_earlier_invite(legs_[edge.child], legs_[edge.parent]);
+    if (is_child_upstream || is_later_alias(legs_[edge.parent], legs_[edge.child]))
+      std::swap(edge.child, edge.parent);
   }
 
-  // A node that joins a dialog at a request of the callee knows it by the callee's tag. Both legs are one
-  // dialog, so they are in one call also if the child has another parent.
-  bool is_alias(const Edge& edge) const {
-    const CallLeg& child = legs_[edge.child];
-    const auto is_start_missed = [](const pb::Record* record) {
-      return record->leg_state().is_start_missed();
-    };
-    return child.id.call_id_hash == legs_[edge.parent].id.call_id_hash &&
-           std::ranges::all_of(child.states, is_start_missed);
+  static bool has_received_invite(const CallLeg& leg, const std::string& node) {
+    return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+      const pb::LegRecord& state = record->leg_state();
+      return record->node() == node && !state.is_start_missed() && !state.is_originated();
+    });
+  }
+
+  static bool has_earlier_invite(const CallLeg& leg, const CallLeg& other) {
+    return !other.states.empty() && !other.states.front()->leg_state().is_start_missed() &&
+           std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+             const pb::LegRecord& state = record->leg_state();
+             return !state.is_start_missed() && !state.attempts().empty() &&
+                    state.start() + kScopeMargin < other.start;
+           });
+  }
+
+  // True if `leg` is the dialog of `original`, which a node without its state joined after the answer.
+  static bool is_later_alias(const CallLeg& leg, const CallLeg& original) {
+    return is_alias(leg, original) && std::ranges::any_of(original.states, [&](const pb::Record* record) {
+             const pb::LegRecord& state = record->leg_state();
+             return !state.is_start_missed() && state.answered_at() != 0 && state.answered_at() < leg.start;
+           });
   }
 
   void apply_edge(const Edge& edge) {
@@ -252,12 +275,26 @@ class LegForest {
   std::vector<Edge> edges_;
 };
 
+ShardMask find_unreported_leg_shards(const Call& call) {
+  std::set<LegId> reported_legs;
+  for (const CallLeg& leg : call.legs) {
+    if (!leg.states.empty()) reported_legs.insert(leg.id);
+  }
+  ShardMask shards = 0;
+  for (const pb::Record* record : call.get_records(pb::Record::kLink)) {
+    const LegId other = from_proto(record->link().other());
+    if (record->link().relation() != pb::LinkRecord::RELATED && !reported_legs.contains(other))
+      shards |= get_leg_shard(other);
+  }
+  return shards;
+}
+
 }  // namespace
 
 Timestamp Call::get_start() const { return std::ranges::min_element(legs, {}, &CallLeg::start)->start; }
 
 ShardMask Call::get_shards() const {
-  ShardMask shards = 0;
+  ShardMask shards = unreported_leg_shards;
   for (const CallLeg& leg : legs) shards |= get_leg_shard(leg.id);
   return shards;
 }
@@ -265,14 +302,27 @@ ShardMask Call::get_shards() const {
 std::set<std::string> Call::get_nodes() const {
   std::set<std::string> nodes;
   const std::set<uint64_t> resolved_keys = find_resolved_gap_keys();
+  std::multimap<Timestamp, const pb::Record*> ambiguous_gaps;
+  Timestamp last_time = 0;
   for (const CallLeg& leg : legs) {
     for (const pb::Record* record : leg.records) {
       if (resolved_keys.contains(record->gap().key())) continue;
+      if (has_reason(record->gap(), GapReason::kAmbiguous)) {
+        ambiguous_gaps.emplace(record->gap().range().start(), record);
+        continue;
+      }
+      last_time = std::max({last_time, record->time(), record->gap().range().end(),
+                            get_slice_start(record->fragment().slice() + 1)});
       if (record->link().relation() != pb::LinkRecord::RELATED) nodes.insert(record->node());
       if (record->has_expectation()) nodes.insert(record->expectation().expected_node());
     }
   }
   nodes.erase("");
+  for (const auto& [start, record] : ambiguous_gaps) {
+    if (!nodes.empty() && start > last_time + kTailDuration) break;
+    last_time = std::max(last_time, record->gap().range().end());
+    nodes.insert(record->node());
+  }
   return nodes;
 }
 
@@ -302,9 +352,21 @@ std::set<uint64_t> Call::find_resolved_gap_keys() const {
   return keys;
 }
 
-bool Call::is_answered() const {
-  return std::ranges::any_of(get_records(pb::Record::kLegState),
-                             [](const pb::Record* record) { return record->leg_state().answered_at() != 0; });
+Timestamp Call::find_answer_time() const {
+  Timestamp time = 0;
+  for (const pb::Record* record : get_records(pb::Record::kLegState))
+    time = std::max(time, record->leg_state().answered_at());
+  return time;
+}
+
+const CallLeg& Call::find_dialog_root(const CallLeg& leg) const {
+  const CallLeg* ancestor = &leg;
+  // A reused LegId can be its own ancestor, so the number of steps is bounded.
+  for (size_t depth = 0; depth < kMaxDialogDepth && ancestor->parent; ++depth) {
+    if (ancestor->parent_evidence == kReplacesEvidence) return *ancestor;
+    ancestor = &*std::ranges::find(legs, *ancestor->parent, &CallLeg::id);
+  }
+  return get_root();
 }
 
 const pb::Record* Call::find_refusal() const {
@@ -329,13 +391,25 @@ bool Call::is_start_missed() const {
                              [](const pb::Record* record) { return record->leg_state().is_start_missed(); });
 }
 
+bool is_alias(const CallLeg& leg, const CallLeg& original) {
+  const auto is_start_missed = [](const pb::Record* record) { return record->leg_state().is_start_missed(); };
+  return leg.id.call_id_hash == original.id.call_id_hash && std::ranges::all_of(leg.states, is_start_missed);
+}
+
 Timestamp get_scope_time(const pb::Record& record) {
   if (record.has_leg_state()) return record.leg_state().start();
   return record.time() - record.fragment().call_age_milliseconds() * kMillisecond;
 }
 
+Timestamp get_signaling_time(const pb::Record& record) {
+  const pb::LegRecord& state = record.leg_state();
+  return state.is_unacknowledged() && state.end() == 0 ? state.answered_at() : record.time();
+}
+
 std::vector<Call> assemble_calls(std::vector<const pb::Record*> records) {
-  remove_deleted_legs(records);
+  std::erase_if(records, [](const pb::Record* record) { return record->has_withheld(); });
+  const Deletions deletions(records);
+  std::erase_if(records, [&](const pb::Record* record) { return deletions.hides_record(*record); });
   sort_and_deduplicate(records);
   std::vector<CallLeg> legs;
   for (auto first = records.begin(); first != records.end();) {
@@ -348,7 +422,12 @@ std::vector<Call> assemble_calls(std::vector<const pb::Record*> records) {
     if (!is_only_related) split_legs({first, last}, legs);
     first = last;
   }
-  return LegForest(std::move(legs)).take_calls();
+  std::vector<Call> calls = LegForest(std::move(legs)).take_calls();
+  for (Call& call : calls) {
+    deletions.mark_call(call);
+    call.unreported_leg_shards = find_unreported_leg_shards(call);
+  }
+  return calls;
 }
 
 }  // namespace callcap

@@ -8,6 +8,9 @@
 
 namespace callcap {
 
+// A record can precede the start of its leg by the clock error between two nodes.
+inline constexpr Duration kScopeMargin = 100 * kMillisecond;
+
 // One use of a LegId. A LegId that was reused gives several legs, with disjoint scopes.
 struct CallLeg {
   LegId id;
@@ -23,26 +26,43 @@ struct CallLeg {
 // A tree of legs. It points into the records that it was assembled from.
 struct Call {
   std::vector<CallLeg> legs;  // The root first, and then by start.
+  bool has_deleted_leg = false;
+  // If not 0, the legs are the remainder of a deleted call, whose tombstones erase records up to this time.
+  Timestamp deletion_end = 0;
+  ShardMask unreported_leg_shards =
+      0;  // Of the legs that links name, but that have no LegRecord in the call.
 
   const CallLeg& get_root() const { return legs.front(); }
   // The earliest start of a leg.
   Timestamp get_start() const;
   ShardMask get_shards() const;
   // The nodes that reported the call or that another node expects to hold packets of it.
-  // A resolved gap is no report.
+  // A resolved gap is no report. Nor is an ambiguous one long after all other records: a call without a BYE
+  // stays a candidate for the later calls on its ports.
   std::set<std::string> get_nodes() const;
   std::vector<const pb::Record*> get_records(pb::Record::FactCase fact) const;
   // The keys of the gaps whose packets were later added to this call, or attributed to other calls.
   std::set<uint64_t> find_resolved_gap_keys() const;
-  bool is_answered() const;
+  bool is_answered() const { return find_answer_time() != 0; }
+  // The latest time at which a node saw a leg answered, or 0.
+  Timestamp find_answer_time() const;
+  // Returns the root, or the leg that replaced its parent in a transfer, to whose dialog `leg` belongs.
+  const CallLeg& find_dialog_root(const CallLeg& leg) const;
   // The earliest ShedRecord, except those of legs that joined the call after it was answered. Null if none.
   const pb::Record* find_refusal() const;
   // True if no node saw the first INVITE of the root leg.
   bool is_start_missed() const;
 };
 
+// True if `leg`, which is linked to `original`, is the same dialog. A node that joins a dialog at a request
+// of the callee knows it by the callee's tag.
+bool is_alias(const CallLeg& leg, const CallLeg& original);
+
 // The time that decides which use of a LegId has `record`.
 Timestamp get_scope_time(const pb::Record& record);
+
+// The time of the message that caused the LegRecord `record`.
+Timestamp get_signaling_time(const pb::Record& record);
 
 // Groups `records` into calls, in order of start. The result does not depend on order or duplicates.
 std::vector<Call> assemble_calls(std::vector<const pb::Record*> records);

@@ -1,50 +1,57 @@
 #include "manifest/call_end.h"
 
 #include "fragment/fragment.h"
+#include "manifest/standby_nodes.h"
 #include "manifest/timeouts.h"
+#include "records/links.h"
 
 namespace callcap {
 namespace {
 
+// From a call's first INVITE to its forwarded copy. Below the retransmission interval.
+constexpr Duration kMaxForwardingDelay = 400 * kMillisecond;
+
 class CallEndFinder {
  public:
   CallEndFinder(const Call& call, const CoverageTable& coverage) : call_(call), coverage_(coverage) {
-    for (const pb::Record* record : call.get_records(pb::Record::kFragment)) {
-      const pb::FragmentRecord& fragment = record->fragment();
-      if (!fragment.has_last_media_offset()) continue;
-      last_media_ = std::max(last_media_, get_slice_start(fragment.slice()) + fragment.last_media_offset());
-      media_nodes_.insert(record->node());
-    }
+    for (const CallLeg& leg : call.legs) dialog_roots_.push_back(&call.find_dialog_root(leg));
+    find_last_media();
     for (const pb::Record* record : call.get_records(pb::Record::kLegState)) {
-      last_signaling_ = std::max(last_signaling_, record->time());
+      last_signaling_ = std::max(last_signaling_, get_signaling_time(*record));
       has_transit_node_ |= record->leg_state().is_transit();
       last_end_ = std::max(last_end_, record->leg_state().end());
       if (has_dialog(record->leg_state()))
         last_dialog_end_ = std::max(last_dialog_end_, record->leg_state().end());
     }
     find_last_gap();
-    is_only_dialog_observed_ = has_observed_dialog() && is_all_media_unobserved();
+    is_only_dialog_observed_ = is_media_elsewhere() || (has_observed_dialog() && is_all_media_unobserved());
   }
 
   CallEnd find_end() const {
     CallEnd end;
     bool has_missed_end = false;
-    Timestamp last_evidence = std::max(call_.get_start(), last_media_ - kMediaTrailDuration);
+    Timestamp last_evidence =
+        std::max(std::min(last_media_, call_.get_start()), last_media_ - kMediaTrailDuration);
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.states) {
         const pb::LegRecord& state = record->leg_state();
         CallEnd state_end = state.end() != 0 ? CallEnd{find_first_end(leg, *record), state.end_reason()}
                                              : infer_end(leg, *record);
         const bool is_retransmission = state_end.time < state.end();
-        const std::optional<Timestamp> missed_end = find_missed_media_end(*record);
+        const std::optional<Timestamp> missed_end = find_missed_end(leg, *record);
         has_missed_end |= missed_end && !is_retransmission;
-        if (!is_retransmission) last_evidence = std::max(last_evidence, missed_end.value_or(record->time()));
+        if (!is_retransmission)
+          last_evidence = std::max(last_evidence, missed_end.value_or(get_signaling_time(*record)));
+        has_missed_end |= state_end.earliest_time != 0;
+        last_evidence = std::max(last_evidence, state_end.earliest_time);
         const bool is_open = end.is_open || state_end.is_open;
         if (state_end.time > end.time) end = std::move(state_end);
         end.is_open = is_open;
       }
     }
     const bool may_follow_media = !end.is_open;
+    end.is_open |= has_unpublished_transfer();
+    end.may_be_silent = is_on_hold() || is_media_elsewhere();
     if (end.time == 0) end = {.time = std::max(call_.get_start(), last_media_), .is_open = true};
     if (end.is_open) end.reason = "capture_lost";
     end.last_media = std::max(last_media_, last_gap_);
@@ -56,17 +63,125 @@ class CallEndFinder {
   }
 
  private:
+  const CallLeg* get_dialog_root(const CallLeg& leg) const { return dialog_roots_[&leg - call_.legs.data()]; }
+
+  void find_last_media() {
+    for (const pb::Record* record : call_.get_records(pb::Record::kFragment)) {
+      const pb::FragmentRecord& fragment = record->fragment();
+      last_packet_ =
+          std::max(last_packet_, get_slice_start(fragment.slice()) + fragment.last_packet_offset());
+      if (!fragment.has_last_media_offset()) continue;
+      Timestamp& time = last_media_times_[record->node()];
+      time = std::max(time, get_slice_start(fragment.slice()) + fragment.last_media_offset());
+      last_media_ = std::max(last_media_, time);
+    }
+    for (const auto& [node, time] : last_media_times_) {
+      if (time >= last_media_ - kMediaTrailDuration && !has_left_call(node)) media_nodes_.insert(node);
+    }
+    // The silence of a node that has left says nothing about a dialog whose media no node has captured.
+    const auto has_uncaptured_media = [&](const pb::Record* record) {
+      const auto& nodes = record->leg_state().media_nodes();
+      return !nodes.empty() &&
+             std::ranges::none_of(nodes, [&](const auto& node) { return last_media_times_.contains(node); });
+    };
+    if (!media_nodes_.empty() ||
+        std::ranges::any_of(call_.get_records(pb::Record::kLegState), has_uncaptured_media))
+      return;
+    for (const auto& [node, time] : last_media_times_) {
+      if (time == last_media_) media_nodes_.insert(node);
+    }
+  }
+
+  // True if a node has published the link of a transfer, but perhaps not yet the leg that continues the call.
+  bool has_unpublished_transfer() const {
+    return call_.unreported_leg_shards != 0 &&
+           std::ranges::any_of(call_.get_records(pb::Record::kLink), [&](const pb::Record* record) {
+             return record->link().evidence() == kReplacesEvidence &&
+                    !is_published_until(coverage_, {record->node()}, call_.get_shards(),
+                                        record->time() + kSecond);
+           });
+  }
+
+  // True if all legs on `node` have ended, as after a failed attempt or a transfer.
+  bool has_left_call(std::string_view node) const {
+    bool has_state = false;
+    for (const CallLeg& leg : call_.legs) {
+      for (const pb::Record* record : leg.states) {
+        if (record->node() != node) continue;
+        if (record->leg_state().end() == 0) return false;
+        has_state = true;
+      }
+    }
+    return has_state;
+  }
+
+  // True if the media has moved to an address without an owner.
+  bool is_media_elsewhere() const {
+    const auto has_unknown_address = [this](const pb::Record* record) {
+      return has_reason(record->gap(), GapReason::kUnknownAddress) &&
+             record->gap().range().start() < get_last_activity() + kMediaTimeout;
+    };
+    if (std::ranges::any_of(call_.get_records(pb::Record::kGap), has_unknown_address)) return true;
+    bool has_direct_media = false;
+    bool has_media_node = false;
+    for (const CallLeg& leg : call_.legs) {
+      for (const pb::Record* record : leg.states) {
+        const pb::LegRecord& state = record->leg_state();
+        has_direct_media |= state.end() == 0 && state.has_direct_media();
+        // Release 0.3.0 sets no last_sdp_time. A node that only saw the answer does not know the media nodes.
+        has_media_node |= !state.media_nodes().empty() ||
+                          (state.answered_at() != 0 &&
+                           (state.last_sdp_time() == 0 || (state.is_start_missed() && is_outdated(*record))));
+      }
+    }
+    // A capture without a topology has no media nodes, receipts or expectations.
+    const bool has_only_early_media = !has_media_node &&
+                                      last_media_ < call_.find_answer_time() + kMediaTrailDuration &&
+                                      !(call_.get_records(pb::Record::kReceipt).empty() &&
+                                        call_.get_records(pb::Record::kExpectation).empty());
+    return has_direct_media || (has_only_early_media && !may_lack_offer());
+  }
+
+  // True if `node` saw an INVITE arrive and another leave. It forwards no retransmission.
+  bool has_seen_both_hops(const std::string& node) const {
+    std::set<std::string_view> sources;
+    for (const pb::Record* record : call_.get_records(pb::Record::kLegState)) {
+      if (record->node() != node) continue;
+      if (record->leg_state().is_start_missed()) return false;
+      for (const pb::Attempt& attempt : record->leg_state().attempts()) {
+        if (attempt.start() < call_.get_start() + kMaxForwardingDelay) sources.insert(attempt.source());
+      }
+    }
+    return sources.size() > 1;
+  }
+
+  // True if an outage or an address move may have hidden an INVITE of the call and the SDP that it caused.
+  bool may_lack_offer() const {
+    if (has_address_move()) return true;
+    const Timestamp start = call_.get_start();
+    const TimeRange setup = {start - 4 * kSecond, start + 1};
+    return std::ranges::any_of(call_.get_root().states, [&](const pb::Record* record) {
+      const CallCoverage coverage(coverage_, record->node(), kMaxTimestamp, 0);
+      return !has_seen_both_hops(record->node()) && coverage.get_observed_until() > start &&
+             coverage.get_published_ranges().get_ranges().front().start < setup.start &&
+             !coverage.get_signaling_ranges().contains_range(setup);
+    });
+  }
+
   // Withheld packets are not silence. A gap of a node that saw the end says nothing about the end.
   void find_last_gap() {
+    constexpr Duration kMinPacketInterval = 10 * kMillisecond;
     std::vector<const pb::Record*> gaps;
     std::set<std::string_view> lossless_nodes = media_nodes_;
     const auto is_overflow = [](const pb::Record* record) {
-      return record->gap().reason() == "capture_overflow";
+      return has_reason(record->gap(), GapReason::kCaptureOverflow);
     };
     const std::set<uint64_t> resolved_keys = call_.find_resolved_gap_keys();
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.records) {
-        if (!record->has_gap() || has_ended_on(leg, record->node())) continue;
+        if (!record->has_gap() || has_reason(record->gap(), GapReason::kAddressMoved) ||
+            has_ended_on(leg, record->node()))
+          continue;
         if (resolved_keys.contains(record->gap().key())) continue;
         gaps.push_back(record);
         if (is_overflow(record) && record->gap().range().end() > last_media_)
@@ -76,16 +191,41 @@ class CallEndFinder {
     has_capture_gap_ = std::ranges::any_of(gaps, is_overflow);
     if (!lossless_nodes.empty()) std::erase_if(gaps, is_overflow);
     std::ranges::sort(gaps, {}, [](const pb::Record* record) { return record->gap().range().start(); });
+    RangeSet bursts;
+    for (const pb::Record* record : gaps)
+      bursts.add_range({record->gap().range().start(), record->gap().range().end() + kMediaTrailDuration});
     for (const pb::Record* record : gaps) {
-      // After a media timeout, withheld packets are those of the ports' next calls.
-      const Timestamp timeout = std::max({last_signaling_, last_media_, last_gap_}) + kMediaTimeout;
-      if (record->gap().range().start() < timeout)
-        last_gap_ = std::max(last_gap_, record->gap().range().end());
+      // After a media timeout, withheld packets are those of the ports' next calls. So are those after a
+      // pause, unless they still run when the timeout expires.
+      const pb::TimeRange& range = record->gap().range();
+      const Timestamp last_activity = std::max({last_signaling_, last_media_, last_gap_});
+      const bool is_running = range.end() - range.start() >= kMinPacketInterval &&
+                              bursts.contains_range({range.start(), last_activity + kMediaTimeout});
+      const bool may_resume =
+          is_running || last_media_ == 0 || !has_reason(record->gap(), GapReason::kAmbiguous);
+      if (range.start() < last_activity + (may_resume ? kMediaTimeout : kMediaTrailDuration))
+        last_gap_ = std::max(last_gap_, range.end());
+    }
+    if (last_gap_ <= last_media_ + kMediaTrailDuration) return;
+    for (const pb::Record* record : gaps) {
+      if (std::abs(record->gap().range().end() - last_gap_) < kSecond)
+        withholding_nodes_.insert(record->node());
     }
   }
 
-  static bool has_dialog(const pb::LegRecord& state) {
-    return state.answered_at() != 0 || state.is_start_missed();
+  static bool has_failed(const pb::LegRecord& state) {
+    return state.end_reason() == "cancelled" || state.end_reason() == "rejected";
+  }
+
+  // A node that missed the start of an answered call and saw a failure was on a fork that lost.
+  bool has_dialog(const pb::LegRecord& state) const {
+    if (state.answered_at() != 0) return true;
+    return state.is_start_missed() && !(has_failed(state) && call_.is_answered());
+  }
+
+  // True if the node saw only messages that say nothing about the outcome, such as an ACK.
+  static bool is_end_unknown(const pb::LegRecord& state) {
+    return state.is_start_missed() && state.end_reason() == "no_response";
   }
 
   static bool has_ended_on(const CallLeg& leg, const std::string& node) {
@@ -94,13 +234,28 @@ class CallEndFinder {
     });
   }
 
+  bool has_address_move() const {
+    return std::ranges::any_of(call_.get_records(pb::Record::kGap), [](const pb::Record* record) {
+      return has_reason(record->gap(), GapReason::kAddressMoved);
+    });
+  }
+
+  // True if another owner of the node's SIP address has seen later signaling.
+  bool is_outdated(const pb::Record& record) const {
+    return find_last_state_of_other_owner(call_, record.node()) > get_signaling_time(record);
+  }
+
   // A node that missed the final message can take its retransmission for the end.
   Timestamp find_first_end(const CallLeg& leg, const pb::Record& record) const {
     const Timestamp end = record.leg_state().end();
     Timestamp missed_end = 0;
     for (const CallLeg& other_leg : call_.legs) {
+      if (get_dialog_root(other_leg) != get_dialog_root(leg)) continue;
       for (const pb::Record* other : other_leg.states) {
         const pb::LegRecord& state = other->leg_state();
+        // A failed attempt is not the original of a BYE.
+        if (is_end_unknown(state) || (record.leg_state().end_reason() == "bye" && has_failed(state)))
+          continue;
         const bool is_same_outcome =
             has_dialog(state) || (&other_leg == &leg && record.leg_state().answered_at() == 0);
         if (!is_same_outcome || !TimeRange{end - kTailDuration, end - kSecond}.contains(state.end()))
@@ -109,10 +264,27 @@ class CallEndFinder {
         const bool was_missed =
             coverage.get_observed_until() > end &&
             !coverage.get_signaling_ranges().contains_range({state.end(), state.end() + 1});
-        if (was_missed) missed_end = std::max(missed_end, state.end());
+        const bool has_joined_later =
+            record.leg_state().is_start_missed() && record.leg_state().start() > state.end();
+        if (was_missed || ((has_joined_later || has_address_move()) && &other_leg == &leg))
+          missed_end = std::max(missed_end, state.end());
       }
     }
     return missed_end != 0 ? missed_end : end;
+  }
+
+  // Returns the earliest time at which the dialog of `record` can have ended, if that is before its BYE.
+  std::optional<Timestamp> find_missed_end(const CallLeg& leg, const pb::Record& record) const {
+    const Timestamp end = record.leg_state().end();
+    for (const pb::Record* other : leg.states) {
+      // A node that saw only the BYE held the address of another node, which can get a retransmission.
+      const pb::LegRecord& state = other->leg_state();
+      if (state.is_start_missed() && state.end_reason() == "bye" &&
+          TimeRange{end - kTailDuration, end - kSecond}.contains(state.end()) &&
+          last_media_ <= state.end() + kMediaTrailDuration)
+        return state.end();
+    }
+    return find_missed_media_end(record);
   }
 
   // Returns the earliest end of a dialog whose media stopped while its node missed signaling. The BYE that
@@ -120,6 +292,7 @@ class CallEndFinder {
   std::optional<Timestamp> find_missed_media_end(const pb::Record& record) const {
     const Timestamp media_end = std::max(last_media_, last_gap_);
     const pb::LegRecord& state = record.leg_state();
+    if (media_end == 0 && state.end() != 0) return find_missed_bye(record);
     if (!has_dialog(state) ||
         !TimeRange{state.end() - kTailDuration, state.end() - kSecond}.contains(media_end))
       return std::nullopt;
@@ -131,18 +304,51 @@ class CallEndFinder {
     return possible_ends.start;
   }
 
+  // Returns the earliest time at which the node of `record` can have missed the original of its BYE.
+  std::optional<Timestamp> find_missed_bye(const pb::Record& record) const {
+    const pb::LegRecord& state = record.leg_state();
+    // The BYE must be the first message of the dialog that the node saw.
+    const Timestamp dialog_start = state.is_start_missed() ? state.start() : state.answered_at();
+    if (dialog_start < state.end() - kSecond) return std::nullopt;
+    const CallCoverage coverage(coverage_, record.node(), kMaxTimestamp, 0);
+    const RangeSet missed = coverage.get_signaling_ranges().get_complement(
+        {std::max(state.end() - kTailDuration, state.is_start_missed() ? 0 : state.start()), state.end()});
+    if (coverage.get_observed_until() <= state.end() || missed.is_empty()) return std::nullopt;
+    return missed.get_ranges().front().start;
+  }
+
+  struct HopCoverage {
+    RangeSet signaling;
+    Timestamp observed_until = 0;
+  };
+
+  // Returns the coverage of the SIP hop of `record`. After a move of its address, that needs all the owners.
+  HopCoverage find_hop_coverage(const CallLeg& leg, const pb::Record& record) const {
+    const CallCoverage own(coverage_, record.node(), record.leg_state().start(), call_.get_shards());
+    HopCoverage hop{own.get_signaling_ranges(), own.get_observed_until()};
+    for (const pb::Record* other : leg.records) {
+      const pb::ExpectationRecord& expectation = other->expectation();
+      if (!expectation.sees_sip() || other->node() != record.node() ||
+          std::ranges::count(expectation.alternative_nodes(), record.node()) == 0)
+        continue;
+      const CallCoverage owner(coverage_, expectation.expected_node(), kMaxTimestamp, call_.get_shards());
+      const Timestamp move_time = expectation.range().start();
+      hop.signaling.remove_ranges(owner.get_signaling_ranges().get_complement({move_time, kMaxTimestamp}));
+      hop.observed_until = std::min(hop.observed_until, std::max(move_time, owner.get_observed_until()));
+    }
+    return hop;
+  }
+
   // Infers the end of a leg on a node that has published none.
   CallEnd infer_end(const CallLeg& leg, const pb::Record& record) const {
     const pb::LegRecord& state = record.leg_state();
-    const CallCoverage coverage(coverage_, record.node(), state.start(), call_.get_shards());
-    const Timestamp observed_until = coverage.get_observed_until();
+    const auto [signaling, observed_until] = find_hop_coverage(leg, record);
     const Timestamp last_activity =
-        std::max({record.time(), last_media_, std::min(last_gap_, observed_until)});
+        std::max({get_signaling_time(record), last_media_, std::min(last_gap_, observed_until)});
 
-    if (const pb::LegRecord* ended = find_ending_state(leg, record)) {
-      if (observed_until <= ended->end()) return {ended->end(), ended->end_reason()};
-      if (!has_other_open_endpoint(leg, record))
-        return {std::max(ended->end(), last_media_), ended->end_reason()};
+    if (std::optional<CallEnd> end = find_end_on_other_node(leg, record)) {
+      if (observed_until <= end->time) return *std::move(end);
+      if (!has_other_open_endpoint(leg, record)) return {std::max(end->time, last_media_), end->reason};
     }
     // A node reports nothing about a leg after its refusal, and the silence is that of a shed filter.
     if (std::ranges::any_of(leg.records, &pb::Record::has_shed) || call_.find_refusal())
@@ -150,42 +356,70 @@ class CallEndFinder {
     // Another leg's BYE or a downstream rejection, while this node was down, probably ended this leg too.
     // Only captured media disproves that, because the ports' next calls give this one gaps.
     const Timestamp other_end = call_.is_answered() ? last_dialog_end_ : last_end_;
-    const bool has_missed_end = last_media_ <= other_end + kMediaTrailDuration &&
-                                !coverage.get_signaling_ranges().contains_range(
-                                    {std::max(record.time(), other_end - kSecond), other_end + 1});
+    const bool has_missed_end =
+        last_media_ <= other_end + kMediaTrailDuration &&
+        (is_outdated(record) ||
+         !signaling.contains_range({std::max(record.time(), other_end - kSecond), other_end + 1}));
     if (other_end >= record.time() && (last_dialog_end_ >= observed_until || has_missed_end))
       return {.time = other_end, .is_open = true};
     // The node may have missed the answer. Only a node that forwards signaling can hide a hold.
-    const bool expects_media =
-        (has_dialog(state) || call_.is_answered()) && !is_on_hold() && !is_only_dialog_observed_;
+    const bool expects_media = (has_dialog(state) || call_.is_answered() || is_outdated(record)) &&
+                               !is_on_hold() && !is_only_dialog_observed_;
     if (expects_media && (observed_until > last_activity || (!state.is_transit() && has_transit_node_)) &&
         is_silent_after(last_activity)) {
       return {last_activity, "media_timeout"};
     }
-    const Timestamp deadline = last_activity + (has_dialog(state) ? kInactivityTimeout : kRingingTimeout);
+    const Timestamp deadline =
+        std::max(last_activity, last_packet_) + (has_dialog(state) ? kInactivityTimeout : kRingingTimeout);
     if (expects_media && is_media_unobserved(last_activity)) return {.time = last_activity, .is_open = true};
+    if (state.is_unacknowledged() && last_activity <= record.time() &&
+        signaling.contains_range({state.answered_at(), record.time()}))
+      return {std::max(last_media_, last_gap_) > state.answered_at() ? last_activity : record.time(),
+              "ack_timeout"};
     // The end may be in the first range, since the last captured packet, in which the node missed signaling.
-    const RangeSet missed = coverage.get_signaling_ranges().get_complement(
-        {std::max(record.time(), last_media_ - kMediaTrailDuration), deadline});
-    if (!missed.is_empty())
-      return {.time = std::max(missed.get_ranges().front().start, last_activity), .is_open = true};
+    const RangeSet missed = signaling.get_complement(
+        {std::max(record.time(), call_.is_answered() ? last_media_ - kMediaTrailDuration : 0), deadline});
+    if (!missed.is_empty()) {
+      // Without running media, later withheld packets may all be those of the ports' next calls.
+      const Timestamp outage_start = missed.get_ranges().front().start;
+      return {.time = std::max(outage_start, last_activity),
+              .is_open = true,
+              .earliest_time = call_.is_answered() && expects_media && last_media_ != 0 ? 0 : outage_start};
+    }
     if (!has_dialog(state)) return {deadline, "ringing_timeout"};
     return {deadline, is_on_hold() ? "hold_timeout" : "dialog_timeout"};
   }
 
-  // Returns another node's state whose end also ends `record`: the end of the dialog, or a final response
+  // Returns `leg`, the root of its dialog, and the legs by which nodes that missed their start know them.
+  std::vector<const CallLeg*> list_dialog_legs(const CallLeg& leg) const {
+    const CallLeg& root = call_.find_dialog_root(leg);
+    std::vector<const CallLeg*> legs = {&leg, &root};
+    for (const CallLeg& other : call_.legs) {
+      if (is_alias(other, leg) || is_alias(other, root)) legs.push_back(&other);
+    }
+    return legs;
+  }
+
+  // Returns another node's end that also ends `record`: the end of the dialog, or a final response
   // upstream. The node of `record` may be down, or outside the route of the BYE.
-  const pb::LegRecord* find_ending_state(const CallLeg& leg, const pb::Record& record) const {
-    for (const CallLeg* candidate_leg : {&leg, &call_.get_root()}) {
+  std::optional<CallEnd> find_end_on_other_node(const CallLeg& leg, const pb::Record& record) const {
+    for (const CallLeg* candidate_leg : list_dialog_legs(leg)) {
       for (const pb::Record* candidate : candidate_leg->states) {
         const pb::LegRecord& state = candidate->leg_state();
         const Duration retransmission_margin = record.leg_state().is_start_missed() ? kTailDuration : 0;
-        if (state.end() < record.time() - retransmission_margin) continue;
+        if (state.end() < get_signaling_time(record) - retransmission_margin || is_end_unknown(state))
+          continue;
         const bool is_upstream = state.start() < record.leg_state().start();
-        if (has_dialog(state) || (is_upstream && !has_dialog(record.leg_state()))) return &state;
+        // A node that missed the start may have seen only provisional responses.
+        const bool is_in_setup =
+            !has_dialog(record.leg_state()) || (!call_.is_answered() && state.end() >= record.time());
+        // The node of `record` may have taken over the address of a node that then missed the answer.
+        const bool shares_dialog = state.end_reason() == "bye" && record.leg_state().is_start_missed();
+        if (has_dialog(state) || shares_dialog || (is_upstream && is_in_setup))
+          return CallEnd{find_first_end(*candidate_leg, *candidate), state.end_reason()};
       }
     }
-    return nullptr;
+    return std::nullopt;
   }
 
   // True if `record` and another node both hold an open dialog, and one of them is its endpoint. The dialog
@@ -198,11 +432,20 @@ class CallEndFinder {
     });
   }
 
+  static bool has_resumed_after(const CallLeg& leg, Timestamp time) {
+    return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+      const pb::LegRecord& state = record->leg_state();
+      return state.end() == 0 && !state.is_on_hold() && !state.holds().empty() &&
+             state.holds().rbegin()->end() > time;
+    });
+  }
+
   bool is_on_hold() const {
     return std::ranges::any_of(call_.legs, [&](const CallLeg& leg) {
       return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
         if (record->leg_state().end() != 0 || !record->leg_state().is_on_hold()) return false;
         // The node may have missed the end of the hold.
+        if (is_outdated(*record) || has_resumed_after(leg, record->time())) return false;
         const TimeRange later_signaling = {record->time(), last_signaling_};
         return later_signaling.is_empty() ||
                CallCoverage(coverage_, record->node(), call_.get_start(), call_.get_shards())
@@ -212,15 +455,30 @@ class CallEndFinder {
     });
   }
 
+  // A node that captured the last media knew the call then, even if its state is younger than the call.
+  RangeSet get_captured_ranges(std::string_view node) const {
+    const Timestamp known_time = media_nodes_.contains(node)
+                                     ? std::max(call_.get_start(), last_media_times_.at(node))
+                                     : call_.get_start();
+    return CallCoverage(coverage_, node, known_time, call_.get_shards()).get_captured_ranges();
+  }
+
   bool has_captured_silence(std::string_view node, Timestamp time) const {
-    return CallCoverage(coverage_, node, call_.get_start(), call_.get_shards())
-        .get_captured_ranges()
-        .contains_range({time, time + kMediaTimeout});
+    return get_captured_ranges(node).contains_range({time, time + kMediaTimeout});
+  }
+
+  // True if the media cannot have continued on `node`, or on another owner of its address.
+  bool has_media_stopped_on(std::string_view node, Timestamp time) const {
+    const auto is_silent = [&](std::string_view owner) { return has_captured_silence(owner, time); };
+    return is_silent(node) &&
+           std::ranges::all_of(find_alternative_nodes(call_, node, time + kMediaTrailDuration), is_silent);
   }
 
   bool is_silent_after(Timestamp time) const {
-    return std::ranges::any_of(media_nodes_,
-                               [&](std::string_view node) { return has_captured_silence(node, time); });
+    // A node can name the call of its withheld packets only while their sender reports to it.
+    const auto has_stopped = [&](std::string_view node) { return has_media_stopped_on(node, time); };
+    return std::ranges::any_of(media_nodes_, has_stopped) &&
+           std::ranges::all_of(withholding_nodes_, has_stopped);
   }
 
   // True if a media timeout after `time` would be known by now, had all the call's media nodes not failed.
@@ -230,10 +488,11 @@ class CallEndFinder {
     };
     if (std::ranges::none_of(call_.get_nodes(), has_passed_timeout)) return false;
     if (!media_nodes_.empty()) {
-      return !std::ranges::all_of(media_nodes_,
-                                  [&](std::string_view node) { return has_captured_silence(node, time); });
+      return !is_silent_after(time) || !std::ranges::all_of(media_nodes_, [&](std::string_view node) {
+        return has_media_stopped_on(node, time);
+      });
     }
-    return has_capture_gap_ || call_.is_start_missed() ||
+    return has_capture_gap_ || call_.is_start_missed() || may_lack_offer() ||
            !std::ranges::all_of(call_.get_nodes(), [&](const std::string& node) {
              return has_captured_silence(node, call_.get_start()) && has_captured_silence(node, time);
            });
@@ -249,9 +508,8 @@ class CallEndFinder {
         nodes.insert(record->leg_state().media_nodes().begin(), record->leg_state().media_nodes().end());
     }
     return !nodes.empty() && std::ranges::none_of(nodes, [&](std::string_view node) {
-      const RangeSet captured = CallCoverage(coverage_, node, call_.get_start(), call_.get_shards())
-                                    .get_captured_ranges()
-                                    .get_intersection({get_last_activity(), kMaxTimestamp});
+      const RangeSet captured =
+          get_captured_ranges(node).get_intersection({get_last_activity(), kMaxTimestamp});
       return std::ranges::any_of(captured.get_ranges(),
                                  [](TimeRange range) { return range.end - range.start >= kMediaTimeout; });
     });
@@ -286,22 +544,37 @@ class CallEndFinder {
 
   const Call& call_;
   const CoverageTable& coverage_;
+  std::vector<const CallLeg*> dialog_roots_;  // Of each leg.
   Timestamp last_media_ = 0;
+  std::map<std::string_view, Timestamp> last_media_times_;  // By node.
+  Timestamp last_packet_ = 0;  // Includes the SIP that changes no state, such as a session refresh.
   Timestamp last_gap_ = 0;
   bool has_capture_gap_ = false;
   Timestamp last_signaling_ = 0;
   Timestamp last_end_ = 0;
   Timestamp last_dialog_end_ = 0;
   bool has_transit_node_ = false;
-  // The call's media nodes are down, so only signaling can end it.
+  // No running node carries the call's media, so only signaling can end it.
   bool is_only_dialog_observed_ = false;
+  // The nodes that carried the last media. The silence of a node that left the media path earlier proves
+  // nothing.
   std::set<std::string_view> media_nodes_;
+  std::set<std::string_view> withholding_nodes_;  // Those of the last packets, if these are withheld.
 };
 
 }  // namespace
 
 CallEnd find_call_end(const Call& call, const CoverageTable& coverage) {
   return CallEndFinder(call, coverage).find_end();
+}
+
+CallEnd limit_open_end(const Call& call, CallEnd end, Timestamp sealed_at) {
+  if (!end.is_open) return end;
+  Timestamp limit = std::max({sealed_at, call.get_start(), end.last_media});
+  for (const pb::Record* record : call.get_records(pb::Record::kLegState))
+    limit = std::max(limit, record->time());
+  end.time = std::min(end.time, limit);
+  return end;
 }
 
 }  // namespace callcap

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/range_algebra.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -10,22 +11,36 @@ namespace {
 enum class PacketScope { kAll, kSignaling };
 
 RangeSet get_captured(const pb::Coverage& entry, PacketScope scope) {
-  RangeSet result(from_proto(entry.range()));
+  std::vector<TimeRange> lost;
   for (const pb::Loss& loss : entry.losses()) {
-    if (scope == PacketScope::kAll || loss.affects_signaling()) result.remove_range(from_proto(loss.range()));
+    if (!loss.address_owner().empty()) continue;
+    if (scope == PacketScope::kAll || loss.affects_signaling()) lost.push_back(from_proto(loss.range()));
   }
-  return result;
+  return RangeSet::from_ranges(std::move(lost)).get_complement(from_proto(entry.range()));
 }
+
+// Ignores the ranges.
+struct LossKindOrder {
+  static auto get_kind(const pb::Loss& loss) {
+    return std::tuple(std::string_view(loss.reason()), loss.affects_signaling(),
+                      std::string_view(loss.address_owner()), std::string_view(loss.endpoint()),
+                      loss.binding_key(), loss.ssrc());
+  }
+  bool operator()(const pb::Loss& left, const pb::Loss& right) const {
+    return get_kind(left) < get_kind(right);
+  }
+};
 
 // Entries that differ only in their ranges and losses.
 struct CoverageGroup {
   pb::Coverage attributes;
   RangeSet published;
   RangeSet captured;
-  std::map<std::pair<std::string, bool>, RangeSet> losses;  // By reason and affects_signaling.
+  std::map<pb::Loss, RangeSet, LossKindOrder> losses;
 
   void add_entry(const pb::Coverage& entry) {
     attributes.set_node(entry.node());
+    attributes.set_timeline(entry.timeline());
     attributes.set_state_start(entry.state_start());
     attributes.set_lagging_shards(entry.lagging_shards());
     attributes.set_clock_offset(entry.clock_offset());
@@ -34,7 +49,7 @@ struct CoverageGroup {
     published.add_range(from_proto(entry.range()));
     captured.add_ranges(get_captured(entry, PacketScope::kAll));
     for (const pb::Loss& loss : entry.losses()) {
-      losses[{loss.reason(), loss.affects_signaling()}].add_range(from_proto(loss.range()));
+      losses[loss].add_range(from_proto(loss.range()));
     }
   }
 
@@ -43,12 +58,10 @@ struct CoverageGroup {
     *entry.mutable_range() = to_proto(range);
     for (const auto& [kind, ranges] : losses) {
       RangeSet lost = ranges.get_intersection(range);
-      lost.remove_ranges(captured.get_intersection(range));
+      if (kind.address_owner().empty()) lost.remove_ranges(captured.get_intersection(range));
       for (const TimeRange& lost_range : lost.get_ranges()) {
-        pb::Loss& loss = *entry.add_losses();
+        pb::Loss& loss = *entry.add_losses() = kind;
         *loss.mutable_range() = to_proto(lost_range);
-        loss.set_reason(kind.first);
-        loss.set_affects_signaling(kind.second);
       }
     }
     return entry;
@@ -64,14 +77,17 @@ struct CoverageGroup {
 }  // namespace
 
 std::vector<pb::Coverage> merge_coverage(const std::vector<pb::Coverage>& entries) {
-  std::map<std::tuple<Timestamp, Duration, ShardMask>, CoverageGroup> groups;
+  std::map<std::tuple<std::string_view, uint32_t, Timestamp, Duration, ShardMask>, CoverageGroup> groups;
   for (const pb::Coverage& entry : entries) {
-    groups[{entry.state_start(), entry.clock_offset(), entry.lagging_shards()}].add_entry(entry);
+    groups[{entry.node(), entry.timeline(), entry.state_start(), entry.clock_offset(),
+            entry.lagging_shards()}]
+        .add_entry(entry);
   }
   std::vector<pb::Coverage> result;
   for (const auto& [key, group] : groups) {
-    const auto& [state_start, clock_offset, lagging_shards] = key;
-    const auto complete = lagging_shards == 0 ? groups.end() : groups.find({state_start, clock_offset, 0});
+    const auto& [node, timeline, state_start, clock_offset, lagging_shards] = key;
+    const auto complete =
+        lagging_shards == 0 ? groups.end() : groups.find({node, timeline, state_start, clock_offset, 0});
     for (const TimeRange& range : group.published.get_ranges()) {
       if (complete != groups.end() && complete->second.contains_group(group, range)) continue;
       result.push_back(group.make_entry(range));
@@ -79,9 +95,34 @@ std::vector<pb::Coverage> merge_coverage(const std::vector<pb::Coverage>& entrie
   }
   std::ranges::sort(result, {}, [](const pb::Coverage& entry) {
     return std::tuple(entry.range().start(), entry.state_start(), entry.clock_offset(),
-                      entry.lagging_shards());
+                      entry.lagging_shards(), entry.timeline());
   });
   return result;
+}
+
+std::map<std::string, pb::Coverage> extract_unattributed_media(pb::Coverage& coverage) {
+  std::map<std::string, pb::Coverage> entries;
+  for (pb::Loss& loss : std::exchange(*coverage.mutable_losses(), {})) {
+    const bool is_own = loss.address_owner().empty() || loss.address_owner() == coverage.node();
+    pb::Coverage& target = is_own ? coverage : entries[loss.address_owner()];
+    *target.add_losses() = std::move(loss);
+  }
+  for (auto& [owner, entry] : entries) {
+    entry.set_node(coverage.node());
+    *entry.mutable_range() = coverage.range();
+    entry.set_timeline(coverage.timeline());
+    entry.set_lagging_shards(kAllShards);
+  }
+  return entries;
+}
+
+void add_coverage_entry(CoverageTable& table, pb::Coverage entry) {
+  for (const auto& [owner, media] : extract_unattributed_media(entry)) {
+    for (const pb::Loss& loss : media.losses())
+      table[owner].unattributed_media.push_back({entry.node(), loss});
+  }
+  std::vector<pb::Coverage>& entries = table[entry.node()].entries;
+  if (entry.lagging_shards() != kAllShards) entries.push_back(std::move(entry));
 }
 
 CallCoverage::CallCoverage(const CoverageTable& table, std::string_view node, Timestamp call_start,
@@ -108,26 +149,38 @@ std::optional<Duration> CallCoverage::get_clock_offset(Timestamp time) const {
   return std::nullopt;
 }
 
-std::vector<pb::ManifestGap> CallCoverage::find_gaps(TimeRange window) const {
+RangeSet CallCoverage::get_release_ranges() const {
+  std::vector<TimeRange> ranges;
+  for (const pb::Coverage* entry : entries_) {
+    for (const pb::Loss& loss : entry->losses()) {
+      if (loss.address_owner() == node_) ranges.push_back(from_proto(loss.range()));
+    }
+  }
+  return RangeSet::from_ranges(std::move(ranges));
+}
+
+std::vector<pb::ManifestGap> CallCoverage::find_gaps(const RangeSet& window) const {
   std::vector<pb::ManifestGap> gaps;
-  RangeSet missing = captured_.get_complement(window);
+  RangeSet missing = window - captured_;
   if (missing.is_empty()) return gaps;
   const auto take_missing = [&](const RangeSet& ranges) {
-    RangeSet taken;
-    for (const TimeRange& range : ranges.get_ranges()) taken.add_ranges(missing.get_intersection(range));
+    RangeSet taken = missing & ranges;
     missing.remove_ranges(taken);
     return taken;
   };
-  std::map<std::string, RangeSet> losses;
+  std::map<std::string, std::vector<TimeRange>> losses;
   for (const pb::Coverage* entry : entries_) {
-    for (const pb::Loss& loss : entry->losses()) losses[loss.reason()].add_range(from_proto(loss.range()));
+    for (const pb::Loss& loss : entry->losses()) {
+      if (loss.address_owner().empty()) losses[loss.reason()].push_back(from_proto(loss.range()));
+    }
   }
   for (const auto& [reason, ranges] : losses) {
-    append_gaps(gaps, node_, take_missing(ranges), reason, fmt::format("{} may have missed packets", node_));
+    append_gaps(gaps, node_, take_missing(RangeSet::from_ranges(ranges)), reason,
+                fmt::format("{} may have missed packets", node_));
   }
-  append_gaps(gaps, node_, take_missing(published_), "state_lost",
+  append_gaps(gaps, node_, take_missing(published_), get_gap_reason_name(GapReason::kStateLost),
               fmt::format("{} started without the state of this call", node_));
-  append_gaps(gaps, node_, missing, "node_down",
+  append_gaps(gaps, node_, missing, get_gap_reason_name(GapReason::kNodeDown),
               fmt::format("{} has published no capture for this time range", node_));
   return gaps;
 }

@@ -8,6 +8,7 @@
 #include "base/leg_id.h"
 #include "base/range_set.h"
 #include "proto/manifest.pb.h"
+#include "records/gap_reason.h"
 
 namespace callcap {
 
@@ -22,17 +23,30 @@ inline constexpr ShardMask get_shard_bit(size_t shard) { return ShardMask{1} << 
 
 inline ShardMask get_leg_shard(const LegId& leg) { return get_shard_bit(get_shard(leg.call_id_hash)); }
 
+// Media that `node` captured and could not attribute, on an address of Loss.address_owner.
+struct UnattributedMedia {
+  std::string node;
+  pb::Loss loss;
+};
+
 struct CoverageHistory {
   TimeRange membership = {0, kMaxTimestamp};  // When the node could have carried calls.
   std::vector<pb::Coverage> entries;
+  std::vector<UnattributedMedia> unattributed_media;  // Of other nodes, on this node's addresses.
 };
 
 // The coverage of all sniffer nodes, by name.
 using CoverageTable = std::map<std::string, CoverageHistory, std::less<>>;
 
-// Returns the shortest list that is equivalent to `entries`, which are of one node. A time is captured if any
-// entry captured it. The result does not depend on order or duplicates.
+// Returns the shortest list that is equivalent to `entries`. A node has captured a time if any of its
+// entries captured it. The result does not depend on order or duplicates.
 std::vector<pb::Coverage> merge_coverage(const std::vector<pb::Coverage>& entries);
+
+// Moves the losses with an `address_owner` from `coverage` to one entry for each owner, which the index
+// stores with the coverage of that owner. Such an entry lags in all shards, so it is no coverage of any call.
+std::map<std::string, pb::Coverage> extract_unattributed_media(pb::Coverage& coverage);
+// Adds `entry`, which may be a result of extract_unattributed_media, to `table`.
+void add_coverage_entry(CoverageTable& table, pb::Coverage entry);
 
 // The part of one node's coverage that counts for one call. The table must outlive it.
 class CallCoverage {
@@ -51,9 +65,12 @@ class CallCoverage {
   const RangeSet& get_published_ranges() const { return published_; }
   pb::Coverage::SipRole get_sip_role() const { return sip_role_; }
   std::optional<Duration> get_clock_offset(Timestamp time) const;
+  // The times at which the node knew no successor for an address that it had released. They are the losses
+  // whose `address_owner` is the node itself.
+  RangeSet get_release_ranges() const;
 
   // Returns the parts of `window` that are not captured, with their reasons.
-  std::vector<pb::ManifestGap> find_gaps(TimeRange window) const;
+  std::vector<pb::ManifestGap> find_gaps(const RangeSet& window) const;
 
  private:
   std::string node_;

@@ -2,9 +2,15 @@
 
 #include <fmt/format.h>
 
+#include "base/range_algebra.h"
+#include "manifest/gap_list.h"
+#include "manifest/hidden_traffic.h"
+#include "manifest/standby_nodes.h"
+#include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
 #include "records/links.h"
+#include "records/receipts.h"
 
 namespace callcap {
 namespace {
@@ -12,23 +18,42 @@ namespace {
 // The longest expected interval between two INVITEs of one call: a retransmission, or a retry after a
 // failure.
 constexpr Duration kRetryInterval = 2 * kSecond;
+// From the first hop of an INVITE to any other.
+constexpr Duration kMaxSetupDelay = 900 * kMillisecond;
+// The difference between the times of two nodes.
+constexpr Duration kMaxClockDifference = 200 * kMillisecond;
+// How far the gaps of a call extend if an outage hides its start or its end.
+constexpr Duration kMaxHiddenDuration = kDay;
 
 class GapFinder {
  public:
-  GapFinder(const Call& call, const CallEnd& end, const CoverageTable& table, TimeRange window)
-      : call_(call), end_(end), table_(table), window_(window) {
+  GapFinder(const Call& call, const CallEnd& end, const CoverageTable& table, TimeRange window,
+            RangesByNode takeovers)
+      : call_(call),
+        end_(end),
+        table_(table),
+        window_(window),
+        takeovers_(std::move(takeovers)),
+        standby_windows_(find_standby_windows(call, end, window)) {
     for (const std::string& node : call.get_nodes()) {
       nodes_.try_emplace(node, table, node, call.get_start(), call.get_shards());
     }
   }
 
-  void add_coverage_gaps() {
-    for (const auto& [node, coverage] : nodes_) add_uncovered_range(node, window_);
+  // A node that missed the start, or the `start_margin` before it, may be the call's first hop.
+  void add_coverage_gaps(Duration start_margin) {
+    for (const auto& [node, coverage] : nodes_) {
+      const bool has_start =
+          coverage.get_captured_ranges().contains_range({window_.start - start_margin, window_.start + 1});
+      add_uncovered_ranges(
+          node, restrict_range(node, {window_.start - (has_start ? 0 : kMaxSetupDelay), window_.end}));
+    }
   }
 
   void add_reported_gaps() {
     const std::set<uint64_t> resolved_keys = call_.find_resolved_gap_keys();
     const auto final_takeover_gaps = find_final_takeover_gaps();
+    std::vector<const pb::GapRecord*> cluster_gaps;
     for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
       const pb::GapRecord& gap = record->gap();
       if (resolved_keys.contains(gap.key())) continue;
@@ -38,44 +63,86 @@ class GapFinder {
           !final_takeover_gaps.contains({gap.key(), gap.log_end()}))
         continue;
       const Timestamp start = gap.range().start();
-      if (gap.reason() == kUnlinkedLegReason) {
-        if (gap.has_holder() || from_proto(record->leg()) == call_.get_root().id)
-          add_call_gap({start, get_hidden_end(!call_.is_answered())}, /*may_hide_leg=*/true, "ambiguous",
-                       gap.message());
+      if (gap.affects_all_nodes() || gap.reason() == kUnlinkedLegReason) {
+        if (gap.affects_all_nodes() || gap.has_holder() || from_proto(record->leg()) == call_.get_root().id)
+          cluster_gaps.push_back(&gap);
         continue;
       }
       if (end_.reason == "media_timeout" && start >= window_.end) continue;
-      add_gap(record->node(), {start, std::max(gap.range().end(), start + 1)}, gap.reason(), gap.message());
+      if (has_reason(gap, GapReason::kAddressMoved) && !gap.is_open()) {
+        move_gaps_.push_back(record);
+        continue;
+      }
+      // A stream that was bound only after the call's end is not followed beyond that end.
+      const bool may_continue = gap.is_open() || (has_reason(gap, GapReason::kLateBinding) &&
+                                                  gap.range().end() > end_.time - kSecond);
+      gaps_.add_gap(record->node(),
+                    {start, std::max({gap.range().end(), start + 1, may_continue ? window_.end : 0})},
+                    gap.reason(), gap.message(), gap.excludes_audio());
+    }
+    for (const pb::GapRecord* gap : cluster_gaps) {
+      if (gap->range().start() >= window_.end) continue;
+      const bool may_continue = has_reason(*gap, GapReason::kShed) ||
+                                (gap->affects_all_nodes() ? !end_.is_observed() : !call_.is_answered());
+      add_named_call_gap(
+          {gap->range().start(), get_hidden_end(may_continue)}, /*may_hide_leg=*/true,
+          gap->affects_all_nodes() ? gap->reason() : get_gap_reason_name(GapReason::kAmbiguous),
+          gap->message());
     }
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.records) {
         if (!record->has_shed()) continue;
-        // No node reports the end of a leg that it shed.
-        add_call_gap({leg.start, get_hidden_end(leg.states.empty() || end_.is_open)},
-                     /*may_hide_leg=*/call_.find_refusal() != nullptr, "shed",
+        // No node reports the end or the parent of a leg that it shed.
+        add_call_gap({leg.start - (call_.find_refusal() ? kRingingTimeout : 0),
+                      get_hidden_end(leg.states.empty() || end_.is_open || !call_.is_answered())},
+                     /*may_hide_leg=*/call_.find_refusal() != nullptr, GapReason::kShed,
                      fmt::format("{} shed a leg of the call: {}", record->node(), record->shed().reason()));
       }
     }
   }
 
-  void add_binding_gaps() {
-    std::set<std::pair<std::string_view, uint32_t>> receipts;
-    for (const pb::Record* record : call_.get_records(pb::Record::kReceipt)) {
-      receipts.emplace(record->node(), record->receipt().binding_key());
+  void add_undecoded_traffic_gaps() {
+    for (const pb::Record* record : call_.get_records(pb::Record::kEvent)) {
+      if (!is_undecoded_traffic_event(*record) || !may_hide_packets(call_, *record)) continue;
+      gaps_.add_gap(
+          record->node(), {record->event().range().start(), window_.end}, record->event().kind(),
+          "part of the call may be in an encrypted or unknown tunnel; capture the tunnel's inner interface");
     }
+  }
+
+  void add_binding_gaps() {
+    std::map<std::pair<std::string_view, uint32_t>, Timestamp> receipt_times;
+    for (const pb::Record* record : call_.get_records(pb::Record::kReceipt)) {
+      Timestamp& time =
+          receipt_times.try_emplace({record->node(), record->receipt().binding_key()}, kMaxTimestamp)
+              .first->second;
+      time = std::min(time, get_receipt_start(*record));
+    }
+    // The receipt of a later binding on the same endpoint says nothing about the time before it.
+    const auto has_receipt = [&](const pb::ExpectationRecord& expectation) {
+      const auto receipt = receipt_times.find({expectation.expected_node(), expectation.binding_key()});
+      return receipt != receipt_times.end() &&
+             (expectation.range().end() != 0 ||
+              receipt->second <= expectation.range().start() + kReceiptTolerance);
+    };
     for (const pb::Record* record : call_.get_records(pb::Record::kExpectation)) {
       const pb::ExpectationRecord& expectation = record->expectation();
       const std::string& node = expectation.expected_node();
-      if (expectation.binding_key() == 0 || receipts.contains({node, expectation.binding_key()})) continue;
-      if (is_log_continued(record->node(), expectation.log_end())) continue;
+      if (expectation.binding_key() == 0 || has_receipt(expectation)) continue;
+      if (expectation.range().start() >= window_.end ||
+          is_log_continued(record->node(), expectation.log_end()))
+        continue;
       const Timestamp binding_end = expectation.range().end() == 0 ? end_.time : expectation.range().end();
       // Media can precede its SDP and trail the end of its binding.
-      add_gap(node,
-              {std::max(window_.start, expectation.range().start() - kRetryInterval),
-               std::min(window_.end, binding_end + kTailDuration)},
-              "binding_not_delivered",
-              fmt::format("{} did not receive the call's media address from {}", node, record->node()));
-      if (expectation.range().end() == 0) unbound_nodes_.insert(node);
+      const RangeSet ranges =
+          restrict_range(node, {std::max(window_.start, expectation.range().start() - kRetryInterval),
+                                std::min(window_.end, binding_end + kTailDuration)});
+      for (const TimeRange& range : ranges.get_ranges()) {
+        gaps_.add_gap(
+            node, range, get_gap_reason_name(GapReason::kBindingNotDelivered),
+            fmt::format("{} did not receive the call's media address from {}", node, record->node()));
+      }
+      if (expectation.range().end() == 0 && !standby_windows_.contains(node)) unbound_nodes_.insert(node);
     }
   }
 
@@ -83,19 +150,25 @@ class GapFinder {
     const std::set<std::string> signaling_nodes = find_signaling_nodes();
     for (const std::string& node : signaling_nodes) {
       const bool may_forward = may_forward_call(node);
-      if (may_forward || may_hide_start(node)) add_outage_before_start(node);
+      if (may_forward || may_hide_start(node) || is_originator_after_outage(node))
+        add_outage_before_start(node);
       if (may_forward || signaling_nodes.size() == 1) add_outage_during_call(node, may_forward);
+      if (!may_forward) add_missed_offer_gap(node);
+    }
+    // A relay gets the offer in a control message.
+    for (const auto& [node, coverage] : nodes_) {
+      if (!signaling_nodes.contains(node) && !standby_windows_.contains(node)) add_missed_offer_gap(node);
     }
     if (signaling_nodes.empty()) {
-      add_call_gap({window_.start - kInactivityTimeout, get_hidden_end(true)}, /*may_hide_leg=*/true,
-                   "signaling_outage", "no node has published the signaling of this call");
+      add_call_gap({window_.start - kMaxHiddenDuration, get_hidden_end(true)}, /*may_hide_leg=*/true,
+                   GapReason::kSignalingOutage, "no node has published the signaling of this call");
     }
     if (call_.is_start_missed()) {
-      add_call_gap({window_.start - kRetryInterval, window_.start}, /*may_hide_leg=*/false, "start_missed",
-                   "the first INVITE of the call was not captured");
+      add_call_gap({window_.start - kRetryInterval, window_.start}, /*may_hide_leg=*/false,
+                   GapReason::kStartMissed, "the first INVITE of the call was not captured");
     }
     if (end_.is_open) {
-      add_call_gap({end_.time, end_.time + kInactivityTimeout}, /*may_hide_leg=*/false, "end_missed",
+      add_call_gap({end_.time, end_.time + kMaxHiddenDuration}, /*may_hide_leg=*/false, GapReason::kEndMissed,
                    "the end of the call was not captured");
     }
   }
@@ -115,57 +188,66 @@ class GapFinder {
       const TimeRange tail = {outage_start, window_.end};
       if (signaling_nodes.contains(node) && !may_forward_call(node)) {
         if (media_nodes.size() == 1)
-          add_call_gap(tail, /*may_hide_leg=*/false, "end_missed",
+          add_call_gap(tail, /*may_hide_leg=*/false, GapReason::kEndMissed,
                        fmt::format("{} missed the end of the media", node));
         continue;
       }
-      add_call_gap(tail, /*may_hide_leg=*/true, "relay_outage",
+      add_call_gap({outage_start, get_hidden_end(end_.is_open)}, /*may_hide_leg=*/true,
+                   GapReason::kRelayOutage,
                    fmt::format("{} may have forwarded media that outlasted the call to this node", node));
     }
     for (const std::string& node : unbound_nodes_) {
       if (signaling_nodes.contains(node) && !may_forward_call(node)) continue;
-      add_call_gap({end_.time, window_.end}, /*may_hide_leg=*/true, "signaling_outage",
+      add_call_gap({end_.time, window_.end}, /*may_hide_leg=*/true, GapReason::kSignalingOutage,
                    fmt::format("{} lacks a media address of the call, and may have forwarded media that "
                                "outlasted it to this node",
                                node));
     }
   }
 
-  // Adds a gap on the call's nodes, or on all nodes if `may_hide_leg`, because a hidden leg can be on any.
-  void add_call_gap(TimeRange range, bool may_hide_leg, const std::string& reason,
-                    const std::string& message) {
-    // The range is not split around other gaps, because its start shows what caused it.
-    const auto add_whole_gap = [&](const std::string& node) {
-      if (gap_ranges_[node].contains_range(range)) return;
-      gaps_[{node, reason, message}].add_range(range);
-      gap_ranges_[node].add_range(range);
-    };
-    for (const auto& [node, coverage] : nodes_) add_whole_gap(node);
-    if (!may_hide_leg) return;
-    for (const auto& [node, history] : table_) {
-      if (history.membership.overlaps(window_)) add_whole_gap(node);
+  // These ranges are estimates, so the gaps with exact reasons precede them.
+  void add_takeover_gaps() {
+    for (const pb::Record* record : move_gaps_) {
+      const pb::GapRecord& gap = record->gap();
+      gaps_.add_whole_gap(record->node(), from_proto(gap.range()), gap.reason(), gap.message(),
+                          gap.excludes_audio());
+    }
+    for (const auto& [node, ranges] : takeovers_) {
+      for (const TimeRange& range : ranges.get_ranges()) {
+        gaps_.add_gap(
+            node, range, get_gap_reason_name(GapReason::kAddressMoved),
+            fmt::format("{} may have carried an address of the call without knowing the call", node));
+      }
     }
   }
 
-  std::vector<pb::ManifestGap> take_gaps() {
-    std::vector<pb::ManifestGap> gaps;
-    for (const auto& [key, ranges] : gaps_) {
-      const auto& [node, reason, message] = key;
-      append_gaps(gaps, node, ranges, reason, message);
-    }
-    std::ranges::sort(gaps, {}, [](const pb::ManifestGap& gap) {
-      return std::pair(gap.range().start(), std::string_view(gap.node()));
-    });
-    return gaps;
+  // Adds a gap on the call's nodes, or on all nodes if `may_hide_leg`, because a hidden leg can be on any.
+  void add_call_gap(TimeRange range, bool may_hide_leg, GapReason reason, const std::string& message) {
+    add_named_call_gap(range, may_hide_leg, get_gap_reason_name(reason), message);
   }
+
+  std::vector<pb::ManifestGap> take_gaps() { return gaps_.take_gaps(); }
 
  private:
-  // Adds the part of `range` that no earlier gap of `node` contains.
-  void add_gap(const std::string& node, TimeRange range, const std::string& reason,
-               const std::string& message) {
-    RangeSet& existing = gap_ranges_[node];
-    gaps_[{node, reason, message}].add_ranges(existing.get_complement(range));
-    existing.add_range(range);
+  void add_named_call_gap(TimeRange range, bool may_hide_leg, const std::string& reason,
+                          const std::string& message) {
+    for (const auto& [node, coverage] : nodes_) gaps_.add_whole_gap(node, range, reason, message);
+    for (const auto& [node, ranges] : takeovers_) gaps_.add_whole_gap(node, range, reason, message);
+    if (!may_hide_leg) return;
+    for (const auto& [node, history] : table_) {
+      if (history.membership.overlaps(window_)) gaps_.add_whole_gap(node, range, reason, message);
+    }
+  }
+
+  // Returns the part of `range` in which `node` can have packets of the call.
+  RangeSet restrict_range(const std::string& node, TimeRange range) const {
+    const auto standby = standby_windows_.find(node);
+    return standby == standby_windows_.end() ? RangeSet(range) : standby->second.get_intersection(range);
+  }
+
+  void remove_standby_nodes(std::set<std::string>& nodes) const {
+    std::erase_if(
+        nodes, [this](const std::string& node) { return node.empty() || standby_windows_.contains(node); });
   }
 
   // See GapRecord.log_end.
@@ -186,9 +268,9 @@ class GapFinder {
     return gaps;
   }
 
-  void add_uncovered_range(const std::string& node, TimeRange range) {
-    for (const pb::ManifestGap& gap : nodes_.at(node).find_gaps(range)) {
-      add_gap(node, from_proto(gap.range()), gap.reason(), gap.message());
+  void add_uncovered_ranges(const std::string& node, const RangeSet& ranges) {
+    for (const pb::ManifestGap& gap : nodes_.at(node).find_gaps(ranges)) {
+      gaps_.add_gap(node, from_proto(gap.range()), gap.reason(), gap.message());
     }
   }
 
@@ -201,7 +283,7 @@ class GapFinder {
     for (const auto& [node, coverage] : nodes_) {
       if (coverage.get_sip_role() == pb::Coverage::TRANSIT) result.insert(node);
     }
-    result.erase("");
+    remove_standby_nodes(result);
     return result;
   }
 
@@ -211,7 +293,7 @@ class GapFinder {
     for (const pb::Record* record : call_.get_records(pb::Record::kExpectation)) {
       if (record->expectation().binding_key() != 0) result.insert(record->expectation().expected_node());
     }
-    result.erase("");
+    remove_standby_nodes(result);
     return result;
   }
 
@@ -220,27 +302,48 @@ class GapFinder {
     for (const pb::Record* record : call_.get_records(pb::Record::kLegState)) {
       if (record->node() != node) continue;
       const pb::LegRecord& state = record->leg_state();
-      if (state.is_transit()) return true;
-      has_completed_setup |= state.answered_at() != 0 || state.end() != 0;
+      // A proxy challenges a call before it forwards it.
+      if (state.is_transit() ||
+          (!state.is_originated() && (state.final_status() == 401 || state.final_status() == 407)))
+        return true;
+      has_completed_setup |= !state.is_originated() && !state.is_start_missed() &&
+                             (state.answered_at() != 0 || state.end() != 0);
     }
     const pb::Coverage::SipRole role = nodes_.at(node).get_sip_role();
     return role == pb::Coverage::UNKNOWN ? !has_completed_setup : role == pb::Coverage::TRANSIT;
+  }
+
+  bool is_originator(const std::string& node) const {
+    return std::ranges::any_of(call_.get_root().states, [&](const pb::Record* record) {
+      return record->node() == node && record->leg_state().is_originated();
+    });
+  }
+
+  // Soon after an outage, a proxy that missed the incoming INVITEs is taken for an endpoint.
+  bool is_originator_after_outage(const std::string& node) const {
+    return is_originator(node) && !nodes_.at(node).get_signaling_ranges().contains_range(
+                                      {window_.start - kTailDuration, window_.start});
   }
 
   // How long before the first captured packet the call can have reached `node`.
   Duration get_lookback(const std::string& node) const {
     if (may_hide_start(node)) return kInactivityTimeout;
     // A forwarding node that seems to originate a call may have missed the incoming leg.
-    const bool may_lack_parent = std::ranges::any_of(call_.get_root().states, [&](const pb::Record* record) {
-      return record->node() == node && record->leg_state().is_originated();
-    });
-    return may_lack_parent ? kRingingTimeout : kRetryInterval;
+    return is_originator(node) ? kRingingTimeout : kRetryInterval;
   }
 
+  // The INVITE of a transfer says nothing about the start of the call. Nor does that of a further leg, if the
+  // node is on the root leg.
   bool has_seen_invite(const std::string& node) const {
-    return std::ranges::any_of(call_.get_records(pb::Record::kLegState), [&](const pb::Record* record) {
-      return record->node() == node && !record->leg_state().is_start_missed();
-    });
+    const bool is_on_root = std::ranges::count(call_.get_root().states, node, &pb::Record::node) != 0;
+    return std::ranges::any_of(std::span(call_.legs).first(is_on_root ? 1 : call_.legs.size()),
+                               [&](const CallLeg& leg) {
+                                 const auto has_invite = [&](const pb::Record* record) {
+                                   return record->node() == node && !record->leg_state().is_start_missed();
+                                 };
+                                 return std::ranges::any_of(leg.states, has_invite) &&
+                                        &call_.find_dialog_root(leg) == &call_.get_root();
+                               });
   }
 
   bool may_hide_start(const std::string& node) const {
@@ -250,23 +353,40 @@ class GapFinder {
   void add_outage_before_start(const std::string& node) {
     const CallCoverage& coverage = nodes_.at(node);
     const Duration lookback = get_lookback(node);
+    // An outage that hid the INVITE or prevented a link can be dated just after the start.
+    const Timestamp start =
+        window_.start + (has_seen_invite(node) && !is_originator(node) ? 0 : kMaxClockDifference);
     const RangeSet missing = coverage.get_signaling_ranges().get_complement(
-        {window_.start - std::max(lookback, kRingingTimeout), window_.start});
+        {window_.start - std::max(lookback, kRingingTimeout), start});
+    const bool is_start_missing =
+        !coverage.get_signaling_ranges().contains_range({window_.start, window_.start + 1});
+    const bool explains_missed_start = may_hide_start(node) && missing.get_ranges().size() == 1;
+    const TimeRange published = get_enclosing_range(coverage.get_published_ranges());
+    // The coverage before a long outage is not in the table.
+    const auto history = table_.find(node);
+    const Timestamp registration_time = history == table_.end() ? 0 : history->second.membership.start;
+    RangeSet outages;
     for (const TimeRange& outage : missing.get_ranges()) {
       if (outage.end <= window_.start - lookback) continue;
-      const bool is_before_first_capture =
-          coverage.get_published_ranges().get_intersection({0, outage.end}).is_empty();
-      const bool includes_start =
-          outage.end == window_.start &&
-          !coverage.get_signaling_ranges().contains_range({window_.start, window_.start + 1});
-      const bool explains_missed_start = may_hide_start(node) && missing.get_ranges().size() == 1;
-      if (is_before_first_capture && !includes_start && !explains_missed_start) continue;
-      add_uncovered_range(node, outage);
-      const bool is_call_incomplete = lookback > kRetryInterval || !has_seen_invite(node);
-      const Timestamp hidden_end = is_call_incomplete ? get_hidden_end(!call_.is_answered()) : window_.start;
-      // A hidden parent leg may have been ringing before the outage.
-      const Timestamp hidden_start = outage.start - (is_call_incomplete ? kRingingTimeout : 0);
-      if (is_call_incomplete || includes_start) add_hidden_range(node, {hidden_start, hidden_end}, true);
+      const bool follows_first_capture = (!published.is_empty() && published.start < outage.end) ||
+                                         (registration_time != 0 && registration_time < outage.start);
+      const bool includes_start = outage.end >= window_.start && is_start_missing;
+      if (follows_first_capture || includes_start || explains_missed_start) outages.add_range(outage);
+    }
+    if (outages.is_empty()) return;
+    add_uncovered_ranges(node, outages);
+    if (lookback > kRetryInterval || !has_seen_invite(node)) {
+      // A hidden parent leg may have been ringing before the outage, which may have begun before the
+      // lookback.
+      const Timestamp outage_start = outages.get_ranges().front().start;
+      const bool is_truncated = outage_start == window_.start - kInactivityTimeout;
+      const bool may_continue = !call_.is_answered() || end_.is_open || end_.reason == "no_response";
+      add_hidden_range(node,
+                       {outage_start - (is_truncated ? kMaxHiddenDuration : kRingingTimeout),
+                        get_hidden_end(may_continue)},
+                       true);
+    } else if (outages.get_ranges().back().end == window_.start && is_start_missing) {
+      add_hidden_range(node, outages.get_ranges().back(), true);
     }
   }
 
@@ -277,72 +397,93 @@ class GapFinder {
     const RangeSet missing = captured.get_complement({window_.start, signaling_end});
     if (missing.is_empty()) return;
     const Timestamp outage_start = missing.get_ranges().front().start;
-    const bool may_continue = end_.is_open || (!is_answered && missing.get_ranges().back().end > end_.time);
+    const Timestamp outage_end = missing.get_ranges().back().end;
+    // Missed signaling can have held the call or moved its media, which then looks like a timeout.
+    const bool may_hide_cause = !end_.is_observed() && outage_end > end_.time - kMediaTrailDuration;
+    const bool may_continue = end_.is_open || may_hide_cause || (!is_answered && outage_end > end_.time);
     // The missed signaling may be what links a leg that started before the outage.
-    const bool may_hide_leg = may_forward && (!is_answered || outage_start <= find_answer_time());
+    const bool may_hide_leg = may_forward && (!is_answered || outage_start <= call_.find_answer_time());
     add_hidden_range(node, {may_hide_leg ? window_.start : outage_start, get_hidden_end(may_continue)},
                      may_hide_leg);
   }
 
-  Timestamp get_hidden_end(bool may_continue) const {
-    return may_continue ? end_.time + kInactivityTimeout : window_.end;
+  // A node that missed the offer cannot recognize the early media that it sends without SDP.
+  void add_missed_offer_gap(const std::string& node) {
+    const Timestamp setup_end = call_.is_answered() ? call_.find_answer_time() : end_.time;
+    const RangeSet missing =
+        nodes_.at(node).get_signaling_ranges().get_complement({window_.start, setup_end});
+    if (missing.is_empty()) return;
+    gaps_.add_gap(node, {missing.get_ranges().front().start, setup_end + kRetryInterval},
+                  get_gap_reason_name(GapReason::kSignalingOutage),
+                  fmt::format("{} missed signaling, which may hide the address of early media", node));
   }
 
-  Timestamp find_answer_time() const {
-    Timestamp time = 0;
-    for (const pb::Record* record : call_.get_records(pb::Record::kLegState)) {
-      time = std::max(time, record->leg_state().answered_at());
-    }
-    return time;
+  Timestamp get_hidden_end(bool may_continue) const {
+    return may_continue ? end_.time + kMaxHiddenDuration : window_.end;
   }
 
   void add_hidden_range(const std::string& failed_node, TimeRange range, bool may_hide_leg) {
     const std::string message =
         fmt::format("{} missed signaling, which may hide {} of this call", failed_node,
                     may_hide_leg ? "a whole leg or a media address" : "a media address");
-    add_call_gap(range, may_hide_leg, "signaling_outage", message);
+    add_call_gap(range, may_hide_leg, GapReason::kSignalingOutage, message);
   }
 
   const Call& call_;
   const CallEnd& end_;
   const CoverageTable& table_;
   TimeRange window_;
+  RangesByNode takeovers_;
+  std::map<std::string, RangeSet> standby_windows_;
   std::map<std::string, CallCoverage> nodes_;
-  std::set<std::string> unbound_nodes_;  // They lack a binding from SDP. Set by add_binding_gaps.
-  std::map<std::string, RangeSet> gap_ranges_;
-  std::map<std::tuple<std::string, std::string, std::string>, RangeSet>
-      gaps_;  // By node, reason and message.
+  std::set<std::string> unbound_nodes_;       // They lack a binding from SDP. Set by add_binding_gaps.
+  std::vector<const pb::Record*> move_gaps_;  // Set by add_reported_gaps.
+  GapList gaps_;
 };
 
 }  // namespace
 
 std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end,
                                             const CoverageTable& coverage) {
-  GapFinder finder(call, end, coverage, {call.get_start(), end.time + kTailDuration});
+  GapFinder finder(call, end, coverage, {call.get_start(), end.time + kTailDuration},
+                   find_possible_takeovers(call, end, coverage));
   finder.add_reported_gaps();
-  finder.add_coverage_gaps();
+  finder.add_coverage_gaps(kMaxClockDifference);
   finder.add_binding_gaps();
+  finder.add_undecoded_traffic_gaps();
   finder.add_signaling_outage_gaps();
   finder.add_relay_outage_gaps();
-  return finder.take_gaps();
+  finder.add_takeover_gaps();
+  if (call.has_deleted_leg) {
+    finder.add_call_gap({call.get_start() - kMaxHiddenDuration, end.time + kMaxHiddenDuration},
+                        /*may_hide_leg=*/true, GapReason::kDeleted, "a leg of the call was deleted");
+  }
+  std::vector<pb::ManifestGap> gaps = finder.take_gaps();
+  // A call whose end and following silence were captured completely gets no further packets. A node that
+  // missed the end can still name it as a candidate for the later calls of its ports.
+  const Timestamp silence_end = std::max(end.time + kTailDuration, end.last_media + kMediaTimeout);
+  if (end.is_observed() && !gaps.empty() && gaps.front().range().start() >= silence_end) gaps.clear();
+  return gaps;
 }
 
 std::vector<pb::ManifestGap> find_input_gaps(const Call& call, const CallEnd& end,
                                              const CoverageTable& coverage, TimeRange input_range) {
   const TimeRange window = {std::max(call.get_start(), input_range.start),
                             std::min(end.time + kTailDuration, input_range.end)};
-  GapFinder finder(call, end, coverage, window);
+  GapFinder finder(call, end, coverage, window, find_reported_takeovers(call, end, coverage));
   finder.add_reported_gaps();
-  finder.add_coverage_gaps();
+  finder.add_coverage_gaps(0);
   finder.add_binding_gaps();
+  finder.add_undecoded_traffic_gaps();
+  finder.add_takeover_gaps();
   if (call.is_start_missed()) {
     finder.add_call_gap({input_range.start - kInactivityTimeout, window.end}, /*may_hide_leg=*/true,
-                        "start_of_input",
+                        GapReason::kStartOfInput,
                         "the call is cut off by the start of the input, which may hide a whole leg");
   }
   if (end.is_open) {
     finder.add_call_gap({input_range.end, input_range.end + kInactivityTimeout}, !call.is_answered(),
-                        "end_of_input", "the call is cut off by the end of the input");
+                        GapReason::kEndOfInput, "the call is cut off by the end of the input");
   }
   return finder.take_gaps();
 }

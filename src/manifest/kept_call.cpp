@@ -9,17 +9,21 @@ namespace callcap {
 namespace {
 
 // Slice, node, leg, incarnation and track key.
-using PacketCounts = std::map<std::tuple<int64_t, std::string_view, LegId, uint64_t, uint32_t>, uint32_t>;
+using PacketIndexes = std::map<std::tuple<int64_t, std::string_view, LegId, uint64_t, uint32_t>, RangeSet>;
 
-void add_tracks(const pb::Record& record, PacketCounts& counts) {
+void add_tracks(const pb::Record& record, PacketIndexes& tracks) {
   const pb::FragmentRecord& fragment = record.fragment();
   for (int index = 0; index < std::min(fragment.track_keys_size(), fragment.track_packet_counts_size());
        ++index) {
     const uint32_t key = fragment.track_keys(index);
-    // The key of a media track is even and identifies it in any leg.
-    const LegId leg = key % 2 == 0 ? LegId{} : from_proto(record.leg());
-    uint32_t& count = counts[{fragment.slice(), record.node(), leg, fragment.incarnation(), key}];
-    count = std::max(count, fragment.track_packet_counts(index));
+    // The key of a media track is even and identifies it in any leg, unless its packets are an unknown part.
+    RangeSet indexes = get_packet_indexes(fragment.partial_runs(), key);
+    const bool is_unknown_part = indexes.is_empty() && std::ranges::count(fragment.partial_track_keys(), key);
+    const bool is_indexed_media = key % 2 == 0 && !is_unknown_part;
+    const uint32_t whole_key = is_indexed_media ? key % kTrackKeysPerCall : key;
+    const LegId leg = is_indexed_media ? LegId{} : from_proto(record.leg());
+    if (indexes.is_empty()) indexes.add_range({0, fragment.track_packet_counts(index)});
+    tracks[{fragment.slice(), record.node(), leg, fragment.incarnation(), whole_key}].add_ranges(indexes);
   }
 }
 
@@ -30,28 +34,36 @@ pb::Record make_expiry_gap(const pb::Record& record) {
   pb::GapRecord& gap = *result.mutable_gap();
   *gap.mutable_range() = to_proto(TimeRange{slice_start + fragment.first_packet_offset(),
                                             slice_start + fragment.last_packet_offset() + 1});
-  gap.set_reason("expired");
-  gap.set_message("these packets arrived after the call was kept, and have expired");
+  gap.set_reason(get_gap_reason_name(GapReason::kExpired));
+  gap.set_message("these packets arrived after the call was kept, and were not copied within the retention");
   return result;
 }
 
 }  // namespace
 
-void expire_unkept_fragments(Call& call, google::protobuf::Arena& arena) {
-  PacketCounts kept_counts;
-  for (const pb::Record* record : call.get_records(pb::Record::kFragment)) {
-    if (record->fragment().is_kept()) add_tracks(*record, kept_counts);
+std::set<const pb::Record*> find_unkept_fragments(const Call& call) {
+  const std::vector<const pb::Record*> fragments = call.get_records(pb::Record::kFragment);
+  PacketIndexes kept_tracks;
+  for (const pb::Record* record : fragments) {
+    if (record->fragment().is_kept()) add_tracks(*record, kept_tracks);
   }
+  std::set<const pb::Record*> unkept_fragments;
+  for (const pb::Record* record : fragments) {
+    PacketIndexes tracks;
+    add_tracks(*record, tracks);
+    for (auto& [id, indexes] : tracks) indexes.remove_ranges(kept_tracks[id]);
+    if (std::ranges::any_of(tracks, [](const auto& track) { return !track.second.is_empty(); }))
+      unkept_fragments.insert(record);
+  }
+  return unkept_fragments;
+}
+
+void expire_unkept_fragments(Call& call, google::protobuf::Arena& arena) {
+  const std::set<const pb::Record*> unkept_fragments = find_unkept_fragments(call);
   for (CallLeg& leg : call.legs) {
     for (const pb::Record*& record : leg.records) {
-      PacketCounts counts;
-      add_tracks(*record, counts);
-      if (std::ranges::all_of(counts,
-                              [&](const auto& track) { return track.second <= kept_counts[track.first]; }))
-        continue;
-      auto* gap = google::protobuf::Arena::CreateMessage<pb::Record>(&arena);
-      *gap = make_expiry_gap(*record);
-      record = gap;
+      if (unkept_fragments.contains(record))
+        record = &(*google::protobuf::Arena::CreateMessage<pb::Record>(&arena) = make_expiry_gap(*record));
     }
   }
 }

@@ -4,8 +4,11 @@
 
 namespace callcap {
 
-// For a kept call past its retention: replaces each fragment that arrived after the call was kept, and whose
-// block therefore expires, with a gap. `arena` owns the new records and must outlive `call`.
+// Returns the fragment records of `call` with packets that no kept fragment has.
+std::set<const pb::Record*> find_unkept_fragments(const Call& call);
+
+// For a kept call past its retention: replaces each unkept fragment, whose block may have expired, with a
+// gap. `arena` owns the new records and must outlive `call`.
 void expire_unkept_fragments(Call& call, google::protobuf::Arena& arena);
 
 }  // namespace callcap

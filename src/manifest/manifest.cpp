@@ -1,57 +1,101 @@
 #include "manifest/manifest.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "findings/findings.h"
+#include "fragment/fragment.h"
 #include "manifest/gaps.h"
+#include "manifest/hidden_traffic.h"
 #include "manifest/manifest_id.h"
 #include "manifest/merged_leg.h"
 #include "manifest/timeouts.h"
+#include "manifest/uncertain_tail.h"
 #include "records/conversions.h"
 #include "records/links.h"
 
 namespace callcap {
 namespace {
 
-// Slice, node, leg, incarnation and track key.
-using TrackId = std::tuple<int64_t, std::string_view, LegId, uint64_t, uint32_t>;
+// Slice, node, leg, incarnation, track key and variant.
+using TrackId = std::tuple<int64_t, std::string_view, LegId, uint64_t, uint32_t, uint32_t>;
 
 struct TrackSource {
   uint32_t packet_count = 0;
   const pb::Record* record = nullptr;
+  std::vector<pb::FragmentRecord::PacketRun> omitted_runs;  // Not included in `packet_count`.
 
   std::pair<uint32_t, bool> get_rank() const { return {packet_count, record->fragment().is_kept()}; }
 };
 
 TrackId get_track_id(const pb::Record& record, int index) {
   const pb::FragmentRecord& fragment = record.fragment();
-  return {fragment.slice(), record.node(), from_proto(record.leg()), fragment.incarnation(),
-          fragment.track_keys(index)};
+  return {fragment.slice(),           record.node(),
+          from_proto(record.leg()),   fragment.incarnation(),
+          fragment.track_keys(index), get_track_variant(fragment, index)};
 }
 
-// A takeover decides with less evidence than the node itself, so the two may give one media track to
-// different legs of the call. The longest copy counts.
-void remove_copies_in_other_legs(std::map<TrackId, TrackSource>& tracks) {
-  std::map<TrackId, std::map<TrackId, TrackSource>::iterator> longest_copies;
-  for (auto next = tracks.begin(); next != tracks.end();) {
-    auto copy = next++;
-    const auto& [slice, node, leg, incarnation, key] = copy->first;
-    if (key % 2 != 0 || std::ranges::count(copy->second.record->fragment().partial_track_keys(), key) > 0)
-      continue;
-    const auto [longest, is_first] =
-        longest_copies.try_emplace({slice, node, LegId{}, incarnation, key}, copy);
-    if (is_first) continue;
-    if (copy->second.get_rank() > longest->second->second.get_rank()) std::swap(copy, longest->second);
-    tracks.erase(copy);
+// `listed` has the indexes, in the whole track, of the packets in the previous copies.
+void omit_listed_packets(uint32_t key, TrackSource& copy, RangeSet& listed) {
+  const pb::FragmentRecord& fragment = copy.record->fragment();
+  const RangeSet indexes = std::ranges::count(fragment.partial_track_keys(), key) > 0
+                               ? get_packet_indexes(fragment.partial_runs(), key)
+                               : RangeSet({0, copy.packet_count});
+  int64_t run_position = 0;
+  for (const TimeRange& run : indexes.get_ranges()) {
+    const RangeSet overlaps = listed.get_intersection(run);
+    for (const auto& [start, end] : overlaps.get_ranges()) {
+      pb::FragmentRecord::PacketRun& omitted = copy.omitted_runs.emplace_back();
+      omitted.set_track_key(key);
+      omitted.set_start_index(run_position + start - run.start);
+      omitted.set_end_index(run_position + end - run.start);
+      copy.packet_count -= end - start;
+    }
+    run_position += run.end - run.start;
   }
+  listed.add_ranges(indexes);
+}
+
+// A takeover decides with less evidence than the node itself, so the two may give the call different packets
+// of one media track, and in different legs. Each packet counts once, in the longest copy that has it.
+void remove_repeated_packets(std::map<TrackId, TrackSource>& tracks) {
+  struct Copy {
+    TrackId whole_track;
+    uint32_t key;
+    TrackSource* source;
+  };
+  std::vector<Copy> copies;
+  for (auto& [id, source] : tracks) {
+    const auto& [slice, node, leg, incarnation, key, variant] = id;
+    if (key % 2 == 0)
+      copies.push_back({{slice, node, LegId{}, incarnation, key % kTrackKeysPerCall, 0}, key, &source});
+  }
+  std::ranges::stable_sort(copies, [](const Copy& left, const Copy& right) {
+    if (left.whole_track != right.whole_track) return left.whole_track < right.whole_track;
+    return left.source->get_rank() > right.source->get_rank();
+  });
+  for (auto copy = copies.begin(); copy != copies.end();) {
+    RangeSet listed;
+    for (const auto first = copy; copy != copies.end() && copy->whole_track == first->whole_track; ++copy)
+      omit_listed_packets(copy->key, *copy->source, listed);
+  }
+  std::erase_if(tracks, [](const auto& track) { return track.second.packet_count == 0; });
 }
 
 // Returns `record` without the tracks that were removed from its leg.
 pb::Record copy_selected_tracks(const pb::Record& record, const std::map<TrackId, TrackSource>& tracks) {
   pb::Record copy = record;
   pb::FragmentRecord& fragment = *copy.mutable_fragment();
+  fragment.clear_omitted_runs();  // A kept record comes from an earlier manifest.
   for (int index = std::min(fragment.track_keys_size(), fragment.track_packet_counts_size()); index-- > 0;) {
-    if (tracks.contains(get_track_id(record, index))) continue;
+    // A dump merges the versions of a track only if they are stored under one leg.
+    const auto selected = tracks.find(get_track_id(record, index));
+    if (selected != tracks.end() && selected->second.record == &record)
+      fragment.mutable_omitted_runs()->Add(selected->second.omitted_runs.begin(),
+                                           selected->second.omitted_runs.end());
+    if (selected != tracks.end() &&
+        selected->second.record->fragment().has_withheld_stream() == fragment.has_withheld_stream())
+      continue;
     fragment.mutable_track_keys()->erase(fragment.track_keys().begin() + index);
     fragment.mutable_track_packet_counts()->erase(fragment.track_packet_counts().begin() + index);
   }
@@ -60,8 +104,10 @@ pb::Record copy_selected_tracks(const pb::Record& record, const std::map<TrackId
 
 std::map<TrackId, TrackSource> select_tracks(const Call& call) {
   std::map<TrackId, TrackSource> tracks;
+  bool may_repeat_packets = call.legs.size() > 1;
   for (const pb::Record* record : call.get_records(pb::Record::kFragment)) {
     const pb::FragmentRecord& fragment = record->fragment();
+    may_repeat_packets |= !fragment.partial_runs().empty();
     const int track_count = std::min(fragment.track_keys_size(), fragment.track_packet_counts_size());
     for (int index = 0; index < track_count; ++index) {
       const TrackSource candidate{fragment.track_packet_counts(index), record};
@@ -69,7 +115,7 @@ std::map<TrackId, TrackSource> select_tracks(const Call& call) {
       if (!source.record || candidate.get_rank() > source.get_rank()) source = candidate;
     }
   }
-  if (call.legs.size() > 1) remove_copies_in_other_legs(tracks);
+  if (may_repeat_packets) remove_repeated_packets(tracks);
   return tracks;
 }
 
@@ -78,7 +124,7 @@ std::string compute_revision(const pb::Manifest& manifest, const std::map<TrackI
   for (const pb::ManifestLeg& leg : manifest.legs()) hash = hash_text(leg.state().call_id(), hash);
   for (const pb::ManifestGap& gap : manifest.gaps()) hash = hash_text(gap.SerializeAsString(), hash);
   for (const auto& [id, source] : tracks) {
-    const auto& [slice, node, leg, incarnation, key] = id;
+    const auto& [slice, node, leg, incarnation, key, variant] = id;
     hash = hash_text(node, hash);
     for (const uint64_t value : {static_cast<uint64_t>(slice), leg.tag_hash, incarnation,
                                  uint64_t{key} << 32 | source.packet_count}) {
@@ -133,10 +179,11 @@ bool is_unproven_foreign_stream(const pb::Record& record, const pb::Manifest& ma
 void add_events(const Call& call, pb::Manifest& manifest) {
   // After an outage during the setup, what a node takes for another call can be an unlinked leg of this one.
   const bool may_lack_leg = std::ranges::any_of(manifest.gaps(), [&](const pb::ManifestGap& gap) {
-    return gap.reason() == "signaling_outage" && gap.range().start() <= call.get_start();
+    return has_reason(gap, GapReason::kSignalingOutage) && gap.range().start() <= call.get_start();
   });
   const Timestamp signaled_end = find_signaled_end(manifest);
   for (const pb::Record* record : call.get_records(pb::Record::kEvent)) {
+    if (is_undecoded_traffic_event(*record)) continue;
     const std::string& kind = record->event().kind();
     if (kind.starts_with("foreign_stream") &&
         (may_lack_leg || is_unproven_foreign_stream(*record, manifest, signaled_end)))
@@ -194,17 +241,8 @@ pb::Manifest describe_call(const Call& call, const CallEnd& end) {
   return manifest;
 }
 
-pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const CoverageTable& coverage,
-                                   std::vector<pb::ManifestGap> gaps, Timestamp sealed_at) {
-  pb::Manifest manifest = describe_call(call, end);
-  manifest.set_state(pb::Manifest::SEALED);
-  manifest.set_sealed_at(sealed_at);
-  manifest.set_end(end.time);
-  manifest.set_end_reason(end.reason);
-  for (pb::ManifestGap& gap : gaps) *manifest.add_gaps() = std::move(gap);
-  add_streams(call, manifest);
-  add_events(call, manifest);
-
+// Needs the gaps of `manifest`.
+void add_fragments(const Call& call, pb::Manifest& manifest) {
   const std::map<TrackId, TrackSource> tracks = select_tracks(call);
   std::set<const pb::Record*> listed;
   for (const auto& [id, source] : tracks) {
@@ -213,6 +251,51 @@ pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const C
       *manifest.add_fragments() = copy_selected_tracks(*source.record, tracks);
   }
   manifest.set_revision(compute_revision(manifest, tracks));
+}
+
+// Nodes may still be publishing the last two slices, so a lack of coverage for those is no gap.
+void add_provisional_content(const Call& call, const CallEnd& end, const CoverageTable& coverage,
+                             pb::Manifest& manifest) {
+  Timestamp published_until = 0;
+  for (const pb::Record* record : call.get_records(pb::Record::kFragment))
+    published_until = std::max(published_until, get_slice_start(record->fragment().slice() - 1));
+  if (published_until == 0) return;
+  for (pb::ManifestGap& gap : find_live_gaps(call, end, coverage)) {
+    if (gap.range().start() < published_until - kSecond) *manifest.add_gaps() = std::move(gap);
+  }
+  add_fragments(call, manifest);
+}
+
+// A node that missed the end of a call keeps expecting the later owners of its addresses.
+Call remove_late_expectations(Call call, const CallEnd& end) {
+  for (CallLeg& leg : call.legs) {
+    std::erase_if(leg.records, [&](const pb::Record* record) {
+      return record->expectation().range().start() >= end.time + kTailDuration && !end.is_open;
+    });
+  }
+  return call;
+}
+
+void trace_records(const Call& call) {
+  if (!spdlog::should_log(spdlog::level::trace)) return;
+  for (const CallLeg& leg : call.legs) {
+    for (const pb::Record* record : leg.records)
+      spdlog::trace("record of {}: {}", call.get_root().call_id, record->ShortDebugString());
+  }
+}
+
+pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const CoverageTable& coverage,
+                                   std::vector<pb::ManifestGap> gaps, Timestamp sealed_at) {
+  trace_records(call);
+  pb::Manifest manifest = describe_call(call, end);
+  manifest.set_state(pb::Manifest::SEALED);
+  manifest.set_sealed_at(sealed_at);
+  manifest.set_end(end.time);
+  manifest.set_end_reason(end.reason);
+  for (pb::ManifestGap& gap : gaps) *manifest.add_gaps() = std::move(gap);
+  add_streams(call, manifest);
+  add_events(call, manifest);
+  add_fragments(call, manifest);
 
   for (const std::string& node : call.get_nodes()) {
     if (const auto offset =
@@ -238,12 +321,19 @@ Timestamp find_seal_time(const Call& call) {
 
 pb::Manifest build_manifest(const Call& call, const CallEnd& end, const CoverageTable& coverage,
                             Timestamp sealed_at) {
-  if (sealed_at != 0)
-    return build_sealed_manifest(call, end, coverage, find_live_gaps(call, end, coverage), sealed_at);
+  if (sealed_at != 0) {
+    const CallEnd sealed_end = limit_open_end(call, end, sealed_at);
+    const Call sealed_call = remove_late_expectations(call, sealed_end);
+    std::vector<pb::ManifestGap> gaps = find_live_gaps(sealed_call, sealed_end, coverage);
+    adapt_tail_gaps(sealed_call, sealed_end, coverage, sealed_at, gaps);
+    return build_sealed_manifest(sealed_call, sealed_end, coverage, std::move(gaps), sealed_at);
+  }
   pb::Manifest manifest = describe_call(call, end);
   if (const pb::Record* refusal = call.find_refusal()) {
     manifest.set_state(pb::Manifest::NOT_CAPTURED);
     *manifest.mutable_shed() = *refusal;
+  } else {
+    add_provisional_content(call, end, coverage, manifest);
   }
   return manifest;
 }

@@ -71,6 +71,8 @@ Json make_leg_json(const pb::ManifestLeg& leg) {
   json["from_tag"] = state.from_tag();
   json["from"] = state.from_number();
   json["to"] = state.to_number();
+  json["other_from"] = std::vector(state.other_from_numbers().begin(), state.other_from_numbers().end());
+  json["other_to"] = std::vector(state.other_to_numbers().begin(), state.other_to_numbers().end());
   json["start"] = make_time_json(state.start());
   json["answered_at"] = make_time_json(state.answered_at());
   json["end"] = make_time_json(state.end());

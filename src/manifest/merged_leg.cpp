@@ -29,6 +29,12 @@ void merge_attempts(const CallLeg& leg, pb::LegRecord& merged) {
   for (const pb::Attempt* attempt : sorted) *merged.add_attempts() = *attempt;
 }
 
+void add_missing_numbers(const auto& numbers, auto& merged) {
+  for (const std::string& number : numbers) {
+    if (std::ranges::count(merged, number) == 0) *merged.Add() = number;
+  }
+}
+
 // The node nearest to the caller takes precedence.
 pb::LegRecord merge_states(const CallLeg& leg) {
   const auto first = std::ranges::min_element(
@@ -46,6 +52,10 @@ pb::LegRecord merge_states(const CallLeg& leg) {
     if (merged.end() == 0) merged.set_end_reason(state.end_reason());
     merged.set_end(std::max(merged.end(), state.end()));
     if (merged.media_nodes().empty()) *merged.mutable_media_nodes() = state.media_nodes();
+    add_missing_numbers(state.other_from_numbers(), *merged.mutable_other_from_numbers());
+    add_missing_numbers(state.other_to_numbers(), *merged.mutable_other_to_numbers());
+    if (state.has_srtp_keys()) merged.set_has_srtp_keys(true);
+    merged.set_last_sdp_time(std::max(merged.last_sdp_time(), state.last_sdp_time()));
     merged.set_is_transit(merged.is_transit() || state.is_transit());
     for (const pb::TimeRange& hold : state.holds()) {
       holds.add_range({hold.start(), hold.end() == 0 ? kMaxTimestamp : hold.end()});
@@ -74,6 +84,18 @@ void copy_outcome(const Call& call, pb::LegRecord& root) {
   }
 }
 
+// True if the SIP of `node` ended right after `answer_time`, as that of a fork that answered too late does.
+bool has_left_at_answer(const Call& call, const std::string& node, Timestamp answer_time) {
+  Timestamp end = 0;
+  for (const CallLeg& leg : call.legs) {
+    for (const pb::Record* record : leg.states) {
+      if (record->node() == node)
+        end = std::max(end, record->leg_state().end() == 0 ? kMaxTimestamp : record->leg_state().end());
+    }
+  }
+  return end != 0 && end < answer_time + kSecond;
+}
+
 }  // namespace
 
 pb::ManifestLeg merge_leg(const Call& call, const CallLeg& leg) {
@@ -83,6 +105,12 @@ pb::ManifestLeg merge_leg(const Call& call, const CallLeg& leg) {
   if (!leg.states.empty()) state = merge_states(leg);
   if (leg.states.empty() && !leg.parent) copy_outcome(call, state);
   state.set_call_id(leg.call_id);
+  auto& media_nodes = *state.mutable_media_nodes();
+  media_nodes.erase(std::remove_if(media_nodes.begin(), media_nodes.end(),
+                                   [&](const std::string& node) {
+                                     return has_left_at_answer(call, node, state.answered_at());
+                                   }),
+                    media_nodes.end());
   state.set_start(leg.start);
 
   std::set<std::string> nodes;

@@ -14,8 +14,8 @@ inline constexpr Duration kMediaTimeout = 30 * kSecond;
 inline constexpr Duration kMediaTrailDuration = 5 * kSecond;
 // An unanswered call ends this long after its last activity.
 inline constexpr Duration kRingingTimeout = 5 * kMinute;
-// A held or direct-media call ends this long after its last activity. It also bounds the gaps of a call whose
-// start or end was not observed.
+// A held or direct-media call ends this long after its last activity. It also bounds the gaps of a call that
+// a capture file cuts off.
 inline constexpr Duration kInactivityTimeout = 4 * kHour;
 
 }  // namespace callcap

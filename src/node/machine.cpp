@@ -1,7 +1,10 @@
 #include "node/machine.h"
 
 #include <ifaddrs.h>
+#include <link.h>
+#include <linux/mman.h>
 #include <netinet/in.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -16,6 +19,22 @@
 #include "base/file_descriptor.h"
 
 namespace callcap {
+namespace {
+
+// Kernels and file systems without huge pages for files refuse the advice.
+int collapse_code_pages(dl_phdr_info* object, size_t /*size*/, void* /*data*/) {
+  constexpr uintptr_t kPageMask = (uintptr_t{2} << 20) - 1;
+  for (const ElfW(Phdr) & segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    const uintptr_t address = object->dlpi_addr + segment.p_vaddr;
+    const uintptr_t start = (address + kPageMask) & ~kPageMask;
+    const uintptr_t end = (address + segment.p_memsz) & ~kPageMask;
+    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_X) && start < end)
+      madvise(std::bit_cast<void*>(start), end - start, MADV_COLLAPSE);
+  }
+  return 1;  // Stops after the first object, which is the executable.
+}
+
+}  // namespace
 
 std::string get_host_name() {
   utsname names{};
@@ -58,6 +77,7 @@ uint64_t get_resident_memory_size() {
 }
 
 void configure_process() {
+  dl_iterate_phdr(collapse_code_pages, nullptr);
   if (rlimit limit{}; getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);

@@ -18,7 +18,8 @@ Duration get_process_cpu_time();
 // Excludes the capture rings and mapped files.
 uint64_t get_resident_memory_size();
 
-// Raises the limit on open files, ignores SIGPIPE and makes new files private.
+// Raises the limit on open files, ignores SIGPIPE, makes new files private and requests huge pages for the
+// code.
 void configure_process();
 
 // Tells systemd that startup has finished, if it started the process (sd_notify(3)).

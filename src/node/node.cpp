@@ -6,13 +6,17 @@
 
 #include "api/api_server.h"
 #include "base/time_units.h"
+#include "capture/capture_method.h"
 #include "capture/network_namespace.h"
 #include "cluster/credentials.h"
 #include "cluster/etcd_membership.h"
 #include "cluster/local_membership.h"
 #include "cluster/peer_connector.h"
 #include "cluster/registration.h"
+#include "cluster/storage_format.h"
 #include "cluster/synchronized_clock.h"
+#include "correlate/log_version.h"
+#include "index/resident_mark.h"
 #include "node/hep_listener.h"
 #include "node/machine.h"
 #include "node/node_environment.h"
@@ -25,6 +29,9 @@ namespace {
 
 constexpr char kIdentityPath[] = "cluster/identity";
 constexpr uint32_t kIdentityFormatVersion = 1;
+// Makes run_node destroy the node and create it again.
+constexpr int kRestartSignal = SIGUSR1;
+constexpr Duration kMinCertificateValidity = 30 * kDay;
 
 // With another name or hash key, the node would not find its data and would report it as absent.
 Status check_identity(Disk& disk, const NodeOptions& options, uint64_t hash_key) {
@@ -62,12 +69,12 @@ void report_network_statistics(const NetworkStatistics& statistics, pb::NodeStat
 // Owns the real resources of a node, in the order of their dependencies.
 class Node {
  public:
-  Node(const NodeOptions& options, NodeCredentials credentials, InjectedCapture capture)
+  Node(const NodeOptions& options, NodeCredentials credentials, const InjectedCapture& capture)
       : options_(options),
         credentials_(std::move(credentials)),
         loop_(options.clock_offset),
-        packet_source_(std::move(capture.source)),
-        injected_addresses_(std::move(capture.addresses)) {}
+        packet_source_(capture.source),
+        injected_addresses_(capture.addresses) {}
   ~Node() {
     api_server_.reset();
     loop_.request_stop();
@@ -76,9 +83,12 @@ class Node {
   Status open_resources() {
     ASSIGN_OR_RETURN(disk_, open_posix_disk(options_.data_directory));
     RETURN_IF_ERROR(check_identity(*disk_, options_, credentials_.hash_key));
-    ASSIGN_OR_RETURN(listener_, open_tls_network(loop_, options_.rpc_endpoint, credentials_.files));
+    ASSIGN_OR_RETURN(listener_,
+                     open_tls_network(loop_, options_.rpc_endpoint, credentials_.files, options_.name));
     if (options_.is_sniffer && !packet_source_) {
-      ASSIGN_OR_RETURN(packet_source_, open_kernel_source(get_capture_options(options_)));
+      const CaptureChoice choice = choose_capture_method(options_.capture.method);
+      capture_method_ = choice.method;
+      ASSIGN_OR_RETURN(packet_source_, open_packet_source(get_capture_options(options_), choice));
     }
     if (options_.hep_endpoint) {
       ASSIGN_OR_RETURN(const auto scope,
@@ -87,6 +97,11 @@ class Node {
     }
     if (options_.is_index) {
       ASSIGN_OR_RETURN(index_store_, open_rocksdb_store(options_.data_directory / kIndexTableDirectory));
+      const auto mark = map_resident_mark(get_resident_mark_path(options_.name, credentials_.hash_key));
+      resident_mark_ = mark.value_or(nullptr);
+      if (!mark.ok())
+        spdlog::warn("the index will catch up after a restart as after a reboot: {}",
+                     get_message(mark.status()));
     }
     if (!options_.is_standalone)
       etcd_membership_.emplace(loop_, *disk_, options_.etcd_urls, credentials_.files);
@@ -121,15 +136,20 @@ class Node {
     if (etcd_membership_) co_await etcd_membership_->load_state();
     loop_.spawn_task(maintain_registration());
     Network& network = *listener_.network;
-    peers_.emplace(loop_, network, get_membership());
-    clock_.emplace(options_.name, loop_, network, *disk_, get_membership());
+    peers_.emplace(options_.name, loop_, network, get_membership());
+    clock_.emplace(options_.name, loop_, network, *disk_, get_membership(),
+                   [] { kill(getpid(), kRestartSignal); });
     co_await clock_->synchronize_time(options_.is_standalone ? 1 : 3);
+    update_membership_time();
     context_.emplace(NodeContext{options_.name, options_.failure_domain, credentials_.hash_key,
                                  options_.is_standalone, options_.retention, loop_, network, *disk_,
-                                 get_membership(), *peers_, *clock_});
+                                 get_membership(), *peers_, *clock_, options_.spreads_segments,
+                                 options_.payload_retention, options_.rtp_header_retention});
     RoleResources resources{packet_source_.get(), options_.sniffer, options_.is_store, index_store_.get(),
                             [this](pb::NodeStatus& status) { report_process_status(status); }};
+    resources.resident_mark = resident_mark_.get();
     resources.sniffer_options.get_process_cpu_time = get_process_cpu_time;
+    resources.sniffer_options.process_start_time = start_time_;
     roles_.emplace(*context_, resources);
     peers_->start_serving();
     loop_.spawn_task(keep_peers_connected(*context_));
@@ -139,6 +159,7 @@ class Node {
   // An interface without addresses keeps its previous ones. Otherwise the calls that start while it is being
   // re-created would send no bindings to this node and have no gap on it.
   StatusOr<std::set<IpAddress>> update_owned_addresses() {
+    if (!options_.capture.mirrored_addresses.empty()) return options_.capture.mirrored_addresses;
     std::set<IpAddress> owned;
     for (const std::string& name : options_.capture.interface_names) {
       ASSIGN_OR_RETURN(std::set<IpAddress> addresses, list_interface_addresses({name}));
@@ -154,10 +175,15 @@ class Node {
     node.set_name(options_.name);
     node.set_rpc_endpoint(encode_endpoint(listener_.endpoint));
     node.set_failure_domain(options_.failure_domain);
+    node.set_lacks_api(!options_.http_endpoint);
+    node.set_site(options_.site);
     node.set_is_sniffer(options_.is_sniffer);
     node.set_is_store(options_.is_store);
     node.set_is_index(options_.is_index);
     node.set_serves_bundles(true);
+    node.set_stores_write_marks(true);
+    node.set_capture_log_version(kCaptureLogVersion);
+    node.set_storage_format_version(kStorageFormatVersion);
     ASSIGN_OR_RETURN(const DiskSpace space, disk_->get_space());
     set_disk_space(node, registration_, space);
     if (!options_.is_sniffer) return node;
@@ -183,9 +209,15 @@ class Node {
     co_return absl::OkStatus();
   }
 
+  void update_membership_time() {
+    if (etcd_membership_ && clock_ && clock_->is_confirmed())
+      etcd_membership_->set_monotonic_offset(clock_->get_monotonic_offset());
+  }
+
   Task<> maintain_registration() {
     while (true) {
       co_await sleep_for(loop_, kRegistrationInterval);
+      update_membership_time();
       if (const Status status = co_await update_registration(); !status.ok())
         spdlog::warn("{}", get_message(status));
     }
@@ -196,27 +228,46 @@ class Node {
                to_seconds(get_process_cpu_time()));
     add_metric(status, "process_memory_bytes", "Resident memory of the process, without the capture rings.",
                get_resident_memory_size());
+    const Duration validity = credentials_.expires_at - loop_.get_wall_time();
     add_metric(status, "certificate_validity_seconds",
-               "Time until the node's certificate or its CA's expires.",
-               to_seconds(credentials_.expires_at - loop_.get_wall_time()));
+               "Time until the node's certificate or its CA's expires.", to_seconds(validity));
+    if (validity < kMinCertificateValidity) {
+      raise_alert(status, "certificate_expiring",
+                  fmt::format("the certificate or its CA expires in {:.1f} days; rotate it",
+                              static_cast<double>(validity) / kDay));
+    }
+    add_metric(status, "retention_seconds", "The value of --retention.", to_seconds(options_.retention));
+    if (capture_method_) {
+      add_metric(status, "capture_uses_af_packet",
+                 "1 if the node captures with AF_PACKET, and 0 with the eBPF hook.",
+                 *capture_method_ == CaptureMethod::kPacketSocket);
+      add_metric(status, "capture_uses_mirror_port", "1 if the node stands for a machine on a mirror port.",
+                 !options_.capture.mirrored_addresses.empty());
+    }
     report_network_statistics(*listener_.statistics, status);
+    add_metric(status, "rpc_cross_site_bytes_total",
+               "Bytes of requests to other sites, and of their responses.",
+               peers_->get_cross_site_byte_count());
     if (!etcd_membership_) return;
     const Status& connection = etcd_membership_->get_connection_status();
     add_metric(status, "etcd_connected", "1 if the node follows the cluster state in etcd.", connection.ok());
-    if (!connection.ok()) status.add_problems(get_message(connection));
+    if (!connection.ok()) raise_alert(status, "etcd_unreachable", get_message(connection));
   }
 
   const NodeOptions& options_;
   NodeCredentials credentials_;
   pb::NodeInfo registration_;
   EpollLoop loop_;
+  const Timestamp start_time_ = loop_.get_monotonic_time();
   std::unique_ptr<Disk> disk_;
   ListeningNetwork listener_;
   std::unique_ptr<HepListener> hep_listener_;
-  std::unique_ptr<PacketSource> packet_source_;
+  std::shared_ptr<PacketSource> packet_source_;
+  std::optional<CaptureMethod> capture_method_;
   std::set<IpAddress> injected_addresses_;
   std::map<std::string, std::set<IpAddress>> addresses_by_interface_;
   std::unique_ptr<KeyValueStore> index_store_;
+  std::shared_ptr<Timestamp> resident_mark_;
   LocalMembership local_membership_;
   std::optional<EtcdMembership> etcd_membership_;
   std::optional<Peers> peers_;
@@ -227,33 +278,43 @@ class Node {
   std::jthread loop_thread_;
 };
 
-}  // namespace
-
-Status run_node(const NodeOptions& options, InjectedCapture capture) {
-  configure_process();
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGINT);
-  sigaddset(&stop_signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
-
-  RETURN_IF_ERROR(check_node_environment(options));
+// Returns the one of `signals` that ended the node.
+StatusOr<int> run_until_signal(const NodeOptions& options, const InjectedCapture& capture,
+                               const sigset_t& signals) {
   ASSIGN_OR_RETURN(NodeCredentials credentials, load_node_credentials(options.credentials_directory));
-  Node node(options, std::move(credentials), std::move(capture));
+  Node node(options, std::move(credentials), capture);
   RETURN_IF_ERROR(node.open_resources());
   // A cluster's node may now wait for other nodes, which must not block `systemctl start`.
   if (!options.is_standalone) notify_service_manager();
   std::future<Status> startup = node.start_loop();
   while (startup.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
-    if (const timespec no_timeout{}; sigtimedwait(&stop_signals, nullptr, &no_timeout) > 0)
-      return absl::OkStatus();
+    const timespec no_timeout{};
+    if (const int signal_number = sigtimedwait(&signals, nullptr, &no_timeout); signal_number > 0)
+      return signal_number;
   }
   RETURN_IF_ERROR(startup.get());
   RETURN_IF_ERROR(node.start_api());
   notify_service_manager();
   spdlog::info("node {} started", options.name);
   int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
+  sigwait(&signals, &signal_number);
+  return signal_number;
+}
+
+}  // namespace
+
+Status run_node(const NodeOptions& options, const InjectedCapture& capture) {
+  configure_process();
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGINT, SIGTERM, kRestartSignal}) sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  RETURN_IF_ERROR(check_node_environment(options));
+  int signal_number = kRestartSignal;
+  while (signal_number == kRestartSignal) {
+    ASSIGN_OR_RETURN(signal_number, run_until_signal(options, capture, signals));
+  }
   spdlog::info("stopping on signal {}", signal_number);
   return absl::OkStatus();
 }

@@ -36,12 +36,20 @@ Status check_node_environment(const NodeOptions& options) {
   ASSIGN_OR_RETURN(const NodeCredentials credentials, load_node_credentials(options.credentials_directory));
   RETURN_IF_ERROR(add_context(verify_tls_files(credentials.files),
                               "--credentials needs new files from `callcap issue-certificate`"));
+  if (!options.is_standalone && credentials.name != options.name) {
+    return absl::InvalidArgumentError(
+        fmt::format("--credentials has a certificate for {:?}, but --name is {:?}; run `callcap "
+                    "issue-certificate --name {}`",
+                    credentials.name, options.name, options.name));
+  }
   if (!options.is_sniffer) return absl::OkStatus();
   RETURN_IF_ERROR(validate_kernel_source_options(options.capture));
   ASSIGN_OR_RETURN(const auto scope,
                    NetworkNamespaceScope::enter_namespace(options.capture.network_namespace));
   ASSIGN_OR_RETURN(const std::set<IpAddress> addresses,
-                   list_interface_addresses(options.capture.interface_names));
+                   options.capture.mirrored_addresses.empty()
+                       ? list_interface_addresses(options.capture.interface_names)
+                       : options.capture.mirrored_addresses);
   for (const auto& [public_address, local_address] : options.advertised_addresses) {
     if (addresses.contains(local_address)) continue;
     spdlog::warn("--advertised-address has no effect until a captured interface has the address {}",

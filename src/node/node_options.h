@@ -12,6 +12,11 @@ namespace callcap {
 struct NodeOptions {
   std::string name;
   std::string failure_domain;
+  std::string site;
+  // Finished segments survive the loss of a site. Off by default, because three sites then need 1.35 times
+  // the disk, and every block crosses between sites. For calls that must outlive a site. See
+  // journal/sites.md.
+  bool spreads_segments = false;
   bool is_sniffer = false;
   bool is_store = false;
   bool is_index = false;
@@ -24,6 +29,11 @@ struct NodeOptions {
   std::optional<Endpoint> hep_endpoint;
   std::map<IpAddress, IpAddress> advertised_addresses;  // From the public to the local address.
   Duration retention = 30 * kDay;
+  // If not 0, these parts expire before the rest of a call. Payloads take over nine tenths of the disk. Off
+  // because it discards data, and each one adds a block to encode and locate. For disks that cannot hold
+  // `retention`. See journal/media-retention.md.
+  Duration payload_retention = 0;
+  Duration rtp_header_retention = 0;
   Duration clock_offset = 0;
   KernelSourceOptions capture;
   SnifferOptions sniffer;

@@ -1,31 +1,57 @@
 #include "node/node_roles.h"
 
+#include "index/rpc_methods.h"
+#include "index/write_marks.h"
+#include "node/node_alerts.h"
 #include "sniffer/mirror_role.h"
 #include "store/store_role.h"
 
 namespace callcap {
+namespace {
+
+constexpr Duration kConfirmationPollInterval = 50 * kMillisecond;
+
+}  // namespace
 
 NodeRoles::NodeRoles(NodeContext& context, const RoleResources& resources)
-    : report_process_status_(resources.report_process_status),
+    : context_(context),
+      access_policy_(context),
+      report_process_status_(resources.report_process_status),
       index_client_(make_index_client(context)),
       store_client_(make_store_client(context, *index_client_)) {
-  if (resources.index_store) roles_.push_back(make_index_role(context, *resources.index_store));
-  if (resources.is_store) {
-    roles_.push_back(make_store_role(context, *index_client_));
-    roles_.push_back(make_mirror_role(context, *store_client_));
-  }
+  context.network.set_filter(access_policy_);
+  context.loop.spawn_task(serve_write_marks(context));
+  context.loop.spawn_task(start_storage_roles(resources));
+  if (resources.is_store) start_role(make_mirror_role(context, *store_client_));
   if (resources.packet_source)
-    roles_.push_back(
+    start_role(
         make_sniffer_role(context, resources.sniffer_options, *resources.packet_source, *store_client_));
-  for (const auto& role : roles_) role->start_serving();
   register_rpc(context.network, kGetNodeStatus,
                [this](pb::Empty /*request*/) -> Task<StatusOr<pb::NodeStatus>> { co_return get_status(); });
+}
+
+void NodeRoles::start_role(std::unique_ptr<Role> role) {
+  roles_.emplace_back(std::move(role))->start_serving();
+}
+
+// These roles order and expire their data by cluster time.
+Task<> NodeRoles::start_storage_roles(RoleResources resources) {
+  while (!context_.clock.is_confirmed()) co_await sleep_for(context_.loop, kConfirmationPollInterval);
+  if (resources.index_store)
+    start_role(make_index_role(context_, *resources.index_store, resources.resident_mark));
+  if (!resources.is_store) co_return;
+  start_role(make_store_role(context_, *index_client_));
+  register_rpc(context_.network, kKeepBlock,
+               [this](pb::BlockLocation location) { return store_client_->keep_block(std::move(location)); });
 }
 
 pb::NodeStatus NodeRoles::get_status() const {
   pb::NodeStatus status;
   status.set_is_ready(true);
   for (const auto& role : roles_) role->report_status(status);
+  context_.clock.report_status(status);
+  raise_node_alerts(context_, status);
+  access_policy_.report_status(status);
   report_process_status_(status);
   return status;
 }

@@ -2,6 +2,7 @@
 
 #include "index/index_client.h"
 #include "index/index_role.h"
+#include "node/access_policy.h"
 #include "sniffer/sniffer_role.h"
 
 namespace callcap {
@@ -12,8 +13,9 @@ struct RoleResources {
   SnifferOptions sniffer_options;
   bool is_store = false;
   KeyValueStore* index_store = nullptr;  // Set for an index node.
-  // Adds the metrics and problems of the process itself.
+  // Adds the metrics and alerts of the process itself.
   std::function<void(pb::NodeStatus&)> report_process_status = [](pb::NodeStatus& /*status*/) {};
+  Timestamp* resident_mark = nullptr;  // See index/resident_mark.h.
 };
 
 // The running roles and clients of one node, real or simulated. Create it on the event loop, and destroy it
@@ -27,6 +29,11 @@ class NodeRoles {
   pb::NodeStatus get_status() const;
 
  private:
+  void start_role(std::unique_ptr<Role> role);
+  Task<> start_storage_roles(RoleResources resources);
+
+  NodeContext& context_;
+  AccessPolicy access_policy_;
   std::function<void(pb::NodeStatus&)> report_process_status_;
   std::unique_ptr<IndexClient> index_client_;
   std::unique_ptr<StoreClient> store_client_;

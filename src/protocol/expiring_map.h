@@ -20,8 +20,7 @@ class ExpiringMap {
     return position == index_.end() ? nullptr : &position->second->value;
   }
 
-  // The entry must exist.
-  Timestamp get_refresh_time(uint64_t key) const { return index_.at(key)->time; }
+  size_t size() const { return entries_.size(); }
 
   // Inserts the entry if it is missing, and restarts its lifetime.
   Value& refresh_value(uint64_t key, Timestamp now) {
@@ -38,6 +37,9 @@ class ExpiringMap {
     Value value = std::move(position->value);
     entries_.erase(position);
     return value;
+  }
+  std::pair<uint64_t, const Value&> get_oldest_entry() const {
+    return {entries_.front().key, entries_.front().value};
   }
   Value take_oldest_value() { return take_value(entries_.front().key); }
 

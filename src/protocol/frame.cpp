@@ -5,17 +5,21 @@
 
 #include "base/observation.h"
 #include "protocol/frame_layout.h"
+#include "protocol/tunnel_heuristics.h"
 
 namespace callcap {
 namespace {
 
-// The header at the decoder's offset, or the result.
+// The header at the decoder's offset, or from kDone on the result. The values up to kIp are known link
+// layers.
 enum class Layer : uint8_t {
   kEthernet,
   kLinuxCooked,
   kLinuxCookedV2,
   kLoopback,
+  kNetfilterLog,
   kVlan,
+  kVnTag,
   kMpls,
   kPppoe,
   kIp,
@@ -27,8 +31,14 @@ enum class Layer : uint8_t {
   kGre,
   kErspan,
   kGtp,
+  kGeneve,
+  kTzsp,
+  kEsp,
+  kLogicalLinkControl,
+  kOther,
   kDone,
   kNotIp,
+  kUnknownHeader,
   kMalformed,
 };
 
@@ -36,6 +46,12 @@ constexpr int kMaxLayerCount = 32;
 constexpr uint16_t kVxlanPort = 4789;
 constexpr uint16_t kLinuxVxlanPort = 8472;
 constexpr uint16_t kGtpUserPort = 2152;
+constexpr uint16_t kGenevePort = 6081;
+constexpr uint16_t kTzspPort = 37008;
+constexpr uint16_t kBridgedEthernetType = 0x6558;
+constexpr size_t kMaxUnknownHeaderSize = 192;
+// Less than the offset of a sampled packet in sFlow.
+constexpr size_t kMaxUnknownUdpHeaderSize = 80;
 
 Layer get_link_layer(uint16_t link_type) {
   switch (link_type) {
@@ -54,16 +70,47 @@ Layer get_link_layer(uint16_t link_type) {
       return Layer::kLinuxCooked;
     case 276:
       return Layer::kLinuxCookedV2;
+    case 239:
+      return Layer::kNetfilterLog;
     default:
-      return Layer::kNotIp;
+      return Layer::kOther;
   }
 }
 
 Layer get_ether_type_layer(uint16_t ether_type) {
   if (ether_type == 0x0800 || ether_type == 0x86dd) return Layer::kIp;
-  if (ether_type == 0x8100 || ether_type == 0x88a8 || ether_type == 0x9100) return Layer::kVlan;
-  if (ether_type == 0x8847) return Layer::kMpls;
-  return ether_type == 0x8864 ? Layer::kPppoe : Layer::kNotIp;
+  switch (ether_type) {
+    case 0x8100:
+    case 0x88a8:
+    case 0x9100:
+      return Layer::kVlan;
+    case 0x8926:
+      return Layer::kVnTag;
+    case 0x8847:
+      return Layer::kMpls;
+    case 0x8864:
+      return Layer::kPppoe;
+    case 0x0806:  // ARP
+    case 0x0842:  // Wake-on-LAN
+    case 0x6002:  // DEC MOP
+    case 0x8035:  // RARP
+    case 0x8808:  // Flow control
+    case 0x8809:  // LACP
+    case 0x8863:  // PPPoE discovery
+    case 0x888e:  // EAPOL
+    case 0x88cc:  // LLDP
+    case 0x88f7:  // PTP
+    case 0x8902:  // Connectivity fault management
+    case 0x9000:  // Loopback test
+      return Layer::kNotIp;
+    default:
+      return ether_type < 0x0600 ? Layer::kLogicalLinkControl : Layer::kOther;
+  }
+}
+
+// For the protocol field of GRE and Geneve.
+Layer get_tunnel_type_layer(uint16_t type) {
+  return type == kBridgedEthernetType ? Layer::kEthernet : get_ether_type_layer(type);
 }
 
 class FrameDecoder {
@@ -83,15 +130,17 @@ class FrameDecoder {
     if (layer == Layer::kIp) layer = decode_ip();
     if (layer == Layer::kUdp) layer = decode_udp();
     for (int count = 0; layer < Layer::kDone && count < kMaxLayerCount; ++count) layer = decode_layer(layer);
+    if (layer == Layer::kUnknownHeader) return DecodeResult::kUnknownHeader;
     if (layer != Layer::kDone)
       return layer == Layer::kNotIp ? DecodeResult::kNotIp : DecodeResult::kMalformed;
-    packet_.payload = frame_.subspan(offset_, end_ - offset_);
+    packet_.payload = get_remaining_bytes();
     return DecodeResult::kDecoded;
   }
 
  private:
   bool has_bytes(size_t size) const { return offset_ + size <= end_; }
   const uint8_t* get_header() const { return frame_.data() + offset_; }
+  ByteView get_remaining_bytes() const { return frame_.subspan(offset_, end_ - offset_); }
   Layer skip_header(size_t size, Layer next) {
     if (!has_bytes(size)) return Layer::kMalformed;
     offset_ += size;
@@ -111,6 +160,10 @@ class FrameDecoder {
         return decode_link_header(20, 0);
       case Layer::kLoopback:
         return skip_header(4, Layer::kIp);
+      case Layer::kNetfilterLog:
+        return decode_netfilter_log();
+      case Layer::kVnTag:
+        return decode_link_header(6, 4);
       case Layer::kVlan:
         return decode_vlan();
       case Layer::kMpls:
@@ -136,6 +189,17 @@ class FrameDecoder {
         return decode_erspan();
       case Layer::kGtp:
         return decode_gtp();
+      case Layer::kGeneve:
+        return skip_header(8 + 4 * (get_header()[0] & 0x3f),
+                           get_tunnel_type_layer(load_be16(get_header() + 2)));
+      case Layer::kTzsp:
+        return decode_tzsp();
+      case Layer::kEsp:
+        return decode_esp();
+      case Layer::kLogicalLinkControl:
+        return skip_unknown_header(kMaxUnknownHeaderSize, Layer::kNotIp);
+      case Layer::kOther:
+        return skip_unknown_header(kMaxUnknownHeaderSize, Layer::kUnknownHeader);
       default:
         return layer;
     }
@@ -144,6 +208,33 @@ class FrameDecoder {
   Layer decode_link_header(size_t size, size_t type_offset) {
     if (!has_bytes(size)) return Layer::kMalformed;
     return skip_header(size, get_ether_type_layer(load_be16(get_header() + type_offset)));
+  }
+
+  // Returns `fallback` if no IP packet starts within `max_size` bytes.
+  [[gnu::noinline]] Layer skip_unknown_header(size_t max_size, Layer fallback) {
+    const std::optional<size_t> size = find_ip_packet(get_remaining_bytes(), packet_.missing_size, max_size);
+    if (!size) return fallback;
+    has_outer_length_ = packet_.is_found_by_heuristic = true;
+    return skip_header(*size, Layer::kIp);
+  }
+
+  Layer decode_netfilter_log() {
+    constexpr int kPayloadAttribute = 9;
+    offset_ += 4;
+    while (has_bytes(4)) {
+      // An attribute's size and type are in the byte order of the capturing machine. Each type is below 256.
+      const uint8_t* header = get_header();
+      const bool is_big_endian = (header[2] & 0x3f) == 0;
+      if (header[is_big_endian ? 3 : 2] == kPayloadAttribute) {
+        record_header(FrameLayout::Kind::kNetfilterPayload);
+        has_outer_length_ = true;
+        return skip_header(4, Layer::kIp);
+      }
+      const size_t size = is_big_endian ? load_be16(header) : load_unaligned<uint16_t>(header);
+      if (size < 4) break;
+      offset_ += round_up(size, 4);
+    }
+    return Layer::kMalformed;
   }
 
   Layer decode_vlan() {
@@ -157,7 +248,7 @@ class FrameDecoder {
     if (!has_bytes(5)) return Layer::kMalformed;
     if ((get_header()[2] & 1) == 0) return skip_header(4, Layer::kMpls);
     const int version = get_header()[4] >> 4;
-    return skip_header(4, version == 4 || version == 6 ? Layer::kIp : Layer::kNotIp);
+    return skip_header(4, version == 4 || version == 6 ? Layer::kIp : Layer::kOther);
   }
 
   Layer decode_pppoe() {
@@ -202,7 +293,7 @@ class FrameDecoder {
   }
 
   Layer decode_ipv6() {
-    constexpr uint8_t kHopByHop = 0, kRouting = 43, kFragment = 44, kOptions = 60;
+    constexpr uint8_t kHopByHop = 0, kRouting = 43, kFragment = kProtocolIpv6Fragment, kOptions = 60;
     record_header(FrameLayout::Kind::kIpv6);
     if (const size_t size = load_be16(get_header() + 4)) limit_size(40 + size);
     packet_.source = {IpAddress::from_ipv6(get_header() + 8)};
@@ -226,7 +317,7 @@ class FrameDecoder {
   }
 
   Layer start_transport(uint8_t protocol) {
-    constexpr uint8_t kIpv4InIp = 4, kIpv6InIp = 41, kGre = 47, kAuthentication = 51;
+    constexpr uint8_t kGre = 47, kEsp = 50, kAuthentication = 51;
     if (offset_ > end_) return Layer::kMalformed;
     packet_.protocol = protocol;
     packet_.transport_offset = offset_;
@@ -240,16 +331,29 @@ class FrameDecoder {
       case kProtocolIcmp:
       case kProtocolIcmpv6:
         return Layer::kIcmp;
-      case kIpv4InIp:
-      case kIpv6InIp:
+      case kProtocolIpv4:
+      case kProtocolIpv6:
         return Layer::kIp;
       case kGre:
         return Layer::kGre;
       case kAuthentication:
         return Layer::kAuthentication;
+      case kEsp:
+        return Layer::kEsp;
       default:
-        return Layer::kDone;
+        return skip_unknown_header(kMaxUnknownHeaderSize, Layer::kDone);
     }
+  }
+
+  Layer decode_esp() {
+    const std::optional<EspPayload> payload = find_null_esp_payload(get_remaining_bytes());
+    if (!payload) return Layer::kDone;
+    record_header(FrameLayout::Kind::kEsp);
+    if (layout_) layout_->esp_protocols.push_back(payload->protocol);
+    packet_.is_found_by_heuristic = true;
+    offset_ += payload->offset;
+    end_ = offset_ + payload->size;
+    return start_transport(payload->protocol);
   }
 
   Layer decode_authentication() {
@@ -270,7 +374,7 @@ class FrameDecoder {
   bool has_vxlan_header() const {
     return load_be32(get_header()) == 0x08000000 ||
            (get_header()[0] == 0x88 && has_bytes(22) &&
-            get_ether_type_layer(load_be16(get_header() + 20)) != Layer::kNotIp);
+            get_ether_type_layer(load_be16(get_header() + 20)) <= Layer::kIp);
   }
 
   Layer decode_udp() {
@@ -283,7 +387,29 @@ class FrameDecoder {
     if ((port == kVxlanPort || port == kLinuxVxlanPort) && has_vxlan_header()) {
       return skip_header(8, Layer::kEthernet);
     }
-    return port == kGtpUserPort && header[0] >> 4 == 3 && header[1] == 0xff ? Layer::kGtp : Layer::kDone;
+    if (packet_.has_port(kEspInUdpPort)) return Layer::kEsp;
+    if (header[0] >> 6 == 2) return Layer::kDone;
+    if (port == kGtpUserPort && header[0] >> 4 == 3 && header[1] == 0xff) return Layer::kGtp;
+    if (port == kGenevePort && has_geneve_header()) return Layer::kGeneve;
+    // Version 1, a received or transmitted packet, and Ethernet.
+    if (port == kTzspPort && (load_be32(header) & ~0x10000u) == 0x01000001) return Layer::kTzsp;
+    const bool is_text =
+        std::all_of(header, header + 4, [](uint8_t byte) { return byte >= ' ' && byte <= '~'; });
+    return is_text ? Layer::kDone : skip_unknown_header(kMaxUnknownUdpHeaderSize, Layer::kDone);
+  }
+
+  bool has_geneve_header() const {
+    const uint8_t* header = get_header();
+    return header[0] >> 6 == 0 && (header[1] & 0x3f) == 0 && header[7] == 0 &&
+           get_tunnel_type_layer(load_be16(header + 2)) <= Layer::kIp;
+  }
+
+  Layer decode_tzsp() {
+    constexpr uint8_t kPaddingTag = 0, kEndTag = 1;
+    offset_ += 4;
+    while (has_bytes(2) && get_header()[0] != kEndTag)
+      offset_ += get_header()[0] == kPaddingTag ? 1 : 2 + get_header()[1];
+    return skip_header(1, Layer::kEthernet);
   }
 
   Layer decode_gtp() {
@@ -325,8 +451,6 @@ class FrameDecoder {
 
 }  // namespace
 
-bool is_link_type_supported(uint16_t link_type) { return get_link_layer(link_type) != Layer::kNotIp; }
-
 [[gnu::flatten]] DecodeResult decode_frame(uint16_t link_type, ByteView frame, DecodedPacket& packet) {
   return FrameDecoder(frame, packet, nullptr, false).decode_layers(get_link_layer(link_type));
 }
@@ -346,7 +470,8 @@ std::optional<IcmpError> decode_icmp_error(ByteView frame, const DecodedPacket& 
   const uint8_t type = frame[packet.transport_offset];
   const bool is_error =
       is_ipv4 ? (type >= 3 && type <= 5) || type == 11 || type == 12 : type >= 1 && type <= 4;
-  IcmpError error;
+  constexpr uint8_t kSourceQuench = 4, kRedirect = 5;
+  IcmpError error{.is_discarded = !is_ipv4 || (type != kSourceQuench && type != kRedirect)};
   if (!is_error ||
       decode_first_fragment(kLinkTypeRawIp, packet.payload, error.quoted) != DecodeResult::kDecoded) {
     return std::nullopt;

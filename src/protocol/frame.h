@@ -9,10 +9,15 @@
 namespace callcap {
 
 inline constexpr uint8_t kProtocolIcmp = 1;
+inline constexpr uint8_t kProtocolIpv4 = 4;
 inline constexpr uint8_t kProtocolTcp = 6;
 inline constexpr uint8_t kProtocolUdp = 17;
+inline constexpr uint8_t kProtocolIpv6 = 41;
+inline constexpr uint8_t kProtocolIpv6Fragment = 44;
 inline constexpr uint8_t kProtocolIcmpv6 = 58;
 inline constexpr uint8_t kProtocolSctp = 132;
+
+inline constexpr uint16_t kEspInUdpPort = 4500;
 
 // The innermost IP packet of a frame. Offsets count from the start of the frame.
 struct DecodedPacket {
@@ -31,25 +36,31 @@ struct DecodedPacket {
   uint8_t protocol = 0;
   // A tunnel or PPPoE header before `ip_offset` holds a length that depends on the payload size.
   bool is_encapsulated = false;
+  // The packet is inside ESP or an unknown header. The kernel hook enters neither.
+  bool is_found_by_heuristic = false;
 
   bool is_fragment() const { return fragment_offset != 0 || has_more_fragments; }
   bool is_udp() const { return protocol == kProtocolUdp && !is_fragment(); }
+  bool has_port(uint16_t port) const { return source.port == port || destination.port == port; }
 };
 
-enum class DecodeResult : uint8_t { kDecoded, kNotIp, kMalformed };
+enum class DecodeResult : uint8_t {
+  kDecoded,
+  kNotIp,          // A protocol that carries no IP packets, such as ARP.
+  kUnknownHeader,  // A link type, EtherType or tunnel that may hide an IP packet.
+  kMalformed,
+};
 
-// `link_type` is a pcap LINKTYPE_ value.
-bool is_link_type_supported(uint16_t link_type);
-
-// Decodes through VLAN tags, MPLS, PPPoE, IP-in-IP, GRE, ERSPAN, VXLAN and GTP-U, and stops at the first
-// fragmented IP packet. `packet` is meaningful only if the result is kDecoded.
+// Decodes through the tags and tunnels in docs/capture.md, and stops at the first fragmented IP packet.
+// `link_type` is a pcap LINKTYPE_ value. `packet` is meaningful only if the result is kDecoded.
 DecodeResult decode_frame(uint16_t link_type, ByteView frame, DecodedPacket& packet);
 
 // Like decode_frame, but a first fragment is decoded as if it were a truncated whole packet.
 DecodeResult decode_first_fragment(uint16_t link_type, ByteView frame, DecodedPacket& packet);
 
 struct IcmpError {
-  DecodedPacket quoted;  // From decode_first_fragment on the ICMP payload.
+  DecodedPacket quoted;      // From decode_first_fragment on the ICMP payload.
+  bool is_discarded = true;  // False for advice, such as a redirect, about a packet that was still forwarded.
 };
 
 // Returns nothing unless `packet`, decoded from `frame`, is an ICMP or ICMPv6 error.

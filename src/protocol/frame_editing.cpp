@@ -17,6 +17,12 @@ void store_internet_checksum(MutableByteView bytes, size_t field_offset, uint64_
 // Returns false if the length does not fit in the header.
 bool update_length(FrameLayout::Kind kind, MutableByteView bytes) {
   using enum FrameLayout::Kind;
+  if (kind == kNetfilterPayload) {
+    const bool is_big_endian = bytes[2] == 0;
+    const auto size = static_cast<uint16_t>(bytes.size());
+    store_be16(bytes.data(), is_big_endian ? size : __builtin_bswap16(size));
+    return size == bytes.size();
+  }
   const size_t uncounted_size = kind == kIpv6 ? 40 : kind == kGtp ? 8 : kind == kPppoe ? 6 : 0;
   const size_t length = bytes.size() - uncounted_size;
   store_be16(&bytes[kind == kIpv4 || kind == kGtp ? 2 : 4], length <= 0xffff ? length : 0);
@@ -33,8 +39,10 @@ class FrameEditor {
   }
 
   Bytes slice_payload(size_t offset, size_t size) {
+    const size_t transport_size = result_.size() - packet_.transport_offset + size;
     append_payload(packet_.payload.subspan(offset, size));
-    const MutableByteView transport = MutableByteView(result_).subspan(packet_.transport_offset);
+    const MutableByteView transport =
+        MutableByteView(result_).subspan(packet_.transport_offset, transport_size);
     // The prefix of an IPv4-mapped address adds 0xffff, which is 0 in one's complement arithmetic.
     const uint64_t pseudo_header_sum = sum_words(packet_.source.address.bytes) +
                                        sum_words(packet_.destination.address.bytes) + packet_.protocol +
@@ -62,10 +70,24 @@ class FrameEditor {
   bool append_payload(ByteView payload) {
     result_.insert(result_.end(), payload.begin(), payload.end());
     bool is_valid = true;
-    for (const FrameLayout::Header& header : layout_.headers) {
-      is_valid &= update_length(header.kind, MutableByteView(result_).subspan(header.offset));
+    auto esp_protocol = layout_.esp_protocols.rbegin();
+    for (auto header = layout_.headers.rbegin(); header != layout_.headers.rend(); ++header) {
+      if (header->kind == FrameLayout::Kind::kEsp) {
+        append_esp_trailer(header->offset, *esp_protocol++);
+      } else {
+        is_valid &= update_length(header->kind, MutableByteView(result_).subspan(header->offset));
+      }
     }
     return is_valid;
+  }
+
+  // The integrity check value needs the key, so it is zero.
+  void append_esp_trailer(size_t esp_offset, uint8_t protocol) {
+    constexpr size_t kCheckValueSize = 12;
+    uint8_t padding_size = 0;
+    while ((result_.size() - esp_offset) % 4 != 2) result_.push_back(++padding_size);
+    result_.insert(result_.end(), {padding_size, protocol});
+    result_.resize(result_.size() + kCheckValueSize);
   }
 
   DecodedPacket packet_;

@@ -1,5 +1,10 @@
 #include "protocol/hep.h"
 
+#define ZLIB_CONST
+#include <zlib.h>
+
+#include "protocol/sip.h"
+
 namespace callcap {
 namespace {
 
@@ -12,6 +17,7 @@ enum ChunkType : uint16_t {
   kDestinationPort = 8,
   kProtocolType = 11,
   kPayload = 15,
+  kCompressedPayload = 16,
   kCorrelationId = 17,
 };
 
@@ -29,6 +35,8 @@ void store_chunk(uint16_t type, ByteView value, HepPacket& packet) {
     packet.reveals_media = value[0] == kRtp || value[0] == kKeyExport;
   } else if (type == kPayload) {
     packet.payload = as_text(value);
+  } else if (type == kCompressedPayload) {
+    packet.compressed_payload = as_text(value);
   } else if (type == kCorrelationId) {
     packet.correlation_id = as_text(value);
   }
@@ -42,10 +50,36 @@ std::optional<size_t> get_hep_packet_size(std::string_view input) {
   return size >= kHepHeaderSize ? std::optional(size) : std::nullopt;
 }
 
+std::optional<HepPacket> parse_legacy_hep_packet(std::string_view input) {
+  constexpr size_t kFixedSize = 8;
+  constexpr uint8_t kIpv4Family = 2;
+  const ByteView bytes = as_bytes(input);
+  if (bytes.size() < kFixedSize || (bytes[0] != 1 && bytes[0] != 2)) return std::nullopt;
+  // The value for IPv6 depends on the sender's operating system.
+  const bool is_ipv4 = bytes[2] == kIpv4Family;
+  const size_t address_size = is_ipv4 ? 4 : 16;
+  const auto load_endpoint = [&](size_t index) {
+    const uint8_t* address = &bytes[kFixedSize + index * address_size];
+    return Endpoint{is_ipv4 ? IpAddress::from_ipv4(address) : IpAddress::from_ipv6(address),
+                    load_be16(&bytes[4 + 2 * index])};
+  };
+  // Version 2 adds a timestamp and an agent ID, which most senders pad to 12 bytes.
+  for (const size_t time_size : {12, 10}) {
+    const size_t offset = kFixedSize + 2 * address_size + (bytes[0] == 2 ? time_size : 0);
+    const std::string_view payload = input.substr(std::min(offset, input.size()));
+    const std::optional<SipMessage> message = parse_sip_message(payload);
+    const bool starts_inside_method = message && message->is_request() &&
+                                      message->sequence_method_name.size() == message->method_name.size() + 2;
+    if (message && !starts_inside_method)
+      return HepPacket{input.size(), load_endpoint(0), load_endpoint(1), {}, payload};
+  }
+  return std::nullopt;
+}
+
 std::optional<HepPacket> parse_hep_packet(std::string_view input) {
   constexpr size_t kChunkHeaderSize = 6;
   const std::optional<size_t> size = get_hep_packet_size(input);
-  if (!size) return std::nullopt;
+  if (!size) return parse_legacy_hep_packet(input);
   HepPacket packet{std::min(*size, input.size())};
   ByteView chunks = as_bytes(input).first(packet.size).subspan(kHepHeaderSize);
   while (chunks.size() >= kChunkHeaderSize) {
@@ -57,6 +91,22 @@ std::optional<HepPacket> parse_hep_packet(std::string_view input) {
     chunks = chunks.subspan(chunk_size);
   }
   return packet;
+}
+
+bool decompress_hep_payload(HepPacket& packet, std::string& buffer) {
+  constexpr size_t kMaxPayloadSize = 64 << 10;
+  constexpr int kDetectHeader = 32;
+  if (packet.compressed_payload.empty()) return true;
+  buffer.resize(kMaxPayloadSize);
+  z_stream stream{.next_in = as_bytes(packet.compressed_payload).data(),
+                  .avail_in = static_cast<uInt>(packet.compressed_payload.size()),
+                  .next_out = reinterpret_cast<Bytef*>(buffer.data()),
+                  .avail_out = kMaxPayloadSize};
+  if (inflateInit2(&stream, MAX_WBITS + kDetectHeader) != Z_OK) return false;
+  const bool is_complete = inflate(&stream, Z_FINISH) == Z_STREAM_END;
+  if (is_complete) packet.payload = {buffer.data(), stream.total_out};
+  inflateEnd(&stream);
+  return is_complete;
 }
 
 }  // namespace callcap

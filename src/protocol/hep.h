@@ -8,20 +8,28 @@ namespace callcap {
 
 inline constexpr size_t kHepHeaderSize = 6;
 
-// A message that a SIP server copied to a collector with HEP version 3.
+// A message that a SIP server copied to a collector with HEP version 1, 2 or 3.
 struct HepPacket {
   size_t size = 0;  // Of the whole HEP packet.
   Endpoint source;
   Endpoint destination;
   std::string_view correlation_id;  // Points into the input, as does `payload`.
   std::string_view payload;
+  std::string_view compressed_payload;
   bool reveals_media = false;  // `payload` is RTP or a media encryption key.
 };
 
 // Returns the size in the header, or nothing if `input` does not start with a HEP version 3 header.
 std::optional<size_t> get_hep_packet_size(std::string_view input);
 
-// Returns the chunks up to the first malformed one.
+// Returns nothing unless `input` is a SIP message in HEP version 1 or 2, which have no size field.
+std::optional<HepPacket> parse_legacy_hep_packet(std::string_view input);
+
+// Accepts every version. Returns the chunks up to the first malformed one.
 std::optional<HepPacket> parse_hep_packet(std::string_view input);
+
+// Points `packet.payload` to `buffer` with the content of the compressed payload, in zlib or gzip format.
+// Returns false if that is malformed or exceeds 64 KiB. Has no effect without a compressed payload.
+bool decompress_hep_payload(HepPacket& packet, std::string& buffer);
 
 }  // namespace callcap

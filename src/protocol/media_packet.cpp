@@ -26,11 +26,15 @@ std::optional<RtcpReports> parse_rtcp_reports(ByteView packet) {
       const size_t blocks_end = (packet[1] == kSenderReport ? 28 : 8) + block_count * kBlockSize;
       if (blocks_end > size) return std::nullopt;
       ++reports.report_count;
-      reports.block_count += block_count;
-      if (block_count > 0) {
-        const uint8_t* block = &packet[blocks_end - kBlockSize];
-        reports.last_block = {load_be32(block), static_cast<int32_t>(load_be32(block + 4) << 8) >> 8,
-                              load_be32(block + 12)};
+      if (packet[1] == kSenderReport) reports.sent_packet_count = load_be32(&packet[20]);
+      for (size_t offset = blocks_end - block_count * kBlockSize; offset < blocks_end; offset += kBlockSize) {
+        const uint8_t* block = &packet[offset];
+        const RtcpReportBlock parsed = {load_be32(block),
+                                        static_cast<int32_t>(load_be32(block + 4) << 8) >> 8,
+                                        load_be32(block + 8), load_be32(block + 12)};
+        if (parsed.highest_sequence == 0 && (parsed.ssrc == 0 || parsed.cumulative_lost == 0)) continue;
+        ++reports.block_count;
+        reports.last_block = parsed;
       }
     }
     packet = packet.subspan(size);

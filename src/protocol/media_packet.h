@@ -47,13 +47,15 @@ ByteView get_rtp_payload(ByteView packet);
 struct RtcpReportBlock {
   uint32_t ssrc = 0;
   int32_t cumulative_lost = 0;
+  uint32_t highest_sequence = 0;
   uint32_t jitter = 0;  // In RTP timestamp units.
 };
 
 // The sender and receiver reports of one compound RTCP packet.
 struct RtcpReports {
   uint32_t report_count = 0;
-  uint32_t block_count = 0;
+  uint32_t block_count = 0;  // Without the placeholders that some senders use until they receive RTP.
+  uint32_t sent_packet_count = 0;
   RtcpReportBlock last_block;
 };
 

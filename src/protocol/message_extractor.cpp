@@ -56,7 +56,7 @@ bool MessageExtractor::read_udp_messages(const DecodedPacket& packet, Timestamp 
   // MGCP piggybacking and receive offload put several messages in one datagram.
   const std::string_view payload = as_text(packet.payload);
   parts_.clear();
-  for (size_t offset = 0; offset < payload.size();) {
+  for (size_t offset = get_proxy_header_size(payload); offset < payload.size();) {
     const MessageResult result =
         sink_.handle_message({time, packet.source, packet.destination, direction, payload.substr(offset),
                               is_complete && packet.missing_size == 0});

@@ -15,6 +15,7 @@ void distribute_datagram(Datagram datagram, std::span<const PayloadPart> parts, 
         merged.back().owner.call_key != part.owner.call_key) {
       merged.push_back(part);
     }
+    merged.back().owner.is_media |= part.owner.is_media;
     merged.back().size = part.offset + part.size - merged.back().offset;
   }
   if (merged.size() == 1 && merged[0].owner.kind == kCall) {

@@ -29,8 +29,10 @@ struct MessageOwner {
   LegId leg;
   uint64_t call_key = 0;    // Differs between the messages of different calls.
   Timestamp leg_start = 0;  // Selects among consecutive calls with `leg`.
+  bool is_media =
+      false;  // The message is content of a media section, which a signaling-only token must not read.
 
-  void serialize(auto& archive) { archive(kind, leg, call_key, leg_start); }
+  void serialize(auto& archive) { archive(kind, leg, call_key, leg_start, is_media); }
 };
 
 struct MessageResult {

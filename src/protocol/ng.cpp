@@ -27,8 +27,12 @@ class NgMessageBuilder {
       message_.from_tag = value;
     } else if (is_name(key, "to-tag")) {
       message_.to_tag = value;
+    } else if (is_name(key, "via-branch")) {
+      message_.via_branch = value;
     } else if (is_name(key, "sdp")) {
       message_.media = parse_sdp(value).media;
+      is_fragment_ =
+          !trim_space(value).starts_with("v=") && value.find("candidate") != std::string_view::npos;
     } else if (is_name(key, "received-from")) {
       message_.signaling_address = parse_ip_address(value).value_or(IpAddress{});
     } else if (is_name(key, "flags")) {
@@ -45,6 +49,8 @@ class NgMessageBuilder {
 
   std::optional<RelayMessage> take_message() {
     if (!has_result_ && message_.command.empty()) return std::nullopt;
+    if (is_fragment_ && message_.operation == RelayOperation::kOffer)
+      message_.operation = RelayOperation::kTrickle;
     return std::move(message_);
   }
 
@@ -54,6 +60,8 @@ class NgMessageBuilder {
     if (command == "offer") message_.operation = RelayOperation::kOffer;
     if (command == "answer") message_.operation = RelayOperation::kAnswer;
     if (command == "delete") message_.operation = RelayOperation::kDelete;
+    if (command == "publish" || command.starts_with("subscribe"))
+      message_.operation = RelayOperation::kSubscribe;
     add_flag(command);
   }
 
@@ -68,6 +76,7 @@ class NgMessageBuilder {
 
   RelayMessage message_;
   bool has_result_ = false;
+  bool is_fragment_ = false;
 };
 
 std::optional<std::string_view> take_bencode_string(std::string_view& input) {
@@ -117,7 +126,73 @@ void read_json(std::string_view body, NgMessageBuilder& builder) {
   }
 }
 
+// Returns as much of a cut-off value as `input` holds.
+nlohmann::json take_bencode_tree(std::string_view& input, int depth) {
+  constexpr int kMaxDepth = 16;
+  const char type = input.empty() || depth == kMaxDepth ? '\0' : input[0];
+  if (type == 'i') return parse_number<uint64_t>(take_until(input, 'e').substr(1)).value_or(0);
+  if (type != 'd' && type != 'l') {
+    const std::optional<std::string_view> value = take_bencode_string(input);
+    if (!value) input = {};
+    return value.value_or("");
+  }
+  nlohmann::json tree;
+  for (input.remove_prefix(1); !input.empty() && input[0] != 'e';) {
+    nlohmann::json& element =
+        type == 'l' ? tree.emplace_back() : tree[std::string(take_bencode_string(input).value_or(""))];
+    element = take_bencode_tree(input, depth + 1);
+  }
+  take_until(input, 'e');
+  return tree;
+}
+
+// Returns null if `object` is no object with `key`.
+const nlohmann::json& get_member(const nlohmann::json& object, const char* key) {
+  static const nlohmann::json kNull;
+  return object.contains(key) ? object[key] : kNull;
+}
+
+std::string get_text(const nlohmann::json& object, const char* key) {
+  const nlohmann::json& value = get_member(object, key);
+  return value.is_string() ? value.get<std::string>() : "";
+}
+
+Endpoint get_endpoint(const nlohmann::json& object, const char* address_key, const char* port_key) {
+  const std::optional<IpAddress> address = parse_ip_address(get_text(object, address_key));
+  const nlohmann::json& port = get_member(object, port_key);
+  return address && !address->is_unspecified() && port.is_number_unsigned()
+             ? Endpoint{*address, port.get<uint16_t>()}
+             : Endpoint{};
+}
+
 }  // namespace
+
+std::vector<RelayPorts> parse_ng_statistics(std::string_view body) {
+  const nlohmann::json reply =
+      body.starts_with('d') ? take_bencode_tree(body, 0) : nlohmann::json::parse(body, nullptr, false);
+  const auto get_local = [](const nlohmann::json& stream) {
+    return get_endpoint(stream, "local address", "local port");
+  };
+  const auto get_remote = [](const nlohmann::json& stream) {
+    return get_endpoint(get_member(stream, "advertised endpoint"), "address", "port");
+  };
+  std::vector<RelayPorts> ports;
+  for (const auto& [tag, party] : get_member(reply, "tags").items()) {
+    for (const nlohmann::json& section : get_member(party, "medias")) {
+      // The RTP stream precedes the RTCP stream.
+      const nlohmann::json& streams = get_member(section, "streams");
+      if (streams.empty() || get_local(streams.front()).port == 0) continue;
+      const std::string type = get_text(section, "type");
+      ports.push_back({tag,
+                       {.rtp = get_local(streams.front()),
+                        .rtcp = get_local(streams.back()),
+                        .is_encrypted = get_text(section, "protocol").find("SAVP") != std::string::npos,
+                        .type = type == "video" || type == "image" ? type : ""},
+                       {.rtp = get_remote(streams.front()), .rtcp = get_remote(streams.back())}});
+    }
+  }
+  return ports;
+}
 
 std::optional<ControlDatagram> split_control_cookie(std::string_view datagram) {
   const size_t size = std::ranges::find_if_not(datagram, is_graphic) - datagram.begin();

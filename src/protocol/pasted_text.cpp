@@ -7,8 +7,8 @@ namespace callcap {
 
 std::string parse_pasted_call_id(std::string_view pasted) {
   pasted = text::trim_space(pasted);
-  // A Call-ID can contain ':', but no space.
-  for (const std::string_view prefix : {"call-id: ", "i: "}) {
+  // A Call-ID can start with "i:", but has no space.
+  for (const std::string_view prefix : {"call-id:", "call-id :", "i: ", "i :"}) {
     if (text::starts_with_ignoring_case(pasted, prefix))
       pasted = text::trim_space(pasted.substr(prefix.size()));
   }

@@ -16,7 +16,8 @@ void read_tags(std::string_view arguments, RelayMessage& message) {
   arguments = arguments.substr(0, arguments.find(" &&"));
   std::string_view from = take_word(arguments);
   std::string_view to = take_word(arguments);
-  const bool is_notify_socket = !take_word(arguments).empty() && take_word(arguments).empty();
+  const bool is_notify_socket = message.operation == RelayOperation::kOffer &&
+                                !take_word(arguments).empty() && take_word(arguments).empty();
   message.from_tag = take_until(from, ';');
   if (!is_notify_socket) message.to_tag = take_until(to, ';');
   message.media_index = std::clamp<size_t>(parse_number<size_t>(from).value_or(1), 1, kMaxSdpMediaCount) - 1;
@@ -35,7 +36,8 @@ std::optional<RelayMessage> parse_rtpproxy_command(std::string_view body) {
 
   // Kamailio may append ";<Via branch>" to the Call-ID.
   RelayMessage message{.command = std::string(1, command[0]),
-                       .call_id = std::string(take_until(call_id, ';'))};
+                       .call_id = std::string(take_until(call_id, ';')),
+                       .via_branch = std::string(call_id)};
   if (letter == 'u' || letter == 'l') {
     const std::string_view address = take_word(body);
     const std::optional<uint16_t> port = parse_number<uint16_t>(take_word(body));
@@ -47,7 +49,10 @@ std::optional<RelayMessage> parse_rtpproxy_command(std::string_view body) {
     if (modifiers.find_first_of("aA") != std::string_view::npos) message.flags = {"asymmetric"};
   }
   if (letter == 'd') message.operation = RelayOperation::kDelete;
-  if (message.operation != RelayOperation::kOther) read_tags(body, message);
+  // The tags of P follow a prompt name and codecs, and those of C a recording name.
+  if (letter == 'p') take_word(body);
+  if (letter == 'p' || letter == 'c') take_word(body);
+  read_tags(body, message);
   return message;
 }
 

@@ -1,5 +1,6 @@
 #include "protocol/sdp.h"
 
+#include "base/hash.h"
 #include "protocol/text.h"
 
 namespace callcap {
@@ -9,7 +10,6 @@ using namespace text;
 
 constexpr size_t kMaxRtpMapsSize = 1024;
 constexpr size_t kTypicalRtpMapsSize = 63;
-constexpr size_t kMaxCandidateCount = 4;
 
 uint16_t take_port(std::string_view& value) { return parse_number<uint16_t>(take_word(value)).value_or(0); }
 
@@ -22,15 +22,44 @@ std::optional<IpAddress> parse_connection(std::string_view value) {
   return parse_ip_address(address);
 }
 
-// Parses "<foundation> <component> <transport> <priority> <address> <port> ...".
-void add_candidate(std::string_view value, SdpMedia& media) {
+// Parses "<foundation> <component> <transport> <priority> <address> <port> ...". Returns false beyond the
+// limit.
+bool read_candidate(std::string_view value, SdpMedia& media) {
   take_word(value);
-  if (take_word(value) != "1" || !equals_ignoring_case(take_word(value), "udp")) return;
+  const bool is_rtcp = take_word(value) == "2";
+  const bool is_tcp = starts_with_ignoring_case(take_word(value), "tcp");
   take_word(value);
   const std::optional<IpAddress> address = parse_ip_address(take_word(value));
-  if (!address || media.candidates.size() == kMaxCandidateCount) return;
-  const Endpoint candidate{*address, take_port(value)};
-  if (candidate != media.rtp && candidate.port != 0) media.candidates.push_back(candidate);
+  const uint16_t port = take_port(value);
+  if (!address || port == 0) return true;
+  const Endpoint endpoint{*address, port};
+  if (!is_rtcp) return media.add_candidate({endpoint, static_cast<uint16_t>(port + 1), is_tcp});
+  // Component 1 precedes component 2, and candidates on one address have the same order in both.
+  const auto is_on_address = [&](const IceCandidate& other) {
+    return other.rtp.address == address && other.is_tcp == is_tcp;
+  };
+  const auto has_port = [&](const IceCandidate& other) {
+    return is_on_address(other) && other.rtcp_port == port;
+  };
+  const bool is_default =
+      media.rtp.address == address && (port == media.rtcp.port || port == media.rtp.port + 1);
+  if (is_default || std::ranges::any_of(media.candidates, has_port)) return true;
+  const auto first = std::ranges::find_if(media.candidates, [&](const IceCandidate& other) {
+    return is_on_address(other) && other.rtcp_port == other.rtp.port + 1;
+  });
+  if (first == media.candidates.end()) return media.add_candidate({endpoint, port, is_tcp});
+  first->rtcp_port = port;
+  return true;
+}
+
+MediaTransport parse_transport(std::string_view protocol) {
+  if (starts_with_ignoring_case(protocol, "TCP/RTP/") || starts_with_ignoring_case(protocol, "TCP/DTLS/RTP/"))
+    return MediaTransport::kRtpOverTcp;
+  if (equals_ignoring_case(protocol, "TCP/MRCPv2") || equals_ignoring_case(protocol, "TCP/MSRP"))
+    return MediaTransport::kChannel;
+  const bool is_stream =
+      starts_with_ignoring_case(protocol, "TCP") || starts_with_ignoring_case(protocol, "SCTP");
+  return is_stream ? MediaTransport::kOtherStream : MediaTransport::kUdp;
 }
 
 void apply_attribute(std::string_view value, SdpMedia& media) {
@@ -43,14 +72,28 @@ void apply_attribute(std::string_view value, SdpMedia& media) {
     if (!value.empty()) media.rtcp.address = parse_connection(value).value_or(IpAddress{});
   } else if (name == "rtcp-mux") {
     media.has_rtcp_mux = true;
-  } else if (name == "candidate") {
-    add_candidate(value, media);
+  } else if (name == "mid") {
+    media.id_hash = hash_text(value, 0) | 1;
+  } else if (name == "ice-ufrag") {
+    media.ice_session_hash = hash_text(value, 0) | 1;
   } else if (name == "sendrecv" || name == "sendonly" || name == "recvonly" || name == "inactive") {
     media.is_sendrecv = name == "sendrecv";
   }
 }
 
 }  // namespace
+
+bool SdpMedia::add_candidate(const IceCandidate& candidate) {
+  const auto is_equal = [&](const IceCandidate& other) {
+    return other.rtp == candidate.rtp && other.is_tcp == candidate.is_tcp;
+  };
+  if (is_equal({.rtp = rtp, .is_tcp = transport != MediaTransport::kUdp}) ||
+      std::ranges::any_of(candidates, is_equal))
+    return true;
+  if (candidates.size() == kMaxIceCandidateCount) return false;
+  candidates.push_back(candidate);
+  return true;
+}
 
 SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
   SessionDescription description;
@@ -61,6 +104,7 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
     std::string_view value = line.substr(2);
     SdpMedia& current = description.media.empty() ? session_defaults : description.media.back();
     if (line[0] == 'a' && (keeps_rtp_maps || !value.starts_with("rtpmap"))) apply_attribute(value, current);
+    if (line.starts_with("a=candidate:")) description.exceeds_limit |= !read_candidate(value, current);
     if (line[0] == 'c') {
       const std::optional<IpAddress> address = parse_connection(value);
       current.rtp.address = address.value_or(IpAddress{});
@@ -68,32 +112,24 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
     }
     if (line[0] == 'o') description.origin = value;
     if (line[0] != 'm') continue;
-    description.exceeds_limit = description.media.size() == kMaxSdpMediaCount;
-    if (description.exceeds_limit) break;
+    if (description.media.size() == kMaxSdpMediaCount) {
+      description.exceeds_limit = true;
+      break;
+    }
     SdpMedia& media = description.media.emplace_back(session_defaults);
     const std::string_view type = take_word(value).substr(0, 16);
     if (!equals_ignoring_case(type, "audio"))
       media.type = std::ranges::all_of(type, is_graphic) ? type : "unknown";
     media.rtp.port = take_port(value);
-    media.is_encrypted = take_word(value).find("SAVP") != std::string_view::npos;
+    const std::string_view protocol = take_word(value);
+    media.transport = parse_transport(protocol);
+    media.is_encrypted = protocol.find("SAVP") != std::string_view::npos;
   }
   for (SdpMedia& media : description.media) {
     if (media.rtcp.address.is_unspecified()) media.rtcp.address = media.rtp.address;
     if (media.rtcp.port == 0) media.rtcp.port = media.rtp.port + 1;
   }
   return description;
-}
-
-std::vector<PayloadFormat> parse_rtp_maps(std::string_view rtp_maps) {
-  std::vector<PayloadFormat> formats;
-  while (!rtp_maps.empty()) {
-    std::string_view value = take_line(rtp_maps);
-    const auto payload_type = parse_number<uint8_t>(take_word(value));
-    const std::string_view codec = trim_space(take_until(value, '/'));
-    if (!payload_type || !std::ranges::all_of(codec, is_graphic)) continue;
-    formats.push_back({*payload_type, parse_number<uint32_t>(value).value_or(0), std::string(codec)});
-  }
-  return formats;
 }
 
 }  // namespace callcap

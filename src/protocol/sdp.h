@@ -9,6 +9,23 @@ namespace callcap {
 
 inline constexpr size_t kMaxSdpMediaCount = 16;
 
+inline constexpr size_t kMaxIceCandidateCount = 64;  // Per section.
+
+struct IceCandidate {
+  Endpoint rtp;
+  uint16_t rtcp_port = 0;  // Of component 2, or else the next port.
+  bool is_tcp = false;
+
+  void serialize(auto& archive) { archive(rtp, rtcp_port, is_tcp); }
+};
+
+enum class MediaTransport : uint8_t {
+  kUdp,
+  kRtpOverTcp,   // RFC 4571.
+  kChannel,      // MRCPv2 or MSRP without TLS.
+  kOtherStream,  // Any other protocol over TCP or SCTP, such as TLS or BFCP.
+};
+
 // One "m=" section.
 struct SdpMedia {
   Endpoint
@@ -19,10 +36,18 @@ struct SdpMedia {
   bool is_encrypted = false;  // The transport is SRTP.
   std::string type;           // "video", "image" and so on. Empty for audio.
   std::string rtp_maps;  // The values of the "a=rtpmap" lines, each followed by a line feed. At most 1 KiB.
-  std::vector<Endpoint> candidates;  // Up to 4 ICE candidates for RTP over UDP, other than `rtp`.
+  std::vector<IceCandidate> candidates;  // Those with an IP address, other than `rtp`.
+  MediaTransport transport = MediaTransport::kUdp;
+  // Hashes of "a=mid" and "a=ice-ufrag", or 0 without the attribute.
+  uint32_t id_hash = 0;
+  uint32_t ice_session_hash = 0;
+
+  // Returns false if `candidate` is new and exceeds kMaxIceCandidateCount.
+  bool add_candidate(const IceCandidate& candidate);
 
   void serialize(auto& archive) {
-    archive(rtp, rtcp, has_rtcp_mux, is_sendrecv, is_encrypted, type, rtp_maps, candidates);
+    archive(rtp, rtcp, has_rtcp_mux, is_sendrecv, is_encrypted, type, rtp_maps, candidates, transport,
+            id_hash, ice_session_hash);
   }
 };
 
@@ -30,22 +55,10 @@ struct SessionDescription {
   std::string_view origin;  // The value of the "o=" line, in the parsed text.
   std::vector<SdpMedia> media;
   bool has_host_name = false;  // A "c=" line has no IP address.
-  bool exceeds_limit = false;  // Sections after the first kMaxSdpMediaCount were ignored.
+  bool exceeds_limit = false;  // Sections or ICE candidates beyond their limit were ignored.
 };
 
 // Skips the lines that it does not understand.
 SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps = true);
-
-struct PayloadFormat {
-  uint8_t payload_type = 0;
-  uint32_t clock_rate = 0;
-  std::string codec;  // Printable ASCII.
-
-  bool operator==(const PayloadFormat&) const = default;
-  void serialize(auto& archive) { archive(payload_type, clock_rate, codec); }
-};
-
-// Parses SdpMedia::rtp_maps. A static payload type need not have an entry.
-std::vector<PayloadFormat> parse_rtp_maps(std::string_view rtp_maps);
 
 }  // namespace callcap

@@ -74,6 +74,8 @@ void store_header(SipHeader header, SipMessage& message) {
     set_once(message.content_type, header.value);
   } else if (header.has_name("content-length", 'l') && !message.content_length) {
     message.content_length = parse_number<uint32_t>(header.value);
+  } else if (header.is_asserted_identity()) {
+    message.has_asserted_identity = true;
   }
 }
 
@@ -85,9 +87,10 @@ bool take_headers(std::string_view& input, SipMessage& message) {
   return is_complete;
 }
 
-std::string_view find_sdp_part(std::string_view content_type, std::string_view body, int depth) {
-  if (starts_with_ignoring_case(content_type, "application/sdp")) return body;
-  if (content_type.empty() && body.starts_with("v=0")) return body;
+std::string_view find_sdp_part(std::string_view content_type, std::string_view body,
+                               std::string_view part_type, int depth) {
+  if (content_type.empty() && body.starts_with("v=0")) content_type = "application/sdp";
+  if (starts_with_ignoring_case(content_type, part_type)) return body;
   if (!starts_with_ignoring_case(content_type, "multipart/") || depth == kMaxMultipartDepth) return {};
   const std::string delimiter = std::string("--").append(find_sip_parameter(content_type, "boundary"));
   const char* part_start = nullptr;
@@ -99,7 +102,7 @@ std::string_view find_sdp_part(std::string_view content_type, std::string_view b
       std::string_view part(start, is_delimiter ? line_start : body.data());
       SipMessage part_headers;
       take_headers(part, part_headers);
-      const std::string_view sdp = find_sdp_part(part_headers.content_type, part, depth + 1);
+      const std::string_view sdp = find_sdp_part(part_headers.content_type, part, part_type, depth + 1);
       if (!sdp.empty()) return sdp;
     }
   }
@@ -166,8 +169,14 @@ std::optional<SipMessage> parse_sip_message(std::string_view input) {
 }
 
 std::string_view find_sdp_body(const SipMessage& message) {
-  return find_sdp_part(message.content_type, message.body, 0);
+  return find_sdp_part(message.content_type, message.body, "application/sdp", 0);
 }
+
+std::string_view find_ice_fragment(const SipMessage& message) {
+  return find_sdp_part(message.content_type, message.body, "application/trickle-ice-sdpfrag", 0);
+}
+
+std::string_view take_sip_value(std::string_view& header_value) { return take_element(header_value, ','); }
 
 std::string_view find_sip_parameter(std::string_view header_value, std::string_view name) {
   while (!header_value.empty()) {

@@ -15,6 +15,9 @@ struct SipHeader {
 
   // `lower_case_name` is the long form, and `compact_name` the one-letter form, if any.
   bool has_name(std::string_view lower_case_name, char compact_name = 0) const;
+  bool is_asserted_identity() const {
+    return has_name("p-asserted-identity") || has_name("p-preferred-identity") || has_name("remote-party-id");
+  }
 };
 
 // Removes the next header from `input`. Returns nothing at the empty line, which stays, and at a cut-off
@@ -42,6 +45,7 @@ struct SipMessage {
   std::string_view content_type;
   size_t header_size = 0;  // Through the empty line, or 0 if the input ends before it.
   std::optional<uint32_t> content_length;
+  bool has_asserted_identity = false;
 
   bool is_request() const { return status == 0; }
   bool is_initial_invite() const { return is_request() && method == SipMethod::kInvite && to_tag.empty(); }
@@ -57,6 +61,11 @@ std::optional<SipMessage> parse_sip_message(std::string_view input);
 // Returns the body or the part of a multipart body that is SDP, or no text.
 std::string_view find_sdp_body(const SipMessage& message);
 
+// Returns the SDP fragment with trickled ICE candidates (RFC 8840), or no text.
+std::string_view find_ice_fragment(const SipMessage& message);
+
+// Removes the first of the comma-separated values in `header_value`, and returns it.
+std::string_view take_sip_value(std::string_view& header_value);
 // Returns the value of the header parameter `name`, without quotes. URI parameters in "<>" do not count.
 std::string_view find_sip_parameter(std::string_view header_value, std::string_view name);
 // Returns `header_value` before its first parameter.

@@ -1,6 +1,8 @@
 #include "protocol/stream_framing.h"
 
+#include "protocol/channel_message.h"
 #include "protocol/hep.h"
+#include "protocol/ng_framing.h"
 #include "protocol/sip.h"
 
 namespace callcap {
@@ -60,7 +62,11 @@ StreamFrame read_websocket_message(ByteView input) {
     offset = std::min(end, input.size());
     if (frame.kind == Kind::kMessage) break;
   }
-  if (!starts_with_sip_message(frame.payload)) frame = {};
+  if (std::optional<std::string> datagram = make_ng_datagram(frame.payload)) {
+    frame.payload = *std::move(datagram);
+  } else if (!starts_with_sip_message(frame.payload)) {
+    frame = {};
+  }
   frame.scanned_size = offset;
   return frame;
 }
@@ -89,12 +95,38 @@ StreamFrame read_sip_message(std::string_view input) {
 
 }  // namespace
 
+size_t get_proxy_header_size(std::string_view input) {
+  constexpr std::string_view kSignature{"\r\n\r\n\0\r\nQUIT\n", 12};
+  constexpr size_t kFixedSize = 16, kMaxLineSize = 107;
+  if (input.starts_with("PROXY ")) return input.substr(0, kMaxLineSize).find('\n') + 1;
+  if (input.size() < kFixedSize || !input.starts_with(kSignature)) return 0;
+  const size_t size = kFixedSize + load_be16(&as_bytes(input)[kFixedSize - 2]);
+  return size <= input.size() ? size : 0;
+}
+
+bool is_compressed_websocket_frame(std::string_view input) {
+  constexpr uint8_t kCompressedBit = 0x40;
+  const std::optional<WebSocketHeader> header = parse_websocket_header(as_bytes(input));
+  return header && header->size + header->payload_size == input.size() &&
+         (header->opcode == (kCompressedBit | kText) || header->opcode == (kCompressedBit | kBinary));
+}
+
 StreamFrame read_stream_frame(std::string_view input) {
+  // The search for the end of an MSRP message is this much faster than parsing.
+  constexpr size_t kSearchSpeedup = 16;
+  if (const size_t size = get_proxy_header_size(input)) return {Kind::kKeepAlive, size};
+  if (const std::optional<size_t> size = get_channel_message_size(input)) {
+    StreamFrame frame = make_frame(input, *size);
+    frame.scanned_size = frame.payload.size() / kSearchSpeedup;
+    return frame;
+  }
   if (input.starts_with("\r\n"))
     return {Kind::kKeepAlive, std::min(input.find_first_not_of("\r\n"), input.size())};
   if (const std::optional<size_t> size = get_hep_packet_size(input)) return make_frame(input, *size);
   if (starts_with_sip_message(input)) return read_sip_message(input);
-  StreamFrame frame = read_websocket_message(as_bytes(input));
+  StreamFrame frame = read_ng_frame(input);
+  if (frame.scanned_size != 0) return frame;
+  frame = read_websocket_message(as_bytes(input));
   frame.scanned_size += std::min(input.find('\n'), input.size());
   return frame;
 }

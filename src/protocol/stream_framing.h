@@ -12,7 +12,7 @@ struct StreamFrame {
     kUnknown,
     kIncomplete,  // The start of a message.
     kMessage,
-    kKeepAlive,
+    kKeepAlive,  // Or a PROXY protocol header.
   };
 
   Kind kind = Kind::kUnknown;
@@ -21,7 +21,14 @@ struct StreamFrame {
   size_t scanned_size = 0;  // The number of bytes that were parsed or unmasked.
 };
 
-// Recognizes SIP, SIP over WebSocket (RFC 7118) and HEP by content, so it needs no connection state.
+// Returns the size of the PROXY protocol header (version 1 or 2) at the start of `input`, or 0.
+size_t get_proxy_header_size(std::string_view input);
+
+// True if `input` is exactly one WebSocket frame that starts a compressed message (RFC 7692).
+bool is_compressed_websocket_frame(std::string_view input);
+
+// Recognizes SIP and rtpengine ng, also over WebSocket (RFC 7118), and HEP, MRCP and MSRP by content, so it
+// needs no connection state.
 StreamFrame read_stream_frame(std::string_view input);
 
 }  // namespace callcap

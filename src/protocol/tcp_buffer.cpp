@@ -93,7 +93,8 @@ void TcpBuffer::scan_run(int64_t start, const Run& run, int64_t flush_position,
       kind = message_start == end ? kKeepAlive : scan_budget_ > 0 ? kUnknown : kUnscanned;
       end = message_start;
       // An empty line that follows no message may be the end of one whose start is late.
-      const bool is_delimited = kind == kKeepAlive && to_position(offset) == last_region_end_;
+      const bool is_delimited = kind == kKeepAlive && (to_position(offset) == last_region_end_ ||
+                                                       get_proxy_header_size(bytes.substr(offset)) != 0);
       if (may_wait() && !is_delimited && end - offset <= kMaxUnknownSize) {
         keep_bytes(start, run, offset, end);
         continue;

@@ -12,6 +12,8 @@ inline constexpr char kReversedTagsEvidence[] = "reversed_tags";
 // A manifest extends them to all nodes, as `ambiguous` gaps.
 inline constexpr char kUnlinkedLegReason[] = "unlinked_leg";
 
+inline constexpr char kReplacesEvidence[] = "replaces";
+
 // False if `link` only lists another call.
 inline bool may_join_legs(const pb::LinkRecord& link) {
   return link.relation() != pb::LinkRecord::RELATED || link.evidence() == kReversedTagsEvidence;

@@ -13,6 +13,7 @@ class AesGcm {
   static constexpr size_t kKeySize = 16;
   static constexpr size_t kTagSize = 16;
   using Nonce = std::array<uint8_t, 12>;
+  class Backend;  // The fastest library that supports this CPU.
 
   explicit AesGcm(std::span<const uint8_t, kKeySize> key);
   ~AesGcm();
@@ -26,8 +27,7 @@ class AesGcm {
                                      uint8_t* output);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<Backend> backend_;
 };
 
 }  // namespace callcap

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <ctime>
 
+#include "base/files.h"
+#include "base/hash.h"
 #include "base/status.h"
 
 namespace callcap {
@@ -47,12 +49,23 @@ EpollLoop::EpollLoop(Duration clock_offset)
 
 Timestamp EpollLoop::get_monotonic_time() const { return read_clock(CLOCK_MONOTONIC) + clock_offset_; }
 
+uint64_t EpollLoop::get_monotonic_clock_id() {
+  const StatusOr<std::string> boot_id = read_text_file("/proc/sys/kernel/random/boot_id");
+  if (!boot_id.ok()) return generate_random();
+  return hash_text(*boot_id + read_text_file("/proc/self/timens_offsets").value_or(""), clock_offset_);
+}
+
 Timestamp EpollLoop::get_wall_time() const { return read_clock(CLOCK_REALTIME) + clock_offset_; }
 
 uint64_t EpollLoop::generate_random() {
-  uint64_t value = 0;
-  CALLCAP_CHECK(getrandom(&value, sizeof(value), 0) == sizeof(value));
-  return value;
+  // Requests of up to 256 bytes are never interrupted.
+  thread_local std::array<uint64_t, 32> values;
+  thread_local size_t unused_count = 0;
+  if (unused_count == 0) {
+    CALLCAP_CHECK(getrandom(values.data(), sizeof(values), 0) == sizeof(values));
+    unused_count = values.size();
+  }
+  return std::exchange(values[--unused_count], 0);
 }
 
 void EpollLoop::post_callback(Callback callback) { queue_callback(std::move(callback), true); }

@@ -21,6 +21,7 @@ class EpollLoop : public EventLoop {
   explicit EpollLoop(Duration clock_offset = 0);
 
   Timestamp get_monotonic_time() const override;
+  uint64_t get_monotonic_clock_id() override;
   Timestamp get_wall_time() const override;
   uint64_t generate_random() override;
   void post_callback(Callback callback) override;

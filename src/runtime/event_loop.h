@@ -40,6 +40,8 @@ class EventLoop {
 
   // Thread-safe.
   virtual Timestamp get_monotonic_time() const = 0;
+  // Equal in two processes only if their monotonic times are comparable.
+  virtual uint64_t get_monotonic_clock_id() = 0;
   // Thread-safe. Only the cluster clock should need it.
   virtual Timestamp get_wall_time() const = 0;
   // Thread-safe. Cryptographically secure, except in the simulation.

@@ -24,9 +24,21 @@ struct Message {
   std::string body;
   std::vector<SharedBytes> attachments;
   RpcDelivery delivery = RpcDelivery::kImmediate;  // Set by the sender of a request.
-  // If a request has any, the receiver's attachments are the concatenations of this many of the sender's
-  // each.
+  // If a request has any, a connection concatenates this many attachments each. The handler of a request that
+  // passed through no connection gets the pieces and their counts.
   std::vector<uint32_t> piece_counts;
+  // Of a request. The sender sets the name that the destination must prove, if any, and the handler gets the
+  // name that the sender proved.
+  std::string peer_name;
+};
+
+// Decides which requests a node sends and serves.
+class RequestFilter {
+ public:
+  virtual ~RequestFilter() = default;
+
+  virtual bool may_send_request(std::string_view method) const = 0;
+  virtual Status authorize_request(std::string_view method, const Message& request) = 0;
 };
 
 // Request and response RPC between nodes, over mutual TLS. Used on the event loop only.
@@ -50,11 +62,22 @@ class Network {
   // Returns Unavailable if `method` has no handler, as while a node starts.
   Task<StatusOr<Message>> dispatch_request(std::string method, Message request);
 
+  // Without a filter, every request is permitted. `filter` must be valid while the loop runs.
+  void set_filter(RequestFilter& filter) { filter_ = &filter; }
+  bool may_send_request(std::string_view method) const {
+    return !filter_ || filter_->may_send_request(method);
+  }
+  // Part of dispatch_request.
+  Status authorize_request(std::string_view method, const Message& request) {
+    return filter_ ? filter_->authorize_request(method, request) : absl::OkStatus();
+  }
+
  protected:
   static Status make_timeout_error(Duration timeout);
 
  private:
   std::map<std::string, Handler> handlers_;
+  RequestFilter* filter_ = nullptr;
 };
 
 // A protobuf message with attachments.
@@ -97,6 +120,7 @@ bool decode_message(Message& message, Body& body) {
 template <typename Body>
 bool decode_message(Message& message, WithAttachments<Body>& value) {
   value.attachments = std::move(message.attachments);
+  value.piece_counts = std::move(message.piece_counts);
   return value.body.ParseFromString(message.body);
 }
 
@@ -110,13 +134,16 @@ Task<StatusOr<Response>> decode_response(Task<StatusOr<Message>> pending) {
 
 }  // namespace internal
 
-// Serializes `request` before it returns, so the task owns its arguments.
+// Serializes `request` before it returns, so the task owns its arguments. See Message for `peer_name`.
 template <typename Request, typename Response>
 Task<StatusOr<Response>> call_rpc(Network& network, const Endpoint& destination,
                                   RpcMethod<Request, Response> method,
-                                  const std::type_identity_t<Request>& request, Duration timeout) {
+                                  const std::type_identity_t<Request>& request, Duration timeout,
+                                  std::string peer_name = "") {
+  Message message = internal::encode_request(method, request);
+  message.peer_name = std::move(peer_name);
   return internal::decode_response<Response>(
-      network.send_request(destination, method.name, internal::encode_request(method, request), timeout));
+      network.send_request(destination, method.name, std::move(message), timeout));
 }
 
 // `handler` has the signature Task<StatusOr<Response>>(Request).

@@ -15,6 +15,7 @@ constexpr int kUnacknowledgedTimeoutMs = 6000;
 // Keeps the neighbor and firewall state of a rarely used connection valid, so its next request is not
 // delayed.
 constexpr int kKeepaliveIdleSeconds = 25;
+constexpr Duration kMinLongRoundTrip = 10 * kMillisecond;
 constexpr Duration kAcceptRetryDelay = 100 * kMillisecond;
 
 union SocketAddress {
@@ -106,6 +107,15 @@ StatusOr<FileDescriptor> open_discarding_udp_socket(const Endpoint& endpoint) {
 
 void set_receive_low_watermark(const FileDescriptor& socket, int size) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, size);
+}
+
+void adapt_congestion_control(const FileDescriptor& socket) {
+  constexpr std::string_view kAlgorithm = "bbr";
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+      info.tcpi_rtt >= kMinLongRoundTrip)
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
 }
 
 IpAddress get_peer_address(int socket) {

@@ -20,6 +20,10 @@ StatusOr<FileDescriptor> open_discarding_udp_socket(const Endpoint& endpoint);
 // The socket becomes readable only when it has `size` bytes, its receive buffer is full, or it is closed.
 void set_receive_low_watermark(const FileDescriptor& socket, int size);
 uint16_t get_local_port(int socket);
+// Selects BBR for an established connection with a long round trip, if the kernel permits it. CUBIC shrinks
+// its window after each idle period and each lost packet. See journal/sites.md.
+void adapt_congestion_control(const FileDescriptor& socket);
+
 IpAddress get_peer_address(int socket);
 
 }  // namespace callcap

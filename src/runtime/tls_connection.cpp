@@ -1,5 +1,6 @@
 #include "runtime/tls_connection.h"
 
+#include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
@@ -34,11 +35,17 @@ StatusOr<size_t> check_transfer(ssize_t result) {
 
 }  // namespace
 
+Status make_wrong_peer_error(std::string_view actual_name, std::string_view expected_name) {
+  return absl::UnavailableError(
+      fmt::format("the certificate at its address names {:?}, expected {:?}", actual_name, expected_name));
+}
+
 TlsConnection::TlsConnection(EpollLoop& loop, SSL_CTX& context, NetworkStatistics& statistics,
-                             FileDescriptor socket, TlsSide side)
+                             FileDescriptor socket, TlsSide side, std::string peer_name)
     : loop_(loop),
       statistics_(statistics),
       socket_(std::move(socket)),
+      peer_name_(std::move(peer_name)),
       handshake_(std::in_place, context, side) {
   ++statistics_.open_connection_count;
   CALLCAP_CHECK(handshake_->process_record({}, unsent_output_).ok());
@@ -155,9 +162,13 @@ Status TlsConnection::continue_handshake(ByteView record) {
   if (!std::exchange(has_handshake_started_, true)) restart_handshake_timer();
   RETURN_IF_ERROR(handshake_->process_record(record, unsent_output_));
   if (!handshake_->is_complete()) return absl::OkStatus();
+  const std::string name = handshake_->get_peer_name();
+  if (!peer_name_.empty() && name != peer_name_) return make_wrong_peer_error(name, peer_name_);
+  peer_name_ = name;
   send_cipher_.emplace(handshake_->get_send_secret());
   receive_cipher_.emplace(handshake_->get_receive_secret());
   handshake_.reset();
+  adapt_congestion_control(socket_);
   ++statistics_.handshake_count;
   loop_.cancel_timer(handshake_timer_);
   return absl::OkStatus();

@@ -8,18 +8,24 @@
 
 namespace callcap {
 
+Status make_wrong_peer_error(std::string_view actual_name, std::string_view expected_name);
+
 // Sends and receives RPC frames over TLS on a non-blocking socket. Used on the event loop only.
 class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
  public:
   using FrameHandler = std::function<void(RpcFrame)>;
   using CloseHandler = std::function<void(const Status&)>;
 
+  // Unless `peer_name` is empty, the connection closes before its first frame if the peer has another name.
   TlsConnection(EpollLoop& loop, SSL_CTX& context, NetworkStatistics& statistics, FileDescriptor socket,
-                TlsSide side);
+                TlsSide side, std::string peer_name);
   ~TlsConnection();
 
   // Starts the handshake. Either handler may destroy the connection.
   void start_io(FrameHandler on_frame, CloseHandler on_close);
+
+  // The common name of the peer's certificate, once a frame has arrived.
+  const std::string& get_peer_name() const { return peer_name_; }
 
   // Queues `frame`. Frames queued in one iteration of the loop are sent together.
   Status send_frame(RpcFrame frame);
@@ -51,6 +57,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   EpollLoop& loop_;
   NetworkStatistics& statistics_;
   FileDescriptor socket_;
+  std::string peer_name_;
   FrameHandler on_frame_;
   CloseHandler on_close_;
   std::optional<TlsHandshake> handshake_;

@@ -4,6 +4,13 @@
 
 namespace callcap {
 
+std::string get_common_name(const X509& certificate) {
+  std::array<char, 256> name{};
+  const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, name.data(),
+                                             name.size());
+  return {name.data(), static_cast<size_t>(std::max(size, 0))};
+}
+
 Status load_tls_identity(SSL_CTX& context, const std::filesystem::path& certificate_file,
                          const std::filesystem::path& key_file) {
   RETURN_IF_ERROR(check_openssl(SSL_CTX_use_certificate_chain_file(&context, certificate_file.c_str()) == 1,

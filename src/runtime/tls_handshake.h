@@ -12,6 +12,9 @@ using TlsContext = OpenSslPointer<SSL_CTX, SSL_CTX_free>;
 
 enum class TlsSide { kClient, kServer };
 
+// Returns the subject's common name, which is empty if there is none.
+std::string get_common_name(const X509& certificate);
+
 // Loads a PEM certificate chain and its private key into `context`.
 Status load_tls_identity(SSL_CTX& context, const std::filesystem::path& certificate_file,
                          const std::filesystem::path& key_file);
@@ -32,6 +35,7 @@ class TlsHandshake {
   bool is_complete() const { return SSL_is_init_finished(ssl_.get()); }
 
   // Require is_complete().
+  std::string get_peer_name() const { return get_common_name(*SSL_get0_peer_certificate(ssl_.get())); }
   const TrafficSecret& get_send_secret() const { return send_secret_; }
   const TrafficSecret& get_receive_secret() const { return receive_secret_; }
 

@@ -37,12 +37,13 @@ std::string choose_channel(const std::string& method, const Message& request) {
 class TlsNetwork : public Network {
  public:
   TlsNetwork(EpollLoop& loop, TlsContext context, NetworkStatistics& statistics, FileDescriptor listener,
-             const Endpoint& endpoint)
+             const Endpoint& endpoint, std::string local_name)
       : loop_(loop),
         context_(std::move(context)),
         statistics_(statistics),
         listener_(std::move(listener)),
-        endpoint_(endpoint) {
+        endpoint_(endpoint),
+        local_name_(std::move(local_name)) {
     loop_.watch_descriptor(listener_.get(), EPOLLIN, [this](uint32_t /*events*/) { accept_client(); });
     loop_.spawn_task(close_idle_connections());
   }
@@ -51,7 +52,7 @@ class TlsNetwork : public Network {
   Task<StatusOr<Message>> send_request(Endpoint destination, std::string method, Message request,
                                        Duration timeout) override {
     if (destination == endpoint_) return send_local_request(std::move(method), std::move(request), timeout);
-    ChannelKey key{destination, choose_channel(method, request)};
+    ChannelKey key{destination, request.peer_name, choose_channel(method, request)};
     return send_remote_request(
         std::move(key),
         {.request_id = next_request_id_++, .method = std::move(method), .message = std::move(request)},
@@ -60,8 +61,18 @@ class TlsNetwork : public Network {
 
  private:
   using Response = Future<StatusOr<Message>>;
-  // The peer's listening endpoint and the name of the channel.
-  using ChannelKey = std::pair<Endpoint, std::string>;
+
+  struct ChannelKey {
+    Endpoint endpoint;  // On which the peer listens.
+    std::string peer_name;
+    std::string channel;
+
+    bool operator==(const ChannelKey&) const = default;
+    template <typename State>
+    friend State AbslHashValue(State state, const ChannelKey& key) {
+      return State::combine(std::move(state), key.endpoint, key.peer_name, key.channel);
+    }
+  };
 
   struct Connection {
     std::shared_ptr<TlsConnection> stream;
@@ -82,6 +93,9 @@ class TlsNetwork : public Network {
   }
 
   Task<StatusOr<Message>> send_local_request(std::string method, Message request, Duration timeout) {
+    if (!request.peer_name.empty() && request.peer_name != local_name_)
+      co_return make_wrong_peer_error(local_name_, request.peer_name);
+    request.peer_name = local_name_;
     // As for a remote request, the handler never runs inside the caller's stack.
     co_await Suspend{[this](std::coroutine_handle<> handle) { loop_.post_callback(handle); }};
     co_return co_await wait_for_response(
@@ -93,7 +107,7 @@ class TlsNetwork : public Network {
     const Response response(loop_);
     CO_ASSIGN_OR_RETURN(const uint64_t connection_id, open_channel(key));
     Connection* connection = find_connection(connection_id);
-    if (frame.message.delivery != RpcDelivery::kImmediate && key.second != kImmediateChannel)
+    if (frame.message.delivery != RpcDelivery::kImmediate && key.channel != kImmediateChannel)
       connection->stream->defer_input();
     CO_RETURN_IF_ERROR(send_frame(*connection, std::move(frame)));
     connection->pending_responses.emplace(request_id, response);
@@ -125,12 +139,12 @@ class TlsNetwork : public Network {
     const Connection* connection = find_connection(connection_id);
     if (connection && loop_.get_monotonic_time() < connection->last_frame_time + kReuseTimeout)
       return connection_id;
-    ASSIGN_OR_RETURN(FileDescriptor socket, start_connection(endpoint_.address, key.first));
-    connection_id = add_connection(std::move(socket), key.first.address, TlsSide::kClient);
+    ASSIGN_OR_RETURN(FileDescriptor socket, start_connection(endpoint_.address, key.endpoint));
+    connection_id = add_connection(std::move(socket), key.endpoint.address, TlsSide::kClient, key.peer_name);
     connections_.at(connection_id).opened_channel = key;
     RETURN_IF_ERROR(send_frame(
         connections_.at(connection_id),
-        {.method = kHelloMethod, .message = {encode_endpoint(endpoint_), {SharedBytes(key.second)}}}));
+        {.method = kHelloMethod, .message = {encode_endpoint(endpoint_), {SharedBytes(key.channel)}}}));
     return connection_id;
   }
 
@@ -138,13 +152,14 @@ class TlsNetwork : public Network {
     FileDescriptor socket = accept_connection(loop_, listener_.get());
     if (!socket.is_valid() || connections_.size() >= kMaxConnectionCount) return;
     const IpAddress peer_address = get_peer_address(socket.get());
-    add_connection(std::move(socket), peer_address, TlsSide::kServer);
+    add_connection(std::move(socket), peer_address, TlsSide::kServer, "");
   }
 
-  uint64_t add_connection(FileDescriptor socket, const IpAddress& peer_address, TlsSide side) {
+  uint64_t add_connection(FileDescriptor socket, const IpAddress& peer_address, TlsSide side,
+                          const std::string& peer_name) {
     const uint64_t connection_id = next_connection_id_++;
     const auto stream =
-        std::make_shared<TlsConnection>(loop_, *context_, statistics_, std::move(socket), side);
+        std::make_shared<TlsConnection>(loop_, *context_, statistics_, std::move(socket), side, peer_name);
     connections_[connection_id] = {stream, peer_address, loop_.get_monotonic_time()};
     stream->start_io(
         [this, connection_id](RpcFrame frame) { receive_frame(connection_id, std::move(frame)); },
@@ -164,6 +179,7 @@ class TlsNetwork : public Network {
       // The stream may be about to pass on further frames.
       loop_.post_callback([this, connection_id] { close_if_redundant(connection_id); });
     } else {
+      frame.message.peer_name = connection.stream->get_peer_name();
       loop_.spawn_task(serve_request(connection_id, std::move(frame)));
     }
   }
@@ -179,7 +195,7 @@ class TlsNetwork : public Network {
     if (peer.address != connection.peer_address ||
         (channel != kImmediateChannel && channel != kDeferredChannel))
       return;
-    uint64_t& current_id = channels_[{peer, channel}];
+    uint64_t& current_id = channels_[{peer, connection.stream->get_peer_name(), channel}];
     const Connection* current = find_connection(current_id);
     if (current && current->opened_channel && endpoint_ < peer &&
         connection.open_time < current->open_time + kConcurrentOpenInterval) {
@@ -249,6 +265,7 @@ class TlsNetwork : public Network {
   NetworkStatistics& statistics_;
   FileDescriptor listener_;
   Endpoint endpoint_;
+  std::string local_name_;
   absl::flat_hash_map<uint64_t, Connection> connections_;
   absl::flat_hash_map<ChannelKey, uint64_t> channels_;  // To the ID of a connection, which may have closed.
   uint64_t next_request_id_ = 1;
@@ -257,14 +274,15 @@ class TlsNetwork : public Network {
 
 }  // namespace
 
-StatusOr<ListeningNetwork> open_tls_network(EpollLoop& loop, const Endpoint& endpoint,
-                                            const TlsFiles& files) {
+StatusOr<ListeningNetwork> open_tls_network(EpollLoop& loop, const Endpoint& endpoint, const TlsFiles& files,
+                                            std::string local_name) {
   ASSIGN_OR_RETURN(TlsContext context, create_tls_context(files));
   ASSIGN_OR_RETURN(FileDescriptor listener, open_listener(endpoint));
   const Endpoint bound_endpoint{endpoint.address, get_local_port(listener.get())};
+  if (local_name.empty()) local_name = get_common_name(*SSL_CTX_get0_certificate(context.get()));
   auto statistics = std::make_unique<NetworkStatistics>();
   auto network = std::make_unique<TlsNetwork>(loop, std::move(context), *statistics, std::move(listener),
-                                              bound_endpoint);
+                                              bound_endpoint, std::move(local_name));
   return ListeningNetwork{std::move(statistics), std::move(network), bound_endpoint};
 }
 

@@ -29,7 +29,9 @@ struct ListeningNetwork {
 };
 
 // Listens on `endpoint`, and exchanges requests only with peers whose certificate the CA has signed. Call it
-// on the loop's thread, and destroy the network after the loop has stopped.
-StatusOr<ListeningNetwork> open_tls_network(EpollLoop& loop, const Endpoint& endpoint, const TlsFiles& files);
+// on the loop's thread, and destroy the network after the loop has stopped. `local_name` is the name in
+// requests to the node itself, by default that of its certificate.
+StatusOr<ListeningNetwork> open_tls_network(EpollLoop& loop, const Endpoint& endpoint, const TlsFiles& files,
+                                            std::string local_name = "");
 
 }  // namespace callcap

@@ -1,6 +1,7 @@
 #include "signaling/call_identity.h"
 
 #include "records/conversions.h"
+#include "signaling/previous_calls.h"
 
 namespace callcap::signaling {
 namespace {
@@ -54,7 +55,7 @@ void update_ancestry(TrackerState& state, Leg& leg, const Ancestry& ancestry, No
   const bool is_better = known.depth == 0 || ancestry.link_time < known.link_time ||
                          (ancestry.link_time == known.link_time && ancestry.depth > known.depth);
   if (!is_better || ancestry.root == leg.id || ancestry.depth == 0 || ancestry.depth > kMaxLinkDepth) return;
-  set_leg_counted(state, leg, false);
+  state.admission.set_leg_counted(leg, false);
   leg.ancestry = ancestry;
   announce_identity(state, leg, source);
   visit_children(state, leg, [&](Leg& child) {
@@ -90,11 +91,6 @@ void shed_leg(TrackerState& state, Leg& leg, NodeId refusing_node, const std::st
 
 bool is_in_setup(const TrackerState& state, const Leg& leg) {
   return leg.is_refusable && (leg.answered_at == 0 || state.now < leg.answered_at + kSetupMargin);
-}
-
-// Hashed again, so that the shed calls spread over all index shards.
-double get_priority(const LegId& root) {
-  return static_cast<double>(hash_integer(root.call_id_hash) >> 11) * 0x1p-53;
 }
 
 }  // namespace
@@ -138,7 +134,8 @@ void send_reversed_leg(TrackerState& state, const Leg& leg, const Hop& hop, cons
   pb::SignalingItem item = make_peer_item(state, leg);
   *item.mutable_reversed_leg() = to_proto(reversed_id);
   for (const HopEnd& end : {hop.source, hop.destination}) {
-    if (end.is_other_node()) send_peer_item(state, end.node, item);
+    for (const AddressOwner* owner : end.remote_owners)
+      send_peer_item(state, state.get_node_id(owner->node), item);
   }
 }
 
@@ -163,7 +160,7 @@ void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb:
 }
 
 void reset_identity(TrackerState& state, Leg& leg, Timestamp call_start) {
-  set_leg_counted(state, leg, false);
+  state.admission.set_leg_counted(leg, false);
   leg.call_start = call_start;
   leg.ancestry = {leg.id};
   leg.parents.clear();
@@ -211,25 +208,13 @@ void decide_admission(TrackerState& state, Leg& leg) {
   const Leg* root = leg.ancestry.depth == 0 ? &leg : state.legs.find_leg(leg.ancestry.root);
   if (root && root->admission == Admission::kShed)
     return shed_leg(state, leg, root->refusing_node, root->refusal_reason, kNoNode);
-  if (!state.active_leg_counts.contains(leg.ancestry.root)) {
-    const bool fits = get_priority(leg.ancestry.root) < state.admission_level &&
-                      state.active_leg_counts.size() < state.call_limit;
-    if (!fits && leg.is_refusable) {
-      ++state.statistics.shed_call_count;
-      return shed_leg(state, leg, kThisNode, state.admission_reason, kNoNode);
-    }
-    ++state.statistics.admitted_call_count;
-  }
+  if (exceeds_previous_call_limit(state, leg))
+    return shed_leg(state, leg, kThisNode, "call_id_reuse", kNoNode);
+  if (const std::optional<std::string> reason =
+          state.admission.decide_refusal(leg, state.get_leg_table_use()))
+    return shed_leg(state, leg, kThisNode, *reason, kNoNode);
   leg.admission = Admission::kAdmitted;
   update_leg_count(state, leg);
-}
-
-void set_leg_counted(TrackerState& state, Leg& leg, bool is_counted) {
-  if (leg.is_counted == is_counted) return;
-  leg.is_counted = is_counted;
-  uint32_t& count = state.active_leg_counts[leg.ancestry.root];
-  count += is_counted ? 1 : -1;
-  if (count == 0) state.active_leg_counts.erase(leg.ancestry.root);
 }
 
 void update_leg_count(TrackerState& state, Leg& leg) {
@@ -237,8 +222,8 @@ void update_leg_count(TrackerState& state, Leg& leg) {
   const bool may_have_ended =
       (!leg.is_counted || state.now >= state.signaling_loss_end + kRecountDelay) &&
       std::max(leg.last_signaling_time, leg.last_media_time) < state.signaling_loss_end;
-  set_leg_counted(state, leg,
-                  leg.admission == Admission::kAdmitted && leg.is_active() && !is_idle && !may_have_ended);
+  state.admission.set_leg_counted(
+      leg, leg.admission == Admission::kAdmitted && leg.is_active() && !is_idle && !may_have_ended);
   if (leg.is_counted && leg.last_media_time != 0)
     state.legs.schedule_timer(leg, leg.last_media_time + kIdleTimeout);
 }

@@ -28,8 +28,7 @@ void record_media_activity(TrackerState& state, Leg& leg, NodeId source);
 
 // Admits or sheds `leg`, unless that is already decided.
 void decide_admission(TrackerState& state, Leg& leg);
-// Keeps TrackerState::active_leg_counts up to date.
-void set_leg_counted(TrackerState& state, Leg& leg, bool is_counted);
+// Counts `leg` toward the call limit while it causes load.
 void update_leg_count(TrackerState& state, Leg& leg);
 // Call it whenever TrackerState::now has advanced from `previous_time`.
 void recount_legs_after_loss(TrackerState& state, Timestamp previous_time);

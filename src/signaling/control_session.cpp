@@ -1,38 +1,17 @@
 #include "signaling/control_session.h"
 
+#include "signaling/address_moves.h"
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
 #include "signaling/leg_lifetime.h"
-#include "signaling/previous_calls.h"
+#include "signaling/sip_address_moves.h"
 
 namespace callcap::signaling {
 
-Leg& start_control_session(TrackerState& state, Leg& leg) {
-  const bool follows_answered_session =
-      !leg.has_sip && !leg.has_outside_controller && leg.negotiations.empty() && !leg.dialogs.empty();
-  if (is_superseded(leg, state.now) || (follows_answered_session && leg.admission == Admission::kShed))
-    return restart_leg(state, leg);
-  if (!follows_answered_session) return leg;
-  // Until the controller reports, a new call looks like a failover after early media. The session gets its
-  // own fragments and records, which the index assigns by time.
-  flush_leg(state, leg);
-  add_previous_call(state, leg);
-  leg.start = state.now;
-  leg.dialogs.clear();
-  leg.expectations.clear();
-  return leg;
-}
-
-void separate_control_session(TrackerState& state, Leg& leg, NodeId sender, Timestamp call_start) {
-  if (leg.has_sip || leg.previous_calls.empty() || leg.ended_binding_ids.empty()) return;
-  const Timestamp previous_start = leg.previous_calls.back().range.start;
-  const bool is_controller = std::ranges::any_of(leg.expectations, [&](const Expectation& expectation) {
-    return expectation.node == sender && expectation.sees_sip;
-  });
-  if (!is_controller || leg.call_start > previous_start || call_start < previous_start + kOrderingMargin)
-    return;
-  leg.ended_binding_ids.clear();
-  reset_identity(state, leg, std::min(call_start, leg.start));
+void check_unreadable_control(TrackerState& state, Leg& leg) {
+  const Timestamp start = state.now - UnreadableTraffic::kReactionTime;
+  if (state.unreadable.has_gateway_control_since(start))
+    state.open_gap(leg, OpenGap::Kind::kGatewayControl, std::min(start, leg.call_start));
 }
 
 void add_control_command(TrackerState& state, Leg& leg, const Hop& hop, std::string_view call_id) {
@@ -43,10 +22,14 @@ void add_control_command(TrackerState& state, Leg& leg, const Hop& hop, std::str
     leg.has_outside_controller = hop.source.node == kNoNode;
     state.mark_changed(leg);
   }
+  add_sip_address(state, leg, hop.source);
+  expect_owners(state, leg, hop.destination.endpoint.address, state.now);
   for (const HopEnd* end : {&hop.source, &hop.destination}) {
-    if (!end->is_other_node()) continue;
-    add_leg_peer(state, leg, end->node);
-    state.add_expectation(leg, end->node, 0, end == &hop.source);
+    for (const AddressOwner* owner : end->remote_owners) {
+      const NodeId node = state.get_node_id(owner->node);
+      add_leg_peer(state, leg, node);
+      state.add_expectation(leg, {.node = node, .sees_sip = end == &hop.source}, end->remote_owners);
+    }
   }
 }
 
@@ -55,12 +38,18 @@ Negotiation* open_control_negotiation(TrackerState& state, Leg& leg, const Hop& 
   for (Negotiation& negotiation : leg.negotiations) {
     if (negotiation.origin == origin && negotiation.tag_hash == tag_hash) return &negotiation;
   }
+  return add_control_negotiation(state, leg, hop, {.origin = origin, .tag_hash = tag_hash});
+}
+
+Negotiation* add_control_negotiation(TrackerState& state, Leg& leg, const Hop& hop, Negotiation negotiation) {
   if (leg.negotiations.size() >= kMaxDialogCount) {
     state.open_gap(leg, OpenGap::Kind::kLimitExceeded, state.now);
     return nullptr;
   }
-  return &leg.negotiations.emplace_back(
-      Negotiation{.origin = origin, .tag_hash = tag_hash, .is_control = true, .is_tapped = hop.is_tapped});
+  negotiation.is_control = true;
+  // A node that has just taken over a relay's address must not stand in for the relay's peers.
+  negotiation.is_tapped = hop.is_tapped && !hop.has_floating_local_end();
+  return &leg.negotiations.emplace_back(std::move(negotiation));
 }
 
 void commit_control_leg(TrackerState& state, Leg& leg, bool has_new_media) {

@@ -1,5 +1,8 @@
 #include "signaling/dialogs.h"
 
+#include "protocol/media_keys.h"
+#include "signaling/sip_address_moves.h"
+
 namespace callcap::signaling {
 namespace {
 
@@ -10,11 +13,26 @@ uint64_t get_origin(const Attempt& attempt) {
   return hash_values(attempt.transaction, attempt.source.address, attempt.destination);
 }
 
+bool has_record_route(const SipMessage& message) {
+  std::string_view headers = message.headers;
+  while (const std::optional<SipHeader> header = take_sip_header(headers)) {
+    if (header->has_name("record-route")) return true;
+  }
+  return false;
+}
+
 void update_hold(TrackerState& state, Leg& leg) {
-  const bool is_on_hold = std::ranges::any_of(leg.negotiations, [&](const Negotiation& negotiation) {
-    return !negotiation.is_control && negotiation.is_complete() &&
-           (negotiation.is_confirmed || leg.dialogs.empty()) && !negotiation.has_two_way_media();
-  });
+  bool is_on_hold = false;
+  bool is_silence_expected = false;
+  for (const Negotiation& negotiation : leg.negotiations) {
+    if (negotiation.is_control || !negotiation.is_complete() ||
+        !(negotiation.is_confirmed || leg.dialogs.empty()))
+      continue;
+    is_on_hold |= negotiation.is_on_hold();
+    is_silence_expected |= !negotiation.has_two_way_media() && !negotiation.has_two_way_media("image");
+  }
+  if (std::exchange(leg.is_silence_expected, is_silence_expected) != is_silence_expected)
+    state.mark_changed(leg);
   if (is_on_hold == leg.is_on_hold()) return;
   if (is_on_hold && leg.holds.size() < kMaxHoldCount) leg.holds.push_back({state.now});
   leg.holds.back().end = is_on_hold ? 0 : state.now;
@@ -70,6 +88,7 @@ class DialogUpdate {
     } else if (event_.tag_hash != 0 && !(attempt && attempt->status >= 300)) {
       apply_dialog_message();
     }
+    if (message_.method == kInfo && message_.is_request()) apply_ice_fragment();
   }
 
  private:
@@ -125,7 +144,7 @@ class DialogUpdate {
       if (negotiation) negotiation->is_confirmed |= is_success;
       apply_sdp(negotiation);
     }
-    if (is_success && leg_.answered_at == 0) mark_answered(message_.status);
+    if (is_success) apply_answer();
     if (attempt.status >= 200) return;
     if (std::exchange(attempt.status, message_.status) == 0) attempt.deadline = 0;
     if (message_.status < 200) return;
@@ -140,6 +159,18 @@ class DialogUpdate {
       return;
     leg_.final_status = message_.status;
     leg_.end_reason = message_.status == 487 ? EndReason::kCancelled : EndReason::kRejected;
+  }
+
+  void apply_answer() {
+    if (leg_.answered_at == 0) {
+      mark_answered(message_.status);
+      if (leg_.is_transit && !message_.second_via.empty() && !has_record_route(message_))
+        leg_.acknowledgement = Acknowledgement::kBypassing;
+    }
+    // The callee repeats its answer until the ACK arrives.
+    if (leg_.acknowledgement == Acknowledgement::kBypassing &&
+        state_.now > leg_.answered_at + kTransactionTimeout / 4)
+      leg_.acknowledgement = Acknowledgement::kAwaited;
   }
 
   void mark_answered(uint16_t status) {
@@ -166,10 +197,13 @@ class DialogUpdate {
     find_dialog()->is_terminated = true;
     std::erase_if(leg_.negotiations,
                   [&](const Negotiation& negotiation) { return negotiation.tag_hash == event_.tag_hash; });
+    // A leg that this node joined at its ACK has counted as ended since then.
+    if (leg_.end_reason == EndReason::kNoResponse && leg_.is_start_missed) leg_.end = 0;
     leg_.end_reason = EndReason::kBye;
     // Only the caller may end an early dialog, and other forks then go on.
-    const bool may_lack_answer =
-        event_.requester == DialogRole::kCallee || leg_.start < state_.signaling_loss_end;
+    const bool may_lack_answer = event_.requester == DialogRole::kCallee ||
+                                 leg_.start < state_.signaling_loss_end ||
+                                 (leg_.answered_at == 0 && has_address_moved(state_, leg_));
     if (leg_.answered_at == 0 && leg_.has_pending_attempt() && may_lack_answer) mark_answered(200);
     for (Attempt& attempt : leg_.attempts) start_timeout(attempt);
   }
@@ -184,7 +218,33 @@ class DialogUpdate {
     if (implies_answer && leg_.dialogs.empty() && open_dialog() && is_early) mark_answered(200);
     const Dialog* dialog = find_dialog();
     if (dialog ? dialog->is_terminated : !is_early) return;
+    if (dialog && message_.is_request() && message_.method != kPrack &&
+        std::exchange(leg_.acknowledgement, Acknowledgement::kReceived) == Acknowledgement::kTimedOut)
+      state_.mark_changed(leg_);
 
+    Negotiation* best = find_negotiation();
+    if (!best && !event_.description.media.empty())
+      best = add_negotiation({.is_confirmed = dialog != nullptr});
+    apply_sdp(best);
+  }
+
+  // The candidates of a callee can precede its answer.
+  void apply_ice_fragment() {
+    const SessionDescription fragment = parse_sdp(find_ice_fragment(message_));
+    if (fragment.media.empty()) return;
+    Negotiation* negotiation = find_negotiation();
+    for (const Attempt& attempt : leg_.attempts) {
+      if (attempt.is_pending() && attempt.source_host == hop_.source.host &&
+          attempt.destination_host == hop_.destination.host)
+        negotiation = find_fork(get_origin(attempt));
+    }
+    if (negotiation &&
+        (!negotiation->add_candidates(event_.requester, fragment.media) || fragment.exceeds_limit))
+      state_.open_gap(leg_, OpenGap::Kind::kLimitExceeded, state_.now);
+  }
+
+  // Returns the negotiation of the dialog on the most similar hop, or null.
+  Negotiation* find_negotiation() {
     Negotiation* best = nullptr;
     int best_score = 0;
     for (Negotiation& negotiation : leg_.negotiations) {
@@ -193,9 +253,7 @@ class DialogUpdate {
       if (score > best_score) best = &negotiation;
       best_score = std::max(best_score, score);
     }
-    if (!best && !event_.description.media.empty())
-      best = add_negotiation({.is_confirmed = dialog != nullptr});
-    apply_sdp(best);
+    return best;
   }
 
   // Each fork starts from the offer in the INVITE.
@@ -207,8 +265,12 @@ class DialogUpdate {
       if (negotiation.tag_hash == event_.tag_hash) return &negotiation;
       if (!first) first = &negotiation;
     }
-    if (first)
-      fork.parties[0] = {.media = first->parties[0].media, .offered_media = first->parties[0].offered_media};
+    if (first) {
+      const Negotiation::Party& caller = first->parties[0];
+      fork.parties[0] = {.media = caller.media,
+                         .offered_media = caller.offered_media,
+                         .ice_fragments = caller.ice_fragments};
+    }
     return add_negotiation(std::move(fork));
   }
 
@@ -239,19 +301,17 @@ uint64_t get_transaction(const TrackerState& state, const SipMessage& message) {
   return state.make_key(find_sip_parameter(message.top_via, "branch"), message.sequence_number);
 }
 
-bool starts_new_call(const TrackerState& state, const Leg& leg, const SipMessage& message) {
-  if (!message.is_initial_invite() || leg.answered_at == 0) return false;
-  const bool is_setup_over = leg.end != 0 || state.now > leg.answered_at + kTransactionTimeout;
-  return is_setup_over &&
-         std::ranges::count(leg.attempts, get_transaction(state, message), &Attempt::transaction) == 0;
-}
-
 void update_dialogs(TrackerState& state, Leg& leg, const SipEvent& event) {
+  leg.has_srtp_keys |= !find_srtp_keys(event.message.body).empty();
   DialogUpdate(state, leg, event).apply_message();
   update_end(state, leg);
 }
 
 void expire_attempts(TrackerState& state, Leg& leg) {
+  if (leg.get_ack_deadline() <= state.now) {
+    leg.acknowledgement = Acknowledgement::kTimedOut;
+    state.mark_changed(leg);
+  }
   for (Attempt& attempt : leg.attempts) {
     if (attempt.deadline == 0 || attempt.deadline > state.now) continue;
     end_attempt(state, leg, attempt);

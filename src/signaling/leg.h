@@ -1,7 +1,10 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
+#include "signaling/leg_limits.h"
 #include "signaling/negotiation.h"
 
 namespace callcap::signaling {
@@ -40,14 +43,55 @@ struct Dialog {
   void serialize(auto& archive) { archive(tag_hash, is_terminated); }
 };
 
-// An open binding that this node derived.
-struct DerivedBinding {
-  uint64_t address_hash = 0;
-  uint64_t id = 0;
-  NodeId destination = kThisNode;  // The owner of the address.
+// A node that was given a binding.
+struct Delivery {
+  NodeId node = kThisNode;
   bool has_watermarks = false;
 
-  void serialize(auto& archive) { archive(address_hash, id, destination, has_watermarks); }
+  void serialize(auto& archive) { archive(node, has_watermarks); }
+};
+
+// Binding::media_type and Binding::rtp_maps, which are equal in most bindings of a leg.
+struct MediaFormat {
+  std::string media_type;
+  std::string rtp_maps;
+
+  bool operator==(const MediaFormat&) const = default;
+  void serialize(auto& archive) { archive(media_type, rtp_maps); }
+};
+
+// The fields of a Binding that are equal on all nodes, with the addresses of the SDP. A proxy holds eight for
+// each call, so it has neither pointers nor padding.
+struct SdpBinding {
+  uint64_t id = 0;
+  Endpoint local;
+  Endpoint local_rtcp;
+  Endpoint peer;
+  Endpoint peer_rtcp;
+  IpAddress signaling_address;
+  TimeRange range;
+  Timestamp answer_time = 0;
+  uint16_t format_index = 0;  // In Leg::media_formats.
+  bool is_relay_port = false;
+  bool is_originated = false;
+  bool is_start_missed = false;
+  DialogRole peer_role = DialogRole::kCaller;
+  bool is_encrypted = false;
+  bool is_tcp = false;
+};
+
+// A binding that this node derived, whether or not a node owns its address.
+struct DerivedBinding {
+  uint64_t address_hash = 0;
+  SdpBinding binding;
+  bool is_control = false;
+  bool is_local_by_default = false;   // This node stands in for the owner of an address that has none.
+  bool is_announced_locally = false;  // This node sent the address in SDP, or saw it in relay control.
+  absl::InlinedVector<Delivery, 2> deliveries;
+
+  void serialize(auto& archive) {
+    archive(address_hash, binding, is_control, is_local_by_default, is_announced_locally, deliveries);
+  }
 };
 
 // Another node that knows the leg.
@@ -64,8 +108,12 @@ struct Expectation {
   uint32_t binding_key = 0;
   bool sees_sip = false;
   Timestamp unpublished_time = 0;  // 0 once it is published.
+  std::vector<NodeId> alternatives;
+  Timestamp start = 0;  // The initial `unpublished_time`.
 
-  void serialize(auto& archive) { archive(node, binding_key, sees_sip, unpublished_time); }
+  void serialize(auto& archive) {
+    archive(node, binding_key, sees_sip, unpublished_time, alternatives, start);
+  }
 };
 
 // A gap that lasts from `start` to the end of the leg.
@@ -77,7 +125,12 @@ struct OpenGap {
     kChildShed,
     kUnreadableSdp,
     kUnknownAddress,
-    kEncryptedAttempt
+    kReleasedAddress,
+    kUnsupportedTransport,
+    kMulticast,
+    kExpiredTransaction,
+    kEncryptedAttempt,
+    kGatewayControl
   };
 
   Kind kind = Kind::kLimitExceeded;
@@ -86,8 +139,8 @@ struct OpenGap {
   void serialize(auto& archive) { archive(kind, start); }
 };
 
-// The entry of a leg in TrackerState::legs_by_link_key.
-struct LinkKeyEntry {
+// The entry of a leg in a LegIndex.
+struct IndexEntry {
   uint64_t key = 0;
   uint32_t index = 0;  // Among the legs with that key.
 
@@ -108,68 +161,203 @@ struct PreviousCall {
   TimeRange range;  // From its Leg::start to the first message of the next call.
   // The hashes of its callee tags, its INVITE transactions and its late control transactions.
   std::vector<uint64_t> keys;
+  bool is_merged = false;  // It stands for several shed calls, and has the keys of only the last.
 
-  void serialize(auto& archive) { archive(identity, range, keys); }
+  void serialize(auto& archive) { archive(identity, range, keys, is_merged); }
+};
+
+// In order of precedence.
+enum class LinkRule : uint8_t {
+  kCallId,
+  kCallIdSuffix,
+  kParentHeader,
+  kRelaySession,
+  kIcid,
+  kSessionId,
+  kCiscoGuid,
+  kPrefixedFromTag,
+  kFromTag,
+  kMediaAddress,
+  kForwardedOffer,
+  kNumber,
+};
+
+// The legs that `rule` matched, if it proved none to be the parent.
+struct ParentCandidates {
+  LinkRule rule = LinkRule::kCallId;
+  std::vector<LegId> legs;
+
+  void serialize(auto& archive) { archive(rule, legs); }
+};
+
+// A message that its receiver may forward on another leg.
+struct ReceivedMessage {
+  uint64_t message_hash = 0;  // Of the receiver, the tags, the CSeq and the status.
+  uint64_t route_hash = 0;    // Of the client and server of its transaction.
+  Timestamp time = 0;
+
+  void serialize(auto& archive) { archive(message_hash, route_hash, time); }
 };
 
 enum class Admission : uint8_t { kUndecided, kAdmitted, kShed };
+// Of the answer. A later request in the dialog counts as an ACK.
+enum class Acknowledgement : uint8_t {
+  kAwaited,
+  kReceived,
+  kTimedOut,
+  kBypassing,  // This node is a proxy that is not in the route of the dialog.
+};
 enum class EndReason : uint8_t { kBye, kCancelled, kRejected, kNoResponse, kRelayDelete };
 
-// What one node knows of a leg, from its own packets or from other nodes. Times are 0 until they are known.
-struct Leg {
-  LegId id;
+// The names of a leg. Set by its first SIP or control message, and by initial INVITEs.
+struct LegParties {
   std::string call_id;
   std::string from_tag;
   std::string from_number;
   std::string to_number;
+  std::vector<std::string> other_from_numbers;  // Asserted identities.
+  std::vector<std::string> other_to_numbers;    // From Request-URIs.
 
-  Timestamp call_start = 0;
-  Timestamp start = 0;  // Of the first SIP or control message on this node.
+  void serialize(auto& archive) {
+    archive(call_id, from_tag, from_number, to_number, other_from_numbers, other_to_numbers);
+  }
+};
+
+// The SIP state of a leg, which dialogs.h maintains. Without SIP, control_session.h derives it.
+struct LegDialogs {
   Timestamp answered_at = 0;
   Timestamp end = 0;
-  Timestamp last_signaling_time = 0;
-  Timestamp last_media_time = 0;
-  Timestamp relay_allocation_time = 0;  // Of the latest address from a control session. 0 after its deletion.
+  Timestamp last_sdp_time = 0;
   EndReason end_reason = EndReason::kNoResponse;
   uint16_t final_status = 0;
-  bool has_sip = false;
-  bool has_outside_controller = false;  // No other node reports the leg of this control session.
-  bool is_entry = false;                // Its SIP did not come from another node.
-  bool is_originated = false;
-  bool is_transit = false;
-  bool is_start_missed = false;
+  Acknowledgement acknowledgement = Acknowledgement::kAwaited;
+  bool is_silence_expected = false;  // Neither audio nor a fax is negotiated in both directions.
+  bool has_srtp_keys = false;
   std::vector<Attempt> attempts;
   std::vector<Dialog> dialogs;
   std::vector<Negotiation> negotiations;
   std::vector<TimeRange> holds;  // The last has an end of 0 during a hold.
 
-  std::vector<PreviousCall> previous_calls;  // TrackerState::save_tables serializes them separately.
+  void serialize(auto& archive) {
+    archive(answered_at, end, last_sdp_time, end_reason, final_status, acknowledgement, is_silence_expected,
+            has_srtp_keys, attempts, dialogs, negotiations, holds);
+  }
+};
 
+// The state of relay and gateway control, which control_session.h and relay_session.h maintain.
+struct LegControl {
+  Timestamp relay_allocation_time = 0;  // Of the latest address from a control session. 0 after its deletion.
+  Timestamp relay_sdp_time = 0;         // Of the latest relay command with SDP.
+  bool has_relay_session = false;  // From an offer or answer command until the deletion of its last fork.
+  bool has_outside_controller = false;  // No other node reports the leg of this control session.
+  std::vector<std::string> published_relay_flags;
+  std::vector<uint64_t> relay_address_keys;  // The link keys of the addresses that its session allocated.
+
+  void serialize(auto& archive) {
+    archive(relay_allocation_time, relay_sdp_time, has_relay_session, has_outside_controller,
+            published_relay_flags, relay_address_keys);
+  }
+};
+
+// What can link a leg to others. linking.h and late_linking.h maintain it.
+struct LegLinkEvidence {
+  ParentCandidates parent_candidates;
+  ReceivedMessage last_received;
+  uint64_t sdp_origin_hash = 0;     // Of the "o=" line in the latest received initial INVITE.
+  bool has_constant_media = false;  // Another call has had the same pair of media addresses at the same time.
+  bool has_shared_tags = false;     // Another leg has had both tags of one of its dialogs.
+
+  void serialize(auto& archive) {
+    archive(parent_candidates, last_received, sdp_origin_hash, has_constant_media, has_shared_tags);
+  }
+};
+
+// The call of a leg and its admission, which call_identity.h maintains.
+struct LegMembership {
+  Timestamp call_start = 0;
   Ancestry ancestry;
   std::vector<LegId> parents;  // At most one. Like `children`, only links that this node made.
   std::vector<LegId> children;
-  std::vector<LinkKeyEntry> link_keys;
   std::vector<LegPeer> peers;
-
   Admission admission = Admission::kUndecided;
   bool is_refusable = true;  // The leg began during the setup of its call.
   bool is_counted = false;   // It counts as an active leg of its root.
   NodeId refusing_node = kNoNode;
   std::string refusal_reason;
 
-  std::vector<DerivedBinding> derived_bindings;
+  void serialize(auto& archive) {
+    archive(call_start, ancestry, parents, children, peers, admission, is_refusable, is_counted,
+            refusing_node, refusal_reason);
+  }
+};
+
+// Maintained by bindings.h and binding_delivery.h.
+struct LegBindings {
+  std::vector<DerivedBinding> derived_bindings;  // The open ones.
+  std::vector<DerivedBinding> ended_bindings;
+  std::vector<MediaFormat> media_formats;
   std::vector<Binding> local_bindings;  // The open ones on this node's addresses, from any sender.
   std::vector<uint64_t> ended_binding_ids;
-
-  std::vector<Expectation> expectations;
   std::vector<NodeId> media_nodes;
+  bool has_direct_media = false;
+
+  void serialize(auto& archive) {
+    archive(derived_bindings, ended_bindings, media_formats, local_bindings, ended_binding_ids, media_nodes,
+            has_direct_media);
+  }
+};
+
+// What leg_records.h publishes besides the state of a leg, and when.
+struct LegPublication {
+  std::vector<Expectation> expectations;
   std::vector<OpenGap> gaps;
-  std::vector<std::string> published_relay_flags;
   Timestamp unpublished_change_time = 0;
   Timestamp publication_deadline = 0;  // Also the deadline of the admission decision.
+
+  void serialize(auto& archive) {
+    archive(expectations, gaps, unpublished_change_time, publication_deadline);
+  }
+};
+
+// The entries of a leg in the indexes and queues of LegTable.
+struct LegTableEntries {
+  std::vector<IndexEntry> link_keys;
+  std::vector<IndexEntry> aliases;
+  Timestamp eviction_time = 0;  // See LegTable::set_evictable. 0 unless it is evictable.
   Timestamp timer = 0;
 
+  void serialize(auto& archive) { archive(link_keys, aliases, eviction_time, timer); }
+};
+
+// What one node knows of a leg, from its own packets or from other nodes. Times are 0 until they are known.
+struct Leg : LegParties,
+             LegDialogs,
+             LegControl,
+             LegLinkEvidence,
+             LegMembership,
+             LegBindings,
+             LegPublication,
+             LegTableEntries {
+  LegId id;
+  Timestamp start = 0;  // Of the first SIP or control message on this node.
+  Timestamp last_signaling_time = 0;
+  Timestamp last_media_time = 0;
+  bool has_sip = false;
+  bool is_entry = false;  // Its SIP did not come from another node.
+  bool is_originated = false;
+  bool is_transit = false;
+  bool is_start_missed = false;
+  bool is_setup_divided = false;                    // See report_divided_setup.
+  absl::InlinedVector<IpAddress, 3> sip_addresses;  // See add_sip_address. Only those of nodes.
+  std::vector<PreviousCall> previous_calls;
+
   bool has_pending_attempt() const { return std::ranges::any_of(attempts, &Attempt::is_pending); }
+  // kMaxTimestamp unless an answer awaits its ACK.
+  Timestamp get_ack_deadline() const {
+    return has_sip && answered_at != 0 && end == 0 && acknowledgement == Acknowledgement::kAwaited
+               ? answered_at + kTransactionTimeout
+               : kMaxTimestamp;
+  }
   bool is_on_hold() const { return !holds.empty() && holds.back().end == 0; }
   bool is_active() const { return has_sip ? end == 0 : !local_bindings.empty() || !negotiations.empty(); }
   LegIdentity get_identity() const { return {id, ancestry.root, admission == Admission::kShed, call_start}; }
@@ -181,13 +369,12 @@ struct Leg {
   }
 
   void serialize(auto& archive) {
-    archive(id, call_id, from_tag, from_number, to_number, call_start, start, answered_at, end,
-            last_signaling_time, last_media_time, relay_allocation_time, end_reason, final_status, has_sip,
-            has_outside_controller, is_entry, is_originated, is_transit, is_start_missed, attempts, dialogs,
-            negotiations, holds, ancestry, parents, children, link_keys, peers, admission, is_refusable,
-            is_counted, refusing_node, refusal_reason, derived_bindings, local_bindings, ended_binding_ids,
-            expectations, media_nodes, gaps, published_relay_flags, unpublished_change_time,
-            publication_deadline, timer);
+    archive(static_cast<LegParties&>(*this), static_cast<LegDialogs&>(*this), static_cast<LegControl&>(*this),
+            static_cast<LegLinkEvidence&>(*this), static_cast<LegMembership&>(*this),
+            static_cast<LegBindings&>(*this), static_cast<LegPublication&>(*this),
+            static_cast<LegTableEntries&>(*this), id, start, last_signaling_time, last_media_time, has_sip,
+            is_entry, is_originated, is_transit, is_start_missed, is_setup_divided, sip_addresses,
+            previous_calls);
   }
 };
 

@@ -1,11 +1,12 @@
 #include "signaling/leg_lifetime.h"
 
+#include "signaling/binding_delivery.h"
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
 #include "signaling/dialogs.h"
+#include "signaling/late_linking.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
-#include "signaling/previous_calls.h"
 
 namespace callcap::signaling {
 namespace {
@@ -15,32 +16,34 @@ constexpr Duration kMaxTimerInterval = kMinute;
 
 bool is_unanswered(const Leg& leg) { return leg.has_sip && leg.dialogs.empty(); }
 
-Timestamp get_expiry_time(const Leg& leg) {
+Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
   if (!leg.is_active() && leg.local_bindings.empty()) return leg.last_signaling_time + kEndedLegTimeout;
+  // A loss of signaling may have hidden the answer.
+  Duration unanswered_timeout =
+      leg.start < state.signaling_loss_end ? kAnsweredLegTimeout : kUnansweredLegTimeout;
+  if (state.get_leg_table_use().get_utilization() > 0.5) unanswered_timeout = kMinUnansweredLegTimeout;
   return std::max(leg.last_signaling_time, leg.last_media_time) +
-         (is_unanswered(leg) ? kUnansweredLegTimeout : kAnsweredLegTimeout);
-}
-
-void remove_leg(TrackerState& state, Leg& leg, bool has_ended) {
-  if (has_ended) {
-    leg.negotiations.clear();
-    update_bindings(state, leg);
-  }
-  flush_leg(state, leg);
-  abandon_bindings(state, leg);
-  remove_link_keys(state, leg);
-  set_leg_counted(state, leg, false);
-  state.legs.erase_leg(leg.id);
+         (is_unanswered(leg) ? unanswered_timeout : kAnsweredLegTimeout);
 }
 
 }  // namespace
 
 void commit_leg(TrackerState& state, Leg& leg) {
-  // Its BYE has yet to be forwarded, which can link it.
-  if (!leg.is_active() && !may_lack_link(state, leg)) remove_link_keys(state, leg);
+  retry_link(state, leg);
+  const Timestamp link_expiry_time = get_link_expiry_time(state, leg);
+  if (link_expiry_time <= state.now) state.legs.get_link_index().remove_leg(leg);
   update_leg_count(state, leg);
+  // The bindings of a shed call keep its media out of other calls.
+  const auto has_both_addresses = [](const Binding& binding) {
+    return binding.local.port != 0 && binding.peer.port != 0;
+  };
+  state.legs.set_evictable(
+      leg, leg.admission == Admission::kShed && std::ranges::none_of(leg.local_bindings, has_both_addresses),
+      state.now);
 
-  Timestamp time = std::min(get_expiry_time(leg), state.now + kMaxTimerInterval);
+  Timestamp time =
+      std::min({get_expiry_time(state, leg), leg.get_ack_deadline(), state.now + kMaxTimerInterval});
+  if (!leg.link_keys.empty()) time = std::min(time, link_expiry_time);
   if (leg.publication_deadline != 0) time = std::min(time, leg.publication_deadline);
   for (const Attempt& attempt : leg.attempts) {
     if (attempt.deadline != 0) time = std::min(time, attempt.deadline);
@@ -53,35 +56,42 @@ void flush_leg(TrackerState& state, Leg& leg) {
   publish_leg(state, leg);
 }
 
-bool is_superseded(const Leg& leg, Timestamp call_start) {
-  return !leg.has_sip && !leg.is_active() && !leg.ended_binding_ids.empty() &&
-         leg.last_signaling_time < call_start;
+void remove_leg(TrackerState& state, Leg& leg, bool has_ended) {
+  if (has_ended) {
+    leg.negotiations.clear();
+    update_bindings(state, leg);
+  }
+  flush_leg(state, leg);
+  abandon_bindings(state, leg);
+  state.admission.set_leg_counted(leg, false);
+  state.legs.erase_leg(leg.id);
 }
 
-Leg& restart_leg(TrackerState& state, Leg& leg) {
-  const LegId id = leg.id;
-  add_previous_call(state, leg);
-  std::vector<PreviousCall> previous_calls = std::move(leg.previous_calls);
-  remove_leg(state, leg, true);
-  Leg& next = *state.open_leg(id);
-  next.previous_calls = std::move(previous_calls);
-  return next;
+void evict_shed_legs(TrackerState& state) {
+  state.admission.expire_evicted_legs(state.now);
+  while (state.legs.size() >= state.options.max_leg_count * 63 / 64) {
+    Leg* leg = state.legs.find_evictable_leg();
+    if (!leg) return;
+    state.admission.add_evicted_leg(*leg, state.now);
+    remove_leg(state, *leg, false);
+  }
 }
 
 void run_leg_timers(TrackerState& state, Timestamp time) {
   const Timestamp previous_time = state.now;
   while (Leg* leg = state.legs.take_expired_timer(time)) {
     state.now = std::max(state.now, std::exchange(leg->timer, 0));
-    const size_t negotiation_count = leg->negotiations.size();
     expire_attempts(state, *leg);
-    if (get_expiry_time(*leg) <= state.now) {
+    if (get_expiry_time(state, *leg) <= state.now) {
+      // The first record of the refusal is lost if a full capture log discards its file.
+      if (leg->admission == Admission::kShed && leg->refusing_node == kThisNode)
+        leg->unpublished_change_time = std::max(leg->start, leg->call_start);
       remove_leg(state, *leg, is_unanswered(*leg) && leg->start >= state.signaling_loss_end);
       continue;
     }
     const bool is_publication_due = leg->publication_deadline != 0 && leg->publication_deadline <= state.now;
     if (is_publication_due) flush_leg(state, *leg);
-    // The periodic timer applies changes of the topology.
-    if (!is_publication_due || leg->negotiations.size() != negotiation_count) update_bindings(state, *leg);
+    update_bindings(state, *leg);
     commit_leg(state, *leg);
   }
   state.now = std::max(state.now, time);

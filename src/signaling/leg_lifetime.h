@@ -10,12 +10,11 @@ void commit_leg(TrackerState& state, Leg& leg);
 // Decides the admission of `leg` and publishes what is delayed.
 void flush_leg(TrackerState& state, Leg& leg);
 
-// True if this node knows `leg` without its SIP, and it ended before a call with its id began at
-// `call_start`.
-bool is_superseded(const Leg& leg, Timestamp call_start);
+// Publishes and erases `leg`. Other nodes keep its bindings unless it `has_ended`.
+void remove_leg(TrackerState& state, Leg& leg, bool has_ended);
 
-// Replaces `leg`, which becomes invalid, with an empty one for another call that has the same id.
-Leg& restart_leg(TrackerState& state, Leg& leg);
+// Removes the oldest shed legs while the table is nearly full. Call it before each input.
+void evict_shed_legs(TrackerState& state);
 
 // Handles the timers that expired by `time`, each at its own time.
 void run_leg_timers(TrackerState& state, Timestamp time);

@@ -4,7 +4,9 @@
 #include <google/protobuf/stubs/common.h>
 
 #include "records/conversions.h"
+#include "records/gap_reason.h"
 #include "records/links.h"
+#include "records/receipts.h"
 
 namespace callcap::signaling {
 namespace {
@@ -25,11 +27,14 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   record.set_end(leg.end);
   if (leg.end != 0) record.set_end_reason(get_end_reason_name(leg.end_reason));
   if (leg.end != 0 || leg.answered_at != 0) record.set_final_status(leg.final_status);
-  // A fax has no audio, but its silence still ends the call.
-  const auto is_fax = [](const Negotiation& negotiation) {
-    return !negotiation.is_control && negotiation.has_two_way_media("image");
-  };
-  record.set_is_on_hold(leg.is_on_hold() && std::ranges::none_of(leg.negotiations, is_fax));
+  record.set_is_on_hold(leg.is_silence_expected);
+  record.set_has_srtp_keys(leg.has_srtp_keys);
+  record.set_last_sdp_time(leg.last_sdp_time);
+  for (const std::string& number : leg.other_from_numbers)
+    record.add_other_from_numbers(escape_invalid_utf8(number));
+  for (const std::string& number : leg.other_to_numbers)
+    record.add_other_to_numbers(escape_invalid_utf8(number));
+  record.set_is_unacknowledged(leg.acknowledgement == Acknowledgement::kTimedOut);
   record.set_is_transit(leg.is_transit);
   record.set_is_start_missed(leg.is_start_missed);
   record.set_is_originated(leg.is_originated);
@@ -42,10 +47,13 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
     if (attempt.status >= 200) entry.set_final_status(attempt.status);
   }
   for (const TimeRange& hold : leg.holds) *record.add_holds() = to_proto(hold);
+  record.set_has_direct_media(leg.has_direct_media);
   for (const NodeId node : leg.media_nodes) record.add_media_nodes(state.node_names[node]);
 }
 
 void publish_refusal(TrackerState& state, const Leg& leg, Timestamp time) {
+  // The index takes the time of a refusal for the start of its leg, however late a peer delivered it.
+  if (leg.id == leg.ancestry.root) time = std::min(time, leg.call_start + kTransactionTimeout);
   pb::Record& record = state.add_record(leg.id, time);
   record.set_node(state.node_names[leg.refusing_node]);
   pb::ShedRecord& shed = *record.mutable_shed();
@@ -59,54 +67,102 @@ void publish_expectations(TrackerState& state, Leg& leg) {
   for (Expectation& expectation : leg.expectations) {
     const Timestamp time = std::exchange(expectation.unpublished_time, 0);
     if (time == 0 || leg.admission == Admission::kShed) continue;
-    pb::Record& record = state.add_record(leg.id, time);
+    // The time of a record selects the use of its LegId, and a move can follow the end of this one.
+    pb::Record& record =
+        state.add_record(leg.id, expectation.sees_sip ? std::min(time, leg.last_signaling_time) : time);
     if (expectation.node == kThisNode) {
-      record.mutable_receipt()->set_binding_key(expectation.binding_key);
+      set_receipt(record, expectation.binding_key);
       continue;
     }
     pb::ExpectationRecord& fact = *record.mutable_expectation();
     fact.set_expected_node(state.node_names[expectation.node]);
     fact.mutable_range()->set_start(time);
     fact.set_binding_key(expectation.binding_key);
+    for (const NodeId node : expectation.alternatives) fact.add_alternative_nodes(state.node_names[node]);
     fact.set_sees_sip(expectation.sees_sip);
-    if (expectation.sees_sip && !leg.has_sip) fact.set_call_id(escape_invalid_utf8(leg.call_id));
+    if (!expectation.sees_sip || leg.has_sip) continue;
+    fact.set_call_id(escape_invalid_utf8(leg.call_id));
+    fact.set_lacks_offer(leg.is_start_missed && state.signaling_loss_end + kEndedLegTimeout < leg.start);
+    if (leg.is_start_missed && !fact.lacks_offer()) fact.set_lacks_offer_since(state.signaling_loss_end);
   }
 }
 
-void publish_open_gap(TrackerState& state, const Leg& leg, const OpenGap& gap) {
-  const TimeRange range = {gap.start, leg.end == 0 ? state.now : leg.end + kTransactionTimeout};
+pb::GapRecord& add_gap_record(TrackerState& state, const Leg& leg, const TimeRange& range,
+                              std::string_view reason, std::string_view message) {
+  pb::GapRecord& gap = *state.add_record(leg.id, std::max(leg.start, range.start)).mutable_gap();
+  *gap.mutable_range() = to_proto(range);
+  gap.set_reason(std::string(reason));
+  gap.set_message(std::string(message));
+  return gap;
+}
+
+struct GapDescription {
+  GapReason reason;
+  const char* message;
+  bool affects_all_nodes = false;
+};
+
+GapDescription describe_gap(OpenGap::Kind kind) {
+  switch (kind) {
+    case OpenGap::Kind::kEncryptedIncomingHop:
+      return {GapReason::kEncrypted,
+              "the SIP from the caller's side uses TLS or compression and has no HEP copy"};
+    case OpenGap::Kind::kEncryptedOutgoingHop:
+      return {GapReason::kEncrypted,
+              "the SIP to the callee's side uses TLS or compression and has no HEP copy"};
+    case OpenGap::Kind::kEncryptedAttempt:
+      return {GapReason::kEncrypted, "an attempt to reach the callee uses TLS and has no HEP copy"};
+    case OpenGap::Kind::kGatewayControl:
+      return {GapReason::kUndecodedTraffic, "H.248 messages during the setup may control this call", true};
+    case OpenGap::Kind::kLimitExceeded:
+      return {GapReason::kLimitExceeded, "the leg has too many attempts, dialogs or media addresses", true};
+    case OpenGap::Kind::kExpiredTransaction:
+      return {GapReason::kLimitExceeded, "too many control commands await a reply"};
+    case OpenGap::Kind::kUnreadableSdp:
+      return {GapReason::kUnreadableSdp,
+              "an SDP body is truncated, compressed or has a host name for its address, which may hide media",
+              true};
+    case OpenGap::Kind::kUnknownAddress:
+      return {GapReason::kUnknownAddress,
+              "a node announces a media address that no node owns: set its advertised-address or interface "
+              "option",
+              true};
+    case OpenGap::Kind::kReleasedAddress:
+      return {GapReason::kUnknownAddress, "a media address left its node, and no running sniffer reports it",
+              true};
+    case OpenGap::Kind::kMulticast:
+      return {GapReason::kUnknownAddress,
+              "the media address is a multicast group, which any node and call may use", true};
+    case OpenGap::Kind::kUnsupportedTransport:
+      return {GapReason::kUnsupportedTransport,
+              "a media section uses TLS, SCTP, or a protocol over TCP other than RTP, MRCPv2 and MSRP"};
+    case OpenGap::Kind::kChildShed:
+      return {GapReason::kShed, "a leg that joined the established call was shed", true};
+  }
+  __builtin_unreachable();
+}
+
+// True if the hop that seemed to be encrypted has appeared in plain text.
+bool is_disproved(const Leg& leg, OpenGap::Kind kind) {
+  if (kind == OpenGap::Kind::kEncryptedIncomingHop)
+    return std::ranges::count(leg.attempts, kThisNode, &Attempt::destination_host) != 0 ||
+           !leg.parents.empty();
   // After a failed attempt in plain text, the one that is answered may use TLS.
   const auto explains_outcome = [&](const Attempt& attempt) {
     return attempt.source_host == kThisNode && (leg.answered_at == 0 || attempt.status / 100 == 2);
   };
-  switch (gap.kind) {
-    case OpenGap::Kind::kEncryptedIncomingHop:
-      if (std::ranges::count(leg.attempts, kThisNode, &Attempt::destination_host) != 0 ||
-          !leg.parents.empty())
-        return;
-      return publish_gap(state, leg, range, "encrypted",
-                         "the SIP from the caller's side uses TLS and has no HEP copy");
-    case OpenGap::Kind::kEncryptedOutgoingHop:
-      if (std::ranges::any_of(leg.attempts, explains_outcome) || !leg.children.empty()) return;
-      return publish_gap(state, leg, range, "encrypted",
-                         "the SIP to the callee's side uses TLS and has no HEP copy");
-    case OpenGap::Kind::kEncryptedAttempt:
-      return publish_gap(state, leg, range, "encrypted",
-                         "an attempt to reach the callee uses TLS and has no HEP copy");
-    case OpenGap::Kind::kLimitExceeded:
-      return publish_gap(state, leg, range, "limit_exceeded",
-                         "the leg has too many attempts, dialogs or media addresses");
-    case OpenGap::Kind::kUnreadableSdp:
-      return publish_gap(
-          state, leg, range, "unreadable_sdp",
-          "an SDP body is compressed or has a host name for its address, which may hide media");
-    case OpenGap::Kind::kUnknownAddress:
-      return publish_gap(state, leg, range, "unknown_address",
-                         "a node announces a media address that no node owns: set its advertised-address or "
-                         "interface option");
-    case OpenGap::Kind::kChildShed:
-      return publish_gap(state, leg, range, "shed", "a leg that joined the established call was shed");
-  }
+  return kind == OpenGap::Kind::kEncryptedOutgoingHop &&
+         (std::ranges::any_of(leg.attempts, explains_outcome) || !leg.children.empty());
+}
+
+void publish_open_gap(TrackerState& state, const Leg& leg, const OpenGap& gap) {
+  if (is_disproved(leg, gap.kind)) return;
+  const TimeRange range = {gap.start, leg.end == 0 ? state.now : leg.end + kTransactionTimeout};
+  const GapDescription description = describe_gap(gap.kind);
+  pb::GapRecord& record =
+      add_gap_record(state, leg, range, get_gap_reason_name(description.reason), description.message);
+  record.set_affects_all_nodes(description.affects_all_nodes);
+  record.set_is_open(leg.end == 0);
 }
 
 }  // namespace
@@ -166,10 +222,7 @@ void publish_reversed_id(TrackerState& state, const Leg& leg, const LegId& rever
 void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, std::string_view reason,
                  std::string_view message, std::optional<LegId> holder) {
   if (leg.admission == Admission::kShed) return;
-  pb::GapRecord& gap = *state.add_record(leg.id, std::max(leg.start, range.start)).mutable_gap();
-  *gap.mutable_range() = to_proto(range);
-  gap.set_reason(std::string(reason));
-  gap.set_message(std::string(message));
+  pb::GapRecord& gap = add_gap_record(state, leg, range, reason, message);
   if (holder) *gap.mutable_holder() = to_proto(*holder);
 }
 

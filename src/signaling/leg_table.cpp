@@ -11,29 +11,27 @@ Leg* LegTable::find_leg(const LegId& id) const {
   return entry == legs_.end() ? nullptr : entry->second.get();
 }
 
-Leg* LegTable::find_only_leg(uint64_t call_id_hash) const {
-  const auto use = call_id_uses_.find(call_id_hash);
-  if (use == call_id_uses_.end() || use->second.leg_count != 1) return nullptr;
-  return find_leg({call_id_hash, use->second.tag_hash_sum});
-}
-
 Leg& LegTable::insert_leg(Leg leg) {
+  alias_index_.prefetch_key(leg.id.call_id_hash);
   std::unique_ptr<Leg>& entry = legs_[leg.id];
   if (entry) return *entry;
   if (leg.timer != 0) add_timer(leg.timer, leg.id);
-  CallIdUse& use = call_id_uses_[leg.id.call_id_hash];
-  ++use.leg_count;
-  use.tag_hash_sum += leg.id.tag_hash;
+  if (leg.eviction_time != 0) evictable_legs_.emplace(leg.eviction_time, leg.id);
   entry = std::make_unique<Leg>(std::move(leg));
+  link_index_.add_leg(*entry);
+  alias_index_.add_leg(*entry);
+  entry->aliases.reserve(2);
+  alias_index_.add_key(*entry, entry->id.call_id_hash);
   return *entry;
 }
 
 void LegTable::erase_leg(LegId id) {
-  call_id_uses_.prefetch(id.call_id_hash);
-  legs_.erase(id);
-  const auto use = call_id_uses_.find(id.call_id_hash);
-  use->second.tag_hash_sum -= id.tag_hash;
-  if (--use->second.leg_count == 0) call_id_uses_.erase(use);
+  alias_index_.prefetch_key(id.call_id_hash);
+  const auto entry = legs_.find(id);
+  link_index_.remove_leg(*entry->second);
+  alias_index_.remove_leg(*entry->second);
+  set_evictable(*entry->second, false, 0);
+  legs_.erase(entry);
 }
 
 std::vector<Leg*> LegTable::list_legs() const {
@@ -44,6 +42,19 @@ std::vector<Leg*> LegTable::list_legs() const {
   std::vector<Leg*> legs;
   for (const auto& [id, leg] : entries) legs.push_back(leg);
   return legs;
+}
+
+void LegTable::set_evictable(Leg& leg, bool is_evictable, Timestamp now) {
+  if (is_evictable == (leg.eviction_time != 0)) return;
+  if (is_evictable) {
+    evictable_legs_.emplace(leg.eviction_time = now, leg.id);
+  } else {
+    evictable_legs_.erase({std::exchange(leg.eviction_time, 0), leg.id});
+  }
+}
+
+Leg* LegTable::find_evictable_leg() const {
+  return evictable_legs_.empty() ? nullptr : find_leg(evictable_legs_.begin()->second);
 }
 
 void LegTable::schedule_timer(Leg& leg, Timestamp time) {

@@ -1,24 +1,37 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
 #include <memory>
 
-#include "signaling/leg.h"
+#include "signaling/leg_index.h"
+#include "signaling/leg_limits.h"
 
 namespace callcap::signaling {
 
-// Owns the legs and their timers. A leg's address is stable until it is erased.
+// Owns the legs, their indexes and their timers. A leg's address is stable until it is erased.
 class LegTable {
  public:
   size_t size() const { return legs_.size(); }
   Leg* find_leg(const LegId& id) const;
-  // Returns null unless exactly one leg has the Call-ID.
-  Leg* find_only_leg(uint64_t call_id_hash) const;
   // Starts the timer of `leg` if it is set.
   Leg& insert_leg(Leg leg);
   void erase_leg(LegId id);
+
+  // By the values that can link another leg to them.
+  LegIndex& get_link_index() { return link_index_; }
+  const LegIndex& get_link_index() const { return link_index_; }
+  // By the names that a message may use instead of the id: the LegId::call_id_hash, and the LegId::tag_hash
+  // of each callee tag.
+  LegIndex& get_alias_index() { return alias_index_; }
+
+  // Adds `leg` to the legs that may be removed to make space, or removes it from them.
+  void set_evictable(Leg& leg, bool is_evictable, Timestamp now);
+  size_t get_evictable_count() const { return evictable_legs_.size(); }
+  // Returns the leg that has been evictable for the longest time, or null.
+  Leg* find_evictable_leg() const;
 
   // Makes the timer of `leg` expire at `time` or earlier.
   void schedule_timer(Leg& leg, Timestamp time);
@@ -35,17 +48,15 @@ class LegTable {
     std::vector<Timer> timers;
     bool is_sorted = false;  // In descending order.
   };
-  struct CallIdUse {
-    uint64_t leg_count = 0;
-    uint64_t tag_hash_sum = 0;  // The tag_hash of the leg if there is one only.
-  };
 
   void add_timer(Timestamp time, const LegId& id);
   // `timers` are those that expire next, in descending order.
   void prefetch_timer_legs(const std::vector<Timer>& timers) const;
 
   absl::flat_hash_map<LegId, std::unique_ptr<Leg>> legs_;
-  absl::flat_hash_map<uint64_t, CallIdUse> call_id_uses_;
+  absl::btree_set<std::pair<Timestamp, LegId>> evictable_legs_;
+  LegIndex link_index_{&Leg::link_keys, kMaxLinkKeyCount};
+  LegIndex alias_index_{&Leg::aliases, kMaxAliasCount};
   // An entry that differs from its leg's timer is obsolete.
   std::map<int64_t, TimerBucket> timers_;  // By interval number.
 };

@@ -82,9 +82,10 @@ class KeyExtractor {
     });
     if (media == event_.description.media.end()) return;
     keys_.parent_keys.push_back({kRelaySession, make_relay_key(state_, media->rtp)});
+    keys_.parent_keys.push_back({kForwardedOffer, make_offer_key(state_, event_.description)});
     // Callers behind different NATs announce equal addresses, so the SDP session must be the same too.
     const bool is_sufficient =
-        event_.hop.is_tapped || state_.topology->find_owner(media->rtp.address, state_.now);
+        event_.hop.is_tapped || !state_.topology->get_history(media->rtp.address).empty();
     add_carried_value(kMediaAddress, media->rtp, is_sufficient ? "" : event_.description.origin);
   }
 
@@ -122,8 +123,8 @@ class KeyExtractor {
 
 std::string_view get_rule_name(LinkRule rule) {
   static constexpr std::string_view kNames[] = {
-      "call_id",  "call_id_suffix", "parent_header", "relay_session",   "icid", "session_id", "cisco_guid",
-      "from_tag", "from_tag",       "media_address", "numbers_and_time"};
+      "call_id",    "call_id_suffix", "parent_header", "relay_session", "icid",          "session_id",
+      "cisco_guid", "from_tag",       "from_tag",      "media_address", "media_address", "numbers_and_time"};
   return kNames[static_cast<size_t>(rule)];
 }
 
@@ -146,6 +147,10 @@ std::vector<LinkKey> extract_forwarding_keys(const TrackerState& state, const Si
 
 uint64_t make_relay_key(const TrackerState& state, const Endpoint& address) {
   return state.make_key(kRelaySession, address);
+}
+
+uint64_t make_offer_key(const TrackerState& state, const SessionDescription& offer) {
+  return state.make_key(kForwardedOffer, offer.media.front().rtp, offer.origin);
 }
 
 std::string_view get_number_suffix(std::string_view user) {

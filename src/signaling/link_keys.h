@@ -8,21 +8,6 @@ namespace callcap::signaling {
 // Shorter identifiers can be equal by chance.
 inline constexpr size_t kMinIdentifierSize = 6;
 
-// In order of precedence.
-enum class LinkRule : uint8_t {
-  kCallId,
-  kCallIdSuffix,
-  kParentHeader,
-  kRelaySession,
-  kIcid,
-  kSessionId,
-  kCiscoGuid,
-  kPrefixedFromTag,
-  kFromTag,
-  kMediaAddress,
-  kNumber,
-};
-
 // The `evidence` of the LinkRecord.
 std::string_view get_rule_name(LinkRule rule);
 
@@ -47,6 +32,8 @@ std::vector<LinkKey> extract_forwarding_keys(const TrackerState& state, const Si
 
 // The key of the leg whose control session allocated `address`.
 uint64_t make_relay_key(const TrackerState& state, const Endpoint& address);
+// The key of the leg whose callee made `offer`, which must have a media section.
+uint64_t make_offer_key(const TrackerState& state, const SessionDescription& offer);
 // Only the last digits count, because hops rewrite prefixes.
 std::string_view get_number_suffix(std::string_view user);
 

@@ -10,19 +10,15 @@ void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view ev
 
 // Handles an initial INVITE before it is added to the attempts of `leg`.
 void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event);
-// Handles the first message of a leg whose initial INVITE was missed.
-void link_joined_leg(TrackerState& state, Leg& leg, const SipEvent& event);
-// True if this node may have missed the INVITE that links `leg` to its parent or child.
-bool may_lack_link(const TrackerState& state, const Leg& leg);
-// Handles any message of such a leg.
-void link_forwarded_message(TrackerState& state, Leg& leg, const SipEvent& event);
 // Handles a new binding on this node before it is added to `leg`.
 void link_by_binding(TrackerState& state, Leg& leg, const Binding& binding);
+// Links `leg` if evidence has arrived that selects one of its Leg::parent_candidates.
+void retry_link(TrackerState& state, Leg& leg);
 // Handles any message after it is applied to the dialogs of `leg`.
 void link_by_dialog(TrackerState& state, Leg& leg, const SipEvent& event);
 // Notes that the control session of `leg` has allocated the addresses in `media`.
 void add_relay_addresses(TrackerState& state, Leg& leg, const std::vector<SdpMedia>& media);
-
-void remove_link_keys(TrackerState& state, Leg& leg);
+// Notes that the relay may give the addresses of `leg` to other calls.
+void release_relay_addresses(TrackerState& state, Leg& leg);
 
 }  // namespace callcap::signaling

@@ -41,13 +41,14 @@ Leg* MgcpHandler::handle_message(const MgcpMessage& message, const Hop& hop) {
     Transaction* transaction = transactions_.find_value(
         state_.make_key(message.transaction_id, command_hop.source.host, command_hop.destination.host));
     if (!transaction) return nullptr;
+    transaction->has_reply |= message.status >= 200;
     Leg* leg = state_.legs.find_leg(transaction->leg);
     if (leg && message.status >= 200 && transaction->connection_hash != 0) {
       apply_response(*leg, message, command_hop, std::exchange(transaction->connection_hash, 0));
     }
     return leg;
   }
-  transactions_.expire_values(state_.now);
+  expire_transactions(state_, transactions_);
   endpoints_.expire_values(state_.now);
   Transaction& transaction = transactions_.refresh_value(
       state_.make_key(message.transaction_id, hop.source.host, hop.destination.host), state_.now);
@@ -69,6 +70,10 @@ Leg* MgcpHandler::find_command_leg(const MgcpMessage& command, const Hop& hop) {
     if (!calls) continue;
     erase_ended_calls(state_, *calls);
     if (calls->size() == 1) return state_.legs.find_leg(calls->front());
+    for (const LegId& id : *calls) {
+      publish_gap(state_, *state_.legs.find_leg(id), {state_.now, state_.now + kTransactionLifetime},
+                  "ambiguous", "an MGCP command names an endpoint that has several calls");
+    }
   }
   return nullptr;
 }

@@ -16,6 +16,8 @@ class MgcpHandler {
   // Returns the leg of `message`, or null if it belongs to no call.
   Leg* handle_message(const MgcpMessage& message, const Hop& hop);
 
+  size_t get_transaction_count() const { return transactions_.size(); }
+
   void serialize(auto& archive) { archive(transactions_, endpoints_); }
 
  private:
@@ -23,8 +25,9 @@ class MgcpHandler {
     LegId leg;
     uint64_t connection_hash = 0;  // 0 unless the command creates or modifies a connection.
     bool has_command = false;
+    bool has_reply = false;
 
-    void serialize(auto& archive) { archive(leg, connection_hash, has_command); }
+    void serialize(auto& archive) { archive(leg, connection_hash, has_command, has_reply); }
   };
 
   Leg* find_command_leg(const MgcpMessage& command, const Hop& hop);
@@ -32,9 +35,11 @@ class MgcpHandler {
   void apply_response(Leg& leg, const MgcpMessage& response, const Hop& hop, uint64_t connection_hash);
   void set_endpoint_leg(const MgcpMessage& message, const Hop& hop, const Leg& leg);
 
-  TrackerState& state_;
   // T-HIST in RFC 3435.
-  ExpiringMap<Transaction> transactions_{30 * kSecond, kMaxControlTransactionCount};
+  static constexpr Duration kTransactionLifetime = 30 * kSecond;
+
+  TrackerState& state_;
+  ExpiringMap<Transaction> transactions_{kTransactionLifetime, kMaxControlTransactionCount};
   // The calls of each endpoint, for the commands that name none.
   ExpiringMap<std::vector<LegId>> endpoints_{kAnsweredLegTimeout, kMaxMgcpEndpointCount};
 };

@@ -9,11 +9,35 @@ namespace {
 void keep_held_addresses(const std::vector<SdpMedia>& previous, std::vector<SdpMedia>& media) {
   for (size_t index = 0; index < media.size(); ++index) {
     if (!media[index].rtp.address.is_unspecified() || !media[index].candidates.empty()) continue;
-    media[index].is_sendrecv = false;
+    // With ICE, the address is a placeholder until a candidate is known.
+    media[index].is_sendrecv &= media[index].ice_session_hash != 0;
     if (index >= previous.size()) continue;
     media[index].rtp.address = previous[index].rtp.address;
     media[index].rtcp.address = previous[index].rtcp.address;
   }
+}
+
+// A value of 0 is unknown.
+bool may_be_equal(uint32_t left_hash, uint32_t right_hash) {
+  return left_hash == 0 || right_hash == 0 || left_hash == right_hash;
+}
+
+bool copy_candidates(const SdpMedia& source, SdpMedia& target) {
+  return std::ranges::all_of(source.candidates,
+                             [&](const IceCandidate& candidate) { return target.add_candidate(candidate); });
+}
+
+// Returns false if a section has too many candidates.
+bool apply_ice_fragments(const std::vector<SdpMedia>& fragments, std::vector<SdpMedia>& media) {
+  bool is_within_limit = true;
+  for (const SdpMedia& fragment : fragments) {
+    for (SdpMedia& section : media) {
+      if (may_be_equal(fragment.id_hash, section.id_hash) &&
+          may_be_equal(fragment.ice_session_hash, section.ice_session_hash))
+        is_within_limit &= copy_candidates(fragment, section);
+    }
+  }
+  return is_within_limit;
 }
 
 void accept_offer(Negotiation::Party& offerer) {
@@ -25,7 +49,27 @@ void accept_offer(Negotiation::Party& offerer) {
 void Negotiation::add_offer(DialogRole sender, std::vector<SdpMedia> media) {
   Party& party = get_party(sender);
   keep_held_addresses(party.media, media);
+  apply_ice_fragments(party.ice_fragments, media);
   party.offered_media = std::move(media);
+}
+
+bool Negotiation::add_candidates(DialogRole sender, const std::vector<SdpMedia>& fragments) {
+  Party& party = get_party(sender);
+  bool is_within_limit = apply_ice_fragments(fragments, party.media);
+  is_within_limit &= apply_ice_fragments(fragments, party.offered_media);
+  for (const SdpMedia& fragment : fragments) {
+    const auto known = std::ranges::find_if(party.ice_fragments, [&](const SdpMedia& other) {
+      return other.id_hash == fragment.id_hash && other.ice_session_hash == fragment.ice_session_hash;
+    });
+    if (known != party.ice_fragments.end()) {
+      is_within_limit &= copy_candidates(fragment, *known);
+      continue;
+    }
+    if (party.ice_fragments.size() == kMaxSdpMediaCount)
+      party.ice_fragments.erase(party.ice_fragments.begin());
+    party.ice_fragments.push_back(fragment);
+  }
+  return is_within_limit;
 }
 
 void Negotiation::add_answer(DialogRole sender, std::vector<SdpMedia> media) {
@@ -59,6 +103,13 @@ void Negotiation::add_sip_message(const SipMessage& message, DialogRole requeste
   if (message.status >= 300) return party.offered_media.clear();
   add_answer(get_opposite(requester), std::move(media));
   if (party.is_transaction_complete) accept_offer(party);
+}
+
+bool Negotiation::is_on_hold() const {
+  if (has_two_way_media() || has_two_way_media("image")) return false;
+  const auto is_accepted = [](const SdpMedia& media) { return media.type.empty() && media.rtp.port != 0; };
+  return std::ranges::any_of(parties[0].media, is_accepted) &&
+         std::ranges::any_of(parties[1].media, is_accepted);
 }
 
 bool Negotiation::has_two_way_media(std::string_view type) const {

@@ -22,14 +22,18 @@ struct Negotiation {
     // The party's latest transaction that could carry an offer.
     int64_t sequence_number = -1;
     bool is_transaction_complete = false;
+    bool is_relay = false;
+    std::vector<SdpMedia> ice_fragments;  // Their candidates also apply to later SDP of the same ICE session.
 
     void serialize(auto& archive) {
-      archive(signaling, media, offered_media, sequence_number, is_transaction_complete);
+      archive(signaling, media, offered_media, sequence_number, is_transaction_complete, is_relay,
+              ice_fragments);
     }
   };
 
-  uint64_t origin = 0;    // Identifies the initial INVITE transaction or the control session.
-  uint64_t tag_hash = 0;  // Of the callee's tag, or 0 before it is known.
+  uint64_t origin = 0;       // Identifies the initial INVITE transaction or the control session.
+  uint64_t tag_hash = 0;     // Of the callee's tag, or 0 before it is known.
+  uint64_t branch_hash = 0;  // Of the Via branch in relay control, or 0.
   bool is_control = false;
   bool is_tapped = false;  // See Hop::is_tapped.
   bool is_confirmed = false;
@@ -41,6 +45,9 @@ struct Negotiation {
   void add_offer(DialogRole sender, std::vector<SdpMedia> media);
   // Also for an offer that cannot be rejected.
   void add_answer(DialogRole sender, std::vector<SdpMedia> media);
+  // `fragments` are the sections of a trickle ICE fragment. Returns false if a section has too many
+  // candidates.
+  bool add_candidates(DialogRole sender, const std::vector<SdpMedia>& fragments);
   // `media` is the SDP of `message`, if any. Retransmissions and messages of earlier transactions have no
   // effect.
   void add_sip_message(const SipMessage& message, DialogRole requester, std::vector<SdpMedia> media);
@@ -48,9 +55,11 @@ struct Negotiation {
   bool is_complete() const { return !parties[0].media.empty() && !parties[1].media.empty(); }
   // `type` is an SdpMedia::type.
   bool has_two_way_media(std::string_view type = "") const;
+  // True if a party has suspended the audio, other than for a fax.
+  bool is_on_hold() const;
 
   void serialize(auto& archive) {
-    archive(origin, tag_hash, is_control, is_tapped, is_confirmed, parties[0], parties[1]);
+    archive(origin, tag_hash, branch_hash, is_control, is_tapped, is_confirmed, parties[0], parties[1]);
   }
 };
 

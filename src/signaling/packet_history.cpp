@@ -12,15 +12,28 @@ void PacketHistory::add_packet(const LegId& leg, const CapturedPacket& captured,
   index_.expire_values(now);
 }
 
-std::optional<LegId> PacketHistory::find_leg(const DecodedPacket& quoted, Timestamp now) {
+PacketHistory::Match PacketHistory::match_quote(const DecodedPacket& quoted, Timestamp now) {
+  const auto is_expired = [&](const Entry& entry) { return entry.time + kLifetime <= now; };
   for (const Entry& entry : unindexed_) {
-    Owner& owner = index_.refresh_value(entry.key, entry.time);
-    owner = {entry.leg, owner.is_ambiguous || (owner.leg != LegId{} && owner.leg != entry.leg)};
+    std::vector<Entry>& entries = index_.refresh_value(entry.key, entry.time).entries;
+    if (!entries.empty() && entries.front().time + 2 * kLifetime <= now) std::erase_if(entries, is_expired);
+    entries.push_back(entry);
   }
   unindexed_.clear();
   index_.expire_values(now);
-  const Owner* owner = index_.find_value(make_key(quoted));
-  return owner && !owner->is_ambiguous ? std::optional(owner->leg) : std::nullopt;
+  Candidates* candidates = index_.find_value(make_key(quoted));
+  if (!candidates) return {};
+  std::erase_if(candidates->entries, is_expired);
+  Match match;
+  for (const Entry& entry : candidates->entries) {
+    if (match.legs.empty() || match.legs.back() != entry.leg) match.legs.push_back(entry.leg);
+  }
+  match.is_ambiguous = match.legs.size() > 1 || now < candidates->ambiguity_end;
+  if (match.legs.empty()) return match;
+  if (match.is_ambiguous) candidates->ambiguity_end = candidates->entries.back().time + kLifetime;
+  candidates->entries.erase(candidates->entries.begin(),
+                            candidates->entries.end() - (match.is_ambiguous ? 0 : 1));
+  return match;
 }
 
 // Covers only what every ICMP error quotes.

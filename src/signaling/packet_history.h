@@ -12,17 +12,22 @@ namespace callcap::signaling {
 // The legs of recent signaling packets, for the ICMP errors that quote too little to show a Call-ID.
 class PacketHistory {
  public:
+  // A router reports an unreachable host after 3 seconds of address resolution.
+  static constexpr Duration kLifetime = 4 * kSecond;
+
   explicit PacketHistory(uint64_t hash_key) : hash_key_(hash_key) {}
 
   void add_packet(const LegId& leg, const CapturedPacket& captured, Timestamp now);
-  // Returns nothing unless the packets that match `quoted` are all of one leg.
-  std::optional<LegId> find_leg(const DecodedPacket& quoted, Timestamp now);
+  struct Match {
+    // The legs of the matching packets. If `is_ambiguous`, only those that no earlier Match had.
+    std::vector<LegId> legs;
+    bool is_ambiguous = false;
+  };
+  Match match_quote(const DecodedPacket& quoted, Timestamp now);
 
   void serialize(auto& archive) { archive(unindexed_, index_); }
 
  private:
-  // A router reports an unreachable host after 3 seconds of address resolution.
-  static constexpr Duration kLifetime = 4 * kSecond;
   static constexpr size_t kCapacity = 500'000;
 
   struct Entry {
@@ -30,18 +35,18 @@ class PacketHistory {
     Timestamp time = 0;
     LegId leg;
   };
-  struct Owner {
-    LegId leg;
-    bool is_ambiguous = false;
+  struct Candidates {
+    std::vector<Entry> entries;  // In order of time, without those of ambiguous matches.
+    Timestamp ambiguity_end = 0;
 
-    void serialize(auto& archive) { archive(leg, is_ambiguous); }
+    void serialize(auto& archive) { archive(entries, ambiguity_end); }
   };
 
   uint64_t make_key(const DecodedPacket& packet) const;
 
   uint64_t hash_key_;
   std::deque<Entry> unindexed_;  // Such errors are rare, so only a lookup updates the index.
-  ExpiringMap<Owner> index_{kLifetime, kCapacity};
+  ExpiringMap<Candidates> index_{kLifetime, kCapacity};
 };
 
 }  // namespace callcap::signaling

@@ -17,12 +17,25 @@ bool has_key(const Leg& leg, uint64_t key) {
 
 void add_previous_call(const TrackerState& state, Leg& leg) {
   if (leg.start == 0) return;
-  if (leg.previous_calls.size() == kMaxPreviousCallCount)
-    leg.previous_calls.erase(leg.previous_calls.begin());
+  std::vector<PreviousCall>& calls = leg.previous_calls;
+  while (calls.size() >= kMaxPreviousCallCount && calls.front().range.end + kEndedLegTimeout < state.now)
+    calls.erase(calls.begin());
   PreviousCall call{leg.get_packet_identity(), {leg.start, state.now}};
   for (const Attempt& attempt : leg.attempts) call.keys.push_back(attempt.transaction);
   for (const Dialog& dialog : leg.dialogs) call.keys.push_back(dialog.tag_hash);
-  leg.previous_calls.push_back(std::move(call));
+  if (calls.size() > kMaxRecentCallCount) {
+    call.range.start = calls.back().range.start;
+    call.is_merged = true;
+    calls.pop_back();
+  }
+  calls.push_back(std::move(call));
+}
+
+bool exceeds_previous_call_limit(const TrackerState& state, const Leg& leg) {
+  return leg.previous_calls.size() >= kMaxRecentCallCount ||
+         std::ranges::any_of(leg.previous_calls, [&](const PreviousCall& call) {
+           return call.is_merged && state.now <= call.range.end + kEndedLegTimeout;
+         });
 }
 
 PreviousCall* find_previous_call(const TrackerState& state, Leg& leg, const SipMessage& message) {
@@ -62,6 +75,7 @@ MessageOwner make_owner(const Leg* leg, const PreviousCall* previous) {
 void assign_packet(TrackerState& state, const Leg& leg, const MessageOwner& owner, CapturedPacket packet,
                    std::string_view comment) {
   AssignedPacket assigned{leg.get_packet_identity(), std::move(packet), comment};
+  assigned.is_media = owner.is_media;
   for (const PreviousCall& previous : leg.previous_calls) {
     if (previous.range.start != owner.leg_start) continue;
     assigned.identity = previous.identity;

@@ -8,6 +8,9 @@ namespace callcap::signaling {
 
 // Appends the present call of `leg` to Leg::previous_calls.
 void add_previous_call(const TrackerState& state, Leg& leg);
+// If true, the present call must be shed, because its messages may not be separable from those of other
+// calls.
+bool exceeds_previous_call_limit(const TrackerState& state, const Leg& leg);
 
 // These return null for a message of the present call. Results are valid until `leg` changes.
 // A callee tag passes to the present call if one of its INVITE transactions has it.

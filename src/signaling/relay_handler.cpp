@@ -1,7 +1,10 @@
 #include "signaling/relay_handler.h"
 
+#include "protocol/ng_framing.h"
+#include "signaling/address_moves.h"
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
+#include "signaling/call_reuse.h"
 #include "signaling/control_session.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
@@ -23,38 +26,65 @@ std::optional<MessageOwner> RelayHandler::handle_datagram(const ControlDatagram&
 
   if (message && !message->command.empty()) return handle_command(datagram, *message, hop, is_rtpproxy);
 
-  const uint64_t key = state_.make_key(datagram.cookie, hop.destination.endpoint, hop.source.host);
+  const uint64_t key = find_transaction_key(datagram.cookie, hop);
   Transaction* transaction = transactions_.find_value(key);
-  if (!transaction) return message ? std::optional(MessageOwner{}) : std::nullopt;
+  const bool has_cookie = datagram.cookie != kImplicitNgCookie;
+  if (!transaction) {
+    if (hop.is_egress && hop.has_floating_local_end() && (message || parse_rtpproxy_reply(datagram.body)))
+      report_unmatched_reply(state_, hop.source.endpoint.address);
+    return message && has_cookie ? std::optional(MessageOwner{}) : std::nullopt;
+  }
+  if (!has_cookie && (transaction->has_reply || state_.now < transaction->ambiguity_end ||
+                      transaction->time < state_.signaling_loss_end)) {
+    transaction->has_reply = true;
+    report_ambiguous_reply(*transaction);
+    return MessageOwner{};
+  }
   if (transaction->is_rtpproxy) message = parse_rtpproxy_reply(datagram.body);
   if (!message) ++state_.statistics.malformed_packet_count;
   Leg* leg = state_.legs.find_leg(transaction->leg);
   const PreviousCall* previous = find_transaction_call(leg, key);
-  if (leg && !previous && message && !std::exchange(transaction->has_reply, true))
+  if (message && !std::exchange(transaction->has_reply, true) && leg && !previous) {
+    for (const PendingOffer& offer : transaction->pending_offers) {
+      RelaySession(state_, *leg, hop.get_reverse())
+          .bind_undisclosed_ports(offer, parse_ng_statistics(datagram.body));
+    }
     apply_reply(*leg, *std::move(message), hop.get_reverse(), *transaction);
+  }
   return make_owner(leg, previous);
 }
 
 std::optional<MessageOwner> RelayHandler::handle_command(const ControlDatagram& datagram,
                                                          const RelayMessage& command, const Hop& hop,
                                                          bool is_rtpproxy) {
-  transactions_.expire_values(state_.now);
+  expire_transactions(state_, transactions_);
   const uint64_t key = state_.make_key(datagram.cookie, hop.source.endpoint, hop.destination.host);
   const uint64_t command_hash = hash_text(datagram.body);
-  if (const Transaction* known = transactions_.find_value(key);
-      known && known->command_hash == command_hash) {
+  const Transaction* known = transactions_.find_value(key);
+  const bool has_cookie = datagram.cookie != kImplicitNgCookie;
+  if (known && known->command_hash == command_hash && (has_cookie || !known->has_reply)) {
     Leg* leg = state_.legs.find_leg(known->leg);
     const PreviousCall* previous = find_transaction_call(leg, key);
     if (!previous) transactions_.refresh_value(key, state_.now);
     return make_owner(leg, previous);
   }
-  Leg* leg = open_session_leg(command, hop);
+  Timestamp ambiguity_end = known ? known->ambiguity_end : 0;
+  if (known && !has_cookie && !known->has_reply) {
+    report_ambiguous_reply(*known);
+    ambiguity_end = state_.now + kTransactionLifetime;
+  }
+  Leg* leg = open_session_leg(command, hop, is_rtpproxy);
   // Much other text has the form of an rtpproxy command.
   if (!leg && is_rtpproxy) return std::nullopt;
   Transaction& transaction = transactions_.refresh_value(key, state_.now);
-  transaction = {.command_hash = command_hash, .is_rtpproxy = is_rtpproxy};
+  transaction = {.command_hash = command_hash,
+                 .is_rtpproxy = is_rtpproxy,
+                 .time = state_.now,
+                 .ambiguity_end = ambiguity_end};
   if (!leg) return MessageOwner{};
   transaction.leg = leg->id;
+  if (!hop.is_egress && hop.has_floating_local_end())
+    floating_commands_.push_back({key, hop.destination.endpoint.address, state_.now});
   for (const std::string* tag : {&command.to_tag, &command.from_tag}) {
     PreviousCall* previous = find_previous_call_by_key(*leg, state_.make_key(*tag));
     // Without SIP, an offer or answer with a reused callee tag is not known to be of the new call.
@@ -66,24 +96,88 @@ std::optional<MessageOwner> RelayHandler::handle_command(const ControlDatagram& 
   return make_owner(leg);
 }
 
-const PreviousCall* RelayHandler::find_transaction_call(Leg* leg, uint64_t key) const {
-  if (!leg || leg->previous_calls.empty()) return nullptr;
-  const PreviousCall* previous = find_previous_call_by_key(*leg, key);
-  return previous ? previous : find_previous_call_by_time(*leg, transactions_.get_refresh_time(key));
+uint64_t RelayHandler::find_transaction_key(std::string_view cookie, const Hop& hop) {
+  const auto make_key = [&](HostId relay) {
+    return state_.make_key(cookie, hop.destination.endpoint, relay);
+  };
+  if (const uint64_t key = make_key(hop.source.host); transactions_.find_value(key)) return key;
+  // The relay's address can have changed its owner since the command.
+  const IpAddress& address = hop.source.endpoint.address;
+  for (const AddressOwner& owner : state_.topology->get_history(address)) {
+    if (const uint64_t key = make_key(state_.get_node_id(owner.node)); transactions_.find_value(key))
+      return key;
+  }
+  return make_key(state_.make_key(address));
 }
 
-Leg* RelayHandler::open_session_leg(const RelayMessage& command, const Hop& hop) {
+void RelayHandler::report_missing_replies(Timestamp time) {
+  std::erase_if(floating_commands_, [&](const FloatingCommand& command) {
+    if (command.time >= time) return false;
+    const Transaction* transaction = transactions_.find_value(command.transaction_key);
+    if (transaction && !transaction->has_reply)
+      report_missing_reply(state_, transaction->leg, command.address, command.time);
+    return true;
+  });
+}
+
+void RelayHandler::report_ambiguous_reply(const Transaction& transaction) {
+  if (const Leg* leg = state_.legs.find_leg(transaction.leg)) {
+    publish_gap(state_, *leg, {transaction.time, state_.now + kTransactionLifetime}, "ambiguous",
+                "a relay's reply has no cookie and may answer another command");
+  }
+}
+
+const PreviousCall* RelayHandler::find_transaction_call(Leg* leg, uint64_t key) {
+  if (!leg || leg->previous_calls.empty()) return nullptr;
+  const PreviousCall* previous = find_previous_call_by_key(*leg, key);
+  return previous ? previous : find_previous_call_by_time(*leg, transactions_.find_value(key)->time);
+}
+
+std::vector<Leg*> RelayHandler::find_legs_by_alias(const RelayMessage& command, bool is_from_fabric) {
+  // Two tags of which neither is the caller's name another dialog, unless one can be that of a subscriber.
+  const bool has_two_tags =
+      !command.from_tag.empty() && !command.to_tag.empty() && command.from_tag != command.to_tag;
+  if (has_two_tags && command.operation != RelayOperation::kOther &&
+      command.operation != RelayOperation::kSubscribe)
+    return {};
+  const bool is_offer = command.operation == RelayOperation::kOffer;
+  for (const std::string* tag : {&command.from_tag, &command.to_tag}) {
+    std::vector<Leg*> legs = state_.find_alias_legs(state_.make_id(command.call_id, *tag).tag_hash,
+                                                    /*prefers_relay_session=*/true);
+    if (is_offer) std::erase_if(legs, std::not_fn(&Leg::is_active));
+    if (!legs.empty()) return legs;
+  }
+  // An unknown tag may be of another call with the Call-ID. A controller in the fabric can tell from its SIP.
+  const bool has_unknown_tag = !command.from_tag.empty();
+  if (has_unknown_tag && (is_offer || is_from_fabric)) return {};
+  const uint64_t call_id_hash = hash_call_id(command.call_id, state_.options.hash_key);
+  std::vector<Leg*> legs = state_.find_alias_legs(call_id_hash, /*prefers_relay_session=*/true);
+  if (legs.empty())
+    shared_gaps_.add_call_id_gap(command.call_id, {state_.now, state_.now + kTransactionLifetime});
+  if (has_unknown_tag) std::erase_if(legs, std::not_fn(&Leg::has_relay_session));
+  return legs;
+}
+
+Leg* RelayHandler::open_session_leg(const RelayMessage& command, const Hop& hop, bool is_rtpproxy) {
   if (command.call_id.empty()) return nullptr;
-  if (command.from_tag.empty())
-    return state_.legs.find_only_leg(hash_call_id(command.call_id, state_.options.hash_key));
   const bool is_offer = command.operation == RelayOperation::kOffer;
   if (Leg* leg = state_.find_dialog_leg(command.call_id, command.from_tag, command.to_tag)) {
-    return is_offer && command.to_tag.empty() ? &start_control_session(state_, *leg) : leg;
+    return is_offer && command.to_tag.empty() ? &select_call_of_offer(state_, *leg) : leg;
   }
-  const bool is_from_fabric = hop.source.node != kNoNode && hop.destination.node != kNoNode;
-  if (command.operation == RelayOperation::kOther ||
-      (command.operation == RelayOperation::kDelete && !is_from_fabric))
-    return nullptr;
+  const bool may_be_other_protocol = is_rtpproxy && command.operation == RelayOperation::kOther;
+  // A node that takes over an address gets and sends commands for sessions that only its predecessor saw.
+  const bool is_from_fabric =
+      (hop.source.is_floating ||
+       (hop.source.node != kNoNode && (hop.destination.node != kNoNode || hop.is_tapped))) &&
+      !may_be_other_protocol;
+  const std::vector<Leg*> candidates = find_legs_by_alias(command, is_from_fabric);
+  if (candidates.size() == 1) return candidates[0];
+  for (const Leg* candidate : candidates) {
+    publish_gap(state_, *candidate, {state_.now, state_.now + kTransactionLifetime}, "ambiguous",
+                "a relay command matches several calls with one Call-ID");
+  }
+  const bool has_sdp = is_offer || command.operation == RelayOperation::kAnswer;
+  if (!candidates.empty() || command.from_tag.empty() || (!has_sdp && !is_from_fabric)) return nullptr;
 
   // A first offer with both tags is usually the callee's, in the response to an INVITE without SDP.
   const bool is_reversed = is_offer && !command.to_tag.empty();
@@ -92,41 +186,71 @@ Leg* RelayHandler::open_session_leg(const RelayMessage& command, const Hop& hop)
   if (leg && (!is_offer || is_reversed)) {
     leg->is_start_missed = !is_offer;
     leg->is_refusable = false;
+    const std::string_view other_tag = is_reversed ? command.from_tag : command.to_tag;
     send_reversed_leg(state_, *leg, hop,
-                      state_.make_id(command.call_id, is_reversed ? command.from_tag : command.to_tag));
+                      state_.make_id(command.call_id, command.from_tag == command.to_tag ? "" : other_tag));
+    // The controller may be unable to say which of the two tags is the caller's.
+    if (is_from_fabric && !other_tag.empty() && command.from_tag != command.to_tag)
+      publish_reversed_id(state_, *leg, state_.make_id(command.call_id, other_tag));
   }
   return leg;
 }
 
 void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Hop& hop,
                                  Transaction& transaction) {
-  const bool is_caller_first = state_.make_id(command.call_id, command.from_tag) == leg.id;
-  const std::string& callee_tag = is_caller_first ? command.to_tag : command.from_tag;
-  transaction.leg = leg.id;
-  transaction.tag_hash = callee_tag.empty() ? 0 : state_.make_key(callee_tag);
+  const auto is_caller_tag = [&](const std::string& tag) {
+    return state_.make_id(command.call_id, tag) == leg.id;
+  };
+  const bool is_caller_first = command.from_tag.empty() || is_caller_tag(command.from_tag);
+  const std::string& other_tag = is_caller_first ? command.to_tag : command.from_tag;
+  LegIndex& aliases = state_.legs.get_alias_index();
+  if (!other_tag.empty() && !is_caller_tag(other_tag)) {
+    aliases.add_key(leg, state_.make_id(command.call_id, other_tag).tag_hash);
+    transaction.fork.tag_hash = state_.make_key(other_tag);
+    // A new owner of the relay's address may know only this tag, and be unable to ask for the caller's.
+    if (leg.has_sip && !is_caller_first && hop.destination.is_floating)
+      publish_reversed_id(state_, leg, state_.make_id(command.call_id, other_tag));
+  }
+  if (!command.via_branch.empty()) transaction.fork.branch_hash = state_.make_key(command.via_branch);
+  leg.has_relay_session |= !command.media.empty();
   transaction.operation = command.operation;
-  transaction.sender = is_caller_first == (command.operation == RelayOperation::kOffer) ? DialogRole::kCaller
-                                                                                        : DialogRole::kCallee;
+  transaction.sender = is_caller_first == (command.operation != RelayOperation::kAnswer)
+                           ? DialogRole::kCaller
+                           : DialogRole::kCallee;
   transaction.media_index = command.media_index.value_or(0);
 
   // The relay may know a leg whose start this node missed by the tag of its other party.
-  if (leg.has_sip && leg.is_start_missed && !callee_tag.empty())
-    send_reversed_leg(state_, leg, hop, state_.make_id(command.call_id, callee_tag));
+  for (const IndexEntry& alias : leg.aliases) {
+    if (leg.has_sip && leg.is_start_missed && alias.key != leg.id.call_id_hash)
+      send_reversed_leg(state_, leg, hop, {leg.id.call_id_hash, alias.key});
+  }
   add_control_command(state_, leg, hop, command.call_id);
   for (const std::string& flag : command.flags) {
     if (!reports_events(hop) || std::ranges::count(leg.published_relay_flags, flag) != 0) continue;
     publish_event(state_, leg, hop, "relay_flag", leg.published_relay_flags.emplace_back(flag));
   }
   const size_t negotiation_count = leg.negotiations.size();
-  if (command.operation == RelayOperation::kDelete) delete_session(leg, hop, transaction.tag_hash);
+  RelaySession session(state_, leg, hop);
+  if (command.media.empty() && !transaction.is_rtpproxy && hop.is_received_locally()) {
+    if (std::optional<PendingOffer> offer = session.find_pending_offer())
+      transaction.pending_offers = {*std::move(offer)};
+  }
+  if (!command.media.empty()) leg.relay_sdp_time = state_.now;
+  if (command.operation == RelayOperation::kDelete) session.delete_sides(transaction.fork);
   Negotiation* side = update_side(leg, hop, transaction, transaction.sender, command.media);
   if (side) side->get_party(transaction.sender).signaling.address = command.signaling_address;
+  if (command.operation == RelayOperation::kSubscribe)
+    side = update_subscription(leg, hop, transaction, command);
   commit_control_leg(state_, leg, side || leg.negotiations.size() != negotiation_count);
 }
 
 void RelayHandler::apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, const Transaction& transaction) {
   if (!reply.error.empty() && reports_events(hop))
     publish_event(state_, leg, hop, "relay_error", reply.error);
+  if (transaction.operation == RelayOperation::kSubscribe) {
+    if (hop.is_sent_locally()) add_relay_addresses(state_, leg, reply.media);
+    commit_control_leg(state_, leg, update_subscription(leg, hop, transaction, reply) != nullptr);
+  }
   if (transaction.operation != RelayOperation::kOffer && transaction.operation != RelayOperation::kAnswer)
     return;
   for (SdpMedia& media : reply.media) {
@@ -140,27 +264,28 @@ void RelayHandler::apply_reply(Leg& leg, RelayMessage reply, const Hop& hop, con
   commit_control_leg(state_, leg, side != nullptr);
 }
 
+Negotiation* RelayHandler::update_subscription(Leg& leg, const Hop& hop, const Transaction& transaction,
+                                               const RelayMessage& message) {
+  if (message.media.empty() || !hop.is_received_locally()) return nullptr;
+  const uint64_t tag_hash =
+      message.to_tag.empty() ? transaction.fork.tag_hash : state_.make_key(message.to_tag);
+  Negotiation* side = RelaySession(state_, leg, hop).open_subscription(tag_hash);
+  if (side)
+    side->add_answer(message.command.empty() ? DialogRole::kCaller : DialogRole::kCallee, message.media);
+  return side;
+}
+
 Negotiation* RelayHandler::update_side(Leg& leg, const Hop& hop, const Transaction& transaction,
                                        DialogRole facing, std::vector<SdpMedia> media) {
   // The controller of another relay learns the same addresses from SIP.
   const bool is_redundant = leg.has_sip && (leg.end != 0 || !hop.is_received_locally());
-  if (media.empty() || transaction.operation == RelayOperation::kOther || is_redundant) return nullptr;
+  if (media.empty() || transaction.operation == RelayOperation::kOther ||
+      transaction.operation == RelayOperation::kSubscribe || is_redundant)
+    return nullptr;
 
-  // The relay has one side for the caller, and one for each callee, which starts as a copy of the latest.
-  const uint64_t origin = get_side_origin(hop, facing);
-  const size_t previous_count = leg.negotiations.size();
-  const uint64_t tag_hash = facing == DialogRole::kCallee ? transaction.tag_hash : 0;
-  Negotiation* side = open_control_negotiation(state_, leg, hop, origin, tag_hash);
+  Negotiation* side = RelaySession(state_, leg, hop).open_side(facing, transaction.fork);
   if (!side) return nullptr;
-  if (leg.negotiations.size() > previous_count && tag_hash != 0) {
-    for (const Negotiation& other : std::span(leg.negotiations).first(previous_count)) {
-      if (other.origin == origin) side->parties[0] = other.parties[0];
-    }
-    std::erase_if(leg.negotiations,
-                  [&](const Negotiation& other) { return other.origin == origin && other.tag_hash == 0; });
-    side = &leg.negotiations.back();
-  }
-
+  side->get_party(get_opposite(facing)).is_relay = true;
   if (transaction.is_rtpproxy) {
     const Negotiation::Party& party = side->get_party(transaction.sender);
     std::vector<SdpMedia> sections = party.offered_media.empty() ? party.media : party.offered_media;
@@ -170,26 +295,13 @@ Negotiation* RelayHandler::update_side(Leg& leg, const Hop& hop, const Transacti
   }
   if (transaction.operation == RelayOperation::kOffer) {
     side->add_offer(transaction.sender, std::move(media));
+  } else if (transaction.operation == RelayOperation::kTrickle) {
+    if (!side->add_candidates(transaction.sender, media))
+      state_.open_gap(leg, OpenGap::Kind::kLimitExceeded, state_.now);
   } else {
     side->add_answer(transaction.sender, std::move(media));
   }
   return side;
-}
-
-void RelayHandler::delete_session(Leg& leg, const Hop& hop, uint64_t tag_hash) const {
-  const uint64_t caller_origin = get_side_origin(hop, DialogRole::kCaller);
-  const uint64_t callee_origin = get_side_origin(hop, DialogRole::kCallee);
-  const auto latest = std::ranges::find(leg.negotiations.rbegin(), leg.negotiations.rend(), callee_origin,
-                                        &Negotiation::origin);
-  const bool is_earlier_fork = tag_hash != 0 && latest != leg.negotiations.rend() && latest->tag_hash != 0 &&
-                               latest->tag_hash != tag_hash;
-  if (!is_earlier_fork) leg.relay_allocation_time = 0;
-  if (!leg.has_sip && latest != leg.negotiations.rend() && latest->is_complete())
-    leg.dialogs = {{latest->tag_hash, true}};
-  std::erase_if(leg.negotiations, [&](const Negotiation& side) {
-    return is_earlier_fork ? side.origin == callee_origin && side.tag_hash == tag_hash
-                           : side.origin == caller_origin || side.origin == callee_origin;
-  });
 }
 
 }  // namespace callcap::signaling

@@ -4,11 +4,15 @@
 #include "protocol/text.h"
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
+#include "signaling/call_reuse.h"
+#include "signaling/control_session.h"
 #include "signaling/dialogs.h"
+#include "signaling/late_linking.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
 #include "signaling/previous_calls.h"
+#include "signaling/sip_address_moves.h"
 
 namespace callcap::signaling {
 namespace {
@@ -24,6 +28,13 @@ bool proves_call(const SipMessage& message) {
   if (message.method == kRefer || message.method == kInfo)
     return message.is_request() && !message.to_tag.empty();
   return message.method != kOther;
+}
+
+bool may_belong_to_setup(const SipMessage& message) {
+  using enum SipMethod;
+  return message.method == kInvite
+             ? !message.is_request()
+             : message.method == kCancel || message.method == kPrack || message.method == kAck;
 }
 
 void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
@@ -42,34 +53,60 @@ void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.is_originated = event.hop.source.node == kThisNode;
   leg.is_start_missed = !message.is_initial_invite();
   leg.is_refusable &= !leg.is_start_missed;
-  if (leg.is_start_missed) link_joined_leg(state, leg, event);
   if (!message.to_tag.empty() && is_from_caller) {
     const LegId reversed_id = state.make_id(message.call_id, message.to_tag);
     send_reversed_leg(state, leg, event.hop, reversed_id);
-    // No running node of this hop may know that id.
-    if (!event.hop.is_tapped) publish_reversed_id(state, leg, reversed_id);
+    // No running node of this hop may know that id. With a topology, a tapped hop can be to an address that
+    // has just moved to this node.
+    if (!event.hop.is_tapped || !state.topology->get_sites().empty())
+      publish_reversed_id(state, leg, reversed_id);
   }
+  // An address can move without a change of the topology.
+  if (leg.is_start_missed && may_belong_to_setup(message) && event.hop.has_floating_local_end())
+    report_divided_setup(state, leg);
   state.mark_changed(leg);
+}
+
+void add_other_numbers(Leg& leg, const SipMessage& invite) {
+  const auto add_number = [](std::vector<std::string>& numbers, const std::string& main_number,
+                             std::string_view uri) {
+    const std::string_view number = get_sip_user(uri).substr(0, kMaxNameSize);
+    if (!number.empty() && number != main_number && numbers.size() < kMaxOtherNumberCount &&
+        std::ranges::count(numbers, number) == 0)
+      numbers.emplace_back(number);
+  };
+  std::string_view request_line = invite.start_line;
+  text::take_word(request_line);
+  add_number(leg.other_to_numbers, leg.to_number, text::take_word(request_line));
+  std::string_view headers = invite.has_asserted_identity ? invite.headers : "";
+  while (std::optional<SipHeader> header = take_sip_header(headers)) {
+    while (header->is_asserted_identity() && !header->value.empty())
+      add_number(leg.other_from_numbers, leg.from_number, take_sip_value(header->value));
+  }
 }
 
 void add_neighbors(TrackerState& state, Leg& leg, const Hop& hop) {
   for (const HopEnd* end : {&hop.source, &hop.destination}) {
-    if (!end->is_other_node()) continue;
-    add_leg_peer(state, leg, end->node).sees_sdp |= !hop.is_hep_copy;
-    state.add_expectation(leg, end->node, 0, true);
+    add_sip_address(state, leg, *end);
+    for (const AddressOwner* owner : end->remote_owners) {
+      const NodeId node = state.get_node_id(owner->node);
+      add_leg_peer(state, leg, node).sees_sdp |= !hop.is_hep_copy;
+      state.add_expectation(leg, {.node = node, .sees_sip = true}, end->remote_owners);
+    }
   }
 }
 
+// WebSocket counts as encrypted, because it may be compressed.
 bool is_encrypted_via(std::string_view via) {
   return text::starts_with_ignoring_case(via, "SIP/2.0/TLS") ||
-         text::starts_with_ignoring_case(via, "SIP/2.0/WSS");
+         text::starts_with_ignoring_case(via, "SIP/2.0/WS");
 }
 
 bool is_encrypted_contact(std::string_view contact) {
   const std::string_view uri = get_sip_uri(contact);
   const std::string_view transport = find_sip_parameter(uri, "transport");
   return text::starts_with_ignoring_case(uri, "sips:") || text::equals_ignoring_case(transport, "tls") ||
-         text::equals_ignoring_case(transport, "wss");
+         text::starts_with_ignoring_case(transport, "ws");
 }
 
 // The Contact of a 3xx or 485 response names another target, and not the response's origin.
@@ -115,13 +152,18 @@ void detect_encrypted_hops(TrackerState& state, Leg& leg, const SipEvent& event)
                                                 attempt.status / 100 == message.status / 100);
   };
   if (message.is_initial_invite()) {
-    if (is_encrypted_via(message.second_via) || (has_second_side && leg.attempts.empty()))
-      state.open_gap(leg, kEncryptedIncomingHop, leg.start - kSecond);
+    const Timestamp cause_time = leg.start - UnreadableTraffic::kReactionTime;
+    const bool has_hidden_cause = has_second_side || state.unreadable.has_received_sip_since(cause_time);
+    if (is_encrypted_via(message.second_via) || (has_hidden_cause && leg.attempts.empty()))
+      state.open_gap(leg, kEncryptedIncomingHop, cause_time);
   } else if (is_response_from_encrypted_hop(message)) {
     const bool is_other_attempt = has_sent_invite && std::ranges::none_of(leg.attempts, may_be_origin);
     state.open_gap(leg, is_other_attempt ? kEncryptedAttempt : kEncryptedOutgoingHop, leg.start);
-  } else if (has_second_side && !has_sent_invite && is_setup_response_with_sdp(leg, event)) {
-    state.open_gap(leg, kEncryptedOutgoingHop, leg.start);
+  } else if (!has_sent_invite && leg.has_pending_attempt() && !message.is_request() &&
+             message.status != 100) {
+    if (state.unreadable.has_sent_sip_since(leg.start) ||
+        (has_second_side && is_setup_response_with_sdp(leg, event)))
+      state.open_gap(leg, kEncryptedOutgoingHop, leg.start);
   }
 }
 
@@ -200,14 +242,22 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
                        callee_tag.empty() ? 0 : state.make_key(callee_tag)};
   leg.last_signaling_time = state.now;
   if (!leg.has_sip) start_sip(state, leg, event);
-  if (message.is_initial_invite()) link_by_invite(state, leg, event);
-  if (may_lack_link(state, leg)) link_forwarded_message(state, leg, event);
+  if (!callee_tag.empty())
+    state.legs.get_alias_index().add_key(leg, state.make_id(message.call_id, callee_tag).tag_hash);
+  if (!event.description.media.empty()) leg.last_sdp_time = state.now;
+  if (message.is_initial_invite()) {
+    add_other_numbers(leg, message);
+    link_by_invite(state, leg, event);
+  }
+  link_by_message(state, leg, event);
   // Another node may be about to name the root, from which the priority follows.
   if (leg.is_entry && leg.parents.empty()) decide_admission(state, leg);
   add_neighbors(state, leg, hop);
   if (leg.admission != Admission::kShed) {
     detect_encrypted_hops(state, leg, event);
     check_own_media(state, leg, event);
+    if (hop.source.node == kThisNode && message.method == SipMethod::kInvite)
+      check_unreadable_control(state, leg);
   }
   const size_t negotiation_count = leg.negotiations.size();
   update_dialogs(state, leg, event);
@@ -216,6 +266,11 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
       event.description.media.empty() && !text::trim_space(sdp).empty() && !sdp.starts_with("v=");
   if (is_encoded || event.description.has_host_name)
     state.open_gap(leg, OpenGap::Kind::kUnreadableSdp, state.now);
+  const auto is_multicast = [](const SdpMedia& media) {
+    return media.rtp.port != 0 && media.rtp.address.is_multicast();
+  };
+  if (!hop.is_tapped && std::ranges::any_of(event.description.media, is_multicast))
+    state.open_gap(leg, OpenGap::Kind::kMulticast, leg.start);
   if (event.description.exceeds_limit) state.open_gap(leg, OpenGap::Kind::kLimitExceeded, state.now);
   if (may_change_media(event) || leg.negotiations.size() != negotiation_count) update_bindings(state, leg);
   commit_leg(state, leg);
@@ -233,7 +288,7 @@ MessageOwner handle_sip_message(TrackerState& state, const SipMessage& message, 
     return make_owner(leg, previous);
   if (is_usable) {
     if (!leg && proves_call(message)) leg = state.open_leg(state.make_id(message.call_id, message.from_tag));
-    if (leg && starts_new_call(state, *leg, message)) leg = &restart_leg(state, *leg);
+    if (leg) leg = &select_call_of_message(state, *leg, message, hop);
     if (leg) apply_message(state, *leg, message, hop, is_complete);
   }
   if (leg && !is_complete) {

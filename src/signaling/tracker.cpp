@@ -2,13 +2,18 @@
 
 #include <fmt/core.h>
 
+#include "protocol/channel_message.h"
 #include "protocol/hep.h"
+#include "protocol/media_keys.h"
 #include "protocol/message_extractor.h"
 #include "records/conversions.h"
+#include "signaling/address_moves.h"
+#include "signaling/binding_delivery.h"
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
+#include "signaling/call_reuse.h"
+#include "signaling/channel_handler.h"
 #include "signaling/control_session.h"
-#include "signaling/hop_overflows.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
@@ -16,7 +21,11 @@
 #include "signaling/packet_history.h"
 #include "signaling/previous_calls.h"
 #include "signaling/relay_handler.h"
+#include "signaling/shared_gaps.h"
+#include "signaling/sip_address_moves.h"
 #include "signaling/sip_handler.h"
+#include "signaling/unbound_streams.h"
+#include "signaling/undecoded_traffic.h"
 
 namespace callcap {
 
@@ -30,22 +39,29 @@ class Tracker::Implementation : public MessageSink {
       : state_{std::move(options), std::move(topology)} {}
 
   TrackerState& get_state() { return state_; }
+  UndecodedTraffic& get_undecoded_traffic() { return undecoded_; }
+  SipAddressMoves& get_sip_address_moves() { return sip_moves_; }
 
   bool add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
                   uint16_t tie_rank) {
     recount_legs_after_loss(state_, std::exchange(state_.now, std::max(state_.now, observation.time)));
+    evict_shed_legs(state_);
+    if (observation.truncated_size != 0) check_truncated_packet(packet);
+    if (add_unreadable_packet(packet, observation.direction) && packet.is_udp()) return true;
     if (extractor_.add_packet(observation, packet, link_type, tie_rank)) return true;
     const std::optional<IcmpError> error = decode_icmp_error(observation.frame, packet);
-    const MessageOwner owner = error ? find_quoted_owner(error->quoted) : MessageOwner{};
-    if (owner.kind != MessageOwner::Kind::kCall) return false;
-    assign_packet(state_, *state_.legs.find_leg(owner.leg), owner,
+    const std::optional<MessageOwner> owner = error ? resolve_quoted_owner(error->quoted) : std::nullopt;
+    if (!owner || owner->kind != MessageOwner::Kind::kCall) return owner.has_value();
+    assign_packet(state_, *state_.legs.find_leg(owner->leg), *owner,
                   CapturedPacket::from_observation(observation, link_type, tie_rank), {});
     return true;
   }
 
   void add_peer_item(const std::string& sender, const pb::SignalingItem& item) {
+    evict_shed_legs(state_);
     const LegId id = from_proto(item.leg());
-    Leg* reversed = item.has_reversed_leg() ? state_.legs.find_leg(from_proto(item.reversed_leg())) : nullptr;
+    Leg* reversed =
+        item.has_reversed_leg() ? find_reversed_leg(id, from_proto(item.reversed_leg())) : nullptr;
     // If both nodes missed the start, the smaller id becomes the parent.
     if (item.has_reversed_leg() && (!reversed || (reversed->is_start_missed && id < reversed->id))) return;
     const bool needs_known_leg = item.has_ended_binding_id() || item.is_media_running();
@@ -56,9 +72,8 @@ class Tracker::Implementation : public MessageSink {
         std::ranges::count(leg->local_bindings, item.ended_binding_id(), &Binding::id) == 0)
       return;
     const Timestamp call_start = item.time() - item.call_age();
-    if (is_superseded(*leg, call_start)) leg = &restart_leg(state_, *leg);
     const NodeId sender_id = state_.get_node_id(sender);
-    separate_control_session(state_, *leg, sender_id, call_start);
+    leg = &select_call_of_peer_item(state_, *leg, sender_id, call_start);
     if (!leg->has_sip)
       leg->last_signaling_time = std::max(leg->last_signaling_time, std::min(item.time(), state_.now));
     apply_peer_identity(state_, *leg, sender_id, item);
@@ -67,32 +82,86 @@ class Tracker::Implementation : public MessageSink {
       link_legs(state_, *leg, *reversed, "call_id");
     }
     apply_peer_binding(state_, *leg, sender, item);
+    if (item.has_binding_start()) check_unreadable_control(state_, *leg);
     if (item.is_media_running()) record_media_activity(state_, *leg, sender_id);
     commit_leg(state_, *leg);
   }
 
   void advance_time(Timestamp time) {
     run_leg_timers(state_, time);
+    sip_moves_.apply_due_moves(time);
+    relays_.report_missing_replies(time - kSecond);
     extractor_.expire_packets(time);
-    overflows_.publish_gaps(time - kSecond);
+    shared_gaps_.publish_gaps(time - kSecond);
+    undecoded_.publish_events(time);
   }
 
   void finish_input() {
     extractor_.expire_packets(kMaxTimestamp);
-    overflows_.publish_gaps(kMaxTimestamp);
+    sip_moves_.apply_due_moves(kMaxTimestamp);
+    shared_gaps_.publish_gaps(kMaxTimestamp);
     const std::vector<Leg*> legs = state_.legs.list_legs();
     for (Leg* leg : legs) decide_admission(state_, *leg);
+    undecoded_.publish_events(kMaxTimestamp);
     for (Leg* leg : legs) flush_leg(state_, *leg);
   }
 
-  void serialize(auto& archive) { archive(extractor_, relays_, gateways_, history_, overflows_); }
+  TableUse get_fullest_table() const {
+    const size_t transaction_count =
+        std::max(relays_.get_transaction_count(), gateways_.get_transaction_count());
+    return std::max(state_.get_leg_table_use(), {TableUse::Table::kTransactions, transaction_count,
+                                                 kMaxControlTransactionCount * 9 / 10});
+  }
+
+  void serialize(auto& archive) {
+    archive(extractor_, relays_, gateways_, history_, shared_gaps_, channels_, undecoded_, sip_moves_);
+  }
 
  private:
+  // A sender that knows only the tag in `id` derives `reversed_id` from an empty tag.
+  Leg* find_reversed_leg(const LegId& id, const LegId& reversed_id) {
+    if (Leg* leg = state_.legs.find_leg(reversed_id)) return leg;
+    const Leg* known = state_.legs.find_leg(id);
+    const std::vector<Leg*> legs = state_.find_alias_legs(id.tag_hash);
+    return legs.size() == 1 && !(known && known->has_sip) ? legs[0] : nullptr;
+  }
+
+  // A snapshot length also truncates the retransmissions of a message.
+  void check_truncated_packet(const DecodedPacket& packet) {
+    const std::optional<SipMessage> sip = parse_sip_message(as_text(packet.payload));
+    if (sip && packet.missing_size != 0 && sip->call_id.empty())
+      shared_gaps_.add_hop_gap(SharedGaps::Cause::kOverflow,
+                               {packet.source.address, packet.destination.address},
+                               {state_.now, state_.now + 1});
+  }
+
+  // Returns false unless `packet` is signaling that cannot be read.
+  bool add_unreadable_packet(const DecodedPacket& packet, Direction direction) {
+    const std::optional<UnreadableProtocol> protocol = identify_unreadable_signaling(packet);
+    if (!protocol) return false;
+    const Hop hop = state_.resolve_hop(packet.source, packet.destination, direction);
+    state_.unreadable.add_message(*protocol, hop.source.node == kThisNode, hop.destination.node == kThisNode,
+                                  state_.now);
+    if (protocol == UnreadableProtocol::kCompressedWebSocket && !state_.unreadable.has_hep_copies(state_.now))
+      add_compression_gap(packet.source, packet.destination);
+    return true;
+  }
+
+  void add_compression_gap(const Endpoint& source, const Endpoint& destination) {
+    shared_gaps_.add_hop_gap(SharedGaps::Cause::kCompression, {source.address, destination.address},
+                             {state_.now, state_.now + 1});
+  }
+
   MessageResult handle_message(const TransportMessage& message) override {
-    const std::optional<HepPacket> hep = parse_hep_packet(message.text);
+    std::optional<HepPacket> hep = parse_hep_packet(message.text);
     if (!hep) return handle_plain_message(message, false);
     // A token without the media scope can fetch a call's HEP packets.
-    return {hep->size, hep->reveals_media ? MessageOwner{} : handle_hep_payload(*hep, message)};
+    if (hep->reveals_media) return {hep->size};
+    if (!decompress_hep_payload(*hep, hep_buffer_)) add_compression_gap(hep->source, hep->destination);
+    MessageOwner owner = handle_hep_payload(*hep, message);
+    // Keys cannot be masked inside a compressed payload.
+    owner.is_media = !hep->compressed_payload.empty() && !find_media_keys(hep->payload).empty();
+    return {hep->size, owner};
   }
 
   // The payload can be a TCP segment with several messages.
@@ -110,26 +179,37 @@ class Tracker::Implementation : public MessageSink {
       remaining.remove_prefix(std::min(remaining.find_first_not_of("\r\n", size), remaining.size()));
     }
     // Other payloads, such as RTCP reports and logs, name their call.
-    if (remaining.size() == hep.payload.size())
-      return make_owner(state_.legs.find_only_leg(hash_call_id(hep.correlation_id, state_.options.hash_key)));
+    if (remaining.size() == hep.payload.size()) {
+      for (const Leg* leg : state_.find_alias_legs(hash_call_id(hep.correlation_id, state_.options.hash_key)))
+        owners.push_back(make_owner(leg));
+      if (owners.empty()) shared_gaps_.add_call_id_gap(hep.correlation_id, {message.time, state_.now + 1});
+    }
     if (owners.size() == 1) return owners[0];
     for (const MessageOwner& owner : owners) {
       publish_gap(state_, *state_.legs.find_leg(owner.leg), {message.time, state_.now + 1}, "ambiguous",
-                  "a HEP packet also holds a message of another call");
+                  "a HEP packet also holds a message or the Call-ID of another call");
     }
     return {};
   }
 
   MessageResult handle_plain_message(const TransportMessage& message, bool is_hep_copy) {
     const std::string_view text = message.text;
+    if (get_channel_message_size(text) && !is_hep_copy)
+      return {text.size(), channels_.handle_message(message)};
     const std::optional<SipMessage> sip = parse_sip_message(text);
     const std::optional<ControlDatagram> control = sip ? std::nullopt : split_control_cookie(text);
     if (!sip && !control) return {};
     Hop hop = state_.resolve_hop(message.source, message.destination, message.direction);
     hop.is_hep_copy = is_hep_copy;
+    if (sip) sip_moves_.add_message(hop);
     if (sip) {
       const size_t size = sip->header_size == 0 ? text.size() : sip->header_size + sip->body.size();
-      return {size, handle_sip_message(state_, *sip, hop, message.is_complete || size < text.size())};
+      if (is_hep_copy && !hop.is_tapped) state_.unreadable.add_hep_copy(state_.now);
+      const MessageOwner owner =
+          handle_sip_message(state_, *sip, hop, message.is_complete || size < text.size());
+      if (owner.kind == MessageOwner::Kind::kCall) channels_.add_channels(owner.leg, sip->body);
+      if (owner.kind != MessageOwner::Kind::kCall) report_missing_tags(*sip);
+      return {size, owner};
     }
     if (const std::optional<MessageOwner> owner = relays_.handle_datagram(*control, hop))
       return {text.size(), *owner};
@@ -139,41 +219,71 @@ class Tracker::Implementation : public MessageSink {
   }
 
   void handle_packet(const MessageOwner& owner, CapturedPacket packet, bool is_reframed) override {
-    const Leg* leg = state_.legs.find_leg(owner.leg);
+    Leg* leg = state_.legs.find_leg(owner.leg);
     if (!leg) return;
+    constexpr uint32_t kFrameCheckSequenceSize = 4;
+    if (packet.truncated_size > kFrameCheckSequenceSize)
+      state_.open_gap(*leg, OpenGap::Kind::kUnreadableSdp, packet.time);
     if (!is_reframed) history_.add_packet(leg->id, packet, state_.now);
     assign_packet(state_, *leg, owner, std::move(packet),
                   is_reframed ? "re-framed: bytes that are not of this call were removed" : "");
   }
 
   void handle_other_datagram(Datagram datagram) override {
+    DecodedPacket packet;
+    if (decode_frame(datagram.get_link_type(), datagram.get_frame(), packet) == DecodeResult::kDecoded &&
+        add_unreadable_packet(packet, datagram.packets.front().direction))
+      return;
     state_.output.media_datagrams.push_back(
         {std::move(datagram.reassembled_frame), std::move(datagram.packets)});
   }
 
   void handle_overflow(const Overflow& overflow) override {
-    if (overflow.hosts) return overflows_.add_overflow(*overflow.hosts, overflow.range);
+    if (overflow.hosts)
+      return shared_gaps_.add_hop_gap(SharedGaps::Cause::kOverflow, *overflow.hosts, overflow.range);
     state_.add_loss(overflow.range);
   }
 
-  MessageOwner find_quoted_owner(const DecodedPacket& quoted) {
+  // `message` has no owner. Returns false if it has the headers that identify one.
+  bool report_missing_tags(const SipMessage& message) {
+    if (!message.from.empty() && !message.to.empty()) return false;
+    shared_gaps_.add_call_id_gap(message.call_id,
+                                 {state_.now - StreamFlow::kSegmentTimeout - kSecond, state_.now + 1});
+    return true;
+  }
+
+  // Returns nothing, and changes no output, unless `quoted` may be a call's signaling. If several calls
+  // match, each gets a gap and the owner is no call.
+  std::optional<MessageOwner> resolve_quoted_owner(const DecodedPacket& quoted) {
     if (!quoted.payload.empty() && !may_be_signaling(quoted)) return {};
     const std::optional<SipMessage> sip =
         quoted.is_udp() ? parse_sip_message(as_text(quoted.payload)) : std::nullopt;
     if (sip && !sip->call_id.empty()) {
       Leg* leg = state_.find_message_leg(*sip);
-      return make_owner(leg, leg ? find_previous_call(state_, *leg, *sip) : nullptr);
+      if (leg) return make_owner(leg, find_previous_call(state_, *leg, *sip));
+      return report_missing_tags(*sip) ? std::optional(MessageOwner{}) : std::nullopt;
     }
-    const std::optional<LegId> id = history_.find_leg(quoted, state_.now);
-    return make_owner(id ? state_.legs.find_leg(*id) : nullptr);
+    const PacketHistory::Match match = history_.match_quote(quoted, state_.now);
+    for (const LegId& id : match.legs) {
+      const Leg* leg = state_.legs.find_leg(id);
+      if (!leg) continue;
+      if (!match.is_ambiguous) return make_owner(leg);
+      publish_gap(state_, *leg, {state_.now, state_.now + PacketHistory::kLifetime}, "ambiguous",
+                  "an ICMP error quotes too little of a packet to identify one call");
+    }
+    return match.is_ambiguous ? std::optional(MessageOwner{}) : std::nullopt;
   }
 
   TrackerState state_;
   MessageExtractor extractor_{*this, state_.options.hash_key};
-  RelayHandler relays_{state_};
+  SharedGaps shared_gaps_{state_};
+  RelayHandler relays_{state_, shared_gaps_};
   MgcpHandler gateways_{state_};
-  HopOverflows overflows_{state_};
+  ChannelHandler channels_{state_};
+  UndecodedTraffic undecoded_{state_};
+  SipAddressMoves sip_moves_{state_};
   PacketHistory history_{state_.options.hash_key};
+  std::string hep_buffer_;
 };
 
 Tracker::Tracker(TrackerOptions options, std::shared_ptr<const Topology> topology)
@@ -182,12 +292,33 @@ Tracker::Tracker(TrackerOptions options, std::shared_ptr<const Topology> topolog
 Tracker::~Tracker() = default;
 
 void Tracker::set_topology(std::shared_ptr<const Topology> topology) {
-  implementation_->get_state().topology = std::move(topology);
+  TrackerState& state = implementation_->get_state();
+  const std::shared_ptr<const Topology> previous = std::exchange(state.topology, std::move(topology));
+  const TopologyChange change = state.topology->compute_change_from(*previous);
+  implementation_->get_sip_address_moves().add_topology_change(*previous, change);
+  apply_address_changes(state, change);
+}
+
+std::map<IpAddress, TimeRange> Tracker::take_sending_addresses() {
+  return implementation_->get_sip_address_moves().take_sending_addresses();
+}
+
+std::vector<DiscoveredAddress> Tracker::match_unbound_streams(std::span<const UnboundStream> streams) {
+  return signaling::match_unbound_streams(implementation_->get_state(), streams);
 }
 
 bool Tracker::add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
                          uint16_t tie_rank) {
   return implementation_->add_packet(observation, packet, link_type, tie_rank);
+}
+
+void Tracker::add_turn_packet(const DecodedPacket& packet) {
+  TrackerState& state = implementation_->get_state();
+  state.turn_allocations.add_packet(packet, state.now);
+}
+
+bool Tracker::add_undecoded_packet(const std::optional<HostPair>& hosts, Timestamp time) {
+  return implementation_->get_undecoded_traffic().add_packet(hosts, time);
 }
 
 void Tracker::add_peer_item(const std::string& sender, std::string_view item) {
@@ -208,11 +339,21 @@ void Tracker::refresh_leg(const LegId& leg) {
   if (Leg* entry = state.legs.find_leg(leg)) record_media_activity(state, *entry, kNoNode);
 }
 
-void Tracker::set_admission(double level, uint64_t call_limit, std::string_view reason) {
+std::vector<std::string> Tracker::list_media_nodes(const LegId& leg) {
   TrackerState& state = implementation_->get_state();
-  state.admission_level = level;
-  state.call_limit = call_limit;
-  state.admission_reason = reason;
+  const Leg* entry = state.legs.find_leg(leg);
+  if (!entry) return {};
+  std::vector<std::string> nodes;
+  for (const Expectation& expectation : entry->expectations) {
+    const std::string& node = state.node_names[expectation.node];
+    if (expectation.binding_key != 0 && expectation.node != kThisNode && std::ranges::count(nodes, node) == 0)
+      nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void Tracker::set_admission(double level, uint64_t call_limit, std::string_view reason) {
+  implementation_->get_state().admission.set_limits(level, call_limit, reason);
 }
 
 void Tracker::advance_time(Timestamp time) { implementation_->advance_time(time); }
@@ -224,8 +365,11 @@ TrackerOutput& Tracker::get_output() { return implementation_->get_state().outpu
 TrackerStatistics Tracker::get_statistics() const {
   const TrackerState& state = implementation_->get_state();
   TrackerStatistics statistics = state.statistics;
-  statistics.active_call_count = state.active_leg_counts.size();
+  statistics.active_call_count = state.admission.get_active_call_count();
+  statistics.admitted_call_count = state.admission.get_admitted_call_count();
+  statistics.shed_call_count = state.admission.get_shed_call_count();
   statistics.leg_count = state.legs.size();
+  statistics.fullest_table = implementation_->get_fullest_table();
   return statistics;
 }
 

@@ -3,8 +3,11 @@
 #include <memory>
 
 #include "base/status.h"
+#include "base/table_use.h"
 #include "base/topology.h"
 #include "protocol/frame.h"
+#include "protocol/hep.h"
+#include "protocol/overflow.h"
 #include "signaling/tracker_output.h"
 
 namespace callcap {
@@ -14,6 +17,7 @@ struct TrackerOptions {
   uint64_t hash_key = 0;
   std::vector<std::string> extra_parent_headers;
   std::vector<std::string> extra_call_id_suffixes;
+  Timestamp state_start = 0;  // The tracker knows nothing about earlier packets.
   size_t max_leg_count = 500'000;
 };
 
@@ -23,6 +27,24 @@ struct TrackerStatistics {
   uint64_t shed_call_count = 0;
   uint64_t active_call_count = 0;
   uint64_t leg_count = 0;
+  uint64_t overflow_count = 0;  // Of the elements of TrackerOutput::losses.
+  TableUse fullest_table;
+};
+
+// RTP on `node` for which that node has no binding.
+struct UnboundStream {
+  std::string node;
+  Endpoint local;
+  Endpoint remote;
+  Timestamp start = 0;
+  LegId port_holder;  // See pb::UnboundStream.
+
+  void serialize(auto& archive) { archive(node, local, remote, start, port_holder); }
+};
+
+struct DiscoveredAddress {
+  IpAddress address;
+  AddressOwner owner;
 };
 
 // False if Tracker::add_packet would return false, as for all RTP, RTCP, STUN and ZRTP.
@@ -30,6 +52,7 @@ inline bool may_be_signaling(const DecodedPacket& packet) {
   if (!packet.is_udp()) return true;
   if (packet.payload.empty()) return false;
   const uint8_t first_byte = packet.payload[0];
+  if (first_byte <= 2) return parse_legacy_hep_packet(as_text(packet.payload)).has_value();
   return first_byte < 0x7f && (first_byte > ' ' || first_byte == '\r' || first_byte == '\n');
 }
 
@@ -41,18 +64,30 @@ class Tracker {
   Tracker(TrackerOptions options, std::shared_ptr<const Topology> topology);
   ~Tracker();
 
+  // Delivers open and recently ended bindings to the new owners of their addresses.
   void set_topology(std::shared_ptr<const Topology> topology);
+  // Returns the floating addresses from which this node has sent SIP since the previous call, with the times.
+  std::map<IpAddress, TimeRange> take_sending_addresses();
+  // Returns the addresses without an owner whose port and peer in some SDP are those of one of `streams`, and
+  // gives a gap to each leg that may own one of them. It takes time proportional to the number of legs.
+  std::vector<DiscoveredAddress> match_unbound_streams(std::span<const UnboundStream> streams);
 
   // `packet` is the decoded frame of `observation`. Returns false, and keeps nothing, if it is a UDP datagram
   // that is not signaling or an ICMP message that quotes none: the caller then treats it as media.
   bool add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
                   uint16_t tie_rank);
+  // Notes the allocation in a TURN response. Call it for every packet that is not known to be RTP.
+  void add_turn_packet(const DecodedPacket& packet);
+  // Notes a packet of a tunnel between `hosts` that cannot be entered. Returns false if it has no effect.
+  bool add_undecoded_packet(const std::optional<HostPair>& hosts, Timestamp time);
   // `item` is an element of PeerUpdate.signaling.
   void add_peer_item(const std::string& sender, std::string_view item);
   // Reports that the capture may have missed signaling in `range`.
   void add_signaling_loss(const TimeRange& range);
   // Reports that `leg` has media, so that it does not time out. Once per slice is sufficient.
   void refresh_leg(const LegId& leg);
+  // Returns the other nodes that own or owned a media address of `leg`.
+  std::vector<std::string> list_media_nodes(const LegId& leg);
   // See Engine::set_admission.
   void set_admission(double level, uint64_t call_limit, std::string_view reason);
   // Runs the timers. Call it every 100 ms, and at the same times in a replay.

@@ -6,6 +6,7 @@
 #include "base/leg_id.h"
 #include "proto/records.pb.h"
 #include "protocol/captured_packet.h"
+#include "protocol/key_hash.h"
 #include "protocol/sdp.h"
 
 namespace callcap {
@@ -23,29 +24,44 @@ struct LegIdentity {
 };
 
 // A leg holds `local` during `range`, and exchanges media with `peer` if its port is not 0. Each node that
-// sees the signaling contributes its own bindings, so several may say the same.
+// sees the signaling contributes its own bindings, so several may say the same. On a node that has received
+// an offer and not yet answered it, the port of `local` is 0.
 struct Binding {
-  uint64_t id = 0;  // Unique on this node. Only `identity`, `range.end` and `call_start` ever change.
+  uint64_t id = 0;  // Unique on this node. Only `identity`, the end and the call's times change.
   LegIdentity identity;
   Endpoint local;  // An advertised address is replaced by its local address.
   Endpoint local_rtcp;
   Endpoint peer;  // As in the SDP.
   Endpoint peer_rtcp;
-  IpAddress signaling_address;   // The source of the peer's SIP messages, or unspecified.
-  TimeRange range;               // The end is kMaxTimestamp while the binding is open.
-  Timestamp call_start = 0;      // No media of the call precedes it, unless `is_start_missed`.
+  IpAddress signaling_address;  // The source of the peer's SIP messages, or unspecified.
+  TimeRange range;              // The end is kMaxTimestamp while the binding is open.
+  Timestamp call_start = 0;     // No media of the call precedes it, unless `is_start_missed`.
+  Timestamp answer_time = 0;    // Of the leg's first 2xx response. It is 0 until the binding ends.
+  bool is_relay_port = false;   // Relay control shows that `local` is a relay's.
+  bool is_forwarded =
+      false;  // This node forwards the call's SIP. Set only in the output of an ended binding.
+  bool is_originated = false;    // This node sent the leg's first INVITE.
   bool is_start_missed = false;  // The roles of caller and callee may then be reversed.
   DialogRole peer_role = DialogRole::kCaller;
   bool is_encrypted = false;
+  bool is_tcp = false;
+  bool is_shared = false;  // Other nodes own the address too, so the media may not pass this node.
   std::string sender;      // The node that saw the signaling, or empty for this node.
   std::string media_type;  // Empty for audio.
-  std::string rtp_maps;    // For parse_rtp_maps.
+  std::string rtp_maps;    // For find_payload_format.
 
   void serialize(auto& archive) {
-    archive(id, identity, local, local_rtcp, peer, peer_rtcp, signaling_address, range, call_start,
-            is_start_missed, peer_role, is_encrypted, sender, media_type, rtp_maps);
+    archive(id, local, local_rtcp, peer, peer_rtcp, signaling_address, range, answer_time, is_relay_port,
+            is_originated, is_start_missed, peer_role, is_encrypted, is_shared, media_type, rtp_maps, is_tcp,
+            identity, call_start, sender);
   }
 };
+
+// Identifies Binding::local in records. It is equal for every leg and sender, so that one receipt meets the
+// expectations of all of them.
+inline uint32_t make_binding_key(const Endpoint& local, uint64_t hash_key) {
+  return hash_values(hash_key, local) | 1;
+}
 
 // A SIP, relay control or HEP packet of an admitted leg, or an ICMP error that quotes one.
 struct AssignedPacket {
@@ -54,6 +70,7 @@ struct AssignedPacket {
   std::string_view comment;  // Static text. Not empty if the frame differs from the captured one.
   // If the packet follows the start of another call with the same leg, a time during its own call.
   Timestamp call_time = kMaxTimestamp;
+  bool is_media = false;  // MRCP or MSRP.
 };
 
 // A fragmented UDP datagram that is not signaling.

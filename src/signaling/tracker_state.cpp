@@ -1,6 +1,8 @@
 #include "signaling/tracker_state.h"
 
 #include "records/conversions.h"
+#include "records/receipts.h"
+#include "signaling/binding_delivery.h"
 #include "signaling/leg_prefetch.h"
 
 namespace callcap::signaling {
@@ -12,8 +14,8 @@ constexpr Duration kPublicationDelay = 500 * kMillisecond;
 constexpr Duration kCacheLifetime = 10 * kMillisecond;
 
 void serialize_scalars(auto& state, auto& archive) {
-  archive(state.now, state.node_names, state.admission_level, state.call_limit, state.admission_reason,
-          state.signaling_loss_end, state.statistics);
+  archive.serialize_fields(state.now, state.node_names, state.admission, state.signaling_loss_end,
+                           state.statistics, state.reported_loss, state.turn_allocations, state.unreadable);
 }
 
 }  // namespace
@@ -25,18 +27,40 @@ NodeId TrackerState::get_node_id(const std::string& name) {
   return entry->second;
 }
 
+bool has_owned_address(const Topology& topology, const std::string& node, const IpAddress& address) {
+  return std::ranges::any_of(topology.get_history(address), [&](const AddressOwner& owner) {
+    return owner.node == node && owner.basis <= AddressOwner::Basis::kSendsMedia;
+  });
+}
+
 Hop TrackerState::resolve_hop(const Endpoint& source, const Endpoint& destination, Direction direction) {
   const auto resolve_end = [&](const Endpoint& endpoint) -> HopEnd {
-    if (const AddressOwner* owner = topology->find_owner(endpoint.address, now)) {
-      const NodeId node = get_node_id(owner->node);
-      return {endpoint, node, node};
-    }
-    if (direction != Direction::kUnknown && endpoint.address.is_host_scoped())
+    const std::vector<AddressOwner>& history = topology->get_history(endpoint.address);
+    const AddressOwner* owner = history.empty() ? nullptr : topology->find_owner(endpoint.address, now);
+    if (!owner && direction != Direction::kUnknown && endpoint.address.is_host_scoped())
       return {endpoint, kThisNode, kThisNode};
-    return {endpoint, kNoNode, make_key(endpoint.address)};
+    const bool is_floating = std::ranges::any_of(history, [&](const AddressOwner& other) {
+      return owner ? other.basis <= AddressOwner::Basis::kSendsMedia && other.node != owner->node
+                   : other.basis == AddressOwner::Basis::kRegistered;
+    });
+    if (!owner) return {endpoint, kNoNode, make_key(endpoint.address), {}, is_floating};
+    const NodeId node = get_node_id(owner->node);
+    if (node == kThisNode) return {endpoint, node, node, {}, is_floating};
+    return {endpoint, node, node,
+            topology->list_owners(endpoint.address, {now, now + 1}, AddressOwner::Basis::kSendsMedia),
+            is_floating};
   };
   Hop hop{resolve_end(source), resolve_end(destination)};
   hop.is_tapped = hop.source.node != kThisNode && hop.destination.node != kThisNode;
+  hop.is_egress = direction == Direction::kEgress;
+  if (!hop.is_tapped || direction == Direction::kUnknown) return hop;
+  // The packet is better evidence of the address's location than the times of its registrations.
+  HopEnd& local = hop.is_egress ? hop.source : hop.destination;
+  local.is_floating |= local.node != kNoNode;
+  if (has_owned_address(*topology, options.node, local.endpoint.address)) {
+    local = {local.endpoint, kThisNode, kThisNode, {}, local.is_floating};
+    hop.is_tapped = false;
+  }
   return hop;
 }
 
@@ -51,13 +75,26 @@ Leg* TrackerState::find_dialog_leg(std::string_view call_id, std::string_view fr
   return get_rank(reverse) > get_rank(forward) ? reverse : forward;
 }
 
-Leg* TrackerState::find_message_leg(const SipMessage& message) const {
+std::vector<Leg*> TrackerState::find_alias_legs(uint64_t alias, bool prefers_relay_session) {
+  std::vector<Leg*> matches = legs.get_alias_index().find_legs(alias);
+  if (prefers_relay_session && std::ranges::any_of(matches, &Leg::has_relay_session))
+    std::erase_if(matches, std::not_fn(&Leg::has_relay_session));
+  std::ranges::sort(matches, {}, [](const Leg* leg) {
+    return std::tuple(leg->ancestry.root, -leg->last_signaling_time, leg->id);
+  });
+  const auto duplicates = std::ranges::unique(matches, {}, [](const Leg* leg) { return leg->ancestry.root; });
+  matches.erase(duplicates.begin(), duplicates.end());
+  return matches;
+}
+
+Leg* TrackerState::find_message_leg(const SipMessage& message) {
   if (message.call_id.empty()) return nullptr;
   if (message.is_initial_invite() && !message.from.empty() && !message.to.empty())
     return legs.find_leg(make_id(message.call_id, message.from_tag));
   Leg* leg = find_dialog_leg(message.call_id, message.from_tag, message.to_tag);
   if (leg || (!message.from.empty() && !message.to.empty())) return leg;
-  return legs.find_only_leg(hash_call_id(message.call_id, options.hash_key));
+  const std::vector<Leg*> matches = find_alias_legs(hash_call_id(message.call_id, options.hash_key));
+  return matches.size() == 1 ? matches[0] : nullptr;
 }
 
 Leg* TrackerState::open_leg(const LegId& id) {
@@ -66,15 +103,15 @@ Leg* TrackerState::open_leg(const LegId& id) {
     add_loss({now, now + 1});
     return nullptr;
   }
-  Leg& leg = legs.insert_leg({.id = id, .call_start = now, .last_signaling_time = now, .ancestry = {id}});
-  schedule_publication(leg);
-  return &leg;
+  return &create_leg(id);
 }
 
-void TrackerState::index_link_key(Leg& leg, LinkKeyEntry& entry) {
-  auto& sharing_legs = legs_by_link_key[entry.key];
-  entry.index = sharing_legs.size();
-  sharing_legs.push_back(&leg);
+Leg& TrackerState::create_leg(const LegId& id) {
+  Leg& leg = legs.insert_leg({.id = id, .last_signaling_time = now});
+  leg.call_start = now;
+  leg.ancestry = {id};
+  schedule_publication(leg);
+  return leg;
 }
 
 void TrackerState::schedule_publication(Leg& leg) {
@@ -89,23 +126,48 @@ void TrackerState::mark_changed(Leg& leg) {
   schedule_publication(leg);
 }
 
-void TrackerState::add_expectation(Leg& leg, NodeId node, uint32_t binding_key, bool sees_sip) {
+void TrackerState::add_expectation(Leg& leg, Expectation expectation, const Topology::Owners& owners) {
   if (leg.admission == Admission::kShed) return;
+  if (expectation.unpublished_time == 0) expectation.unpublished_time = now;
+  expectation.start = expectation.unpublished_time;
+  const bool is_receipt = expectation.node == kThisNode;
+  const bool has_alternative = std::ranges::any_of(
+      owners, [&](const AddressOwner* owner) { return owner->node != node_names[expectation.node]; });
   for (const Expectation& other : leg.expectations) {
-    if (other.node == node && other.binding_key == binding_key && other.sees_sip == sees_sip) return;
+    // The index needs the alternatives of a SIP address to tell which owner's leg state is outdated.
+    if (expectation.sees_sip && has_alternative && other.alternatives.empty()) continue;
+    // An expectation without alternatives states that the node is no standby.
+    if (!is_receipt && !has_alternative && !other.alternatives.empty()) continue;
+    // A receipt does not cover the time before its start.
+    if (is_receipt && other.start > expectation.start + kReceiptTolerance) continue;
+    if (other.node == expectation.node && other.binding_key == expectation.binding_key &&
+        other.sees_sip == expectation.sees_sip)
+      return;
   }
   if (leg.expectations.size() >= kMaxBindingCount) {
     std::erase_if(leg.expectations, [](const Expectation& other) { return other.unpublished_time == 0; });
   }
   if (leg.expectations.size() >= kMaxBindingCount) return open_gap(leg, OpenGap::Kind::kLimitExceeded, now);
-  leg.expectations.push_back({node, binding_key, sees_sip, now});
+  for (const AddressOwner* owner : owners) {
+    if (owner->node != node_names[expectation.node])
+      expectation.alternatives.push_back(get_node_id(owner->node));
+  }
+  // The engine now releases the packets that waited for the binding. If that output is lost, so is the
+  // receipt.
+  if (is_receipt && expectation.start + kPublicationDelay < now) {
+    set_receipt(add_record(leg.id, std::exchange(expectation.unpublished_time, 0)), expectation.binding_key);
+  }
+  leg.expectations.push_back(std::move(expectation));
   schedule_publication(leg);
 }
 
 void TrackerState::open_gap(Leg& leg, OpenGap::Kind kind, Timestamp start) {
   if (std::ranges::count(leg.gaps, kind, &OpenGap::kind) != 0) return;
   leg.gaps.push_back({kind, start});
-  mark_changed(leg);
+  if (leg.admission == Admission::kShed) return;
+  // The time of a LegRecord counts as activity of the call, which a gap is not.
+  leg.unpublished_change_time = std::max(leg.unpublished_change_time, leg.last_signaling_time);
+  schedule_publication(leg);
 }
 
 pb::Record& TrackerState::add_record(const LegId& leg, Timestamp time) {
@@ -113,22 +175,19 @@ pb::Record& TrackerState::add_record(const LegId& leg, Timestamp time) {
 }
 
 void TrackerState::add_loss(const TimeRange& range) {
-  if (output.losses.empty()) {
-    pb::Loss& loss = output.losses.emplace_back();
-    *loss.mutable_range() = to_proto(range);
-    loss.set_reason("limit_exceeded");
-    loss.set_affects_signaling(true);
-  }
-  pb::TimeRange& merged = *output.losses.back().mutable_range();
-  merged.set_start(std::min(merged.start(), range.start));
-  merged.set_end(std::max(merged.end(), range.end));
   signaling_loss_end = std::max(signaling_loss_end, range.end);
+  if (range.start >= reported_loss.start && range.end <= reported_loss.end) return;
+  reported_loss = {range.start / kSecond * kSecond, (range.end + kSecond - 1) / kSecond * kSecond};
+  ++statistics.overflow_count;
+  pb::Loss& loss = output.losses.emplace_back();
+  *loss.mutable_range() = to_proto(reported_loss);
+  loss.set_reason("limit_exceeded");
+  loss.set_affects_signaling(true);
 }
 
 void TrackerState::save_tables(ArchiveWriter& archive) const {
   serialize_scalars(*this, archive);
   archive(uint64_t{legs.size()});
-  std::map<LegId, std::vector<PreviousCall>> previous_calls;
   const std::vector<Leg*> sorted = legs.list_legs();
   for (size_t index = 0; index < sorted.size(); ++index) {
     if (index + 8 < sorted.size()) {
@@ -137,11 +196,8 @@ void TrackerState::save_tables(ArchiveWriter& archive) const {
       prefetch_leg<2>(*sorted[index + 4]);
       prefetch_leg<3>(*sorted[index + 2]);
     }
-    const Leg* leg = sorted[index];
-    archive(*leg);
-    if (!leg->previous_calls.empty()) previous_calls[leg->id] = leg->previous_calls;
+    archive(*sorted[index]);
   }
-  archive(previous_calls);
 }
 
 void TrackerState::restore_tables(ArchiveReader& archive) {
@@ -152,17 +208,8 @@ void TrackerState::restore_tables(ArchiveReader& archive) {
     Leg restored;
     archive(restored);
     Leg& leg = legs.insert_leg(std::move(restored));
-    for (LinkKeyEntry& entry : leg.link_keys) index_link_key(leg, entry);
-    if (leg.is_counted) ++active_leg_counts[leg.ancestry.root];
-    for (const DerivedBinding& binding : leg.derived_bindings) {
-      if (binding.has_watermarks) ++watermarked_binding_counts[binding.destination];
-    }
-  }
-  // This section is optional in version 1.
-  std::map<LegId, std::vector<PreviousCall>> previous_calls;
-  if (!archive.is_at_end()) archive(previous_calls);
-  for (auto& [id, calls] : previous_calls) {
-    if (Leg* leg = legs.find_leg(id)) leg->previous_calls = std::move(calls);
+    admission.set_leg_counted(leg, std::exchange(leg.is_counted, false));
+    index_restored_bindings(*this, leg);
   }
 }
 

@@ -1,21 +1,25 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <map>
+#include <set>
 
 #include "fragment/archive.h"
 #include "protocol/key_hash.h"
+#include "protocol/turn.h"
+#include "signaling/call_admission.h"
 #include "signaling/leg_limits.h"
 #include "signaling/leg_table.h"
 #include "signaling/tracker.h"
+#include "signaling/unreadable_traffic.h"
 
 namespace callcap::signaling {
 
 struct HopEnd {
   Endpoint endpoint;
   NodeId node = kNoNode;
-  HostId host = 0;  // Equal to `node` in the fabric.
+  HostId host = 0;                 // Equal to `node` in the fabric.
+  Topology::Owners remote_owners;  // If `node` is another node: all nodes that this end can be.
+  bool is_floating = false;        // A node other than this end's host has or had the address.
 
   bool is_other_node() const { return node != kThisNode && node != kNoNode; }
 };
@@ -28,11 +32,18 @@ struct Hop {
   // in for every host outside the fabric.
   bool is_tapped = false;
   bool is_hep_copy = false;
+  bool is_egress = false;  // The packet left an interface of this node.
 
   bool is_sent_locally() const { return source.node == kThisNode || is_tapped; }
   bool is_received_locally() const { return destination.node == kThisNode || is_tapped; }
+  bool has_floating_local_end() const {
+    return !is_hep_copy && (is_egress ? source : destination).is_floating;
+  }
   Hop get_reverse() const { return {destination, source, is_tapped, is_hep_copy}; }
 };
+
+// True if `node` has ever registered `address`, or is known to send from it.
+bool has_owned_address(const Topology& topology, const std::string& node, const IpAddress& address);
 
 // The tables and the output that the parts of one tracker share.
 struct TrackerState {
@@ -41,18 +52,18 @@ struct TrackerState {
   Timestamp now = 1;  // Never 0, which stands for an unknown time.
   LegTable legs;
   std::vector<std::string> node_names = {options.node};
-  double admission_level = 1;
-  uint64_t call_limit = UINT64_MAX;
-  std::string admission_reason;
+  CallAdmission admission{options.max_leg_count};
   Timestamp signaling_loss_end = 0;
+  TimeRange reported_loss;  // The latest range of add_loss.
+  TurnAllocations turn_allocations{options.hash_key};
+  UnreadableTraffic unreadable;
   TrackerStatistics statistics;
   TrackerOutput output;
 
   // Derived from `legs` and `node_names`.
   absl::flat_hash_map<std::string, NodeId> node_ids = {{options.node, kThisNode}};
-  absl::flat_hash_map<uint64_t, absl::InlinedVector<Leg*, 2>> legs_by_link_key;
-  absl::flat_hash_map<LegId, uint32_t> active_leg_counts;  // By root.
   std::map<NodeId, uint32_t> watermarked_binding_counts;
+  std::set<std::tuple<Endpoint, LegId, uint64_t>> shared_bindings;  // The local ones, with their ids.
 
   uint64_t make_key(const auto&... values) const { return hash_values(options.hash_key, values...); }
   LegId make_id(std::string_view call_id, std::string_view tag) const {
@@ -63,20 +74,28 @@ struct TrackerState {
 
   // Returns the leg of a dialog in which either party may have the tag `from_tag`, or null.
   Leg* find_dialog_leg(std::string_view call_id, std::string_view from_tag, std::string_view to_tag) const;
+  // Returns one leg of each call that `alias` may name; see LegTable::get_alias_index.
+  std::vector<Leg*> find_alias_legs(uint64_t alias, bool prefers_relay_session = false);
   // If `message` lacks a From or To header, its Call-ID may be sufficient.
-  Leg* find_message_leg(const SipMessage& message) const;
+  Leg* find_message_leg(const SipMessage& message);
   // Returns the leg, which it creates if necessary. Returns null and reports a loss if the table is full.
   Leg* open_leg(const LegId& id);
-  // `entry` is an element of Leg::link_keys.
-  void index_link_key(Leg& leg, LinkKeyEntry& entry);
+  // No leg may have `id`. Ignores the limit.
+  Leg& create_leg(const LegId& id);
+  // The last quarter of the table is reserved for shed calls, and for further legs of admitted ones.
+  TableUse get_leg_table_use() const {
+    return {TableUse::Table::kLegs, legs.size() - legs.get_evictable_count(), options.max_leg_count * 3 / 4};
+  }
   // Publishes the leg's expectations shortly, and its state too after mark_changed.
   void schedule_publication(Leg& leg);
   void mark_changed(Leg& leg);
-  void add_expectation(Leg& leg, NodeId node, uint32_t binding_key, bool sees_sip);
+  // Its time defaults to now. `owners` are those of the address at which the node is expected.
+  void add_expectation(Leg& leg, Expectation expectation, const Topology::Owners& owners = {});
   void open_gap(Leg& leg, OpenGap::Kind kind, Timestamp start);
 
   // Appends a record whose fact the caller sets.
   pb::Record& add_record(const LegId& leg, Timestamp time);
+  // Reports that signaling of unknown calls exceeded a limit. Whole seconds are reported, each once.
   void add_loss(const TimeRange& range);
 
   void save_tables(ArchiveWriter& archive) const;

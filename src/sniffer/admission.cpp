@@ -131,6 +131,7 @@ AdmissionController::Utilization AdmissionController::get_backlog_utilization() 
   const double log_size = last.log_size;
   return std::max<Utilization>(
       {{last.is_storage_full ? 1.0 : 0.0, "storage_full"},
+       {last.fullest_table.get_utilization(), last.fullest_table.get_name()},
        {get_sustained_ring_fill() / kRingFillLimit, "ring_fill"},
        {log_size / options_.disk_budget, "disk_budget"},
        {last.publish_lag > kGrowingLogLag ? log_size / (log_size + last.free_disk_size + 1) : 0,

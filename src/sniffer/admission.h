@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/table_use.h"
 #include "sniffer/sniffer_role.h"
 
 namespace callcap {
@@ -17,8 +18,13 @@ struct Admission {
 
 // The shares of SnifferOptions::memory_budget.
 struct MemoryLimits {
+  // Holds the checkpoint of small tables and the padded batches that follow it.
+  static constexpr uint64_t kMinLogBacklog = 4 << 20;
+
   explicit MemoryLimits(uint64_t memory_budget)
-      : engine(memory_budget / 2), unstored_fragments(memory_budget / 4), log_backlog(memory_budget / 16) {}
+      : engine(memory_budget / 2),
+        unstored_fragments(memory_budget / 4),
+        log_backlog(std::max(memory_budget / 16, kMinLogBacklog)) {}
 
   size_t engine;
   size_t unstored_fragments;
@@ -37,10 +43,11 @@ struct LoadSample {
   double ring_fill = 0;
   uint64_t engine_memory_size = 0;
   uint64_t log_size = 0;
-  uint64_t free_disk_size = std::numeric_limits<uint64_t>::max();
+  uint64_t free_disk_size = std::numeric_limits<uint64_t>::max();  // That the log may still take.
   Duration publish_lag = 0;
   size_t deferred_range_count = 0;
   bool is_storage_full = false;
+  TableUse fullest_table;
 };
 
 // Derives the admission of new calls from the node's load, as docs/overload.md describes. No I/O or clock.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/time_units.h"
+#include "sniffer/log_space.h"
 
 namespace callcap {
 namespace {
@@ -11,10 +12,10 @@ namespace {
 constexpr Duration kMaxCountedPollTime = 500 * kMillisecond;
 
 // A batch is committed when both its writes have finished. If the disk or the mirror stalls, it is committed
-// after a timeout, which is short if the rings are filling.
-constexpr Duration kCommitTimeout = 2 * kSecond;
+// after kCommitTimeout, or after this time if the rings are filling.
 constexpr Duration kUrgentCommitTimeout = 250 * kMillisecond;
 constexpr double kUrgentRingFill = 0.25;
+constexpr Duration kCheckpointCommitInterval = 50 * kMillisecond;
 
 // A file ends with the first slice at which it is this many times larger than its checkpoint, or this old.
 // That bounds both the cost of checkpoints and the replay before a restarted sniffer reads its rings.
@@ -24,7 +25,7 @@ constexpr Duration kMaxFileDuration = 30 * kSecond;
 
 // Admitted calls may grow the log by this factor beyond the disk budget before files are discarded.
 constexpr double kDiskBudgetHeadroom = 1.25;
-constexpr Duration kDiskSpaceInterval = 5 * kSecond;
+constexpr double kReportedTableUtilization = 0.8;
 constexpr Duration kReportedPublishLag = 30 * kSecond;
 
 }  // namespace
@@ -44,10 +45,11 @@ CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, Pa
       publisher_(context, store, publisher, log_, mirror_, log.published, log.live_start,
                  MemoryLimits(options.memory_budget).unstored_fragments),
       first_checkpoint_(log.file_sizes.empty() ? std::optional(log.engine.save_checkpoint()) : std::nullopt),
-      capture_(source, context.clock, std::move(log.engine), log.capture_start, std::move(log.buffered_polls),
+      capture_(source, context.clock, std::move(log.engine), log.capture_start, std::move(log.drain),
                options.batch_interval),
       admission_controller_(options),
       published_(log.published) {
+  publisher_.raise_receipt_horizon(log.receipt_horizon);
   outbox_.send_updates(std::move(log.peer_updates));
   for (BatchOutput& output : log.outputs) publisher_.submit_output(std::move(output));
 }
@@ -77,8 +79,15 @@ Task<> CaptureLoop::run_capture() {
     load_.capture_time = result.time;
     load_.capture_busy_time += std::min(result.busy_time, kMaxCountedPollTime);
     load_.ring_fill = result.ring_fill;
+    table_overflows_.add_events(
+        load_.time, result.statistics.signaling_overflow_count - statistics_.signaling_overflow_count);
+    recent_unaccounted_packets_.add_events(
+        loop.get_monotonic_time(),
+        result.statistics.unaccounted_packet_count - statistics_.unaccounted_packet_count);
     statistics_ = result.statistics;
     dropped_packet_count_ += result.dropped_packet_count;
+    recent_drops_.add_events(loop.get_monotonic_time(), result.dropped_packet_count);
+    recent_detachments_.add_events(loop.get_monotonic_time(), result.was_hook_inactive);
     outbox_.send_updates(
         make_queued_updates(std::move(result.peer_updates), result.batch_sequence, result.time));
     if (result.batch) co_await append_batch(*std::move(result.batch), std::move(encoded_batch));
@@ -112,6 +121,8 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
     has_written_batch_ = true;
     unlogged_update_count_ += batch.peer_update_count;
     if (batch.writes.has_durable_copy()) inbox_.commit_updates(std::exchange(unlogged_update_count_, 0));
+    for (EmittedFragment& fragment : batch.output.fragments)
+      fragment.origin.is_live = fragment.record.has_fragment();
     publisher_.submit_output(std::move(batch.output));
   }
   return position;
@@ -125,6 +136,7 @@ std::optional<Admission> CaptureLoop::update_admission(Timestamp now) {
   load_.time = now;
   if (options_.cpu_budget) load_.process_cpu_time = options_.get_process_cpu_time();
   load_.observation_count = statistics_.observation_count;
+  load_.fullest_table = statistics_.fullest_table;
   load_.active_call_count = statistics_.active_call_count;
   load_.engine_memory_size = statistics_.buffered_byte_count;
   load_.log_size = log_.get_size();
@@ -138,7 +150,9 @@ std::optional<Admission> CaptureLoop::update_admission(Timestamp now) {
 bool CaptureLoop::is_checkpoint_due() const {
   const auto& [file_slice, file] = *log_.get_files().rbegin();
   const Timestamp slice_end = get_slice_start(get_slice(load_.capture_time) + 1);
-  return file.has_failed || file.size >= std::max(kMinFileSize, kFileToCheckpointRatio * checkpoint_size_) ||
+  // The checkpoint counts with its size before compression, on which its cost depends.
+  const uint64_t size = file.size + checkpoint_size_ - encoded_checkpoint_size_;
+  return file.has_failed || size >= std::max(kMinFileSize, kFileToCheckpointRatio * checkpoint_size_) ||
          slice_end - get_slice_start(file_slice) >= kMaxFileDuration;
 }
 
@@ -146,6 +160,7 @@ pb::BatchMetadata CaptureLoop::save_progress() {
   published_ = publisher_.poll_progress();
   pb::BatchMetadata metadata;
   *metadata.mutable_published() = to_proto(published_);
+  metadata.set_receipt_horizon(publisher_.get_receipt_horizon());
   outbox_.save_cursors(metadata);
   return metadata;
 }
@@ -153,10 +168,28 @@ pb::BatchMetadata CaptureLoop::save_progress() {
 Task<> CaptureLoop::append_batch(CapturedBatch batch, SharedBytes encoded_batch) {
   const BatchWrites writes = write_batch(batch.metadata, std::move(encoded_batch), batch.is_deferrable);
   // Files are removed after a batch that records the progress, so that a restart does not look for them.
-  log_.remove_files(published_.time, options_.disk_budget * kDiskBudgetHeadroom);
+  uint64_t size_limit = options_.disk_budget * kDiskBudgetHeadroom;
+  if (load_.is_storage_full) {
+    const uint64_t disk_size = log_.get_disk_size();
+    const uint64_t excess = disk_size - std::min(disk_size, get_log_limit_for_full_storage(disk_space_));
+    size_limit = std::min(size_limit, log_.get_size() - std::min(excess, log_.get_size()));
+  }
+  log_.remove_files(published_.time, size_limit);
   uncommitted_.push_back({writes, context_.loop.get_monotonic_time(), batch.metadata.ring_position(),
                           batch.peer_update_count, std::move(batch.output)});
-  if (batch.checkpoint) co_await start_file(*std::move(batch.checkpoint));
+  if (batch.needs_checkpoint) co_await start_file(co_await save_checkpoint());
+}
+
+// No poll runs meanwhile, so the rings need the space of the batches that become durable.
+Task<LogBatch> CaptureLoop::save_checkpoint() {
+  EventLoop& loop = context_.loop;
+  const auto save_state = [this] {
+    return crash_guard_.run_step(kLiveInputPosition, [this] { return capture_.save_checkpoint(); });
+  };
+  const Future<LogBatch> checkpoint = start_task(loop, run_in_worker(loop, WorkerPool::kCapture, save_state));
+  while (!co_await checkpoint.wait_until_ready(kCheckpointCommitInterval))
+    capture_.release_position(commit_batches(loop.get_monotonic_time()));
+  co_return std::move(checkpoint.get_value());
 }
 
 Task<> CaptureLoop::start_file(LogBatch checkpoint) {
@@ -166,8 +199,10 @@ Task<> CaptureLoop::start_file(LogBatch checkpoint) {
     return encode_batch(checkpoint.metadata, {&checkpoint.payload, 1});
   });
   log_.start_file(get_slice(checkpoint.metadata.end_time()));
+  checkpoint_size_ = checkpoint.metadata.ByteSizeLong() + checkpoint.payload.size();
+  encoded_checkpoint_size_ = encoded_batch.size();
   write_batch(checkpoint.metadata, std::move(encoded_batch), /*is_deferrable=*/false);
-  checkpoint_size_ = log_.get_files().rbegin()->second.size;
+  spdlog::debug("the checkpoint of {} has {} bytes", context_.name, checkpoint_size_);
 }
 
 CaptureLoop::BatchWrites CaptureLoop::write_batch(const pb::BatchMetadata& metadata,
@@ -181,7 +216,12 @@ Task<> CaptureLoop::monitor_disk_space() {
   while (true) {
     const StatusOr<DiskSpace> space = co_await run_in_worker(context_.loop, WorkerPool::kDisk,
                                                              [this] { return context_.disk.get_space(); });
-    if (space.ok()) load_.free_disk_size = space->free_bytes;
+    if (space.ok()) {
+      disk_space_ = *space;
+      const uint64_t limit = get_local_log_limit(disk_space_, log_.get_disk_size());
+      log_.set_disk_limit(limit);
+      load_.free_disk_size = limit - std::min(limit, log_.get_disk_size());
+    }
     co_await sleep_for(context_.loop, kDiskSpaceInterval);
   }
 }
@@ -189,19 +229,39 @@ Task<> CaptureLoop::monitor_disk_space() {
 void CaptureLoop::report_status(pb::NodeStatus& status) const {
   report_metrics(status);
   mirror_.report_status(status);
+  outbox_.report_status(status);
   if (!has_written_batch_) {
     status.set_is_ready(false);
-    status.add_problems("the sniffer has not yet written a batch");
+    raise_alert(status, "node_starting", "the sniffer has not yet written a batch");
+  }
+  if (const uint64_t count = recent_drops_.get_count(context_.loop.get_monotonic_time()))
+    raise_alert(status, "packets_dropped", fmt::format("{} packets did not fit in the capture rings", count));
+  if (recent_detachments_.get_count(context_.loop.get_monotonic_time()) > 0)
+    raise_alert(status, "hook_inactive", "the capture hook was detached or behind another tc program");
+  if (const uint64_t count = recent_unaccounted_packets_.get_count(context_.loop.get_monotonic_time())) {
+    raise_alert(
+        status, "packets_unaccounted",
+        fmt::format("{} packets were neither stored nor recorded as missing, so their slices are gaps",
+                    count));
   }
   if (!log_.get_write_status().ok()) {
-    status.add_problems("cannot write the capture log: " + get_message(log_.get_write_status()));
+    raise_alert(status, "log_write_failed",
+                "cannot write the capture log: " + get_message(log_.get_write_status()));
   }
   if (context_.clock.get_time() - published_.time > kReportedPublishLag) {
-    status.add_problems(
-        fmt::format("packets since {} are not yet stored and indexed", format_time(published_.time)));
+    raise_alert(status, "publish_lag",
+                fmt::format("packets since {} are not yet stored and indexed", format_time(published_.time)));
+  }
+  if (const TableUse& use = statistics_.fullest_table; use.get_utilization() > kReportedTableUtilization) {
+    raise_alert(status, "table_full",
+                fmt::format("{} has {} entries, and admits no new call at {}", use.get_name(), use.size,
+                            use.admission_limit));
+  } else if (table_overflows_.get_count(load_.time) > 0) {
+    raise_alert(status, "table_full",
+                "signaling was lost, because the table of legs, IP fragments or TCP connections was full");
   }
   if (admission_ && (admission_->level < 1 || statistics_.active_call_count >= admission_->call_limit)) {
-    status.add_problems("shedding new calls: " + admission_->reason);
+    raise_alert(status, "shedding_calls", "shedding new calls: " + admission_->reason);
   }
 }
 
@@ -213,8 +273,12 @@ void CaptureLoop::report_metrics(pb::NodeStatus& status) const {
   add("observed_bytes_total", "Bytes of the packets read from the rings.", statistics_.observed_byte_count);
   add("dropped_packets_total", "Packets that did not fit in the rings.", dropped_packet_count_);
   add("malformed_packets_total", "Packets that could not be parsed.", statistics_.malformed_packet_count);
+  add("undecoded_packets_total", "Packets in an encrypted or unknown tunnel.",
+      statistics_.undecoded_packet_count);
   add("discarded_packets_total", "Packets that belong to no call.", statistics_.discarded_packet_count);
   add("ambiguous_packets_total", "Packets withheld as undecidable.", statistics_.ambiguous_packet_count);
+  add("unaccounted_packets_total", "Packets that failed the conservation check.",
+      statistics_.unaccounted_packet_count);
   add("admitted_calls_total", "Calls admitted for capture.", statistics_.admitted_call_count);
   add("shed_calls_total", "Calls marked as not captured.", statistics_.shed_call_count);
   add("active_calls", "Admitted calls in progress.", statistics_.active_call_count);
@@ -225,9 +289,9 @@ void CaptureLoop::report_metrics(pb::NodeStatus& status) const {
       statistics_.buffered_byte_count);
   add("unstored_bytes", "Fragment bytes that wait for a store node.", publisher_.get_unstored_size());
   add("log_bytes", "Size of the retained capture log.", log_.get_size());
+  add("checkpoint_bytes", "Size of the call state in the latest checkpoint.", checkpoint_size_);
   add("log_backlog_bytes", "Capture log bytes that wait for the local disk.", log_.get_backlog_size());
   add("log_written_bytes_total", "Bytes appended to the capture log.", written_size_);
-  add("peer_backlog_bytes", "Peer updates that are not yet acknowledged.", outbox_.get_backlog_size());
   add("publish_lag_seconds", "Age of the end of the coverage that the index has acknowledged.",
       to_seconds(context_.clock.get_time() - published_.time));
 }

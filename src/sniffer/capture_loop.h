@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/alerts.h"
 #include "sniffer/live_capture.h"
 #include "sniffer/log_publisher.h"
 #include "sniffer/log_recovery.h"
@@ -47,6 +48,7 @@ class CaptureLoop {
   // Returns metadata with only the published progress and the peer cursors.
   pb::BatchMetadata save_progress();
   Task<> append_batch(CapturedBatch batch, SharedBytes encoded_batch);
+  Task<LogBatch> save_checkpoint();
   Task<> start_file(LogBatch checkpoint);
   // Starts the local and the mirror write.
   BatchWrites write_batch(const pb::BatchMetadata& metadata, SharedBytes encoded_batch, bool is_deferrable);
@@ -73,10 +75,16 @@ class CaptureLoop {
   LogProgress published_;
   std::optional<Admission> admission_;
   LoadSample load_;
+  DiskSpace disk_space_;
   EngineStatistics statistics_;
+  RecentEvents table_overflows_;
   uint64_t checkpoint_size_ = 0;
+  uint64_t encoded_checkpoint_size_ = 0;
   uint64_t written_size_ = 0;
   uint64_t dropped_packet_count_ = 0;
+  RecentEvents recent_drops_;
+  RecentEvents recent_detachments_{30 * kSecond};
+  RecentEvents recent_unaccounted_packets_;
 };
 
 }  // namespace callcap

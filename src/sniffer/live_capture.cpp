@@ -11,22 +11,26 @@ constexpr Duration kNormalFilterDelay = 400 * kMillisecond;
 constexpr Duration kIdleBatchInterval = kSecond;
 // Until this long after a call, coverage that ends before a power loss would give the call a needless gap.
 constexpr Duration kCallWindowTail = 40 * kSecond;
-// Smaller changes of the clock offset are not applied, so that packets that are read again after a restart
-// almost always get the same time as in the mirror's copy.
+// Smaller changes of the clock offset would only add jitter.
 constexpr Duration kOffsetTolerance = 100;
+// The clock offset changes only in this first part of a slice. A mirror can have batches that the local disk
+// lacks, and a restarted sniffer reads their packets again. Both must assign a packet to the same slice, or
+// the two copies would be different tracks. So the batch that records a change is committed before its slice
+// ends.
+constexpr Duration kOffsetChangeWindow = kSliceDuration - kCommitTimeout - 500 * kMillisecond;
 
 }  // namespace
 
 LiveCapture::LiveCapture(PacketSource& source, const ClusterClock& clock, LoggedEngine engine,
-                         std::optional<CaptureStart> start, std::deque<BufferedPoll> buffered_polls,
+                         std::optional<CaptureStart> start, std::optional<RingDrain> drain,
                          Duration batch_interval)
     : source_(source),
       clock_(clock),
       engine_(std::move(engine)),
       start_time_(start ? start->monotonic_time : -kMaxTimestamp),
       batch_interval_(batch_interval),
-      unfiltered_poll_count_(start ? 2 : 0),
-      buffered_polls_(std::move(buffered_polls)),
+      unfiltered_poll_count_(start ? 2 + (drain ? drain->get_poll_count() : 0) : 0),
+      drain_(std::move(drain)),
       monotonic_offset_(start ? start->monotonic_offset : engine_.get_metadata().monotonic_offset()),
       time_(engine_.get_metadata().end_time()) {}
 
@@ -35,10 +39,16 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   const Timestamp batch_start = engine_.get_metadata().end_time();
   const Timestamp slice_end = get_slice_start(get_slice(batch_start) + 1);
   const Timestamp now = input.now + monotonic_offset_;
-  const bool is_buffered = !buffered_polls_.empty();
-  const Timestamp until =
-      is_buffered ? buffered_polls_.front().until : std::min(now, get_poll_limit(time_, batch_interval_));
-  PollResult poll = read_packets(until);
+  if (drain_ && drain_->get_poll_count() == 0) drain_.reset();
+  const bool is_buffered = drain_.has_value();
+  if (is_buffered) drain_->move_packets(input.now);
+  const Timestamp until = std::min(now, get_poll_limit(time_, batch_interval_));
+  PollResult poll = is_buffered ? read_drained_poll(slice_end) : read_source(until);
+
+  first_poll_time_ = std::min(first_poll_time_, input.now);
+  const bool was_hook_inactive = std::ranges::any_of(poll.losses, [&](const CaptureLoss& loss) {
+    return loss.scope == CaptureLoss::Scope::kDetached && loss.range.start > first_poll_time_;
+  });
 
   ImmediateOutput output = engine_.take_immediate_output();
   source_.update_filters(output.filter_updates);
@@ -51,6 +61,7 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
                        .next_poll_time = input.now + delay,
                        .ring_fill = poll.ring_fill,
                        .dropped_packet_count = poll.dropped_packet_count,
+                       .was_hook_inactive = was_hook_inactive,
                        .statistics = engine_.get_engine().get_statistics(),
                        .peer_updates = std::move(output.peer_updates)};
 
@@ -62,18 +73,22 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   const Duration min_batch_duration = batch_interval_ > kMaxPollInterval ? batch_interval_ : 0;
   if (time_ < slice_end && time_ - batch_start < (is_idle ? kIdleBatchInterval : min_batch_duration))
     return result;
-  if (!has_backlog) update_offset();
+  if (!has_backlog && time_ % kSliceDuration < kOffsetChangeWindow) update_offset();
   result.batch = finish_batch(std::move(poll.position));
   const BatchOutput& batch_output = result.batch->output;
   result.batch->is_deferrable =
       !has_input && !is_idle && batch_output.fragments.empty() && !batch_output.coverage;
-  if (time_ == slice_end && input.is_checkpoint_due) result.batch->checkpoint = engine_.save_checkpoint();
+  result.batch->needs_checkpoint = time_ == slice_end && input.is_checkpoint_due;
   return result;
+}
+
+void LiveCapture::release_position(const std::optional<std::string>& position) {
+  if (position && !position->empty()) source_.release_position(*position);
 }
 
 void LiveCapture::apply_input(const CaptureInput& input) {
   Engine& engine = engine_.get_engine();
-  if (input.committed_position) source_.release_position(*input.committed_position);
+  release_position(input.committed_position);
   const TimeRange filter_delay{std::exchange(previous_poll_start_, time_), input.now + monotonic_offset_};
   if (filter_delay.end - filter_delay.start > kNormalFilterDelay)
     engine.add_capture_loss({CaptureLoss::Scope::kFilterDelay, filter_delay});
@@ -85,17 +100,28 @@ void LiveCapture::apply_input(const CaptureInput& input) {
   peer_update_count_ += input.peer_updates.size();
 }
 
-PollResult LiveCapture::read_packets(Timestamp until) {
-  PollResult poll;
-  if (buffered_polls_.empty()) {
-    poll = source_.poll_packets(until - monotonic_offset_, [this](std::span<Observation> observations) {
-      add_observations(observations);
-    });
-  } else {
-    add_observations(buffered_polls_.front().observations);
-    poll = std::move(buffered_polls_.front().result);
-    buffered_polls_.pop_front();
+PollResult LiveCapture::read_source(Timestamp until) {
+  PollResult poll =
+      source_.poll_packets(until - monotonic_offset_,
+                           [this](std::span<Observation> observations) { add_observations(observations); });
+  finish_poll(poll, until);
+  return poll;
+}
+
+PollResult LiveCapture::read_drained_poll(Timestamp slice_end) {
+  // The downtime before the drain has no packets and no ring position.
+  if (time_ < drain_->get_start_time()) {
+    time_ = std::min(drain_->get_start_time(), slice_end);
+    engine_.get_engine().advance_time(time_);
+    return {};
   }
+  BufferedPoll poll = drain_->take_poll();
+  add_observations(poll.observations);
+  finish_poll(poll.result, poll.until);
+  return std::move(poll.result);
+}
+
+void LiveCapture::finish_poll(const PollResult& poll, Timestamp until) {
   for (const auto& [scope, range] : poll.losses) {
     // A change of the offset must not leave a hole in a continuing loss.
     const Timestamp start = range.start + std::min(previous_poll_offset_, monotonic_offset_);
@@ -104,11 +130,10 @@ PollResult LiveCapture::read_packets(Timestamp until) {
     if (scope == CaptureLoss::Scope::kUnmatched && unfiltered_poll_count_ > 0)
       engine_.get_engine().add_capture_loss({CaptureLoss::Scope::kMedia, cluster_range});
   }
-  unfiltered_poll_count_ = std::max(0, unfiltered_poll_count_ - 1);
+  if (unfiltered_poll_count_ > 0) --unfiltered_poll_count_;
   previous_poll_offset_ = monotonic_offset_;
   time_ = std::max(time_, std::min(poll.watermark + monotonic_offset_, until));
   engine_.get_engine().advance_time(time_);
-  return poll;
 }
 
 void LiveCapture::add_observations(std::span<Observation> observations) {
@@ -119,17 +144,22 @@ void LiveCapture::add_observations(std::span<Observation> observations) {
     interface_indexes_.push_back(engine_.get_engine().add_interface(interfaces[interface_indexes_.size()]));
   }
   for (Observation& observation : observations) {
-    observation.time = time_ = std::max(time_, observation.time + monotonic_offset_);
+    const Timestamp time = observation.time + monotonic_offset_;
+    observation.time = time_ = std::max({time_, time, (time + half_rate_end_) / 2});
     observation.interface_index = interface_indexes_[observation.interface_index];
   }
   engine_.get_engine().add_observations(observations);
   observation_count_ += observations.size();
 }
 
-// A decrease is spread over several batches, because time stands still until it is absorbed.
+// A decrease is spread over several batches. Packet times advance at half the rate until it is absorbed,
+// because equal times do not order the packets of legs that are linked only later.
 void LiveCapture::update_offset() {
   const Duration change = clock_.get_monotonic_offset() - monotonic_offset_;
-  if (std::abs(change) > kOffsetTolerance) monotonic_offset_ += std::max(change, -batch_interval_ / 10);
+  if (std::abs(change) <= kOffsetTolerance) return;
+  const Duration step = std::max(change, -batch_interval_ / 10);
+  monotonic_offset_ += step;
+  half_rate_end_ = time_ - step;
 }
 
 CapturedBatch LiveCapture::finish_batch(std::string ring_position) {
@@ -143,6 +173,7 @@ CapturedBatch LiveCapture::finish_batch(std::string ring_position) {
   batch.metadata.set_wall_offset(clock_.get_wall_offset());
   batch.metadata.set_clock_error(clock_.get_error_bound() +
                                  std::abs(clock_.get_monotonic_offset() - monotonic_offset_));
+  batch.metadata.set_timeline(clock_.get_timeline());
   batch.output = engine_.finish_batch(batch.metadata);
   return batch;
 }

@@ -6,6 +6,9 @@
 
 namespace callcap {
 
+// By this time after a batch, either the local disk has it or its ring space is released.
+inline constexpr Duration kCommitTimeout = 2 * kSecond;
+
 // Where capture starts in rings that the log does not continue.
 struct CaptureStart {
   Timestamp monotonic_time = 0;  // Earlier observations are ignored.
@@ -29,7 +32,7 @@ struct CapturedBatch {
   std::vector<SharedBytes> payload_pieces;
   size_t peer_update_count = 0;  // Of the received updates in the batch.
   BatchOutput output;
-  std::optional<LogBatch> checkpoint;  // The state after the batch.
+  bool needs_checkpoint = false;  // Before the next poll.
   // No packet, peer update, fragment or coverage waits for its commit, and the next batch follows soon.
   bool is_deferrable = false;
 };
@@ -40,7 +43,8 @@ struct CaptureResult {
   Timestamp next_poll_time = 0;  // On the clock of CaptureInput::now.
   double ring_fill = 0;
   uint64_t dropped_packet_count = 0;
-  Duration busy_time = 0;  // Set by the caller.
+  bool was_hook_inactive = false;  // In the time of this poll, and after the start of the process.
+  Duration busy_time = 0;          // Set by the caller.
   EngineStatistics statistics;
   std::vector<AddressedPeerUpdate> peer_updates;
   std::optional<CapturedBatch> batch;
@@ -50,17 +54,23 @@ struct CaptureResult {
 // slice boundary. It never blocks. One thread uses it at a time.
 class LiveCapture {
  public:
-  // Without `start`, `buffered_polls` and then `source` continue after the latest batch of `engine`.
+  // Reads the polls of `drain` and then `source`. Without `start`, they continue after the latest batch of
+  // `engine`.
   LiveCapture(PacketSource& source, const ClusterClock& clock, LoggedEngine engine,
-              std::optional<CaptureStart> start, std::deque<BufferedPoll> buffered_polls,
-              Duration batch_interval);
+              std::optional<CaptureStart> start, std::optional<RingDrain> drain, Duration batch_interval);
 
   CaptureResult poll_source(const CaptureInput& input);
+  // Requires CapturedBatch::needs_checkpoint.
+  LogBatch save_checkpoint() const { return engine_.save_checkpoint(); }
+  // As CaptureInput::committed_position. Another thread may call it during save_checkpoint.
+  void release_position(const std::optional<std::string>& position);
 
  private:
   void apply_input(const CaptureInput& input);
-  // Reads the packets before the cluster time `until`, from the first buffered poll if there is one.
-  PollResult read_packets(Timestamp until);
+  // Reads the packets before the cluster time `until`.
+  PollResult read_source(Timestamp until);
+  PollResult read_drained_poll(Timestamp slice_end);
+  void finish_poll(const PollResult& poll, Timestamp until);
   void add_observations(std::span<Observation> observations);
   void update_offset();
   CapturedBatch finish_batch(std::string ring_position);
@@ -68,15 +78,18 @@ class LiveCapture {
   PacketSource& source_;
   const ClusterClock& clock_;
   LoggedEngine engine_;
-  const Timestamp start_time_;  // Monotonic.
+  const Timestamp start_time_;                 // Monotonic.
+  Timestamp first_poll_time_ = kMaxTimestamp;  // Monotonic.
   const Duration batch_interval_;
-  // New rings get their filters after the first poll, and the second reports the drops up to then.
-  int unfiltered_poll_count_;
-  std::deque<BufferedPoll> buffered_polls_;
+  // New rings get their filters after the first poll of the source, and the second reports the drops up to
+  // then.
+  size_t unfiltered_poll_count_;
+  std::optional<RingDrain> drain_;           // Until its polls are read.
   std::vector<uint16_t> interface_indexes_;  // The engine's index for each of the source's.
   Duration monotonic_offset_;
   Duration previous_poll_offset_ = monotonic_offset_;
   Timestamp time_;
+  Timestamp half_rate_end_ = 0;  // The latest decrease of the offset is absorbed at this time.
   Timestamp last_call_time_ = engine_.get_metadata().sequence() > 0 ? time_ : 0;
   Timestamp previous_poll_start_ = time_;
   // Of the current batch.

@@ -22,6 +22,11 @@ LocalLog::PendingWrite LocalLog::append_batch(SharedBytes batch, bool is_deferra
   PendingWrite write{{file_slice, file.size, std::move(batch), is_deferrable}, Future<Status>(loop_)};
   file.size += write.chunk.bytes.size();
   size_ += write.chunk.bytes.size();
+  if (!file.has_failed && size_ > disk_limit_ && get_disk_size() + write.chunk.bytes.size() > disk_limit_) {
+    file.has_failed = true;
+    write_status_ = absl::ResourceExhaustedError(
+        fmt::format("the disk is full: it has space for only {} MiB of capture log", disk_limit_ >> 20));
+  }
   if (file.has_failed) {
     write.result.set_value(write_status_);
     return write;
@@ -67,6 +72,12 @@ void LocalLog::remove_files(Timestamp published_time, uint64_t size_limit) {
     size_ -= oldest->second.size;
     files_.erase(oldest);
   }
+}
+
+uint64_t LocalLog::get_disk_size() const {
+  uint64_t size = get_backlog_size();
+  for (const auto& [file_slice, file] : files_) size += file.synced_size;
+  return size;
 }
 
 FileSlices LocalLog::get_file_slices() const {

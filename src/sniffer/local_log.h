@@ -32,6 +32,8 @@ class LocalLog {
   // Removes the files that end at or before `published_time`, and then the oldest files until at most
   // `size_limit` bytes remain. Keeps the current file.
   void remove_files(Timestamp published_time, uint64_t size_limit);
+  // A write that would take get_disk_size() beyond `limit` fails, as on a full disk.
+  void set_disk_limit(uint64_t limit) { disk_limit_ = limit; }
 
   const LogName& get_name() const { return writer_.get_name(); }
   const std::map<int64_t, FileState>& get_files() const { return files_; }
@@ -39,6 +41,8 @@ class LocalLog {
   // In order of their offsets. They follow FileState::synced_size.
   const std::deque<PendingWrite>& get_pending_writes() const { return pending_writes_; }
   uint64_t get_size() const { return size_; }
+  // Excludes the batches that were not written.
+  uint64_t get_disk_size() const;
   size_t get_backlog_size() const { return writer_.get_backlog_size(); }
   // The result of the latest finished write.
   const Status& get_write_status() const { return write_status_; }
@@ -53,6 +57,7 @@ class LocalLog {
   std::map<int64_t, FileState> files_;
   std::deque<PendingWrite> pending_writes_;
   uint64_t size_ = 0;
+  uint64_t disk_limit_ = UINT64_MAX;
   Status write_status_;
 };
 

@@ -6,25 +6,27 @@
 #include <cstdio>
 
 #include "base/hash.h"
+#include "sniffer/checkpoint_compression.h"
+#include "sniffer/log_compression.h"
 
 namespace callcap {
 namespace {
 
 constexpr uint32_t kBatchMagic = 0x424c4343;  // "CCLB"
-constexpr uint32_t kFormatVersion = 1;
 
 struct BatchHeader {
   uint32_t checksum = 0;  // Of the remaining header fields, the metadata and the payload.
   uint32_t magic = kBatchMagic;
-  uint32_t version = kFormatVersion;
+  uint32_t version = kCaptureLogVersion;
   uint32_t metadata_size = 0;
   uint64_t payload_size = 0;
+  uint64_t decompressed_size = 0;  // 0 if the payload is not compressed.
 
   size_t get_payload_offset() const { return sizeof(BatchHeader) + metadata_size; }
   size_t get_content_size() const { return get_payload_offset() + payload_size; }
   size_t get_padded_size() const { return round_up(get_content_size(), kDiskAlignment); }
 };
-static_assert(sizeof(BatchHeader) == 24);
+static_assert(sizeof(BatchHeader) == 32);
 
 uint32_t compute_checksum(ByteView batch, const BatchHeader& header) {
   return compute_crc32c(batch.first(header.get_content_size()).subspan(sizeof(header.checksum)));
@@ -35,14 +37,25 @@ StatusOr<BatchHeader> parse_header(ByteView bytes, uint64_t available_size) {
   if (bytes.size() < sizeof(BatchHeader)) return absl::DataLossError("batch header is truncated");
   const auto header = load_unaligned<BatchHeader>(bytes.data());
   if (header.magic != kBatchMagic) return absl::DataLossError("batch has the wrong magic number");
-  if (header.version != kFormatVersion) {
+  if (header.version != kCaptureLogVersion) {
     return absl::DataLossError(
-        fmt::format("batch has format version {}, expected {}", header.version, kFormatVersion));
+        fmt::format("batch has format version {}, expected {}", header.version, kCaptureLogVersion));
   }
   if (header.payload_size > available_size || header.get_padded_size() > available_size) {
     return absl::DataLossError("batch is truncated");
   }
   return header;
+}
+
+StatusOr<SharedBytes> decompress_payload(const SharedBytes& payload, uint64_t decompressed_size,
+                                         bool is_checkpoint) {
+  if (decompressed_size == 0) return payload;
+  if (decompressed_size <= kMaxLogCompressionRatio * payload.size()) {
+    const Buffer buffer(decompressed_size);
+    const auto decompress_bytes = is_checkpoint ? decompress_checkpoint : decompress_log_batch;
+    if (decompress_bytes(payload.get_view(), buffer.get_view())) return buffer.share_prefix(buffer.size());
+  }
+  return absl::DataLossError(fmt::format("batch payload does not decompress to {} bytes", decompressed_size));
 }
 
 }  // namespace
@@ -65,6 +78,11 @@ StatusOr<std::map<uint64_t, FileSlices>> list_logs(Disk& disk, const std::string
   return logs;
 }
 
+StatusOr<uint64_t> get_file_size(Disk& disk, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, Disk::OpenMode::kExisting));
+  return file->get_size();
+}
+
 StatusOr<SharedBytes> read_log_range(Disk& disk, const std::string& path, uint64_t offset, size_t size) {
   ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, Disk::OpenMode::kExisting));
   return file->read_at(offset, size);
@@ -75,12 +93,20 @@ SharedBytes encode_batch(const pb::BatchMetadata& metadata, std::span<const Shar
   for (const SharedBytes& piece : payload_pieces) header.payload_size += piece.size();
 
   const Buffer buffer(header.get_padded_size());
-  store_unaligned(buffer.data(), header);
   uint8_t* cursor = metadata.SerializeWithCachedSizesToArray(buffer.data() + sizeof(header));
-  for (const SharedBytes& piece : payload_pieces) cursor = std::copy_n(piece.data(), piece.size(), cursor);
-  std::fill(cursor, buffer.data() + buffer.size(), 0);
+  const auto compress_pieces = metadata.has_checkpoint() ? compress_checkpoint : compress_log_batch;
+  const std::optional<size_t> size = buffer.size() > kDiskAlignment
+                                         ? compress_pieces(payload_pieces, {cursor, header.payload_size})
+                                         : std::nullopt;
+  if (size && header.payload_size <= kMaxLogCompressionRatio * *size) {
+    header.decompressed_size = std::exchange(header.payload_size, *size);
+  } else {
+    for (const SharedBytes& piece : payload_pieces) cursor = std::copy_n(piece.data(), piece.size(), cursor);
+  }
+  std::fill(buffer.data() + header.get_content_size(), buffer.data() + header.get_padded_size(), 0);
+  store_unaligned(buffer.data(), header);
   store_unaligned(buffer.data(), compute_checksum(buffer.get_view(), header));
-  return buffer.share_prefix(buffer.size());
+  return buffer.share_prefix(header.get_padded_size());
 }
 
 StatusOr<LogBatch> decode_batch(const SharedBytes& bytes) {
@@ -88,10 +114,13 @@ StatusOr<LogBatch> decode_batch(const SharedBytes& bytes) {
   if (compute_checksum(bytes.get_view(), header) != header.checksum) {
     return absl::DataLossError("batch checksum does not match");
   }
-  LogBatch batch{.payload = bytes.get_subrange(header.get_payload_offset(), header.payload_size)};
+  LogBatch batch;
   if (!batch.metadata.ParseFromArray(bytes.data() + sizeof(header), static_cast<int>(header.metadata_size))) {
     return absl::DataLossError("batch metadata is malformed");
   }
+  ASSIGN_OR_RETURN(batch.payload,
+                   decompress_payload(bytes.get_subrange(header.get_payload_offset(), header.payload_size),
+                                      header.decompressed_size, batch.metadata.has_checkpoint()));
   return batch;
 }
 

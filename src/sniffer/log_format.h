@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "correlate/log_version.h"
 #include "proto/sniffer.pb.h"
 #include "runtime/disk.h"
 
@@ -11,6 +12,8 @@ namespace callcap {
 
 // The start slices of a log's files.
 using FileSlices = std::set<int64_t>;
+// The sizes of a log's files, by start slice.
+using FileSizes = std::map<int64_t, uint64_t>;
 
 // One copy of a capture log on a disk.
 struct LogName {
@@ -23,6 +26,7 @@ struct LogName {
 // Returns the logs in `directory` by LogName::id.
 StatusOr<std::map<uint64_t, FileSlices>> list_logs(Disk& disk, const std::string& directory);
 
+StatusOr<uint64_t> get_file_size(Disk& disk, const std::string& path);
 // Returns fewer than `size` bytes at the end of the file.
 StatusOr<SharedBytes> read_log_range(Disk& disk, const std::string& path, uint64_t offset, size_t size);
 

@@ -50,13 +50,20 @@ void LogPublisher::submit_output(BatchOutput output) {
   }
 }
 
+// A range extends to its last dropped fragment, so it can end after a later range.
+Timestamp LogPublisher::get_deferred_end() const {
+  Timestamp end = 0;
+  for (const DeferredRange& range : deferred_ranges_) end = std::max(end, range.end.time);
+  return end;
+}
+
 // A receipt makes a mirror's coverage count for media that only the replay of a deferred range will store.
 void LogPublisher::withhold_receipts(BatchOutput& output) {
   if (deferred_ranges_.empty() || deferred_ranges_.back().is_replayed) return;
   DeferredRange& range = deferred_ranges_.back();
   for (pb::Record& receipt : std::exchange(output.receipts, {})) {
     // Media can precede the binding, whose start is the time of the receipt.
-    const bool overlaps_range = receipt.time() < range.end.time + kSliceDuration;
+    const bool overlaps_range = receipt.time() < get_deferred_end() + kSliceDuration;
     (overlaps_range ? range.later_receipts : output.receipts).push_back(std::move(receipt));
   }
 }
@@ -65,7 +72,7 @@ void LogPublisher::withhold_receipts(BatchOutput& output) {
 void LogPublisher::withhold_coverage(BatchOutput& output) const {
   if (deferred_ranges_.empty() || !output.coverage) return;
   pb::TimeRange& range = *output.coverage->mutable_range();
-  range.set_start(std::max(range.start(), deferred_ranges_.back().end.time));
+  range.set_start(std::max(range.start(), get_deferred_end()));
   if (range.start() >= range.end()) output.coverage.reset();
 }
 
@@ -127,6 +134,7 @@ Task<> LogPublisher::replay_first_range() {
                   format_time(range.end.time));
     mirror_.request_takeover(range.end.time);
   }
+  pipeline_.raise_receipt_horizon(replay_->get_receipt_horizon());
   co_await publish_withheld_receipts(deferred_ranges_.front());
   replay_.reset();
   deferred_ranges_.pop_front();

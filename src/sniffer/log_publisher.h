@@ -18,6 +18,9 @@ class LogPublisher {
   void submit_output(BatchOutput output);
   // All output up to the result is acknowledged or unrecoverable.
   LogProgress poll_progress();
+  // As in OutputPipeline. The log records the horizon for later processes and for the mirror.
+  void raise_receipt_horizon(Timestamp time) { pipeline_.raise_receipt_horizon(time); }
+  Timestamp get_receipt_horizon() const { return pipeline_.get_receipt_horizon(); }
 
   size_t get_unstored_size() const { return pipeline_.get_unstored_size(); }
   // One outage leaves one range to replay. Ranges accumulate if the stores are persistently too slow.
@@ -33,6 +36,7 @@ class LogPublisher {
   };
 
   bool has_capacity() const;
+  Timestamp get_deferred_end() const;
   void withhold_receipts(BatchOutput& output);
   Task<> publish_withheld_receipts(DeferredRange& range);
   void withhold_coverage(BatchOutput& output) const;

@@ -11,8 +11,8 @@
 namespace callcap {
 namespace {
 
-// A working mirror lacks at most the batches of one write timeout and one idle batch interval.
-constexpr Duration kMaxMirrorLag = 3 * kSecond;
+// Nodes that lost power together do not start at the same time. Packets wait in memory for this long.
+constexpr Duration kMirrorStartTimeout = 15 * kSecond;
 // A log's time is continuous, so it cannot follow a larger step of cluster time.
 constexpr Duration kMaxClockStep = 2 * kSecond;
 
@@ -33,8 +33,7 @@ void remove_delivered_updates(const pb::BatchMetadata& metadata, std::vector<pb:
   });
 }
 
-StatusOr<RecoveredLog> replay_file(BatchReader& reader, const std::shared_ptr<const Topology>& topology,
-                                   CrashGuard& crash_guard) {
+StatusOr<RecoveredLog> replay_file(BatchReader& reader, CrashGuard& crash_guard) {
   const pb::BatchMetadata& start = reader.get_checkpoint().metadata;
   const auto run_step = [&](const LogBatch& batch, const auto& step) -> decltype(step()) {
     const std::string position =
@@ -44,7 +43,7 @@ StatusOr<RecoveredLog> replay_file(BatchReader& reader, const std::shared_ptr<co
     return absl::DataLossError("the process crashes at batch " + position);
   };
   ASSIGN_OR_RETURN(LoggedEngine engine, run_step(reader.get_checkpoint(), [&] {
-                     return LoggedEngine::restore_checkpoint(reader.get_checkpoint(), topology);
+                     return LoggedEngine::restore_checkpoint(reader.get_checkpoint());
                    }));
   RecoveredLog log{.engine = std::move(engine), .published = from_proto(start.published())};
   log.live_start = log.engine.get_progress();
@@ -62,13 +61,9 @@ StatusOr<RecoveredLog> replay_file(BatchReader& reader, const std::shared_ptr<co
     remove_acknowledged(batch->metadata, log);
   }
   remove_delivered_updates(log.engine.get_metadata(), log.peer_updates);
+  log.receipt_horizon = log.engine.get_metadata().receipt_horizon();
   log.file_sizes[get_slice(start.end_time())] = reader.get_offset();
   return log;
-}
-
-StatusOr<uint64_t> get_file_size(Disk& disk, const std::string& path) {
-  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, disk.open_file(path, Disk::OpenMode::kExisting));
-  return file->get_size();
 }
 
 // Opens the file with the latest readable checkpoint.
@@ -105,32 +100,35 @@ Status prepare_files(Disk& disk, RecoveredLog& log) {
 }
 
 // Replays the newest local file and positions `source` after it. If that fails, capture begins at `start`.
+// `source` is null if the rings are new, so that no log continues them.
 Task<StatusOr<RecoveredLog>> load_local_log(NodeContext& context, const SnifferOptions& options,
-                                            PacketSource& source, CaptureStart start,
+                                            PacketSource* source, CaptureStart start,
                                             CrashGuard& crash_guard) {
   EventLoop& loop = context.loop;
   CO_ASSIGN_OR_RETURN(BatchReader reader, co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
                         return open_newest_file(context.disk);
                       }));
-  const pb::BatchMetadata last_batch =
-      co_await run_in_worker(loop, WorkerPool::kCapture, [&] { return reader.peek_last_metadata(); });
-  const Future<bool> is_replayed(loop);
-  std::optional<Future<std::deque<BufferedPoll>>> drain;
-  if (source.seek_position(last_batch.ring_position())) {
-    drain = start_task(loop, drain_rings(loop, options, source, last_batch, is_replayed));
+  pb::BatchMetadata last_batch;
+  std::optional<RingDrain> drain;
+  if (source) {
+    last_batch =
+        co_await run_in_worker(loop, WorkerPool::kCapture, [&] { return reader.peek_last_metadata(); });
+    if (source->seek_position(last_batch.ring_position())) {
+      drain.emplace(*source, options, RingDrain::Mode::kWhenHalfFull, last_batch.end_time(),
+                    last_batch.monotonic_offset());
+    }
   }
-  const std::shared_ptr<const Topology> topology = context.membership.get_view()->get_topology();
-  StatusOr<RecoveredLog> log = co_await run_in_worker(
-      loop, WorkerPool::kCapture, [&] { return replay_file(reader, topology, crash_guard); });
-  is_replayed.set_value(true);
-  if (drain) co_await drain->wait_until_ready();
-  CO_RETURN_IF_ERROR(log.status());
+  const auto replay = [&]() -> Task<StatusOr<RecoveredLog>> {
+    co_return co_await run_in_worker(loop, WorkerPool::kCapture,
+                                     [&] { return replay_file(reader, crash_guard); });
+  };
+  CO_ASSIGN_OR_RETURN(RecoveredLog log, co_await (drain ? drain_during(loop, *drain, replay()) : replay()));
 
-  const pb::BatchMetadata& replayed = log->engine.get_metadata();
+  const pb::BatchMetadata& replayed = log.engine.get_metadata();
   if (drain && replayed.sequence() == last_batch.sequence()) {
-    log->buffered_polls = std::move(drain->get_value());
-  } else if (!source.seek_position(replayed.ring_position())) {
-    log->capture_start = start;
+    log.drain = std::move(drain);
+  } else if (!source || !source->seek_position(replayed.ring_position())) {
+    log.capture_start = start;
   }
   co_return log;
 }
@@ -148,12 +146,17 @@ bool is_stale(const pb::LogTail& tail, const RecoveredLog& log) {
 // Fails unless the rings or the mirrors show that the result is the last state of the previous process. A
 // state that lacks acknowledged peer updates could attribute packets to the wrong call.
 Task<StatusOr<RecoveredLog>> load_current_log(NodeContext& context, const SnifferOptions& options,
-                                              PacketSource& source, CaptureStart start,
+                                              PacketSource* source, CaptureStart start,
                                               CrashGuard& crash_guard) {
   StatusOr<RecoveredLog> log = co_await load_local_log(context, options, source, start, crash_guard);
   if (log.ok() && !log->capture_start) co_return log;
 
-  CO_ASSIGN_OR_RETURN(const MirrorTail mirror, co_await find_mirror_tail(context));
+  // A standalone node has no peers, and its index is on the same disk as its log.
+  if (context.is_standalone) co_return log;
+  const Timestamp local_end = log.ok() ? log->engine.get_metadata().end_time() : 0;
+  const bool can_wait = !source && start.get_cluster_time() - local_end <= kMaxPeerUpdateAge;
+  CO_ASSIGN_OR_RETURN(const MirrorTail mirror,
+                      co_await find_mirror_tail(context, local_end, can_wait ? kMirrorStartTimeout : 0));
   if (log.ok() && is_stale(mirror.tail, *log)) {
     co_return absl::FailedPreconditionError("the copy on " + mirror.node + " is stale");
   }
@@ -185,26 +188,24 @@ Status check_continuity(const NodeContext& context, const RecoveredLog& log, con
   return absl::OkStatus();
 }
 
-EngineOptions make_engine_options(const NodeContext& context, const SnifferOptions& options,
-                                  const PacketSource& source, uint64_t incarnation) {
+EngineOptions make_engine_options(const NodeContext& context, const SnifferOptions& options) {
   return {.node = context.name,
-          .incarnation = incarnation,
           .hash_key = context.hash_key,
-          .interfaces = source.get_interfaces(),
           .extra_parent_headers = options.extra_parent_headers,
           .extra_call_id_suffixes = options.extra_call_id_suffixes,
           .memory_limit = MemoryLimits(options.memory_budget).engine};
 }
 
 Task<StatusOr<RecoveredLog>> resume_log(NodeContext& context, const SnifferOptions& options,
-                                        PacketSource& source, CaptureStart start, CrashGuard& crash_guard) {
+                                        PacketSource* source, CaptureStart start, CrashGuard& crash_guard) {
+  co_await run_in_worker(context.loop, WorkerPool::kCapture, [&] { crash_guard.start_activity(); });
   CO_ASSIGN_OR_RETURN(RecoveredLog log,
                       co_await load_current_log(context, options, source, start, crash_guard));
   CO_RETURN_IF_ERROR(check_continuity(context, log, start));
   CO_RETURN_IF_ERROR(co_await run_in_worker(context.loop, WorkerPool::kLog,
                                             [&] { return prepare_files(context.disk, log); }));
   Engine& engine = log.engine.get_engine();
-  engine.update_options(make_engine_options(context, options, source, log.engine.get_incarnation()));
+  engine.update_options(make_engine_options(context, options));
   if (!log.capture_start && crash_guard.must_skip_step(kLiveInputPosition)) {
     spdlog::error("discarding the packets in the rings, at which the process crashed repeatedly");
     log.capture_start = {start.monotonic_time, log.engine.get_metadata().monotonic_offset()};
@@ -221,8 +222,11 @@ RecoveredLog create_log(NodeContext& context, const SnifferOptions& options, con
                         const CaptureStart& start) {
   pb::BatchMetadata metadata;
   metadata.set_end_time(start.get_cluster_time());
-  LoggedEngine engine(make_engine_options(context, options, source, context.loop.generate_random()),
-                      context.membership.get_view()->get_topology(), std::move(metadata));
+  EngineOptions engine_options = make_engine_options(context, options);
+  engine_options.incarnation = context.loop.generate_random();
+  engine_options.state_start = start.get_cluster_time();
+  engine_options.interfaces = source.get_interfaces();
+  LoggedEngine engine(engine_options, context.membership.get_view()->get_topology(), std::move(metadata));
   const LogProgress progress = engine.get_progress();
   return {.engine = std::move(engine), .published = progress, .live_start = progress, .capture_start = start};
 }
@@ -237,8 +241,14 @@ Task<RecoveredLog> recover_log(NodeContext& context, const SnifferOptions& optio
   const CaptureStart start{std::max(process_start, source.get_start_time()),
                            context.clock.get_monotonic_offset()};
 
-  co_await run_in_worker(loop, WorkerPool::kCapture, [&] { crash_guard.start_activity(); });
-  StatusOr<RecoveredLog> log = co_await resume_log(context, options, source, start, crash_guard);
+  std::optional<RingDrain> drain;
+  if (source.get_start_time() >= options.process_start_time)
+    drain.emplace(source, options, RingDrain::Mode::kAlways, start.get_cluster_time(),
+                  start.monotonic_offset);
+  Task<StatusOr<RecoveredLog>> resumption =
+      resume_log(context, options, drain ? nullptr : &source, start, crash_guard);
+  StatusOr<RecoveredLog> log =
+      co_await (drain ? drain_during(loop, *drain, std::move(resumption)) : std::move(resumption));
   if (log.ok()) {
     spdlog::info("resumed the capture log in {} ms",
                  (loop.get_monotonic_time() - process_start) / kMillisecond);
@@ -246,9 +256,15 @@ Task<RecoveredLog> recover_log(NodeContext& context, const SnifferOptions& optio
     spdlog::info("starting a new capture log: {}", get_message(log.status()));
     log = create_log(context, options, source, start);
   }
+  if (drain) log->drain = std::move(drain);
   co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
     source.update_filters(log->filter_updates);
-    source.remove_stale_filters();
+    // Only an engine that continues the rings derives the previous process's shed filters again.
+    if (!source.remove_stale_filters() || !log->capture_start) return;
+    const Timestamp end = std::min(loop.get_monotonic_time() + 1, process_start + kShedFilterLifetime);
+    log->engine.get_engine().add_capture_loss(
+        {CaptureLoss::Scope::kMedia,
+         {log->capture_start->get_cluster_time(), end + log->capture_start->monotonic_offset}});
   });
   co_return *std::move(log);
 }

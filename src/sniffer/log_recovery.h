@@ -12,13 +12,14 @@ inline constexpr const char* kLiveInputPosition = "live";
 struct RecoveredLog {
   LoggedEngine engine;
   std::map<int64_t, uint64_t> file_sizes;  // Empty for a new log.
+  Timestamp receipt_horizon = 0;
   LogProgress published;
   // `outputs` and `engine` give the output after this point. Earlier output needs a replay of older files.
   LogProgress live_start;
   std::vector<BatchOutput> outputs;
   std::vector<pb::QueuedPeerUpdate> peer_updates;
   std::vector<FilterUpdate> filter_updates;
-  std::deque<BufferedPoll> buffered_polls;
+  std::optional<RingDrain> drain;
   std::optional<CaptureStart> capture_start;  // Unset if the source continues after the last batch.
 };
 

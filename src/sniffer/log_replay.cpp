@@ -18,7 +18,6 @@ LogReplay::LogReplay(NodeContext& context, StoreClient& store, Publisher& publis
       publisher_(publisher),
       log_(std::move(log)),
       start_(start),
-      topology_(context.membership.get_view()->get_topology()),
       pipeline_(context.loop, store, publisher, start),
       crash_guard_(context.disk, fmt::format("replay-{:016x}", log_.id)),
       unread_files_(std::move(files)) {
@@ -42,9 +41,11 @@ Task<bool> LogReplay::publish_until(LogProgress end, Records records) {
     if (start_.has_reached(output->progress)) continue;
     const Timestamp output_start =
         output->coverage ? output->coverage->range().start() : output->progress.time;
-    if (output_start > submitted.time) readable_until_.limit_to(submitted);
+    if (output_start > submitted.time) skip_unreadable_range(submitted, output_start);
+    if (engine_) pipeline_.raise_receipt_horizon(engine_->get_metadata().receipt_horizon());
     submitted.advance_to(output->progress);
-    if (records == Records::kReceiptsOnly) output->records.clear();
+    // The live engine did not stop where the log does, so it published no gaps for the end of the input.
+    if (records == Records::kReceiptsOnly && engine_) output->records.clear();
     pipeline_.submit_output(*std::move(output));
   }
   co_await run_in_worker(loop, WorkerPool::kCompute, [this] {
@@ -53,8 +54,14 @@ Task<bool> LogReplay::publish_until(LogProgress end, Records records) {
     crash_guard_.finish_activity();
   });
   while (!pipeline_.is_drained()) co_await sleep_for(loop, kBacklogPollInterval);
-  readable_until_.limit_to(submitted);
+  if (!submitted.has_reached(end)) skip_unreadable_range(submitted, kMaxTimestamp);
   co_return readable_until_.has_reached(end);
+}
+
+void LogReplay::skip_unreadable_range(const LogProgress& start, Timestamp end) {
+  readable_until_.limit_to(start);
+  // Media can precede its binding.
+  pipeline_.raise_receipt_horizon(std::min(start.time + kSliceDuration, end));
 }
 
 LogProgress LogReplay::poll_progress() {
@@ -93,7 +100,7 @@ std::optional<BatchOutput> LogReplay::replay_next_of_file() {
   if (!batch.ok()) return std::nullopt;
   const auto replay = [&]() -> StatusOr<BatchOutput> {
     if (!engine_) {
-      ASSIGN_OR_RETURN(engine_, LoggedEngine::restore_checkpoint(reader_->get_checkpoint(), topology_));
+      ASSIGN_OR_RETURN(engine_, LoggedEngine::restore_checkpoint(reader_->get_checkpoint()));
     }
     ASSIGN_OR_RETURN(auto outputs, engine_->replay_batch(*batch));
     return std::move(outputs.second);
@@ -115,7 +122,8 @@ void LogReplay::open_next_file() {
     if (StatusOr<BatchReader> reader = BatchReader::open_file(context_.disk, path); reader.ok()) {
       reader_ = *std::move(reader);
     } else {
-      spdlog::warn("skipping {}: {}", path, get_message(reader.status()));
+      spdlog::warn("skipping {}, whose packets are a gap unless another copy is published: {}", path,
+                   get_message(reader.status()));
     }
   }
 }

@@ -20,8 +20,10 @@ class LogReplay {
   Task<bool> publish_until(LogProgress end, Records records);
   // How far the output is acknowledged. Stops before an unreadable part, which another copy must supply.
   LogProgress poll_progress();
+  Timestamp get_receipt_horizon() const { return pipeline_.get_receipt_horizon(); }
 
  private:
+  void skip_unreadable_range(const LogProgress& start, Timestamp end);
   // These block. replay_next returns nothing at the end of the log.
   std::optional<BatchOutput> replay_next();
   std::optional<BatchOutput> replay_next_of_file();
@@ -33,7 +35,6 @@ class LogReplay {
   Publisher& publisher_;
   const LogName log_;
   const LogProgress start_;
-  const std::shared_ptr<const Topology> topology_;
   OutputPipeline pipeline_;
   LogProgress readable_until_ = kEndOfLog;
   // Used by the replay job only.

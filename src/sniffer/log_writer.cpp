@@ -6,7 +6,6 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxOpenFiles = 3;
-constexpr Duration kMaxWriteDeferral = 500 * kMillisecond;
 
 // Adjacent chunks share a write, because each direct write waits for the disk.
 Status write_chunks(File& file, std::span<const LogChunk> chunks) {

@@ -5,12 +5,14 @@
 
 namespace callcap {
 
+inline constexpr Duration kMaxWriteDeferral = 500 * kMillisecond;
+
 // A range of one log file.
 struct LogChunk {
   int64_t file_slice = 0;
   uint64_t offset = 0;
   SharedBytes bytes;
-  bool is_deferrable = false;  // Its write may wait up to 500 ms, to share a sync with later chunks.
+  bool is_deferrable = false;  // Its write may wait kMaxWriteDeferral to share a sync with later chunks.
 };
 
 // Writes the files of one log copy with group commit: the chunks queued during one sync share the next. Used

@@ -17,7 +17,8 @@ void remove_losses_before(Timestamp time, pb::LogCheckpoint& state) {
 void add_loss(pb::Loss loss, pb::LogCheckpoint& state) {
   for (pb::Loss& pending : *state.mutable_pending_losses()) {
     if (pending.range().start() <= loss.range().start() && loss.range().start() <= pending.range().end() &&
-        pending.reason() == loss.reason() && pending.affects_signaling() == loss.affects_signaling()) {
+        pending.reason() == loss.reason() && pending.affects_signaling() == loss.affects_signaling() &&
+        loss.address_owner().empty()) {
       pending.mutable_range()->set_end(std::max(pending.range().end(), loss.range().end()));
       return;
     }
@@ -27,9 +28,9 @@ void add_loss(pb::Loss loss, pb::LogCheckpoint& state) {
 
 }  // namespace
 
-LoggedEngine::LoggedEngine(const EngineOptions& options, std::shared_ptr<const Topology> topology,
+LoggedEngine::LoggedEngine(const EngineOptions& options, const std::shared_ptr<const Topology>& topology,
                            pb::BatchMetadata metadata)
-    : engine_(std::make_unique<Engine>(options, std::move(topology))),
+    : engine_(std::make_unique<Engine>(options, topology)),
       metadata_(std::move(metadata)),
       covered_until_(metadata_.end_time()) {
   state_.set_node(options.node);
@@ -40,11 +41,9 @@ LoggedEngine::LoggedEngine(const EngineOptions& options, std::shared_ptr<const T
   engine_->take_log_batch();
 }
 
-StatusOr<LoggedEngine> LoggedEngine::restore_checkpoint(const LogBatch& checkpoint,
-                                                        std::shared_ptr<const Topology> topology) {
+StatusOr<LoggedEngine> LoggedEngine::restore_checkpoint(const LogBatch& checkpoint) {
   LoggedEngine restored;
-  ASSIGN_OR_RETURN(restored.engine_,
-                   Engine::restore_checkpoint(as_text(checkpoint.payload.get_view()), std::move(topology)));
+  ASSIGN_OR_RETURN(restored.engine_, Engine::restore_checkpoint(as_text(checkpoint.payload.get_view())));
   restored.metadata_ = checkpoint.metadata;
   restored.state_ = std::move(*restored.metadata_.mutable_checkpoint());
   restored.state_.clear_peer_updates();
@@ -65,6 +64,8 @@ ImmediateOutput LoggedEngine::take_immediate_output() {
 BatchOutput LoggedEngine::finish_batch(pb::BatchMetadata metadata) {
   metadata_ = std::move(metadata);
   output_.coverage = take_coverage();
+  for (pb::Record& record : output_.records) record.set_timeline(metadata_.timeline());
+  for (EmittedFragment& fragment : output_.fragments) fragment.record.set_timeline(metadata_.timeline());
   delay_receipts();
   output_.progress = get_progress();
   return std::exchange(output_, {});
@@ -103,6 +104,7 @@ std::optional<pb::Coverage> LoggedEngine::take_coverage() {
   *coverage.mutable_range() = to_proto(range);
   coverage.set_clock_offset(metadata_.wall_offset());
   coverage.set_clock_error(metadata_.clock_error());
+  coverage.set_timeline(metadata_.timeline());
   coverage.set_state_start(state_.state_start());
   for (const pb::Loss& pending : state_.pending_losses()) {
     const TimeRange overlap = intersect_ranges(range, from_proto(pending.range()));

@@ -29,10 +29,9 @@ struct ImmediateOutput {
 class LoggedEngine {
  public:
   // Starts a log whose coverage begins at metadata.end_time().
-  LoggedEngine(const EngineOptions& options, std::shared_ptr<const Topology> topology,
+  LoggedEngine(const EngineOptions& options, const std::shared_ptr<const Topology>& topology,
                pb::BatchMetadata metadata);
-  static StatusOr<LoggedEngine> restore_checkpoint(const LogBatch& checkpoint,
-                                                   std::shared_ptr<const Topology> topology);
+  static StatusOr<LoggedEngine> restore_checkpoint(const LogBatch& checkpoint);
 
   Engine& get_engine() { return *engine_; }
   uint64_t get_incarnation() const { return state_.incarnation(); }

@@ -3,21 +3,19 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "correlate/log_version.h"
 
 namespace callcap {
 
 std::vector<std::string> rank_mirror_candidates(const ClusterView& view, std::string_view owner,
                                                 std::string_view owner_failure_domain) {
   // The ring is in hash order, because nodes with consecutive names often share a failure domain.
-  std::vector<const pb::NodeInfo*> ring;
+  std::vector<const pb::NodeInfo*> ring = view.get_store_pool(owner).get_nodes();
+  const std::string_view site = view.get_site(owner);
   size_t sniffer_rank = 0;
   for (const pb::NodeInfo& node : view.get_nodes()) {
-    if (node.is_decommissioned()) continue;
-    if (node.is_store()) {
-      ring.push_back(&node);
-    } else if (node.is_sniffer() && node.name() < owner) {
-      ++sniffer_rank;
-    }
+    sniffer_rank += node.is_sniffer() && !node.is_store() && !node.is_decommissioned() &&
+                    node.site() == site && node.name() < owner;
   }
   if (ring.empty()) return {};
   std::ranges::sort(ring, {}, [](const pb::NodeInfo* node) { return hash_text(node->name()); });
@@ -25,6 +23,10 @@ std::vector<std::string> rank_mirror_candidates(const ClusterView& view, std::st
   // A store node starts at its successor. The other sniffers start at consecutive ring positions.
   const auto own_entry = std::ranges::find(ring, owner, &pb::NodeInfo::name);
   std::ranges::rotate(ring, own_entry != ring.end() ? own_entry : ring.begin() + sniffer_rank % ring.size());
+  std::ranges::stable_partition(ring, [&](const pb::NodeInfo* node) { return node->site() == site; });
+  // A node of another log version can return its copy to the owner, but cannot publish it.
+  std::ranges::stable_partition(
+      ring, [](const pb::NodeInfo* node) { return node->capture_log_version() == kCaptureLogVersion; });
 
   std::vector<std::string> candidates;
   for (const pb::NodeInfo* node : ring) {

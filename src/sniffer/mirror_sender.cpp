@@ -18,28 +18,111 @@ constexpr Duration kFailurePenalty = 10 * kMinute;
 // Retained files are copied at no more than 100 MiB/s, because the links also carry voice.
 constexpr size_t kCopyChunkSize = size_t{2} << 20;
 constexpr Duration kCopyChunkInterval = 20 * kMillisecond;
+constexpr size_t kMaxUnacknowledgedCopyChunks = 4;
+// A successor must keep up for this long before it replaces a mirror that is not slow.
+constexpr Duration kSuccessorTrialDuration = 3 * kSliceDuration;
+// If the owner's own link is the cause, every mirror is slow. The interval between replacements then doubles.
+constexpr Duration kMinReplacementInterval = kSecond;
+constexpr Duration kMaxReplacementInterval = 5 * kMinute;
 
 }  // namespace
 
 Future<bool> MirrorSender::send_batch(const LogChunk& chunk, const pb::BatchMetadata& metadata) {
   published_ = from_proto(metadata.published());
   log_end_ = {metadata.sequence(), metadata.end_time()};
-  // Returning to the preferred mirror restores the even spread after failures and membership changes.
-  if (session_ && chunk.offset == 0 && context_.loop.get_monotonic_time() >= next_session_time_ &&
-      choose_mirror().value_or(session_->node) != session_->node) {
-    session_.reset();
+  update_sessions(chunk);
+  return start_task(context_.loop, successor_ ? write_to_both_sessions(chunk) : write_batch(session_, chunk));
+}
+
+bool MirrorSender::is_slow(const Session& session) const {
+  return session.lag.is_slow(context_.loop.get_monotonic_time());
+}
+
+bool MirrorSender::must_be_replaced(const Session& session) const {
+  return is_slow(session) ||
+         !context_.membership.get_view()->get_store_pool(context_.name).contains_node(session.node);
+}
+
+void MirrorSender::update_sessions(const LogChunk& next_chunk) {
+  if (successor_ && is_slow(*successor_)) {
+    spdlog::warn("keeping mirror {}: {} is too slow", session_->node, successor_->node);
+    end_session(*successor_, kFailurePenalty);
   }
-  if (!session_) start_session(chunk);
-  return start_task(context_.loop, write_chunk(session_, chunk));
+  if (successor_ && successor_->has_kept_up) {
+    if (is_slow(*session_)) {
+      spdlog::warn("replacing mirror {}: it is too slow", session_->node);
+      end_session(*session_, kFailurePenalty);
+    } else if (must_be_replaced(*session_) ||
+               context_.loop.get_monotonic_time() >= *successor_->current_since + kSuccessorTrialDuration) {
+      session_ = std::exchange(successor_, nullptr);
+    }
+  }
+  if (!session_) {
+    start_session(session_, next_chunk);
+  } else if (!successor_) {
+    start_successor(next_chunk);
+  }
+}
+
+void MirrorSender::start_successor(const LogChunk& next_chunk) {
+  const Timestamp now = context_.loop.get_monotonic_time();
+  if (now < next_session_time_) return;
+  if (must_be_replaced(*session_)) {
+    if (now < next_replacement_time_) return;
+    const bool is_repeated = now < next_replacement_time_ + kMinute;
+    replacement_interval_ = std::clamp(is_repeated ? 2 * replacement_interval_ : 0, kMinReplacementInterval,
+                                       kMaxReplacementInterval);
+    next_replacement_time_ = now + replacement_interval_;
+    penalty_ends_[session_->node] = now + kFailurePenalty;
+  } else if (next_chunk.offset != 0) {
+    // The return to the preferred mirror, which restores the even spread, waits for the start of a file.
+    return;
+  }
+  if (choose_mirror().value_or(session_->node) != session_->node) start_session(successor_, next_chunk);
+}
+
+void MirrorSender::end_session(const Session& session, Duration penalty) {
+  penalty_ends_[session.node] = context_.loop.get_monotonic_time() + penalty;
+  ++failure_count_;
+  if (&session == session_.get()) session_ = successor_;
+  successor_.reset();
+}
+
+Task<bool> MirrorSender::write_batch(std::shared_ptr<Session> session, LogChunk chunk) {
+  if (!session) co_return false;
+  const Duration timeout =
+      MirrorLag::kMaxAcknowledgementDelay + (chunk.is_deferrable ? kMaxWriteDeferral : 0);
+  const Future<bool> result = start_task(context_.loop, write_chunk(session, std::move(chunk)));
+  if (session->current_since) {
+    if (co_await result.wait_until_ready(timeout)) {
+      session->has_kept_up |= result.get_value();
+    } else {
+      session->lag.add_overdue_acknowledgement(context_.loop.get_monotonic_time());
+    }
+  }
+  co_await result.wait_until_ready();
+  co_return result.get_value();
+}
+
+Task<bool> MirrorSender::write_to_both_sessions(LogChunk chunk) {
+  TaskGroup<bool> writes(context_.loop);
+  const std::shared_ptr<Session> successor = successor_;
+  writes.add_task(write_batch(session_, chunk));
+  writes.add_task(write_batch(successor, chunk));
+  if (*co_await writes.take_next()) co_return true;
+  co_return *co_await writes.take_next();
 }
 
 void MirrorSender::request_takeover(Timestamp time) {
   unreadable_until_ = std::max(unreadable_until_, time);
   session_.reset();
+  successor_.reset();
 }
 
 pb::CopyActionResponse::Action MirrorSender::get_copy_action(const pb::CopyActionRequest& request) const {
-  if (session_ && session_->id == request.session_id()) return pb::CopyActionResponse::KEEP;
+  for (const Session* session : {session_.get(), successor_.get()}) {
+    if (session && session->id == request.session_id()) return pb::CopyActionResponse::KEEP;
+  }
   if (request.incarnation() != log_.get_name().id ||
       get_slice_start(request.first_slice()) < unreadable_until_) {
     return pb::CopyActionResponse::TAKE_OVER;
@@ -60,15 +143,14 @@ std::optional<std::string> MirrorSender::choose_mirror() const {
   });
 }
 
-void MirrorSender::start_session(const LogChunk& next_chunk) {
+void MirrorSender::start_session(std::shared_ptr<Session>& session, const LogChunk& next_chunk) {
   const Timestamp now = context_.loop.get_monotonic_time();
   if (context_.is_standalone || now < next_session_time_) return;
   next_session_time_ = now + kMinSessionInterval;
   const std::optional<std::string> node = choose_mirror();
   if (!node) return;
 
-  const auto session = std::make_shared<Session>(*node, context_.loop.generate_random());
-  session_ = session;
+  session = std::make_shared<Session>(*node, context_.loop.generate_random());
   for (const auto& [chunk, result] : log_.get_pending_writes()) {
     if (chunk.file_slice == next_chunk.file_slice && chunk.offset == next_chunk.offset) break;
     start_task(context_.loop, write_chunk(session, chunk));
@@ -77,8 +159,9 @@ void MirrorSender::start_session(const LogChunk& next_chunk) {
 }
 
 Task<bool> MirrorSender::write_chunk(std::shared_ptr<Session> session, LogChunk chunk) {
-  if (!session || chunk.file_slice < log_.get_files().begin()->first) co_return false;
+  if (chunk.file_slice < log_.get_files().begin()->first) co_return false;
   WithAttachments<pb::MirrorWriteRequest> request{.attachments = {chunk.bytes}};
+  request.body.set_format_version(kCaptureLogVersion);
   request.body.set_node(context_.name);
   request.body.set_incarnation(log_.get_name().id);
   request.body.set_session_id(session->id);
@@ -89,43 +172,58 @@ Task<bool> MirrorSender::write_chunk(std::shared_ptr<Session> session, LogChunk 
   *request.body.mutable_published() = to_proto(published_);
   *request.body.mutable_log_end() = to_proto(log_end_);
 
+  const bool is_timed = session->current_since.has_value();
+  const Timestamp send_time = context_.clock.get_time();
   const StatusOr<pb::MirrorWriteResponse> response =
       co_await context_.peers.call_rpc(session->node, kWriteMirror, request, kWriteTimeout);
-  if (session != session_) co_return response.ok();
+  if (!is_open(*session)) co_return response.ok();
   if (response.ok() && !session->copy_generation) {
     spdlog::info("mirroring the capture log to {}", session->node);
     session->copy_generation = response->copy_generation();
   }
-  if (response.ok() && session->copy_generation == response->copy_generation()) co_return true;
+  if (response.ok() && session->copy_generation == response->copy_generation()) {
+    session->first_retained_slice = std::max(session->first_retained_slice, response->first_retained_slice());
+    if (is_timed) {
+      session->lag.add_delivery(context_.loop.get_monotonic_time(),
+                                std::min(response->received_at(), context_.clock.get_time()) - send_time);
+    }
+    co_return true;
+  }
   if (session->copy_generation) {
     spdlog::warn("replacing mirror {}: {}", session->node,
                  response.ok() ? "it restarted or took over the log" : get_message(response.status()));
   }
   const bool is_restart = response.ok() || absl::IsUnavailable(response.status());
-  penalty_ends_[session->node] =
-      context_.loop.get_monotonic_time() + (is_restart ? kRestartPenalty : kFailurePenalty);
-  ++failure_count_;
-  session_.reset();
+  end_session(*session, is_restart ? kRestartPenalty : kFailurePenalty);
   co_return false;
 }
 
 // The newest file is copied first, because the chunks sent from now on cannot be replayed without it.
 Task<> MirrorSender::copy_files(std::shared_ptr<Session> session,
                                 std::map<int64_t, LocalLog::FileState> files) {
-  EventLoop& loop = context_.loop;
   for (auto entry = files.rbegin(); entry != files.rend(); ++entry) {
-    const auto& [file_slice, file] = *entry;
-    const std::string path = log_.get_name().get_path(file_slice);
-    for (uint64_t offset = 0; offset < file.synced_size && session == session_; offset += kCopyChunkSize) {
-      const Timestamp next_chunk_time = loop.get_monotonic_time() + kCopyChunkInterval;
-      const size_t size = std::min(kCopyChunkSize, file.synced_size - offset);
-      const auto bytes = co_await run_in_worker(
-          loop, WorkerPool::kDisk, [&] { return read_log_range(context_.disk, path, offset, size); });
-      if (!bytes.ok()) break;  // The file was published and removed, or is unreadable.
-      co_await write_chunk(session, {file_slice, offset, *bytes});
-      co_await sleep_for(loop, std::max<Duration>(0, next_chunk_time - loop.get_monotonic_time()));
-    }
+    co_await copy_file(session, entry->first, entry->second.synced_size);
+    if (!session->current_since) session->current_since = context_.loop.get_monotonic_time();
   }
+}
+
+Task<> MirrorSender::copy_file(std::shared_ptr<Session> session, int64_t file_slice, uint64_t size) {
+  EventLoop& loop = context_.loop;
+  const std::string path = log_.get_name().get_path(file_slice);
+  TaskGroup<bool> writes(loop);
+  for (uint64_t offset = 0; offset < size; offset += kCopyChunkSize) {
+    if (!is_open(*session) || file_slice < session->first_retained_slice) break;
+    const Timestamp next_chunk_time = loop.get_monotonic_time() + kCopyChunkInterval;
+    const auto bytes = co_await run_in_worker(loop, WorkerPool::kDisk, [&] {
+      return read_log_range(context_.disk, path, offset, std::min(kCopyChunkSize, size - offset));
+    });
+    if (!bytes.ok()) break;  // The file was published and removed, or is unreadable.
+    writes.add_task(write_chunk(session, {file_slice, offset, *bytes}));
+    if (!session->copy_generation || writes.get_pending_count() == kMaxUnacknowledgedCopyChunks)
+      co_await writes.take_next();
+    co_await sleep_for(loop, std::max<Duration>(0, next_chunk_time - loop.get_monotonic_time()));
+  }
+  while (writes.get_pending_count() > 0) co_await writes.take_next();
 }
 
 void MirrorSender::report_status(pb::NodeStatus& status) const {
@@ -135,7 +233,16 @@ void MirrorSender::report_status(pb::NodeStatus& status) const {
   add_metric(status, "sniffer_mirror_failures_total", "Mirror sessions that ended with an error or timeout.",
              failure_count_);
   if (!is_mirrored) {
-    status.add_problems("the capture log has no mirror: no store node in another failure domain accepts it");
+    raise_alert(status, "log_not_mirrored",
+                "the capture log has no mirror: no store node in another failure domain accepts it");
+  } else if (is_slow(*session_)) {
+    raise_alert(
+        status, "mirror_lagging",
+        fmt::format("mirror {} lags, so losing this machine could lose more than 250 ms", session_->node));
+  } else if (session_->first_retained_slice > log_.get_files().begin()->first) {
+    raise_alert(status, "log_not_mirrored",
+                fmt::format("mirror {} has no space for the capture log before {}", session_->node,
+                            format_time(get_slice_start(session_->first_retained_slice))));
   }
 }
 

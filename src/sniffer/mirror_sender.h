@@ -3,11 +3,13 @@
 #include "cluster/node_context.h"
 #include "sniffer/local_log.h"
 #include "sniffer/log_progress.h"
+#include "sniffer/mirror_lag.h"
 
 namespace callcap {
 
 // Keeps a second copy of the capture log on a store node. Any failure ends the session, and the next session
-// copies the retained log again. Used on the event loop only, and destroyed after the loop has stopped.
+// copies the retained log again. A mirror that still works is kept until its successor can replay the log.
+// Used on the event loop only, and destroyed after the loop has stopped.
 class MirrorSender {
  public:
   MirrorSender(NodeContext& context, const LocalLog& log) : context_(context), log_(log) {}
@@ -25,20 +27,40 @@ class MirrorSender {
     std::string node;
     uint64_t id = 0;
     std::optional<uint64_t> copy_generation;  // Set by the first acknowledgement.
+    int64_t first_retained_slice = 0;         // On the mirror.
+    // The monotonic time since which the mirror has the whole current file.
+    std::optional<Timestamp> current_since;
+    bool has_kept_up = false;  // It has acknowledged a batch in time since then.
+    MirrorLag lag;
   };
 
   std::optional<std::string> choose_mirror() const;
-  void start_session(const LogChunk& next_chunk);
+  bool is_slow(const Session& session) const;
+  bool must_be_replaced(const Session& session) const;
+  void update_sessions(const LogChunk& next_chunk);
+  void start_successor(const LogChunk& next_chunk);
+  // Leaves `session` null if none can start now.
+  void start_session(std::shared_ptr<Session>& session, const LogChunk& next_chunk);
+  void end_session(const Session& session, Duration penalty);
+  bool is_open(const Session& session) const {
+    return &session == session_.get() || &session == successor_.get();
+  }
+  Task<bool> write_batch(std::shared_ptr<Session> session, LogChunk chunk);
+  Task<bool> write_to_both_sessions(LogChunk chunk);
   Task<bool> write_chunk(std::shared_ptr<Session> session, LogChunk chunk);
   Task<> copy_files(std::shared_ptr<Session> session, std::map<int64_t, LocalLog::FileState> files);
+  Task<> copy_file(std::shared_ptr<Session> session, int64_t file_slice, uint64_t size);
 
   NodeContext& context_;
   const LocalLog& log_;
   std::shared_ptr<Session> session_;
+  std::shared_ptr<Session> successor_;  // Also receives the batches, until it replaces `session_`.
   LogProgress published_;
   LogProgress log_end_;
   std::map<std::string, Timestamp> penalty_ends_;  // Monotonic, by node.
   Timestamp next_session_time_ = 0;                // Monotonic.
+  Timestamp next_replacement_time_ = 0;            // Monotonic. Of a slow mirror.
+  Duration replacement_interval_ = 0;
   Timestamp unreadable_until_ = 0;
   uint64_t failure_count_ = 0;
 };

@@ -12,10 +12,10 @@ constexpr size_t kQueriedCandidateCount = 16;
 constexpr size_t kRequiredCandidateCount = 3;
 constexpr Duration kQueryTimeout = 500 * kMillisecond;
 constexpr Duration kReadTimeout = 2 * kSecond;
+constexpr Duration kQueryRetryDelay = 100 * kMillisecond;
 
-}  // namespace
-
-Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context) {
+// Returns NotFound only if every candidate has answered.
+Task<StatusOr<MirrorTail>> query_candidates(NodeContext& context) {
   std::vector<std::string> nodes =
       rank_mirror_candidates(*context.membership.get_view(), context.name, context.failure_domain);
   nodes.resize(std::min(nodes.size(), kQueriedCandidateCount));
@@ -25,15 +25,36 @@ Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context) {
   for (const std::string& node : nodes) {
     queries.push_back(context.peers.call_rpc(node, kGetLogTail, request, kQueryTimeout));
   }
-  const std::vector<StatusOr<pb::LogTail>> tails = co_await wait_for_all(context.loop, std::move(queries));
+  std::vector<StatusOr<pb::LogTail>> tails = co_await wait_for_all(context.loop, std::move(queries));
 
   MirrorTail newest;
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (!tails[index].ok() && index >= kRequiredCandidateCount && !newest.node.empty()) continue;
-    CO_RETURN_IF_ERROR(add_context(tails[index].status(), "cannot ask " + nodes[index] + " for a copy"));
+    if (!tails[index].ok()) {
+      co_return absl::UnavailableError("cannot ask " + nodes[index] +
+                                       " for a copy: " + get_message(tails[index].status()));
+    }
+    if (tails[index]->has_restored_log_end())
+      *tails[index]->mutable_log_end() = tails[index]->restored_log_end();
     if (tails[index]->log_end().time() > newest.tail.log_end().time()) newest = {nodes[index], *tails[index]};
   }
-  if (newest.node.empty()) co_return absl::NotFoundError("no mirror holds a current copy");
+  if (newest.node.empty()) co_return absl::NotFoundError("no mirror holds a copy");
+  co_return newest;
+}
+
+}  // namespace
+
+Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context, Timestamp local_end, Duration timeout) {
+  const Timestamp deadline = context.loop.get_monotonic_time() + timeout;
+  StatusOr<MirrorTail> newest = co_await query_candidates(context);
+  while (absl::IsUnavailable(newest.status()) && context.loop.get_monotonic_time() < deadline) {
+    co_await sleep_for(context.loop, kQueryRetryDelay);
+    newest = co_await query_candidates(context);
+  }
+  if (newest.ok() && newest->tail.has_restored_log_end() &&
+      std::abs(newest->tail.log_end().time() - local_end) > kMaxMirrorLag) {
+    co_return absl::FailedPreconditionError("the copy on " + newest->node + " may be stale");
+  }
   co_return newest;
 }
 

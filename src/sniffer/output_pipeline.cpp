@@ -6,6 +6,7 @@ namespace callcap {
 namespace {
 
 constexpr Duration kStoreRetryDelay = kSecond;
+constexpr int kUnqueuedRetryCount = 2;
 
 pb::GapRecord make_refusal_gap(int64_t slice, const Status& refusal) {
   pb::GapRecord gap;
@@ -18,6 +19,8 @@ pb::GapRecord make_refusal_gap(int64_t slice, const Status& refusal) {
 }  // namespace
 
 void OutputPipeline::submit_output(BatchOutput output) {
+  std::erase_if(output.receipts,
+                [this](const pb::Record& receipt) { return receipt.time() < receipt_horizon_; });
   // The extra count keeps the batch queued if a fragment is stored without suspending.
   StoringBatch& batch = storing_.emplace_back(StoringBatch{.progress = output.progress,
                                                            .submitted_at = loop_.get_monotonic_time(),
@@ -34,22 +37,45 @@ void OutputPipeline::submit_output(BatchOutput output) {
 
 Task<> OutputPipeline::store_fragment(EmittedFragment fragment, StoringBatch& batch) {
   unstored_size_ += fragment.get_size();
-  const int64_t slice = fragment.record.fragment().slice();
+  const bool is_withheld = fragment.record.has_withheld();
+  pb::FragmentRecord& fact =
+      is_withheld ? *fragment.record.mutable_withheld() : *fragment.record.mutable_fragment();
+  const int64_t slice = fact.slice();
   StatusOr<pb::BlockLocation> location;
-  while (true) {
-    location = co_await store_.write_fragment(fragment.placement_key, slice, fragment.content);
+  ++active_write_count_;
+  for (int failure_count = 0;;) {
+    location = co_await store_.write_fragment(fragment.placement_key, slice, fragment.content,
+                                              std::exchange(fragment.origin, {}));
     if (location.ok() || absl::IsInvalidArgument(location.status())) break;
     co_await sleep_for(loop_, kStoreRetryDelay);
+    if (++failure_count > kUnqueuedRetryCount) co_await wait_for_retry();
   }
+  --active_write_count_;
+  while (!queued_retries_.empty()) start_queued_retry();
   if (location.ok()) {
-    *fragment.record.mutable_fragment()->mutable_location() = *std::move(location);
+    *fact.mutable_location() = std::move(*location);
   } else {
     *fragment.record.mutable_gap() = make_refusal_gap(slice, location.status());
   }
   unstored_size_ -= fragment.get_size();
-  publish_record(std::move(fragment.record));
+  // Withheld packets already have their gaps.
+  if (location.ok() || !is_withheld) publish_record(std::move(fragment.record));
   --batch.unstored_count;
   publish_stored_batches();
+}
+
+// While every write fails, one fragment at a time is retried. Each attempt is sent, encoded and perhaps
+// stored.
+Task<> OutputPipeline::wait_for_retry() {
+  const Future<bool> is_started = queued_retries_.emplace_back(loop_);
+  if (--active_write_count_ == 0) start_queued_retry();
+  co_await is_started.wait_until_ready();
+}
+
+void OutputPipeline::start_queued_retry() {
+  ++active_write_count_;
+  queued_retries_.front().set_value(true);
+  queued_retries_.pop_front();
 }
 
 void OutputPipeline::publish_stored_batches() {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "index/publisher.h"
+#include "runtime/synchronization.h"
 #include "sniffer/logged_engine.h"
 #include "store/store_client.h"
 
@@ -18,6 +19,10 @@ class OutputPipeline {
 
   void submit_output(BatchOutput output);
   void publish_record(pb::Record record) { last_item_ = publisher_.publish_record(std::move(record)); }
+  // A receipt makes earlier coverage count for its binding. After output was lost, that coverage may lack the
+  // packets that the binding released. Later submitted receipts for bindings before `time` are dropped.
+  void raise_receipt_horizon(Timestamp time) { receipt_horizon_ = std::max(receipt_horizon_, time); }
+  Timestamp get_receipt_horizon() const { return receipt_horizon_; }
 
   // How far the stores and the index have acknowledged the output.
   LogProgress poll_progress();
@@ -41,6 +46,8 @@ class OutputPipeline {
   };
 
   Task<> store_fragment(EmittedFragment fragment, StoringBatch& batch);
+  Task<> wait_for_retry();
+  void start_queued_retry();
   void publish_stored_batches();
 
   EventLoop& loop_;
@@ -48,7 +55,10 @@ class OutputPipeline {
   Publisher& publisher_;
   std::deque<StoringBatch> storing_;
   std::deque<PublishingBatch> publishing_;
+  std::deque<Future<bool>> queued_retries_;
+  size_t active_write_count_ = 0;  // Unstored fragments that are not in `queued_retries_`.
   LogProgress acknowledged_;
+  Timestamp receipt_horizon_ = 0;
   uint64_t last_item_ = 0;
   size_t unstored_size_ = 0;
 };

@@ -57,7 +57,9 @@ Task<StatusOr<pb::Empty>> PeerInbox::receive_updates(pb::PeerDeliveryRequest req
   const bool is_committed = co_await commit_.wait_until(
       [this, required_count = received_count_] { return committed_count_ >= required_count; },
       is_repeated ? kRepeatedCommitTimeout : kCommitTimeout);
-  if (!is_committed) co_return absl::AbortedError("the updates are not yet durable in the capture log");
+  // This status code tells the sender that it need not repeat its whole backlog.
+  if (!is_committed)
+    co_return absl::FailedPreconditionError("the updates are not yet durable in the capture log");
   co_return pb::Empty();
 }
 

@@ -1,6 +1,7 @@
 #include "sniffer/peer_outbox.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <fmt/format.h>
 
 #include "sniffer/rpc_methods.h"
 
@@ -59,7 +60,7 @@ void PeerOutbox::send_updates(std::vector<pb::QueuedPeerUpdate> updates) {
     changed_channels.push_back(&channel);
   }
   while (backlog_size_ > kMaxPeerBacklogSize) {
-    remove_first_update(
+    drop_first_update(
         std::ranges::max_element(channels_, {}, [](const auto& entry) { return entry.second.size; })->second);
   }
   for (Channel* channel : changed_channels) send_unsent(*channel);
@@ -71,7 +72,7 @@ void PeerOutbox::send_unsent(Channel& channel) {
   }
 }
 
-// After a failure, sends empty requests until one is answered, and then all unacknowledged updates.
+// After a failure, sends empty requests until one is answered, and then the unacknowledged updates.
 Task<> PeerOutbox::send_or_retry(Channel& channel) {
   if (co_await send_request(channel, kMaxRequestSize) || channel.is_retrying) co_return;
   channel.is_retrying = true;
@@ -81,12 +82,15 @@ Task<> PeerOutbox::send_or_retry(Channel& channel) {
     co_await sleep_for(context_.loop, is_recent ? kFastRetryDelay : kSlowRetryDelay);
     const Timestamp expiry = context_.clock.get_time() - kMaxPeerUpdateAge;
     while (!channel.updates.empty() && channel.updates.front().queued_at() < expiry) {
-      remove_first_update(channel);
+      drop_first_update(channel);
     }
     channel.next_unsent_number = channel.direct_end_number = channel.first_number;
     if (channel.updates.empty() || co_await send_request(channel, 0)) break;
   }
   channel.is_retrying = false;
+  // The acknowledgement of one update includes the earlier ones. A receiver that has lost those refuses it.
+  channel.next_unsent_number = channel.direct_end_number =
+      std::max(channel.first_number, channel.last_received_number);
   send_unsent(channel);
 }
 
@@ -114,6 +118,11 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
     response = co_await context_.peers.call_rpc(node, kDeliverPeerUpdates, request, kRequestTimeout);
   }
   while (response.ok() && channel.first_number < end_number) remove_first_update(channel);
+  if (absl::IsFailedPrecondition(response.status()) && !request.updates().empty()) {
+    channel.last_received_number = std::max(channel.last_received_number, end_number - 1);
+  } else if (!response.ok()) {
+    channel.last_received_number = 0;
+  }
   co_return response.ok();
 }
 
@@ -125,6 +134,25 @@ void PeerOutbox::remove_first_update(Channel& channel) {
   channel.updates.pop_front();
   ++channel.first_number;
   channel.next_unsent_number = std::max(channel.next_unsent_number, channel.first_number);
+}
+
+void PeerOutbox::drop_first_update(Channel& channel) {
+  ++dropped_count_;
+  recent_drops_.add_events(context_.loop.get_monotonic_time());
+  last_drop_destination_ = channel.updates.front().destination();
+  remove_first_update(channel);
+}
+
+void PeerOutbox::report_status(pb::NodeStatus& status) const {
+  add_metric(status, "sniffer_peer_backlog_bytes", "Peer updates that are not yet acknowledged.",
+             backlog_size_);
+  add_metric(status, "sniffer_dropped_peer_updates_total", "Peer updates dropped without an acknowledgement.",
+             dropped_count_);
+  if (const uint64_t count = recent_drops_.get_count(context_.loop.get_monotonic_time()); count > 0) {
+    raise_alert(status, "peer_updates_dropped",
+                fmt::format("dropped {} undeliverable peer updates, the last one for {}", count,
+                            last_drop_destination_));
+  }
 }
 
 void PeerOutbox::save_cursors(pb::BatchMetadata& metadata) const {

@@ -32,6 +32,7 @@ class PeerOutbox {
   void save_updates(pb::LogCheckpoint& checkpoint) const;
 
   size_t get_backlog_size() const { return backlog_size_; }
+  void report_status(pb::NodeStatus& status) const;
 
  private:
   struct Channel {
@@ -41,6 +42,7 @@ class PeerOutbox {
     uint64_t next_unsent_number = 0;
     // Later updates may be in a bundle. The next request repeats them, because it can overtake that bundle.
     uint64_t direct_end_number = 0;
+    uint64_t last_received_number = 0;  // The receiver has the updates up to this one, but not in its log.
     bool is_retrying = false;
   };
 
@@ -48,6 +50,7 @@ class PeerOutbox {
   Task<> send_or_retry(Channel& channel);
   Task<bool> send_request(Channel& channel, size_t size_limit);
   void remove_first_update(Channel& channel);
+  void drop_first_update(Channel& channel);
 
   NodeContext& context_;
   const uint64_t session_id_;
@@ -55,6 +58,9 @@ class PeerOutbox {
   std::map<std::string_view, const Channel*>
       busy_channels_;  // Those with updates. Keys are those of `channels_`.
   size_t backlog_size_ = 0;
+  uint64_t dropped_count_ = 0;
+  RecentEvents recent_drops_;
+  std::string last_drop_destination_;
 };
 
 }  // namespace callcap

@@ -6,9 +6,7 @@
 namespace callcap {
 namespace {
 
-// Moved packets are lost if the process dies again before it logs them, so as few as possible are moved.
 constexpr double kMaxRingFill = 0.5;
-constexpr Duration kFillCheckInterval = 50 * kMillisecond;
 
 // Returns the number of bytes that it added to `poll`.
 size_t copy_observations(std::span<const Observation> observations, BufferedPoll& poll) {
@@ -29,30 +27,43 @@ Timestamp get_poll_limit(Timestamp time, Duration batch_interval) {
   return std::min(time + batch_interval * 3 / 2, get_slice_start(get_slice(time) + 1));
 }
 
-Task<std::deque<BufferedPoll>> drain_rings(EventLoop& loop, const SnifferOptions& options,
-                                           PacketSource& source, pb::BatchMetadata last_batch,
-                                           Future<bool> is_replayed) {
-  const Duration offset = last_batch.monotonic_offset();
-  const size_t size_limit = MemoryLimits(options.memory_budget).unstored_fragments;
-  std::deque<BufferedPoll> polls;
-  Timestamp time = last_batch.end_time();
-  size_t size = 0;
-  for (bool is_draining = false;
-       !co_await is_replayed.wait_until_ready(is_draining || polls.empty() ? 0 : kFillCheckInterval);) {
-    BufferedPoll& poll = polls.emplace_back();
-    poll.until = is_draining ? std::min(get_poll_limit(time, options.batch_interval),
-                                        loop.get_monotonic_time() + offset)
-                             : time;
-    co_await run_in_worker(loop, WorkerPool::kLog, [&] {
-      poll.result = source.poll_packets(poll.until - offset, [&](std::span<Observation> observations) {
-        size += copy_observations(observations, poll);
-      });
-      if (is_draining) source.release_position(poll.result.position);
-    });
-    time = std::max(time, std::min(poll.result.watermark + offset, poll.until));
-    is_draining = poll.result.ring_fill > kMaxRingFill && size < size_limit;
+RingDrain::RingDrain(PacketSource& source, const SnifferOptions& options, Mode mode, Timestamp start_time,
+                     Duration monotonic_offset)
+    : source_(&source),
+      mode_(mode),
+      batch_interval_(options.batch_interval),
+      size_limit_(MemoryLimits(options.memory_budget).unstored_fragments),
+      start_time_(start_time),
+      monotonic_offset_(monotonic_offset) {}
+
+void RingDrain::move_packets(Timestamp now) {
+  if (now < next_move_time_ || moved_size_ >= size_limit_) return;
+  next_move_time_ = now + kInterval;
+  // A poll that reads no packet measures the fill.
+  bool must_move = mode_ == Mode::kAlways || add_poll(time_) > kMaxRingFill;
+  while (must_move && time_ < now + monotonic_offset_ && moved_size_ < size_limit_) {
+    const Timestamp until = std::min(get_poll_limit(time_, batch_interval_), now + monotonic_offset_);
+    const double ring_fill = add_poll(until);
+    // A release makes the earlier positions unusable for a restart.
+    if (!polls_.back().observations.empty() || ring_fill > kMaxRingFill)
+      source_->release_position(polls_.back().result.position);
+    must_move = time_ == until && (mode_ == Mode::kAlways || ring_fill > kMaxRingFill);
   }
-  co_return polls;
+}
+
+double RingDrain::add_poll(Timestamp until) {
+  BufferedPoll& poll = polls_.emplace_back(BufferedPoll{.until = until});
+  poll.result = source_->poll_packets(until - monotonic_offset_, [&](std::span<Observation> observations) {
+    moved_size_ += copy_observations(observations, poll);
+  });
+  time_ = std::max(time_, std::min(poll.result.watermark + monotonic_offset_, until));
+  return poll.result.ring_fill;
+}
+
+BufferedPoll RingDrain::take_poll() {
+  BufferedPoll poll = std::move(polls_.front());
+  polls_.pop_front();
+  return poll;
 }
 
 }  // namespace callcap

@@ -4,6 +4,7 @@
 
 #include "sniffer/capture_loop.h"
 #include "sniffer/rpc_methods.h"
+#include "sniffer/unconfirmed_log.h"
 
 namespace callcap {
 namespace {
@@ -38,16 +39,21 @@ class SnifferRole final : public Role {
   }
 
   void report_status(pb::NodeStatus& status) const override {
+    if (is_publishing_abandoned_log_)
+      raise_alert(status, "publish_lag",
+                  "the packets of an earlier capture log are not yet stored and indexed");
     if (capture_) return capture_->report_status(status);
     status.set_is_ready(false);
-    status.add_problems("the sniffer is replaying its capture log");
+    raise_alert(status, "node_starting", "the sniffer is replaying its capture log");
   }
 
  private:
   Task<> run_sniffer() {
     EventLoop& loop = context_.loop;
     const Timestamp first_poll_time = loop.get_monotonic_time() + kPeerRedeliveryDelay;
+    co_await discard_refuted_batches(context_);
     RecoveredLog log = co_await recover_log(context_, options_, source_, crash_guard_);
+    co_await start_restore_points(context_);
     loop.spawn_task(publish_abandoned_logs(log.engine.get_incarnation()));
     capture_.emplace(context_, options_, source_, store_, *publisher_, inbox_, crash_guard_, std::move(log));
     co_await sleep_for(loop, std::max<Duration>(0, first_poll_time - loop.get_monotonic_time()));
@@ -61,11 +67,13 @@ class SnifferRole final : public Role {
     if (!logs.ok()) co_return;
     for (const auto& [incarnation, files] : *logs) {
       if (incarnation == current_incarnation) continue;
+      is_publishing_abandoned_log_ = true;
       LogWriter writer(context_.loop, context_.disk, {kLocalLogDirectory, incarnation}, 0);
       co_await publish_closed_log(context_, store_, publisher_factory_(context_), writer.get_name(), files,
                                   {});
       co_await remove_log(writer, files);
     }
+    is_publishing_abandoned_log_ = false;
   }
 
   NodeContext& context_;
@@ -77,12 +85,14 @@ class SnifferRole final : public Role {
   PeerInbox inbox_;
   CrashGuard crash_guard_{context_.disk, "recovery"};
   std::optional<CaptureLoop> capture_;
+  bool is_publishing_abandoned_log_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<Role> make_sniffer_role(NodeContext& context, SnifferOptions options, PacketSource& source,
                                         StoreClient& store, PublisherFactory publisher_factory) {
+  if (!options.process_start_time) options.process_start_time = context.loop.get_monotonic_time();
   return std::make_unique<SnifferRole>(context, std::move(options), source, store,
                                        std::move(publisher_factory));
 }

@@ -27,6 +27,8 @@ struct SnifferOptions {
   std::vector<std::string> extra_call_id_suffixes;
   // Returns the CPU time that the process has used. Required if cpu_budget is set.
   std::function<Duration()> get_process_cpu_time;
+  // Monotonic. Rings that start at or after it are new. By default, the start of the role.
+  std::optional<Timestamp> process_start_time;
 };
 
 // Captures from `source`, logs, stores and publishes. `source` and `store` must outlive the role.

@@ -19,7 +19,7 @@ bool is_group_finished(const CallGroup& group, const CoverageTable& coverage, Ti
   return !calls.empty() && std::ranges::all_of(calls, [&](const Call& call) {
     const CallEnd end = find_call_end(call, coverage);
     // A call that timed out can resume, and a written dump has no later revision.
-    return !end.is_open && !end.reason.ends_with("_timeout") && end.time + kTailDuration <= position;
+    return end.is_observed() && end.time + kTailDuration <= position;
   });
 }
 

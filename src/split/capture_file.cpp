@@ -1,7 +1,6 @@
 #include "split/capture_file.h"
 
 #include <fmt/format.h>
-#include <zlib.h>
 
 #include <algorithm>
 
@@ -15,16 +14,16 @@ constexpr size_t kTypicalRecordSize = 200;
 }  // namespace
 
 StatusOr<CaptureFile> CaptureFile::open_file(const std::filesystem::path& path) {
-  Handle handle(gzopen(path.c_str(), "rbe"), gzclose);
-  if (!handle) return make_system_error(errno, "cannot open the file");
-  CaptureFile file(std::move(handle));
+  ASSIGN_OR_RETURN(DecompressingReader reader, DecompressingReader::open_file(path));
+  CaptureFile file(std::move(reader));
   ASSIGN_OR_RETURN(const bool has_content, file.refill_buffer());
   if (!has_content) return absl::OutOfRangeError("the file is empty");
   const uint32_t magic =
       file.unparsed_.size() < sizeof(uint32_t) ? 0 : load_unaligned<uint32_t>(file.unparsed_.data());
   file.format_ = make_pcap_format(magic);
   if (!file.format_) file.format_ = make_pcapng_format(magic);
-  if (!file.format_) return absl::InvalidArgumentError("not a pcap or pcapng file, plain or gzip-compressed");
+  if (!file.format_)
+    return absl::InvalidArgumentError("not a pcap or pcapng file, plain or compressed with gzip or zstd");
   return file;
 }
 
@@ -35,6 +34,7 @@ StatusOr<PacketBatch> CaptureFile::read_batch() {
   while ((status = format_->parse_records(unparsed_, batch.packets)).ok() && batch.packets.empty()) {
     const StatusOr<bool> has_more = refill_buffer();
     if (has_more.value_or(false)) continue;
+    format_->parse_last_record(unparsed_, batch.packets);
     status = has_more.status();
     if (!unparsed_.empty()) status.Update(absl::OutOfRangeError("the file is truncated"));
     break;
@@ -46,24 +46,16 @@ StatusOr<PacketBatch> CaptureFile::read_batch() {
   return batch;
 }
 
-uint64_t CaptureFile::get_read_size() const { return std::max<int64_t>(0, gzoffset(handle_.get())); }
-
 StatusOr<bool> CaptureFile::refill_buffer() {
   const size_t kept_size = unparsed_.size();
   const Buffer buffer(std::max(kBufferSize, 2 * kept_size));
   std::ranges::copy(unparsed_, buffer.data());
-  const int size = gzread(handle_.get(), buffer.data() + kept_size, buffer.size() - kept_size);
-  if (size > 0) {
-    buffer_ = buffer;
-    unparsed_ = buffer_.get_view().first(kept_size + size);
-    return true;
-  }
-  int error = Z_OK;
-  gzerror(handle_.get(), &error);
-  if (error == Z_OK) return false;
-  if (error == Z_ERRNO) return make_system_error(errno, "cannot read the file");
-  if (error == Z_BUF_ERROR) return absl::OutOfRangeError("the gzip stream is truncated");
-  return absl::DataLossError("the gzip stream is corrupt");
+  ASSIGN_OR_RETURN(const size_t size,
+                   reader_.read_bytes({buffer.data() + kept_size, buffer.size() - kept_size}));
+  if (size == 0) return false;
+  buffer_ = buffer;
+  unparsed_ = buffer_.get_view().first(kept_size + size);
+  return true;
 }
 
 }  // namespace callcap

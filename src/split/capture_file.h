@@ -3,8 +3,7 @@
 #include <filesystem>
 
 #include "split/capture_format.h"
-
-struct gzFile_s;  // NOLINT(readability-identifier-naming): declared by zlib.
+#include "split/decompressing_reader.h"
 
 namespace callcap {
 
@@ -13,7 +12,7 @@ struct PacketBatch {
   std::vector<Observation> packets;
 };
 
-// Reads a pcap or pcapng file or pipe, optionally gzip-compressed, in file order. An empty or truncated file
+// Reads a pcap or pcapng file or pipe, optionally compressed, in file order. An empty or truncated file
 // gives OutOfRange.
 class CaptureFile {
  public:
@@ -24,17 +23,16 @@ class CaptureFile {
 
   const std::vector<CaptureInterface>& get_interfaces() const { return format_->get_interfaces(); }
   uint64_t get_dropped_packet_count() const { return format_->get_dropped_packet_count(); }
+  const std::vector<TimeRange>& get_drop_ranges() const { return format_->get_drop_ranges(); }
   // In bytes of the file itself, also if it is compressed. 0 for a pipe.
-  uint64_t get_read_size() const;
+  uint64_t get_read_size() const { return reader_.get_read_size(); }
 
  private:
-  using Handle = std::unique_ptr<gzFile_s, int (*)(gzFile_s*)>;
-
-  explicit CaptureFile(Handle handle) : handle_(std::move(handle)) {}
+  explicit CaptureFile(DecompressingReader reader) : reader_(std::move(reader)) {}
   // Moves the unparsed bytes to a new buffer and appends to them. Returns false at the end of the file.
   StatusOr<bool> refill_buffer();
 
-  Handle handle_;
+  DecompressingReader reader_;
   std::unique_ptr<CaptureFormat> format_;
   Buffer buffer_;
   ByteView unparsed_;

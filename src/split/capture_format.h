@@ -19,15 +19,21 @@ class CaptureFormat {
   // Removes the complete records from the start of `input` and appends their packets, which point into it.
   // After an error, `input` starts at the malformed record.
   virtual Status parse_records(ByteView& input, std::vector<Observation>& packets) = 0;
+  // Call it at the end of the file, with the `input` that parse_records left.
+  virtual void parse_last_record(ByteView& /*input*/, std::vector<Observation>& /*packets*/) {}
 
   // What Observation::interface_index refers to. Grows while a pcapng file is parsed.
   const std::vector<CaptureInterface>& get_interfaces() const { return interfaces_; }
 
   // The number of packets that the capturing program lost, as far as the records parsed so far say.
-  virtual uint64_t get_dropped_packet_count() const { return 0; }
+  uint64_t get_dropped_packet_count() const { return dropped_packet_count_; }
+  // The times that contain those packets.
+  const std::vector<TimeRange>& get_drop_ranges() const { return drop_ranges_; }
 
  protected:
   std::vector<CaptureInterface> interfaces_;
+  uint64_t dropped_packet_count_ = 0;
+  std::vector<TimeRange> drop_ranges_;
 };
 
 // Each returns null unless `magic`, the first four bytes of the file, identifies its format.

@@ -44,19 +44,21 @@ void InputCoverage::add_traffic(std::string_view source, std::string_view destin
 CoverageTable InputCoverage::build_table(Timestamp end) const {
   CoverageTable table;
   for (const auto& [name, node] : nodes_) {
-    pb::Coverage& coverage = table[name].entries.emplace_back();
+    pb::Coverage coverage;
     coverage.set_node(name);
     *coverage.mutable_range() = to_proto(TimeRange{input_range_.start, end});
     coverage.set_clock_offset(node.clock_offset);
     coverage.mutable_losses()->Assign(node.losses.begin(), node.losses.end());
-    if (node.error_time < kMaxTimestamp)
-      append_loss(coverage, {node.error_time, kMaxTimestamp}, "damaged_input");
+    for (const InputLoss& loss : input_losses_) {
+      if (loss.node == name) append_loss(coverage, loss.range, loss.reason);
+    }
     if (node.peer_traffic_range.start < node.packet_range.start - kPeerTimeMargin) {
       append_loss(coverage, {0, node.packet_range.start}, "start_of_input");
     }
     if (node.peer_traffic_range.end > node.packet_range.end + kPeerTimeMargin) {
       append_loss(coverage, {node.packet_range.end, kMaxTimestamp}, "end_of_input");
     }
+    add_coverage_entry(table, std::move(coverage));
   }
   return table;
 }

@@ -2,11 +2,12 @@
 
 #include "base/topology.h"
 #include "manifest/coverage.h"
+#include "split/input_loss.h"
 
 namespace callcap {
 
 // The coverage of capture files. A file does not say when its capture started or stopped, so a node covers
-// the whole input unless its file is damaged or another node exchanged packets with it outside its own first
+// the whole input unless it has an InputLoss or another node exchanged packets with it outside its own first
 // and last packet.
 class InputCoverage {
  public:
@@ -15,7 +16,8 @@ class InputCoverage {
   void add_node(const std::string& node, Duration clock_offset) { nodes_[node].clock_offset = clock_offset; }
   void add_packet_range(const std::string& node, TimeRange range);
   void add_loss(const std::string& node, pb::Loss loss) { nodes_.at(node).losses.push_back(std::move(loss)); }
-  void set_error_time(const std::string& node, Timestamp time) { nodes_.at(node).error_time = time; }
+  void set_input_losses(std::vector<InputLoss> losses) { input_losses_ = std::move(losses); }
+  const std::vector<InputLoss>& get_input_losses() const { return input_losses_; }
   // Notes the traffic that `record` shows to and from other nodes.
   void add_record(const pb::Record& record);
 
@@ -30,7 +32,6 @@ class InputCoverage {
     Duration clock_offset = 0;
     TimeRange packet_range = kNoRange;
     TimeRange peer_traffic_range = kNoRange;
-    Timestamp error_time = kMaxTimestamp;
     std::vector<pb::Loss> losses;
   };
 
@@ -38,6 +39,7 @@ class InputCoverage {
 
   std::shared_ptr<const Topology> topology_;
   std::map<std::string, Node> nodes_;
+  std::vector<InputLoss> input_losses_;
   TimeRange input_range_ = kNoRange;
 };
 

@@ -40,7 +40,7 @@ StatusOr<MacAddress> parse_mac_address(const std::string& text) {
 }
 
 fs::path find_capture_file(const std::string& stem) {
-  for (const char* extension : {".pcap", ".pcapng", ".pcap.gz", ".pcapng.gz"}) {
+  for (const char* extension : {".pcap", ".pcapng", ".pcap.gz", ".pcapng.gz", ".pcap.zst", ".pcapng.zst"}) {
     if (get_file_size(stem + extension) > 0) return stem + extension;
   }
   return stem + ".pcap";
@@ -76,6 +76,7 @@ StatusOr<InputLayout> parse_topology(const fs::path& directory, const std::strin
     if (std::ranges::count(layout.nodes, node.name, &InputNode::name) > 0) {
       return absl::InvalidArgumentError(fmt::format("two nodes have the name {:?}", node.name));
     }
+    topology->set_site(node.name, definition.value("site", ""));
     for (const Json& interface : definition.value("interfaces", Json::array())) {
       RETURN_IF_ERROR(add_interface(directory, interface, node, *topology));
       layout.total_size += get_file_size(node.files.back().path);

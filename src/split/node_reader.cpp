@@ -59,7 +59,8 @@ void merge_packets(std::span<const Observation> left, std::span<const Observatio
 
 }  // namespace
 
-NodeReader::NodeReader(const InputNode& node, Duration clock_offset) : node_(node) {
+NodeReader::NodeReader(const InputNode& node, Duration clock_offset)
+    : node_(node), clock_offset_(clock_offset) {
   for (const InputFile& file : node.files) {
     if (StatusOr<CaptureFile> opened = CaptureFile::open_file(file.path); opened.ok()) {
       sources_.push_back({&file, OrderedReader(*std::move(opened), -clock_offset)});
@@ -136,12 +137,18 @@ std::vector<Status> NodeReader::get_errors() const {
   return errors;
 }
 
-Timestamp NodeReader::get_error_time() const {
-  Timestamp time = open_errors_.empty() ? kMaxTimestamp : 0;
+std::vector<InputLoss> NodeReader::list_losses() const {
+  std::vector<InputLoss> losses;
+  if (!open_errors_.empty()) losses.push_back({node_.name, {0, kMaxTimestamp}, "damaged_input"});
   for (const Source& source : sources_) {
-    if (!source.reader.get_error().ok()) time = std::min(time, source.reader.get_end_time());
+    if (!source.reader.get_error().ok())
+      losses.push_back({node_.name, {source.reader.get_unread_time(), kMaxTimestamp}, "damaged_input"});
+    for (const auto [start, end] : source.reader.get_file().get_drop_ranges())
+      losses.push_back({node_.name,
+                        {std::max<Timestamp>(0, start - clock_offset_), end - clock_offset_},
+                        "capture_overflow"});
   }
-  return time;
+  return losses;
 }
 
 uint64_t NodeReader::get_read_size() const {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "split/input_layout.h"
+#include "split/input_loss.h"
 #include "split/ordered_reader.h"
 
 namespace callcap {
@@ -26,8 +27,8 @@ class NodeReader {
   bool has_open_file() const { return !sources_.empty(); }
   // One error for each file that could not be read to its end.
   std::vector<Status> get_errors() const;
-  // The time from which an error hides packets, or kMaxTimestamp.
-  Timestamp get_error_time() const;
+  // The losses that the part read so far shows.
+  std::vector<InputLoss> list_losses() const;
   uint64_t get_read_size() const;
   uint64_t get_retimed_packet_count() const;
   uint64_t get_dropped_packet_count() const;
@@ -43,6 +44,7 @@ class NodeReader {
   void label_packets(Source& source, std::span<Observation> packets);
 
   const InputNode& node_;
+  Duration clock_offset_;
   std::vector<Source> sources_;
   std::vector<Status> open_errors_;
   std::vector<CaptureInterface> interfaces_;

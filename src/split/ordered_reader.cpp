@@ -83,7 +83,6 @@ void OrderedReader::add_batch(PacketBatch batch) {
   packets_.erase(overlap, packets_.end());
   std::ranges::merge(later_packets, batch.packets, std::back_inserter(packets_), {}, &Observation::time,
                      &Observation::time);
-  end_time_ = std::max(range.end, taken_until_);
   buffered_size_ += batch.storage.size();
   buffers_.emplace(range.end - 1, std::move(batch.storage));
 }

@@ -22,8 +22,8 @@ class OrderedReader {
   // A lower bound on the time of the next packet, or kMaxTimestamp if none is left.
   Timestamp get_next_time() const;
 
-  // Just after the packets read last, or 0.
-  Timestamp get_end_time() const { return end_time_; }
+  // A lower bound on the times of the packets after those read so far, given the file's disorder.
+  Timestamp get_unread_time() const { return std::max<Timestamp>(0, read_time_ - 2 * max_disorder_); }
   const CaptureFile& get_file() const { return file_; }
   // The reason why reading ended before the end of the file.
   const Status& get_error() const { return error_; }
@@ -40,7 +40,6 @@ class OrderedReader {
   size_t buffered_size_ = 0;
   Timestamp read_time_ = 0;  // The typical time of the packets read last.
   Timestamp previous_file_time_ = 0;
-  Timestamp end_time_ = 0;
   Timestamp taken_until_ = 0;
   Duration max_disorder_ = 0;
   bool is_finished_ = false;

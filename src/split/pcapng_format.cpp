@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/range_algebra.h"
 #include "dump/pcapng_constants.h"
 #include "split/capture_format.h"
 
@@ -11,6 +12,7 @@ namespace {
 constexpr uint32_t kInterfaceStatisticsBlock = 5;
 constexpr size_t kBlockFramingSize = 12;
 
+constexpr uint16_t kPacketDropsOption = 4;
 constexpr uint16_t kInterfaceDropsOption = 5;
 constexpr uint16_t kSystemDropsOption = 7;
 
@@ -24,6 +26,8 @@ struct SectionInterface {
   __int128 ticks_per_second = kSecond;
   int64_t offset_seconds = 0;
   uint64_t dropped_packet_count = 0;
+  Timestamp last_packet_time = 0;
+  Timestamp counted_until = 0;  // `dropped_packet_count` includes every drop before this time.
 
   Timestamp convert_time(uint64_t ticks) const {
     __int128 time = ticks;
@@ -61,8 +65,6 @@ class PcapngFormat final : public CaptureFormat {
     return absl::OkStatus();
   }
 
-  uint64_t get_dropped_packet_count() const override { return dropped_packet_count_; }
-
  private:
   Status parse_block(uint32_t type, ByteView body, std::vector<Observation>& packets) {
     switch (type) {
@@ -91,6 +93,7 @@ class PcapngFormat final : public CaptureFormat {
       return absl::UnimplementedError(fmt::format("pcapng major version {} is not supported", version));
     }
     section_interfaces_.clear();
+    section_start_ = last_time_;
     return absl::OkStatus();
   }
 
@@ -103,7 +106,9 @@ class PcapngFormat final : public CaptureFormat {
     SectionInterface interface{
         .index = add_interface(as_text(find_option(options, pcapng::kInterfaceNameOption)),
                                order_.load_16(&body[0])),
-        .snapshot_length = order_.load_32(&body[4])};
+        .snapshot_length = order_.load_32(&body[4]),
+        .last_packet_time = section_start_,
+        .counted_until = section_start_};
     if (const ByteView resolution = find_option(options, pcapng::kTimeResolutionOption);
         resolution.size() == 1) {
       const int base = resolution[0] & 0x80 ? 2 : 10;
@@ -145,11 +150,13 @@ class PcapngFormat final : public CaptureFormat {
     const uint32_t interface_id =
         type == pcapng::kEnhancedPacketBlock ? order_.load_32(&body[0]) : order_.load_16(&body[0]);
     RETURN_IF_ERROR(check_interface_id(interface_id));
-    const SectionInterface& interface = section_interfaces_[interface_id];
-    const ByteView flags =
-        find_option(body.subspan(kHeaderSize + round_up(size, 4)), pcapng::kPacketFlagsOption);
+    SectionInterface& interface = section_interfaces_[interface_id];
+    const ByteView options = body.subspan(kHeaderSize + round_up(size, 4));
+    const ByteView flags = find_option(options, pcapng::kPacketFlagsOption);
     const uint32_t direction = flags.size() == 4 ? order_.load_32(flags.data()) & 3 : 0;
     last_time_ = interface.convert_time(uint64_t{order_.load_32(&body[4])} << 32 | order_.load_32(&body[8]));
+    add_drops(interface, find_count(options, kPacketDropsOption),
+              std::exchange(interface.last_packet_time, last_time_), last_time_);
     Observation& packet = packets.emplace_back();
     packet.time = last_time_;
     packet.frame = body.subspan(kHeaderSize, size);
@@ -176,13 +183,31 @@ class PcapngFormat final : public CaptureFormat {
   void parse_statistics(ByteView body) {
     constexpr size_t kHeaderSize = 12;
     if (body.size() < kHeaderSize || order_.load_32(&body[0]) >= section_interfaces_.size()) return;
-    uint64_t count = 0;
-    for (const uint16_t code : {kInterfaceDropsOption, kSystemDropsOption}) {
-      if (const ByteView value = find_option(body.subspan(kHeaderSize), code); value.size() == 8)
-        count += order_.load_64(value.data());
-    }
-    dropped_packet_count_ +=
-        count - std::exchange(section_interfaces_[order_.load_32(&body[0])].dropped_packet_count, count);
+    SectionInterface& interface = section_interfaces_[order_.load_32(&body[0])];
+    const ByteView options = body.subspan(kHeaderSize);
+    const uint64_t total =
+        find_count(options, kInterfaceDropsOption) + find_count(options, kSystemDropsOption);
+    const Timestamp time =
+        interface.convert_time(uint64_t{order_.load_32(&body[4])} << 32 | order_.load_32(&body[8]));
+    add_drops(interface, total - std::min(total, interface.dropped_packet_count),
+              std::exchange(interface.counted_until, interface.last_packet_time), std::max(time, last_time_));
+  }
+
+  void add_drops(SectionInterface& interface, uint64_t count, Timestamp first_time, Timestamp last_time) {
+    if (count == 0) return;
+    interface.dropped_packet_count += count;
+    dropped_packet_count_ += count;
+    const TimeRange range = {std::min(first_time, last_time), std::max(first_time, last_time) + 1};
+    if (drop_ranges_.empty() || range.start > drop_ranges_.back().end + kSecond)
+      drop_ranges_.push_back(range);
+    drop_ranges_.back() = enclose_ranges(drop_ranges_.back(), range);
+  }
+
+  // Returns 0 if the option is absent, or if all its bits are set, which some writers use for "unknown".
+  uint64_t find_count(ByteView options, uint16_t code) const {
+    const ByteView value = find_option(options, code);
+    const uint64_t count = value.size() == 8 ? order_.load_64(value.data()) : 0;
+    return count == UINT64_MAX ? 0 : count;
   }
 
   Status check_interface_id(uint32_t interface_id) const {
@@ -205,8 +230,8 @@ class PcapngFormat final : public CaptureFormat {
 
   FileByteOrder order_;
   std::vector<SectionInterface> section_interfaces_;
+  Timestamp section_start_ = 0;
   Timestamp last_time_ = 0;
-  uint64_t dropped_packet_count_ = 0;
 };
 
 }  // namespace

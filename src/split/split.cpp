@@ -4,7 +4,6 @@
 
 #include "base/files.h"
 #include "correlate/engine.h"
-#include "protocol/frame.h"
 #include "split/call_writer.h"
 #include "split/clock_offsets.h"
 #include "split/input_coverage.h"
@@ -21,20 +20,27 @@ constexpr uint64_t kProgressPacketCount = 50'000;
 
 class Splitter {
  public:
-  Splitter(const SplitOptions& options, const InputLayout& layout, SpillFile spill_file)
+  // `known_losses` is empty, or the result of get_input_losses after an earlier pass over the same input.
+  Splitter(const SplitOptions& options, const InputLayout& layout, SpillFile spill_file,
+           std::vector<InputLoss> known_losses)
       : options_(options),
         layout_(layout),
         spill_file_(std::move(spill_file)),
         coverage_(layout.topology),
         report_{.total_size = layout.total_size},
-        writer_(options, spill_file_, report_) {}
+        writer_(options, spill_file_, report_),
+        has_known_losses_(!known_losses.empty()) {
+    coverage_.set_input_losses(std::move(known_losses));
+  }
 
   void add_node(const std::string& name, NodeReader reader, Duration clock_offset) {
     const EngineOptions engine_options{.node = name,
                                        .hash_key = kSplitHashKey,
                                        .extra_parent_headers = options_.extra_parent_headers,
                                        .extra_call_id_suffixes = options_.extra_call_id_suffixes,
-                                       .store_fragment = std::bind_front(&Splitter::spill_fragment, this)};
+                                       .store_fragment = std::bind_front(&Splitter::spill_fragment, this),
+                                       .stores_withheld_packets = false,
+                                       .expects_site_peers = false};
     nodes_.emplace(name, Node{std::move(reader), std::make_unique<Engine>(engine_options, layout_.topology)});
     coverage_.add_node(name, clock_offset);
   }
@@ -54,11 +60,14 @@ class Splitter {
       RETURN_IF_ERROR(collect_output(name, node));
     }
     for (const auto& [name, node] : nodes_) add_warnings(name, node);
+    update_input_losses();
     nodes_.clear();  // The engines' memory becomes the page cache of the remaining dumps.
     const TimeRange range = coverage_.get_input_range();
     RETURN_IF_ERROR(write_groups(collector_.take_all_groups(), coverage_.build_table(range.end), range));
     return report_;
   }
+
+  const std::vector<InputLoss>& get_input_losses() const { return coverage_.get_input_losses(); }
 
  private:
   struct Node {
@@ -91,7 +100,6 @@ class Splitter {
       node.reader.read_packets(
           end, [&](std::span<const Observation> packets) { add_packets(name, node, packets); });
       node.engine->advance_time(end);
-      coverage_.set_error_time(name, node.reader.get_error_time());
     }
     for (auto& [name, node] : nodes_) RETURN_IF_ERROR(collect_output(name, node));
     return absl::OkStatus();
@@ -132,10 +140,26 @@ class Splitter {
     return absl::OkStatus();
   }
 
+  void update_input_losses() {
+    if (has_known_losses_) return;
+    std::map<std::string, RangeSet> previous_ranges;
+    for (const InputLoss& loss : get_input_losses()) previous_ranges[loss.node].add_range(loss.range);
+    std::vector<InputLoss> losses;
+    for (const auto& [name, node] : nodes_) {
+      for (const InputLoss& loss : node.reader.list_losses()) {
+        const TimeRange written = {loss.range.start, std::min(loss.range.end, last_write_position_)};
+        report_.has_missing_gaps |= !written.is_empty() && !previous_ranges[name].contains_range(written);
+        losses.push_back(loss);
+      }
+    }
+    coverage_.set_input_losses(std::move(losses));
+  }
+
   Status write_finished_calls() {
     Timestamp position = kMaxTimestamp;
     for (const auto& [name, node] : nodes_) position = std::min(position, node.complete_until);
     if (std::exchange(written_until_, position) == position) return absl::OkStatus();
+    update_input_losses();
     const CoverageTable table = coverage_.build_table(position);
     return write_groups(collector_.take_finished_groups(table, position), table,
                         {coverage_.get_input_range().start, position});
@@ -144,6 +168,7 @@ class Splitter {
   Status write_groups(const std::list<CallGroup>& groups, const CoverageTable& table, TimeRange range) {
     for (const CallGroup& group : groups) {
       RETURN_IF_ERROR(writer_.write_group(group, table, range));
+      last_write_position_ = range.end;
       report_progress();
     }
     return absl::OkStatus();
@@ -163,10 +188,11 @@ class Splitter {
       report_.warnings.push_back(get_message(error));
       report_.has_unread_input |= !absl::IsOutOfRange(error) && !absl::IsNotFound(error);
     }
-    for (const CaptureInterface& interface : node.reader.get_interfaces()) {
-      if (is_link_type_supported(interface.link_type)) continue;
-      report_.warnings.push_back(
-          fmt::format("{}/{}: link type {} is not supported", name, interface.name, interface.link_type));
+    if (const uint64_t count = node.engine->get_statistics().undecoded_packet_count; count > 0) {
+      report_.warnings.push_back(fmt::format(
+          "{}: {} packets are in an encrypted tunnel or have an unknown link type, EtherType or IP protocol, "
+          "which may hide whole calls",
+          name, count));
     }
     if (const uint64_t count = node.reader.get_retimed_packet_count(); count > 0) {
       report_.warnings.push_back(fmt::format(
@@ -174,10 +200,8 @@ class Splitter {
           count));
     }
     if (const uint64_t count = node.reader.get_dropped_packet_count(); count > 0) {
-      report_.warnings.push_back(
-          fmt::format("{}: the capturing program dropped {} packets at unknown times, so any call may lack "
-                      "packets outside its gaps",
-                      name, count));
+      report_.warnings.push_back(fmt::format(
+          "{}: the capturing program dropped {} packets, so the calls of that time have gaps", name, count));
     }
     if (node.truncated_packet_count > 0) {
       report_.warnings.push_back(
@@ -198,20 +222,20 @@ class Splitter {
   InputCoverage coverage_;
   SplitReport report_;
   CallWriter writer_;
+  bool has_known_losses_;
   CallCollector collector_;
   std::map<std::string, Node> nodes_;
   Timestamp time_ = 0;
   Timestamp written_until_ = 0;
+  Timestamp last_write_position_ = 0;  // Every written call ends before it.
   uint64_t reported_packet_count_ = 0;
 };
 
-}  // namespace
-
-StatusOr<SplitReport> split_capture(const SplitOptions& options) {
-  ASSIGN_OR_RETURN(const InputLayout layout, read_input_layout(options.input));
-  RETURN_IF_ERROR(make_directories(options.output_directory));
+// `losses` holds the result of an earlier pass, if any, and receives that of this one.
+StatusOr<SplitReport> run_pass(const SplitOptions& options, const InputLayout& layout,
+                               std::vector<InputLoss>& losses) {
   ASSIGN_OR_RETURN(SpillFile spill_file, SpillFile::create_file(options.output_directory));
-  Splitter splitter(options, layout, std::move(spill_file));
+  Splitter splitter(options, layout, std::move(spill_file), losses);
   const std::vector<Duration> offsets =
       estimate_clock_offsets(measure_transit_times(layout.nodes), layout.nodes.size());
   for (size_t index = 0; index < layout.nodes.size(); ++index) {
@@ -219,7 +243,21 @@ StatusOr<SplitReport> split_capture(const SplitOptions& options) {
     if (layout.nodes.size() == 1 && !reader.has_open_file()) return reader.get_errors().front();
     splitter.add_node(layout.nodes[index].name, std::move(reader), offsets[index]);
   }
-  return splitter.split_input();
+  StatusOr<SplitReport> report = splitter.split_input();
+  losses = splitter.get_input_losses();
+  return report;
+}
+
+}  // namespace
+
+StatusOr<SplitReport> split_capture(const SplitOptions& options) {
+  ASSIGN_OR_RETURN(const InputLayout layout, read_input_layout(options.input));
+  RETURN_IF_ERROR(make_directories(options.output_directory));
+  std::vector<InputLoss> losses;
+  ASSIGN_OR_RETURN(SplitReport report, run_pass(options, layout, losses));
+  const bool is_pipe = layout.total_size == 0;
+  if (!report.has_missing_gaps || is_pipe) return report;
+  return run_pass(options, layout, losses);
 }
 
 }  // namespace callcap

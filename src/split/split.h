@@ -21,6 +21,7 @@ struct SplitReport {
   // The remaining fields are set at the end.
   std::vector<std::string> warnings;
   bool has_unread_input = false;  // A file is corrupt or unreadable, and not only truncated or missing.
+  bool has_missing_gaps = false;  // A pipe showed a loss after calls of that time were written.
 };
 
 struct SplitOptions {

@@ -14,10 +14,7 @@ constexpr Duration kStaleEntryTimeout = 100 * kMillisecond;
 }  // namespace
 
 Task<StatusOr<SharedBytes>> BlockReader::read_block(pb::BlockLocation location) {
-  SharedSegment segment = find_cached_segment(location.segment_id());
-  if (!segment) {
-    CO_ASSIGN_OR_RETURN(segment, co_await load_segment(location.segment_id()));
-  }
+  CO_ASSIGN_OR_RETURN(const SharedSegment segment, co_await find_segment(location.segment_id()));
   CO_RETURN_IF_ERROR(validate_location(*segment, location));
   const Future<StatusOr<SharedBytes>> read =
       start_task(context_.loop, read_extents(segment, location, ChunkRead::Mode::kRange));
@@ -29,7 +26,9 @@ Task<StatusOr<SharedBytes>> BlockReader::read_block(pb::BlockLocation location) 
   if (block.ok()) co_return block;
 
   // Repair may have moved the chunks, and only the checksums of whole pieces tell which chunk is corrupt.
-  const SharedSegment current = (co_await load_segment(location.segment_id())).value_or(segment);
+  const StatusOr<SharedSegment> entry = co_await load_segment(location.segment_id());
+  if (absl::IsNotFound(entry.status())) co_return entry.status();
+  const SharedSegment current = entry.value_or(segment);
   if (absl::IsDataLoss(block.status()) || !std::ranges::equal(current->holders(), segment->holders())) {
     block = co_await read_extents(current, location, ChunkRead::Mode::kPieces);
     if (block.ok()) co_return block;
@@ -45,13 +44,18 @@ Task<> BlockReader::read_if_moved(SharedSegment segment, pb::BlockLocation locat
   if (block.ok()) result.set_value(std::move(block));
 }
 
-BlockReader::SharedSegment BlockReader::find_cached_segment(uint64_t segment_id) {
+Task<StatusOr<std::string>> BlockReader::find_segment_site(uint64_t segment_id) {
+  CO_ASSIGN_OR_RETURN(const SharedSegment segment, co_await find_segment(segment_id));
+  co_return std::string(context_.membership.get_view()->get_site(segment->holders(0)));
+}
+
+Task<StatusOr<BlockReader::SharedSegment>> BlockReader::find_segment(uint64_t segment_id) {
   const auto entry = cache_.find(segment_id);
-  if (entry == cache_.end()) return nullptr;
+  if (entry == cache_.end()) co_return co_await load_segment(segment_id);
   SharedSegment segment = entry->second.segment;
   if (context_.loop.get_monotonic_time() >= entry->second.refresh_time)
     start_task(context_.loop, load_segment(segment_id));
-  return segment;
+  co_return segment;
 }
 
 Task<StatusOr<BlockReader::SharedSegment>> BlockReader::load_segment(uint64_t segment_id) {

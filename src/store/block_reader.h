@@ -16,6 +16,8 @@ class BlockReader {
 
   // Returns the decrypted and authenticated block.
   Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation location);
+  // Returns the site of the segment's first chunk.
+  Task<StatusOr<std::string>> find_segment_site(uint64_t segment_id);
 
  private:
   using SharedSegment = std::shared_ptr<const pb::Segment>;
@@ -24,7 +26,7 @@ class BlockReader {
     Timestamp refresh_time = 0;
   };
 
-  SharedSegment find_cached_segment(uint64_t segment_id);
+  Task<StatusOr<SharedSegment>> find_segment(uint64_t segment_id);
   Task<StatusOr<SharedSegment>> load_segment(uint64_t segment_id);
   Task<StatusOr<SharedBytes>> read_extents(SharedSegment segment, pb::BlockLocation location,
                                            ChunkRead::Mode mode);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/retention_tiers.h"
 #include "store/schedule.h"
 #include "store/segment_auditor.h"
 #include "store/store_rpc.h"
@@ -59,10 +60,10 @@ Task<> scrub_chunks(NodeContext& context, ChunkStore& chunks) {
 // Needs neither the catalog nor other nodes, so a full disk recovers during an index outage too.
 Task<> remove_expired_chunks(NodeContext& context, ChunkStore& chunks) {
   const auto is_expired = [&](const ChunkStore::Chunk& chunk) {
-    return is_retention_over(context, chunk.name.retention_start);
+    return is_retention_over(context, chunk.name.retention_start, chunk.name.retention_limit);
   };
   while (true) {
-    co_await sleep_for(context.loop, get_segment_duration(context.retention) / 4);
+    co_await sleep_for(context.loop, get_segment_duration(get_payload_retention(context)) / 4);
     for (const SharedChunk& chunk : select_chunks(chunks, is_expired)) co_await remove_or_warn(chunks, chunk);
   }
 }

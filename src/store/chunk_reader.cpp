@@ -12,6 +12,7 @@ namespace callcap {
 namespace {
 
 constexpr Duration kRangeReadTimeout = 4 * kSecond;
+constexpr Duration kSuspectedSegmentTimeout = 700 * kMillisecond;
 constexpr Duration kPieceReadTimeout = 10 * kSecond;
 
 using SourceBytes = IndexedResult<SharedBytes>;
@@ -55,15 +56,24 @@ bool is_valid_response(const ChunkRead& read, const ChunkBytes& response) {
 
 }  // namespace
 
+bool is_segment_suspected(const NodeContext& context, const pb::Segment& segment) {
+  size_t suspected_count = 0;
+  for (const std::string& holder : segment.holders()) suspected_count += context.peers.is_suspected(holder);
+  return suspected_count > std::max<size_t>(get_parity_count(segment), 1);
+}
+
 Task<StatusOr<SharedBytes>> read_from_holder(NodeContext& context, ChunkRead read) {
   const std::string& holder = read.segment->holders(read.chunk_index);
   pb::ReadChunkRequest request;
   *request.mutable_chunk() = to_proto(ChunkId{read.segment->id(), read.chunk_index});
   request.set_offset(read.offset);
   request.set_size(read.size);
+  const bool is_suspected =
+      context.peers.is_suspected(holder) && is_segment_suspected(context, *read.segment);
   Task<StatusOr<ChunkBytes>> call =
       read.mode == ChunkRead::Mode::kRange
-          ? context.peers.call_rpc(holder, kReadChunkRange, request, kRangeReadTimeout)
+          ? context.peers.call_rpc(holder, kReadChunkRange, request,
+                                   is_suspected ? kSuspectedSegmentTimeout : kRangeReadTimeout)
           : context.peers.call_rpc(holder, kReadPieces, {request, {SharedBytes()}}, kPieceReadTimeout);
   const StatusOr<ChunkBytes> response = co_await call;
   if (!response.ok()) co_return add_context(response.status(), "holder " + holder);

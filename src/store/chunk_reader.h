@@ -25,4 +25,7 @@ Task<StatusOr<SharedBytes>> read_from_holder(NodeContext& context, ChunkRead rea
 // Computes the same bytes from the other chunks of the segment that answer first.
 Task<StatusOr<SharedBytes>> reconstruct_from_peers(NodeContext& context, ChunkRead read);
 
+// True if too few holders are unsuspected for a reconstruction, as when their site is unreachable.
+bool is_segment_suspected(const NodeContext& context, const pb::Segment& segment);
+
 }  // namespace callcap

@@ -11,6 +11,8 @@ constexpr char kTemporaryPath[] = "segments/rebuild.tmp";
 // Of received bytes. Repair shares its links with voice.
 constexpr uint64_t kRepairBytesPerSecond = uint64_t{32} << 20;
 constexpr size_t kReadSize = size_t{1} << 20;
+// Bounds the bytes that all holders of a segment send at once.
+constexpr size_t kMaxBurstSize = size_t{20} << 20;
 constexpr uint64_t kMaxQueuedRebuildCount = 4;
 
 Duration get_transfer_duration(uint64_t size) { return size * kSecond / kRepairBytesPerSecond; }
@@ -34,7 +36,7 @@ Task<Status> ChunkRebuilder::rebuild_chunk(pb::RebuildChunkRequest request) {
   if (request.index() >= get_chunk_count(*segment)) {
     co_return absl::InvalidArgumentError(fmt::format("the segment has no chunk {}", request.index()));
   }
-  if (is_retention_over(context_, get_retention_start(*segment))) {
+  if (is_retention_over(context_, get_retention_start(*segment), segment->retention_limit())) {
     co_return absl::FailedPreconditionError("the segment is older than this node's retention");
   }
   CO_RETURN_IF_ERROR(chunks_.check_free_space(segment->chunk_size()));
@@ -62,13 +64,14 @@ Task<Status> ChunkRebuilder::write_chunk(std::shared_ptr<const pb::Segment> segm
                       }));
   CO_RETURN_IF_ERROR(co_await run_on_disk([&] { return file->truncate_to(0); }));
 
-  const ChunkName name{{segment->id(), index}, get_retention_start(*segment)};
+  const ChunkName name = get_chunk_name(*segment, index);
+  const size_t read_size = std::min(kReadSize, kMaxBurstSize / get_chunk_count(*segment));
   ValidPrefix content;
   // A damaged or decommissioned holder still supplies its valid pieces, without reads of the other chunks.
   bool is_holder_readable = !context_.peers.is_suspected(segment->holders(index));
   while (content.size < segment->chunk_size()) {
     const ChunkRead read{ChunkRead::Mode::kPieces, segment, index, content.size,
-                         std::min(kReadSize, segment->chunk_size() - content.size)};
+                         std::min(read_size, segment->chunk_size() - content.size)};
     StatusOr<SharedBytes> pieces;
     if (is_holder_readable) pieces = co_await read_from_holder(context_, read);
     is_holder_readable = pieces.ok() || absl::IsDataLoss(pieces.status());

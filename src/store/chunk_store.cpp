@@ -8,7 +8,7 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxPendingReadCount = 4096;
-constexpr size_t kMaxAppendFileCount = 128;
+constexpr size_t kMaxAppendFileCount = 512;
 constexpr Duration kAppendFileTimeout = 20 * kSecond;
 constexpr size_t kVerifyReadSize = size_t{4} << 20;
 constexpr uint64_t kReservedDiskDivisor = 32;
@@ -92,7 +92,7 @@ Task<> ChunkStore::load_file_sizes() {
 
 Task<Status> ChunkStore::append_piece(pb::AppendPieceRequest request, SharedBytes pages) {
   CO_RETURN_IF_ERROR(check_free_space(pages.size()));
-  const ChunkName name{from_proto(request.chunk()), request.retention_start()};
+  const ChunkName name{from_proto(request.chunk()), request.retention_start(), request.retention_limit()};
   const uint64_t offset = request.stripe_offset();
   std::shared_ptr<Chunk> chunk = find_chunk(name.id);
   if (!chunk && offset == 0) {
@@ -105,6 +105,8 @@ Task<Status> ChunkStore::append_piece(pb::AppendPieceRequest request, SharedByte
         fmt::format("{} is closed or does not end at offset {}", get_chunk_path(name), offset));
   };
   CO_RETURN_IF_ERROR(check_continuity());
+  // A backlog can exceed the reserve between two measurements.
+  disk_space_.free_bytes -= pages.size();
   auto cached = append_files_.extract(name.id);
   std::shared_ptr<File> file = cached ? std::move(cached.mapped().file) : nullptr;
   CO_RETURN_IF_ERROR(co_await modify_file(
@@ -114,7 +116,10 @@ Task<Status> ChunkStore::append_piece(pb::AppendPieceRequest request, SharedByte
   set_file_size(*chunk, round_up(request.stripe_end(), kDiskAlignment));
   CO_RETURN_IF_ERROR(check_continuity());
   chunk->valid = {.size = request.stripe_end(), .last_piece_offset = offset};
-  appended_size_ += request.stripe_end() - offset;
+  const uint64_t size = request.stripe_end() - offset;
+  appended_size_ += size;
+  const double retention = limit_retention(context_.retention, name.retention_limit);
+  early_expiry_size_ += size * (1 - retention / context_.retention);
   co_return absl::OkStatus();
 }
 

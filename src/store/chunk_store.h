@@ -66,6 +66,8 @@ class ChunkStore {
   const DiskSpace& get_disk_space() const { return disk_space_; }
   uint64_t get_stored_size() const { return stored_size_; }
   uint64_t get_appended_size() const { return appended_size_; }
+  // The appended bytes, each weighted by the share of the retention period for which it is no longer stored.
+  double get_early_expiry_size() const { return early_expiry_size_; }
   uint64_t get_damaged_chunk_count() const { return damaged_chunk_count_; }
 
  private:
@@ -93,11 +95,14 @@ class ChunkStore {
   size_t pending_read_count_ = 0;
   uint64_t stored_size_ = 0;
   uint64_t appended_size_ = 0;
+  double early_expiry_size_ = 0;
   uint64_t damaged_chunk_count_ = 0;
 };
 
-inline bool is_retention_over(const NodeContext& context, Timestamp retention_start) {
-  return context.clock.get_time() - context.retention >= retention_start;
+inline bool is_retention_over(const NodeContext& context, Timestamp retention_start,
+                              Duration retention_limit) {
+  return context.clock.subtract_elapsed_time(limit_retention(context.retention, retention_limit)) >=
+         retention_start;
 }
 
 }  // namespace callcap

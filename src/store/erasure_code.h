@@ -5,7 +5,8 @@
 // The systematic Reed-Solomon code of docs/formats/segment.md. All functions are thread-safe.
 namespace callcap {
 
-inline constexpr size_t kMaxParityCount = 2;
+// With a fourth parity piece, this generator matrix could not reconstruct every combination of losses.
+inline constexpr size_t kMaxParityCount = 3;
 inline constexpr size_t kMaxDataCount = 64;
 
 // `pieces` are the `data_count` inputs followed by up to kMaxParityCount outputs, each of `size` bytes.

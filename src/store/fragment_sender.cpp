@@ -32,21 +32,49 @@ bool is_final_status(const Status& status) { return status.ok() || absl::IsInval
 }  // namespace
 
 FragmentSender::FragmentSender(NodeContext& context)
-    : context_(context), backoff_(context, kMaxEncoderBackoff), send_phase_(hash_text(context.name)) {}
+    : context_(context),
+      backoff_(context, kMaxEncoderBackoff),
+      planner_(context, backoff_),
+      send_phase_(hash_text(context.name)) {
+  register_rpc(context.network, kReadFragments, [this](WithAttachments<pb::ReadFragmentsRequest> request) {
+    return read_fragments(std::move(request.body));
+  });
+  context.loop.spawn_task(expire_srtp_keys());
+}
+
+Task<> FragmentSender::expire_srtp_keys() {
+  while (true) {
+    co_await sleep_for(context_.loop, kSliceDuration);
+    srtp_keys_.erase_idle_calls();
+  }
+}
 
 Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placement_key, int64_t slice,
-                                                                 SerializedFragment fragment) {
-  const std::optional<std::string> node = choose_node(placement_key, {});
-  if (!node) co_return absl::UnavailableError("the cluster has no store node");
+                                                                 SerializedFragment fragment,
+                                                                 FragmentOrigin origin) {
   const bool is_backlog = get_time_until(slice, kMaxSliceEncodeDelay) < 0;
-  const BatchEntry entry = add_to_batch({*node, slice}, placement_key, fragment,
-                                        is_backlog ? kLateSendWindow : get_send_window(slice));
+  CallKeys keys = srtp_keys_.merge_keys(placement_key, slice, {origin.srtp_keys});
+  EncoderPlanner::Placement placement;
+  if (origin.is_live && !is_backlog) {
+    placement = co_await planner_.place_fragment(placement_key, slice, std::move(origin));
+    if (!backoff_.is_healthy(placement.encoder)) placement = {};
+  }
+  const bool is_planned = !placement.encoder.empty();
+  const uint64_t ranking_key =
+      placement.lacks_rtp ? placement_key % count_signaling_encoders() : placement_key;
+  const std::optional<std::string> node = is_planned ? placement.encoder : choose_node(ranking_key, {});
+  if (!node) co_return absl::UnavailableError("the cluster has no store node");
+  if (!supports_packed_fragments(*context_.membership.get_view(), *node)) placement.peer_track_keys.clear();
+  const BatchEntry entry = add_to_batch(
+      {*node, slice}, {placement_key, fragment, std::move(placement.peer_track_keys), std::move(keys)},
+      is_backlog ? kLateSendWindow : get_send_window(slice));
   Batch& batch = *entry.batch;
   if (batch.first_attempts.empty()) context_.loop.spawn_task(resume_first_attempts(entry.batch));
   co_await Suspend{[&](std::coroutine_handle<> handle) { batch.first_attempts.push_back(handle); }};
   if (batch.response.is_ready()) {
     StatusOr<pb::BlockLocation> location = get_location(entry);
     if (is_final_status(location.status())) co_return location;
+    if (is_planned && !batch.response.get_value().ok()) backoff_.record_failure(*node);
   }
   co_return co_await retry_write(entry, placement_key, std::move(fragment));
 }
@@ -73,7 +101,7 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::retry_write(BatchEntry first_a
     Duration timeout = kMaxTimestamp;
     if (node) {
       attempts.add_task(
-          wait_for_location(add_to_batch({*node, slice}, placement_key, fragment, get_send_window(slice))));
+          wait_for_location(add_to_batch({*node, slice}, {placement_key, fragment}, get_send_window(slice))));
       tried_nodes.push_back(*node);
       timeout = get_failover_timeout(slice);
     } else if (attempts.get_pending_count() == 0) {
@@ -100,7 +128,7 @@ std::optional<std::string> FragmentSender::choose_node(uint64_t placement_key,
                                                        const std::vector<std::string>& tried_nodes) {
   if (tried_nodes.size() == kMaxAttemptCount) return std::nullopt;
   if (auto view = context_.membership.get_view(); !ranking_ || ranking_->get_view() != view)
-    ranking_.emplace(std::move(view));
+    ranking_.emplace(std::move(view), context_.name);
   const auto is_untried = [&](const pb::NodeInfo& node) {
     return std::ranges::count(tried_nodes, node.name()) == 0;
   };
@@ -108,6 +136,13 @@ std::optional<std::string> FragmentSender::choose_node(uint64_t placement_key,
       placement_key,
       [&](const pb::NodeInfo& node) { return is_untried(node) && backoff_.is_healthy(node.name()); });
   return healthy_node ? healthy_node : ranking_->choose_node(placement_key, is_untried);
+}
+
+// Each encoder writes a stripe per slice, however little it has.
+size_t FragmentSender::count_signaling_encoders() const {
+  constexpr size_t kStoreNodesPerEncoder = 16;
+  return 1 + context_.membership.get_view()->get_store_pool(context_.name).get_nodes().size() /
+                 kStoreNodesPerEncoder;
 }
 
 Duration FragmentSender::get_time_until(int64_t slice, Duration delay_after_end) const {
@@ -122,24 +157,16 @@ Duration FragmentSender::get_failover_timeout(int64_t slice) const {
   return std::clamp(get_time_until(slice, kFragmentFailoverDelay), kMinFailoverDelay, kFragmentFailoverDelay);
 }
 
-FragmentSender::BatchEntry FragmentSender::add_to_batch(const BatchKey& key, uint64_t placement_key,
-                                                        SerializedFragment fragment, Duration send_window) {
-  const size_t size = fragment.tracks.size() + fragment.payloads.size();
+FragmentSender::BatchEntry FragmentSender::add_to_batch(const BatchKey& key, FragmentBatch::Entry fragment,
+                                                        Duration send_window) {
   std::shared_ptr<Batch> batch = open_batches_[key];
-  if (!batch || batch->size + size > kMaxBatchSize) {
+  if (!batch || batch->content.get_size() + fragment.estimate_sent_size() > kMaxBatchSize) {
     batch = std::make_shared<Batch>(
         Batch{.key = key, .response = Future<StatusOr<pb::WriteFragmentsResponse>>(context_.loop)});
-    batch->request.body.set_slice(key.second);
     open_batches_[key] = batch;
     context_.loop.spawn_task(send_batch(batch, send_window));
   }
-  const int index = batch->request.body.placement_keys_size();
-  batch->request.body.add_placement_keys(placement_key);
-  batch->request.attachments.push_back(std::move(fragment.tracks));
-  batch->request.piece_counts.push_back(1);
-  std::ranges::copy(fragment.payloads.get_pieces(), std::back_inserter(batch->request.attachments));
-  batch->request.piece_counts.push_back(fragment.payloads.get_pieces().size());
-  batch->size += size;
+  const int index = batch->content.add_fragment(std::move(fragment));
   return {std::move(batch), index};
 }
 
@@ -148,6 +175,8 @@ StatusOr<pb::BlockLocation> FragmentSender::get_location(const BatchEntry& entry
   const BatchKey& key = batch->key;
   const StatusOr<pb::WriteFragmentsResponse>& response = batch->response.get_value();
   if (!response.ok()) return add_context(response.status(), "store node " + key.first);
+  if (std::ranges::binary_search(response->unrestored_indexes(), static_cast<uint32_t>(index)))
+    return absl::AbortedError(fmt::format("store node {} lacks payloads of slice {}", key.first, key.second));
   if (index >= response->locations_size() || response->locations(index).size() == 0) {
     return absl::InvalidArgumentError(
         fmt::format("store node {} cannot parse a fragment of slice {}", key.first, key.second));
@@ -173,15 +202,27 @@ Task<> FragmentSender::send_batch(std::shared_ptr<Batch> batch, Duration send_wi
     burst_size_ = 0;
     send_phase_ += kSendPhaseStep;
   }
-  burst_size_ += std::max(batch->size, kBurstSize / kMaxBurstBatchCount);
+  burst_size_ += std::max(batch->content.get_size(), kBurstSize / kMaxBurstBatchCount);
   co_await sleep_for(context_.loop, send_window * send_phase_ >> 16);
   if (const auto entry = open_batches_.find(key); entry != open_batches_.end() && entry->second == batch) {
     open_batches_.erase(entry);
   }
-  auto call =
-      context_.peers.call_rpc(key.first, kWriteFragments, std::exchange(batch->request, {}), kWriteTimeout);
+  WithAttachments<pb::WriteFragmentsRequest> request = co_await batch->content.build_request(context_.loop);
+  request.body.set_slice(key.second);
+  request.body.set_sender(context_.name);
+  const uint64_t id = request.body.batch_id();
+  if (id != 0) sent_batches_[id] = batch;
+  auto call = context_.peers.call_rpc(key.first, kWriteFragments, std::exchange(request, {}), kWriteTimeout);
   context_.loop.spawn_task(probe_if_overdue(batch));
   batch->response.set_value(co_await call);
+  sent_batches_.erase(id);
+  batch->content = {};
+}
+
+Task<StatusOr<WithAttachments<pb::Empty>>> FragmentSender::read_fragments(pb::ReadFragmentsRequest request) {
+  const auto batch = sent_batches_.find(request.batch_id());
+  if (batch == sent_batches_.end()) co_return absl::NotFoundError("the batch is no longer being written");
+  co_return batch->second->content.read_fragments(request);
 }
 
 // Makes an unreachable node suspected long before kWriteTimeout, so that failovers avoid it.

@@ -9,6 +9,8 @@ namespace {
 constexpr uint64_t kMaxMergedGapSize = 32 << 10;
 constexpr uint64_t kMaxMergedReadSize = 1 << 20;
 constexpr Duration kHedgeDelay = 25 * kMillisecond;
+// A read from another site takes several round trips while its connection's congestion window is small.
+constexpr int kHedgeDelayRoundTripCount = 3;
 // A degraded read costs a request per chunk. The limit stops hedging from amplifying a general overload.
 constexpr size_t kMaxHedgedReadCount = 16;
 constexpr Duration kHedgeRetryInterval = 2 * kMillisecond;
@@ -62,7 +64,7 @@ Task<> HedgedReader::read_merged_range(MergedRead merged, std::shared_ptr<ReadGr
   for (const QueuedRead& part : merged.parts) {
     if (bytes.ok()) {
       part.result.set_value(bytes->get_subrange(part.read.offset - merged.read.offset, part.read.size));
-    } else if (merged.parts.size() == 1) {
+    } else if (merged.parts.size() == 1 || is_segment_suspected(context_, *merged.read.segment)) {
       part.result.set_value(bytes.status());
     } else {
       // Chunks that are damaged at different offsets can still supply each part.
@@ -71,12 +73,17 @@ Task<> HedgedReader::read_merged_range(MergedRead merged, std::shared_ptr<ReadGr
   }
 }
 
+Duration HedgedReader::get_hedge_delay(const ChunkRead& read) const {
+  return kHedgeDelay + kHedgeDelayRoundTripCount *
+                           context_.peers.get_site_round_trip(read.segment->holders(read.chunk_index));
+}
+
 // A reconstruction needs all but the parity count of the holders. If more are slow, or others have only just
 // finished, the bottleneck is probably this node's link, which it would load up to 19 times as much.
 bool HedgedReader::should_hedge(const ChunkRead& read, const ReadGroup& group) const {
   return degraded_read_count_ < kMaxHedgedReadCount &&
          group.pending_counts.size() <= get_parity_count(*read.segment) &&
-         context_.loop.get_monotonic_time() >= group.last_completion_time + kHedgeDelay;
+         context_.loop.get_monotonic_time() >= group.last_completion_time + get_hedge_delay(read);
 }
 
 Task<StatusOr<SharedBytes>> HedgedReader::read_with_hedge(ChunkRead read, std::shared_ptr<ReadGroup> group) {
@@ -86,7 +93,8 @@ Task<StatusOr<SharedBytes>> HedgedReader::read_with_hedge(ChunkRead read, std::s
   attempts.add_task(read_from_holder(context_, read));
   std::optional<StatusOr<SharedBytes>> first;
   ++group->pending_counts[read.chunk_index];
-  for (Duration delay = kHedgeDelay; !context_.peers.is_suspected(holder); delay = kHedgeRetryInterval) {
+  for (Duration delay = get_hedge_delay(read); !context_.peers.is_suspected(holder);
+       delay = kHedgeRetryInterval) {
     first = co_await attempts.take_next(delay);
     if (first || should_hedge(read, *group)) break;
   }

@@ -34,6 +34,7 @@ class HedgedReader {
   Task<> start_queued_reads();
   Task<> read_merged_range(MergedRead merged, std::shared_ptr<ReadGroup> group);
   Task<StatusOr<SharedBytes>> read_with_hedge(ChunkRead read, std::shared_ptr<ReadGroup> group);
+  Duration get_hedge_delay(const ChunkRead& read) const;
   bool should_hedge(const ChunkRead& read, const ReadGroup& group) const;
   Task<StatusOr<SharedBytes>> run_degraded_read(ChunkRead read);
 

@@ -2,16 +2,19 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <numeric>
 #include <set>
 
 #include "base/hash.h"
 #include "store/erasure_code.h"
+#include "store/segment.h"
 
 namespace callcap {
 namespace {
 
 // A cluster that can just hold 8+2 chunks uses all of its failure domains.
-constexpr size_t kStandardChunkCount = 10;
+constexpr size_t kDomainCountWithoutSpare = 10;
 // In smaller clusters, leaving a failure domain for repair would cost over 10% of the disk.
 constexpr size_t kMinDomainCountForSpare = 7;
 
@@ -24,37 +27,59 @@ double get_placement_weight(const pb::NodeInfo& node) {
   return std::max(1.0, static_cast<double>(node.disk_total_bytes()) * (node.free_disk_sixteenths() - 1.0));
 }
 
-size_t count_domains(const ClusterView& view, const NodePredicate& is_counted) {
-  std::set<std::string_view> domains;
-  for (const pb::NodeInfo& node : view.get_nodes()) {
-    if (is_counted(node)) domains.insert(node.failure_domain());
+// The block bytes that segments of `chunk_count` chunks can put into `domain_sizes`, which are descending.
+double compute_data_capacity(std::span<const double> domain_sizes, size_t chunk_count) {
+  double shared_size = std::reduce(domain_sizes.begin(), domain_sizes.end());
+  size_t shared_chunk_count = chunk_count;
+  for (const double size : domain_sizes) {
+    if (size * shared_chunk_count <= shared_size || shared_chunk_count == 1) break;
+    // This domain is not full even with a chunk of every segment.
+    shared_size -= size;
+    --shared_chunk_count;
   }
-  return domains.size();
+  return shared_size / shared_chunk_count * get_data_chunk_count(chunk_count);
 }
 
 }  // namespace
 
-size_t count_store_domains(const ClusterView& view) { return count_domains(view, is_active_store); }
-
 size_t get_target_chunk_count(size_t domain_count) {
   const bool has_spare_domain =
-      domain_count >= kMinDomainCountForSpare && domain_count != kStandardChunkCount;
-  return std::min(has_spare_domain ? domain_count - 1 : domain_count, kMaxChunkCount);
+      domain_count >= kMinDomainCountForSpare && domain_count != kDomainCountWithoutSpare;
+  return std::min(has_spare_domain ? domain_count - 1 : domain_count, kMaxStandardChunkCount);
 }
+
+size_t find_densest_chunk_count(const StorePool& pool) {
+  size_t best_count = get_target_chunk_count(pool.get_domain_count());
+  if (pool.get_domain_count() <= kMinWideChunkCount) return best_count;
+  std::map<std::string_view, double> sizes_by_domain;
+  for (const pb::NodeInfo* node : pool.get_nodes())
+    sizes_by_domain[node->failure_domain()] += node->disk_total_bytes();
+  std::vector<double> sizes;
+  sizes.reserve(sizes_by_domain.size());
+  for (const auto& [domain, size] : sizes_by_domain) sizes.push_back(size);
+  std::ranges::sort(sizes, std::greater());
+  for (size_t count = kMinWideChunkCount; count <= std::min(kMaxWideChunkCount, sizes.size() - 1); ++count) {
+    if (compute_data_capacity(sizes, count) > compute_data_capacity(sizes, best_count)) best_count = count;
+  }
+  return best_count;
+}
+
+size_t get_max_spread_chunk_count(size_t site_count) { return site_count * kStandardParityCount; }
 
 size_t get_data_chunk_count(size_t chunk_count) {
-  return chunk_count > kMaxParityCount ? chunk_count - kMaxParityCount : 1;
+  if (chunk_count >= kMinWideChunkCount) return chunk_count - kMaxParityCount;
+  return chunk_count > kStandardParityCount ? chunk_count - kStandardParityCount : 1;
 }
 
-std::vector<const pb::NodeInfo*> choose_holders(const ClusterView& view, size_t count, uint64_t random_seed,
+std::vector<const pb::NodeInfo*> choose_holders(const StorePool& pool, size_t count, uint64_t random_seed,
                                                 const NodePredicate& is_eligible) {
   // Sorting by exponential variates with the weights as rates is weighted sampling without replacement.
   using Draw = std::pair<double, const pb::NodeInfo*>;
   std::vector<Draw> draws;
-  for (const pb::NodeInfo& node : view.get_nodes()) {
-    if (!is_active_store(node) || !is_eligible(node)) continue;
-    const double uniform = std::ldexp((hash_text(node.name(), random_seed) >> 11) + 1, -53);
-    draws.emplace_back(-std::log(uniform) / get_placement_weight(node), &node);
+  for (const pb::NodeInfo* node : pool.get_nodes()) {
+    if (!is_eligible(*node)) continue;
+    const double uniform = std::ldexp((hash_text(node->name(), random_seed) >> 11) + 1, -53);
+    draws.emplace_back(-std::log(uniform) / get_placement_weight(*node), node);
   }
   std::ranges::sort(draws, {}, &Draw::first);
 
@@ -66,19 +91,18 @@ std::vector<const pb::NodeInfo*> choose_holders(const ClusterView& view, size_t 
   return holders;
 }
 
-bool is_cluster_storage_full(const ClusterView& view) {
-  const size_t chunk_count = get_target_chunk_count(count_store_domains(view));
+bool is_pool_full(const StorePool& pool) {
+  const size_t chunk_count = get_target_chunk_count(pool.get_domain_count());
   const size_t required_count = std::max(std::min<size_t>(chunk_count, 2), chunk_count / 2);
-  const auto has_space = [](const pb::NodeInfo& node) {
-    return is_active_store(node) && !is_nearly_full(node);
-  };
-  return count_domains(view, has_space) < required_count;
+  std::vector<const pb::NodeInfo*> nodes = pool.get_nodes();
+  std::erase_if(nodes, [](const pb::NodeInfo* node) { return is_nearly_full(*node); });
+  return StorePool(std::move(nodes)).get_domain_count() < required_count;
 }
 
-EncoderRanking::EncoderRanking(std::shared_ptr<const ClusterView> view) : view_(std::move(view)) {
-  for (const pb::NodeInfo& node : view_->get_nodes()) {
-    if (is_active_store(node)) candidates_.push_back({hash_text(node.name()), &node});
-  }
+EncoderRanking::EncoderRanking(std::shared_ptr<const ClusterView> view, std::string_view sender)
+    : view_(std::move(view)) {
+  for (const pb::NodeInfo* node : view_->get_store_pool(sender).get_nodes())
+    candidates_.push_back({hash_text(node->name()), node});
 }
 
 std::optional<std::string> EncoderRanking::choose_node(uint64_t placement_key,

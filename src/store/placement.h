@@ -8,33 +8,37 @@
 // Which store nodes encode and hold data. Pure functions of a cluster view.
 namespace callcap {
 
-// 18 data and 2 parity chunks. journal/erasure-coding.md compares the widths.
-inline constexpr size_t kMaxChunkCount = 20;
+// A standard segment has up to 18+2 chunks, and a wide one 28+3 to 60+3. No width between them needs less
+// disk than 18+2 without being less durable. journal/erasure-coding.md compares the widths.
+inline constexpr size_t kMaxStandardChunkCount = 20;
+inline constexpr size_t kMinWideChunkCount = 31;
+inline constexpr size_t kMaxWideChunkCount = 63;
 
 using NodePredicate = std::function<bool(const pb::NodeInfo&)>;
 
-inline bool is_active_store(const pb::NodeInfo& node) { return node.is_store() && !node.is_decommissioned(); }
-
-// The number of failure domains that have an active store node.
-size_t count_store_domains(const ClusterView& view);
-
-// The number of chunks of a new segment when all of `domain_count` failure domains are available.
+// The number of chunks of a new standard segment when all of `domain_count` failure domains are available.
 size_t get_target_chunk_count(size_t domain_count);
+// The chunk count, standard or wide, with which the disks of `pool` hold the most data. A segment has one
+// chunk per failure domain, so a wide one cannot fill a few domains that are much larger than the others.
+size_t find_densest_chunk_count(const StorePool& pool);
+// The most chunks that survive the loss of one of `site_count` sites.
+size_t get_max_spread_chunk_count(size_t site_count);
 // How many of `chunk_count` chunks hold data. The others hold parity.
 size_t get_data_chunk_count(size_t chunk_count);
 
-// Returns up to `count` active store nodes that satisfy `is_eligible`, in distinct failure domains, drawn
-// with a probability proportional to their free space. The pointers are into `view`.
-std::vector<const pb::NodeInfo*> choose_holders(const ClusterView& view, size_t count, uint64_t random_seed,
+// Returns up to `count` nodes of `pool` that satisfy `is_eligible`, in distinct failure domains, drawn
+// with a probability proportional to their free space.
+std::vector<const pb::NodeInfo*> choose_holders(const StorePool& pool, size_t count, uint64_t random_seed,
                                                 const NodePredicate& is_eligible);
 
 // True if too few failure domains have more than 1/16 of their disk free.
-bool is_cluster_storage_full(const ClusterView& view);
+bool is_pool_full(const StorePool& pool);
 
-// Ranks the active store nodes for a placement key by rendezvous hashing, identically on every node.
+// Ranks the store pool of `sender` for a placement key by rendezvous hashing, identically throughout its
+// site.
 class EncoderRanking {
  public:
-  explicit EncoderRanking(std::shared_ptr<const ClusterView> view);
+  EncoderRanking(std::shared_ptr<const ClusterView> view, std::string_view sender);
 
   const std::shared_ptr<const ClusterView>& get_view() const { return view_; }
   // Returns the name of the highest-ranked node that satisfies `is_eligible`.

@@ -7,7 +7,9 @@
 // The times on which senders, writers, holders and auditors must agree.
 namespace callcap {
 
-// These four are relative to the end of a slice.
+// These five are relative to the end of a slice.
+// A sender waits until this time for the other nodes of its calls to cut the slice.
+inline constexpr Duration kPlanDeadline = 2900 * kMillisecond;
 // Senders spread a slice's fragments until this time.
 inline constexpr Duration kFragmentSendDeadline = 3200 * kMillisecond;
 // A store node encodes the slice at this time if no fragment appears to be missing,

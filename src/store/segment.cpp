@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "cluster/storage_format.h"
 #include "store/erasure_code.h"
 
 namespace callcap {
@@ -16,15 +17,17 @@ pb::ChunkId to_proto(const ChunkId& chunk) {
 }
 
 std::string format_chunk_name(const ChunkName& name) {
-  return fmt::format("{:016x}-{}-{}.chunk", name.id.segment_id, name.id.index, name.retention_start);
+  return fmt::format("{:016x}-{}-{}{}.chunk", name.id.segment_id, name.id.index, name.retention_start,
+                     name.retention_limit > 0 ? fmt::format("-{}", name.retention_limit) : "");
 }
 
 std::optional<ChunkName> parse_chunk_name(const std::string& file_name) {
   const std::vector<std::string> fields = absl::StrSplit(file_name, absl::ByAnyChar("-."));
   ChunkName name;
-  const bool is_valid = fields.size() == 4 && absl::SimpleHexAtoi(fields[0], &name.id.segment_id) &&
+  const bool is_valid = fields.size() >= 4 && absl::SimpleHexAtoi(fields[0], &name.id.segment_id) &&
                         absl::SimpleAtoi(fields[1], &name.id.index) &&
                         absl::SimpleAtoi(fields[2], &name.retention_start) &&
+                        (fields.size() == 4 || absl::SimpleAtoi(fields[3], &name.retention_limit)) &&
                         format_chunk_name(name) == file_name;
   return is_valid ? std::optional(name) : std::nullopt;
 }
@@ -33,11 +36,15 @@ std::string get_chunk_path(const ChunkName& name) {
   return fmt::format("{}/{}", kChunkDirectory, format_chunk_name(name));
 }
 
+uint32_t get_required_format_version(const pb::Segment& segment) {
+  return get_parity_count(segment) > kStandardParityCount || segment.retention_limit() != 0 ? 2 : 1;
+}
+
 Status validate_segment(const pb::Segment& segment) {
-  if (segment.format_version() != kSegmentFormatVersion) {
+  if (segment.format_version() == 0 || segment.format_version() > kStorageFormatVersion) {
     return absl::UnimplementedError(
-        fmt::format("segment {:016x} has format version {}, but this release reads version {}", segment.id(),
-                    segment.format_version(), kSegmentFormatVersion));
+        fmt::format("segment {:016x} has format version {}, but this release reads versions 1 to {}",
+                    segment.id(), segment.format_version(), kStorageFormatVersion));
   }
   const size_t data_count = segment.data_chunk_count();
   if (data_count == 0 || data_count > std::min(kMaxDataCount, get_chunk_count(segment)) ||

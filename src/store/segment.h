@@ -10,7 +10,8 @@
 
 namespace callcap {
 
-inline constexpr uint32_t kSegmentFormatVersion = 1;
+// Repair adds parity chunks up to this count. Only a wide segment has more.
+inline constexpr size_t kStandardParityCount = 2;
 inline constexpr char kChunkDirectory[] = "segments/v1";
 
 struct ChunkId {
@@ -27,6 +28,7 @@ inline ChunkId from_proto(const pb::ChunkId& chunk) { return {chunk.segment_id()
 struct ChunkName {
   ChunkId id;
   Timestamp retention_start = 0;  // kMaxTimestamp in a permanent segment.
+  Duration retention_limit = 0;   // As in pb::Segment.
 };
 
 std::string format_chunk_name(const ChunkName& name);
@@ -41,10 +43,21 @@ inline Timestamp get_retention_start(const pb::Segment& segment) {
   return segment.is_permanent() ? kMaxTimestamp : segment.write_deadline();
 }
 
+inline ChunkName get_chunk_name(const pb::Segment& segment, size_t index) {
+  return {{segment.id(), index}, get_retention_start(segment), segment.retention_limit()};
+}
+// A `limit` of 0 is none.
+inline Duration limit_retention(Duration retention, Duration limit) {
+  return limit > 0 ? std::min(retention, limit) : retention;
+}
+
 // True if the writer closed the segment before it acknowledged a stripe.
 inline bool is_segment_empty(const pb::Segment& segment) {
   return segment.state() == pb::Segment::CLOSED && segment.chunk_size() == 0;
 }
+
+// The earliest format version that can describe `segment`.
+uint32_t get_required_format_version(const pb::Segment& segment);
 
 // Checks the format version and the chunk counts.
 Status validate_segment(const pb::Segment& segment);

@@ -1,13 +1,14 @@
 #include "store/segment_auditor.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <numeric>
 
 #include "store/chunk_rebuilder.h"
-#include "store/erasure_code.h"
 #include "store/placement.h"
 #include "store/schedule.h"
+#include "store/site_spread.h"
 #include "store/store_rpc.h"
 
 namespace callcap {
@@ -21,9 +22,16 @@ constexpr size_t kRequestBurstCount = 32;
 constexpr Duration kRequestBurstInterval = 250 * kMillisecond;
 constexpr size_t kCheckedSuccessorCount = 24;
 constexpr int kMembershipCheckCount = 16;  // Per audit interval.
+// An audit covers thousands of segments, and lets the event loop run other tasks after this many.
+constexpr size_t kSegmentsPerTurn = 128;
 constexpr size_t kConcurrentRepairCount = 2;
 // Replaces the repair delay for a segment that would not survive another failure.
 constexpr Duration kUrgentRepairDelay = 15 * kSecond;
+// A younger segment is not closed to gain parity, because its writer may still avoid a slow holder.
+constexpr Duration kMinNarrowSegmentAge = kMinute;
+// A rebuild can take minutes, so its node is probed meanwhile.
+constexpr Duration kRebuildProbeInterval = 3 * kSecond;
+constexpr int kMaxFailedRebuildProbeCount = 2;
 
 std::map<std::string_view, size_t> count_chunks_by_domain(const ClusterView& view,
                                                           const pb::Segment& segment) {
@@ -34,10 +42,17 @@ std::map<std::string_view, size_t> count_chunks_by_domain(const ClusterView& vie
   return counts;
 }
 
+size_t count_domains(const ClusterView& view, const pb::Segment& segment) {
+  absl::flat_hash_set<std::string_view> domains(2 * get_chunk_count(segment));
+  for (const std::string& holder : segment.holders()) {
+    if (const pb::NodeInfo* node = view.find_node(holder)) domains.insert(node->failure_domain());
+  }
+  return domains.size();
+}
+
 // True if the segment survives the loss of any two failure domains while all its chunks are intact.
 bool survives_two_failures(const ClusterView& view, const pb::Segment& segment) {
-  return get_parity_count(segment) == kMaxParityCount &&
-         count_chunks_by_domain(view, segment).size() == get_chunk_count(segment);
+  return count_domains(view, segment) >= segment.data_chunk_count() + kStandardParityCount;
 }
 
 // These nodes divide the segment IDs evenly, in this order.
@@ -102,19 +117,20 @@ Task<bool> SegmentAuditor::audit_segments() {
   view_ = context_.membership.get_view();
   audit_start_ = context_.clock.get_time();
   const uint64_t request_count = request_count_;
-  const size_t domain_count = count_store_domains(*view_);
   StatusOr<std::vector<AuditedSegment>> segments = co_await scan_assigned_segments();
   if (!segments.ok()) co_return false;
   co_await collect_reports(*segments);
 
   Statistics statistics;
   std::deque<AuditedSegment*> queue;
-  for (AuditedSegment& audited : *segments) {
+  for (size_t count = 0; AuditedSegment & audited : *segments) {
+    if (++count % kSegmentsPerTurn == 0) co_await sleep_for(context_.loop, kMillisecond);
     const pb::Segment& segment = audited.entry.segment;
-    if (is_retention_over(context_, get_retention_start(segment))) {
+    if (is_retention_over(context_, get_retention_start(segment), segment.retention_limit())) {
       // Holders expire their chunks at slightly different times, which is no reason for a repair.
       const Timestamp last_expiry_start = segment.write_deadline() + get_segment_duration(context_.retention);
-      if (co_await delete_if_chunks_expired(audited) || !is_retention_over(context_, last_expiry_start))
+      if (co_await delete_if_chunks_expired(audited) ||
+          !is_retention_over(context_, last_expiry_start, segment.retention_limit()))
         continue;
     }
     if (is_segment_empty(segment)) continue;
@@ -124,12 +140,13 @@ Task<bool> SegmentAuditor::audit_segments() {
     ++statistics.segment_count;
     statistics.degraded_count += needs_repair;
     statistics.unreadable_count += intact_count < segment.data_chunk_count();
-    const bool has_reduced_tolerance = !survives_two_failures(*view_, segment);
-    statistics.reduced_tolerance_count += has_reduced_tolerance;
-    const bool can_spread =
-        has_reduced_tolerance && count_chunks_by_domain(*view_, segment).size() < domain_count;
+    statistics.reduced_tolerance_count += !survives_two_failures(*view_, segment);
+    const bool can_spread = can_use_more_domains(segment);
     statistics.unrepaired_count += has_lost_chunk(audited) || (can_spread && unreachable_since_.empty());
-    if (segment.state() == pb::Segment::OPEN || !(needs_repair || can_spread)) continue;
+    if (segment.state() == pb::Segment::OPEN) continue;
+    const bool is_unspread = awaits_spreading(*view_, segment);
+    statistics.unspread_count += is_unspread;
+    if (!needs_repair && !can_spread && !is_unspread) continue;
     queue.insert(intact_count == segment.data_chunk_count() ? queue.begin() : queue.end(), &audited);
   }
   statistics_ = statistics;
@@ -150,7 +167,12 @@ bool SegmentAuditor::select_interrupted_segments(const std::vector<AuditedSegmen
   const std::set<uint64_t> previous_ids = std::exchange(interrupted_segment_ids_, {});
   for (const auto& [entry, reports] : segments) {
     if (entry.segment.state() != pb::Segment::OPEN) continue;
-    if (is_write_interrupted(reports) || has_decommissioned_holder(entry.segment))
+    const Timestamp open_time =
+        entry.segment.write_deadline() -
+        get_segment_duration(limit_retention(context_.retention, entry.segment.retention_limit()));
+    const bool must_spread = can_use_more_domains(entry.segment) && unreachable_since_.empty() &&
+                             audit_start_ > open_time + kMinNarrowSegmentAge;
+    if (is_write_interrupted(reports) || must_spread || has_decommissioned_holder(entry.segment))
       interrupted_segment_ids_.insert(entry.segment.id());
   }
   return !std::ranges::includes(previous_ids, interrupted_segment_ids_);
@@ -189,7 +211,8 @@ Task<> SegmentAuditor::collect_reports(std::vector<AuditedSegment>& segments) {
     if (unreachable_since_.contains(node) || ++reachable_count <= kCheckedSuccessorCount)
       checks.try_emplace(node);
   }
-  for (auto& [entry, reports] : segments) {
+  for (size_t count = 0; auto& [entry, reports] : segments) {
+    if (++count % kSegmentsPerTurn == 0) co_await sleep_for(context_.loop, kMillisecond);
     if (is_segment_empty(entry.segment)) continue;
     for (size_t index = 0; index < reports.size(); ++index) {
       Check& check = checks[entry.segment.holders(index)];
@@ -264,10 +287,11 @@ Task<size_t> SegmentAuditor::repair_segments(std::deque<AuditedSegment*>& queue,
           co_await rebuild_on_any_node(audited.entry, index, choose_repair_nodes(audited, index));
     // A parity chunk does not depend on the number of others, so a segment can gain one.
     const pb::Segment& segment = audited.entry.segment;
-    if (get_parity_count(segment) < kMaxParityCount &&
+    if (get_parity_count(segment) < kStandardParityCount &&
         count_intact_chunks(segment, audited.reports) >= segment.data_chunk_count()) {
-      rebuilt_count += co_await rebuild_on_any_node(audited.entry, get_chunk_count(segment),
-                                                    choose_nodes(count_chunks_by_domain(*view_, segment), 0));
+      rebuilt_count += co_await rebuild_on_any_node(
+          audited.entry, get_chunk_count(segment),
+          choose_nodes(get_repair_pool(*view_, segment), count_chunks_by_domain(*view_, segment), 0));
     }
   }
   co_return rebuilt_count;
@@ -292,9 +316,15 @@ Task<Status> SegmentAuditor::rebuild_on_node(SegmentEntry& entry, size_t index, 
   *request.mutable_segment() = entry.segment;
   if (is_added) request.mutable_segment()->add_holders(node);
   request.set_index(index);
-  CO_RETURN_IF_ERROR(
-      (co_await context_.peers.call_rpc(node, kRebuildChunk, request, get_rebuild_timeout(entry.segment)))
-          .status());
+  const Future<StatusOr<pb::Empty>> response =
+      start_task(context_.loop,
+                 context_.peers.call_rpc(node, kRebuildChunk, request, get_rebuild_timeout(entry.segment)));
+  for (int failed_count = 0; !co_await response.wait_until_ready(kRebuildProbeInterval);) {
+    failed_count = (co_await context_.peers.send_probe(node)).ok() ? 0 : failed_count + 1;
+    if (failed_count == kMaxFailedRebuildProbeCount)
+      co_return absl::UnavailableError("the node stopped answering");
+  }
+  CO_RETURN_IF_ERROR(response.get_value().status());
   if (!is_added && entry.segment.holders(index) == node) co_return absl::OkStatus();
   CO_ASSIGN_OR_RETURN(SegmentEntry current, co_await get_segment(catalog_, entry.segment.id()));
   if (current.version != entry.version || index > get_chunk_count(current.segment))
@@ -320,7 +350,7 @@ std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegmen
   std::map<std::string_view, size_t> other_chunk_counts = count_chunks_by_domain(*view_, segment);
   const pb::NodeInfo* holder_node = view_->find_node(holder);
   const bool shares_domain = holder_node && --other_chunk_counts[holder_node->failure_domain()] > 0;
-  if (is_active && is_intact && !shares_domain) return {};
+  if (is_active && is_intact && !shares_domain && !must_leave_site(*view_, segment, index)) return {};
   if (const auto outage = unreachable_since_.find(holder); is_active && outage != unreachable_since_.end()) {
     const bool is_urgent = count_intact_chunks(segment, audited.reports) <= segment.data_chunk_count();
     const Duration delay =
@@ -329,29 +359,39 @@ std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegmen
   }
 
   std::vector<std::string> nodes;
-  const auto add_nodes_sharing_domain_with = [&](size_t chunk_count) {
-    for (std::string& node : choose_nodes(other_chunk_counts, chunk_count)) {
+  const auto add_nodes_sharing_domain_with = [&](size_t chunk_count, const StorePool& pool) {
+    for (std::string& node : choose_nodes(pool, other_chunk_counts, chunk_count)) {
       if (std::ranges::count(nodes, node) == 0) nodes.push_back(std::move(node));
     }
   };
   // A damaged chunk is rebuilt where its valid pieces are. A lost disk's chunks are spread over the cluster.
   if (is_active && !is_intact && report && report->exists()) nodes.push_back(holder);
-  add_nodes_sharing_domain_with(0);
+  std::vector<const pb::NodeInfo*> candidates = get_repair_pool(*view_, segment).get_nodes();
+  std::erase_if(candidates, [&](const pb::NodeInfo* node) {
+    return exceeds_site_limit(*view_, segment, index, node->site());
+  });
+  const StorePool pool(std::move(candidates));
+  add_nodes_sharing_domain_with(0, pool);
+  if (is_active && is_intact) return nodes;
   // With two parity chunks, a segment survives the loss of a failure domain that holds two of its chunks.
-  if (nodes.empty() && !(is_active && is_intact) && segment.data_chunk_count() > 1)
-    add_nodes_sharing_domain_with(1);
+  if (nodes.empty() && segment.data_chunk_count() > 1) add_nodes_sharing_domain_with(1, pool);
+  // The chunks of an unreachable site stay until it is decommissioned: their rebuild would fill the other
+  // links.
+  if (nodes.empty() && (!is_active || report))
+    add_nodes_sharing_domain_with(0, view_->get_store_pools().get_cluster_pool());
   return nodes;
 }
 
-// Returns up to two reachable nodes whose failure domains hold `chunk_count` chunks.
+// Returns up to two reachable nodes of `pool` whose failure domains hold `chunk_count` chunks.
 std::vector<std::string> SegmentAuditor::choose_nodes(
-    std::map<std::string_view, size_t> chunk_counts_by_domain, size_t chunk_count) const {
+    const StorePool& pool, std::map<std::string_view, size_t> chunk_counts_by_domain,
+    size_t chunk_count) const {
   const auto is_eligible = [&](const pb::NodeInfo& node) {
-    return !unreachable_since_.contains(node.name()) &&
+    return !unreachable_since_.contains(node.name()) && !context_.peers.is_suspected(node.name()) &&
            chunk_counts_by_domain[node.failure_domain()] == chunk_count;
   };
   std::vector<std::string> nodes;
-  for (const pb::NodeInfo* node : choose_holders(*view_, 2, context_.loop.generate_random(), is_eligible))
+  for (const pb::NodeInfo* node : choose_holders(pool, 2, context_.loop.generate_random(), is_eligible))
     nodes.push_back(node->name());
   return nodes;
 }
@@ -360,6 +400,13 @@ bool SegmentAuditor::is_degraded(const AuditedSegment& audited) const {
   const pb::Segment& segment = audited.entry.segment;
   return count_intact_chunks(segment, audited.reports) < get_chunk_count(segment) ||
          has_decommissioned_holder(segment);
+}
+
+bool SegmentAuditor::can_use_more_domains(const pb::Segment& segment) const {
+  const size_t domain_count = count_domains(*view_, segment);
+  return domain_count <
+             std::max(get_chunk_count(segment), segment.data_chunk_count() + kStandardParityCount) &&
+         domain_count < get_repair_pool(*view_, segment).get_domain_count();
 }
 
 bool SegmentAuditor::has_decommissioned_holder(const pb::Segment& segment) const {

@@ -26,6 +26,7 @@ class SegmentAuditor {
     uint64_t unrepaired_count = 0;
     // With fewer than two parity chunks, or with two chunks in one failure domain.
     uint64_t reduced_tolerance_count = 0;
+    uint64_t unspread_count = 0;  // Finished, and yet to be spread over sites.
   };
 
   SegmentAuditor(NodeContext& context, Catalog& catalog)
@@ -55,9 +56,12 @@ class SegmentAuditor {
   Task<bool> rebuild_on_any_node(SegmentEntry& entry, size_t index, std::vector<std::string> nodes);
   Task<Status> rebuild_on_node(SegmentEntry& entry, size_t index, std::string node);
   std::vector<std::string> choose_repair_nodes(const AuditedSegment& audited, size_t index) const;
-  std::vector<std::string> choose_nodes(std::map<std::string_view, size_t> chunk_counts_by_domain,
+  std::vector<std::string> choose_nodes(const StorePool& pool,
+                                        std::map<std::string_view, size_t> chunk_counts_by_domain,
                                         size_t chunk_count) const;
   bool is_degraded(const AuditedSegment& audited) const;
+  // True if the segment would survive more failures in failure domains that it does not use.
+  bool can_use_more_domains(const pb::Segment& segment) const;
   bool has_decommissioned_holder(const pb::Segment& segment) const;
   bool has_lost_chunk(const AuditedSegment& audited) const;
   bool is_recovery_due(const pb::Segment& segment) const;

@@ -5,14 +5,13 @@
 namespace callcap {
 namespace {
 
-constexpr char kKeyPrefix[] = "segment/";
 // A scan cannot name its last key, so pages grow from a small size to limit the entries read beyond it.
 constexpr size_t kMinPageSize = 16;
 constexpr size_t kMaxPageSize = 512;
 // Greater than the version of any concurrent update.
 constexpr uint64_t kDeletionVersion = uint64_t{1} << 32;
 
-std::string make_key(uint64_t segment_id) { return fmt::format("{}{:016x}", kKeyPrefix, segment_id); }
+std::string make_key(uint64_t segment_id) { return fmt::format("{}{:016x}", kSegmentKeyPrefix, segment_id); }
 
 StatusOr<SegmentEntry> parse_entry(const CatalogEntry& stored) {
   SegmentEntry entry{.version = stored.version};
@@ -47,7 +46,7 @@ Task<StatusOr<std::vector<SegmentEntry>>> scan_segments(Catalog& catalog, uint64
   const std::string last_key = make_key(last_id);
   for (size_t page_size = kMinPageSize;; page_size = std::min(2 * page_size, kMaxPageSize)) {
     CO_ASSIGN_OR_RETURN(const std::vector<CatalogEntry> page,
-                        co_await catalog.scan_entries(kKeyPrefix, cursor, page_size));
+                        co_await catalog.scan_entries(kSegmentKeyPrefix, cursor, page_size));
     for (const CatalogEntry& stored : page) {
       if (stored.key > last_key) co_return entries;
       if (StatusOr<SegmentEntry> entry = parse_entry(stored); entry.ok())

@@ -6,6 +6,8 @@
 // The catalog entries of segments. `catalog` must outlive the returned tasks.
 namespace callcap {
 
+inline constexpr char kSegmentKeyPrefix[] = "segment/";
+
 struct SegmentEntry {
   pb::Segment segment;
   uint64_t version = 0;  // 0 until the entry is first stored.

@@ -29,19 +29,19 @@ std::optional<uint64_t> infer_chunk_size(const pb::Segment& segment, const Chunk
   std::ranges::sort(known, std::greater(), &pb::ChunkState::valid_size);
   const pb::ChunkState& longest = *known.front();
   const uint64_t size = known[data_count - 1]->valid_size();
+  // An empty chunk confirms nothing, because its disk may have been replaced.
+  const bool is_end_confirmed = size > 0 && std::ranges::count(known, size, &pb::ChunkState::valid_size) >= 2;
+  // The unknown chunks may suffice for stripes that an old disk lacks, and a repair would replace them.
+  if (reports.size() - known.size() >= data_count && !is_end_confirmed) return std::nullopt;
   if (size == longest.valid_size()) return size;
   // A writer starts a stripe only after all holders have synced the previous one.
   if (size < longest.last_stripe_offset()) return std::nullopt;
 
   // The last stripe is omitted if the unknown chunks cannot complete it, or if two chunks end just before it
-  // and so show that it was not acknowledged. An empty chunk shows nothing, because its disk may have been
-  // replaced.
+  // and so show that it was not acknowledged.
   const size_t shorter_count =
       known.size() - std::ranges::count(known, longest.valid_size(), &pb::ChunkState::valid_size);
-  const bool is_unacknowledged =
-      size > 0 && std::ranges::count(known, size, &pb::ChunkState::valid_size) >= 2;
-  return reports.size() - shorter_count < data_count || is_unacknowledged ? std::optional(size)
-                                                                          : std::nullopt;
+  return reports.size() - shorter_count < data_count || is_end_confirmed ? std::optional(size) : std::nullopt;
 }
 
 }  // namespace callcap

@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "store/erasure_code.h"
+#include "cluster/storage_format.h"
 #include "store/placement.h"
 #include "store/schedule.h"
 #include "store/store_rpc.h"
@@ -14,13 +14,34 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxStripeDataSize = size_t{16} << 20;
+// Every piece costs a request and a synced write, which the disk saved on a smaller stripe does not justify.
+constexpr size_t kMinWideStripeSize = size_t{1} << 20;
+constexpr uint64_t kMinStripesPerDisk = 1024;
 constexpr uint64_t kMaxSegmentDataSize = uint64_t{1} << 30;
 constexpr Duration kAppendTimeout = 15 * kSecond;
 // How long the last holders of a stripe may lag behind the others. Doubles with each attempt.
 constexpr Duration kSlowHolderTimeout = kSecond;
+// That timeout starts when at most one in this many holders, or the parity count, has yet to answer.
+constexpr size_t kSlowHolderDivisor = 10;
+// Nodes often fail together, and a wide segment is three times as likely to include an undetected failure.
+constexpr Duration kWideSegmentBackoff = 30 * kSecond;
 constexpr Duration kErrorLifetime = 30 * kSecond;
 constexpr int kMaxAttemptCount = 4;
 constexpr Duration kMaxHolderBackoff = 10 * kMinute;
+// Every attempt leaves a catalog entry and pieces that take space, so failures must not repeat quickly.
+constexpr Duration kFailureDelay = kSecond;
+constexpr Duration kSpaceCheckInterval = 5 * kSecond;
+constexpr Duration kSpaceCheckIntervalPerHolder = 200 * kMillisecond;
+
+// A stripe that one full holder refuses takes space on the others, so it must be small relative to the disks.
+size_t get_stripe_size_limit(const StorePool& pool) {
+  size_t limit = kMaxStripeDataSize;
+  for (const pb::NodeInfo* node : pool.get_nodes()) {
+    if (node->disk_total_bytes() > 0)
+      limit = std::min<size_t>(limit, node->disk_total_bytes() / kMinStripesPerDisk);
+  }
+  return limit;
+}
 
 BlockKey generate_key(EventLoop& loop) {
   return std::bit_cast<BlockKey>(std::array{loop.generate_random(), loop.generate_random()});
@@ -28,10 +49,13 @@ BlockKey generate_key(EventLoop& loop) {
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(NodeContext& context, Catalog& catalog, Lifetime lifetime)
+SegmentWriter::SegmentWriter(NodeContext& context, Catalog& catalog, Lifetime lifetime, std::string_view site,
+                             Duration retention_limit)
     : context_(context),
       catalog_(catalog),
       lifetime_(lifetime),
+      site_(site),
+      retention_limit_(retention_limit),
       backoff_(context, kMaxHolderBackoff),
       queue_changed_(context.loop) {}
 
@@ -69,23 +93,31 @@ Task<> SegmentWriter::process_queue() {
 Task<> SegmentWriter::commit_next_stripe() {
   std::vector<PlaintextBlock> blocks;
   std::vector<PendingLocation> results;
+  const size_t size_limit =
+      get_stripe_size_limit(context_.membership.get_view()->get_store_pools().get_site_pool(site_));
   for (size_t data_size = 0; !queue_.empty(); queue_.pop_front()) {
     data_size += queue_.front().block.bytes.size() + kBlockTagSize;
-    if (!blocks.empty() && data_size > kMaxStripeDataSize) break;
+    if (!blocks.empty() && data_size > size_limit) break;
     blocks.push_back(std::move(queue_.front().block));
     results.push_back(queue_.front().location);
   }
 
+  if (context_.loop.get_monotonic_time() < next_attempt_time_) {
+    for (const PendingLocation& result : results) result.set_value(last_status_);
+    co_return;
+  }
   StatusOr<Locations> locations = co_await write_stripe(blocks, kSlowHolderTimeout);
   // Without an open segment, the failure was in placement or in the catalog, which a retry does not change.
   for (int attempt = 1; !locations.ok() && open_; ++attempt) {
     spdlog::warn("closing segment {:016x}: {}", open_->entry.segment.id(), get_message(locations.status()));
     close_segment();
+    next_wide_time_ = context_.loop.get_monotonic_time() + kWideSegmentBackoff;
     if (attempt == kMaxAttemptCount) break;
     ++retry_count_;
     locations = co_await write_stripe(blocks, kSlowHolderTimeout << attempt);
   }
   last_status_ = locations.status();
+  if (!locations.ok()) next_attempt_time_ = context_.loop.get_monotonic_time() + kFailureDelay;
   last_stripe_time_ = context_.clock.get_time();
   for (size_t index = 0; index < results.size(); ++index) {
     if (locations.ok()) {
@@ -98,8 +130,11 @@ Task<> SegmentWriter::commit_next_stripe() {
 
 Task<StatusOr<SegmentWriter::Locations>> SegmentWriter::write_stripe(
     const std::vector<PlaintextBlock>& blocks, Duration slow_holder_timeout) {
-  if (open_ && needs_rotation()) close_segment();
-  if (!open_) CO_RETURN_IF_ERROR(co_await open_segment());
+  size_t stripe_size = 0;
+  for (const PlaintextBlock& block : blocks) stripe_size += block.bytes.size();
+  const size_t chunk_count = choose_chunk_count(stripe_size);
+  if (open_ && needs_rotation(chunk_count)) close_segment();
+  if (!open_) CO_RETURN_IF_ERROR(co_await open_segment(chunk_count));
   EncodedStripe stripe = co_await run_in_worker(context_.loop, WorkerPool::kCompute, [&] {
     return encode_stripe(open_->entry.segment, open_->tail, blocks);
   });
@@ -117,6 +152,7 @@ Task<Status> SegmentWriter::append_pieces(const EncodedStripe& stripe, Duration 
   const Timestamp start = context_.loop.get_monotonic_time();
   pb::AppendPieceRequest request;
   request.set_retention_start(get_retention_start(segment));
+  request.set_retention_limit(segment.retention_limit());
   request.set_stripe_offset(open_->tail.offset);
   request.set_stripe_end(stripe.tail.offset);
   TaskGroup<IndexedResult<StatusOr<pb::Empty>>> appends(context_.loop);
@@ -134,11 +170,14 @@ Task<Status> SegmentWriter::append_pieces(const EncodedStripe& stripe, Duration 
     if (!append->result.ok()) {
       // FailedPrecondition concerns only this chunk: the holder restarted or found it damaged.
       if (!absl::IsFailedPrecondition(append->result.status())) backoff_.record_failure(holder);
+      if (absl::IsResourceExhausted(append->result.status()) && full_holders_.insert(holder).second)
+        context_.loop.spawn_task(wait_for_space(holder));
       co_return add_context(append->result.status(), "holder " + holder);
     }
     pending_holders.erase(holder);
     // The timeout is relative to the other holders, so that uniformly slow disks cause no retries.
-    if (pending_holders.size() <= get_parity_count(segment)) {
+    if (pending_holders.size() <=
+        std::max(get_parity_count(segment), get_chunk_count(segment) / kSlowHolderDivisor)) {
       timeout = slow_holder_timeout + context_.loop.get_monotonic_time() - start;
     }
   }
@@ -148,60 +187,104 @@ Task<Status> SegmentWriter::append_pieces(const EncodedStripe& stripe, Duration 
                                            fmt::join(pending_holders, " and "), timeout / kMillisecond));
 }
 
-// Returns no nodes if too few failure domains are left for a redundant segment.
-std::vector<std::string> SegmentWriter::select_holders() const {
+Task<> SegmentWriter::wait_for_space(std::string holder) {
+  while (true) {
+    co_await sleep_for(
+        context_.loop,
+        std::max<Duration>(kSpaceCheckInterval, full_holders_.size() * kSpaceCheckIntervalPerHolder));
+    const StatusOr<pb::CheckChunksResponse> response =
+        co_await context_.peers.call_rpc(holder, kCheckChunks, {}, kSpaceCheckInterval);
+    if (!response.ok() || !response->is_disk_full()) break;
+  }
+  full_holders_.erase(holder);
+}
+
+bool SegmentWriter::spreads_over_sites() const {
+  return context_.spreads_segments && context_.membership.get_view()->get_store_pools().get_site_count() > 1;
+}
+
+// Returns the chunk count for stripes of `stripe_size` bytes if all failure domains are available.
+size_t SegmentWriter::choose_chunk_count(size_t stripe_size) const {
+  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  const StorePool& pool = view->get_store_pools().get_site_pool(site_);
+  const size_t standard_count = get_target_chunk_count(pool.get_domain_count());
+  if (spreads_over_sites())
+    return std::min(standard_count, get_max_spread_chunk_count(view->get_store_pools().get_site_count()));
+  const bool may_be_wide = stripe_size >= kMinWideStripeSize &&
+                           context_.loop.get_monotonic_time() >= next_wide_time_ &&
+                           get_writable_format_version(*view) >= 2;
+  return may_be_wide ? find_densest_chunk_count(pool) : standard_count;
+}
+
+// Returns up to `chunk_count` nodes, or none if too few failure domains are left for a redundant segment.
+std::vector<std::string> SegmentWriter::select_holders(size_t chunk_count) const {
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   const size_t min_count = context_.is_standalone ? 1 : 2;
-  const size_t target_count = get_target_chunk_count(count_store_domains(*view));
+  const StorePool& pool = view->get_store_pools().get_site_pool(site_);
+  const size_t target_count = std::min(chunk_count, kMaxStandardChunkCount);
   // Surviving two failures matters more than avoiding a holder that failed recently.
-  const size_t safe_count = std::min(target_count, kMaxParityCount + 1);
+  const size_t safe_count = std::min(target_count, kStandardParityCount + 1);
   const std::pair<size_t, NodePredicate> preferences[] = {
-      {target_count, [&](const auto& node) { return backoff_.is_healthy(node.name()); }},
+      {chunk_count, [&](const auto& node) { return backoff_.is_healthy(node.name()); }},
       {safe_count, [&](const auto& node) {
          return context_.is_standalone || !context_.peers.is_suspected(node.name());
        }}};
   std::vector<std::string> names;
-  for (const auto& [count, is_eligible] : preferences) {
+  for (const auto& [count, is_preferred] : preferences) {
+    const auto is_eligible = [&](const pb::NodeInfo& node) {
+      return !full_holders_.contains(node.name()) && is_preferred(node);
+    };
     names.clear();
     for (const pb::NodeInfo* node :
-         choose_holders(*view, count, context_.loop.generate_random(), is_eligible)) {
+         choose_holders(pool, count, context_.loop.generate_random(), is_eligible)) {
       names.push_back(node->name());
     }
+    if (names.size() < kMinWideChunkCount) names.resize(std::min(names.size(), kMaxStandardChunkCount));
     // In a cluster of three failure domains, one that fails must not stop the writes.
     if (names.size() >= std::max(min_count, std::min(safe_count, target_count - 1))) return names;
   }
   // A writer that suspects nearly all nodes is probably cut off itself, and its senders will find another.
-  return names.size() >= min_count && names.size() + kMaxParityCount >= target_count
+  return names.size() >= min_count && names.size() + kStandardParityCount >= target_count
              ? names
              : std::vector<std::string>();
 }
 
-bool SegmentWriter::needs_rotation() const {
+bool SegmentWriter::needs_rotation(size_t chunk_count) const {
   const pb::Segment& segment = open_->entry.segment;
   if (context_.clock.get_time() >= open_->rotation_time) return true;
+  if (segment.spreads_over_sites() != spreads_over_sites()) return true;
   if (open_->tail.offset * segment.data_chunk_count() >= kMaxSegmentDataSize) return true;
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   for (const std::string& holder : segment.holders()) {
-    const pb::NodeInfo* node = view->find_node(holder);
-    if (!node || !is_active_store(*node) || context_.peers.is_suspected(holder)) return true;
+    if (!view->get_store_pools().get_site_pool(site_).contains_node(holder) ||
+        context_.peers.is_suspected(holder))
+      return true;
   }
-  return get_chunk_count(segment) < kMaxChunkCount && select_holders().size() > get_chunk_count(segment);
+  return get_chunk_count(segment) < chunk_count &&
+         select_holders(chunk_count).size() > get_chunk_count(segment);
 }
 
-Task<Status> SegmentWriter::open_segment() {
-  const std::vector<std::string> holders = select_holders();
+Task<Status> SegmentWriter::open_segment(size_t chunk_count) {
+  const std::vector<std::string> holders = select_holders(chunk_count);
+  if (holders.empty() && !full_holders_.empty()) {
+    co_return absl::ResourceExhaustedError(
+        fmt::format("the disks of {} store nodes are full", full_holders_.size()));
+  }
   if (holders.empty()) {
     co_return absl::FailedPreconditionError(
         "store nodes are reachable in fewer than 2 failure domains; start another or check --failure-domain");
   }
-  OpenSegment opened{.rotation_time = context_.clock.get_time() + get_segment_duration(context_.retention)};
+  OpenSegment opened{.rotation_time = context_.clock.get_time() + get_segment_duration(limit_retention(
+                                                                      context_.retention, retention_limit_))};
   pb::Segment& segment = opened.entry.segment;
-  segment.set_format_version(kSegmentFormatVersion);
   segment.set_id(std::max<uint64_t>(1, context_.loop.generate_random()));
   segment.set_data_chunk_count(get_data_chunk_count(holders.size()));
   segment.mutable_holders()->Assign(holders.begin(), holders.end());
   segment.set_write_deadline(opened.rotation_time + kAppendTimeout);
+  segment.set_spreads_over_sites(spreads_over_sites());
   segment.set_is_permanent(lifetime_ == Lifetime::kPermanent);
+  segment.set_retention_limit(retention_limit_);
+  segment.set_format_version(get_required_format_version(segment));
   CO_RETURN_IF_ERROR(
       add_context(co_await put_segment(catalog_, opened.entry), "cannot catalog a new segment"));
   ++opened.entry.version;

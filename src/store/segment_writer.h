@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "runtime/synchronization.h"
 #include "store/node_backoff.h"
@@ -17,7 +18,9 @@ class SegmentWriter {
   enum class Lifetime { kRetentionPeriod, kPermanent };
   using PendingLocation = Future<StatusOr<pb::BlockLocation>>;
 
-  SegmentWriter(NodeContext& context, Catalog& catalog, Lifetime lifetime);
+  // Chooses holders from the store pool of `site`. `retention_limit` is as in pb::Segment.
+  SegmentWriter(NodeContext& context, Catalog& catalog, Lifetime lifetime, std::string_view site,
+                Duration retention_limit = 0);
 
   // Blocks added before the caller next suspends share a stripe. The caller bounds the queued bytes.
   PendingLocation add_block(SharedBytes block);
@@ -43,15 +46,23 @@ class SegmentWriter {
   Task<StatusOr<Locations>> write_stripe(const std::vector<PlaintextBlock>& blocks,
                                          Duration slow_holder_timeout);
   Task<Status> append_pieces(const EncodedStripe& stripe, Duration slow_holder_timeout);
-  std::vector<std::string> select_holders() const;
-  bool needs_rotation() const;
-  Task<Status> open_segment();
+  size_t choose_chunk_count(size_t stripe_size) const;
+  std::vector<std::string> select_holders(size_t chunk_count) const;
+  bool spreads_over_sites() const;
+  bool needs_rotation(size_t chunk_count) const;
+  Task<> wait_for_space(std::string holder);
+  Task<Status> open_segment(size_t chunk_count);
   void close_segment();
 
   NodeContext& context_;
   Catalog& catalog_;
   Lifetime lifetime_;
+  const std::string site_;
+  const Duration retention_limit_;
   NodeBackoff backoff_;
+  std::set<std::string> full_holders_;
+  Timestamp next_attempt_time_ = -kMaxTimestamp;  // Monotonic. Until then, stripes fail with `last_status_`.
+  Timestamp next_wide_time_ = -kMaxTimestamp;     // Monotonic. Until then, new segments are not wide.
   std::deque<QueuedBlock> queue_;
   Condition queue_changed_;
   bool is_processing_ = false;

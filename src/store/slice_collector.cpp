@@ -1,8 +1,8 @@
 #include "store/slice_collector.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
-#include "codec/block.h"
+#include "store/fragment_batch.h"
 #include "store/schedule.h"
 
 namespace callcap {
@@ -19,24 +19,25 @@ constexpr Duration kMinCollectionDuration = 100 * kMillisecond;
 
 Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
     WithAttachments<pb::WriteFragmentsRequest> request) {
-  const size_t fragment_count = request.body.placement_keys_size();
-  if (request.attachments.size() != 2 * fragment_count) {
-    co_return absl::InvalidArgumentError(
-        fmt::format("{} attachments for {} fragments", request.attachments.size(), fragment_count));
-  }
+  const pb::WriteFragmentsRequest& body = request.body;
   size_t size = 0;
   for (const SharedBytes& attachment : request.attachments) size += attachment.size();
+  CO_ASSIGN_OR_RETURN(
+      std::vector<SerializedFragment> contents,
+      take_fragments(std::move(request.attachments), request.piece_counts, body.placement_keys_size()));
   if (statistics_.buffered_size + size > kMaxBufferedSize) {
     co_return absl::ResourceExhaustedError(
         fmt::format("{} MiB of fragments are waiting to be stored", statistics_.buffered_size >> 20));
   }
   statistics_.buffered_size += size;
   statistics_.received_size += size;
+  for (const pb::CallKeys& keys : body.srtp_keys())
+    srtp_keys_.merge_keys(keys.placement_key(), body.slice(), from_proto(keys));
   std::vector<PendingFragment> fragments;
-  for (size_t index = 0; index < fragment_count; ++index) {
-    fragments.push_back(add_fragment(
-        request.body.slice(), request.body.placement_keys(index),
-        {std::move(request.attachments[2 * index]), std::move(request.attachments[2 * index + 1])}));
+  fragments.reserve(contents.size());
+  for (uint32_t index = 0; index < contents.size(); ++index) {
+    fragments.push_back(add_fragment(body.slice(), body.placement_keys(index),
+                                     {std::move(contents[index]), body.sender(), body.batch_id(), index}));
   }
 
   pb::WriteFragmentsResponse response;
@@ -46,7 +47,11 @@ Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
     const StatusOr<StoredGroup>& group = fragment.group.get_value();
     status.Update(group.status());
     pb::BlockLocation& location = *response.add_locations();
-    if (group.ok() && group->is_fragment_valid[fragment.index]) location = group->location;
+    if (!group.ok()) continue;
+    const FragmentOutcome outcome = group->outcomes[fragment.index];
+    if (outcome == FragmentOutcome::kEncoded) location = group->location;
+    if (outcome == FragmentOutcome::kUnrestored)
+      response.add_unrestored_indexes(response.locations_size() - 1);
   }
   statistics_.buffered_size -= size;
   // A holder's or the catalog's Unavailable would make the sender suspect this node.
@@ -54,26 +59,43 @@ Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
   co_return response;
 }
 
+Task<> SliceCollector::expire_srtp_keys() {
+  while (true) {
+    co_await sleep_for(context_.loop, kSliceDuration);
+    srtp_keys_.erase_idle_calls();
+  }
+}
+
 SliceCollector::PendingFragment SliceCollector::add_fragment(int64_t slice, uint64_t placement_key,
-                                                             SerializedFragment fragment) {
+                                                             ReceivedFragment received) {
+  const SerializedFragment& fragment = received.content;
   ++statistics_.fragment_count;
+  statistics_.packed_fragment_count += is_packed(fragment);
   if (slice <= last_encoded_slice_) ++statistics_.late_fragment_count;
 
   const auto [entry, is_new_slice] = collections_.try_emplace(slice);
   if (is_new_slice) context_.loop.spawn_task(store_collection(slice));
   Collection& collection = entry->second;
-  const size_t size = fragment.tracks.size() + fragment.payloads.size();
+  const size_t size =
+      (fragment.tracks.size() + fragment.payloads.size()) * (is_packed(fragment) ? kTypicalPackingRatio : 1);
   const auto [group_index, is_new_key] = collection.group_indexes.try_emplace(placement_key);
   if (is_new_key || collection.groups[group_index->second].size + size > kMaxGroupSize) {
     group_index->second = collection.groups.size();
     collection.groups.push_back({.result = PendingGroup(context_.loop)});
+    collection.inputs.push_back({.placement_key = placement_key});
   }
-  if (has_rtp_track(fragment)) ++collection.media_fragment_counts[placement_key];
+  if (is_packed(fragment) || has_rtp_track(fragment)) {
+    // A late fragment counts too, so that the next slice waits for its sender.
+    auto& counts =
+        slice == last_encoded_slice_ ? previous_media_fragment_counts_ : collection.media_fragment_counts;
+    ++counts[placement_key];
+  }
   Group& group = collection.groups[group_index->second];
-  group.fragments.push_back(std::move(fragment));
+  std::vector<ReceivedFragment>& inputs = collection.inputs[group_index->second].fragments;
+  inputs.push_back(std::move(received));
   group.size += size;
   fragments_added_.notify_all();
-  return {group.result, group.fragments.size() - 1};
+  return {group.result, inputs.size() - 1};
 }
 
 // True if a call has media from fewer nodes than in the previous slice, which suggests a delayed sender.
@@ -97,51 +119,29 @@ Task<> SliceCollector::store_collection(int64_t slice) {
   }
 
   const std::span<Group> groups = collection.groups;
-  std::vector<Task<std::vector<SharedBytes>>> jobs;
+  std::vector<Task<size_t>> jobs;
   for (size_t start = 0, end = 0; start < groups.size(); start = end) {
     for (size_t size = 0; end < groups.size() && size < kJobSize; ++end) size += groups[end].size;
-    jobs.push_back(encode_groups(groups.subspan(start, end - start)));
+    jobs.push_back(
+        encode_groups(context_, srtp_keys_, std::span(collection.inputs).subspan(start, end - start)));
   }
+  const std::vector<size_t> requested_counts = co_await wait_for_all(context_.loop, std::move(jobs));
+  for (const size_t count : requested_counts) statistics_.requested_fragment_count += count;
   std::vector<SegmentWriter::PendingLocation> locations;
-  for (std::vector<SharedBytes>& blocks : co_await wait_for_all(context_.loop, std::move(jobs))) {
-    for (SharedBytes& block : blocks) {
-      ++statistics_.block_count;
-      statistics_.encoded_size += block.size();
-      locations.push_back(writer_.add_block(std::move(block)));
-    }
+  for (FragmentGroup& input : collection.inputs) {
+    ++statistics_.block_count;
+    for (const TierBlock& block : input.blocks) statistics_.encoded_size += block.bytes.size();
+    locations.push_back(writer_.add_blocks(std::move(input.blocks)));
   }
   for (size_t index = 0; index < groups.size(); ++index) {
     co_await locations[index].wait_until_ready();
     Group& group = groups[index];
     if (StatusOr<pb::BlockLocation>& location = locations[index].get_value(); location.ok()) {
-      group.result.set_value(StoredGroup{*std::move(location), std::move(group.is_fragment_valid)});
+      group.result.set_value(StoredGroup{*std::move(location), std::move(collection.inputs[index].outcomes)});
     } else {
       group.result.set_value(location.status());
     }
   }
-}
-
-Task<std::vector<SharedBytes>> SliceCollector::encode_groups(std::span<Group> groups) {
-  return run_in_worker(context_.loop, WorkerPool::kCompute, [groups] {
-    std::vector<SharedBytes> blocks;
-    for (Group& group : groups) blocks.emplace_back(encode_group(group));
-    return blocks;
-  });
-}
-
-// Parsing copies the packet records, which are then still in the cache for the encoder.
-Bytes SliceCollector::encode_group(Group& group) {
-  std::vector<Fragment> fragments;
-  for (const SerializedFragment& serialized : std::exchange(group.fragments, {})) {
-    StatusOr<Fragment> fragment = parse_fragment(serialized);
-    group.is_fragment_valid.push_back(fragment.ok());
-    if (fragment.ok()) {
-      fragments.push_back(*std::move(fragment));
-    } else {
-      spdlog::error("refusing a fragment: {}", get_message(fragment.status()));
-    }
-  }
-  return encode_block(fragments);
 }
 
 }  // namespace callcap

@@ -4,9 +4,9 @@
 
 #include <map>
 
-#include "fragment/fragment.h"
-#include "store/segment_writer.h"
+#include "store/group_encoder.h"
 #include "store/store_rpc.h"
+#include "store/tier_writer.h"
 
 namespace callcap {
 
@@ -20,53 +20,55 @@ class SliceCollector {
     uint64_t encoded_size = 0;
     uint64_t fragment_count = 0;
     uint64_t late_fragment_count = 0;
+    uint64_t packed_fragment_count = 0;
+    uint64_t requested_fragment_count = 0;
     uint64_t block_count = 0;
   };
 
-  SliceCollector(NodeContext& context, SegmentWriter& writer)
+  SliceCollector(NodeContext& context, TierWriter& writer)
       : context_(context), writer_(writer), fragments_added_(context.loop) {}
 
   // Returns once all fragments are durable, or ResourceExhausted at once if too many bytes are buffered.
   Task<StatusOr<pb::WriteFragmentsResponse>> write_fragments(
       WithAttachments<pb::WriteFragmentsRequest> request);
 
+  // Never returns.
+  Task<> expire_srtp_keys();
+
   const Statistics& get_statistics() const { return statistics_; }
 
  private:
   struct StoredGroup {
     pb::BlockLocation location;
-    std::vector<bool> is_fragment_valid;  // The block lacks the malformed ones.
+    std::vector<FragmentOutcome> outcomes;
   };
   using PendingGroup = Future<StatusOr<StoredGroup>>;
   struct PendingFragment {
     PendingGroup group;
     size_t index = 0;
   };
-  // The input and the result of one block.
   struct Group {
-    std::vector<SerializedFragment> fragments;
-    size_t size = 0;
-    std::vector<bool> is_fragment_valid;
+    size_t size = 0;  // With the omitted payloads.
     PendingGroup result;
   };
   struct Collection {
     std::vector<Group> groups;
+    std::vector<FragmentGroup> inputs;                    // One per group.
     absl::flat_hash_map<uint64_t, size_t> group_indexes;  // The latest group of each placement key.
     absl::flat_hash_map<uint64_t, size_t> media_fragment_counts;
   };
 
-  PendingFragment add_fragment(int64_t slice, uint64_t placement_key, SerializedFragment fragment);
+  PendingFragment add_fragment(int64_t slice, uint64_t placement_key, ReceivedFragment received);
   bool is_missing_fragments(const Collection& collection) const;
   Task<> store_collection(int64_t slice);
-  Task<std::vector<SharedBytes>> encode_groups(std::span<Group> groups);
-  static Bytes encode_group(Group& group);
 
   NodeContext& context_;
-  SegmentWriter& writer_;
+  TierWriter& writer_;
   std::map<int64_t, Collection> collections_;
   Condition fragments_added_;
   int64_t last_encoded_slice_ = -1;
   absl::flat_hash_map<uint64_t, size_t> previous_media_fragment_counts_;  // Of `last_encoded_slice_`.
+  SrtpKeyCache srtp_keys_;
   Statistics statistics_;
 };
 

@@ -10,14 +10,12 @@ namespace {
 class ClusterStoreClient final : public StoreClient {
  public:
   ClusterStoreClient(NodeContext& context, Catalog& catalog)
-      : context_(context),
-        sender_(context),
-        reader_(context, catalog),
-        permanent_writer_(context, catalog, SegmentWriter::Lifetime::kPermanent) {}
+      : context_(context), catalog_(catalog), sender_(context), reader_(context, catalog) {}
 
   Task<StatusOr<pb::BlockLocation>> write_fragment(uint64_t placement_key, int64_t slice,
-                                                   SerializedFragment fragment) override {
-    return sender_.write_fragment(placement_key, slice, std::move(fragment));
+                                                   SerializedFragment fragment,
+                                                   FragmentOrigin origin) override {
+    return sender_.write_fragment(placement_key, slice, std::move(fragment), std::move(origin));
   }
 
   Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation location) override {
@@ -25,15 +23,25 @@ class ClusterStoreClient final : public StoreClient {
   }
 
   Task<StatusOr<pb::BlockLocation>> keep_block(pb::BlockLocation location) override {
-    CO_ASSIGN_OR_RETURN(SharedBytes block, co_await reader_.read_block(std::move(location)));
-    const SegmentWriter::PendingLocation kept_location = permanent_writer_.add_block(std::move(block));
+    if (location.size() == 0) co_return location;
+    StatusOr<SharedBytes> block = co_await reader_.read_block(location);
+    if (absl::IsNotFound(block.status()) && location.has_successor())
+      co_return co_await keep_block(location.successor());
+    CO_RETURN_IF_ERROR(block.status());
+    CO_ASSIGN_OR_RETURN(const std::string site, co_await reader_.find_segment_site(location.segment_id()));
+    SegmentWriter& writer =
+        permanent_writers_.try_emplace(site, context_, catalog_, SegmentWriter::Lifetime::kPermanent, site)
+            .first->second;
+    const SegmentWriter::PendingLocation kept_location = writer.add_block(*std::move(block));
     co_await kept_location.wait_until_ready();
-    co_return kept_location.get_value();
+    CO_ASSIGN_OR_RETURN(pb::BlockLocation copy, kept_location.get_value());
+    copy.set_content(location.content());
+    co_return copy;
   }
 
   bool is_storage_full() const override {
     if (auto view = context_.membership.get_view(); view != evaluated_view_) {
-      is_full_ = is_cluster_storage_full(*view);
+      is_full_ = is_pool_full(view->get_store_pool(context_.name));
       evaluated_view_ = std::move(view);
     }
     return is_full_;
@@ -41,9 +49,10 @@ class ClusterStoreClient final : public StoreClient {
 
  private:
   NodeContext& context_;
+  Catalog& catalog_;
   FragmentSender sender_;
   BlockReader reader_;
-  SegmentWriter permanent_writer_;
+  std::map<std::string, SegmentWriter> permanent_writers_;  // By site.
   mutable std::shared_ptr<const ClusterView> evaluated_view_;
   mutable bool is_full_ = false;
 };

@@ -3,6 +3,7 @@
 #include "cluster/catalog.h"
 #include "cluster/node_context.h"
 #include "fragment/fragment.h"
+#include "fragment/fragment_origin.h"
 #include "proto/records.pb.h"
 
 namespace callcap {
@@ -12,15 +13,17 @@ class StoreClient {
  public:
   virtual ~StoreClient() = default;
 
-  // Returns once the fragment is in a durable, redundant and catalogued segment. Chooses the store node by
-  // `placement_key`, batches, paces and fails over. Returns an error only when no store node accepts it.
+  // Returns once the fragment is in a durable, redundant and catalogued segment. Chooses the same store node
+  // as the other senders of `placement_key`, batches, paces and fails over. Returns an error only when no
+  // store node accepts it.
   virtual Task<StatusOr<pb::BlockLocation>> write_fragment(uint64_t placement_key, int64_t slice,
-                                                           SerializedFragment fragment) = 0;
+                                                           SerializedFragment fragment,
+                                                           FragmentOrigin origin) = 0;
 
   // Returns the verified input of decode_block. Reconstructs it if a holder is slow, down or corrupt.
   virtual Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation location) = 0;
 
-  // Copies a block to a segment that never expires.
+  // Copies a block, or its successor if it has expired, to a segment that never expires.
   virtual Task<StatusOr<pb::BlockLocation>> keep_block(pb::BlockLocation location) = 0;
 
   // True if the store nodes have space only for the calls in progress, so that new calls must be shed.

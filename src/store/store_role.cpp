@@ -12,6 +12,8 @@ namespace callcap {
 namespace {
 
 constexpr Duration kDiskSampleInterval = kSliceDuration;
+// Writers return to a full disk once this share of it is free beyond the reserve.
+constexpr uint64_t kFreeMarginDivisor = 64;
 // The write rate is the mean over this many intervals.
 constexpr size_t kMaxDiskSampleCount = kDay / kDiskSampleInterval;
 
@@ -32,13 +34,14 @@ class StoreRole final : public Role {
         catalog_(catalog),
         chunks_(context),
         rebuilder_(context, chunks_),
-        writer_(context, catalog, SegmentWriter::Lifetime::kRetentionPeriod),
+        writer_(context, catalog),
         collector_(context, writer_),
         auditor_(context, catalog) {}
 
   void start_serving() override {
     register_rpc(context_.network, kWriteFragments,
                  [this](auto request) { return collector_.write_fragments(std::move(request)); });
+    context_.loop.spawn_task(collector_.expire_srtp_keys());
     context_.loop.spawn_task(serve_chunks());
   }
 
@@ -48,6 +51,11 @@ class StoreRole final : public Role {
   }
 
  private:
+  struct AppendedSize {
+    double total = 0;
+    double early_expiry = 0;
+  };
+
   Task<> serve_chunks() {
     while (!(inventory_status_ = co_await chunks_.load_inventory()).ok())
       co_await sleep_for(context_.loop, kSecond);
@@ -80,6 +88,8 @@ class StoreRole final : public Role {
     register_rpc(network, kCheckChunks, [this](auto request) -> Task<StatusOr<pb::CheckChunksResponse>> {
       pb::CheckChunksResponse response;
       for (const auto& query : request.queries()) *response.add_states() = chunks_.check_chunk(query);
+      const uint64_t margin = chunks_.get_disk_space().total_bytes / kFreeMarginDivisor;
+      response.set_is_disk_full(!chunks_.check_free_space(margin).ok());
       co_return response;
     });
     register_rpc(network, kRebuildChunk, [this](auto request) {
@@ -90,45 +100,52 @@ class StoreRole final : public Role {
   Task<> sample_disk_usage() {
     while (true) {
       if (appended_sizes_.size() > kMaxDiskSampleCount) appended_sizes_.pop_front();
-      appended_sizes_.push_back(chunks_.get_appended_size());
+      appended_sizes_.push_back(
+          {static_cast<double>(chunks_.get_appended_size()), chunks_.get_early_expiry_size()});
       co_await sleep_for(context_.loop, kDiskSampleInterval);
       chunks_.close_idle_files();
       co_await chunks_.refresh_disk_space();
     }
   }
 
-  double get_write_rate() const {
+  double get_write_rate(double AppendedSize::* size) const {
     if (appended_sizes_.size() < 2) return 0;
     const double duration = (appended_sizes_.size() - 1) * kDiskSampleInterval;
-    return (appended_sizes_.back() - appended_sizes_.front()) / duration * kSecond;
+    return (appended_sizes_.back().*size - appended_sizes_.front().*size) / duration * kSecond;
   }
 
   void report_problems(pb::NodeStatus& status) const {
-    const auto add_problem = [&](const Status& problem) {
-      if (!problem.ok()) status.add_problems("store: " + get_message(problem));
+    const auto add_problem = [&](std::string_view kind, const Status& problem) {
+      if (!problem.ok()) raise_alert(status, kind, "store: " + get_message(problem));
     };
     const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-    const bool lacks_domains = !context_.is_standalone && count_store_domains(*view) < 2;
+    const StorePool& pool = view->get_store_pool(context_.name);
+    const bool lacks_domains = !context_.is_standalone && pool.get_domain_count() < 2;
     if (lacks_domains || !inventory_status_.ok()) status.set_is_ready(false);
     if (lacks_domains) {
-      status.add_problems(
+      raise_alert(
+          status, "too_few_failure_domains",
           "store: the store nodes are in fewer than 2 failure domains; add a node, set --failure-domain or "
           "use --standalone");
     }
-    add_problem(inventory_status_.ok() ? chunks_.check_free_space(0) : inventory_status_);
-    add_problem(writer_.get_recent_error());
-    if (is_cluster_storage_full(*view)) {
-      status.add_problems(
+    add_problem("store_failed", inventory_status_);
+    if (inventory_status_.ok()) add_problem("disk_full", chunks_.check_free_space(0));
+    add_problem("store_failed", writer_.get_recent_error());
+    if (is_pool_full(pool)) {
+      raise_alert(
+          status, "disk_full",
           "store: the cluster's disks are full, so new calls are shed; add disks or lower --retention");
     }
     if (const uint64_t count = auditor_.get_statistics().unreadable_count; count > 0) {
-      status.add_problems(fmt::format("store: {} segments have too few intact and reachable chunks", count));
+      raise_alert(status, "unreadable_segments",
+                  fmt::format("store: {} segments have too few intact and reachable chunks", count));
     }
     if (const uint64_t count = auditor_.get_statistics().unrepaired_count; count > 0)
-      status.add_problems(fmt::format("store: {} segments lack redundancy until they are repaired", count));
+      raise_alert(status, "awaiting_repair",
+                  fmt::format("store: {} segments lack redundancy until they are repaired", count));
     if (!is_inventory_verified_ || auditor_.is_audit_pending())
-      status.add_problems(
-          "store: verifying redundancy, because a node started, left or found a damaged chunk");
+      raise_alert(status, "awaiting_repair",
+                  "store: verifying redundancy, because a node started, left or found a damaged chunk");
   }
 
   void report_metrics(pb::NodeStatus& status) const {
@@ -140,7 +157,11 @@ class StoreRole final : public Role {
     add_metric(status, "store_written_bytes_total", "Bytes appended to this node's chunks.",
                chunks_.get_appended_size());
     add_metric(status, "store_write_bytes_per_second",
-               "Mean append rate over the last day, or since the start.", get_write_rate());
+               "Mean append rate over the last day, or since the start.",
+               get_write_rate(&AppendedSize::total));
+    add_metric(status, "store_early_expiry_bytes_per_second",
+               "What shorter payload and RTP header retentions deduct from that rate in the forecast.",
+               get_write_rate(&AppendedSize::early_expiry));
     add_metric(status, "store_disk_free_bytes", "Free space of the data directory.",
                chunks_.get_disk_space().free_bytes);
     add_metric(status, "store_disk_total_bytes", "Capacity of the data directory.",
@@ -153,6 +174,9 @@ class StoreRole final : public Role {
     add_metric(status, "store_reduced_tolerance_segments",
                "Audited segments in too few failure domains to survive the loss of any two.",
                audit.reduced_tolerance_count);
+    add_metric(status, "store_unspread_segments",
+               "Audited segments that are finished, and are yet to be spread over sites.",
+               audit.unspread_count);
     add_metric(status, "store_damaged_chunks_total", "Chunks that failed verification.",
                chunks_.get_damaged_chunk_count());
     add_metric(status, "store_rebuilt_chunks_total", "Chunks rebuilt on this node.",
@@ -165,6 +189,10 @@ class StoreRole final : public Role {
     add_metric(status, "store_fragments_total", "Fragments received.", input.fragment_count);
     add_metric(status, "store_late_fragments_total", "Fragments received after their slice was encoded.",
                input.late_fragment_count);
+    add_metric(status, "store_packed_fragments_total", "Fragments received without their RTP payloads.",
+               input.packed_fragment_count);
+    add_metric(status, "store_requested_fragments_total",
+               "Packed fragments whose payloads had to be requested.", input.requested_fragment_count);
     add_metric(status, "store_blocks_total", "Blocks encoded.", input.block_count);
     add_metric(status, "store_stripe_retries_total",
                "Stripes written again because a holder failed or lagged.", writer_.get_retry_count());
@@ -174,12 +202,12 @@ class StoreRole final : public Role {
   Catalog& catalog_;
   ChunkStore chunks_;
   ChunkRebuilder rebuilder_;
-  SegmentWriter writer_;
+  TierWriter writer_;
   SliceCollector collector_;
   SegmentAuditor auditor_;
   Status inventory_status_ = absl::UnavailableError("listing the chunk files");
   bool is_inventory_verified_ = false;
-  std::deque<uint64_t> appended_sizes_;
+  std::deque<AppendedSize> appended_sizes_;
 };
 
 }  // namespace

@@ -11,6 +11,11 @@ using ChunkBytes = WithAttachments<pb::Empty>;
 
 inline constexpr RpcMethod<WithAttachments<pb::WriteFragmentsRequest>, pb::WriteFragmentsResponse>
     kWriteFragments{"store.write_fragments", RpcDelivery::kDeferred};
+// The request has an empty attachment, which gives it a separate connection.
+inline constexpr RpcMethod<WithAttachments<pb::ReadFragmentsRequest>, WithAttachments<pb::Empty>>
+    kReadFragments{"store.read_fragments"};
+inline constexpr RpcMethod<pb::PlanRequest, pb::PlanResponse> kGetPlan{"store.get_plan",
+                                                                       RpcDelivery::kDeferred};
 inline constexpr RpcMethod<WithAttachments<pb::AppendPieceRequest>, pb::Empty> kAppendPiece{
     "store.append_piece", RpcDelivery::kDeferred};
 // Returns exactly the requested bytes, unverified.

@@ -14,6 +14,7 @@ FEATURE_SHARES = {
 FAILED_ATTEMPT_SECONDS = 1.0
 PORT_REUSE_SECONDS = 0.4
 STALE_SENDER_SECONDS = 1.5
+SAME_SITE_SHARE = 0.9
 
 
 @dataclass(frozen=True)
@@ -32,6 +33,7 @@ class Call:
     relay_ports: list[int]
     gateway_ports: list[int]
     follows_stale_sender: bool
+    standbys: list[str]
 
     def get_call_ids(self) -> list[str]:
         leg_count = 1 + len(self.gateways) if "b2bua" in self.features else 1
@@ -44,7 +46,7 @@ class Call:
         return f"+1666{self.index:07}"
 
     def get_nodes(self) -> list[str]:
-        return [self.proxy, self.relay, *self.gateways]
+        return [self.proxy, self.relay, *self.standbys, *self.gateways]
 
 
 class PortPool:
@@ -76,6 +78,17 @@ def draw_nodes(generator: random.Random, nodes: list[str], preferred_node: str) 
     return sorted(nodes, key=lambda node: (node == preferred_node, generator.random()))
 
 
+def draw_candidates(plan: Plan, generator: random.Random, node: str) -> list[list[str]]:
+    """Returns the possible proxies, relays and gateways of a call that must cross `node`, if it is set."""
+    if not plan.sites_by_node:
+        return [plan.proxies, plan.relays, plan.gateways]
+    ingress = node or generator.choice(plan.proxies)
+    egress = ingress if node or generator.random() < SAME_SITE_SHARE else generator.choice(
+        sorted(set(plan.gateways) - set(plan.select_site_nodes(plan.gateways, ingress))))
+    return [plan.select_site_nodes(plan.proxies, ingress), plan.select_site_nodes(plan.relays, ingress),
+            plan.select_site_nodes(plan.gateways, egress)]
+
+
 def draw_calls(plan: Plan) -> list[Call]:
     generator = random.Random(plan.seed)
     pools: dict[str, PortPool] = defaultdict(PortPool)
@@ -83,8 +96,9 @@ def draw_calls(plan: Plan) -> list[Call]:
     calls: list[Call] = []
     for start, node in draw_arrivals(plan, generator):
         features = frozenset(name for name, share in FEATURE_SHARES.items() if generator.random() < share)
-        relay = draw_nodes(generator, plan.relays, node)[-1]
-        gateways = draw_nodes(generator, plan.gateways, node)[-2 if "failover" in features else -1:]
+        proxies, relays, gateways = draw_candidates(plan, generator, node)
+        relay = draw_nodes(generator, relays, node)[-1]
+        gateways = draw_nodes(generator, gateways, node)[-2 if "failover" in features else -1:]
         answer = start + (len(gateways) - 1) * FAILED_ATTEMPT_SECONDS + generator.uniform(0.7, 2.5)
         talk_seconds = 0.0 if "rejected" in features else 1 + generator.lognormvariate(1.7, 1.0)
         end = min(answer + talk_seconds, plan.duration_seconds)
@@ -92,8 +106,11 @@ def draw_calls(plan: Plan) -> list[Call]:
         follows_stale_sender = any(start < stale_sender_ends.get((relay, port), 0) for port in relay_ports)
         if "stale_sender" in features:
             stale_sender_ends[relay, relay_ports[0]] = end + STALE_SENDER_SECONDS
+        standbys = {move.standby for move in plan.get_address_moves() if move.node == relay
+                    and start < move.end and move.start < end + 2 * STALE_SENDER_SECONDS}
         calls.append(Call(
             len(calls), f"{generator.getrandbits(96):024x}", features, start, answer, end,
-            draw_nodes(generator, plan.proxies, node)[-1], relay, gateways, relay_ports,
-            [pools[gateway].allocate_port(start, end) for gateway in gateways], follows_stale_sender))
+            draw_nodes(generator, proxies, node)[-1], relay, gateways, relay_ports,
+            [pools[gateway].allocate_port(start, end) for gateway in gateways], follows_stale_sender,
+            sorted(standbys)))
     return calls

@@ -185,7 +185,7 @@ def query_calls(plan: Plan, access: ApiAccess, record: Record, clock: Clock, cal
                 is_sweep: bool) -> None:
     client = Client(plan, access, record, clock)
     if is_sweep:
-        with ThreadPoolExecutor(8) as pool:
+        with ThreadPoolExecutor(24) as pool:
             list(pool.map(client.fetch_all_legs, calls))
     else:
         run_sessions([client.follow_call(call) for call in calls], clock, thread_count=40)

@@ -6,6 +6,7 @@ import json
 import os
 import socket
 import subprocess
+import threading
 import time
 from collections import deque
 from collections.abc import Iterator
@@ -21,6 +22,10 @@ CLONE_NEWNET = 0x40000000
 CONTROL_INTERFACE = "control"
 
 
+def run_ip_commands(namespace: str, commands: list[str]) -> None:
+    subprocess.run(["ip", "-netns", namespace, "-batch", "-"], input="\n".join(commands).encode(), check=True)
+
+
 def create_namespace(plan: Plan, node: str, namespace: str) -> None:
     commands = []
     for name in [*plan.get_interfaces(node), CONTROL_INTERFACE]:
@@ -30,7 +35,7 @@ def create_namespace(plan: Plan, node: str, namespace: str) -> None:
     commands += [f"address add {plan.get_address(node, name)}/32 dev {name}"
                  for name in plan.get_interfaces(node)]
     subprocess.run(["ip", "netns", "add", namespace], check=True)
-    subprocess.run(["ip", "-netns", namespace, "-batch", "-"], input="\n".join(commands).encode(), check=True)
+    run_ip_commands(namespace, commands)
 
 
 def open_sockets(namespace: str, interfaces: list[str]) -> dict[tuple[str, bool], socket.socket]:
@@ -44,6 +49,19 @@ def open_sockets(namespace: str, interfaces: list[str]) -> dict[tuple[str, bool]
             sockets[name, is_outbound] = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
             sockets[name, is_outbound].bind((name if is_outbound else f"{name}-peer", 0))
     return sockets
+
+
+def move_addresses(plan: Plan, node: str, namespace: str, clock: Clock) -> None:
+    """Adds and deletes the addresses that move to or from `node`, at their times."""
+    changes = []
+    for move in plan.get_address_moves():
+        if node in (move.node, move.standby):
+            actions = ("add", "delete") if node == move.standby else ("delete", "add")
+            changes += [(move.start, actions[0], move.node), (move.end, actions[1], move.node)]
+    for due_time, action, relay in sorted(changes):
+        time.sleep(max(0, due_time - clock.get_time()))
+        run_ip_commands(namespace, [f"address {action} {plan.get_address(relay, name)}/32 dev {name}"
+                                    for name in plan.get_interfaces(relay)])
 
 
 def schedule_packets(plan: Plan, node: str, start: float) -> Iterator[tuple[float, Track, int]]:
@@ -80,6 +98,7 @@ def emit_traffic(plan: Plan, node: str, namespace: str, record_directory: Path) 
     clock = Clock(plan, record_directory, node)
     sockets = open_sockets(namespace, [*plan.get_interfaces(node), CONTROL_INTERFACE])
     os.nice(-15)
+    threading.Thread(target=move_addresses, args=(plan, node, namespace, clock), daemon=True).start()
     packets = schedule_packets(plan, node, clock.get_time() + 0.5)
     with open(record_directory / f"emitter-{node}.jsonl", "a", buffering=1) as log:
         for second, group in groupby(packets, key=lambda packet: int(packet[0])):

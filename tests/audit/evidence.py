@@ -10,7 +10,7 @@ from .record import Record
 # The largest accepted difference between a machine's plan time and cluster time.
 CLOCK_TOLERANCE = 0.15
 # Faults that excuse neither a gap nor a failed request.
-NON_FAILURE_KINDS = ("overload", "clock_step")
+NON_FAILURE_KINDS = ("overload", "clock_step", "address_move")
 # Failures after which a node delivers everything that it captured.
 LOSSLESS_KINDS = ("kill", "pause", "partition", "one_way_partition", "slow_disk", "disk_full", "old_disk",
                   "empty_disk", "corrupt_disk")

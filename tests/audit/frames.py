@@ -45,11 +45,14 @@ class RtpSource:
             return header + b"\xff" * SAMPLES_PER_PACKET
         return header + hashlib.shake_128(header).digest(SAMPLES_PER_PACKET)
 
-    def build_sender_report(self, index: int) -> bytes:
+    def build_report_block(self, last_received_index: int) -> bytes:
+        return struct.pack("!6I", self.ssrc, 0, self.first_sequence + last_received_index, 0, 0, 0)
+
+    def build_sender_report(self, index: int, report_blocks: list[bytes]) -> bytes:
         timestamp = (self.first_sequence + index) * SAMPLES_PER_PACKET
         return struct.pack(
-            "!BBHIQIII", 0x80, 200, 6, self.ssrc, (index << 32) // 50, timestamp, index,
-            index * SAMPLES_PER_PACKET)
+            "!BBHIQIII", 0x80 + len(report_blocks), 200, 6 + 6 * len(report_blocks), self.ssrc,
+            (index << 32) // 50, timestamp, index, index * SAMPLES_PER_PACKET) + b"".join(report_blocks)
 
 
 @dataclass(frozen=True)

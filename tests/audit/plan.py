@@ -5,20 +5,25 @@ All times in this package are seconds since `Plan.start_unix_seconds`.
 
 import json
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 
 
 @dataclass(frozen=True)
 class Fault:
-    """An injected fault. Kind `overload` also sends `call_rate` additional calls/s through `node`."""
+    """An injected fault.
+
+    Kind `overload` also sends `call_rate` additional calls/s through `node`. Kind `address_move` moves the
+    addresses and the media of the relay `node` to the relay `standby`.
+    """
 
     node: str
     kind: str
     start: float
     end: float
     call_rate: float = 0.0
+    standby: str = ""
 
 
 @dataclass(frozen=True)
@@ -31,6 +36,14 @@ class Plan:
     relays: list[str]
     gateways: list[str]
     faults: list[Fault]
+    sites_by_node: dict[str, str] = field(default_factory=dict)
+
+    def get_address_moves(self) -> list[Fault]:
+        return [fault for fault in self.faults if fault.kind == "address_move"]
+
+    def select_site_nodes(self, nodes: list[str], site_member: str) -> list[str]:
+        """Returns those of `nodes` that are in the site of the node `site_member`."""
+        return [node for node in nodes if self.sites_by_node.get(node) == self.sites_by_node.get(site_member)]
 
     def get_sniffers(self) -> list[str]:
         return self.proxies + self.relays + self.gateways

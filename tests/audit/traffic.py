@@ -6,6 +6,8 @@ The proxy rewrites SDP to the relay's addresses. The relay sees neither SIP nor 
 import random
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
+from itertools import groupby
 from typing import NamedTuple
 
 from .calls import FAILED_ATTEMPT_SECONDS, STALE_SENDER_SECONDS, Call
@@ -17,6 +19,7 @@ NETWORK_DELAY = 0.04
 HOP_DELAY = NETWORK_DELAY + 0.0003
 RTP_INTERVAL = 0.02
 PACKETS_PER_REPORT = 200
+PACKETS_IN_FLIGHT = 5
 SIP_PORT = 5060
 
 
@@ -66,6 +69,7 @@ class CallScript:
         self.tracks: list[Track] = []
         self._plan = plan
         self._call = call
+        self._deliveries: list[tuple[Socket, RtpSource, range]] = []
         self._generator = random.Random(call.key)
         self._caller = Socket(f"198.18.200.{self._generator.randint(1, 20)}", 10000 + call.index % 12000 * 4)
         for attempt in range(len(call.gateways)):
@@ -110,8 +114,24 @@ class CallScript:
         framer = UdpFramer(source.get_endpoint(port_offset), destination.get_endpoint(port_offset))
         for point, delay in ((source, 0.0), (destination, NETWORK_DELAY)):
             if point.node and indexes:
-                self.tracks.append(Track(point.node, point.interface, point is source, point.port == SIP_PORT,
-                                         origin + delay, indexes, framer, build_payload))
+                self._add_track(Track(point.node, point.interface, point is source, point.port == SIP_PORT,
+                                      origin + delay, indexes, framer, build_payload))
+
+    def _add_track(self, track: Track) -> None:
+        """Divides `track` among the nodes that own its address at the times of its packets."""
+        moves = [move for move in self._plan.get_address_moves() if move.node == track.node]
+        if not moves:
+            self.tracks.append(track)
+            return
+
+        def find_owner(index: int) -> str:
+            time = track.get_time(index)
+            return next((move.standby for move in moves if move.start <= time < move.end), track.node)
+
+        for owner, group in groupby(track.indexes, find_owner):
+            owned_indexes = list(group)
+            indexes = range(owned_indexes[0], owned_indexes[-1] + 1, track.indexes.step)
+            self.tracks.append(replace(track, node=owner, indexes=indexes))
 
     def _add_datagram(self, hop: Hop, time: float, payload: bytes) -> None:
         self._add_hop(hop, time, range(1), lambda _: payload)
@@ -132,13 +152,23 @@ class CallScript:
         return RtpSource(self._generator.getrandbits(32), self._generator.getrandbits(16),
                          "silence" in self._call.features)
 
+    def _build_report(self, sender: Socket, source: RtpSource, index: int) -> bytes:
+        """Has a block for each source that reached `sender` since its last report (RFC 3550, section 6.4)."""
+        last_index = index - PACKETS_IN_FLIGHT
+        return source.build_sender_report(index, [
+            peer.build_report_block(min(last_index, indexes[-1]))
+            for receiver, peer, indexes in self._deliveries
+            if receiver == sender and indexes and indexes[0] <= last_index < indexes[-1] + PACKETS_PER_REPORT
+        ])
+
     def _add_media(self, source: RtpSource, path: list[Hop], start: float, end: float) -> None:
         indexes = range(*(int((time - self._call.start) / RTP_INTERVAL) + 1 for time in (start, end)))
+        self._deliveries.append((path[-1][1], source, indexes))
         for hop_index, hop in enumerate(path):
             origin = self._call.start + hop_index * HOP_DELAY
             self._add_hop(hop, origin, indexes, source.build_rtp)
             self._add_hop(hop, origin, indexes[PACKETS_PER_REPORT // 2::PACKETS_PER_REPORT],
-                          source.build_sender_report, port_offset=1)
+                          partial(self._build_report, path[0][0], source), port_offset=1)
 
     def _add_attempt(self) -> None:
         call = self._call

@@ -77,10 +77,11 @@ def has_all_audio(view: bytes, dump: bytes) -> bool:
         payload = frame[RTP_PAYLOAD_OFFSET:]
         if not is_outbound and not is_signaling(frame) and len(payload) == SAMPLES_PER_PACKET:
             ports = struct.unpack_from("!HH", frame, UDP_SOURCE_PORT_OFFSET)
-            streams[point, ports, RTP_HEADER.unpack_from(frame, UDP_PAYLOAD_OFFSET)[-1]].append(payload)
-    caller_ssrcs = {ssrc for point, _, ssrc in streams if point.endswith("/access")}
-    for (point, _, ssrc), payloads in streams.items():
-        if ssrc in caller_ssrcs and not point.endswith("/access"):
+            ssrc = RTP_HEADER.unpack_from(frame, UDP_PAYLOAD_OFFSET)[-1]
+            streams[point.split("/")[1], ports, ssrc].append(payload)
+    caller_ssrcs = {ssrc for interface, _, ssrc in streams if interface == "access"}
+    for (interface, _, ssrc), payloads in streams.items():
+        if ssrc in caller_ssrcs and interface != "access":
             continue
         channel = samples[0 if ssrc in caller_ssrcs else channel_count - 1::channel_count]
         expected = array("h", map(decode_mu_law, b"".join(payloads[:-MAX_OVERLAPPED_PACKETS])))

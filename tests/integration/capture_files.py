@@ -1,5 +1,6 @@
 """Reads and writes pcap and pcapng files, independently of the product."""
 
+import gzip
 import struct
 from collections import namedtuple
 
@@ -8,15 +9,21 @@ PCAP_HEADER_SIZE = 24
 Packet = namedtuple("Packet", "interface time frame")
 
 
-def read_pcap(path):
+def read_content(path):
     content = path.read_bytes()
+    return gzip.decompress(content) if path.suffix == ".gz" else content
+
+
+def read_pcap(path):
+    content = read_content(path)
     fraction_divisor = {0xA1B2C3D4: 1, 0xA1B23C4D: 1000}[int.from_bytes(content[:4], "little")]
+    interface = f"{path.parent.name}/{path.name.removesuffix('.gz').removesuffix('.pcap')}"
     offset = PCAP_HEADER_SIZE
     while offset < len(content):
         seconds, fraction, size, _ = struct.unpack_from("<4I", content, offset)
         offset += 16 + size
         time = seconds * 10**6 + fraction // fraction_divisor
-        yield Packet(f"{path.parent.name}/{path.stem}", time, content[offset - size:offset])
+        yield Packet(interface, time, content[offset - size:offset])
 
 
 def encode_pcap(packets):
@@ -26,7 +33,7 @@ def encode_pcap(packets):
 
 
 def read_pcapng(path):
-    content = path.read_bytes()
+    content = read_content(path)
     interfaces = []
     offset = 0
     while offset < len(content):

@@ -245,3 +245,24 @@ def test_every_violation_kind_has_a_mutation():
     source = "".join(path.read_text() for path in Path(audit.__file__).parent.glob("*_checks.py"))
     kinds = set(re.findall(r'(?:add_violation|_reject_answer)\(\s*"(\w+)"', source))
     assert kinds == {kind for kind, _, _ in CASES} - {None}
+
+
+def test_address_move_gives_the_standby_exactly_the_packets_of_its_time_range():
+    move = Fault("relay1", "address_move", LOSS_TIME, LOSS_TIME + 0.5, standby="relay2")
+    plan = replace(PLAN, faults=[move])
+    [call] = draw_calls(plan)
+    expected = set()
+    for (point, is_outbound, frame), emission in TRUTH.items():
+        is_moved = move.start <= emission.time < move.end
+        expected.add((point.replace("relay1", "relay2") if is_moved else point, is_outbound, frame))
+    assert compute_truth(plan, call).keys() == expected != TRUTH.keys()
+    assert "relay2" in call.get_nodes()
+
+
+def test_a_tenth_of_the_calls_have_their_gateways_in_another_site():
+    roles = [[f"{role}1", f"{role}2"] for role in ("proxy", "relay", "gw")]
+    sites = {node: node[-1] for nodes in roles for node in nodes}
+    calls = draw_calls(Plan(1, 0, 105, 20, *roles, [], sites))
+    assert all(sites[call.proxy] == sites[call.relay] for call in calls)
+    crossing_count = sum(sites[call.proxy] != sites[call.gateways[0]] for call in calls)
+    assert crossing_count / len(calls) == pytest.approx(0.1, abs=0.02)

@@ -1,24 +1,19 @@
 """Replays a recording into a live cluster, and examines it with the client commands and the web page."""
 
-import ctypes
 import json
-import shutil
 import socket
 import struct
+import tarfile
 import time
 import wave
-from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
 
 import pytest
-from selenium import webdriver
-from selenium.common.exceptions import StaleElementReferenceException
-from selenium.webdriver.chrome.service import Service
-from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
 from test_real_stack import DATA_DIRECTORY, read_pcap, read_pcapng
 
 from tools.harness.cluster import add_service_nodes, start_cluster
+from tools.harness.namespaces import enter_namespace
 from tools.harness.processes import wait_until
 
 RECORDING = DATA_DIRECTORY / "a-serial-failover"
@@ -32,15 +27,10 @@ pytestmark = pytest.mark.live
 
 
 def open_packet_socket(namespace, interface):
-    def open_in_namespace():
-        with open(f"/run/netns/{namespace}") as file:
-            assert ctypes.CDLL(None).setns(file.fileno(), 0) == 0
+    with enter_namespace(namespace):
         packet_socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
         packet_socket.bind((interface, 0))
         return packet_socket
-
-    with ThreadPoolExecutor(1) as executor:
-        return executor.submit(open_in_namespace).result()
 
 
 def make_hostile_frame(start_line, source_host, destination_host):
@@ -92,59 +82,17 @@ class Client:
 
 
 @pytest.fixture(scope="module")
-def client():
+def cluster():
     with start_cluster(add_service_nodes(json.loads((RECORDING / "topology.json").read_text()))) as cluster:
         replay_recording(cluster.description)
         for call_id in (HOSTILE_CALL_ID, ONE_WAY_CALL_ID, LAST_CALL_ID):
             cluster.run_client("fetch", call_id, "--wait", "-o", "/dev/null")
-        yield Client(cluster)
-
-
-class Browser(webdriver.Chrome):
-    def __init__(self, download_directory):
-        options = webdriver.ChromeOptions()
-        options.binary_location = shutil.which("chromium")
-        options.accept_insecure_certs = True
-        options.add_experimental_option("prefs", {"download.default_directory": str(download_directory)})
-        for flag in [
-            "headless",
-            "disable-gpu",
-            "disable-quic",
-            "no-first-run",
-            "disable-background-networking",
-            "disable-component-update",
-            "disable-sync",
-            "no-proxy-server",
-            "window-size=1400,1000",
-            "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 198.19.*",
-            "no-sandbox",
-        ]:  # This test runs as root.
-            options.add_argument(f"--{flag}")
-        super().__init__(service=Service(shutil.which("chromedriver")), options=options)
-
-    def select_elements(self, selector):
-        return self.find_elements(By.CSS_SELECTOR, selector)
-
-    def wait_for_element(self, selector, text=""):
-        return WebDriverWait(self, 30, 0.05, [StaleElementReferenceException]).until(
-            lambda _: next(
-                (element for element in self.select_elements(selector) if text in element.text), None
-            ),
-            f"no {selector} with text {text!r}",
-        )
-
-    def sign_in(self, url, token):
-        self.get(url)
-        self.wait_for_element("[name=token]").send_keys(token + "\n")
+        yield cluster
 
 
 @pytest.fixture
-def browser(tmp_path):
-    with Browser(tmp_path) as browser:
-        yield browser
-        assert [
-            entry for entry in browser.get_log("browser") if entry["source"] in ("javascript", "security")
-        ] == []
+def client(cluster):
+    return Client(cluster)
 
 
 def test_commands_lead_from_a_search_to_the_cause(client, tmp_path):
@@ -166,6 +114,46 @@ def test_search_pages_through_all_calls(client):
     )
     assert len(first_page["calls"]) == 3
     assert len({call["id"] for call in first_page["calls"] + second_page["calls"]}) == 4
+
+
+def test_worst_calls_of_a_peer_become_files_for_its_ticket(client, browser, tmp_path):
+    [call] = json.loads(
+        client.run_command("search", "--worst", "--status", "5xx", "--max-mos", "1", "--json")
+    )["calls"]
+    peer = call["peers"][0]
+    client.run_command(
+        "search",
+        "--worst",
+        "--peer",
+        peer,
+        "--max-mos",
+        "1",
+        "--peer-only",
+        "--no-payload",
+        "--output-directory",
+        tmp_path / "ticket",
+    )
+    path = tmp_path / "ticket" / f"{call['id']}.partial.pcapng"
+    frames = [packet.frame for packet in read_pcapng(path)]
+    assert all(socket.inet_aton(peer) in frame[26:34] for frame in frames)
+    assert {len(frame) for frame in frames if frame[42:44] in (b"\x80\0", b"\x80\x08")} == {54}
+    assert b"relay1" not in path.read_bytes()
+
+    browser.sign_in(f"{client.url}/#/search?worst=true&peer={peer}/32", client.token)
+    for name in "peer_only", "no_payload":
+        browser.wait_for_element(f"[name={name}]").click()
+    browser.wait_for_element("button", "Download as one archive").click()
+    WebDriverWait(browser, 30).until(lambda _: (tmp_path / "calls.tar").exists())
+    with tarfile.open(tmp_path / "calls.tar") as archive:
+        assert len(archive.getnames()) == len(browser.select_elements(".calls tbody tr"))
+        assert archive.extractfile(path.name).read() == path.read_bytes()
+    browser.wait_for_element(".calls tbody tr", peer).click()
+    browser.wait_for_element(".export-form [name=peer]").send_keys(peer)
+    browser.wait_for_element("button", "Download partial file").click()
+    download = tmp_path / path.name
+    WebDriverWait(browser, 30).until(
+        lambda _: download.exists() and download.read_bytes() == path.read_bytes()
+    )
 
 
 def test_audio_has_speech_on_both_channels(client, tmp_path):

@@ -79,6 +79,15 @@ def test_invalid_option_is_explained(option, expected_message):
     assert expected_message in check_config(VALID_CONFIG, option, exit_code=2)
 
 
+@pytest.mark.parametrize("options, expected_message", [
+    (["--payload-retention=31d"], "--payload-retention of 2678400 s exceeds --retention of 2592000 s"),
+    (["--rtp-header-retention=31d"], "--rtp-header-retention of 2678400 s exceeds --retention"),
+    (["--payload-retention=2h", "--rtp-header-retention=1h"], "exceeds --rtp-header-retention of 3600 s"),
+])
+def test_media_retentions_must_be_in_order(options, expected_message):
+    assert expected_message in check_config(VALID_CONFIG, *options, exit_code=1)
+
+
 def test_advertised_address_without_local_address_gives_warning():
     output = check_config(replace_setting('advertised-address = "198.19.0.7=198.18.7.7"'), exit_code=0)
     assert "no effect until a captured interface has the address 198.18.7.7" in output

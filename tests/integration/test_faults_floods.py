@@ -261,7 +261,9 @@ def test_paused_node_catches_up(finished_run):
     for node_name in ("index2", "index3"):
         cluster.destroy_node(node_name)
     for node_name in ("index2", "index3"):
-        cluster.start_node(node_name)
+        cluster.start_process(node_name)
+    # An empty replica counts only once it has compared its rows with both peers.
+    wait_until(lambda: cluster.is_ready("index2") and cluster.is_ready("index3"), "both are ready")
     report = finished_run.check_calls("--sample", 100)
     assert_passed(report)
     assert report["dump_digest"] == expected_digest

@@ -46,9 +46,8 @@ class Deployment:
         run_command("env", "-C", self.host.directory, f"PATH={BUILD_DIRECTORY}", f"NAME={name}",
                     f"IP={ADDRESSES[name]}", "/bin/sh", "-c", command)
 
-    def start_process(self, name):
+    def start_process(self, name, roles=("index,store",)):
         address = ADDRESSES[name]
-        roles = ["index,store"]
         if name == "gateway":
             roles = ["sniffer,store", "--interface", "eth0", "--bpf-directory", self.bpf_directory]
         command = [f"NAME={name}", f"IP={address}", "sh", "-c", "exec " + ETCD_COMMAND]
@@ -137,6 +136,15 @@ def test_monitoring_uses_existing_metrics(deployment, tmp_path):
     run_command("promtool", "check", "rules", tmp_path / "panels.yml")
 
 
+def test_every_alert_has_a_rule_and_a_procedure(deployment):
+    kinds = set(re.findall(r'callcap_alert\{kind="(\w+)"\}', deployment.get_resource("gateway", "/metrics")))
+    rules = (REPOSITORY_ROOT / "packaging/monitoring/alerts.yml").read_text()
+    rule_kinds = re.findall(r"kind: (\w+)", rules)
+    sections = re.findall(r"(?m)^### (\w+)$", (REPOSITORY_ROOT / "docs/alerts.md").read_text())
+    assert len(rule_kinds) == rules.count("- alert:")
+    assert set(re.findall(r'kind="(\w+)"', rules)) < kinds <= set(rule_kinds) == set(sections)
+
+
 def test_prometheus_scrapes_nodes(deployment, tmp_path):
     token = deployment.run_client("token", "create", "prometheus", "--scope", "signaling").stdout
     (tmp_path / "callcap.token").write_text(token)
@@ -207,11 +215,28 @@ def test_node_removal(deployment):
     deployment.wait_until_healthy()
 
 
+def test_node_on_the_address_of_a_dead_one_does_not_answer_for_it(deployment, monkeypatch):
+    for name in "retired", "successor":
+        monkeypatch.setitem(ADDRESSES, name, ADDRESSES["index1"])
+        deployment.issue_certificate(name)
+    deployment.start_process("retired", roles=["store"])
+    wait_until(lambda: "retired" in deployment.get_resource("index2", "/v1/status"), "status lists the node")
+    deployment.stop_process("retired")
+    deployment.start_process("successor", roles=["store"])
+    deployment.wait_until_ready("successor")
+    assert 'names "successor", expected "retired" [node_down]' in deployment.run_client("status").stdout
+    for name in "retired", "successor":
+        deployment.run_client("decommission", name)
+        deployment.wait_until_healthy()
+    deployment.stop_process("successor")
+
+
 def test_nodes_restore_emptied_etcd(deployment):
     deployment.calls.start_call(talk_ms=8000)
     for name in ETCD_MEMBERS:
         deployment.stop_process(name, deletes_data=True)
     wait_until(lambda: "etcd at" in deployment.run_client("status").stdout, "status reports the outage")
+    assert "[etcd_unreachable]" in deployment.run_client("status").stdout
     deployment.stop_process("gateway")
     deployment.start_process("gateway")
     deployment.wait_until_ready("gateway")

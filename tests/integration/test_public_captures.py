@@ -71,4 +71,5 @@ def test_calls_match_tshark(file_name, tmp_path):
     tshark_count = sum(call[key] for call in calls.values() for key in TSHARK_COUNTS)
     assert dumped.total() == tshark_count + sum(ADDITIONAL_FRAMES.get(file_name, {}).values())
     gap_reasons = {gap["reason"] for manifest, _ in dumps for gap in manifest["gaps"]}
-    assert gap_reasons <= {"start_of_input", "end_of_input"}
+    drop_reasons = {"capture_overflow"} if file_name == "open5gs-volte.pcapng" else set()
+    assert gap_reasons - {"start_of_input", "end_of_input"} == drop_reasons

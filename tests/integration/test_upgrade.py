@@ -1,48 +1,80 @@
-"""A rolling upgrade under load, from the binary that CALLCAP_PREVIOUS_BINARY names."""
+"""A rolling upgrade under load, from the release that scripts/build-previous-release builds."""
 
 import json
 import os
+import signal
 import time
 from pathlib import Path
 
 import pytest
+from fault_support import MAX_GAP_SHARE
 
 from tools.harness.cluster import add_service_nodes, start_cluster
-from tools.harness.processes import CALLCAP
+from tools.harness.processes import CALLCAP, REPOSITORY_ROOT, wait_until
 from tools.harness.traffic import get_topology, play_traffic, run_traffic_command
 
-PREVIOUS_BINARY = os.environ.get("CALLCAP_PREVIOUS_BINARY")
+PREVIOUS_BINARY = Path(
+    os.environ.get("CALLCAP_PREVIOUS_BINARY", REPOSITORY_ROOT / "build-previous-release/build/callcap")
+)
 SCENARIO = {"seed": 61, "concurrent_calls": 200, "duration_seconds": 125, "mean_talk_seconds": 15}
 EARLY_CALLS_END = 10
+MAX_MIRROR_LAG_SECONDS = 0.25
+
+
+def check_calls_before(playback, scenario_seconds, *options):
+    options = ("--ended-before-seconds", scenario_seconds, "--max-lateness-ms", 1000, *options)
+    environment = playback.cluster.client_environment
+    return run_traffic_command("check", playback.scenario, *options, environment=environment)
 
 
 def hash_early_dumps(playback):
-    options = ("--ended-before-seconds", EARLY_CALLS_END, "--max-lateness-ms", 1000)
-    environment = playback.cluster.client_environment
-    report = run_traffic_command("check", playback.scenario, *options, environment=environment)
+    report = check_calls_before(playback, EARLY_CALLS_END)
     assert report["exact_call_count"] == report["call_count"] > 20, json.dumps(report)
     return report["dump_digest"]
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY, reason="CALLCAP_PREVIOUS_BINARY is not set")
+def upgrade_node(cluster, name):
+    """Returns the checker's options for the node's outage."""
+    start = time.time()
+    cluster.kill_node(name, signal.SIGTERM)
+    cluster.start_node(name)
+    assert Path(f"/proc/{cluster.nodes[name].get_pid()}/exe").samefile(CALLCAP)
+    is_sniffer = "sniffer" in cluster.nodes[name].roles
+    return ["--outage", name, start - MAX_MIRROR_LAG_SECONDS, time.time()] if is_sniffer else []
+
+
+def wait_for_takeover(cluster, name):
+    message = f"published the capture log of {name}"
+    log_files = [node.log_file for node in cluster.nodes.values()]
+    wait_until(lambda: any(message in file.read_text() for file in log_files), f"a mirror has {message}", 30)
+
+
+def get_upgrade_order(node):
+    """The order of docs/deployment.md: index nodes, then sniffers, then a node that only stores."""
+    return "index" not in node.roles, "sniffer" not in node.roles
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} does not exist")
 def test_rolling_upgrade_keeps_stored_dumps_and_captures_calls():
-    topology = add_service_nodes(get_topology(SCENARIO))
+    topology = add_service_nodes(get_topology(SCENARIO), store_count=1)
     with (
-        start_cluster(topology, binary=Path(PREVIOUS_BINARY)) as cluster,
+        start_cluster(topology, binary=PREVIOUS_BINARY) as cluster,
         play_traffic(cluster, SCENARIO) as playback,
     ):
         playback.sleep_until(EARLY_CALLS_END)
         previous_digest = hash_early_dumps(playback)
         cluster.binary = CALLCAP
+        upgrade_start = playback.get_elapsed_seconds()
         outages = []
-        for name, node in cluster.nodes.items():
-            start = time.time()
-            cluster.kill_node(name)
-            cluster.start_node(name)
-            assert Path(f"/proc/{node.get_pid()}/exe").samefile(CALLCAP)
-            if node.interface_names:
-                outages += ["--outage", name, start - 0.25, time.time()]
-            time.sleep(5)
+        for name in sorted(cluster.nodes, key=lambda name: get_upgrade_order(cluster.nodes[name])):
+            outages += upgrade_node(cluster, name)
+            assert hash_early_dumps(playback) == previous_digest, name
+            if cluster.nodes[name].interface_names:
+                wait_for_takeover(cluster, name)
         report = playback.check_calls(*outages)
-        assert report["passed"], json.dumps(report)
+        assert not report["violations"] and report["gap_share"] <= MAX_GAP_SHARE, json.dumps(report)
         assert hash_early_dumps(playback) == previous_digest
+
+        # The last seconds of these calls were only in a capture log of the previous release.
+        report = check_calls_before(playback, upgrade_start - 1, *outages)
+        assert report["missing_observation_count"] == 0, json.dumps(report)

@@ -1,69 +1,72 @@
 #pragma once
 
-#include "checker/manifest_reader.h"
-#include "simulation/simulated_system.h"
+#include "simulation/fault_actuator.h"
+#include "simulation/fault_history.h"
 
 namespace callcap {
 
-// Injects random faults into one machine at a time.
+// Injects faults, which may overlap, and records them in the history.
 class FaultInjector {
  public:
-  FaultInjector(SimulatedSystem& system, uint64_t seed) : system_(system), random_(~seed) {}
+  FaultInjector(SimulatedSystem& system, FaultHistory& history, RunReport& report)
+      : system_(system),
+        history_(history),
+        report_(report),
+        actuator_(system),
+        random_(~system.get_plan().seed) {}
 
-  // Runs the simulation through one fault, and until the cluster is healthy. Fails if that takes too long.
-  // With `targets_sniffer`, the fault is on a sniffer and follows the previous one sooner.
-  Status run_random_fault(bool targets_sniffer);
-  // Destroys a machine for good, and returns at once.
-  void destroy_random_node();
-  // If more than one index node is destroyed, replaces them as an operator would, to regain the quorums.
-  Status restore_index_quorums();
+  // Waits for the start of each fault, and returns when all have ended.
+  Task<> run_faults(std::vector<Fault> faults);
+  // Runs one short fault on one machine of a healthy cluster. With `targets_sniffer`, the machine is a
+  // sniffer and the fault starts sooner.
+  Task<> run_random_fault(bool targets_sniffer);
+  // Destroys the machines of a failure domain for good.
+  Task<> destroy_random_domain();
+  // If the index nodes of more than one failure domain are destroyed, replaces them as an operator would.
+  Task<> restore_index_quorums();
 
-  // The time ranges in which packets may be lost. No other fault may cause a lasting gap.
-  const std::vector<traffic::NodeWindow>& get_outages() const { return outages_; }
-  // The time ranges of all faults.
-  const std::vector<traffic::NodeWindow>& get_fault_windows() const { return fault_windows_; }
   const std::vector<std::string>& get_descriptions() const { return descriptions_; }
 
  private:
   SimulatedNode& choose_node(bool (pb::NodeInfo::*has_role)() const);
-  void record_fault(std::string_view kind, const SimulatedNode& node, Duration duration);
-  void add_fault_window(const SimulatedNode& node, Duration duration);
   bool is_ready(const SimulatedNode& node);
-  void cut_power(SimulatedNode& node, Duration duration);
-  void block_links(SimulatedNode& node, Duration duration, bool blocks_input, bool blocks_output);
-  void run_with_capacities(SimulatedNode& node, const GeneratedRings::RingSizes& capacities,
-                           const std::function<void()>& run_fault);
-  void replace_index_node(SimulatedNode& node);
+  bool is_member(const SimulatedNode& node);
+  Duration get_traffic_time() const { return system_.get_time() - SimulatedSystem::kTrafficStartTime; }
+  Task<> wait_for(Duration duration) { return sleep_for(system_.get_control_loop(), duration); }
 
-  void kill_process(SimulatedNode& node, Duration duration);
-  void kill_repeatedly(SimulatedNode& node, Duration duration);
-  void pause_process(SimulatedNode& node, Duration duration);
-  void lose_power(SimulatedNode& node, Duration duration);
-  void replace_machine(SimulatedNode& node, Duration duration);
-  void restore_old_disk(SimulatedNode& node, Duration duration);
-  void fill_disk(SimulatedNode& node, Duration duration);
-  void slow_disk(SimulatedNode& node, Duration duration);
-  void corrupt_disk(SimulatedNode& node, Duration duration);
-  void partition_node(SimulatedNode& node, Duration duration) { block_links(node, duration, true, true); }
-  void block_input(SimulatedNode& node, Duration duration) { block_links(node, duration, true, false); }
-  void block_output(SimulatedNode& node, Duration duration) { block_links(node, duration, false, true); }
-  void partition_from_some_nodes(SimulatedNode& node, Duration duration);
-  void restart_without_etcd(SimulatedNode& node, Duration duration);
-  void step_clock(SimulatedNode& node, Duration duration);
-  void recreate_interfaces(SimulatedNode& node, Duration duration);
-  void overflow_rings(SimulatedNode& node, Duration duration);
-  void flood_unmatched_ring(SimulatedNode& node, Duration duration);
-  void restart_all_nodes(SimulatedNode& first_node, Duration duration);
-  void add_node(SimulatedNode& node, Duration duration);
-  void decommission_node(SimulatedNode& node, Duration duration);
-  void decommission_destroyed_node(SimulatedNode& node, Duration duration);
+  Task<bool> run_fault(Fault fault);
+  void add_dependent_fault_windows(const std::string& site, Duration duration);
+  Task<bool> run_node_fault(SimulatedNode& node, Fault fault);
+  Task<> inject_fault(SimulatedNode& node, const Fault& fault);
+
+  void cut_power(SimulatedNode& node, Duration duration);
+  Task<> lose_power(SimulatedNode& node, Duration duration);
+  Task<> kill_repeatedly(SimulatedNode& node, Duration duration);
+  Task<> replace_disk(SimulatedNode& node, SimulatedDisk::Snapshot snapshot, Duration delay,
+                      Duration downtime);
+  Task<> corrupt_disk(SimulatedNode& node, Duration duration);
+  Task<> block_links(SimulatedNode& node, const Fault& fault);
+  Task<> boot_with_wrong_clock(SimulatedNode& node, Fault fault);
+  Task<> recreate_interfaces(SimulatedNode& node, Duration duration);
+  Task<> overflow_rings(SimulatedNode& node, Fault fault);
+  Task<> move_addresses(SimulatedNode& node, Duration duration);
+  Task<> restart_all_nodes(SimulatedNode& first_node, Duration duration);
+  Task<> add_node_and_kill(SimulatedNode& node, Duration duration);
+  Task<> replace_index_node(SimulatedNode& node);
+  Task<> decommission_node(SimulatedNode& node, Duration duration);
+  Task<> decommission_destroyed_node(SimulatedNode& node, Duration duration);
+  // Polls until `predicate` holds, or until the fault has been the only one for `timeout`.
+  Task<bool> poll_during_fault(std::function<bool()> predicate, Duration timeout);
 
   SimulatedSystem& system_;
+  FaultHistory& history_;
+  RunReport& report_;
+  FaultActuator actuator_;
   // Separate from the nodes' randomness, so that a seed keeps its faults when their code changes.
   RandomSource random_;
-  Status fault_status_;  // Of the current fault.
-  std::vector<traffic::NodeWindow> outages_;
-  std::vector<traffic::NodeWindow> fault_windows_;
+  Timestamp planned_end_ = 0;  // Of all faults that have started.
+  Timestamp blackout_end_ = 0;
+  std::set<const SimulatedNode*> removed_nodes_;
   std::vector<std::string> descriptions_;
 };
 

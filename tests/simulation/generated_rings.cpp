@@ -81,9 +81,11 @@ class GeneratedRings::Source : public PacketSource {
     }
   }
 
-  void remove_stale_filters() override {
+  bool remove_stale_filters() override {
     rings_.capture_due_packets();
-    rings_.filters_ = own_filters_;
+    return std::ranges::any_of(
+        std::exchange(rings_.filters_, own_filters_).shed_filters,
+        [&](const auto& entry) { return !own_filters_.shed_filters.contains(entry.first); });
   }
 
  private:
@@ -112,22 +114,27 @@ class GeneratedRings::Source : public PacketSource {
   Filters own_filters_;
 };
 
-GeneratedRings::GeneratedRings(const Scheduler& scheduler, const traffic::TrafficModel& model, int node_index)
-    : scheduler_(scheduler), model_(model), stream_(model, {.node_indexes = {node_index}}) {
+GeneratedRings::GeneratedRings(const Scheduler& scheduler, const traffic::TrafficModel& model, int node_index,
+                               std::function<bool(Timestamp)> has_addresses)
+    : scheduler_(scheduler),
+      model_(model),
+      stream_(model, {.node_indexes = {node_index}}),
+      has_addresses_(std::move(has_addresses)) {
   for (const traffic::CapturePoint& point : model.get_topology().get_points()) {
     if (point.node_index == node_index) interfaces_.push_back({point.interface_name});
   }
 }
 
-std::unique_ptr<PacketSource> GeneratedRings::open_source(const SimulatedClocks& clocks) {
-  if (!clocks_) {
-    clocks_ = &clocks;
-    attach_time_ = scheduler_.get_time();
-    released_until_ = clocks.to_monotonic_time(attach_time_);
-    ++generation_;
-  }
-  return std::make_unique<Source>(*this);
+void GeneratedRings::attach_hook(const SimulatedClocks& clocks) {
+  if (clocks_) return;
+  capture_due_packets();
+  clocks_ = &clocks;
+  released_until_ = clocks.to_monotonic_time(scheduler_.get_time());
+  ++generation_;
+  detach_hook(0);  // Reports the rest of the time for which the interfaces are absent.
 }
+
+std::unique_ptr<PacketSource> GeneratedRings::open_source() { return std::make_unique<Source>(*this); }
 
 void GeneratedRings::destroy_rings() {
   clocks_ = nullptr;
@@ -141,9 +148,15 @@ void GeneratedRings::destroy_rings() {
 
 void GeneratedRings::detach_hook(Duration duration) {
   capture_due_packets();
-  attach_time_ = scheduler_.get_time() + duration;
+  attach_time_ = std::max(attach_time_, scheduler_.get_time() + duration);
+  if (!clocks_ || attach_time_ == scheduler_.get_time()) return;
   detached_ranges_.push_back(
       {clocks_->to_monotonic_time(scheduler_.get_time()), clocks_->to_monotonic_time(attach_time_)});
+}
+
+std::optional<Timestamp> GeneratedRings::find_drop_time(Timestamp start) const {
+  const auto time = std::ranges::lower_bound(drop_times_, start);
+  return time == drop_times_.end() ? std::nullopt : std::optional(*time);
 }
 
 void GeneratedRings::set_capacities(const RingSizes& capacities) {
@@ -156,12 +169,13 @@ void GeneratedRings::capture_due_packets() {
   while (stream_.get_next_time() < scheduler_.get_time() - start_time) {
     const traffic::GeneratedObservation generated = stream_.take_observation();
     const Timestamp time = start_time + generated.time;
+    if (!clocks_ || time < attach_time_ || !has_addresses_(time)) continue;
     const traffic::CapturePoint& point = model_.get_topology().get_points()[generated.tap.point_index];
     const Observation observation{.time = clocks_->to_monotonic_time(time),
                                   .interface_index = static_cast<uint16_t>(point.interface_index),
                                   .direction = static_cast<Direction>(generated.tap.direction)};
     std::optional<Ring> ring = classify_packet(as_bytes(generated.frame), observation.direction, time);
-    if (time < attach_time_ || !ring) continue;
+    if (!ring) continue;
     if (ring == kMediaRing && packet_counts_[kMediaRing] >= capacities_[kMediaRing] &&
         packet_counts_[kUnmatchedRing] < capacities_[kUnmatchedRing] / 4 * 3) {
       ring = kUnmatchedRing;
@@ -171,7 +185,7 @@ void GeneratedRings::capture_due_packets() {
       packets_.push_back({observation, std::string(generated.frame), *ring});
     } else {
       drops_.push_back({*ring, observation.time});
-      if (!first_drop_time_) first_drop_time_ = time;
+      drop_times_.push_back(time);
     }
   }
 }

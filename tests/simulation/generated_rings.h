@@ -18,18 +18,22 @@ class GeneratedRings {
   using RingSizes = std::array<size_t, 3>;
   static constexpr RingSizes kDefaultCapacities = {1 << 15, 1 << 20, 1 << 18};
 
-  GeneratedRings(const Scheduler& scheduler, const traffic::TrafficModel& model, int node_index);
+  // The machine observes the packets of the scenario's node at the true times at which it `has_addresses`.
+  GeneratedRings(const Scheduler& scheduler, const traffic::TrafficModel& model, int node_index,
+                 std::function<bool(Timestamp)> has_addresses);
 
-  // Attaches the hook if necessary, and returns the reader of a new process.
-  std::unique_ptr<PacketSource> open_source(const SimulatedClocks& clocks);
+  // As the start of a process does. Has no effect if the rings exist.
+  void attach_hook(const SimulatedClocks& clocks);
+  // Returns the reader of a new process.
+  std::unique_ptr<PacketSource> open_source();
   // As a power loss does.
   void destroy_rings();
   // As the removal and re-creation of the interfaces do.
   void detach_hook(Duration duration);
   // Models the space that other traffic leaves in the rings.
   void set_capacities(const RingSizes& capacities);
-  // The true time of the first drop since the previous call, if there was one.
-  std::optional<Timestamp> take_first_drop_time() { return std::exchange(first_drop_time_, std::nullopt); }
+  // Returns the first time of a drop from `start` on. Both are true times.
+  std::optional<Timestamp> find_drop_time(Timestamp start) const;
 
  private:
   class Source;
@@ -62,6 +66,7 @@ class GeneratedRings {
   const Scheduler& scheduler_;
   const traffic::TrafficModel& model_;
   traffic::ObservationStream stream_;
+  std::function<bool(Timestamp)> has_addresses_;
   std::vector<CaptureInterface> interfaces_;
   const SimulatedClocks* clocks_ = nullptr;  // Null while there are no rings.
   Timestamp attach_time_ = 0;                // True time.
@@ -70,7 +75,7 @@ class GeneratedRings {
   RingSizes packet_counts_ = {};
   Filters filters_;
   std::vector<Drop> drops_;
-  std::optional<Timestamp> first_drop_time_;
+  std::vector<Timestamp> drop_times_;  // True times, also of earlier rings.
   std::vector<TimeRange> detached_ranges_;
   // A position is the generation of the rings, a monotonic time and a number of drops.
   int64_t generation_ = 0;

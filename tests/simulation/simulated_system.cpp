@@ -2,11 +2,35 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
+#include "checker/call_checker.h"
+#include "cluster/registration.h"
 #include "simulator/simulated_key_value_store.h"
 
 namespace callcap {
+namespace {
+
+// Over a slower link, a node is right to report that its mirror lags.
+constexpr Duration kMaxMirrorLinkDelay = 50 * kMillisecond;
+
+traffic::Scenario make_scenario(const Plan& plan) {
+  traffic::Scenario scenario = traffic::parse_scenario(plan.scenario.dump());
+  scenario.seed = plan.seed;
+  scenario.start_unix_time = SimulatedSystem::kTrafficStartTime;
+  return scenario;
+}
+
+SnifferOptions make_sniffer_options(const Plan& plan, const std::string& node) {
+  SnifferOptions options;
+  if (!plan.limits.contains(node)) return options;
+  const SnifferLimits& limits = plan.limits.at(node);
+  if (limits.max_concurrent_calls > 0) options.max_concurrent_calls = limits.max_concurrent_calls;
+  if (limits.max_observation_rate > 0) options.max_observation_rate = limits.max_observation_rate;
+  if (limits.memory_budget > 0) options.memory_budget = limits.memory_budget;
+  if (limits.disk_budget > 0) options.disk_budget = limits.disk_budget;
+  return options;
+}
+
+}  // namespace
 
 struct SimulatedSystem::Process {
   std::unique_ptr<PacketSource> packet_source;
@@ -14,65 +38,84 @@ struct SimulatedSystem::Process {
   std::optional<NodeRoles> roles;
 };
 
-SimulatedSystem::SimulatedSystem(const traffic::TrafficModel& model, int index_node_count, bool is_overloaded)
-    : SimulatedCluster(
-          {.seed = model.get_scenario().seed,
-           .synchronize_clocks = true,
-           // Even seeds bundle their requests as a large cluster does.
-           .min_bundling_node_count = model.get_scenario().seed % 2 == 0 ? 0 : kMinBundlingNodeCount}),
-      is_overloaded_(is_overloaded) {
+SimulatedSystem::SimulatedSystem(Plan plan)
+    : SimulatedCluster({.seed = plan.seed,
+                        .retention = plan.retention,
+                        .synchronize_clocks = true,
+                        // Even seeds bundle their requests as a large cluster does.
+                        .min_bundling_node_count = plan.seed % 2 == 0 ? 0 : kMinBundlingNodeCount,
+                        .spreads_segments = plan.spreads_segments}),
+      plan_(std::move(plan)),
+      model_(make_scenario(plan_)) {
+  (plan_.sites.empty() ? get_links().delay_between_domains : get_links().delay_between_sites) =
+      plan_.link_delay;
   const auto topology =
-      nlohmann::json::parse(model.get_topology().format_json(traffic::TopologyFormat::kLiveCluster));
+      nlohmann::json::parse(model_.get_topology().format_json(traffic::TopologyFormat::kLiveCluster));
   for (const nlohmann::json& definition : topology["nodes"]) {
-    pb::NodeInfo info;
-    info.set_name(definition["name"]);
-    info.set_is_sniffer(true);
-    info.set_is_store(true);
+    const std::string name = definition["name"];
+    std::vector<std::string> addresses;
     for (const nlohmann::json& interface : definition["interfaces"]) {
-      for (const nlohmann::json& address : interface["addresses"]) info.add_addresses()->set_address(address);
+      for (const nlohmann::json& address : interface["addresses"]) addresses.push_back(address);
     }
-    const int node_index = model.get_topology().find_node_index(info.name());
-    rings_.try_emplace(info.name(), *this, model, node_index);
-    const SnifferOptions options =
-        is_overloaded ? generate_budgets(model.get_scenario().concurrent_calls) : SnifferOptions();
-    SimulatedClocks& clocks = add_node_with_roles(info, options).get_clocks();
-    clocks.wall_offset = model.get_topology().get_nodes()[node_index].clock_offset;
-    clocks.drift_ppm = generate_uniform(-30, 30);
+    const int node_index = model_.get_topology().find_node_index(name);
+    add_sniffer(name, node_index, addresses);
+    const auto moves_addresses = [&](const Fault& fault) {
+      return fault.kind == FaultKind::kAddressMove && std::ranges::count(fault.nodes, name) > 0;
+    };
+    if (std::ranges::any_of(plan_.faults, moves_addresses))
+      add_sniffer(name + traffic::kStandbySuffix, node_index, addresses);
   }
-  while (index_node_count_ < index_node_count) add_index_node();
+  while (index_node_count_ < plan_.index_node_count) add_index_node();
   pb::NodeInfo client;
   client.set_name(kClientName);
   add_node_with_roles(client);
+  set_etcd_machine(kClientName);
 }
 
-SimulatedSystem::~SimulatedSystem() {
+SimulatedSystem::~SimulatedSystem() { stop_processes(); }
+
+void SimulatedSystem::stop_processes() {
+  control_loop_.stop_process();
   for (const auto& [name, node] : get_nodes()) node->kill_process();
 }
 
-SnifferOptions SimulatedSystem::generate_budgets(int concurrent_calls) {
-  constexpr int kObservationRatePerCall = 200;
-  const int64_t call_count = generate_uniform(std::max(1, concurrent_calls / 10), concurrent_calls / 2);
-  switch (generate_uniform(0, 3)) {
-    case 0:
-      return {.max_concurrent_calls = call_count};
-    case 1:
-      return {.max_observation_rate = call_count * kObservationRatePerCall};
-    default:
-      return {};
+void SimulatedSystem::add_sniffer(const std::string& name, int node_index,
+                                  const std::vector<std::string>& addresses) {
+  pb::NodeInfo info;
+  info.set_name(name);
+  info.set_is_sniffer(true);
+  info.set_lacks_api(plan_.seed % 3 != 0);
+  info.set_is_store(true);
+  if (has_addresses(name, get_time())) {
+    for (const std::string& address : addresses) info.add_addresses()->set_address(address);
   }
+  rings_.try_emplace(name, *this, model_, node_index,
+                     [this, name](Timestamp time) { return has_addresses(name, time); });
+  SimulatedClocks& clocks = add_node_with_roles(info, addresses).get_clocks();
+  clocks.wall_offset = model_.get_topology().get_nodes()[node_index].clock_offset;
+  clocks.drift_ppm = generate_uniform(-kMaxDriftPpm, kMaxDriftPpm);
+  clocks.max_wall_drift = 20 * kMillisecond;
+  rings_.at(name).attach_hook(clocks);
 }
 
-void SimulatedSystem::add_index_node() {
+void SimulatedSystem::add_index_node(const std::string& failure_domain, const std::string& site) {
   pb::NodeInfo info;
   info.set_name(fmt::format("index{}", ++index_node_count_));
+  info.set_failure_domain(failure_domain);
+  info.set_site(site);
   info.set_is_index(true);
   info.set_is_store(true);
   add_node_with_roles(info).get_clocks().wall_offset =
       generate_uniform(-30 * kMillisecond, 30 * kMillisecond);
 }
 
-void SimulatedSystem::decommission_node(const std::string& name) {
-  CALLCAP_CHECK(get_node(kClientName).run_task(get_membership().decommission_node(name)).ok());
+void SimulatedSystem::move_addresses(const std::string& name, Duration duration) {
+  standby_windows_.push_back({name, get_time(), get_time() + duration});
+}
+
+bool SimulatedSystem::has_addresses(const std::string& machine, Timestamp time) const {
+  return traffic::get_machine_name(machine.substr(0, machine.find(traffic::kStandbySuffix)), time,
+                                   standby_windows_) == machine;
 }
 
 std::vector<SimulatedNode*> SimulatedSystem::list_members() {
@@ -83,19 +126,44 @@ std::vector<SimulatedNode*> SimulatedSystem::list_members() {
   return members;
 }
 
-SimulatedNode& SimulatedSystem::add_node_with_roles(const pb::NodeInfo& info,
-                                                    const SnifferOptions& sniffer_options) {
-  return add_node(info, [this, info, sniffer_options](NodeContext& context) {
+SimulatedNode& SimulatedSystem::add_node_with_roles(pb::NodeInfo info,
+                                                    const std::vector<std::string>& addresses) {
+  if (info.failure_domain().empty()) info.set_failure_domain(plan_.get_failure_domain(info.name()));
+  if (info.site().empty())
+    info.set_site(plan_.get_site(info.name().substr(0, info.name().find(traffic::kStandbySuffix))));
+  return add_node(info, [this, info, addresses](NodeContext& context) {
     auto process = std::make_shared<Process>();
-    if (info.is_sniffer())
-      process->packet_source = rings_.at(info.name()).open_source(get_node(info.name()).get_clocks());
+    if (info.is_sniffer()) process->packet_source = rings_.at(info.name()).open_source();
     if (info.is_index()) process->index_store = std::make_unique<SimulatedKeyValueStore>(context.disk);
-    process->roles.emplace(context, RoleResources{.packet_source = process->packet_source.get(),
-                                                  .sniffer_options = sniffer_options,
-                                                  .is_store = info.is_store(),
-                                                  .index_store = process->index_store.get()});
+    process->roles.emplace(context,
+                           RoleResources{.packet_source = process->packet_source.get(),
+                                         .sniffer_options = make_sniffer_options(plan_, info.name()),
+                                         .is_store = info.is_store(),
+                                         .index_store = process->index_store.get(),
+                                         .resident_mark = &get_node(info.name()).get_resident_mark()});
+    context.loop.spawn_task(maintain_registration(context, addresses));
     return process;
   });
+}
+
+Task<> SimulatedSystem::maintain_registration(NodeContext& context, std::vector<std::string> addresses) {
+  for (;; co_await sleep_for(context.loop, kRegistrationInterval)) {
+    const std::shared_ptr<const ClusterView> view = context.membership.get_view();
+    const pb::NodeInfo& stored = *view->find_node(context.name);
+    pb::NodeInfo current = stored;
+    set_disk_space(current, stored, context.disk.get_space().value());
+    const bool is_owner = !addresses.empty() && has_addresses(context.name, get_time());
+    const bool was_owner = std::ranges::any_of(
+        stored.addresses(), [](const pb::OwnedAddress& owned) { return owned.range().end() == 0; });
+    if (is_owner == was_owner && current.free_disk_sixteenths() == stored.free_disk_sixteenths() &&
+        current.disk_total_bytes() == stored.disk_total_bytes())
+      continue;
+    current.clear_addresses();
+    if (is_owner) {
+      for (const std::string& address : addresses) current.add_addresses()->set_address(address);
+    }
+    context.membership.register_node(merge_registration(stored, current, context.clock.get_time()));
+  }
 }
 
 NodeRoles* SimulatedSystem::find_roles(const std::string& name) {
@@ -115,7 +183,9 @@ std::optional<std::string> SimulatedSystem::find_problem() {
     if (!roles) return name + " has not started";
     const pb::NodeStatus status = roles->get_status();
     const auto is_expected = [&](const std::string& problem) {
-      return is_overloaded_ && problem.starts_with("shedding new calls");
+      return (plan_.limits.contains(name) && problem.starts_with("shedding new calls")) ||
+             (plan_.link_delay > kMaxMirrorLinkDelay &&
+              problem.find(" lags, so losing this machine") != std::string::npos);
     };
     if (!status.is_ready() || !std::ranges::all_of(status.problems(), is_expected))
       return fmt::format("{}: {}", name, fmt::join(status.problems(), "; "));
@@ -123,12 +193,21 @@ std::optional<std::string> SimulatedSystem::find_problem() {
   return std::nullopt;
 }
 
-bool SimulatedSystem::poll_until(const std::function<bool()>& predicate, Duration timeout) {
+Task<bool> SimulatedSystem::poll_until(std::function<bool()> predicate, Duration timeout) {
   for (const Timestamp deadline = get_time() + timeout; get_time() < deadline;) {
-    run_for(250 * kMillisecond);
-    if (predicate()) return true;
+    co_await sleep_for(control_loop_, 250 * kMillisecond);
+    if (predicate()) co_return true;
   }
-  return false;
+  co_return false;
+}
+
+void SimulatedSystem::run_task(Task<> task) {
+  bool is_finished = false;
+  control_loop_.spawn_task([](Task<> inner, bool& result) -> Task<> {
+    co_await inner;
+    result = true;
+  }(std::move(task), is_finished));
+  CALLCAP_CHECK(run_until([&] { return is_finished; }, 1000 * kDay));
 }
 
 }  // namespace callcap

@@ -1,30 +1,41 @@
 #pragma once
 
+#include "checker/manifest_reader.h"
 #include "node/node_roles.h"
 #include "simulation/generated_rings.h"
+#include "simulation/plan.h"
 #include "simulator/simulated_cluster.h"
 
 namespace callcap {
 
-// A whole cluster of real node code that captures generated traffic: the scenario's nodes, index nodes, and a
-// client node without roles.
+// A whole cluster of real node code that captures generated traffic: the scenario's nodes, their standby
+// machines, index nodes, and a client node without roles.
 class SimulatedSystem : public SimulatedCluster {
  public:
   static constexpr char kClientName[] = "client";
-  // The start time that the scenario must have. The cluster forms before it.
-  static constexpr Timestamp kTrafficStartTime = kStartTime + 12 * kSecond;
+  // The start time of the scenario. The cluster forms before it.
+  static constexpr Timestamp kTrafficStartTime = kStartTime + 32 * kSecond;
 
-  // If `is_overloaded`, sniffers get random budgets, of as little as a tenth of the scenario's load.
-  SimulatedSystem(const traffic::TrafficModel& model, int index_node_count, bool is_overloaded);
+  static constexpr int64_t kMaxDriftPpm = 30;
+
+  explicit SimulatedSystem(Plan plan);
   ~SimulatedSystem();
 
-  // Adds a node with the index and store roles.
-  void add_index_node();
-  void decommission_node(const std::string& name);
+  const Plan& get_plan() const { return plan_; }
+  const traffic::TrafficModel& get_model() const { return model_; }
+  // Runs the tasks of the fault injector and the checker. No fault affects it.
+  EventLoop& get_control_loop() { return control_loop_; }
+  // Destroys all tasks, which may refer to objects that the system outlives.
+  void stop_processes();
+
+  // Adds a node with the index and store roles. An empty `failure_domain` gives it its own.
+  void add_index_node(const std::string& failure_domain = "", const std::string& site = "");
+  // Moves the addresses of the scenario's node `name` to its standby machine for `duration`.
+  void move_addresses(const std::string& name, Duration duration);
+  const std::vector<traffic::NodeWindow>& get_standby_windows() const { return standby_windows_; }
   // The nodes that have a role and are not decommissioned.
   std::vector<SimulatedNode*> list_members();
 
-  bool is_overloaded() const { return is_overloaded_; }
   double get_traffic_seconds() const { return traffic::to_seconds(get_time() - kTrafficStartTime); }
   // Returns null while the node's roles do not run.
   NodeRoles* find_roles(const std::string& name);
@@ -33,16 +44,27 @@ class SimulatedSystem : public SimulatedCluster {
   // Returns why a node is not ready or data lacks redundancy, or nothing if the cluster is healthy.
   std::optional<std::string> find_problem();
   // Evaluates `predicate` every 250 ms. Returns false if `timeout` elapses first.
-  bool poll_until(const std::function<bool()>& predicate, Duration timeout);
+  Task<bool> poll_until(std::function<bool()> predicate, Duration timeout);
+
+  // Runs the simulation until `task` has finished on the control loop.
+  void run_task(Task<> task);
 
  private:
   struct Process;
-  SimulatedNode& add_node_with_roles(const pb::NodeInfo& info, const SnifferOptions& sniffer_options = {});
-  SnifferOptions generate_budgets(int concurrent_calls);
 
-  const bool is_overloaded_;
+  void add_sniffer(const std::string& name, int node_index, const std::vector<std::string>& addresses);
+  SimulatedNode& add_node_with_roles(pb::NodeInfo info, const std::vector<std::string>& addresses = {});
+  bool has_addresses(const std::string& machine, Timestamp time) const;
+  Task<> maintain_registration(NodeContext& context, std::vector<std::string> addresses);
+
+  const Plan plan_;
+  const traffic::TrafficModel model_;
+  SimulatedClocks control_clocks_;
+  SimulatedDisk control_disk_;
+  SimulatedLoop control_loop_{*this, control_clocks_, control_disk_};
   int index_node_count_ = 0;
   std::map<std::string, GeneratedRings> rings_;
+  std::vector<traffic::NodeWindow> standby_windows_;
 };
 
 }  // namespace callcap

@@ -3,7 +3,9 @@
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/storage_format.h"
 #include "cluster/synchronized_clock.h"
+#include "correlate/log_version.h"
 
 namespace callcap {
 namespace {
@@ -22,15 +24,58 @@ class TrueClock : public ClusterClock {
   const EventLoop& loop_;
 };
 
+// A node's copy of the cluster state. While the node cannot reach etcd, only its own registration changes.
+class CachedMembership : public Membership {
+ public:
+  CachedMembership(SimulatedCluster& cluster, const IpAddress& address, MembershipCache& cache)
+      : cluster_(cluster), address_(address), cache_(cache) {}
+
+  std::shared_ptr<const ClusterView> get_view() const override {
+    if (!cache_.view || cluster_.can_reach_etcd(address_)) {
+      if (cache_.unwritten_registration) write_registration();
+      cache_.view = cluster_.get_membership().get_view();
+    }
+    return cache_.view;
+  }
+  void register_node(pb::NodeInfo node) override {
+    pb::ClusterState state = get_view()->get_state();
+    if (cluster_.can_reach_etcd(address_)) return cluster_.get_membership().register_node(std::move(node));
+    for (pb::NodeInfo& known : *state.mutable_nodes()) {
+      if (known.name() == node.name()) known = node;
+    }
+    cache_ = {std::make_shared<ClusterView>(std::move(state)), std::move(node)};
+  }
+  Task<Status> update_shard_map(pb::ShardMap shard_map) override {
+    if (!cluster_.can_reach_etcd(address_)) co_return absl::UnavailableError("etcd is unreachable");
+    co_return co_await cluster_.get_membership().update_shard_map(std::move(shard_map));
+  }
+  Task<Status> decommission_node(std::string name) override {
+    return cluster_.get_membership().decommission_node(std::move(name));
+  }
+
+ private:
+  void write_registration() const {
+    pb::NodeInfo node = *std::exchange(cache_.unwritten_registration, {});
+    if (!cluster_.get_membership().get_view()->find_node(node.name())->is_decommissioned())
+      cluster_.get_membership().register_node(std::move(node));
+  }
+
+  SimulatedCluster& cluster_;
+  const IpAddress address_;
+  MembershipCache& cache_;
+};
+
 }  // namespace
 
 struct SimulatedNode::Process {
   Process(SimulatedNode& node, SimulatedCluster& cluster, const SimulationOptions& options)
       : loop(cluster, node.clocks_, node.disk_),
         network(cluster, cluster.get_links(), loop, node.address_),
-        peers(loop, network, cluster.get_membership(), options.min_bundling_node_count),
+        membership(cluster, node.address_, node.membership_cache_),
+        peers(node.info_.name(), loop, network, membership, options.min_bundling_node_count),
         true_clock(cluster, loop),
-        synchronized_clock(node.info_.name(), loop, network, node.disk_, cluster.get_membership()),
+        synchronized_clock(node.info_.name(), loop, network, node.disk_, membership,
+                           [&node] { node.schedule_restart(); }),
         context{.name = node.info_.name(),
                 .failure_domain = node.info_.failure_domain(),
                 .hash_key = options.seed,
@@ -39,13 +84,14 @@ struct SimulatedNode::Process {
                 .loop = loop,
                 .network = network,
                 .disk = node.disk_,
-                .membership = cluster.get_membership(),
+                .membership = membership,
                 .peers = peers,
                 .clock = options.synchronize_clocks ? static_cast<ClusterClock&>(synchronized_clock)
                                                     : true_clock} {}
 
   SimulatedLoop loop;
   SimulatedNetwork network;
+  CachedMembership membership;
   Peers peers;
   TrueClock true_clock;
   SynchronizedClock synchronized_clock;
@@ -71,6 +117,7 @@ NodeContext& SimulatedNode::get_context() { return process_->context; }
 void SimulatedNode::start_process() {
   CALLCAP_CHECK(!process_);
   process_ = std::make_unique<Process>(*this, cluster_, cluster_.get_options());
+  process_->context.spreads_segments = cluster_.get_options().spreads_segments;
   process_->loop.spawn_task(start_roles());
 }
 
@@ -89,10 +136,19 @@ void SimulatedNode::kill_process() {
   process_.reset();
 }
 
+void SimulatedNode::schedule_restart() {
+  scheduler_.schedule_event(0, [this, roles = std::weak_ptr(roles_)] {
+    if (roles.expired()) return;
+    kill_process();
+    start_process();
+  });
+}
+
 void SimulatedNode::lose_power() {
   cluster_.get_links().powered_off_machines.insert(address_);
   kill_process();
   disk_.lose_power();
+  resident_mark_ = 0;
   clocks_.boot_time = scheduler_.get_time() - kMinute;
 }
 
@@ -100,9 +156,9 @@ void SimulatedNode::set_paused(bool is_paused) {
   if (process_) process_->loop.set_paused(is_paused);
 }
 
-Task<Status> SimulatedCluster::SharedMembership::update_shard_map(pb::ShardMap shard_map) {
-  if (is_down) co_return absl::UnavailableError("etcd is down");
-  co_return co_await LocalMembership::update_shard_map(std::move(shard_map));
+bool SimulatedCluster::can_reach_etcd(const IpAddress& address) const {
+  return !is_etcd_down_ && !links_.blocked_links.contains({address, etcd_address_}) &&
+         !links_.blocked_links.contains({etcd_address_, address});
 }
 
 SimulatedCluster::SimulatedCluster(SimulationOptions options) : Scheduler(options.seed), options_(options) {
@@ -120,12 +176,18 @@ SimulatedNode& SimulatedCluster::add_node(pb::NodeInfo info, SimulatedNode::Role
     info.set_disk_total_bytes(uint64_t{1} << 40);
     info.set_free_disk_sixteenths(16);
   }
+  links_.node_names[IpAddress::from_ipv4(address)] = info.name();
   info.set_registered_at(get_time());
   info.set_serves_bundles(true);
+  info.set_capture_log_version(kCaptureLogVersion);
+  info.set_stores_write_marks(true);
+  info.set_storage_format_version(kStorageFormatVersion);
   membership_.register_node(info);
   std::unique_ptr<SimulatedNode>& node = nodes_[info.name()];
   node = std::make_unique<SimulatedNode>(*this, info, std::move(create_roles));
   node->get_disk().set_capacity(info.disk_total_bytes());
+  links_.failure_domains[node->get_address()] = info.failure_domain();
+  links_.sites[node->get_address()] = info.site();
   node->start_process();
   return *node;
 }

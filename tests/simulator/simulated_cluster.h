@@ -9,6 +9,12 @@ namespace callcap {
 
 class SimulatedCluster;
 
+// The part of a node's membership that outlives its process.
+struct MembershipCache {
+  std::shared_ptr<const ClusterView> view;
+  std::optional<pb::NodeInfo> unwritten_registration;
+};
+
 // A machine whose disk and clocks outlive its processes.
 class SimulatedNode {
  public:
@@ -24,6 +30,8 @@ class SimulatedNode {
   SimulatedClocks& get_clocks() { return clocks_; }
   bool is_running() const { return process_ != nullptr; }
   bool is_paused() const;
+  // Outlives the process, and is 0 after a power loss.
+  Timestamp& get_resident_mark() { return resident_mark_; }
   // Requires is_running().
   NodeContext& get_context();
   // The result of the role factory, or null if the roles have not started.
@@ -50,6 +58,7 @@ class SimulatedNode {
  private:
   struct Process;
   Task<> start_roles();
+  void schedule_restart();
 
   SimulatedCluster& cluster_;
   Scheduler& scheduler_;
@@ -58,6 +67,8 @@ class SimulatedNode {
   RoleFactory create_roles_;
   SimulatedDisk disk_;
   SimulatedClocks clocks_;
+  MembershipCache membership_cache_;
+  Timestamp resident_mark_ = 0;
   std::unique_ptr<Process> process_;
   std::shared_ptr<void> roles_;
 };
@@ -70,6 +81,7 @@ struct SimulationOptions {
   // once.
   bool synchronize_clocks = false;
   int min_bundling_node_count = kMinBundlingNodeCount;
+  bool spreads_segments = false;
 };
 
 // Nodes on virtual time, network and disks. Equal seeds and calls give equal runs.
@@ -87,22 +99,22 @@ class SimulatedCluster : public Scheduler {
   // Blocks or unblocks all messages between `name` and the other nodes.
   void set_node_isolated(const std::string& name, bool is_isolated);
   // While etcd is down, nodes keep their view and cannot modify it.
-  void set_etcd_down(bool is_down) { membership_.is_down = is_down; }
+  void set_etcd_down(bool is_down) { is_etcd_down_ = is_down; }
+  // The same holds for the nodes that are cut off from the machine `name`.
+  void set_etcd_machine(const std::string& name) { etcd_address_ = get_node(name).get_address(); }
+  bool can_reach_etcd(const IpAddress& address) const;
 
   const SimulationOptions& get_options() const { return options_; }
   SimulatedLinks& get_links() { return links_; }
-  // Stands in for etcd. All nodes see a change at once.
+  // Stands in for etcd. The nodes that reach it see a change at once.
   LocalMembership& get_membership() { return membership_; }
 
  private:
-  struct SharedMembership : LocalMembership {
-    Task<Status> update_shard_map(pb::ShardMap shard_map) override;
-    bool is_down = false;
-  };
-
   SimulationOptions options_;
   SimulatedLinks links_;
-  SharedMembership membership_;
+  LocalMembership membership_;
+  IpAddress etcd_address_;
+  bool is_etcd_down_ = false;
   std::map<std::string, std::unique_ptr<SimulatedNode>> nodes_;
 };
 

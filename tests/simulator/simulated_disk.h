@@ -36,7 +36,12 @@ class SimulatedDisk : public Disk {
   // Writes that would grow the used size beyond `capacity` fail with ResourceExhausted.
   void set_capacity(uint64_t capacity) { capacity_ = capacity; }
   // Each read and sync adds `latency` to the duration of the job that performs it.
-  void set_latency(Duration latency) { latency_ = latency; }
+  // No job is delayed beyond the true time `end`.
+  void set_latency(Duration latency, Timestamp end = kMaxTimestamp) {
+    latency_ = latency;
+    latency_end_ = end;
+  }
+  Timestamp get_latency_end() const { return latency_end_; }
   // Makes jobs also wait for each other, as on a hard disk.
   void serialize_jobs(std::function<Timestamp()> get_time) { get_time_ = std::move(get_time); }
   // Reads, writes and syncs fail with `error` unless it is OK.
@@ -58,6 +63,7 @@ class SimulatedDisk : public Disk {
   std::map<std::string, std::shared_ptr<Inode>> removed_files_;
   uint64_t capacity_ = uint64_t{1} << 40;
   Duration latency_ = 500;
+  Timestamp latency_end_ = kMaxTimestamp;
   Duration elapsed_time_ = 0;
   std::function<Timestamp()> get_time_;
   Timestamp busy_until_ = 0;

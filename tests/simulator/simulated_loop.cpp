@@ -43,7 +43,8 @@ void SimulatedLoop::post_job(WorkerPool pool, Callback job, Callback completion,
   start_timer(delay, [this, job = std::move(job), completion = std::move(completion)]() mutable {
     disk_.take_elapsed_time();
     job();
-    start_timer(disk_.take_elapsed_time(), std::move(completion));
+    start_timer(std::min(disk_.take_elapsed_time(), disk_.get_latency_end() - scheduler_.get_time()),
+                std::move(completion));
   });
 }
 

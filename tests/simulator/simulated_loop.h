@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 
@@ -13,10 +14,13 @@ namespace callcap {
 struct SimulatedClocks {
   Timestamp boot_time = Scheduler::kStartTime - kHour;
   Duration wall_offset = 0;
-  int64_t drift_ppm = 0;  // Of both clocks. Set it before the node starts.
+  int64_t drift_ppm = 0;                    // Of both clocks. Set it before the node starts.
+  Duration max_wall_drift = kMaxTimestamp;  // What NTP leaves.
 
   Timestamp to_monotonic_time(Timestamp time) const { return time - boot_time + get_drift(time); }
-  Timestamp to_wall_time(Timestamp time) const { return time + wall_offset + get_drift(time); }
+  Timestamp to_wall_time(Timestamp time) const {
+    return time + wall_offset + std::clamp(get_drift(time), -max_wall_drift, max_wall_drift);
+  }
   Duration get_drift(Timestamp time) const { return (time - Scheduler::kStartTime) * drift_ppm / 1'000'000; }
 };
 
@@ -27,6 +31,7 @@ class SimulatedLoop : public EventLoop {
       : scheduler_(scheduler), clocks_(clocks), disk_(disk) {}
 
   Timestamp get_monotonic_time() const override { return clocks_.to_monotonic_time(scheduler_.get_time()); }
+  uint64_t get_monotonic_clock_id() override { return clocks_.boot_time; }
   Timestamp get_wall_time() const override { return clocks_.to_wall_time(scheduler_.get_time()); }
   uint64_t generate_random() override { return scheduler_.generate_random(); }
   void post_callback(Callback callback) override { start_timer(0, std::move(callback)); }

@@ -22,6 +22,7 @@ Task<StatusOr<Message>> SimulatedNetwork::send_request(Endpoint destination, std
   const Future<StatusOr<Message>> response(loop_);
   pending_responses_.emplace(request_id, response);
 
+  const size_t size = request.body.size();
   auto deliver_request = [&links = links_, client = address_, server = destination.address, request_id,
                           method = std::move(method), request = std::move(request)]() mutable {
     if (links.blocked_links.contains({client, server})) return;
@@ -30,11 +31,12 @@ Task<StatusOr<Message>> SimulatedNetwork::send_request(Endpoint destination, std
       deliver_response(links, server, client, request_id, absl::UnavailableError("Connection refused"));
       return;
     }
+    request.peer_name = links.node_names[client];
     SimulatedNetwork& network = *process->second;
     network.unanswered_requests_[request_id] = client;
     network.loop_.spawn_task(network.serve_request(request_id, std::move(method), std::move(request)));
   };
-  scheduler_.schedule_event(get_delivery_delay(destination.address), std::move(deliver_request));
+  scheduler_.schedule_event(get_delivery_delay(destination.address, size), std::move(deliver_request));
 
   co_await response.wait_until_ready(timeout);
   pending_responses_.erase(request_id);
@@ -43,11 +45,19 @@ Task<StatusOr<Message>> SimulatedNetwork::send_request(Endpoint destination, std
 }
 
 // Messages to one destination keep their order, as on a TCP connection.
-Duration SimulatedNetwork::get_delivery_delay(const IpAddress& destination) {
-  const Duration latency =
+Duration SimulatedNetwork::get_delivery_delay(const IpAddress& destination, size_t size) {
+  Duration latency =
       destination == address_ ? 0 : scheduler_.generate_uniform(links_.min_latency, links_.max_latency);
+  if (links_.delay_between_domains > 0 &&
+      links_.failure_domains[address_] != links_.failure_domains[destination])
+    latency += links_.delay_between_domains;
   Timestamp& delivery_time = last_delivery_times_[destination];
+  const bool crosses_sites =
+      links_.delay_between_sites > 0 && links_.sites[address_] != links_.sites[destination];
+  if (crosses_sites) latency += links_.delay_between_sites;
   delivery_time = std::max(delivery_time, scheduler_.get_time() + latency);
+  if (crosses_sites && links_.bytes_per_second_between_sites > 0)
+    delivery_time += static_cast<int64_t>(size) * kSecond / links_.bytes_per_second_between_sites;
   return delivery_time - scheduler_.get_time();
 }
 
@@ -58,11 +68,11 @@ Task<> SimulatedNetwork::serve_request(uint64_t request_id, std::string method, 
 
 void SimulatedNetwork::send_response(uint64_t request_id, StatusOr<Message> response) {
   const IpAddress client = unanswered_requests_.extract(request_id).mapped();
-  scheduler_.schedule_event(
-      get_delivery_delay(client),
-      [&links = links_, server = address_, client, request_id, response = std::move(response)]() mutable {
-        deliver_response(links, server, client, request_id, std::move(response));
-      });
+  const Duration delay = get_delivery_delay(client, response.ok() ? response->body.size() : 0);
+  scheduler_.schedule_event(delay, [&links = links_, server = address_, client, request_id,
+                                    response = std::move(response)]() mutable {
+    deliver_response(links, server, client, request_id, std::move(response));
+  });
 }
 
 void SimulatedNetwork::deliver_response(SimulatedLinks& links, const IpAddress& server,

@@ -13,12 +13,21 @@ class SimulatedNetwork;
 // The state that the networks of all simulated processes share.
 struct SimulatedLinks {
   std::map<IpAddress, SimulatedNetwork*> processes;
+  std::map<IpAddress, std::string> node_names;
   // Machines that send no connection reset for a missing process.
   std::set<IpAddress> powered_off_machines;
   // Source and destination pairs whose messages are lost.
   std::set<std::pair<IpAddress, IpAddress>> blocked_links;
   Duration min_latency = 100;
   Duration max_latency = 600;
+  // Added to the latency between machines of different failure domains.
+  Duration delay_between_domains = 0;
+  std::map<IpAddress, std::string> failure_domains;
+  // Added to the latency between machines of different sites.
+  Duration delay_between_sites = 0;
+  // Of the message bodies from one machine to one in another site. 0 means no limit.
+  int64_t bytes_per_second_between_sites = 0;
+  std::map<IpAddress, std::string> sites;
   std::map<std::string, uint64_t> request_counts;  // By method.
   uint64_t next_request_id = 0;
 };
@@ -34,7 +43,7 @@ class SimulatedNetwork : public Network {
                                        Duration timeout) override;
 
  private:
-  Duration get_delivery_delay(const IpAddress& destination);
+  Duration get_delivery_delay(const IpAddress& destination, size_t size);
   Task<> serve_request(uint64_t request_id, std::string method, Message request);
   void send_response(uint64_t request_id, StatusOr<Message> response);
   static void deliver_response(SimulatedLinks& links, const IpAddress& server, const IpAddress& client,

@@ -12,6 +12,10 @@
 namespace callcap::traffic {
 namespace {
 
+// An outage can take the evidence for the streams that start within this time before or after it.
+constexpr Microseconds kMaxEvidenceDistance = 10 * kSecond;
+constexpr Microseconds kTransactionTimeout = 32 * kSecond;
+
 class CallChecker {
  public:
   CallChecker(const TrafficModel& model, CallIndex index, const CheckOptions& options)
@@ -39,6 +43,7 @@ class CallChecker {
     }
     expected_ = list_expected_observations(model_, plan_, options_.is_single_file);
     report_.observation_count = expected_.size();
+    gaps_ = answer.gaps;
     match_packets(packets);
     check_order();
     check_losses(answer.gaps);
@@ -47,6 +52,23 @@ class CallChecker {
     check_seal_delay(answer.sealed_at - start_time_ - plan_.end);
     for (std::string_view kind : kLabelledFindingKinds) score_findings(kind, answer);
     report_.exact_call_count = report_.violations.empty() && report_.missing_observation_count == 0;
+  }
+
+  bool has_capturable_invite() const {
+    const std::string header = fmt::format("\nCall-ID: {}\r\n", plan_.call_ids[0]);
+    return std::ranges::any_of(plan_.packets, [&](const PlannedPacket& packet) {
+      return packet.frame.find("INVITE sip:") != std::string::npos &&
+             packet.frame.find(header) != std::string::npos &&
+             std::ranges::none_of(options_.outages, [&](const NodeWindow& outage) {
+               return may_be_inside({packet.tap, packet.time}, outage);
+             });
+    });
+  }
+
+  bool lists_hiding_outage(const ReportedCall& answer) const {
+    return answer.has_unlisted_outages || std::ranges::any_of(answer.gaps, [&](const ReportedGap& outage) {
+             return may_be_inside({plan_.packets[0].tap, plan_.packets[0].time}, outage.window);
+           });
   }
 
  private:
@@ -71,9 +93,13 @@ class CallChecker {
 
   bool is_missing(size_t index) const { return dump_positions_[index] == kNoObservation; }
 
+  std::string get_machine(const ExpectedObservation& observation) const {
+    return get_machine_name(topology_.get_point_node(observation.tap.point_index).name,
+                            start_time_ + observation.time, options_.standby_windows);
+  }
+
   bool is_on_node(const ExpectedObservation& observation, const NodeWindow& window) const {
-    return options_.is_single_file ||
-           topology_.get_point_node(observation.tap.point_index).name == window.node;
+    return options_.is_single_file || get_machine(observation) == window.node;
   }
 
   bool is_inside(const ExpectedObservation& observation, const NodeWindow& window) const {
@@ -88,44 +114,81 @@ class CallChecker {
            is_on_node(observation, window);
   }
 
+  bool contains_window(const NodeWindow& outer, const NodeWindow& inner) const {
+    return outer.node == inner.node && outer.start - tolerance_ <= inner.start &&
+           inner.end <= outer.end + tolerance_;
+  }
+
   bool overlaps_outage(const NodeWindow& window) const {
     return std::ranges::any_of(options_.outages, [&](const NodeWindow& outage) {
       return outage.start <= window.end + tolerance_ && window.start - tolerance_ <= outage.end &&
-             std::ranges::any_of(model_.list_call_nodes(index_),
-                                 [&](int node) { return topology_.get_nodes()[node].name == outage.node; });
+             is_call_machine(model_, index_, outage.node);
     });
-  }
-
-  // True if no node could capture an INVITE with the call's first Call-ID, and `answer` lists the outage that
-  // hid the first one.
-  bool is_missed_in_reported_outage(const ReportedCall& answer) const {
-    const std::string header = fmt::format("\nCall-ID: {}\r\n", plan_.call_ids[0]);
-    const auto is_capturable_invite = [&](const PlannedPacket& packet) {
-      return packet.frame.find("INVITE sip:") != std::string::npos &&
-             packet.frame.find(header) != std::string::npos &&
-             std::ranges::none_of(options_.outages, [&](const NodeWindow& outage) {
-               return may_be_inside({packet.tap, packet.time}, outage);
-             });
-    };
-    const auto hides_start = [&](const ReportedGap& outage) {
-      return may_be_inside({plan_.packets[0].tap, plan_.packets[0].time}, outage.window);
-    };
-    return std::ranges::none_of(plan_.packets, is_capturable_invite) &&
-           (answer.has_unlisted_outages || std::ranges::any_of(answer.gaps, hides_start));
   }
 
   bool lacks_bye() const { return model_.get_calls()[index_].has_feature(Feature::kMissingBye); }
 
+  // True if an outage has left a node without the call's state at `time`. Other gaps can interrupt its
+  // `state_lost` gap.
+  bool is_state_lost(Microseconds time) const {
+    return std::ranges::any_of(gaps_, [&](const ReportedGap& first) {
+      const auto is_continuation = [&](const ReportedGap& last) {
+        return last.reason == first.reason && last.window.node == first.window.node &&
+               time <= last.window.end;
+      };
+      return first.reason == "state_lost" && first.window.start <= time && is_caused_by_outage(first) &&
+             std::ranges::any_of(gaps_, is_continuation);
+    });
+  }
+
+  // A manifest divides a gap around other gaps on its node. Returns the range of all its pieces.
+  NodeWindow join_gap_pieces(const ReportedGap& gap) const {
+    NodeWindow contiguous = gap.window;
+    NodeWindow joined = gap.window;
+    for (bool has_grown = true; std::exchange(has_grown, false);) {
+      for (const ReportedGap& other : gaps_) {
+        if (other.window.node != gap.window.node || other.window.start == other.window.end) continue;
+        const bool follows = other.window.start == contiguous.end;
+        if (!follows && other.window.end != contiguous.start) continue;
+        const auto edge = follows ? &NodeWindow::end : &NodeWindow::start;
+        contiguous.*edge = other.window.*edge;
+        if (other.reason == gap.reason) joined.*edge = other.window.*edge;
+        has_grown = true;
+      }
+    }
+    return joined;
+  }
+
   bool is_caused_by_outage(ReportedGap gap) const {
+    if (gap.reason == "binding_not_delivered") gap.window = join_gap_pieces(gap);
+    // A node without the call's state can neither name the owner of a stream that it sends, nor follow a
+    // sender that outlasts the call.
+    if ((gap.reason == "ambiguous" || gap.reason == "relay_outage" || gap.reason == "end_missed") &&
+        is_state_lost(gap.window.start))
+      return true;
+    if (gap.reason == "ambiguous")
+      return overlaps_outage(
+          {.start = gap.window.start - kMaxEvidenceDistance, .end = gap.window.start + kMaxEvidenceDistance});
+    // An outage can make any node a possible carrier of the call, whose own downtime is then a gap too.
+    const auto is_enclosing_gap = [&](const ReportedGap& other) {
+      return other.reason == "signaling_outage" && contains_window(other.window, gap.window) &&
+             is_caused_by_outage(other);
+    };
+    const auto is_enclosing_outage = [&](const NodeWindow& outage) {
+      return contains_window(outage, gap.window);
+    };
+    if (gap.reason == "node_down" && std::ranges::any_of(options_.outages, is_enclosing_outage) &&
+        std::ranges::any_of(gaps_, is_enclosing_gap))
+      return true;
     // These gaps outlast an outage during the call, because it took evidence or state.
-    if (gap.reason == "ambiguous" || gap.reason == "signaling_outage" || gap.reason == "state_lost" ||
+    if (gap.reason == "signaling_outage" || gap.reason == "state_lost" ||
         (gap.reason == "end_missed" && lacks_bye()))
       gap.window.start = std::min(gap.window.start, start_time_ + plan_.packets[0].time);
     return overlaps_outage(gap.window);
   }
 
   void check_state(const ReportedCall& answer) {
-    if (answer.state == "not_found" && is_missed_in_reported_outage(answer)) {
+    if (answer.state == "not_found" && !has_capturable_invite() && lists_hiding_outage(answer)) {
       report_.missed_in_outage_call_count = 1;
       return;
     }
@@ -138,14 +201,15 @@ class CallChecker {
 
   void match_packets(const std::vector<DumpedPacket>& packets) {
     // Retransmissions can have equal bytes, so each key has a linked list of observations.
-    std::map<int, std::string> point_names;
+    std::map<std::pair<int, std::string>, std::string> point_names;
     absl::flat_hash_map<std::pair<std::string_view, std::string_view>, int> list_heads(expected_.size());
     std::vector<int> next_equal(expected_.size());
     for (int index = 0; index < std::ssize(expected_); ++index) {
       const ExpectedObservation& observation = expected_[index];
-      std::string& name = point_names[observation.tap.point_index];
+      const std::string machine = get_machine(observation);
+      std::string& name = point_names[{observation.tap.point_index, machine}];
       if (name.empty() && !options_.is_single_file)
-        name = topology_.get_point_name(observation.tap.point_index);
+        name = machine + "/" + topology_.get_points()[observation.tap.point_index].interface_name;
       next_equal[index] = std::exchange(
           list_heads.try_emplace({name, observation.frame}, kNoObservation).first->second, index);
     }
@@ -153,8 +217,9 @@ class CallChecker {
     for (int position = 0; position < std::ssize(packets); ++position) {
       const DumpedPacket& packet = packets[position];
       const auto head = list_heads.find({options_.is_single_file ? "" : packet.interface_name, packet.frame});
-      const int index =
-          head == list_heads.end() ? kNoObservation : find_unmatched(head->second, next_equal, packet);
+      const int index = head == list_heads.end()
+                            ? kNoObservation
+                            : find_unmatched(head->second, next_equal, std::span(packets).subspan(position));
       if (index == kNoObservation) {
         add_violation(head == list_heads.end() ? Violation::kForeignPacket : Violation::kDuplicate,
                       fmt::format("frame {}: {} at {:.6f} s {}", position + 1, packet.interface_name,
@@ -166,11 +231,30 @@ class CallChecker {
     }
   }
 
-  // Returns the earliest unmatched observation of a list, preferring those whose time `packet` can have.
-  int find_unmatched(int head, const std::vector<int>& next_equal, const DumpedPacket& packet) const {
+  // Returns the earliest unmatched observation of a list, preferring those whose time the first of
+  // `remaining_packets` can have.
+  int find_unmatched(int head, const std::vector<int>& next_equal,
+                     std::span<const DumpedPacket> remaining_packets) const {
+    constexpr Microseconds kHalfRetransmissionInterval = 250 * kMillisecond;
+    const DumpedPacket& packet = remaining_packets.front();
+    // If the dump lacks a copy, a larger tolerance would take a retransmission for its missing original.
+    Microseconds tolerance = tolerance_;
+    if (tolerance > kHalfRetransmissionInterval && next_equal[head] != kNoObservation) {
+      int later_count = 0;
+      for (int index = head; index != kNoObservation; index = next_equal[index]) {
+        later_count += is_missing(index) && start_time_ + expected_[index].time +
+                                                    kHalfRetransmissionInterval + options_.max_lateness >=
+                                                packet.unix_time;
+      }
+      const auto is_copy = [&](const DumpedPacket& other) {
+        return other.frame == packet.frame && other.interface_name == packet.interface_name;
+      };
+      if (std::ranges::count_if(remaining_packets, is_copy) == later_count)
+        tolerance = kHalfRetransmissionInterval;
+    }
     const auto get_rank = [&](int index) {
       const Microseconds time = start_time_ + expected_[index].time;
-      return std::pair(time + tolerance_ + options_.max_lateness < packet.unix_time, time);
+      return std::pair(time + tolerance + options_.max_lateness < packet.unix_time, time);
     };
     int best = kNoObservation;
     for (int index = head; index != kNoObservation; index = next_equal[index]) {
@@ -193,8 +277,14 @@ class CallChecker {
   // If the observations between two are missing, only their times can order them.
   bool can_clocks_order(const ExpectedObservation& earlier, const ExpectedObservation& later) const {
     return later.time - earlier.time > options_.clock_tolerance + options_.max_lateness ||
-           &topology_.get_point_node(earlier.tap.point_index) ==
-               &topology_.get_point_node(later.tap.point_index);
+           get_machine(earlier) == get_machine(later);
+  }
+
+  // No packet passes between a machine and its standby.
+  bool are_divided_by_move(const ExpectedObservation& earlier, const ExpectedObservation& later) const {
+    return &topology_.get_point_node(earlier.tap.point_index) ==
+               &topology_.get_point_node(later.tap.point_index) &&
+           get_machine(earlier) != get_machine(later);
   }
 
   void check_order() {
@@ -205,7 +295,8 @@ class CallChecker {
         while (predecessor != kNoObservation && is_missing(predecessor))
           predecessor = expected_[predecessor].predecessors[chain];
         if (predecessor == kNoObservation || dump_positions_[predecessor] < dump_positions_[index]) continue;
-        const bool is_direct = predecessor == expected_[index].predecessors[chain];
+        const bool is_direct = predecessor == expected_[index].predecessors[chain] &&
+                               !are_divided_by_move(expected_[predecessor], expected_[index]);
         if (!is_direct && !can_clocks_order(expected_[predecessor], expected_[index])) continue;
         add_violation(Violation::kCausalOrder,
                       fmt::format("frame {} ({}) precedes frame {} ({})", dump_positions_[index] + 1,
@@ -215,9 +306,29 @@ class CallChecker {
     }
   }
 
+  // Only the receiver sees a packet that an outside relay misroutes, and only the proxy knows the port's
+  // previous call. See "What no capture can decide" in docs/attribution.md.
+  bool is_unrecognizable(const ExpectedObservation& observation) const {
+    if (!observation.is_misrouted_outside) return false;
+    const CallOutline& call = model_.get_calls()[index_];
+    const int receiver = topology_.get_points()[observation.tap.point_index].node_index;
+    const auto hides_evidence = [&](const NodeWindow& outage) {
+      const auto has_outage = [&](int node, Microseconds start) {
+        return outage.node.starts_with(topology_.get_nodes()[node].name) &&
+               outage.end >= start_time_ + start &&
+               outage.start <= start_time_ + observation.time + kMaxEvidenceDistance;
+      };
+      return has_outage(receiver, observation.time - kMaxEvidenceDistance) ||
+             has_outage(call.edge_proxy, call.start);
+    };
+    return receiver != call.gateways[0] && std::ranges::any_of(options_.outages, hides_evidence);
+  }
+
   void check_losses(const std::vector<ReportedGap>& gaps) {
-    std::vector<ReportedGap> unexplained_gaps = gaps;
-    std::erase_if(unexplained_gaps, [&](const ReportedGap& gap) { return is_caused_by_outage(gap); });
+    std::vector<ReportedGap> explained_gaps;
+    std::vector<ReportedGap> unexplained_gaps;
+    for (const ReportedGap& gap : gaps)
+      (is_caused_by_outage(gap) ? explained_gaps : unexplained_gaps).push_back(gap);
     for (size_t index = 0; index < expected_.size(); ++index) {
       const ExpectedObservation& observation = expected_[index];
       const auto is_in_gap = [&](const ReportedGap& gap) {
@@ -228,11 +339,13 @@ class CallChecker {
       if (!is_missing(index)) continue;
       ++report_.missing_observation_count;
       if (std::ranges::any_of(gaps, is_in_gap)) {
+        report_.withheld_observation_count += std::ranges::none_of(explained_gaps, is_in_gap);
+        has_explained_message_gap_ |= !observation.is_media && std::ranges::any_of(explained_gaps, is_in_gap);
         has_signaling_outage_ |=
             !observation.is_media && std::ranges::any_of(options_.outages, [&](const NodeWindow& outage) {
               return may_be_inside(observation, outage);
             });
-      } else {
+      } else if (!is_unrecognizable(observation)) {
         add_violation(Violation::kSilentLoss, describe_observation(observation));
       }
     }
@@ -259,8 +372,13 @@ class CallChecker {
   void check_legs(const std::vector<std::string>& call_ids) {
     const std::set<std::string> reported(call_ids.begin(), call_ids.end());
     const std::set<std::string> expected(plan_.call_ids.begin(), plan_.call_ids.end());
-    if (has_signaling_outage_ ? std::ranges::includes(expected, reported)
-                              : reported == expected && call_ids[0] == plan_.call_ids[0])
+    // An outage during the setup or shortly before it can hide the INVITE of another possible parent.
+    const NodeWindow setup{.start = start_time_ + plan_.packets[0].time - kTransactionTimeout,
+                           .end = start_time_ + model_.get_calls()[index_].setup_end};
+    const bool may_lack_legs =
+        has_signaling_outage_ || (has_explained_message_gap_ && overlaps_outage(setup));
+    if (may_lack_legs ? std::ranges::includes(expected, reported)
+                      : reported == expected && call_ids[0] == plan_.call_ids[0])
       return;
     add_violation(Violation::kWrongLegs,
                   fmt::format("call_ids is [{}], expected [{}]", fmt::join(call_ids, ", "),
@@ -308,14 +426,39 @@ class CallChecker {
   Microseconds start_time_;
   Microseconds tolerance_;
 
+  std::vector<ReportedGap> gaps_;
   std::vector<ExpectedObservation> expected_;
   std::vector<int> dump_positions_;  // Of each expected observation.
   // A message was lost in an outage and is inside a gap. The manifest may then lack a leg.
   bool has_signaling_outage_ = false;
+  bool has_explained_message_gap_ = false;  // A message is missing inside a gap that an outage explains.
   CheckReport report_{.call_count = 1};
 };
 
 }  // namespace
+
+std::string get_machine_name(const std::string& node, Microseconds unix_time,
+                             const std::vector<NodeWindow>& standby_windows) {
+  const bool is_on_standby = std::ranges::any_of(standby_windows, [&](const NodeWindow& window) {
+    return window.start <= unix_time && unix_time <= window.end && window.node == node;
+  });
+  return is_on_standby ? node + kStandbySuffix : node;
+}
+
+bool is_call_machine(const TrafficModel& model, CallIndex index, std::string_view machine) {
+  return std::ranges::any_of(model.list_call_nodes(index), [&](int node) {
+    return model.get_topology().get_nodes()[node].name == machine.substr(0, machine.find(kStandbySuffix));
+  });
+}
+
+bool has_capturable_invite(const TrafficModel& model, CallIndex index, const CheckOptions& options) {
+  return CallChecker(model, index, options).has_capturable_invite();
+}
+
+bool lists_hiding_outage(const TrafficModel& model, CallIndex index, const ReportedCall& answer,
+                         const CheckOptions& options) {
+  return CallChecker(model, index, options).lists_hiding_outage(answer);
+}
 
 CheckReport check_call(const TrafficModel& model, CallIndex index, std::string_view answer_json,
                        std::string_view pcapng, const CheckOptions& options) {

@@ -9,6 +9,7 @@
 namespace callcap::traffic {
 
 inline constexpr Microseconds kMaxSealDelay = 60 * kSecond;
+inline constexpr char kStandbySuffix[] = "-standby";
 
 struct CheckOptions {
   // The dumps come from write_capture_file, which has no node names or directions.
@@ -21,9 +22,23 @@ struct CheckOptions {
   // Injected outages. The gaps that overlap an outage of one of the call's nodes are neither needless nor
   // part of the gap share. The same holds for the gaps that follow from an outage during the call.
   std::vector<NodeWindow> outages;
+  // The times at which a node's addresses were on the machine that has its name and kStandbySuffix.
+  std::vector<NodeWindow> standby_windows;
   // If set, receives the answer of each call that has a violation, on the thread that checks it.
   std::function<void(CallIndex, std::string_view answer_json, std::string_view pcapng)> on_violation;
 };
+
+// Returns the machine that has the addresses of the scenario's `node` at `unix_time`.
+std::string get_machine_name(const std::string& node, Microseconds unix_time,
+                             const std::vector<NodeWindow>& standby_windows);
+// True if `machine` is one of the nodes that may observe the call, or its standby.
+bool is_call_machine(const TrafficModel& model, CallIndex index, std::string_view machine);
+// True if a node observed an INVITE with the call's first Call-ID outside all outages.
+bool has_capturable_invite(const TrafficModel& model, CallIndex index, const CheckOptions& options);
+// True if the not_found `answer` lists an outage with the call's first observation, or has more than it can
+// list.
+bool lists_hiding_outage(const TrafficModel& model, CallIndex index, const ReportedCall& answer,
+                         const CheckOptions& options);
 
 // Compares the product's answer for one call with the ground truth. `answer_json` is the manifest or the JSON
 // of another state, in which case `pcapng` is ignored. Thread-safe. Malformed answers are violations, not

@@ -67,6 +67,8 @@ ordered_json describe_percentiles(std::vector<Microseconds> times) {
 
 }  // namespace
 
+const char* get_violation_name(Violation violation) { return kViolationNames[static_cast<int>(violation)]; }
+
 void CheckReport::merge_report(const CheckReport& other) {
   call_count += other.call_count;
   exact_call_count += other.exact_call_count;
@@ -74,6 +76,7 @@ void CheckReport::merge_report(const CheckReport& other) {
   observation_count += other.observation_count;
   missing_observation_count += other.missing_observation_count;
   gap_observation_count += other.gap_observation_count;
+  withheld_observation_count += other.withheld_observation_count;
   dump_digest += other.dump_digest;
   for (const auto& [violation, occurrences] : other.violations)
     merge_occurrences(violations[violation], occurrences);
@@ -117,8 +120,7 @@ std::string CheckReport::format_json() const {
                          {"gaps", ordered_json::object()},
                          {"findings", ordered_json::object()}};
   for (const auto& [violation, occurrences] : violations) {
-    report["violations"][kViolationNames[static_cast<int>(violation)]] =
-        describe_occurrences(occurrences, "count");
+    report["violations"][get_violation_name(violation)] = describe_occurrences(occurrences, "count");
   }
   for (const auto& [reason, occurrences] : gaps_by_reason)
     report["gaps"][reason] = describe_occurrences(occurrences, "missing_observation_count");

@@ -26,6 +26,8 @@ enum class Violation : uint8_t {
   kFetchFailure,
 };
 
+const char* get_violation_name(Violation violation);
+
 struct Occurrences {
   uint64_t count = 0;
   uint64_t call_count = 0;
@@ -49,7 +51,8 @@ struct CheckReport {
       0;  // This count and the next two are of the expected observations of sealed calls.
   uint64_t missing_observation_count = 0;
   uint64_t gap_observation_count = 0;  // Inside a gap that no known outage explains, whether missing or not.
-  uint64_t dump_digest = 0;            // Of the bytes of all dumps, independent of their order.
+  uint64_t withheld_observation_count = 0;  // Missing, and inside only such gaps.
+  uint64_t dump_digest = 0;                 // Of the bytes of all dumps, independent of their order.
   std::map<Violation, Occurrences> violations;
   std::map<std::string, Occurrences> gaps_by_reason;  // `count` is the number of missing observations.
   std::map<std::string, FindingScore> findings;

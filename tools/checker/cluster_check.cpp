@@ -136,7 +136,12 @@ std::vector<CallIndex> select_calls(const TrafficModel& model, const CallSelecti
     const bool is_on_node =
         selection.node.empty() || std::ranges::count(model.list_call_nodes(index), node_index) > 0;
     const Microseconds end = outlines[index].hangup_time;
-    if (is_on_node && end >= selection.ended_after && end < selection.ended_before) calls.push_back(index);
+    const bool is_in_site =
+        selection.site.empty() || std::ranges::all_of(model.list_call_nodes(index), [&](int node) {
+          return model.get_topology().get_nodes()[node].site == selection.site;
+        });
+    if (is_on_node && is_in_site && end >= selection.ended_after && end < selection.ended_before)
+      calls.push_back(index);
   }
   if (selection.sample_size > 0 && !calls.empty()) {
     std::ranges::sort(calls, {}, [&](CallIndex index) { return outlines[index].seed; });

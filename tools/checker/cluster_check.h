@@ -12,6 +12,7 @@ struct ApiAccess {
 
 struct CallSelection {
   std::string node;  // If not empty, only the calls that this node carries.
+  std::string site;  // If not empty, selects only the calls whose nodes are all in this site.
   Microseconds ended_after = 0;
   Microseconds ended_before = kNever;
   size_t sample_size = 0;  // 0 selects every call.

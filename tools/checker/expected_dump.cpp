@@ -29,14 +29,18 @@ void append_flow(const TrafficModel& model, const MediaFlow& flow, bool is_singl
                  std::vector<ExpectedObservation>& observations) {
   int previous_tap_start = kNoObservation;
   for (size_t hop_index = 0; hop_index < flow.path.size(); ++hop_index) {
-    for (const Tap& tap : get_taps(flow.path[hop_index].hop)) {
+    const MediaHop& hop = flow.path[hop_index];
+    for (const Tap& tap : get_taps(hop.hop)) {
       if (is_single_file && tap.is_second_on_hop) continue;
       const int tap_start = static_cast<int>(observations.size());
       for (uint32_t packet_index = flow.first_index; packet_index < flow.end_index; ++packet_index) {
         if (flow.source.is_lost(packet_index)) continue;
         const int position = static_cast<int>(observations.size()) - tap_start;
         ExpectedObservation observation{
-            .tap = tap, .time = get_observation_time(flow, packet_index, hop_index, tap), .is_media = true};
+            .tap = tap,
+            .time = get_observation_time(flow, packet_index, hop_index, tap),
+            .is_media = true,
+            .is_misrouted_outside = hop.is_of_next_call && hop.hop.source.point_index == kNotCaptured};
         model.build_media_frame(flow, packet_index, hop_index, tap, observation.frame);
         if (previous_tap_start != kNoObservation) observation.predecessors[0] = previous_tap_start + position;
         if (position > 0) observation.predecessors[1] = tap_start + position - 1;

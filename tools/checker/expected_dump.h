@@ -13,6 +13,8 @@ struct ExpectedObservation {
   Microseconds time = 0;
   std::string frame;
   bool is_media = false;
+  // A relay without a sniffer sent the packet in the session of another call.
+  bool is_misrouted_outside = false;
   // Indexes of the observations that must precede this one in the dump: the previous observation of the same
   // packet, and the previous packet of the same stream or the previous message on the same node.
   std::array<int, 2> predecessors = {kNoObservation, kNoObservation};

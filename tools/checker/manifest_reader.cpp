@@ -51,7 +51,8 @@ ReportedCall parse_reported_call(std::string_view json_text) {
   if (call.state == "sealed") parse_manifest(answer, call);
   if (call.state == "not_found" && answer.contains("outages")) {
     call.gaps = parse_gaps(answer["outages"]);
-    call.has_unlisted_outages = answer.value("outage_count", size_t{0}) > call.gaps.size();
+    const size_t lag_count = std::ranges::count(call.gaps, "not_yet_indexed", &ReportedGap::reason);
+    call.has_unlisted_outages = answer.value("outage_count", size_t{0}) + lag_count > call.gaps.size();
   }
   if (call.state == "multiple_matches") {
     for (const json& match : answer.at("calls"))

@@ -1,6 +1,7 @@
 """A local cluster that `callcap cluster up` runs in network namespaces."""
 
 import contextlib
+import itertools
 import json
 import os
 import re
@@ -145,6 +146,9 @@ def add_service_nodes(topology: JsonObject, index_count: int = 3, store_count: i
     """Returns `topology` with nodes for the index and store roles, and `store_count` store-only nodes."""
     indexes = [{"name": f"index{number + 1}", "roles": ["index", "store"]} for number in range(index_count)]
     stores = [{"name": f"store{number + 1}", "roles": ["store"]} for number in range(store_count)]
+    sites = sorted({node["site"] for node in topology["nodes"] if "site" in node})
+    for node, site in zip(indexes + stores, itertools.cycle(sites)):
+        node["site"] = site
     return {"nodes": topology["nodes"] + indexes + stores}
 
 

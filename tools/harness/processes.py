@@ -7,6 +7,7 @@ import subprocess
 import time
 from collections.abc import Callable, Container, Iterator, Mapping
 from pathlib import Path
+from typing import Union
 
 REPOSITORY_ROOT = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("CALLCAP_BUILD_DIRECTORY", REPOSITORY_ROOT / "build")).resolve()
@@ -14,7 +15,7 @@ CALLCAP = BUILD_DIRECTORY / "callcap"
 CALLCAP_TRAFFIC = BUILD_DIRECTORY / "callcap-traffic"
 CORE_COUNT = len(os.sched_getaffinity(0))
 
-Argument = str | float | Path
+Argument = Union[str, float, Path]  # scripts/test-package also runs this module on Python 3.9.
 
 
 class HarnessError(Exception):

@@ -19,6 +19,7 @@ from tools.harness.processes import (
 
 # The time that the generator gets to load its speech and open its sockets.
 STARTUP_SECONDS = 3
+CARRIER_AUDIO_SECONDS = 15  # The further time in which one core runs the codecs of the carrier mix.
 CALLS_PER_THREAD = 250
 
 
@@ -42,8 +43,8 @@ def get_topology(scenario: JsonObject) -> JsonObject:
     return run_traffic_command("topology", scenario)
 
 
-def list_calls(scenario: JsonObject) -> list[JsonObject]:
-    lines = run_command(CALLCAP_TRAFFIC, "list", json.dumps(scenario)).stdout.splitlines()
+def list_calls(scenario: JsonObject, *arguments: Argument) -> list[JsonObject]:
+    lines = run_command(CALLCAP_TRAFFIC, "list", json.dumps(scenario), *arguments).stdout.splitlines()
     return [json.loads(line) for line in lines]
 
 
@@ -82,7 +83,8 @@ class Playback:
 @contextlib.contextmanager
 def play_traffic(cluster: Cluster, scenario: JsonObject) -> Iterator[Playback]:
     """Starts `scenario` in the background, and stops it on exit."""
-    scenario = {**scenario, "start_unix_seconds": round(time.time() + STARTUP_SECONDS, 3)}
+    startup_seconds = STARTUP_SECONDS + CARRIER_AUDIO_SECONDS * (scenario.get("base_mix") == "carrier")
+    scenario = {**scenario, "start_unix_seconds": round(time.time() + startup_seconds, 3)}
     thread_count = min(CORE_COUNT, 1 + scenario.get("concurrent_calls", 0) // CALLS_PER_THREAD)
     options = ("--cluster", cluster.description_file, "--threads", thread_count)
     with start_command(CALLCAP_TRAFFIC, "play", json.dumps(scenario), *options) as generator:

@@ -60,6 +60,11 @@ struct CallBuilder {
   CallPlan plan;
   // The caller of the relay port's previous call, if the relay mistakes it for this call's caller.
   std::optional<Socket> latched_stale_sender;
+  // When a stale sender's first packet of its next call reaches the fabric.
+  std::optional<Microseconds> next_call_media_start;
+  // Has the SSRC, first sequence number and first timestamp with which the caller continues its previous
+  // call.
+  std::optional<MediaSource> continued_source;
 
   bool has_feature(Feature feature) const { return outline.has_feature(feature); }
   // These return the socket of a node in the address family of the call.

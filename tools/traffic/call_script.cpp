@@ -10,8 +10,6 @@ namespace {
 using enum Feature;
 
 constexpr Microseconds kSessionRefreshInterval = 900 * kSecond;
-// RFC 3261 timer E, until timer F.
-constexpr double kRetransmissionSeconds[] = {0.5, 1.5, 3.5, 7.5, 11.5, 15.5, 19.5, 23.5, 27.5, 31.5};
 
 MediaState get_initial_media(const CallBuilder& builder) {
   const CallOutline& call = builder.outline;
@@ -29,7 +27,8 @@ CallScript::CallScript(CallBuilder& builder)
       initial_media_(get_initial_media(builder)),
       caller_sdp_{.session_id = static_cast<uint32_t>(builder.random.draw_bits()),
                   .socket = initial_media_.caller_target,
-                  .relay_socket = initial_media_.relay_core},
+                  .relay_socket = initial_media_.relay_core,
+                  .is_from_caller = true},
       attempt_(make_attempt(build_route(builder, call_.call_id_seed), 0)) {
   builder.plan.caller_number =
       fmt::format("+1555{:04}{:03}", call_.customer_index, builder.random.draw_integer(0, 1000));
@@ -49,6 +48,10 @@ Transaction CallScript::start_transaction(std::string_view method, bool is_from_
 void CallScript::play_call() {
   if (Microseconds time = set_up_call(); time != kNever) {
     if (call_.has_feature(kSilenceSuppression)) suppress_silence(time);
+    if (call_.has_feature(kFaultAudioStops)) {
+      media_.schedule_change(call_.setup_end + kAudioStopDelay,
+                             [](MediaState& state) { state.gateway.is_sending = false; });
+    }
     const Microseconds talk_time = std::min(call_.hangup_time - call_.setup_end, kSessionRefreshInterval);
     time = change_call(
         std::max(time, call_.setup_end + builder_.random.draw_integer(talk_time / 5, talk_time / 3)));
@@ -89,6 +92,7 @@ Microseconds CallScript::set_hold(bool is_on_hold, Microseconds time) {
   caller_sdp_.direction = attempt_.gateway_sdp.direction = is_on_hold ? "inactive" : "sendrecv";
   time = renegotiate_media("INVITE", true, time).arrival;
   media_.schedule_change(time, [=](MediaState& state) { state.is_muted = is_on_hold; });
+  if (is_on_hold && call_.has_feature(kSequenceJump)) skip_sequence_numbers(time);
   return time;
 }
 
@@ -178,8 +182,11 @@ void CallScript::hang_up(Microseconds time) {
   builder_.plan.end = request.arrival;
 
   Microseconds caller_stop_time = bye.is_from_caller ? time : request.arrival;
-  if (call_.has_feature(kStaleSender))
+  if (builder_.next_call_media_start) {
+    caller_stop_time = *builder_.next_call_media_start - call_.access_delay - kAudioPeriod;
+  } else if (call_.has_feature(kStaleSender)) {
     caller_stop_time += builder_.random.draw_integer(500 * kMillisecond, 8 * kSecond);
+  }
   stop_media(caller_stop_time, request.relay_update, bye.is_from_caller ? request.arrival : time);
 
   if (!call_.has_feature(kLateRetransmission)) return;
@@ -196,6 +203,12 @@ void CallScript::stop_media(Microseconds caller_time, Microseconds relay_time, M
   media_.schedule_change(
       relay_time, [](MediaState& state) { state.forwards_to_caller = state.forwards_to_gateway = false; });
   media_.schedule_change(gateway_time, [](MediaState& state) { state.gateway.is_sending = false; });
+}
+
+void CallScript::skip_sequence_numbers(Microseconds time) {
+  media_.schedule_change(time, [count = builder_.random.draw_integer(100, 6000)](MediaState& state) {
+    state.gateway.sequence_offset += count;
+  });
 }
 
 void CallScript::suppress_silence(Microseconds time) {

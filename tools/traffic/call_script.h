@@ -5,6 +5,9 @@
 
 namespace callcap::traffic {
 
+// RFC 3261 timers E and G, until timers F and H.
+inline constexpr double kRetransmissionSeconds[] = {0.5, 1.5, 3.5, 7.5, 11.5, 15.5, 19.5, 23.5, 27.5, 31.5};
+
 // Plays the parties of one call, from the first INVITE to the last retransmission. Each step takes the time
 // at which it starts and returns the time at which the next step can start. call_setup.cpp holds the steps up
 // to the answer, and call_script.cpp the rest.
@@ -37,6 +40,7 @@ class CallScript {
   void cancel_fork(Attempt& attempt, Microseconds time);
   void end_unanswered_call(Microseconds time);
   Microseconds answer_call(Microseconds time);
+  void retransmit_answer(Microseconds time);
   void negotiate_dtls(Microseconds time);
   // Returns the time at which the call is established, or kNever if it is unanswered.
   Microseconds set_up_call();
@@ -50,6 +54,7 @@ class CallScript {
   Microseconds change_call(Microseconds time);
   void hang_up(Microseconds time);
   void stop_media(Microseconds caller_time, Microseconds relay_time, Microseconds gateway_time);
+  void skip_sequence_numbers(Microseconds time);
   void suppress_silence(Microseconds time);
 
   CallBuilder& builder_;

@@ -88,6 +88,12 @@ Microseconds CallScript::fail_attempt(Attempt& attempt, Microseconds time) {
 
 Microseconds CallScript::ring_gateway(Attempt& attempt, bool has_early_media, Microseconds time) {
   time += builder_.random.draw_integer(30 * kMillisecond, 200 * kMillisecond);
+  const bool is_final_attempt = &attempt == &attempt_;
+  if (call_.has_feature(kUnannouncedEarlyMedia) && (is_final_attempt || call_.has_feature(kFailover))) {
+    start_gateway_media(attempt, time);
+    const Microseconds max_delay = is_final_attempt ? call_.setup_end - time - 500 * kMillisecond : 0;
+    time += builder_.random.draw_integer(0, std::max<Microseconds>(max_delay, 1));
+  }
   MessageOptions options;
   const int response_number = builder_.random.draw_integer(1, 10'000);
   if (call_.has_feature(kPrack))
@@ -113,8 +119,10 @@ Microseconds CallScript::send_gateway_sdp(Attempt& attempt, int status, MessageO
 }
 
 void CallScript::start_gateway_media(const Attempt& attempt, Microseconds time) {
-  const MediaParty gateway{attempt.gateway_sdp.socket, true, attempt.source_generation};
-  media_.schedule_change(time, [=](MediaState& state) { state.gateway = gateway; });
+  media_.schedule_change(
+      time, [socket = attempt.gateway_sdp.socket, generation = attempt.source_generation](MediaState& state) {
+        state.gateway = {socket, true, generation, state.gateway.sequence_offset};
+      });
 }
 
 void CallScript::start_caller_media(const Attempt& attempt, const Delivery& gateway_sdp) {
@@ -152,6 +160,12 @@ void CallScript::end_unanswered_call(Microseconds time) {
 
 Microseconds CallScript::answer_call(Microseconds time) {
   const Transaction ack{"ACK", invite_.sequence_number};
+  if (call_.has_feature(kSequenceJump)) skip_sequence_numbers(time);
+  if (call_.has_feature(kLostAck)) {
+    time = send_gateway_sdp(attempt_, 200, {}, time);
+    retransmit_answer(time);
+    return time;
+  }
   if (!call_.has_feature(kLateOffer))
     return attempt_.session.send_request(ack, send_gateway_sdp(attempt_, 200, {}, time)).arrival;
   SessionDescription offer = attempt_.gateway_sdp;
@@ -161,6 +175,13 @@ Microseconds CallScript::answer_call(Microseconds time) {
   time = attempt_.session.send_request(ack, delivery.arrival, {.sdp = caller_sdp_}).arrival;
   start_gateway_media(attempt_, time);
   return time;
+}
+
+void CallScript::retransmit_answer(Microseconds time) {
+  for (double seconds : kRetransmissionSeconds) {
+    if (time + from_seconds(seconds + 0.5) > call_.hangup_time) return;
+    attempt_.session.send_response(invite_, 200, time + from_seconds(seconds), {.sdp = attempt_.gateway_sdp});
+  }
 }
 
 void CallScript::negotiate_dtls(Microseconds time) {
@@ -190,6 +211,8 @@ Microseconds CallScript::set_up_call() {
     other_ring_time =
         ring_gateway(*other, call_.has_feature(kEarlyMedia) && call_.has_feature(kFailover), time);
     if (call_.has_feature(kFailover)) time = fail_attempt(*other, other_ring_time);
+    if (call_.has_feature(kUndisclosedRelayPort))
+      media_.schedule_change(time, [](MediaState& state) { state.relay_core_output_offset = 2; });
     options.first_hop = attempt_.session.get_last_hop();
   }
   time = attempt_.session.send_request(invite_, time, options).arrival;

@@ -51,7 +51,7 @@ void label_faults(CallBuilder& builder) {
   std::vector<FaultLabel>& faults = builder.plan.faults;
   if (call.has_feature(kFaultNoAudio)) {
     faults = {{"no_audio"}};
-  } else if (call.has_feature(kFaultSilentGateway)) {
+  } else if (call.features.contains_any({kFaultSilentGateway, kFaultAudioStops})) {
     faults = {{"one_way_audio", "", kToCaller}};
   } else if (call.has_feature(kFaultPacketLoss)) {
     faults = {{"packet_loss", "", kToCallee}};

@@ -91,7 +91,26 @@ constexpr std::array<FeatureDefinition, kFeatureCount> kDefinitions = {{
     {"fault_port_unreachable", kFaultGroup, 0},
     {"fault_wrong_latch", kFaultGroup, 0},
     {"fault_packet_loss", kFaultGroup, 0},
+    {"fault_audio_stops", kFaultGroup, 0},
+    {"delete_without_to_tag", kNoGroup, 0},
+    {"delete_statistics", kNoGroup, 0},
+    {"unannounced_early_media", kNoGroup, 0},
+    {"undisclosed_relay_port", kNoGroup, 0},
+    {"continuing_sender", kNoGroup, 0},
+    {"sequence_jump", kNoGroup, 0},
+    {"lost_ack", kNoGroup, 0},
+    {"amr", kCodecGroup, 0},
+    {"law_conversion", kCodecGroup, 0},
+    {"ptime_10", kCodecGroup, 0},
+    {"ptime_30", kCodecGroup, 0},
+    {"srtp_forwarded", kCodecGroup, 0},
+    {"srtp_to_rtp", kCodecGroup, 0},
+    {"srtp_reencrypted", kCodecGroup, 0},
 }};
+
+// From this index, a feature with the share 0 takes no random number. A seed of the default mix therefore
+// gives the same calls in every release.
+constexpr size_t kFirstConditionalDrawIndex = static_cast<size_t>(kFaultAudioStops);
 
 // A call with any feature of `cause` loses the features of `excluded` and gains those of `implied`.
 struct Rule {
@@ -118,6 +137,19 @@ constexpr Rule kRules[] = {
     {kChangeFeatures, {kRtcpAttribute}},
     {{kMissingBye}, {kStaleSender, kGatewayHangup}},
     {{kLateRetransmission}, {kGatewayHangup}},
+    {{kRtpproxy, kHiddenRelayControl, kDirectMedia, kMissingBye}, {kDeleteWithoutToTag, kDeleteStatistics}},
+    {{kLateOffer, kDtlsSrtp}, {kUnannouncedEarlyMedia}},
+    {{kRtpproxy, kDirectMedia}, {kUndisclosedRelayPort}},
+    {kChangeFeatures, {kUndisclosedRelayPort, kLostAck}},
+    {kNoTalkFeatures, {kContinuingSender, kSequenceJump, kLostAck}},
+    {{kLateOffer}, {kLostAck}},
+    {{kTransfer}, {kDeleteStatistics}},
+    {{kDirectMedia, kLateOffer, kT38}, kRewritingFeatures},
+    {{kT38}, {kSrtpForwarded}},
+    {kRewritingFeatures, {kRtpproxy}},
+    // The generator's repacketizer needs an input without missing packets.
+    {kFaultFeatures, kRepacketizingFeatures},
+    {kRepacketizingFeatures, {kNetworkLoss, kDtmf, kStaleSender, kSequenceJump}},
     {{kDtlsSrtp}, {kRtcpAttribute}, {kRtcpMux}},
     {{kNatRebinding, kFaultPrivateAddress}, {}, {kNat}},
     {{kSpiral, kB2buaMediaAddress}, {}, {kSecondProxy}},
@@ -149,6 +181,22 @@ FeatureMix get_default_mix() {
   return mix;
 }
 
+FeatureMix get_carrier_mix() {
+  FeatureMix mix = get_default_mix();
+  for (const auto& [feature, share] : {std::pair(kPcma, 0.35),
+                                       {kLawConversion, 0.05},
+                                       {kPtime10, 0.015},
+                                       {kPtime30, 0.015},
+                                       {kSrtpToRtp, 0.07},
+                                       {kSrtpForwarded, 0.03},
+                                       {kDtlsSrtp, 0.02},
+                                       {kSrtp, 0},
+                                       {kG729, 0.08},
+                                       {kAmr, 0.02}})
+    mix[static_cast<size_t>(feature)] = share;
+  return mix;
+}
+
 FeatureSet draw_features(const FeatureMix& mix, Random& random) {
   std::array<double, kGroupCount> group_draws{};
   for (size_t index = 0; index < kFeatureCount; ++index) group_draws[kDefinitions[index].group] += mix[index];
@@ -156,6 +204,7 @@ FeatureSet draw_features(const FeatureMix& mix, Random& random) {
 
   FeatureSet features;
   for (size_t index = 0; index < kFeatureCount; ++index) {
+    if (index >= kFirstConditionalDrawIndex && mix[index] == 0) continue;
     const Group group = kDefinitions[index].group;
     double& draw = group_draws[group];
     if (group == kNoGroup) draw = random.draw_fraction();
@@ -167,6 +216,7 @@ FeatureSet draw_features(const FeatureMix& mix, Random& random) {
 
 FeatureSet resolve_conflicts(FeatureSet features, int proxy_count) {
   if (proxy_count < 2) features.erase({kSecondProxy, kSpiral, kB2buaMediaAddress});
+  if (!features.contains(kFailover)) features.erase({kUndisclosedRelayPort});
   for (const Rule& rule : kRules) {
     if (!features.contains_any(rule.cause)) continue;
     features.erase(rule.excluded);

@@ -72,6 +72,21 @@ enum class Feature : uint8_t {
   kFaultPortUnreachable,
   kFaultWrongLatch,
   kFaultPacketLoss,
+  kFaultAudioStops,
+  kDeleteWithoutToTag,
+  kDeleteStatistics,
+  kUnannouncedEarlyMedia,
+  kUndisclosedRelayPort,
+  kContinuingSender,
+  kSequenceJump,
+  kLostAck,
+  kAmr,
+  kLawConversion,
+  kPtime10,
+  kPtime30,
+  kSrtpForwarded,
+  kSrtpToRtp,
+  kSrtpReencrypted,
   kCount,
 };
 
@@ -84,17 +99,22 @@ class FeatureSet {
  public:
   constexpr FeatureSet() = default;
   constexpr FeatureSet(std::initializer_list<Feature> features) {
-    for (Feature feature : features) bits_ |= uint64_t{1} << static_cast<int>(feature);
+    for (Feature feature : features) bits_ |= Bits{1} << static_cast<int>(feature);
   }
 
   bool contains(Feature feature) const { return contains_any({feature}); }
   bool contains_any(FeatureSet other) const { return (bits_ & other.bits_) != 0; }
+  bool is_equal_in(FeatureSet mask, FeatureSet other) const {
+    return ((bits_ ^ other.bits_) & mask.bits_) == 0;
+  }
   void insert(FeatureSet other) { bits_ |= other.bits_; }
   void erase(FeatureSet other) { bits_ &= ~other.bits_; }
   std::vector<std::string_view> get_names() const;
 
  private:
-  uint64_t bits_ = 0;
+  using Bits = __uint128_t;
+
+  Bits bits_ = 0;
 };
 
 inline constexpr FeatureSet kB2buaFeatures = {Feature::kB2buaXCid,         Feature::kB2buaSuffix,
@@ -103,18 +123,24 @@ inline constexpr FeatureSet kB2buaFeatures = {Feature::kB2buaXCid,         Featu
 inline constexpr FeatureSet kChangeFeatures = {Feature::kReinvite,    Feature::kHold, Feature::kUpdate,
                                                Feature::kTransfer,    Feature::kT38,  Feature::kVideo,
                                                Feature::kNatRebinding};
-inline constexpr FeatureSet kFaultFeatures = {Feature::kFaultPrivateAddress,   Feature::kFaultNotForwarded,
-                                              Feature::kFaultSilentGateway,    Feature::kFaultNoAudio,
-                                              Feature::kFaultLostBetweenNodes, Feature::kFaultPortUnreachable,
-                                              Feature::kFaultWrongLatch,       Feature::kFaultPacketLoss};
+inline constexpr FeatureSet kFaultFeatures = {
+    Feature::kFaultPrivateAddress, Feature::kFaultNotForwarded,     Feature::kFaultSilentGateway,
+    Feature::kFaultNoAudio,        Feature::kFaultLostBetweenNodes, Feature::kFaultPortUnreachable,
+    Feature::kFaultWrongLatch,     Feature::kFaultPacketLoss,       Feature::kFaultAudioStops};
 inline constexpr FeatureSet kUnansweredFeatures = {Feature::kRejected, Feature::kCancelled};
 inline constexpr FeatureSet kEncryptionFeatures = {Feature::kSrtp, Feature::kDtlsSrtp};
+inline constexpr FeatureSet kRepacketizingFeatures = {Feature::kPtime10, Feature::kPtime30};
+// The relay changes the payloads as rtpengine does in tests/data/relay-modes.
+inline constexpr FeatureSet kRewritingFeatures = {Feature::kLawConversion, Feature::kPtime10,
+                                                  Feature::kPtime30, Feature::kSrtpToRtp,
+                                                  Feature::kSrtpReencrypted};
 
 Feature parse_feature(std::string_view name);
 std::string_view get_feature_name(Feature feature);
 
-// The mix that benchmarks use.
+// The two mixes that benchmarks use.
 FeatureMix get_default_mix();
+FeatureMix get_carrier_mix();
 
 // Draws at most one feature of each group of alternatives. Shares of a group that exceed 1 are scaled down.
 FeatureSet draw_features(const FeatureMix& mix, Random& random);

@@ -3,14 +3,16 @@
 #include <algorithm>
 #include <cmath>
 
+#include "traffic/g711.h"
+
 namespace callcap::traffic {
 namespace {
 
 constexpr uint8_t kExpeditedForwarding = 0xb8;
 constexpr uint32_t kEventPacketCount = 8;
 constexpr uint32_t kEventEndRepeatCount = 3;
-constexpr size_t kAuthenticationTagSize = 10;
 constexpr size_t kG729PacketSize = 20;
+constexpr size_t kAmrFrameSize = 31;
 constexpr Microseconds kMinForwardingDelay = 25;
 constexpr Microseconds kMaxForwardingJitter = 150;
 constexpr Microseconds kMaxHopJitter = 60;
@@ -37,7 +39,8 @@ void append_rtp_header(const MediaFlow& flow, uint32_t packet_index, int payload
                        uint32_t timestamp_offset, std::string& payload) {
   append_integer(payload, 0x8000 | has_marker << 7 | payload_type, 2);
   append_integer(payload, flow.source.first_sequence + packet_index - flow.skipped_count, 2);
-  const uint32_t packet_rate_divisor = std::lround(flow.source.period / kAudioPeriod);
+  const uint32_t packet_rate_divisor =
+      std::lround(flow.source.period / kAudioPeriod * kSamplesPerPacket / flow.source.samples_per_packet);
   append_integer(payload, flow.source.first_timestamp + timestamp_offset * packet_rate_divisor, 4);
   append_integer(payload, flow.source.ssrc, 4);
 }
@@ -52,6 +55,19 @@ void append_event(const MediaFlow& flow, uint32_t packet_index, std::string& pay
   append_integer(payload, (std::min(position, kEndPosition) + 1) * kSamplesPerPacket, 2);
 }
 
+void append_low_rate_audio(const MediaSource& source, const SpeechSynthesizer& speech, uint32_t packet_index,
+                           Random& random, std::string& payload) {
+  const bool is_amr = source.codec == AudioCodec::kAmr;
+  if (!source.voice.playback) {
+    if (is_amr) append_integer(payload, 0xf03c, 2);
+    append_random_bytes(payload, random, is_amr ? kAmrFrameSize : kG729PacketSize);
+  } else if (is_amr) {
+    payload += speech.get_carrier_audio().get_amr_payload(*source.voice.playback, packet_index);
+  } else {
+    payload += speech.get_carrier_audio().get_g729_payload(*source.voice.playback, packet_index);
+  }
+}
+
 void append_audio(const MediaFlow& flow, const SpeechSynthesizer& speech, uint32_t packet_index,
                   Random& random, std::string& payload) {
   const MediaSource& source = flow.source;
@@ -60,12 +76,15 @@ void append_audio(const MediaFlow& flow, const SpeechSynthesizer& speech, uint32
     return append_event(flow, packet_index, payload);
   }
   append_rtp_header(flow, packet_index, static_cast<int>(source.codec), packet_index == flow.skipped_count,
-                    packet_index * kSamplesPerPacket, payload);
-  if (source.codec == AudioCodec::kG729) return append_random_bytes(payload, random, kG729PacketSize);
-  char codes[kSamplesPerPacket] = {};
-  if (!source.is_encrypted)
-    speech.synthesize_packet(source.voice, packet_index, source.codec == AudioCodec::kPcma, codes);
-  payload.append(codes, sizeof(codes));
+                    packet_index * source.samples_per_packet, payload);
+  if (source.codec == AudioCodec::kG729 || source.codec == AudioCodec::kAmr)
+    return append_low_rate_audio(source, speech, packet_index, random, payload);
+  payload.resize(payload.size() + source.samples_per_packet);
+  if (source.is_encrypted && !source.srtp) return;
+  const std::span codes = std::span(payload).last(source.samples_per_packet);
+  const bool is_input_a_law = source.input_codec.value_or(source.codec) == AudioCodec::kPcma;
+  speech.write_g711(source.voice, packet_index * codes.size(), is_input_a_law, codes);
+  if (source.input_codec) transcode_g711(codes, is_input_a_law, source.codec == AudioCodec::kPcma);
 }
 
 // An H.264 FU-A fragment (RFC 6184).
@@ -91,16 +110,20 @@ void append_fax(const MediaFlow& flow, uint32_t packet_index, Random& random, st
 void append_rtcp(const MediaSource& source, uint32_t packet_index, Random& random, std::string& payload) {
   constexpr uint64_t kNtpEpochSeconds = 4'000'000'000;
   const Microseconds time = source.get_send_time(packet_index);
-  const uint32_t audio_packet_count = (time - source.start) / kAudioPeriod;
-  append_integer(payload, source.has_report_block ? 0x81c8000c : 0x80c80006, 4);
+  const uint32_t audio_packet_count =
+      (time - source.start) * kSamplesPerPacket / source.samples_per_packet / kAudioPeriod;
+  const bool has_report_block = time - std::llround(source.period) < source.reception_end;
+  append_integer(payload, has_report_block ? 0x81c8000c : 0x80c80006, 4);
   append_integer(payload, source.ssrc, 4);
   append_integer(payload, kNtpEpochSeconds + time / kSecond, 4);
   append_integer(payload, (time % kSecond << 32) / kSecond, 4);
-  append_integer(payload, source.first_timestamp + audio_packet_count * kSamplesPerPacket, 4);
+  append_integer(payload, source.first_timestamp + audio_packet_count * source.samples_per_packet, 4);
   append_integer(payload, audio_packet_count, 4);
-  append_integer(payload, audio_packet_count * kSamplesPerPacket, 4);
-  if (source.has_report_block) {
-    append_integer(payload, uint64_t{source.peer_ssrc} << 32, 8);
+  append_integer(payload, audio_packet_count * source.samples_per_packet, 4);
+  if (has_report_block) {
+    append_integer(payload, source.peer_ssrc, 4);
+    append_integer(payload, std::llround(source.peer_loss_probability * 256), 1);
+    append_integer(payload, std::llround(source.peer_loss_probability * audio_packet_count), 3);
     append_integer(payload, source.peer_first_sequence + audio_packet_count, 4);
     append_integer(payload, random.draw_integer(0, 24), 4);
     append_integer(payload, random.draw_bits(), 4);
@@ -118,7 +141,7 @@ void simulate_encryption(MediaKind kind, uint32_t packet_index, Random& random, 
   const size_t header_size = kind == MediaKind::kRtcp ? 8 : 12;
   random.fill_bytes(payload.data() + header_size, payload.size() - header_size);
   if (kind == MediaKind::kRtcp) append_integer(payload, 0x80000000 | packet_index, 4);
-  append_random_bytes(payload, random, kAuthenticationTagSize);
+  append_random_bytes(payload, random, SrtpSender::kTagSize);
 }
 
 void append_payload(const MediaFlow& flow, const SpeechSynthesizer& speech, uint32_t packet_index,
@@ -139,7 +162,11 @@ void append_payload(const MediaFlow& flow, const SpeechSynthesizer& speech, uint
       append_fax(flow, packet_index, random, payload);
       break;
   }
-  if (source.is_encrypted) simulate_encryption(source.kind, packet_index, random, payload);
+  if (source.srtp && source.kind != MediaKind::kRtcp) {
+    source.srtp->protect_packet(source.first_sequence + packet_index - flow.skipped_count, payload);
+  } else if (source.is_encrypted) {
+    simulate_encryption(source.kind, packet_index, random, payload);
+  }
 }
 
 // Returns a flow without a path that has the payloads of `flow` after transcoding.
@@ -186,6 +213,9 @@ void MediaFlow::build_frame(const SpeechSynthesizer& speech, uint32_t packet_ind
   payload.clear();
   if (path[hop_index].is_transcoded) {
     append_payload(transcode_flow(*this), speech, packet_index, payload);
+  } else if (path[hop_index].rewritten_source) {
+    append_payload({.source = *path[hop_index].rewritten_source, .skipped_count = skipped_count}, speech,
+                   packet_index, payload);
   } else {
     append_payload(*this, speech, packet_index, payload);
   }

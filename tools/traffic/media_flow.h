@@ -1,10 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "traffic/frame.h"
 #include "traffic/speech.h"
+#include "traffic/srtp_sender.h"
 #include "traffic/units.h"
 
 namespace callcap::traffic {
@@ -12,7 +14,7 @@ namespace callcap::traffic {
 enum class MediaKind : uint8_t { kAudio, kRtcp, kVideo, kFax };
 
 // The values are RTP payload types.
-enum class AudioCodec : uint8_t { kPcmu = 0, kPcma = 8, kG729 = 18 };
+enum class AudioCodec : uint8_t { kPcmu = 0, kPcma = 8, kG729 = 18, kAmr = 97 };
 
 inline constexpr int kVideoPayloadType = 96;
 inline constexpr int kEventPayloadType = 101;
@@ -27,15 +29,21 @@ struct MediaSource {
   Microseconds max_jitter = 0;   // Less than `period`.
   double loss_probability = 0;   // Of a packet being lost before its first observation.
   bool is_encrypted = false;
+  std::shared_ptr<const SrtpSender> srtp;  // If null, and for RTCP, encrypted bytes are random.
   uint32_t ssrc = 0;
   uint32_t first_timestamp = 0;
   uint16_t first_sequence = 0;
   AudioCodec codec = AudioCodec::kPcmu;
+  std::optional<AudioCodec> input_codec;  // Set if a relay has decoded and encoded the audio.
+  int samples_per_packet = kSamplesPerPacket;
   Voice voice;
   uint32_t first_event_index = UINT32_MAX;  // The start of an RFC 4733 event.
-  bool has_report_block = true;             // This field and the next two apply to RTCP.
+  // This field and the next three apply to RTCP. A report has no block if its interval starts after this
+  // time.
+  Microseconds reception_end = kNever;
   uint32_t peer_ssrc = 0;
   uint16_t peer_first_sequence = 0;
+  double peer_loss_probability = 0;
 
   // Returns the index of the first packet that is due at or after `time`.
   uint32_t get_index_at(Microseconds time) const;
@@ -56,6 +64,8 @@ struct MediaHop {
   IdentificationPattern identification;
   bool is_transcoded =
       false;  // The sender converts between PCMU and PCMA and starts an RTP session of its own.
+  std::shared_ptr<const MediaSource> rewritten_source;  // If set, it determines the payloads on this hop.
+  bool is_of_next_call = false;  // A relay forwards a stale sender in the session of the port's next call.
 };
 
 // The packets [first_index, end_index) of one source, which all take one path. A relay forwards between hops.

@@ -1,6 +1,9 @@
 #include "traffic/media_timeline.h"
 
 #include <cmath>
+#include <utility>
+
+#include "traffic/media_format.h"
 
 namespace callcap::traffic {
 namespace {
@@ -22,12 +25,17 @@ class Channel {
   void apply_state(const MediaState& state, Microseconds time) {
     const std::vector<Hop> hops = is_active(state) ? get_hops(state) : std::vector<Hop>{};
     const int generation = get_sender(state).source_generation;
-    if (hops == hops_ && generation == generation_) return;
+    const uint16_t sequence_offset = kind_ == MediaKind::kAudio ? get_sender(state).sequence_offset : 0;
+    if (hops == hops_ && generation == generation_ && sequence_offset == sequence_offset_) return;
     if (!hops_.empty()) end_flow(time);
     hops_ = hops;
     if (hops_.empty()) return;
-    if (generation != generation_) flow_ = {.source = make_source(state, time)};
+    if (generation != generation_) {
+      flow_ = {.source = make_source(state, time)};
+      repacketized_flow_ = {};
+    }
     generation_ = generation;
+    flow_.source.first_sequence += sequence_offset - std::exchange(sequence_offset_, sequence_offset);
     start_flow(time);
   }
 
@@ -65,7 +73,10 @@ class Channel {
                                           : select_caller_socket(state, state.caller_target);
     if (call_.has_feature(kDirectMedia)) return {{source, target}};
     const Socket relay_input = select_socket(is_from_caller_ ? state.relay_access : state.relay_core, false);
-    const Socket relay_output = select_socket(is_from_caller_ ? state.relay_core : state.relay_access, false);
+    const Socket relay_output =
+        select_socket(is_from_caller_ ? state.relay_core.with_port_offset(state.relay_core_output_offset)
+                                      : state.relay_access,
+                      false);
     std::vector<Hop> hops = {{source, relay_input}};
     if (is_from_caller_ ? state.forwards_to_gateway : state.forwards_to_caller)
       hops.push_back({relay_output, target});
@@ -79,25 +90,52 @@ class Channel {
     source.period = kAudioPeriod * builder_.scenario.packet_rate_divisor * (1 + 30e-6 * random.draw_normal());
     source.max_jitter =
         std::llround(is_caller ? random.draw_log_uniform(400, 15'000) : random.draw_log_uniform(100, 1500));
-    source.is_encrypted = call_.features.contains_any(kEncryptionFeatures);
     if (is_caller && call_.has_feature(kIdenticalRtp)) random = Random(generation);
     source.ssrc =
         is_caller && call_.has_feature(kEqualSsrc) ? kConstantSsrc + generation : random.draw_bits();
     source.first_timestamp = random.draw_bits();
     source.first_sequence = random.draw_bits();
+    if (is_caller && generation == 0 && builder_.continued_source) {
+      source.ssrc = builder_.continued_source->ssrc;
+      source.first_timestamp = builder_.continued_source->first_timestamp;
+      source.first_sequence = builder_.continued_source->first_sequence;
+    }
     source.voice = draw_voice(random);
-    if (call_.has_feature(kPcma) || (call_.has_feature(kTranscoding) && !is_caller))
-      source.codec = AudioCodec::kPcma;
-    if (call_.has_feature(kG729)) source.codec = AudioCodec::kG729;
+    if (builder_.scenario.has_carrier_audio) {
+      const uint64_t content_seed = call_.has_feature(kIdenticalRtp) ? 0 : call_.seed;
+      source.voice.playback = CarrierAudio::draw_playback(content_seed, is_caller, random);
+    }
     if (is_caller && call_.has_feature(kNetworkLoss)) source.loss_probability = kNetworkLossProbability;
     if (is_caller && call_.has_feature(kFaultPacketLoss)) source.loss_probability = kFaultLossProbability;
     if (is_caller && call_.has_feature(kDtmf)) source.first_event_index = random.draw_integer(20, 200);
     return source;
   }
 
+  void apply_format(MediaSource& source, bool is_forwarded) const {
+    const MediaFormat format = get_media_format(call_, is_from_caller_, is_forwarded);
+    source.codec = format.codec;
+    source.srtp = format.srtp_key.empty() ? nullptr : std::make_shared<SrtpSender>(format.srtp_key);
+    source.is_encrypted = source.srtp || call_.features.contains_any(kEncryptionFeatures);
+    if (kind_ == MediaKind::kVideo) return;
+    source.period *= static_cast<double>(format.samples_per_packet) / source.samples_per_packet;
+    source.samples_per_packet = format.samples_per_packet;
+  }
+
+  // When rtpengine decodes audio, it keeps the first sequence number and timestamp, and chooses an SSRC.
+  MediaSource make_rewritten_source() const {
+    MediaSource source = flow_.source;
+    apply_format(source, /*is_forwarded=*/true);
+    if (kind_ != MediaKind::kVideo && call_.features.contains_any({kLawConversion, kPtime10, kPtime30})) {
+      source.input_codec = flow_.source.codec;
+      for (uint32_t* ssrc : {&source.ssrc, &source.peer_ssrc}) *ssrc = mix_seed(call_.seed, *ssrc);
+    }
+    return source;
+  }
+
   MediaSource make_source(const MediaState& state, Microseconds time) const {
     MediaSource source = make_party_source(is_from_caller_, get_sender(state).source_generation);
     source.kind = kind_;
+    apply_format(source, /*is_forwarded=*/false);
     source.seed = mix_seed(source.seed, static_cast<int>(kind_));
     source.start = time + builder_.random.draw_integer(kMillisecond, 8 * kMillisecond);
     if (kind_ == MediaKind::kVideo) source.ssrc = source.seed;
@@ -106,11 +144,16 @@ class Channel {
           !is_from_caller_, (is_from_caller_ ? state.gateway : state.caller).source_generation);
       source.period = builder_.random.draw_integer(4 * kSecond, 6 * kSecond);
       source.peer_ssrc = peer.ssrc;
+      source.peer_loss_probability = peer.loss_probability;
       source.peer_first_sequence = peer.first_sequence;
-      source.has_report_block = !call_.features.contains_any(
-          is_from_caller_
-              ? FeatureSet{kFaultNoAudio, kFaultPrivateAddress, kFaultSilentGateway}
-              : FeatureSet{kFaultNoAudio, kFaultNotForwarded, kFaultLostBetweenNodes, kFaultPortUnreachable});
+      if (call_.features.contains_any(
+              is_from_caller_ ? FeatureSet{kFaultNoAudio, kFaultPrivateAddress, kFaultSilentGateway}
+                              : FeatureSet{kFaultNoAudio, kFaultNotForwarded, kFaultLostBetweenNodes,
+                                           kFaultPortUnreachable})) {
+        source.reception_end = 0;
+      } else if (is_from_caller_ && call_.has_feature(kFaultAudioStops)) {
+        source.reception_end = call_.setup_end + kAudioStopDelay;
+      }
     }
     return source;
   }
@@ -140,11 +183,40 @@ class Channel {
       flow_.path.push_back(
           {hop, delay, choose_identification(hop), !flow_.path.empty() && call_.has_feature(kTranscoding)});
     }
+    if (hops_.size() > 1 && call_.features.contains_any(kRewritingFeatures))
+      flow_.path[1].rewritten_source = std::make_shared<MediaSource>(make_rewritten_source());
   }
 
   void end_flow(Microseconds time) {
     flow_.end_index = std::max(flow_.source.get_index_at(time), flow_.first_index);
-    if (flow_.end_index > flow_.first_index) builder_.plan.flows.push_back(flow_);
+    if (flow_.end_index == flow_.first_index) return;
+    if (kind_ == MediaKind::kAudio && flow_.path.size() > 1 &&
+        call_.features.contains_any(kRepacketizingFeatures))
+      split_repacketized_flow(time);
+    builder_.plan.flows.push_back(flow_);
+  }
+
+  // Moves the second hop of `flow_` to a flow with its own packets. The relay paces them, behind the latest
+  // input.
+  void split_repacketized_flow(Microseconds end_time) {
+    constexpr Microseconds kMaxPacingJitter = 300;
+    MediaFlow& output = repacketized_flow_;
+    const MediaSource& input = flow_.source;
+    output.path = {flow_.path[1]};
+    flow_.path.pop_back();
+    output.source = *output.path[0].rewritten_source;
+    output.source.start += input.max_jitter + flow_.path[0].delay + std::llround(output.source.period);
+    output.source.max_jitter = kMaxPacingJitter;
+    if (output.source.samples_per_packet > input.samples_per_packet)
+      output.source.first_timestamp += input.samples_per_packet;
+    const auto convert_index = [&](uint32_t index) {
+      return static_cast<double>(index) * input.samples_per_packet / output.source.samples_per_packet;
+    };
+    output.first_index = std::ceil(convert_index(flow_.first_index));
+    output.skipped_count += output.first_index - output.end_index;
+    output.end_index = std::max(output.first_index, std::min<uint32_t>(convert_index(flow_.end_index),
+                                                                       output.source.get_index_at(end_time)));
+    if (output.end_index > output.first_index) builder_.plan.flows.push_back(output);
   }
 
   CallBuilder& builder_;
@@ -153,7 +225,9 @@ class Channel {
   bool is_from_caller_;
   std::vector<Hop> hops_;  // Empty while nothing is sent.
   int generation_ = -1;
+  uint16_t sequence_offset_ = 0;
   MediaFlow flow_;
+  MediaFlow repacketized_flow_;
 };
 
 }  // namespace

@@ -7,11 +7,15 @@
 
 namespace callcap::traffic {
 
+// The time from the answer to the gateway's last packet in a call with kFaultAudioStops.
+inline constexpr Microseconds kAudioStopDelay = 3 * kSecond;
+
 // One end of a call's media.
 struct MediaParty {
   Socket socket;  // The RTP socket as the fabric sees it.
   bool is_sending = false;
-  int source_generation = 0;  // Incremented when the party starts a new SSRC.
+  int source_generation = 0;     // Incremented when the party starts a new SSRC.
+  uint16_t sequence_offset = 0;  // The sum of the jumps of its audio sequence numbers.
 };
 
 // Where a call's media flows at one moment.
@@ -20,6 +24,7 @@ struct MediaState {
   MediaParty gateway;
   Socket relay_access;
   Socket relay_core;
+  int relay_core_output_offset = 0;  // From relay_core to the port that sends to the gateway.
   Socket caller_target;  // Where media for the caller is sent. Not the caller's socket before NAT latching.
   Socket gateway_target;
   bool forwards_to_gateway = false;

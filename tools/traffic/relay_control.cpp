@@ -56,6 +56,30 @@ Microseconds update_rtpproxy(CallBuilder& builder, const Dialog& dialog,
   return time;
 }
 
+// Returns the entry of one party in the "tags" of a delete reply, without its endpoints and counters.
+std::string format_party_statistics(std::string_view tag, const Socket& relay_socket) {
+  std::string streams;
+  for (int offset : {0, 1}) {
+    streams +=
+        fmt::format("d10:local porti{}e{}6:family4:IPv{}5:flagsl{}6:filledee", relay_socket.port + offset,
+                    encode_entry("local address", format_host(relay_socket)), relay_socket.is_ipv6 ? 6 : 4,
+                    encode_string(offset == 0 ? "RTP" : "RTCP"));
+  }
+  return fmt::format("{}d{}6:mediasld5:indexi1e4:type5:audio7:streamsl{}eeee", encode_string(tag),
+                     encode_entry("tag", tag), streams);
+}
+
+std::string format_session_statistics(const CallBuilder& builder, const Dialog& caller_dialog) {
+  if (!builder.has_feature(Feature::kDeleteStatistics)) return "";
+  const CallOutline& call = builder.outline;
+  const int core_port = call.relay_core_port + (builder.has_feature(Feature::kUndisclosedRelayPort) ? 2 : 0);
+  return fmt::format(
+      "4:tagsd{}{}e",
+      format_party_statistics(caller_dialog.from_tag,
+                              builder.get_access_socket(call.relay, call.relay_access_port)),
+      format_party_statistics(caller_dialog.to_tag, builder.get_core_socket(call.relay, core_port)));
+}
+
 }  // namespace
 
 Microseconds update_relay_session(CallBuilder& builder, const Dialog& dialog,
@@ -73,7 +97,8 @@ Microseconds update_relay_session(CallBuilder& builder, const Dialog& dialog,
       builder, format_ng_command(description.is_offer ? "offer" : "answer", dialog, entries), reply, time);
 }
 
-Microseconds delete_relay_session(CallBuilder& builder, const Dialog& dialog, Microseconds time) {
+Microseconds delete_relay_session(CallBuilder& builder, const Dialog& dialog, const Dialog& caller_dialog,
+                                  Microseconds time) {
   if (builder.has_feature(Feature::kDirectMedia)) return time;
   if (builder.has_feature(Feature::kRtpproxy)) {
     const std::string request = fmt::format("D {} {}{}", dialog.call_id, dialog.from_tag,
@@ -81,8 +106,9 @@ Microseconds delete_relay_session(CallBuilder& builder, const Dialog& dialog, Mi
     return exchange_messages(builder, request, "0\n", time);
   }
   const int64_t packet_count = 2 * (builder.outline.hangup_time - builder.outline.setup_end) / kAudioPeriod;
-  const std::string reply = fmt::format("d6:totalsd3:RTPd7:packetsi{}e5:bytesi{}e6:errorsi0eee6:result2:oke",
-                                        packet_count, 172 * packet_count);
+  const std::string reply =
+      fmt::format("d{}6:totalsd3:RTPd7:packetsi{}e5:bytesi{}e6:errorsi0eee6:result2:oke",
+                  format_session_statistics(builder, caller_dialog), packet_count, 172 * packet_count);
   return exchange_messages(builder, format_ng_command("delete", dialog, ""), reply, time);
 }
 

@@ -12,6 +12,8 @@ Microseconds update_relay_session(CallBuilder& builder, const Dialog& dialog,
                                   const SessionDescription& description, const Socket& sip_source,
                                   Microseconds time);
 
-Microseconds delete_relay_session(CallBuilder& builder, const Dialog& dialog, Microseconds time);
+// `caller_dialog` has the caller's tag first, and both tags.
+Microseconds delete_relay_session(CallBuilder& builder, const Dialog& dialog, const Dialog& caller_dialog,
+                                  Microseconds time);
 
 }  // namespace callcap::traffic

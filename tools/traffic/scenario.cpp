@@ -74,9 +74,13 @@ Scenario parse_scenario(std::string_view json_text) {
   reader.read_number("relays", scenario.relay_count, 1, 1000);
   reader.read_number("gateways", scenario.gateway_count, 1, 1000);
   reader.read_value("capture_gateways", scenario.captures_gateways);
+  reader.read_value("uncaptured_nodes", scenario.uncaptured_nodes);
   reader.read_number("zipf_exponent", scenario.zipf_exponent, 0, 10);
   reader.read_time("clock_spread_ms", kMillisecond, scenario.clock_spread);
   reader.read_time("hop_delay_ms", kMillisecond, scenario.hop_delay);
+  reader.read_number("sites", scenario.site_count, 1,
+                     std::min({scenario.proxy_count, scenario.relay_count, scenario.gateway_count}));
+  reader.read_number("same_site_share", scenario.same_site_share, 0, 1);
   reader.read_number("concurrent_calls", scenario.concurrent_calls, 0, 1e6);
   reader.read_time("duration_seconds", kSecond, scenario.duration);
   reader.read_time("ramp_seconds", kSecond, scenario.ramp_time);
@@ -88,6 +92,13 @@ Scenario parse_scenario(std::string_view json_text) {
   reader.read_number("options_flood_rate", scenario.options_flood_rate, 0, 1e6);
   reader.read_value("speech_directory", scenario.speech_directory);
 
+  std::string base_mix = "first";
+  reader.read_value("base_mix", base_mix);
+  if (base_mix != "first" && base_mix != "carrier")
+    throw std::invalid_argument(
+        fmt::format(R"(base_mix is "{}", but must be "first" or "carrier")", base_mix));
+  scenario.has_carrier_audio = base_mix == "carrier";
+  if (scenario.has_carrier_audio) scenario.mix = get_carrier_mix();
   json mix = json::object();
   reader.read_value("mix", mix);
   parse_mix(mix, scenario.mix);

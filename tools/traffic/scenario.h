@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -21,13 +22,17 @@ struct Scenario {
   uint64_t seed = 1;
   Microseconds start_unix_time = 1'800'000'000 * kSecond;  // Affects no packet's bytes.
 
+  int site_count = 1;  // The nodes of each role are dealt to the sites in turn.
+  double same_site_share =
+      1;  // Of the calls. The others have their gateway in another site than their proxy.
   int proxy_count = 2;
   int relay_count = 2;
   int gateway_count = 2;
   bool captures_gateways = true;
-  double zipf_exponent = 0.5;     // Of the load over the nodes of each role.
-  Microseconds clock_spread = 0;  // The largest difference between two nodes' clocks.
-  Microseconds hop_delay = 200;   // One way, between two nodes.
+  std::set<std::string> uncaptured_nodes;  // Names of relays and gateways that run no sniffer.
+  double zipf_exponent = 0.5;              // Of the load over the nodes of each role.
+  Microseconds clock_spread = 0;           // The largest difference between two nodes' clocks.
+  Microseconds hop_delay = 200;            // One way, between two nodes.
 
   int concurrent_calls = 20;
   Microseconds duration = 20 * kSecond;   // No random call starts later.
@@ -37,6 +42,7 @@ struct Scenario {
   Microseconds max_talk_time = 3600 * kSecond;
   // Divides the RTP packet rate, so that one machine can carry the calls of many.
   int packet_rate_divisor = 1;
+  bool has_carrier_audio = false;
   FeatureMix mix = get_default_mix();
   std::vector<ScriptedCall> scripted_calls;
 

@@ -9,6 +9,8 @@
 #include <queue>
 #include <stdexcept>
 
+#include "traffic/topology.h"
+
 namespace callcap::traffic {
 namespace {
 
@@ -16,10 +18,14 @@ using enum Feature;
 
 constexpr int kCustomerCount = 4000;
 constexpr double kCustomerZipfExponent = 0.8;
+constexpr int kPrivateHostCount = 4;
 constexpr int kPortsPerCall = 4;
 constexpr int kPortBlockCount = 10'600;
 constexpr double kTalkTimeSigma = 1.1;  // Of the log-normal distribution.
 constexpr Microseconds kMediaTimeout = 60 * kSecond;
+constexpr Microseconds kAckTimeout = 32 * kSecond;
+constexpr Microseconds kMaxRedialDelay = 3 * kSecond;
+constexpr size_t kMaxRedialSearchCount = 1000;
 
 // The media ports of one address. Allocations must be in order of call start.
 class PortPool {
@@ -104,18 +110,71 @@ void reuse_call_ids(std::vector<CallOutline>& calls) {
   }
 }
 
-// Removes the features whose effect only a gateway can observe.
-void erase_gateway_only_features(FeatureSet& features) {
-  features.erase({kFaultLostBetweenNodes});
-  if (!features.contains(kDirectMedia)) return;
-  features.erase(kFaultFeatures);
-  features.erase({kMissingBye});
+bool can_share_sender(const CallOutline& call) {
+  return !call.features.contains_any(
+             {kReusedCallId, kIdenticalRtp, kEqualSsrc, kSrtp, kDtlsSrtp, kSrtpForwarded}) &&
+         !call.features.contains_any(kRewritingFeatures) && !call.features.contains_any(kFaultFeatures);
+}
+
+bool can_continue_sender(const CallOutline& earlier, const CallOutline& call) {
+  return earlier.release_time < call.start && call.start - earlier.release_time < kMaxRedialDelay &&
+         earlier.next_call_of_sender == kNoCall && can_share_sender(earlier) && can_share_sender(call) &&
+         !earlier.features.contains_any(kChangeFeatures) &&
+         !earlier.features.contains_any(
+             {kContinuingSender, kStaleSender, kMissingBye, kRejected, kCancelled, kCancelRace}) &&
+         earlier.features.is_equal_in({kNat, kIpv6, kPcma, kG729, kAmr}, call.features);
+}
+
+// Gives each kContinuingSender call the caller of a call that has just ended.
+void link_continuing_senders(std::vector<CallOutline>& calls) {
+  for (size_t index = 0; index < calls.size(); ++index) {
+    CallOutline& call = calls[index];
+    if (!call.has_feature(kContinuingSender)) continue;
+    const auto end = calls.begin() + index;
+    const auto earlier =
+        std::find_if(end - std::min(index, kMaxRedialSearchCount), end,
+                     [&](const CallOutline& other) { return can_continue_sender(other, call); });
+    if (earlier == end) {
+      call.features.erase({kContinuingSender});
+      continue;
+    }
+    earlier->next_call_of_sender = index;
+    call.previous_call_of_sender = earlier - calls.begin();
+    call.customer_index = earlier->customer_index;
+    call.private_host_index = earlier->private_host_index;
+  }
+}
+
+// A continuing sender keeps its port. It also sends between its calls if their relay ports differ, because
+// only then does each packet have a defined call.
+void share_sender_ports(std::vector<CallOutline>& calls) {
+  for (CallOutline& call : calls) {
+    if (call.next_call_of_sender == kNoCall) continue;
+    CallOutline& next = calls[call.next_call_of_sender];
+    next.caller_port = call.caller_port;
+    if (call.relay_access_port != next.relay_access_port) call.features.insert({kStaleSender});
+  }
+}
+
+// Removes the features whose effect no node can observe.
+void erase_unobservable_features(const Topology& topology, CallOutline& call) {
+  const auto is_captured = [&](int node_index) {
+    return topology.get_nodes()[node_index].core.point_index != kNotCaptured;
+  };
+  const bool has_relay = !call.has_feature(kDirectMedia);
+  if (has_relay && !is_captured(call.relay)) call.features.erase(kFaultFeatures);
+  if (is_captured(call.gateways[0])) return;
+  call.features.erase({kFaultLostBetweenNodes});
+  if (has_relay && is_captured(call.relay)) return;
+  call.features.erase(kFaultFeatures);
+  call.features.erase({kMissingBye});
 }
 
 class CallSampler {
  public:
   explicit CallSampler(const Scenario& scenario)
       : scenario_(scenario),
+        topology_(scenario),
         random_(mix_seed(scenario.seed, 0)),
         customers_(kCustomerCount, kCustomerZipfExponent),
         proxies_(scenario.proxy_count, scenario.zipf_exponent),
@@ -176,9 +235,9 @@ class CallSampler {
     call.seed = random_.draw_bits();
     call.call_id_seed = random_.draw_bits();
     call.features = resolve_conflicts(script.features, scenario_.proxy_count);
-    if (!scenario_.captures_gateways) erase_gateway_only_features(call.features);
     call.start = script.start;
     draw_nodes(call);
+    erase_unobservable_features(topology_, call);
     draw_times(call, script.talk_time, hangup_deadline);
     return call;
   }
@@ -189,6 +248,7 @@ class CallSampler {
 
   void draw_nodes(CallOutline& call) {
     call.customer_index = customers_.draw_index(random_);
+    call.private_host_index = call.seed % kPrivateHostCount;
     call.edge_proxy = call.second_proxy = proxies_.draw_index(random_);
     if (call.has_feature(kSecondProxy))
       call.second_proxy = draw_other_index(call.edge_proxy, scenario_.proxy_count);
@@ -199,6 +259,28 @@ class CallSampler {
     if (call.features.contains_any({kFailover, kParallelFork})) {
       call.gateways[1] = first_gateway + draw_other_index(gateway, scenario_.gateway_count);
     }
+    if (scenario_.site_count > 1) draw_sites(call);
+  }
+
+  // Replaces each node but the edge proxy by one of the same role and similar load in the drawn site.
+  void draw_sites(CallOutline& call) {
+    const int site_count = scenario_.site_count;
+    const auto move_to_site = [&](uint16_t& node, int first_node, int node_count, int site) {
+      const int index = (node - first_node) / site_count * site_count + site;
+      node = first_node + (index < node_count ? index : index - site_count);
+    };
+    const int caller_site = call.edge_proxy % site_count;
+    const int callee_site = random_.draw_boolean(scenario_.same_site_share)
+                                ? caller_site
+                                : draw_other_index(caller_site, site_count);
+    if (call.has_feature(kSecondProxy))
+      move_to_site(call.second_proxy, 0, scenario_.proxy_count, callee_site);
+    if (call.second_proxy == call.edge_proxy)
+      call.features = resolve_conflicts(call.features, /*proxy_count=*/1);
+    move_to_site(call.relay, scenario_.proxy_count, scenario_.relay_count, caller_site);
+    for (uint16_t& gateway : call.gateways)
+      move_to_site(gateway, scenario_.proxy_count + scenario_.relay_count, scenario_.gateway_count,
+                   callee_site);
   }
 
   void draw_times(CallOutline& call, Microseconds talk_time, Microseconds hangup_deadline) {
@@ -212,6 +294,8 @@ class CallSampler {
         call.features.contains_any(kFaultFeatures) || call.features.contains_any(kChangeFeatures);
     talk_time = std::max(std::min(talk_time, hangup_deadline - call.setup_end),
                          needs_long_talk ? 6 * kSecond : kSecond);
+    if (call.has_feature(kFaultAudioStops)) talk_time = std::max(talk_time, 16 * kSecond);
+    if (call.has_feature(kLostAck)) talk_time = std::min(talk_time, kAckTimeout);
     if (call.has_feature(kCancelRace)) talk_time = round_trip;
     if (call.features.contains_any(kUnansweredFeatures)) talk_time = 0;
     call.hangup_time = call.setup_end + talk_time;
@@ -219,6 +303,7 @@ class CallSampler {
   }
 
   const Scenario& scenario_;
+  Topology topology_;
   Random random_;
   ZipfDistribution customers_;
   ZipfDistribution proxies_;
@@ -233,8 +318,10 @@ std::vector<CallOutline> schedule_calls(const Scenario& scenario) {
   std::sort(calls.begin(), calls.end(), [](const CallOutline& left, const CallOutline& right) {
     return std::tie(left.start, left.seed) < std::tie(right.start, right.seed);
   });
+  link_continuing_senders(calls);
   reuse_call_ids(calls);
   allocate_ports(calls);
+  share_sender_ports(calls);
   return calls;
 }
 

@@ -27,7 +27,10 @@ struct CallOutline {
   Microseconds access_delay = 0;       // One way, between the caller and the fabric.
   CallIndex next_port_user = kNoCall;  // The next call on relay_access_port.
   CallIndex previous_port_user = kNoCall;
+  CallIndex next_call_of_sender = kNoCall;  // The call that continues the caller's SSRC and sequence numbers.
+  CallIndex previous_call_of_sender = kNoCall;
   bool is_scripted = false;
+  uint8_t private_host_index = 0;  // Of a caller behind NAT.
   uint16_t customer_index = 0;
   uint16_t edge_proxy = 0;  // This field and the next three are node indexes.
   uint16_t second_proxy = 0;

@@ -13,6 +13,7 @@ struct SessionDescription {
   int version = 1;
   Socket socket;        // The address that the party announces.
   Socket relay_socket;  // The address that the relay substitutes.
+  bool is_from_caller = false;
   bool is_offer = false;
   bool is_fax = false;
   bool has_video = false;

@@ -9,7 +9,6 @@ using enum Feature;
 
 constexpr Host kFirstCustomerHost = 0xc612400a;  // 198.18.64.10
 constexpr Host kFirstPrivateHost = 0xc613000a;   // 198.19.0.10
-constexpr int kPrivateHostCount = 4;
 constexpr uint16_t kPrivateMediaPort = 7078;
 constexpr int kNatSipPortOffset = -11'001;
 // For a second SIP service on a node: the return of a spiral, or both attempts on the only gateway.
@@ -76,7 +75,7 @@ Socket get_caller_socket(const CallOutline& call) {
 
 Socket get_announced_caller_socket(const CallOutline& call) {
   if (!call.has_feature(kNat)) return get_caller_socket(call);
-  return {static_cast<Host>(kFirstPrivateHost + call.seed % kPrivateHostCount), kPrivateMediaPort};
+  return {kFirstPrivateHost + call.private_host_index, kPrivateMediaPort};
 }
 
 SipRoute build_route(CallBuilder& builder, uint64_t call_id_seed) {

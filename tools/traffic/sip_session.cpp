@@ -44,7 +44,9 @@ Microseconds SipSession::control_relay(const SipMessage& message, const MessageO
   Dialog dialog = route_[0].dialog;
   if (!message.transaction.is_from_caller) std::swap(dialog.from_tag, dialog.to_tag);
   if (message.transaction.is_initial && (message.status == 0 || message.status >= 300)) dialog.to_tag.clear();
-  if (options.deletes_relay_session) return delete_relay_session(*builder_, dialog, time);
+  if (options.deletes_relay_session && builder_->has_feature(Feature::kDeleteWithoutToTag))
+    dialog.to_tag.clear();
+  if (options.deletes_relay_session) return delete_relay_session(*builder_, dialog, route_[0].dialog, time);
   if (!options.sdp) return time;
   // Relay control names the offerer first, which for a late offer is not the sender of the request.
   if (options.sdp->is_offer != (message.status == 0)) std::swap(dialog.from_tag, dialog.to_tag);

@@ -17,9 +17,19 @@ constexpr const char* kNamePrefixes[] = {"proxy", "relay", "gw"};
 }  // namespace
 
 Topology::Topology(const Scenario& scenario) {
-  add_nodes(Role::kProxy, scenario.proxy_count, true);
-  add_nodes(Role::kRelay, scenario.relay_count, true);
-  add_nodes(Role::kGateway, scenario.gateway_count, scenario.captures_gateways);
+  add_nodes(Role::kProxy, scenario.proxy_count, scenario);
+  add_nodes(Role::kRelay, scenario.relay_count, scenario);
+  add_nodes(Role::kGateway, scenario.gateway_count, scenario);
+  for (const std::string& name : scenario.uncaptured_nodes) {
+    if (nodes_[find_node_index(name)].role == Role::kProxy)
+      throw std::invalid_argument(fmt::format("uncaptured_nodes has \"{}\", which is a proxy", name));
+  }
+
+  std::map<Role, int> role_counts;
+  for (Node& node : nodes_) {
+    if (scenario.site_count > 1)
+      node.site = fmt::format("site{}", role_counts[node.role]++ % scenario.site_count + 1);
+  }
 
   // Evenly spaced offsets in random order, so that two nodes differ by the whole spread.
   Random random(mix_seed(scenario.seed, nodes_.size()));
@@ -30,9 +40,12 @@ Topology::Topology(const Scenario& scenario) {
   }
 }
 
-void Topology::add_nodes(Role role, int count, bool is_captured) {
+void Topology::add_nodes(Role role, int count, const Scenario& scenario) {
   for (int number = 1; number <= count; ++number) {
     const int node_index = static_cast<int>(nodes_.size());
+    Node node{fmt::format("{}{}", kNamePrefixes[static_cast<int>(role)], number), role};
+    const bool is_captured = (role != Role::kGateway || scenario.captures_gateways) &&
+                             !scenario.uncaptured_nodes.contains(node.name);
     int interface_count = 0;
     const auto add_interface = [&](const char* name, Host first_host) -> Socket {
       const Host host = first_host + node_index / kHostsPerSubnet * 256 + node_index % kHostsPerSubnet;
@@ -40,7 +53,6 @@ void Topology::add_nodes(Role role, int count, bool is_captured) {
       points_.push_back({node_index, interface_count++, name, host, number % 2 == 1});
       return {.host = host, .point_index = static_cast<int>(points_.size()) - 1};
     };
-    Node node{fmt::format("{}{}", kNamePrefixes[static_cast<int>(role)], number), role};
     if (role != Role::kGateway) node.access = add_interface("access", kFirstAccessHost);
     node.core = add_interface("core", kFirstCoreHost);
     nodes_.push_back(std::move(node));
@@ -64,6 +76,7 @@ std::string Topology::format_json(TopologyFormat format) const {
     const Node& node = nodes_[point.node_index];
     if (point.interface_index == 0)
       nodes.push_back({{"name", node.name}, {"role", kRoleNames[static_cast<int>(node.role)]}});
+    if (!node.site.empty()) nodes.back()["site"] = node.site;
     nlohmann::ordered_json interface = {{"name", point.interface_name}};
     if (format == TopologyFormat::kCaptureFiles) {
       interface["mac"] = format_mac_address(point.host);

@@ -16,6 +16,7 @@ struct Node {
   Socket access;  // Faces the callers. A gateway has no access interface.
   Socket core;
   Microseconds clock_offset = 0;
+  std::string site;  // site1, site2 and so on. Empty if there is only one.
 };
 
 // One captured interface of one node.
@@ -49,7 +50,7 @@ class Topology {
   std::string format_json(TopologyFormat format) const;
 
  private:
-  void add_nodes(Role role, int count, bool is_captured);
+  void add_nodes(Role role, int count, const Scenario& scenario);
 
   std::vector<Node> nodes_;
   std::vector<CapturePoint> points_;

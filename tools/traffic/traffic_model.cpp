@@ -31,16 +31,51 @@ void send_unrelated_datagram(CallBuilder& builder, int node_index, Microseconds 
   builder.send_datagram(hop, time, 0, random.draw_bytes(random.draw_integer(20, 400)));
 }
 
+// Returns the caller's audio flows in order of time.
+std::vector<MediaFlow> select_caller_audio(std::vector<MediaFlow> flows, const CallOutline& call) {
+  std::erase_if(flows, [&](const MediaFlow& flow) {
+    return flow.source.kind != MediaKind::kAudio ||
+           flow.path[0].hop.source.host != get_caller_socket(call).host;
+  });
+  return flows;
+}
+
+// Returns the source whose first packet, at `time`, follows the last packet of `flow`.
+MediaSource continue_source(const MediaFlow& flow, Microseconds time) {
+  MediaSource source = flow.source;
+  source.first_sequence += flow.end_index - flow.skipped_count;
+  source.first_timestamp += (time - source.start) / kAudioPeriod * kSamplesPerPacket;
+  return source;
+}
+
 }  // namespace
 
 TrafficModel::TrafficModel(Scenario scenario)
     : scenario_(std::move(scenario)),
       topology_(scenario_),
       calls_(schedule_calls(scenario_)),
-      speech_(SpeechSynthesizer::get_shared(scenario_.speech_directory)) {}
+      speech_(SpeechSynthesizer::get_shared(scenario_.speech_directory)) {
+  if (scenario_.has_carrier_audio) speech_.get_carrier_audio();
+}
+
+CallBuilder TrafficModel::make_builder(CallIndex index) const {
+  CallBuilder builder{scenario_, topology_, calls_.at(index)};
+  if (builder.has_feature(Feature::kStaleSender) && builder.outline.next_call_of_sender != kNoCall)
+    builder.next_call_media_start = get_caller_media_start(builder.outline.next_call_of_sender);
+  return builder;
+}
+
+Microseconds TrafficModel::get_caller_media_start(CallIndex index) const {
+  return select_caller_audio(plan_isolated_flows(index), calls_[index]).front().source.start;
+}
 
 CallPlan TrafficModel::plan_call(CallIndex index) const {
-  CallBuilder builder{scenario_, topology_, calls_.at(index)};
+  CallBuilder builder = make_builder(index);
+  if (const CallIndex previous = builder.outline.previous_call_of_sender; previous != kNoCall) {
+    builder.continued_source =
+        continue_source(select_caller_audio(plan_isolated_flows(previous), calls_[previous]).back(),
+                        get_caller_media_start(index));
+  }
   if (builder.has_feature(Feature::kFaultWrongLatch))
     builder.latched_stale_sender = find_stale_sender(builder);
   CallScript(builder).play_call();
@@ -52,7 +87,7 @@ CallPlan TrafficModel::plan_call(CallIndex index) const {
 
 std::vector<MediaFlow> TrafficModel::plan_isolated_flows(CallIndex index) const {
   if (index == kNoCall) return {};
-  CallBuilder builder{scenario_, topology_, calls_[index]};
+  CallBuilder builder = make_builder(index);
   CallScript(builder).play_call();
   return std::move(builder.plan.flows);
 }
@@ -75,8 +110,9 @@ std::optional<Socket> TrafficModel::find_stale_sender(const CallBuilder& builder
 void TrafficModel::forward_stale_media(CallBuilder& builder) const {
   const CallOutline& call = builder.outline;
   std::vector<MediaFlow> next_flows = plan_isolated_flows(call.next_port_user);
-  std::erase_if(next_flows,
-                [](const MediaFlow& flow) { return flow.path.size() == 1 || flow.path[1].is_transcoded; });
+  std::erase_if(next_flows, [](const MediaFlow& flow) {
+    return flow.path.size() == 1 || flow.path[1].is_transcoded || flow.path[1].rewritten_source;
+  });
   std::vector<MediaFlow> flows;
   for (MediaFlow& flow : builder.plan.flows) {
     const Socket relay_socket = flow.path[0].hop.destination;
@@ -89,7 +125,7 @@ void TrafficModel::forward_stale_media(CallBuilder& builder) const {
       MediaFlow prefix = flow;
       prefix.end_index = flow.first_index =
           std::clamp(flow.source.get_index_at(time), flow.first_index, flow.end_index);
-      if (onward_hop != nullptr) prefix.path.push_back(*onward_hop);
+      if (onward_hop != nullptr) prefix.path.emplace_back(*onward_hop).is_of_next_call = true;
       if (prefix.first_index < prefix.end_index) flows.push_back(std::move(prefix));
     };
     for (const MediaFlow& next : next_flows) {

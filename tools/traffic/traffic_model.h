@@ -31,6 +31,8 @@ class TrafficModel {
                          std::string& frame) const;
 
  private:
+  CallBuilder make_builder(CallIndex index) const;
+  Microseconds get_caller_media_start(CallIndex index) const;
   // Returns the flows that a call has when no other call affects it, or none for kNoCall.
   std::vector<MediaFlow> plan_isolated_flows(CallIndex index) const;
   std::optional<Socket> find_stale_sender(const CallBuilder& builder) const;

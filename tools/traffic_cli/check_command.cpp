@@ -87,6 +87,7 @@ void add_check_command(CLI::App& application) {
   command.add_option("--token", arguments->access.token)->envname("CALLCAP_TOKEN");
   command.add_option("--ca-file", arguments->access.ca_file)->envname("CALLCAP_CA_FILE");
   command.add_option("--node", arguments->selection.node, "Check only the calls of this node");
+  command.add_option("--site", arguments->selection.site, "Check only the calls that stay inside this site");
   add_time_option(command, "--ended-after-seconds", kSecond, arguments->selection.ended_after,
                   "Check only the calls that end at or after this scenario time");
   add_time_option(command, "--ended-before-seconds", kSecond, arguments->selection.ended_before,

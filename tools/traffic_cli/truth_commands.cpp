@@ -28,8 +28,8 @@ ordered_json summarize_call(const TrafficModel& model, CallIndex index, const Ca
           {"faults", faults}};
 }
 
-void print_calls(const TrafficModel& model) {
-  for (CallIndex index = 0; index < model.get_calls().size(); ++index) {
+void print_calls(const TrafficModel& model, CallIndex stride) {
+  for (CallIndex index = 0; index < model.get_calls().size(); index += stride) {
     fmt::print("{}\n", summarize_call(model, index, model.plan_call(index)).dump());
   }
 }
@@ -84,7 +84,11 @@ void add_truth_commands(CLI::App& application) {
                        [](const TrafficModel& model) {
                          fmt::print("{}", model.get_topology().format_json(TopologyFormat::kLiveCluster));
                        });
-  add_scenario_command(application, "list", "Print one JSON line for each call", print_calls);
+  const auto stride = std::make_shared<CallIndex>(1);
+  add_scenario_command(application, "list", "Print one JSON line for each call",
+                       [=](const TrafficModel& model) { print_calls(model, *stride); })
+      .add_option("--stride", *stride, "Print only one of this many calls")
+      ->check(CLI::Range(1, 1'000'000));
   const auto index = std::make_shared<CallIndex>();
   add_scenario_command(application, "describe", "Print the messages and media flows of one call",
                        [=](const TrafficModel& model) { print_call(model, *index); })

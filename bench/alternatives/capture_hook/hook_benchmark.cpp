@@ -78,7 +78,7 @@ Drain attach_variant(const std::string& interface_name, const char* program_name
     fmt::print("this kernel has no tcx\n");
   }
   return [ring = std::make_shared<RingReader>(
-              RingReader::open_buffer(hook::kUnmatchedRing, bpf_map__fd(ring_map), ring_size).value())] {
+              RingReader::open_ring_buffer(bpf_map__fd(ring_map), ring_size).value())] {
     size_t count = 0;
     for (ring->refresh_end_offset(); ring->get_record() != nullptr; ring->skip_record()) ++count;
     ring->release_offset(ring->get_read_offset());

@@ -12,6 +12,8 @@
 namespace callcap::codec {
 namespace {
 
+constexpr uint32_t kVersion = 1;  // The block format to which these designs were alternatives.
+
 const Corpus& get_corpus() {
   static const Corpus corpus = generate_corpus(kRelayAndGatewayScenario);
   return corpus;
@@ -54,12 +56,12 @@ void replace_g711_coder(benchmark::State& state, const MeasureSection& measure_s
   size_t other_size = 0;
   size_t sample_count = 0;
   for (const std::vector<Fragment>& group : corpus.groups) {
-    other_size += encode_block(group).size();
+    other_size += encode_block(group, {kVersion}).size();
     auto sections = extract_sections(group);
     for (const Section section :
          {Section::kMuLawNoise, Section::kMuLawSpeech, Section::kALawNoise, Section::kALawSpeech}) {
       Bytes& samples = sections[static_cast<size_t>(section)];
-      other_size -= encode_section(section, samples).size();
+      other_size -= encode_section(section, samples, kVersion).size();
       sample_count += samples.size();
       if (!samples.empty()) inputs.emplace_back(section, std::move(samples));
     }
@@ -86,7 +88,7 @@ MeasureSection use_lattice_for_speech(size_t order, bool predicts_pitch) {
   return [=](Section section, G711Law law, ByteView samples) {
     const bool is_speech = section == Section::kMuLawSpeech || section == Section::kALawSpeech;
     return is_speech ? measure_lattice_model(law, samples, order, predicts_pitch)
-                     : encode_section(section, samples).size();
+                     : encode_section(section, samples, kVersion).size();
   };
 }
 
@@ -96,10 +98,10 @@ CALLCAP_COMPARE_CODER(zstd, [](Section, G711Law, ByteView samples) { return meas
 CALLCAP_COMPARE_CODER(context_model, [](Section, G711Law law, ByteView samples) {
   return measure_context_model(law, samples);
 });
-CALLCAP_COMPARE_CODER(noise_model_only, use_one_model(kNoiseParameters));
-CALLCAP_COMPARE_CODER(speech_model_only, use_one_model(kSpeechParameters));
+CALLCAP_COMPARE_CODER(noise_model_only, use_one_model(kVersion1NoiseParameters));
+CALLCAP_COMPARE_CODER(speech_model_only, use_one_model(kVersion1SpeechParameters));
 CALLCAP_COMPARE_CODER(product, [](Section section, G711Law, ByteView samples) {
-  return encode_section(section, samples).size();
+  return encode_section(section, samples, kVersion).size();
 });
 CALLCAP_COMPARE_CODER(order_4, use_lattice_for_speech(4, false));
 CALLCAP_COMPARE_CODER(order_8, use_lattice_for_speech(8, false));

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kFrameSize = 160;
 constexpr size_t kMinLag = 20;
 constexpr size_t kLagBits = 7;
-constexpr const G711Parameters& kParameters = kSpeechParameters;
+constexpr const G711Parameters& kParameters = kVersion1SpeechParameters;
 
 float get_lower_bound(G711Law law, int signed_rank) {
   const int magnitude = std::abs(signed_rank);

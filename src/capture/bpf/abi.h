@@ -9,8 +9,9 @@
 namespace callcap::hook {
 #endif
 
-// Increment kAbiVersion with every change to this file or to a map definition.
-enum { kAbiVersion = 3 };
+// Increment kAbiVersion with every change to this file or to a map definition, except for a new field that
+// replaces padding and has no effect while it is zero.
+enum { kAbiVersion = 4 };
 
 enum { kSignalingRing, kUnmatchedRing, kMediaRing, kRingCount };
 
@@ -27,6 +28,7 @@ enum {
   kShedBucketSize = 4,
   kShedWindowMask = (1 << 24) - 1,  // Also the largest RTP timestamp offset that matches.
   kPortCount = 1 << 16,
+  kMirroredAddressBitCount = 1 << 15,
   kMaxRecordSize = 520 * 1024,  // Above the kernel's GSO_MAX_SIZE.
   kMaxShardFrameSize = 65 * 1024,
 };
@@ -48,21 +50,26 @@ struct RecordHeader {
   __u16 udp_segment_size;  // Nonzero if the frame is a UDP GSO or GRO aggregate.
 };
 
-// The start of an element of the `media_ring` array. Records follow it, framed as in a BPF ring buffer. A
-// record that would wrap continues past the shard's size instead, so an element is larger by kShardOverhead.
-// Offsets count bytes since the shard was created.
+// The records of a shard are framed as in a BPF ring buffer. Offsets count bytes since the shard was created.
 struct MediaShard {
   __u64 write_offset;  // Includes kShardLockBit while a CPU writes the record that starts there.
   __u64 released_offset;
   __u32 full_shard_count;  // How many consecutive shards, starting here, were full since the last release.
+  // Nonzero if no filter skips RTP, so that the hook may copy it here without reading its filter entry.
+  __u32 accepts_unfiltered_rtp;
 } __attribute__((aligned(64)));
-enum { kShardLockBit = 1, kShardOverhead = (int)kMaxShardFrameSize + 128 };
+enum { kShardLockBit = 1 };
+
+// A shard consists of consecutive elements of the `media_ring` array, because Linux before 6.0 limits an
+// element to 4 MiB. A record continues past the end of its element's share, into kElementOverhead.
+enum { kMaxElementShift = 21, kElementOverhead = (int)kMaxShardFrameSize + 64 };
 
 // Fixed when a program is loaded for one interface and direction.
 struct ProgramConstants {
   __u8 interface_index;
   __u8 is_egress;
   __u8 is_ethernet;
+  __u8 media_element_shift;  // An element has 2^media_element_shift bytes of its shard.
   __u32 media_shard_size;
 };
 
@@ -110,19 +117,26 @@ struct SharedState {
   __u64 attached_since_ns;  // The end of the last period in which a hook was missing.
   struct ReadPosition released_position;
   struct InterfaceEntry interfaces[kMaxInterfaceCount];
+  struct MediaShard media_shards[kMediaShardCount];
   struct DropCounter drop_counters[kRingCount];
   struct ShedEntry shed_entries[1 << kShedBucketBits][kShedBucketSize];
   __u8 excluded_tcp_ports[kPortCount / 8];
+  // The hook skips unmatched RTP if the bits of both of its addresses are set.
+  __u8 unmirrored_addresses[kMirroredAddressBitCount / 8];
   __u8 filter_entries[kFilterEntryCount / kFilterEntriesPerByte];
 };
+
+// Returns a value below kFilterEntryCount.
+static __always_inline __u32 hash_address(const struct HookEndpoint* endpoint) {
+  const __u32 folded =
+      endpoint->address[0] ^ endpoint->address[1] ^ endpoint->address[2] ^ endpoint->address[3];
+  return __builtin_bswap32(folded) * 0x9e3779b1u >> 13;
+}
 
 // Consecutive ports of one address have consecutive entries, so a relay's entries stay in the CPU cache.
 // Endpoints of different addresses can share an entry.
 static __always_inline __u32 get_filter_index(const struct HookEndpoint* endpoint) {
-  const __u32 folded =
-      endpoint->address[0] ^ endpoint->address[1] ^ endpoint->address[2] ^ endpoint->address[3];
-  const __u32 first_index = __builtin_bswap32(folded) * 0x9e3779b1u >> 13;
-  return (first_index + __builtin_bswap16((__u16)endpoint->port)) % kFilterEntryCount;
+  return (hash_address(endpoint) + __builtin_bswap16((__u16)endpoint->port)) % kFilterEntryCount;
 }
 
 static __always_inline __u32 get_filter_shift(__u32 filter_index) {

@@ -1,6 +1,7 @@
 #pragma once
 
 // Chooses the ring for a frame. An IP packet that cannot be parsed far enough goes to the signaling ring.
+// An unknown EtherType or IP protocol goes to the unmatched ring, for the process to decode or report.
 
 #include <linux/if_ether.h>
 #include <linux/in.h>
@@ -21,6 +22,10 @@ enum {
   kGtpPort = 2152,
   kVxlanPort = 4789,
   kLinuxVxlanPort = 8472,
+  kVxlanFlags = 0x08,
+  kVxlanGroupPolicyFlag = 0x80,
+  kGenevePort = 6081,
+  kTzspPort = 37008,
 };
 
 static __always_inline void set_ipv4_address(struct HookEndpoint* endpoint, __be32 address) {
@@ -31,8 +36,6 @@ static __always_inline void set_ipv6_address(struct HookEndpoint* endpoint, cons
   const __be32* words = address->in6_u.u6_addr32;
   *endpoint = (struct HookEndpoint){.address = {words[0], words[1], words[2], words[3]}};
 }
-
-static __always_inline bool has_rtp_version(__u8 first_byte) { return first_byte >> 6 == 2; }
 
 // The skip_* functions advance packet->offset to an IP header and return kEncapsulated, or return a verdict.
 static __always_inline int skip_mpls(struct __sk_buff* skb, struct Packet* packet) {
@@ -46,7 +49,7 @@ static __always_inline int skip_mpls(struct __sk_buff* skb, struct Packet* packe
 }
 
 __noinline int skip_ethernet(struct __sk_buff* skb, struct Packet* packet) {
-  enum { kPppoeAndPppSize = 8 };
+  enum { kPppoeAndPppSize = 8, kVnTagType = 0x8926 };
   if (!packet) return kSkip;
   packet->offset += 2 * ETH_ALEN;
   for (int vlan_count = 0; vlan_count <= kMaxVlanCount; ++vlan_count) {
@@ -58,6 +61,9 @@ __noinline int skip_ethernet(struct __sk_buff* skb, struct Packet* packet) {
       case ETH_P_QINQ1:
         packet->offset += sizeof(__be16);
         continue;
+      case kVnTagType:
+        packet->offset += sizeof(__be32);
+        continue;
       case ETH_P_MPLS_UC:
         return skip_mpls(skb, packet);
       case ETH_P_PPP_SES:
@@ -66,8 +72,11 @@ __noinline int skip_ethernet(struct __sk_buff* skb, struct Packet* packet) {
       case ETH_P_IP:
       case ETH_P_IPV6:
         return kEncapsulated;
-      default:
+      case ETH_P_ARP:
+      case ETH_P_LLDP:
         return kSkip;
+      default:
+        return kUnmatchedRing;
     }
   }
   return kSignalingRing;
@@ -120,6 +129,19 @@ __noinline int skip_gtp(struct __sk_buff* skb, struct Packet* packet, __u32 flag
   return kSignalingRing;
 }
 
+__noinline int skip_tzsp(struct __sk_buff* skb, struct Packet* packet) {
+  enum { kEndTag = 1, kMaxTagCount = 16 };
+  if (!packet) return kSignalingRing;
+  packet->offset += 4;
+  for (int count = 0; count < kMaxTagCount; ++count) {
+    __u8 type_and_length[2];
+    if (bpf_skb_load_bytes(skb, packet->offset, type_and_length, sizeof(type_and_length))) break;
+    packet->offset += type_and_length[0] <= kEndTag ? 1 : 2 + type_and_length[1];
+    if (type_and_length[0] == kEndTag) return skip_ethernet(skb, packet);
+  }
+  return kSignalingRing;
+}
+
 static __always_inline bool is_stream_shed(const struct SharedState* state, const struct HookEndpoint* local,
                                            const struct HookEndpoint* remote, const __u8* payload) {
   const __be32 ssrc = *(const __be32*)(payload + 8);
@@ -157,13 +179,7 @@ __noinline int classify_media(const struct Packet* packet, const struct Chunk* c
 }
 
 __noinline int classify_udp(struct __sk_buff* skb, struct Packet* packet) {
-  enum {
-    kVxlanSize = 8,
-    kVxlanFlags = 0x08,
-    kVxlanGroupPolicyFlag = 0x80,
-    kGtpVersion1 = 0x30,
-    kGtpUserData = 0xff
-  };
+  enum { kVxlanSize = 8, kGtpVersion1 = 0x30, kGtpUserData = 0xff };
   struct udphdr udp;
   if (!packet || !read_header(skb, packet, &udp, sizeof(udp))) return kSignalingRing;
   packet->source.port = udp.source;
@@ -180,8 +196,20 @@ __noinline int classify_udp(struct __sk_buff* skb, struct Packet* packet) {
   if (port == kGtpPort && (chunk.bytes[0] & 0xf0) == kGtpVersion1 && chunk.bytes[1] == kGtpUserData) {
     return skip_gtp(skb, packet, chunk.bytes[0]);
   }
+  const __u32 first_word = bpf_ntohl(chunk.words[0]);
+  // Version 0, with zeros in the reserved fields.
+  if (port == kGenevePort && (first_word & 0xc03f0000) == 0 && chunk.bytes[7] == 0) {
+    const __u16 type = first_word;
+    if (type == ETH_P_TEB || type == ETH_P_IP || type == ETH_P_IPV6) {
+      packet->offset += 8 + 4 * chunk.bytes[0];
+      return type == ETH_P_TEB ? skip_ethernet(skb, packet) : kEncapsulated;
+    }
+  }
+  // Version 1, a received or transmitted packet, and Ethernet.
+  if (port == kTzspPort && (first_word & ~0x10000) == 0x01000001) return skip_tzsp(skb, packet);
+  if (starts_with_binary_sip_prefix(&chunk)) return kSignalingRing;
   if (!starts_with_signaling(&chunk)) return classify_media(packet, &chunk);
-  return is_outside_call(skb, packet, bpf_ntohl(chunk.words[0])) ? kSkip : kSignalingRing;
+  return is_outside_call(skb, packet, first_word) ? kSkip : kSignalingRing;
 }
 
 // Only errors can belong to a call.
@@ -212,8 +240,10 @@ __noinline int classify_transport(struct __sk_buff* skb, struct Packet* packet) 
     case IPPROTO_IPIP:
     case IPPROTO_IPV6:
       return kEncapsulated;
-    default:
+    case IPPROTO_IGMP:
       return kSkip;
+    default:
+      return kUnmatchedRing;
   }
 }
 
@@ -279,7 +309,7 @@ static __always_inline int classify_ip(struct __sk_buff* skb, struct Packet* pac
   __u8 first_byte;
   if (bpf_skb_load_bytes(skb, packet->offset, &first_byte, sizeof(first_byte))) return kSkip;
   if (first_byte >> 4 == 4) return classify_ipv4(skb, packet);
-  return first_byte >> 4 == 6 ? classify_ipv6(skb, packet) : kSkip;
+  return first_byte >> 4 == 6 ? classify_ipv6(skb, packet) : kUnmatchedRing;
 }
 
 // Returns a ring index or kSkip. Sets `is_plain_udp` for UDP that is neither a tunnel nor inside one.

@@ -1,15 +1,19 @@
 #pragma once
 
-// Classification of TCP and SCTP. A connection is copied in full from the first segment that holds signaling,
-// or from its start if it uses the standard SIP port.
+// Classification of TCP and SCTP. A connection is copied in full from the first segment that holds signaling
+// or media, or from its start if it uses the standard SIP port.
 
 #include <linux/in.h>
 #include <linux/tcp.h>
 
 #include "signaling_text.h"
+#include "tcp_media.h"
 
 enum {
   kSipPort = 5060,
+  kSipOverTlsPort = 5061,
+  kH248TextPort = 2944,
+  kH248BinaryPort = 2945,
   // Every SIP message has "SIP/2.0" in its start line, so this many consecutive bytes without it are not SIP.
   kProbeBudget = 16384,
   kProbeWindowNs = 500 * 1000 * 1000,
@@ -18,6 +22,9 @@ enum {
   // A connection in signaling_flows is scanned again after this many bytes, and removed if as many further
   // bytes hold no signaling. That bounds the effect of a bulk transfer that quotes a SIP message.
   kConfirmationInterval = 1 << 20,
+  // One segment of ciphertext can resemble media, so a second one must follow within this many bytes.
+  kFirstMediaConfirmationInterval = 1 << 18,
+  kMediaFlowFlag = 1 << 30,  // In a value of signaling_flows.
 };
 
 struct VersionSearch {
@@ -30,6 +37,10 @@ __noinline int find_version_in_chunk(const struct Chunk* chunk, struct VersionSe
   for (__u32 index = 0; index < kChunkSize; ++index) {
     text = text << 8 | chunk->bytes[index];
     if (text << 8 == TEXT8('S', 'I', 'P', '/', '2', '.', '0', 0)) return true;
+    // The media type and the WebSocket subprotocols of rtpengine's ng protocol.
+    if (text == TEXT8('n', 'g', 'i', 'n', 'e', '-', 'n', 'g') ||
+        text == TEXT8('.', 'r', 't', 'p', 'e', 'n', 'g', 'i'))
+      return true;
     // The packet length and the generic vendor of the first chunk follow the version of HEP.
     if ((text & ~0xffff0000ull) == TEXT8('H', 'E', 'P', '3', 0, 0, 0, 0)) return true;
   }
@@ -37,7 +48,7 @@ __noinline int find_version_in_chunk(const struct Chunk* chunk, struct VersionSe
   return false;
 }
 
-// Searches at most the first kProbeBudget bytes of the payload for the version of SIP or HEP.
+// Searches at most the first kProbeBudget bytes of the payload for the version of SIP, HEP or ng.
 __noinline int contains_version(struct __sk_buff* skb, const struct Packet* packet) {
   if (!packet) return false;
   struct VersionSearch search = {};
@@ -85,9 +96,62 @@ __noinline int starts_with_request(const struct Chunk* chunk) {
     if (chunk->bytes[index] != ' ') continue;
     const __u32 scheme = TEXT4(0, next[0], next[1], next[2]) | 0x202020;
     return scheme == TEXT4(0, 's', 'i', 'p') || scheme == TEXT4(0, 't', 'e', 'l') ||
-           (next[0] == '{' && next[1] <= '"') || (next[0] == 'd' && next[2] == ':');
+           (next[0] == '{' && next[1] <= '"') ||
+           (next[0] == 'd' && next[1] <= '9' && next[2] <= ':' && next[1] > '0');
   }
   return false;
+}
+
+// True if the payload starts with a WebSocket frame that holds an ng message. Overwrites `chunk`, which has
+// the start of the payload.
+__noinline int starts_with_websocket_ng(struct __sk_buff* skb, const struct Packet* packet,
+                                        struct Chunk* chunk) {
+  if (!packet || !chunk) return false;
+  const bool is_masked = chunk->bytes[1] >= 0x80;
+  const __u32 offset = packet->offset + ((chunk->bytes[1] & 0x7f) == 126 ? 4 : 2);
+  load_chunk(skb, offset, packet->end, chunk);
+  if (is_masked) {
+    const __u32 mask = chunk->words[0];
+    for (__u32 index = 1; index < kChunkSize / 4; ++index)
+      chunk->words[index - 1] = chunk->words[index] ^ mask;
+  }
+  // Without a cookie, the dictionary starts with "call-id" or "command".
+  const __u32 first_word = bpf_ntohl(chunk->words[0]);
+  const __u32 second_word = bpf_ntohl(chunk->words[1]);
+  return first_word == TEXT4('d', '7', ':', 'c') ||
+         (first_word == TEXT4('{', '"', 'c', 'a') && second_word == TEXT4('l', 'l', '-', 'i')) ||
+         (first_word == TEXT4('{', '"', 'c', 'o') && second_word == TEXT4('m', 'm', 'a', 'n'));
+}
+
+// `chunk` has the start of the payload, also afterwards if the result is false.
+static __always_inline bool starts_with_message(struct __sk_buff* skb, const struct Packet* packet,
+                                                struct Chunk* chunk) {
+  if (starts_with_request(chunk) || starts_with_masked_sip(chunk)) return true;
+  if (chunk->words[0] == bpf_htonl(TEXT4('P', 'O', 'S', 'T')))
+    return chunk->words[1] == bpf_htonl(TEXT4(' ', '/', 'n', 'g'));
+  if (chunk->bytes[0] != 0x81 && chunk->bytes[0] != 0x82) return false;
+  if (starts_with_websocket_ng(skb, packet, chunk) || starts_with_request(chunk)) return true;
+  load_chunk(skb, packet->offset, packet->end, chunk);
+  return false;
+}
+
+static __always_inline bool has_port(const struct Packet* packet, __u16 port) {
+  return packet->source.port == bpf_htons(port) || packet->destination.port == bpf_htons(port);
+}
+
+// True for the segments in which identify_unreadable_signaling can find TLS, a compressed WebSocket frame or
+// H.248.
+__noinline int is_unreadable_signaling(const struct Packet* packet, const struct Chunk* chunk) {
+  enum { kTlsApplicationData = 0x17, kMinSipMessageSize = 150 };
+  if (!packet || !chunk) return false;
+  const __u32 size = packet->end - packet->offset;
+  if (has_port(packet, kH248TextPort) || has_port(packet, kH248BinaryPort)) return true;
+  if (has_port(packet, kSipOverTlsPort))
+    return chunk->bytes[0] == kTlsApplicationData && size >= kMinSipMessageSize;
+  const __u32 opcode = chunk->bytes[0] & 0x7f;
+  const __u32 length = chunk->bytes[1] & 0x7f;
+  const __u32 frame_size = length == 126 ? 4 + (chunk->bytes[2] << 8 | chunk->bytes[3]) : 2 + length;
+  return (opcode == 0x41 || opcode == 0x42) && frame_size + 4 * (chunk->bytes[1] >> 7) == size;
 }
 
 // True for ASCII text that is too short for starts_with_request to recognize as the start of a SIP message.
@@ -125,10 +189,15 @@ __noinline int classify_unknown_connection(struct __sk_buff* skb, const struct P
   if (!packet || !state) return kSignalingRing;
   struct Chunk chunk = {};
   load_chunk(skb, packet->offset, packet->end, &chunk);
-  const bool starts_with_message = starts_with_request(&chunk) || starts_with_masked_sip(&chunk);
-  if (!starts_with_message && packet->protocol == IPPROTO_TCP &&
+  const bool has_message = starts_with_message(skb, packet, &chunk);
+  if (!has_message && packet->protocol == IPPROTO_TCP &&
       (is_port_excluded(state, packet->source.port) || is_port_excluded(state, packet->destination.port))) {
     return kSkip;
+  }
+  if (packet->protocol == IPPROTO_TCP && starts_with_tcp_media(skb, packet, &chunk)) {
+    const __u32 flow_state = kMediaFlowFlag | (2 * kConfirmationInterval - kFirstMediaConfirmationInterval);
+    bpf_map_update_elem(&signaling_flows, &flow_hash, &flow_state, BPF_ANY);
+    return kMediaRing;
   }
   struct FlowProbe* probe = bpf_map_lookup_elem(&flow_probes, &flow_hash);
   if (!probe) {
@@ -138,7 +207,8 @@ __noinline int classify_unknown_connection(struct __sk_buff* skb, const struct P
     if (!probe) return kSignalingRing;
   }
   const __u64 time_ns = bpf_ktime_get_ns();
-  if (!starts_with_message && !probe_segment(skb, packet, probe, time_ns)) {
+  if (!has_message && !probe_segment(skb, packet, probe, time_ns)) {
+    if (is_unreadable_signaling(packet, &chunk)) return kUnmatchedRing;
     return is_short_text(&chunk, packet->end - packet->offset) ? kSignalingRing : kSkip;
   }
   // A SIP connection exceeds the budget only if the hook joined it inside a large body. Skipped segments may
@@ -153,16 +223,19 @@ __noinline int classify_unknown_connection(struct __sk_buff* skb, const struct P
   return kSignalingRing;
 }
 
-__noinline int confirm_signaling_flow(struct __sk_buff* skb, const struct Packet* packet, __u64 flow_hash,
-                                      __u32* unconfirmed_size) {
-  if (!packet || !unconfirmed_size || packet->offset >= packet->end) return 0;
-  *unconfirmed_size += packet->end - packet->offset;
-  if (*unconfirmed_size < kConfirmationInterval) return 0;
+__noinline int confirm_flow(struct __sk_buff* skb, const struct Packet* packet, __u64 flow_hash,
+                            __u32* flow_state) {
+  if (!packet || !flow_state || packet->offset >= packet->end) return 0;
+  *flow_state += packet->end - packet->offset;
+  const __u32 unconfirmed_size = *flow_state & ~kMediaFlowFlag;
+  if (unconfirmed_size < kConfirmationInterval) return 0;
   struct Chunk chunk = {};
   load_chunk(skb, packet->offset, packet->end, &chunk);
-  if (starts_with_request(&chunk) || starts_with_masked_sip(&chunk) || contains_version(skb, packet)) {
-    *unconfirmed_size = 0;
-  } else if (*unconfirmed_size >= 2 * kConfirmationInterval) {
+  if (starts_with_message(skb, packet, &chunk) || contains_version(skb, packet)) {
+    *flow_state = 0;
+  } else if (starts_with_tcp_media(skb, packet, &chunk)) {
+    *flow_state &= kMediaFlowFlag;
+  } else if (unconfirmed_size >= 2 * kConfirmationInterval) {
     bpf_map_delete_elem(&signaling_flows, &flow_hash);
   }
   return 0;
@@ -176,10 +249,11 @@ static __always_inline int classify_connection(struct __sk_buff* skb, const stru
   }
   const __u64 flow_hash = hash_endpoint(&packet->source, state->instance_id) +
                           hash_endpoint(&packet->destination, state->instance_id);
-  __u32* unconfirmed_size = bpf_map_lookup_elem(&signaling_flows, &flow_hash);
-  if (unconfirmed_size) {
-    confirm_signaling_flow(skb, packet, flow_hash, unconfirmed_size);
-    return kSignalingRing;
+  __u32* flow_state = bpf_map_lookup_elem(&signaling_flows, &flow_hash);
+  if (flow_state) {
+    const int ring = *flow_state & kMediaFlowFlag ? kMediaRing : kSignalingRing;
+    confirm_flow(skb, packet, flow_hash, flow_state);
+    return ring;
   }
   return packet->offset < packet->end ? classify_unknown_connection(skb, packet, flow_hash) : kSkip;
 }

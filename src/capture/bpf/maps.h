@@ -26,13 +26,13 @@ struct {
   __array(values, struct RingBuffer);
 } ring_buffers SEC(".maps");
 
-// The process sets the value size.
+// The process sets the value size and the number of entries.
 struct {
   __uint(type, BPF_MAP_TYPE_ARRAY);
   __uint(map_flags, BPF_F_MMAPABLE);
   __uint(max_entries, kMediaShardCount);
   __uint(key_size, sizeof(__u32));
-  __uint(value_size, kShardOverhead);
+  __uint(value_size, kElementOverhead);
 } media_ring SEC(".maps");
 
 struct {
@@ -43,8 +43,8 @@ struct {
   __type(value, struct SharedState);
 } shared_state SEC(".maps");
 
-// The hashes of the TCP connections and SCTP associations that have carried signaling. The value is the
-// number of payload bytes since signaling was last recognized.
+// The hashes of the TCP connections and SCTP associations that have carried signaling or media. The value is
+// the number of payload bytes since either was last recognized, with kMediaFlowFlag for media.
 struct {
   __uint(type, BPF_MAP_TYPE_LRU_HASH);
   __uint(max_entries, 1 << 15);

@@ -20,18 +20,22 @@ struct Reservation {
 };
 
 static __always_inline struct MediaShard* get_shard(__u32 shard_index) {
-  shard_index %= kMediaShardCount;
-  return bpf_map_lookup_elem(&media_ring, &shard_index);
+  struct SharedState* state = get_shared_state();
+  return state ? &state->media_shards[shard_index % kMediaShardCount] : NULL;
+}
+
+static __always_inline __u8* get_shard_element(__u32 shard_index, __u32 offset) {
+  const __u32 shard_size = constants.media_shard_size;
+  const __u32 element_index = (shard_index % kMediaShardCount * shard_size + (offset & (shard_size - 1))) >>
+                              constants.media_element_shift;
+  return bpf_map_lookup_elem(&media_ring, &element_index);
 }
 
 // Returns the first shard that is not known to be full, starting at the CPU's own.
 static __always_inline __u32 select_shard(void) {
   const __u32 own_index = bpf_get_smp_processor_id();
   const volatile struct MediaShard* own_shard = get_shard(own_index);
-  __u32 shard_index = own_index + (own_shard ? own_shard->full_shard_count : 0);
-  // Otherwise both summands stay on the stack, which then exceeds the limit of Linux 6.1.
-  barrier_var(shard_index);
-  return shard_index;
+  return own_index + (own_shard ? own_shard->full_shard_count : 0);
 }
 
 // If the result is kReserved, the shard is locked until unlock_shard.
@@ -45,10 +49,12 @@ static __always_inline enum ReservationResult reserve_record(__u32 shard_index, 
   const __u64 end_offset = offset + BPF_RINGBUF_HDR_SZ + (record_size + 7) / 8 * 8;
   const __u64 released_offset = *(volatile __u64*)&shard->released_offset;
   if (end_offset > released_offset + shard_size) return kShardFull;
+  __u8* element = get_shard_element(shard_index, offset);
+  if (!element) return kShardFull;
   if (__sync_val_compare_and_swap(&shard->write_offset, offset, offset | kShardLockBit) != offset) {
     return kShardLocked;
   }
-  __u64* size_field = (__u64*)((__u8*)(shard + 1) + (offset & (shard_size - 8)));
+  __u64* size_field = (__u64*)(element + (offset & ((1ull << constants.media_element_shift) - 8)));
   *size_field = record_size;
   *reservation = (struct Reservation){shard, (struct RecordHeader*)(size_field + 1), offset, end_offset};
   return kReserved;
@@ -135,10 +141,4 @@ __noinline int copy_to_free_shard(struct __sk_buff* skb, __u64 time_ns, int is_p
     }
   }
   return can_media_overflow() && copy_to_ring_buffer(skb, kUnmatchedRing, time_ns, is_plain_udp);
-}
-
-static __always_inline bool copy_media_frame(struct __sk_buff* skb, __u32 shard_index, __u64 time_ns,
-                                             bool is_plain_udp) {
-  if (is_plain_udp && copy_small_udp_frame(skb, shard_index, time_ns)) return true;
-  return copy_to_free_shard(skb, time_ns, is_plain_udp);
 }

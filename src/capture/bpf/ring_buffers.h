@@ -25,6 +25,21 @@ static __always_inline __u64 get_size_class(__u32 size) {
   return kMaxRecordSize;
 }
 
+// An xfrm interface is raw IP, but a decrypted packet keeps the Ethernet header of its ESP packet.
+__noinline int has_leftover_ethernet_header(struct __sk_buff* skb) {
+  __u64 network_header = 0;
+  __u64 candidate = 0;
+  bpf_skb_load_bytes_relative(skb, 0, &network_header, sizeof(network_header), BPF_HDR_START_NET);
+  bpf_skb_load_bytes(skb, 0, &candidate, sizeof(candidate));
+  if (candidate == network_header) return false;
+  bpf_skb_load_bytes(skb, ETH_HLEN, &candidate, sizeof(candidate));
+  return candidate == network_header;
+}
+
+static __always_inline bool has_ethernet_header(struct __sk_buff* skb) {
+  return constants.is_ethernet || (!constants.is_egress && has_leftover_ethernet_header(skb));
+}
+
 static __always_inline void write_record_header(struct __sk_buff* skb, struct RecordHeader* record,
                                                 __u64 time_ns, bool is_plain_udp) {
   const __u32 vlan_type = skb->vlan_proto == bpf_htons(ETH_P_8021AD) ? kVlan8021Ad : kVlan8021Q;
@@ -33,7 +48,7 @@ static __always_inline void write_record_header(struct __sk_buff* skb, struct Re
       .frame_size = skb->len,
       .interface_index = constants.interface_index,
       .is_egress = constants.is_egress,
-      .is_ethernet = constants.is_ethernet,
+      .is_ethernet = has_ethernet_header(skb),
       .vlan_type = skb->vlan_present ? vlan_type : kNoVlan,
       .vlan_tci = skb->vlan_tci,
       .udp_segment_size = is_plain_udp ? skb->gso_size : 0,

@@ -20,6 +20,18 @@ __noinline int starts_with_signaling(const struct Chunk* chunk) {
   return false;
 }
 
+// True if `chunk` can start with a header of PROXY protocol version 2, or of HEP version 1 or 2.
+__noinline int starts_with_binary_sip_prefix(const struct Chunk* chunk) {
+  if (!chunk) return false;
+  const __u8 version = chunk->bytes[0];
+  const __u8 family = chunk->bytes[2];
+  const __u8 protocol = chunk->bytes[3];
+  // The families are IPv4 and the IPv6 of Linux and FreeBSD. The protocols are TCP, UDP, TLS and SCTP.
+  return chunk->words[1] == bpf_htonl(TEXT4(0, '\r', '\n', 'Q')) ||
+         ((version == 1 || version == 2) && (family == 2 || family == 10 || family == 28) &&
+          (protocol == 6 || protocol == 17 || protocol == 22 || protocol == 132));
+}
+
 enum { kOtherHeader, kHeaderName, kToHeader, kCallIdHeader, kCseqHeader };
 
 // Text is held as its last eight bytes, in lower case and without white space.

@@ -1,4 +1,5 @@
 #include "codec/block.h"
+#include "codec/srtp_key_cache.h"
 #include "unit/codec/fragment_equality.h"
 
 // Whatever decodes must be a valid fragment and survive another round trip.
@@ -8,6 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (!fragments.ok()) return 0;
   for (const Fragment& fragment : *fragments)
     CALLCAP_CHECK(parse_fragment(serialize_fragment(fragment)).ok());
-  CALLCAP_CHECK(have_same_content(decode_block(encode_block(*fragments)).value(), *fragments));
+  const Bytes block = encode_block(*fragments, {.srtp_keys = SrtpKeyCache().collect_keys(0, *fragments)});
+  CALLCAP_CHECK(have_same_content(decode_block(block).value(), *fragments));
   return 0;
 }

@@ -43,7 +43,7 @@ Bytes draw_frame(FuzzedDataProvider& input) {
 // Of the versions of a track, the longest counts. Each must contain the previous one.
 FrameSet take_frames(Engine& engine) {
   std::map<std::tuple<LegId, int64_t, uint32_t>, FrameSet> tracks;
-  for (const auto& [content, placement_key, record, storage_key] : engine.take_output().fragments) {
+  for (const auto& [content, placement_key, record, storage_key, origin] : engine.take_output().fragments) {
     const Fragment fragment = parse_fragment(content).value();
     for (const Track& track : fragment.tracks) {
       if (!track.comment.empty()) continue;
@@ -69,7 +69,7 @@ void check_engine(FuzzedDataProvider& input) {
   Timestamp time = kDay;
   engine.advance_time(time);
   engine.take_log_batch();
-  const auto restored = Engine::restore_checkpoint(as_text(engine.save_checkpoint().get_view()), topology);
+  const auto restored = Engine::restore_checkpoint(as_text(engine.save_checkpoint().get_view()));
   FrameSet input_frames;
   while (input.remaining_bytes() > 0) {
     time += (Duration{1} << input.ConsumeIntegralInRange(0, 23)) - 1;

@@ -17,6 +17,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   const size_t third = packet.payload.size() / 3;
   const Bytes sliced = slice_frame(link_type, frame, third, third);
-  CALLCAP_CHECK(as_text(sliced).ends_with(as_text(packet.payload.subspan(third, third))));
+  const std::string_view rest = as_text(sliced).substr(packet.payload.data() - frame.data());
+  CALLCAP_CHECK(rest.starts_with(as_text(packet.payload.subspan(third, third))));
+  // Only ESP has a trailer.
+  CALLCAP_CHECK(rest.size() == third || packet.is_found_by_heuristic);
   return 0;
 }

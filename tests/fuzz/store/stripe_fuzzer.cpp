@@ -10,8 +10,8 @@ namespace {
 // Encodes arbitrary blocks, and reads them back from the pages of the stripe.
 void check_round_trip(FuzzedDataProvider& input) {
   pb::Segment segment;
-  segment.set_data_chunk_count(input.ConsumeIntegralInRange(1, 18));
-  const size_t chunk_count = segment.data_chunk_count() + input.ConsumeIntegralInRange(0, 2);
+  segment.set_data_chunk_count(input.ConsumeIntegralInRange(1, 60));
+  const size_t chunk_count = segment.data_chunk_count() + input.ConsumeIntegralInRange(0, 3);
   while (get_chunk_count(segment) < chunk_count) segment.add_holders();
   const uint64_t offset = input.ConsumeIntegral<uint16_t>();
   const size_t start = offset % kDiskAlignment;

@@ -32,12 +32,12 @@ class DirectCalls:
     def is_call_in_progress(self):
         return self.processes[-1].poll() is None
 
-    def assert_dumps_match_tcpdump(self, run_client):
+    def assert_dumps_match_tcpdump(self, run_client, first_index=0):
         """Waits until the calls are sealed. The node must have the name of the host's directory."""
         wait_for_user_agents(self.processes)
-        for call_id in self.call_ids:
+        for call_id in self.call_ids[first_index:]:
             run_client("fetch", call_id, "--wait", "-o", self.host.directory / f"{call_id}.pcapng")
             assert json.loads(run_client("show", call_id, "--json").stdout)["gaps"] == [], call_id
         frames = label_frames(self.host.directory.parent, self.call_ids)
-        for call_id in self.call_ids:
+        for call_id in self.call_ids[first_index:]:
             assert_dump_has_frames(self.host.directory / f"{call_id}.pcapng", frames[call_id])

@@ -36,12 +36,13 @@ class Host:
         wait_until(lambda: self.run_command("ss", "-Hlntu", f"sport = :{port}").stdout,
                    f"{self.directory} listens on port {port}", 60)
 
-    def start_tcpdump(self, interface):
-        """Writes <directory>/<interface>.pcap."""
+    def start_tcpdump(self, interface, is_buffered=False):
+        """Writes <directory>/<interface>.pcap. If `is_buffered`, the file is complete only after SIGTERM."""
         log_name = f"tcpdump-{interface}"
-        self.start_command(log_name, "tcpdump", "-nU", "-Z", "root", "-B", 16384, "-i", interface,
-                           "-w", f"{interface}.pcap", "ip")
+        process = self.start_command(log_name, "tcpdump", "-n" if is_buffered else "-nU", "-Z", "root",
+                                     "-B", 32768, "-i", interface, "-w", f"{interface}.pcap", "ip")
         wait_until(lambda: "listening on" in self.read_log(log_name), f"tcpdump captures {interface}", 60)
+        return process
 
     def mount_bpf_filesystem(self):
         path = self.directory / "bpf"
@@ -51,7 +52,7 @@ class Host:
 
     def join_bridge(self, hub, bridge, address):
         """Adds an interface with the name of `bridge`, which is in the host `hub`."""
-        port = f"{bridge[0]}-{self.directory.name}"
+        port = f"{bridge[:2]}-{self.directory.name}"
         hub.run_ip_commands(f"link add {port} type veth peer name {bridge} netns {self.namespace}",
                             f"link set {port} master {bridge} up")
         self.run_ip_commands(f"address add {address}/24 dev {bridge}", f"link set {bridge} up")

@@ -1,7 +1,3 @@
-#include <httplib.h>
-#include <poll.h>
-
-#include "runtime/socket.h"
 #include "unit/api/api_fixture.h"
 
 namespace callcap::test {
@@ -40,6 +36,7 @@ TEST_F(ApiTest, EnforcesScopesAndRevocation) {
   EXPECT_EQ(parse_pcapng(send_request("GET", "/v1/calls/call1/pcapng?signaling_only=false", signaling).body)
                 .packets.size(),
             2);
+  EXPECT_EQ(send_request("GET", "/v1/calls/call1/dtmf", signaling).status, 403);
   EXPECT_EQ(send_request("GET", "/v1/calls/call1/wav", signaling).status, 403);
   EXPECT_TRUE(send_request("GET", "/v1/calls/call1/pcapng", media).body == full_dump);
   EXPECT_EQ(send_request("DELETE", "/v1/calls/call1", media).status, 403);
@@ -49,6 +46,21 @@ TEST_F(ApiTest, EnforcesScopesAndRevocation) {
   EXPECT_EQ(send_request("GET", "/v1/calls/call1", media).status, 401);
   EXPECT_EQ(send_request("GET", "/v1/calls/call1", signaling).status, 200);
   EXPECT_TRUE(request_json("/v1/tokens")["tokens"][1]["revoked_at"].is_string());
+}
+
+TEST_F(ApiTest, WithheldPacketsNeedMediaScopeAndAreAudited) {
+  const std::string dump = add_call(TestCall());
+  const std::string signaling = request_json("/v1/tokens/ana?scope=signaling", 200, "POST")["token"];
+  const std::string media = request_json("/v1/tokens/ben?scope=media", 200, "POST")["token"];
+  const std::string target = "/v1/calls/call1/withheld.pcapng";
+  EXPECT_EQ(send_request("GET", target, signaling).status, 403);
+  EXPECT_TRUE(parse_pcapng(send_request("GET", target, media).body).packets.empty());
+
+  index.withheld_fragments.assign(index.calls[0].fragments().begin(), index.calls[0].fragments().end());
+  const std::string withheld = send_request("GET", target, media).body;
+  EXPECT_EQ(parse_pcapng(withheld).packets.size(), parse_pcapng(dump).packets.size());
+  EXPECT_NE(withheld.find("this file is not the dump"), std::string::npos);
+  EXPECT_NE(request_json("/v1/audit").dump().find("fetch_withheld"), std::string::npos);
 }
 
 TEST_F(ApiTest, RejectsInvalidTokenRequests) {
@@ -84,33 +96,6 @@ TEST_F(ApiTest, RefusesAFetchThatCannotBeAudited) {
   run_on_loop([&] { index.catalog.set_error(absl::UnavailableError("no quorum")); });
   EXPECT_THAT(request_json("/v1/calls/call1/pcapng", 503).dump(), testing::HasSubstr("audit log"));
   EXPECT_EQ(send_request("GET", "/v1/status", "unverifiable").status, 503);
-}
-
-TEST_F(ApiTest, RefusesOversizedRequests) {
-  httplib::Client client(make_url(server->get_port()));
-  client.set_ca_cert_path(directory + "/ca.pem");
-  const auto get_status = [](const httplib::Result& result) { return result ? result->status : 0; };
-  EXPECT_EQ(get_status(client.Get("/v1/calls/" + std::string(10000, 'a'))), 414);
-  EXPECT_EQ(get_status(client.Post("/v1/tokens/ana", std::string(10000, 'a'), "text/plain")), 413);
-  httplib::Headers headers;
-  for (int index = 0; index < 40; ++index) headers.emplace("Padding", std::string(1000, 'a'));
-  EXPECT_EQ(get_status(client.Get("/healthz", headers)), 400);
-  EXPECT_EQ(get_status(client.Get("/healthz")), 200);
-}
-
-TEST_F(ApiTest, ClosesAConnectionThatSendsTooSlowly) {
-  options.request_timeout = 100 * kMillisecond;
-  restart_server();
-  const FileDescriptor socket =
-      start_connection(options.listen_endpoint.address, {options.listen_endpoint.address, server->get_port()})
-          .value();
-  // The header of a 4096-byte TLS handshake record, and too few bytes to complete it.
-  std::string record("\x16\x03\x01\x10");
-  record.resize(3000);
-  pollfd descriptor{socket.get(), POLLRDHUP};
-  for (size_t index = 0; index < record.size() && poll(&descriptor, 1, 10) == 0; ++index)
-    send(socket.get(), &record[index], 1, MSG_NOSIGNAL);
-  EXPECT_NE(descriptor.revents, 0);
 }
 
 }  // namespace

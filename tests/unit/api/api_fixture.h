@@ -1,6 +1,7 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <httplib.h>
 
 #include <nlohmann/json.hpp>
 #include <set>
@@ -31,6 +32,9 @@ class FakeIndex : public IndexClient {
     });
     co_return matches;
   }
+  Task<StatusOr<std::vector<pb::Record>>> find_withheld_fragments(pb::Manifest /*manifest*/) override {
+    co_return withheld_fragments;
+  }
   Task<StatusOr<SearchPage>> search_calls(SearchQuery query) override {
     last_query = query;
     co_return SearchPage{{{.id = "call1", .finding_kinds = {"no_audio"}}}, "next"};
@@ -54,7 +58,8 @@ class FakeIndex : public IndexClient {
   Scheduler scheduler{1};
   MemoryCatalog catalog{scheduler};
   std::vector<pb::Manifest> calls;
-  std::vector<NodeCoverage> coverage;
+  std::vector<pb::Record> withheld_fragments;
+  StatusOr<std::vector<NodeCoverage>> coverage = std::vector<NodeCoverage>();
   SearchQuery last_query;
   Status error;
 };
@@ -65,31 +70,37 @@ class FakeStore : public StoreClient {
 
   pb::BlockLocation add_block(SharedBytes block) {
     pb::BlockLocation location;
-    location.set_segment_id(next_id_);
+    location.set_segment_id(next_id_ / blocks_per_segment);
+    location.set_offset(next_id_);
     location.set_size(block.size());
     blocks[next_id_++] = std::move(block);
     return location;
   }
-  Task<StatusOr<pb::BlockLocation>> write_fragment(uint64_t, int64_t, SerializedFragment) override {
+  Task<StatusOr<pb::BlockLocation>> write_fragment(uint64_t, int64_t, SerializedFragment,
+                                                   FragmentOrigin) override {
     co_return absl::UnimplementedError("the API writes no fragments");
   }
   Task<StatusOr<SharedBytes>> read_block(pb::BlockLocation location) override {
     ++read_count;
-    if (blocks_to_stall_once.erase(location.segment_id())) {
+    if (blocks_to_stall_once.erase(location.offset())) {
       for (is_stalled = true, is_stalled.notify_all(); is_stalled;) co_await sleep_for(loop_, kMillisecond);
     }
-    if (blocks_to_fail_once.erase(location.segment_id()) || !blocks.contains(location.segment_id())) {
+    if (blocks_to_time_out_once.erase(location.offset()))
+      co_return absl::DeadlineExceededError("store3 did not answer");
+    if (blocks_to_fail_once.erase(location.offset()) || !blocks.contains(location.offset())) {
       co_return absl::NotFoundError("store3 lacks the chunk");
     }
-    co_return blocks.at(location.segment_id());
+    co_return blocks.at(location.offset());
   }
   Task<StatusOr<pb::BlockLocation>> keep_block(pb::BlockLocation location) override {
-    co_return add_block(blocks.at(location.segment_id()));
+    co_return add_block(blocks.at(location.offset()));
   }
   bool is_storage_full() const override { return false; }
 
+  uint64_t blocks_per_segment = 1000;
   std::map<uint64_t, SharedBytes> blocks;
   std::set<uint64_t> blocks_to_fail_once;
+  std::set<uint64_t> blocks_to_time_out_once;
   std::set<uint64_t> blocks_to_stall_once;  // Until the test clears is_stalled.
   std::atomic<bool> is_stalled = false;
   std::atomic<size_t> read_count = 0;
@@ -164,6 +175,15 @@ class ApiTest : public testing::Test {
     return ApiClient::create_client({earlier_urls, token, directory + "/ca.pem"}).value();
   }
 
+  // An HTTP implementation that shares no code with the server.
+  httplib::Client make_httplib_client() const {
+    httplib::Client client(make_url(server->get_port()));
+    client.set_ca_cert_path(directory + "/ca.pem");
+    client.set_bearer_token_auth("secret");
+    client.set_keep_alive(true);
+    return client;
+  }
+
   ApiResponse send_request(const std::string& method, const std::string& target,
                            const std::string& token = "secret") const {
     return make_client(token).send_request(method, target).value();
@@ -202,7 +222,7 @@ class ApiTest : public testing::Test {
   FakeStore store{loop};
   SimulatedDisk disk;
   LocalMembership membership;
-  Peers peers{loop, network, membership};
+  Peers peers{"api1", loop, network, membership};
   NodeContext context{.name = "api1",
                       .loop = loop,
                       .network = network,

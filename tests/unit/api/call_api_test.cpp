@@ -1,3 +1,5 @@
+#include <filesystem>
+
 #include "api/zstd_writer.h"
 #include "client/api_connection.h"
 #include "client/zstd_reader.h"
@@ -44,10 +46,9 @@ TEST_F(ApiTest, ReadsOnlySlicesWithSignalingForMessages) {
   EXPECT_EQ(store.read_count, 4);
 }
 
-TEST_F(ApiTest, ClientSendsConsecutiveRequestsOnOneConnection) {
+TEST_F(ApiTest, AnswersConsecutiveRequestsOnOneConnection) {
   const std::string expected = add_call(TestCall(), 9 * kSecond);
-  const ClientOptions client{{make_url(server->get_port())}, "secret", directory + "/ca.pem"};
-  ApiConnection connection(parse_node_url(client.urls[0]).value(), client);
+  httplib::Client connection = make_httplib_client();
   size_t socket_count = 0;
   connection.set_socket_options([&](socket_t /*socket*/) { ++socket_count; });
   for (int repetition = 0; repetition < 3; ++repetition) {
@@ -58,10 +59,26 @@ TEST_F(ApiTest, ClientSendsConsecutiveRequestsOnOneConnection) {
   EXPECT_EQ(socket_count, 1);
 }
 
+TEST_F(ApiTest, ClientSendsConsecutiveRequestsOnOneConnection) {
+  const std::string expected = add_call(TestCall(), 9 * kSecond);
+  const NodeAddress address = parse_node_url(make_url(server->get_port())).value();
+  const ClientTlsFiles files{directory + "/ca.pem"};
+  const ClientRequest request{"GET", "/v1/calls/call1/pcapng", "secret", std::chrono::seconds(30)};
+  ApiConnection connection(address, files);
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    ApiResponse response;
+    ASSERT_EQ(connection.send_request(request, response), absl::OkStatus()) << repetition;
+    EXPECT_TRUE(response.body == expected) << repetition;
+    // Without `ca_file`, a request that opens another connection fails.
+    std::filesystem::remove(files.ca_file);
+  }
+  ApiResponse response;
+  EXPECT_FALSE(ApiConnection(address, files).send_request(request, response).ok());
+}
+
 TEST_F(ApiTest, CompressesADumpOnlyForAClientThatAcceptsZstd) {
   const std::string expected = add_call(TestCall(), 59 * kSecond);
-  const ClientOptions client{{make_url(server->get_port())}, "secret", directory + "/ca.pem"};
-  ApiConnection connection(parse_node_url(client.urls[0]).value(), client);
+  httplib::Client connection = make_httplib_client();
   for (const char* codings : {"gzip, br", "zstd;q=0", "br, zstd ; q=0.000", "zstd2", "zstd;q=x", "*"}) {
     const httplib::Result response = connection.Get("/v1/calls/call1/pcapng", {{"Accept-Encoding", codings}});
     ASSERT_TRUE(response && response->body == expected) << codings;
@@ -166,10 +183,53 @@ TEST_F(ApiTest, NeverReportsAFailureAsNotFound) {
             (Json{{"state", "unavailable"}, {"message", "index2 did not answer"}}));
 }
 
+TEST_F(ApiTest, RefusesAFileThatWouldHaveNoContent) {
+  TestCall call;
+  pb::MediaHop& hop = *call.manifest.add_media_path();
+  hop.set_codec("PCMU");
+  hop.set_is_encrypted(true);
+  hop.set_has_srtp_keys(true);
+  *hop.mutable_range() = to_proto(TimeRange{kCallStart, kCallStart + kSecond});
+  add_call(call);
+  EXPECT_THAT(request_json("/v1/calls/call1/wav", 400).dump(), HasSubstr("no key"));
+  EXPECT_THAT(request_json("/v1/calls/call1/pcapng?peer=198.18.9.9", 400).dump(),
+              HasSubstr("no packet from or to 198.18.9.9"));
+}
+
+TEST_F(ApiTest, MarksOrRefusesEveryRequestWithoutPayload) {
+  TestCall call;
+  call.manifest.set_state(pb::Manifest::NOT_YET_SEALED);
+  add_call(call);
+  add_call(TestCall("call2", "b@example.com"));
+  EXPECT_THAT(
+      send_request("GET", "/v1/calls/call1/pcap?provisional&no_payload").headers["content-disposition"],
+      HasSubstr("call1.partial.provisional.pcap"));
+  request_json("/v1/calls/call2/withheld.pcapng?no_payload", 400);
+}
+
+TEST_F(ApiTest, ReadsADurationInEachForm) {
+  for (const std::string text : {"90", "90+s", "1:30", "0:01:30", "1m30s", "1.5m"}) {
+    request_json("/v1/calls?min_duration=" + text);
+    EXPECT_EQ(index.last_query.duration_seconds.minimum, 90) << text;
+  }
+  for (const std::string query : {"min_duration=-1s", "min_duration=1:-30", "min_duration=1:", "min_mos=1:2",
+                                  "min_mos=3s", "max_loss=nan"})
+    request_json("/v1/calls?" + query, 400);
+}
+
 TEST_F(ApiTest, FailurePartWayIsAnErrorToTheClient) {
-  add_call(TestCall(), 19 * kSecond);
-  run_on_loop([&] { store.blocks.erase(3); });
+  // The bytes before the missing block exceed those that compression holds back.
+  add_call(TestCall(), 59 * kSecond);
+  run_on_loop([&] { store.blocks.erase(11); });
   EXPECT_THAT(get_message(download_dump(make_client()).status()), HasSubstr("incomplete"));
+}
+
+TEST_F(ApiTest, UnreadableLaterSegmentIsUnavailableBeforeTheFirstByteAndWithoutRetries) {
+  store.blocks_per_segment = 6;
+  add_call(TestCall(), 59 * kSecond);
+  run_on_loop([&] { store.blocks_to_time_out_once = {6, 7, 8, 9, 10, 11}; });
+  EXPECT_EQ(request_json("/v1/calls/call1/pcapng", 503)["state"], "unavailable");
+  EXPECT_EQ(store.read_count, store.blocks.size());
 }
 
 TEST_F(ApiTest, ClientContinuesAFailedOrStalledDownloadOnAnotherConnection) {
@@ -202,6 +262,27 @@ TEST_F(ApiTest, RefusesDownloadsAboveTheLimitAndBoundsReadAhead) {
   EXPECT_EQ(store.read_count, 256);
   store.is_stalled = false;
   EXPECT_TRUE(first_download.get().value() == expected);
+}
+
+TEST_F(ApiTest, RefusesALargeDownloadBeyondTheMemoryBudgetAndServesASmallOne) {
+  options.download_memory_allowance = options.shared_download_memory_size = size_t{1} << 20;
+  restart_server();
+  const std::string expected = add_call(TestCall(), kMinute);
+  run_on_loop([&] { store.blocks_to_stall_once = {3}; });
+  auto first_download = std::async(std::launch::async, [&] { return download_dump(make_client()); });
+  store.is_stalled.wait(false);
+  EXPECT_EQ(send_request("GET", "/v1/calls/call1/pcapng").status, 503);
+  EXPECT_EQ(send_request("GET", "/v1/calls/call1/pcapng?signaling_only=true").status, 200);
+  store.is_stalled = false;
+  EXPECT_TRUE(first_download.get().value() == expected);
+}
+
+TEST_F(ApiTest, ReadTimeoutAfterTheFirstByteDoesNotEndTheDownload) {
+  const std::string expected = add_call(TestCall(), kMinute);
+  run_on_loop([&] { store.blocks_to_time_out_once = {1, 5, 6}; });
+  const size_t block_count = store.blocks.size();
+  EXPECT_TRUE(download_dump(make_client()).value() == expected);
+  EXPECT_EQ(store.read_count, block_count + 3);
 }
 
 TEST_F(ApiTest, KeptCallOutlivesItsOriginalBlocksUntilItIsDeleted) {
@@ -245,17 +326,43 @@ TEST_F(ApiTest, ReportsReadinessMetricsAndClusterStatus) {
   EXPECT_EQ(status["nodes"][0]["state"], "ready");
   EXPECT_EQ(status["nodes"][1]["state"], "down");
   EXPECT_EQ(status["storage"]["days_that_fit"], 5);
-  EXPECT_EQ(status["warnings"], Json::array());
+  EXPECT_THAT(status["warnings"].get<std::vector<std::string>>(),
+              testing::ElementsAre(HasSubstr("only 5 of 30 days of retention fit")));
+  std::vector<std::string> kinds;
+  for (const Json& alert : status["alerts"]) kinds.push_back(alert["kind"]);
+  EXPECT_THAT(kinds, testing::IsSupersetOf({"node_down", "retention_does_not_fit"}));
+}
+
+TEST_F(ApiTest, RetentionAlertEndsWithMoreSpaceOrALowerRetention) {
+  const auto has_alert = [&](double free_size, Duration retention) {
+    run_on_loop([&] {
+      context.retention = retention;
+      node_status.clear_metrics();
+      add_metric(node_status, "store_disk_free_bytes", "Free space.", free_size);
+      add_metric(node_status, "store_write_bytes_per_second", "Write rate.", 1);
+    });
+    return request_json("/v1/status")["alerts"].dump().find("retention_does_not_fit") != std::string::npos;
+  };
+  EXPECT_TRUE(has_alert(5 * 86400, 30 * kDay));
+  EXPECT_FALSE(has_alert(30 * 86400, 30 * kDay));
+  EXPECT_FALSE(has_alert(5 * 86400, 5 * kDay));
+}
+
+TEST_F(ApiTest, IndexAlertLastsWhileTheIndexHasNoQuorum) {
+  run_on_loop([&] { index.coverage = absl::UnavailableError("no quorum"); });
+  EXPECT_THAT(request_json("/v1/status")["alerts"].dump(),
+              testing::AllOf(HasSubstr("index_unavailable"), HasSubstr("no quorum")));
+  run_on_loop([&] { index.coverage = std::vector<NodeCoverage>(); });
+  EXPECT_THAT(request_json("/v1/status")["alerts"].dump(), testing::Not(HasSubstr("index_unavailable")));
 }
 
 TEST_F(ApiTest, WarnsOfReducedToleranceAndAnExpiringCertificate) {
   run_on_loop([&] {
     add_metric(node_status, "store_reduced_tolerance_segments", "Segments.", 7);
-    add_metric(node_status, "certificate_validity_seconds", "Validity.", 29 * 86400);
+    raise_alert(node_status, "certificate_expiring", "expires in 29.0 days");
   });
-  EXPECT_THAT(
-      request_json("/v1/status")["warnings"].get<std::vector<std::string>>(),
-      testing::ElementsAre(HasSubstr("7 segments do not survive"), HasSubstr("expires in 29.0 days")));
+  EXPECT_THAT(request_json("/v1/status")["warnings"].get<std::vector<std::string>>(),
+              testing::ElementsAre("api1: expires in 29.0 days", HasSubstr("7 segments do not survive")));
 }
 
 }  // namespace

@@ -14,6 +14,13 @@ TEST(TimeExpression, ParsesDaysInTheGivenZone) {
        std::map<std::string, std::string>{{"today", "2027-01-14T23"},
                                           {"Yesterday", "2027-01-13T23"},
                                           {" Last  Tuesday ", "2027-01-11T23"},
+                                          {"8 Jan", "2027-01-07T23"},
+                                          {"Fri, 8 Jan 2027", "2027-01-07T23"},
+                                          {"8th of January", "2027-01-07T23"},
+                                          {"Thursday 7 Jan", "2027-01-06T23"},
+                                          {"Jan 8", "2027-01-07T23"},
+                                          {"January 8th, 2026", "2026-01-07T23"},
+                                          {"24 December", "2026-12-23T23"},
                                           {"tue", "2027-01-11T23"},
                                           {"friday", "2027-01-14T23"},
                                           {"last friday", "2027-01-07T23"},
@@ -24,6 +31,12 @@ TEST(TimeExpression, ParsesDaysInTheGivenZone) {
   }
 }
 
+TEST(TimeExpression, TakesAnAgeInDaysAsADay) {
+  EXPECT_EQ(resolve_time_filter({.on = "2 days ago"}, kNow, kZone).value(),
+            parse_time_expression("wednesday", kNow, kZone).value());
+  EXPECT_FALSE(resolve_time_filter({.on = "2 hours ago"}, kNow, kZone).ok());
+}
+
 TEST(TimeExpression, ParsesInstants) {
   for (const auto& [text, expected] :
        std::map<std::string, std::string>{{"now", "15T08:00:00.0"},
@@ -31,6 +44,7 @@ TEST(TimeExpression, ParsesInstants) {
                                           {"-1h", "15T07:00:00.0"},
                                           {"2 hours ago", "15T06:00:00.0"},
                                           {"1 week ago", "08T08:00:00.0"},
+                                          {"8 Jan 14:30", "08T13:30:00.0"},
                                           {"8:30", "15T07:30:00.0"},
                                           {"last tuesday 14:30:15", "12T13:30:15.0"},
                                           {"2027-01-05 14:30", "05T13:30:00.0"},

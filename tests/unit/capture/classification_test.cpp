@@ -1,5 +1,3 @@
-#include <bpf/bpf.h>
-
 #include "capture/ring_reader.h"
 #include "split/capture_file.h"
 #include "unit/capture/kernel_source_fixture.h"
@@ -16,13 +14,10 @@ class ClassificationTest : public KernelSourceFixture {
   std::string classify_frame(const std::string& frame) {
     send_frame(frame);
     std::string ring_name = "none";
-    const RingSizes sizes = {options.signaling_ring_size, options.unmatched_ring_size,
-                             options.media_ring_size};
+    const PinnedMaps pinned = open_pinned_maps();
     for (size_t index = 0; index < hook::kBufferCount; ++index) {
-      const size_t ring = get_ring_of_buffer(index);
-      const FileDescriptor map(bpf_obj_get((options.bpf_directory / kRingNames[ring]).c_str()));
-      if (RingReader::open_buffer(index, map.get(), sizes[ring])->get_fill() > 0)
-        ring_name = kRingNames[ring];
+      if (RingReader::open_buffer(pinned, index)->get_fill() > 0)
+        ring_name = kRingNames[get_ring_of_buffer(index)];
     }
     EXPECT_EQ(poll_source().frames, std::vector<std::string>(ring_name != "none", frame));
     return ring_name;
@@ -40,12 +35,15 @@ TEST_F(ClassificationTest, RecognizesSignalingOnAnyUdpPort) {
            make_invite(), "\r\n" + make_invite(), make_sip("SIP/2.0 200 OK", "INVITE"),
            "0_8812_1 d7:command5:offere", "5d41402a-bc4b-2a76-b971-9d911017c592 {\"command\":\"offer\"}",
            "812_4 Uc0,8 call-1 198.18.0.1 4000 tag;1", "812_4 35000\n",
-           "CRCX 1204 aaln/1@gateway MGCP 1.0\r\n", "200 1204 OK\r\n", std::string("HEP3\0\x90", 6)}) {
+           "CRCX 1204 aaln/1@gateway MGCP 1.0\r\n", "200 1204 OK\r\n", std::string("HEP3\0\x90", 6),
+           encode_be32(0x02100211) + std::string(24, 0) + make_invite(),
+           std::string("\r\n\r\n\0\r\nQUIT\n\x20\0\0\0", 16) + make_invite()}) {
     EXPECT_EQ(classify_datagram(payload), "signaling_ring") << payload;
   }
 }
 
 TEST_F(ClassificationTest, SendsOtherUdpToTheUnmatchedRing) {
+  require_filter_entries();
   for (const std::string& payload :
        std::vector<std::string>{make_rtp(1), "", "\r\n\r\n", std::string(200, 'x'), "<13>Jan 1 syslog"}) {
     EXPECT_EQ(classify_datagram(payload), "unmatched_ring") << payload;
@@ -77,6 +75,7 @@ TEST_F(ClassificationTest, CaptureFilterMatchesEitherEndpoint) {
   for (const Endpoint& local : {make_endpoint(kDestinationIpv4, 42000), make_endpoint(kSourceIpv4, 41000),
                                 make_endpoint(kDestinationIpv6, 42000), make_endpoint(kSourceIpv6, 41000)}) {
     update_filter({Action::kCapture, local});
+    require_filter_entries();
     EXPECT_EQ(classify_datagram(make_rtp(1)), local.address.is_ipv4() ? "media_ring" : "unmatched_ring");
     EXPECT_EQ(classify_datagram(std::string(20, 0)),
               local.address.is_ipv4() ? "media_ring" : "unmatched_ring");
@@ -84,6 +83,18 @@ TEST_F(ClassificationTest, CaptureFilterMatchesEitherEndpoint) {
     EXPECT_EQ(classify_frame(make_udp_frame(41001, 42001, make_rtp(1))), "unmatched_ring");
     update_filter({Action::kRemoveCapture, local});
   }
+}
+
+TEST_F(ClassificationTest, RtpNeedsNoFilterEntryUnlessAStreamIsShed) {
+  EXPECT_EQ(classify_datagram(make_rtp(1)), "media_ring");
+  EXPECT_EQ(classify_datagram(std::string(200, 'x')), "unmatched_ring");
+  FilterUpdate update{Action::kShed, make_endpoint(kDestinationIpv4, 42000),
+                      make_endpoint(kSourceIpv4, 41000), 7};
+  update_filter(update);
+  EXPECT_EQ(classify_datagram(make_rtp(1)), "unmatched_ring");
+  update.action = Action::kRemoveShed;
+  update_filter(update);
+  EXPECT_EQ(classify_datagram(make_rtp(1)), "media_ring");
 }
 
 TEST_F(ClassificationTest, ShedFilterMatchesOnlyItsStream) {
@@ -125,8 +136,10 @@ TEST_F(ClassificationTest, FiltersSurviveARestartUntilTheyAreRemovedAsStale) {
   reopen_source();
   EXPECT_EQ(classify_frame(stale_frame), "media_ring");
   update_filter(renewed);
+  EXPECT_EQ(classify_datagram(make_rtp(7)), "none");
   update_filter({Action::kShed, renewed.local, make_endpoint(kSourceIpv4, 41000), 8});
-  source->remove_stale_filters();
+  EXPECT_TRUE(source->remove_stale_filters());
+  EXPECT_FALSE(source->remove_stale_filters());
   EXPECT_EQ(classify_frame(stale_frame), "unmatched_ring");
   EXPECT_EQ(classify_datagram(make_rtp(7)), "media_ring");
   EXPECT_EQ(classify_datagram(make_rtp(8)), "none");
@@ -213,6 +226,7 @@ TEST_F(ClassificationTest, KeepsMediaOnAVxlanPort) {
 }
 
 TEST_F(ClassificationTest, ClassifiesTheRecordedKamailioAndRtpengineTraffic) {
+  require_filter_entries();
   const std::set<uint16_t> signaling_ports = {2223, 5060, 9060};
   std::map<std::string, size_t> counts;
   for (const auto& entry : std::filesystem::recursive_directory_iterator("tests/data/real-stack")) {
@@ -252,12 +266,71 @@ TEST_F(ClassificationTest, ClassifiesTunnelsByTheirInnerPacket) {
         {"ERSPAN II", make_ipv4_frame(IPPROTO_GRE, encode_be32(0x100088be) + std::string(12, 0) + ethernet)},
         {"ERSPAN III", make_ipv4_frame(IPPROTO_GRE, encode_be32(0x000022eb) + std::string(20, 1) + ethernet)},
         {"VXLAN", make_udp_frame(1, 4789, encode_be32(0x08000000) + encode_be32(0x100) + ethernet)},
+        {"VN-Tag", make_ethernet(0x8926, encode_be32(0x21) + encode_be16(ETH_P_IP) + ip)},
+        {"Geneve", make_udp_frame(1, 6081, encode_be32(0x01006558) + encode_be32(0x100) + "opt1" + ethernet)},
+        {"Geneve with IP", make_udp_frame(1, 6081, encode_be32(0x0800) + encode_be32(0x100) + ip)},
+        {"TZSP",
+         make_udp_frame(1, 37008, encode_be32(0x01000001) + encode_be32(0x000a0101) + '\1' + ethernet)},
         {"GTP-U", make_udp_frame(1, 2152,
                                  encode_be16(0x34ff) + encode_be16(ip.size() + 8) + encode_be32(1) +
                                      encode_be32(0x85) + encode_be32(0x01100900) + ip)},
     };
     for (const auto& [name, frame] : cases) EXPECT_EQ(classify_frame(frame), expected_ring) << name;
   }
+}
+
+TEST_F(ClassificationTest, SendsUnknownProtocolsToTheUnmatchedRing) {
+  const std::string payload(100, 'x');
+  for (const std::string& frame :
+       {make_ethernet(ETH_P_MACSEC, payload), make_ipv4_frame(IPPROTO_ESP, payload),
+        make_ipv6_frame(115, payload),
+        make_ethernet(ETH_P_MPLS_UC, encode_be32(0x11140) + encode_be32(0) + payload)}) {
+    EXPECT_EQ(classify_frame(frame), "unmatched_ring");
+  }
+}
+
+TEST_F(ClassificationTest, CopiesATcpConnectionFromItsFirstMedia) {
+  const std::string rtp_frame = encode_be16(172) + make_rtp(1);
+  const std::string stun = encode_be32(0x00030000) + encode_be32(0x2112a442) + std::string(12, 't');
+  uint16_t port = 41000;
+  for (const std::string& payload : std::vector<std::string>{
+           rtp_frame, rtp_frame + rtp_frame, stun, encode_be16(20) + stun, encode_be16(0x4000) + rtp_frame,
+           "MRCP/2.0 30 SPEAK 1\r\n", "MSRP a786hjs2 SEND\r\n"}) {
+    EXPECT_EQ(classify_frame(make_tcp_frame(++port, 42000, std::string(100, '\xff'))), "none");
+    EXPECT_EQ(classify_frame(make_tcp_frame(port, 42000, payload)), "media_ring");
+    EXPECT_EQ(classify_frame(make_tcp_frame(port, 42000, std::string(100, '\xff'))), "media_ring");
+  }
+}
+
+TEST_F(ClassificationTest, RecognizesRelayControlOverHttpAndWebSocket) {
+  const auto mask_frame = [](std::string text) {
+    for (size_t index = 0; index < text.size(); ++index) text[index] ^= "\x91\x92\x93\x94"[index % 4];
+    const std::string length =
+        text.size() < 126 ? std::string(1, 0x80 | text.size()) : "\xfe" + encode_be16(text.size());
+    return "\x81" + length + "\x91\x92\x93\x94" + text;
+  };
+  uint16_t port = 41000;
+  for (const std::string& payload : std::vector<std::string>{
+           "5 d13:received-fromlee", "POST /ng-plain HTTP/1.1\r\n",
+           "POST /relay HTTP/1.1\r\nContent-Type: application/x-rtpengine-ng\r\n",
+           "GET / HTTP/1.1\r\nSec-WebSocket-Protocol: ng.rtpengine.com\r\n",
+           mask_frame("5 d7:command6:deletee"), mask_frame("5 d3:sdp200:" + std::string(200, 'v')),
+           mask_frame(R"({"command":"offer"})")}) {
+    EXPECT_EQ(classify_frame(make_tcp_frame(++port, 8080, payload)), "signaling_ring") << payload;
+  }
+  EXPECT_EQ(classify_frame(make_tcp_frame(++port, 8080, mask_frame(R"({"event":"other"})"))), "none");
+}
+
+TEST_F(ClassificationTest, SendsUnreadableSignalingToTheUnmatchedRing) {
+  const std::string record = "\x17\3\3" + encode_be16(400) + std::string(400, '\xff');
+  EXPECT_EQ(classify_frame(make_tcp_frame(41000, 5061, record)), "unmatched_ring");
+  EXPECT_EQ(classify_frame(make_tcp_frame(41000, 5061, record.substr(0, 30))), "none");
+  EXPECT_EQ(classify_frame(make_tcp_frame(41000, 443, record)), "none");
+  EXPECT_EQ(classify_frame(make_tcp_frame(41000, 2944, "\3" + std::string(3, 0) + "!/1 [gateway]")),
+            "unmatched_ring");
+  EXPECT_EQ(
+      classify_frame(make_tcp_frame(41000, 8080, "\xc1\x7e" + encode_be16(200) + std::string(200, '\xff'))),
+      "unmatched_ring");
 }
 
 }  // namespace

@@ -6,8 +6,8 @@
 #include <set>
 #include <thread>
 
+#include "capture/capture_method.h"
 #include "capture/hook_attachments.h"
-#include "capture/kernel_source.h"
 #include "unit/capture/frames.h"
 #include "unit/capture/test_network.h"
 
@@ -39,7 +39,7 @@ class KernelSourceFixture : public testing::Test {
     cpu_set_t current_cpu{};
     CPU_SET(sched_getcpu(), &current_cpu);
     ASSERT_EQ(sched_setaffinity(0, sizeof(current_cpu), &current_cpu), 0);
-    marker_receiver = FileDescriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, htons(ETH_P_802_EX1)));
+    marker_receiver = FileDescriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, htons(ETH_P_LLDP)));
     create_veth_pair();
     sender = open_packet_socket("sender");
     ASSERT_NO_FATAL_FAILURE(reopen_source());
@@ -51,7 +51,8 @@ class KernelSourceFixture : public testing::Test {
 
   void reopen_source() {
     source.reset();
-    StatusOr<std::unique_ptr<PacketSource>> opened = open_kernel_source(options);
+    StatusOr<std::unique_ptr<PacketSource>> opened =
+        open_packet_source(options, choose_capture_method(options.method));
     ASSERT_TRUE(opened.ok()) << opened.status();
     source = *std::move(opened);
   }
@@ -71,7 +72,7 @@ class KernelSourceFixture : public testing::Test {
   // The kernel may defer reception. The thread is pinned to one CPU, whose receive queue keeps the order, so
   // all earlier frames have passed the hook once a marker frame arrives.
   void wait_for_reception() const {
-    enqueue_frame(frames::make_ethernet(ETH_P_802_EX1, "marker"));
+    enqueue_frame(frames::make_ethernet(ETH_P_LLDP, "marker"));
     pollfd request{marker_receiver.get(), POLLIN};
     ASSERT_EQ(poll(&request, 1, /*timeout=*/60'000), 1);
     ASSERT_GE(recv(marker_receiver.get(), nullptr, 0, 0), 0);
@@ -100,9 +101,36 @@ class KernelSourceFixture : public testing::Test {
     return polled;
   }
 
+  // Repeats polls until the watermark reaches the present, and returns their combined result.
+  PolledPackets poll_until_complete() {
+    PolledPackets total;
+    for (const Timestamp end = get_separating_time(); total.watermark < end;) {
+      const PolledPackets polled = poll_source();
+      total.watermark = polled.watermark;
+      total.position = polled.position;
+      total.dropped_packet_count += polled.dropped_packet_count;
+      std::ranges::copy(polled.losses, std::back_inserter(total.losses));
+      std::ranges::copy(polled.frames, std::back_inserter(total.frames));
+      std::ranges::copy(polled.observations, std::back_inserter(total.observations));
+    }
+    return total;
+  }
+
+  void use_packet_sockets() {
+    options.method = CaptureMethod::kPacketSocket;
+    options.signaling_ring_size = options.media_ring_size = options.unmatched_ring_size = size_t{1} << 22;
+  }
+
+  PinnedMaps open_pinned_maps() const { return **callcap::open_pinned_maps(options.bpf_directory); }
+  // Until the next filter update, the hook classifies RTP as it does when a quarter of the shard is used.
+  void require_filter_entries() const {
+    const PinnedMaps pinned = open_pinned_maps();
+    for (hook::MediaShard& shard : pinned.state->media_shards) shard.accepts_unfiltered_rtp = 0;
+  }
   void update_filter(const FilterUpdate& update) { source->update_filters({&update, 1}); }
 
   KernelSourceOptions options{.interface_names = {"receiver"},
+                              .method = CaptureMethod::kHook,
                               .bpf_directory = kTestBpfDirectory,
                               .signaling_ring_size = kRingSize,
                               .media_ring_size = kRingSize,

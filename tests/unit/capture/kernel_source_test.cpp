@@ -38,7 +38,7 @@ class KernelSourceTest : public KernelSourceFixture {
   // Restarts the source as if the egress program were that of another release.
   void upgrade_program() {
     source.reset();
-    const PinnedMaps pinned = **PinDirectory::open_directory(options.bpf_directory)->open_maps();
+    const PinnedMaps pinned = open_pinned_maps();
     hook::AttachedProgram& program = pinned.state->interfaces[0].programs[1];
     const uint64_t old_id = program.id;
     program.object_hash = 0;
@@ -92,6 +92,18 @@ TEST_F(KernelSourceTest, CopiesEverySizeExactlyAcrossRingWraps) {
     const std::string frame = make_udp_frame(41000, 42000, payload.substr(0, size));
     send_frame(frame);
     ASSERT_TRUE(poll_source().frames == std::vector{frame}) << "payload size " << size;
+  }
+}
+
+TEST_F(KernelSourceTest, CopiesExactlyAcrossTheElementsOfAShard) {
+  options.media_ring_size = size_t{2} * hook::kMediaShardCount << hook::kMaxElementShift;
+  reopen_source();
+  capture_media_port();
+  for (size_t index = 0; index < 300; ++index) {
+    const std::vector sent = {make_media_frame(index),
+                              make_udp_frame(41000, 42000, make_rtp(1, index) + std::string(60000, 'x'))};
+    for (const std::string& frame : sent) send_frame(frame);
+    ASSERT_TRUE(poll_source().frames == sent) << index;
   }
 }
 
@@ -166,6 +178,7 @@ TEST_F(KernelSourceTest, RestartWithAnOldPositionReadsTheUnreleasedPackets) {
 }
 
 TEST_F(KernelSourceTest, UnmatchedFloodDisplacesNothingAndIsCounted) {
+  require_filter_entries();
   send_media_frames(kRingCapacity);
   const Timestamp before_drops = get_separating_time();
   send_media_frames(1);
@@ -181,6 +194,15 @@ TEST_F(KernelSourceTest, UnmatchedFloodDisplacesNothingAndIsCounted) {
   EXPECT_FALSE(polled.has_loss_covering(Scope::kUnmatched, before_drops));
   EXPECT_TRUE(polled.has_loss_covering(Scope::kUnmatched, during_drops));
   EXPECT_THAT(poll_source().losses, IsEmpty());
+}
+
+TEST_F(KernelSourceTest, UnmatchedRtpUsesAQuarterOfItsShard) {
+  send_media_frames(2 * kRingCapacity);
+  const PolledPackets polled = poll_source();
+  // The last record starts inside the quarter and ends after it.
+  EXPECT_EQ(polled.frames.size(), kRingCapacity + kRingCapacity / hook::kMediaShardCount / 4 + 1);
+  EXPECT_EQ(polled.frames.size() + polled.dropped_packet_count, 2 * kRingCapacity);
+  EXPECT_THAT(polled.get_loss_scopes(), ElementsAre(Scope::kUnmatched));
 }
 
 TEST_F(KernelSourceTest, MediaOverflowsIntoTheUnmatchedRing) {
@@ -201,13 +223,10 @@ TEST_F(KernelSourceTest, FullShardsAreUsedAgainAfterARelease) {
 }
 
 TEST_F(KernelSourceTest, LockedShardsAreSkippedAndUsedAgainOnceUnlocked) {
-  constexpr size_t kElementSize = kRingSize / hook::kMediaShardCount + hook::kShardOverhead;
-  const FileDescriptor map(bpf_obj_get((options.bpf_directory / kRingNames[hook::kMediaRing]).c_str()));
-  const auto memory = map_bpf_memory<uint8_t>(map.get(), 0, hook::kMediaShardCount * kElementSize).value();
+  const PinnedMaps pinned = open_pinned_maps();
   const auto toggle_locks = [&](size_t first_shard, size_t end_shard) {
     for (size_t index = first_shard; index < end_shard; ++index)
-      reinterpret_cast<hook::MediaShard*>(memory.get() + index * kElementSize)->write_offset ^=
-          hook::kShardLockBit;
+      pinned.state->media_shards[index].write_offset ^= hook::kShardLockBit;
   };
   capture_media_port();
   toggle_locks(0, hook::kMediaShardCount);
@@ -400,6 +419,96 @@ TEST_F(KernelSourceTest, ErrorsNameTheirCause) {
   EXPECT_EQ(get_open_error(), "interface 'eth9' does not exist; `ip link` lists the interfaces");
   options.media_ring_size = 100000;
   EXPECT_THAT(get_open_error(), HasSubstr("media_ring_size is 100000"));
+}
+
+constexpr const char* kAddAcceptingFilter =
+    "tc filter add dev receiver ingress priority 1 handle 1 protocol all bpf da bytecode '1,6 0 0 0'";
+
+// Returns a program that ends classification with TC_ACT_OK.
+FileDescriptor load_accepting_program() {
+  const bpf_insn instructions[] = {{.code = BPF_ALU64 | BPF_MOV | BPF_K}, {.code = BPF_JMP | BPF_EXIT}};
+  return FileDescriptor(bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "accept", "", instructions, 2, nullptr));
+}
+
+TEST_P(AttachmentTest, RegainsFirstPositionAndReportsTheHiddenTime) {
+  for (const bool restarts : {false, true}) {
+    const FileDescriptor program = load_accepting_program();
+    const std::string other_directory = restarts ? "/sys/fs/bpf/second" : "/sys/fs/bpf/first";
+    std::filesystem::create_directory(other_directory);
+    if (restarts) source.reset();
+    ASSERT_TRUE(HookPoint(other_directory, "receiver", false).attach_program(program.get(), GetParam()).ok());
+    const Timestamp while_hidden = get_separating_time();
+    send_frame(make_media_frame(1));
+    if (restarts) reopen_source();
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    const PolledPackets polled = poll_source();
+    EXPECT_THAT(polled.frames, IsEmpty());
+    EXPECT_TRUE(polled.has_loss_covering(Scope::kDetached, while_hidden));
+    send_frame(make_invite_frame());
+    EXPECT_THAT(poll_source().frames, ElementsAre(make_invite_frame()));
+    EXPECT_THAT(poll_source().losses, IsEmpty());
+  }
+}
+
+class TcFilterTest : public KernelSourceTest {
+ protected:
+  TcFilterTest() { options.allows_tcx = false; }
+};
+
+TEST_F(TcFilterTest, LaterFilterOfEqualPriorityIsALossEvenIfItIsRemovedAtOnce) {
+  for (const bool is_removed : {true, false}) {
+    run_command(kAddAcceptingFilter);
+    const Timestamp while_hidden = get_separating_time();
+    if (is_removed) run_command("tc filter delete dev receiver ingress priority 1 handle 1 protocol all bpf");
+    EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_hidden));
+    send_frame(make_invite_frame());
+    EXPECT_THAT(poll_source().frames, ElementsAre(make_invite_frame()));
+  }
+}
+
+TEST_F(TcFilterTest, FilterOfLowerPriorityIsNoLoss) {
+  run_command("tc filter add dev receiver ingress priority 2 protocol all bpf da bytecode '1,6 0 0 0'");
+  EXPECT_THAT(poll_source().losses, IsEmpty());
+}
+
+TEST_P(AttachmentTest, HookOfAnotherNodeIsNoLoss) {
+  KernelSourceOptions other_options = options;
+  other_options.bpf_directory += "_other";
+  const auto other_source = open_kernel_source(other_options);
+  ASSERT_TRUE(other_source.ok());
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  EXPECT_THAT(poll_source().losses, IsEmpty());
+}
+
+// A decrypted packet reaches the hook with the Ethernet header of its ESP packet.
+TEST_F(KernelSourceTest, CapturesBothDirectionsOfAnXfrmInterface) {
+  if (std::system("ip link add xfrm0 up type xfrm dev lo if_id 7") != 0)
+    GTEST_SKIP() << "the kernel has no xfrm interfaces";
+  const std::string tunnel = "src 198.18.1.1 dst 198.18.1.2 proto esp ";
+  run_command(
+      "ip link set lo up && ip address add 198.18.1.1/24 dev lo && "
+      "ip address add 198.18.0.1/24 dev xfrm0 && ip xfrm state add " +
+      tunnel +
+      "spi 256 mode tunnel enc cipher_null '' auth sha256 0x0123456789abcdef if_id 7 && "
+      "for direction in in out; do ip xfrm policy add src 198.18.0.1 dst 198.18.0.2 dir $direction "
+      "if_id 7 tmpl " +
+      tunnel + "mode tunnel; done");
+  options.interface_names = {"xfrm0"};
+  reopen_source();
+  const FileDescriptor udp(socket(AF_INET, SOCK_DGRAM, 0));
+  const sockaddr_in address{AF_INET, htons(42000), {inet_addr("198.18.0.2")}};
+  capture_media_port();
+  for (const std::string& payload : {make_invite(), make_rtp(1)}) {
+    ASSERT_EQ(sendto(udp.get(), payload.data(), payload.size(), 0,
+                     reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+              std::ssize(payload));
+    // The packet is queued once as ESP and once after decryption.
+    wait_for_reception();
+    wait_for_reception();
+    const PolledPackets polled = poll_source();
+    ASSERT_EQ(polled.frames.size(), 2u);
+    for (const std::string& frame : polled.frames) EXPECT_EQ(frame.substr(28), payload);
+  }
 }
 
 }  // namespace

@@ -12,9 +12,11 @@ using ScanBudgetTest = KernelSourceFixture;
 
 TEST_F(ScanBudgetTest, DatabaseConnectionThatQuotesSipLongAfterAttachmentIsNoLoss) {
   const FileDescriptor map(bpf_obj_get((options.bpf_directory / kSharedStateMapName).c_str()));
-  const auto state = map_bpf_memory<hook::SharedState>(map.get(), 0, sizeof(hook::SharedState));
+  const auto state = map_kernel_memory<hook::SharedState>(map.get(), 0, sizeof(hook::SharedState));
   ASSERT_TRUE(state.ok());
-  (*state)->attached_since_ns -= 32'000'000'000;
+  // An emulated machine may have booted less than 32 s ago.
+  std::this_thread::sleep_until(std::chrono::steady_clock::time_point(std::chrono::seconds(32)));
+  (*state)->attached_since_ns = 0;
 
   send_frame(make_tcp_frame(41000, 3306, std::string(20000, '\x80')));
   send_frame(make_tcp_frame(41000, 3306, "\3insert into sip_trace values ('" + make_invite()));

@@ -24,12 +24,15 @@ inline bool enter_test_namespaces() {
   if (unshare(CLONE_NEWNET | CLONE_NEWNS) != 0) return false;
   CALLCAP_CHECK(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0);
   CALLCAP_CHECK(mount("bpf", "/sys/fs/bpf", "bpf", 0, nullptr) == 0);
+  // The interfaces then send no packets of their own.
+  std::ofstream("/proc/sys/net/ipv6/conf/default/addr_gen_mode") << 1;
   return true;
 }
 
 inline void create_veth_pair() {
   run_command(
-      "ip link add sender mtu 65000 type veth peer name receiver mtu 65000 && ip link set receiver up && "
+      "ip link add sender mtu 65000 type veth peer name receiver mtu 65000 && "
+      "ip link set receiver up && "
       "ip link set sender up");
 }
 

@@ -190,9 +190,61 @@ TEST_F(CallCheckerTest, FindsNeedlessGap) {
   expect_only_violation(kNeedlessGap);
 }
 
+TEST_F(CallCheckerTest, DowntimeOfAnotherNodeNeedsItsOutageAndAnEnclosingGap) {
+  add_outage("proxy1", kSecond, 2 * kSecond);
+  add_outage("other", 6 * kSecond, 7 * kSecond);
+  add_gap("other", 6 * kSecond, 7 * kSecond);
+  manifest_["gaps"][0]["reason"] = "node_down";
+  expect_only_violation(kNeedlessGap);
+  add_gap("other", kSecond, 20 * kSecond);
+  manifest_["gaps"][1]["reason"] = "signaling_outage";
+  EXPECT_TRUE(check_dump().has_passed());
+  add_gap("other", 6 * kSecond, 8 * kSecond);
+  manifest_["gaps"][2]["reason"] = "node_down";
+  expect_only_violation(kNeedlessGap);
+}
+
 TEST_F(CallCheckerTest, FindsMissingLeg) {
   manifest_["call_ids"].erase(1);
   expect_only_violation(kWrongLegs);
+}
+
+TEST_F(CallCheckerTest, OutageExplainsOnlyAmbiguousGapsThatStartNearIt) {
+  add_outage("proxy1", 0, 100 * kMillisecond);
+  const Microseconds start = 10'500 * kMillisecond;
+  const size_t removed_count = remove_packets("relay1", start, 11 * kSecond);
+  add_gap("relay1", start, 11 * kSecond);
+  manifest_["gaps"][0]["reason"] = "ambiguous";
+  EXPECT_FALSE(check_dump().has_passed());
+  EXPECT_EQ(check_dump().withheld_observation_count, removed_count);
+  add_outage("proxy1", 0, kSecond);
+  EXPECT_TRUE(check_dump().has_passed());
+  EXPECT_EQ(check_dump().withheld_observation_count, 0);
+}
+
+TEST_F(CallCheckerTest, LostStateExplainsAmbiguousGapsOnlyWhileItLasts) {
+  add_outage("proxy1", 0, 100 * kMillisecond);
+  const Microseconds start = 10'500 * kMillisecond;
+  remove_packets("relay1", start, 11 * kSecond);
+  add_gap("relay1", start, 11 * kSecond);
+  add_gap("proxy1", 100 * kMillisecond, 10 * kSecond);
+  manifest_["gaps"][0]["reason"] = "ambiguous";
+  manifest_["gaps"][1]["reason"] = "state_lost";
+  EXPECT_FALSE(check_dump().has_passed());
+  add_gap("proxy1", 11 * kSecond, 12 * kSecond);
+  manifest_["gaps"][2]["reason"] = "state_lost";
+  EXPECT_TRUE(check_dump().has_passed());
+}
+
+TEST_F(CallCheckerTest, OutageExplainsOnlyContiguousPiecesOfABindingGap) {
+  add_outage("relay1", 9 * kSecond, 10 * kSecond);
+  add_gap("other", 6 * kSecond, 7 * kSecond);
+  add_gap("other", 8 * kSecond, 10 * kSecond);
+  manifest_["gaps"][0]["reason"] = manifest_["gaps"][1]["reason"] = "binding_not_delivered";
+  expect_only_violation(kNeedlessGap);
+  add_gap("other", 7 * kSecond, 8 * kSecond);
+  manifest_["gaps"][2]["reason"] = "ambiguous";
+  EXPECT_TRUE(check_dump().has_passed());
 }
 
 TEST_F(CallCheckerTest, LegThatOutageHidesNeedsGapOnItsOwnNode) {

@@ -22,7 +22,7 @@ class CredentialsTest : public testing::Test {
 };
 
 TEST_F(CredentialsTest, ExpiryIsThatOfTheNodeCertificate) {
-  EXPECT_NEAR(issue_and_load("relay1")->expires_at, std::time(nullptr) * kSecond + kDay * 5 * 365, kHour);
+  EXPECT_NEAR(issue_and_load("relay1")->expires_at, std::time(nullptr) * kSecond + 820 * kDay, kHour);
 }
 
 TEST_F(CredentialsTest, NodeGetsTheTokenHashButNoAuthorityKey) {

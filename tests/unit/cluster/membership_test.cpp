@@ -30,6 +30,15 @@ TEST(Registration, KeepsTheHistoryOfAddresses) {
   EXPECT_EQ(node.registered_at(), 100);
 }
 
+TEST(Registration, CorrectsTheTimesOfAClockThatWasAhead) {
+  pb::NodeInfo node = merge_registration({}, make_node("relay", "198.18.0.1"), 32 * kDay);
+  node = merge_settings(node, make_node("relay", "198.18.0.2"));
+  node = merge_registration(node, make_node("relay", "198.18.0.1"), 100);
+  EXPECT_EQ(node.addresses_size(), 1);
+  EXPECT_TRUE(is_owned(node, "198.18.0.1", 100));
+  EXPECT_EQ(node.registered_at(), 100);
+}
+
 TEST(Registration, DecommissioningSurvivesARestart) {
   pb::NodeInfo node = make_decommissioned(merge_registration({}, make_node("relay", "198.18.0.1"), 100), 200);
   node = merge_registration(node, make_node("relay", "198.18.0.1"), 300);

@@ -158,12 +158,17 @@ TEST(BlockTest, RejectsEveryTruncationAndAnUnknownVersion) {
     EXPECT_TRUE(absl::IsDataLoss(decode_block(ByteView(block).first(size)).status())) << size;
   }
   block[0] = 9;
-  EXPECT_EQ(get_message(decode_block(block).status()), "block has format version 9, expected 1");
+  EXPECT_EQ(get_message(decode_block(block).status()), "block has format version 9, expected 1 to 2");
 }
 
 TEST(BlockTest, DecodesTheCommittedVersion1Block) {
   const std::string block = read_text_file("tests/data/block_v1.bin").value();
   EXPECT_TRUE(have_same_content(decode_block(as_bytes(block)).value(), make_call_with_every_section()));
+}
+
+TEST(BlockTest, EncodesVersion1AsTheCommittedBlock) {
+  const std::string expected = read_text_file("tests/data/block_v1.bin").value();
+  EXPECT_TRUE(as_text(encode_block(make_call_with_every_section(), {.version = 1})) == expected);
 }
 
 }  // namespace

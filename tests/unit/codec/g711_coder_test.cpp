@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/hash.h"
 #include "codec/g711_lanes.h"
 #include "unit/codec/sample_call.h"
 
@@ -19,14 +20,25 @@ Bytes make_disturbed_samples(size_t size, G711Law law, std::mt19937& random) {
   return samples;
 }
 
+// Replaces the negative zero, and possibly some small magnitudes, with their neighbours.
+void remove_codes(MutableByteView samples, G711Law law, std::mt19937& random) {
+  const uint32_t unused_magnitudes = random() % 2 ? random() : 0;
+  for (uint8_t& code : samples) {
+    int magnitude = (code & 0x7f) ^ get_magnitude_mask(law);
+    while (magnitude < 32 && (unused_magnitudes >> magnitude & 1) != 0) ++magnitude;
+    code = (magnitude == 0 ? 0x80 : code & 0x80) | (magnitude ^ get_magnitude_mask(law));
+  }
+}
+
 TEST(G711CoderTest, EverySimdTargetWritesAndReadsTheSameBytes) {
   std::mt19937 random(1);
   size_t compressed_count = 0;
-  for (const G711Parameters& parameters : {kNoiseParameters, kSpeechParameters}) {
+  for (const G711Parameters& parameters : kAllG711Parameters) {
     const G711Coder coder(parameters);
     for (size_t size = 0; size < 60000; size += 1 + size / 6) {
       const G711Law law = random() % 2 ? G711Law::kALaw : G711Law::kMuLaw;
-      const Bytes samples = make_disturbed_samples(size, law, random);
+      Bytes samples = make_disturbed_samples(size, law, random);
+      if (random() % 2) remove_codes(MutableByteView(samples).first(size / (1 + random() % 2)), law, random);
       const Bytes expected = coder.encode_samples(law, samples);
       compressed_count += expected.size() < size;
       for (const LaneKernels* kernels : list_supported_kernels()) {
@@ -38,7 +50,24 @@ TEST(G711CoderTest, EverySimdTargetWritesAndReadsTheSameBytes) {
       }
     }
   }
-  EXPECT_GT(compressed_count, 50u);
+  EXPECT_GT(compressed_count, 150u);
+}
+
+// A different hash means that stored blocks may no longer decode.
+TEST(G711CoderTest, EveryModelKeepsItsFormat) {
+  std::mt19937 random(4);
+  Bytes samples = make_disturbed_samples(60000, G711Law::kMuLaw, random);
+  for (size_t offset = 0; offset < samples.size(); offset += 15000)
+    remove_codes(MutableByteView(samples).subspan(offset, 15000), G711Law::kMuLaw, random);
+  std::vector<uint64_t> hashes;
+  for (const G711Parameters& parameters : kAllG711Parameters) {
+    uint64_t& hash = hashes.emplace_back();
+    for (const G711Law law : {G711Law::kMuLaw, G711Law::kALaw})
+      hash = hash_bytes(G711Coder(parameters).encode_samples(law, samples), hash);
+  }
+  EXPECT_EQ(hashes,
+            (std::vector<uint64_t>{8025009739456403298u, 16684479850013396848u, 12823881297202339020u,
+                                   8978720627390076059u, 12695740121287760541u, 17293510118840906415u}));
 }
 
 TEST(G711CoderTest, StoresRandomBytesUnchanged) {

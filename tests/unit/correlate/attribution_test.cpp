@@ -445,5 +445,19 @@ TEST_P(AttributionTest, ChainOfRelaysNeedsNoDeferral) {
   expect_exact_call(fabric, second);
 }
 
+TEST(LatchingTest, MediaToAnUnsignaledSourcePortBelongsToTheCall) {
+  Fabric fabric;
+  const Call call = make_call(1);
+  Call latched = call;
+  latched.access.port += 100;
+  fabric.start_call(1, call);
+  fabric.send_rtp(1.32, 5, get_callee_route(call), 11, call.id);
+  fabric.send_rtp(5.02, 12, get_callee_route(latched), 11, call.id);
+  fabric.send_rtp(8, 12, {{call.caller_public, latched.access}}, 10, call.id);
+  fabric.end_call(12, call);
+  fabric.run_until(80);
+  expect_exact_call(fabric, call);
+}
+
 }  // namespace
 }  // namespace callcap::testing

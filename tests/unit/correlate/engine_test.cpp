@@ -20,7 +20,8 @@ SharedBytes take_joined_batch(Engine& engine) {
 std::vector<uint64_t> hash_fragments(const std::vector<EmittedFragment>& fragments, int64_t first_slice) {
   std::vector<uint64_t> hashes;
   for (const EmittedFragment& emitted : fragments) {
-    if (emitted.record.fragment().slice() < first_slice) continue;
+    const pb::Record& record = emitted.record;
+    if ((record.has_withheld() ? record.withheld() : record.fragment()).slice() < first_slice) continue;
     const SerializedFragment& serialized = emitted.content;
     hashes.push_back(hash_bytes(serialized.tracks.get_view(),
                                 hash_bytes(serialized.payloads.concatenate_pieces().get_view(),
@@ -121,7 +122,7 @@ TEST_P(RandomTrafficTest, ReplayFromAnyCheckpointGivesSameFragments) {
     const std::vector<EmittedFragment>& expected = fabric.get_node(address).fragments;
     ASSERT_FALSE(expected.empty());
     for (const auto& [time, checkpoint] : log.checkpoints) {
-      const auto engine = Engine::restore_checkpoint(checkpoint.first, fabric.get_topology());
+      const auto engine = Engine::restore_checkpoint(checkpoint.first);
       ASSERT_TRUE(engine.ok()) << engine.status();
       for (const SharedBytes& batch : std::span(log.batches).subspan(checkpoint.second)) {
         ASSERT_EQ((*engine)->replay_log_batch(batch), absl::OkStatus());
@@ -144,7 +145,7 @@ TEST_P(RandomTrafficTest, EngineContinuesItsLogAfterEveryRestart) {
   fabric.run_until(50, [&](Timestamp) {
     batches.push_back(take_joined_batch(*relay.engine));
     if (batches.size() % (70 + GetParam()) != 0) return;
-    relay.engine = *Engine::restore_checkpoint(checkpoint, fabric.get_topology());
+    relay.engine = *Engine::restore_checkpoint(checkpoint);
     for (const SharedBytes& batch : batches)
       ASSERT_EQ(relay.engine->replay_log_batch(batch), absl::OkStatus());
     relay.fragments.clear();
@@ -217,8 +218,13 @@ TEST(EngineTest, StreamRecordsHoldStatisticsAndEvidence) {
 
 TEST(EngineTest, OnlyProxiesWithRecentBindingsSendWatermarks) {
   Fabric fabric;
-  fabric.send_call(1, 60, make_call(1), 10);
-  fabric.run_until(300);
+  // The nodes announce their roles at their start and in the first call.
+  fabric.send_call(1, 2, make_call(2), 20);
+  fabric.run_until(100);
+  for (const std::string_view node : {kProxy, kOtherProxy, kRelay, kGateway})
+    fabric.get_node(node).sent_updates.clear();
+  fabric.send_call(101, 160, make_call(1), 10);
+  fabric.run_until(400);
   EXPECT_LT(fabric.get_node(kRelay).sent_updates.size(), 10);
   EXPECT_LT(fabric.get_node(kGateway).sent_updates.size(), 10);
   EXPECT_TRUE(fabric.get_node(kOtherProxy).sent_updates.empty());
@@ -249,6 +255,7 @@ TEST(EngineTest, EqualTimesKeepCaptureOrderAcrossLegs) {
   Call root = make_call(1);
   root.access.address = root.core.address = *parse_ip_address(kOtherRelay);
   fabric.send_sip(1, root, SipStep::kInvite);
+  fabric.send_sip(1.3, root, SipStep::kAnswer);
   for (uint32_t index = 0; index < 2; ++index) {
     Call child = make_call(2 + static_cast<int>(index));
     child.id = root.id + "-b2b_" + std::to_string(index);
@@ -286,11 +293,11 @@ TEST(EngineTest, DamagedCheckpointAndBatchAreRefused) {
   fabric.send_call(1, 3, make_call(1), 10);
   fabric.run_until(4);
   const SharedBytes batch = take_joined_batch(engine);
-  const auto restored = Engine::restore_checkpoint(checkpoint, fabric.get_topology());
+  const auto restored = Engine::restore_checkpoint(checkpoint);
   EXPECT_FALSE((*restored)->replay_log_batch(batch.get_subrange(0, batch.size() - 1)).ok());
   checkpoint[checkpoint.size() / 2] ^= 1;
-  EXPECT_FALSE(Engine::restore_checkpoint(checkpoint, fabric.get_topology()).ok());
-  EXPECT_FALSE(Engine::restore_checkpoint("", fabric.get_topology()).ok());
+  EXPECT_FALSE(Engine::restore_checkpoint(checkpoint).ok());
+  EXPECT_FALSE(Engine::restore_checkpoint("").ok());
 }
 
 }  // namespace

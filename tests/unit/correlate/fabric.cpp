@@ -1,6 +1,7 @@
 #include "unit/correlate/fabric.h"
 
 #include <gtest/gtest.h>
+#include <spdlog/cfg/env.h>
 
 #include <set>
 
@@ -40,12 +41,15 @@ Call make_call(int number) {
 }
 
 Fabric::Fabric(Layout layout, size_t memory_limit) : layout_(layout) {
+  spdlog::cfg::load_env_levels();
   for (const std::string_view address : {kProxy, kOtherProxy, kRelay, kOtherRelay, kGateway}) {
     if (layout == Layout::kCluster) {
       topology_->add_address(*parse_ip_address(address), {std::string(address), *parse_ip_address(address)});
+      topology_->set_site(std::string(address), "");
     }
     nodes_[get_node_name(address)];
   }
+  locations_ = *topology_;
   for (auto& [name, node] : nodes_) {
     node.engine = std::make_unique<Engine>(
         EngineOptions{.node = name, .interfaces = {{"eth0"}}, .memory_limit = memory_limit}, topology_);
@@ -57,14 +61,18 @@ std::string Fabric::get_node_name(std::string_view address) const {
   return layout_ == Layout::kCluster ? std::string(address) : "file";
 }
 
+void Fabric::locate_address(std::string_view address, std::string_view node) {
+  locations_.apply_change({.owners = {{*parse_ip_address(address), {{std::string(node)}}}}});
+}
+
 void Fabric::send_frame(double time, const IpAddress& source, const IpAddress& destination,
                         const Bytes& frame, const std::string& owner) {
   if (layout_ == Layout::kSingleFile)
     packets_.insert({get_time(time), {"file", Direction::kUnknown, frame, owner}});
-  if (const AddressOwner* sender = topology_->find_owner(source, 0)) {
+  if (const AddressOwner* sender = locations_.find_owner(source, 0)) {
     packets_.insert({get_time(time), {sender->node, Direction::kEgress, frame, owner}});
   }
-  if (const AddressOwner* receiver = topology_->find_owner(destination, 0)) {
+  if (const AddressOwner* receiver = locations_.find_owner(destination, 0)) {
     packets_.insert({get_time(time + kHopSeconds / 2), {receiver->node, Direction::kIngress, frame, owner}});
   }
 }
@@ -172,6 +180,7 @@ void Fabric::collect_output(Node& node) const {
   for (const AddressedPeerUpdate& update : output.peer_updates)
     node.outbox.emplace_back(now_ + kChannelDelay, update);
   std::ranges::move(output.peer_updates, std::back_inserter(node.sent_updates));
+  EXPECT_EQ(node.engine->get_statistics().unaccounted_packet_count, 0);
   std::ranges::move(output.fragments, std::back_inserter(node.fragments));
   std::ranges::move(output.records, std::back_inserter(node.records));
   std::ranges::move(output.filter_updates, std::back_inserter(node.filter_updates));
@@ -184,19 +193,33 @@ CallResult Fabric::check_call(const Call& call) const {
   for (const auto& [name, node] : nodes_) {
     std::set<std::pair<Timestamp, Bytes>> missing;
     std::set<uint64_t> resolved_keys;
+    std::set<std::tuple<LegId, int64_t, uint32_t, uint32_t, Bytes>> track_packets;
+    const std::vector<pb::Record> gap_records = get_records(call, name, pb::Record::kGap);
     for (const auto& [time, packet] : packets_) {
       if (packet.node == name && packet.owner == call.id && time < now_) missing.emplace(time, packet.frame);
     }
-    for (const auto& [content, placement_key, record, storage_key] : node.fragments) {
+    for (const auto& [content, placement_key, record, storage_key, origin] : node.fragments) {
       const Fragment fragment = parse_fragment(content).value();
       const Timestamp scope_time = record.time() - record.fragment().call_age_milliseconds() * kMillisecond;
-      if (!has_leg(call, fragment.leg) || !call.scope.contains(scope_time)) continue;
-      for (const uint64_t key : record.fragment().resolved_gap_keys()) resolved_keys.insert(key);
+      const auto claims_fragment = [&](const pb::Record& gap) {
+        return gap.gap().claims_withheld() && call.scope.contains(gap.time()) &&
+               std::ranges::count(record.withheld().resolved_gap_keys(), gap.gap().key()) != 0;
+      };
+      if (record.has_withheld() ? std::ranges::none_of(gap_records, claims_fragment)
+                                : !has_leg(call, fragment.leg) || !call.scope.contains(scope_time))
+        continue;
+      for (const uint64_t key :
+           (record.has_withheld() ? record.withheld() : record.fragment()).resolved_gap_keys())
+        resolved_keys.insert(key);
       for (const Track& track : fragment.tracks) {
         EXPECT_EQ(std::ranges::count(fragment.tracks, track.key, &Track::key), 1);
         for (const PacketRecord& packet : track.packets) {
           Bytes frame(get_frame_size(track, packet));
           write_frame(fragment, track, packet, frame.data());
+          // A later version of a track repeats its packets.
+          if (!track_packets.emplace(fragment.leg, fragment.slice, track.key, packet.time_offset, frame)
+                   .second)
+            continue;
           const bool is_expected =
               missing.erase({get_slice_start(fragment.slice) + packet.time_offset, frame}) > 0;
           ++(is_expected ? result.captured_count : result.foreign_count);
@@ -204,7 +227,6 @@ CallResult Fabric::check_call(const Call& call) const {
       }
     }
     std::vector<TimeRange> gaps;
-    const std::vector<pb::Record> gap_records = get_records(call, name, pb::Record::kGap);
     for (const pb::Record& record : gap_records) {
       if (record.gap().is_resolved()) resolved_keys.insert(record.gap().key());
     }

@@ -85,6 +85,9 @@ class Fabric {
 
   explicit Fabric(Layout layout = Layout::kCluster, size_t memory_limit = EngineOptions{}.memory_limit);
 
+  // `node` observes the packets of `address` that are described after this call, whatever the topology
+  // states.
+  void locate_address(std::string_view address, std::string_view node);
   // `owner` is the Call-ID of the call that the packet belongs to, or empty.
   void send_frame(double time, const IpAddress& source, const IpAddress& destination, const Bytes& frame,
                   const std::string& owner);
@@ -126,6 +129,7 @@ class Fabric {
 
   Layout layout_;
   std::shared_ptr<Topology> topology_ = std::make_shared<Topology>();
+  Topology locations_;
   std::map<std::string, Node> nodes_;
   std::multimap<Timestamp, Packet> packets_;
   Timestamp now_ = get_time(0);

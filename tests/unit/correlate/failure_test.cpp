@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "correlate/peer_table.h"
+#include "attribution/peer_table.h"
 #include "unit/correlate/fabric.h"
 
 namespace callcap::testing {
@@ -143,7 +143,7 @@ TEST(FailureTest, DeferredMediaStaysWithinMemoryLimit) {
   fabric.run_until(170, [&](Timestamp) {
     ASSERT_LE(fabric.get_node(kRelay).engine->get_statistics().buffered_byte_count, kMemoryLimit);
   });
-  expect_call_with_gaps(fabric, call);
+  expect_exact_call(fabric, call);
 }
 
 TEST(FailureTest, BindingBetweenCheckpointAndCutVoidsTheGapOfAResumedEngine) {
@@ -168,7 +168,7 @@ TEST(FailureTest, RestartLosesNoDeferredMediaSilently) {
   fabric.send_call(3, 30, call, 10);
   fabric.run_until(20);
   std::unique_ptr<Engine>& engine = fabric.get_node(kRelay).engine;
-  engine = *Engine::restore_checkpoint(as_text(engine->save_checkpoint().get_view()), fabric.get_topology());
+  engine = *Engine::restore_checkpoint(as_text(engine->save_checkpoint().get_view()));
   fabric.run_until(70);
   expect_call_with_gaps(fabric, call);
 }
@@ -604,12 +604,11 @@ TEST(FilterTest, CaptureFiltersAreRestoredAndRemoved) {
   fabric.send_call(1, 8, make_call(1), 10);
   fabric.run_until(5);
   Fabric::Node& relay = fabric.get_node(kRelay);
-  EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kCapture, &FilterUpdate::action), 4);
-  relay.engine =
-      *Engine::restore_checkpoint(as_text(relay.engine->save_checkpoint().get_view()), fabric.get_topology());
-  fabric.run_until(60);
   EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kCapture, &FilterUpdate::action), 8);
-  EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kRemoveCapture, &FilterUpdate::action), 4);
+  relay.engine = *Engine::restore_checkpoint(as_text(relay.engine->save_checkpoint().get_view()));
+  fabric.run_until(60);
+  EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kCapture, &FilterUpdate::action), 16);
+  EXPECT_EQ(std::ranges::count(relay.filter_updates, Action::kRemoveCapture, &FilterUpdate::action), 8);
 }
 
 TEST(FilterTest, ShedFilterGivesTheNextCallAGapOnlyIfItHasTheSameSsrc) {

@@ -75,6 +75,7 @@ inline Bytes make_rtcp_packet(uint32_t ssrc, uint32_t cumulative_lost) {
   Bytes packet(32);
   store_be32(&packet[0], 0x81c90007);
   store_be32(&packet[4], ssrc);
+  store_be32(&packet[8], ~ssrc);
   store_be32(&packet[12], cumulative_lost);
   return packet;
 }

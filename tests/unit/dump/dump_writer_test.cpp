@@ -3,6 +3,7 @@
 #include <random>
 
 #include "unit/dump/test_call.h"
+#include "unit/protocol/test_packets.h"
 
 namespace callcap::test {
 namespace {
@@ -40,6 +41,75 @@ TEST(DumpWriter, WritesEachObservationWithItsCapturePoint) {
   ASSERT_THAT(get_offsets(dump), ElementsAre(1000, 1200));
   EXPECT_EQ(dump.packets[1].frame, as_text(make_udp_frame(1, 2, "INVITE")));
   EXPECT_EQ(dump.packets[1].direction, Direction::kIngress);
+}
+
+TEST(DumpWriter, MasksKeysWhereverAPacketBoundaryDividesThem) {
+  const std::string key = "PS1uQCVeeCFCanVmcjkpPywjNWhcYD0mYXtxaVBR";
+  const std::string body = "v=0\r\na=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" + key + "|2^20\r\n";
+  const std::string message =
+      "INVITE sip:b@example.com SIP/2.0\r\nCall-ID: a\r\nCSeq: 1 INVITE\r\nContent-Length: " +
+      std::to_string(body.size()) + "\r\n\r\n" + body;
+  const test_packets::Flow flow;
+  const size_t key_offset = message.find(key);
+  for (size_t size = key_offset - 8; size < key_offset + key.size(); ++size) {
+    const std::vector<std::string> segments = {flow.build_tcp(1, message.substr(0, size)),
+                                               flow.build_tcp(1 + size, message.substr(size))};
+    std::vector<std::string> fragments = flow.build_udp_fragments(message, size / 8 * 8 + 8);
+    std::ranges::reverse(fragments);
+    for (const std::vector<std::string>& packets : {segments, fragments}) {
+      TestCall call;
+      Duration time = kSliceDuration - 1;
+      for (const std::string& packet : packets)
+        call.observe_frame(1, Direction::kEgress, time++, Bytes(packet.begin(), packet.end()),
+                           {"tun0", kLinkTypeRawIp});
+      if (size % 2 == 0) call.send_packet(2, 3, kSecond, message);
+      const ParsedDump dump = parse_pcapng(call.write_dump({.signaling_only = true, .masks_keys = true}));
+      ASSERT_EQ(dump.packets.size(), size % 2 == 0 ? 4U : 2U);
+      for (const DumpedPacket& packet : dump.packets) {
+        for (size_t offset = 0; offset + 4 <= key.size(); ++offset)
+          ASSERT_EQ(packet.frame.find(key.substr(offset, 4)), std::string::npos) << size;
+      }
+      EXPECT_THAT(dump.packets[0].frame + dump.packets[1].frame, HasSubstr("INVITE sip:b@example.com"));
+    }
+  }
+}
+
+TEST(DumpWriter, OmitsPayloadsAndDtmfDigits) {
+  TestCall call;
+  const std::string headers =
+      "INFO sip:b@example.com SIP/2.0\r\nCall-ID: a7\r\nCSeq: 7 INFO\r\nContent-Type: "
+      "application/dtmf\r\nContent-Length: 1\r\n\r\n";
+  call.verbatim_host = 2;
+  call.send_packet(1, 2, 0, make_rtp_payload(1, 0));
+  call.send_packet(1, 2, kSecond, headers + '7');
+  const ParsedDump dump = parse_pcapng(call.write_dump({.omits_payload = true}));
+  EXPECT_THAT(dump.section_comment, HasSubstr("Partial"));
+  ASSERT_EQ(dump.packets.size(), 4U);
+  for (const size_t index : {0, 1}) {
+    EXPECT_EQ(dump.packets[index].frame, as_text(make_udp_frame(1, 2, make_rtp_payload(1, 0))).substr(0, 54));
+    EXPECT_EQ(dump.packets[2 + index].frame, as_text(make_udp_frame(1, 2, headers + 'X')));
+  }
+}
+
+TEST(DumpWriter, MasksDigitsInAMultipartBodyWithTheKeys) {
+  const std::string start =
+      "INFO sip:b@example.com SIP/2.0\r\nAccept: application/dtmf-relay\r\nCall-ID: "
+      "a\r\n\r\n--b\r\nContent-Type: application/dtmf-relay\r\n\r\n";
+  const std::string end = "\r\n--b\r\nContent-Type: application/sdp\r\n\r\nv=0\r\n--b--";
+  TestCall call;
+  call.send_packet(1, 2, 0, start + "Signal=7" + end);
+  EXPECT_THAT(call.write_dump({.signaling_only = true, .masks_keys = true}),
+              testing::AllOf(HasSubstr(start + "XXXXXXXX" + end), testing::Not(HasSubstr("Signal="))));
+}
+
+TEST(DumpWriter, PeersFileNamesNoNode) {
+  TestCall call;
+  call.clock_errors[2] = 30 * kMillisecond;
+  call.send_relayed_audio(kSecond);
+  call.add_gap("node2", 0, kSecond);
+  const std::string file = call.write_dump({.peer = *parse_ip_prefix("198.18.0.3")});
+  EXPECT_EQ(parse_pcapng(file).packets.size(), 200U);
+  EXPECT_THAT(file, testing::AllOf(HasSubstr("Partial"), HasSubstr("Gap"), testing::Not(HasSubstr("node"))));
 }
 
 TEST(DumpWriter, CorrectsRandomClockErrorsAndKeepsNodeOrder) {
@@ -105,6 +175,52 @@ TEST(DumpWriter, DoesNotMatchAnOriginalWithALaterRetransmission) {
   call.observe_frame(2, Direction::kIngress, 200, make_udp_frame(1, 2, "INVITE"));
   call.send_packet(1, 2, 500'000, "INVITE");
   EXPECT_THAT(get_offsets(parse_pcapng(call.write_dump())), ElementsAre(200, 500'000, 500'200));
+}
+
+TEST(DumpWriter, DoesNotMatchRetransmissionsThatDifferentNodesCaptured) {
+  TestCall call;
+  for (const Duration time : {200, 500'200})
+    call.observe_frame(2, Direction::kIngress, time, make_udp_frame(1, 2, "200"));
+  call.observe_frame(1, Direction::kEgress, 1'500'000, make_udp_frame(1, 2, "200"));
+  EXPECT_THAT(get_offsets(parse_pcapng(call.write_dump())), ElementsAre(200, 500'200, 1'500'000));
+}
+
+TEST(DumpWriter, SlewedClockDoesNotDelayThePacketsOfOtherNodes) {
+  TestCall call;
+  call.observe_frame(3, Direction::kIngress, kSecond, make_udp_frame(4, 3, "first"));
+  for (const int second : {6, 8}) {
+    call.clock_errors[1] = (120 - 5 * second) * kMillisecond;
+    call.send_packet(1, 2, second * kSecond, "INFO " + std::to_string(second));
+    call.send_packet(2, 1, second * kSecond + kMillisecond, "200 " + std::to_string(second));
+  }
+  call.observe_frame(3, Direction::kIngress, 6'010'000, make_udp_frame(4, 3, "second"));
+  EXPECT_THAT(get_offsets(parse_pcapng(call.write_dump())), ::testing::Contains(6'010'000));
+}
+
+TEST(DumpWriter, MatchesTheRightCopyIfTheClockErrorExceedsHalfTheirDistance) {
+  TestCall call;
+  call.clock_errors[2] = 40 * kMillisecond;
+  call.observe_frame(2, Direction::kIngress, kSecond, make_udp_frame(1, 2, "180"));
+  call.send_packet(1, 2, kSecond + 70 * kMillisecond, "180");
+  call.observe_frame(2, Direction::kEgress, kSecond + kMillisecond, make_udp_frame(2, 1, "forwarded"));
+  call.send_packet(2, 1, kSecond + 71 * kMillisecond, "forwarded");
+  call.send_packet(1, 2, 2 * kSecond, "200");
+  call.send_packet(2, 1, 2 * kSecond + kMillisecond, "ACK");
+  std::vector<Direction> directions;
+  for (const auto& packet : parse_pcapng(call.write_dump()).packets) directions.push_back(packet.direction);
+  using enum Direction;
+  EXPECT_THAT(directions, ElementsAre(kIngress, kEgress, kEgress, kIngress, kEgress, kIngress, kEgress,
+                                      kIngress, kEgress, kIngress));
+}
+
+TEST(DumpWriter, MatchesTheRightCopyIfAnotherIsInTransitAtTheEndOfASlice) {
+  constexpr Duration kDelay = 100 * kMillisecond;
+  TestCall call;
+  call.send_packet(1, 2, 4'000'000, "100", kDelay);
+  call.send_packet(1, 2, 4'800'000, "180", kDelay);
+  call.send_packet(1, 2, 4'980'000, "180", kDelay);
+  EXPECT_THAT(get_offsets(parse_pcapng(call.write_dump())),
+              ElementsAre(4'000'000, 4'100'000, 4'800'000, 4'900'000, 4'980'000, 5'080'000));
 }
 
 TEST(DumpWriter, MatchesRepeatedIdenticalPacketsInOrder) {
@@ -203,6 +319,38 @@ TEST(DumpWriter, DependsOnlyOnListedTracks) {
   *call.manifest.add_fragments() = sealed_manifest.fragments(0);
   call.manifest.mutable_fragments()->SwapElements(0, 4);
   EXPECT_TRUE(call.write_slices(slices).value() == expected);
+}
+
+TEST(DumpWriter, OmitsThePacketsThatTheManifestListsUnderAnotherLeg) {
+  TestCall call;
+  for (uint32_t index = 0; index < 5; ++index)
+    call.observe_frame(1, Direction::kEgress, index, make_udp_frame(1, 2, make_rtp_payload(1, index)));
+  const auto slices = call.finish_fragments();
+  for (const uint32_t index : {1, 2, 4})
+    add_packet_index(*call.manifest.mutable_fragments(0)->mutable_fragment()->mutable_omitted_runs(), 0,
+                     index);
+  EXPECT_THAT(get_offsets(parse_pcapng(call.write_slices(slices).value())), ElementsAre(0, 3));
+}
+
+TEST(DumpWriter, JoinsAWholeAndAnEquallyLongDividedCopyOfATrack) {
+  TestCall call;
+  for (uint32_t index = 0; index < 5; ++index)
+    call.observe_frame(1, Direction::kEgress, index, make_udp_frame(1, 2, make_rtp_payload(1, index)));
+  auto slices = call.finish_fragments();
+  std::vector<Fragment>& fragments = slices.begin()->second;
+  std::vector<PacketRecord>& divided_packets = fragments.emplace_back(fragments[0]).tracks[0].packets;
+  divided_packets.erase(divided_packets.begin(), divided_packets.begin() + 2);
+  fragments[0].tracks[0].packets.resize(3);
+  pb::Record& whole = *call.manifest.mutable_fragments(0);
+  whole.mutable_fragment()->set_track_packet_counts(0, 3);
+  pb::Record& divided = *call.manifest.add_fragments() = whole;
+  for (const uint32_t index : {2, 3, 4})
+    add_packet_index(*divided.mutable_fragment()->mutable_partial_runs(), 0, index);
+  add_packet_index(*whole.mutable_fragment()->mutable_omitted_runs(), 0, 2);
+  for (int order = 0; order < 2; ++order) {
+    EXPECT_THAT(get_offsets(parse_pcapng(call.write_slices(slices).value())), ElementsAre(0, 1, 2, 3, 4));
+    std::ranges::reverse(fragments);
+  }
 }
 
 TEST(DumpWriter, FailsIfListedPacketsAreMissing) {

@@ -1,8 +1,14 @@
 #include "dump/wav_writer.h"
 
 #include <gmock/gmock.h>
+#include <opus/opus.h>
+
+#include <complex>
+#include <numbers>
 
 #include "base/address.h"
+#include "traffic/speech_codecs.h"
+#include "traffic/srtp_sender.h"
 #include "unit/dump/test_call.h"
 
 namespace callcap::test {
@@ -69,12 +75,95 @@ TEST_F(WavWriterTest, HandlesReorderingLossAndTimestampJumps) {
               testing::ElementsAre(32124, 8, -32124, 0, 32256));
 }
 
+TEST_F(WavWriterTest, KeepsABurstAtTheEnd) {
+  add_hop(1, 2, "caller_to_callee");
+  for (uint32_t index = 0; index < 20; ++index)
+    call.send_packet(1, 2, 12 * kSecond - 20 + index, make_rtp_payload(1, index, 0x80), 0);
+  write_file(0);
+  ASSERT_GT(file.size(), 44 + 2 * 620 * 160u);
+  EXPECT_EQ(get_sample(619), 32124);
+}
+
+TEST_F(WavWriterTest, FillsAGapWithAnotherNodesCopyButNotANetworkLoss) {
+  add_hop(1, 2, "caller_to_callee");
+  add_hop(4, 3, "caller_to_callee").mutable_sent()->set_node("node2");
+  pb::ManifestGap& gap = *call.manifest.add_gaps();
+  gap.set_node("node2");
+  *gap.mutable_range() = to_proto(TimeRange{kCallStart + kSecond, kCallStart + 3 * kSecond});
+  call.send_packet(1, 2, 0, make_rtp_payload(1, 0, 0x80), 0);
+  call.send_packet(4, 3, 2 * kSecond, make_rtp_payload(4, 100, 0x80), 0);
+  call.send_packet(4, 3, 4 * kSecond, make_rtp_payload(4, 200, 0x80), 0);
+  write_file(0);
+  EXPECT_THAT((std::array{get_sample(0), get_sample(100), get_sample(200)}),
+              testing::ElementsAre(32124, 32124, 0));
+}
+
 TEST_F(WavWriterTest, RefusesHopsThatItCannotDecode) {
-  add_hop(1, 2, "caller_to_callee").set_codec("G729");
+  add_hop(1, 2, "caller_to_callee").set_codec("AMR");
   add_hop(3, 2, "callee_to_caller").set_is_encrypted(true);
   for (const uint32_t hop_number : {0, 1, 2, 3})
     EXPECT_FALSE(select_audio_hops(call.manifest, hop_number).ok());
 }
+
+constexpr double kToneAmplitude = 8000;
+constexpr double kToneRadiansPerSample = 2 * std::numbers::pi * 430 / 8000;
+constexpr size_t kTonePacketCount = 50;
+
+// Returns the payloads, which have equal sizes.
+std::string encode_tone(std::string_view codec) {
+  traffic::Pcm pcm;
+  while (pcm.size() < 160 * kTonePacketCount)
+    pcm.push_back(kToneAmplitude * std::sin(kToneRadiansPerSample * pcm.size()));
+  if (codec == "G722") return traffic::transcode_g722(pcm).frames;
+  if (codec == "G729") return traffic::transcode_g729(pcm, /*has_vad=*/false).frames;
+  OpusEncoder* encoder = opus_encoder_create(8000, 1, OPUS_APPLICATION_VOIP, nullptr);
+  opus_encoder_ctl(encoder, OPUS_SET_VBR(0));
+  opus_encoder_ctl(encoder, OPUS_SET_BITRATE(24000));
+  std::string frames;
+  uint8_t frame[100];
+  for (size_t offset = 0; offset < pcm.size(); offset += 160)
+    frames.append(frame, frame + opus_encode(encoder, &pcm[offset], 160, frame, sizeof(frame)));
+  opus_encoder_destroy(encoder);
+  return frames;
+}
+
+class WavCodecTest : public WavWriterTest,
+                     public testing::WithParamInterface<std::tuple<std::string, bool>> {};
+
+TEST_P(WavCodecTest, DecodesAReorderedToneWithItsLevelAndPhase) {
+  const auto [codec, is_encrypted] = GetParam();
+  pb::MediaHop& hop = add_hop(1, 2, "caller_to_callee");
+  hop.set_codec(codec);
+  hop.set_is_encrypted(is_encrypted);
+  hop.set_has_srtp_keys(is_encrypted);
+  call.send_packet(1, 2, 0,
+                   "INVITE sip:a SIP/2.0\r\n\r\na=rtpmap:111 OPUS/48000/2\r\n"
+                   "a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" +
+                       std::string(40, 'A') + "\r\n");
+  const std::string payloads = encode_tone(codec);
+  const size_t payload_size = payloads.size() / kTonePacketCount;
+  for (uint32_t period = 0; period < kTonePacketCount; ++period) {
+    const uint32_t index = period ^ 1;
+    std::string packet = make_rtp_payload(1, codec == "opus" ? 6 * index : index);
+    packet.replace(1, 3,
+                   {static_cast<char>(codec == "opus"   ? 111
+                                      : codec == "G722" ? 9
+                                                        : 18),
+                    0, static_cast<char>(index)});
+    packet.replace(kRtpFixedHeaderSize, std::string::npos, payloads, index * payload_size, payload_size);
+    if (is_encrypted) traffic::SrtpSender(std::string(30, 0)).protect_packet(3 << 16 | index, packet);
+    call.send_packet(1, 2, (1 + period * 20) * kMillisecond, packet);
+  }
+  write_file(0);
+  std::complex<double> sum;
+  for (size_t index = 2000; index < 7000; ++index)
+    sum += std::polar(1.0, kToneRadiansPerSample * index) *
+           (static_cast<int16_t>(read_word(file, 44 + 2 * index)) / 2500.0);
+  EXPECT_NEAR(std::abs(sum), kToneAmplitude, 0.15 * kToneAmplitude);
+}
+
+INSTANTIATE_TEST_SUITE_P(, WavCodecTest,
+                         testing::Combine(testing::Values("G722", "G729", "opus"), testing::Bool()));
 
 }  // namespace
 }  // namespace callcap::test

@@ -4,11 +4,13 @@
 
 #include "base/address.h"
 #include "base/observation.h"
+#include "findings/media_path.h"
 #include "records/conversions.h"
 
 namespace callcap {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -100,6 +102,52 @@ class FindingsTest : public testing::Test {
     return event;
   }
 
+  void add_callee_attempt(const char* destination, uint32_t status, double end = 0) {
+    pb::Attempt& attempt = *leg.add_attempts();
+    attempt.set_source(encode("198.18.1.1:5060"));
+    attempt.set_destination(encode(destination));
+    attempt.set_final_status(status);
+    attempt.set_end(make_range(end, end).end());
+  }
+
+  // Leaves `count` packets in each stream, with pauses that are too short to be listed.
+  void suppress_silence(std::initializer_list<int> indexes, uint64_t count) {
+    for (const int index : indexes) {
+      pb::StreamRecord& stream = get_stream(index);
+      stream.set_suppresses_silence(true);
+      stream.set_packet_count(count);
+      stream.set_forwarded_packet_count(std::min(stream.forwarded_packet_count(), count));
+    }
+  }
+
+  void add_interruption(int index, double start, double end) {
+    *get_stream(index).add_interruptions()->mutable_range() = make_range(start, end);
+  }
+
+  void drop_caller_audio_in_relay() {
+    get_stream(kFromCaller).set_forwarded_packet_count(0);
+    remove_streams({kToGateway, kAtGateway});
+  }
+
+  // Returns the index of the standby's first stream. The others follow in the order of the relay's.
+  int hand_over_to_standby(double time) {
+    const int first_index = manifest.streams_size();
+    for (const int index : {kFromCaller, kToGateway, kFromGateway, kToCaller}) {
+      set_period({index}, time, 20);
+      (*manifest.add_streams() = pb::Record(manifest.streams(index))).set_node("standby");
+      set_period({index}, 0, time);
+    }
+    return first_index;
+  }
+
+  void add_lossless_gateway_report(double time) {
+    pb::StreamRecord& rtcp =
+        add_stream("gw", Direction::kEgress, kGateway, kRelayCore, pb::StreamRecord::CALLEE);
+    rtcp.set_protocol("rtcp");
+    rtcp.mutable_rtcp()->set_reported_ssrc(pb::StreamRecord::CALLER);
+    rtcp.mutable_rtcp()->set_reception_time(make_range(time, time).start());
+  }
+
   void latch_wrongly_until(double end) {
     set_period({kToCaller}, end, 20);
     const pb::StreamRecord& stream = add_stream("relay", Direction::kEgress, kRelayAccess, "198.18.0.9:4000",
@@ -171,10 +219,78 @@ TEST_F(FindingsTest, ReportsARelayThatIgnoresNatRebinding) {
 }
 
 TEST_F(FindingsTest, ReportsAudioThatARelayDoesNotForward) {
-  get_stream(kFromCaller).set_forwarded_packet_count(0);
-  remove_streams({kToGateway, kAtGateway});
+  drop_caller_audio_in_relay();
   EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay caller_to_callee",
                                            "media_not_forwarded relay caller_to_callee"));
+  EXPECT_TRUE(manifest.media_path(0).is_not_forwarded());
+  EXPECT_FALSE(manifest.media_path(0).is_broken());
+}
+
+TEST_F(FindingsTest, GatewayThatEchoesARelaysAudioIsNoRelay) {
+  for (const int index : {kAtGateway, kGatewayOutput})
+    get_stream(index).set_forwarded_packet_count(get_stream(index).packet_count());
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, HopWithoutAnyArrivalHasTotalLoss) {
+  remove_streams({kAtGateway});
+  EXPECT_THAT(list_findings(), Contains("media_lost_between_nodes gw caller_to_callee"));
+  EXPECT_EQ(manifest.media_path(1).received().node(), "gw");
+  EXPECT_EQ(get_loss_ratio(manifest.media_path(1).received()), 1);
+}
+
+TEST_F(FindingsTest, DoesNotJoinOppositeHopsWithEqualSsrcAndPorts) {
+  manifest.clear_streams();
+  add_stream("relay", Direction::kIngress, "198.18.0.1:4000", "198.18.0.2:4000", pb::StreamRecord::CALLER)
+      .set_ssrc(7);
+  add_stream("gw", Direction::kEgress, "198.18.1.3:4000", "198.18.1.9:4000", pb::StreamRecord::CALLEE)
+      .set_ssrc(7);
+  add_findings(manifest);
+  EXPECT_EQ(manifest.media_path_size(), 2);
+}
+
+TEST_F(FindingsTest, DoesNotJoinTheOuterHopsOfOnePath) {
+  get_stream(kFromCaller).set_source(encode("198.18.0.1:30000"));
+  add_stream("gw", Direction::kEgress, "198.18.2.3:30000", "198.18.2.9:30000", pb::StreamRecord::CALLER);
+  add_findings(manifest);
+  EXPECT_EQ(manifest.media_path_size(), 5);
+}
+
+TEST_F(FindingsTest, StatisticsThatWereLostWithANodeAreNoSilence) {
+  manifest.clear_streams();
+  add_gap("relay", 15, 60);
+  EXPECT_THAT(list_findings(), testing::SizeIs(2));
+  for (int index = 0; index < 3; ++index) {
+    pb::FragmentRecord& fragment =
+        *(*manifest.add_fragments() = make_record({}, "relay", 0)).mutable_fragment();
+    fragment.set_slice(kDay / (5 * kSecond) + index);
+    fragment.set_last_media_offset(5 * kSecond - 1);
+    fragment.add_track_packet_counts(250);
+  }
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, StandbyRelayContinuesThePath) {
+  hand_over_to_standby(8);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  EXPECT_EQ(manifest.media_path(0).received().node(), "relay+standby");
+  EXPECT_EQ(manifest.media_path(0).received().packet_count(), 1000);
+}
+
+TEST_F(FindingsTest, AcceptsAForkThatLostAndStillSends) {
+  add_stream("gw2", Direction::kEgress, "198.18.1.4:6000", "198.18.1.2:30004", pb::StreamRecord::CALLEE, -2,
+             8)
+      .set_ssrc(9);
+  set_icmp_errors(manifest.streams_size() - 1, {0.1, 4, 7});
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, WithheldPacketsAreNoSilence) {
+  leg.add_media_nodes("gw");
+  remove_streams({kFromCaller, kToGateway, kAtGateway});
+  add_gap("relay", 4, 5);
+  manifest.mutable_gaps(0)->set_reason("ambiguous");
+  EXPECT_THAT(list_findings(), IsEmpty());
 }
 
 TEST_F(FindingsTest, ReportsAudioLostBetweenNodesUnlessAGapExplainsIt) {
@@ -271,7 +387,7 @@ TEST_F(FindingsTest, StreamThatReturnsToItsOldDestinationIsMisdirectedOnlyDuring
   *get_stream(kToCaller).mutable_range() = make_range(0, 25);
   EXPECT_THAT(list_findings(), IsEmpty());
   *get_stream(kToCaller).mutable_range() = make_range(0, 20);
-  EXPECT_THAT(list_findings(), testing::Contains("media_to_wrong_address relay callee_to_caller"));
+  EXPECT_THAT(list_findings(), Contains("media_to_wrong_address relay callee_to_caller"));
 }
 
 TEST_F(FindingsTest, ShortWrongLatchIsNotOneWayAudio) {
@@ -338,7 +454,286 @@ TEST_F(FindingsTest, AudioThatB2buaConsumesBeforeItBridgesIsNotLost) {
   get_stream(kFromCaller).set_forwarded_packet_count(400);
   EXPECT_THAT(list_findings(), IsEmpty());
   child.mutable_state()->set_answered_at(leg.answered_at());
-  EXPECT_THAT(list_findings(), testing::Contains("media_not_forwarded relay caller_to_callee"));
+  EXPECT_THAT(list_findings(), Contains("media_not_forwarded relay caller_to_callee"));
+}
+
+TEST_F(FindingsTest, FewPacketsInAShortCallAreNoOutage) {
+  leg.set_end(make_range(0, 1.5).end());
+  set_period({kFromCaller}, 0, 1.5);
+  drop_caller_audio_in_relay();
+  suppress_silence({kFromCaller}, 8);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  suppress_silence({kFromCaller}, 50);
+  EXPECT_THAT(list_findings(), Contains("media_not_forwarded relay caller_to_callee"));
+  *get_stream(kFromCaller).mutable_range() = make_range(-1, 1.6);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, ReportsUnforwardedTalkspurtsOfASenderThatOutlastsTheCall) {
+  set_period({kFromCaller}, 0, 28);
+  suppress_silence({kFromCaller}, 300);
+  drop_caller_audio_in_relay();
+  EXPECT_THAT(list_findings(), Contains("one_way_audio relay caller_to_callee"));
+}
+
+TEST_F(FindingsTest, JoinsAnOutageAcrossAChangeOfSsrc) {
+  set_period({kFromCaller, kToGateway}, 0, 1.5);
+  remove_streams({kAtGateway});
+  for (const int index : {kFromCaller, kToGateway}) {
+    (*manifest.add_streams() = pb::Record(manifest.streams(index))).mutable_stream()->set_ssrc(9);
+    set_period({index}, 18.5, 20);
+  }
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio gw caller_to_callee",
+                                           "media_lost_between_nodes gw caller_to_callee"));
+}
+
+TEST_F(FindingsTest, PauseThatOnlyTheReceiverListsIsNoOutage) {
+  suppress_silence({kFromCaller, kToGateway, kAtGateway}, 400);
+  lose_packets({kAtGateway}, 40);
+  add_interruption(kAtGateway, 5, 7.02);
+  EXPECT_THAT(list_findings(), ElementsAre("packet_loss gw caller_to_callee"));
+}
+
+TEST_F(FindingsTest, ReportsLossInSparseAudio) {
+  suppress_silence({kFromCaller, kToGateway, kAtGateway}, 30);
+  lose_packets({kAtGateway}, 3);
+  EXPECT_THAT(list_findings(), ElementsAre("packet_loss gw caller_to_callee"));
+}
+
+TEST_F(FindingsTest, NumbersThatATranscoderSkipsAreNoLoss) {
+  for (const int index : {kToGateway, kAtGateway}) {
+    get_stream(index).set_codec("PCMA");
+    get_stream(index).set_forwarded_packet_count(0);
+    get_stream(index).set_lost_packet_count(80);
+  }
+  EXPECT_THAT(list_findings(), IsEmpty());
+  EXPECT_EQ(get_loss_ratio(manifest.media_path(1).received()), 0);
+  lose_packets({kFromCaller}, 80);
+  EXPECT_THAT(list_findings(), ElementsAre("packet_loss relay caller_to_callee"));
+  EXPECT_EQ(manifest.media_path(1).received().network_lost_count(), 80);
+}
+
+TEST_F(FindingsTest, SumsTheIcmpErrorsOfARelayAndItsStandby) {
+  const int standby_output = hand_over_to_standby(8) + 1;
+  for (const int index : {int{kToGateway}, standby_output}) {
+    get_stream(index).set_icmp_error_count(get_stream(index).packet_count());
+    get_stream(index).add_icmp_times(get_stream(index).range().start());
+  }
+  EXPECT_THAT(list_findings(), Contains("icmp_unreachable relay+standby caller_to_callee"));
+}
+
+TEST_F(FindingsTest, StandbyThatSwapsThePartiesDoesNotChangeTheDirections) {
+  const int first_index = hand_over_to_standby(3);
+  for (int index = first_index; index < manifest.streams_size(); ++index) {
+    pb::StreamRecord& stream = get_stream(index);
+    stream.set_sender(stream.sender() == pb::StreamRecord::CALLER ? pb::StreamRecord::CALLEE
+                                                                  : pb::StreamRecord::CALLER);
+  }
+  get_stream(first_index).set_source(encode("198.18.0.1:4002"));
+  get_stream(first_index + 3).set_destination(encode("198.18.0.1:4002"));
+  EXPECT_THAT(list_findings(), IsEmpty());
+  for (const pb::MediaHop& hop : manifest.media_path())
+    EXPECT_EQ(hop.direction(), hop.ssrc() == pb::StreamRecord::CALLER ? kCallerToCallee : kCalleeToCaller);
+}
+
+TEST_F(FindingsTest, IgnoresARejectedForkWhileTheCallerIsSilent) {
+  add_callee_attempt("198.18.1.4:5060", 503);
+  add_callee_attempt("198.18.1.3:5060", 200);
+  leg.set_end(make_range(0, 8).end());
+  set_period({kFromCaller, kToGateway, kAtGateway}, -2, -1);
+  add_stream("gw2", Direction::kEgress, "198.18.1.4:6000", "198.18.1.2:30004", pb::StreamRecord::CALLEE, -2,
+             8)
+      .set_ssrc(9);
+  set_icmp_errors(manifest.streams_size() - 1, {0.1, 4, 7});
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, MediaNodeOfASecondAnswerNeedNotSeeAudio) {
+  manifest.clear_streams();
+  add_callee_attempt("198.18.1.4:5060", 200);
+  EXPECT_THAT(list_findings(), Contains("no_audio relay caller_to_callee"));
+  add_callee_attempt("198.18.1.3:5060", 200, 0.01);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, SilentPartyKeepsItsLatestAddress) {
+  add_stream("relay", Direction::kIngress, "198.18.0.7:4000", kRelayAccess, pb::StreamRecord::CALLER, -0.5,
+             0.3)
+      .set_suppresses_silence(true);
+  suppress_silence({kFromCaller, kToGateway, kAtGateway}, 200);
+  for (const int index : {kFromCaller, kToGateway, kAtGateway}) add_interruption(index, 2, 18);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, LastSsrcBeforeASilenceDecidesWhetherItIsAPause) {
+  set_period({kFromCaller, kToGateway, kAtGateway}, 0, 5);
+  suppress_silence({kFromCaller, kToGateway, kAtGateway}, 150);
+  get_stream(kFromCaller).set_ends_in_talkspurt(true);
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay caller_to_callee"));
+  add_stream("relay", Direction::kIngress, kCaller, kRelayAccess, pb::StreamRecord::CALLER, 5.02, 5.12)
+      .set_ssrc(9);
+  suppress_silence({manifest.streams_size() - 1}, 5);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, GapWithoutAudioHidesNoFault) {
+  drop_caller_audio_in_relay();
+  add_gap("relay", 1, 80);
+  manifest.mutable_gaps(0)->set_excludes_audio(true);
+  EXPECT_THAT(list_findings(), Contains("media_not_forwarded relay caller_to_callee"));
+}
+
+TEST_F(FindingsTest, WithheldPacketsOfAnotherStreamHideNoLoss) {
+  lose_packets({kFromCaller, kToGateway, kAtGateway}, 100);
+  add_gap("relay", 5, 10);
+  manifest.mutable_gaps(0)->set_reason("ambiguous");
+  EXPECT_THAT(list_findings(), ElementsAre("packet_loss relay caller_to_callee"));
+}
+
+TEST_F(FindingsTest, DoesNotJoinTheHopsToTwoHostsWithEqualPorts) {
+  constexpr char kCallee[] = "198.18.0.3:6000";
+  remove_streams({kGatewayOutput});
+  get_stream(kFromGateway).set_source(encode(kCallee));
+  set_period({kToGateway}, -2, 20);
+  get_stream(kToGateway).set_destination(encode(kCallee));
+  add_stream("relay", Direction::kEgress, kRelayCore, kGateway, pb::StreamRecord::CALLER, -1.5, -1);
+  set_period({kAtGateway}, -1.5, -1);
+  get_stream(kAtGateway).set_source(encode("198.19.1.2:30002"));
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, ForkOnTheCallersHostNeedsNoCapturedAudio) {
+  manifest.clear_streams();
+  leg.mutable_attempts(0)->set_destination(encode("198.18.0.5:5060"));
+  leg.mutable_attempts(0)->set_final_status(200);
+  add_callee_attempt("198.18.0.1:5062", 200);
+  EXPECT_THAT(list_findings(), Contains("no_audio relay caller_to_callee"));
+  add_callee_attempt("198.18.2.3:5060", 200, 0.01);
+  leg.mutable_attempts(2)->set_source(encode("198.18.2.1:5060"));
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, LatePacketsInTheirOwnRecordAreNoLoss) {
+  lose_packets({kFromCaller}, 30);
+  add_interruption(kFromCaller, 18, 19.98);
+  get_stream(kFromCaller).mutable_interruptions(0)->set_skipped_count(30);
+  EXPECT_THAT(list_findings(), ElementsAre("packet_loss relay caller_to_callee"));
+  add_stream("relay", Direction::kIngress, kCaller, kRelayAccess, pb::StreamRecord::CALLER, 20, 20.001)
+      .set_packet_count(30);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, SkippedNumbersOfAnAnnouncementAreNoLoss) {
+  add_stream("relay", Direction::kEgress, kRelayAccess, kCaller, pb::StreamRecord::CALLEE, 5, 6).set_ssrc(9);
+  get_stream(manifest.streams_size() - 1).set_forwarded_packet_count(0);
+  lose_packets({manifest.streams_size() - 1}, 8);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, SparseAudioThatIsMisdirectedAndThenDroppedIsOneWay) {
+  latch_wrongly_until(1);
+  remove_streams({kToCaller});
+  set_period({kGatewayOutput, kFromGateway}, 0, 4);
+  suppress_silence({kGatewayOutput, kFromGateway}, 180);
+  get_stream(kFromGateway).set_forwarded_packet_count(50);
+  EXPECT_THAT(list_findings(), Contains("one_way_audio relay callee_to_caller"));
+}
+
+TEST_F(FindingsTest, GatewayWithoutAGapProvesSilence) {
+  remove_streams({kGatewayOutput, kFromGateway, kToCaller});
+  add_gap("relay", 0, 20);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  leg.add_media_nodes("gw");
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio gw callee_to_caller"));
+}
+
+TEST_F(FindingsTest, RtcpDoesNotRefuteTheLossOfARestartedStream) {
+  lose_packets({kAtGateway}, 100);
+  add_lossless_gateway_report(19);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  add_stream("relay", Direction::kEgress, "198.18.1.2:30008", kGateway, pb::StreamRecord::CALLER, -2, 0);
+  EXPECT_THAT(list_findings(), ElementsAre("packet_loss gw caller_to_callee"));
+}
+
+TEST_F(FindingsTest, ReportsAudioToAPrivateAddressFromAnotherRelayPort) {
+  get_stream(kFromCaller).set_sdp_address(encode(kPrivateCaller));
+  get_stream(kToCaller).set_source(encode("198.18.0.2:30008"));
+  get_stream(kToCaller).set_destination(encode(kPrivateCaller));
+  EXPECT_THAT(list_findings(), Contains("media_to_private_address relay callee_to_caller"));
+}
+
+TEST_F(FindingsTest, ComfortNoiseBeforeAHandoverCountsAfterIt) {
+  const int first_index = hand_over_to_standby(3);
+  set_period({first_index, first_index + 1}, 3, 4);
+  set_period({kAtGateway}, 0, 4);
+  suppress_silence({kFromCaller}, 100);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  get_stream(kFromCaller).set_ends_in_talkspurt(true);
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay+standby caller_to_callee"));
+}
+
+TEST_F(FindingsTest, StreamThatArrivesOnATranslatedPortIsDelivered) {
+  get_stream(kAtGateway).set_source(encode("198.19.1.2:30002"));
+  get_stream(kToGateway).set_destination(encode("198.18.1.3:34590"));
+  get_stream(kFromGateway).set_source(encode("198.18.1.3:34590"));
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, HalvesOfATranslatedHopArePairedByPacketCount) {
+  constexpr char kPublicRelay[] = "198.19.1.2:30002";
+  constexpr char kTranslatedGateway[] = "198.18.1.3:34590";
+  pb::Record sent_before_latch = manifest.streams(kToGateway);
+  sent_before_latch.mutable_stream()->set_packet_count(2);
+  *manifest.add_streams() = sent_before_latch;
+  pb::Record received_before_latch = manifest.streams(kAtGateway);
+  received_before_latch.mutable_stream()->set_packet_count(2);
+  received_before_latch.mutable_stream()->set_source(encode("198.19.1.2:9351"));
+  *manifest.add_streams() = received_before_latch;
+  get_stream(kAtGateway).set_source(encode(kPublicRelay));
+  get_stream(kToGateway).set_destination(encode(kTranslatedGateway));
+  get_stream(kFromGateway).set_source(encode(kTranslatedGateway));
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, TranslatedHopIsPairedAlthoughThePathReturnsToItsSender) {
+  pb::Record sent_back = manifest.streams(kToGateway);
+  sent_back.mutable_stream()->set_source(encode("198.18.1.3:7000"));
+  sent_back.mutable_stream()->set_destination(encode("198.18.1.2:7002"));
+  sent_back.mutable_stream()->set_ssrc(9);
+  sent_back.set_node("gw");
+  pb::Record received_back = sent_back;
+  received_back.set_node("relay");
+  received_back.mutable_stream()->set_direction(get_stream(kAtGateway).direction());
+  *manifest.add_streams() = sent_back;
+  *manifest.add_streams() = received_back;
+  get_stream(kAtGateway).set_source(encode("198.19.1.2:30002"));
+  get_stream(kToGateway).set_destination(encode("198.18.1.3:34590"));
+  get_stream(kFromGateway).set_source(encode("198.18.1.3:34590"));
+  EXPECT_THAT(list_findings(), IsEmpty());
+  const auto& hops = manifest.media_path();
+  const auto hop = std::ranges::find(hops, encode("198.18.1.3:34590"), &pb::MediaHop::destination);
+  ASSERT_NE(hop, hops.end());
+  EXPECT_EQ(hop->received().packet_count(), hop->sent().packet_count());
+}
+
+TEST_F(FindingsTest, WrongLatchOfARejectedForkLosesNoAudio) {
+  add_callee_attempt("198.18.1.4:5060", 503);
+  add_callee_attempt("198.18.1.3:5060", 200);
+  add_stream("relay", Direction::kIngress, "198.18.1.4:6000", kRelayCore, pb::StreamRecord::CALLEE, -2)
+      .set_ssrc(9);
+  latch_wrongly_until(20);
+  get_stream(manifest.streams_size() - 1).set_ssrc(9);
+  set_period({kToCaller}, 0, 20);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, RtcpBeforeMostTalkspurtsDoesNotRefuteLoss) {
+  suppress_silence({kFromCaller, kToGateway, kAtGateway}, 200);
+  lose_packets({kAtGateway}, 20);
+  add_lossless_gateway_report(15);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  for (const int index : {kFromCaller, kToGateway, kAtGateway}) add_interruption(index, 0.1, 14);
+  EXPECT_THAT(list_findings(), ElementsAre("packet_loss gw caller_to_callee"));
 }
 
 }  // namespace

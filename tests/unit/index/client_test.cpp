@@ -1,4 +1,5 @@
 #include "index/chunk.h"
+#include "records/conversions.h"
 #include "unit/index/index_fixture.h"
 
 namespace callcap {
@@ -95,7 +96,69 @@ TEST_F(ClientTest, CallWhoseProxyMissedTheSetupStartsAtItsFirstEvidence) {
 TEST_F(ClientTest, SearchRefusesMalformedInput) {
   start_cluster();
   EXPECT_TRUE(absl::IsInvalidArgument(run_task(get_client().search_calls({.page_token = "xyz"})).status()));
-  EXPECT_TRUE(absl::IsInvalidArgument(run_task(get_client().search_calls({.from_number = "+"})).status()));
+  for (const char* number : {"+", "*5835", "44*20", "198.18.0.7", "2001:db8::7"})
+    EXPECT_TRUE(
+        absl::IsInvalidArgument(run_task(get_client().search_calls({.from_number = number})).status()))
+        << number;
+}
+
+TEST_F(ClientTest, SearchListsThePeersWorstCallsFirst) {
+  start_cluster();
+  for (const int lost_count : {100, 0, 700, 50, 300}) {
+    const TestLeg leg = make_leg(std::to_string(lost_count));
+    pb::Record state = leg.make_state("proxy", 0, leg.start + kSecond + lost_count * kMillisecond);
+    pb::Attempt& attempt = *state.mutable_leg_state()->add_attempts();
+    attempt.set_source(
+        encode_endpoint(*parse_endpoint(lost_count == 300 ? "[2001:db8::7]:5060" : "198.18.5.7:5060")));
+    attempt.set_final_status(lost_count == 0 ? 503 : 486);
+    pb::Record media = make_record(from_proto(state.leg()), "proxy", leg.start);
+    media.mutable_stream()->set_protocol("rtp");
+    *media.mutable_stream()->mutable_range() = to_proto(TimeRange{leg.start, leg.start + kSecond});
+    media.mutable_stream()->set_packet_count(1000 - lost_count);
+    media.mutable_stream()->set_lost_packet_count(lost_count);
+    for (const pb::Record& record : {state, media}) get_publisher("proxy").publish_record(record);
+    cluster->run_for(2 * kSecond);
+  }
+  cluster->run_for(2 * kMinute);
+  for (const size_t page_size : {1, 2, 50}) {
+    EXPECT_THAT(search_call_ids({.lists_worst_first = true, .page_size = page_size}),
+                ElementsAre("700", "300", "50", "100"));
+  }
+  EXPECT_THAT(search_call_ids({.node = "proxy", .mos = {.maximum = 3}, .lists_worst_first = true}),
+              ElementsAre("700", "300"));
+  for (const char* peer : {"198.18.5.7", "198.18.5.0/24", "198.18.4.0/22"})
+    EXPECT_THAT(search_call_ids({.peer = *parse_ip_prefix(peer), .lists_worst_first = true}),
+                ElementsAre("700", "50", "100"))
+        << peer;
+  EXPECT_THAT(search_call_ids({.peer = *parse_ip_prefix("2001:db8::/33")}), ElementsAre("300"));
+  EXPECT_THAT(search_call_ids({.peer = *parse_ip_prefix("198.18.6.0/23")}), IsEmpty());
+  EXPECT_THAT(search_call_ids({.status_class = 5}), ElementsAre("0"));
+  EXPECT_THAT(search_call_ids({.duration_seconds = {.minimum = 1.5}}), ElementsAre("700"));
+  EXPECT_THAT(search_call_ids({.loss_percent = {5, 10}}), ElementsAre("50", "100"));
+}
+
+TEST_F(ClientTest, SearchFindsEveryFormOfEveryNumberAndAttempt) {
+  start_cluster();
+  TestLeg leg = make_leg("call");
+  leg.from_number = "anonymous";
+  leg.to_number = "+442098737214";
+  pb::Record record = leg.make_state("proxy", 0, leg.start + kSecond);
+  record.mutable_leg_state()->add_other_from_numbers("+15550015835");
+  record.mutable_leg_state()->add_other_to_numbers("03012345678");
+  record.mutable_leg_state()->add_attempts()->set_final_status(503);
+  get_publisher("proxy").publish_record(record);
+  for (const Duration duration : {2 * kSecond, 2 * kMinute}) {
+    cluster->run_for(duration);
+    for (const char* number : {"+44 (0)20 9873 7214", "020 9873 7214", "0044 20 9873 7214",
+                               "011 44 20 9873 7214", "0044 20*", "+49 30 12345678"}) {
+      EXPECT_THAT(search_call_ids({.to_number = number}), ElementsAre("call")) << number;
+      EXPECT_THAT(search_call_ids({.either_number = number}), ElementsAre("call")) << number;
+      EXPECT_THAT(search_call_ids({.from_number = number}), IsEmpty()) << number;
+    }
+    EXPECT_THAT(search_call_ids({.from_number = "(555) 001-5835", .final_status = 503}), ElementsAre("call"));
+    for (const char* number : {"(556) 001-5835", "+33 20 9873 7214", "+4 20 9873 7214", "737214"})
+      EXPECT_THAT(search_call_ids({.either_number = number}), IsEmpty()) << number;
+  }
 }
 
 TEST_F(ClientTest, RetentionRemovesAllButKeptCalls) {
@@ -113,7 +176,7 @@ TEST_F(ClientTest, RetentionRemovesAllButKeptCalls) {
   cluster->run_for(kMinute);
   for (const char* node : {"index1", "index2"}) {
     EXPECT_LE(list_keys(node, "e").size(), 4u);
-    EXPECT_EQ(list_keys(node, "s").size(), 3u);
+    EXPECT_EQ(list_keys(node, "s").size(), 5u);
     EXPECT_THAT(list_keys(node, "x"), IsEmpty());
     EXPECT_LE(get_node(node).get_disk().get_file_sizes().size(), 4u);
   }
@@ -123,22 +186,84 @@ TEST_F(ClientTest, RetentionRemovesAllButKeptCalls) {
   EXPECT_THAT(search_call_ids({.from_number = "15550100001"}), ElementsAre("call3"));
 }
 
-TEST_F(ClientTest, FragmentThatArrivesAfterKeepBecomesAGapWhenItExpires) {
-  start_cluster(3, {.retention = 5 * kMinute});
+TEST_F(ClientTest, CoverageExpiresUnlessAKeptCallNeedsIt) {
+  start_cluster(3, {.retention = kDay});
+  const auto advance_days = [&](int day_count) {
+    for (const auto& [name, node] : cluster->get_nodes()) node->kill_process();
+    cluster->run_for(day_count * kDay);
+    for (const auto& [name, node] : cluster->get_nodes()) node->start_process();
+    cluster->run_for(12 * kMinute);
+  };
+  const auto count_rows = [&](int64_t day) { return list_keys("index1", make_coverage_key(day, "")).size(); };
+  const int64_t kept_day = cluster->get_time() / kDay;
+  publish_calls("kept", 1);
+  cluster->run_for(kMinute);
+  const pb::Manifest kept = find_call("kept0");
+  ASSERT_TRUE(
+      run_task(get_client().keep_call(kept, {kept.fragments().begin(), kept.fragments().end()})).ok());
+  advance_days(5);
+  EXPECT_EQ(count_rows(kept_day + 5), 2u);
+  restart_with_disk("index1", {});
+  advance_days(5);
+  EXPECT_EQ(count_rows(kept_day + 5), 0u);
+  EXPECT_EQ(count_rows(kept_day + 10), 2u);
+  EXPECT_EQ(count_rows(kept_day), 2u);
+  EXPECT_EQ(find_call("kept0").revision(), kept.revision());
+
+  ASSERT_TRUE(run_task(get_client().delete_call(kept)).ok());
+  advance_days(1);
+  EXPECT_EQ(count_rows(kept_day), 0u);
+}
+
+TEST_F(ClientTest, DeletionOutlastsTheRetentionOfItsCall) {
+  start_cluster(3, {.retention = 10 * kMinute});
   const TestLeg leg = make_leg("call");
   publish_call(leg);
   cluster->run_for(kMinute);
-  const pb::Manifest kept = find_call("call");
-  ASSERT_TRUE(
-      run_task(get_client().keep_call(kept, {kept.fragments().begin(), kept.fragments().end()})).ok());
-  get_publisher("relay").publish_record(leg.make_fragment("relay", kept.end(), 300));
+  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call"))).ok());
+  cluster->run_for(8 * kMinute);
+  get_publisher("proxy").publish_record(leg.make_state("proxy"));
+  cluster->run_for(10 * kSecond);
+  EXPECT_THAT(find_calls("call").value(), IsEmpty());
+}
+
+TEST_F(ClientTest, ListsAnOutageThatBeganBeforeTheRetentionHorizon) {
+  start_cluster(3, {.retention = kHour});
+  for (const auto& [name, node] : cluster->get_nodes()) node->kill_process();
+  cluster->run_for(3 * kDay);
+  const Timestamp outage_end = cluster->get_time();
+  for (const auto& [name, node] : cluster->get_nodes()) node->start_process();
   cluster->run_for(kMinute);
-  EXPECT_GT(find_call("call").packet_count(), kept.packet_count());
-  cluster->run_for(5 * kMinute);
-  const pb::Manifest expired = find_call("call");
-  EXPECT_EQ(expired.packet_count(), kept.packet_count());
-  ASSERT_EQ(expired.gaps_size(), 1);
-  EXPECT_EQ(expired.gaps(0).reason(), "expired");
+  const pb::TimeRange outage = run_task(get_client().get_coverage())->at(0).outages.at(0).range();
+  EXPECT_LE(outage.start(), cluster->get_time() - kHour);
+  EXPECT_EQ(outage.end(), outage_end);
+}
+
+TEST_F(ClientTest, EventAndSessionRefreshOfAnExpiredCallAreNoCall) {
+  start_cluster();
+  pb::Record record = make_record(make_leg("call").get_id(), "relay", cluster->get_time());
+  record.mutable_event()->set_kind("foreign_stream");
+  get_publisher("relay").publish_record(record);
+  record = make_leg("call").make_fragment("proxy", cluster->get_time());
+  record.mutable_fragment()->clear_last_media_offset();
+  get_publisher("proxy").publish_record(record);
+  cluster->run_for(10 * kSecond);
+  EXPECT_THAT(find_calls("call").value(), IsEmpty());
+}
+
+TEST_F(ClientTest, CallWithoutItsInviteExpiresWithItsFirstPackets) {
+  start_cluster(3, {.retention = 10 * kMinute});
+  get_publisher("relay").publish_record(make_leg("call").make_fragment("relay", cluster->get_time()));
+  cluster->run_for(9 * kMinute);
+  pb::Record record = make_record(make_leg("call").get_id(), "proxy", cluster->get_time());
+  record.mutable_leg_state()->set_call_id("call");
+  record.mutable_leg_state()->set_start(record.time());
+  record.mutable_leg_state()->set_is_start_missed(true);
+  get_publisher("proxy").publish_record(record);
+  cluster->run_for(10 * kSecond);
+  EXPECT_EQ(find_calls("call")->size(), 1u);
+  cluster->run_for(kMinute);
+  EXPECT_THAT(find_calls("call").value(), IsEmpty());
 }
 
 TEST_F(ClientTest, DeletionErasesBlockKeysEverywhereAndRejectsLateRecords) {

@@ -1,6 +1,7 @@
 #include "unit/index/index_fixture.h"
 
 #include "index/row.h"
+#include "index/rpc_methods.h"
 
 namespace callcap {
 namespace {
@@ -21,25 +22,51 @@ void IndexFixture::start_cluster(int index_node_count, SimulationOptions options
   for (int index = 1; index <= index_node_count; ++index) add_index_node("index" + std::to_string(index));
   pb::NodeInfo info;
   info.set_name("client");
-  cluster->add_node(info, make_index_client);
+  cluster->add_node(info, [](NodeContext& context) {
+    context.loop.spawn_task(serve_write_marks(context));
+    return make_index_client(context);
+  });
   info.set_is_sniffer(true);
   for (const char* name : {"proxy", "relay"}) {
     info.set_name(name);
     cluster->add_node(info, [](NodeContext& context) {
       std::shared_ptr<Publisher> publisher = make_publisher(context);
       context.loop.spawn_task(publish_coverage_continuously(context, *publisher));
+      context.loop.spawn_task(serve_write_marks(context));
       return publisher;
     });
   }
   cluster->run_for(20 * kSecond);
 }
 
-void IndexFixture::add_index_node(const std::string& name, const std::string& failure_domain) {
+void IndexFixture::add_index_node(const std::string& name, const std::string& failure_domain,
+                                  const std::string& site) {
   pb::NodeInfo info;
   info.set_name(name);
   info.set_is_index(true);
+  info.set_site(site);
   info.set_failure_domain(failure_domain);
-  cluster->add_node(info, [](NodeContext& context) { return std::make_shared<IndexProcess>(context); });
+  cluster->add_node(info, [this](NodeContext& context) {
+    const auto mark = resident_marks.find(context.name);
+    return std::make_shared<IndexProcess>(context, mark == resident_marks.end() ? nullptr : &mark->second);
+  });
+}
+
+void IndexFixture::write_to_first_replica(const std::vector<pb::Record>& records) {
+  for (const char* replica : {"index2", "index3"}) cluster->set_link_blocked("index1", replica, true);
+  pb::RowBatch batch;
+  for (const pb::Record& record : records) *batch.add_rows() = make_record_row(record);
+  pb::WriteRowsRequest request;
+  request.add_batches(batch.SerializeAsString());
+  call_replica("index1", kWriteRows, request);
+}
+
+std::vector<pb::Manifest> IndexFixture::find_calls_without(const std::string& unreachable_replica,
+                                                           const std::string& identifier) {
+  cluster->set_link_blocked("client", unreachable_replica, true);
+  std::vector<pb::Manifest> manifests = find_calls(identifier).value();
+  cluster->set_link_blocked("client", unreachable_replica, false);
+  return manifests;
 }
 
 pb::NodeStatus IndexFixture::get_status(const std::string& name) {

@@ -5,6 +5,7 @@
 #include "index/index_client.h"
 #include "index/index_role.h"
 #include "index/publisher.h"
+#include "index/write_marks.h"
 #include "simulator/simulated_cluster.h"
 #include "simulator/simulated_key_value_store.h"
 #include "unit/manifest/test_records.h"
@@ -16,7 +17,9 @@ namespace callcap {
 class IndexFixture : public testing::Test {
  protected:
   struct IndexProcess {
-    explicit IndexProcess(NodeContext& context) : store(context.disk), role(make_index_role(context, store)) {
+    explicit IndexProcess(NodeContext& context, Timestamp* resident_mark = nullptr)
+        : store(context.disk), role(make_index_role(context, store, resident_mark)) {
+      context.loop.spawn_task(serve_write_marks(context));
       role->start_serving();
     }
 
@@ -27,7 +30,8 @@ class IndexFixture : public testing::Test {
   static constexpr uint64_t kCallPacketCount = 260;
 
   void start_cluster(int index_node_count = 3, SimulationOptions options = {});
-  void add_index_node(const std::string& name, const std::string& failure_domain = "");
+  void add_index_node(const std::string& name, const std::string& failure_domain = "",
+                      const std::string& site = "");
   SimulatedNode& get_node(const std::string& name) { return cluster->get_node(name); }
   Publisher& get_publisher(const std::string& name) { return *get_node(name).get_roles<Publisher>(); }
   IndexClient& get_client() { return *get_node("client").get_roles<IndexClient>(); }
@@ -35,6 +39,14 @@ class IndexFixture : public testing::Test {
   T run_task(Task<T> task) {
     return get_node("client").run_task(std::move(task));
   }
+
+  template <typename Request, typename Response>
+  Response call_replica(const std::string& name, RpcMethod<Request, Response> method,
+                        const Request& request) {
+    return run_task(get_node("client").get_context().peers.call_rpc(name, method, request, kSecond)).value();
+  }
+  // Writes `records` only to index1, and blocks its links to the other replicas.
+  void write_to_first_replica(const std::vector<pb::Record>& records);
 
   pb::NodeStatus get_status(const std::string& name);
   double get_metric(const std::string& node, const std::string& metric);
@@ -54,6 +66,8 @@ class IndexFixture : public testing::Test {
   StatusOr<std::vector<pb::Manifest>> find_calls(const std::string& identifier) {
     return run_task(get_client().find_calls(identifier));
   }
+  std::vector<pb::Manifest> find_calls_without(const std::string& unreachable_replica,
+                                               const std::string& identifier);
   // Expects exactly one call.
   pb::Manifest find_call(const std::string& identifier);
   // Expects the calls of publish_calls to be sealed, whole and without gaps.
@@ -61,6 +75,8 @@ class IndexFixture : public testing::Test {
   // Returns the Call-IDs of all pages.
   std::vector<std::string> search_call_ids(SearchQuery query);
 
+  // An index node without an entry restarts as after a reboot.
+  std::map<std::string, Timestamp> resident_marks;
   std::unique_ptr<SimulatedCluster> cluster;
 };
 

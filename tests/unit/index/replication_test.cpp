@@ -1,3 +1,6 @@
+#include "index/quorum_client.h"
+#include "index/row.h"
+#include "index/rpc_methods.h"
 #include "index/shard_planner.h"
 #include "unit/index/index_fixture.h"
 
@@ -55,6 +58,26 @@ TEST_F(ReplicationTest, UnsealedCallThatOneQuorumFoundIsFoundByEveryLaterQuorum)
   }
 }
 
+TEST_F(ReplicationTest, LinkThatOneLegHasIsFoundFromTheOtherLegAfterALookup) {
+  start_cluster();
+  const TestLeg root = make_leg("call");
+  const TestLeg child = make_child_leg(root);
+  write_to_first_replica(
+      {root.make_state("proxy"), child.make_state("proxy"), child.make_link(pb::LinkRecord::PARENT, root)});
+  EXPECT_EQ(find_calls_without("index3", child.call_id).at(0).legs_size(), 2);
+  EXPECT_EQ(find_calls_without("index1", root.call_id).at(0).legs_size(), 2);
+}
+
+TEST_F(ReplicationTest, CallExpiresForAClientOnlyOnceAQuorumHasExpiredIt) {
+  start_cluster();
+  publish_calls("call", 1);
+  cluster->run_for(70 * kSecond);
+  get_node("index1").get_context().retention = kMinute;
+  EXPECT_EQ(find_calls_without("index3", "call0").size(), 1u);
+  get_node("index2").get_context().retention = kMinute;
+  EXPECT_EQ(find_calls_without("index3", "call0").size(), 0u);
+}
+
 TEST_F(ReplicationTest, PublisherAcknowledgesOnlyAQuorum) {
   start_cluster();
   get_node("index1").kill_process();
@@ -67,6 +90,22 @@ TEST_F(ReplicationTest, PublisherAcknowledgesOnlyAQuorum) {
   get_node("index2").get_disk().set_capacity(uint64_t{1} << 30);
   EXPECT_TRUE(cluster->run_until([&] { return publisher.get_backlog_size() == 0; }, 5 * kSecond));
   EXPECT_GT(publisher.get_acknowledged_sequence(), sequence);
+}
+
+TEST_F(ReplicationTest, PublisherDoesNotCountAConfirmationFromBeforeALongOutage) {
+  start_cluster();
+  for (const char* replica : {"index2", "index3"}) {
+    cluster->set_link_blocked("proxy", replica, true);
+    cluster->set_link_blocked("index1", replica, true);
+  }
+  const uint64_t sequence = get_publisher("proxy").publish_record(make_leg("call").make_state("proxy"));
+  cluster->run_for(3 * kSecond);
+  restart_with_disk("index1", {});
+  for (const char* replica : {"index2", "index3"}) cluster->set_link_blocked("index1", replica, false);
+  cluster->run_for(20 * kSecond);
+  cluster->set_link_blocked("proxy", "index2", false);
+  while (get_publisher("proxy").get_acknowledged_sequence() < sequence) cluster->run_for(10 * kMillisecond);
+  EXPECT_EQ(find_calls_without("index2", "call").size(), 1u);
 }
 
 TEST_F(ReplicationTest, DataSurvivesErasingEveryDiskInTurn) {
@@ -118,6 +157,21 @@ TEST_F(ReplicationTest, TwoEmptyReplicasWaitForTheThird) {
   expect_complete_calls("call", 5);
 }
 
+TEST_F(ReplicationTest, RestartedProcessNeedsNeitherADeadPeerNorAllWitnesses) {
+  resident_marks["index2"] = 0;
+  start_cluster();
+  publish_calls("call", 5);
+  cluster->run_for(kMinute);
+  for (const char* name : {"index1", "relay"}) get_node(name).lose_power();
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    cluster->run_for(10 * kSecond);
+    get_node("index2").kill_process();
+    get_node("index2").start_process();
+    cluster->run_for(kSecond);
+    expect_complete_calls("call", 5);
+  }
+}
+
 TEST_F(ReplicationTest, TwoReplicasRestartWithoutTheThirdOrEtcd) {
   start_cluster();
   publish_calls("call", 20);
@@ -127,6 +181,256 @@ TEST_F(ReplicationTest, TwoReplicasRestartWithoutTheThirdOrEtcd) {
   for (const char* node : {"index1", "index2"}) get_node(node).start_process();
   for (const char* node : {"index1", "index2"}) wait_until_ready(node);
   expect_complete_calls("call", 20);
+}
+
+enum class LaggingFault { kKilled, kPartitioned };
+enum class DiskFault { kOld, kEmpty, kOldAfterPowerFailure, kOldAndRestartedTwice };
+
+class StaleQuorumTest : public IndexFixture,
+                        public testing::WithParamInterface<std::tuple<LaggingFault, DiskFault, bool>> {};
+
+TEST_P(StaleQuorumTest, AnswersUnavailableUntilTheOnlyCompleteReplicaReturns) {
+  const auto [lagging_fault, disk_fault, has_resident_mark] = GetParam();
+  if (has_resident_mark) resident_marks = {{"index2", 0}, {"index3", 0}};
+  start_cluster();
+  publish_calls("deleted", 5);
+  cluster->run_for(kMinute);
+  const SimulatedDisk::Snapshot old_disk = get_node("index2").get_disk().take_snapshot();
+  cluster->set_node_isolated("index3", true);
+  if (lagging_fault == LaggingFault::kKilled) get_node("index3").kill_process();
+  ASSERT_TRUE(run_task(get_client().delete_call(find_call("deleted0"))).ok());
+  publish_calls("new", 5);
+  cluster->run_for(70 * kSecond);
+
+  get_node("index1").kill_process();
+  restart_with_disk("index2", disk_fault == DiskFault::kEmpty ? SimulatedDisk::Snapshot() : old_disk);
+  if (disk_fault == DiskFault::kOldAfterPowerFailure) {
+    for (const char* name : {"proxy", "relay"}) {
+      get_node(name).lose_power();
+      get_node(name).start_process();
+    }
+  }
+  cluster->set_node_isolated("index3", false);
+  if (lagging_fault == LaggingFault::kKilled) get_node("index3").start_process();
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(absl::IsUnavailable(find_calls(round % 2 ? "new0" : "deleted0").status())) << round;
+    cluster->run_for(kSecond);
+    if (round == 10 && disk_fault == DiskFault::kOldAndRestartedTwice)
+      restart_with_disk("index2", get_node("index2").get_disk().take_snapshot());
+  }
+  EXPECT_THAT(get_status("index2").problems(),
+              testing::Contains(testing::HasSubstr("index1 may have writes")));
+
+  get_node("index1").start_process();
+  wait_until_ready("index2");
+  EXPECT_THAT(find_calls("deleted0").value(), testing::IsEmpty());
+  expect_complete_calls("new", 5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, StaleQuorumTest,
+                         testing::Combine(testing::Values(LaggingFault::kKilled, LaggingFault::kPartitioned),
+                                          testing::Values(DiskFault::kOld, DiskFault::kEmpty,
+                                                          DiskFault::kOldAfterPowerFailure,
+                                                          DiskFault::kOldAndRestartedTwice),
+                                          testing::Bool()));
+
+class OldDiskTest : public IndexFixture {
+ protected:
+  // Copies the disk of index2 just after `isolated_nodes` saw it for the last time.
+  void start_with_isolated_nodes(std::vector<std::string> names) {
+    isolated_nodes = std::move(names);
+    start_cluster();
+    publish_calls("call", 1);
+    cluster->run_for(kMinute);
+    manifest = find_call("call0");
+    for (const std::string& name : isolated_nodes) cluster->set_node_isolated(name, true);
+    cluster->run_for(2 * kSecond);
+    old_disk = get_node("index2").get_disk().take_snapshot();
+  }
+
+  Status delete_call_through(const std::string& node) {
+    const auto client = make_index_client(get_node(node).get_context());
+    return get_node(node).run_task(client->delete_call(manifest));
+  }
+
+  void restore_old_disk() {
+    get_node("index1").lose_power();
+    restart_with_disk("index2", old_disk);
+    for (const std::string& name : isolated_nodes) cluster->set_node_isolated(name, false);
+  }
+
+  void expect_unavailable() {
+    cluster->run_for(20 * kSecond);
+    EXPECT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
+  }
+
+  std::vector<std::string> isolated_nodes;
+  pb::Manifest manifest;
+  SimulatedDisk::Snapshot old_disk;
+};
+
+TEST_F(OldDiskTest, WaitsForTheOnlyWitnessOfADeletion) {
+  start_with_isolated_nodes({"index3", "proxy", "client"});
+  ASSERT_EQ(delete_call_through("index1"), absl::OkStatus());
+  get_node("relay").lose_power();
+  restore_old_disk();
+  expect_unavailable();
+  get_node("relay").start_process();
+  expect_unavailable();
+  get_node("index1").start_process();
+  wait_until_ready("index2");
+  EXPECT_THAT(find_calls("call0").value(), testing::IsEmpty());
+}
+
+TEST_F(OldDiskTest, ClientRemembersItsDeletionAcrossAPowerFailure) {
+  start_with_isolated_nodes({"index3", "proxy", "relay"});
+  ASSERT_EQ(delete_call_through("client"), absl::OkStatus());
+  get_node("client").lose_power();
+  get_node("client").start_process();
+  restore_old_disk();
+  expect_unavailable();
+}
+
+TEST_F(OldDiskTest, TwoReplicasWithoutAWitnessConfirmNoDeletion) {
+  start_with_isolated_nodes({"index3", "proxy", "relay", "client"});
+  EXPECT_TRUE(absl::IsUnavailable(delete_call_through("index1")));
+}
+
+TEST_F(ReplicationTest, OldDiskIsRefusedAfterItServedOnlySomeOfItsShards) {
+  start_cluster();
+  NodeContext& context = get_node("index1").get_context();
+  pb::ReplicaState state;
+  state.set_write_mark(cluster->get_time() + kHour);
+  state.set_unverified_mark(state.write_mark() + kMinute);
+  const auto is_refuted = [&] {
+    record_write_mark(get_node("proxy").get_context(), "index1", state);
+    DiskVerification verification(context, state.write_mark(), state.unverified_mark());
+    context.loop.spawn_task(verification.query_witnesses());
+    cluster->run_for(2 * kSecond);
+    return verification.is_refuted();
+  };
+  EXPECT_FALSE(is_refuted());
+  state.set_unverified_mark(state.unverified_mark() + kMinute);
+  EXPECT_TRUE(is_refuted());
+}
+
+// The parameter is true if the replaced node fails too.
+class TakeoverTest : public IndexFixture, public testing::WithParamInterface<bool> {};
+
+TEST_P(TakeoverTest, NewReplicaNeedsTheWritesThatItsOnlyPeerMissed) {
+  start_cluster();
+  publish_calls("call", 100);
+  cluster->run_for(kMinute);
+  add_index_node("index4");
+  ShardLayoutCache layouts(cluster->get_membership());
+  ASSERT_TRUE(
+      cluster->run_until([&] { return layouts.get_layout()->get_incoming_shards("index4"); }, kMinute));
+  cluster->set_etcd_down(true);
+  cluster->run_for(30 * kSecond);
+
+  const ShardMask incoming_shards = layouts.get_layout()->get_incoming_shards("index4");
+  TestLeg leg = make_leg("call0");
+  for (int index = 1; !(get_leg_shard(leg.get_id()) & incoming_shards); ++index)
+    leg = make_leg("call" + std::to_string(index));
+  pb::ShardMap map = layouts.get_layout()->map;
+  pb::ShardReplicas& replicas = *map.mutable_shards(get_shard(leg.get_id().call_id_hash));
+  const std::string outgoing_node = replicas.outgoing_node();
+  std::vector<std::string> nodes = get_replicas(leg);
+  std::erase(nodes, outgoing_node);
+
+  const pb::Manifest manifest = find_call(leg.call_id);
+  cluster->set_link_blocked("client", nodes[0], true);
+  ASSERT_EQ(run_task(get_client().delete_call(manifest)), absl::OkStatus());
+  get_node(nodes[1]).lose_power();
+  if (GetParam()) get_node(outgoing_node).lose_power();
+  get_node("client").kill_process();
+  nodes.emplace_back("index4");
+  replicas.Clear();
+  replicas.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  map.set_epoch(map.epoch() + 1);
+  cluster->set_etcd_down(false);
+  ASSERT_TRUE(get_node("proxy").run_task(cluster->get_membership().update_shard_map(map)).ok());
+  cluster->run_for(10 * kSecond);
+  cluster->set_link_blocked("client", nodes[0], false);
+  get_node("client").start_process();
+
+  QuorumClient quorum(get_node("client").get_context(), kSecond);
+  const RowSet rows = run_task(quorum.read_keys({make_leg_key(leg.get_id())}));
+  ASSERT_EQ(rows.failures.error.ok(), !GetParam());
+  if (GetParam()) return;
+  EXPECT_EQ(select_records(rows.rows.begin()->second.values, {pb::Record::kDeletion}).size(), 1u);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, TakeoverTest, testing::Bool());
+
+TEST_F(ReplicationTest, TwoReplicasAnswerAfterAllNodesLostPower) {
+  start_cluster();
+  publish_calls("call", 20);
+  cluster->run_for(kMinute);
+  for (const auto& [name, node] : cluster->get_nodes()) node->lose_power();
+  cluster->run_for(kHour);
+  for (const auto& [name, node] : cluster->get_nodes()) {
+    if (name != "index1") node->start_process();
+  }
+  for (const char* node : {"index2", "index3"}) wait_until_ready(node);
+  expect_complete_calls("call", 20);
+}
+
+TEST_F(ReplicationTest, EmptyReplicaStopsWaitingForADecommissionedNode) {
+  start_cluster();
+  publish_calls("call", 20);
+  cluster->run_for(kMinute);
+  get_node("index1").lose_power();
+  restart_with_disk("index2", {});
+  cluster->run_for(kMinute);
+  EXPECT_TRUE(absl::IsUnavailable(find_calls("call0").status()));
+  ASSERT_TRUE(run_task(cluster->get_membership().decommission_node("index1")).ok());
+  wait_until_ready("index2");
+  expect_complete_calls("call", 20);
+}
+
+TEST_F(ReplicationTest, LookupSucceedsWhileEachReplicaNamesAnotherNode) {
+  start_cluster();
+  for (const char* replica : {"index1", "index2", "index3"}) {
+    for (const char* peer : {"index1", "index2", "index3"}) cluster->set_link_blocked(replica, peer, true);
+  }
+  for (int index = 0; index < 100; ++index) {
+    const TestLeg leg = make_leg("call" + std::to_string(index));
+    for (const std::string replica : {"index1", "index2", "index3"}) {
+      pb::RowBatch batch;
+      *batch.add_rows() = make_record_row(leg.make_state("sniffer-of-" + replica));
+      pb::WriteRowsRequest request;
+      request.add_batches(batch.SerializeAsString());
+      ASSERT_TRUE(
+          run_task(get_node("client").get_context().peers.call_rpc(replica, kWriteRows, request, kSecond))
+              .ok());
+    }
+    ASSERT_EQ(find_calls(leg.call_id).status(), absl::OkStatus());
+  }
+}
+
+TEST_F(ReplicationTest, EveryCallIdOfALongChainFindsTheSameCall) {
+  constexpr int kLegCount = 1500;
+  start_cluster();
+  const Timestamp end = cluster->get_time();
+  std::optional<TestLeg> parent;
+  for (int index = 0; index < kLegCount; ++index) {
+    TestLeg leg = make_leg("chain" + std::to_string(index));
+    leg.start += index * 100;
+    get_publisher("proxy").publish_record(leg.make_state("proxy", end - kSecond, end));
+    if (parent) {
+      get_publisher("proxy").publish_record(parent->make_link(pb::LinkRecord::CHILD, leg));
+      get_publisher("proxy").publish_record(leg.make_link(pb::LinkRecord::PARENT, *parent));
+    }
+    parent = leg;
+  }
+  cluster->run_for(kMinute);
+  for (const int index : {0, kLegCount / 2, kLegCount - 1}) {
+    const pb::Manifest manifest = find_call("chain" + std::to_string(index));
+    ASSERT_EQ(manifest.legs_size(), kLegCount);
+    EXPECT_EQ(manifest.state(), pb::Manifest::SEALED);
+    EXPECT_LT(manifest.sealed_at(), end + kMinute);
+  }
 }
 
 TEST_F(ReplicationTest, PartitionedReplicaIsRepairedWithoutReads) {

@@ -1,3 +1,4 @@
+#include "records/inherited_media.h"
 #include "unit/index/index_fixture.h"
 
 namespace callcap {
@@ -316,6 +317,36 @@ TEST_F(SealingTest, OversizedRowIsRefused) {
   }
   cluster->run_for(5 * kSecond);
   EXPECT_TRUE(absl::IsResourceExhausted(find_calls("call").status()));
+}
+
+TEST_F(SealingTest, CallWhoseNodesLostTheirStateIsSealedOnlyAfterItsInheritedMediaStops) {
+  start_cluster();
+  const TestLeg leg = make_leg("call");
+  const Timestamp loss_time = cluster->get_time();
+  Publisher& publisher = get_publisher("relay");
+  for (const pb::Record& record : {leg.make_state("gateway", leg.start + kSecond),
+                                   leg.make_receipt("gateway", 7), leg.make_fragment("gateway", loss_time)})
+    publisher.publish_record(record);
+  publisher.publish_coverage(make_test_coverage("gateway", {loss_time - kMinute, loss_time}));
+  const auto capture_without_state = [&](Duration duration, uint32_t binding_key) {
+    for (; duration > 0; duration -= kSliceDuration) {
+      cluster->run_for(kSliceDuration);
+      pb::Coverage coverage =
+          make_test_coverage("gateway", {cluster->get_time() - kSliceDuration, cluster->get_time()});
+      coverage.set_state_start(loss_time);
+      pb::Loss& loss = *coverage.add_losses();
+      *loss.mutable_range() = coverage.range();
+      loss.set_address_owner(make_inherited_media_name("gateway"));
+      loss.set_binding_key(binding_key);
+      publisher.publish_coverage(coverage);
+    }
+  };
+  capture_without_state(5 * kMinute, 7);
+  EXPECT_EQ(find_call("call").state(), pb::Manifest::NOT_YET_SEALED);
+  const Timestamp media_end = cluster->get_time();
+  capture_without_state(2 * kMinute, 8);
+  EXPECT_THAT(find_call("call").sealed_at() - media_end,
+              testing::AllOf(testing::Gt(30 * kSecond), testing::Lt(60 * kSecond)));
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ class StorageTest : public testing::Test {
     store = open_rocksdb_store(directory / kIndexTableDirectory).value();
     rows.emplace(*disk, *store, 30 * kDay);
     RETURN_IF_ERROR(rows->open_store(kNow));
-    return rows->replay_journal().status();
+    return rows->replay_journal(kMaxTimestamp).status();
   }
 
   static pb::Record make_seal(const TestLeg& leg) {
@@ -51,7 +51,7 @@ class StorageTest : public testing::Test {
 
   pb::SearchResponse search_calls(const SearchQuery& query) {
     pb::SearchRequest request;
-    *request.mutable_conditions() = make_search_conditions(query).value();
+    *request.mutable_conditions() = make_search_conditions(query, 0).value();
     request.set_shards(kAllShards);
     request.set_first_position(get_first_position_before(kMaxTimestamp));
     request.set_limit(query.page_size);
@@ -89,15 +89,18 @@ TEST_F(StorageTest, OpensTheSampleOfFormatVersion1) {
       .time = kNow,
       .keys = {make_coverage_key(kNow / kDay, "proxy")},
       .shards = kAllShards,
-      .table = make_coverage_table(read_table(Table::kCoverage), ClusterView({}))};
+      .timelines = CoverageTimelines(read_table(Table::kCoverage), ClusterView({}))};
   const RowSet legs = read_table(Table::kLegs);
   EXPECT_TRUE(legs.rows.contains(make_leg_key(TestLeg{"stored"}.get_id())));
   std::vector<std::string> call_ids;
-  for (const EvaluatedCall& call : evaluate_calls(legs, coverage, kDay).calls) {
+  for (const EvaluatedCall& call : evaluate_calls(legs, coverage, 0).calls) {
     call_ids.push_back(call.manifest.legs(0).state().call_id());
     EXPECT_EQ(call.manifest.sealed_at(), call.manifest.start() + kMinute);
     EXPECT_EQ(call.manifest.packet_count(), 250u);
-    EXPECT_EQ(call.manifest.gaps_size(), 0);
+    // The sample's coverage starts with its first call, so only the time before that is unknown.
+    EXPECT_EQ(call.manifest.gaps_size(), call_ids.back() == "stored" ? 1 : 0);
+    for (const pb::ManifestGap& gap : call.manifest.gaps())
+      EXPECT_EQ(gap.range().end(), call.manifest.start());
   }
   EXPECT_THAT(call_ids, testing::ElementsAre("stored", "journaled"));
   EXPECT_EQ(search_calls({.to_number = "15550100002"}).positions_size(), 2);

@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "base/address.h"
+#include "manifest/lost_state.h"
 #include "manifest/manifest_id.h"
 #include "manifest/manifest_json.h"
 #include "manifest/timeouts.h"
@@ -58,10 +60,31 @@ class ManifestTest : public testing::Test {
     for (const char* node : nodes) records.push_back(leg.make_state(node, get_time(2), get_time(second)));
   }
 
+  // One RTP stream from second 2 to second 30, as `node` captured it.
+  pb::StreamRecord& add_rtp_stream(const std::string& node, int packet_count, int lost_packet_count) {
+    pb::StreamRecord& stream =
+        *records.emplace_back(make_record(leg.get_id(), node, leg.start)).mutable_stream();
+    stream.set_protocol("rtp");
+    stream.set_packet_count(packet_count);
+    stream.set_lost_packet_count(lost_packet_count);
+    *stream.mutable_range() = to_proto(TimeRange{get_time(2), get_time(30)});
+    return stream;
+  }
+
   pb::GapRecord& add_relay_gap(int start_second, int end_second) {
     pb::GapRecord& gap = *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_gap();
     *gap.mutable_range() = to_proto(TimeRange{get_time(start_second), get_time(end_second)});
     return gap;
+  }
+
+  // On the node "other", for an address of the relay.
+  pb::Loss& add_unattributed_media(int start_second, int end_second, uint16_t binding_key) {
+    pb::Loss& loss = coverage["relay"].unattributed_media.emplace_back(UnattributedMedia{"other"}).loss;
+    *loss.mutable_range() = to_proto(TimeRange{get_time(start_second), get_time(end_second)});
+    loss.set_address_owner("relay");
+    loss.set_binding_key(binding_key);
+    if (binding_key != 0) loss.set_endpoint(encode_endpoint({.port = binding_key}));
+    return loss;
   }
 
   std::vector<Call> get_calls() const {
@@ -70,7 +93,7 @@ class ManifestTest : public testing::Test {
     return assemble_calls(pointers);
   }
 
-  std::vector<pb::Manifest> build_manifests(Timestamp sealed_at = 1) const {
+  std::vector<pb::Manifest> build_manifests(Timestamp sealed_at = get_time(20000)) const {
     std::vector<pb::Manifest> manifests;
     for (const Call& call : get_calls()) {
       manifests.push_back(build_manifest(call, find_call_end(call, coverage), coverage, sealed_at));
@@ -93,6 +116,437 @@ class ManifestTest : public testing::Test {
   std::vector<pb::Record> records;
   CoverageTable coverage;
 };
+
+TEST_F(ManifestTest, SilenceOfFailedAttemptDoesNotEndCall) {
+  for (const int outage_second : {5, 150}) {
+    records = {leg.make_state("other", 0, get_time(1)), leg.make_fragment("other", get_time(1))};
+    add_answered_call(outage_second);
+    for (const char* node : {"proxy", "relay", "gateway"})
+      set_coverage(node, {{-1000, outage_second + 1}, {outage_second + 70, 20000}});
+    EXPECT_EQ(describe_end(), fmt::format("capture_lost {}", outage_second));
+    EXPECT_THAT(describe_gaps(build_single_manifest()),
+                Contains(testing::MatchesRegex(fmt::format("relay .* {}", outage_second + 86400))));
+  }
+}
+
+TEST_F(ManifestTest, SessionRefreshRestartsTheDialogTimeout) {
+  records = {leg.make_state("proxy", get_time(2)), leg.make_fragment("proxy", get_time(1800))};
+  records.back().mutable_fragment()->clear_last_media_offset();
+  EXPECT_EQ(describe_end(), "dialog_timeout 16200");
+}
+
+TEST_F(ManifestTest, LosingForkDoesNotEndACallWhoseStartWasMissed) {
+  records = {leg.make_state("proxy", get_time(2)), leg.make_state("other", 0, get_time(3))};
+  for (pb::Record& record : records) record.mutable_leg_state()->set_is_start_missed(true);
+  EXPECT_EQ(build_single_manifest().end_reason(), "capture_lost");
+}
+
+TEST_F(ManifestTest, RetransmittedByeDoesNotEndTheLegOfAThirdNode) {
+  add_answered_call(40);
+  records.push_back(leg.make_state("other", get_time(2)));
+  for (const char* node : {"proxy", "other"}) set_coverage(node, {{-1000, 20}, {60, 20000}});
+  add_bye(40, {"gateway"});
+  add_bye(68, {"proxy"});
+  EXPECT_EQ(describe_end(), "bye 40");
+}
+
+TEST_F(ManifestTest, SealTimeoutStartsAtTheByeOnAStandbyNode) {
+  add_answered_call(40);
+  add_bye(71);
+  records.push_back(TestLeg{leg.call_id, get_time(40)}.make_state("other", get_time(41), get_time(41)));
+  records.back().mutable_leg_state()->set_is_start_missed(true);
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(41));
+}
+
+TEST_F(ManifestTest, ByeOnANodeThatMissedTheAnswerEndsTheDialogOfItsStandby) {
+  records = {leg.make_state("proxy", 0, get_time(14)),
+             TestLeg{leg.call_id, get_time(3)}.make_state("other", get_time(4))};
+  records[0].mutable_leg_state()->set_end_reason("bye");
+  records[1].mutable_leg_state()->set_is_start_missed(true);
+  EXPECT_EQ(describe_end(), "bye 14");
+}
+
+TEST_F(ManifestTest, WithheldBurstAfterAPausePostponesTheMediaTimeoutOnlyIfItStillRuns) {
+  add_answered_call(40);
+  add_relay_gap(60, 61).set_reason("ambiguous");
+  EXPECT_EQ(describe_end(), "media_timeout 40");
+  add_relay_gap(62, 80).set_reason("ambiguous");
+  EXPECT_EQ(describe_end(), "media_timeout 80");
+}
+
+TEST_F(ManifestTest, TailThatRunningNodesCannotHavePublishedIsNoOutage) {
+  add_answered_call(40);
+  add_bye(41);
+  for (const char* node : {"proxy", "relay", "gateway", "other"}) set_coverage(node, {{-1000, 55}});
+  EXPECT_THAT(describe_gaps(build_manifests(get_time(60)).at(0)),
+              ElementsAre("gateway not_yet_published 55 78", "proxy not_yet_published 55 78",
+                          "relay not_yet_published 55 78"));
+  for (const char* node : {"proxy", "gateway", "other"}) set_coverage(node, {{-1000, 80}});
+  EXPECT_THAT(describe_gaps(build_manifests(get_time(60)).at(0)), ElementsAre("relay node_down 55 78"));
+}
+
+TEST_F(ManifestTest, GapLongAfterAMissedEndGivesNoRevision) {
+  add_answered_call(40);
+  for (const char* node : {"proxy", "relay", "gateway"}) set_coverage(node, {{-1000, 41}, {1000, 20000}});
+  const std::string revision = build_single_manifest().revision();
+  add_relay_gap(2000, 2100).set_reason("capture_overflow");
+  EXPECT_EQ(build_single_manifest().revision(), revision);
+}
+
+TEST_F(ManifestTest, TransferWhoseLegIsUnpublishedLeavesTheEndOpen) {
+  add_answered_call(40);
+  add_bye(41);
+  records.emplace_back(leg.make_link(pb::LinkRecord::CHILD, TestLeg{"b@host", get_time(40)}))
+      .mutable_link()
+      ->set_evidence("replaces");
+  EXPECT_EQ(describe_end(), "bye 41");
+  set_coverage("proxy", {{-1000, 30}});
+  EXPECT_EQ(describe_end(), "capture_lost 41");
+}
+
+TEST_F(ManifestTest, HeldCallContinuesWithoutStateWhileSomeNodeWouldSeeItsBye) {
+  add_answered_call(10);
+  records.emplace_back(leg.make_state("proxy", get_time(2))).mutable_leg_state()->set_is_on_hold(true);
+  records.back().set_time(get_time(11));
+  const auto restart_node = [&](const std::string& node, int second) {
+    set_coverage(node, {{-1000, second}, {second + 1, 500}});
+    coverage[node].entries.back().set_state_start(get_time(second + 1));
+  };
+  const auto find_progress = [&] {
+    const Call call = get_calls().at(0);
+    return find_last_progress(call, find_call_end(call, coverage), coverage, {});
+  };
+  restart_node("proxy", 20);
+  restart_node("gateway", 30);
+  EXPECT_EQ(find_progress(), get_time(500));
+  restart_node("gateway", 20);
+  EXPECT_EQ(find_progress(), get_time(20));
+}
+
+TEST_F(ManifestTest, HoldEndsWhenAnyNodeSeesItsEnd) {
+  add_answered_call(40);
+  records.emplace_back(leg.make_state("proxy", get_time(2))).set_time(get_time(10));
+  records.back().mutable_leg_state()->set_is_on_hold(true);
+  records.emplace_back(leg.make_state("gateway", get_time(2))).set_time(get_time(12));
+  *records.back().mutable_leg_state()->add_holds() = to_proto(TimeRange{get_time(10), get_time(12)});
+  EXPECT_EQ(describe_end(), "media_timeout 40");
+}
+
+TEST_F(ManifestTest, ByeOfATransferIsNoRetransmissionOfTheReplacedDialog) {
+  add_answered_call(20);
+  add_bye(22);
+  const TestLeg transfer{"b@host", get_time(21)};
+  records.emplace_back(transfer.make_link(pb::LinkRecord::PARENT, leg))
+      .mutable_link()
+      ->set_evidence("replaces");
+  records.push_back(transfer.make_state("proxy", get_time(22), get_time(50)));
+  set_coverage("proxy", {{-1000, 3}, {600, 20000}});
+  EXPECT_EQ(describe_end(), "bye 50");
+}
+
+TEST_F(ManifestTest, ReceiptWithItsArrivalTimeCountsForTheWholeCall) {
+  add_answered_call(20);
+  add_bye(22);
+  pb::Record& receipt = *std::ranges::find_if(records, &pb::Record::has_receipt);
+  receipt.set_time(get_time(1));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay binding_not_delivered 0 59"));
+  receipt.mutable_receipt()->clear_has_binding_time();
+  EXPECT_THAT(build_single_manifest().gaps(), IsEmpty());
+}
+
+TEST_F(ManifestTest, UnacknowledgedAnswerEndsCallUnlessMediaFollows) {
+  pb::Record& state = records.emplace_back(leg.make_state("proxy", get_time(2)));
+  state.set_time(get_time(34));
+  state.mutable_leg_state()->set_is_unacknowledged(true);
+  EXPECT_EQ(describe_end(), "ack_timeout 34");
+  EXPECT_THAT(build_single_manifest().gaps(), IsEmpty());
+  set_coverage("proxy", {{-1000, 3}, {4, 20000}});
+  EXPECT_EQ(describe_end(), "capture_lost 2");
+  set_coverage("proxy", {{-1000, 20000}});
+  records.push_back(leg.make_fragment("relay", get_time(3)));
+  EXPECT_EQ(describe_end(), "media_timeout 3");
+  records.push_back(leg.make_fragment("relay", get_time(90)));
+  EXPECT_EQ(describe_end(), "media_timeout 90");
+}
+
+TEST_F(ManifestTest, UnacknowledgedLateOfferEndsWithItsMedia) {
+  records = {leg.make_state("proxy", get_time(2)), leg.make_receipt("relay", 7),
+             leg.make_fragment("relay", get_time(4))};
+  records[0].set_time(get_time(34));
+  records[0].mutable_leg_state()->set_is_unacknowledged(true);
+  records[0].mutable_leg_state()->set_last_sdp_time(get_time(2));
+  EXPECT_EQ(describe_end(), "ack_timeout 4");
+  records.pop_back();
+  add_relay_gap(2, 3).set_reason("ambiguous");
+  EXPECT_EQ(describe_end(), "ack_timeout 3");
+}
+
+TEST_F(ManifestTest, FormerOwnerCannotKeepCallOpenWhileSuccessorIsDown) {
+  records = {leg.make_state("proxy"), leg.make_expectation("proxy", "other", 0)};
+  pb::ExpectationRecord& expectation = *records[1].mutable_expectation();
+  expectation.set_sees_sip(true);
+  expectation.add_alternative_nodes("proxy");
+  expectation.mutable_range()->set_start(get_time(3));
+  EXPECT_EQ(describe_end(), "ringing_timeout 300");
+  set_coverage("other", {{-1000, 1}});
+  EXPECT_EQ(describe_end(), "capture_lost 3");
+}
+
+TEST_F(ManifestTest, NodeThatSawOnlyAckDoesNotEndCall) {
+  add_answered_call(20);
+  add_bye(20);
+  pb::LegRecord& state = *records.emplace_back(leg.make_state("other", 0, get_time(3))).mutable_leg_state();
+  state.set_is_start_missed(true);
+  state.set_end_reason("no_response");
+  for (const char* node : {"proxy", "gateway"}) set_coverage(node, {{-1000, 2}, {4, 20000}});
+  EXPECT_EQ(describe_end(), "bye 20");
+}
+
+TEST_F(ManifestTest, IgnoresExpectationAfterTail) {
+  add_answered_call(20);
+  add_bye(20);
+  set_coverage("other", {{100, 20000}});
+  records.emplace_back(leg.make_expectation("proxy", "other", 0))
+      .mutable_expectation()
+      ->mutable_range()
+      ->set_start(get_time(200));
+  EXPECT_THAT(build_single_manifest().gaps(), IsEmpty());
+}
+
+TEST_F(ManifestTest, MediaThatLeavesClusterDoesNotTimeOut) {
+  add_answered_call(10);
+  pb::Record& state = records.emplace_back(leg.make_state("proxy", get_time(2)));
+  state.set_time(get_time(10));
+  state.mutable_leg_state()->set_has_direct_media(true);
+  EXPECT_EQ(describe_end(), "dialog_timeout 14410");
+}
+
+TEST_F(ManifestTest, AddressWithoutOwnerGivesGapOnAllNodesUntilBye) {
+  add_answered_call(10);
+  pb::GapRecord& gap = add_relay_gap(10, 20);
+  gap.set_reason("unknown_address");
+  gap.set_affects_all_nodes(true);
+  EXPECT_EQ(build_single_manifest().end_reason(), "dialog_timeout");
+  add_bye(100);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other unknown_address 10 137"));
+}
+
+TEST_F(ManifestTest, StandbyThatIsDownHasGapOnlyWhileNoOtherOwnerCarriesMedia) {
+  add_answered_call(30);
+  for (int second = 4; second < 30; second += 5)
+    records.push_back(leg.make_fragment("relay", get_time(second)));
+  records.emplace_back(leg.make_expectation("proxy", "other", 7))
+      .mutable_expectation()
+      ->add_alternative_nodes("relay");
+  set_coverage("other", {{-1000, -100}});
+  EXPECT_EQ(describe_end(), "capture_lost 30");
+  add_bye(30);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  add_bye(100);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other node_down 30 137"));
+}
+
+TEST_F(ManifestTest, OneMissingSequenceNumberGivesGapOnlyOnStandbyWithoutCoverage) {
+  add_answered_call(30);
+  add_bye(30);
+  for (int second = 4; second < 30; second += 5)
+    records.push_back(leg.make_fragment("relay", get_time(second)));
+  set_coverage("other", {{-1000, 10}, {20, 20000}});
+  add_rtp_stream("relay", 1399, 1);
+  add_rtp_stream("gateway", 1399, 1);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  records.push_back(leg.make_receipt("other", 7));
+  records.emplace_back(leg.make_expectation("proxy", "other", 7))
+      .mutable_expectation()
+      ->add_alternative_nodes("relay");
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other node_down 10 20"));
+}
+
+TEST_F(ManifestTest, PacketThatItsSenderLacksGivesGapOnAnyNodeWithoutCoverage) {
+  add_answered_call(30);
+  add_bye(30);
+  add_rtp_stream("gateway", 1400, 0);
+  pb::StreamRecord& stream = add_rtp_stream("relay", 1399, 1);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  set_coverage("other", {{-1000, 10}, {20, 20000}});
+  stream.set_direction(static_cast<uint32_t>(Direction::kIngress));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  stream.set_direction(static_cast<uint32_t>(Direction::kEgress));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other address_moved 10 20"));
+
+  // Without a missing sequence number, only the first or the last packet can be missing.
+  stream.set_lost_packet_count(0);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  set_coverage("other", {{-1000, 29}, {30, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other address_moved 29 30"));
+}
+
+TEST_F(ManifestTest, NodeThatMayHaveReplacedDeadOwnerUnnoticedHasGap) {
+  add_answered_call(90);
+  add_bye(90);
+  set_coverage("other", {{-1000, 30}, {200, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  set_coverage("relay", {{-1000, 20}, {60, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()),
+              ElementsAre("relay node_down 20 60", "other address_moved 30 60"));
+
+  set_coverage("other", {{-1000, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay node_down 20 60"));
+  add_unattributed_media(25, 100, 9);
+  EXPECT_THAT(describe_gaps(build_single_manifest()),
+              ElementsAre("relay node_down 20 60", "other address_moved 25 60"));
+}
+
+TEST_F(ManifestTest, UnattributedMediaOnEndpointOfCallIsGapUntilBindingArrives) {
+  add_answered_call(90);
+  add_bye(90);
+  add_unattributed_media(10, 20, 9);
+  add_unattributed_media(95, 99, 7);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  add_unattributed_media(30, 40, 7);
+  add_unattributed_media(50, 60, 0);
+  EXPECT_THAT(describe_gaps(build_single_manifest()),
+              ElementsAre("other address_moved 30 40", "other address_moved 50 60"));
+  records.push_back(leg.make_receipt("other", 7));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+}
+
+TEST_F(ManifestTest, FloodedCopiesOfCompleteStreamAreNoGap) {
+  add_answered_call(90);
+  add_bye(90);
+  pb::Loss& loss = add_unattributed_media(30, 31, 7);
+  loss.set_ssrc(5);
+  pb::StreamRecord& stream =
+      *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_stream();
+  stream.set_protocol("rtp");
+  stream.set_destination(loss.endpoint());
+  stream.set_ssrc(5);
+  *stream.mutable_range() = to_proto(TimeRange{get_time(2), get_time(90)});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  stream.set_lost_packet_count(1);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other address_moved 30 31"));
+}
+
+TEST_F(ManifestTest, WithheldPacketsDoNotDelaySealOfCallWhoseOutcomeWasMissed) {
+  records = {leg.make_state("proxy")};
+  add_relay_gap(12, 80).set_reason("ambiguous");
+  set_coverage("proxy", {{-1000, 3}, {10, 90}});
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(3));
+  set_coverage("proxy", {{-1000, 90}});
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(90));
+}
+
+TEST_F(ManifestTest, SoleByeAfterOutageMayBeRetransmission) {
+  records.emplace_back(leg.make_state("proxy", 0, get_time(0)))
+      .mutable_leg_state()
+      ->set_is_start_missed(true);
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(0));
+  set_coverage("proxy", {{-1000, -25}, {-15, 20000}});
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(-25));
+}
+
+TEST_F(ManifestTest, CoverageDoesNotAdvanceOpenEndOfSealedCall) {
+  records = {leg.make_state("proxy")};
+  for (const int covered_second : {100, 200}) {
+    set_coverage("proxy", {{-1000, covered_second}});
+    EXPECT_EQ(build_manifests(get_time(60)).at(0).end(), get_time(60));
+  }
+}
+
+TEST_F(ManifestTest, CompleteCallGetsNoGapAfterItsWindow) {
+  add_answered_call(30);
+  add_bye(30);
+  add_relay_gap(500, 510).set_reason("ambiguous");
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  add_relay_gap(31, 490).set_reason("ambiguous");
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay ambiguous 500 510"));
+}
+
+TEST_F(ManifestTest, WithheldMediaDoesNotTimeOutWhileItsSenderIsDown) {
+  add_answered_call(30);
+  records.push_back(leg.make_fragment("gateway", get_time(30)));
+  add_relay_gap(30, 60).set_reason("ambiguous");
+  EXPECT_EQ(describe_end(), "media_timeout 60");
+  set_coverage("relay", {{-1000, 60}});
+  EXPECT_EQ(describe_end(), "capture_lost 60");
+}
+
+TEST_F(ManifestTest, WithheldPacketsDoNotDelaySealOfAnsweredCallWithoutMedia) {
+  add_answered_call(0);
+  add_relay_gap(12, 80).set_reason("ambiguous");
+  for (const char* node : {"proxy", "gateway"}) set_coverage(node, {{-1000, 3}, {10, 90}});
+  for (pb::Record& record : records) {
+    if (record.has_leg_state()) record.mutable_leg_state()->set_is_on_hold(true);
+  }
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(3));
+}
+
+TEST_F(ManifestTest, CallWithoutMediaThatStartsAtTheEndOfAnOutageHasAnOpenEnd) {
+  add_answered_call(0);
+  EXPECT_EQ(build_single_manifest().end_reason(), "dialog_timeout");
+  set_coverage("proxy", {{-1000, -20}, {-1, 20000}});
+  EXPECT_EQ(describe_end(), "capture_lost 2");
+}
+
+TEST_F(ManifestTest, MergesAdjacentGapsWithOneReason) {
+  add_answered_call(30);
+  add_bye(30);
+  for (const int second : {5, 10, 15, 25}) {
+    for (const char* message : {"first stream", "second stream"}) {
+      pb::GapRecord& gap = add_relay_gap(second, second + 5);
+      gap.mutable_range()->set_start(get_time(second) + 20 * kMillisecond);
+      gap.set_reason("ambiguous");
+      gap.set_message(message);
+    }
+  }
+  EXPECT_THAT(describe_gaps(build_single_manifest()),
+              ElementsAre("relay ambiguous 5 20", "relay ambiguous 25 30"));
+  EXPECT_EQ(build_single_manifest().gaps(0).message(), "first stream (and 1 similar)");
+}
+
+TEST_F(ManifestTest, MergedGapExcludesAudioOnlyIfAllItsPartsDo) {
+  add_answered_call(30);
+  add_bye(30);
+  add_relay_gap(5, 10).set_excludes_audio(true);
+  add_relay_gap(15, 20).set_excludes_audio(true);
+  add_relay_gap(20, 25);
+  const pb::Manifest manifest = build_single_manifest();
+  ASSERT_EQ(manifest.gaps_size(), 2);
+  EXPECT_TRUE(manifest.gaps(0).excludes_audio());
+  EXPECT_FALSE(manifest.gaps(1).excludes_audio());
+}
+
+TEST_F(ManifestTest, ByeOfReplacedDialogDoesNotEndTransferredCall) {
+  add_answered_call(20);
+  add_bye(21);
+  const TestLeg replacement{"b@host", get_time(20)};
+  records.push_back(replacement.make_state("proxy", get_time(20)));
+  records.emplace_back(replacement.make_link(pb::LinkRecord::PARENT, leg))
+      .mutable_link()
+      ->set_evidence("replaces");
+  for (const char* node : {"proxy", "relay", "gateway"}) set_coverage(node, {{-1000, 25}});
+  EXPECT_EQ(build_single_manifest().end_reason(), "capture_lost");
+}
+
+TEST_F(ManifestTest, EarlyMediaDoesNotEndDialogWithDirectMedia) {
+  records = {leg.make_state("proxy", get_time(2)), leg.make_receipt("relay", 7),
+             leg.make_fragment("relay", get_time(1))};
+  records[0].mutable_leg_state()->set_last_sdp_time(get_time(2));
+  EXPECT_EQ(describe_end(), "dialog_timeout 14402");
+}
+
+TEST_F(ManifestTest, MergesManyInterleavedLosses) {
+  add_answered_call(30);
+  add_bye(1000);
+  for (int index = 500'000; index-- > 0;) {
+    pb::Loss& loss = *coverage["relay"].entries[0].add_losses();
+    const Timestamp start = get_time(10) + index * kMillisecond;
+    *loss.mutable_range() = to_proto(TimeRange{start, start + 1});
+    loss.set_reason("limit_exceeded");
+    loss.set_affects_signaling(index % 2 == 0);
+  }
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay limit_exceeded 10 509"));
+}
 
 TEST_F(ManifestTest, IsIndependentOfOrderAndDuplicates) {
   add_answered_call(30);
@@ -158,6 +612,45 @@ TEST_F(ManifestTest, MediaTrackInTwoLegsCountsOnceUnlessItIsDivided) {
 
   for (pb::Record& record : std::span(records).last(2)) record.mutable_fragment()->add_partial_track_keys(2);
   EXPECT_EQ(build_single_manifest().packet_count(), 250u + 20 + 3 + 3);
+}
+
+TEST_F(ManifestTest, PacketInAWholeAndInADividedCopyOfATrackCountsOnce) {
+  const TestLeg child{"child", get_time(1)};
+  records = {leg.make_state("proxy", get_time(2), get_time(9)),
+             child.make_state("proxy", get_time(2), get_time(9)),
+             child.make_link(pb::LinkRecord::PARENT, leg)};
+  records.emplace_back(leg.make_fragment("relay", get_time(5), 5)).mutable_fragment()->set_track_keys(0, 2);
+  pb::FragmentRecord& divided =
+      *records.emplace_back(child.make_fragment("relay", get_time(5), 97)).mutable_fragment();
+  divided.set_track_keys(0, 2);
+  divided.add_partial_track_keys(2);
+  for (uint32_t index = 3; index < 100; ++index) add_packet_index(*divided.mutable_partial_runs(), 2, index);
+
+  const pb::Manifest manifest = build_single_manifest();
+  EXPECT_EQ(manifest.packet_count(), 100u);
+  ASSERT_EQ(manifest.fragments_size(), 2);
+  for (const pb::Record& record : manifest.fragments()) {
+    const RangeSet expected =
+        from_proto(record.leg()) == from_proto(records[0].leg()) ? RangeSet({3, 5}) : RangeSet();
+    EXPECT_EQ(get_packet_indexes(record.fragment().omitted_runs(), 2).get_ranges(), expected.get_ranges());
+  }
+}
+
+TEST_F(ManifestTest, LongerDividedCopyOfATrackRemovesNoPacket) {
+  records = {leg.make_state("proxy", get_time(2), get_time(9))};
+  records.emplace_back(leg.make_fragment("relay", get_time(5), 26)).mutable_fragment()->set_track_keys(0, 2);
+  pb::FragmentRecord& divided =
+      *records.emplace_back(leg.make_fragment("relay", get_time(5), 45)).mutable_fragment();
+  divided.set_track_keys(0, 2);
+  divided.add_partial_track_keys(2);
+  for (uint32_t index = 5; index < 50; ++index) add_packet_index(*divided.mutable_partial_runs(), 2, index);
+  EXPECT_EQ(build_single_manifest().packet_count(), 50u);
+
+  // The node took the leg for a second call with its LegId.
+  divided.set_track_keys(0, 2 + kTrackKeysPerCall);
+  divided.set_partial_track_keys(0, 2 + kTrackKeysPerCall);
+  divided.mutable_partial_runs(0)->set_track_key(2 + kTrackKeysPerCall);
+  EXPECT_EQ(build_single_manifest().packet_count(), 50u);
 }
 
 TEST_F(ManifestTest, LegWithTwoParentsDoesNotMergeCalls) {
@@ -244,6 +737,14 @@ TEST_F(ManifestTest, ReuseThatOnlyARelayReportsIsASeparateCall) {
   ASSERT_EQ(manifests.size(), 2u);
   EXPECT_EQ(manifests[0].packet_count(), 1500u);
   EXPECT_EQ(manifests[1].legs(0).state().call_id(), leg.call_id);
+  // A standby relay gets the commands for retransmissions. Only a loss after the BYE can hide an offer.
+  records.back().mutable_expectation()->set_lacks_offer_since(get_time(33));
+  EXPECT_EQ(build_manifests().size(), 2u);
+  records.back().mutable_expectation()->set_lacks_offer_since(get_time(15));
+  EXPECT_EQ(build_single_manifest().packet_count(), 1507u);
+  records.back().mutable_expectation()->clear_lacks_offer_since();
+  records.back().mutable_expectation()->set_lacks_offer(true);
+  EXPECT_EQ(build_single_manifest().packet_count(), 1507u);
 }
 
 TEST_F(ManifestTest, RetryOnAnotherNodeContinuesTheCall) {
@@ -263,11 +764,21 @@ TEST_F(ManifestTest, MissingByeEndsAtLastMediaOnlyIfSilenceIsCovered) {
   set_coverage("relay", {{0, 35}, {100, 500}});
   EXPECT_EQ(describe_end(), "capture_lost 30");
   EXPECT_EQ(build_manifests(0).at(0).end(), 0);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay end_missed 30 14430"));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay end_missed 30 86430"));
   set_coverage("gateway", {{0, 40}});
   EXPECT_EQ(describe_end(), "capture_lost 30");
   add_bye(400);
   EXPECT_EQ(describe_end(), "bye 400");
+}
+
+TEST_F(ManifestTest, SingleWithheldPacketAfterAPauseIsAGapButNotTheEnd) {
+  add_answered_call(30);
+  pb::GapRecord& gap = add_relay_gap(48, 59);
+  gap.set_reason("ambiguous");
+  EXPECT_EQ(describe_end(), "media_timeout 59");
+  gap.mutable_range()->set_end(get_time(48) + 50);
+  EXPECT_EQ(describe_end(), "media_timeout 30");
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains(testing::StartsWith("relay ambiguous 48")));
 }
 
 TEST_F(ManifestTest, GapsThatCannotHideMediaDoNotDelayAMediaTimeout) {
@@ -282,7 +793,7 @@ TEST_F(ManifestTest, GapsThatCannotHideMediaDoNotDelayAMediaTimeout) {
 
 TEST_F(ManifestTest, CallKnownOnlyByItsMediaMayHaveSignalingOnAnyNode) {
   records = {leg.make_fragment("relay", get_time(5))};
-  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("proxy signaling_outage -14400 14405"));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("proxy signaling_outage -86400 86405"));
 }
 
 TEST_F(ManifestTest, DirectMediaGatewayThatMissedTheEndHasAGapThroughTheTail) {
@@ -503,6 +1014,11 @@ TEST_F(ManifestTest, ForeignStreamHasPacketsOfAnotherCallDuringThisOne) {
     EXPECT_EQ(count_findings(3, 30, 250), 0);
     EXPECT_EQ(count_findings(31, 36, 250), 0);
   }
+  // A wrong latch needs the call's audio on the event's addresses.
+  pb::StreamRecord& audio = *records[records.size() - 2].mutable_stream();
+  audio.set_protocol("rtp");
+  audio.set_packet_count(1400);
+  audio.set_sender(pb::StreamRecord::CALLER);
   for (const char* kind : {"foreign_stream", "foreign_stream_forwarded", "wrong_latch"}) {
     event.set_kind(kind);
     set_coverage("proxy", {{-1000, 10}, {12, 1000}});
@@ -623,12 +1139,55 @@ TEST_F(ManifestTest, GapIsVoidIfAnotherLegOfTheCallHoldsItsPackets) {
   EXPECT_THAT(build_single_manifest().gaps(), IsEmpty());
 }
 
+TEST_F(ManifestTest, OutageWithinTheClockDifferenceOfTheStartIsAGap) {
+  add_answered_call(30);
+  add_bye(31);
+  set_coverage("relay", {{-1000, -20}, {0, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay node_down 0 0"));
+}
+
+TEST_F(ManifestTest, LateBindingAtTheEndAlsoHidesTrailingMedia) {
+  add_answered_call(10);
+  add_bye(31);
+  add_relay_gap(10, 31).set_reason("late_binding");
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay late_binding 10 68"));
+}
+
+TEST_F(ManifestTest, EndpointThatMissedTheOfferHasAGapThroughTheSetup) {
+  records = {leg.make_state("proxy", 0, get_time(9)), leg.make_state("gateway", 0, get_time(9))};
+  set_coverage("gateway", {{-1000, -5}, {1, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("gateway signaling_outage 1 11"));
+}
+
+TEST_F(ManifestTest, LegThatANodeOfUnknownRoleSendsAfterItsOutageMayHaveAParent) {
+  records = {leg.make_state("other", 0, get_time(3))};
+  records[0].mutable_leg_state()->set_is_originated(true);
+  set_coverage("other", {{-1000, -20}, {-1, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay signaling_outage -320 86403"));
+}
+
+TEST_F(ManifestTest, NodeOfUnknownRoleThatMissedTheSetupMayHaveForwardedTheCall) {
+  records = {leg.make_state("gateway", get_time(2), get_time(9)),
+             TestLeg{"a@host", get_time(9)}.make_state("other", 0, get_time(9))};
+  records[1].mutable_leg_state()->set_is_start_missed(true);
+  set_coverage("other", {{-1000, -20}, {5, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay signaling_outage -320 46"));
+}
+
+TEST_F(ManifestTest, RetransmittedByeOnANodeThatJoinedLaterIsNotTheEnd) {
+  add_answered_call(10);
+  add_bye(11);
+  records.push_back(TestLeg{"a@host", get_time(40)}.make_state("other", 0, get_time(41)));
+  records.back().mutable_leg_state()->set_is_start_missed(true);
+  EXPECT_EQ(describe_end(), "bye 11");
+}
+
 TEST_F(ManifestTest, OutagesThatCannotTouchTheCallGiveNoGap) {
   add_answered_call(30);
   add_bye(30);
   set_coverage("other", {});
   set_coverage("proxy", {{-1000, -100}, {-5, 67}});
-  set_coverage("relay", {{0, 67}});
+  set_coverage("relay", {{-1, 67}});
   EXPECT_THAT(build_single_manifest().gaps(), IsEmpty());
 }
 
@@ -699,7 +1258,7 @@ TEST_F(ManifestTest, ProxyOutageDuringSetupMayHideEarlierAndLaterLegsOnAnyNode) 
   set_coverage("proxy", {{-1000, -20}});
   const std::vector<std::string> gaps = describe_gaps(build_single_manifest());
   EXPECT_THAT(gaps, Contains("proxy node_down -20 40"));
-  EXPECT_THAT(gaps, Contains("other signaling_outage -320 14403"));
+  EXPECT_THAT(gaps, Contains("other signaling_outage -320 86403"));
 }
 
 TEST_F(ManifestTest, CallWhoseNodesAllDiedEndsAtTheLastEvidence) {
@@ -707,7 +1266,7 @@ TEST_F(ManifestTest, CallWhoseNodesAllDiedEndsAtTheLastEvidence) {
   for (const char* node : {"proxy", "relay", "gateway"}) set_coverage(node, {{-1000, 12}});
   EXPECT_EQ(describe_end(), "capture_lost 12");
   EXPECT_THAT(describe_gaps(build_single_manifest()),
-              testing::IsSupersetOf({"relay node_down 12 49", "relay signaling_outage 12 14412"}));
+              testing::IsSupersetOf({"relay node_down 12 49", "relay signaling_outage 12 86412"}));
 }
 
 TEST_F(ManifestTest, ShedCallIsNotCapturedUnlessAlreadySealed) {
@@ -716,7 +1275,7 @@ TEST_F(ManifestTest, ShedCallIsNotCapturedUnlessAlreadySealed) {
   records.push_back(leg.make_shed("relay"));
   EXPECT_EQ(build_manifests(0).at(0).state(), pb::Manifest::NOT_CAPTURED);
   EXPECT_EQ(build_manifests(0).at(0).shed().node(), "relay");
-  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay shed 0 67"));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay shed -300 67"));
 }
 
 TEST_F(ManifestTest, EndOfASealedCallWithALateRefusalDoesNotFollowTheCoverage) {
@@ -725,7 +1284,7 @@ TEST_F(ManifestTest, EndOfASealedCallWithALateRefusalDoesNotFollowTheCoverage) {
   const std::string revision = build_single_manifest().revision();
   set_coverage("proxy", {{-1000, 300}});
   EXPECT_EQ(build_single_manifest().revision(), revision);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other shed 0 14402"));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other shed -300 86402"));
 }
 
 TEST_F(ManifestTest, ExpectationOfATakeoverIsVoidOnceTheLogContinues) {
@@ -746,7 +1305,7 @@ TEST_F(ManifestTest, ShedLegThatJoinsAnAnsweredCallIsAGap) {
   const TestLeg joining{"replacement", get_time(20)};
   records.insert(records.end(), {joining.make_shed("other"), joining.make_link(pb::LinkRecord::PARENT, leg)});
   EXPECT_EQ(build_manifests(0).at(0).state(), pb::Manifest::NOT_YET_SEALED);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other shed 20 14430"));
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other shed 20 86430"));
 }
 
 TEST_F(ManifestTest, ByeOfAChildLegEndsTheCallOfADeadProxyDespiteLaterMedia) {

@@ -2,6 +2,7 @@
 
 #include "fragment/fragment.h"
 #include "records/conversions.h"
+#include "records/receipts.h"
 
 // Builds the records that sniffers publish.
 namespace callcap {
@@ -67,7 +68,7 @@ struct TestLeg {
 
   pb::Record make_receipt(std::string_view node, uint32_t binding_key) const {
     pb::Record record = make_record(get_id(), node, start);
-    record.mutable_receipt()->set_binding_key(binding_key);
+    set_receipt(record, binding_key);
     return record;
   }
 

@@ -1,6 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <random>
+
 #include "base/observation.h"
+#include "protocol/tunnel_heuristics.h"
 #include "unit/protocol/test_packets.h"
 
 namespace callcap::test_packets {
@@ -10,11 +14,19 @@ std::string build_ethernet(uint16_t type, const std::string& payload) {
   return std::string(12, 'm') + encode_integer(type, 2) + payload;
 }
 
+std::string encode_null_esp(uint8_t protocol, std::string payload, size_t check_value_size = 12) {
+  char padding_size = 0;
+  while (payload.size() % 4 != 2) payload += ++padding_size;
+  return "spi1seq1" + payload + padding_size + static_cast<char>(protocol) +
+         std::string(check_value_size, 'c');
+}
+
 struct Framing {
   std::string name;
   uint16_t link_type;
   std::string frame;
   bool is_encapsulated = false;
+  bool allows_padding = true;
 };
 
 std::vector<Framing> list_framings(const Flow& flow, const std::string& ip) {
@@ -23,8 +35,37 @@ std::vector<Framing> list_framings(const Flow& flow, const std::string& ip) {
   const std::string ethernet = build_ethernet(type, ip);
   const Flow vxlan = make_flow("198.19.0.1:1", "198.19.0.2:4789");
   const Flow gtp = make_flow("198.19.0.1:1", "198.19.0.2:2152");
+  const Flow geneve = make_flow("198.19.0.1:1", "198.19.0.2:6081");
   return {
       {"Ethernet", 1, ethernet},
+      {"VN-Tag", 1, build_ethernet(0x8926, encode_integer(0x21'0000 | type, 6) + ip)},
+      {"little-endian NFLOG", 239,
+       encode_integer(0x02000000'05000a00, 8) + "abcd" + encode_integer((ip.size() + 4) << 24 | 0x0900, 4) +
+           ip,
+       true},
+      {"big-endian NFLOG", 239,
+       encode_integer(0x02000000'0005000a, 8) + "abcd" + encode_integer((ip.size() + 4) << 16 | 9, 4) + ip,
+       true},
+      {"Geneve with option", 101,
+       geneve.build_udp(encode_integer(0x0200655800000100, 8) + "option 1" + ethernet), true},
+      {"Geneve with IP", 101, geneve.build_udp(encode_integer(uint64_t{type} << 32, 8) + ip), true},
+      {"TZSP with tags", 101,
+       make_flow("198.19.0.1:1", "198.19.0.2:37008")
+           .build_udp(encode_integer(0x01000001'000a0101, 8) + '\1' + ethernet),
+       true},
+      {"ESP tunnel", 101, vxlan.build_ip(50, encode_null_esp(is_ipv4 ? 4 : 41, ip, 16)), true},
+      {"ESP tunnel in UDP", 101,
+       make_flow("198.19.0.1:4500", "198.19.0.2:1").build_udp(encode_null_esp(is_ipv4 ? 4 : 41, ip)), true},
+      {"VXLAN on another port", 101,
+       make_flow("198.19.0.1:1", "198.19.0.2:250")
+           .build_udp(encode_integer(0x0800000000000100, 8) + ethernet),
+       true},
+      {"L2TPv3", 101, vxlan.build_ip(115, "session1" + ethernet), true},
+      {"unknown GRE type", 101, vxlan.build_ip(47, encode_integer(0x883e, 4) + "wccp" + ip), true},
+      {"unknown link type", 104, encode_integer(0x0f000000 | type, 4) + ip, true, is_ipv4},
+      {"unknown EtherType", 1, build_ethernet(0x88e7, "itag" + ethernet), true, is_ipv4},
+      {"MPLS pseudowire", 1, build_ethernet(0x8847, encode_integer(0x00002140'00000000, 8) + ethernet), true,
+       is_ipv4},
       {"stacked VLANs", 1,
        build_ethernet(0x88a8, encode_integer(0x0005'8100'0007, 6) + encode_integer(type, 2) + ip)},
       {"MPLS", 1, build_ethernet(0x8847, encode_integer(0x00001040'00002140, 8) + ip)},
@@ -70,12 +111,12 @@ TEST(FrameTest, FindsInnermostDatagramInEveryFraming) {
     const std::string ip = flow.build_udp("payload");
     for (const Framing& framing : list_framings(flow, ip)) {
       SCOPED_TRACE(framing.name);
-      const std::string padded = framing.frame + "padding";
+      const std::string padded = framing.frame + (framing.allows_padding ? "padding" : "");
       const DecodedPacket packet = decode_valid_frame(framing.link_type, as_bytes(padded));
       EXPECT_EQ(packet.source, flow.source);
       EXPECT_EQ(packet.destination, flow.destination);
       EXPECT_EQ(as_text(packet.payload), "payload");
-      EXPECT_EQ(packet.ip_offset, framing.frame.size() - ip.size());
+      EXPECT_EQ(packet.ip_offset, framing.frame.find(ip));
       EXPECT_EQ(packet.is_encapsulated, framing.is_encapsulated);
       EXPECT_EQ(packet.vlan, framing.name == "stacked VLANs" ? 0x005007u : 0u);
     }
@@ -93,7 +134,8 @@ TEST(FrameTest, SlicedSegmentHasValidLengthsSequenceNumberAndChecksum) {
       EXPECT_EQ(load_be32(&sliced[packet.transport_offset + 4]), 1006u);
       uint64_t sum = kProtocolTcp + 26;
       const size_t addresses_size = flow.source.address.is_ipv4() ? 8 : 32;
-      for (size_t index = packet.transport_offset - addresses_size; index < sliced.size(); index += 2)
+      for (size_t index = packet.transport_offset - addresses_size; index < packet.transport_offset + 26;
+           index += 2)
         sum += load_be16(&sliced[index]);
       EXPECT_EQ(sum % 0xffff, 0u);
     }
@@ -118,7 +160,8 @@ TEST(FrameTest, OffloadAggregateWithoutLengthExtendsToEndOfFrame) {
 }
 
 TEST(FrameTest, RtpOnTunnelPortIsNotDecapsulated) {
-  for (const char* destination : {"198.18.0.2:4789", "198.18.0.2:8472", "198.18.0.2:2152"}) {
+  for (const char* destination : {"198.18.0.2:4789", "198.18.0.2:8472", "198.18.0.2:2152", "198.18.0.2:6081",
+                                  "198.18.0.2:37008", "198.18.0.2:4500"}) {
     const std::string frame = make_flow("198.18.0.1:1", destination).build_udp(std::string(172, '\x80'));
     EXPECT_EQ(decode_valid_frame(kLinkTypeRawIp, as_bytes(frame)).payload.size(), 172u);
   }
@@ -134,6 +177,45 @@ TEST(FrameTest, IcmpErrorGivesPortsOfQuotedFirstFragment) {
     EXPECT_EQ(error->quoted.source, flow.source);
     EXPECT_EQ(error->quoted.destination, flow.destination);
   }
+}
+
+TEST(FrameTest, DecodesAndSlicesEspTransportModeWithNullCipher) {
+  const Flow flow;
+  for (const size_t check_value_size : {12, 16, 24, 32}) {
+    for (std::string payload = "abc"; payload.size() < 7; payload += 'x') {
+      for (const std::string& ip : {flow.build_udp(payload), flow.build_tcp(1, payload)}) {
+        const std::string frame = flow.build_ip(50, encode_null_esp(ip[9], ip.substr(20), check_value_size));
+        const DecodedPacket packet = decode_valid_frame(kLinkTypeRawIp, as_bytes(frame));
+        EXPECT_EQ(packet.destination, flow.destination);
+        EXPECT_EQ(as_text(packet.payload), payload);
+        EXPECT_FALSE(is_opaque_tunnel(packet));
+        const Bytes sliced = slice_frame(kLinkTypeRawIp, as_bytes(frame), 1, 2);
+        EXPECT_EQ(as_text(decode_valid_frame(kLinkTypeRawIp, sliced).payload), "bc");
+      }
+    }
+  }
+}
+
+TEST(FrameTest, CiphertextIsOpaque) {
+  std::mt19937 generator(1);
+  for (size_t index = 0; index < 20'000; ++index) {
+    std::string ciphertext(48 + index % 200, 0);
+    std::ranges::generate(ciphertext, std::ref(generator));
+    for (const std::string& frame : {Flow().build_ip(50, ciphertext), Flow().build_ip(253, ciphertext),
+                                     make_flow("198.18.0.1:1", "198.18.0.2:4500").build_udp(ciphertext),
+                                     Flow().build_udp(encode_integer(0x04000000, 4) + ciphertext)}) {
+      ASSERT_TRUE(is_opaque_tunnel(decode_valid_frame(kLinkTypeRawIp, as_bytes(frame))));
+    }
+    DecodedPacket packet;
+    ASSERT_EQ(decode_frame(kLinkTypeEthernet, as_bytes(build_ethernet(0x88e5, ciphertext)), packet),
+              DecodeResult::kUnknownHeader);
+  }
+}
+
+TEST(FrameTest, UnknownHeaderWithTwoIpPacketsIsNotEntered) {
+  DecodedPacket packet;
+  const std::string frame = build_ethernet(0x88b5, Flow().build_udp("call a") + Flow().build_udp("call b"));
+  EXPECT_EQ(decode_frame(kLinkTypeEthernet, as_bytes(frame), packet), DecodeResult::kUnknownHeader);
 }
 
 }  // namespace

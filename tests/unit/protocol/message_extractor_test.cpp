@@ -249,5 +249,36 @@ TEST_F(MessageExtractorTest, JoinsHepConnectionInsidePacket) {
   EXPECT_THAT(messages, ElementsAre(encode_hep(flow, first)));
 }
 
+TEST_F(MessageExtractorTest, ProxyHeaderStaysWithTheFirstMessage) {
+  std::vector<std::string> frames;
+  Flow connection;
+  for (const std::string& header :
+       {std::string("PROXY TCP4 198.18.0.9 198.18.0.2 4000 5060\r\n"),
+        std::string("\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c", 16) + std::string(12, 'A')}) {
+    ++connection.source.port;
+    frames.push_back(connection.build_tcp(1, header + first));
+    frames.push_back(connection.build_udp(header + first));
+  }
+  add_frames(frames);
+  EXPECT_THAT(messages, ElementsAre(first, first, first, first));
+  EXPECT_EQ(whole_frames['#'], frames);
+}
+
+TEST_F(MessageExtractorTest, ParsesHepVersions1And2) {
+  for (const Flow& family : {flow, make_ipv6_flow()}) {
+    const bool is_ipv4 = family.source.address.is_ipv4();
+    for (const auto& [version, time_size] : {std::pair(1, 0), {2, 10}, {2, 12}}) {
+      std::string packet =
+          encode_integer(version << 24 | (is_ipv4 ? 0x100211 : 0x280a11), 4) + family.encode_ports();
+      for (const Endpoint& endpoint : {family.source, family.destination})
+        packet += as_text(endpoint.address.bytes).substr(is_ipv4 ? 12 : 0);
+      packet += std::string(time_size, 'T') + first;
+      const HepPacket hep = parse_hep_packet(packet).value();
+      EXPECT_EQ(std::tie(hep.source, hep.destination, hep.payload),
+                std::tie(family.source, family.destination, first));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace callcap::test_packets

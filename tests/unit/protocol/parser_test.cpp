@@ -3,6 +3,7 @@
 #include "protocol/hep.h"
 #include "protocol/media_packet.h"
 #include "protocol/mgcp.h"
+#include "protocol/payload_format.h"
 #include "protocol/relay_control.h"
 #include "protocol/sip.h"
 #include "unit/protocol/test_packets.h"
@@ -76,8 +77,9 @@ TEST(SdpTest, ReadsEverySectionWithItsOwnAddresses) {
   const SdpMedia& audio = description.media[0];
   EXPECT_EQ(audio.rtcp, make_endpoint("198.18.0.1:4001"));
   EXPECT_TRUE(audio.is_sendrecv && audio.has_rtcp_mux && audio.is_encrypted);
-  EXPECT_THAT(audio.candidates, ElementsAre(make_endpoint("198.19.0.1:9000")));
-  EXPECT_THAT(parse_rtp_maps(audio.rtp_maps), ElementsAre(PayloadFormat{96, 48000, "opus"}));
+  EXPECT_THAT(audio.candidates,
+              ElementsAre(testing::FieldsAre(make_endpoint("198.19.0.1:9000"), 9001, false)));
+  EXPECT_EQ(find_payload_format(audio.rtp_maps, 96, false), (PayloadFormat{"opus", 48000}));
   EXPECT_EQ(description.media[1].rtp, make_endpoint("[2001:db8::1]:4002"));
   EXPECT_EQ(description.media[1].rtcp, make_endpoint("198.18.0.9:53"));
   EXPECT_FALSE(description.media[1].is_sendrecv);

@@ -6,7 +6,8 @@ namespace callcap {
 namespace {
 
 TEST(PastedTextTest, RemovesHeaderNameFromCallId) {
-  for (const char* pasted : {"a@b", "\t a@b\r\n", " Call-ID:  a@b\r", "CALL-ID: a@b", "i: a@b"})
+  for (const char* pasted :
+       {"a@b", "\t a@b\r\n", " Call-ID:  a@b\r", "CALL-ID: a@b", "Call-ID:a@b", "Call-ID : a@b", "i: a@b"})
     EXPECT_EQ(parse_pasted_call_id(pasted), "a@b") << pasted;
   EXPECT_EQ(parse_pasted_call_id("i:a@b"), "i:a@b");
 }

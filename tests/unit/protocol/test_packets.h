@@ -1,8 +1,9 @@
 #pragma once
 
+#include "base/internet_checksum.h"
 #include "protocol/frame.h"
 
-// Builds packets as strings, without checksums.
+// Builds packets as strings, without transport checksums.
 namespace callcap::test_packets {
 
 inline Endpoint make_endpoint(std::string_view text) { return parse_endpoint(text).value(); }
@@ -29,9 +30,12 @@ struct Flow {
     const std::string addresses = std::string(as_text(source.address.bytes).substr(address_offset))
                                       .append(as_text(destination.address.bytes).substr(address_offset));
     if (source.address.is_ipv4()) {
-      return encode_integer(0x4500, 2) + encode_integer(20 + payload.size(), 2) + encode_integer(id, 2) +
-             encode_integer(offset / 8 | has_more << 13, 2) + encode_integer(0x40000000 | protocol << 16, 4) +
-             addresses + payload;
+      std::string header = encode_integer(0x4500, 2) + encode_integer(20 + payload.size(), 2) +
+                           encode_integer(id, 2) + encode_integer(offset / 8 | has_more << 13, 2) +
+                           encode_integer(0x40000000 | protocol << 16, 4) + addresses;
+      const uint16_t checksum =
+          internet_checksum::finish_ip_checksum(internet_checksum::sum_words(as_bytes(header)));
+      return header.replace(10, 2, encode_integer(checksum, 2)) + payload;
     }
     if (offset != 0 || has_more) {
       payload = encode_integer(protocol << 8, 2) + encode_integer(offset | has_more, 2) +
@@ -81,7 +85,7 @@ inline Flow make_ipv6_flow() { return make_flow("[2001:db8::1]:5060", "[2001:db8
 
 // `flow` must be IPv4.
 inline std::string encode_hep(const Flow& flow, const std::string& payload,
-                              const std::string& correlation_id = "") {
+                              const std::string& correlation_id = "", int payload_chunk_type = 15) {
   std::string chunks;
   const auto add_chunk = [&](int type, std::string_view value) {
     (chunks += encode_integer(type, 4) + encode_integer(6 + value.size(), 2)) += value;
@@ -91,7 +95,7 @@ inline std::string encode_hep(const Flow& flow, const std::string& payload,
   add_chunk(7, encode_integer(flow.source.port, 2));
   add_chunk(8, encode_integer(flow.destination.port, 2));
   add_chunk(17, correlation_id);
-  add_chunk(15, payload);
+  add_chunk(payload_chunk_type, payload);
   return "HEP3" + encode_integer(6 + chunks.size(), 2) + chunks;
 }
 

@@ -24,6 +24,9 @@ class TestProcess {
       ++request_count;
       co_return request;
     });
+    network.register_handler("test.get_sender", [](Message request) -> Task<StatusOr<Message>> {
+      co_return Message{request.peer_name};
+    });
     network.register_handler("test.fail", [](Message request) -> Task<StatusOr<Message>> {
       co_return absl::NotFoundError(request.body);
     });
@@ -39,6 +42,7 @@ class TestProcess {
 
   std::future<StatusOr<Message>> send_request(const Endpoint& destination, const char* method,
                                               Message request = {}, Duration timeout = kMinute) {
+    if (request.peer_name.empty()) request.peer_name = "node";
     return submit_task(loop_, send_on_loop(destination, method, std::move(request), timeout));
   }
 
@@ -90,6 +94,24 @@ Message make_random_message(uint64_t seed) {
   return message;
 }
 
+TEST_F(TlsNetworkTest, DeliversOnlyToTheNamedNodeAndNamesTheSender) {
+  ASSERT_TRUE(issue_certificate(directory / "cluster", "index4", {kLoopback}, {}, directory / "index4").ok());
+  TestProcess server(load_node_credentials(directory / "index4")->files);
+  TestProcess client(files);
+  for (const auto& [sender, name] : {std::pair(&client, "node"), {&server, "index4"}}) {
+    EXPECT_EQ(
+        sender->send_request(server.get_endpoint(), "test.get_sender", {.peer_name = "index4"}).get()->body,
+        name);
+    EXPECT_EQ(
+        sender->send_request(server.get_endpoint(), "test.echo", {.peer_name = "index1"}).get().status(),
+        absl::UnavailableError(R"(the certificate at its address names "index4", expected "index1")"));
+  }
+  EXPECT_EQ(server.request_count, 0);
+  // The client's connection also carries requests in this direction.
+  EXPECT_FALSE(server.send_request(client.get_endpoint(), "test.echo", {.peer_name = "index1"}).get().ok());
+  EXPECT_EQ(client.request_count, 0);
+}
+
 TEST_F(TlsNetworkTest, EchoesConcurrentMessagesOfAllSizes) {
   TestProcess server(files);
   TestProcess client(files);
@@ -108,19 +130,21 @@ TEST_F(TlsNetworkTest, EchoesConcurrentMessagesOfAllSizes) {
   }
 }
 
-TEST_F(TlsNetworkTest, ConcatenatesThePiecesOfRemoteAndLocalAttachments) {
+TEST_F(TlsNetworkTest, ConcatenatesThePiecesOnlyOfRemoteAttachments) {
   TestProcess server(files);
   TestProcess client(files);
   Message request{.piece_counts = {1, 0, 3}};
   for (const char* piece : {"a", "bc", "", "d"}) request.attachments.emplace_back(std::string(piece));
-  for (const TestProcess* destination : {&server, &client}) {
+  const auto echo_attachments = [&](const TestProcess& destination) {
     const Message response =
-        client.send_request(destination->get_endpoint(), "test.echo", request).get().value();
-    std::vector<std::string_view> texts;
+        client.send_request(destination.get_endpoint(), "test.echo", request).get().value();
+    std::vector<std::string> texts;
     for (const SharedBytes& attachment : response.attachments)
-      texts.push_back(as_text(attachment.get_view()));
-    EXPECT_THAT(texts, testing::ElementsAre("a", "", "bcd"));
-  }
+      texts.emplace_back(as_text(attachment.get_view()));
+    return texts;
+  };
+  EXPECT_THAT(echo_attachments(server), testing::ElementsAre("a", "", "bcd"));
+  EXPECT_THAT(echo_attachments(client), testing::ElementsAre("a", "bc", "", "d"));
 }
 
 TEST_F(TlsNetworkTest, ReportsErrorsAndKeepsTheConnection) {

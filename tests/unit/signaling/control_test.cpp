@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include "unit/signaling/tracker_fixture.h"
@@ -29,7 +30,7 @@ void exchange_sdp(TrackerFixture& test, const TestDialog& dialog, const std::str
 TEST_F(ControlTest, RelayDerivesBindingsAndReceiptsFromNgAlone) {
   nodes["proxy"].is_capturing = false;
   exchange_sdp(*this, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
-  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30002-0"));
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("0-4000", "30002-0"));
   exchange_sdp(*this, incoming, "answer", "198.18.1.2:6000", "198.19.9.9:30000");
   exchange_sdp(*this, incoming.get_reverse(), "offer", "198.18.1.2:6002", "198.19.9.9:30004");
   exchange_sdp(*this, incoming.get_reverse(), "answer", "198.18.0.1:4000", "198.18.1.9:30002");
@@ -88,6 +89,22 @@ TEST_F(ControlTest, RelaySessionLinksToLatestHolderOfPort) {
   EXPECT_THAT(get_links("proxy", child), ElementsAre("PARENT a relay_session"));
 }
 
+TEST_F(ControlTest, OldRelayAddressLinksOnlyWithCommonNumber) {
+  send_invite(incoming);
+  send_response(incoming, 100);
+  exchange_sdp(*this, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  advance_time(10 * kSecond);
+  const TestDialog other{kGatewayHop, "other"};
+  const std::string sdp = format_sdp("198.18.1.9:30002");
+  send_datagram(other.flow, absl::StrReplaceAll(other.format_invite(sdp), {{"@", "99@"}}));
+  EXPECT_THAT(get_links("proxy", other), IsEmpty());
+  EXPECT_THAT(get_gap_reasons("proxy", other), testing::SizeIs(1));
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), testing::SizeIs(1));
+  const TestDialog child{kGatewayHop, "child"};
+  send_invite(child, sdp);
+  EXPECT_THAT(get_links("proxy", child), ElementsAre("PARENT a relay_session"));
+}
+
 TEST_F(ControlTest, RelayAddressLinksNothingAfterDeletionOrCaptureLoss) {
   for (const std::string call_id : {"deleted", "lost"}) {
     const TestDialog stale{.flow = kCallerHop, .call_id = call_id, .to_tag = ""};
@@ -134,6 +151,15 @@ TEST_F(ControlTest, MgcpConnectionJoinsSipLegThatCarriesItsAddress) {
   EXPECT_TRUE(as_text(nodes["relay"].packets.at(3).packet.frame).ends_with(".\r\n"));
 }
 
+TEST_F(ControlTest, MgcpCommandForAnEndpointWithTwoCallsGivesEachAGap) {
+  for (const char* command : {"CRCX 1 ds/1@gw MGCP 1.0\r\nC: A1\r\n", "CRCX 2 ds/1@gw MGCP 1.0\r\nC: A2\r\n",
+                              "RQNT 3 ds/1@gw MGCP 1.0\r\n"})
+    send_datagram(kControlHop, command);
+  for (const char* call_id : {"A1", "A2"})
+    EXPECT_THAT(get_gap_reasons("relay", {.call_id = call_id, .from_tag = "198.18.1.1"}),
+                ElementsAre("ambiguous"));
+}
+
 void set_up_relayed_call(TrackerFixture& test) {
   test.send_invite(test.incoming, format_sdp("198.18.0.1:4000"));
   exchange_sdp(test, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
@@ -177,6 +203,144 @@ TEST_F(ControlTest, RelaySeparatesCallThatReusesTheLegIdBeforeTheByeIsReported) 
     EXPECT_TRUE(binding.range.end != kMaxTimestamp || binding.call_start > first_end);
 }
 
+// Sends an ng command for the Call-ID "a", and its reply.
+void exchange_command(TrackerFixture& test, const std::string& command, std::vector<std::string> entries,
+                      const std::string& relay = "") {
+  const std::string cookie = std::to_string(test.now);
+  entries.insert(entries.end(), {"command", command, "call-id", "a"});
+  test.send_datagram(kControlHop, format_ng(cookie, entries));
+  test.send_datagram(kControlHop.get_reverse(),
+                     format_ng(cookie, {"result", "ok", "sdp", relay.empty() ? "" : format_sdp(relay)}));
+}
+
+TEST_F(ControlTest, NgCommandWithAnyTagOfTheDialogBelongsToItsLeg) {
+  set_up_relayed_call(*this);
+  for (auto& [name, node] : nodes) node.packets.clear();
+  for (const char* from_tag : {"", "a-caller", "callee"}) {
+    for (const char* to_tag : {"", "a-caller", "callee", "subscriber"})
+      exchange_command(*this, "play media", {"from-tag", from_tag, "to-tag", to_tag});
+  }
+  exchange_command(*this, "delete", {"from-tag", "callee"});
+  for (const char* name : {"relay", "proxy", "tap"}) {
+    EXPECT_EQ(count_packets(name, incoming), 26u) << name;
+    EXPECT_EQ(nodes[name].tracker->get_statistics().leg_count, 1u) << name;
+  }
+}
+
+TEST_F(ControlTest, RtpproxyCommandWithTheCalleeTagSelectsAmongCallsWithOneCallId) {
+  for (const char* command :
+       {"1 U a 198.18.0.1 4000 a-caller;1", "2 U a 198.18.0.2 4000 other;1",
+        "3 L a 198.18.1.2 6000 a-caller;1 callee;1", "4 P2 a prompt 0,8 callee;1", "5 S a callee;1",
+        "6 C a recording callee;1", "7 R a callee a-caller", "8 Q a callee;1 a-caller;1 ttl", "9 D a callee"})
+    send_datagram(kControlHop, command);
+  EXPECT_EQ(count_packets("relay", incoming), 8u);
+  EXPECT_EQ(nodes["relay"].tracker->get_statistics().leg_count, 2u);
+}
+
+TEST_F(ControlTest, ControllerLinksACalleeTagThatTheRelayNeverSaw) {
+  offer_call();
+  exchange_sdp(*this, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  answer_call();
+  send_request(outgoing.get_reverse(), "BYE");
+  exchange_command(*this, "delete", {"from-tag", "callee"});
+  EXPECT_EQ(nodes["relay"].packets.back().identity.root, incoming.get_leg());
+  EXPECT_THAT(get_links("proxy", incoming.get_reverse()), ElementsAre("PARENT a call_id"));
+}
+
+TEST_F(ControlTest, DeleteOfAnotherCallWithTheCallIdStaysSeparate) {
+  set_up_relayed_call(*this);
+  const TestDialog other{kOtherCallerHop, "a", "other"};
+  send_invite(other);
+  exchange_command(*this, "delete", {"from-tag", "other"});
+  EXPECT_EQ(nodes["relay"].packets.back().identity.root, other.get_leg());
+}
+
+TEST_F(ControlTest, CommandThatMatchesTwoCallsGivesEachAGap) {
+  const TestDialog other{kOtherCallerHop, "a", "other"};
+  for (const TestDialog& dialog : {incoming, other})
+    exchange_sdp(*this, dialog, "answer", "198.18.1.2:6000", "198.18.1.9:30000");
+  exchange_command(*this, "delete", {"from-tag", "callee"});
+  for (const TestDialog& dialog : {incoming, other}) {
+    EXPECT_EQ(count_packets("relay", dialog), 2u);
+    EXPECT_THAT(get_gap_reasons("relay", dialog), ElementsAre("ambiguous"));
+  }
+}
+
+TEST_F(ControlTest, StatisticsDiscloseThePortThatFacesAnUnansweredOffer) {
+  const auto format_party = [](const std::string& tag, int port) {
+    return fmt::format(
+        "{}:{}d6:mediasld7:streamsld10:local porti{}e13:local address10:198.18.1.9"
+        "19:advertised endpointd7:address10:198.18.0.14:porti4000eeeeeee",
+        tag.size(), tag, port);
+  };
+  exchange_sdp(*this, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  const Timestamp offer_time = now;
+  advance_time(kSecond);
+  send_datagram(kControlHop, format_delete("1", incoming));
+  nodes["relay"].bindings.clear();
+  send_datagram(kControlHop.get_reverse(), "1 d4:tagsd" + format_party("other-call", 30004) +
+                                               format_party("a-caller", 30000) + "e6:result2:oke");
+  ASSERT_EQ(nodes["relay"].bindings.size(), 1u);
+  const Binding& binding = nodes["relay"].bindings.begin()->second;
+  EXPECT_EQ(binding.local, make_endpoint("198.18.1.9:30000"));
+  EXPECT_EQ(binding.peer, make_endpoint("198.18.0.1:4000"));
+  EXPECT_TRUE(binding.range.contains(offer_time));
+  EXPECT_EQ(binding.range.end, now + 1);
+}
+
+TEST_F(ControlTest, TrickleFragmentAddsACandidateToTheSession) {
+  exchange_sdp(*this, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  exchange_sdp(*this, incoming, "answer", "198.18.1.2:6000", "198.18.1.9:30000");
+  exchange_command(*this, "offer",
+                   {"from-tag", "a-caller", "sdp",
+                    "m=audio 9 RTP/AVP 0\r\na=candidate:1 1 udp 1 198.18.0.1 4002 typ host\r\n"});
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30000-4000", "30000-4002", "30002-6000"));
+}
+
+TEST_F(ControlTest, SubscriptionBindsThePortThatFacesTheRecorder) {
+  set_up_relayed_call(*this);
+  exchange_command(*this, "subscribe request", {"from-tag", "a-caller", "to-tag", "recorder"},
+                   "198.18.1.9:30004");
+  exchange_command(*this, "subscribe answer", {"to-tag", "recorder", "sdp", format_sdp("198.18.0.3:8000")});
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30000-4000", "30002-6000", "30004-8000"));
+}
+
+TEST_F(ControlTest, LateReplyBelongsToItsCall) {
+  set_up_relayed_call(*this);
+  send_datagram(kControlHop, format_ng("1", {"command", "query", "call-id", "a"}));
+  advance_time(kMinute);
+  exchange_command(*this, "query", {});
+  send_datagram(kControlHop.get_reverse(), format_ng("1", {"result", "ok"}));
+  EXPECT_EQ(count_packets("relay", incoming), 8u);
+}
+
+TEST_F(ControlTest, DeleteOfAViaBranchKeepsTheOtherForks) {
+  const std::string sdp = format_sdp("198.18.0.1:4000");
+  for (const char* port : {"30002", "30004", "30006"}) {
+    exchange_command(*this, "offer", {"from-tag", "a-caller", "via-branch", port, "sdp", sdp},
+                     fmt::format("198.18.1.9:{}", port));
+  }
+  exchange_command(*this, "delete", {"from-tag", "a-caller", "via-branch", "30006"});
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("0-4000", "30002-0", "30004-0"));
+  exchange_command(*this, "answer",
+                   {"from-tag", "a-caller", "to-tag", "callee", "via-branch", "30002", "sdp",
+                    format_sdp("198.18.1.2:6000")},
+                   "198.18.1.9:30000");
+  exchange_command(*this, "delete", {"from-tag", "a-caller", "via-branch", "30004"});
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30000-4000", "30002-6000"));
+  exchange_command(*this, "delete", {"from-tag", "a-caller", "via-branch", "bye"});
+  EXPECT_THAT(get_open_bindings("relay"), IsEmpty());
+}
+
+TEST_F(ControlTest, DeleteOfAViaBranchThatNoOfferHadKeepsTheAnsweredSession) {
+  exchange_sdp(*this, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  exchange_sdp(*this, incoming, "answer", "198.18.1.2:6000", "198.18.1.9:30000");
+  exchange_command(*this, "delete", {"from-tag", "a-caller", "via-branch", "other"});
+  EXPECT_EQ(get_leg_state("tap", incoming).end(), 0);
+  exchange_command(*this, "delete", {"from-tag", "callee"});
+  EXPECT_EQ(get_leg_state("tap", incoming).end_reason(), "relay_delete");
+}
+
 TEST_F(ControlTest, RelayLinksTheLegsOfAB2buaThatMissesTheSetup) {
   nodes["proxy"].is_capturing = false;
   outgoing = {kGatewayHop, "b"};
@@ -216,6 +380,146 @@ TEST_F(ControlTest, RelayPublishesTheRefusalOfALegThatItLinks) {
   set_up_relayed_call(*this);
   EXPECT_TRUE(std::ranges::any_of(get_records("relay", pb::Record::kShed),
                                   [](const pb::Record& record) { return record.shed().call_id() == "a"; }));
+}
+
+TEST_F(ControlTest, RelayAddressThatPassesToAnotherCallLinksNothing) {
+  for (const bool is_deleted : {true, false}) {
+    const std::string address = is_deleted ? "198.18.1.9:30002" : "198.18.1.9:30004";
+    const TestDialog first{kCallerHop, address, "first-tag", ""};
+    send_invite(first, format_sdp("198.18.0.1:4000"));
+    exchange_sdp(*this, first, "offer", "198.18.0.1:4000", address);
+    if (is_deleted) send_datagram(kControlHop, format_delete("1", first));
+    exchange_sdp(*this, first, "offer", "198.18.0.1:4000", "198.18.1.9:30100");
+    const TestDialog second{kOtherCallerHop, "b", "second-tag"};
+    const TestDialog masked{kGatewayHop, "masked" + address, second.from_tag};
+    if (!is_deleted) send_invite(second, format_sdp(address));
+    advance_time(3 * kSecond);
+    send_invite(masked, format_sdp(address));
+    EXPECT_THAT(get_links("proxy", masked),
+                testing::Not(testing::Contains(testing::HasSubstr("relay_session"))));
+    if (!is_deleted) EXPECT_THAT(get_links("proxy", masked), ElementsAre("PARENT b from_tag"));
+  }
+}
+
+TEST_F(ControlTest, ReplyIsMatchedAfterTheAddressOfTheRelayHasGotAnOwner) {
+  const Flow hop = make_flow("198.18.1.1:40000", "198.18.1.20:2223");
+  send_invite(incoming);
+  send_datagram(hop, format_delete("1", incoming));
+  add_address("relay", hop.destination.address);
+  send_datagram(hop.get_reverse(), format_ng("1", {"result", "ok"}));
+  EXPECT_EQ(count_packets("proxy", incoming), 3u);
+}
+
+TEST_F(ControlTest, StandbyRelayKeepsACommandForAnAddressThatItDoesNotYetOwn) {
+  const Flow hop = make_flow("198.18.1.1:40000", "198.18.1.20:2223");
+  send_invite(incoming);
+  send_response(incoming, 200);
+  send_frame(kControlHop,
+             hop.build_udp(format_ng("1", {"command", "delete", "call-id", "a", "from-tag", "callee"})));
+  EXPECT_EQ(count_packets("relay", incoming.get_reverse()), 1u);
+  EXPECT_THAT(get_links("proxy", incoming.get_reverse()), ElementsAre("PARENT a call_id"));
+}
+
+struct NgTransport {
+  const char* name;
+  // `message` is a cookie of one character, a space and a dictionary.
+  std::string (*frame_message)(const std::string& message, bool is_command);
+};
+
+std::string frame_http(const std::string& body, bool is_command) {
+  return fmt::format("{}\r\ncontent-length: {}\r\n\r\n{}",
+                     is_command ? "POST /ng HTTP/1.1" : "HTTP/1.1 200 OK", body.size(), body);
+}
+
+std::string frame_websocket(const std::string& message, bool is_command) {
+  std::string frame = "\x81" + encode_integer((is_command ? 0xfe0000 : 0x7e0000) | message.size(), 3);
+  if (is_command) frame += "\x11\x11\x11\x11";
+  for (const char character : message) frame.push_back(is_command ? character ^ 0x11 : character);
+  return frame;
+}
+
+const NgTransport kNgTransports[] = {
+    {"Tcp", [](const std::string& message, bool) { return message; }},
+    {"Http", frame_http},
+    {"ChunkedHttp",
+     [](const std::string& message, bool is_command) {
+       if (!is_command) return frame_http(message, false);
+       return fmt::format(
+           "POST /ng HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\na\r\n{}\r\n{:x}\r\n{}\r\n0\r\n\r\n",
+           message.substr(0, 10), message.size() - 10, message.substr(10));
+     }},
+    {"WebSocket", frame_websocket},
+    {"PlainHttp",
+     [](const std::string& message, bool is_command) { return frame_http(message.substr(2), is_command); }},
+    {"PlainWebSocket", [](const std::string& message, bool is_command) {
+       return frame_websocket(message.substr(2), is_command);
+     }}};
+
+class NgStreamTest : public TrackerFixture, public testing::WithParamInterface<NgTransport> {
+ protected:
+  // Returns the number of segments.
+  size_t send_bytes(const std::string& bytes, bool is_command, size_t segment_size = 1400) {
+    const Flow flow = is_command ? kControlHop : kControlHop.get_reverse();
+    for (size_t offset = 0; offset < bytes.size(); offset += segment_size)
+      send_frame(flow, flow.build_tcp(positions_[is_command] + offset, bytes.substr(offset, segment_size)));
+    positions_[is_command] += bytes.size();
+    return (bytes.size() + segment_size - 1) / segment_size;
+  }
+
+ private:
+  std::array<uint32_t, 2> positions_{};
+};
+
+TEST_P(NgStreamTest, EverySegmentBelongsToTheCallOfItsCommand) {
+  for (const auto& [call_id, segment_size, port] : {std::tuple("a", 1400, 30002), {"b", 3, 30004}}) {
+    const std::string command = fmt::format(
+        R"({0} {{"command":"offer","call-id":"{0}","from-tag":"{0}-caller","label":"\"}}","sdp":"{1}"}})",
+        call_id, R"(v=0\r\nc=IN IP4 198.18.0.1\r\nm=audio 4000 RTP/AVP 0\r\n)");
+    const std::string reply =
+        format_ng(call_id, {"sdp", format_sdp(fmt::format("198.18.1.9:{}", port)), "result", "ok"});
+    size_t segment_count = send_bytes(GetParam().frame_message(command, true), true, segment_size);
+    segment_count += send_bytes(GetParam().frame_message(reply, false), false, segment_size);
+    for (const char* node : {"proxy", "relay"}) {
+      EXPECT_EQ(count_packets(node, {.call_id = call_id}), segment_count);
+      EXPECT_THAT(get_gap_reasons(node, {.call_id = call_id}), IsEmpty());
+    }
+    EXPECT_THAT(get_open_bindings("relay"), testing::Contains(fmt::format("{}-0", port)));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, NgStreamTest, testing::ValuesIn(kNgTransports),
+                         [](const auto& info) { return info.param.name; });
+
+TEST_F(NgStreamTest, RepliesToOverlappingCommandsWithoutCookiesAreWithheld) {
+  for (const std::string call_id : {"a", "b"}) {
+    const std::string command =
+        format_ng("1", {"command", "offer", "call-id", call_id, "from-tag", call_id + "-caller"});
+    send_bytes(frame_websocket(command.substr(2), true), true);
+  }
+  for (int index = 0; index < 2; ++index) send_bytes(frame_websocket("d6:result2:oke", false), false);
+  for (const char* call_id : {"a", "b"}) {
+    EXPECT_EQ(count_packets("relay", {.call_id = call_id}), 1u);
+    EXPECT_THAT(get_gap_reasons("relay", {.call_id = call_id}), ElementsAre("ambiguous"));
+  }
+}
+
+TEST_F(ControlTest, H248GivesAGapToTheCallsThatAreSetUpWithIt) {
+  const Flow hop = make_flow("198.18.1.1:2944", "198.18.1.9:2944");
+  const std::string text = "MEGACO/1 [198.18.1.1]:2944\nTransaction = 1 { Context = $ { Add = $ } }";
+  int index = 0;
+  for (const auto& [frame, has_gap] :
+       {std::pair(hop.build_udp(text), true),
+        {hop.build_udp("!/2 <mgc> T=2{C=7{MF=rtp/1}}"), true},
+        {hop.build_udp("!/2 <mgc> T=3{C=-{AV=ROOT}}"), false},
+        {hop.build_udp("\x30\x05\xa1\x03\x80\x01\x01"), true},
+        {hop.build_tcp(0, encode_integer(0x03000004 + text.size(), 4) + text), true}}) {
+    const TestDialog dialog{kCarrierHop, std::to_string(++index)};
+    advance_time(3 * kSecond);
+    send_frame(hop, frame);
+    send_invite(dialog, format_sdp(fmt::format("198.18.1.9:{}", 30000 + 2 * index)));
+    for (const char* node : {"proxy", "relay"})
+      EXPECT_EQ(get_gap_reasons(node, dialog).contains("undecoded_traffic"), has_gap) << node << index;
+  }
 }
 
 }  // namespace

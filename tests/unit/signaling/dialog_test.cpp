@@ -11,7 +11,7 @@ using DialogTest = TrackerFixture;
 
 TEST_F(DialogTest, RelayWithoutControlLearnsBothSidesFromOfferToBye) {
   offer_call();
-  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30002-0"));
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("0-4000", "30002-0"));
   answer_call();
   EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30000-4000", "30002-6000"));
   EXPECT_THAT(get_open_bindings("gateway"), ElementsAre("6000-30002"));
@@ -20,7 +20,7 @@ TEST_F(DialogTest, RelayWithoutControlLearnsBothSidesFromOfferToBye) {
   EXPECT_THAT(nodes["proxy"].tracker->get_binding_destinations(), ElementsAre("relay"));
   EXPECT_THAT(nodes["gateway"].tracker->get_binding_destinations(), IsEmpty());
   for (const auto& [id, binding] : nodes["relay"].bindings)
-    EXPECT_EQ(binding.local.address, kControlHop.destination.address);
+    if (binding.local.port != 0) EXPECT_EQ(binding.local.address, kControlHop.destination.address);
 
   send_request(outgoing.get_reverse(), "BYE");
   const Timestamp end = now;
@@ -35,6 +35,26 @@ TEST_F(DialogTest, RelayWithoutControlLearnsBothSidesFromOfferToBye) {
   for (const auto& [name, node] : nodes) EXPECT_EQ(node.tracker->get_statistics().leg_count, 0u) << name;
 }
 
+TEST_F(DialogTest, LateBindingHasReceiptOnlyFromAStateThatPrecedesIt) {
+  const auto topology = std::make_shared<Topology>();
+  Tracker running({"relay"}, topology), restarted({.node = "relay", .state_start = now + kMinute}, topology);
+  running.advance_time(now);
+  offer_call();
+  answer_call();
+  for (Tracker* tracker : {&running, &restarted}) {
+    tracker->advance_time(now + kMinute);
+    for (const PeerItem& item : nodes["proxy"].sent_items) {
+      if (item.destination == "relay") tracker->add_peer_item("proxy", item.item);
+    }
+    tracker->finish_input();
+    std::erase_if(tracker->get_output().records,
+                  [](const pb::Record& record) { return !record.has_receipt(); });
+  }
+  EXPECT_THAT(restarted.get_output().records, IsEmpty());
+  ASSERT_THAT(running.get_output().records, testing::Not(IsEmpty()));
+  for (const pb::Record& record : running.get_output().records) EXPECT_LE(record.time(), now);
+}
+
 TEST_F(DialogTest, EveryExpectedBindingHasReceipt) {
   offer_call();
   answer_call();
@@ -43,7 +63,7 @@ TEST_F(DialogTest, EveryExpectedBindingHasReceipt) {
     EXPECT_EQ(record.expectation().sees_sip(), record.expectation().binding_key() == 0);
     expected.emplace(record.expectation().expected_node(), record.expectation().binding_key());
   }
-  ASSERT_EQ(expected.size(), 4u);
+  ASSERT_EQ(expected.size(), 5u);
   for (const char* node : {"relay", "gateway"}) {
     for (const pb::Record& record : get_records(node, pb::Record::kReceipt))
       EXPECT_EQ(expected.erase({node, record.receipt().binding_key()}), 1u);
@@ -63,7 +83,7 @@ TEST_F(DialogTest, FailedAttemptEndsOnlyItsOwnBinding) {
   const TestDialog fork{.flow = kCarrierHop, .to_tag = "fork"};
   send_invite(fork, format_sdp("198.18.1.9:30002"));
   send_response(fork, 183, format_sdp("198.18.0.3:7000"));
-  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30002-0", "30002-7000"));
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("0-4000", "30002-0", "30002-7000"));
   send_response(fork, 503);
   EXPECT_EQ(get_leg_state("proxy", incoming).end(), 0);
   answer_call();
@@ -184,7 +204,7 @@ TEST_F(DialogTest, HoldKeepsBindingAndIsRecorded) {
 TEST_F(DialogTest, FaxSuspendsAudioButIsNoHold) {
   send_invite(outgoing, format_sdp("198.18.1.9:0", "m=image 30002 udptl t38\r\n"));
   send_response(outgoing, 200, format_sdp("198.18.1.2:0", "m=image 6000 udptl t38\r\n"));
-  EXPECT_EQ(get_leg_state("gateway", outgoing).holds_size(), 1);
+  EXPECT_EQ(get_leg_state("gateway", outgoing).holds_size(), 0);
   EXPECT_FALSE(get_leg_state("gateway", outgoing).is_on_hold());
 }
 
@@ -283,6 +303,50 @@ TEST_F(DialogTest, MessagesOutsideCallsCreateNoState) {
   offer_call();
   send_request(incoming, "OPTIONS");
   EXPECT_EQ(nodes["proxy"].packets.size(), 5u);
+}
+
+TEST_F(DialogTest, RetransmissionStaysInItsCallAfterManyRedials) {
+  const TestDialog first = incoming;
+  const Timestamp start = now + kMillisecond;
+  for (int index = 0; index < 40; ++index) {
+    send_invite(incoming);
+    send_response(incoming, 200);
+    send_request(incoming, "BYE");
+    incoming.to_tag = std::to_string(++incoming.sequence_number);
+  }
+  send_request(first, "BYE");
+  EXPECT_EQ(nodes["proxy"].packets.back().call_time, start);
+}
+
+TEST_F(DialogTest, AnswerIsUnacknowledgedFromTheAckTimeoutUntilARequest) {
+  offer_call();
+  answer_call();
+  advance_time(29 * kSecond);
+  EXPECT_FALSE(get_leg_state("gateway", outgoing).is_unacknowledged());
+  EXPECT_TRUE(get_leg_state("gateway", outgoing).is_unacknowledged());
+  EXPECT_THAT(get_open_bindings("gateway"), ElementsAre("6000-30002"));
+  send_request(outgoing, "INFO");
+  EXPECT_FALSE(get_leg_state("gateway", outgoing).is_unacknowledged());
+}
+
+TEST_F(DialogTest, ProxyWithoutRecordRouteAwaitsAnAckOnlyIfTheAnswerIsRepeated) {
+  outgoing.headers = "Via: SIP/2.0/UDP caller\r\n";
+  offer_call();
+  answer_call();
+  advance_time(31 * kSecond);
+  EXPECT_FALSE(get_leg_state("proxy", outgoing).is_unacknowledged());
+  answer_call();
+  EXPECT_TRUE(get_leg_state("proxy", outgoing).is_unacknowledged());
+}
+
+TEST_F(DialogTest, AssertedIdentitiesAndRequestUriAreOtherNumbers) {
+  incoming.headers =
+      "P-Asserted-Identity: \"Last, First\" <sip:15550111@host>, <tel:+15550112>\r\n"
+      "Remote-Party-ID: <sip:15550100@host>;party=calling\r\n";
+  send_datagram(kCallerHop, incoming.format_invite().replace(0, 11, "INVITE sip:15550177@"));
+  const pb::LegRecord state = get_leg_state("proxy", incoming);
+  EXPECT_THAT(state.other_from_numbers(), ElementsAre("15550111", "+15550112"));
+  EXPECT_THAT(state.other_to_numbers(), ElementsAre("15550177"));
 }
 
 }  // namespace

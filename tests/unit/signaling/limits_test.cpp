@@ -75,7 +75,7 @@ class TableLimitTest : public testing::Test {
       const TrackerOutput output = add_frame(make_connection(count).build_tcp(0, payload));
       if (output.losses.empty()) continue;
       EXPECT_EQ(output.losses[0].reason(), "limit_exceeded");
-      EXPECT_EQ(output.losses[0].range().start(), packet_time);
+      EXPECT_EQ(output.losses[0].range().start(), packet_time / kSecond * kSecond);
       return count;
     }
     return SIZE_MAX;
@@ -86,19 +86,55 @@ class TableLimitTest : public testing::Test {
   Tracker tracker{{.node = "tap", .max_leg_count = kMaxLegCount}, std::make_shared<Topology>()};
 };
 
-TEST_F(TableLimitTest, FullLegTableReportsLossKeepsItsCallsAndRecovers) {
-  for (size_t index = 0; index < kMaxLegCount; ++index)
+TEST_F(TableLimitTest, UnansweredInvitesShedNewCallsWithoutLossUntilTheyTimeOut) {
+  const auto add_response = [&](size_t index, const std::string& status) {
+    const std::string invite = format_invite(index);
+    return add_frame(kCallerHop.get_reverse().build_udp("SIP/2.0 " + status + "\nCSeq: 0 INVITE" +
+                                                        invite.substr(invite.find('\n'))));
+  };
+  constexpr size_t kCallCount = 2 * kMaxLegCount;
+  for (size_t index = 0; index < kCallCount; ++index) {
     ASSERT_TRUE(add_frame(kCallerHop.build_udp(format_invite(index))).losses.empty());
-  const std::string new_call = kCallerHop.build_udp(format_invite(kMaxLegCount));
-  const TrackerOutput refused = add_frame(new_call);
-  ASSERT_EQ(refused.losses.size(), 1u);
-  EXPECT_EQ(refused.losses[0].range().start(), now);
-  EXPECT_EQ(add_frame(kCallerHop.build_udp(format_invite(0))).packets.size(), 1u);
+    ASSERT_EQ(add_response(index, "100 Trying").packets.size(), index < kMaxLegCount * 3 / 4 ? 1u : 0u);
+  }
+  EXPECT_EQ(tracker.get_statistics().shed_call_count, kCallCount - kMaxLegCount * 3 / 4);
+  EXPECT_STREQ(tracker.get_statistics().fullest_table.get_name(), "leg_table");
+  EXPECT_EQ(tracker.get_statistics().fullest_table.get_utilization(), 1);
+  EXPECT_EQ(add_response(0, "180 Ringing").packets.size(), 1u);
 
-  for (const Timestamp end = now + kMinute; now < end; tracker.get_output() = {})
-    tracker.advance_time(now += 10 * kMillisecond);
-  EXPECT_EQ(add_frame(new_call).packets.size(), 1u);
+  for (const Timestamp end = now + 7 * kMinute; now < end; tracker.get_output() = {})
+    tracker.advance_time(now += 100 * kMillisecond);
+  EXPECT_EQ(add_frame(kCallerHop.build_udp(format_invite(kCallCount))).packets.size(), 1u);
+  EXPECT_TRUE(add_response(kMaxLegCount, "200 OK").packets.empty()) << "an evicted call stays shed";
+}
+
+TEST_F(TableLimitTest, LegWhoseAnswerMayHaveBeenMissedHasTheTimeoutOfADialog) {
+  for (size_t index = 0; index < 2; ++index) {
+    const std::string invite = format_invite(index);
+    add_frame(kCallerHop.build_udp(invite));
+    add_frame(kCallerHop.get_reverse().build_udp("SIP/2.0 100 Trying\nCSeq: 0 INVITE" +
+                                                 invite.substr(invite.find('\n'))));
+    if (index == 0) tracker.add_signaling_loss({now + 1, now + kSecond});
+    tracker.advance_time(now += 2 * kSecond);
+  }
+  tracker.advance_time(now += kHour);
   EXPECT_EQ(tracker.get_statistics().leg_count, 1u);
+  tracker.advance_time(now += 4 * kHour);
+  EXPECT_EQ(tracker.get_statistics().leg_count, 0u);
+}
+
+TEST_F(TableLimitTest, TableFullOfBoundCallsReportsEachSecondOnce) {
+  const Timestamp start = now;
+  size_t loss_count = 0;
+  for (size_t index = 0; index < 2 * kMaxLegCount; ++index) {
+    const TestDialog dialog{kCallerHop, std::to_string(index)};
+    const std::string messages = dialog.format_invite(format_sdp("198.18.0.1:4000")) +
+                                 dialog.format_message("INVITE", 200, format_sdp("198.18.1.1:6000"));
+    loss_count += add_frame(kCallerHop.build_udp(messages)).losses.size();
+  }
+  EXPECT_EQ(tracker.get_statistics().leg_count, kMaxLegCount);
+  EXPECT_GE(loss_count, 1u);
+  EXPECT_LE(loss_count, static_cast<size_t>((now - start) / kSecond + 1));
 }
 
 TEST_F(TableLimitTest, ConnectionCountLimitReportsLoss) {
@@ -108,6 +144,32 @@ TEST_F(TableLimitTest, ConnectionCountLimitReportsLoss) {
 TEST_F(TableLimitTest, ConnectionMemoryLimitReportsLoss) {
   const std::string payload(16'000, '#');
   EXPECT_LE(count_connections_until_loss(payload), MessageExtractor::kMaxFlowMemorySize / payload.size());
+}
+
+TEST_F(TableLimitTest, CallsBeyondTheLimitOfOneCallIdAreShedAndLateMessagesKeepTheirCall) {
+  const auto make_dialog = [](int index) {
+    return TestDialog{kCallerHop, "a", "tag", std::to_string(index), index};
+  };
+  const auto send_message = [&](int index, const std::string& method, int status) {
+    const Flow flow = status == 0 ? kCallerHop : kCallerHop.get_reverse();
+    return add_frame(flow.build_udp(make_dialog(index).format_message(method, status))).packets;
+  };
+  const auto run_call = [&](int index) {
+    const auto packets = add_frame(kCallerHop.build_udp(make_dialog(index).format_invite())).packets;
+    send_message(index, "INVITE", 200);
+    send_message(index, "BYE", 0);
+    return packets;
+  };
+  const Timestamp first_start = run_call(1).at(0).identity.call_start;
+  for (int index = 2; index <= 1024; ++index) ASSERT_EQ(run_call(index).size(), 1u);
+  now += 20 * kSecond;
+  for (int index = 1025; index <= 1100; ++index) ASSERT_THAT(run_call(index), IsEmpty());
+  EXPECT_EQ(send_message(1, "BYE", 200).at(0).identity.call_start, first_start);
+  now += 25 * kSecond;
+  EXPECT_THAT(run_call(1101), IsEmpty());
+  EXPECT_THAT(send_message(1050, "BYE", 200), IsEmpty());
+  now += 45 * kSecond;
+  EXPECT_EQ(run_call(1102).size(), 1u);
 }
 
 }  // namespace

@@ -135,7 +135,7 @@ TEST_F(LinkingTest, LegOfEitherOfTwoEqualCallsGivesEachAGap) {
   }
 }
 
-TEST_F(LinkingTest, CallWhoseRejectionMayBeLostIsNoParentOfALegWithOtherNumbers) {
+TEST_F(LinkingTest, CallWhoseRejectionMayBeLostIsAParentOnlyWithEqualNumbersAndALaterMessage) {
   send_invite(incoming);
   nodes["proxy"].tracker->add_signaling_loss({now, now + kSecond});
   advance_time(2 * kSecond);
@@ -145,6 +145,11 @@ TEST_F(LinkingTest, CallWhoseRejectionMayBeLostIsNoParentOfALegWithOtherNumbers)
   EXPECT_THAT(get_links("proxy", other), IsEmpty());
   outgoing = {kGatewayHop, "a-b2b_2"};
   send_invite(outgoing);
+  EXPECT_THAT(get_links("proxy", outgoing), IsEmpty());
+  for (const TestDialog& dialog : {incoming, outgoing})
+    EXPECT_THAT(get_gap_reasons("proxy", dialog), ElementsAre("unlinked_leg"));
+  send_response(incoming, 180);
+  send_response(outgoing, 200);
   EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("PARENT a call_id_suffix"));
 }
 
@@ -218,6 +223,16 @@ TEST_F(LinkingTest, ReplacesLinksOnlyToLiveDialogWithBothTags) {
   EXPECT_THAT(get_new_links("e", "Replaces: a;from-tag=callee;to-tag=a-caller"), IsEmpty());
 }
 
+TEST_F(LinkingTest, ReplacementOfAnUnknownDialogHasAGapOnlyAfterALoss) {
+  const auto count_new_gaps = [&](const std::string& call_id) {
+    send_invite({.flow = kCallerHop, .call_id = call_id, .headers = "Replaces: a;from-tag=x;to-tag=y\r\n"});
+    return get_records("proxy", pb::Record::kGap).size();
+  };
+  EXPECT_EQ(count_new_gaps("b"), 0u);
+  nodes["proxy"].tracker->add_signaling_loss({now - kSecond, now});
+  EXPECT_EQ(count_new_gaps("c"), 1u);
+}
+
 TEST_F(LinkingTest, TransferRelatesSeparatelyOriginatedCalls) {
   offer_call();
   answer_call();
@@ -230,6 +245,113 @@ TEST_F(LinkingTest, TransferRelatesSeparatelyOriginatedCalls) {
   send_request(refer, "REFER");
   send_invite({kCallerHop, "c"});
   EXPECT_THAT(get_links("proxy", incoming), ElementsAre("RELATED b@host transfer", "RELATED c transfer"));
+}
+
+TEST_F(LinkingTest, LoadTestWithConstantSdpTagsAndHeadersLinksNothing) {
+  for (const Flow& flow : {make_flow("198.18.1.1:5062", "198.18.1.1:5060"), kCallerHop, kCarrierHop}) {
+    std::vector<TestDialog> dialogs;
+    for (int index = 0; index < 3; ++index) {
+      dialogs.push_back({.flow = flow,
+                         .call_id = std::to_string(now),
+                         .from_tag = "constant",
+                         .headers = "Session-ID: abcdef\r\n"});
+      send_invite(dialogs.back(), format_sdp("198.18.1.1:6000"));
+    }
+    for (const TestDialog& dialog : dialogs) send_response(dialog, 200, format_sdp("198.18.1.1:6002"));
+    for (const TestDialog& dialog : dialogs) send_request(dialog, "BYE");
+    for (const char* node : {"proxy", "tap"}) {
+      EXPECT_THAT(get_records(node, pb::Record::kLink), IsEmpty()) << node;
+      EXPECT_THAT(get_records(node, pb::Record::kGap), IsEmpty()) << node;
+    }
+  }
+}
+
+TEST_F(LinkingTest, MediaAddressAloneLinksNothing) {
+  send_invite(incoming, format_sdp("198.18.1.9:30000", "o=- 1 1 IN IP4 198.18.1.9\r\n"));
+  const TestDialog other{.flow = kGatewayHop,
+                         .call_id = "b",
+                         .headers = "From: <sip:1@host>;tag=b-caller\r\nTo: <sip:2@host>\r\n"};
+  send_invite(other, format_sdp("198.18.1.9:30000", "o=- 2 1 IN IP4 198.18.1.9\r\n"));
+  EXPECT_THAT(get_links("proxy", other), IsEmpty());
+}
+
+TEST_F(LinkingTest, DialerThatReusesThePortOfAPendingInviteStartsAnotherCall) {
+  const TestDialog returned{kGatewayHop};
+  send_invite(returned, format_sdp("198.18.1.2:6000"));
+  advance_time(5 * kSecond);
+  const TestDialog next{.flow = kGatewayHop.get_reverse(), .call_id = "b", .headers = "To: <sip:2@host>\r\n"};
+  send_invite(next, format_sdp("198.18.1.2:6000"));
+  EXPECT_THAT(get_links("gateway", next), IsEmpty());
+}
+
+TEST_F(LinkingTest, ForwardedSdpOfEitherOfTwoCallsGivesEachAGap) {
+  const TestDialog other{kCallerHop, "b"};
+  outgoing = {kGatewayHop, "c"};
+  for (const TestDialog& dialog : {incoming, other, outgoing})
+    send_invite(dialog, format_sdp("198.18.0.1:6000"));
+  for (const TestDialog& dialog : {incoming, other, outgoing})
+    EXPECT_THAT(get_gap_reasons("proxy", dialog), ElementsAre("unlinked_leg"));
+}
+
+TEST_F(LinkingTest, ForwardedRejectionLinksAMaskedLegWithAShortFromTag) {
+  incoming.from_tag = "1";
+  outgoing = {kGatewayHop, "masked", "1"};
+  offer_call();
+  for (const TestDialog& dialog : {outgoing, incoming}) send_response(dialog, 486);
+  EXPECT_THAT(get_links("proxy", outgoing), testing::Contains("PARENT a from_tag"));
+}
+
+TEST_F(LinkingTest, ByeOfTheCalleeWithAnEncodedCallIdJoinsItsCall) {
+  offer_call();
+  answer_call();
+  const TestDialog encoded = TestDialog{kGatewayHop, "encoded", incoming.from_tag}.get_reverse();
+  for (const TestDialog& dialog : {encoded, incoming.get_reverse()}) send_request(dialog, "BYE");
+  EXPECT_THAT(get_links("proxy", encoded), ElementsAre("PARENT a from_tag"));
+}
+
+TEST_F(LinkingTest, ParentHeaderMayNameALegThatTheSenderOriginated) {
+  send_invite(outgoing);
+  const TestDialog second{.flow = kCarrierHop, .call_id = "b", .headers = "X-CID: a\r\n"};
+  send_invite(second);
+  EXPECT_THAT(get_links("proxy", second), ElementsAre("PARENT a parent_header"));
+}
+
+TEST_F(LinkingTest, LegIsLinkedOnceItsCandidatesProveToBeOneCall) {
+  delays_peer_items = true;
+  send_invite(incoming);
+  const TestDialog last{kCarrierHop, "d"};
+  for (TestDialog dialog : {{kGatewayHop, "b"}, {kGatewayHop.get_reverse(), "c"}, last}) {
+    dialog.headers = "X-CID: a\r\n";
+    send_invite(dialog);
+  }
+  EXPECT_THAT(get_links("proxy", last), IsEmpty());
+  delays_peer_items = false;
+  send_response(last, 180);
+  EXPECT_THAT(get_links("proxy", last), ElementsAre("PARENT c parent_header"));
+}
+
+// Flow I of RFC 3725.
+TEST_F(LinkingTest, ControllerThatForwardsTheOfferOfACalleeLinksBothLegs) {
+  const TestDialog second{kCarrierHop, "b"};
+  send_invite(outgoing);
+  send_response(outgoing, 200, format_sdp("198.18.1.2:6000"));
+  send_invite(second, format_sdp("198.18.1.2:6000"));
+  EXPECT_THAT(get_links("proxy", second), ElementsAre("PARENT a media_address"));
+}
+
+// Flow III of RFC 3725.
+TEST_F(LinkingTest, ControllerThatExchangesBothAddressesLinksBothLegs) {
+  const TestDialog second{kCarrierHop, "b"};
+  send_invite(outgoing);
+  send_response(outgoing, 200, format_sdp("198.18.1.2:6000"));
+  send_request(outgoing, "ACK", format_sdp("0.0.0.0:9"));
+  send_invite(second);
+  send_response(second, 200, format_sdp("198.18.0.3:8000"));
+  ++outgoing.sequence_number;
+  send_request(outgoing, "INVITE", format_sdp("198.18.0.3:8000"));
+  send_response(outgoing, 200, format_sdp("198.18.1.2:6000"));
+  send_request(second, "ACK", format_sdp("198.18.1.2:6000"));
+  EXPECT_THAT(get_links("proxy", second), ElementsAre("PARENT a media_address"));
 }
 
 using MissedSetupTest = TrackerFixture;

@@ -71,6 +71,9 @@ class TrackerFixture : public testing::Test {
   void offer_call();
   void answer_call();
   void advance_time(Duration duration);
+  void add_address(const std::string& node, const IpAddress& address) {
+    topology_->add_address(address, {node, address});
+  }
 
   // The following return what a node has output, after the delay of its records.
   std::vector<pb::Record> get_records(const std::string& node, pb::Record::FactCase fact);

@@ -1,3 +1,5 @@
+#include <zlib.h>
+
 #include "unit/signaling/tracker_fixture.h"
 
 namespace callcap::test_packets {
@@ -115,6 +117,99 @@ TEST_F(TransportTest, LongCallIdsAreComparedInFullAndRecordedAsUtf8) {
   send_invite({kCallerHop, prefix + "\xc3\xa9\xe8", "tag"});
   EXPECT_EQ(count_packets("proxy", first), 1u);
   EXPECT_EQ(get_leg_state("proxy", first).call_id(), prefix + "\xc3\xa9%E9");
+}
+
+std::string encode_compressed_hep(const std::string& message) {
+  uLongf size = compressBound(message.size());
+  Bytes compressed(size);
+  compress(compressed.data(), &size, as_bytes(message).data(), message.size());
+  return encode_hep(kCallerHop, std::string(as_text(compressed).substr(0, size)), "", 16);
+}
+
+TEST_F(TransportTest, CompressedHepIsReadAndCountsAsMediaIfItHoldsAKey) {
+  const std::string key_line = "a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" + std::string(40, 'k') + "\r\n";
+  for (const std::string& line : {std::string(), key_line})
+    send_datagram(kCollectorHop,
+                  encode_compressed_hep(incoming.format_invite(format_sdp("198.18.1.9:30000", line))));
+  ASSERT_EQ(count_packets("proxy", incoming), 2u);
+  EXPECT_FALSE(nodes["proxy"].packets[0].is_media);
+  EXPECT_TRUE(nodes["proxy"].packets[1].is_media);
+  EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30000-0"));
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
+  send_datagram(kCollectorHop, encode_hep(kCallerHop, "damaged", "", 16));
+  advance_time(2 * kSecond);
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("undecoded_traffic"));
+}
+
+TEST_F(TransportTest, CompressedWebSocketGivesAGapToTheCallsOfItsHopAndToCallsThatItMayStart) {
+  const TestDialog other{kOtherCallerHop, "b"};
+  const TestDialog originated{kCarrierHop, "c"};
+  for (const TestDialog& dialog : {incoming, other}) send_invite(dialog);
+  send_frame(kCallerHop, kCallerHop.build_tcp(0, "\xc1\x64" + std::string(100, '\xff')));
+  send_invite(originated);
+  advance_time(2 * kSecond);
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("undecoded_traffic"));
+  EXPECT_THAT(get_gap_reasons("proxy", originated), ElementsAre("encrypted"));
+  EXPECT_THAT(get_gap_reasons("proxy", other), IsEmpty());
+}
+
+const Flow kTlsHop = make_flow("198.18.1.1:41000", "198.18.0.7:5061");
+const std::string kTlsRecord = "\x17\3\3" + encode_integer(400, 2) + std::string(400, '\xff');
+
+TEST_F(TransportTest, TlsRecordGivesAGapOnlyToCallsThatLackASideAtThatTime) {
+  const TestDialog earlier{kCallerHop, "earlier"}, answered{kCallerHop, "answered"};
+  const TestDialog rejected{kCallerHop, "rejected"}, originated{kCarrierHop, "originated"};
+  send_invite(earlier);
+  send_response(earlier, 200);
+  for (const TestDialog& dialog : {answered, rejected, incoming, outgoing}) send_invite(dialog);
+  for (const Flow& flow : {kTlsHop, kTlsHop.get_reverse()}) send_frame(flow, flow.build_tcp(0, kTlsRecord));
+  send_invite(originated);
+  for (const TestDialog& dialog : {earlier, answered, outgoing, incoming}) send_response(dialog, 200);
+  send_response(rejected, 486);
+  for (const TestDialog& dialog : {answered, rejected, originated})
+    EXPECT_THAT(get_gap_reasons("proxy", dialog), ElementsAre("encrypted")) << dialog.call_id;
+  for (const TestDialog& dialog : {earlier, incoming})
+    EXPECT_THAT(get_gap_reasons("proxy", dialog), IsEmpty()) << dialog.call_id;
+}
+
+TEST_F(TransportTest, TlsRecordGivesNoGapOnANodeWithHep) {
+  send_datagram(kCollectorHop, encode_hep(kCallerHop, incoming.format_invite()));
+  send_frame(kTlsHop, kTlsHop.build_tcp(0, kTlsRecord));
+  send_response(incoming, 200);
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
+}
+
+TEST_F(TransportTest, IcmpQuoteThatMatchesSeveralCallsGivesEachAGap) {
+  const Flow router = make_flow("198.18.0.254:1", "198.18.1.1:1");
+  const std::vector<TestDialog> dialogs = {{kCarrierHop, "a"}, {kCarrierHop, "b"}, {kCarrierHop, "c"}};
+  const std::string quote = kCarrierHop.build_udp(dialogs[0].format_invite()).substr(0, 28);
+  for (const TestDialog& dialog : dialogs) {
+    send_invite(dialog);
+    if (dialog.call_id != "a") send_frame(router, router.build_unreachable_error(quote));
+  }
+  for (const TestDialog& dialog : dialogs) {
+    EXPECT_EQ(count_packets("proxy", dialog), 1u);
+    EXPECT_THAT(get_gap_reasons("proxy", dialog), ElementsAre("ambiguous"));
+  }
+}
+
+TEST_F(TransportTest, MessageWithoutTagsThatMatchesSeveralCallsGivesEachAGap) {
+  const Flow router = make_flow("198.18.0.254:1", "198.18.1.1:1");
+  for (const auto& [call_count, is_quoted] : {std::pair(2, false), {3, true}, {40, false}}) {
+    std::vector<TestDialog> dialogs;
+    for (int index = 0; index < call_count; ++index) {
+      dialogs.push_back({kCallerHop, std::to_string(call_count), std::to_string(index)});
+      send_invite(dialogs.back());
+    }
+    const std::string message = "BYE sip:host SIP/2.0\r\nCall-ID: " + dialogs[0].call_id + "\r\n\r\n";
+    const std::string frame = kCallerHop.build_udp(message);
+    send_frame(kCallerHop, is_quoted ? router.build_unreachable_error(frame) : frame);
+    advance_time(2 * kSecond);
+    for (const TestDialog& dialog : dialogs) {
+      EXPECT_EQ(count_packets("proxy", dialog), 1u);
+      EXPECT_THAT(get_gap_reasons("proxy", dialog), ElementsAre("ambiguous"));
+    }
+  }
 }
 
 }  // namespace

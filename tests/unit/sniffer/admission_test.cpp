@@ -134,6 +134,7 @@ TEST(AdmissionTest, SustainedBacklogsShedEveryNewCall) {
       {"disk_budget", {.log_size = uint64_t{64} << 30}},
       {"disk_space", {.log_size = 1 << 30, .free_disk_size = 0, .publish_lag = kMinute}},
       {"log_backlog", {.deferred_range_count = 4}},
+      {"stream_table", {.fullest_table = {TableUse::Table::kStreams, 100, 100}}},
       {"storage_full", {.is_storage_full = true}}};
   for (const auto& [reason, sample] : backlogs) {
     LoadModel model({}, 1000);

@@ -28,7 +28,10 @@ TEST_P(SnifferClusterTest, StoresEveryPacketAndRemovesPublishedFiles) {
 
 TEST_P(SnifferClusterTest, IdleSnifferWritesOneBatchPerSecondAndNothingToPeers) {
   start_cluster();
-  cluster.run_for(kMinute);
+  cluster.run_for(3 * kSecond);
+  // Each sniffer announces its role and answers the other's announcement.
+  EXPECT_EQ(std::exchange(cluster.get_links().request_counts["sniffer.deliver_updates"], 0), 4U);
+  cluster.run_for(57 * kSecond);
   EXPECT_LE(cluster.get_links().request_counts["mirror.write"], 2U * 65);
   EXPECT_EQ(cluster.get_links().request_counts["sniffer.deliver_updates"], 0U);
   EXPECT_EQ(cluster.get_links().request_counts["sniffer.get_copy_action"], 0U);
@@ -89,6 +92,20 @@ TEST_P(SnifferClusterTest, StoreOutageKeepsMemoryBoundedAndLosesNothing) {
   finish_traffic();
   expect_complete_capture();
   EXPECT_LE(get_relay().get_disk().get_file_sizes().size(), 2U);
+}
+
+TEST_P(SnifferClusterTest, LongStoreOutageRetriesOneFragmentAtATime) {
+  start_cluster();
+  schedule_calls(30 * kSecond);
+  run_to_random_phase(15 * kSecond);
+  backend.nodes_without_store = {"relay"};
+  cluster.run_for(kMinute);
+  backend.write_attempt_count = 0;
+  cluster.run_for(kMinute);
+  EXPECT_LE(backend.write_attempt_count, 60U);
+  backend.nodes_without_store.clear();
+  finish_traffic();
+  expect_complete_capture();
 }
 
 TEST_P(SnifferClusterTest, BindingThatArrivesLateDuringAStoreOutageLosesNothing) {

@@ -17,6 +17,7 @@ struct FakeBackend {
   std::set<std::string> nodes_without_store;
   std::set<std::string> nodes_without_index;
   bool is_storage_full = false;
+  size_t write_attempt_count = 0;
 };
 
 class FakeStoreClient : public StoreClient {
@@ -24,7 +25,9 @@ class FakeStoreClient : public StoreClient {
   FakeStoreClient(NodeContext& context, FakeBackend& backend) : context_(context), backend_(backend) {}
 
   Task<StatusOr<pb::BlockLocation>> write_fragment(uint64_t /*placement_key*/, int64_t /*slice*/,
-                                                   SerializedFragment fragment) override {
+                                                   SerializedFragment fragment,
+                                                   FragmentOrigin /*origin*/) override {
+    ++backend_.write_attempt_count;
     co_await sleep_for(context_.loop, context_.loop.generate_random() % (3 * kSecond));
     if (backend_.nodes_without_store.contains(context_.name))
       co_return absl::UnavailableError("no store node");

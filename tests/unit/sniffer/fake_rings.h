@@ -65,6 +65,7 @@ class FakePacketSource : public PacketSource {
       result.losses.push_back(
           {CaptureLoss::Scope::kDetached, {outage.start - boot_time_, outage.end - boot_time_}});
     }
+    result.dropped_packet_count = rings_.first_unmatched_drop.has_value();
     if (const auto start = std::exchange(rings_.first_unmatched_drop, std::nullopt))
       result.losses.push_back(
           {CaptureLoss::Scope::kUnmatched, {*start - boot_time_, scheduler_.get_time() - boot_time_}});
@@ -83,7 +84,10 @@ class FakePacketSource : public PacketSource {
       }
     }
   }
-  void remove_stale_filters() override { rings_.capture_filters = own_filters_; }
+  bool remove_stale_filters() override {
+    rings_.capture_filters = own_filters_;
+    return false;
+  }
 
  private:
   static Timestamp parse_position(std::string_view position) { return std::stoll(std::string(position)); }

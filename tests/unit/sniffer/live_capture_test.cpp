@@ -11,13 +11,15 @@ constexpr Duration kPollInterval = 100 * kMillisecond;
 class FixedClock final : public ClusterClock {
  public:
   Timestamp get_time() const override { return kStartTime; }
-  Duration get_monotonic_offset() const override { return 0; }
+  Duration get_monotonic_offset() const override { return monotonic_offset; }
   Duration get_wall_offset() const override { return 0; }
   Duration get_error_bound() const override { return 0; }
+
+  Duration monotonic_offset = 0;
 };
 
 // Its unmatched ring overflows during every poll.
-class OverflowingSource final : public PacketSource {
+class OverflowingSource : public PacketSource {
  public:
   const std::vector<CaptureInterface>& get_interfaces() const override { return interfaces_; }
   Timestamp get_start_time() const override { return kStartTime; }
@@ -27,18 +29,85 @@ class OverflowingSource final : public PacketSource {
   }
   void release_position(std::string_view /*position*/) override {}
   void update_filters(std::span<const FilterUpdate> /*updates*/) override {}
-  void remove_stale_filters() override {}
+  bool remove_stale_filters() override { return false; }
 
  private:
-  std::vector<CaptureInterface> interfaces_;
+  std::vector<CaptureInterface> interfaces_ = {{"eth0"}};
 };
+
+// Has a packet every 50 microseconds from `position`, and records the times that its consumer assigns.
+class SteadySource final : public OverflowingSource {
+ public:
+  PollResult poll_packets(Timestamp until, const Consumer& consumer) override {
+    for (; position < until; position += 50) {
+      Observation observation{.time = position};
+      consumer({&observation, 1});
+      cluster_times[position] = observation.time;
+    }
+    return {.watermark = until, .position = std::to_string(position)};
+  }
+
+  Timestamp position = kStartTime;
+  std::map<Timestamp, Timestamp> cluster_times;  // By monotonic time.
+};
+
+// Continues after `last_batch` until 12 s after kStartTime, and returns the new batches. The first poll is at
+// `now`. The clock's offset changes by `rate_ppm`.
+std::vector<pb::BatchMetadata> capture_packets(SteadySource& source, const pb::BatchMetadata& last_batch,
+                                               Timestamp now, int rate_ppm) {
+  FixedClock clock;
+  LiveCapture capture(source, clock,
+                      LoggedEngine({.node = "relay"}, std::make_shared<Topology>(), last_batch), {}, {},
+                      kPollInterval);
+  std::vector<pb::BatchMetadata> batches;
+  while (source.position < kStartTime + 12 * kSecond) {
+    clock.monotonic_offset = (now - kStartTime) * rate_ppm / 1'000'000;
+    const CaptureResult result = capture.poll_source({.now = now});
+    if (result.batch) batches.push_back(result.batch->metadata);
+    now = result.next_poll_time;
+  }
+  return batches;
+}
+
+pb::BatchMetadata make_first_batch() {
+  pb::BatchMetadata metadata;
+  metadata.set_end_time(kStartTime);
+  return metadata;
+}
+
+TEST(LiveCaptureTest, PacketsThatOnlyTheMirrorLoggedGetTheSameSliceAfterARestart) {
+  for (const int rate_ppm : {-10'000, -1000, 1000, 10'000}) {
+    SteadySource mirrored;
+    const auto batches = capture_packets(mirrored, make_first_batch(), kStartTime, rate_ppm);
+    for (size_t index = 0; index < 60; index += 4) {
+      const pb::BatchMetadata& last_local_batch = batches[index];
+      SteadySource reread;
+      reread.position = std::stoll(last_local_batch.ring_position());
+      const Timestamp kill_time = reread.position + kCommitTimeout + kPollInterval;
+      capture_packets(reread, last_local_batch, kill_time + 3 * kSecond, rate_ppm);
+      for (const auto& [position, time] : reread.cluster_times) {
+        if (position >= kill_time) break;
+        ASSERT_EQ(get_slice(time), get_slice(mirrored.cluster_times.at(position)))
+            << rate_ppm << " " << index;
+      }
+    }
+  }
+}
+
+TEST(LiveCaptureTest, PacketsKeepDistinctTimesWhileTheClockOffsetDecreases) {
+  SteadySource source;
+  const auto batches = capture_packets(source, make_first_batch(), kStartTime, -10'000);
+  EXPECT_LT(batches.back().monotonic_offset(), -110 * kMillisecond);
+  Timestamp previous_time = 0;
+  for (const auto& [position, time] : source.cluster_times)
+    ASSERT_GT(time, std::exchange(previous_time, time));
+}
 
 TEST(LiveCaptureTest, UnmatchedOverflowLosesMediaUntilNewRingsHaveTheirFilters) {
   OverflowingSource source;
   const FixedClock clock;
-  pb::BatchMetadata metadata;
-  metadata.set_end_time(kStartTime);
-  LiveCapture capture(source, clock, LoggedEngine({.node = "relay"}, std::make_shared<Topology>(), metadata),
+  LiveCapture capture(source, clock,
+                      LoggedEngine({.node = "relay"}, std::make_shared<Topology>(), make_first_batch()),
                       CaptureStart{kStartTime, 0}, {}, kPollInterval);
   std::vector<pb::Loss> losses;
   for (Timestamp now = kStartTime + kPollInterval; now < kStartTime + 15 * kSecond; now += kPollInterval) {

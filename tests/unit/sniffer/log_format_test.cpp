@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "simulator/simulated_disk.h"
+#include "sniffer/checkpoint_compression.h"
 
 namespace callcap {
 namespace {
@@ -34,7 +37,7 @@ int count_readable_batches(const Bytes& file) {
 }
 
 TEST(LogFormatTest, BatchIsAlignedAndRoundTrips) {
-  for (const size_t size : {2, 4069, 4070, 4071, 100'000}) {
+  for (const size_t size : {2, 4061, 4062, 4063, 100'000}) {
     const std::string payload(size, 'x');
     const SharedBytes bytes = make_batch(7, payload);
     EXPECT_EQ(bytes.size() % kDiskAlignment, 0U);
@@ -45,9 +48,55 @@ TEST(LogFormatTest, BatchIsAlignedAndRoundTrips) {
   }
 }
 
+TEST(LogFormatTest, CompressesInputBatches) {
+  const std::string payload(140'000, '\0');  // RTP entries without payloads.
+  const SharedBytes bytes = make_batch(7, payload);
+  EXPECT_EQ(bytes.size(), round_up(90'000, kDiskAlignment));
+  EXPECT_EQ(as_text(decode_batch(bytes).value().payload.get_view()), payload);
+}
+
+// Returns `size` bytes in records of 64 bytes, of which the first `random_byte_count` are random.
+std::string make_records(size_t size, size_t random_byte_count) {
+  std::mt19937 generator(size);
+  std::string records(size, '\0');
+  for (size_t index = 0; index < size; ++index) {
+    if (index % 64 < random_byte_count) records[index] = static_cast<char>(generator());
+  }
+  return records;
+}
+
+TEST(LogFormatTest, CompressesLargeCheckpoints) {
+  for (const size_t size : {1 << 20, (1 << 20) + 3, (22 << 20) + 5}) {
+    const std::string payload = make_records(size, 8);
+    const SharedBytes checkpoint = make_batch(7, payload, /*is_checkpoint=*/true);
+    EXPECT_LT(checkpoint.size(), size / 3);
+    EXPECT_TRUE(as_text(decode_batch(checkpoint).value().payload.get_view()) == payload) << size;
+    EXPECT_EQ(count_readable_batches(concatenate_batches({checkpoint, make_batch(8, "input")})), 1);
+  }
+}
+
+TEST(LogFormatTest, CheckpointRoundTripsIfIncompressibleOrAboveTheMaximumRatio) {
+  for (const size_t random_byte_count : {0, 64}) {
+    const std::string payload = make_records(3 << 20, random_byte_count);
+    const LogBatch batch = decode_batch(make_batch(7, payload, /*is_checkpoint=*/true)).value();
+    EXPECT_TRUE(as_text(batch.payload.get_view()) == payload) << random_byte_count;
+  }
+}
+
+TEST(LogFormatTest, CheckpointDecompressionRejectsTruncationAndWrongSizes) {
+  const SharedBytes payload(make_records(3 << 20, 8));
+  Bytes compressed(payload.size());
+  compressed.resize(compress_checkpoint({&payload, 1}, compressed).value());
+  for (const size_t size : {payload.size() - 1, payload.size(), payload.size() + 1}) {
+    Bytes output(size);
+    EXPECT_EQ(decompress_checkpoint(compressed, output), size == payload.size());
+    EXPECT_FALSE(decompress_checkpoint(ByteView(compressed).first(compressed.size() - 1), output));
+  }
+}
+
 TEST(LogFormatTest, DetectsEveryFlippedBit) {
   const Bytes intact = concatenate_batches({make_batch(7, "payload")});
-  const size_t content_size = 24 + 2 + 7;
+  const size_t content_size = 32 + 2 + 7;
   for (size_t bit = 0; bit < content_size * 8; ++bit) {
     Bytes corrupt = intact;
     corrupt[bit / 8] ^= 1 << bit % 8;

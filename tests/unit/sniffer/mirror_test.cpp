@@ -59,6 +59,101 @@ TEST_P(MirrorTest, SlowMirrorIsReplaced) {
   expect_bounded_loss_on_destruction();
 }
 
+TEST_P(MirrorTest, MirrorBehindASlowLinkIsReplacedAndNotChosenAgain) {
+  mirror_write_delays[find_relay_mirror().get_info().name()] = GetParam() * 200 * kMillisecond;
+  // The penalty of a slow mirror ends after 10 minutes.
+  const Duration delay = GetParam() % 2 == 0 ? 1500 * kMillisecond : 10 * kMinute + GetParam() * 5 * kSecond;
+  cluster.run_for(delay);
+  for (int index = 100; index < 105; ++index) schedule_call(index, cluster.get_time() + index * kMillisecond);
+  cluster.run_for(kSecond);
+  expect_bounded_loss_on_destruction();
+}
+
+TEST_P(MirrorTest, SlowLinkToEveryMirrorIsReportedAndCausesFewReplacements) {
+  mirror_write_delays = {{"store1", 300 * kMillisecond}, {"store2", 300 * kMillisecond}};
+  cluster.run_for(25 * kSecond);
+  EXPECT_THAT(get_status("relay").problems(), Contains(HasSubstr("lags")));
+  EXPECT_LE(get_metric("relay", "sniffer_mirror_failures_total"), 6);
+  mirror_write_delays.clear();
+  finish_traffic();
+  expect_complete_capture();
+  EXPECT_THAT(get_status("relay").problems(), ::testing::IsEmpty());
+}
+
+TEST_P(MirrorTest, SlowMirrorIsNotReplacedByASlowerOne) {
+  const std::string mirror = find_relay_mirror().get_info().name();
+  mirror_write_delays = {{"store1", 1500 * kMillisecond}, {"store2", 1500 * kMillisecond}};
+  mirror_write_delays[mirror] = 300 * kMillisecond;
+  for (int second = 0; second < 15; ++second) {
+    cluster.run_for(kSecond);
+    ASSERT_THAT(get_status("relay").problems(), Contains(HasSubstr("mirror " + mirror + " lags")));
+  }
+}
+
+TEST_P(MirrorTest, MirrorThatLeavesTheStorePoolIsReplacedWithinASecond) {
+  SimulatedNode& mirror = find_relay_mirror();
+  ASSERT_TRUE(
+      get_relay().run_task(cluster.get_membership().decommission_node(mirror.get_info().name())).ok());
+  cluster.run_for(kSecond);
+  mirror.lose_power();
+  cluster.run_for(3 * kSecond);
+  EXPECT_EQ(get_metric("relay", "sniffer_mirror_failures_total"), 0);
+  expect_bounded_loss_on_destruction();
+}
+
+TEST_P(MirrorTest, TakeoverIsReportedUntilItIsPublished) {
+  const std::string mirror = find_relay_mirror().get_info().name();
+  backend.nodes_without_index = {mirror};
+  get_relay().lose_power();
+  cluster.run_for(15 * kSecond);
+  EXPECT_THAT(get_status(mirror).problems(), Contains(HasSubstr("mirrored packets of relay")));
+  backend.nodes_without_index.clear();
+  cluster.run_for(15 * kSecond);
+  EXPECT_THAT(get_status(mirror).problems(), ::testing::IsEmpty());
+}
+
+TEST_P(MirrorTest, AbandonedLogIsReportedUntilItIsPublished) {
+  SimulatedNode& mirror = find_relay_mirror();
+  for (const auto& [name, node] : cluster.get_nodes()) node->lose_power();
+  mirror.get_disk().restore_snapshot({});
+  reset_rings("relay");
+  backend.nodes_without_index = {"relay"};
+  for (const auto& [name, node] : cluster.get_nodes()) node->start_process();
+  cluster.run_for(20 * kSecond);
+  EXPECT_THAT(get_status("relay").problems(), Contains(HasSubstr("earlier capture log")));
+  backend.nodes_without_index.clear();
+  finish_traffic();
+  EXPECT_THAT(get_status("relay").problems(), ::testing::IsEmpty());
+}
+
+TEST_P(MirrorTest, MirrorWithASlowDiskIsReplaced) {
+  SimulatedNode& mirror = find_relay_mirror();
+  mirror.get_disk().set_latency(600 * kMillisecond);
+  cluster.run_for(5 * kSecond);
+  EXPECT_NE(&find_relay_mirror(), &mirror);
+}
+
+TEST_P(SnifferClusterTest, LogsLeaveDiskSpaceForTheStoresAndTheIndexDuringAnOutage) {
+  constexpr uint64_t kCapacity = uint64_t{10} << 20;
+  start_cluster();
+  schedule_calls(5 * kMinute);
+  get_relay().get_disk().set_capacity(kCapacity);
+  for (const char* name : {"store1", "store2"}) cluster.get_node(name).get_disk().set_capacity(2 * kCapacity);
+  backend.nodes_without_index = {"proxy", "relay"};
+  while (get_elapsed_time() < 5 * kMinute) {
+    cluster.run_for(kSecond);
+    ASSERT_LE(get_relay().get_disk().get_used_size(), kCapacity * 7 / 8);
+    for (const char* name : {"store1", "store2"})
+      ASSERT_LE(cluster.get_node(name).get_disk().get_used_size(), 2 * kCapacity * 3 / 8) << name;
+  }
+  EXPECT_THAT(get_status("relay").problems(), Contains(HasSubstr("no space for the capture log before")));
+  EXPECT_EQ(get_metric("relay", "sniffer_mirror_failures_total"), 0);
+  backend.nodes_without_index.clear();
+  cluster.run_for(5 * kMinute);
+  audit_capture("relay");
+  for (const char* name : {"proxy", "relay"}) EXPECT_THAT(get_status(name).problems(), ::testing::IsEmpty());
+}
+
 TEST_P(MirrorTest, FullMirrorIsReplaced) {
   find_relay_mirror().get_disk().set_capacity(0);
   cluster.run_for(500 * kMillisecond);

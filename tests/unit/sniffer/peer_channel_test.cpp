@@ -5,6 +5,7 @@
 #include "simulator/simulated_cluster.h"
 #include "sniffer/peer_inbox.h"
 #include "sniffer/peer_outbox.h"
+#include "sniffer/rpc_methods.h"
 
 namespace callcap {
 namespace {
@@ -109,6 +110,26 @@ TEST_F(PeerChannelTest, ReceiverThatCannotCommitIsNotSuspected) {
   EXPECT_FALSE(cluster.run_until([&] { return peers.is_suspected("receiver"); }, 10 * kSecond));
 }
 
+TEST_F(PeerChannelTest, RepeatsUncommittedBacklogOnlyAfterTheReceiverRestarts) {
+  for (int index = 0; index < 100; ++index) send_update("receiver", 256 << 10);
+  cluster.run_for(10 * kSecond);
+  uint64_t& request_count = cluster.get_links().request_counts[kDeliverPeerUpdates.name];
+  request_count = 0;
+  cluster.run_for(10 * kSecond);
+  EXPECT_LT(request_count, 30U);
+
+  SimulatedNode& receiver = cluster.get_node("receiver");
+  receiver.kill_process();
+  receiver.start_process();
+  inbox = receiver.get_roles<PeerInbox>();
+  for (int step = 0; step < 100; ++step) {
+    cluster.run_for(100 * kMillisecond);
+    receive_and_commit();
+  }
+  EXPECT_EQ(std::ssize(received), sent_count);
+  EXPECT_EQ(outbox->get_backlog_size(), 0U);
+}
+
 TEST_F(PeerChannelTest, BacklogOfADeadPeerIsBoundedAndDisplacesNoOtherPeer) {
   send_update();
   for (int index = 0; index < 40; ++index) send_update("dead", 1 << 20);
@@ -116,6 +137,10 @@ TEST_F(PeerChannelTest, BacklogOfADeadPeerIsBoundedAndDisplacesNoOtherPeer) {
   pb::BatchMetadata metadata;
   outbox->save_cursors(metadata);
   EXPECT_EQ(metadata.peer_cursors_size(), 2);
+  pb::NodeStatus status;
+  outbox->report_status(status);
+  ASSERT_EQ(status.alerts_size(), 1);
+  EXPECT_EQ(status.alerts(0).kind(), "peer_updates_dropped");
   cluster.run_for(kSecond);
   receive_and_commit();
   cluster.run_for(kMaxPeerUpdateAge + kMinute);

@@ -202,6 +202,63 @@ TEST_P(SnifferClusterTest, RebootWithoutTheMirrorGivesAGapUntilTheCallsInProgres
   EXPECT_LE(get_relay().get_disk().get_file_sizes().size(), 2U);
 }
 
+TEST_P(SnifferClusterTest, PowerLossOfAllNodesResumesTheCallsInProgress) {
+  start_cluster();
+  run_to_random_phase(28 * kSecond);
+  for (int index = 1; index < 5; ++index) schedule_call(index, cluster.get_time() + index * kMillisecond);
+  cluster.run_for(3 * kSecond);
+  const Duration failure_time = get_elapsed_time();
+  for (const auto& [name, node] : cluster.get_nodes()) node->lose_power();
+  cluster.run_for(2 * kSecond);
+  for (const char* name : {"proxy", "relay"}) {
+    reset_rings(name);
+    cluster.get_node(name).start_process();
+  }
+  cluster.run_for((GetParam() - 1) * 1500 * kMillisecond);
+  for (const char* name : {"store1", "store2"}) cluster.get_node(name).start_process();
+  finish_traffic();
+  EXPECT_THAT(audit_capture("proxy").missing_times, IsEmpty());
+  EXPECT_THAT(audit_capture("relay").missing_times,
+              Each(AllOf(Ge(failure_time - kMaxLossWindow), Lt(failure_time + 2 * kSecond))));
+}
+
+TEST_P(SnifferClusterTest, StaleCopyOfARestartedMirrorIsNotResumed) {
+  start_cluster();
+  schedule_calls(60 * kSecond);
+  run_to_random_phase(10 * kSecond);
+  SimulatedNode& mirror = find_relay_mirror();
+  const SimulatedDisk::Snapshot stale_disk = mirror.get_disk().take_snapshot();
+  const uint64_t incarnation = list_logs(get_relay().get_disk(), kLocalLogDirectory)->begin()->first;
+  run_to_random_phase(10 * kSecond);
+  for (SimulatedNode* node : {&mirror, &get_relay()}) node->lose_power();
+  mirror.get_disk().restore_snapshot(stale_disk);
+  get_relay().get_disk().restore_snapshot({});
+  reset_rings("relay");
+  for (SimulatedNode* node : {&mirror, &get_relay()}) node->start_process();
+  finish_traffic();
+  audit_capture("relay");
+  EXPECT_FALSE(list_logs(get_relay().get_disk(), kLocalLogDirectory)->contains(incarnation));
+}
+
+TEST_P(SnifferClusterTest, NewRingsDoNotOverflowDuringTheReplayAfterAReboot) {
+  start_cluster();
+  schedule_calls(60 * kSecond);
+  run_to_random_phase(20 * kSecond);
+  get_relay().lose_power();
+  cluster.run_for(GetParam() * 3 * kSecond);
+  const Duration restart_time = get_elapsed_time();
+  reset_rings("relay");
+  rings["relay"].capacity = 400 * kMillisecond;
+  // The replay takes about 3 s.
+  get_relay().get_disk().set_latency(6 * kMillisecond);
+  get_relay().start_process();
+  ASSERT_TRUE(cluster.run_until([&] { return get_status("relay").is_ready(); }, kMinute));
+  EXPECT_GT(get_elapsed_time(), restart_time + 2 * kSecond);
+  EXPECT_LT(rings["relay"].max_fill, 1);
+  finish_traffic();
+  EXPECT_THAT(audit_capture("relay").missing_times, Each(Lt(restart_time)));
+}
+
 TEST_P(SnifferClusterTest, OldOrEmptyDiskCatchesUpFromTheMirror) {
   start_cluster();
   schedule_calls(60 * kSecond);

@@ -3,6 +3,7 @@
 #include "records/conversions.h"
 #include "sniffer/log_format.h"
 #include "sniffer/mirror_role.h"
+#include "sniffer/rpc_methods.h"
 #include "unit/correlate/packet_builder.h"
 
 namespace callcap::testing {
@@ -14,11 +15,63 @@ constexpr const char* kCallerAddress = "198.18.9.9";
 constexpr Duration kCallDuration = 8 * kSecond;
 constexpr Duration kPacketInterval = 100 * kMillisecond;
 
+// Gives a mirror the requests of its node, and delays its writes.
+class MirrorLink final : public Network {
+ public:
+  MirrorLink(NodeContext& node, SimulatedCluster& cluster, const std::function<Duration()>& get_write_delay)
+      : node_network_(node.network),
+        context_{.name = node.name,
+                 .failure_domain = node.failure_domain,
+                 .hash_key = node.hash_key,
+                 .loop = node.loop,
+                 .network = *this,
+                 .disk = node.disk,
+                 .membership = node.membership,
+                 .peers = node.peers,
+                 .clock = node.clock} {
+    for (const std::string method : {kWriteMirror.name, kGetLogTail.name, kReadMirror.name}) {
+      node.network.register_handler(method, [=, this, &cluster](Message request) -> Task<StatusOr<Message>> {
+        if (method == kWriteMirror.name && get_write_delay() > 0) {
+          co_await sleep_for(context_.loop, get_write_delay());
+          pb::MirrorWriteRequest write;
+          if (write.ParseFromString(request.body) && !cluster.get_node(write.node()).is_running())
+            co_return absl::UnavailableError("the sender stopped during the transfer");
+        }
+        co_return co_await dispatch_request(method, std::move(request));
+      });
+    }
+  }
+
+  Task<StatusOr<Message>> send_request(Endpoint destination, std::string method, Message request,
+                                       Duration timeout) override {
+    return node_network_.send_request(destination, std::move(method), std::move(request), timeout);
+  }
+  NodeContext& get_context() { return context_; }
+
+ private:
+  Network& node_network_;
+  NodeContext context_;
+};
+
 struct NodeRoles {
   FakeStoreClient store;
+  std::unique_ptr<MirrorLink> link;
   std::optional<FakePacketSource> source;
   std::unique_ptr<Role> role;
 };
+
+// As in the index, withheld packets count once a gap claims them. Returns null if `record` adds no packet to
+// a dump.
+const pb::FragmentRecord* find_dump_fragment(const FakeBackend& backend, const pb::Record* record) {
+  if (!record || !record->has_withheld())
+    return record && record->has_fragment() ? &record->fragment() : nullptr;
+  const bool is_claimed = std::ranges::any_of(backend.items, [&](const FakeBackend::Item& item) {
+    const auto* claim = std::get_if<pb::Record>(&item);
+    return claim && claim->gap().claims_withheld() &&
+           std::ranges::count(record->withheld().resolved_gap_keys(), claim->gap().key()) != 0;
+  });
+  return is_claimed ? &record->withheld() : nullptr;
+}
 
 // Returns the index of the item that first published each frame of `node`.
 std::map<Bytes, size_t> find_stored_frames(const FakeBackend& backend, const std::string& node) {
@@ -27,8 +80,9 @@ std::map<Bytes, size_t> find_stored_frames(const FakeBackend& backend, const std
   std::map<Bytes, size_t> first_items;
   for (size_t item = 0; item < backend.items.size(); ++item) {
     const auto* record = std::get_if<pb::Record>(&backend.items[item]);
-    if (!record || !record->has_fragment() || record->node() != node) continue;
-    const Fragment& fragment = backend.fragments.at(record->fragment().location().segment_id());
+    const pb::FragmentRecord* fact = find_dump_fragment(backend, record);
+    if (!fact || record->node() != node) continue;
+    const Fragment& fragment = backend.fragments.at(fact->location().segment_id());
     for (const Track& track : fragment.tracks) {
       std::vector<Bytes> frames;
       for (const PacketRecord& packet : track.packets) {
@@ -80,9 +134,8 @@ std::vector<TimeRange> get_gap_ranges(const FakeBackend& backend, const std::str
   // As in the index, a fragment voids the gaps whose keys it names.
   std::set<uint64_t> resolved_keys;
   for (const FakeBackend::Item& item : backend.items) {
-    if (const auto* record = std::get_if<pb::Record>(&item))
-      resolved_keys.insert(record->fragment().resolved_gap_keys().begin(),
-                           record->fragment().resolved_gap_keys().end());
+    if (const pb::FragmentRecord* fact = find_dump_fragment(backend, std::get_if<pb::Record>(&item)))
+      resolved_keys.insert(fact->resolved_gap_keys().begin(), fact->resolved_gap_keys().end());
   }
   std::vector<TimeRange> ranges;
   for (const FakeBackend::Item& item : backend.items) {
@@ -106,7 +159,9 @@ void SnifferClusterTest::start_cluster(SnifferOptions options) {
                             cluster.get_time() - context.loop.get_monotonic_time());
       roles->role = make_sniffer_role(context, options, *roles->source, roles->store, publisher_factory);
     } else {
-      roles->role = make_mirror_role(context, roles->store, publisher_factory);
+      roles->link = std::make_unique<MirrorLink>(
+          context, cluster, [this, name = context.name] { return mirror_write_delays[name]; });
+      roles->role = make_mirror_role(roles->link->get_context(), roles->store, publisher_factory);
     }
     roles->role->start_serving();
     return roles;

@@ -23,6 +23,7 @@ class SnifferClusterTest : public ::testing::TestWithParam<int> {
   void start_cluster(SnifferOptions options = {});
   // Schedules one call of 8 s for every second of `duration`.
   void schedule_calls(Duration duration);
+  void schedule_call(int index, Timestamp start);
 
   Duration get_elapsed_time() const { return cluster.get_time() - Scheduler::kStartTime; }
   // Runs for `minimum` plus a random part of a slice, so that the seeds cover all phases of a slice.
@@ -45,11 +46,9 @@ class SnifferClusterTest : public ::testing::TestWithParam<int> {
   void expect_complete_capture();
 
   std::map<std::string, FakeRings> rings;
+  std::map<std::string, Duration> mirror_write_delays;  // The transfer time of a write, by mirror.
   FakeBackend backend;
   SimulatedCluster cluster{{.seed = static_cast<uint64_t>(GetParam())}};
-
- private:
-  void schedule_call(int index, Timestamp start);
 };
 
 }  // namespace callcap::testing

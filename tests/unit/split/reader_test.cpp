@@ -216,6 +216,38 @@ TEST_F(ReaderTest, ParsesTopologyAndNamesInvalidValues) {
     EXPECT_THAT(get_message(read_layout(interface).status()), HasSubstr(message));
 }
 
+TEST_F(ReaderTest, WithholdsThePacketBeforeACorruptHeader) {
+  const std::string valid = make_pcap_header() + make_pcap_record(1, "a") + make_pcap_record(2, "b");
+  for (const std::string& header :
+       {std::string(16, 0), encode_words({1, 5 * kSecond, 0, 0}), encode_words({1, 1, 0, 1 << 30})}) {
+    const ReadResult result = read_content(valid + header + make_pcap_record(3, "c"));
+    EXPECT_THAT(result.times, ElementsAre(1));
+    EXPECT_TRUE(absl::IsDataLoss(result.error));
+  }
+}
+
+TEST_F(ReaderTest, ReadsConcatenatedPcapFiles) {
+  const std::string first = make_pcap_header() + make_pcap_record(1, "a");
+  is_big_endian = true;
+  EXPECT_THAT(read_content(first + make_pcap_header(101) + make_pcap_record(2, "b")).packets,
+              ElementsAre("1 if0:1 0 a+0", "2 if1:101 0 b+0"));
+}
+
+TEST_F(ReaderTest, ConfinesDropsToTheTimeSinceThePreviousPacketOrStatistics) {
+  const auto make_statistics = [&](uint64_t count) {
+    return make_block(5, encode_words({0, 0, 0}) + make_option(5, encode_integer(count, 8)));
+  };
+  auto file = CaptureFile::open_file(
+      write_file("drops.pcapng", make_section_header() + make_interface(1) + make_packet(0, kSecond, "a") +
+                                     make_packet(0, 2 * kSecond, "b", make_option(4, encode_integer(3, 8))) +
+                                     make_packet(0, 10 * kSecond, "c") + make_statistics(3) +
+                                     make_packet(0, 20 * kSecond, "d") + make_statistics(5)));
+  ASSERT_TRUE(file.ok() && file->read_batch().ok());
+  EXPECT_EQ(file->get_dropped_packet_count(), 5);
+  EXPECT_THAT(file->get_drop_ranges(),
+              ElementsAre(TimeRange{kSecond, 2 * kSecond + 1}, TimeRange{10 * kSecond, 20 * kSecond + 1}));
+}
+
 TEST_F(ReaderTest, SumsLatestDropCountsOfInterfaces) {
   const auto make_statistics = [&](uint32_t interface_id, uint16_t code, uint64_t count) {
     return make_block(5, encode_words({interface_id, 0, 0}) + make_option(code, encode_integer(count, 8)));

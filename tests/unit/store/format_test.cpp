@@ -1,6 +1,7 @@
 #include <filesystem>
 
 #include "base/files.h"
+#include "cluster/storage_format.h"
 #include "store/erasure_code.h"
 #include "store/segment_catalog.h"
 #include "store/stripe.h"
@@ -30,6 +31,47 @@ TEST(ErasureCodeTest, ReconstructsAnyTwoPieces) {
         ASSERT_EQ(result, pieces[first]);
       }
     }
+  }
+}
+
+TEST(ErasureCodeTest, ReconstructsAnyThreePiecesOfTheWidestStripe) {
+  constexpr size_t kDataCount = 60;
+  constexpr size_t kSize = 64;
+  std::vector<Bytes> pieces;
+  std::vector<uint8_t*> addresses;
+  for (size_t index = 0; index < kDataCount + 3; ++index)
+    addresses.push_back(pieces.emplace_back(make_random_bytes(kSize, index)).data());
+  compute_parity(addresses, kDataCount, kSize);
+  const size_t count = pieces.size();
+  for (size_t combination = 0; combination < count * count * count; ++combination) {
+    const std::array lost = {combination % count, combination / count % count, combination / count / count};
+    if (lost[0] >= lost[1] || lost[1] >= lost[2]) continue;
+    std::vector<CodedPiece> sources;
+    for (size_t step = 0; step < count; ++step) {
+      const size_t index = (step + lost[1]) % count;
+      if (std::ranges::count(lost, index) == 0) sources.push_back({index, pieces[index]});
+    }
+    for (const size_t index : lost) {
+      Bytes result(kSize);
+      reconstruct_piece(sources, index, result.data());
+      ASSERT_EQ(result, pieces[index]);
+    }
+  }
+}
+
+TEST(ErasureCodeTest, ComputesTheSpecifiedParity) {
+  constexpr size_t kDataCount = 60;
+  Bytes pieces = make_random_bytes(kDataCount + 3, 1);
+  std::vector<uint8_t*> addresses;
+  for (uint8_t& piece : pieces) addresses.push_back(&piece);
+  compute_parity(addresses, kDataCount, 1);
+  for (size_t row = 0; row < 3; ++row) {
+    unsigned expected = 0;
+    for (size_t index = kDataCount; index-- > 0;) {
+      for (size_t step = 0; step < row; ++step) expected = expected << 1 ^ (expected >> 7) * 0x11d;
+      expected ^= pieces[index];
+    }
+    EXPECT_EQ(pieces[kDataCount + row], expected) << row;
   }
 }
 
@@ -103,7 +145,7 @@ TEST(SegmentFormatTest, RefusesLaterVersionAndInvalidLocation) {
   StoreCluster cluster(4);
   cluster.write_slices(1, 1);
   pb::Segment segment = cluster.get_segments().at(0);
-  segment.set_format_version(kSegmentFormatVersion + 1);
+  segment.set_format_version(kStorageFormatVersion + 1);
   EXPECT_TRUE(absl::IsUnimplemented(validate_segment(segment)));
 
   pb::BlockLocation location = cluster.get_writes().front().location->value();

@@ -34,13 +34,31 @@ TEST(PlacementTest, ChoosesWidthByDomainCount) {
   }
 }
 
+TEST(PlacementTest, ChoosesTheWidthThatFitsTheMostData) {
+  const auto get_width = [](int node_count, int large_node_count) {
+    pb::ClusterState state = make_state(node_count, 1);
+    for (int index = 0; index < node_count; ++index)
+      state.mutable_nodes(index)->set_disk_total_bytes(uint64_t{index < large_node_count ? 20U : 1U} << 40);
+    const size_t chunk_count = find_densest_chunk_count(ClusterView(state).get_store_pool("store000"));
+    const size_t data_count = get_data_chunk_count(chunk_count);
+    return fmt::format("{}+{}", data_count, chunk_count - data_count);
+  };
+  EXPECT_EQ(get_width(12, 0), "9+2");
+  EXPECT_EQ(get_width(31, 0), "18+2");
+  EXPECT_EQ(get_width(32, 0), "28+3");
+  EXPECT_EQ(get_width(64, 0), "60+3");
+  EXPECT_EQ(get_width(400, 0), "60+3");
+  EXPECT_EQ(get_width(400, 1), "60+3");
+  EXPECT_EQ(get_width(70, 22), "18+2");
+}
+
 TEST(PlacementTest, UsesEachDomainOnceAndSkipsInactiveNodes) {
   pb::ClusterState state = make_state(12, 3);
   for (int index = 0; index < 2; ++index) state.mutable_nodes(index)->set_is_decommissioned(true);
   state.mutable_nodes(2)->set_is_store(false);
   const ClusterView view(state);
   std::multiset<std::string> domains;
-  for (const pb::NodeInfo* node : choose_holders(view, 10, 1, accept_node))
+  for (const pb::NodeInfo* node : choose_holders(view.get_store_pool("store000"), 10, 1, accept_node))
     domains.insert(node->failure_domain());
   EXPECT_EQ(domains, (std::multiset<std::string>{"rack1", "rack2", "rack3"}));
 }
@@ -52,7 +70,8 @@ TEST(PlacementTest, DrawsHoldersInProportionToFreeSpace) {
   const ClusterView view(state);
   std::map<std::string, double> counts;
   for (uint64_t seed = 0; seed < 10000; ++seed) {
-    for (const pb::NodeInfo* node : choose_holders(view, 5, seed, accept_node)) ++counts[node->name()];
+    for (const pb::NodeInfo* node : choose_holders(view.get_store_pool("store000"), 5, seed, accept_node))
+      ++counts[node->name()];
   }
   EXPECT_NEAR(counts["store000"] / counts["store002"], 3, 0.5);
   EXPECT_EQ(counts["store001"], 0);
@@ -62,16 +81,16 @@ TEST(PlacementTest, ReportsFullStorageOnlyWhenMostDomainsAreFull) {
   for (const auto& [node_count, max_full_count] : {std::pair(1, 0), std::pair(3, 1), std::pair(12, 7)}) {
     pb::ClusterState state = make_state(node_count);
     for (int index = 0; index <= max_full_count; ++index) {
-      EXPECT_FALSE(is_cluster_storage_full(ClusterView(state)));
+      EXPECT_FALSE(is_pool_full(ClusterView(state).get_store_pool("store000")));
       state.mutable_nodes(index)->set_free_disk_sixteenths(1);
     }
-    EXPECT_TRUE(is_cluster_storage_full(ClusterView(state)));
+    EXPECT_TRUE(is_pool_full(ClusterView(state).get_store_pool("store000")));
   }
 }
 
 TEST(PlacementTest, SpreadsKeysEvenlyAndMovesOnlyThoseOfRemovedNode) {
-  const EncoderRanking before(std::make_shared<ClusterView>(make_state(10)));
-  const EncoderRanking after(std::make_shared<ClusterView>(make_state(9)));
+  const EncoderRanking before(std::make_shared<ClusterView>(make_state(10)), "store000");
+  const EncoderRanking after(std::make_shared<ClusterView>(make_state(9)), "store000");
   std::map<std::string, int> counts;
   for (uint64_t key = 0; key < 10000; ++key) {
     const std::string node = before.choose_node(key, accept_node).value();

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "store/segment_health.h"
+#include "store/store_rpc.h"
 #include "store/stripe.h"
 #include "unit/store/store_cluster.h"
 
@@ -338,6 +339,49 @@ TEST(StoreRepairTest, ConvergesAfterRandomFaults) {
   }
 }
 
+TEST(StoreRepairTest, NoSegmentAwaitsRepairThreeMinutesAfterAPartition) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    const size_t store_count = 3 + seed % 10;
+    StoreCluster cluster(store_count, {.seed = seed});
+    cluster.write_slices(2, 12);
+    cluster.start_slice(12);
+    cluster.run_for(cluster.generate_uniform(1398 * kMillisecond, 1404 * kMillisecond));
+    std::set<std::string> minority;
+    for (int64_t count = cluster.generate_uniform(1, store_count / 2); count > 0; --count)
+      minority.insert(cluster.get_store(cluster.generate_uniform(0, store_count - 1)).get_info().name());
+    for (const std::string& inside : minority) {
+      for (const auto& [outside, node] : cluster.get_nodes()) {
+        if (minority.contains(outside)) continue;
+        cluster.set_link_blocked(inside, outside, true);
+        cluster.set_link_blocked(outside, inside, true);
+      }
+    }
+    for (int64_t count = cluster.generate_uniform(1, 90); count > 0; --count) cluster.start_slice(4);
+    cluster.get_links().blocked_links.clear();
+    for (int64_t count = 3 * kMinute / kSliceDuration; count > 0; --count) cluster.start_slice(seed % 3 * 2);
+    for (size_t index = 0; index < store_count; ++index)
+      EXPECT_THAT(cluster.get_status(cluster.get_store(index)).problems(), testing::IsEmpty()) << seed;
+    EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0) << seed;
+    // A sniffer repeats a write that failed.
+    for (const StoreCluster::Write& write : cluster.get_writes())
+      ASSERT_TRUE(!write.location || !write.location->ok() || cluster.is_readable(write)) << seed;
+  }
+}
+
+TEST(StoreRepairTest, RepairDoesNotWaitForARebuildRequestThatAPartitionLost) {
+  StoreCluster cluster(7);
+  cluster.write_slices(2, 12);
+  restart_with_disk(cluster.get_node(cluster.get_segments().front().holders(0)), {});
+  ASSERT_TRUE(
+      cluster.run_until([&] { return cluster.get_links().request_counts[kRebuildChunk.name] > 0; }, kMinute));
+  for (const auto& [name, node] : cluster.get_nodes()) cluster.set_node_isolated(name, true);
+  // Long enough for the requests to both chosen nodes to fail.
+  cluster.run_for(18 * kSecond);
+  cluster.get_links().blocked_links.clear();
+  cluster.run_for(40 * kSecond);
+  EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0);
+}
+
 TEST(StoreExpiryTest, ExpiresOnlyAfterRetentionDespiteRestartsAndKeepsKeptBlocks) {
   constexpr Duration kShortRetention = 2 * kMinute;
   for (uint64_t seed = 1; seed <= 10; ++seed) {
@@ -373,6 +417,23 @@ TEST(StoreExpiryTest, WrongRetentionOnOneNodeLosesNothing) {
   cluster.run_for(kRepairDuration);
   EXPECT_TRUE(is_fully_redundant(cluster));
   EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(StoreRepairTest, OutdatedChunkDoesNotReplaceTheUnreachableChunksOfAnOpenSegment) {
+  for (const bool is_disk_empty : {true, false}) {
+    StoreCluster cluster(3, {.retention = kRetention});
+    cluster.write_slices(1, 12);
+    const SimulatedDisk::Snapshot old_disk = cluster.get_store(0).get_disk().take_snapshot();
+    cluster.write_slices(2, 12);
+    for (const size_t index : {1, 2}) cluster.get_store(index).kill_process();
+    restart_with_disk(cluster.get_store(0), is_disk_empty ? SimulatedDisk::Snapshot() : old_disk);
+    for (int count = 0; count < 2; ++count) cluster.add_store();
+    cluster.run_for(kRepairDuration);
+    for (const size_t index : {1, 2}) cluster.get_store(index).start_process();
+    cluster.run_for(kRepairDuration);
+    EXPECT_TRUE(cluster.are_all_readable()) << is_disk_empty;
+    EXPECT_TRUE(is_fully_redundant(cluster)) << is_disk_empty;
+  }
 }
 
 TEST(SegmentHealthTest, InfersSizeOnlyFromSufficientReports) {

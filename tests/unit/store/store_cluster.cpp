@@ -39,12 +39,43 @@ Bytes concatenate_frames(const Fragment& fragment) {
   return frames;
 }
 
-Task<> record_write(const Scheduler& scheduler, StoreClient& client, StoreCluster::Write& write) {
+Task<> record_write(const Scheduler& scheduler, StoreClient& client, StoreCluster::Write& write,
+                    FragmentOrigin origin) {
   const Fragment& fragment = write.fragment;
-  write.location =
-      co_await client.write_fragment(fragment.leg.call_id_hash, fragment.slice, serialize_fragment(fragment));
+  write.location = co_await client.write_fragment(fragment.leg.call_id_hash, fragment.slice,
+                                                  serialize_fragment(fragment), origin);
   write.acknowledgement_delay = scheduler.get_time() - get_slice_start(fragment.slice + 1);
 }
+
+// The shared catalog as a store node sees it. The index is on the clients' side of any partition.
+class RemoteCatalog final : public Catalog {
+ public:
+  RemoteCatalog(StoreCluster& cluster, std::string node) : cluster_(cluster), node_(std::move(node)) {}
+
+  Task<Status> put_entry(CatalogEntry entry) override {
+    CO_RETURN_IF_ERROR(check_link());
+    co_return co_await cluster_.get_catalog().put_entry(entry);
+  }
+  Task<StatusOr<CatalogEntry>> get_entry(std::string key) override {
+    CO_RETURN_IF_ERROR(check_link());
+    co_return co_await cluster_.get_catalog().get_entry(key);
+  }
+  Task<StatusOr<std::vector<CatalogEntry>>> scan_entries(std::string prefix, std::string start_after,
+                                                         size_t limit) override {
+    CO_RETURN_IF_ERROR(check_link());
+    co_return co_await cluster_.get_catalog().scan_entries(prefix, start_after, limit);
+  }
+
+ private:
+  Status check_link() const {
+    const std::pair link(cluster_.get_node(node_).get_address(), cluster_.get_node("relay").get_address());
+    return cluster_.get_links().blocked_links.contains(link) ? absl::UnavailableError("no index quorum")
+                                                             : absl::OkStatus();
+  }
+
+  StoreCluster& cluster_;
+  const std::string node_;
+};
 
 }  // namespace
 
@@ -61,9 +92,7 @@ StoreCluster::StoreCluster(size_t store_count, SimulationOptions options) : Simu
   for (const char* name : {"relay", "gateway"}) {
     pb::NodeInfo info;
     info.set_name(name);
-    add_node(info, [this](NodeContext& context) {
-      return std::make_shared<Roles>(Roles{.client = make_store_client(context, catalog_)});
-    });
+    add_client(info);
   }
   run_for(kSecond);
 }
@@ -73,12 +102,21 @@ StoreCluster::~StoreCluster() {
 }
 
 SimulatedNode& StoreCluster::add_store(pb::NodeInfo info) {
-  info.set_name("store" + std::to_string(store_count_++));
+  if (info.name().empty()) info.set_name("store" + std::to_string(store_count_++));
   info.set_is_store(true);
   return add_node(info, [this](NodeContext& context) {
-    auto roles = std::make_shared<Roles>(Roles{.store = make_store_role(context, catalog_)});
+    auto roles =
+        std::make_shared<Roles>(Roles{.catalog = std::make_unique<RemoteCatalog>(*this, context.name)});
+    roles->store = make_store_role(context, *roles->catalog);
     roles->store->start_serving();
+    roles->client = make_store_client(context, *roles->catalog);
     return roles;
+  });
+}
+
+void StoreCluster::add_client(const pb::NodeInfo& info) {
+  add_node(info, [this](NodeContext& context) {
+    return std::make_shared<Roles>(Roles{.client = make_store_client(context, catalog_)});
   });
 }
 
@@ -94,8 +132,14 @@ int64_t StoreCluster::run_until_emission() {
 
 StoreCluster::Write& StoreCluster::start_write(const std::string& client, uint64_t call, int64_t slice,
                                                size_t packet_count) {
-  Write& write = writes_.emplace_back(Write{make_fragment(client, call, slice, packet_count)});
-  get_node(client).get_context().loop.spawn_task(record_write(*this, get_client(client), write));
+  return start_write(make_fragment(client, call, slice, packet_count), {});
+}
+
+StoreCluster::Write& StoreCluster::start_write(const Fragment& fragment, const FragmentOrigin& origin) {
+  Write& write = writes_.emplace_back(Write{fragment});
+  get_node(fragment.node)
+      .get_context()
+      .loop.spawn_task(record_write(*this, get_client(fragment.node), write, origin));
   return write;
 }
 
@@ -155,9 +199,10 @@ pb::NodeStatus StoreCluster::get_status(SimulatedNode& node) {
   return status;
 }
 
-double StoreCluster::sum_metric(std::string_view name) {
+double StoreCluster::sum_metric(std::string_view name, std::string_view node_prefix) {
   double sum = 0;
   for (const auto& [node_name, node] : get_nodes()) {
+    if (!node_name.starts_with(node_prefix)) continue;
     const pb::NodeStatus status = get_status(*node);
     for (const pb::Metric& metric : status.metrics()) sum += metric.name() == name ? metric.value() : 0;
   }

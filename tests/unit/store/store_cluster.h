@@ -28,6 +28,7 @@ class StoreCluster : public SimulatedCluster {
 
   SimulatedNode& add_store(pb::NodeInfo info = {});
   SimulatedNode& get_store(size_t index) { return get_node("store" + std::to_string(index)); }
+  void add_client(const pb::NodeInfo& info);
   StoreClient& get_client(const std::string& name = "relay");
   MemoryCatalog& get_catalog() { return catalog_; }
   template <typename T>
@@ -38,6 +39,7 @@ class StoreCluster : public SimulatedCluster {
   // Runs until sniffers would emit the next slice, and returns that slice.
   int64_t run_until_emission();
   Write& start_write(const std::string& client, uint64_t call, int64_t slice, size_t packet_count = 20);
+  Write& start_write(const Fragment& fragment, const FragmentOrigin& origin);
   void start_slice(size_t call_count, size_t packet_count = 20);
   // Expects every started write to succeed.
   void finish_writes();
@@ -47,13 +49,14 @@ class StoreCluster : public SimulatedCluster {
 
   testing::AssertionResult is_readable(const Write& write);
   testing::AssertionResult are_all_readable();
-  double sum_metric(std::string_view name);
+  double sum_metric(std::string_view name, std::string_view node_prefix = "");
   pb::NodeStatus get_status(SimulatedNode& node);
   std::vector<pb::Segment> get_segments();
   uint64_t get_used_disk_size();
 
  private:
   struct Roles {
+    std::unique_ptr<Catalog> catalog;
     std::unique_ptr<Role> store;
     std::unique_ptr<StoreClient> client;
   };

@@ -25,7 +25,7 @@ TEST(StoreWriteTest, RefusesAMalformedFragmentAndStoresTheOthersOfItsCall) {
   cluster.start_write("gateway", 0, slice);
   const SerializedFragment without_payloads{.tracks = serialize_fragment(fragment).tracks};
   const auto location = cluster.run_task(
-      cluster.get_client().write_fragment(fragment.leg.call_id_hash, slice, without_payloads));
+      cluster.get_client().write_fragment(fragment.leg.call_id_hash, slice, without_payloads, {}));
   EXPECT_TRUE(absl::IsInvalidArgument(location.status()));
   cluster.finish_writes();
   EXPECT_EQ(cluster.sum_metric("store_blocks_total"), 1);
@@ -112,6 +112,33 @@ TEST(StoreWriteTest, KeepsReserveOnFullDisk) {
   cluster.write_slices(2, 20);
   EXPECT_EQ(disk.get_used_size(), 8000 << 10);
   EXPECT_THAT(cluster.get_status(cluster.get_store(0)).problems(), Contains(HasSubstr("disk is full")));
+}
+
+TEST(StoreWriteTest, RetriesOnFullDisksWasteNoSpaceAndSucceedOnceSpaceIsFree) {
+  constexpr uint64_t kCapacity = 8 << 20;
+  StoreCluster cluster(6);
+  for (size_t index = 0; index < 4; ++index) {
+    cluster.get_store(index).get_disk().set_capacity(kCapacity);
+    cluster.get_store(index).get_disk().restore_snapshot(
+        {{"other", Bytes(kCapacity * 31 / 32 - (64 << 10))}});
+  }
+  cluster.run_for(10 * kSecond);
+  const int64_t slice = cluster.run_until_emission() - 10;
+  for (uint64_t call = 0; call < 1000; ++call) {
+    cluster.start_write("relay", call, slice, /*packet_count=*/100);
+    cluster.run_for(20 * kMillisecond);
+  }
+  cluster.run_for(kMinute);
+  EXPECT_LE(cluster.get_segments().size(), 40U);
+  EXPECT_LE(cluster.get_store(0).get_disk().get_used_size(), kCapacity * 31 / 32);
+  EXPECT_LE(cluster.get_store(5).get_disk().get_used_size(), 2U << 20);
+
+  cluster.get_writes().clear();
+  for (size_t index = 0; index < 4; ++index)
+    ASSERT_TRUE(cluster.get_store(index).get_disk().remove_file("other").ok());
+  cluster.run_for(10 * kSecond);
+  cluster.write_slices(2, 20);
+  EXPECT_TRUE(cluster.are_all_readable());
 }
 
 enum class Fault { kKill, kPowerLoss, kPause, kPartition, kSlowDisk, kFullDisk, kFailedDisk };

@@ -53,6 +53,18 @@ TEST(TrafficModelTest, SeedDeterminesTraffic) {
   EXPECT_FALSE(observations == collect_observations(TrafficModel(scenario)));
 }
 
+TEST(TrafficModelTest, OnlyTheCarrierMixHasDigitalSilence) {
+  for (const std::string mix : {"first", "carrier"}) {
+    const TrafficModel model(
+        parse_scenario(R"({"concurrent_calls": 100, "duration_seconds": 10, "base_mix": ")" + mix + "\"}"));
+    const std::string silence(kSamplesPerPacket, '\xff');
+    bool has_silence = false;
+    for (ObservationStream stream(model); stream.get_next_time() != kNever;)
+      has_silence |= stream.take_observation().frame.ends_with(silence);
+    EXPECT_EQ(has_silence, mix == "carrier");
+  }
+}
+
 TEST(TrafficModelTest, NodesAndShardsPartitionTheObservations) {
   const TrafficModel model(make_scenario_with_all_features(10));
   std::multiset<ObservationKey> merged;
@@ -86,6 +98,7 @@ TEST(TrafficModelTest, PortsAreReusedQuicklyButNeverShared) {
     Scenario scenario = make_scenario_with_all_features(200);
     scenario.hop_delay = hop_delay;
     scenario.mix[static_cast<size_t>(Feature::kStaleSender)] = 0;
+    scenario.mix[static_cast<size_t>(Feature::kContinuingSender)] = 0;
     const TrafficModel model(scenario);
     int quick_reuse_count = 0;
     for (CallIndex index = 0; index < model.get_calls().size(); ++index) {
@@ -106,7 +119,7 @@ TEST(TrafficModelTest, PortsAreReusedQuicklyButNeverShared) {
 }
 
 TEST(TrafficModelTest, RelayForwardsStaleMediaOnThePortsOfTheNextCall) {
-  const TrafficModel model(make_scenario_with_all_features(100));
+  const TrafficModel model(make_scenario_with_all_features(300));
   int forwarded_flow_count = 0;
   for (CallIndex index = 0; index < model.get_calls().size(); ++index) {
     const CallOutline& call = model.get_calls()[index];
@@ -118,6 +131,60 @@ TEST(TrafficModelTest, RelayForwardsStaleMediaOnThePortsOfTheNextCall) {
     }
   }
   EXPECT_GT(forwarded_flow_count, 10);
+}
+
+CallPlan plan_scripted_call(FeatureSet features) {
+  return TrafficModel({.concurrent_calls = 0, .scripted_calls = {{.features = features}}}).plan_call(0);
+}
+
+MediaFlow find_first_caller_flow(const CallPlan& plan) {
+  return *std::ranges::find_if(plan.flows, [](const MediaFlow& flow) {
+    return flow.source.kind == MediaKind::kAudio && flow.path[0].hop.source.point_index == kNotCaptured;
+  });
+}
+
+int count_packets_with_text(const CallPlan& plan, const std::string& text) {
+  return std::ranges::count_if(plan.packets, [&](const PlannedPacket& packet) {
+    return packet.frame.find(text) != std::string::npos;
+  });
+}
+
+TEST(TrafficModelTest, CancelledCallHasEarlyMediaWithoutAnswerSdp) {
+  const CallPlan plan = plan_scripted_call({Feature::kUnannouncedEarlyMedia, Feature::kCancelled});
+  ASSERT_FALSE(plan.flows.empty());
+  EXPECT_EQ(plan.flows[0].path.size(), 2);
+  EXPECT_GT(plan.flows[0].end_index, 25);
+  EXPECT_EQ(count_packets_with_text(plan, "7:command6:answer"), 0);
+}
+
+TEST(TrafficModelTest, UndisclosedRelayPortIsOnlyInTheDeleteReply) {
+  const CallPlan plan =
+      plan_scripted_call({Feature::kFailover, Feature::kUndisclosedRelayPort, Feature::kDeleteStatistics});
+  const std::string port = std::to_string(find_first_caller_flow(plan).path.at(1).hop.source.port);
+  EXPECT_EQ(count_packets_with_text(plan, "m=audio " + port), 0);
+  EXPECT_EQ(count_packets_with_text(plan, "10:local porti" + port), 2);
+}
+
+TEST(TrafficModelTest, SenderContinuesItsSequenceNumbersIntoItsNextCall) {
+  const TrafficModel model(make_scenario_with_all_features(200));
+  int call_count = 0;
+  for (CallIndex index = 0; index < model.get_calls().size(); ++index) {
+    const CallIndex previous = model.get_calls()[index].previous_call_of_sender;
+    if (previous == kNoCall) continue;
+    ++call_count;
+    const MediaFlow first = find_first_caller_flow(model.plan_call(index));
+    std::vector<MediaFlow> flows = model.plan_call(previous).flows;
+    std::erase_if(flows, [&](const MediaFlow& flow) {
+      return flow.source.kind != MediaKind::kAudio || flow.source.ssrc != first.source.ssrc;
+    });
+    ASSERT_FALSE(flows.empty()) << "call " << index;
+    const MediaFlow& last = flows.back();
+    EXPECT_EQ(last.path[0].hop.source, first.path[0].hop.source);
+    EXPECT_EQ(static_cast<uint16_t>(last.source.first_sequence + last.end_index - last.skipped_count),
+              first.source.first_sequence);
+    EXPECT_LT(last.source.get_send_time(last.end_index - 1), first.source.get_send_time(0));
+  }
+  EXPECT_GT(call_count, 10);
 }
 
 TEST(TrafficModelTest, NoAudioPayloadRepeats) {

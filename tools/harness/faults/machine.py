@@ -43,14 +43,25 @@ class WallClock:
     """Controls the wall clock of a node. The constructor restarts the node with tools/clock_shim."""
 
     def __init__(self, cluster: Cluster, node_name: str) -> None:
+        self._cluster = cluster
+        self._node_name = node_name
+        self._boot_count = 0
         self._offset_file = cluster.directory / f"{node_name}.clock"
         self._offset_file.write_bytes(struct.pack("q", 0))
-        environment = {
+        self._environment = {
             "LD_PRELOAD": str(BUILD_DIRECTORY.joinpath("libclock_shim.so").resolve(strict=True)),
             "CALLCAP_CLOCK_OFFSET_FILE": str(self._offset_file),
         }
         cluster.kill_node(node_name)
-        cluster.start_node(node_name, environment)
+        cluster.start_node(node_name, self._environment)
+
+    def start_after_reboot(self) -> None:
+        """Starts the stopped node without its rings, in a time namespace that it takes for another boot."""
+        remove_rings(self._cluster, self._node_name)
+        self._boot_count += 1
+        new_boot = ("unshare", "--time", "--fork", f"--boottime={self._boot_count}")
+        arguments = ("cluster", "start-node", self._node_name, "--directory", self._cluster.directory)
+        run_command(*new_boot, self._cluster.binary, *arguments, environment=self._environment)
 
     def set_offset(self, seconds: int) -> None:
         with self._offset_file.open("r+b") as file:

@@ -1,19 +1,17 @@
 """Faults of a node's management network and capture interfaces."""
 
 import contextlib
-import ctypes
 import fcntl
 import json
 import socket
 import struct
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator, Sequence
 
 from tools.harness.cluster import Cluster, JsonObject
+from tools.harness.namespaces import enter_namespace
 from tools.harness.processes import run_command
 
-CLONE_NEWNET = 0x40000000
 SIOCSIFFLAGS = 0x8914
 IFF_UP = 1
 
@@ -23,14 +21,8 @@ def run_ip(namespace: str, arguments: str) -> str:
 
 
 def open_udp_socket(namespace: str) -> socket.socket:
-    def enter_and_open() -> socket.socket:
-        with open(f"/run/netns/{namespace}") as file:
-            if ctypes.CDLL(None, use_errno=True).setns(file.fileno(), CLONE_NEWNET) != 0:
-                raise OSError(ctypes.get_errno(), f"cannot enter network namespace {namespace}")
+    with enter_namespace(namespace):
         return socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-
-    with ThreadPoolExecutor(1) as executor:
-        return executor.submit(enter_and_open).result()
 
 
 def get_node_description(cluster: Cluster, node_name: str) -> JsonObject:
@@ -55,10 +47,14 @@ def set_link_state(cluster: Cluster, node_name: str, is_up: bool) -> float:
 
 @contextlib.contextmanager
 def partition_node(
-    cluster: Cluster, node_name: str, hooks: tuple[str, ...] = ("input", "output")
+    cluster: Cluster,
+    node_name: str,
+    hooks: tuple[str, ...] = ("input", "output"),
+    reachable_nodes: Sequence[str] = (),
 ) -> Iterator[None]:
     """Drops the traffic with etcd and the other nodes at the netfilter `hooks`. Clients still connect."""
-    peers = [node for node in cluster.description["nodes"] if node["name"] != node_name]
+    own_side = (node_name, *reachable_nodes)
+    peers = [node for node in cluster.description["nodes"] if node["name"] not in own_side]
     addresses = ", ".join(peer["management_address"] for peer in [*peers, cluster.description["etcd"]])
     commands = ["add table ip partition"]
     for hook in hooks:

@@ -1,0 +1,92 @@
+#include "api/call_lookup.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "manifest/manifest_json.h"
+
+namespace callcap {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t kMaxListedOutageCount = 100;
+
+pb::ManifestGap make_lag_gap(const NodeCoverage& node, Timestamp now, const char* reason,
+                             const char* message) {
+  pb::ManifestGap gap;
+  gap.set_node(node.node);
+  gap.mutable_range()->set_start(node.covered_until);
+  gap.mutable_range()->set_end(now);
+  gap.set_reason(reason);
+  gap.set_message(message);
+  return gap;
+}
+
+// Returns the time ranges in which a call could have been missed, newest first.
+std::vector<pb::ManifestGap> list_outages(const std::vector<NodeCoverage>& coverage,
+                                          Timestamp retention_horizon, Timestamp now) {
+  std::vector<pb::ManifestGap> outages;
+  for (const NodeCoverage& node : coverage) {
+    outages.insert(outages.end(), node.outages.begin(), node.outages.end());
+    const bool is_lag_listed =
+        !node.outages.empty() && node.outages.front().range().end() > node.covered_until;
+    if (is_lag_listed || now - node.covered_until <= kMaxNormalIndexLag) continue;
+    outages.push_back(
+        make_lag_gap(node, now, "index_lag", "the node is down, or its records have not reached the index"));
+    outages.back().mutable_range()->set_start(std::max(node.covered_until, retention_horizon));
+  }
+  std::ranges::stable_sort(outages, std::greater(),
+                           [](const pb::ManifestGap& gap) { return gap.range().end(); });
+  return outages;
+}
+
+// Returns each lag of up to kMaxNormalIndexLag, longest first. It can be the start of an outage.
+std::vector<pb::ManifestGap> list_normal_lags(const std::vector<NodeCoverage>& coverage, Timestamp now) {
+  std::vector<pb::ManifestGap> lags;
+  for (const NodeCoverage& node : coverage) {
+    if (now - node.covered_until > kMaxNormalIndexLag) continue;
+    lags.push_back(make_lag_gap(node, now, "not_yet_indexed", "the node has not yet published this range"));
+  }
+  std::ranges::stable_sort(lags, {}, [](const pb::ManifestGap& gap) { return gap.range().start(); });
+  return lags;
+}
+
+}  // namespace
+
+Task<StatusOr<CallLookup>> look_up_call(IndexClient& index, std::string identifier) {
+  CallLookup lookup;
+  CO_ASSIGN_OR_RETURN(lookup.manifests, co_await index.find_calls(identifier));
+  if (!lookup.manifests.empty()) co_return lookup;
+  CO_ASSIGN_OR_RETURN(lookup.coverage, co_await index.get_coverage());
+  // Coverage proves the absence only of records that are read after it.
+  CO_ASSIGN_OR_RETURN(lookup.manifests, co_await index.find_calls(identifier));
+  co_return lookup;
+}
+
+HttpResponse report_not_found(const NodeContext& node, const std::string& identifier,
+                              const std::vector<NodeCoverage>& coverage) {
+  const Timestamp now = node.clock.get_time();
+  const std::string horizon = format_time(node.get_retention_horizon());
+  std::vector<pb::ManifestGap> outages = list_outages(coverage, node.get_retention_horizon(), now);
+  const std::vector<pb::ManifestGap> lags = list_normal_lags(coverage, now);
+  std::string message =
+      fmt::format("no call with Call-ID \"{}\" was found; calls are retained since {}", identifier, horizon);
+  if (!outages.empty()) message += fmt::format("; capture outages that could hide it: {}", outages.size());
+  if (!lags.empty()) {
+    message += fmt::format("; a call that began after {} may not be indexed yet",
+                           format_time(lags.front().range().start()));
+  }
+  Json body = {{"state", "not_found"},
+               {"message", message},
+               {"retention_horizon", horizon},
+               {"outage_count", outages.size()},
+               {"outages", Json::array()}};
+  outages.resize(std::min(outages.size(), kMaxListedOutageCount));
+  outages.insert(outages.end(), lags.begin(), lags.begin() + std::min(lags.size(), kMaxListedOutageCount));
+  for (const pb::ManifestGap& outage : outages) body["outages"].push_back(make_gap_json(outage));
+  return make_json_response(body, 404);
+}
+
+}  // namespace callcap

@@ -1,0 +1,309 @@
+#include "attribution/binding_match.h"
+
+#include <algorithm>
+
+namespace callcap {
+namespace {
+
+using Phase = BindingMatch::Phase;
+
+// A range that starts later than this after the end of a binding does not match it by one address.
+constexpr Duration kPartialMatchRetention = 5 * kSecond;
+constexpr Duration kMaxRingingTime = 5 * kMinute;
+
+std::optional<Phase> find_phase(const RangeContext& context, const MediaBinding& binding,
+                                AddressMatch address) {
+  if (context.start >= binding.range.end) {
+    if (address == AddressMatch::kPeerOnly && context.start > binding.range.end + kTimeTolerance)
+      return std::nullopt;
+    const Duration retention =
+        address >= AddressMatch::kHost ? BindingTable::kRetention : kPartialMatchRetention;
+    return context.start < binding.range.end + retention ? std::optional(Phase::kEnded) : std::nullopt;
+  }
+  if (context.start >= binding.range.start) return Phase::kActive;
+  // With silence suppression, RTP can pause for any time before its SDP.
+  const bool reaches_binding = context.run_end + kEarlyMediaTime >= binding.range.start ||
+                               (context.is_rtp() && address == AddressMatch::kBoth);
+  if (!reaches_binding) return std::nullopt;
+  const Timestamp call_start = context.bindings.find_call_start(binding);
+  // A stream that arrives with its address can be much older, so no clock error explains its lead.
+  const bool precedes_call = context.start < call_start - kTimeTolerance ||
+                             (context.start < call_start &&
+                              has_just_taken_over_address(context, context.run_start - kTimeTolerance / 2));
+  return precedes_call ? std::nullopt : std::optional(Phase::kUpcoming);
+}
+
+// A tap has bindings for the private addresses of parties, which many calls share.
+bool is_behind_nat(const RangeContext& context, const MediaBinding& binding) {
+  return context.stream.is_sent && context.stream.is_received &&
+         std::ranges::any_of(context.bindings.list_pair_bindings(binding.peer, binding.local),
+                             [&](const MediaBinding* reverse) {
+                               return reverse->signaling_address != binding.local.address &&
+                                      !reverse->signaling_address.is_unspecified() &&
+                                      std::ranges::any_of(context.streams.list_streams(binding.peer),
+                                                          [&](const StreamHistory* stream) {
+                                                            return stream->key.source.address ==
+                                                                   reverse->signaling_address;
+                                                          });
+                             });
+}
+
+AddressMatch match_addresses(const RangeContext& context, const MediaBinding& binding, const Endpoint& local,
+                             const Endpoint& remote) {
+  // The offer went to this node, so any of its ports can be the one that the answer will announce. An offerer
+  // behind a NAT can have the address of another.
+  if (!binding.has_local()) {
+    const bool is_routable = remote.address == binding.signaling_address ||
+                             context.topology.find_owner(remote.address, context.start);
+    return is_routable ? AddressMatch::kHost : AddressMatch::kOffer;
+  }
+  if (!binding.is_local(local)) return AddressMatch::kPeerOnly;
+  // Some servers wake their own socket with a datagram.
+  if (binding.is_peer(remote) || remote == local) return AddressMatch::kBoth;
+  return binding.is_peer_host(remote.address) && !is_behind_nat(context, binding) ? AddressMatch::kHost
+                                                                                  : AddressMatch::kLocalOnly;
+}
+
+// True if the answer to the offer of `match` can still announce the range's other address.
+bool can_complete_pair(const RangeContext& context, const BindingMatch& match) {
+  return match.binding->is_offer() && match.is_source != match.binding->has_local() &&
+         context.run_end - kMaxStaleTime < match.binding->range.end;
+}
+
+// True if the peer of `binding` can have learned the destination of a received range from the call's media.
+bool can_be_latched(const RangeContext& context, const MediaBinding& binding) {
+  return std::ranges::any_of(context.list_flow_streams(), [&](const StreamHistory* other) {
+    if (other->key.kind == StreamKind::kIcmp || other->key.source != context.key.destination ||
+        other->key.destination != context.key.source || other->first_time > context.start)
+      return false;
+    return std::ranges::any_of(other->find_range(context.start).verdict.get_affected_legs(),
+                               [&](const LegId& leg) { return binding.call.has_leg(leg); });
+  });
+}
+
+void add_matches(const RangeContext& context, bool is_source, BindingMatches& matches) {
+  const Endpoint& local = is_source ? context.key.source : context.key.destination;
+  const Endpoint& remote = is_source ? context.key.destination : context.key.source;
+  bool has_open_pair = false;
+  const auto add_match = [&](const MediaBinding* binding) {
+    if (context.key.kind != StreamKind::kIcmp && binding->is_tcp != (context.key.kind == StreamKind::kTcp) &&
+        !context.key.is_aggregate())
+      return;
+    const AddressMatch address = match_addresses(context, *binding, local, remote);
+    const std::optional<Phase> phase = find_phase(context, *binding, address);
+    if (!phase) return;
+    matches.push_back(
+        {binding, *phase, address, is_source, phase == Phase::kActive ? context.start : binding->call.time});
+    if (address == AddressMatch::kLocalOnly && phase == Phase::kActive &&
+        can_complete_pair(context, matches.back()))
+      matches.back().address = AddressMatch::kOffer;
+    has_open_pair |= address == AddressMatch::kBoth && phase != Phase::kEnded;
+  };
+  // Beside a match of both addresses, the other calls on an address that many share are no candidates.
+  const auto is_relevant = [&](auto bindings) {
+    return !has_open_pair || bindings.size() <= kMaxUnsharedCount;
+  };
+
+  for (const MediaBinding* binding : context.bindings.list_pair_bindings(local, remote)) add_match(binding);
+  if (const auto bindings = context.bindings.find_bindings(local); is_relevant(bindings)) {
+    for (const MediaBinding* binding : bindings) {
+      if (!binding->is_peer(remote)) add_match(binding);
+    }
+  }
+  if (is_source ? context.stream.is_received : context.stream.is_sent) return;
+  if (const auto bindings = context.bindings.find_peer_bindings(remote); is_relevant(bindings)) {
+    for (const MediaBinding* binding : bindings) {
+      if (binding->is_peer(remote) && !binding->is_local(local) &&
+          (is_source || can_be_latched(context, *binding)))
+        add_match(binding);
+    }
+  }
+}
+
+bool is_later_call(const BindingMatch& older, const BindingMatch& newer) {
+  return older.binding->range.start < newer.binding->range.start && !older.has_same_call(newer);
+}
+
+// True if the range cannot be early media of `newer`, because `older` still had the port.
+bool precedes_release(const RangeContext& context, const BindingMatch& older, const BindingMatch& newer) {
+  const Timestamp release_time = older.binding->range.end;
+  if (newer.phase != Phase::kUpcoming || older.is_source != newer.is_source || !older.has_local_address() ||
+      release_time > newer.binding->range.start + kTimeTolerance || !is_later_call(older, newer)) {
+    return false;
+  }
+  if (context.stream.get_last_packet_time(context.range_index) < release_time) return true;
+  return older.has_both_addresses() >= newer.has_both_addresses() &&
+         ((!context.range.is_continuous && context.start < release_time - kTimeTolerance) ||
+          (older.has_both_addresses() && context.run_end < newer.binding->call_start));
+}
+
+bool is_reassignment(const BindingMatch& older, const BindingMatch& newer) {
+  return newer.binding->is_relay_port && newer.has_local_address() &&
+         newer.binding->local == older.binding->local;
+}
+
+// True if relay control has released the port from which the range is sent, while SIP has not.
+bool is_released_by_relay(const RangeContext& context, const BindingMatches& matches,
+                          const BindingMatch& match) {
+  Timestamp release_time = 0;
+  for (const BindingMatch& other : matches) {
+    if (is_reassignment(match, other) && other.has_same_call(match))
+      release_time = std::max(release_time, other.binding->range.end);
+  }
+  // The binding that showed the release has expired, but the port's next session shows it too.
+  const auto next_session = std::ranges::find_if(matches, [&](const BindingMatch& other) {
+    return is_reassignment(match, other) && is_later_call(match, other);
+  });
+  if (release_time == 0 && next_session != matches.end()) release_time = next_session->binding->range.start;
+  return match.is_source && match.phase == Phase::kActive &&
+         release_time + kTimeTolerance > match.binding->range.start &&
+         release_time + kTimeTolerance < context.start &&
+         !context.coverage.get_local_signaling_losses().overlaps({release_time, context.start});
+}
+
+// True if relay control shows that the range's source port is another call's, and so not the undisclosed port
+// of `offer`.
+bool is_port_of_other_session(const RangeContext& context, const BindingMatches& matches,
+                              const BindingMatch& offer) {
+  return offer.is_source && !offer.binding->has_local() &&
+         std::ranges::any_of(matches, [&](const BindingMatch& other) {
+           return other.is_current() && other.phase == Phase::kActive && other.is_source &&
+                  other.binding->is_relay_port && other.has_local_address() && !other.has_same_call(offer) &&
+                  (is_later_call(offer, other) || find_media_activity(context, *other.binding).is_running);
+         });
+}
+
+// True if the call of `older` may have ended without a BYE before `newer` announced its address.
+bool is_abandoned(const RangeContext& context, const BindingMatch& older, const BindingMatch& newer) {
+  if (older.has_both_addresses() && !newer.has_both_addresses() && !can_complete_pair(context, newer) &&
+      !(is_reassignment(older, newer) && newer.phase == Phase::kActive))
+    return false;
+  const MediaBinding& binding = *older.binding;
+  if (older.address == AddressMatch::kPeerOnly && !newer.binding->has_address(context.key.destination))
+    return false;
+  if (!context.coverage.covers_binding(binding, {binding.range.start, newer.binding->range.start}) &&
+      newer.address >= older.address) {
+    return true;
+  }
+  // Callers behind different NATs offer equal addresses at the same time.
+  if (binding.is_offer())
+    return is_reassignment(older, newer) ||
+           newer.binding->range.start > binding.range.start + kMaxRingingTime;
+  // An offer of a private address does not end a call whose media runs on another of its ports.
+  const auto has_running_media = [&](const MediaBinding* other) {
+    return find_media_activity(context, *other).is_running;
+  };
+  if (older.has_both_addresses() && !newer.binding->has_local() && newer.address == AddressMatch::kOffer &&
+      std::ranges::any_of(context.bindings.list_call_bindings(binding.call), has_running_media))
+    return false;
+  const MediaActivity activity = find_media_activity(context, binding);
+  const bool is_first_media = activity.last_time == 0 && context.start < binding.range.start + kAnswerWindow;
+  // Senders with equal addresses and SSRC appear as one stream with frequent discontinuities.
+  const bool is_interleaved =
+      context.run_end < std::min(context.stream.last_time, context.start + kTimeTolerance);
+  return !activity.is_running && !is_first_media && !is_interleaved;
+}
+
+// True if a party of `older` began to send before the call of `newer` existed. A relay can release a port
+// whose dialog continues.
+bool precedes_later_call(const RangeContext& context, const BindingMatch& older, const BindingMatch& newer) {
+  return older.phase == Phase::kActive && !older.is_source && older.address >= AddressMatch::kHost &&
+         older.address >= newer.address && context.run_start < newer.binding->call_start;
+}
+
+bool is_superseded(const RangeContext& context, const BindingMatch& older, const BindingMatch& newer) {
+  if (is_reassignment(older, newer) && precedes_later_call(context, older, newer)) return false;
+  const bool has_reused_port = older.phase == Phase::kActive && newer.has_both_addresses() &&
+                               newer.binding->local == older.binding->local;
+  const bool starts_at_end = context.run_start < newer.binding->range.end + kTimeTolerance;
+  const bool can_resume = older.address >= (starts_at_end ? AddressMatch::kBoth : AddressMatch::kHost);
+  if ((newer.phase == Phase::kEnded && (!has_reused_port || can_resume)) || !is_later_call(older, newer))
+    return false;
+  const Timestamp release_time = older.binding->range.end;
+  const Timestamp reuse_time = newer.binding->range.start;
+  if (release_time > reuse_time + kTimeTolerance && older.phase != Phase::kEnded)
+    return is_abandoned(context, older, newer);
+  // A call can send from a port before it announces it, but its parties cannot send to that port.
+  if (!newer.is_source && newer.binding->call_start != 0 && context.start < reuse_time - kTimeTolerance &&
+      context.start < release_time + kTimeTolerance)
+    return false;
+  const bool starts_in_setup = (context.is_rtp() ? context.run_start : context.start) >=
+                               std::max(newer.binding->call_start, release_time + 2 * kTimeTolerance);
+  return context.start >= release_time - kTimeTolerance && newer.address >= older.address &&
+         (context.start >= reuse_time ||
+          context.run_end > reuse_time + (starts_in_setup ? -kTimeTolerance : kTimeTolerance));
+}
+
+// Returns the time of the last packet of `stream` that shows `call`, its owner at `time`, to be in progress.
+// Packets after an interruption can be those of the next call until they have their own verdict.
+Timestamp find_last_call_time(const StreamHistory& stream, Timestamp time, const CallReference& call) {
+  for (const StreamRange& range : std::span(stream.ranges).subspan(stream.find_range_index(time) + 1)) {
+    if (range.start > range.previous_packet_time + kTimeTolerance && !range.verdict.is_attributed_to(call))
+      return range.previous_packet_time;
+  }
+  return stream.last_time;
+}
+
+}  // namespace
+
+BindingMatches match_bindings(const RangeContext& context) {
+  BindingMatches all;
+  for (const bool is_source : {false, true}) add_matches(context, is_source, all);
+  if (all.size() > kMaxUnsharedCount) return all;
+  BindingMatches matches;
+  for (const BindingMatch& newer : all) {
+    if (std::ranges::none_of(all, [&](const auto& older) { return precedes_release(context, older, newer); }))
+      matches.push_back(newer);
+  }
+  for (BindingMatch& older : matches) {
+    older.is_superseded = older.is_reassigned = is_released_by_relay(context, matches, older);
+    for (const BindingMatch& newer : matches) {
+      if (!is_superseded(context, older, newer)) continue;
+      older.is_superseded = true;
+      older.is_reassigned |= is_reassignment(older, newer);
+    }
+  }
+  for (BindingMatch& match : matches) {
+    if (is_port_of_other_session(context, matches, match)) match.address = AddressMatch::kPeerOnly;
+  }
+  return matches;
+}
+
+bool has_just_taken_over_address(const RangeContext& context, Timestamp time) {
+  if (context.range.follows_takeover && time <= context.run_start) return true;
+  const IpAddress& address = context.stream.get_local_endpoint().address;
+  const std::vector<AddressOwner>& history = context.topology.get_history(address);
+  const auto has_owner = [&](bool is_local) {
+    return std::ranges::any_of(history, [&](const AddressOwner& owner) {
+      return (owner.node == context.node) == is_local &&
+             TimeRange{owner.range.start, owner.range.end + (is_local ? 0 : kMaxReleaseError)}.contains(
+                 time - kTimeTolerance);
+    });
+  };
+  // The times of two owners overlap, because each notices the move late.
+  return context.stream.is_sent != context.stream.is_received && has_owner(false) &&
+         (!has_owner(true) || context.coverage.lacks_media({time - kTimeTolerance, time}));
+}
+
+StreamList list_binding_streams(const StreamIndex& streams, const MediaBinding& binding) {
+  const bool uses_peer = !binding.has_local() || (streams.count_streams(binding.local) > kMaxUnsharedCount &&
+                                                  streams.count_streams(binding.peer) > 0);
+  return streams.list_streams(uses_peer ? binding.peer : binding.local);
+}
+
+MediaActivity find_media_activity(const RangeContext& context, const MediaBinding& binding) {
+  MediaActivity activity{.last_time = binding.expired_media_time};
+  for (const StreamHistory* other : list_binding_streams(context.streams, binding)) {
+    if (other->key.kind != StreamKind::kRtp || other == &context.stream ||
+        other->last_time < binding.range.start + kTimeTolerance ||
+        !other->find_range(context.start).verdict.is_attributed_to(binding.call)) {
+      continue;
+    }
+    activity.last_time =
+        std::max(activity.last_time, find_last_call_time(*other, context.start, binding.call));
+  }
+  activity.is_running = activity.last_time > context.start + kTimeTolerance;
+  return activity;
+}
+
+}  // namespace callcap

@@ -1,0 +1,121 @@
+#include "attribution/evidence_coverage.h"
+
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+// An endpoint sends a watermark only on request. Its binding needs none for this time after its start.
+constexpr Duration kEndpointBindingValidity = kSecond;
+constexpr Duration kSourceRetention = kHour;
+// A sender retries a delivery within this time.
+constexpr Duration kRedeliveryTime = 3 * kSecond;
+// Between two watermark requests to an idle source, if the first was answered and if it was not.
+constexpr Duration kMinRequestInterval = kSecond;
+constexpr Duration kRequestTimeout = 30 * kSecond;
+
+}  // namespace
+
+void EvidenceCoverage::add_update(const pb::PeerUpdate& update) {
+  Source& source = sources_[update.sender()];
+  // A node that has lost its state keeps its role.
+  if (source.role != pb::PeerUpdate::PROXY && update.role() != pb::PeerUpdate::UNDETERMINED)
+    source.role = update.is_periodic() ? pb::PeerUpdate::PROXY : update.role();
+  add_hole(source, {source.watermark, update.previous_watermark()});
+  for (const pb::TimeRange& loss : update.signaling_losses()) add_hole(source, from_proto(loss));
+  // The next tick accounts for idle sources, of which all can answer at once.
+  const bool can_change_earliest = source.is_periodic != update.is_periodic() ||
+                                   (source.is_periodic && source.watermark == earliest_watermark_);
+  if (update.watermark() >= source.watermark) {
+    source.watermark = update.watermark();
+    source.is_periodic = update.is_periodic();
+  }
+  if (can_change_earliest) update_earliest_watermark();
+}
+
+void EvidenceCoverage::expect_source(const std::string& node, Timestamp now) {
+  if (sources_.try_emplace(node, Source{.request_time = now}).second) earliest_idle_watermark_ = 0;
+}
+
+void EvidenceCoverage::add_backlog(const TimeRange& range) {
+  if (range.end > range.start + kRedeliveryTime) backlog_ = enclose_ranges(backlog_, range);
+}
+
+void EvidenceCoverage::advance_time(Timestamp now) {
+  if (now > backlog_.end + kRedeliveryTime) backlog_ = {};
+  update_earliest_watermark();
+}
+
+void EvidenceCoverage::add_hole(Source& source, const TimeRange& range) {
+  if (range.is_empty()) return;
+  source.holes.add_range(range);
+  last_hole_end_ = std::max(last_hole_end_, range.end);
+}
+
+void EvidenceCoverage::update_earliest_watermark() {
+  earliest_watermark_ = earliest_idle_watermark_ = kMaxTimestamp;
+  for (const auto& [name, source] : sources_) {
+    if (source.is_periodic) earliest_watermark_ = std::min(earliest_watermark_, source.watermark);
+    if (source.is_idle()) earliest_idle_watermark_ = std::min(earliest_idle_watermark_, source.watermark);
+  }
+}
+
+void EvidenceCoverage::expire_sources(Timestamp now, absl::FunctionRef<bool(const std::string&)> is_member) {
+  std::erase_if(sources_, [&](const auto& entry) {
+    const auto& [name, source] = entry;
+    return source.watermark < now - kSourceRetention && !is_member(name);
+  });
+  update_earliest_watermark();
+}
+
+Timestamp EvidenceCoverage::find_local_loss_start(const TimeRange& range) const {
+  Timestamp start = kMaxTimestamp;
+  for (const TimeRange& loss : local_media_losses_.get_ranges()) {
+    if (!intersect_ranges(loss, range).is_empty()) start = std::min(start, loss.start);
+  }
+  return start;
+}
+
+bool EvidenceCoverage::covers_binding(const MediaBinding& binding, const TimeRange& range) const {
+  if (binding.sender.empty()) return !local_signaling_losses_.overlaps(range);
+  const auto entry = sources_.find(binding.sender);
+  if (entry == sources_.end() || entry->second.holes.overlaps(range)) return false;
+  const Source& source = entry->second;
+  if (source.watermark >= std::min(range.end + kTimeTolerance, binding.range.end)) return true;
+  return !source.is_periodic && range.end <= binding.range.start + kEndpointBindingValidity;
+}
+
+bool EvidenceCoverage::has_all_bindings(const TimeRange& range) const {
+  if (has_silent_source(range.end) || earliest_idle_watermark_ < range.end ||
+      local_signaling_losses_.overlaps(range))
+    return false;
+  return range.start >= last_hole_end_ || std::ranges::none_of(sources_, [&](const auto& entry) {
+           return entry.second.may_forward_sip() && entry.second.holes.overlaps(range);
+         });
+}
+
+void EvidenceCoverage::request_binding_watermark(const MediaBinding& binding, Timestamp time) {
+  const auto entry = sources_.find(binding.sender);
+  const TimeRange range = {binding.range.start, time};
+  if (entry != sources_.end() && !entry->second.is_periodic && !entry->second.holes.overlaps(range) &&
+      !covers_binding(binding, range))
+    requested_sources_.insert(binding.sender);
+}
+
+std::set<std::string> EvidenceCoverage::take_watermark_requests(Timestamp now) {
+  if (const Timestamp time = std::exchange(requested_time_, 0); earliest_idle_watermark_ < time) {
+    for (auto& [name, source] : sources_) {
+      if (!source.is_idle() || source.watermark >= time || source.request_time + kMinRequestInterval > now)
+        continue;
+      // Delivery is reliable, so a request is repeated only in case the source has lost its state.
+      if (source.watermark + kTimeTolerance < source.request_time &&
+          source.request_time + kRequestTimeout > now)
+        continue;
+      source.request_time = now;
+      requested_sources_.insert(name);
+    }
+  }
+  return std::exchange(requested_sources_, {});
+}
+
+}  // namespace callcap

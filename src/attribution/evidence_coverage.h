@@ -1,0 +1,97 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "attribution/binding_table.h"
+#include "attribution/loss_history.h"
+#include "proto/peer.pb.h"
+
+namespace callcap {
+
+// The times for which each source of bindings, this node or another, has delivered all of them. A source's
+// coverage starts empty, and only an update that directly follows its previous one extends it without a hole.
+class EvidenceCoverage {
+ public:
+  void add_update(const pb::PeerUpdate& update);
+  // `node` counts as an idle proxy until it states another role. The caller asks it for an update at `now`.
+  void expect_source(const std::string& node, Timestamp now);
+  // This node may have missed any packet in `range`.
+  void add_local_signaling_loss(const TimeRange& range) {
+    local_signaling_losses_.add_range(range);
+    add_local_media_loss(range);
+  }
+  // An address left this node in `range`, so the ends of its bindings can go to another node.
+  void add_address_release(const TimeRange& range) { local_signaling_losses_.add_range(range); }
+  // This node may have missed the media of known calls in `range`.
+  void add_local_media_loss(const TimeRange& range) { local_media_losses_.add_range(range); }
+  // This node received no media at all in `range`.
+  void add_media_silence(const TimeRange& range) { media_silences_.add_range(range); }
+  // This node reads the packets of `range` only at its end, so updates for that time can still be queued
+  // elsewhere.
+  void add_backlog(const TimeRange& range);
+  // Call it at every tick.
+  void advance_time(Timestamp now);
+  // Removes the sources that have been silent for an hour, unless `is_member`.
+  // The bindings of a removed source are never confirmed.
+  void expire_sources(Timestamp now, absl::FunctionRef<bool(const std::string&)> is_member);
+
+  const LossHistory& get_local_signaling_losses() const { return local_signaling_losses_; }
+  // Returns the start of this node's earliest loss that overlaps `range`, or kMaxTimestamp.
+  Timestamp find_local_loss_start(const TimeRange& range) const;
+  bool lacks_media(const TimeRange& range) const { return media_silences_.overlaps(range); }
+  // True if the sender of `binding` would have reported an end of the binding in `range`.
+  bool covers_binding(const MediaBinding& binding, const TimeRange& range) const;
+  // True if some node that sends bindings here has not delivered those before `time`.
+  bool has_silent_source(Timestamp time) const {
+    return earliest_watermark_ < time || (!backlog_.is_empty() && backlog_.start < time);
+  }
+  // True if no binding that started in `range` can be missing.
+  bool has_all_bindings(const TimeRange& range) const;
+
+  // These state that an evaluation lacks coverage until `time`: of `binding`, or of all bindings.
+  void request_binding_watermark(const MediaBinding& binding, Timestamp time);
+  void request_all_watermarks(Timestamp time) { requested_time_ = std::max(requested_time_, time); }
+  // Returns the sources to ask, because they send no watermark by themselves. Call it in the tick of the
+  // requests.
+  std::set<std::string> take_watermark_requests(Timestamp now);
+
+  void serialize(auto& archive) {
+    archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_,
+            earliest_watermark_, earliest_idle_watermark_, last_hole_end_);
+  }
+
+ private:
+  // Its coverage is the time before `watermark`, without `holes`.
+  struct Source {
+    Timestamp watermark = 0;
+    LossHistory holes;
+    bool is_periodic = false;
+    pb::PeerUpdate::Role role = pb::PeerUpdate::UNDETERMINED;
+    Timestamp request_time = 0;
+
+    // If true, it can be the only source of a binding.
+    bool may_forward_sip() const { return role != pb::PeerUpdate::MEDIA; }
+    bool is_idle() const { return may_forward_sip() && !is_periodic; }
+    void serialize(auto& archive) { archive(watermark, holes, is_periodic, role, request_time); }
+  };
+
+  void add_hole(Source& source, const TimeRange& range);
+  void update_earliest_watermark();
+
+  std::map<std::string, Source> sources_;
+  LossHistory local_signaling_losses_;
+  LossHistory local_media_losses_;
+  LossHistory media_silences_;
+  TimeRange backlog_;
+  Timestamp earliest_watermark_ = kMaxTimestamp;  // Of the periodic sources.
+  Timestamp earliest_idle_watermark_ = kMaxTimestamp;
+  Timestamp last_hole_end_ = 0;
+  std::set<std::string> requested_sources_;
+  Timestamp requested_time_ = 0;
+};
+
+}  // namespace callcap

@@ -1,0 +1,76 @@
+#include "capture/network_link.h"
+
+#include <fmt/format.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+#include <sys/ioctl.h>
+
+#include "base/observation.h"
+#include "capture/netlink_attributes.h"
+
+namespace callcap {
+
+StatusOr<Link> query_link(const FileDescriptor& socket, const std::string& name) {
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  ifreq index_request = request;
+  if (name.size() >= IFNAMSIZ || name.find(':') != std::string::npos ||
+      ioctl(socket.get(), SIOCGIFINDEX, &index_request) != 0 ||
+      ioctl(socket.get(), SIOCGIFHWADDR, &request) != 0) {
+    return absl::NotFoundError(
+        fmt::format("interface '{}' does not exist; `ip link` lists the interfaces", name));
+  }
+  switch (const unsigned type = request.ifr_hwaddr.sa_family) {
+    case ARPHRD_ETHER:
+    case ARPHRD_LOOPBACK:
+      return Link{kLinkTypeEthernet, type == ARPHRD_LOOPBACK, index_request.ifr_ifindex};
+    case ARPHRD_NONE:
+    case ARPHRD_PPP:
+    case ARPHRD_RAWIP:
+      return Link{kLinkTypeRawIp, false, index_request.ifr_ifindex};
+    default:
+      return absl::InvalidArgumentError(fmt::format(
+          "interface {} has hardware type {}, which is neither Ethernet nor raw IP; capture on the interface "
+          "that carries it",
+          name, type));
+  }
+}
+
+StatusOr<ReceptionState> query_reception_state(const FileDescriptor& netlink, const std::string& name) {
+  struct LinkMessage {
+    nlmsghdr header;
+    ifinfomsg link;
+  };
+  ASSIGN_OR_RETURN(const Link link, query_link(netlink, name));
+  const LinkMessage request{{sizeof(LinkMessage), RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = link.ifindex}};
+  Bytes buffer(16 << 10);
+  ssize_t size = send(netlink.get(), &request, sizeof(request), 0);
+  if (size > 0) size = TEMP_FAILURE_RETRY(recv(netlink.get(), buffer.data(), buffer.size(), 0));
+  const auto reply = load_unaligned<LinkMessage>(buffer.data());
+  if (reply.header.nlmsg_type != RTM_NEWLINK) return absl::UnavailableError("cannot query interface " + name);
+  const ByteView attributes = ByteView(buffer).first(size).subspan(sizeof(LinkMessage));
+  if (!(reply.link.ifi_flags & IFF_UP) || find_attribute(attributes, IFLA_CARRIER).front() == 0)
+    return absl::UnavailableError(fmt::format("interface {} is down", name));
+  if (!(reply.link.ifi_flags & IFF_PROMISC))
+    return absl::UnavailableError(fmt::format("interface {} is not in promiscuous mode", name));
+  // The size of the attribute depends on the kernel's version.
+  rtnl_link_stats64 counters{};
+  const ByteView value = find_attribute(attributes, IFLA_STATS64);
+  std::memcpy(&counters, value.data(), std::min(value.size(), sizeof(counters)));
+  // rx_dropped also counts frames that were captured and had no protocol handler.
+  return ReceptionState{static_cast<uint64_t>(link.ifindex),
+                        find_integer_attribute(attributes, IFLA_CARRIER_CHANGES),
+                        counters.rx_missed_errors + counters.rx_fifo_errors + counters.rx_errors};
+}
+
+Status enable_promiscuous_mode(const FileDescriptor& socket, const std::string& name) {
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  if (ioctl(socket.get(), SIOCGIFFLAGS, &request) == 0) {
+    request.ifr_flags |= IFF_PROMISC;
+    if (ioctl(socket.get(), SIOCSIFFLAGS, &request) == 0) return absl::OkStatus();
+  }
+  return make_system_error(errno, "cannot enable promiscuous mode on interface " + name);
+}
+
+}  // namespace callcap

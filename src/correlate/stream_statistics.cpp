@@ -1,0 +1,132 @@
+#include "correlate/stream_statistics.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "protocol/payload_format.h"
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kMaxInterruptionCount = 16;
+constexpr size_t kMaxPayloadUseCount = 8;
+// An interruption is listed if it lasts this long or skips this many sequence numbers.
+constexpr Duration kMinListedDuration = 2 * kSecond;
+constexpr uint32_t kMinListedSkippedCount = 5;
+
+}  // namespace
+
+uint16_t get_tick_duration(uint32_t clock_rate) {
+  return static_cast<uint16_t>(256 * kSecond / std::max(clock_rate, 8000U));
+}
+
+uint32_t RtpStatistics::add_interruption(TimeRange range, Duration media_duration, uint32_t skipped_count) {
+  const Duration duration = range.end - range.start;
+  // Lost packets advance both clocks too, but each by at most the longest usual packetization time.
+  constexpr Duration kMaxPacketTime = 60 * kMillisecond;
+  if (std::min(duration, media_duration) >= kMinPauseDuration + skipped_count * kMaxPacketTime &&
+      duration < kMinListedDuration) {
+    last_pause_time_ = range.start;
+  }
+  if (duration < kMinListedDuration && skipped_count < kMinListedSkippedCount) return skipped_count;
+  interruptions_.push_back({range, skipped_count});
+  if (interruptions_.size() <= kMaxInterruptionCount) return 0;
+  const auto shortest = std::ranges::min_element(
+      interruptions_, {}, [](const Interruption& item) { return item.range.end - item.range.start; });
+  const auto lost_count = static_cast<uint32_t>(shortest->skipped_count);
+  interruptions_.erase(shortest);
+  return lost_count;
+}
+
+void RtpStatistics::end_payload_run(uint8_t payload_type, uint32_t packet_count, Timestamp time) {
+  auto use = std::ranges::find(payload_uses_, payload_type, &PayloadUse::payload_type);
+  if (use == payload_uses_.end()) {
+    if (payload_uses_.size() == kMaxPayloadUseCount)
+      payload_uses_.erase(std::ranges::min_element(payload_uses_, {}, &PayloadUse::packet_count));
+    use = payload_uses_.insert(payload_uses_.end(), {.payload_type = payload_type});
+  }
+  use->packet_count += packet_count - std::exchange(counted_packet_count_, packet_count);
+  use->last_time = time;
+}
+
+uint16_t RtpStatistics::measure_tick_duration(Timestamp time, uint32_t rtp_timestamp,
+                                              uint16_t tick_duration) {
+  static constexpr std::array<uint32_t, 7> kClockRates = {8000, 16000, 24000, 32000, 44100, 48000, 90000};
+  // Jitter must not be able to change a correct rate, so the measured one has to differ by a wide margin.
+  constexpr double kMinRateError = 0.4;
+  constexpr double kRateTolerance = 0.03;
+  const Duration elapsed = time - clock_time_;
+  if (elapsed < kSecond) return tick_duration;
+  const double rate = static_cast<double>(rtp_timestamp - clock_timestamp_) * kSecond / elapsed;
+  clock_time_ = time;
+  clock_timestamp_ = rtp_timestamp;
+  if (std::abs(rate * tick_duration / (256 * kSecond) - 1) < kMinRateError) return tick_duration;
+  const auto match = std::ranges::find_if(
+      kClockRates, [&](uint32_t standard) { return std::abs(rate / standard - 1) < kRateTolerance; });
+  return match == kClockRates.end() ? tick_duration : get_tick_duration(*match);
+}
+
+void RtpStatistics::fill_record(std::string_view rtp_maps, bool is_sent, int64_t lost_count,
+                                pb::StreamRecord& record) const {
+  const TimeRange range = from_proto(record.range());
+  for (const auto& [interruption_range, skipped_count] : interruptions_) {
+    if (!range.contains(interruption_range.start) || !range.contains(interruption_range.end)) continue;
+    pb::StreamRecord::Interruption& interruption = *record.add_interruptions();
+    *interruption.mutable_range() = to_proto(interruption_range);
+    interruption.set_skipped_count(skipped_count);
+    lost_count += skipped_count;
+  }
+  record.set_lost_packet_count(std::max<int64_t>(0, lost_count));
+  bool suppresses_silence = last_pause_time_ >= range.start;
+  const bool has_later_pause = last_pause_time_ > range.start ||
+                               (!interruptions_.empty() && interruptions_.back().range.start > range.start);
+  bool ends_with_event = false;
+  std::tuple<bool, bool, uint32_t> best_rank;
+  for (const PayloadUse& use : payload_uses_) {
+    const PayloadFormat format = find_payload_format(rtp_maps, use.payload_type, is_sent);
+    const bool is_in_range = use.last_time >= range.start;
+    suppresses_silence |=
+        format.is_comfort_noise() && (use.last_time > range.start || use.last_time >= range.end - 1);
+    // Comfort noise at the start of a stream says nothing about its later pauses.
+    if (format.is_comfort_noise()) {
+      record.set_ends_in_talkspurt(
+          TimeRange{range.start + has_later_pause, range.end - 1}.contains(use.last_time));
+    }
+    ends_with_event |= format.is_event() && use.last_time >= range.end - 1;
+    const std::tuple rank(is_in_range, !format.is_comfort_noise() && !format.is_event(), use.packet_count);
+    if (rank <= best_rank) continue;
+    best_rank = rank;
+    record.set_payload_type(use.payload_type);
+    record.set_codec(std::string(format.codec));
+  }
+  if (ends_with_event) record.clear_ends_in_talkspurt();
+  record.set_suppresses_silence(suppresses_silence);
+}
+
+void RtcpStatistics::add_reports(const RtcpReports& reports, Timestamp time) {
+  if (reports.report_count == 0) return;
+  const RtcpReportBlock& block = reports.block_count == 0 ? last_block_ : reports.last_block;
+  ++stalled_report_count_;
+  if (block.ssrc != last_block_.ssrc || block.highest_sequence != last_block_.highest_sequence) {
+    reception_time_ = time;
+    stalled_report_count_ = 0;
+  }
+  last_block_ = block;
+  if (reports.sent_packet_count > sent_packet_count_) {
+    sent_packet_count_ = reports.sent_packet_count;
+    sending_time_ = last_time_;
+  }
+  last_time_ = time;
+}
+
+void RtcpStatistics::fill_summary(pb::RtcpSummary& summary) const {
+  summary.set_cumulative_lost(last_block_.cumulative_lost);
+  summary.set_jitter(last_block_.jitter);
+  summary.set_reported_ssrc(last_block_.ssrc);
+  summary.set_reception_time(reception_time_);
+  summary.set_stalled_report_count(stalled_report_count_);
+  summary.set_sending_time(sending_time_);
+}
+
+}  // namespace callcap

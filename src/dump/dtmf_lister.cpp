@@ -1,0 +1,118 @@
+#include "dump/dtmf_lister.h"
+
+#include "findings/media_path.h"
+#include "protocol/key_hash.h"
+#include "protocol/sip.h"
+#include "protocol/text.h"
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+using namespace text;
+
+constexpr std::string_view kDigits = "0123456789*#ABCD";  // By event code.
+constexpr size_t kMaxEventCopyCount = 100'000;
+// A copy on another hop begins within this time of the original's end.
+constexpr Duration kMaxForwardingDelay = 200 * kMillisecond;
+
+// Events have the RTP clock of their audio.
+uint32_t get_ticks_per_millisecond(std::string_view codec) {
+  if (equals_ignoring_case(codec, "opus")) return 48;
+  return equals_ignoring_case(codec, "AMR-WB") || equals_ignoring_case(codec, "EVS") ? 16 : 8;
+}
+
+// `value` is a digit or an event code. Returns 0 if it is neither.
+char parse_signal(std::string_view value) {
+  const std::optional<size_t> code = parse_number<size_t>(value);
+  for (size_t index = 0; index < kDigits.size(); ++index) {
+    if (code == index || equals_ignoring_case(value, kDigits.substr(index, 1))) return kDigits[index];
+  }
+  return 0;
+}
+
+}  // namespace
+
+DtmfLister::DtmfLister(const pb::Manifest& manifest)
+    : manifest_(manifest),
+      merger_(manifest, /*signaling_only=*/false, [this](const MergedPacket& packet) { add_packet(packet); }),
+      context_([this](Timestamp time, std::string_view text) { add_message(time, text); }) {}
+
+StatusOr<nlohmann::ordered_json> DtmfLister::finish_list() {
+  RETURN_IF_ERROR(merger_.finish_merge());
+  auto events = nlohmann::ordered_json::array();
+  for (const Event& event : events_) {
+    events.push_back({{"time", format_time(event.time)},
+                      {"direction", event.direction},
+                      {"digit", std::string(1, event.digit)},
+                      {"duration_ms", event.duration_ms},
+                      {"transport", event.transport}});
+  }
+  return nlohmann::ordered_json{{"events", events}, {"is_truncated", is_truncated_}};
+}
+
+void DtmfLister::add_packet(const MergedPacket& packet) {
+  constexpr size_t kEventSize = 4;
+  if (packet.track.is_signaling) return context_.add_signaling_packet(packet);
+  const std::optional<PacketView> view = view_packet(packet.fragment, packet.track, packet.record);
+  if (!view || !view->rtp_header) return;
+  const RtpHeader header = parse_rtp_header(*view->rtp_header);
+  if (!context_.has_payload_type(header.payload_type, "telephone-event")) return;
+  const auto& hops = manifest_.media_path();
+  const auto hop = std::find_if(hops.begin(), hops.end(), [&](const pb::MediaHop& candidate) {
+    return candidate.ssrc() == header.ssrc &&
+           decode_endpoint(candidate.source()).port == view->ip.source.port &&
+           decode_endpoint(candidate.destination()).port == view->ip.destination.port;
+  });
+  const std::optional<Bytes> rtp =
+      hop == hops.end() ? std::nullopt : context_.read_rtp_packet(*view, hop->is_encrypted());
+  const ByteView payload = rtp ? get_rtp_payload(*rtp) : ByteView();
+  if (payload.size() != kEventSize || payload[0] >= kDigits.size()) return;
+  add_event({packet.time, hop->direction(), "rtp", kDigits[payload[0]],
+             load_be16(&payload[2]) / get_ticks_per_millisecond(hop->codec()),
+             static_cast<uint64_t>(hop - hops.begin())},
+            uint64_t{header.timestamp} << 8 | payload[0]);
+}
+
+void DtmfLister::add_message(Timestamp time, std::string_view text) {
+  const std::optional<SipMessage> message = parse_sip_message(text);
+  if (!message || !message->is_request() ||
+      !starts_with_ignoring_case(message->content_type, "application/dtmf"))
+    return;
+  const bool is_from_caller = std::ranges::any_of(
+      manifest_.legs(), [&](const auto& leg) { return leg.state().from_tag() == message->from_tag; });
+  Event event{time,       is_from_caller ? kCallerToCallee : kCalleeToCaller,
+              "sip_info", parse_signal(trim_space(message->body)),
+              0,          hash_values(0, message->call_id, message->from_tag)};
+  for (std::string_view body = message->body; !body.empty();) {
+    std::string_view value = take_line(body);
+    const std::string_view name = trim_space(take_until(value, '='));
+    if (equals_ignoring_case(name, "signal")) event.digit = parse_signal(trim_space(value));
+    if (equals_ignoring_case(name, "duration"))
+      event.duration_ms = parse_number<uint16_t>(trim_space(value)).value_or(0);
+  }
+  if (event.digit != 0) add_event(event, message->sequence_number);
+}
+
+void DtmfLister::add_event(const Event& event, uint64_t event_id) {
+  is_truncated_ = event_indexes_.size() == kMaxEventCopyCount;
+  if (is_truncated_) return;
+  const auto [entry, is_new] = event_indexes_.try_emplace({event.channel, event_id}, events_.size());
+  if (is_new) {
+    constexpr size_t kMaxOverlappingEventCount = 8;
+    for (size_t index = events_.size() - std::min(events_.size(), kMaxOverlappingEventCount);
+         index < events_.size(); ++index) {
+      const Event& original = events_[index];
+      if (original.channel != event.channel && original.direction == event.direction &&
+          original.digit == event.digit &&
+          event.time < original.time + original.duration_ms * kMillisecond + kMaxForwardingDelay)
+        entry->second = index;
+    }
+    if (entry->second == events_.size()) events_.push_back(event);
+  }
+  Event& original = events_[entry->second];
+  if (original.channel == event.channel)
+    original.duration_ms = std::max(original.duration_ms, event.duration_ms);
+}
+
+}  // namespace callcap

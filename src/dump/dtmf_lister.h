@@ -1,0 +1,44 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "dump/media_context.h"
+
+namespace callcap {
+
+// Lists the digits that a call's parties sent as RTP events (RFC 4733) or in SIP INFO, each once however many
+// hops carried it.
+class DtmfLister {
+ public:
+  // `manifest` must outlive the lister.
+  explicit DtmfLister(const pb::Manifest& manifest);
+
+  // Takes the same input as DumpWriter::add_slice.
+  Status add_slice(std::vector<Fragment> fragments) { return merger_.add_slice(std::move(fragments)); }
+  // Returns the body that docs/api.md describes.
+  StatusOr<nlohmann::ordered_json> finish_list();
+
+ private:
+  struct Event {
+    Timestamp time = 0;
+    std::string_view direction;
+    std::string_view transport;
+    char digit = 0;
+    uint32_t duration_ms = 0;
+    uint64_t channel = 0;  // Identifies the hop or the leg.
+  };
+
+  void add_packet(const MergedPacket& packet);
+  void add_message(Timestamp time, std::string_view text);
+  // The packets of one event on one channel have the same `event_id`.
+  void add_event(const Event& event, uint64_t event_id);
+
+  const pb::Manifest& manifest_;
+  PacketMerger merger_;
+  MediaContext context_;
+  std::vector<Event> events_;
+  std::map<std::pair<uint64_t, uint64_t>, size_t> event_indexes_;  // By channel and event_id.
+  bool is_truncated_ = false;
+};
+
+}  // namespace callcap

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "dump/packet_merger.h"
+#include "dump/packet_view.h"
+#include "protocol/message_extractor.h"
+#include "protocol/srtp.h"
+
+namespace callcap {
+
+// What a call's signaling says about its RTP: the SDES keys and the dynamic payload types.
+class MediaContext : private MessageSink {
+ public:
+  using MessageObserver = std::function<void(Timestamp time, std::string_view message)>;
+
+  explicit MediaContext(MessageObserver observer = {}) : observer_(std::move(observer)) {}
+
+  // Takes the packets of the signaling tracks, in order of time.
+  void add_signaling_packet(const MergedPacket& packet);
+
+  // True if an SDP of the call gives `payload_type` to `lower_case_codec`.
+  bool has_payload_type(uint8_t payload_type, const std::string& lower_case_codec) const {
+    return payload_types_.contains({payload_type, lower_case_codec});
+  }
+  // Returns the header and the plaintext of the RTP packet `view`, or nothing if no key so far fits it.
+  std::optional<Bytes> read_rtp_packet(const PacketView& view, bool is_encrypted);
+
+ private:
+  struct EncryptedStream {
+    size_t cipher_index = 0;
+    uint32_t last_index = 0;
+    size_t tried_cipher_count = 0;
+    size_t failure_count = 0;
+  };
+
+  // Selects the cipher and index for `view`. Returns false if there is none.
+  bool synchronize_stream(EncryptedStream& stream, const PacketView& view);
+
+  MessageResult handle_message(const TransportMessage& message) override;
+  void handle_packet(const MessageOwner& /*owner*/, CapturedPacket /*packet*/,
+                     bool /*is_reframed*/) override {}
+  void handle_other_datagram(Datagram /*datagram*/) override {}
+  void handle_overflow(const Overflow& /*overflow*/) override {}
+
+  MessageObserver observer_;
+  std::map<std::pair<std::string, CaptureInterface>, MessageExtractor> extractors_;
+  std::set<std::pair<uint8_t, std::string>> payload_types_;
+  std::vector<SrtpCipher> ciphers_;
+  std::map<std::tuple<uint16_t, uint16_t, uint32_t>, EncryptedStream> streams_;  // By ports and SSRC.
+};
+
+}  // namespace callcap

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "findings/faults.h"
+
+// A call's dump also holds the media of the forks that lost, which says nothing about its conversation.
+namespace callcap::faults {
+
+// True if all captured media can be that of forks that lost, while the conversation bypasses the nodes.
+bool may_have_uncaptured_conversation(const CallMedia& call);
+
+// Returns `call.hops` without the streams that come from a fork that lost.
+std::vector<const pb::MediaHop*> list_conversation_hops(const CallMedia& call);
+
+}  // namespace callcap::faults

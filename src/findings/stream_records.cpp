@@ -1,0 +1,98 @@
+#include "findings/stream_records.h"
+
+#include <absl/strings/str_split.h>
+
+#include "fragment/fragment.h"
+#include "records/conversions.h"
+
+namespace callcap {
+
+RangeSet get_talk_times(const pb::Manifest& manifest) {
+  if (manifest.legs().empty() || manifest.legs(0).state().answered_at() == 0) return {};
+  const pb::LegRecord& originator = manifest.legs(0).state();
+  Timestamp last_media_time = 0;
+  for (const pb::Record& record : manifest.streams()) {
+    if (record.stream().protocol() == "rtp")
+      last_media_time = std::max(last_media_time, record.stream().range().end());
+  }
+  RangeSet times({originator.answered_at(), originator.end() == 0 ? last_media_time : originator.end()});
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    const Timestamp leg_end = leg.state().end() == 0 ? kMaxTimestamp : leg.state().end();
+    for (const pb::TimeRange& hold : leg.state().holds())
+      times.remove_range({hold.start(), hold.end() == 0 ? leg_end : hold.end()});
+  }
+  return times;
+}
+
+bool includes_node(std::string_view path_node, std::string_view node) {
+  for (const absl::string_view name :
+       absl::StrSplit(absl::string_view(path_node.data(), path_node.size()), kNodeSeparator)) {
+    if (std::string_view(name.data(), name.size()) == node) return true;
+  }
+  return false;
+}
+
+RangeSet get_gap_times(const pb::Manifest& manifest, std::string_view node) {
+  RangeSet times;
+  for (const pb::ManifestGap& gap : manifest.gaps()) {
+    if (includes_node(node, gap.node()) && !gap.excludes_audio()) times.add_range(from_proto(gap.range()));
+  }
+  if (!times.is_empty()) times.add_ranges(get_unreported_times(manifest, node));
+  return times;
+}
+
+RangeSet get_unreported_times(const pb::Manifest& manifest, std::string_view node) {
+  constexpr uint32_t kMaxControlPacketCount = 20;
+  RangeSet reported_times;
+  for (const pb::Record& record : manifest.streams()) {
+    if (includes_node(node, record.node()) && record.stream().packet_count() > kMaxControlPacketCount)
+      reported_times.add_range(from_proto(record.stream().range()));
+  }
+  const auto is_reported = [&](Timestamp time) {
+    return std::ranges::any_of(manifest.streams(), [&](const pb::Record& record) {
+      return includes_node(node, record.node()) && from_proto(record.stream().range()).contains(time);
+    });
+  };
+  RangeSet times;
+  for (const pb::Record& record : manifest.fragments()) {
+    const pb::FragmentRecord& fragment = record.fragment();
+    const Timestamp slice_start = get_slice_start(fragment.slice());
+    const bool has_stream = fragment.has_last_media_offset() &&
+                            std::ranges::any_of(fragment.track_packet_counts(), [](uint32_t count) {
+                              return count > kMaxControlPacketCount;
+                            });
+    const TimeRange range = {slice_start - kSecond, slice_start + fragment.last_media_offset()};
+    if (has_stream && includes_node(node, record.node()) && !is_reported(range.end)) times.add_range(range);
+  }
+  return times - reported_times;
+}
+
+RangeSet get_active_times(const pb::StreamRecord& stream) {
+  RangeSet times(from_proto(stream.range()));
+  for (const pb::StreamRecord::Interruption& interruption : stream.interruptions())
+    times.remove_range({interruption.range().start() + 1, interruption.range().end()});
+  return times;
+}
+
+bool is_handover(const pb::Record& left, const pb::Record& right) {
+  const pb::StreamRecord& first = left.stream();
+  const pb::StreamRecord& second = right.stream();
+  if (left.node() == right.node() || first.direction() == 0 || first.direction() != second.direction() ||
+      first.source() != second.source() || first.destination() != second.destination()) {
+    return false;
+  }
+  const RangeSet first_times = get_active_times(first);
+  const RangeSet second_times = get_active_times(second);
+  return 2 * get_total_duration(first_times & second_times) <
+         std::min(get_total_duration(first_times), get_total_duration(second_times));
+}
+
+bool is_rtcp_between(const pb::StreamRecord& stream, const std::string& sender, const std::string& receiver) {
+  if (!stream.has_rtcp() || get_address(stream.source()) != get_address(sender)) return false;
+  const Endpoint destination = decode_endpoint(stream.destination());
+  const Endpoint rtp = decode_endpoint(receiver);
+  return destination.address == rtp.address &&
+         (destination.port == rtp.port || destination.port == rtp.port + 1);
+}
+
+}  // namespace callcap

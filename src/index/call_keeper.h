@@ -1,0 +1,41 @@
+#pragma once
+
+#include "index/manifest_reader.h"
+#include "index/unsealed_legs.h"
+
+namespace callcap {
+
+// Copies a block to a segment that never expires.
+using BlockCopier = std::function<Task<StatusOr<pb::BlockLocation>>(pb::BlockLocation)>;
+
+// Copies each block of the fragment records `fragments` once, and stores the new locations in them. Removes
+// the records whose block was not copied, and returns one of their errors, NotFound only if all are.
+Task<Status> copy_blocks(EventLoop& loop, std::vector<pb::Record>& fragments, BlockCopier copy_block);
+
+// Returns a KeepRecord for each leg of `manifest`.
+std::vector<pb::Record> make_keep_records(const pb::Manifest& manifest);
+
+// Exempts from retention the fragments and legs that reach a call after it was kept. Used on the event loop
+// only.
+class CallKeeper {
+ public:
+  CallKeeper(NodeContext& context, QuorumClient& quorum, UnsealedLegs& unsealed_legs)
+      : context_(context), quorum_(quorum), reader_(context, quorum), unsealed_legs_(unsealed_legs) {}
+
+  // Works in the background, and removes `leg` from the unsealed legs when its calls are done. `root` is the
+  // root leg of one of them. A node that is not the primary replica of `root` lets that one go first.
+  void start_keeping(const LegId& leg, const LegId& root, bool is_primary);
+
+ private:
+  Task<> run_attempt(LegId leg, LegId root, Duration delay);
+  Task<Status> keep_late_records(LegId leg);
+  Task<StatusOr<pb::BlockLocation>> request_copy(pb::BlockLocation location);
+
+  NodeContext& context_;
+  QuorumClient& quorum_;
+  ManifestReader reader_;
+  UnsealedLegs& unsealed_legs_;
+  std::set<LegId> active_roots_;
+};
+
+}  // namespace callcap

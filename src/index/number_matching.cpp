@@ -1,0 +1,66 @@
+#include "index/number_matching.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/ip_prefix.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kMaxNumberLength = 64;
+constexpr size_t kSubscriberDigitCount = 7;
+constexpr size_t kMinRoutingPrefixLength = 3;
+
+std::string_view remove_leading_zeros(std::string_view number) {
+  return number.substr(std::min(number.find_first_not_of('0'), number.size() - kSubscriberDigitCount));
+}
+
+}  // namespace
+
+std::string normalize_number(std::string_view number) {
+  const bool has_country_code = number.find_first_of("123456789") < number.find("(0");
+  std::string result;
+  for (const char character :
+       absl::StrReplaceAll(std::string(number), {{"(0", has_country_code ? "" : "0"}})) {
+    if (absl::ascii_isalnum(character) && result.size() < kMaxNumberLength)
+      result += absl::ascii_tolower(character);
+  }
+  return result;
+}
+
+std::string_view get_subscriber_digits(std::string_view number) {
+  if (number.size() < kSubscriberDigitCount || !std::ranges::all_of(number, absl::ascii_isdigit)) return {};
+  return number.substr(number.size() - kSubscriberDigitCount);
+}
+
+bool is_same_number(std::string_view query, bool is_international, std::string_view stored) {
+  const std::string_view digits = get_subscriber_digits(query);
+  if (digits.empty() || digits != get_subscriber_digits(stored)) return query == stored;
+  const std::string_view significant = remove_leading_zeros(query);
+  if (significant.ends_with(remove_leading_zeros(stored))) return true;
+  // One or two more digits before a country code make it another country's.
+  return stored.ends_with(significant) &&
+         (!is_international || stored.size() - significant.size() >= kMinRoutingPrefixLength);
+}
+
+StatusOr<NumberQuery> parse_number_query(std::string_view text) {
+  const auto refuse = [&](const char* reason) {
+    return absl::InvalidArgumentError(fmt::format("number \"{}\" {}", text, reason));
+  };
+  if (parse_ip_prefix(text.substr(0, text.size() - text.ends_with('*'))).ok())
+    return refuse("is an IP address: search for it as a peer");
+  if (text.find('*') < text.size() - 1) {
+    return refuse(
+        "has a * before its end. Omit it: 7 or more digits match the end of a number, and 97 matches *97");
+  }
+  NumberQuery query{normalize_number(text), text.ends_with('*')};
+  if (query.number.empty()) return refuse("has no digits or letters");
+  query.is_international = text.find('+') != std::string_view::npos || query.number.starts_with("00");
+  return query;
+}
+
+}  // namespace callcap

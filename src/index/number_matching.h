@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "base/status.h"
+
+// One telephone number has many forms: with or without a country code, a trunk or international prefix, or a
+// carrier's routing prefix. All of them end with the same subscriber digits.
+namespace callcap {
+
+// Returns the digits and lower-case letters of `number`, without an optional trunk prefix "(0)".
+std::string normalize_number(std::string_view number);
+
+// Returns the last digits, which all forms of the normalized `number` share, or none if it is short or no
+// number.
+std::string_view get_subscriber_digits(std::string_view number);
+
+// True if the normalized numbers can be forms of one number. `is_international` means that `query` has its
+// country code.
+bool is_same_number(std::string_view query, bool is_international, std::string_view stored);
+
+struct NumberQuery {
+  std::string number;  // Normalized.
+  bool is_prefix = false;
+  bool is_international = false;
+};
+
+// Returns InvalidArgument if `text` can match no number.
+StatusOr<NumberQuery> parse_number_query(std::string_view text);
+
+}  // namespace callcap

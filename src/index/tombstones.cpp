@@ -1,0 +1,33 @@
+#include "index/tombstones.h"
+
+#include "manifest/timeouts.h"
+#include "records/conversions.h"
+
+namespace callcap {
+
+std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestamp call_start, Timestamp end) {
+  std::vector<pb::Record> records;
+  std::map<LegId, size_t> indexes;
+  for (const LegScope& leg : legs) {
+    indexes.emplace(leg.id, records.size());
+    records.emplace_back(make_record(leg.id, "", std::max(leg.scope.start, call_start - kRingingTimeout)))
+        .mutable_deletion()
+        ->set_end(std::min(leg.scope.end, end));
+  }
+  const auto add_linked_leg = [&](size_t index, size_t linked_index) {
+    pb::DeletionRecord::LinkedLeg& entry = *records[index].mutable_deletion()->add_linked_legs();
+    *entry.mutable_id() = to_proto(legs[linked_index].id);
+    entry.set_start(legs[linked_index].start);
+    entry.set_deletion_end(records[linked_index].deletion().end());
+  };
+  for (size_t index = 0; index < legs.size(); ++index) {
+    if (const std::optional<LegId>& parent = legs[index].parent) {
+      add_linked_leg(index, indexes.at(*parent));
+      add_linked_leg(indexes.at(*parent), index);
+    }
+  }
+  std::erase_if(records, [](const pb::Record& record) { return record.deletion().end() <= record.time(); });
+  return records;
+}
+
+}  // namespace callcap

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "manifest/call.h"
+
+namespace callcap {
+
+// A CallLeg without its records.
+struct LegScope {
+  LegId id;
+  TimeRange scope;
+  Timestamp start = 0;
+  std::optional<LegId> parent;
+};
+
+// Returns the records that erase the call of `legs` up to `end`. Each names its leg's parent and children, so
+// that a reader of any one of them can finish the deletion.
+std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestamp call_start, Timestamp end);
+
+}  // namespace callcap

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "manifest/call.h"
+
+namespace callcap {
+
+// The tombstones among a set of records, and what they imply for the records that they have not erased. The
+// records must outlive it.
+class Deletions {
+ public:
+  explicit Deletions(std::span<const pb::Record* const> records);
+
+  // True for a tombstone, and for a record between a tombstone and the next call that starts with its LegId.
+  bool hides_record(const pb::Record& record) const;
+  // Sets Call::deletion_end or Call::has_deleted_leg if a leg of `call` is linked to a deleted one.
+  void mark_call(Call& call) const;
+
+ private:
+  struct Tombstone {
+    TimeRange hidden_range;
+    Timestamp erased_until = 0;
+  };
+
+  const Tombstone* find_tombstone(const LegId& leg, Timestamp time) const;
+
+  std::multimap<LegId, Tombstone> tombstones_;
+  // The legs and starts in DeletionRecord.linked_legs, with the end of the tombstone that names them.
+  std::map<std::pair<LegId, Timestamp>, Timestamp> named_legs_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,156 @@
+#include "manifest/missing_packets.h"
+
+#include "base/range_algebra.h"
+#include "fragment/fragment.h"
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+// Exceeds the transit time and the clock difference between two nodes.
+constexpr Duration kHopMargin = 100 * kMillisecond;
+// A move can extend this far beyond the packets that reveal it.
+constexpr Duration kMoveMargin = kSecond;
+
+TimeRange widen_range(TimeRange range, Duration margin) { return {range.start - margin, range.end + margin}; }
+
+// The records of one stream on one node.
+class HopEnd {
+ public:
+  // A recovered log can publish a record again with a longer range. The longest counts.
+  void add_record(const pb::StreamRecord& stream) {
+    const pb::StreamRecord*& longest =
+        records_[{stream.interface(), stream.direction()}][stream.range().start()];
+    if (!longest || longest->packet_count() < stream.packet_count()) longest = &stream;
+    is_sender_ |= stream.direction() == static_cast<uint32_t>(Direction::kEgress);
+    times_.add_range(from_proto(stream.range()));
+    losses_.add_ranges(find_sequence_losses(stream));
+  }
+
+  bool is_sender() const { return is_sender_; }
+
+  // Returns the times at which this end can lack packets that `other` has.
+  RangeSet find_missing_times(const HopEnd& other) const {
+    const Counts counts = count_packets();
+    const Counts other_counts = other.count_packets();
+    if (counts.captured >= other_counts.captured) return {};
+    RangeSet missing = losses_;
+    if (counts.captured + counts.lost == other_counts.captured + other_counts.lost) return missing;
+    // Sequence numbers reveal no loss before the first packet of a record or after its last.
+    RangeSet unseen = other.times_;
+    for (const TimeRange& range : times_.get_ranges()) {
+      if (range.end - range.start > 2 * kHopMargin) unseen.remove_range(widen_range(range, -kHopMargin));
+    }
+    for (const TimeRange& range : unseen.get_ranges()) missing.add_range(widen_range(range, kMoveMargin));
+    return missing;
+  }
+
+  // As find_missing_times, for a stream without sequence numbers.
+  RangeSet find_unsequenced_missing_times(const HopEnd& other) const {
+    if (count_packets().captured >= other.count_packets().captured) return {};
+    return RangeSet(widen_range(get_enclosing_range(other.times_), kHopMargin));
+  }
+
+ private:
+  struct Counts {
+    uint64_t captured = 0;
+    uint64_t lost = 0;
+
+    auto operator<=>(const Counts&) const = default;
+  };
+
+  // A packet can pass several interfaces of a node, so the interface with the most packets counts.
+  Counts count_packets() const {
+    Counts maximum;
+    for (const auto& [interface, streams] : records_) {
+      Counts sum;
+      for (const auto& [start, stream] : streams) {
+        sum.captured += stream->packet_count();
+        sum.lost += stream->lost_packet_count();
+      }
+      maximum = std::max(maximum, sum);
+    }
+    return maximum;
+  }
+
+  // By interface and direction, and then by start.
+  std::map<std::pair<std::string_view, uint32_t>, std::map<Timestamp, const pb::StreamRecord*>> records_;
+  RangeSet times_;
+  RangeSet losses_;
+  bool is_sender_ = false;
+};
+
+bool is_sip_hop(const CallLeg& leg, const std::string& node) {
+  return std::ranges::any_of(leg.records, [&](const pb::Record* record) {
+    return record->expectation().sees_sip() && record->expectation().expected_node() == node;
+  });
+}
+
+}  // namespace
+
+RangeSet find_sequence_losses(const pb::StreamRecord& stream) {
+  RangeSet losses;
+  uint64_t listed_count = 0;
+  for (const pb::StreamRecord::Interruption& interruption : stream.interruptions()) {
+    if (interruption.skipped_count() == 0) continue;
+    losses.add_range(widen_range(from_proto(interruption.range()), kHopMargin));
+    listed_count += interruption.skipped_count();
+  }
+  // The record has no time for a loss outside its interruptions.
+  if (stream.lost_packet_count() > listed_count)
+    losses.add_range(widen_range(from_proto(stream.range()), kHopMargin));
+  return losses;
+}
+
+RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& nodes) {
+  using StreamKey = std::tuple<std::string_view, std::string_view, std::string_view, uint32_t>;
+  std::map<StreamKey, std::map<std::string_view, HopEnd>> hops;
+  for (const pb::Record* record : call.get_records(pb::Record::kStream)) {
+    if (!nodes.contains(record->node())) continue;
+    const pb::StreamRecord& stream = record->stream();
+    const StreamKey key = {stream.protocol(), stream.source(), stream.destination(), stream.ssrc()};
+    hops[key][record->node()].add_record(stream);
+  }
+  RangeSet mismatches;
+  RangeSet unsequenced;
+  for (const auto& [key, ends] : hops) {
+    const bool is_rtp = std::get<0>(key) == "rtp";
+    for (const auto& [node, end] : ends) {
+      for (const auto& [other_node, other] : ends) {
+        // A network can lose packets, but it cannot deliver one that was not sent.
+        if (node == other_node || !end.is_sender()) continue;
+        if (is_rtp) {
+          mismatches.add_ranges(end.find_missing_times(other));
+        } else {
+          unsequenced.add_ranges(end.find_unsequenced_missing_times(other));
+        }
+      }
+    }
+  }
+  // A concurrent RTP mismatch gives the time of a loss without sequence numbers.
+  for (const TimeRange& range : unsequenced.get_ranges()) {
+    if (mismatches.get_intersection(range).is_empty()) mismatches.add_range(range);
+  }
+  return mismatches;
+}
+
+RangeSet find_signaling_mismatches(const Call& call, const CallEnd& end, const std::set<std::string>& nodes) {
+  RangeSet mismatches;
+  for (const CallLeg& leg : call.legs) {
+    for (const pb::Record* record : leg.states) {
+      const pb::LegRecord& state = record->leg_state();
+      if (!state.is_start_missed() && state.end() != 0) continue;
+      if (!nodes.contains(record->node()) || !is_sip_hop(leg, record->node())) continue;
+      for (const pb::Record* other_record : leg.states) {
+        const pb::LegRecord& other = other_record->leg_state();
+        if (state.is_start_missed() && !other.is_start_missed() && other.start() < state.start())
+          mismatches.add_range(widen_range({other.start(), state.start()}, kHopMargin));
+        if (state.end() == 0 && other.end() != 0 && end.is_observed())
+          mismatches.add_range(widen_range({other.end(), other.end()}, kMoveMargin));
+      }
+    }
+  }
+  return mismatches;
+}
+
+}  // namespace callcap

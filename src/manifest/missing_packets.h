@@ -1,0 +1,18 @@
+#pragma once
+
+#include "manifest/call_end.h"
+
+// Finds the times at which a call's records show that packets bypassed its nodes. See docs/addresses.md.
+namespace callcap {
+
+// Returns ranges that contain every missing sequence number of `stream`.
+RangeSet find_sequence_losses(const pb::StreamRecord& stream);
+
+// Returns the times at which the sender of a hop between `nodes` lacks packets that its receiver captured.
+RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& nodes);
+
+// Returns the times at which a SIP hop among `nodes` can have missed the start or the end of a leg that
+// another node captured.
+RangeSet find_signaling_mismatches(const Call& call, const CallEnd& end, const std::set<std::string>& nodes);
+
+}  // namespace callcap

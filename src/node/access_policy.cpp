@@ -1,0 +1,153 @@
+#include "node/access_policy.h"
+
+#include <fmt/format.h>
+
+#include "cluster/synchronized_clock.h"
+#include "index/row.h"
+#include "index/rpc_methods.h"
+#include "sniffer/rpc_methods.h"
+#include "store/segment_catalog.h"
+#include "store/store_rpc.h"
+
+namespace callcap {
+namespace {
+
+using RoleMask = unsigned;
+constexpr RoleMask kSniffer = 1;
+constexpr RoleMask kStore = 2;
+constexpr RoleMask kIndex = 4;
+constexpr RoleMask kApi = 8;
+
+// These neither carry nor depend on this node's cluster time.
+constexpr std::string_view kTimeIndependentMethods[] = {kProbeClock.name, kGetNodeStatus.name,
+                                                        kGetLogTail.name, kReadMirror.name};
+
+// Any certificate of the CA may call these.
+constexpr std::string_view kUnrestrictedMethods[] = {kProbeClock.name, kProbe.name};
+
+// The sender needs one of the roles. Every member may call a method that is not listed.
+constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
+    {kWriteMirror.name, kSniffer},      {kGetLogTail.name, kSniffer},
+    {kReadMirror.name, kSniffer},       {kDeliverPeerUpdates.name, kSniffer | kIndex},
+    {kGetCopyAction.name, kStore},      {kWriteFragments.name, kSniffer | kStore},
+    {kAppendPiece.name, kStore | kApi}, {kReadChunkRange.name, kStore | kApi},
+    {kReadPieces.name, kStore | kApi},  {kCheckChunks.name, kStore},
+    {kRebuildChunk.name, kStore},       {kReadRows.name, kStore | kIndex | kApi},
+    {kSearchCalls.name, kApi},          {kListDigests.name, kIndex},
+    {kExchangeState.name, kIndex},      {kKeepBlock.name, kIndex},
+    {kGetPlan.name, kSniffer},          {kReadFragments.name, kStore},
+};
+
+bool holds_shard(const pb::ShardMap& map, const std::string& node) {
+  return std::any_of(map.shards().begin(), map.shards().end(), [&](const pb::ShardReplicas& replicas) {
+    return std::count(replicas.nodes().begin(), replicas.nodes().end(), node) > 0;
+  });
+}
+
+bool is_segment_key(std::string_view key) { return key.starts_with(make_catalog_key(kSegmentKeyPrefix)); }
+
+// A decommissioned node writes nothing. It follows its peers until its shards have moved, and verifies that
+// they have its shards and chunks before it erases them.
+bool is_part_of_handover(std::string_view method, const Message& request, const pb::ShardMap& map) {
+  if (method == kExchangeState.name)
+    return parse_message<pb::ExchangeStateRequest>(request.body).shard_map().epoch() <= map.epoch();
+  if (method == kListDigests.name) return holds_shard(map, request.peer_name);
+  if (method != kReadRows.name) return method == kCheckChunks.name;
+  const pb::RowSelection selection = parse_message<pb::ReadRowsRequest>(request.body).selection();
+  return holds_shard(map, request.peer_name) ||
+         (selection.row_limit() == 0 &&
+          std::all_of(selection.keys().begin(), selection.keys().end(), is_segment_key));
+}
+
+RoleMask get_roles(const pb::NodeInfo& node) {
+  return (node.is_sniffer() ? kSniffer : 0) | (node.is_store() ? kStore : 0) |
+         (node.is_index() ? kIndex : 0) | (node.lacks_api() ? 0 : kApi);
+}
+
+// A store node publishes the logs that it mirrors, and the placement of segments.
+bool may_write_row(const RowView& row, std::string_view sender, RoleMask roles) {
+  const bool is_store = roles & kStore;
+  if (get_table(row.key) == Table::kCatalog) return is_store && is_segment_key(row.key);
+  const auto may_describe = [&](std::string_view node) { return is_store || node == sender; };
+  return std::ranges::all_of(split_values(row.values), [&](std::string_view value) {
+    if (get_table(row.key) == Table::kCoverage)
+      return may_describe(parse_message<pb::Coverage>(value).node());
+    const RecordHeader header = read_record_header(value);
+    return may_describe(header.node) && header.fact != pb::Record::kSeal &&
+           header.fact != pb::Record::kKeep && header.fact != pb::Record::kDeletion;
+  });
+}
+
+bool may_write_rows(const Message& request, RoleMask roles) {
+  // A lookup or seal writes back any value that one replica lacks.
+  if (roles & (kIndex | kApi)) return true;
+  const auto write = parse_message<pb::WriteRowsRequest>(request.body);
+  std::vector<RowView> rows;
+  for (const std::string& batch : write.batches()) append_batch_rows(rows, batch);
+  return std::ranges::all_of(
+      rows, [&](const RowView& row) { return may_write_row(row, request.peer_name, roles); });
+}
+
+bool is_content_permitted(std::string_view method, const Message& request, RoleMask roles) {
+  const std::string& sender = request.peer_name;
+  if (method == kWriteRows.name) return may_write_rows(request, roles);
+  if (method == kWriteMirror.name)
+    return parse_message<pb::MirrorWriteRequest>(request.body).node() == sender;
+  if (method == kWriteFragments.name) {
+    const std::string name = parse_message<pb::WriteFragmentsRequest>(request.body).sender();
+    return name.empty() || name == sender;
+  }
+  if (method == kGetLogTail.name) return parse_message<pb::LogTailRequest>(request.body).node() == sender;
+  // An index node forwards the bundled requests that it has authorized.
+  if (method == kDeliverPeerUpdates.name && !(roles & kIndex))
+    return parse_message<pb::PeerDeliveryRequest>(request.body).sender() == sender;
+  return true;
+}
+
+Status check_permission(std::string_view method, const Message& request, const pb::NodeInfo& sender,
+                        const ClusterView& view) {
+  const auto refuse = [&](std::string_view reason) {
+    return absl::PermissionDeniedError(
+        fmt::format("{} from node {} is refused: {}", method, sender.name(), reason));
+  };
+  if (sender.is_decommissioned())
+    return is_part_of_handover(method, request, view.get_shard_map()) ? absl::OkStatus()
+                                                                      : refuse("the node is decommissioned");
+  const RoleMask roles = get_roles(sender);
+  for (const auto& [name, required_roles] : kRequiredRoles) {
+    if (name == method && !(roles & required_roles)) return refuse("the node lacks the role");
+  }
+  if (!is_content_permitted(method, request, roles))
+    return refuse("the content belongs to another node or role");
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+bool AccessPolicy::may_send_request(std::string_view method) const {
+  return context_.clock.is_confirmed() || std::ranges::count(kTimeIndependentMethods, method) > 0;
+}
+
+Status AccessPolicy::authorize_request(std::string_view method, const Message& request) {
+  if (!may_send_request(method)) return absl::UnavailableError("the node's time is not confirmed");
+  if (std::ranges::count(kUnrestrictedMethods, method) > 0) return absl::OkStatus();
+  if (method == kGetNodeStatus.name && request.peer_name == context_.name) return absl::OkStatus();
+  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  const pb::NodeInfo* sender = view->find_node(request.peer_name);
+  if (!sender)
+    return absl::UnavailableError(fmt::format("the sender {:?} is not a registered node", request.peer_name));
+  const Status status = check_permission(method, request, *sender, *view);
+  if (!status.ok() && !sender->is_decommissioned()) {
+    refusals_.add_events(context_.loop.get_monotonic_time());
+    last_refusal_ = status;
+  }
+  return status;
+}
+
+void AccessPolicy::report_status(pb::NodeStatus& status) const {
+  if (const uint64_t count = refusals_.get_count(context_.loop.get_monotonic_time()))
+    raise_alert(status, "peer_refused",
+                fmt::format("refused {} requests; last: {}", count, get_message(last_refusal_)));
+}
+
+}  // namespace callcap

@@ -1,0 +1,80 @@
+#include "protocol/media_keys.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+#include "protocol/text.h"
+
+namespace callcap {
+namespace {
+
+// Returns an invalid key for an unknown suite.
+SrtpKey make_suite_key(std::string_view suite) {
+  if (suite == "AEAD_AES_128_GCM") return {16, 16};
+  if (suite == "AEAD_AES_256_GCM") return {32, 16};
+  const uint8_t tag_size = suite.ends_with("_HMAC_SHA1_80") ? 10 : suite.ends_with("_HMAC_SHA1_32") ? 4 : 0;
+  if (suite.starts_with("AES_CM_128")) return {16, tag_size};
+  if (suite.starts_with("AES_192_CM") || suite.starts_with("AES_CM_192")) return {24, tag_size};
+  if (suite.starts_with("AES_256_CM") || suite.starts_with("AES_CM_256")) return {32, tag_size};
+  return {};
+}
+
+// `parameters` is "inline:<key and salt>[|<lifetime>][|<MKI>:<size>]". Returns false if `key` is unusable.
+bool parse_key_parameters(std::string_view parameters, SrtpKey& key) {
+  text::take_until(parameters, ':');
+  std::string encoded(text::take_until(parameters, '|'));
+  std::erase(encoded, '\\');
+  std::string bytes;
+  if (!absl::Base64Unescape(encoded, &bytes) || bytes.size() != key.cipher_key_size + key.get_salt_size())
+    return false;
+  std::ranges::copy(bytes, key.key_and_salt.begin());
+  parameters.remove_prefix(parameters.find('|') + 1);
+  const uint32_t mki = text::parse_number<uint32_t>(text::take_until(parameters, ':')).value_or(0);
+  key.mki_size = text::parse_number<uint8_t>(parameters).value_or(0);
+  if (!key.is_valid()) return false;
+  for (size_t index = 0; index < key.mki_size; ++index) key.mki[key.mki_size - 1 - index] = mki >> 8 * index;
+  return true;
+}
+
+}  // namespace
+
+std::vector<std::string_view> find_media_keys(std::string_view text) {
+  constexpr size_t kMinKeySize = 12;
+  const auto is_key_character = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("+/=").find(character) != std::string_view::npos;
+  };
+  const std::string lower_text = absl::AsciiStrToLower(std::string(text));
+  std::vector<std::string_view> keys;
+  for (const std::string_view marker : {"inline:", "k=base64:", "k=clear:", "key-mgmt:mikey "}) {
+    for (size_t end = 0; (end = lower_text.find(marker, end)) != std::string::npos;) {
+      const size_t start = end += marker.size();
+      // JSON may escape a '/'.
+      while (end < text.size() && (is_key_character(text[end]) || text.substr(end, 2) == "\\/")) ++end;
+      if (end - start >= kMinKeySize) keys.push_back(text.substr(start, end - start));
+    }
+  }
+  return keys;
+}
+
+std::vector<SrtpKey> find_srtp_keys(std::string_view text) {
+  constexpr std::string_view kAttribute = "a=crypto:";
+  constexpr size_t kMaxLineSize = 512;
+  std::vector<SrtpKey> keys;
+  while (!text.empty()) {
+    const void* start = memmem(text.data(), text.size(), kAttribute.data(), kAttribute.size());
+    if (!start) break;
+    text = {static_cast<const char*>(start) + kAttribute.size(), text.end()};
+    std::string_view line = text.substr(0, kMaxLineSize);
+    line = line.substr(0, std::min({line.find_first_of("\r\n\""), line.find("\\r"), line.find("\\n")}));
+    text::take_word(line);
+    const SrtpKey suite = make_suite_key(text::take_word(line));
+    for (std::string_view parameters = text::take_word(line); !parameters.empty();) {
+      if (SrtpKey key = suite; parse_key_parameters(text::take_until(parameters, ';'), key))
+        keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+}  // namespace callcap

@@ -1,0 +1,161 @@
+// EVP_MAC allocates for each packet, which takes longer than the hash.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include "protocol/srtp.h"
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace callcap {
+namespace {
+
+const EVP_CIPHER* get_cipher(size_t key_size, bool is_gcm) {
+  static const auto ciphers = [] {
+    std::vector<const EVP_CIPHER*> result;
+    for (const char* name :
+         {"AES-128-ECB", "AES-192-ECB", "AES-256-ECB", "AES-128-GCM", "AES-192-GCM", "AES-256-GCM"})
+      result.push_back(EVP_CIPHER_fetch(nullptr, name, nullptr));
+    return new std::vector(result);
+  }();
+  return (*ciphers)[key_size / 8 - 2 + 3 * is_gcm];
+}
+
+}  // namespace
+
+SrtpCipher::SrtpCipher(const SrtpKey& key) : key_(key) {
+  enum Label : uint8_t { kCipherKey, kAuthenticationKey, kSalt };
+  CALLCAP_CHECK(EVP_EncryptInit_ex2(context_.get(), get_cipher(key.cipher_key_size, false),
+                                    key.key_and_salt.data(), nullptr, nullptr));
+  const auto derive_key = [&](Label label, size_t size) {
+    constexpr size_t kLabelOffset = 7;
+    Block counter{};
+    std::copy_n(&key.key_and_salt[key.cipher_key_size], key.get_salt_size(), counter.begin());
+    counter[kLabelOffset] ^= label;
+    std::array<uint8_t, SHA_CBLOCK> result{};
+    apply_keystream(counter, {result.data(), size}, result.data());
+    return result;
+  };
+  std::copy_n(derive_key(kSalt, key.get_salt_size()).begin(), salt_.size(), salt_.begin());
+  for (const auto& [hash, pad] : {std::pair(&inner_hash_, 0x36), {&outer_hash_, 0x5c}}) {
+    auto padded_key = derive_key(kAuthenticationKey, SHA_DIGEST_LENGTH);
+    for (uint8_t& byte : padded_key) byte ^= pad;
+    SHA1_Init(hash);
+    SHA1_Update(hash, padded_key.data(), padded_key.size());
+  }
+  const auto cipher_key = derive_key(kCipherKey, key.cipher_key_size);
+  CALLCAP_CHECK(EVP_EncryptInit_ex2(context_.get(), get_cipher(key.cipher_key_size, key.is_gcm()),
+                                    cipher_key.data(), nullptr, nullptr));
+}
+
+bool SrtpCipher::decrypt_body(const RtpFixedHeader& header, uint32_t index, ByteView body,
+                              uint8_t* plaintext) {
+  if (body.size() < get_trailer_size()) return false;
+  const ByteView ciphertext = body.first(body.size() - get_trailer_size());
+  const uint8_t* trailer = &body[ciphertext.size()];
+  if (std::memcmp(key_.mki.data(), trailer + (key_.is_gcm() ? key_.tag_size : 0), key_.mki_size) != 0)
+    return false;
+  if (key_.is_gcm()) {
+    auto tag = load_unaligned<Block>(trailer);
+    return run_gcm(header, index, ciphertext, plaintext, tag, /*encrypts=*/false);
+  }
+  const size_t offset = copy_extension(header, ciphertext, plaintext);
+  apply_keystream(make_iv(header, index), ciphertext.subspan(offset), plaintext + offset);
+  return std::memcmp(finish_tag(hash_packet(header, ciphertext), index).data(), trailer + key_.mki_size,
+                     key_.tag_size) == 0;
+}
+
+void SrtpCipher::encrypt_body(const RtpFixedHeader& header, uint32_t index, ByteView plaintext,
+                              uint8_t* body) {
+  uint8_t* trailer = body + plaintext.size();
+  if (key_.is_gcm()) {
+    Block tag{};
+    CALLCAP_CHECK(run_gcm(header, index, plaintext, body, tag, /*encrypts=*/true));
+    std::copy_n(key_.mki.begin(), key_.mki_size, std::ranges::copy(tag, trailer).out);
+    return;
+  }
+  const size_t offset = copy_extension(header, plaintext, body);
+  apply_keystream(make_iv(header, index), plaintext.subspan(offset), body + offset);
+  std::copy_n(finish_tag(hash_packet(header, {body, trailer}), index).begin(), key_.tag_size,
+              std::copy_n(key_.mki.begin(), key_.mki_size, trailer));
+}
+
+std::optional<uint32_t> SrtpCipher::find_index(const RtpFixedHeader& header, ByteView body) {
+  if (body.size() < get_trailer_size()) return std::nullopt;
+  const SHA_CTX hash = hash_packet(header, body.first(body.size() - get_trailer_size()));
+  Bytes plaintext(body.size());
+  for (uint32_t index = load_be16(&header[2]); index >> 16 < kMaxRolloverCount; index += 1 << 16) {
+    const bool may_match = key_.is_gcm() || std::memcmp(finish_tag(hash, index).data(),
+                                                        body.last(key_.tag_size).data(), key_.tag_size) == 0;
+    if (may_match && decrypt_body(header, index, body, plaintext.data())) return index;
+  }
+  return std::nullopt;
+}
+
+SrtpCipher::Block SrtpCipher::make_iv(const RtpFixedHeader& header, uint32_t index) const {
+  constexpr size_t kSsrcOffset = 8, kSsrcAndIndexSize = 10;
+  Block iv = salt_;
+  const auto add_word = [&](size_t offset, uint32_t word) {
+    store_unaligned(&iv[offset], load_unaligned<uint32_t>(&iv[offset]) ^ word);
+  };
+  add_word(key_.get_salt_size() - kSsrcAndIndexSize, load_unaligned<uint32_t>(&header[kSsrcOffset]));
+  add_word(key_.get_salt_size() - sizeof(index), __builtin_bswap32(index));
+  return iv;
+}
+
+size_t SrtpCipher::copy_extension(const RtpFixedHeader& header, ByteView input, uint8_t* output) {
+  size_t size = 4 * (header[0] & 0x0f);
+  if ((header[0] & 0x10) != 0 && size + 4 <= input.size()) size += 4 + 4 * load_be16(&input[size + 2]);
+  return std::copy_n(input.data(), std::min(size, input.size()), output) - output;
+}
+
+// Setting an IV for the CTR mode of OpenSSL takes longer than encrypting one packet's counters.
+void SrtpCipher::apply_keystream(Block counter, ByteView input, uint8_t* output) {
+  using Words = uint64_t __attribute__((vector_size(sizeof(Block))));
+  const auto first_counter = std::bit_cast<Words>(counter);
+  std::array<uint8_t, 256> keystream;
+  for (uint16_t block_index = 0; !input.empty();) {
+    const size_t size = std::min(input.size(), keystream.size());
+    int padded_size = round_up(size, sizeof(Block));
+    for (int offset = 0; offset < padded_size; offset += sizeof(Block))
+      store_unaligned(&keystream[offset],
+                      first_counter | Words{0, uint64_t{__builtin_bswap16(block_index++)} << 48});
+    CALLCAP_CHECK(
+        EVP_EncryptUpdate(context_.get(), keystream.data(), &padded_size, keystream.data(), padded_size));
+    output = std::ranges::transform(input, keystream, output, std::bit_xor()).out;
+    input = input.subspan(size);
+  }
+}
+
+SHA_CTX SrtpCipher::hash_packet(const RtpFixedHeader& header, ByteView ciphertext) const {
+  SHA_CTX hash = inner_hash_;
+  SHA1_Update(&hash, header.data(), header.size());
+  SHA1_Update(&hash, ciphertext.data(), ciphertext.size());
+  return hash;
+}
+
+SrtpCipher::Digest SrtpCipher::finish_tag(SHA_CTX packet_hash, uint32_t index) const {
+  const uint32_t rollover_count = __builtin_bswap32(index >> 16);
+  Digest digest;
+  SHA1_Update(&packet_hash, &rollover_count, sizeof(rollover_count));
+  SHA1_Final(digest.data(), &packet_hash);
+  SHA_CTX hash = outer_hash_;
+  SHA1_Update(&hash, digest.data(), digest.size());
+  SHA1_Final(digest.data(), &hash);
+  return digest;
+}
+
+bool SrtpCipher::run_gcm(const RtpFixedHeader& header, uint32_t index, ByteView input, uint8_t* output,
+                         Block& tag, bool encrypts) {
+  EVP_CIPHER_CTX* context = context_.get();
+  const int offset = copy_extension(header, input, output);
+  int size = 0;
+  return EVP_CipherInit_ex2(context, nullptr, nullptr, make_iv(header, index).data(), encrypts, nullptr) &&
+         EVP_CipherUpdate(context, nullptr, &size, header.data(), header.size()) &&
+         EVP_CipherUpdate(context, nullptr, &size, input.data(), offset) &&
+         EVP_CipherUpdate(context, output + offset, &size, input.data() + offset, input.size() - offset) &&
+         (encrypts || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, tag.size(), tag.data())) &&
+         EVP_CipherFinal_ex(context, tag.data(), &size) &&
+         (!encrypts || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, tag.size(), tag.data()));
+}
+
+}  // namespace callcap

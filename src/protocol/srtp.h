@@ -1,0 +1,62 @@
+#pragma once
+
+#include <openssl/evp.h>
+#include <openssl/sha.h>
+
+#include <optional>
+
+#include "base/srtp_key.h"
+#include "protocol/media_packet.h"
+
+namespace callcap {
+
+using RtpFixedHeader = std::array<uint8_t, kRtpFixedHeaderSize>;
+
+// Returns the extended sequence number of `header` that is nearest to `reference_index`.
+inline uint32_t extend_sequence_number(const RtpFixedHeader& header, uint32_t reference_index) {
+  return reference_index + static_cast<int16_t>(load_be16(&header[2]) - reference_index);
+}
+
+// SRTP with one master key (RFC 3711, 6188 and 7714). A "body" is all that follows the fixed header, and an
+// "index" is an extended sequence number. One thread uses an object at a time.
+class SrtpCipher {
+ public:
+  // 23 hours of packets of 20 ms.
+  static constexpr uint32_t kMaxRolloverCount = 64;
+
+  // `key` must be valid.
+  explicit SrtpCipher(const SrtpKey& key);
+
+  const SrtpKey& get_key() const { return key_; }
+  size_t get_trailer_size() const { return key_.mki_size + key_.tag_size; }
+
+  // `plaintext` has get_trailer_size() bytes less than `body`. Returns true only if encrypt_body would give
+  // `body` again.
+  bool decrypt_body(const RtpFixedHeader& header, uint32_t index, ByteView body, uint8_t* plaintext);
+  void encrypt_body(const RtpFixedHeader& header, uint32_t index, ByteView plaintext, uint8_t* body);
+  // Returns nothing if the packet has another key.
+  std::optional<uint32_t> find_index(const RtpFixedHeader& header, ByteView body);
+
+ private:
+  using Block = std::array<uint8_t, 16>;
+  using Digest = std::array<uint8_t, SHA_DIGEST_LENGTH>;
+
+  Block make_iv(const RtpFixedHeader& header, uint32_t index) const;
+  // Copies the unencrypted start of `input`, and returns its size.
+  static size_t copy_extension(const RtpFixedHeader& header, ByteView input, uint8_t* output);
+  void apply_keystream(Block counter, ByteView input, uint8_t* output);
+  SHA_CTX hash_packet(const RtpFixedHeader& header, ByteView ciphertext) const;
+  Digest finish_tag(SHA_CTX packet_hash, uint32_t index) const;
+  // Writes or verifies `tag`.
+  bool run_gcm(const RtpFixedHeader& header, uint32_t index, ByteView input, uint8_t* output, Block& tag,
+               bool encrypts);
+
+  SrtpKey key_;
+  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context_{EVP_CIPHER_CTX_new(),
+                                                                      EVP_CIPHER_CTX_free};
+  Block salt_{};
+  SHA_CTX inner_hash_{};
+  SHA_CTX outer_hash_{};
+};
+
+}  // namespace callcap

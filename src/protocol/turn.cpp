@@ -1,0 +1,84 @@
+#include "protocol/turn.h"
+
+#include "protocol/key_hash.h"
+#include "protocol/media_packet.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kStunHeaderSize = 20;
+
+enum MessageType : uint16_t { kSendIndication = 0x0016, kDataIndication = 0x0017, kAllocateSuccess = 0x0103 };
+enum AttributeType : uint16_t { kData = 0x0013, kXorRelayedAddress = 0x0016 };
+
+bool has_message_type(ByteView payload, MessageType type) {
+  return payload.size() >= kStunHeaderSize && load_be16(payload.data()) == type &&
+         classify_media_payload(payload) == MediaProtocol::kStun;
+}
+
+void visit_attributes(ByteView message, AttributeType type, const auto& visit_value) {
+  const size_t end = std::min(message.size(), kStunHeaderSize + load_be16(&message[2]));
+  for (size_t offset = kStunHeaderSize; offset + 4 <= end;) {
+    const size_t size = load_be16(&message[offset + 2]);
+    if (load_be16(&message[offset]) == type)
+      visit_value(message.subspan(offset + 4, std::min(size, end - offset - 4)));
+    offset += 4 + round_up(size, 4);
+  }
+}
+
+// The mask is the magic cookie and the transaction ID of `message`.
+std::optional<Endpoint> decode_xor_address(ByteView message, ByteView value) {
+  const bool is_ipv4 = value.size() == 8;
+  if (!is_ipv4 && value.size() != 20) return std::nullopt;
+  std::array<uint8_t, 16> bytes{};
+  for (size_t index = 4; index < value.size(); ++index) bytes[index - 4] = value[index] ^ message[index];
+  return Endpoint{is_ipv4 ? IpAddress::from_ipv4(bytes.data()) : IpAddress::from_ipv6(bytes.data()),
+                  static_cast<uint16_t>(load_be16(&value[2]) ^ load_be16(&message[4]))};
+}
+
+std::optional<ByteView> find_turn_data(ByteView payload) {
+  constexpr size_t kChannelHeaderSize = 4;
+  if (payload.size() > kChannelHeaderSize && payload[0] >> 6 == 1) {
+    const size_t size = load_be16(&payload[2]);
+    const size_t available_size = payload.size() - kChannelHeaderSize;
+    if (available_size != size && available_size != round_up(size, 4)) return std::nullopt;
+    return payload.subspan(kChannelHeaderSize, size);
+  }
+  std::optional<ByteView> data;
+  if (has_message_type(payload, kSendIndication) || has_message_type(payload, kDataIndication))
+    visit_attributes(payload, kData, [&](ByteView value) { data = value; });
+  return data;
+}
+
+}  // namespace
+
+ByteView unwrap_turn_media(ByteView payload) {
+  const std::optional<ByteView> data = find_turn_data(payload);
+  return data && classify_media_payload(*data) != MediaProtocol::kOther ? *data : payload;
+}
+
+bool has_turn_media(const DecodedPacket& packet) {
+  // A GTPv2-C header has the layout of ChannelData.
+  constexpr uint16_t kGtpControlPort = 2123;
+  return unwrap_turn_media(packet.payload).size() != packet.payload.size() &&
+         !packet.has_port(kGtpControlPort);
+}
+
+void TurnAllocations::add_packet(const DecodedPacket& packet, Timestamp now) {
+  if (packet.is_fragment() || !has_message_type(packet.payload, kAllocateSuccess)) return;
+  visit_attributes(packet.payload, kXorRelayedAddress, [&](ByteView value) {
+    if (const std::optional<Endpoint> relayed = decode_xor_address(packet.payload, value)) {
+      allocations_.refresh_value(hash_values(hash_key_, *relayed), now) = {packet.destination, packet.source,
+                                                                           packet.protocol == kProtocolTcp};
+    }
+  });
+  allocations_.expire_values(now);
+}
+
+const TurnAllocation* TurnAllocations::find_allocation(const Endpoint& relayed, Timestamp now) {
+  if (allocations_.size() == 0) return nullptr;
+  const uint64_t key = hash_values(hash_key_, relayed);
+  return allocations_.find_value(key) ? &allocations_.refresh_value(key, now) : nullptr;
+}
+
+}  // namespace callcap

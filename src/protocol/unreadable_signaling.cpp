@@ -1,0 +1,62 @@
+#include "protocol/unreadable_signaling.h"
+
+#include "protocol/stream_buffer.h"
+#include "protocol/text.h"
+
+namespace callcap {
+namespace {
+
+using namespace text;
+
+constexpr uint16_t kSipOverTlsPort = 5061;
+constexpr uint16_t kH248TextPort = 2944;
+constexpr uint16_t kH248BinaryPort = 2945;
+
+bool starts_with_tls_message(ByteView payload) {
+  constexpr size_t kMinSipMessageSize = 150;
+  constexpr uint16_t kApplicationDataOfVersion3 = 0x1703;
+  return payload.size() >= kMinSipMessageSize && load_be16(payload.data()) == kApplicationDataOfVersion3;
+}
+
+// Audits and service changes have the null context, "-".
+bool has_h248_context(std::string_view message) {
+  while (!message.empty()) {
+    const std::string_view before = trim_space(take_until(message, '='));
+    const std::string_view name = before.substr(before.find_last_of("{, \t\r\n") + 1);
+    if ((equals_ignoring_case(name, "context") || equals_ignoring_case(name, "c")) &&
+        !trim_space(message).starts_with('-'))
+      return true;
+  }
+  return false;
+}
+
+bool is_h248_message(const DecodedPacket& packet, std::string_view message) {
+  constexpr std::string_view kTpktPrefix{"\3\0", 2};
+  constexpr char kBerSequence = 0x30;
+  if (message.size() > 4 && message.starts_with(kTpktPrefix)) message.remove_prefix(4);
+  if (starts_with_ignoring_case(message, "MEGACO/") ||
+      (message.size() > 4 && message.starts_with("!/") && is_space(message[3])))
+    return has_h248_context(message);
+  return message.starts_with(kBerSequence) &&
+         (packet.has_port(kH248TextPort) || packet.has_port(kH248BinaryPort));
+}
+
+}  // namespace
+
+std::optional<UnreadableProtocol> identify_unreadable_signaling(const DecodedPacket& packet) {
+  using enum UnreadableProtocol;
+  if (packet.is_fragment()) return std::nullopt;
+  if (packet.protocol == kProtocolSctp) {
+    for (const SctpChunk& chunk : parse_sctp_chunks(packet.payload)) {
+      if (chunk.is_data && is_h248_message(packet, as_text(chunk.data))) return kH248;
+    }
+    return std::nullopt;
+  }
+  if (packet.protocol == kProtocolTcp) {
+    if (packet.has_port(kSipOverTlsPort) && starts_with_tls_message(packet.payload)) return kSipOverTls;
+    if (is_compressed_websocket_frame(as_text(packet.payload))) return kCompressedWebSocket;
+  }
+  return is_h248_message(packet, as_text(packet.payload)) ? std::optional(kH248) : std::nullopt;
+}
+
+}  // namespace callcap

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/frame.h"
+
+namespace callcap {
+
+// Signaling that callcap recognizes, but whose call it cannot identify.
+enum class UnreadableProtocol : uint8_t { kSipOverTls, kCompressedWebSocket, kH248 };
+
+// Returns nothing for keep-alives, as far as size or content shows them.
+std::optional<UnreadableProtocol> identify_unreadable_signaling(const DecodedPacket& packet);
+
+}  // namespace callcap

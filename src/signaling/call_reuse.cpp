@@ -1,0 +1,98 @@
+#include "signaling/call_reuse.h"
+
+#include "signaling/call_identity.h"
+#include "signaling/dialogs.h"
+#include "signaling/leg_lifetime.h"
+#include "signaling/previous_calls.h"
+#include "signaling/sip_address_moves.h"
+
+namespace callcap::signaling {
+namespace {
+
+// True if the caller of `leg` sends on `hop` again, and this node may have missed its first INVITE's outcome.
+bool may_follow_missed_outcome(const TrackerState& state, const Leg& leg, const Hop& hop) {
+  if (leg.attempts.empty() || leg.is_start_missed) return false;
+  const auto is_pending_on_hop = [&](const Attempt& attempt) {
+    return attempt.is_pending() && attempt.source.address == hop.source.endpoint.address;
+  };
+  return leg.attempts.front().source.address == hop.source.endpoint.address &&
+         std::ranges::any_of(leg.attempts, is_pending_on_hop) && hop.source.node == kNoNode &&
+         (leg.last_signaling_time < state.signaling_loss_end || has_address_left(state, leg));
+}
+
+bool starts_new_call(const TrackerState& state, const Leg& leg, const SipMessage& message, const Hop& hop) {
+  if (!message.is_initial_invite()) return false;
+  const bool is_setup_over = leg.answered_at == 0
+                                 ? may_follow_missed_outcome(state, leg, hop)
+                                 : leg.end != 0 || state.now > leg.answered_at + kTransactionTimeout;
+  return is_setup_over &&
+         std::ranges::count(leg.attempts, get_transaction(state, message), &Attempt::transaction) == 0;
+}
+
+// True if this node knows `leg` without its SIP, and it ended before a call with its id began at
+// `call_start`.
+bool is_superseded(const Leg& leg, Timestamp call_start) {
+  return !leg.has_sip && !leg.is_active() && !leg.ended_binding_ids.empty() &&
+         leg.last_signaling_time < call_start;
+}
+
+// Replaces `leg` with an empty one that has the same id.
+Leg& restart_leg(TrackerState& state, Leg& leg) {
+  const LegId id = leg.id;
+  add_previous_call(state, leg);
+  std::vector<PreviousCall> previous_calls = std::move(leg.previous_calls);
+  const std::vector<IndexEntry> aliases = leg.aliases;
+  remove_leg(state, leg, true);
+  Leg& next = state.create_leg(id);
+  next.previous_calls = std::move(previous_calls);
+  for (const IndexEntry& alias : std::span(aliases).last(std::min(aliases.size(), kMaxAliasCount / 2)))
+    state.legs.get_alias_index().add_key(next, alias.key);
+  if (exceeds_previous_call_limit(state, next)) decide_admission(state, next);
+  return next;
+}
+
+// Makes the latest session of `leg` a new call, if `sender` is its controller and reports a `call_start`
+// after the previous session's.
+void separate_control_session(TrackerState& state, Leg& leg, NodeId sender, Timestamp call_start) {
+  if (leg.has_sip || leg.previous_calls.empty() || leg.ended_binding_ids.empty()) return;
+  const Timestamp previous_start = leg.previous_calls.back().range.start;
+  const bool is_controller = std::ranges::any_of(leg.expectations, [&](const Expectation& expectation) {
+    return expectation.node == sender && expectation.sees_sip;
+  });
+  if (!is_controller || leg.call_start > previous_start || call_start < previous_start + kOrderingMargin)
+    return;
+  leg.ended_binding_ids.clear();
+  reset_identity(state, leg, std::min(call_start, leg.start));
+}
+
+}  // namespace
+
+Leg& select_call_of_message(TrackerState& state, Leg& leg, const SipMessage& message, const Hop& hop) {
+  return starts_new_call(state, leg, message, hop) ? restart_leg(state, leg) : leg;
+}
+
+Leg& select_call_of_offer(TrackerState& state, Leg& leg) {
+  const bool follows_answered_session =
+      !leg.has_sip && !leg.has_outside_controller && leg.negotiations.empty() && !leg.dialogs.empty();
+  const bool may_be_shed =
+      leg.admission == Admission::kShed || leg.previous_calls.size() + 1 >= kMaxRecentCallCount;
+  if (is_superseded(leg, state.now) || (follows_answered_session && may_be_shed))
+    return restart_leg(state, leg);
+  if (!follows_answered_session) return leg;
+  // Until the controller reports, a new call looks like a failover after early media. The session gets its
+  // own fragments and records, which the index assigns by time.
+  flush_leg(state, leg);
+  add_previous_call(state, leg);
+  leg.start = state.now;
+  leg.dialogs.clear();
+  leg.expectations.clear();
+  return leg;
+}
+
+Leg& select_call_of_peer_item(TrackerState& state, Leg& leg, NodeId sender, Timestamp call_start) {
+  if (is_superseded(leg, call_start)) return restart_leg(state, leg);
+  separate_control_session(state, leg, sender, call_start);
+  return leg;
+}
+
+}  // namespace callcap::signaling

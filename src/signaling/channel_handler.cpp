@@ -1,0 +1,76 @@
+#include "signaling/channel_handler.h"
+
+#include "protocol/channel_message.h"
+#include "protocol/stream_flow.h"
+#include "protocol/text.h"
+#include "signaling/leg_records.h"
+#include "signaling/previous_calls.h"
+
+namespace callcap::signaling {
+namespace {
+
+constexpr size_t kMaxLegsPerChannel = 16;
+
+}  // namespace
+
+void ChannelHandler::add_channels(const LegId& leg_id, std::string_view body) {
+  const auto has_text = [&](std::string_view text) {
+    return memmem(body.data(), body.size(), text.data(), text.size());
+  };
+  if (body.empty() || (!has_text("a=channel:") && !has_text("a=path:"))) return;
+  while (!body.empty()) {
+    const std::string_view channel = parse_channel_attribute(text::take_line(body));
+    if (channel.empty()) continue;
+    std::vector<Announcement>& announcements = channels_.refresh_value(state_.make_key(channel), state_.now);
+    std::erase_if(announcements,
+                  [&](const Announcement& other) { return other.leg == leg_id || !find_leg(other); });
+    if (announcements.size() == kMaxLegsPerChannel) {
+      report_eviction(announcements.front());
+      announcements.erase(announcements.begin());
+    }
+    announcements.push_back({leg_id, state_.now});
+  }
+  while (channels_.is_over_capacity() || channels_.has_expired_value(state_.now)) {
+    for (const Announcement& announcement : channels_.take_oldest_value()) report_eviction(announcement);
+  }
+}
+
+MessageOwner ChannelHandler::handle_message(const TransportMessage& message) {
+  const auto* announcements = channels_.find_value(state_.make_key(find_message_channel(message.text)));
+  if (!announcements) return {};
+  std::vector<Leg*> legs;
+  for (const Announcement& announcement : *announcements) {
+    if (Leg* leg = find_leg(announcement)) legs.push_back(leg);
+  }
+  const auto has_ended = [&](const Leg* leg) { return leg->end != 0 && leg->end + kSecond < state_.now; };
+  if (!std::ranges::all_of(legs, has_ended)) std::erase_if(legs, has_ended);
+  if (legs.empty()) return {};
+  MessageOwner owner = make_owner(legs.front());
+  owner.is_media = true;
+  const bool is_ambiguous =
+      std::ranges::any_of(legs, [&](Leg* leg) { return make_owner(leg).call_key != owner.call_key; });
+  if (!is_ambiguous && message.is_complete) return owner;
+  const TimeRange range = {state_.now - StreamFlow::kSegmentTimeout - kSecond,
+                           state_.now + (message.is_complete ? 1 : StreamFlow::kHistoryDuration)};
+  for (const Leg* leg : legs) {
+    if (is_ambiguous) {
+      publish_gap(state_, *leg, range, "ambiguous", "another call has the same MRCP or MSRP channel");
+    } else {
+      publish_gap(state_, *leg, range, "incomplete_message",
+                  "an MRCP or MSRP message is incomplete or too large");
+    }
+  }
+  return is_ambiguous ? MessageOwner{} : owner;
+}
+
+Leg* ChannelHandler::find_leg(const Announcement& announcement) {
+  Leg* leg = state_.legs.find_leg(announcement.leg);
+  return leg && leg->call_start <= announcement.time ? leg : nullptr;
+}
+
+void ChannelHandler::report_eviction(const Announcement& announcement) {
+  if (Leg* leg = find_leg(announcement); leg && leg->end == 0)
+    state_.open_gap(*leg, OpenGap::Kind::kLimitExceeded, state_.now);
+}
+
+}  // namespace callcap::signaling

@@ -1,0 +1,157 @@
+#include "signaling/late_linking.h"
+
+#include "signaling/linking.h"
+#include "signaling/parent_search.h"
+
+namespace callcap::signaling {
+namespace {
+
+using enum LinkRule;
+
+// True if this node may have missed the INVITE that links `leg` to its parent or child.
+bool may_lack_link(const TrackerState& state, const Leg& leg) {
+  if (leg.is_start_missed) return true;
+  if (!leg.has_sip || (leg.answered_at != 0 && leg.answered_at < state.signaling_loss_end && leg.is_transit))
+    return false;
+  const bool may_lack_parent = leg.is_originated && leg.parents.empty();
+  return state.signaling_loss_end != 0 &&
+         leg.start < state.signaling_loss_end + (may_lack_parent ? kTransactionTimeout : 0);
+}
+
+void link_forwarded_message(TrackerState& state, Leg& leg, const SipEvent& event) {
+  const Hop& hop = event.hop;
+  if (event.message.is_initial_invite()) return;
+  if (hop.is_received_locally()) {
+    for (const LinkKey& key : extract_forwarding_keys(state, event, hop.destination.host))
+      state.legs.get_link_index().add_key(leg, key.key);
+  }
+  // The loss may hide the message that this one is a copy of.
+  if (!hop.is_sent_locally() || state.now < state.signaling_loss_end + kForwardingWindow) return;
+  for (const LinkKey& key : extract_forwarding_keys(state, event, hop.source.host)) {
+    std::vector<Leg*> origins = state.legs.get_link_index().find_legs(key.key);
+    std::erase_if(origins, [&](const Leg* other) {
+      return other->last_signaling_time + kForwardingWindow < state.now;
+    });
+    if (origins.size() != 1) continue;
+    Leg& origin = *origins[0];
+    if (origin.id.call_id_hash == leg.id.call_id_hash || origin.ancestry.root == leg.ancestry.root) return;
+    const bool is_toward_callee = event.message.is_request() == (event.requester == DialogRole::kCaller);
+    Leg& downstream = is_toward_callee ? leg : origin;
+    Leg& upstream = is_toward_callee ? origin : leg;
+    link_legs(state, downstream, upstream, get_rule_name(key.rule));
+    // `downstream` already has a parent if another node knows it by the tag of its other party.
+    if (downstream.is_start_missed) link_legs(state, upstream, downstream, get_rule_name(key.rule));
+    return;
+  }
+}
+
+// Returns the leg on which `sent` was just received, if its call is the only other one with `dialog_key`.
+Leg* find_message_origin(const TrackerState& state, const Leg& leg, uint64_t dialog_key,
+                         const ReceivedMessage& sent) {
+  std::vector<Leg*> others = state.legs.get_link_index().find_legs(dialog_key);
+  std::erase_if(others, [&](const Leg* other) { return other->ancestry.root == leg.ancestry.root; });
+  const auto is_third_call = [&](const Leg* other) {
+    return other->ancestry.root != others[0]->ancestry.root;
+  };
+  if (std::ranges::any_of(others, is_third_call)) return nullptr;
+  const auto origin = std::ranges::find_if(others, [&](const Leg* other) {
+    const ReceivedMessage& received = other->last_received;
+    return received.message_hash == sent.message_hash && received.route_hash != sent.route_hash &&
+           received.time + kForwardingWindow >= sent.time && other->id.call_id_hash != leg.id.call_id_hash;
+  });
+  return origin == others.end() ? nullptr : *origin;
+}
+
+// A proxy that masks the Call-ID forwards both tags and the CSeq.
+void link_by_tags(TrackerState& state, Leg& leg, const SipEvent& event) {
+  const SipMessage& message = event.message;
+  const Hop& hop = event.hop;
+  const auto [min_size, max_size] = std::minmax({message.from_tag.size(), message.to_tag.size()});
+  if (min_size == 0 || max_size < kMinIdentifierSize) return;
+  const uint64_t from_hash = state.make_key(message.from_tag);
+  const uint64_t dialog_key = from_hash + state.make_key(message.to_tag);
+  const auto describe_message = [&](HostId proxy) {
+    const Hop request_hop = message.is_request() ? hop : hop.get_reverse();
+    return ReceivedMessage{
+        state.make_key(std::array<uint64_t, 6>{proxy, dialog_key, from_hash, message.sequence_number,
+                                               static_cast<uint64_t>(message.method), message.status}),
+        hash_values(request_hop.source.host, request_hop.destination.endpoint), state.now};
+  };
+  LegIndex& index = state.legs.get_link_index();
+  if (!index.has_key(leg, dialog_key)) {
+    for (Leg* other : index.find_legs(dialog_key)) leg.has_shared_tags = other->has_shared_tags = true;
+    index.add_key(leg, dialog_key);
+  }
+  Leg* origin = hop.is_sent_locally() && leg.has_shared_tags
+                    ? find_message_origin(state, leg, dialog_key, describe_message(hop.source.host))
+                    : nullptr;
+  if (hop.is_received_locally()) leg.last_received = describe_message(hop.destination.host);
+  if (!origin) return;
+  const bool is_setup_missed = leg.is_start_missed && origin->is_start_missed;
+  if (!has_same_numbers(leg, *origin) && (min_size < kMinIdentifierSize || !is_setup_missed)) return;
+  const bool is_child = leg.start >= origin->start;
+  link_legs(state, is_child ? leg : *origin, is_child ? *origin : leg, get_rule_name(kFromTag));
+}
+
+// True if the host that began `child` did so for the setup of `parent`. A later transfer also gives two calls
+// one pair of media addresses.
+bool is_same_setup(const TrackerState& state, const Leg& parent, const Leg& child) {
+  if (parent.start < state.signaling_loss_end || parent.has_constant_media || child.has_constant_media)
+    return false;
+  const Attempt& first = parent.attempts.front();
+  const Attempt& second = child.attempts.front();
+  if (first.destination_host == second.source_host)
+    return child.start <= parent.answered_at && may_be_forwarded(first, second.source, second.destination);
+  // A third-party controller (RFC 3725) calls both parties, and passes each the other's SDP.
+  return first.source_host == second.source_host &&
+         std::abs(parent.last_signaling_time - child.last_signaling_time) <= kForwardingWindow;
+}
+
+}  // namespace
+
+void link_by_message(TrackerState& state, Leg& leg, const SipEvent& event) {
+  link_by_tags(state, leg, event);
+  if (may_lack_link(state, leg)) link_forwarded_message(state, leg, event);
+}
+
+// A host that leaves the media path sends on each leg the address that it received on the other.
+void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event) {
+  if (leg.is_transit || leg.ancestry.depth > 0 || leg.attempts.empty()) return;
+  const auto negotiation = std::ranges::find_if(
+      leg.negotiations, [](const Negotiation& entry) { return entry.is_confirmed && entry.is_complete(); });
+  if (negotiation == leg.negotiations.end() || !negotiation->has_two_way_media()) return;
+  const Endpoint& caller = negotiation->parties[0].media[0].rtp;
+  const Endpoint& callee = negotiation->parties[1].media[0].rtp;
+  if (caller == callee || caller.address.is_unspecified() || callee.address.is_unspecified()) return;
+  LegIndex& index = state.legs.get_link_index();
+  const auto find_active_legs = [&](uint64_t key) {
+    std::vector<Leg*> legs = index.find_legs(key);
+    std::erase_if(legs, std::not_fn(&Leg::is_active));
+    return legs;
+  };
+  const Hop hop = event.get_forward_hop();
+  for (const auto& [end, sent, received] :
+       {std::tie(hop.source, caller, callee), std::tie(hop.destination, callee, caller)}) {
+    if (end.node != kThisNode && !hop.is_tapped) continue;
+    const uint64_t key = state.make_key(end.host, sent, received);
+    index.add_key(leg, key);
+    if (const std::vector<Leg*> sharing = find_active_legs(key); sharing.size() != 1) {
+      for (Leg* other : sharing) other->has_constant_media = true;
+      leg.has_constant_media = true;
+    }
+    const std::vector<Leg*> others = find_active_legs(state.make_key(end.host, received, sent));
+    if (others.size() != 1) continue;
+    Leg& child = leg.start > others[0]->start ? leg : *others[0];
+    Leg& parent = &child == &leg ? *others[0] : leg;
+    if (child.attempts.front().source_host == end.host && is_same_setup(state, parent, child))
+      link_legs(state, child, parent, get_rule_name(kMediaAddress));
+  }
+}
+
+Timestamp get_link_expiry_time(const TrackerState& state, const Leg& leg) {
+  if (leg.is_active() || may_lack_link(state, leg)) return kMaxTimestamp;
+  // The message that ended it has yet to be forwarded.
+  return leg.has_sip ? leg.end + kForwardingWindow : 0;
+}
+
+}  // namespace callcap::signaling

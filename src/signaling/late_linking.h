@@ -1,0 +1,16 @@
+#pragma once
+
+#include "signaling/sip_event.h"
+
+// Links legs whose INVITEs were missed or gave no link, by their later SIP messages.
+namespace callcap::signaling {
+
+// Handles any message before it is applied to the dialogs of `leg`.
+void link_by_message(TrackerState& state, Leg& leg, const SipEvent& event);
+// Handles a message with SDP after it is applied to the dialogs of `leg`.
+void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event);
+
+// Returns the time from which nothing can link to `leg`.
+Timestamp get_link_expiry_time(const TrackerState& state, const Leg& leg);
+
+}  // namespace callcap::signaling

@@ -1,0 +1,202 @@
+#include "signaling/parent_search.h"
+
+#include "signaling/sip_address_moves.h"
+
+namespace callcap::signaling {
+namespace {
+
+using enum LinkRule;
+
+bool names_call_id(LinkRule rule) { return rule <= kParentHeader; }
+
+bool is_one_call(const std::vector<Leg*>& legs) {
+  return std::ranges::all_of(legs,
+                             [&](const Leg* leg) { return leg->ancestry.root == legs[0]->ancestry.root; });
+}
+
+// True if a loss may hide both the end of `parent` and the INVITE of the next call with its Call-ID.
+bool may_hide_redial(const TrackerState& state, const Leg& child, const Leg& parent) {
+  if (parent.answered_at == 0 && has_address_left(state, parent) && !has_same_numbers(child, parent))
+    return true;
+  const Timestamp loss_end = std::min(state.signaling_loss_end, child.start);
+  if (parent.start >= loss_end) return false;
+  const bool has_outlived_loss = parent.is_active() && parent.last_signaling_time > loss_end;
+  if (parent.answered_at != 0 && parent.answered_at <= child.start)
+    return !has_outlived_loss && child.start < loss_end + kMaxRingingTime;
+  return !has_outlived_loss || !has_same_numbers(child, parent);
+}
+
+// True if the relay may have freed the address of `parent` and given it to `child`, by commands that another
+// node sent. Further attempts of one call keep a number.
+bool may_hide_reallocation(const TrackerState& state, const Leg& child, const Leg& parent) {
+  const auto shares_number = [&](const LegId& id) {
+    const Leg* leg = state.legs.find_leg(id);
+    return leg && (get_number_suffix(leg->from_number) == get_number_suffix(child.from_number) ||
+                   get_number_suffix(leg->to_number) == get_number_suffix(child.to_number));
+  };
+  return child.start >= parent.relay_allocation_time + kRelayReplyWindow && !shares_number(parent.id) &&
+         std::ranges::none_of(parent.children, shares_number);
+}
+
+// True if signaling that this node missed may have given the key of `rule` to another call than `parent`.
+bool may_be_outdated(const TrackerState& state, const Leg& child, const Leg& parent, LinkRule rule) {
+  if (names_call_id(rule)) return may_hide_redial(state, child, parent);
+  return rule == kRelaySession && may_hide_reallocation(state, child, parent);
+}
+
+class ParentSearch {
+ public:
+  ParentSearch(const TrackerState& state, const Leg& child, const LinkKey& key, const SipEvent& event)
+      : state_(state), child_(child), key_(key), event_(event), hop_(event.hop) {}
+
+  ParentMatch match_parent() const {
+    std::vector<Leg*> candidates = state_.legs.get_link_index().find_legs(key_.key);
+    std::erase_if(candidates, [&](const Leg* leg) { return !may_be_parent(*leg); });
+    if (candidates.empty()) return {};
+    if (names_call_id(key_.rule)) eliminate_other_uses(candidates);
+    Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
+    if (is_one_call(candidates) && is_corroborated(*latest) &&
+        !may_be_outdated(state_, child_, *latest, key_.rule))
+      return {latest};
+    std::erase_if(candidates, [&](const Leg* leg) {
+      return key_.rule == kNumber || !is_corroborated(*leg) ||
+             !(is_named(*leg) || has_received_invite(*leg, false));
+    });
+    return {.candidates = std::move(candidates)};
+  }
+
+ private:
+  bool has_received_invite(const Leg& leg, bool requires_pending) const {
+    return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+      return attempt.destination_host == hop_.source.host && (attempt.is_pending() || !requires_pending) &&
+             may_be_forwarded(attempt, hop_.source.endpoint, hop_.destination.endpoint);
+    });
+  }
+
+  bool has_sent_invite(const Leg& leg) const {
+    return std::ranges::count(leg.attempts, hop_.source.host, &Attempt::source_host) != 0;
+  }
+
+  // True if the key is the leg's own Call-ID, and not a value that both legs carry.
+  bool is_named(const Leg& leg) const { return key_.key == state_.make_key(kCallId, leg.call_id); }
+
+  // Without a topology, a B2BUA may send from another address than it receives on. A second call from the
+  // same sender or to the same receiver is no such case.
+  bool may_continue_route(const Leg& leg) const {
+    return hop_.source.node == kNoNode && leg.has_pending_attempt() &&
+           std::ranges::none_of(leg.attempts, [&](const Attempt& attempt) {
+             return attempt.source_host == hop_.source.host ||
+                    attempt.destination_host == hop_.destination.host;
+           });
+  }
+
+  bool may_be_parent(const Leg& leg) const {
+    const LinkRule rule = key_.rule;
+    if (&leg == &child_ || !leg.has_sip || !leg.is_active()) return false;
+    if (rule >= kRelaySession && has_address_left(state_, leg)) return false;
+    if (rule == kRelaySession) {
+      return holds_relay_addresses(state_, leg) &&
+             (leg.has_pending_attempt() || state_.now < leg.relay_allocation_time + kRelayReplyWindow);
+    }
+    // A loss may hide the end of the leg, whose port is then reused, or another INVITE with the same value.
+    const bool is_in_doubt =
+        rule == kMediaAddress || state_.now < state_.signaling_loss_end + kTransactionTimeout;
+    if (rule > kRelaySession && leg.start < state_.signaling_loss_end && is_in_doubt) return false;
+    if (rule == kForwardedOffer) return has_sent_invite(leg) && awaits_answer_of_caller(leg);
+    if (rule >= kFromTag) return has_received_invite(leg, true);
+    if ((rule == kCallIdSuffix || rule == kParentHeader) && has_sent_invite(leg) && is_named(leg))
+      return true;
+    return has_received_invite(leg, rule == kCallId || rule == kPrefixedFromTag) || may_continue_route(leg);
+  }
+
+  // Of several calls with one Call-ID, a B2BUA continues a pending one, and keeps the numbers if any has
+  // them.
+  void eliminate_other_uses(std::vector<Leg*>& candidates) const {
+    const auto has_other_numbers = [&](const Leg* leg) {
+      return !leg->has_pending_attempt() || !has_same_numbers(child_, *leg);
+    };
+    const bool is_reused =
+        std::ranges::count(candidates, candidates[0]->call_id, &Leg::call_id) == std::ssize(candidates);
+    if (is_reused && !std::ranges::all_of(candidates, has_other_numbers))
+      std::erase_if(candidates, has_other_numbers);
+    const Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
+    std::erase_if(candidates, [&](const Leg* leg) {
+      return leg->call_id == latest->call_id && !leg->has_pending_attempt() && latest->has_pending_attempt();
+    });
+  }
+
+  bool is_sender_of_media() const {
+    return std::ranges::any_of(event_.description.media, [&](const SdpMedia& media) {
+      const AddressOwner* owner = state_.topology->find_owner(media.rtp.address, state_.now);
+      return media.rtp.address == hop_.source.endpoint.address ||
+             (owner && owner->node == state_.options.node);
+    });
+  }
+
+  // The caller of `leg` may have given up without a CANCEL, and passed its port to another call.
+  bool excludes_port_reuse(const Leg& leg) const {
+    const bool has_same_origin = leg.sdp_origin_hash == state_.make_key(event_.description.origin);
+    const bool has_same_caller = get_number_suffix(leg.from_number) == get_number_suffix(child_.from_number);
+    const bool has_same_callee = get_number_suffix(leg.to_number) == get_number_suffix(child_.to_number);
+    const bool is_forwarded =
+        !leg.children.empty() || state_.now <= leg.attempts.back().start + kForwardingWindow;
+    if (is_forwarded) return has_same_origin || has_same_caller || has_same_callee;
+    if (is_sender_of_media()) return has_same_origin && has_same_caller && has_same_callee;
+    return has_same_origin || (has_same_caller && has_same_callee);
+  }
+
+  // False if unrelated calls could share the key.
+  bool is_corroborated(const Leg& leg) const {
+    if (key_.rule == kMediaAddress) return excludes_port_reuse(leg);
+    // Two outside peers may send the same constant to two hosts, which looks like a B2BUA with two addresses.
+    const bool is_shared_value =
+        (key_.rule >= kIcid && key_.rule <= kCiscoGuid) || (key_.rule == kParentHeader && !is_named(leg));
+    return !is_shared_value || has_received_invite(leg, false) || has_same_numbers(child_, leg);
+  }
+
+  const TrackerState& state_;
+  const Leg& child_;
+  const LinkKey& key_;
+  const SipEvent& event_;
+  const Hop& hop_;
+};
+
+}  // namespace
+
+ParentMatch match_parent(const TrackerState& state, const Leg& child, const LinkKey& key,
+                         const SipEvent& event) {
+  return ParentSearch(state, child, key, event).match_parent();
+}
+
+Leg* resolve_parent(const TrackerState& state, const Leg& child) {
+  std::vector<Leg*> candidates;
+  for (const LegId& id : child.parent_candidates.legs) {
+    Leg* leg = candidates.emplace_back(state.legs.find_leg(id));
+    if (!leg || leg->start > child.start) return nullptr;
+  }
+  if (candidates.empty() || !is_one_call(candidates)) return nullptr;
+  Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
+  return may_be_outdated(state, child, *latest, child.parent_candidates.rule) ? nullptr : latest;
+}
+
+bool awaits_answer_of_caller(const Leg& leg) {
+  return std::ranges::any_of(leg.negotiations, [](const Negotiation& negotiation) {
+    return negotiation.parties[0].media.empty() && !negotiation.parties[1].media.empty();
+  });
+}
+
+bool holds_relay_addresses(const TrackerState& state, const Leg& leg) {
+  return leg.is_active() && leg.relay_allocation_time > state.signaling_loss_end;
+}
+
+bool has_same_numbers(const Leg& left, const Leg& right) {
+  return get_number_suffix(left.from_number) == get_number_suffix(right.from_number) &&
+         get_number_suffix(left.to_number) == get_number_suffix(right.to_number);
+}
+
+bool may_be_forwarded(const Attempt& received, const Endpoint& source, const Endpoint& destination) {
+  if (source == received.destination || source.address != received.source.address) return true;
+  return source != received.source && destination != received.destination;
+}
+
+}  // namespace callcap::signaling

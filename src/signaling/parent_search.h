@@ -1,0 +1,30 @@
+#pragma once
+
+#include "signaling/link_keys.h"
+
+// Finds the parent of a leg from its first INVITE. Each step only eliminates candidates, and a link requires
+// that those of exactly one call remain.
+namespace callcap::signaling {
+
+struct ParentMatch {
+  Leg* parent = nullptr;  // Null unless it is proved.
+  // Without `parent`, the legs of which the sender of the INVITE continues one, if that is known.
+  std::vector<Leg*> candidates;
+};
+
+// `key` is from the INVITE in `event`.
+ParentMatch match_parent(const TrackerState& state, const Leg& child, const LinkKey& key,
+                         const SipEvent& event);
+// Returns the parent that later evidence has proved among Leg::parent_candidates, or null.
+Leg* resolve_parent(const TrackerState& state, const Leg& child);
+
+// True if the callee has made an offer in a response, and the caller has not answered it.
+bool awaits_answer_of_caller(const Leg& leg);
+// False if the relay may have given the leg's addresses to another call.
+bool holds_relay_addresses(const TrackerState& state, const Leg& leg);
+bool has_same_numbers(const Leg& left, const Leg& right);
+// False if an INVITE from `source` to `destination` is a further call of the sender of `received`, and so no
+// forwarded copy. That differs from a comparison of hosts if one host runs both client and server.
+bool may_be_forwarded(const Attempt& received, const Endpoint& source, const Endpoint& destination);
+
+}  // namespace callcap::signaling

@@ -1,0 +1,47 @@
+#include "signaling/shared_gaps.h"
+
+#include "base/range_algebra.h"
+#include "records/gap_reason.h"
+#include "signaling/leg_records.h"
+
+namespace callcap::signaling {
+
+void SharedGaps::add_hop_gap(Cause cause, const HostPair& hosts, const TimeRange& range) {
+  const Hop hop = state_.resolve_hop({hosts.source}, {hosts.destination}, Direction::kIngress);
+  extend_range(make_key(cause, hop.source.host, hop.destination.host), range);
+}
+
+void SharedGaps::add_call_id_gap(std::string_view call_id, const TimeRange& range) {
+  const uint64_t call_id_hash = hash_call_id(call_id, state_.options.hash_key);
+  if (state_.legs.get_alias_index().count_legs(call_id_hash) > 1)
+    extend_range(make_key(Cause::kAmbiguousCallId, call_id_hash), range);
+}
+
+void SharedGaps::extend_range(uint64_t key, const TimeRange& range) {
+  TimeRange& merged = ranges_[key];
+  merged = enclose_ranges(merged, range);
+  first_time_ = std::min(first_time_, state_.now);
+}
+
+void SharedGaps::publish_gaps(Timestamp time) {
+  if (first_time_ >= time) return;
+  for (const Leg* leg : state_.legs.list_legs()) {
+    const auto publish_range = [&](uint64_t key, GapReason reason, std::string_view message) {
+      if (const auto entry = ranges_.find(key); entry != ranges_.end())
+        publish_gap(state_, *leg, entry->second, get_gap_reason_name(reason), message);
+    };
+    publish_range(make_key(Cause::kAmbiguousCallId, leg->id.call_id_hash), GapReason::kAmbiguous,
+                  "a message without tags matches several calls with one Call-ID");
+    for (const Attempt& attempt : leg->attempts) {
+      publish_range(make_key(Cause::kOverflow, attempt.source_host, attempt.destination_host),
+                    GapReason::kLimitExceeded,
+                    "packets on a SIP hop exceeded a reassembly limit, which may hide a media address");
+      publish_range(make_key(Cause::kCompression, attempt.source_host, attempt.destination_host),
+                    GapReason::kUndecodedTraffic, "a SIP hop has compressed messages that cannot be read");
+    }
+  }
+  ranges_.clear();
+  first_time_ = kMaxTimestamp;
+}
+
+}  // namespace callcap::signaling

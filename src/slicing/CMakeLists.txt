@@ -1,0 +1,1 @@
+callcap_add_module(slicing DEPENDS callcap_attribution callcap_fragment callcap_records absl::inlined_vector)

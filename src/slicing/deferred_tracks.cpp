@@ -1,0 +1,416 @@
+#include "slicing/deferred_tracks.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "records/conversions.h"
+#include "records/gap_reason.h"
+#include "slicing/log_format.h"
+
+namespace callcap {
+namespace {
+
+using Storage = DeferredTrack::Storage;
+
+// From the end of a slice. Its withheld packets are stored before their call can be sealed.
+constexpr Duration kMemoryRetention = 25 * kSecond;
+constexpr Duration kContestedStorageDelay = kSliceDuration;
+constexpr Duration kMaxRetention = 5 * kMinute;
+// A contested range can be decided as late as the end of a candidate call. Each retained track takes time.
+constexpr Duration kMaxContestedRetention = 4 * kHour;
+constexpr size_t kMaxContestedTrackCount = 100'000;
+// A larger track is a flood.
+constexpr size_t kMaxStoredTrackSize = 16 << 20;
+// Without a candidate, shorter RTP is taken for unrelated UDP.
+constexpr size_t kMinUnknownRtpPacketCount = 2;
+static_assert(kTrackKeysPerCall == 4 * log_format::kMaxTrackCount);
+
+Timestamp get_packet_time(const DeferredTrack& deferred, const PacketRecord& packet) {
+  return get_slice_start(deferred.get_slice()) + packet.time_offset;
+}
+
+const Verdict& find_verdict(const StreamHistory& stream, const DeferredTrack& deferred,
+                            const PacketRecord& packet) {
+  return stream.find_range(get_packet_time(deferred, packet)).verdict;
+}
+
+bool is_published(const DeferredTrack& deferred, const TimeRange& range) {
+  return std::ranges::any_of(deferred.published_ranges, [&](const TimeRange& published) {
+    return enclose_ranges(published, range) == published;
+  });
+}
+
+// Returns the first reference to the call and leg of `call` in one track, and adds it to `owners` if it is
+// new. Each further call with the same LegId needs its own track key.
+std::pair<CallReference, uint32_t> find_or_add_owner(std::vector<CallReference>& owners,
+                                                     const CallReference& call, uint32_t key) {
+  for (const CallReference& owner : owners) {
+    if (owner.leg != call.leg) continue;
+    if (owner.is_same_call(call)) return {owner, key};
+    key += kTrackKeysPerCall;
+  }
+  return {owners.emplace_back(call), key};
+}
+
+// `packet` is an element of deferred.track.packets.
+void append_packet(const DeferredTrack& deferred, uint32_t key, const PacketRecord& packet,
+                   FragmentBuilder& builder) {
+  // A fragment has one track per key, also if the owners of a deferred track alternate and share a builder.
+  auto track = std::ranges::find(builder.tracks.rbegin(), builder.tracks.rend(), key, &Track::key);
+  if (track == builder.tracks.rend()) {
+    builder.tracks.push_back(deferred.track);
+    track = builder.tracks.rbegin();
+    track->key = key;
+    track->packets.clear();
+  }
+  track->packets.emplace_back(packet).payload_offset = builder.payloads.append_payload(
+      deferred.payloads.get_view().subspan(packet.payload_offset, packet.payload_size));
+  add_packet_index(builder.partial_runs, key, &packet - deferred.track.packets.data());
+  if (track->packets.size() == deferred.packet_count) builder.partial_runs.RemoveLast();
+}
+
+bool can_belong_to_call(const StreamHistory& stream, const OwnershipSummary& summary) {
+  const bool is_media = stream.key.kind == StreamKind::kRtp
+                            ? stream.counters.packet_count >= kMinUnknownRtpPacketCount
+                            : stream.key.kind != StreamKind::kUdp;
+  return summary.has_candidates || (is_media && summary.has_unknown_candidate);
+}
+
+}  // namespace
+
+void DeferredTracks::add_track(DeferredTrack track) {
+  if (streams_[track.stream].track_count++ == 0) owners_.set_pinned(track.stream, true);
+  track.packet_count = track.track.packets.size();
+  byte_count_ += track.get_byte_count();
+  blocking_tracks_.push_back(std::move(track));
+}
+
+void DeferredTracks::resolve_tracks(Timestamp now, size_t byte_limit) {
+  now_ = now;
+  is_flushing_ = byte_limit == 0;
+  resolve_blocking_tracks();
+  if (now % kSecond == 0 || byte_count_ > byte_limit) resolve_retained_tracks(byte_limit);
+  for (auto& [slice, set] : std::exchange(fragments_, {}))
+    set.emit_fragments(options_, slice, output_.fragments);
+}
+
+void DeferredTracks::resolve_blocking_tracks() {
+  for (DeferredTrack& track : std::exchange(blocking_tracks_, {})) {
+    const OwnershipSummary summary = summarize_ownership(get_stream(track), track.range);
+    // The engine that saved the checkpoint decides about a track without packets only when it cuts the slice.
+    const Timestamp cut_time = get_slice_start(track.get_slice() + 1) + kAttributionDelay;
+    if (summary.has_pending || (!track.is_in_memory() && now_ < cut_time && !is_flushing_)) {
+      blocking_tracks_.push_back(std::move(track));
+    } else if (summary.has_provisional) {
+      retain_track(std::move(track), summary);
+    } else {
+      release_track(track);
+    }
+  }
+}
+
+void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
+  const bool has_spare_capacity = retained_tracks_.size() < kMaxContestedTrackCount;
+  for (DeferredTrack& track : std::exchange(retained_tracks_, {})) {
+    const OwnershipSummary summary = summarize_ownership(get_stream(track), track.range);
+    const TimeRange slice = get_slice_range(track.get_slice());
+    if (summary.is_final()) {
+      release_track(track);
+    } else if (slice.end +
+                   (has_spare_capacity && summary.has_candidates ? kMaxContestedRetention : kMaxRetention) <
+               now_) {
+      evict_track(track);
+    } else {
+      const bool lacks_memory = byte_count_ > byte_limit;
+      const bool is_old = slice.end + kMemoryRetention <= now_;
+      // A restart loses the packets that are only in memory, so those of a known call are stored early.
+      if (lacks_memory || is_old || (summary.has_candidates && slice.end + kContestedStorageDelay <= now_))
+        store_packets(track);
+      // Stored packets can be claimed only as a whole, so a track with several ranges stays in memory too.
+      if (track.storage == Storage::kAll && track.is_in_memory() &&
+          (lacks_memory || (is_old && summarize_ownership(get_stream(track), slice).range_count == 1)))
+        free_packets(track);
+      retain_track(std::move(track), summary);
+    }
+  }
+  auto next = retained_tracks_.begin();
+  while (next != retained_tracks_.end() && byte_count_ > byte_limit) evict_track(*next++);
+  retained_tracks_.erase(retained_tracks_.begin(), next);
+}
+
+void DeferredTracks::retain_track(DeferredTrack deferred, const OwnershipSummary& summary) {
+  if (summary.has_captured) emit_packets(deferred);
+  if (summary.has_captured || summary.has_candidates) report_gaps(deferred);
+  unblock_coverage(deferred, true);
+  retained_tracks_.push_back(std::move(deferred));
+}
+
+void DeferredTracks::evict_track(DeferredTrack& deferred) {
+  Timestamp& evicted_until = streams_.at(deferred.stream).evicted_until;
+  evicted_until = std::max(evicted_until, deferred.range.end);
+  release_track(deferred);
+}
+
+void DeferredTracks::release_track(DeferredTrack& deferred) {
+  const StreamHistory& stream = get_stream(deferred);
+  StreamState& state = streams_.at(deferred.stream);
+  // The tracks of a stream and slice share a gap key, which may be voided only if all of them are decided.
+  const TimeRange slice = get_slice_range(deferred.get_slice());
+  const OwnershipSummary summary = summarize_ownership(stream, slice);
+  const bool is_decided = summary.is_final() && now_ >= slice.end && state.evicted_until <= slice.start;
+  if (is_decided && !summary.has_unattributed && deferred.is_in_memory()) {
+    emit_resolved_track(deferred);
+  } else if (is_decided && summary.sole_owner && deferred.storage == Storage::kAll) {
+    const CallReference& call = summary.sole_owner->get_call();
+    add_gap(deferred, call.leg, deferred.range, true).set_claims_withheld(true);
+    output_.records.back().set_time(std::max(call.call_start, std::min(call.time, deferred.range.start)));
+  } else {
+    emit_packets(deferred);
+    report_gaps(deferred);
+    report_pending_ranges(deferred);
+    store_packets(deferred);
+    size_t unemitted_count = deferred.packet_count;
+    for (const auto& [leg, count] : deferred.emitted_counts)
+      unemitted_count -= std::min(count, unemitted_count);
+    (summary.has_candidates ? output_.ambiguous_packet_count : output_.discarded_packet_count) +=
+        unemitted_count;
+  }
+  // At the end of the input, a verdict is final without the evidence that another replay may get.
+  if (is_decided && (!summary.has_unattributed || (!is_flushing_ && !summary.has_unknown_candidate)))
+    dismiss_candidates(deferred);
+  unblock_coverage(deferred, false);
+  byte_count_ -= deferred.get_byte_count();
+  owners_.mark_released(deferred.stream, deferred.range);
+  if (--state.track_count > 0) return;
+  streams_.erase(deferred.stream);
+  owners_.set_pinned(deferred.stream, false);
+}
+
+// The outcomes are counted from what was emitted and reported, and not from the verdicts alone.
+void DeferredTracks::unblock_coverage(DeferredTrack& deferred, bool is_retained) {
+  if (!std::exchange(deferred.blocks_coverage, false)) return;
+  const int64_t slice = deferred.get_slice();
+  for (const auto& [leg, count] : deferred.emitted_counts)
+    ledger_.add_outcome(slice, PacketOutcome::kStored, count);
+  const StreamHistory& stream = get_stream(deferred);
+  for (const PacketRecord& packet : deferred.track.packets) {
+    const Verdict& verdict = find_verdict(stream, deferred, packet);
+    const auto has_gap = [&](const LegId& leg) {
+      const auto gap = deferred.candidate_gaps.find(leg);
+      return gap != deferred.candidate_gaps.end() && gap->second.contains(get_packet_time(deferred, packet));
+    };
+    if (verdict.is_attributed()) {
+      if (verdict.is_shed) ledger_.add_outcome(slice, PacketOutcome::kShed);
+    } else if (verdict.candidates.empty() && !is_retained) {
+      ledger_.add_outcome(slice, PacketOutcome::kDiscarded);
+    } else if (std::ranges::all_of(verdict.candidates, has_gap)) {
+      ledger_.add_outcome(slice, PacketOutcome::kWithheld);
+    }
+  }
+}
+
+LegId DeferredTracks::get_withheld_stream_id(const DeferredTrack& deferred) const {
+  const StreamHistory& stream = get_stream(deferred);
+  const auto key = std::bit_cast<std::array<uint8_t, sizeof(StreamKey)>>(stream.key);
+  return {hash_bytes(key, hash_text(options_.node, options_.incarnation)),
+          static_cast<uint64_t>(stream.first_time)};
+}
+
+uint64_t DeferredTracks::get_slice_gap_key(const DeferredTrack& deferred) const {
+  return hash_integer(deferred.get_slice(), get_withheld_stream_id(deferred).call_id_hash) | 1;
+}
+
+// A copy of the log that ends inside the slice gives a shorter track, which must not void the gap.
+uint64_t DeferredTracks::get_track_gap_key(const DeferredTrack& deferred) const {
+  return hash_integer(uint64_t{deferred.track.key} << 32 | deferred.packet_count,
+                      get_slice_gap_key(deferred)) |
+         1;
+}
+
+// Once a track is stored, the tracks of its slice no longer reach their owner together.
+bool DeferredTracks::has_own_gap_key(const DeferredTrack& deferred) const {
+  return streams_.at(deferred.stream).stored_until > get_slice_start(deferred.get_slice());
+}
+
+pb::GapRecord& DeferredTracks::add_gap(const DeferredTrack& deferred, const LegId& leg,
+                                       const TimeRange& range, bool is_owner) {
+  pb::GapRecord& gap =
+      *output_.records.emplace_back(make_record(leg, options_.node, range.start)).mutable_gap();
+  *gap.mutable_range() = to_proto(range);
+  gap.set_reason(get_gap_reason_name(is_owner ? GapReason::kLateBinding : GapReason::kAmbiguous));
+  const char* cause = !is_owner ? "withheld because the evidence does not identify one call"
+                      : deferred.storage == Storage::kNone ? "lost in a restart before their binding arrived"
+                                                           : "withheld before their binding arrived";
+  const StreamKey& key = get_stream(deferred).key;
+  gap.set_message(fmt::format("Packets from {} to {} were {}", format_endpoint(key.source),
+                              format_endpoint(key.destination), cause));
+  gap.set_excludes_audio(key.kind != StreamKind::kRtp && key.kind != StreamKind::kUdp &&
+                         key.kind != StreamKind::kTcp);
+  gap.set_key(is_owner && has_own_gap_key(deferred) ? get_track_gap_key(deferred)
+                                                    : get_slice_gap_key(deferred));
+  if (options_.stores_withheld_packets)
+    *gap.mutable_withheld_stream() = to_proto(get_withheld_stream_id(deferred));
+  return gap;
+}
+
+void DeferredTracks::report_gaps(DeferredTrack& deferred) {
+  // The engine that saved the checkpoint resolves a blocking track before its coverage passes the checkpoint.
+  if (!deferred.is_in_memory() && deferred.blocks_coverage) return;
+  const StreamHistory& stream = get_stream(deferred);
+  std::map<std::pair<LegId, bool>, TimeRange> gaps;
+  visit_ranges(stream, deferred.range, [&](const StreamRange& range, const TimeRange& overlap) {
+    if (range.verdict.is_attributed() && (deferred.is_in_memory() || is_published(deferred, overlap))) return;
+    for (const LegId& leg : range.verdict.get_affected_legs()) {
+      TimeRange& gap = gaps[{leg, range.verdict.is_attributed()}];
+      gap = enclose_ranges(gap, overlap);
+    }
+  });
+  for (const auto& [key, range] : gaps) {
+    const auto& [leg, is_owner] = key;
+    TimeRange& reported = (is_owner ? deferred.owner_gaps : deferred.candidate_gaps)[leg];
+    if (enclose_ranges(reported, range) == reported) continue;
+    reported = enclose_ranges(reported, range);
+    add_gap(deferred, leg, reported, is_owner);
+    // The candidate's signaling may not name the receiver of a forwarded copy, so its seal need not wait for
+    // that node's gap.
+    if (is_owner || stream.is_received || stream.counters.forwarded_packet_count == 0) continue;
+    if (const std::string* receiver =
+            owners_.find_remote_owner(stream.key.destination.address, range.start)) {
+      pb::Record copy = output_.records.back();
+      copy.set_node(*receiver);
+      output_.records.push_back(std::move(copy));
+    }
+  }
+}
+
+// The verdict of a pending range gives a gap for its released packets only to the calls that the preceding
+// range does not name.
+void DeferredTracks::report_pending_ranges(const DeferredTrack& deferred) {
+  const StreamHistory& stream = get_stream(deferred);
+  visit_ranges(stream, deferred.range, [&](const StreamRange& range, const TimeRange& overlap) {
+    if (range.state != StreamRange::State::kPending || is_published(deferred, overlap)) return;
+    size_t index = stream.find_range_index(range.start);
+    while (index > 0 && stream.ranges[index].state == StreamRange::State::kPending) --index;
+    for (const LegId& leg : stream.ranges[index].verdict.get_affected_legs())
+      add_gap(deferred, leg, overlap, false);
+  });
+}
+
+void DeferredTracks::dismiss_candidates(const DeferredTrack& deferred) {
+  if (deferred.candidate_gaps.empty()) return;
+  std::set<LegId> remaining_legs;
+  visit_ranges(get_stream(deferred), get_slice_range(deferred.get_slice()),
+               [&](const StreamRange& range, const TimeRange&) {
+                 for (const LegId& leg : range.verdict.get_affected_legs()) remaining_legs.insert(leg);
+                 if (range.verdict.is_captured()) remaining_legs.insert(range.verdict.get_call().root);
+               });
+  for (const auto& [leg, range] : deferred.candidate_gaps) {
+    if (remaining_legs.contains(leg)) continue;
+    pb::GapRecord& gap = add_gap(deferred, leg, range, false);
+    gap.clear_message();
+    gap.set_is_resolved(true);
+    for (const LegId& remaining : remaining_legs) *gap.add_owners() = to_proto(remaining);
+  }
+}
+
+// The key is published even if this engine reported no gap, because a replay of the log may have.
+void DeferredTracks::emit_resolved_track(DeferredTrack& deferred) {
+  deferred.emitted_counts.clear();
+  const uint64_t key = get_slice_gap_key(deferred);
+  for (FragmentBuilder* builder : emit_packets(deferred)) {
+    if (std::ranges::count(builder->resolved_gap_keys, key) == 0) builder->resolved_gap_keys.push_back(key);
+    if (has_own_gap_key(deferred)) builder->resolved_gap_keys.push_back(get_track_gap_key(deferred));
+    // The deletion of a call finds the stored copy of its packets through a gap, also if that is void.
+    if (deferred.storage != Storage::kNone && !deferred.candidate_gaps.contains(builder->call.leg))
+      add_gap(deferred, builder->call.leg, deferred.range, false);
+  }
+}
+
+std::vector<FragmentBuilder*> DeferredTracks::emit_packets(DeferredTrack& deferred) {
+  const StreamHistory& stream = get_stream(deferred);
+  visit_ranges(stream, deferred.range, [&](const StreamRange& range, const TimeRange& overlap) {
+    if (deferred.is_in_memory() && range.verdict.is_captured() && !is_published(deferred, overlap))
+      deferred.published_ranges.push_back(overlap);
+  });
+  const auto find_owner = [&](const PacketRecord& packet) -> const CallReference* {
+    for (const auto& [range, owner] : deferred.emitted_ranges) {
+      if (range.contains(get_packet_time(deferred, packet))) return &owner;
+    }
+    return nullptr;
+  };
+  std::map<LegId, size_t> counts;
+  const Verdict* previous_verdict = nullptr;
+  for (const PacketRecord& packet : deferred.track.packets) {
+    const CallReference* owner = find_owner(packet);
+    const Verdict* verdict = owner ? nullptr : &find_verdict(stream, deferred, packet);
+    if (verdict && verdict->is_captured()) {
+      const Timestamp time = get_packet_time(deferred, packet);
+      if (verdict != previous_verdict)
+        deferred.emitted_ranges.emplace_back(TimeRange{time}, verdict->get_call());
+      deferred.emitted_ranges.back().first.end = time + 1;
+      owner = &verdict->get_call();
+    }
+    previous_verdict = verdict;
+    if (owner) ++counts[owner->leg];
+  }
+  std::vector<FragmentBuilder*> builders;
+  // An owner keeps its key when earlier packets get another one.
+  std::vector<CallReference> owners;
+  for (const auto& [range, owner] : deferred.emitted_ranges)
+    find_or_add_owner(owners, owner, deferred.track.key);
+  for (const PacketRecord& packet : deferred.track.packets) {
+    const CallReference* owner = find_owner(packet);
+    if (!owner || counts[owner->leg] <= deferred.emitted_counts[owner->leg]) continue;
+    const auto [call, key] = find_or_add_owner(owners, *owner, deferred.track.key);
+    FragmentBuilder& builder = fragments_[deferred.get_slice()].get_builder(call);
+    append_packet(deferred, key, packet, builder);
+    if (std::ranges::count(builders, &builder) == 0) builders.push_back(&builder);
+  }
+  for (const FragmentBuilder* builder : builders)
+    deferred.emitted_counts[builder->call.leg] = counts[builder->call.leg];
+  return builders;
+}
+
+void DeferredTracks::store_packets(DeferredTrack& deferred) {
+  if (!options_.stores_withheld_packets || deferred.storage != Storage::kNone || !deferred.is_in_memory() ||
+      deferred.get_byte_count() > kMaxStoredTrackSize)
+    return;
+  const StreamHistory& stream = get_stream(deferred);
+  if (!can_belong_to_call(stream, summarize_ownership(stream, deferred.range))) return;
+  const LegId id = get_withheld_stream_id(deferred);
+  FragmentSet fragments;
+  FragmentBuilder& builder = fragments.get_builder({id, id});
+  builder.is_withheld = true;
+  for (const PacketRecord& packet : deferred.track.packets) {
+    if (!find_verdict(stream, deferred, packet).is_attributed())
+      append_packet(deferred, deferred.track.key, packet, builder);
+  }
+  if (builder.tracks.empty()) return;
+  deferred.storage = builder.partial_runs.empty() ? Storage::kAll : Storage::kUnattributed;
+  if (deferred.storage == Storage::kAll)
+    builder.resolved_gap_keys = {get_track_gap_key(deferred), get_slice_gap_key(deferred)};
+  Timestamp& stored_until = streams_.at(deferred.stream).stored_until;
+  stored_until = std::max(stored_until, deferred.range.end);
+  fragments.emit_fragments(options_, deferred.get_slice(), output_.fragments);
+}
+
+void DeferredTracks::free_packets(DeferredTrack& deferred) {
+  byte_count_ -= deferred.get_byte_count();
+  deferred.track = {.key = deferred.track.key};
+  deferred.payloads = {};
+  deferred.emitted_ranges = {};
+  byte_count_ += deferred.get_byte_count();
+}
+
+Timestamp DeferredTracks::get_blocked_time() const {
+  const auto track = std::ranges::find_if(blocking_tracks_, &DeferredTrack::is_in_memory);
+  return track == blocking_tracks_.end() ? kMaxTimestamp : get_slice_start(track->get_slice());
+}
+
+void DeferredTracks::recompute_byte_count() {
+  byte_count_ = (blocking_tracks_.size() + retained_tracks_.size()) * DeferredTrack{}.get_byte_count();
+}
+
+}  // namespace callcap

@@ -1,0 +1,119 @@
+#pragma once
+
+#include "slicing/fragment_builder.h"
+#include "slicing/ownership_summary.h"
+#include "slicing/packet_ledger.h"
+
+namespace callcap {
+
+// One stream's packets of one slice, which did not have a sole owner when the slice was cut.
+struct DeferredTrack {
+  // Which of its packets are stored as withheld.
+  enum class Storage : uint8_t { kNone, kUnattributed, kAll };
+
+  StreamId stream;
+  TimeRange range;
+  // The coverage of the node does not include the track yet, because its packets have neither a fragment nor
+  // a gap.
+  bool blocks_coverage = true;
+  Storage storage = Storage::kNone;
+  uint32_t packet_count = 0;
+  std::map<LegId, TimeRange> candidate_gaps;  // Those that are reported, as are the next.
+  std::map<LegId, TimeRange> owner_gaps;
+  std::map<LegId, size_t> emitted_counts;  // Of packets.
+  // An emitted packet keeps its leg when its range is joined with one of another leg of the call.
+  std::vector<std::pair<TimeRange, CallReference>> emitted_ranges;
+  std::vector<TimeRange> published_ranges;  // These need no gap when a restart loses the packets.
+  Track track;  // Has no packets once they are only stored, or after a checkpoint is restored.
+  SharedBytes payloads;
+
+  int64_t get_slice() const { return callcap::get_slice(range.start); }
+  bool is_in_memory() const { return !track.packets.empty(); }
+  size_t get_byte_count() const {
+    return sizeof(DeferredTrack) + payloads.size() + track.packets.size() * sizeof(PacketRecord);
+  }
+  void serialize(auto& archive) {
+    archive(stream, range, blocks_coverage, storage, packet_count, candidate_gaps, owner_gaps, track.key,
+            published_ranges);
+  }
+};
+
+// Holds tracks until their ranges have final verdicts, and turns them into additional fragments and gaps. It
+// stores the packets that stay undecided, after which a verdict changes only records. See docs/accounting.md.
+class DeferredTracks {
+ public:
+  // The arguments must outlive the object.
+  DeferredTracks(const FragmentOptions& options, StreamOwners& owners, PacketLedger& ledger,
+                 SlicingOutput& output)
+      : options_(options), owners_(owners), ledger_(ledger), output_(output) {}
+
+  void add_track(DeferredTrack track);
+  // Call it at every tick. Beyond `byte_limit`, it stores and then evicts the oldest tracks that do not block
+  // coverage.
+  void resolve_tracks(Timestamp now, size_t byte_limit);
+
+  // Returns the start of the first slice with a track that blocks coverage, or kMaxTimestamp.
+  Timestamp get_blocked_time() const;
+  size_t get_byte_count() const { return byte_count_; }
+
+  void serialize(auto& archive) { archive(blocking_tracks_, retained_tracks_, streams_); }
+  // Call it after the object was read from an archive.
+  void recompute_byte_count();
+
+ private:
+  struct StreamState {
+    uint32_t track_count = 0;
+    Timestamp stored_until = 0;   // Some packets before this time were stored as withheld.
+    Timestamp evicted_until = 0;  // Some tracks before this time were released without a final verdict.
+
+    void serialize(auto& archive) { archive(track_count, stored_until, evicted_until); }
+  };
+
+  const StreamHistory& get_stream(const DeferredTrack& deferred) const {
+    return *owners_.find_stream(deferred.stream);
+  }
+  bool has_own_gap_key(const DeferredTrack& deferred) const;
+  // These are equal in every engine that reads the same log.
+  LegId get_withheld_stream_id(const DeferredTrack& deferred) const;
+  uint64_t get_slice_gap_key(const DeferredTrack& deferred) const;  // Of all tracks of the stream and slice.
+  uint64_t get_track_gap_key(const DeferredTrack& deferred) const;
+
+  void resolve_blocking_tracks();
+  void resolve_retained_tracks(size_t byte_limit);
+  void retain_track(DeferredTrack deferred, const OwnershipSummary& summary);
+  void evict_track(DeferredTrack& deferred);
+  void release_track(DeferredTrack& deferred);
+  void unblock_coverage(DeferredTrack& deferred, bool is_retained);
+
+  // Gives each leg that has gained packets all its packets; the index keeps the longest version of a track.
+  // Returns the builders that received packets.
+  std::vector<FragmentBuilder*> emit_packets(DeferredTrack& deferred);
+  // Emits the track in fragments that void the gaps with its key.
+  void emit_resolved_track(DeferredTrack& deferred);
+  // Stores the packets that have no owner, unless no call can own them.
+  void store_packets(DeferredTrack& deferred);
+  void free_packets(DeferredTrack& deferred);
+
+  pb::GapRecord& add_gap(const DeferredTrack& deferred, const LegId& leg, const TimeRange& range,
+                         bool is_owner);
+  void report_gaps(DeferredTrack& deferred);
+  // Voids the gaps of the legs that can own no packet of the track's stream and slice.
+  void report_pending_ranges(const DeferredTrack& deferred);
+  void dismiss_candidates(const DeferredTrack& deferred);
+
+  const FragmentOptions& options_;
+  StreamOwners& owners_;
+  PacketLedger& ledger_;
+  SlicingOutput& output_;
+  std::vector<DeferredTrack> blocking_tracks_;
+  std::vector<DeferredTrack> retained_tracks_;
+  std::map<StreamId, StreamState> streams_;  // Those that have a track.
+  size_t byte_count_ = 0;
+
+  // Valid during resolve_tracks.
+  Timestamp now_ = 0;
+  bool is_flushing_ = false;
+  std::map<int64_t, FragmentSet> fragments_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+
+#include "signaling/tracker_output.h"
+#include "slicing/deferred_tracks.h"
+#include "slicing/log_encoder.h"
+
+namespace callcap {
+
+// Buffers finished slices and turns them into fragments when their attribution is due.
+class SliceCutter {
+ public:
+  // The references must outlive the cutter. It enters the outcomes of the packets that it is given in
+  // `ledger`.
+  SliceCutter(FragmentOptions options, StreamOwners& owners, PacketLedger& ledger, BufferPool& pool);
+  ~SliceCutter();
+
+  void add_interface(const CaptureInterface& interface) { options_.interfaces.push_back(interface); }
+  void add_slice(LogSlice log);
+  void add_signaling_packet(AssignedPacket assigned, Timestamp now);
+  // Applies to the leg's buffered signaling packets.
+  void update_identity(const LegIdentity& identity);
+  // `packet` is part of a datagram of `stream`, and not older than kAttributionDelay.
+  void add_ip_fragment(StreamId stream, const CapturedPacket& packet);
+
+  // Call it at every tick. A large slice takes several ticks. Undecided packets get a part of `memory_limit`.
+  void cut_due_slices(Timestamp now, size_t memory_limit);
+  // Emits or discards everything that is buffered. No range may be pending.
+  void cut_all_slices(Timestamp now);
+  SlicingOutput take_output() { return std::exchange(output_, {}); }
+
+  // Every packet of a known call before this time has a fragment or a gap.
+  Timestamp get_complete_until(Timestamp now) const;
+  size_t get_byte_count() const { return byte_count_ + get_deferred_byte_count(); }
+  size_t get_deferred_byte_count() const { return deferred_.get_byte_count(); }
+
+  void serialize(auto& archive) { archive(deferred_); }
+  // Call it after the engine was read from an archive, with all its streams.
+  void resume_from_checkpoint(Timestamp now, std::span<const StreamId> streams);
+
+ private:
+  struct BufferedSlice {
+    LogSlice log;
+    std::deque<AssignedPacket> signaling;
+    absl::flat_hash_map<LegId, LegIdentity> identity_changes;
+    std::map<std::pair<StreamId, uint32_t>, FragmentBuilder> ip_fragments;  // By stream and truncated size.
+  };
+  class Cut;
+
+  void cut_slices(int64_t end_slice, bool is_final);
+
+  FragmentOptions options_;
+  StreamOwners& owners_;
+  PacketLedger& ledger_;
+  SlicingOutput output_;
+  BufferPool& pool_;
+  DeferredTracks deferred_;
+  std::map<int64_t, BufferedSlice> slices_;
+  std::unique_ptr<Cut> cut_;  // Of the first element of `slices_`, while it is in progress.
+  size_t byte_count_ = 0;
+  int64_t first_slice_ = 0;  // An earlier engine has buffered the slices before it.
+};
+
+}  // namespace callcap

@@ -1,0 +1,57 @@
+#include "store/tier_writer.h"
+
+namespace callcap {
+namespace {
+
+struct PendingTier {
+  RetentionTier tier;
+  std::optional<SegmentWriter::PendingLocation> location;
+};
+
+Task<StatusOr<pb::BlockLocation>> link_locations(std::vector<PendingTier> tiers) {
+  pb::BlockLocation first;
+  pb::BlockLocation* last = nullptr;
+  for (const PendingTier& pending : tiers) {
+    last = last ? last->mutable_successor() : &first;
+    if (pending.location) {
+      co_await pending.location->wait_until_ready();
+      CO_ASSIGN_OR_RETURN(*last, std::move(pending.location->get_value()));
+    }
+    last->set_content(pending.tier.content);
+    last->set_retention_seconds(pending.tier.retention_limit / kSecond);
+  }
+  co_return first;
+}
+
+}  // namespace
+
+SegmentWriter::PendingLocation TierWriter::add_blocks(std::vector<TierBlock> blocks) {
+  const auto add_block = [&](TierBlock& block) {
+    const Duration limit = block.tier.retention_limit;
+    if (!writers_.contains(limit)) {
+      writers_.try_emplace(limit, context_, catalog_, SegmentWriter::Lifetime::kRetentionPeriod,
+                           context_.membership.get_view()->get_site(context_.name), limit);
+    }
+    return writers_.at(limit).add_block(std::move(block.bytes));
+  };
+  if (blocks.size() == 1) return add_block(blocks[0]);
+  std::vector<PendingTier> tiers;
+  tiers.reserve(blocks.size());
+  for (TierBlock& block : blocks)
+    tiers.push_back({block.tier, block.bytes.size() == 0 ? std::nullopt : std::optional(add_block(block))});
+  return start_task(context_.loop, link_locations(std::move(tiers)));
+}
+
+Status TierWriter::get_recent_error() const {
+  Status status;
+  for (const auto& [limit, writer] : writers_) status.Update(writer.get_recent_error());
+  return status;
+}
+
+uint64_t TierWriter::get_retry_count() const {
+  uint64_t count = 0;
+  for (const auto& [limit, writer] : writers_) count += writer.get_retry_count();
+  return count;
+}
+
+}  // namespace callcap

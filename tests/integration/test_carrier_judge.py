@@ -1,0 +1,165 @@
+"""Shows that each check of the carrier test fails on a wrong dump, with two calls that it recorded."""
+
+import copy
+import datetime
+import json
+import shutil
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+from synthetic_call import SyntheticCall
+
+from tests.carrier.capture_files import read_dumps
+from tests.carrier.findings import find_wrong_findings
+from tests.carrier.frames import get_protocol_name
+from tests.carrier.judge import CallJudge
+from tests.carrier.recording import Recording
+from tests.carrier.report import Report
+from tools.harness.processes import CALLCAP, REPOSITORY_ROOT, run_command
+
+
+class EditableCall:
+    def __init__(self, recording, record, dump):
+        self.judge, self.record = CallJudge(recording, record["index"], 0.001), record
+        self.manifest, self.packets = dump.manifest, list(dump.read_packets())
+        self.rtp_packet = next(
+            (packet for packet in self.packets if get_protocol_name(packet.frame) == "rtp"), None
+        )
+
+    def read_packets(self):
+        return self.packets
+
+    def get_categories(self, *other_dumps):
+        self.judge.judge_dumps([self, *other_dumps])
+        return {kind.partition("/")[0] for kind in self.judge.verdict.violations}
+
+
+def format_time(unix_seconds):
+    return datetime.datetime.fromtimestamp(unix_seconds, datetime.UTC).isoformat()
+
+
+@pytest.fixture
+def calls(tmp_path):
+    recording = Recording(shutil.copytree(REPOSITORY_ROOT / "tests/data/carrier-judge", tmp_path / "run"))
+    run_command(CALLCAP, "split", recording.directory / "input", "--output-directory", tmp_path / "dumps")
+    dumps = {dump.manifest["call_ids"][0]: dump for dump in read_dumps(tmp_path / "dumps")}
+    healthy, faulty = (
+        EditableCall(recording, record, dumps[record["call_ids"][0]])
+        for record in sorted(recording.records.values(), key=lambda record: bool(record["plan"]["fault"]))
+    )
+    return SimpleNamespace(healthy=healthy, faulty=faulty)
+
+
+def test_exact_dumps_have_no_violation(calls):
+    assert calls.healthy.get_categories() == calls.faulty.get_categories() == set()
+
+
+def test_packet_of_other_call_is_foreign(calls):
+    calls.faulty.packets.append(calls.healthy.rtp_packet)
+    assert calls.faulty.get_categories() == {"foreign_packet"}
+
+
+def test_changed_byte_is_foreign_packet_and_silent_loss(calls):
+    call, packet = calls.healthy, calls.healthy.rtp_packet
+    call.packets[call.packets.index(packet)] = packet._replace(frame=b"\xff" + packet.frame[1:])
+    assert call.get_categories() == {"foreign_packet", "silent_loss"}
+
+
+def test_repeated_packet_is_duplicate(calls):
+    calls.healthy.packets.append(calls.healthy.rtp_packet)
+    assert calls.healthy.get_categories() == {"duplicate"}
+
+
+@pytest.mark.parametrize(
+    "node, delay_seconds, expected",
+    [("relay1", 0, "in_gap"), ("relay1", 0.01, "silent_loss"), ("gw1", 0, "silent_loss")],
+)
+def test_gap_must_cover_node_and_time_of_missing_packet(calls, node, delay_seconds, expected):
+    call = calls.healthy
+    call.packets.remove(call.rtp_packet)
+    start = call.rtp_packet.time / 1e6 + delay_seconds
+    call.manifest["gaps"] = [
+        {"node": node, "start": format_time(start), "end": format_time(start + 1), "reason": "ambiguous"}
+    ]
+    assert call.get_categories() == {expected}
+
+
+def test_second_dump_and_further_leg_are_violations(calls):
+    assert calls.healthy.get_categories(copy.copy(calls.healthy)) == {"dump_count"}
+    calls.faulty.manifest["call_ids"] += calls.healthy.manifest["call_ids"]
+    assert calls.faulty.get_categories() == {"wrong_legs"}
+
+
+def test_finding_in_wrong_call_is_false_and_missed(calls):
+    calls.healthy.manifest["findings"], calls.faulty.manifest["findings"] = (
+        calls.faulty.manifest["findings"],
+        [],
+    )
+    assert calls.healthy.get_categories() == {"false_finding"}
+    assert calls.faulty.get_categories() == {"missed_fault"}
+
+
+@pytest.mark.parametrize(
+    "ssrc, seconds, kinds, is_missed",
+    [
+        (1, 2, ["one_way_audio", "wrong_latch"], False),
+        (1, 2, ["wrong_latch"], True),
+        (1, 0.5, ["one_way_audio", "wrong_latch"], True),
+        (2, 2, ["one_way_audio", "wrong_latch"], True),
+    ],
+)
+def test_wrong_latch_replaces_the_cause_only_if_it_took_the_audio(ssrc, seconds, kinds, is_missed):
+    call = SyntheticCall(2)
+    call.caller.ssrc = ssrc
+    call.caller.send_rtp(0, seconds)
+    record = {
+        "plan": {"fault": "not_forwarded", "fault_side": 0},
+        "audio": [{"due": 100, "received": 0}, {"due": 100, "received": 100}],
+        "max_lateness_seconds": 0,
+        "ssrcs": [1, 2],
+        "callee_ssrcs": [2],
+    }
+    recording = SimpleNamespace(records=[record], read_frames=lambda _: call.list_frames())
+    findings = [
+        {"kind": kind, "direction": "caller_to_callee", "destination": "198.18.0.2:20000"} for kind in kinds
+    ]
+    assert bool(list(find_wrong_findings(recording, 0, findings))) == is_missed
+
+
+@pytest.mark.parametrize(
+    "seal_seconds, unsealed_seconds, expected",
+    [(45, 44, set()), (61, 44, {"late_seal"}), (45, 60.1, {"late_seal"}), (-1, 0, {"early_seal"})],
+)
+def test_seal_time_and_last_unsealed_answer_are_checked(
+    calls, tmp_path, seal_seconds, unsealed_seconds, expected
+):
+    call, unsealed_file = calls.healthy, tmp_path / "unsealed"
+    call.manifest["sealed_at"] = format_time(call.record["end_time"] + seal_seconds)
+    unsealed_file.write_text(json.dumps({"delay_seconds": unsealed_seconds}))
+    call.judge.check_seal([call], unsealed_file)
+    assert call.get_categories() == expected
+
+
+@pytest.mark.parametrize(
+    "counts, calls_by_category, failure_count",
+    [
+        ({"in_gap": 100, "unlabelled": 10}, {"in_gap": 5, "missed_fault": 1}, 0),
+        ({"in_gap": 101}, {}, 1),
+        ({"unlabelled": 11}, {}, 1),
+        ({}, {"missed_fault": 2}, 1),
+        ({}, {"foreign_packet": 1, "silent_loss": 1, "false_finding": 1}, 3),
+    ],
+)
+def test_report_applies_limits(counts, calls_by_category, failure_count):
+    report = Report(Counter(counts, observations=100_000, audio_faults=100), Counter(calls_by_category))
+    assert len(report.list_failures()) == failure_count
+
+
+def test_sender_of_a_running_call_does_not_enter_the_next_call_on_its_relay_port(tmp_path):
+    source = REPOSITORY_ROOT / "tests/data/recordings/relay-port-reused-during-call"
+    recording = Recording(shutil.copytree(source, tmp_path / "run"))
+    run_command(CALLCAP, "split", recording.directory / "input", "--output-directory", tmp_path / "dumps")
+    dumps = {dump.manifest["call_ids"][0]: dump for dump in read_dumps(tmp_path / "dumps")}
+    for record in map(json.loads, (source / "calls.jsonl").read_text().splitlines()):
+        assert EditableCall(recording, record, dumps[record["call_ids"][0]]).get_categories() <= {"in_gap"}

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <set>
+
+#include "checker/manifest_reader.h"
+#include "simulation/run_report.h"
+#include "simulation/simulated_system.h"
+
+namespace callcap {
+
+// The faults so far, and what they excuse. A failure domain counts as failed from the start of its fault
+// until no fault is in progress and the cluster reports that it is healthy. A multiple failure is the time
+// in which more than one has failed.
+class FaultHistory {
+ public:
+  FaultHistory(SimulatedSystem& system, RunReport& report);
+
+  // The nodes of a correlated fault have the same `description`. That of a whole site has the site as its
+  // `failure_domain`, and is a multiple failure only for the calls of that site.
+  void begin_fault(const std::string& failure_domain, const std::string& description);
+  void end_fault();
+  // Records that `node` may publish late from shortly before now until shortly after `duration`.
+  void add_fault_window(const std::string& node, Duration duration);
+  // Records that `node` may lose packets in `range`.
+  void add_outage(const std::string& node, const TimeRange& range) {
+    outages_.push_back({node, range.start, range.end});
+  }
+  void add_boot_clock_error(Duration error);
+  // Records that nodes may shed calls until the cluster has recovered.
+  void allow_shedding();
+  // Returns false if another failure domain has lost data or had a wrong clock since the last recovery, so
+  // that one more such fault would exceed the redundancy.
+  bool try_use_redundancy(const SimulatedNode& node);
+  // Returns once no fault is in progress and the cluster is healthy, or a violation says that it is not.
+  Task<> wait_for_recovery();
+
+  bool has_recovery_failed() const { return has_recovery_failed_; }
+  // No other fault may cause a lasting gap.
+  const std::vector<traffic::NodeWindow>& get_outages() const { return outages_; }
+  const std::vector<traffic::NodeWindow>& get_fault_windows() const { return fault_windows_; }
+  // Returns the end of the last multiple failure that overlaps `range`, or kMaxTimestamp if it continues.
+  std::optional<Timestamp> find_multiple_failure_end(const TimeRange& range,
+                                                     const std::set<std::string>& call_sites) const;
+  bool may_shed(const std::string& node, TimeRange range) const;
+  // The error that faults can have added to a node's cluster time during `range`.
+  Duration get_max_clock_error(const TimeRange& range) const;
+  // A process captures and knows cluster time within this time after its start.
+  Duration get_max_start_time() const;
+
+ private:
+  Task<> monitor_recovery();
+  void finish_failure();
+
+  SimulatedSystem& system_;
+  RunReport& report_;
+  Condition state_changed_;
+  int active_fault_count_ = 0;
+  std::set<std::string> failed_domains_;
+  std::set<std::string> fault_descriptions_;
+  std::vector<TimeRange> failures_;
+  Timestamp last_fault_end_ = 0;
+  bool has_recovery_failed_ = false;
+  std::optional<std::string> damaged_domain_;
+  std::vector<TimeRange> multiple_failures_;
+  std::map<std::string, std::vector<TimeRange>> domain_failures_;
+  std::vector<TimeRange> shedding_ranges_;
+  std::vector<std::pair<TimeRange, Duration>> boot_clock_errors_;
+  std::vector<traffic::NodeWindow> outages_;
+  std::vector<traffic::NodeWindow> fault_windows_;
+};
+
+}  // namespace callcap

@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include "dump/reduced_fragment.h"
+#include "unit/api/api_fixture.h"
+
+namespace callcap::test {
+namespace {
+
+using testing::HasSubstr;
+
+class MediaExpiryTest : public ApiTest {
+ protected:
+  // Three slices on three nodes. Payloads expire after an hour, and RTP headers after two.
+  MediaExpiryTest() {
+    TestCall call;
+    call.verbatim_host = 3;
+    call.send_packet(1, 2, 0, "INVITE");
+    call.send_relayed_audio(3 * kSliceDuration);
+    call.manifest.set_packet_count(6002);
+    const auto slices = call.finish_fragments();
+    run_on_loop([&] {
+      std::map<int64_t, pb::BlockLocation> locations;
+      for (const auto& [slice, fragments] : slices) locations[slice] = store_tiers(fragments);
+      for (pb::Record& record : *call.manifest.mutable_fragments())
+        *record.mutable_fragment()->mutable_location() = locations.at(record.fragment().slice());
+      index.calls.push_back(call.manifest);
+    });
+  }
+
+  pb::BlockLocation store_tiers(const std::vector<Fragment>& fragments) {
+    pb::BlockLocation first = store.add_block(SharedBytes(encode_block(fragments)));
+    pb::BlockLocation* last = &first;
+    for (const auto content : {pb::BlockLocation::RTP_HEADERS, pb::BlockLocation::SIGNALING}) {
+      last->set_retention_seconds(3600 * content);
+      last = last->mutable_successor();
+      const std::vector<Fragment> reduced = reduce_fragments(fragments, content);
+      if (!reduced.empty()) *last = store.add_block(SharedBytes(encode_block(reduced)));
+      last->set_content(content);
+    }
+    return first;
+  }
+
+  std::vector<std::string> fetch_frames(const std::string& resource = "pcapng") const {
+    const ApiResponse response = send_request("GET", "/v1/calls/call1/" + resource);
+    EXPECT_EQ(response.status, 200) << response.body;
+    std::vector<std::string> frames;
+    for (const DumpedPacket& packet : parse_pcapng(response.body).packets) frames.push_back(packet.frame);
+    return frames;
+  }
+
+  std::vector<std::string> list_gap_reasons(const std::string& node) const {
+    const Json manifest = request_json("/v1/calls/call1");
+    std::vector<std::string> reasons;
+    for (const Json& gap : manifest["gaps"]) {
+      if (gap["node"] == node) reasons.push_back(gap["reason"]);
+    }
+    return reasons;
+  }
+};
+
+TEST_F(MediaExpiryTest, ExpiredPayloadsGiveTheFramesOfNoPayload) {
+  const std::vector<std::string> expected = fetch_frames("pcapng?no_payload=true");
+  EXPECT_NE(fetch_frames(), expected);
+  EXPECT_EQ(request_json("/v1/calls/call1")["revision"], "r1");
+  clock.time += kMinute;
+  EXPECT_EQ(fetch_frames(), expected);
+  EXPECT_THAT(list_gap_reasons("node3"), testing::ElementsAre("payload_expired"));
+  EXPECT_THAT(request_json("/v1/calls/call1/wav", 400)["message"].get<std::string>(),
+              HasSubstr("past their retention"));
+  EXPECT_EQ(request_json("/v1/calls/call1/dtmf")["has_expired_payloads"], true);
+}
+
+TEST_F(MediaExpiryTest, EachExpiredSliceChangesTheRevisionAndTheDump) {
+  std::set<std::string> revisions;
+  std::set<std::vector<std::string>> dumps;
+  for (const Duration retention : {kHour, 2 * kHour}) {
+    for (int slice_count = 0; slice_count <= 4; ++slice_count) {
+      clock.time = kCallStart + retention + slice_count * kSliceDuration;
+      const Json manifest = request_json("/v1/calls/call1");
+      const std::vector<std::string> frames = fetch_frames();
+      EXPECT_EQ(manifest["packet_count"], frames.size());
+      EXPECT_EQ(revisions.insert(manifest["revision"].get<std::string>()).second,
+                dumps.insert(frames).second);
+    }
+  }
+  EXPECT_EQ(revisions.size(), 7);
+  EXPECT_THAT(fetch_frames(), testing::ElementsAre(HasSubstr("INVITE"), HasSubstr("INVITE")));
+  EXPECT_THAT(list_gap_reasons("node3"), testing::ElementsAre("media_expired"));
+}
+
+TEST_F(MediaExpiryTest, WithheldPacketsExpireToo) {
+  const std::vector<std::string> expected = fetch_frames("pcapng?no_payload=true");
+  run_on_loop([&] {
+    const auto& fragments = index.calls[0].fragments();
+    index.withheld_fragments.assign(fragments.begin(), fragments.end());
+  });
+  clock.time += kMinute;
+  EXPECT_EQ(fetch_frames("withheld.pcapng"), expected);
+}
+
+TEST(ReducedFragmentTest, HoldsNeitherPayloadsNorTheirChecksums) {
+  TestCall call;
+  call.verbatim_host = 2;
+  Bytes frame = make_udp_frame(1, 2, make_rtp_payload(1, 0, 'A'));
+  call.observe_frame(1, Direction::kEgress, 0, frame);
+  frame[40] = frame[41] = 'A';
+  call.observe_frame(2, Direction::kIngress, 0, frame);
+  std::vector<Fragment> fragments = call.finish_fragments().begin()->second;
+  fragments[0].tracks[0].packets[0].udp_checksum = 0x4141;
+  const std::vector<Fragment> reduced = reduce_fragments(fragments, pb::BlockLocation::RTP_HEADERS);
+  ASSERT_EQ(reduced.size(), 2);
+  for (const Fragment& fragment : reduced) {
+    EXPECT_EQ(std::ranges::count(fragment.payloads.get_view(), 'A'), 0);
+    EXPECT_EQ(fragment.tracks[0].packets[0].udp_checksum, 0);
+  }
+  EXPECT_TRUE(absl::IsDataLoss(restore_frame_sizes(fragments[0])));
+}
+
+}  // namespace
+}  // namespace callcap::test

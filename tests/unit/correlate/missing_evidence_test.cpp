@@ -1,0 +1,446 @@
+// Each test removes or delays one kind of evidence while a port passes from `first` to `next`.
+
+#include <gtest/gtest.h>
+
+#include "unit/correlate/fabric.h"
+
+namespace callcap::testing {
+namespace {
+
+class MissingEvidenceTest : public ::testing::Test {
+ protected:
+  MissingEvidenceTest() {
+    first.callee.address = *parse_ip_address(kCarrier);
+    next.access = first.access;
+    next.core = first.core;
+    next.callee = first.callee;
+  }
+
+  static TimeRange get_range(double start, double end) { return {get_time(start), get_time(end)}; }
+  void reuse_caller_port() { next.caller = next.caller_public = first.caller; }
+  void expect_no_foreign_packet_or_silent_loss(const Call& call) {
+    const CallResult result = fabric.check_call(call);
+    EXPECT_GT(result.captured_count, 0) << call.id;
+    EXPECT_EQ(result.foreign_count, 0) << call.id;
+    EXPECT_EQ(result.lost_count, 0) << call.id;
+  }
+
+  Fabric fabric;
+  Call first = make_call(1);
+  Call next = make_call(2);
+};
+
+class TranscodedStaleSenderTest : public MissingEvidenceTest {
+ protected:
+  TranscodedStaleSenderTest() {
+    next.callee = make_call(2).callee;
+    fabric.send_call(0, 5, first, 10);
+    fabric.send_rtp(5, 9, {{first.caller, first.access}}, 10, first.id);
+    fabric.start_call(5.5, next);
+    fabric.send_rtp(5.82, 20, get_callee_route(next), 21, next.id, -300);
+    fabric.end_call(20, next);
+  }
+
+  const Route input = {{next.caller, next.access}};
+  const Route output = {{next.core, make_call(2).callee}};
+};
+
+TEST_F(TranscodedStaleSenderTest, OutputWithTheNumberingOfItsInputIsExact) {
+  fabric.send_rtp(5.821, 9, output, 77, first.id);
+  fabric.send_rtp(5.83, 20, input, 20, next.id, -100);
+  fabric.send_rtp(5.831, 20, output, 78, next.id, -100);
+  fabric.run_until(100);
+  expect_exact_call(fabric, first);
+  expect_exact_call(fabric, next);
+}
+
+TEST_F(TranscodedStaleSenderTest, SplicedOutputIsWithheldUntilTheStaleSenderStops) {
+  fabric.send_rtp(5.821, 9, output, 77, first.id, -200);
+  fabric.send_rtp(5.83, 20, input, 20, next.id, -100);
+  fabric.send_rtp(9.001, 20, output, 77, next.id, -200);
+  fabric.run_until(100);
+  expect_call_with_gaps(fabric, first);
+  expect_call_with_gaps(fabric, next);
+  EXPECT_LT(fabric.check_call(next).withheld_count, 50);
+}
+
+TEST_F(TranscodedStaleSenderTest, OutputThatFollowsEachPacketOfTheCallsOwnInputIsExact) {
+  fabric.send_rtp(5.83, 20, input, 20, next.id, -100);
+  fabric.send_rtp(5.8305, 20, output, 77, next.id, -200);
+  fabric.run_until(100);
+  expect_exact_call(fabric, first);
+  expect_exact_call(fabric, next);
+}
+
+TEST_F(MissingEvidenceTest, SecondAudioStreamFromAnUncapturedRelayIsWithheld) {
+  fabric.send_call(0, 20, next, 20);
+  fabric.send_rtp(0.33, 4, {{next.callee, next.core}}, 10, "");
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(next);
+  EXPECT_EQ(fabric.check_call(next).withheld_count, 0);
+}
+
+TEST_F(MissingEvidenceTest, SecondAudioStreamInACallOfOnePacketIsWithheld) {
+  fabric.start_call(0, next);
+  fabric.send_rtp(0.32, 0.33, get_callee_route(next), 20, next.id);
+  fabric.send_rtp(0.325, 0.335, {{next.callee, next.core}}, 10, "");
+  fabric.end_call(0.34, next);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(next);
+}
+
+TEST_F(MissingEvidenceTest, SecondAudioStreamThatEndsWithDtmfIsWithheld) {
+  constexpr uint8_t kEventPayloadType = 101;
+  fabric.send_call(0, 20, next, 20);
+  for (uint32_t index = 0; index < 100; ++index) {
+    Bytes packet = make_rtp_packet(10, index, index, 160);
+    if (index >= 20) packet[1] = kEventPayloadType;
+    fabric.send_udp(0.33 + index * 0.02, {{next.callee, next.core}}, packet, "");
+  }
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(next);
+}
+
+TEST_F(MissingEvidenceTest, StreamThatResumesWhileAnotherProxyIsSilentHasRecords) {
+  Call other = make_call(3);
+  other.proxy = kOtherProxy;
+  fabric.send_call(0, 5, other, 30);
+  fabric.get_node(kOtherProxy).partition = get_range(3, 100);
+  fabric.start_call(0, first);
+  fabric.send_rtp(0.32, 10, get_caller_route(first), 10, first.id);
+  fabric.send_rtp(40, 50, get_caller_route(first), 10, first.id, 30);
+  fabric.end_call(50, first);
+  fabric.run_until(200);
+  Timestamp last_time = 0;
+  for (const pb::Record& record : fabric.get_records(first, kRelay, pb::Record::kStream))
+    last_time = std::max(last_time, record.stream().range().end());
+  EXPECT_GT(last_time, get_time(49.9));
+}
+
+TEST_F(MissingEvidenceTest, TwoAudioStreamsThatLastForTheCallAreExact) {
+  fabric.send_call(0, 20, next, 20);
+  fabric.send_rtp(0.33, 20, get_callee_route(next), 30, next.id);
+  fabric.run_until(100);
+  expect_exact_call(fabric, next);
+}
+
+TEST_F(MissingEvidenceTest, StaleSenderOfAHiddenCallDoesNotReplaceASilentParty) {
+  fabric.send_call(0, 2, make_call(3), 30);
+  fabric.get_node(kProxy).outage = get_range(3, 10.1);
+  fabric.send_call(4, 9.5, first, 10);
+  fabric.send_rtp(9.5, 17.6, {{first.callee, first.core}}, 11, first.id);
+  fabric.start_call(10, next);
+  fabric.start_call(12, next, 2);
+  fabric.send_rtp(13.5, 20, get_caller_route(next), 20, next.id);
+  fabric.end_call(20, next);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(next);
+}
+
+TEST_F(MissingEvidenceTest, SenderThatContinuesIntoAHiddenCallLeavesItsOwn) {
+  reuse_caller_port();
+  fabric.get_node(kProxy).outage = get_range(4, 30);
+  fabric.send_call(0, 8, first, 10);
+  fabric.send_rtp(8, 9.32, {{first.caller, first.access}}, 10, first.id);
+  fabric.start_call(9, next);
+  fabric.send_rtp(9.32, 20, get_caller_route(next), 10, next.id);
+  fabric.send_rtp(9.33, 20, get_callee_route(next), 21, next.id);
+  fabric.end_call(20, next);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+}
+
+TEST_F(MissingEvidenceTest, SenderThatContinuesIntoTheCallOfAnUnknownProxyLeavesItsOwn) {
+  reuse_caller_port();
+  first.callee = next.callee = make_call(2).callee;
+  next.proxy = kOtherProxy;
+  fabric.get_node(kOtherProxy).partition = fabric.get_node(kGateway).partition = get_range(8.5, 60);
+  fabric.send_call(0, 8, first, 10);
+  fabric.send_rtp(8, 11.32, {{first.caller, first.access}}, 10, first.id);
+  fabric.start_call(11, next);
+  fabric.send_rtp(11.32, 20, get_caller_route(next), 10, next.id);
+  fabric.send_rtp(11.33, 20, get_callee_route(next), 21, next.id);
+  fabric.end_call(20, next);
+  fabric.run_until(150);
+  EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
+  expect_no_foreign_packet_or_silent_loss(next);
+}
+
+TEST_F(MissingEvidenceTest, SenderThatContinuesIntoAHiddenCallOnAnUnusedPortLeavesItsOwn) {
+  next = make_call(2);
+  next.callee.address = first.callee.address;
+  next.proxy = kOtherProxy;
+  reuse_caller_port();
+  fabric.get_node(kOtherProxy).outage = get_range(1, 90);
+  fabric.send_call(0, 18, first, 10);
+  fabric.start_call(19, next);
+  fabric.send_udp(19.31, get_rtcp_route(get_caller_route(next)), make_rtcp_packet(10, 19), next.id);
+  fabric.send_rtp(20, 30, get_caller_route(next), 10, next.id);
+  fabric.end_call(30, next);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+}
+
+TEST_F(MissingEvidenceTest, SenderThatContinuesOnAnUnusedPortJoinsTheCallWhoseBindingsAreLate) {
+  next = make_call(2);
+  next.callee.address = first.callee.address;
+  reuse_caller_port();
+  fabric.get_node(kProxy).partition = get_range(8.5, 40);
+  fabric.send_call(0, 8, first, 10);
+  fabric.start_call(9, next);
+  fabric.send_rtp(9.32, 20, get_caller_route(next), 10, next.id);
+  fabric.end_call(20, next);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+  expect_exact_call(fabric, next);
+}
+
+// An outage of both nodes that see SIP hides the end of `first` and the start of `next`.
+class HiddenNextCallTest : public MissingEvidenceTest {
+ protected:
+  HiddenNextCallTest() {
+    reuse_caller_port();
+    first.callee = next.callee = make_call(2).callee;
+    fabric.get_node(kProxy).outage = get_range(14, 60);
+    fabric.get_node(kGateway).outage = get_range(14, 18);
+    fabric.send_call(0, 15, first, 10);
+  }
+
+  void expect_no_foreign_packet(uint32_t caller_ssrc, uint32_t callee_ssrc) {
+    fabric.start_call(16, next);
+    fabric.send_rtp(16.32, 50, get_caller_route(next), caller_ssrc, next.id);
+    fabric.send_rtp(16.33, 50, get_callee_route(next), callee_ssrc, next.id);
+    fabric.run_until(100);
+    expect_no_foreign_packet_or_silent_loss(first);
+  }
+};
+
+TEST_F(HiddenNextCallTest, GatewayContinuesOnTheSameAddresses) { expect_no_foreign_packet(20, 11); }
+
+TEST_F(HiddenNextCallTest, GatewayContinuesToAnotherPort) {
+  next.access = make_call(2).access;
+  next.core = make_call(2).core;
+  expect_no_foreign_packet(20, 11);
+}
+
+TEST_F(HiddenNextCallTest, CallerContinuesOnTheSameAddresses) { expect_no_foreign_packet(10, 21); }
+
+TEST_F(HiddenNextCallTest, CallerContinuesFromAnotherPort) {
+  next.caller.port = next.caller_public.port += 2;
+  expect_no_foreign_packet(10, 21);
+}
+
+// Only the gateway reports these calls, and it sends no periodic watermark.
+class GatewayBindingTest : public MissingEvidenceTest {
+ protected:
+  GatewayBindingTest() {
+    first.callee = next.callee = make_call(2).callee;
+    fabric.get_node(kProxy).outage = get_range(1, 200);
+    fabric.start_call(12, first);
+  }
+};
+
+TEST_F(GatewayBindingTest, RequestedWatermarkConfirmsIt) {
+  fabric.send_rtp(16, 20, {{first.core, first.callee}}, 10, first.id);
+  fabric.run_until(60);
+  EXPECT_EQ(fabric.get_records(first, kRelay, pb::Record::kStream).size(), 1);
+}
+
+TEST_F(GatewayBindingTest, SilentGatewayDoesNotConfirmIt) {
+  fabric.get_node(kGateway).partition = get_range(13, 200);
+  fabric.end_call(14, first);
+  fabric.start_call(15, next);
+  fabric.send_rtp(16, 20, {{next.core, next.callee}}, 20, next.id);
+  fabric.run_until(60);
+  EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
+}
+
+TEST_F(MissingEvidenceTest, SenderThatContinuesIntoTheNextCallJoinsItAfterTheAnswer) {
+  reuse_caller_port();
+  first.callee = next.callee = make_call(2).callee;
+  fabric.send_call(0, 8, first, 10);
+  fabric.start_call(9, next);
+  fabric.send_rtp(9.32, 25, get_caller_route(next), 10, next.id);
+  fabric.end_call(24, next);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+  expect_call_with_gaps(fabric, next);
+  EXPECT_LT(fabric.check_call(next).withheld_count, 3 * 50);
+}
+
+// The other proxy has stopped its periodic watermarks when `first` ends without having had media.
+class IdleProxyTest : public MissingEvidenceTest {
+ protected:
+  IdleProxyTest() {
+    reuse_caller_port();
+    Call earlier = make_call(3);
+    earlier.proxy = next.proxy = kOtherProxy;
+    fabric.send_call(0, 2, earlier, 30);
+    fabric.start_call(60, first);
+    fabric.end_call(61, first);
+  }
+};
+
+TEST_F(IdleProxyTest, RequestedWatermarkShowsThatItHasNoCall) {
+  fabric.send_rtp(61.52, 64, {{first.caller, first.access}}, 10, first.id);
+  fabric.run_until(150);
+  expect_exact_call(fabric, first);
+}
+
+TEST_F(IdleProxyTest, ItsSilenceDoesNotShowThatItHasNoCall) {
+  fabric.get_node(kOtherProxy).partition = get_range(55, 90);
+  fabric.send_call(61.2, 64, next, 20);
+  fabric.run_until(150);
+  expect_no_foreign_packet_or_silent_loss(first);
+  expect_exact_call(fabric, next);
+}
+
+// The other proxy has never sent the relay a binding when `first` ends without having had media.
+class UnusedProxyTest : public MissingEvidenceTest {
+ protected:
+  UnusedProxyTest() {
+    reuse_caller_port();
+    next.proxy = other_relay_call.proxy = kOtherProxy;
+    other_relay_call.access.address = other_relay_call.core.address = *parse_ip_address(kOtherRelay);
+    fabric.start_call(60, first);
+    fabric.end_call(61, first);
+  }
+
+  void send_next_call_and_check_first() {
+    fabric.send_call(61.2, 64, next, 20);
+    fabric.run_until(150);
+    expect_no_foreign_packet_or_silent_loss(first);
+  }
+
+  Call other_relay_call = make_call(3);
+};
+
+TEST_F(UnusedProxyTest, ItsFirstCallStartsInAPartition) {
+  fabric.get_node(kOtherProxy).partition = get_range(55, 90);
+  send_next_call_and_check_first();
+  expect_exact_call(fabric, next);
+}
+
+TEST_F(UnusedProxyTest, ItHasNeverSentAnUpdate) {
+  fabric.get_node(kOtherProxy).partition = get_range(0, 90);
+  send_next_call_and_check_first();
+  expect_exact_call(fabric, next);
+}
+
+TEST_F(UnusedProxyTest, ItHasUsedOnlyAnotherRelay) {
+  fabric.send_call(0, 2, other_relay_call, 30);
+  fabric.get_node(kOtherProxy).partition = get_range(55, 90);
+  send_next_call_and_check_first();
+  expect_exact_call(fabric, next);
+}
+
+TEST_F(UnusedProxyTest, ItHasOnlyForwardedACallWithDirectMedia) {
+  other_relay_call.core = other_relay_call.caller;
+  other_relay_call.access = other_relay_call.callee = make_endpoint(kCarrier, 5000);
+  fabric.start_call(0, other_relay_call);
+  fabric.end_call(2, other_relay_call);
+  fabric.get_node(kOtherProxy).partition = get_range(55, 90);
+  send_next_call_and_check_first();
+}
+
+TEST_F(UnusedProxyTest, AnOutageHidesItsFirstCall) {
+  fabric.get_node(kOtherProxy).outage = get_range(55, 65);
+  send_next_call_and_check_first();
+}
+
+TEST_F(UnusedProxyTest, DeadMediaNodesCauseNoGap) {
+  fabric.send_call(0, 2, other_relay_call, 30);
+  fabric.get_node(kGateway).outage = fabric.get_node(kOtherRelay).outage = get_range(10, 500);
+  fabric.send_rtp(61.52, 64, {{first.caller, first.access}}, 10, first.id);
+  fabric.run_until(150);
+  expect_exact_call(fabric, first);
+}
+
+TEST_F(MissingEvidenceTest, DroppedUpdatesDoNotConfirmABinding) {
+  reuse_caller_port();
+  Fabric::Node& proxy = fabric.get_node(kProxy);
+  fabric.start_call(0, make_call(3));
+  fabric.send_call(0, 5, first, 10);
+  fabric.start_call(6, next);
+  fabric.send_rtp(12, 20, get_caller_route(next), 20, next.id);
+  fabric.run_until(4);
+  fabric.run_until(8, [&](Timestamp) { proxy.outbox.clear(); });
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+}
+
+TEST_F(MissingEvidenceTest, ProxyThatIsSilentForOverAnHourDoesNotConfirmABinding) {
+  reuse_caller_port();
+  fabric.get_node(kProxy).outage = get_range(3, 5000);
+  fabric.send_call(0, 5, first, 10);
+  fabric.send_call(3700, 3710, next, 20);
+  fabric.run_until(3800);
+  EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
+}
+
+TEST_F(MissingEvidenceTest, PortPassesToTheNextCallWhileTheProxyAndThenTheRelayAreDown) {
+  fabric.get_node(kProxy).outage = get_range(4, 12);
+  fabric.get_node(kRelay).outage = get_range(7, 25);
+  fabric.send_call(0, 6, first, 10);
+  fabric.send_call(8, 75, next, 20);
+  fabric.run_until(150);
+  expect_no_foreign_packet_or_silent_loss(first);
+}
+
+TEST_F(MissingEvidenceTest, RtcpWithAnEqualSsrcFollowsItsPortsWhileTheRelayIsDown) {
+  first.callee = next.callee = make_call(2).callee;
+  fabric.get_node(kRelay).outage = get_range(8.3, 40);
+  fabric.send_call(0, 8, first, 10);
+  fabric.start_call(8.5, next);
+  fabric.send_rtp(8.82, 60, get_caller_route(next), 10, next.id, -400);
+  for (int time = 10; time < 60; time += 5)
+    fabric.send_udp(time, get_rtcp_route(get_caller_route(next)), make_rtcp_packet(10, time), next.id);
+  fabric.end_call(60, next);
+  fabric.run_until(150);
+  expect_no_foreign_packet_or_silent_loss(first);
+  expect_no_foreign_packet_or_silent_loss(next);
+}
+
+TEST_F(MissingEvidenceTest, TranscodedEarlyMediaLeavesThePortOfACallWithoutBye) {
+  reuse_caller_port();
+  next.core = make_call(2).core;
+  fabric.start_call(0, first);
+  fabric.send_rtp(0.32, 4, get_callee_route(first), 11, first.id);
+  fabric.send_sip(9, next, SipStep::kInvite);
+  fabric.send_rtp(9.2, 20, {{next.access, next.caller}}, 77, next.id);
+  fabric.send_sip(15, next, SipStep::kAnswer);
+  fabric.end_call(20, next);
+  fabric.run_until(100);
+  expect_exact_call(fabric, first);
+  expect_exact_call(fabric, next);
+}
+
+TEST_F(MissingEvidenceTest, UnannouncedSourcePortOfACallWithoutByeDoesNotGiveItTheStream) {
+  first = make_call(1);
+  next = make_call(2);
+  fabric.start_call(0, next);
+  fabric.start_call(1, first);
+  fabric.send_rtp(1.32, 4, get_callee_route(first), 11, first.id);
+  fabric.send_rtp(15, 18, {{first.callee, next.core}}, 21, next.id);
+  fabric.end_call(18, next);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+  expect_no_foreign_packet_or_silent_loss(next);
+}
+
+TEST_F(MissingEvidenceTest, HundredsOfCallsOnOnePortAreExactBesideAnUnseenCall) {
+  std::vector<Call> calls;
+  for (int number = 1; number <= 200; ++number) {
+    calls.emplace_back(make_call(number)).callee = make_call(1).callee;
+    fabric.send_call(number * 0.02, number * 0.02 + 1, calls.back(), 10 * number);
+  }
+  fabric.send_rtp(0, 8, {{make_endpoint("198.19.9.9", 999), calls[0].callee}}, 5, "");
+  fabric.run_until(100);
+  for (const int index : {0, 70, 199}) {
+    expect_no_foreign_packet_or_silent_loss(calls[index]);
+    EXPECT_EQ(fabric.check_call(calls[index]).withheld_count, 0);
+  }
+}
+
+}  // namespace
+}  // namespace callcap::testing

@@ -1,0 +1,94 @@
+#include "index/row.h"
+#include "index/rpc_methods.h"
+#include "index/tombstones.h"
+#include "records/links.h"
+#include "unit/index/index_fixture.h"
+
+namespace callcap {
+namespace {
+
+using testing::IsEmpty;
+
+class DeletionTest : public IndexFixture {
+ protected:
+  DeletionTest() {
+    start_cluster();
+    leg = make_leg("call");
+    publish_call(leg);
+    cluster->run_for(kMinute);
+  }
+
+  void delete_call(const pb::Manifest& manifest) {
+    ASSERT_TRUE(run_task(get_client().delete_call(manifest)).ok());
+  }
+
+  void publish_records(const std::vector<pb::Record>& records) {
+    for (const pb::Record& record : records) get_publisher(record.node()).publish_record(record);
+    cluster->run_for(2 * kMinute);
+  }
+
+  TestLeg leg;
+};
+
+TEST_F(DeletionTest, LateRecordsWithoutAStartAreNoCall) {
+  delete_call(find_call("call"));
+  cluster->run_for(kMinute);
+  TestLeg late = make_leg("call");
+  late.from_number = late.to_number = "";
+  pb::Record state = late.make_state("proxy", 0, late.start + kSecond);
+  state.mutable_leg_state()->set_is_start_missed(true);
+  publish_records({late.make_shed("relay"), late.make_fragment("relay", late.start), state});
+  EXPECT_THAT(find_calls("call").value(), IsEmpty());
+}
+
+TEST_F(DeletionTest, LateRecordsJoinNeitherThePreviousNorTheNextCallWithTheLegId) {
+  publish_call(make_leg("call"));
+  cluster->run_for(kMinute);
+  delete_call(find_calls("call")->at(1));
+  cluster->run_for(kMinute);
+  publish_records({make_leg("call").make_fragment("relay", cluster->get_time())});
+  publish_call(make_leg("call"));
+  cluster->run_for(kMinute);
+  const auto is_exact = testing::Property(&pb::Manifest::packet_count, kCallPacketCount);
+  EXPECT_THAT(find_calls("call").value(), testing::ElementsAre(is_exact, is_exact));
+}
+
+TEST_F(DeletionTest, LateAliasAndChildAreErased) {
+  delete_call(find_call("call"));
+  TestLeg alias = leg;
+  alias.from_tag = "callee";
+  TestLeg child = leg;
+  child.call_id = "late child";
+  pb::Record link = alias.make_link(pb::LinkRecord::RELATED, leg);
+  link.mutable_link()->set_evidence(kReversedTagsEvidence);
+  publish_records({alias.make_state("proxy"), alias.make_fragment("proxy", leg.start), link,
+                   child.make_state("proxy"), child.make_fragment("proxy", leg.start),
+                   child.make_link(pb::LinkRecord::PARENT, leg)});
+  for (const TestLeg& late : {alias, child}) {
+    pb::ReadRowsRequest request;
+    request.mutable_selection()->add_keys(make_leg_key(late.get_id()));
+    const pb::Row row = call_replica("index1", kReadRows, request).rows(0);
+    EXPECT_THAT(select_records(row.values(), {pb::Record::kFragment, pb::Record::kLegState}), IsEmpty());
+    EXPECT_THAT(find_calls(late.call_id).value(), IsEmpty());
+  }
+}
+
+class InterruptedDeletionTest : public DeletionTest,
+                                public testing::WithParamInterface<std::tuple<int, std::string>> {};
+
+TEST_P(InterruptedDeletionTest, IsCompleteOnceALookupHasSeenIt) {
+  const auto& [tombstone_index, first_call_id] = GetParam();
+  const TestLeg child = make_child_leg(leg);
+  const std::vector<LegScope> legs = {{leg.get_id(), {0, kMaxTimestamp}, leg.start},
+                                      {child.get_id(), {0, kMaxTimestamp}, child.start, leg.get_id()}};
+  write_to_first_replica({make_tombstones(legs, leg.start, cluster->get_time()).at(tombstone_index)});
+  EXPECT_THAT(find_calls_without("index3", first_call_id), IsEmpty());
+  for (const std::string& call_id : {leg.call_id, child.call_id})
+    EXPECT_THAT(find_calls_without("index1", call_id), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Legs, InterruptedDeletionTest,
+                         testing::Combine(testing::Values(0, 1), testing::Values("call", "call-b2b")));
+
+}  // namespace
+}  // namespace callcap

@@ -1,0 +1,90 @@
+#include <gtest/gtest.h>
+
+#include "slicing/slice_cutter.h"
+
+namespace callcap {
+namespace {
+
+// Has one stream without an owner, unless the test removes it.
+class SingleStream : public StreamOwners {
+ public:
+  const StreamHistory* find_stream(StreamId /*id*/) const override { return is_removed ? nullptr : &stream; }
+  void set_pinned(StreamId /*id*/, bool /*is_pinned*/) override {}
+  void mark_released(StreamId /*id*/, const TimeRange& /*range*/) override {}
+  const std::string* find_remote_owner(const IpAddress& /*address*/, Timestamp /*time*/) const override {
+    return nullptr;
+  }
+
+  StreamHistory stream{.id = {0, 1}, .ranges = {{.state = StreamRange::State::kFinal}}, .last_time = kSecond};
+  bool is_removed = false;
+};
+
+TEST(Conservation, DetectsPacketsWhoseStreamWasRemovedEarly) {
+  for (const bool is_removed : {false, true}) {
+    SingleStream owners;
+    owners.is_removed = is_removed;
+    BufferPool pool;
+    PacketLedger ledger;
+    LogEncoder log(pool);
+    const uint32_t track = log.add_track({}, {}, owners.stream.id);
+    for (const Timestamp time : {1, 2, 3}) log.append_verbatim(track, time, Bytes(60));
+    ledger.add_packets(0, 3);
+
+    SliceCutter cutter({.interfaces = {{"eth0"}}}, owners, ledger, pool);
+    cutter.add_slice(log.finish_slice(0));
+    cutter.cut_all_slices(kSliceDuration);
+
+    const std::vector<PacketLedger::Imbalance> imbalances = ledger.close_slices(1);
+    ASSERT_EQ(imbalances.size(), is_removed ? 1 : 0);
+    EXPECT_EQ(is_removed ? imbalances[0].packet_count : cutter.take_output().discarded_packet_count, 3);
+  }
+}
+
+TEST(Conservation, AlternatingOwnersWithOneLegIdGetOneTrackEach) {
+  const LegId leg = {1, 1};
+  const CallReference first = {.leg = leg, .root = leg, .time = 1};
+  const CallReference redirected = {.leg = leg, .root = leg, .time = 5, .reuse_time = 3};
+  const CandidateFacts facts = {Lineage::kOwner};
+  SingleStream owners;
+  owners.stream.ranges.clear();
+  BufferPool pool;
+  LogEncoder log(pool);
+  const uint32_t track = log.add_track({}, {}, owners.stream.id);
+  for (const auto& [time, call] : {std::pair(10, first), {20, redirected}, {30, first}}) {
+    const Decision decision =
+        decide_owner({.source = SourceKind::kSamePackets, .candidates = {{.facts = facts, .call = call}}});
+    owners.stream.ranges.push_back({.start = time,
+                                    .previous_packet_time = time - 10,
+                                    .state = StreamRange::State::kFinal,
+                                    .verdict = {decision.owner.value(), Evidence::kForwardedCopy}});
+    log.append_verbatim(track, time, Bytes(60));
+  }
+
+  PacketLedger ledger;
+  SliceCutter cutter({.interfaces = {{"eth0"}}}, owners, ledger, pool);
+  cutter.add_slice(log.finish_slice(0));
+  cutter.cut_all_slices(kSliceDuration);
+
+  const SlicingOutput output = cutter.take_output();
+  ASSERT_EQ(output.fragments.size(), 1);
+  const auto& counts = output.fragments[0].record.fragment().track_packet_counts();
+  EXPECT_EQ(std::vector<int>(counts.begin(), counts.end()), (std::vector{2, 1}));
+}
+
+TEST(Conservation, ReportsSurplusOnceAndOnlyForClosedSlices) {
+  PacketLedger ledger;
+  ledger.add_packets(1, 2);
+  ledger.add_outcome(1, PacketOutcome::kStored, 3);
+  ledger.add_packets(2, 5);
+  const std::vector<PacketLedger::Imbalance> imbalances = ledger.close_slices(2);
+  ASSERT_EQ(imbalances.size(), 1);
+  EXPECT_EQ(imbalances[0].slice, 1);
+  EXPECT_EQ(imbalances[0].packet_count, 1);
+
+  ledger.add_packets(1, 1);
+  ledger.add_outcome(2, PacketOutcome::kWithheld, 5);
+  EXPECT_TRUE(ledger.close_slices(3).empty());
+}
+
+}  // namespace
+}  // namespace callcap

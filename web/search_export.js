@@ -1,0 +1,51 @@
+import {ApiError, getCallPath, requestFile, saveFile} from './api.js';
+import {createActionButton, createCard, createErrorNotice, createHtml} from './dom.js';
+import {createTarArchive} from './tar_archive.js';
+
+// Browsers open at most six connections to one server, and the rest of the page needs some.
+const CONCURRENT_REQUEST_COUNT = 4;
+
+/**
+ * Saves one archive with the dumps of `calls`. A call that the API refuses is reported and skipped.
+ * @param {CallSummary[]} calls
+ * @param {URLSearchParams} parameters
+ * @param {HTMLElement} output Shows the progress. The download stops when it leaves the document.
+ */
+async function downloadCalls(calls, parameters, output) {
+  const progress = output.appendChild(createHtml('p', {role: 'status'}));
+  const pendingIds = calls.map((call) => call.id).values();
+  /** @type {File[]} */
+  const files = [];
+  const fetchPendingCalls = async () => {
+    for (const id of pendingIds) {
+      if (!progress.isConnected) return;
+      try {
+        files.push(await requestFile(`${getCallPath(id)}/pcapng?${parameters}`));
+      } catch (error) {
+        if (!(error instanceof ApiError) || error.status === 401) throw error;
+        output.append(createErrorNotice(`${id}: ${error.message}`));
+      }
+      progress.textContent = `Fetched ${files.length} of ${calls.length} calls`;
+    }
+  };
+  await Promise.all(Array.from({length: CONCURRENT_REQUEST_COUNT}, fetchPendingCalls));
+  if (progress.isConnected && files.length > 0) saveFile(createTarArchive(files), 'calls.tar');
+}
+
+/**
+ * @param {CallSummary[]} calls
+ * @param {string} peer Of the search, or empty.
+ */
+export function createExportCard(calls, peer) {
+  const peerInput = createHtml('input', {type: 'checkbox', name: 'peer_only'});
+  const payloadInput = createHtml('input', {type: 'checkbox', name: 'no_payload'});
+  const output = createHtml('div');
+  const download = () => downloadCalls(calls,
+    new URLSearchParams({peer: peerInput.checked ? peer : '', no_payload: String(payloadInput.checked)}), output);
+  return createCard('Files of the listed calls',
+    createHtml('div', {class: 'export-form'},
+      peer && createHtml('label', {class: 'checkbox'}, peerInput, `Only the packets of ${peer}, without node names`),
+      createHtml('label', {class: 'checkbox'}, payloadInput, 'Omit audio, DTMF digits and keys'),
+      createActionButton('Download as one archive', output, download)),
+    output);
+}
