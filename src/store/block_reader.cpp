@@ -11,6 +11,14 @@ constexpr size_t kMaxCachedSegmentCount = 16384;
 constexpr Duration kCacheRefreshInterval = kMinute;
 constexpr Duration kStaleEntryTimeout = 100 * kMillisecond;
 
+bool has_same_placement(const pb::Segment& left, const pb::Segment& right) {
+  return std::ranges::equal(left.holders(), right.holders()) &&
+         std::equal(left.copies().begin(), left.copies().end(), right.copies().begin(), right.copies().end(),
+                    [](const auto& first, const auto& second) {
+                      return first.index() == second.index() && first.holder() == second.holder();
+                    });
+}
+
 }  // namespace
 
 Task<StatusOr<SharedBytes>> BlockReader::read_block(pb::BlockLocation location) {
@@ -29,7 +37,7 @@ Task<StatusOr<SharedBytes>> BlockReader::read_block(pb::BlockLocation location) 
   const StatusOr<SharedSegment> entry = co_await load_segment(location.segment_id());
   if (absl::IsNotFound(entry.status())) co_return entry.status();
   const SharedSegment current = entry.value_or(segment);
-  if (absl::IsDataLoss(block.status()) || !std::ranges::equal(current->holders(), segment->holders())) {
+  if (absl::IsDataLoss(block.status()) || !has_same_placement(*current, *segment)) {
     block = co_await read_extents(current, location, ChunkRead::Mode::kPieces);
     if (block.ok()) co_return block;
   }
@@ -39,7 +47,7 @@ Task<StatusOr<SharedBytes>> BlockReader::read_block(pb::BlockLocation location) 
 Task<> BlockReader::read_if_moved(SharedSegment segment, pb::BlockLocation location,
                                   Future<StatusOr<SharedBytes>> result) {
   const SharedSegment current = (co_await load_segment(location.segment_id())).value_or(segment);
-  if (result.is_ready() || std::ranges::equal(current->holders(), segment->holders())) co_return;
+  if (result.is_ready() || has_same_placement(*current, *segment)) co_return;
   StatusOr<SharedBytes> block = co_await read_extents(current, location, ChunkRead::Mode::kRange);
   if (block.ok()) result.set_value(std::move(block));
 }

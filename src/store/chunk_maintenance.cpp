@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "store/chunk_copies.h"
 #include "store/retention_tiers.h"
 #include "store/schedule.h"
 #include "store/segment_auditor.h"
@@ -69,19 +70,26 @@ Task<> remove_expired_chunks(NodeContext& context, ChunkStore& chunks) {
 }
 
 // True only with proof that the chunk is not needed: a missing catalog entry may be a misconfigured index.
-Task<bool> is_orphan(NodeContext& context, Catalog& catalog, ChunkId id) {
+Task<bool> is_orphan(NodeContext& context, Catalog& catalog, ChunkStore& chunks, SharedChunk chunk) {
+  const ChunkId id = chunk->name.id;
   const StatusOr<SegmentEntry> entry = co_await get_segment(catalog, id.segment_id);
   if (!entry.ok() || id.index >= get_chunk_count(entry->segment)) co_return false;
   const pb::Segment& segment = entry->segment;
   if (is_segment_empty(segment)) co_return true;
-  if (segment.holders(id.index) == context.name) co_return false;
+  if (segment.holders(id.index) == context.name || has_copy(segment, id.index, context.name)) co_return false;
+  if (!chunk->is_exact) co_await chunks.verify_chunk(id, kMaxScrubBytesPerSecond);
 
   pb::CheckChunksRequest request;
-  *request.add_queries()->mutable_chunk() = to_proto(id);
+  pb::CheckChunksRequest::Query& query = *request.add_queries();
+  *query.mutable_chunk() = to_proto(id);
+  query.set_needs_final_size(true);
   const StatusOr<pb::CheckChunksResponse> response =
       co_await context.peers.call_rpc(segment.holders(id.index), kCheckChunks, request, kCheckTimeout);
-  co_return response.ok() && response->states_size() == 1 &&
-      response->states(0).valid_size() >= segment.chunk_size();
+  if (!response.ok() || response->states_size() != 1) co_return false;
+  // Every piece but the last was acknowledged, whatever size the catalog has.
+  const pb::ChunkState& replacement = response->states(0);
+  co_return replacement.is_exact() &&
+      replacement.valid_size() >= std::max(segment.chunk_size(), chunk->valid.last_piece_offset);
 }
 
 Task<> remove_orphan_chunks(NodeContext& context, Catalog& catalog, ChunkStore& chunks) {
@@ -96,7 +104,7 @@ Task<> remove_orphan_chunks(NodeContext& context, Catalog& catalog, ChunkStore& 
     };
     for (const SharedChunk& chunk : select_chunks(chunks, is_unreferenced)) {
       if (!is_unreferenced(*chunk)) continue;
-      if (co_await is_orphan(context, catalog, chunk->name.id) && is_unreferenced(*chunk))
+      if (co_await is_orphan(context, catalog, chunks, chunk) && is_unreferenced(*chunk))
         co_await remove_or_warn(chunks, chunk);
       co_await sleep_for(context.loop, kOrphanLookupInterval);
     }

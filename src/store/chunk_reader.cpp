@@ -54,16 +54,7 @@ bool is_valid_response(const ChunkRead& read, const ChunkBytes& response) {
          find_valid_prefix({read.segment->id(), read.chunk_index}, read.offset, bytes).size == bytes.size();
 }
 
-}  // namespace
-
-bool is_segment_suspected(const NodeContext& context, const pb::Segment& segment) {
-  size_t suspected_count = 0;
-  for (const std::string& holder : segment.holders()) suspected_count += context.peers.is_suspected(holder);
-  return suspected_count > std::max<size_t>(get_parity_count(segment), 1);
-}
-
-Task<StatusOr<SharedBytes>> read_from_holder(NodeContext& context, ChunkRead read) {
-  const std::string& holder = read.segment->holders(read.chunk_index);
+Task<StatusOr<SharedBytes>> read_from_node(NodeContext& context, ChunkRead read, std::string holder) {
   pb::ReadChunkRequest request;
   *request.mutable_chunk() = to_proto(ChunkId{read.segment->id(), read.chunk_index});
   request.set_offset(read.offset);
@@ -80,6 +71,32 @@ Task<StatusOr<SharedBytes>> read_from_holder(NodeContext& context, ChunkRead rea
   if (!is_valid_response(read, *response))
     co_return absl::DataLossError(fmt::format("holder {} sent a malformed response", holder));
   co_return response->attachments[0];
+}
+
+Task<StatusOr<SharedBytes>> read_from_any_copy(NodeContext& context, ChunkRead read) {
+  TaskGroup<StatusOr<SharedBytes>> reads(context.loop);
+  reads.add_task(read_from_node(context, read, read.segment->holders(read.chunk_index)));
+  for (const pb::Segment::Copy& copy : read.segment->copies()) {
+    if (copy.index() == read.chunk_index && !context.peers.is_suspected(copy.holder()))
+      reads.add_task(read_from_node(context, read, copy.holder()));
+  }
+  StatusOr<SharedBytes> bytes;
+  while (!bytes.ok() && reads.get_pending_count() > 0) bytes = *co_await reads.take_next();
+  co_return bytes;
+}
+
+}  // namespace
+
+bool is_segment_suspected(const NodeContext& context, const pb::Segment& segment) {
+  size_t suspected_count = 0;
+  for (const std::string& holder : segment.holders()) suspected_count += context.peers.is_suspected(holder);
+  return suspected_count > std::max<size_t>(get_parity_count(segment), 1);
+}
+
+Task<StatusOr<SharedBytes>> read_from_holder(NodeContext& context, ChunkRead read) {
+  if (!read.segment->copies().empty()) return read_from_any_copy(context, std::move(read));
+  std::string holder = read.segment->holders(read.chunk_index);
+  return read_from_node(context, std::move(read), std::move(holder));
 }
 
 Task<StatusOr<SharedBytes>> reconstruct_from_peers(NodeContext& context, ChunkRead read) {

@@ -19,7 +19,7 @@ struct ChunkRead {
   size_t size = 0;
 };
 
-// Reads from the holder of the chunk.
+// Reads from the holder of the chunk, or from that of a copy if it answers first.
 Task<StatusOr<SharedBytes>> read_from_holder(NodeContext& context, ChunkRead read);
 
 // Computes the same bytes from the other chunks of the segment that answer first.

@@ -69,11 +69,15 @@ Task<Status> ChunkRebuilder::write_chunk(std::shared_ptr<const pb::Segment> segm
   ValidPrefix content;
   // A damaged or decommissioned holder still supplies its valid pieces, without reads of the other chunks.
   bool is_holder_readable = !context_.peers.is_suspected(segment->holders(index));
-  while (content.size < segment->chunk_size()) {
+  // The size of a recovered segment can grow, so the holder's pieces beyond it are preserved.
+  const bool may_grow = segment->state() == pb::Segment::RECOVERED;
+  while (content.size < segment->chunk_size() || may_grow) {
+    const bool is_complete = content.size >= segment->chunk_size();
     const ChunkRead read{ChunkRead::Mode::kPieces, segment, index, content.size,
-                         std::min(read_size, segment->chunk_size() - content.size)};
+                         is_complete ? read_size : std::min(read_size, segment->chunk_size() - content.size)};
     StatusOr<SharedBytes> pieces;
     if (is_holder_readable) pieces = co_await read_from_holder(context_, read);
+    if (is_complete && !pieces.ok()) break;
     is_holder_readable = pieces.ok() || absl::IsDataLoss(pieces.status());
     const size_t source_count = pieces.ok() ? 1 : get_chunk_count(*segment) - 1;
     if (!pieces.ok()) pieces = co_await reconstruct_from_peers(context_, read);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "store/schedule.h"
 
 namespace callcap {
@@ -30,6 +32,22 @@ StatusOr<VerifiedPieces> read_verified_pieces(File& file, const ChunkId& id, uin
   if (prefix.size == 0)
     return absl::OutOfRangeError(fmt::format("no valid piece at offset {}", stripe_offset));
   return VerifiedPieces{bytes.get_subrange(0, prefix.size), prefix.last_piece_offset};
+}
+
+// Returns the end of the last valid piece to which the header of the damaged piece at `offset` leads, or 0.
+uint64_t find_end_after_damage(File& file, const ChunkId& id, uint64_t offset) {
+  std::vector<uint64_t> offsets;
+  while (true) {
+    const StatusOr<SharedBytes> header = file.read_at(offset, kPieceHeaderSize);
+    const size_t size = header.ok() ? get_framed_piece_size(header->get_view()) : 0;
+    if (size == 0) break;
+    offsets.push_back(std::exchange(offset, offset + size));
+  }
+  for (const uint64_t start : std::views::reverse(offsets)) {
+    if (const auto pieces = read_verified_pieces(file, id, start, 0); pieces.ok())
+      return start + pieces->bytes.size();
+  }
+  return 0;
 }
 
 // Opens `file` if it is null.
@@ -124,6 +142,15 @@ Task<Status> ChunkStore::append_piece(pb::AppendPieceRequest request, SharedByte
 }
 
 Task<Status> ChunkStore::install_chunk(ChunkName name, std::string path, ValidPrefix content) {
+  const auto is_existing_longer = [&] {
+    const std::shared_ptr<Chunk> existing = find_chunk(name.id);
+    return existing && existing->valid.size > content.size;
+  };
+  if (is_existing_longer()) co_await verify_chunk(name.id, kMaxScrubBytesPerSecond);
+  if (is_existing_longer()) {
+    co_return co_await run_in_worker(context_.loop, WorkerPool::kDisk,
+                                     [&] { return context_.disk.remove_file(path); });
+  }
   std::shared_ptr<Chunk> previous = find_chunk(name.id);
   if (!previous) previous = add_chunk(name, ValidPrefix{});
   CO_RETURN_IF_ERROR(
@@ -182,16 +209,22 @@ Task<bool> ChunkStore::verify_chunk(ChunkId id, uint64_t bytes_per_second) {
     valid = {valid.size + pieces->bytes.size(), valid.size + pieces->last_piece_offset};
     co_await sleep_for(context_.loop, pieces->bytes.size() * kSecond / bytes_per_second);
   }
+  uint64_t written_size = expected.is_exact ? expected.valid.size : 0;
+  if (!expected.is_exact && absl::IsOutOfRange(status)) {
+    written_size = co_await run_in_worker(context_.loop, WorkerPool::kDisk,
+                                          [&] { return find_end_after_damage(**file, id, valid.size); });
+  }
   const bool is_superseded =
       chunk->is_exact != expected.is_exact || (chunk->is_exact && chunk->valid.size <= valid.size);
   if (status.ok() || is_superseded) co_return false;
   // The size of a file includes the padding of its last page.
-  const bool is_damaged = expected.is_exact || round_up(valid.size, kDiskAlignment) < expected.valid.size;
-  if (expected.is_exact) {
+  const bool is_damaged = written_size > 0 || round_up(valid.size, kDiskAlignment) < expected.valid.size;
+  if (written_size > 0) {
     spdlog::warn("{} is damaged: {}", get_chunk_path(chunk->name), get_message(status));
     ++damaged_chunk_count_;
   }
   chunk->valid = valid;
+  chunk->written_size = std::max(chunk->written_size, written_size);
   chunk->has_read_error = !absl::IsOutOfRange(status) && !absl::IsNotFound(status);
   chunk->is_exact = !chunk->has_read_error;
   chunk->is_appendable = false;
@@ -217,6 +250,7 @@ pb::ChunkState ChunkStore::check_chunk(const pb::CheckChunksRequest::Query& quer
   state.set_is_appendable(chunk->is_appendable);
   state.set_has_read_error(chunk->has_read_error);
   state.set_valid_size(chunk->valid.size);
+  state.set_written_size(chunk->written_size);
   state.set_last_stripe_offset(chunk->valid.last_piece_offset);
   return state;
 }

@@ -17,7 +17,8 @@ class ChunkStore {
   struct Chunk {
     ChunkName name;
     uint64_t file_size = 0;
-    ValidPrefix valid;  // See pb::ChunkState for this and the next three fields.
+    ValidPrefix valid;  // See pb::ChunkState for this and the next four fields.
+    uint64_t written_size = 0;
     bool is_exact = false;
     bool has_read_error = false;
     bool is_appendable = false;
@@ -40,7 +41,8 @@ class ChunkStore {
   // Returns once `pages` are synced. Returns FailedPrecondition unless they continue the chunk's valid
   // pieces.
   Task<Status> append_piece(pb::AppendPieceRequest request, SharedBytes pages);
-  // Renames the synced file at `path`, which holds exactly `content`, over any existing chunk.
+  // Renames the synced file at `path`, which holds exactly `content`, over any existing chunk. Removes it
+  // instead if that chunk has more valid pieces.
   Task<Status> install_chunk(ChunkName name, std::string path, ValidPrefix content);
   // Has no effect if `chunk` has been replaced.
   Task<Status> remove_chunk(std::shared_ptr<Chunk> chunk);

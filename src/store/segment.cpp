@@ -52,6 +52,11 @@ Status validate_segment(const pb::Segment& segment) {
     return absl::DataLossError(fmt::format("segment {:016x} has {} data chunks and {} holders", segment.id(),
                                            data_count, get_chunk_count(segment)));
   }
+  for (const pb::Segment::Copy& copy : segment.copies()) {
+    if (copy.index() >= get_chunk_count(segment))
+      return absl::DataLossError(
+          fmt::format("segment {:016x} has no chunk {} to copy", segment.id(), copy.index()));
+  }
   return absl::OkStatus();
 }
 

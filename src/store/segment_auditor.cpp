@@ -32,6 +32,8 @@ constexpr Duration kMinNarrowSegmentAge = kMinute;
 // A rebuild can take minutes, so its node is probed meanwhile.
 constexpr Duration kRebuildProbeInterval = 3 * kSecond;
 constexpr int kMaxFailedRebuildProbeCount = 2;
+// How long an expired catalog entry is kept for holders that were removed and do not answer.
+constexpr Duration kRemovedHolderTimeout = 30 * kDay;
 
 std::map<std::string_view, size_t> count_chunks_by_domain(const ClusterView& view,
                                                           const pb::Segment& segment) {
@@ -62,6 +64,13 @@ std::vector<std::string> list_auditors(const ClusterView& view) {
     if (is_active_store(node)) auditors.push_back(node.name());
   }
   return auditors;
+}
+
+std::map<std::string, std::string> get_domains_by_store(const ClusterView& view) {
+  std::map<std::string, std::string> domains;
+  for (const pb::NodeInfo* node : view.get_store_pools().get_cluster_pool().get_nodes())
+    domains[node->name()] = node->failure_domain();
+  return domains;
 }
 
 }  // namespace
@@ -95,7 +104,7 @@ void SegmentAuditor::start_serving() {
 
 bool SegmentAuditor::is_audit_pending() const {
   return served_request_count_ < request_count_ ||
-         audited_stores_ != list_auditors(*context_.membership.get_view());
+         audited_stores_ != get_domains_by_store(*context_.membership.get_view());
 }
 
 Task<> SegmentAuditor::run_audits() {
@@ -142,16 +151,19 @@ Task<bool> SegmentAuditor::audit_segments() {
     statistics.unreadable_count += intact_count < segment.data_chunk_count();
     statistics.reduced_tolerance_count += !survives_two_failures(*view_, segment);
     const bool can_spread = can_use_more_domains(segment);
-    statistics.unrepaired_count += has_lost_chunk(audited) || (can_spread && unreachable_since_.empty());
+    statistics.unrepaired_count += has_lost_chunk(audited) || (can_spread && are_all_stores_reachable());
+    const bool lacks_tolerance =
+        !context_.is_standalone && !find_critical_chunks(*view_, segment, audited.copy_reports).empty();
+    statistics.no_tolerance_count += lacks_tolerance;
     if (segment.state() == pb::Segment::OPEN) continue;
     const bool is_unspread = awaits_spreading(*view_, segment);
     statistics.unspread_count += is_unspread;
-    if (!needs_repair && !can_spread && !is_unspread) continue;
+    if (!needs_repair && !can_spread && !is_unspread && !lacks_tolerance) continue;
     queue.insert(intact_count == segment.data_chunk_count() ? queue.begin() : queue.end(), &audited);
   }
   statistics_ = statistics;
   served_request_count_ = request_count;
-  audited_stores_ = list_auditors(*view_);
+  audited_stores_ = get_domains_by_store(*view_);
   const bool has_new_interruption = select_interrupted_segments(*segments);
 
   std::vector<Task<size_t>> workers;
@@ -165,14 +177,17 @@ Task<bool> SegmentAuditor::audit_segments() {
 // the writer cannot acknowledge another. Returns true if one was not selected before.
 bool SegmentAuditor::select_interrupted_segments(const std::vector<AuditedSegment>& segments) {
   const std::set<uint64_t> previous_ids = std::exchange(interrupted_segment_ids_, {});
-  for (const auto& [entry, reports] : segments) {
+  for (const auto& [entry, reports, copy_reports] : segments) {
     if (entry.segment.state() != pb::Segment::OPEN) continue;
     const Timestamp open_time =
         entry.segment.write_deadline() -
         get_segment_duration(limit_retention(context_.retention, entry.segment.retention_limit()));
-    const bool must_spread = can_use_more_domains(entry.segment) && unreachable_since_.empty() &&
+    const bool must_spread = can_use_more_domains(entry.segment) && are_all_stores_reachable() &&
                              audit_start_ > open_time + kMinNarrowSegmentAge;
-    if (is_write_interrupted(reports) || must_spread || has_decommissioned_holder(entry.segment))
+    const bool needs_copies =
+        !context_.is_standalone && !find_critical_chunks(*view_, entry.segment, {}).empty();
+    if (is_write_interrupted(reports) || must_spread || needs_copies ||
+        has_decommissioned_holder(entry.segment))
       interrupted_segment_ids_.insert(entry.segment.id());
   }
   return !std::ranges::includes(previous_ids, interrupted_segment_ids_);
@@ -191,7 +206,8 @@ Task<StatusOr<std::vector<SegmentAuditor::AuditedSegment>>> SegmentAuditor::scan
                         co_await scan_segments(catalog_, rank * range_size, last_id));
     for (SegmentEntry& entry : entries) {
       ChunkReports reports(get_chunk_count(entry.segment));
-      segments.push_back({std::move(entry), std::move(reports)});
+      CopyReports copy_reports(entry.segment.copies_size());
+      segments.push_back({std::move(entry), std::move(reports), std::move(copy_reports)});
     }
     rank = (rank + 1) % auditors.size();
   } while (auditors[rank] != context_.name && unreachable_since_.contains(auditors[rank]));
@@ -211,15 +227,26 @@ Task<> SegmentAuditor::collect_reports(std::vector<AuditedSegment>& segments) {
     if (unreachable_since_.contains(node) || ++reachable_count <= kCheckedSuccessorCount)
       checks.try_emplace(node);
   }
-  for (size_t count = 0; auto& [entry, reports] : segments) {
+  const auto add_query = [&](const std::string& holder, const pb::Segment& segment, size_t index,
+                             std::optional<pb::ChunkState>& report) {
+    Check& check = checks[holder];
+    pb::CheckChunksRequest::Query& query = *check.request.add_queries();
+    *query.mutable_chunk() = to_proto(ChunkId{segment.id(), index});
+    // The name of a permanent chunk does not tell its holder whether an old disk may lack its last pieces.
+    query.set_needs_final_size(is_recovery_due(segment) ||
+                               (segment.is_permanent() && segment.state() == pb::Segment::CLOSED));
+    check.reports.push_back(&report);
+  };
+  for (size_t count = 0; auto& [entry, reports, copy_reports] : segments) {
     if (++count % kSegmentsPerTurn == 0) co_await sleep_for(context_.loop, kMillisecond);
     if (is_segment_empty(entry.segment)) continue;
-    for (size_t index = 0; index < reports.size(); ++index) {
-      Check& check = checks[entry.segment.holders(index)];
-      pb::CheckChunksRequest::Query& query = *check.request.add_queries();
-      *query.mutable_chunk() = to_proto(ChunkId{entry.segment.id(), index});
-      query.set_needs_final_size(is_recovery_due(entry.segment));
-      check.reports.push_back(&reports[index]);
+    for (size_t index = 0; index < reports.size(); ++index)
+      add_query(entry.segment.holders(index), entry.segment, index, reports[index]);
+    for (size_t position = 0; position < copy_reports.size(); ++position) {
+      const pb::Segment::Copy& copy = entry.segment.copies(position);
+      // A destroyed node stays listed, and would delay every audit by kCheckTimeout.
+      if (!is_removed_holder(copy.holder()) || !context_.peers.is_suspected(copy.holder()))
+        add_query(copy.holder(), entry.segment, copy.index(), copy_reports[position].state);
     }
   }
 
@@ -242,37 +269,52 @@ Task<> SegmentAuditor::collect_reports(std::vector<AuditedSegment>& segments) {
 }
 
 // Waits for the holders to expire their chunks, so that a wrong retention on this node alone deletes nothing.
+// Returns true if the segment needs no further audit.
 Task<bool> SegmentAuditor::delete_if_chunks_expired(const AuditedSegment& audited) {
   const pb::Segment& segment = audited.entry.segment;
   size_t remaining_count = 0;
-  for (size_t index = 0; index < audited.reports.size(); ++index) {
-    remaining_count +=
-        audited.reports[index] ? audited.reports[index]->exists() : is_active_holder(segment.holders(index));
+  size_t removed_holder_count = 0;  // Of the remaining ones.
+  for (size_t index = 0; index < audited.reports.size() && !is_segment_empty(segment); ++index) {
+    remaining_count += !audited.reports[index] || audited.reports[index]->exists();
+    removed_holder_count += !audited.reports[index] && is_removed_holder(segment.holders(index));
   }
-  if (!is_segment_empty(segment) && remaining_count >= segment.data_chunk_count()) co_return false;
+  if (remaining_count - removed_holder_count >= segment.data_chunk_count()) co_return false;
+  if (remaining_count >= segment.data_chunk_count() &&
+      !is_retention_over(context_, segment.write_deadline() + kRemovedHolderTimeout,
+                         segment.retention_limit()))
+    co_return true;
   // The next audit repeats a failed deletion.
   (co_await delete_segment(catalog_, segment.id(), context_.clock.get_time())).IgnoreError();
   co_return true;
 }
 
-// An inferred size is provisional: a holder that returns may have more stripes, and the last stripe may be an
-// unacknowledged one that a further failure makes unrecoverable.
+// Also updates the copies. The size never shrinks, and grows if a holder returns with more stripes.
 Task<> SegmentAuditor::recover_size(AuditedSegment& audited) {
-  const pb::Segment& segment = audited.entry.segment;
-  if (!is_recovery_due(segment)) co_return;
-  ChunkReports reports = audited.reports;
-  for (size_t index = 0; index < reports.size(); ++index) {
-    // An unreachable decommissioned holder is not expected to return, so its chunk counts as absent.
-    if (!reports[index] && !is_active_holder(segment.holders(index)))
-      reports[index].emplace().set_is_exact(true);
+  const pb::Segment& stored = audited.entry.segment;
+  if (!is_recovery_due(stored) && stored.copies().empty()) co_return;
+  AuditedSegment updated = audited;
+  pb::Segment& segment = updated.entry.segment;
+  promote_copies(segment, updated.reports, updated.copy_reports);
+  const std::optional<uint64_t> size = infer_min_chunk_size(segment, updated.reports);
+  if (size && is_recovery_due(stored)) {
+    segment.set_state(pb::Segment::RECOVERED);
+    segment.set_chunk_size(std::max(*size, stored.chunk_size()));
   }
-  const std::optional<uint64_t> size = infer_chunk_size(segment, reports);
-  if (!size || (segment.state() == pb::Segment::RECOVERED && *size == segment.chunk_size())) co_return;
-  SegmentEntry recovered = audited.entry;
-  recovered.segment.set_state(pb::Segment::RECOVERED);
-  recovered.segment.set_chunk_size(*size);
-  if ((co_await put_segment(catalog_, recovered)).ok())
-    audited.entry = {recovered.segment, recovered.version + 1};
+  for (size_t position = 0; auto& [state, is_usable] : updated.copy_reports) {
+    const std::string& holder = segment.copies(position++).holder();
+    const auto outage = unreachable_since_.find(holder);
+    is_usable = is_active_holder(holder) &&
+                (outage == unreachable_since_.end()
+                     ? is_chunk_intact(segment, state)
+                     : audit_start_ < outage->second + get_repair_delay(context_.retention));
+  }
+  if (!may_get_first_stripe(segment))
+    remove_unneeded_copies(*view_, segment, updated.reports, updated.copy_reports);
+  if (segment.SerializeAsString() != stored.SerializeAsString()) {
+    if (!(co_await put_segment(catalog_, updated.entry)).ok()) co_return;
+    ++updated.entry.version;
+  }
+  audited = std::move(updated);
 }
 
 // Returns the number of rebuilt chunks.
@@ -282,25 +324,48 @@ Task<size_t> SegmentAuditor::repair_segments(std::deque<AuditedSegment*>& queue,
   while (!queue.empty() && (rebuilt_count == 0 || context_.clock.get_time() < deadline)) {
     AuditedSegment& audited = *queue.front();
     queue.pop_front();
+    const uint64_t audited_version = audited.entry.version;
+    const RebuildMode mode =
+        is_size_in_doubt(audited) ? RebuildMode::kKeepHolderAsCopy : RebuildMode::kReplaceHolder;
     for (size_t index = 0; index < audited.reports.size(); ++index)
       rebuilt_count +=
-          co_await rebuild_on_any_node(audited.entry, index, choose_repair_nodes(audited, index));
+          co_await rebuild_on_any_node(audited.entry, index, choose_repair_nodes(audited, index), mode);
     // A parity chunk does not depend on the number of others, so a segment can gain one.
     const pb::Segment& segment = audited.entry.segment;
     if (get_parity_count(segment) < kStandardParityCount &&
         count_intact_chunks(segment, audited.reports) >= segment.data_chunk_count()) {
       rebuilt_count += co_await rebuild_on_any_node(
           audited.entry, get_chunk_count(segment),
-          choose_nodes(get_repair_pool(*view_, segment), count_chunks_by_domain(*view_, segment), 0));
+          choose_nodes(get_repair_pool(*view_, segment), count_chunks_by_domain(*view_, segment), 0),
+          RebuildMode::kReplaceHolder);
     }
+    // After a change of holders, the next audit decides with current reports.
+    if (audited.entry.version == audited_version) rebuilt_count += co_await copy_critical_chunks(audited);
   }
   co_return rebuilt_count;
 }
 
+// A segment keeps its width, so only copies protect it once its holders are in too few failure domains.
+// Returns true if one was added.
+Task<bool> SegmentAuditor::copy_critical_chunks(AuditedSegment& audited) {
+  const pb::Segment& segment = audited.entry.segment;
+  bool has_added_copy = false;
+  for (const size_t index : find_critical_chunks(*view_, segment, audited.copy_reports)) {
+    if (!is_chunk_intact(segment, audited.reports[index]) ||
+        std::ranges::count(find_critical_chunks(*view_, segment, audited.copy_reports), index) == 0)
+      continue;
+    const std::string_view domain = view_->find_node(segment.holders(index))->failure_domain();
+    std::vector<std::string> nodes = choose_nodes(get_repair_pool(*view_, segment), {{domain, 1}}, 0);
+    has_added_copy |=
+        co_await rebuild_on_any_node(audited.entry, index, std::move(nodes), RebuildMode::kAddCopy);
+  }
+  co_return has_added_copy;
+}
+
 Task<bool> SegmentAuditor::rebuild_on_any_node(SegmentEntry& entry, size_t index,
-                                               std::vector<std::string> nodes) {
+                                               std::vector<std::string> nodes, RebuildMode mode) {
   for (const std::string& node : nodes) {
-    const Status status = co_await rebuild_on_node(entry, index, node);
+    const Status status = co_await rebuild_on_node(entry, index, node, mode);
     if (status.ok()) co_return true;
     spdlog::log(absl::IsResourceExhausted(status) ? spdlog::level::debug : spdlog::level::warn,
                 "cannot rebuild chunk {} of segment {:016x} on {}: {}", index, entry.segment.id(), node,
@@ -310,7 +375,8 @@ Task<bool> SegmentAuditor::rebuild_on_any_node(SegmentEntry& entry, size_t index
 }
 
 // An `index` equal to the chunk count adds a chunk.
-Task<Status> SegmentAuditor::rebuild_on_node(SegmentEntry& entry, size_t index, std::string node) {
+Task<Status> SegmentAuditor::rebuild_on_node(SegmentEntry& entry, size_t index, std::string node,
+                                             RebuildMode mode) {
   const bool is_added = index == get_chunk_count(entry.segment);
   pb::RebuildChunkRequest request;
   *request.mutable_segment() = entry.segment;
@@ -327,10 +393,18 @@ Task<Status> SegmentAuditor::rebuild_on_node(SegmentEntry& entry, size_t index, 
   CO_RETURN_IF_ERROR(response.get_value().status());
   if (!is_added && entry.segment.holders(index) == node) co_return absl::OkStatus();
   CO_ASSIGN_OR_RETURN(SegmentEntry current, co_await get_segment(catalog_, entry.segment.id()));
-  if (current.version != entry.version || index > get_chunk_count(current.segment))
+  // Concurrent updates can have equal versions.
+  if (current.version != entry.version ||
+      current.segment.SerializeAsString() != entry.segment.SerializeAsString())
     co_return absl::AbortedError("another node updated the catalog entry");
   if (index == get_chunk_count(current.segment)) current.segment.add_holders();
-  current.segment.set_holders(index, node);
+  if (mode == RebuildMode::kAddCopy) {
+    add_copy(current.segment, index, node);
+  } else {
+    const std::string previous_holder = current.segment.holders(index);
+    replace_holder(current.segment, index, node);
+    if (mode == RebuildMode::kKeepHolderAsCopy) add_copy(current.segment, index, previous_holder);
+  }
   CO_RETURN_IF_ERROR(co_await put_segment(catalog_, current));
   entry = {current.segment, current.version + 1};
   co_return absl::OkStatus();
@@ -342,7 +416,7 @@ std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegmen
   const pb::Segment& segment = audited.entry.segment;
   const std::string& holder = segment.holders(index);
   const std::optional<pb::ChunkState>& report = audited.reports[index];
-  const bool is_active = is_active_holder(holder);
+  const bool is_active = !is_removed_holder(holder);
   const bool is_intact = is_chunk_intact(segment, report);
   const size_t source_count =
       std::ranges::count_if(audited.reports, [](const auto& other) { return other && other->exists(); });
@@ -374,11 +448,21 @@ std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegmen
   add_nodes_sharing_domain_with(0, pool);
   if (is_active && is_intact) return nodes;
   // With two parity chunks, a segment survives the loss of a failure domain that holds two of its chunks.
-  if (nodes.empty() && segment.data_chunk_count() > 1) add_nodes_sharing_domain_with(1, pool);
+  const bool has_only_failed_disk = report && report->has_read_error() && nodes == std::vector{holder};
+  if ((nodes.empty() || has_only_failed_disk) && segment.data_chunk_count() > 1)
+    add_nodes_sharing_domain_with(1, pool);
+  // A segment that is too wide for that gets copies of the excess chunks afterwards.
+  if (pool.get_domain_count() > 1 &&
+      get_chunk_count(segment) > kStandardParityCount * get_repair_pool(*view_, segment).get_domain_count()) {
+    for (size_t count = 2; nodes.empty() && count * pool.get_domain_count() < get_chunk_count(segment);
+         ++count)
+      add_nodes_sharing_domain_with(count, pool);
+  }
   // The chunks of an unreachable site stay until it is decommissioned: their rebuild would fill the other
   // links.
   if (nodes.empty() && (!is_active || report))
     add_nodes_sharing_domain_with(0, view_->get_store_pools().get_cluster_pool());
+  if (nodes.empty() && is_active && report) nodes.push_back(holder);
   return nodes;
 }
 
@@ -410,12 +494,12 @@ bool SegmentAuditor::can_use_more_domains(const pb::Segment& segment) const {
 }
 
 bool SegmentAuditor::has_decommissioned_holder(const pb::Segment& segment) const {
-  return !std::ranges::all_of(segment.holders(),
-                              [&](const std::string& holder) { return is_active_holder(holder); });
+  return std::ranges::any_of(segment.holders(),
+                             [&](const std::string& holder) { return is_removed_holder(holder); });
 }
 
 bool SegmentAuditor::has_lost_chunk(const AuditedSegment& audited) const {
-  const auto& [entry, reports] = audited;
+  const auto& [entry, reports, copy_reports] = audited;
   for (size_t index = 0; index < reports.size(); ++index) {
     if (!is_active_holder(entry.segment.holders(index))) return true;
     if (reports[index] && !is_chunk_intact(entry.segment, reports[index])) return true;
@@ -427,6 +511,29 @@ bool SegmentAuditor::is_recovery_due(const pb::Segment& segment) const {
   if (segment.state() != pb::Segment::OPEN) return segment.state() == pb::Segment::RECOVERED;
   return interrupted_segment_ids_.contains(segment.id()) ||
          audit_start_ > segment.write_deadline() + kSegmentRecoveryDelay;
+}
+
+// A holder can close only a chunk that exists.
+bool SegmentAuditor::may_get_first_stripe(const pb::Segment& segment) const {
+  return segment.chunk_size() == 0 && audit_start_ <= segment.write_deadline() + kSegmentRecoveryDelay;
+}
+
+// Chunks that were rebuilt while the size was in doubt do not confirm it, so the doubt lasts as long as a
+// copy.
+bool SegmentAuditor::is_size_in_doubt(const AuditedSegment& audited) const {
+  const pb::Segment& segment = audited.entry.segment;
+  if (segment.state() != pb::Segment::RECOVERED) return false;
+  return may_get_first_stripe(segment) || !segment.copies().empty() ||
+         infer_chunk_size(segment, audited.reports) != segment.chunk_size();
+}
+
+bool SegmentAuditor::is_removed_holder(const std::string& name) const {
+  return view_->find_node(name) && !is_active_holder(name);
+}
+
+bool SegmentAuditor::are_all_stores_reachable() const {
+  return std::ranges::all_of(unreachable_since_,
+                             [&](const auto& entry) { return is_removed_holder(entry.first); });
 }
 
 bool SegmentAuditor::is_active_holder(const std::string& name) const {

@@ -6,8 +6,8 @@
 
 #include "cluster/node_context.h"
 #include "runtime/synchronization.h"
+#include "store/chunk_copies.h"
 #include "store/segment_catalog.h"
-#include "store/segment_health.h"
 
 namespace callcap {
 
@@ -26,7 +26,8 @@ class SegmentAuditor {
     uint64_t unrepaired_count = 0;
     // With fewer than two parity chunks, or with two chunks in one failure domain.
     uint64_t reduced_tolerance_count = 0;
-    uint64_t unspread_count = 0;  // Finished, and yet to be spread over sites.
+    uint64_t no_tolerance_count = 0;  // Unreadable after the loss of one failure domain, even if all intact.
+    uint64_t unspread_count = 0;      // Finished, and yet to be spread over sites.
   };
 
   SegmentAuditor(NodeContext& context, Catalog& catalog)
@@ -43,7 +44,10 @@ class SegmentAuditor {
   struct AuditedSegment {
     SegmentEntry entry;
     ChunkReports reports;
+    CopyReports copy_reports;
   };
+  // How the catalog lists the node that has rebuilt a chunk.
+  enum class RebuildMode { kReplaceHolder, kKeepHolderAsCopy, kAddCopy };
 
   Task<> run_audits();
   Task<bool> audit_segments();
@@ -53,8 +57,10 @@ class SegmentAuditor {
   Task<bool> delete_if_chunks_expired(const AuditedSegment& audited);
   Task<> recover_size(AuditedSegment& audited);
   Task<size_t> repair_segments(std::deque<AuditedSegment*>& queue, Timestamp deadline);
-  Task<bool> rebuild_on_any_node(SegmentEntry& entry, size_t index, std::vector<std::string> nodes);
-  Task<Status> rebuild_on_node(SegmentEntry& entry, size_t index, std::string node);
+  Task<bool> copy_critical_chunks(AuditedSegment& audited);
+  Task<bool> rebuild_on_any_node(SegmentEntry& entry, size_t index, std::vector<std::string> nodes,
+                                 RebuildMode mode);
+  Task<Status> rebuild_on_node(SegmentEntry& entry, size_t index, std::string node, RebuildMode mode);
   std::vector<std::string> choose_repair_nodes(const AuditedSegment& audited, size_t index) const;
   std::vector<std::string> choose_nodes(const StorePool& pool,
                                         std::map<std::string_view, size_t> chunk_counts_by_domain,
@@ -65,7 +71,13 @@ class SegmentAuditor {
   bool has_decommissioned_holder(const pb::Segment& segment) const;
   bool has_lost_chunk(const AuditedSegment& audited) const;
   bool is_recovery_due(const pb::Segment& segment) const;
+  bool may_get_first_stripe(const pb::Segment& segment) const;
+  // True if a chunk may have an acknowledged stripe beyond the recorded size.
+  bool is_size_in_doubt(const AuditedSegment& audited) const;
   bool is_active_holder(const std::string& name) const;
+  // True for a node that is decommissioned or lacks the store role, and false for one that the view lacks.
+  bool is_removed_holder(const std::string& name) const;
+  bool are_all_stores_reachable() const;
   Duration get_interval() const;
 
   NodeContext& context_;
@@ -75,7 +87,8 @@ class SegmentAuditor {
   std::map<std::string, Timestamp> unreachable_since_;
   std::set<uint64_t> interrupted_segment_ids_;
   Statistics statistics_;
-  std::vector<std::string> audited_stores_;  // The active store nodes that `statistics_` assumes.
+  // The active store nodes, with their failure domains, that `statistics_` assumes.
+  std::map<std::string, std::string> audited_stores_;
   Condition audit_requested_;
   uint64_t request_count_ = 1;
   uint64_t served_request_count_ = 0;

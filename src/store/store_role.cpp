@@ -143,6 +143,12 @@ class StoreRole final : public Role {
     if (const uint64_t count = auditor_.get_statistics().unrepaired_count; count > 0)
       raise_alert(status, "awaiting_repair",
                   fmt::format("store: {} segments lack redundancy until they are repaired", count));
+    if (const uint64_t count = auditor_.get_statistics().no_tolerance_count; count > 0) {
+      raise_alert(status, "awaiting_repair",
+                  fmt::format("store: {} segments do not survive the loss of one failure domain until their "
+                              "chunks are copied to another",
+                              count));
+    }
     if (!is_inventory_verified_ || auditor_.is_audit_pending())
       raise_alert(status, "awaiting_repair",
                   "store: verifying redundancy, because a node started, left or found a damaged chunk");
