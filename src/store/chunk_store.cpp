@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxPendingReadCount = 4096;
 constexpr size_t kMaxAppendFileCount = 512;
 constexpr Duration kAppendFileTimeout = 20 * kSecond;
+constexpr Duration kStalledWriteDuration = 10 * kSecond;
 constexpr size_t kVerifyReadSize = size_t{4} << 20;
 constexpr uint64_t kReservedDiskDivisor = 32;
 constexpr uint64_t kUnknownSize = std::numeric_limits<uint64_t>::max();
@@ -274,6 +275,14 @@ Status ChunkStore::check_free_space(uint64_t size) const {
                   disk_space_.free_bytes >> 20, reserved_size >> 20));
 }
 
+Status ChunkStore::check_write_progress() const {
+  if (pending_write_starts_.empty()) return absl::OkStatus();
+  const Duration age = context_.loop.get_monotonic_time() - *pending_write_starts_.begin();
+  if (age < kStalledWriteDuration) return absl::OkStatus();
+  return absl::DeadlineExceededError(
+      fmt::format("disk is stalled: a write has been pending for {} s", age / kSecond));
+}
+
 std::shared_ptr<ChunkStore::Chunk> ChunkStore::find_chunk(const ChunkId& id) const {
   const auto entry = inventory_.find(id);
   return entry == inventory_.end() ? nullptr : entry->second;
@@ -300,7 +309,9 @@ Task<Status> ChunkStore::modify_file(Chunk& chunk, std::function<Status()> opera
   if (std::exchange(chunk.is_busy, true)) {
     co_return absl::FailedPreconditionError(fmt::format("{} is being modified", get_chunk_path(chunk.name)));
   }
+  const auto start = pending_write_starts_.insert(context_.loop.get_monotonic_time());
   Status status = co_await run_in_worker(context_.loop, WorkerPool::kDisk, std::move(operation));
+  pending_write_starts_.erase(start);
   chunk.is_busy = false;
   if (!status.ok()) mark_suspect(chunk.name.id);
   co_return status;

@@ -63,6 +63,8 @@ class ChunkStore {
   Task<> refresh_disk_space();
   // Returns ResourceExhausted if writing `size` bytes would use the space reserved for the log and the index.
   Status check_free_space(uint64_t size) const;
+  // Returns an error if a write has been pending for so long that the disk counts as stalled.
+  Status check_write_progress() const;
 
   const Inventory& get_inventory() const { return inventory_; }
   const DiskSpace& get_disk_space() const { return disk_space_; }
@@ -94,6 +96,7 @@ class ChunkStore {
   std::set<ChunkId> suspects_;  // A subset of the inventory.
   Condition suspects_changed_;
   DiskSpace disk_space_;
+  std::multiset<Timestamp> pending_write_starts_;  // Monotonic.
   size_t pending_read_count_ = 0;
   uint64_t stored_size_ = 0;
   uint64_t appended_size_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "store/schedule.h"
+#include "store/stripe.h"
 
 namespace callcap {
 namespace {
@@ -179,7 +180,8 @@ StatusOr<pb::BlockLocation> FragmentSender::get_location(const BatchEntry& entry
     return absl::AbortedError(fmt::format("store node {} lacks payloads of slice {}", key.first, key.second));
   if (index >= response->locations_size() || response->locations(index).size() == 0) {
     return absl::InvalidArgumentError(
-        fmt::format("store node {} cannot parse a fragment of slice {}", key.first, key.second));
+        fmt::format("store node {} refused a fragment of slice {}: it is malformed or exceeds {} MiB",
+                    key.first, key.second, kMaxPieceSize >> 20));
   }
   return response->locations(index);
 }

@@ -22,11 +22,12 @@ class NodeBackoff {
     entry.end = now + entry.delay;
   }
 
-  // True if `node` is neither suspected nor within its delay.
-  bool is_healthy(const std::string& node) const {
+  bool is_delayed(const std::string& node) const {
     const auto entry = entries_.find(node);
-    if (entry != entries_.end() && context_.loop.get_monotonic_time() < entry->second.end) return false;
-    return !context_.peers.is_suspected(node);
+    return entry != entries_.end() && context_.loop.get_monotonic_time() < entry->second.end;
+  }
+  bool is_healthy(const std::string& node) const {
+    return !is_delayed(node) && !context_.peers.is_suspected(node);
   }
 
  private:

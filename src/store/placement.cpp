@@ -48,6 +48,11 @@ size_t get_target_chunk_count(size_t domain_count) {
   return std::min(has_spare_domain ? domain_count - 1 : domain_count, kMaxStandardChunkCount);
 }
 
+size_t get_min_chunk_count(size_t target_count) {
+  // Two parity chunks are required wherever they are still possible after the loss of two failure domains.
+  return target_count > 2 * kStandardParityCount ? 1 + kStandardParityCount : 2;
+}
+
 size_t find_densest_chunk_count(const StorePool& pool) {
   size_t best_count = get_target_chunk_count(pool.get_domain_count());
   if (pool.get_domain_count() <= kMinWideChunkCount) return best_count;
@@ -93,7 +98,8 @@ std::vector<const pb::NodeInfo*> choose_holders(const StorePool& pool, size_t co
 
 bool is_pool_full(const StorePool& pool) {
   const size_t chunk_count = get_target_chunk_count(pool.get_domain_count());
-  const size_t required_count = std::max(std::min<size_t>(chunk_count, 2), chunk_count / 2);
+  const size_t required_count =
+      std::max(std::min(chunk_count, get_min_chunk_count(chunk_count)), chunk_count / 2);
   std::vector<const pb::NodeInfo*> nodes = pool.get_nodes();
   std::erase_if(nodes, [](const pb::NodeInfo* node) { return is_nearly_full(*node); });
   return StorePool(std::move(nodes)).get_domain_count() < required_count;

@@ -18,6 +18,8 @@ using NodePredicate = std::function<bool(const pb::NodeInfo&)>;
 
 // The number of chunks of a new standard segment when all of `domain_count` failure domains are available.
 size_t get_target_chunk_count(size_t domain_count);
+// The fewest chunks with which a cluster writes a segment in place of one with `target_count` chunks.
+size_t get_min_chunk_count(size_t target_count);
 // The chunk count, standard or wide, with which the disks of `pool` hold the most data. A segment has one
 // chunk per failure domain, so a wide one cannot fill a few domains that are much larger than the others.
 size_t find_densest_chunk_count(const StorePool& pool);

@@ -128,7 +128,9 @@ Task<bool> SegmentAuditor::audit_segments() {
   const uint64_t request_count = request_count_;
   StatusOr<std::vector<AuditedSegment>> segments = co_await scan_assigned_segments();
   if (!segments.ok()) co_return false;
+  const size_t rank_count = list_assigned_ranks().size();
   co_await collect_reports(*segments);
+  const bool has_new_ranks = list_assigned_ranks().size() > rank_count;
 
   Statistics statistics;
   std::deque<AuditedSegment*> queue;
@@ -170,7 +172,8 @@ Task<bool> SegmentAuditor::audit_segments() {
   while (workers.size() < kConcurrentRepairCount)
     workers.push_back(repair_segments(queue, context_.clock.get_time() + get_interval()));
   const std::vector<size_t> rebuilt_counts = co_await wait_for_all(context_.loop, std::move(workers));
-  co_return has_new_interruption || std::reduce(rebuilt_counts.begin(), rebuilt_counts.end()) > 0;
+  co_return has_new_ranks || has_new_interruption ||
+      std::reduce(rebuilt_counts.begin(), rebuilt_counts.end()) > 0;
 }
 
 // The next audit closes the chunks of these segments and recovers their size. A stripe needs every holder, so
@@ -194,14 +197,24 @@ bool SegmentAuditor::select_interrupted_segments(const std::vector<AuditedSegmen
 }
 
 // An auditor also covers its unreachable successors.
-Task<StatusOr<std::vector<SegmentAuditor::AuditedSegment>>> SegmentAuditor::scan_assigned_segments() {
+std::vector<size_t> SegmentAuditor::list_assigned_ranks() const {
   const std::vector<std::string> auditors = list_auditors(*view_);
-  std::vector<AuditedSegment> segments;
+  std::vector<size_t> ranks;
   size_t rank = std::ranges::find(auditors, context_.name) - auditors.begin();
-  if (rank == auditors.size()) co_return segments;
-  const uint64_t range_size = kMaxId / auditors.size();
+  if (rank == auditors.size()) return ranks;
   do {
-    const uint64_t last_id = rank + 1 == auditors.size() ? kMaxId : (rank + 1) * range_size;
+    ranks.push_back(rank);
+    rank = (rank + 1) % auditors.size();
+  } while (auditors[rank] != context_.name && unreachable_since_.contains(auditors[rank]));
+  return ranks;
+}
+
+Task<StatusOr<std::vector<SegmentAuditor::AuditedSegment>>> SegmentAuditor::scan_assigned_segments() {
+  const size_t auditor_count = list_auditors(*view_).size();
+  std::vector<AuditedSegment> segments;
+  for (const size_t rank : list_assigned_ranks()) {
+    const uint64_t range_size = kMaxId / auditor_count;
+    const uint64_t last_id = rank + 1 == auditor_count ? kMaxId : (rank + 1) * range_size;
     CO_ASSIGN_OR_RETURN(std::vector<SegmentEntry> entries,
                         co_await scan_segments(catalog_, rank * range_size, last_id));
     for (SegmentEntry& entry : entries) {
@@ -209,8 +222,7 @@ Task<StatusOr<std::vector<SegmentAuditor::AuditedSegment>>> SegmentAuditor::scan
       CopyReports copy_reports(entry.segment.copies_size());
       segments.push_back({std::move(entry), std::move(reports), std::move(copy_reports)});
     }
-    rank = (rank + 1) % auditors.size();
-  } while (auditors[rank] != context_.name && unreachable_since_.contains(auditors[rank]));
+  }
   co_return segments;
 }
 

@@ -52,6 +52,7 @@ class SegmentAuditor {
   Task<> run_audits();
   Task<bool> audit_segments();
   bool select_interrupted_segments(const std::vector<AuditedSegment>& segments);
+  std::vector<size_t> list_assigned_ranks() const;
   Task<StatusOr<std::vector<AuditedSegment>>> scan_assigned_segments();
   Task<> collect_reports(std::vector<AuditedSegment>& segments);
   Task<bool> delete_if_chunks_expired(const AuditedSegment& audited);

@@ -57,6 +57,7 @@ SegmentWriter::SegmentWriter(NodeContext& context, Catalog& catalog, Lifetime li
       site_(site),
       retention_limit_(retention_limit),
       backoff_(context, kMaxHolderBackoff),
+      domain_backoff_(context),
       queue_changed_(context.loop) {}
 
 SegmentWriter::PendingLocation SegmentWriter::add_block(SharedBytes block) {
@@ -159,22 +160,25 @@ Task<Status> SegmentWriter::append_pieces(const EncodedStripe& stripe, Duration 
   for (size_t index = 0; index < get_chunk_count(segment); ++index) {
     *request.mutable_chunk() = to_proto(ChunkId{segment.id(), index});
     appends.add_task(
-        attach_index(index, context_.peers.call_rpc(segment.holders(index), kAppendPiece,
-                                                    {request, {stripe.pages[index]}}, kAppendTimeout)));
+        attach_index(index, append_piece(segment.holders(index), {request, {stripe.pages[index]}})));
   }
 
   std::set<std::string> pending_holders(segment.holders().begin(), segment.holders().end());
   Duration timeout = kMaxTimestamp;
   while (const auto append = co_await appends.take_next(timeout)) {
     const std::string& holder = segment.holders(append->index);
+    // The other pending appends have the same deadline.
+    if (absl::IsDeadlineExceeded(append->result.status())) {
+      timeout = kAppendTimeout;
+      break;
+    }
     if (!append->result.ok()) {
       // FailedPrecondition concerns only this chunk: the holder restarted or found it damaged.
-      if (!absl::IsFailedPrecondition(append->result.status())) backoff_.record_failure(holder);
-      if (absl::IsResourceExhausted(append->result.status()) && full_holders_.insert(holder).second)
-        context_.loop.spawn_task(wait_for_space(holder));
+      if (!absl::IsFailedPrecondition(append->result.status())) record_failure(holder);
       co_return add_context(append->result.status(), "holder " + holder);
     }
     pending_holders.erase(holder);
+    domain_backoff_.record_success(holder);
     // The timeout is relative to the other holders, so that uniformly slow disks cause no retries.
     if (pending_holders.size() <=
         std::max(get_parity_count(segment), get_chunk_count(segment) / kSlowHolderDivisor)) {
@@ -182,9 +186,24 @@ Task<Status> SegmentWriter::append_pieces(const EncodedStripe& stripe, Duration 
     }
   }
   if (pending_holders.empty()) co_return absl::OkStatus();
-  for (const std::string& holder : pending_holders) backoff_.record_failure(holder);
+  for (const std::string& holder : pending_holders) record_failure(holder);
   co_return absl::AbortedError(fmt::format("{} lagged the other holders by {} ms",
                                            fmt::join(pending_holders, " and "), timeout / kMillisecond));
+}
+
+// Outlasts a stripe that another holder has failed, so that one attempt reveals all its full holders.
+Task<StatusOr<pb::Empty>> SegmentWriter::append_piece(std::string holder,
+                                                      WithAttachments<pb::AppendPieceRequest> request) {
+  auto call = context_.peers.call_rpc(holder, kAppendPiece, std::exchange(request, {}), kAppendTimeout);
+  const StatusOr<pb::Empty> response = co_await call;
+  if (absl::IsResourceExhausted(response.status()) && full_holders_.insert(holder).second)
+    context_.loop.spawn_task(wait_for_space(holder));
+  co_return response;
+}
+
+void SegmentWriter::record_failure(const std::string& holder) {
+  backoff_.record_failure(holder);
+  domain_backoff_.record_failure(holder);
 }
 
 Task<> SegmentWriter::wait_for_space(std::string holder) {
@@ -219,34 +238,36 @@ size_t SegmentWriter::choose_chunk_count(size_t stripe_size) const {
 // Returns up to `chunk_count` nodes, or none if too few failure domains are left for a redundant segment.
 std::vector<std::string> SegmentWriter::select_holders(size_t chunk_count) const {
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-  const size_t min_count = context_.is_standalone ? 1 : 2;
   const StorePool& pool = view->get_store_pools().get_site_pool(site_);
-  const size_t target_count = std::min(chunk_count, kMaxStandardChunkCount);
-  // Surviving two failures matters more than avoiding a holder that failed recently.
-  const size_t safe_count = std::min(target_count, kStandardParityCount + 1);
-  const std::pair<size_t, NodePredicate> preferences[] = {
-      {chunk_count, [&](const auto& node) { return backoff_.is_healthy(node.name()); }},
-      {safe_count, [&](const auto& node) {
-         return context_.is_standalone || !context_.peers.is_suspected(node.name());
-       }}};
-  std::vector<std::string> names;
-  for (const auto& [count, is_preferred] : preferences) {
+  const size_t min_count = context_.is_standalone ? 1 : get_min_chunk_count(chunk_count);
+  // Surviving two failures matters more than avoiding a holder that failed once.
+  const size_t safe_count = std::min(chunk_count, kStandardParityCount + 1);
+  // In a cluster of three failure domains, one that fails must not stop the writes.
+  const size_t preferred_count = std::max(min_count, std::min(safe_count, chunk_count - 1));
+  const auto choose_names = [&](size_t count, const NodePredicate& is_preferred) {
     const auto is_eligible = [&](const pb::NodeInfo& node) {
       return !full_holders_.contains(node.name()) && is_preferred(node);
     };
-    names.clear();
-    for (const pb::NodeInfo* node :
-         choose_holders(pool, count, context_.loop.generate_random(), is_eligible)) {
+    std::vector<std::string> names;
+    for (const pb::NodeInfo* node : choose_holders(pool, count, context_.loop.generate_random(), is_eligible))
       names.push_back(node->name());
-    }
     if (names.size() < kMinWideChunkCount) names.resize(std::min(names.size(), kMaxStandardChunkCount));
-    // In a cluster of three failure domains, one that fails must not stop the writes.
-    if (names.size() >= std::max(min_count, std::min(safe_count, target_count - 1))) return names;
-  }
+    return names;
+  };
+  const auto is_reachable = [&](const pb::NodeInfo& node) {
+    return context_.is_standalone || !context_.peers.is_suspected(node.name());
+  };
+  std::vector<std::string> names = choose_names(chunk_count, [&](const pb::NodeInfo& node) {
+    return backoff_.is_healthy(node.name()) && domain_backoff_.is_healthy(node);
+  });
+  if (names.size() >= preferred_count) return names;
+  names = choose_names(safe_count, [&](const pb::NodeInfo& node) {
+    return is_reachable(node) && domain_backoff_.is_healthy(node);
+  });
+  if (names.size() < min_count) names = choose_names(safe_count, is_reachable);
   // A writer that suspects nearly all nodes is probably cut off itself, and its senders will find another.
-  return names.size() >= min_count && names.size() + kStandardParityCount >= target_count
-             ? names
-             : std::vector<std::string>();
+  if (names.size() < min_count) names.clear();
+  return names;
 }
 
 bool SegmentWriter::needs_rotation(size_t chunk_count) const {

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "runtime/synchronization.h"
-#include "store/node_backoff.h"
+#include "store/domain_backoff.h"
 #include "store/segment_catalog.h"
 #include "store/stripe.h"
 
@@ -46,6 +46,8 @@ class SegmentWriter {
   Task<StatusOr<Locations>> write_stripe(const std::vector<PlaintextBlock>& blocks,
                                          Duration slow_holder_timeout);
   Task<Status> append_pieces(const EncodedStripe& stripe, Duration slow_holder_timeout);
+  Task<StatusOr<pb::Empty>> append_piece(std::string holder, WithAttachments<pb::AppendPieceRequest> request);
+  void record_failure(const std::string& holder);
   size_t choose_chunk_count(size_t stripe_size) const;
   std::vector<std::string> select_holders(size_t chunk_count) const;
   bool spreads_over_sites() const;
@@ -60,6 +62,7 @@ class SegmentWriter {
   const std::string site_;
   const Duration retention_limit_;
   NodeBackoff backoff_;
+  DomainBackoff domain_backoff_;
   std::set<std::string> full_holders_;
   Timestamp next_attempt_time_ = -kMaxTimestamp;  // Monotonic. Until then, stripes fail with `last_status_`.
   Timestamp next_wide_time_ = -kMaxTimestamp;     // Monotonic. Until then, new segments are not wide.

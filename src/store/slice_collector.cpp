@@ -45,7 +45,8 @@ Task<StatusOr<pb::WriteFragmentsResponse>> SliceCollector::write_fragments(
   for (const PendingFragment& fragment : fragments) {
     co_await fragment.group.wait_until_ready();
     const StatusOr<StoredGroup>& group = fragment.group.get_value();
-    status.Update(group.status());
+    // An oversized block gets an empty location, because no retry can store it.
+    if (!absl::IsInvalidArgument(group.status())) status.Update(group.status());
     pb::BlockLocation& location = *response.add_locations();
     if (!group.ok()) continue;
     const FragmentOutcome outcome = group->outcomes[fragment.index];

@@ -130,6 +130,7 @@ class StoreRole final : public Role {
     }
     add_problem("store_failed", inventory_status_);
     if (inventory_status_.ok()) add_problem("disk_full", chunks_.check_free_space(0));
+    add_problem("store_failed", chunks_.check_write_progress());
     add_problem("store_failed", writer_.get_recent_error());
     if (is_pool_full(pool)) {
       raise_alert(
