@@ -17,14 +17,14 @@ BenchmarkNode::BenchmarkNode(const std::filesystem::path& directory, bool is_ind
     info_.set_rpc_endpoint(encode_endpoint(listener_.endpoint));
   });
   peers_.emplace(info_.name(), loop_, *listener_.network, membership_);
-  context_.emplace(NodeContext{.name = info_.name(),
-                               .hash_key = kSyntheticHashKey,
-                               .loop = loop_,
-                               .network = *listener_.network,
-                               .disk = *disk_,
-                               .membership = membership_,
-                               .peers = *peers_,
-                               .clock = *this});
+  context_.reset(new NodeContext{.name = info_.name(),
+                                 .hash_key = kSyntheticHashKey,
+                                 .loop = loop_,
+                                 .network = *listener_.network,
+                                 .disk = *disk_,
+                                 .membership = membership_,
+                                 .peers = *peers_,
+                                 .clock = *this});
 }
 
 BenchmarkNode::~BenchmarkNode() {

@@ -40,7 +40,7 @@ class BenchmarkNode : private ClusterClock {
   std::unique_ptr<Disk> disk_;
   LocalMembership membership_;
   std::optional<Peers> peers_;
-  std::optional<NodeContext> context_;
+  std::unique_ptr<NodeContext> context_;
   std::unique_ptr<KeyValueStore> store_;
   std::unique_ptr<Role> role_;
   std::thread thread_;

@@ -125,6 +125,16 @@ groups:
         for: 5m
         labels: {severity: warning, kind: expiry_delayed}
         annotations: {summary: "{{ $labels.instance }} expires calls late, because the time stepped or no node ran."}
+      - alert: CallcapPeersUnreachable
+        expr: callcap_alert{kind="peers_unreachable"} == 1
+        for: 1m
+        labels: {severity: critical, kind: peers_unreachable}
+        annotations: {summary: "{{ $labels.instance }} gets no answer from the other nodes."}
+      - alert: CallcapRetentionMismatch
+        expr: callcap_alert{kind="retention_mismatch"} == 1
+        for: 30m
+        labels: {severity: warning, kind: retention_mismatch}
+        annotations: {summary: "The retention options of {{ $labels.instance }} are not in effect."}
       - alert: CallcapPeerRefused
         expr: callcap_alert{kind="peer_refused"} == 1
         for: 1m

@@ -104,6 +104,9 @@ ApiResult list_audit_entries(const ApiRequest& request) {
 
 ApiResult decommission_node(const ApiRequest& request) {
   ApiBackend& backend = request.backend;
+  if (backend.node.is_standalone)
+    return absl::InvalidArgumentError(
+        "a standalone node cannot be decommissioned: no node could take its data");
   RETURN_IF_ERROR(request.write_audit_entry("decommission", request.argument));
   RETURN_IF_ERROR(
       backend.run_on_loop([&] { return backend.node.membership.decommission_node(request.argument); }));

@@ -32,9 +32,10 @@ std::vector<pb::ManifestGap> list_outages(const std::vector<NodeCoverage>& cover
     outages.insert(outages.end(), node.outages.begin(), node.outages.end());
     const bool is_lag_listed =
         !node.outages.empty() && node.outages.front().range().end() > node.covered_until;
-    if (is_lag_listed || now - node.covered_until <= kMaxNormalIndexLag) continue;
+    const Timestamp end = std::min(now, node.sniffer_until);
+    if (is_lag_listed || end - node.covered_until <= kMaxNormalIndexLag) continue;
     outages.push_back(
-        make_lag_gap(node, now, "index_lag", "the node is down, or its records have not reached the index"));
+        make_lag_gap(node, end, "index_lag", "the node is down, or its records have not reached the index"));
     outages.back().mutable_range()->set_start(std::max(node.covered_until, retention_horizon));
   }
   std::ranges::stable_sort(outages, std::greater(),

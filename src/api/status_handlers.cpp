@@ -82,11 +82,11 @@ Json make_node_json(const pb::NodeInfo& info, const char* state, const pb::NodeS
   return node;
 }
 
-void add_coverage(const NodeCoverage& coverage, Timestamp now, Json& node) {
+void add_coverage(const pb::NodeInfo& info, const NodeCoverage& coverage, Timestamp now, Json& node) {
   for (const pb::ManifestGap& outage : coverage.outages) {
     if (node["outages"].size() < kMaxOutageCountPerNode) node["outages"].push_back(make_gap_json(outage));
   }
-  if (coverage.covered_until == 0 || node["state"] == "decommissioned") return;
+  if (coverage.covered_until == 0 || !info.is_sniffer() || info.is_decommissioned()) return;
   const Duration lag = std::max<Duration>(0, now - coverage.covered_until);
   node["covered_until"] = format_time(coverage.covered_until);
   node["lag_seconds"] = to_seconds(lag);
@@ -103,7 +103,8 @@ pb::NodeStatus complete_node_status(const pb::NodeInfo& info, const StatusOr<pb:
     return status;
   }
   if (!answer.ok()) raise_alert(status, "node_down", "no answer: " + get_message(answer.status()));
-  if (coverage && coverage->covered_until != 0 && now - coverage->covered_until > kMaxNormalIndexLag)
+  if (info.is_sniffer() && coverage && coverage->covered_until != 0 &&
+      now - coverage->covered_until > kMaxNormalIndexLag)
     raise_alert(status, "publish_lag",
                 fmt::format("coverage lags by {} s", (now - coverage->covered_until) / kSecond));
   return status;
@@ -249,7 +250,7 @@ ApiResult get_cluster_status(const ApiRequest& request) {
     const NodeCoverage* coverage = coverage_by_node[info.name()];
     const pb::NodeStatus status = complete_node_status(info, answer, coverage, now);
     Json& node = nodes.emplace_back(make_node_json(info, get_node_state(info, answer), status));
-    if (coverage) add_coverage(*coverage, now, node);
+    if (coverage) add_coverage(info, *coverage, now, node);
     append_alerts(status, info.name(), body);
     for (const pb::Metric& metric : status.metrics()) totals[metric.name()] += metric.value();
     is_healthy &= info.is_decommissioned() || (status.is_ready() && status.problems().empty());

@@ -7,6 +7,7 @@
 #include "cli/option_types.h"
 #include "cluster/credentials.h"
 #include "node/machine.h"
+#include "signaling/leg_records.h"
 
 namespace callcap {
 namespace {
@@ -15,6 +16,13 @@ StatusOr<Endpoint> parse_listen_endpoint(std::string_view option, const std::str
   if (const std::optional<Endpoint> endpoint = parse_endpoint(text)) return *endpoint;
   return absl::InvalidArgumentError(fmt::format(
       "{} '{}' must have the form IP:PORT, such as 198.18.0.1:7100 or [2001:db8::1]:7100", option, text));
+}
+
+// Other nodes could not parse a message with such a value.
+Status check_utf8(std::string_view option, const std::string& value) {
+  const std::string escaped = signaling::escape_invalid_utf8(value);
+  if (escaped == value) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("{} '{}' must be UTF-8", option, escaped));
 }
 
 Status check_retention_order(const NodeOptions& options) {
@@ -149,6 +157,11 @@ StatusOr<NodeOptions> NodeArguments::resolve_options() {
   RETURN_IF_ERROR(resolve_addresses());
   RETURN_IF_ERROR(resolve_capture());
   if (options_.failure_domain.empty()) options_.failure_domain = get_host_name();
+  for (const auto& [option, value] :
+       {std::pair("--failure-domain", options_.failure_domain), std::pair("--site", options_.site)})
+    RETURN_IF_ERROR(check_utf8(option, value));
+  for (const std::string& name : options_.capture.interface_names)
+    RETURN_IF_ERROR(check_utf8("--interface", name));
   options_.clock_offset = clock_offset_ms_ * kMillisecond;
   return options_;
 }

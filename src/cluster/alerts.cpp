@@ -14,6 +14,8 @@ constexpr AlertKind kAlertKinds[] = {
     {"node_down", kProblem},
     {"node_starting", kProblem},
     {"etcd_unreachable", kProblem},
+    {"peers_unreachable", kProblem},
+    {"retention_mismatch", kWarning},
     {"clock_unconfirmed", kProblem},
     {"clock_error", kProblem},
     {"wall_clock_wrong", kWarning},

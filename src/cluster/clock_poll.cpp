@@ -25,12 +25,17 @@ size_t count_failure_domains(std::span<const pb::NodeInfo> nodes,
 }  // namespace
 
 ClockSources::ClockSources(const ClusterView& view) {
-  // Sites take turns, so that no site of three or more has a majority of the references.
+  // Sites take turns, and so do the failure domains of each, so that no site or domain of three or more has a
+  // majority of the references.
+  std::map<std::string_view, size_t> domain_counts;
+  std::multimap<size_t, const pb::NodeInfo*> domain_turns;
+  for (const pb::NodeInfo& node : view.get_nodes()) {
+    if (node.is_index() && !node.is_decommissioned())
+      domain_turns.emplace(domain_counts[node.failure_domain()]++, &node);
+  }
   std::map<std::string_view, size_t> index_counts;
   std::multimap<size_t, const pb::NodeInfo*> turns;
-  for (const pb::NodeInfo& node : view.get_nodes()) {
-    if (node.is_index() && !node.is_decommissioned()) turns.emplace(index_counts[node.site()]++, &node);
-  }
+  for (const auto& [turn, node] : domain_turns) turns.emplace(index_counts[node->site()]++, node);
   for (const auto& [turn, node] : turns) {
     if (references.size() < kMaxReferenceCount) references.push_back(*node);
   }

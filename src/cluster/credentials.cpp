@@ -24,6 +24,7 @@ using Certificate = OpenSslPointer<X509, X509_free>;
 constexpr int kCaValidityDays = 20 * 365;
 // Apple's clients refuse a server certificate that is valid for over 825 days.
 constexpr int kNodeValidityDays = 820;
+constexpr char kCaNamePrefix[] = "callcap CA ";
 constexpr char kSecretsLabel[] = "CALLCAP CLUSTER SECRETS V1";
 
 struct ClusterSecrets {
@@ -159,12 +160,20 @@ Status create_cluster_credentials(const Path& directory) {
   if (!is_missing("ca.pem") && !is_missing("admin.token") && !is_missing("cluster.key")) {
     return absl::AlreadyExistsError(directory.string() + " already holds a cluster's credentials");
   }
+  if (const auto authorities = read_certificates(directory / "ca.pem");
+      is_missing("cluster.key") && authorities.ok() &&
+      get_common_name(*authorities->front()).starts_with(kCaNamePrefix)) {
+    return absl::FailedPreconditionError(
+        directory.string() +
+        " has a cluster's CA but not its cluster.key; restore that file from a backup, "
+        "because a node with a new one cannot join the cluster");
+  }
   for (const char* name : {"admin.token", "cluster.key"}) {
     if (is_missing(name)) RETURN_IF_ERROR(write_text_file(directory / name, generate_token() + "\n"));
   }
   if (!is_missing("ca.pem")) return absl::OkStatus();
   ASSIGN_OR_RETURN(const Identity authority,
-                   create_identity("callcap CA " + generate_token().substr(0, 8), kCaValidityDays, nullptr,
+                   create_identity(kCaNamePrefix + generate_token().substr(0, 8), kCaValidityDays, nullptr,
                                    {{NID_basic_constraints, "critical,CA:TRUE"},
                                     {NID_key_usage, "critical,keyCertSign,cRLSign"},
                                     {NID_subject_key_identifier, "hash"}}));

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/address.h"
 #include "cluster/registration.h"
+#include "cluster/shared_settings.h"
 
 namespace callcap {
 namespace {
@@ -13,6 +15,10 @@ constexpr char kShardMapKey[] = "/callcap/v1/shard-map";
 constexpr char kCachePath[] = "cluster/state";
 constexpr uint32_t kCacheFormatVersion = 1;
 
+// Short, because a restarting sniffer's rings fill meanwhile.
+constexpr Duration kRestartTimeout = 200 * kMillisecond;
+// For when the cached state has a conflict, which may have been resolved since.
+constexpr Duration kConflictTimeout = 5 * kSecond;
 constexpr Duration kRetryDelay = 500 * kMillisecond;
 constexpr Duration kRetrySpreadPerNode = 10 * kMillisecond;
 // Disks fill evenly, so many nodes report less free space at about the same time. Those changes share a view.
@@ -35,18 +41,33 @@ EtcdMembership::~EtcdMembership() {
     client_.cancel_watch();
 }
 
-Task<> EtcdMembership::load_state() {
+Task<StatusOr<pb::NodeInfo>> EtcdMembership::load_state() {
   const auto cache = co_await run_in_worker(
       loop_, WorkerPool::kDisk, [this] { return read_checked_file(disk_, kCachePath, kCacheFormatVersion); });
   watcher_ = std::async(std::launch::async, [this] { watch_entries(); });
+  const auto has_answered = [this] { return connection_status_.ok(); };
+  pb::NodeInfo previous_node;
   if (pb::ClusterState state;
       cache.ok() && state.ParseFromArray(cache->data(), static_cast<int>(cache->size()))) {
+    has_registered_ = state.is_local_node_replaced();
     view_ = std::make_shared<ClusterView>(std::move(state));
+    update_view();
+    co_await changed_.wait_until(has_answered, check_conflicts().ok() ? kRestartTimeout : kConflictTimeout);
   } else {
-    co_await changed_.wait_until([this] { return connection_status_.ok(); });
-    is_new_node_ = !entries_.contains(kNodePrefix + local_node_.name());
+    co_await changed_.wait_until(has_answered);
+    const auto entry = entries_.find(kNodePrefix + local_node_.name());
+    is_new_node_ = entry == entries_.end();
+    if (!is_new_node_) previous_node.ParseFromString(entry->second.value);
   }
+  update_view();
+  if (is_replaced_) (co_await save_view()).IgnoreError();
+  CO_RETURN_IF_ERROR(check_conflicts());
+  co_return previous_node;
+}
+
+void EtcdMembership::start_updates(std::function<void()> request_restart) {
   loop_.spawn_task(maintain_view());
+  loop_.spawn_task(maintain_cache(std::move(request_restart)));
   loop_.spawn_task(write_back_state());
 }
 
@@ -154,33 +175,58 @@ void EtcdMembership::update_view() {
       if (shard_map.epoch() >= state.shard_map().epoch()) *state.mutable_shard_map() = std::move(shard_map);
     } else if (pb::NodeInfo node;
                key.starts_with(kNodePrefix) && entry.revision != 0 && node.ParseFromString(entry.value)) {
-      nodes[node.name()] = node;
+      if (pb::NodeInfo& known = nodes[node.name()]; !is_outdated(node, known)) known = std::move(node);
     }
   }
   pb::NodeInfo& local_node = nodes[local_node_.name()];
-  local_node = monotonic_offset_ || local_node.registered_at() == 0
-                   ? merge_registration(local_node, local_node_, to_cluster_time(local_change_time_))
-                   : merge_settings(local_node, local_node_);
+  is_replaced_ = std::exchange(has_registered_, true) && !is_same_machine(local_node, local_node_);
+  if (!is_replaced_) {
+    local_node = monotonic_offset_ || local_node.registered_at() == 0
+                     ? merge_registration(local_node, local_node_, to_cluster_time(local_change_time_))
+                     : merge_settings(local_node, local_node_);
+  }
   node_count_ = std::ssize(nodes);
   for (auto& [name, node] : nodes) *state.add_nodes() = std::move(node);
-  if (state.SerializeAsString() != view_->get_state().SerializeAsString())
-    view_ = std::make_shared<ClusterView>(std::move(state));
+  if (state.SerializeAsString() == view_->get_state().SerializeAsString()) return;
+  view_ = std::make_shared<ClusterView>(std::move(state));
+  changed_.notify_all();
+}
+
+Status EtcdMembership::check_conflicts() const {
+  if (!is_replaced_) return check_shared_settings(local_node_, *view_);
+  return absl::FailedPreconditionError(fmt::format(
+      "the machine at {} has replaced this one as --name {}; to reverse that, stop it and delete {} in this "
+      "machine's --data-directory",
+      format_endpoint(decode_endpoint(view_->find_node(local_node_.name())->rpc_endpoint())),
+      local_node_.name(), kCachePath));
 }
 
 Task<> EtcdMembership::maintain_view() {
-  std::shared_ptr<const ClusterView> saved_view;
   while (true) {
     update_view();
-    Status status;
-    if (const auto view = view_; view != saved_view) {
-      status = co_await run_in_worker(loop_, WorkerPool::kDisk, [&] {
-        return replace_checked_file(disk_, kCachePath, kCacheFormatVersion,
-                                    as_bytes(view->get_state().SerializeAsString()));
-      });
-      if (status.ok()) saved_view = view;
-    }
-    co_await sleep_for(loop_, status.ok() ? get_min_update_interval(*view_) : kRetryDelay);
-    co_await changed_.wait_until([&] { return view_update_time_ != kMaxTimestamp || view_ != saved_view; });
+    co_await sleep_for(loop_, get_min_update_interval(*view_));
+    co_await changed_.wait_until([this] { return view_update_time_ != kMaxTimestamp; });
+  }
+}
+
+Task<Status> EtcdMembership::save_view() {
+  const std::shared_ptr<const ClusterView> view = view_;
+  const bool is_replaced = is_replaced_;
+  co_return co_await run_in_worker(loop_, WorkerPool::kDisk, [&] {
+    pb::ClusterState state = view->get_state();
+    state.set_is_local_node_replaced(is_replaced);
+    return replace_checked_file(disk_, kCachePath, kCacheFormatVersion, as_bytes(state.SerializeAsString()));
+  });
+}
+
+Task<> EtcdMembership::maintain_cache(std::function<void()> request_restart) {
+  while (true) {
+    const std::shared_ptr<const ClusterView> view = view_;
+    const bool has_conflict = !check_conflicts().ok();
+    const Status status = co_await save_view();
+    if (has_conflict) co_return request_restart();
+    co_await sleep_for(loop_, status.ok() ? get_min_update_interval(*view) : kRetryDelay);
+    if (status.ok()) co_await changed_.wait_until([&] { return view_ != view; });
   }
 }
 
@@ -190,25 +236,30 @@ Task<> EtcdMembership::write_back_state() {
     const uint64_t change_count = change_count_;
     const Timestamp start_time = loop_.get_monotonic_time();
     update_view();
-    Status status;
-    if (local_node_.is_index())
+    Status status = check_conflicts();
+    if (status.ok() && local_node_.is_index())
       status = co_await put_value(kShardMapKey, view_->get_shard_map().SerializeAsString());
     if (status.ok())
       status = co_await put_value(kNodePrefix + local_node_.name(),
                                   view_->find_node(local_node_.name())->SerializeAsString());
     if (status.ok() && local_node_.is_index()) status = co_await restore_missing_node();
+    if (!absl::IsAborted(status) && std::exchange(write_status_, status) != status && !status.ok())
+      spdlog::warn("cannot write the cluster state: {}", get_message(status));
     const Duration backoff = status.ok() ? 0 : 2 * (loop_.get_monotonic_time() - start_time);
     co_await sleep_for(loop_, std::max({kRetryDelay, get_min_update_interval(*view_), backoff}));
     if (status.ok()) co_await changed_.wait_until([&] { return change_count_ != change_count; });
   }
 }
 
-// A node that is down or decommissioned cannot write its entry back to an emptied etcd. Only one entry is
-// restored per call, because the running nodes restore theirs meanwhile.
+// A node that is down or decommissioned cannot write its entry back to an emptied or restored etcd. Only
+// one entry is restored per call, because the running nodes restore theirs meanwhile.
 Task<Status> EtcdMembership::restore_missing_node() {
   for (const pb::NodeInfo& node : view_->get_nodes()) {
     const std::string key = kNodePrefix + node.name();
-    if (entries_[key].revision == 0) co_return co_await put_value(key, node.SerializeAsString());
+    const EtcdEntry& entry = entries_[key];
+    if (pb::NodeInfo stored;
+        entry.revision == 0 || (stored.ParseFromString(entry.value) && is_outdated(stored, node)))
+      co_return co_await put_value(key, node.SerializeAsString());
   }
   co_return absl::OkStatus();
 }
@@ -219,7 +270,7 @@ Task<Status> EtcdMembership::put_value(std::string key, std::string value) {
   if (known.value == value) co_return absl::OkStatus();
   CO_RETURN_IF_ERROR(connection_status_);
   EtcdEntry entry{std::move(key), std::move(value), known.revision};
-  CO_ASSIGN_OR_RETURN(entry.revision, co_await run_in_worker(loop_, WorkerPool::kDisk,
+  CO_ASSIGN_OR_RETURN(entry.revision, co_await run_in_worker(loop_, WorkerPool::kControl,
                                                              [&] { return client_.compare_and_put(entry); }));
   apply_entries({std::move(entry)}, false);
   update_view();

@@ -11,7 +11,7 @@
 
 namespace callcap {
 
-// Cluster state from etcd, cached on disk. The view never drops a node or returns to an older shard map,
+// Cluster state from etcd, cached on disk. The view never drops a node or returns to an older entry,
 // and what etcd lacks is written back, so etcd may return with an old or empty disk.
 class EtcdMembership : public Membership {
  public:
@@ -19,9 +19,12 @@ class EtcdMembership : public Membership {
       : loop_(loop), disk_(disk), client_(std::move(urls), std::move(files)), changed_(loop) {}
   ~EtcdMembership() override;
 
-  // Call it after register_node. Returns at once if there is a cached state, and otherwise when etcd has
-  // answered.
-  Task<> load_state();
+  // Call it after register_node. Writes nothing to etcd, and waits only briefly for it if there is a cached
+  // state. Returns the node's entry in etcd if there is none, and otherwise an empty one. Fails if the node
+  // conflicts with the cluster.
+  Task<StatusOr<pb::NodeInfo>> load_state();
+  // Keeps etcd and the cache current. After a conflict, it stops and calls `request_restart`.
+  void start_updates(std::function<void()> request_restart);
 
   std::shared_ptr<const ClusterView> get_view() const override { return view_; }
   void register_node(pb::NodeInfo node) override;
@@ -32,8 +35,10 @@ class EtcdMembership : public Membership {
   // Gives the confirmed cluster time. Until then, a registered node keeps its previous addresses.
   void set_monotonic_offset(Duration offset);
 
-  // Why the node is not following etcd, or OK.
-  const Status& get_connection_status() const { return connection_status_; }
+  // Why the node cannot follow etcd or write to it, or OK.
+  const Status& get_connection_status() const {
+    return connection_status_.ok() ? write_status_ : connection_status_;
+  }
 
  private:
   void watch_entries();
@@ -41,7 +46,10 @@ class EtcdMembership : public Membership {
   void apply_entries(std::vector<EtcdEntry> entries, bool is_complete);
   Timestamp to_cluster_time(Timestamp monotonic_time) const;
   void update_view();
+  Status check_conflicts() const;
   Task<> maintain_view();
+  Task<Status> save_view();
+  Task<> maintain_cache(std::function<void()> request_restart);
   Task<> write_back_state();
   Task<Status> restore_missing_node();
   Task<Status> put_value(std::string key, std::string value);
@@ -53,9 +61,12 @@ class EtcdMembership : public Membership {
   std::shared_ptr<const ClusterView> view_ = std::make_shared<ClusterView>(pb::ClusterState());
   pb::NodeInfo local_node_;
   bool is_new_node_ = false;
+  bool has_registered_ = false;      // The view has had this data directory's registration.
+  bool is_replaced_ = false;         // Another machine has since registered under this node's name.
   Timestamp local_change_time_ = 0;  // Monotonic.
   std::optional<Duration> monotonic_offset_;
   Status connection_status_ = absl::UnavailableError("etcd has not answered yet");
+  Status write_status_;
   Condition changed_;
   uint64_t change_count_ = 0;
   std::set<std::string> changed_keys_;          // Since `view_` was last updated.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "cluster/alerts.h"
 #include "cluster/cluster_clock.h"
 #include "cluster/membership.h"
@@ -15,7 +17,8 @@ struct NodeContext {
   uint64_t hash_key = 0;
   // The node is the whole cluster: one index replica, no mirror and no parity.
   bool is_standalone = false;
-  Duration retention = 30 * kDay;
+  // The three retentions are those of get_cluster_retention, so they can change while the node runs.
+  std::atomic<Duration> retention = 30 * kDay;
 
   EventLoop& loop;
   Network& network;
@@ -24,8 +27,8 @@ struct NodeContext {
   Peers& peers;
   ClusterClock& clock;
   bool spreads_segments = false;  // See NodeOptions for this and the next two fields.
-  Duration payload_retention = 0;
-  Duration rtp_header_retention = 0;
+  std::atomic<Duration> payload_retention = 0;
+  std::atomic<Duration> rtp_header_retention = 0;
   // What this node has received from each index node, as in pb::WriteMarks. See index/write_marks.h.
   struct WriteMarks {
     Timestamp mark = 0;

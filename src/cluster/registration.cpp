@@ -3,11 +3,22 @@
 #include <cmath>
 #include <map>
 
+#include "base/address.h"
+#include "records/conversions.h"
+
 namespace callcap {
 namespace {
 
 // Past ownership is needed only while a capture log of that time may still be replayed.
 constexpr Duration kAddressHistoryDuration = 7 * kDay;
+
+// Returns `current` with the counters of `stored`, advanced by what has changed.
+pb::NodeInfo count_changes(const pb::NodeInfo& stored, pb::NodeInfo current) {
+  current.set_machine_generation(stored.machine_generation() + !is_same_machine(stored, current));
+  current.set_version(stored.version());
+  if (current.SerializeAsString() != stored.SerializeAsString()) current.set_version(stored.version() + 1);
+  return current;
+}
 
 }  // namespace
 
@@ -35,19 +46,60 @@ pb::NodeInfo merge_registration(const pb::NodeInfo& stored, pb::NodeInfo current
   }
   current.set_registered_at(stored.registered_at() != 0 ? limit_time(stored.registered_at()) : now);
   current.set_is_decommissioned(stored.is_decommissioned());
-  return current;
+  const bool is_capturing = current.is_sniffer() && !current.is_decommissioned();
+  if (const std::optional<TimeRange> range = get_sniffer_range(stored); range || is_capturing) {
+    current.mutable_sniffer_range()->set_start(range ? limit_time(range->start) : now);
+    current.mutable_sniffer_range()->set_end(is_capturing                  ? 0
+                                             : range->end == kMaxTimestamp ? now
+                                                                           : limit_time(range->end));
+  }
+  return count_changes(stored, std::move(current));
 }
 
 pb::NodeInfo merge_settings(const pb::NodeInfo& stored, pb::NodeInfo current) {
   *current.mutable_addresses() = stored.addresses();
   current.set_registered_at(stored.registered_at());
   current.set_is_decommissioned(stored.is_decommissioned());
-  return current;
+  if (const std::optional<TimeRange> range = get_sniffer_range(stored)) {
+    current.mutable_sniffer_range()->set_start(range->start);
+    current.mutable_sniffer_range()->set_end(range->end == kMaxTimestamp ? 0 : range->end);
+  }
+  return count_changes(stored, std::move(current));
 }
 
 pb::NodeInfo make_decommissioned(pb::NodeInfo node, Timestamp now) {
+  const uint64_t version = node.version();
+  if (const std::optional<TimeRange> range = get_sniffer_range(node))
+    *node.mutable_sniffer_range() = to_proto(TimeRange{range->start, std::min(range->end, now)});
   node.set_is_decommissioned(true);
-  return merge_registration(node, node, now);
+  node = merge_registration(node, node, now);
+  // A node of release 0.3.0 keeps writing version 0, which must not count as outdated.
+  node.set_version(version);
+  return node;
+}
+
+bool is_outdated(const pb::NodeInfo& node, const pb::NodeInfo& known) {
+  const auto get_rank = [](const pb::NodeInfo& info) {
+    return std::tuple(info.is_decommissioned(), info.machine_generation(), info.version());
+  };
+  return get_rank(node) < get_rank(known);
+}
+
+bool is_same_machine(const pb::NodeInfo& left, const pb::NodeInfo& right) {
+  return decode_endpoint(left.rpc_endpoint()).address == decode_endpoint(right.rpc_endpoint()).address;
+}
+
+std::optional<TimeRange> get_sniffer_range(const pb::NodeInfo& node) {
+  const bool is_unversioned_sniffer = node.is_sniffer() && node.version() == 0;
+  if (!node.has_sniffer_range() && !is_unversioned_sniffer) return std::nullopt;
+  TimeRange range = {node.has_sniffer_range() ? node.sniffer_range().start() : node.registered_at(),
+                     node.sniffer_range().end()};
+  if (range.end != 0) return range;
+  // Release 0.3.0 records the time of a decommission only in the addresses.
+  range.end = node.is_decommissioned() ? range.start : kMaxTimestamp;
+  for (const pb::OwnedAddress& address : node.addresses())
+    range.end = std::max(range.end, address.range().end());
+  return range;
 }
 
 void set_disk_space(pb::NodeInfo& node, const pb::NodeInfo& previous, const DiskSpace& space) {
@@ -66,6 +118,7 @@ bool differ_only_in_disk_space(const std::string& left, const std::string& right
     if (!node.ParseFromString(bytes)) return bytes;
     node.clear_disk_total_bytes();
     node.clear_free_disk_sixteenths();
+    node.clear_version();
     return node.SerializeAsString();
   };
   return remove_disk_space(left) == remove_disk_space(right);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/time.h"
 #include "proto/cluster.pb.h"
 #include "runtime/disk.h"
@@ -18,6 +20,14 @@ pb::NodeInfo merge_registration(const pb::NodeInfo& stored, pb::NodeInfo current
 pb::NodeInfo merge_settings(const pb::NodeInfo& stored, pb::NodeInfo current);
 
 pb::NodeInfo make_decommissioned(pb::NodeInfo node, Timestamp now);
+
+// True if `known` is a later registration of the same node than `node`.
+bool is_outdated(const pb::NodeInfo& node, const pb::NodeInfo& known);
+// True if the registrations have the same IP address in --listen.
+bool is_same_machine(const pb::NodeInfo& left, const pb::NodeInfo& right);
+
+// Returns the time in which the node could have captured calls, or nothing if it never was a sniffer.
+std::optional<TimeRange> get_sniffer_range(const pb::NodeInfo& node);
 
 // Sets the disk fields of `node`. It keeps the values of `previous` while they are nearly right, because
 // every change is sent to all nodes.

@@ -46,6 +46,8 @@ constexpr Duration kMaxHoldover = kHour;
 // The difference between nodes that attribution allows for.
 constexpr Duration kMaxErrorBound = 200 * kMillisecond;
 constexpr Duration kMaxNormalWallOffset = kSecond;
+// Several probe intervals.
+constexpr Duration kMaxAnswerAge = 15 * kSecond;
 
 Duration scale_by_ppm(Duration duration, int64_t ppm) { return duration * ppm / 1'000'000; }
 
@@ -124,6 +126,10 @@ void SynchronizedClock::report_status(pb::NodeStatus& status) const {
     return raise_alert(status, "clock_unconfirmed",
                        "no majority has confirmed this node's time, so it exchanges no data");
   }
+  if (!probe_status_.ok() && loop_.get_monotonic_time() > answer_time_ + kMaxAnswerAge) {
+    status.set_is_ready(false);
+    raise_alert(status, "peers_unreachable", "no other node answers: " + get_message(probe_status_));
+  }
   if (get_error_bound() > kMaxErrorBound) {
     raise_alert(status, "clock_error",
                 fmt::format("cluster time may be wrong by {} ms", get_error_bound() / kMillisecond));
@@ -153,6 +159,10 @@ Task<std::optional<ClockSample>> SynchronizedClock::probe_source(pb::NodeInfo so
   const Timestamp start = loop_.get_monotonic_time();
   auto reading = co_await call_rpc(network_, decode_endpoint(source.rpc_endpoint()), kProbeClock, {}, timeout,
                                    source.name());
+  if (source.name() != node_) {
+    probe_status_ = add_context(reading.status(), source.name());
+    if (reading.ok()) answer_time_ = loop_.get_monotonic_time();
+  }
   const Duration round_trip = loop_.get_monotonic_time() - start;
   if (!reading.ok() || round_trip > timeout) co_return std::nullopt;
   co_return ClockSample{std::move(source), start + round_trip / 2, round_trip / 2 + 1, *std::move(reading)};

@@ -91,6 +91,9 @@ class SynchronizedClock : public ClusterClock {
   // The monotonic time at which the leader is last known to have reached a majority.
   std::atomic<Timestamp> confirmation_time_ = -kMaxTimestamp;
   std::atomic<uint32_t> timeline_ = 0;
+  // The monotonic time at which another node last answered a probe, and the error of any later probe.
+  Timestamp answer_time_ = -kMaxTimestamp;
+  Status probe_status_;
 
   mutable std::mutex mutex_;  // Guards the next members. Only the event loop modifies them.
   Adjustment adjustment_;

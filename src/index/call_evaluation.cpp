@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "cluster/registration.h"
 #include "fragment/fragment.h"
 #include "index/search_terms.h"
 #include "manifest/kept_call.h"
@@ -289,13 +290,6 @@ std::string truncate_coverage(const std::string& key, std::string_view values, T
   return merge_values(key, truncated);
 }
 
-TimeRange get_membership(const pb::NodeInfo& node) {
-  TimeRange range = {node.registered_at(), node.is_decommissioned() ? 0 : kMaxTimestamp};
-  for (const pb::OwnedAddress& address : node.addresses())
-    range.end = std::max(range.end, address.range().end());
-  return range;
-}
-
 }  // namespace
 
 std::vector<pb::Row> CoverageSnapshot::get_unreplicated_rows(Timestamp end) const {
@@ -363,7 +357,7 @@ std::set<std::string> predict_coverage_keys(const RowSet& legs, Timestamp now) {
 
 CoverageTimelines::CoverageTimelines(const RowSet& coverage_rows, const ClusterView& view) {
   for (const pb::NodeInfo& node : view.get_nodes()) {
-    if (node.is_sniffer()) empty_table_[node.name()].membership = get_membership(node);
+    if (const auto range = get_sniffer_range(node)) empty_table_[node.name()].membership = *range;
   }
   for (const auto& [key, row] : coverage_rows.rows) {
     for (const std::string_view value : split_values(row.values)) {

@@ -37,7 +37,9 @@ Timestamp find_first_covered_time(const CoverageTable& table) {
 NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& node,
                                 Timestamp retention_start) {
   const CallCoverage coverage(table, node, kMaxTimestamp, kAllShards);
-  NodeCoverage summary{.node = node, .covered_until = coverage.get_published_until()};
+  NodeCoverage summary{.node = node,
+                       .covered_until = coverage.get_published_until(),
+                       .sniffer_until = table.at(node).membership.end};
   if (summary.covered_until == 0) return summary;
   const Timestamp registration_time = table.at(node).membership.start;
   const Timestamp first_time = coverage.get_published_ranges().get_ranges().front().start;

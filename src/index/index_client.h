@@ -42,7 +42,8 @@ struct SearchPage {
 struct NodeCoverage {
   std::string node;
   Timestamp covered_until = 0;
-  std::vector<pb::ManifestGap> outages;  // Within the retention period, newest first.
+  Timestamp sniffer_until = kMaxTimestamp;  // When the node lost the sniffer role or was decommissioned.
+  std::vector<pb::ManifestGap> outages;     // Within the retention period, newest first.
 };
 
 // Reads and modifies the index with quorums. Used on the event loop only. A missing quorum gives Unavailable,

@@ -1,9 +1,8 @@
 #include "node/machine.h"
 
-#include <ifaddrs.h>
 #include <link.h>
 #include <linux/mman.h>
-#include <netinet/in.h>
+#include <net/if.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -15,8 +14,10 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <map>
 
 #include "base/file_descriptor.h"
+#include "capture/netlink_attributes.h"
 
 namespace callcap {
 namespace {
@@ -34,6 +35,48 @@ int collapse_code_pages(dl_phdr_info* object, size_t /*size*/, void* /*data*/) {
   return 1;  // Stops after the first object, which is the executable.
 }
 
+struct AddressMessage {
+  nlmsghdr header;
+  ifaddrmsg address;
+};
+
+// On a point-to-point link, IFA_ADDRESS is the address of the peer.
+std::optional<IpAddress> find_local_address(ByteView attributes) {
+  ByteView value = find_attribute(attributes, IFA_LOCAL);
+  if (value.empty()) value = find_attribute(attributes, IFA_ADDRESS);
+  if (value.size() == 4) return IpAddress::from_ipv4(value.data());
+  if (value.size() == 16) return IpAddress::from_ipv6(value.data());
+  return std::nullopt;
+}
+
+// Returns the addresses by interface index, or Aborted if they changed meanwhile. getifaddrs(3) gives only an
+// address's label, which need not contain the name of its interface.
+StatusOr<std::multimap<unsigned, IpAddress>> dump_addresses() {
+  constexpr char kContext[] = "cannot list the interface addresses";
+  const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const AddressMessage request{{sizeof(AddressMessage), RTM_GETADDR, NLM_F_REQUEST | NLM_F_DUMP}, {}};
+  if (netlink.get() < 0 || send(netlink.get(), &request, sizeof(request), 0) < 0)
+    return make_system_error(errno, kContext);
+  std::multimap<unsigned, IpAddress> addresses;
+  for (Bytes buffer(32 << 10);;) {
+    const ssize_t size = TEMP_FAILURE_RETRY(recv(netlink.get(), buffer.data(), buffer.size(), 0));
+    if (size < 0) return make_system_error(errno, kContext);
+    for (ByteView messages = ByteView(buffer).first(size); !messages.empty();) {
+      const auto header = load_unaligned<nlmsghdr>(messages.data());
+      const ByteView body = messages.first(header.nlmsg_len).subspan(sizeof(header));
+      messages = messages.subspan(NLMSG_ALIGN(header.nlmsg_len));
+      if (header.nlmsg_flags & NLM_F_DUMP_INTR) return absl::AbortedError(kContext);
+      if (header.nlmsg_type == NLMSG_DONE || header.nlmsg_type == NLMSG_ERROR) {
+        if (const int error = load_unaligned<int>(body.data()); error < 0)
+          return make_system_error(-error, kContext);
+        return addresses;
+      }
+      if (const std::optional<IpAddress> address = find_local_address(body.subspan(sizeof(ifaddrmsg))))
+        addresses.emplace(load_unaligned<ifaddrmsg>(body.data()).ifa_index, *address);
+    }
+  }
+}
+
 }  // namespace
 
 std::string get_host_name() {
@@ -43,23 +86,17 @@ std::string get_host_name() {
 }
 
 StatusOr<std::set<IpAddress>> list_interface_addresses(const std::vector<std::string>& interface_names) {
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return make_system_error(errno, "cannot list the interface addresses");
+  constexpr int kMaxAttemptCount = 10;
+  StatusOr<std::multimap<unsigned, IpAddress>> dump = dump_addresses();
+  for (int attempt = 1; attempt < kMaxAttemptCount && absl::IsAborted(dump.status()); ++attempt)
+    dump = dump_addresses();
+  RETURN_IF_ERROR(dump.status());
   std::set<IpAddress> addresses;
-  for (const ifaddrs* entry = first; entry; entry = entry->ifa_next) {
-    const std::string_view label = entry->ifa_name;  // An IPv4 alias has the form "eth0:1".
-    if (!entry->ifa_addr || std::ranges::count(interface_names, label.substr(0, label.find(':'))) == 0)
-      continue;
-    if (entry->ifa_addr->sa_family == AF_INET) {
-      const in_addr& address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr;
-      addresses.insert(IpAddress::from_ipv4(reinterpret_cast<const uint8_t*>(&address)));
-    } else if (entry->ifa_addr->sa_family == AF_INET6) {
-      addresses.insert(
-          IpAddress::from_ipv6(reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr)->sin6_addr.s6_addr));
+  for (const std::string& name : interface_names) {
+    for (auto [entry, end] = dump->equal_range(if_nametoindex(name.c_str())); entry != end; ++entry) {
+      if (!entry->second.is_host_scoped()) addresses.insert(entry->second);
     }
   }
-  freeifaddrs(first);
-  std::erase_if(addresses, [](const IpAddress& address) { return address.is_host_scoped(); });
   return addresses;
 }
 

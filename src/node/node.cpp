@@ -13,6 +13,7 @@
 #include "cluster/local_membership.h"
 #include "cluster/peer_connector.h"
 #include "cluster/registration.h"
+#include "cluster/shared_settings.h"
 #include "cluster/storage_format.h"
 #include "cluster/synchronized_clock.h"
 #include "correlate/log_version.h"
@@ -20,30 +21,27 @@
 #include "node/hep_listener.h"
 #include "node/machine.h"
 #include "node/node_environment.h"
+#include "node/node_identity.h"
 #include "node/node_roles.h"
 #include "runtime/blocking_wait.h"
 #include "runtime/posix_disk.h"
+#include "store/segment.h"
 
 namespace callcap {
 namespace {
 
-constexpr char kIdentityPath[] = "cluster/identity";
-constexpr uint32_t kIdentityFormatVersion = 1;
 // Makes run_node destroy the node and create it again.
 constexpr int kRestartSignal = SIGUSR1;
 constexpr Duration kMinCertificateValidity = 30 * kDay;
 
-// With another name or hash key, the node would not find its data and would report it as absent.
-Status check_identity(Disk& disk, const NodeOptions& options, uint64_t hash_key) {
-  const std::string identity =
-      fmt::format("node '{}' of cluster {:016x}", options.name, hash_integer(hash_key));
-  const StatusOr<SharedBytes> stored = read_checked_file(disk, kIdentityPath, kIdentityFormatVersion);
-  if (!stored.ok())
-    return replace_checked_file(disk, kIdentityPath, kIdentityFormatVersion, as_bytes(identity));
-  if (as_text(stored->get_view()) == identity) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      fmt::format("--data-directory {} belongs to {}, but --name and --credentials are those of {}",
-                  options.data_directory.string(), as_text(stored->get_view()), identity));
+void request_restart() { kill(getpid(), kRestartSignal); }
+
+pb::Retention get_configured_retention(const NodeOptions& options) {
+  pb::Retention retention;
+  retention.set_calls(options.retention);
+  retention.set_rtp_headers(limit_retention(retention.calls(), options.rtp_header_retention));
+  retention.set_payloads(limit_retention(retention.rtp_headers(), options.payload_retention));
+  return retention;
 }
 
 KernelSourceOptions get_capture_options(const NodeOptions& options) {
@@ -82,7 +80,7 @@ class Node {
 
   Status open_resources() {
     ASSIGN_OR_RETURN(disk_, open_posix_disk(options_.data_directory));
-    RETURN_IF_ERROR(check_identity(*disk_, options_, credentials_.hash_key));
+    ASSIGN_OR_RETURN(is_directory_used_, check_identity(*disk_, options_, cluster_id_));
     ASSIGN_OR_RETURN(listener_,
                      open_tls_network(loop_, options_.rpc_endpoint, credentials_.files, options_.name));
     if (options_.is_sniffer && !packet_source_) {
@@ -131,20 +129,32 @@ class Node {
     return etcd_membership_ ? static_cast<Membership&>(*etcd_membership_) : local_membership_;
   }
 
-  Task<Status> start_roles() {
+  // A node that is refused leaves a new data directory unused.
+  Task<Status> join_cluster() {
     CO_RETURN_IF_ERROR(co_await update_registration());
-    if (etcd_membership_) co_await etcd_membership_->load_state();
+    if (etcd_membership_) {
+      CO_ASSIGN_OR_RETURN(const pb::NodeInfo previous, co_await etcd_membership_->load_state());
+      if (!is_directory_used_)
+        CO_RETURN_IF_ERROR(co_await check_name_is_free(*listener_.network, previous, listener_.endpoint));
+    }
+    CO_RETURN_IF_ERROR(co_await run_in_worker(
+        loop_, WorkerPool::kDisk, [this] { return save_identity(*disk_, options_, cluster_id_); }));
+    if (etcd_membership_) etcd_membership_->start_updates(request_restart);
+    co_return absl::OkStatus();
+  }
+
+  Task<Status> start_roles() {
+    CO_RETURN_IF_ERROR(co_await join_cluster());
     loop_.spawn_task(maintain_registration());
     Network& network = *listener_.network;
     peers_.emplace(options_.name, loop_, network, get_membership());
-    clock_.emplace(options_.name, loop_, network, *disk_, get_membership(),
-                   [] { kill(getpid(), kRestartSignal); });
+    clock_.emplace(options_.name, loop_, network, *disk_, get_membership(), request_restart);
     co_await clock_->synchronize_time(options_.is_standalone ? 1 : 3);
     update_membership_time();
-    context_.emplace(NodeContext{options_.name, options_.failure_domain, credentials_.hash_key,
-                                 options_.is_standalone, options_.retention, loop_, network, *disk_,
-                                 get_membership(), *peers_, *clock_, options_.spreads_segments,
-                                 options_.payload_retention, options_.rtp_header_retention});
+    context_.emplace(options_.name, options_.failure_domain, credentials_.hash_key, options_.is_standalone,
+                     options_.retention, loop_, network, *disk_, get_membership(), *peers_, *clock_,
+                     options_.spreads_segments);
+    update_retention();
     RoleResources resources{packet_source_.get(), options_.sniffer, options_.is_store, index_store_.get(),
                             [this](pb::NodeStatus& status) { report_process_status(status); }};
     resources.resident_mark = resident_mark_.get();
@@ -184,6 +194,8 @@ class Node {
     node.set_stores_write_marks(true);
     node.set_capture_log_version(kCaptureLogVersion);
     node.set_storage_format_version(kStorageFormatVersion);
+    node.set_cluster_id(cluster_id_);
+    *node.mutable_retention() = get_configured_retention(options_);
     ASSIGN_OR_RETURN(const DiskSpace space, disk_->get_space());
     set_disk_space(node, registration_, space);
     if (!options_.is_sniffer) return node;
@@ -202,8 +214,8 @@ class Node {
   }
 
   Task<Status> update_registration() {
-    CO_ASSIGN_OR_RETURN(const pb::NodeInfo node,
-                        co_await run_in_worker(loop_, WorkerPool::kDisk, [this] { return describe_node(); }));
+    CO_ASSIGN_OR_RETURN(const pb::NodeInfo node, co_await run_in_worker(loop_, WorkerPool::kControl,
+                                                                        [this] { return describe_node(); }));
     if (node.SerializeAsString() != registration_.SerializeAsString())
       get_membership().register_node(registration_ = node);
     co_return absl::OkStatus();
@@ -214,10 +226,19 @@ class Node {
       etcd_membership_->set_monotonic_offset(clock_->get_monotonic_offset());
   }
 
+  void update_retention() {
+    const pb::Retention retention =
+        get_cluster_retention(*get_membership().get_view(), get_configured_retention(options_));
+    context_->retention = retention.calls();
+    context_->rtp_header_retention = retention.rtp_headers();
+    context_->payload_retention = retention.payloads();
+  }
+
   Task<> maintain_registration() {
     while (true) {
       co_await sleep_for(loop_, kRegistrationInterval);
       update_membership_time();
+      if (context_) update_retention();
       if (const Status status = co_await update_registration(); !status.ok())
         spdlog::warn("{}", get_message(status));
     }
@@ -236,7 +257,8 @@ class Node {
                   fmt::format("the certificate or its CA expires in {:.1f} days; rotate it",
                               static_cast<double>(validity) / kDay));
     }
-    add_metric(status, "retention_seconds", "The value of --retention.", to_seconds(options_.retention));
+    add_metric(status, "retention_seconds", "The retention that is in effect.",
+               to_seconds(context_->retention));
     if (capture_method_) {
       add_metric(status, "capture_uses_af_packet",
                  "1 if the node captures with AF_PACKET, and 0 with the eBPF hook.",
@@ -256,6 +278,8 @@ class Node {
 
   const NodeOptions& options_;
   NodeCredentials credentials_;
+  const uint64_t cluster_id_ = hash_integer(credentials_.hash_key);
+  bool is_directory_used_ = false;
   pb::NodeInfo registration_;
   EpollLoop loop_;
   const Timestamp start_time_ = loop_.get_monotonic_time();

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "cluster/shared_settings.h"
+
 namespace callcap {
 namespace {
 
@@ -44,6 +46,7 @@ void raise_node_alerts(const NodeContext& context, pb::NodeStatus& status) {
   const pb::NodeInfo& node = *view->find_node(context.name);
   check_expiry_delay(context, status);
   check_addresses(node, *view, status);
+  check_retention(node, *view, status);
   if (node.free_disk_sixteenths() <= kAlmostFullSixteenths)
     raise_alert(status, "disk_almost_full", "under 1/8 of the data directory's disk is free");
 }

@@ -5,6 +5,8 @@
 namespace callcap {
 namespace {
 
+constexpr char kUnknownVersionPayload[] = "callcap/unknown-version";
+
 struct CheckedFileHeader {
   uint32_t version;
   uint32_t checksum;
@@ -32,11 +34,17 @@ StatusOr<SharedBytes> read_checked_file(Disk& disk, const std::string& path, uin
   if (file.size() < sizeof(CheckedFileHeader)) return absl::DataLossError(path + " is truncated");
   const auto header = load_unaligned<CheckedFileHeader>(file.data());
   SharedBytes content = file.get_subrange(sizeof(header), file.size() - sizeof(header));
-  if (header.version != version)
-    return absl::DataLossError(path + " has the unknown format version " + std::to_string(header.version));
   if (header.checksum != compute_crc32c(content.get_view()))
     return absl::DataLossError(path + " has a wrong checksum");
-  return content;
+  if (header.version == version) return content;
+  Status error =
+      absl::DataLossError(path + " has the unknown format version " + std::to_string(header.version));
+  error.SetPayload(kUnknownVersionPayload, {});
+  return error;
+}
+
+bool is_unknown_version(const Status& status) {
+  return status.GetPayload(kUnknownVersionPayload).has_value();
 }
 
 Status replace_checked_file(Disk& disk, const std::string& path, uint32_t version, ByteView content) {

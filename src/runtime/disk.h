@@ -58,5 +58,7 @@ Status replace_file(Disk& disk, const std::string& path, ByteView content);
 // As above, with a format version and a checksum. Reading returns DataLoss if either does not match.
 StatusOr<SharedBytes> read_checked_file(Disk& disk, const std::string& path, uint32_t version);
 Status replace_checked_file(Disk& disk, const std::string& path, uint32_t version, ByteView content);
+// True for the error of read_checked_file if the content is intact and only the version differs.
+bool is_unknown_version(const Status& status);
 
 }  // namespace callcap

@@ -38,7 +38,8 @@ EpollLoop::EpollLoop(Duration clock_offset)
              std::make_unique<ThreadPool>("compute", std::clamp<size_t>(get_cpu_count(), 2, 8), 5),
              std::make_unique<ThreadPool>("disk", 8),
              std::make_unique<ThreadPool>("index", 4),
-             std::make_unique<ThreadPool>("query", 16)} {
+             std::make_unique<ThreadPool>("query", 16),
+             std::make_unique<ThreadPool>("control", 3)} {
   // Each write is an edge, so the 64-bit counter is never read.
   watch_descriptor(wakeup_.get(), EPOLLIN | EPOLLET, [](uint32_t /*events*/) {});
   watch_descriptor(deferred_epoll_.get(), 0, [this](uint32_t /*events*/) {

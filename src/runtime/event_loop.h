@@ -18,8 +18,9 @@ enum class WorkerPool {
   kDisk,     // Segment writes, repair and other background file I/O.
   kIndex,    // Index writes and background scans.
   kQuery,    // Index and segment reads for clients.
+  kControl,  // Registration and etcd requests, which must not wait for a stalled disk.
 };
-inline constexpr size_t kWorkerPoolCount = 6;
+inline constexpr size_t kWorkerPoolCount = 7;
 
 // Waking the loop costs more than most completions do. A deferred completion waits, for up to kMaxDeferral,
 // until the loop wakes for another reason.

@@ -13,7 +13,7 @@ TierEncoder::TierEncoder(const NodeContext& context)
   Duration previous_retention = get_payload_retention(context);
   for (const auto& [content, retention] :
        {std::pair(pb::BlockLocation::RTP_HEADERS, get_rtp_header_retention(context)),
-        std::pair(pb::BlockLocation::SIGNALING, context.retention)}) {
+        std::pair(pb::BlockLocation::SIGNALING, context.retention.load())}) {
     if (retention == previous_retention) continue;
     tiers_.back().retention_limit = std::exchange(previous_retention, retention);
     tiers_.push_back({content});

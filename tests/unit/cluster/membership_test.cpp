@@ -47,6 +47,28 @@ TEST(Registration, DecommissioningSurvivesARestart) {
   EXPECT_FALSE(is_owned(node, "198.18.0.1", 350));
 }
 
+TEST(Registration, KeepsTheTimeWithTheSnifferRole) {
+  pb::NodeInfo store = make_node("gateway", "198.18.0.1");
+  pb::NodeInfo sniffer = store;
+  sniffer.set_is_sniffer(true);
+  pb::NodeInfo node = merge_registration({}, store, 100);
+  EXPECT_EQ(get_sniffer_range(node), std::nullopt);
+  node = merge_registration(merge_settings(node, sniffer), sniffer, 200);
+  EXPECT_EQ(get_sniffer_range(node), TimeRange(200, kMaxTimestamp));
+  EXPECT_EQ(get_sniffer_range(make_decommissioned(node, 250)), TimeRange(200, 250));
+  node = merge_registration(merge_settings(node, store), store, 300);
+  EXPECT_EQ(get_sniffer_range(merge_registration(node, store, 400)), TimeRange(200, 300));
+}
+
+TEST(Registration, OrdersTheEntriesOfANode) {
+  const pb::NodeInfo first = merge_registration({}, make_node("relay", "198.18.0.1"), 100);
+  const pb::NodeInfo second = merge_registration(first, make_node("relay", "198.18.0.2"), 200);
+  EXPECT_TRUE(is_outdated(first, second));
+  EXPECT_FALSE(is_outdated(second, first));
+  EXPECT_FALSE(is_outdated(second, second));
+  EXPECT_TRUE(is_outdated(second, make_decommissioned(first, 150)));
+}
+
 TEST(Registration, DistinguishesDiskSpaceFromOtherChanges) {
   pb::NodeInfo node = make_node("relay", "198.18.0.1");
   const std::string original = node.SerializeAsString();
