@@ -7,6 +7,7 @@
 #include "cluster/registration.h"
 #include "fragment/fragment.h"
 #include "index/search_terms.h"
+#include "manifest/deletions.h"
 #include "manifest/kept_call.h"
 #include "manifest/manifest.h"
 #include "manifest/takeovers.h"
@@ -21,6 +22,8 @@ namespace {
 
 // Far above the difference between the clocks of two nodes.
 constexpr Duration kMaxClockLead = 10 * kSecond;
+// No replica removes a record sooner after its retention, also with a clock that leads.
+constexpr Duration kMinRemovalDelay = kMinute - kMaxClockLead;
 
 // The timeline in which the call started.
 uint32_t get_timeline(const Call& call) {
@@ -265,7 +268,9 @@ std::optional<EvaluatedCall> evaluate_row(const RowSet& legs, const std::string&
 void finish_deletion(const Call& call, EvaluatedCall& result) {
   result.is_deleted = true;
   if (call.get_start() >= call.deletion_end) return;
-  for (pb::Record& record : make_tombstones(result.legs, call.get_start(), call.deletion_end))
+  for (pb::Record& record :
+       make_tombstones(result.legs, call.get_start(), std::max(call.deletion_end, result.deletion_end),
+                       /*has_root=*/false))
     result.required_writes.push_back(make_record_row(std::move(record)));
 }
 
@@ -311,10 +316,14 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     if (auto result = evaluate_row(legs, key, row)) evaluation.calls.push_back(*std::move(result));
   }
   google::protobuf::Arena arena;
-  for (Call& call : assemble_calls(parse_records(legs, arena))) {
-    EvaluatedCall result{
-        .status = check_call_rows(legs, call), .nodes = call.get_nodes(), .shards = call.get_shards()};
-    const bool is_expired = find_retention_start(call) < std::max(retention_horizon, legs.retention_horizon);
+  retention_horizon = std::max(retention_horizon, legs.retention_horizon);
+  for (Call& call : assemble_calls(parse_records(legs, arena), retention_horizon - kMinRemovalDelay)) {
+    EvaluatedCall result{.status = check_call_rows(legs, call),
+                         .nodes = call.get_nodes(),
+                         .shards = call.get_shards(),
+                         .record_range = call.find_record_range(),
+                         .deletion_end = find_deletion_end(call)};
+    const bool is_expired = find_retention_start(call) < retention_horizon;
     const bool is_kept = !call.get_records(pb::Record::kKeep).empty();
     if ((is_expired && !is_kept) || result.nodes.empty() || !has_call_evidence(call)) continue;
     if (is_kept) list_unkept_records(call, result);

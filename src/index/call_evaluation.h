@@ -42,6 +42,8 @@ struct EvaluatedCall {
   std::vector<LegScope> legs;
   std::set<std::string> nodes;
   ShardMask shards = 0;
+  TimeRange record_range = {0, kMaxTimestamp};  // From Call::find_record_range.
+  Timestamp deletion_end = 0;                   // From find_deletion_end.
   CallEnd end;
   pb::Manifest manifest;
   bool is_newly_sealed = false;

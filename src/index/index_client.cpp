@@ -4,7 +4,6 @@
 #include "index/call_search.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
-#include "manifest/timeouts.h"
 #include "manifest/withheld_packets.h"
 #include "records/conversions.h"
 
@@ -138,9 +137,8 @@ class QuorumIndexClient : public IndexClient {
     }
     if (!records.empty()) CO_RETURN_IF_ERROR(co_await quorum_.write_records(std::exchange(records, {})));
     for (const EvaluatedCall& call : calls) {
-      const Timestamp end = std::max(context_.clock.get_time(),
-                                     call.end.time + (call.end.is_open ? kInactivityTimeout : kTailDuration));
-      std::ranges::move(make_tombstones(call.legs, call.manifest.start(), end), std::back_inserter(records));
+      std::ranges::move(make_tombstones(call.legs, call.manifest.start(), call.deletion_end),
+                        std::back_inserter(records));
     }
     co_return co_await quorum_.write_records(std::move(records));
   }
@@ -200,7 +198,8 @@ class QuorumIndexClient : public IndexClient {
                         co_await reader_.read_calls(legs, std::move(leg_rows)));
     std::erase_if(calls, [&](const EvaluatedCall& call) {
       return std::ranges::none_of(call.legs, [&](const LegScope& leg) {
-        return std::ranges::count(legs, leg.id) && (!time || leg.scope.contains(*time));
+        return std::ranges::count(legs, leg.id) &&
+               (!time || (leg.scope.contains(*time) && call.record_range.contains(*time)));
       });
     });
     for (const EvaluatedCall& call : calls) CO_RETURN_IF_ERROR(call.status);

@@ -17,6 +17,9 @@ constexpr Duration kCoverageMargin = 2 * kInactivityTimeout;
 // A replica that was away for longer compares all rows instead.
 constexpr Duration kMaxLogAge = 3 * kDay;
 constexpr size_t kMaxExpiredChunkCount = 4096;
+// A tombstone never expires, because an old disk can hold a kept call for any time. It still has an expiry
+// entry, so that the last key of its table file, which RocksDB copies to its manifest, is no search key.
+constexpr Timestamp kTombstoneRetentionStart = kMaxTimestamp - 1;
 
 std::string make_log_key(Timestamp position) {
   return make_table_prefix(Table::kChangeLog) + encode_key_integer(position);
@@ -38,8 +41,8 @@ KeyRange get_leg_range(size_t shard) {
 
 // What storing a leg row needs to know of its records.
 struct LegRowSummary {
-  Timestamp last_time = 0;  // A deletion must outlast every record that it rejects.
-  bool has_deletion = false;
+  Timestamp last_time = 0;
+  std::string tombstones;
   bool is_kept = false;
   std::string search_values;  // The records with a search entry.
 };
@@ -48,10 +51,8 @@ LegRowSummary summarize_leg_row(std::string_view values) {
   LegRowSummary summary;
   while (const auto value = take_value(values)) {
     const RecordHeader header = read_record_header(*value);
-    const bool is_deletion = header.fact == pb::Record::kDeletion;
-    summary.last_time = std::max(
-        summary.last_time, is_deletion ? parse_message<pb::Record>(*value).deletion().end() : header.time);
-    summary.has_deletion |= is_deletion;
+    summary.last_time = std::max(summary.last_time, header.time);
+    if (header.fact == pb::Record::kDeletion) append_value(summary.tombstones, *value);
     summary.is_kept |= header.fact == pb::Record::kKeep;
     if (header.fact == pb::Record::kKeep || header.fact == pb::Record::kSeal)
       append_value(summary.search_values, *value);
@@ -139,7 +140,7 @@ Status RowTable::add_row(const pb::Row& row, const LegPredicate& is_unsealed, Up
   }
   std::string values = merge_values(key, row.values());
   LegRowSummary summary = summarize_leg_row(values);
-  const bool has_deletion = summary.has_deletion || has_marker(Marker::kHasDeletion, key);
+  const bool has_deletion = !summary.tombstones.empty() || has_marker(Marker::kHasDeletion, key);
   if (has_deletion) {
     RETURN_IF_ERROR(take_stored_values(key, values, update));
     summary = summarize_leg_row(values);
@@ -148,6 +149,10 @@ Status RowTable::add_row(const pb::Row& row, const LegPredicate& is_unsealed, Up
   set_marker(Marker::kHasDeletion, key, has_deletion, update);
   set_marker(Marker::kKept, key, is_kept, update);
   set_marker(Marker::kUnsealed, key, is_unsealed(parse_leg_key(key)), update);
+  if (!summary.tombstones.empty()) {
+    add_chunk(key, summary.tombstones, kTombstoneRetentionStart, update);
+    values = subtract_values(values, summary.tombstones);
+  }
   if (!values.empty() && (is_kept || summary.last_time >= get_expiry_horizon(update.now))) {
     add_chunk(key, values, summary.last_time, update);
     std::ranges::move(make_search_mutations(key, summary.search_values),

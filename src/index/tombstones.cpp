@@ -5,7 +5,8 @@
 
 namespace callcap {
 
-std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestamp call_start, Timestamp end) {
+std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestamp call_start, Timestamp end,
+                                        bool has_root) {
   std::vector<pb::Record> records;
   std::map<LegId, size_t> indexes;
   for (const LegScope& leg : legs) {
@@ -13,6 +14,7 @@ std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestam
     records.emplace_back(make_record(leg.id, "", std::max(leg.scope.start, call_start - kRingingTimeout)))
         .mutable_deletion()
         ->set_end(std::min(leg.scope.end, end));
+    records.back().mutable_deletion()->set_is_root(has_root && !leg.parent);
   }
   const auto add_linked_leg = [&](size_t index, size_t linked_index) {
     pb::DeletionRecord::LinkedLeg& entry = *records[index].mutable_deletion()->add_linked_legs();

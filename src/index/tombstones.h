@@ -13,7 +13,9 @@ struct LegScope {
 };
 
 // Returns the records that erase the call of `legs` up to `end`. Each names its leg's parent and children, so
-// that a reader of any one of them can finish the deletion.
-std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestamp call_start, Timestamp end);
+// that a reader of any one of them can finish the deletion. `has_root` is false if `legs` may be only a
+// subtree.
+std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestamp call_start, Timestamp end,
+                                        bool has_root = true);
 
 }  // namespace callcap

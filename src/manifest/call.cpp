@@ -61,27 +61,65 @@ std::vector<const pb::Record*> find_latest_states(RecordSpan records) {
   return states;
 }
 
+// The first SIP message of a leg on one node.
+struct LegStart {
+  Timestamp time = 0;
+  std::string_view node;
+  const pb::Record* record = nullptr;  // The node's latest LegRecord, or a ShedRecord.
+};
+
+// In order of time. A LegRecord precedes a ShedRecord with the same start.
+std::vector<LegStart> list_leg_starts(RecordSpan records) {
+  std::vector<LegStart> starts;
+  for (const pb::Record* record : find_latest_states(records))
+    starts.push_back({record->leg_state().start(), record->node(), record});
+  for (const pb::Record* record : records) {
+    if (record->shed().invite_time() != 0)
+      starts.push_back({record->shed().invite_time(), record->shed().invite_node(), record});
+  }
+  std::ranges::stable_sort(starts, {}, &LegStart::time);
+  return starts;
+}
+
+// Decides whether the first of `later_starts` belongs to another call than the shed one with `refusals`.
+// The end of a shed call is not published, but each node starts a call only once.
+bool is_reuse_after_refusal(std::span<const LegStart> refusals, std::span<const LegStart> later_starts) {
+  if (refusals.empty()) return false;
+  const Timestamp time = later_starts.front().time;
+  const Duration interval = time - refusals.back().time;
+  if (interval <= 2 * kScopeMargin) return false;
+  for (const LegStart& start : later_starts) {
+    if (start.time >= time + std::min(interval, kTailDuration)) break;
+    if (!start.record->leg_state().is_start_missed() &&
+        std::ranges::count(refusals, start.node, &LegStart::node))
+      return true;
+  }
+  return interval > kRingingTimeout;
+}
+
 // Decides whether `next`, which starts after all `states`, belongs to another call with the same LegId.
-bool is_reuse(RecordSpan states, const pb::Record& next) {
-  const pb::LegRecord& next_state = next.leg_state();
-  if (next_state.is_start_missed()) return false;
+bool is_reuse(RecordSpan states, const LegStart& next) {
+  const auto has_same_start = [&](const pb::Record* record) {
+    return record->node() == next.node && record->leg_state().start() == next.time;
+  };
+  if (states.empty() || std::ranges::any_of(states, has_same_start)) return false;
   bool is_open = false;
   bool is_final = false;
   Timestamp last_end = 0;
   for (const pb::Record* record : states) {
     const pb::LegRecord& state = record->leg_state();
-    if (state.end() > next_state.start()) return false;
-    const bool is_same_node = record->node() == next.node();
+    if (state.end() > next.time) return false;
+    const bool is_same_node = record->node() == next.node;
     if (state.answered_at() != 0 && (state.end() != 0 || is_same_node)) return true;
     if (state.end() != 0) {
       is_final |= is_same_node;
       last_end = std::max(last_end, state.end());
     } else {
       const Duration timeout = state.answered_at() != 0 ? kInactivityTimeout : kRingingTimeout;
-      is_open |= next_state.start() < record->time() + timeout;
+      is_open |= next.time < record->time() + timeout;
     }
   }
-  return !is_open && (is_final || next_state.start() > last_end + kTailDuration);
+  return !is_open && (is_final || next.time > last_end + kTailDuration);
 }
 
 Timestamp find_scope_end(const CallLeg& leg, Timestamp next_start) {
@@ -113,12 +151,21 @@ void split_legs(RecordSpan records, std::vector<CallLeg>& legs) {
   const size_t first_index = legs.size();
   const LegId id = from_proto(records.front()->leg());
   legs.push_back({.id = id, .start = records.front()->time()});
-  for (const pb::Record* record : find_latest_states(records)) {
+  const std::vector<LegStart> starts = list_leg_starts(records);
+  std::vector<LegStart> refusals;  // Of the last leg.
+  for (auto start = starts.begin(); start != starts.end(); ++start) {
+    const pb::Record* record = start->record;
     const pb::LegRecord& state = record->leg_state();
-    if (!legs.back().states.empty() && is_reuse(legs.back().states, *record)) {
-      const Timestamp boundary = find_scope_end(legs.back(), state.start());
+    if (!state.is_start_missed() &&
+        (is_reuse(legs.back().states, *start) || is_reuse_after_refusal(refusals, {start, starts.end()}))) {
+      const Timestamp boundary = find_scope_end(legs.back(), start->time);
       legs.back().scope.end = boundary;
-      legs.push_back({.id = id, .scope = {boundary, kMaxTimestamp}});
+      legs.push_back({.id = id, .start = start->time, .scope = {boundary, kMaxTimestamp}});
+      refusals.clear();
+    }
+    if (record->has_shed()) {
+      refusals.push_back(*start);
+      continue;
     }
     CallLeg& leg = legs.back();
     if (leg.states.empty()) leg.start = state.start();
@@ -147,6 +194,30 @@ void split_legs(RecordSpan records, std::vector<CallLeg>& legs) {
       leg.call_id = record->has_shed() ? record->shed().call_id() : record->expectation().call_id();
     }
   }
+}
+
+// A row expires in parts, so the last records of a call can outlast its LegRecords. Removes them from `leg`,
+// the first remaining use of their LegId.
+void remove_expired_remainder(CallLeg& leg, Timestamp removal_horizon) {
+  const auto is_earlier = [&](const pb::Record* record) {
+    return get_scope_time(*record) < leg.start - kScopeMargin;
+  };
+  const auto has_invite = [](const pb::Record* record) {
+    return record->has_shed() || (record->has_leg_state() && !record->leg_state().is_start_missed());
+  };
+  bool is_expired = false;
+  bool has_fragment = false;
+  for (const pb::Record* record : leg.records) {
+    if (!is_earlier(record)) continue;
+    if (record->has_keep() || record->fragment().is_kept() || record->has_shed()) return;
+    is_expired |= !record->has_gap() && get_scope_time(*record) < removal_horizon;
+    has_fragment |= record->has_fragment();
+  }
+  if (!is_expired || std::ranges::none_of(leg.records, has_invite)) return;
+  // The early records of a kept call pass the horizon too, but its fragments have kept copies.
+  if (!has_fragment && std::ranges::any_of(leg.records, &pb::Record::has_keep)) return;
+  std::erase_if(leg.records, is_earlier);
+  leg.scope.start = leg.start - kScopeMargin;
 }
 
 // Chooses at most one parent for each leg, without cycles.
@@ -204,7 +275,7 @@ class LegForest {
     const auto leg = std::ranges::upper_bound(legs_, std::pair(id, time), {}, [](const CallLeg& entry) {
       return std::pair(entry.id, entry.scope.end);
     });
-    if (leg == legs_.end() || leg->id != id) return std::nullopt;
+    if (leg == legs_.end() || leg->id != id || time < leg->scope.start) return std::nullopt;
     return leg - legs_.begin();
   }
 
@@ -292,6 +363,18 @@ ShardMask find_unreported_leg_shards(const Call& call) {
 }  // namespace
 
 Timestamp Call::get_start() const { return std::ranges::min_element(legs, {}, &CallLeg::start)->start; }
+
+TimeRange Call::find_record_range() const {
+  TimeRange range = {kMaxTimestamp, 0};
+  for (const CallLeg& leg : legs) {
+    for (const pb::Record* record : leg.records) {
+      const Timestamp scope_time = get_scope_time(*record);
+      range = {std::min({range.start, scope_time, record->time()}),
+               std::max({range.end, scope_time + 1, record->time() + 1})};
+    }
+  }
+  return range;
+}
 
 ShardMask Call::get_shards() const {
   ShardMask shards = unreported_leg_shards;
@@ -406,7 +489,7 @@ Timestamp get_signaling_time(const pb::Record& record) {
   return state.is_unacknowledged() && state.end() == 0 ? state.answered_at() : record.time();
 }
 
-std::vector<Call> assemble_calls(std::vector<const pb::Record*> records) {
+std::vector<Call> assemble_calls(std::vector<const pb::Record*> records, Timestamp removal_horizon) {
   std::erase_if(records, [](const pb::Record* record) { return record->has_withheld(); });
   const Deletions deletions(records);
   std::erase_if(records, [&](const pb::Record* record) { return deletions.hides_record(*record); });
@@ -419,9 +502,14 @@ std::vector<Call> assemble_calls(std::vector<const pb::Record*> records) {
     const bool is_only_related = std::all_of(first, last, [](const pb::Record* record) {
       return record->link().relation() == pb::LinkRecord::RELATED;
     });
-    if (!is_only_related) split_legs({first, last}, legs);
+    if (!is_only_related) {
+      const size_t first_index = legs.size();
+      split_legs({first, last}, legs);
+      remove_expired_remainder(legs[first_index], removal_horizon);
+    }
     first = last;
   }
+  for (CallLeg& leg : legs) deletions.limit_scope(leg);
   std::vector<Call> calls = LegForest(std::move(legs)).take_calls();
   for (Call& call : calls) {
     deletions.mark_call(call);

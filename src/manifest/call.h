@@ -35,6 +35,8 @@ struct Call {
   const CallLeg& get_root() const { return legs.front(); }
   // The earliest start of a leg.
   Timestamp get_start() const;
+  // Spans the times of all records, and so the start in every id that the call has had.
+  TimeRange find_record_range() const;
   ShardMask get_shards() const;
   // The nodes that reported the call or that another node expects to hold packets of it.
   // A resolved gap is no report. Nor is an ambiguous one long after all other records: a call without a BYE
@@ -65,6 +67,7 @@ Timestamp get_scope_time(const pb::Record& record);
 Timestamp get_signaling_time(const pb::Record& record);
 
 // Groups `records` into calls, in order of start. The result does not depend on order or duplicates.
-std::vector<Call> assemble_calls(std::vector<const pb::Record*> records);
+// Calls that started before `removal_horizon` may have lost some of their records to expiry.
+std::vector<Call> assemble_calls(std::vector<const pb::Record*> records, Timestamp removal_horizon = 0);
 
 }  // namespace callcap

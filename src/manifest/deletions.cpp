@@ -1,16 +1,22 @@
 #include "manifest/deletions.h"
 
+#include "manifest/timeouts.h"
 #include "records/conversions.h"
 #include "records/links.h"
 
 namespace callcap {
 namespace {
 
+// A call that was deleted without a captured end continues for at most this long.
+constexpr Duration kMaxHiddenDuration = kDay;
+
 // A node that learns of a call late, or has lost its state, publishes no such record for it.
-bool starts_call(const pb::Record& record) {
+bool starts_call(const pb::Record& record, Timestamp previous_end) {
   if (record.has_leg_state()) return !record.leg_state().is_start_missed();
   if (record.has_shed()) return !record.shed().from_number().empty() || !record.shed().to_number().empty();
-  return !record.expectation().call_id().empty();
+  const pb::ExpectationRecord& session = record.expectation();
+  const bool has_offer = !session.lacks_offer() && session.lacks_offer_since() == 0;
+  return !session.call_id().empty() && record.time() >= previous_end + (has_offer ? 0 : kTailDuration);
 }
 
 bool was_sealed_as_root(const CallLeg& leg) {
@@ -20,20 +26,36 @@ bool was_sealed_as_root(const CallLeg& leg) {
 }
 
 // True if the link `record` would have put all of `call` into the call of the link's other leg.
-bool joins_whole_call(const Call& call, const pb::Record& record) {
+bool joins_whole_call(const Call& call, const pb::Record& record, bool is_other_root) {
   if (record.link().evidence() == kReversedTagsEvidence) return true;
-  return record.link().relation() == pb::LinkRecord::PARENT &&
-         from_proto(record.leg()) == call.get_root().id && !was_sealed_as_root(call.get_root());
+  if (was_sealed_as_root(call.get_root())) return false;
+  return record.link().relation() == pb::LinkRecord::PARENT ? from_proto(record.leg()) == call.get_root().id
+                                                            : is_other_root;
 }
 
 }  // namespace
+
+Timestamp find_deletion_end(const Call& call) {
+  Timestamp time = 0;
+  for (const CallLeg& leg : call.legs) {
+    time = std::max(time, leg.start + kScopeMargin);
+    for (const pb::Record* record : leg.records) {
+      // Nodes can publish gaps, events and expectations long after the end. Those are only hidden.
+      if (record->has_leg_state() || record->has_shed()) time = std::max(time, record->time());
+      if (record->has_fragment() || record->has_stream() || record->has_seal() || record->has_keep())
+        time = std::max(time, get_scope_time(*record));
+    }
+  }
+  return time + 1;
+}
 
 Deletions::Deletions(std::span<const pb::Record* const> records) {
   for (const pb::Record* record : records) {
     if (!record->has_deletion()) continue;
     const pb::DeletionRecord& deletion = record->deletion();
-    tombstones_.emplace(from_proto(record->leg()),
-                        Tombstone{{record->time(), kMaxTimestamp}, deletion.end()});
+    tombstones_.emplace(
+        from_proto(record->leg()),
+        Tombstone{{record->time(), deletion.end() + kMaxHiddenDuration}, deletion.end(), deletion.is_root()});
     for (const pb::DeletionRecord::LinkedLeg& leg : deletion.linked_legs()) {
       Timestamp& end = named_legs_[{from_proto(leg.id()), leg.start()}];
       end = std::max(end, leg.deletion_end());
@@ -41,11 +63,11 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
   }
   if (tombstones_.empty()) return;
   for (const pb::Record* record : records) {
-    if (!starts_call(*record)) continue;
     const Timestamp start = get_scope_time(*record);
     for (auto [entry, last] = tombstones_.equal_range(from_proto(record->leg())); entry != last; ++entry) {
       TimeRange& range = entry->second.hidden_range;
-      if (start >= range.start) range.end = std::min(range.end, start - kScopeMargin);
+      if (start >= range.start && starts_call(*record, entry->second.erased_until))
+        range.end = std::min(range.end, start - kScopeMargin);
     }
   }
 }
@@ -62,6 +84,17 @@ bool Deletions::hides_record(const pb::Record& record) const {
          (record.has_deletion() || find_tombstone(from_proto(record.leg()), get_scope_time(record)));
 }
 
+void Deletions::limit_scope(CallLeg& leg) const {
+  for (auto [entry, last] = tombstones_.equal_range(leg.id); entry != last; ++entry) {
+    const Tombstone& tombstone = entry->second;
+    if (tombstone.hidden_range.start > leg.start) {
+      leg.scope.end = std::min(leg.scope.end, tombstone.hidden_range.start);
+    } else if (tombstone.hidden_range.end <= leg.start) {
+      leg.scope.start = std::max(leg.scope.start, tombstone.hidden_range.end);
+    }
+  }
+}
+
 void Deletions::mark_call(Call& call) const {
   if (tombstones_.empty()) return;
   for (const CallLeg& leg : call.legs) {
@@ -72,7 +105,7 @@ void Deletions::mark_call(Call& call) const {
     const Tombstone* tombstone = find_tombstone(from_proto(record->link().other()), record->time());
     if (!tombstone || !may_join_legs(record->link())) continue;
     call.has_deleted_leg = true;
-    if (joins_whole_call(call, *record))
+    if (joins_whole_call(call, *record, tombstone->is_root && record->time() < tombstone->erased_until))
       call.deletion_end = std::max(call.deletion_end, tombstone->erased_until);
   }
 }

@@ -6,6 +6,10 @@
 
 namespace callcap {
 
+// Returns the end of the time range that the tombstones of `call` erase. It is the call's last evidence,
+// because a later call with one of its LegIds may not be indexed yet.
+Timestamp find_deletion_end(const Call& call);
+
 // The tombstones among a set of records, and what they imply for the records that they have not erased. The
 // records must outlive it.
 class Deletions {
@@ -14,6 +18,8 @@ class Deletions {
 
   // True for a tombstone, and for a record between a tombstone and the next call that starts with its LegId.
   bool hides_record(const pb::Record& record) const;
+  // Keeps the scope of `leg` from growing over the deleted calls with its LegId.
+  void limit_scope(CallLeg& leg) const;
   // Sets Call::deletion_end or Call::has_deleted_leg if a leg of `call` is linked to a deleted one.
   void mark_call(Call& call) const;
 
@@ -21,6 +27,7 @@ class Deletions {
   struct Tombstone {
     TimeRange hidden_range;
     Timestamp erased_until = 0;
+    bool is_root = false;
   };
 
   const Tombstone* find_tombstone(const LegId& leg, Timestamp time) const;
