@@ -25,7 +25,9 @@ class ClusterClock {
   virtual Timestamp subtract_elapsed_time(Duration duration) const { return get_time() - duration; }
   // The number of times that cluster time has stepped back. A time can occur once in each timeline.
   virtual uint32_t get_timeline() const { return 0; }
-  // Call it on the event loop.
+  // Call the next two on the event loop. While `has_calls` is true, a standalone node does not step its time,
+  // because that would end those calls.
+  virtual void set_has_calls(bool /*has_calls*/) {}
   virtual void report_status(pb::NodeStatus& /*status*/) const {}
 };
 

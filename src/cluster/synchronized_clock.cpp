@@ -279,7 +279,7 @@ Task<> SynchronizedClock::run_round(std::optional<Duration> proposed_offset) {
       if (std::optional<ClockSample> sample = co_await refine_sample(*leader))
         co_await adopt_sample(*std::move(sample));
     }
-  } else if (is_confirmed() && !is_overruled(get_monotonic_offset(), poll)) {
+  } else if (is_confirmed() && (is_step_deferred() || !is_overruled(get_monotonic_offset(), poll))) {
     if (poll.has_majority()) follow_wall_clocks(poll);
   } else if (has_run_before_ || sources.references.size() >= min_reference_count_) {
     // A delayed answer shifts a wall clock by half the delay, so two consecutive polls must agree.
@@ -290,6 +290,11 @@ Task<> SynchronizedClock::run_round(std::optional<Duration> proposed_offset) {
       co_await adopt_sample(*std::move(sample));
     }
   }
+}
+
+// Until the roles have started, the capture log may have calls in progress.
+bool SynchronizedClock::is_step_deferred() const {
+  return (has_calls_ || !has_started_) && membership_.get_view()->get_nodes().size() == 1;
 }
 
 // True if the references' wall clocks are far from the cluster time with `offset`, and it may step to them.
@@ -353,7 +358,8 @@ void SynchronizedClock::follow_wall_clocks(const ClockPoll& poll) {
   const Duration offset = get_monotonic_offset();
   const std::optional<MedianOffsets> medians = poll.find_reference_wall_offset();
   const Duration difference = medians ? medians->find_nearest(offset) - offset : 0;
-  if (difference > kStandaloneStepThreshold && membership_.get_view()->get_nodes().size() == 1) {
+  if (difference > kStandaloneStepThreshold && membership_.get_view()->get_nodes().size() == 1 &&
+      !is_step_deferred()) {
     pb::ClockProbeResponse reading = read_clocks();
     reading.set_cluster_time(now + offset + difference);
     return set_reading(now, reading);

@@ -32,6 +32,7 @@ class SynchronizedClock : public ClusterClock {
   bool is_confirmed() const override;
   Timestamp subtract_elapsed_time(Duration duration) const override;
   uint32_t get_timeline() const override { return timeline_; }
+  void set_has_calls(bool has_calls) override { has_calls_ = has_calls; }
   void report_status(pb::NodeStatus& status) const override;
 
  private:
@@ -56,6 +57,7 @@ class SynchronizedClock : public ClusterClock {
   Task<> run_rounds();
   // `proposed_offset` is the new cluster time that the previous poll gave, if any.
   Task<> run_round(std::optional<Duration> proposed_offset = std::nullopt);
+  bool is_step_deferred() const;
   bool is_overruled(Duration offset, const ClockPoll& poll) const;
   void follow_skipped_time(const ClockPoll& poll);
   void follow_sample(const ClockSample& sample);
@@ -83,6 +85,7 @@ class SynchronizedClock : public ClusterClock {
   size_t min_reference_count_ = 0;
   bool has_run_before_ = false;
   bool has_started_ = false;  // synchronize_time has returned.
+  bool has_calls_ = false;
   bool is_refuted_ = false;
   // The time was confirmed once, and this monotonic clock has measured it since.
   bool is_measured_ = false;

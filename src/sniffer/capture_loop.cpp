@@ -85,6 +85,7 @@ Task<> CaptureLoop::run_capture() {
         loop.get_monotonic_time(),
         result.statistics.unaccounted_packet_count - statistics_.unaccounted_packet_count);
     statistics_ = result.statistics;
+    context_.clock.set_has_calls(result.may_have_calls);
     dropped_packet_count_ += result.dropped_packet_count;
     recent_drops_.add_events(loop.get_monotonic_time(), result.dropped_packet_count);
     recent_detachments_.add_events(loop.get_monotonic_time(), result.was_hook_inactive);

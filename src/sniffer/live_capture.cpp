@@ -69,7 +69,9 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   const bool has_input = observation_count_ > 0 || peer_update_count_ > 0 || result.batch_sequence == 1;
   if (result.statistics.active_call_count > 0 || result.statistics.active_stream_count > 0)
     last_call_time_ = time_;
-  const bool is_idle = !has_input && time_ > last_call_time_ + kCallWindowTail;
+  const bool has_calls = time_ <= last_call_time_ + kCallWindowTail;
+  result.may_have_calls = has_calls || has_backlog;
+  const bool is_idle = !has_input && !has_calls;
   const Duration min_batch_duration = batch_interval_ > kMaxPollInterval ? batch_interval_ : 0;
   if (time_ < slice_end && time_ - batch_start < (is_idle ? kIdleBatchInterval : min_batch_duration))
     return result;

@@ -44,6 +44,7 @@ struct CaptureResult {
   double ring_fill = 0;
   uint64_t dropped_packet_count = 0;
   bool was_hook_inactive = false;  // In the time of this poll, and after the start of the process.
+  bool may_have_calls = false;     // In progress, or with a window that has not ended.
   Duration busy_time = 0;          // Set by the caller.
   EngineStatistics statistics;
   std::vector<AddressedPeerUpdate> peer_updates;

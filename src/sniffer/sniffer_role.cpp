@@ -27,6 +27,7 @@ class SnifferRole final : public Role {
   }
 
   void start_serving() override {
+    context_.clock.set_has_calls(true);
     publisher_ = publisher_factory_(context_);
     inbox_.start_serving(context_.network);
     register_rpc(context_.network, kGetCopyAction,

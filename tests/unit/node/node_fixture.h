@@ -64,8 +64,8 @@ class NodeFixture : public ::testing::Test {
     get_node(name).start_process();
   }
 
-  // Schedules five SIP messages within the next 1.5 s.
-  void send_call(const std::string& call_id) {
+  // Schedules five SIP messages within the next 1.5 s plus `talk_time`.
+  void send_call(const std::string& call_id, Duration talk_time = 0) {
     const Endpoint local = make_endpoint("198.18.0.1", 5060);
     const Endpoint remote = make_endpoint("198.18.9.9", 5060);
     Timestamp time = cluster->get_time() + kSecond;
@@ -74,6 +74,7 @@ class NodeFixture : public ::testing::Test {
       const auto [source, destination] =
           is_request(step) ? std::pair(remote, local) : std::pair(local, remote);
       const std::string message = make_sip_message(call_id, step, {source.address, 10000});
+      if (step == SipStep::kBye) time += talk_time;
       rings["gateway"].packets.emplace(
           time += 100 * kMillisecond,
           ScheduledPacket{make_udp_frame(source, destination, as_bytes(message)),

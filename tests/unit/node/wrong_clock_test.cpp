@@ -54,6 +54,29 @@ TEST_F(WrongClockTest, StandaloneNodeExpiresCallsOnlyByElapsedTime) {
   }
 }
 
+TEST_F(WrongClockTest, StandaloneNodeStepsOnlyAfterItsCallsHaveEnded) {
+  for (const Duration step : {50 * kSecond, 5 * kHour, -kMinute}) {
+    for (const bool is_restarted : {false, true}) {
+      SCOPED_TRACE(fmt::format("step {}, restart {}", step, is_restarted));
+      cluster.reset();
+      rings.clear();
+      start_cluster({.is_standalone = true});
+      send_call("during", 2 * kMinute);
+      cluster->run_for(10 * kSecond);
+      if (is_restarted) get_node("gateway").kill_process();
+      get_node("gateway").get_clocks().wall_offset += step;
+      if (is_restarted) get_node("gateway").start_process();
+      cluster->run_for(100 * kSecond);
+      EXPECT_NE(find_calls("during").at(0).state(), pb::Manifest::SEALED);
+      cluster->run_for(72 * kSecond);
+      expect_complete_call("during");
+      const pb::Manifest call = find_calls("during").at(0);
+      EXPECT_NEAR(call.end() - call.start(), 2 * kMinute, kSecond);
+      EXPECT_LT(get_node("gateway").get_context().clock.get_wall_offset(), kSecond);
+    }
+  }
+}
+
 // The parameter is true if the sniffer has no power while the step is reverted.
 class RevertedStepTest : public NodeFixture, public ::testing::WithParamInterface<bool> {
  protected:
