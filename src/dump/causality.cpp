@@ -13,6 +13,9 @@ constexpr uint32_t kNoCandidate = UINT32_MAX;
 // Half of SIP's shortest retransmission interval (T1 in RFC 3261).
 constexpr Duration kRetransmissionTolerance = 250 * kMillisecond;
 
+// The longest time between the observations of one packet on stacked interfaces, such as a bond and its VLAN.
+constexpr Duration kMaxInterfaceDelay = 5 * kMillisecond;
+
 // The least time that a packet took from one node to another, on their uncorrected clocks.
 struct Transit {
   size_t sender;
@@ -150,6 +153,11 @@ bool PacketMatcher::match_copies(std::span<PacketQueue> queues, std::span<const 
     };
     std::ranges::sort(sent_, {}, get_order);
     std::ranges::sort(received_, {}, get_order);
+    // The observations nearest to the link remain, and order the others of their nodes.
+    std::ranges::reverse(sent_);
+    remove_stacked_observations(sent_);
+    std::ranges::reverse(sent_);
+    remove_stacked_observations(received_);
   }
   if (sent_.size() == received_.size()) {
     pair_in_order(queues, sent_, received_, 0);
@@ -157,6 +165,17 @@ bool PacketMatcher::match_copies(std::span<PacketQueue> queues, std::span<const 
     incomplete_groups_.emplace_back(sent_, received_);
   }
   return true;
+}
+
+void PacketMatcher::remove_stacked_observations(std::vector<Candidate>& copies) {
+  size_t kept_count = 1;
+  for (const Candidate& copy : std::span(copies).subspan(1)) {
+    const Candidate& kept = copies[kept_count - 1];
+    if (copy.queue != kept.queue || copy.packet->interface_index == kept.packet->interface_index ||
+        std::abs(copy.packet->time - kept.packet->time) > kMaxInterfaceDelay)
+      copies[kept_count++] = copy;
+  }
+  copies.resize(kept_count);
 }
 
 // A copy that was lost, or that only one node captured, is skipped because its successor fits better.

@@ -30,6 +30,8 @@ class PacketMatcher {
   void match_group(std::span<PacketQueue> queues, bool allows_translation);
   // Returns false unless `copies` has both a sent and a received packet.
   bool match_copies(std::span<PacketQueue> queues, std::span<const Candidate> copies);
+  // Keeps only the first of a node's observations of one copy on several interfaces. `copies` is not empty.
+  static void remove_stacked_observations(std::vector<Candidate>& copies);
   // `expected_transit` is the time from sending to receiving, on the nodes' uncorrected clocks.
   static void pair_in_order(std::span<PacketQueue> queues, std::span<const Candidate> sent,
                             std::span<const Candidate> received, Duration expected_transit);
