@@ -17,9 +17,8 @@
 namespace callcap {
 namespace {
 
-// The removal of a tcx link sends no notification. The interval is shorter than the engine's attribution
-// delay.
-constexpr uint64_t kVerificationIntervalNs = 1'000'000'000;
+// If verification lacks resources for longer, that time is a loss.
+constexpr uint64_t kMaxUnverifiedDurationNs = 5'000'000'000;
 constexpr std::chrono::milliseconds kPeriodicCheckTimeout{500};
 
 StatusOr<FileDescriptor> subscribe_to_link_changes() {
@@ -85,13 +84,15 @@ Status HookAttachments::add_attachments(const std::string& interface_name) {
   return absl::OkStatus();
 }
 
-bool HookAttachments::is_active(const Attachment& attachment) {
+StatusOr<bool> HookAttachments::is_active(const Attachment& attachment) {
   const hook::InterfaceEntry& entry = state_.interfaces[attachment.interface_index];
   const uint32_t program_id = entry.programs[attachment.is_egress].id;
   const HookPoint point(options_.bpf_directory, entry.name, attachment.is_egress);
-  if (program_id == 0 || point.get_program_id() != program_id) return false;
+  ASSIGN_OR_RETURN(const uint32_t attached_id, point.get_program_id());
+  if (program_id == 0 || attached_id != program_id) return false;
   passive_programs_.announce_program(program_id);
   const StatusOr<std::vector<uint32_t>> preceding_ids = point.list_preceding_programs();
+  if (absl::IsResourceExhausted(preceding_ids.status())) return preceding_ids.status();
   return preceding_ids.ok() && std::ranges::all_of(*preceding_ids, [&](uint32_t id) {
            return passive_programs_.contains_program(id);
          });
@@ -106,8 +107,9 @@ Status HookAttachments::attach_program(Attachment& attachment) {
   }
   const HookPoint point(options_.bpf_directory, entry.name, attachment.is_egress);
   hook::AttachedProgram& attached = entry.programs[attachment.is_egress];
-  attachment.ifindex = static_cast<int>(if_nametoindex(entry.name));
-  const bool was_active = is_active(attachment);
+  attachment.ifindex = link.ifindex;
+  ASSIGN_OR_RETURN(const bool was_active, is_active(attachment));
+  if (!was_active) state_.attached_since_ns = get_monotonic_time_ns();
   if (was_active && attached.object_hash == get_hook_object_hash()) return absl::OkStatus();
 
   if (!attachment.program.is_valid()) {
@@ -120,7 +122,7 @@ Status HookAttachments::attach_program(Attachment& attachment) {
   if (!was_active) RETURN_IF_ERROR(add_context(point.detach_program(), context));
   RETURN_IF_ERROR(add_context(point.attach_program(attachment.program.get(), options_.allows_tcx), context));
   if (!was_active) state_.attached_since_ns = get_monotonic_time_ns();
-  attached = {point.get_program_id(), get_hook_object_hash()};
+  attached = {get_program_id(attachment.program), get_hook_object_hash()};
   return absl::OkStatus();
 }
 
@@ -174,17 +176,19 @@ bool HookAttachments::has_periodic_check_failed(uint64_t now_ns) {
     if (is_detached_) return true;
     check_start_ns_ = now_ns;
     timeout = kPeriodicCheckTimeout;
-    std::packaged_task<bool()> check([this] {
-      const auto scope = NetworkNamespaceScope::enter_namespace(options_.network_namespace);
-      return scope.ok() && std::ranges::all_of(attachments_, [&](const Attachment& attachment) {
-               return is_active(attachment);
-             });
+    std::packaged_task<Status()> check([this]() -> Status {
+      ASSIGN_OR_RETURN(const auto scope, NetworkNamespaceScope::enter_namespace(options_.network_namespace));
+      for (const Attachment& attachment : attachments_) {
+        ASSIGN_OR_RETURN(const bool is_attached, is_active(attachment));
+        if (!is_attached) return absl::NotFoundError("the capture hook is not active");
+      }
+      return absl::OkStatus();
     });
     periodic_check_ = check.get_future();
     check_thread_.post_job(std::move(check));
   }
   if (periodic_check_.wait_for(timeout) != std::future_status::ready) return false;
-  if (!periodic_check_.get()) return true;
+  if (!periodic_check_.get().ok()) return true;
   verified_ns_ = check_start_ns_;
   return false;
 }
@@ -193,12 +197,15 @@ std::optional<uint64_t> HookAttachments::verify_attachments() {
   const uint64_t now_ns = get_monotonic_time_ns();
   std::optional<uint64_t> detached_since_ns;
   if (drain_notifications() || has_periodic_check_failed(now_ns)) {
-    if (periodic_check_.valid()) periodic_check_.get();
+    if (periodic_check_.valid()) periodic_check_.get().IgnoreError();
     const Status status = attach_programs();
     // Such a filter may have been removed already.
     for (const uint32_t program_id : std::exchange(added_program_ids_, {})) {
       if (!passive_programs_.contains_program(program_id)) state_.attached_since_ns = get_monotonic_time_ns();
     }
+    const bool is_unknown =
+        absl::IsResourceExhausted(status) && !is_detached_ && state_.attached_since_ns < now_ns;
+    if (is_unknown && now_ns < verified_ns_ + kMaxUnverifiedDurationNs) return std::nullopt;
     const bool is_attached_again = status.ok() && state_.attached_since_ns >= now_ns;
     if (!status.ok() && !is_detached_) spdlog::error("the capture hook is detached: {}", get_message(status));
     if (is_attached_again)

@@ -15,6 +15,10 @@ namespace callcap {
 // whenever it was missing from one or behind a program that can hide packets.
 class HookAttachments {
  public:
+  // The removal of a tcx link sends no notification. The interval is shorter than the engine's attribution
+  // delay.
+  static constexpr uint64_t kVerificationIntervalNs = 1'000'000'000;
+
   // `pinned` must outlive the object.
   HookAttachments(const PinnedMaps& pinned, const KernelSourceOptions& options)
       : maps_(pinned.maps),
@@ -43,8 +47,8 @@ class HookAttachments {
   Status add_attachments(const std::string& interface_name);
   Status attach_program(Attachment& attachment);
   Status attach_programs();
-  // True if the program is attached, and only passive programs precede it.
-  bool is_active(const Attachment& attachment);
+  // True if the program is attached, and only passive programs precede it. Fails if it lacks resources.
+  StatusOr<bool> is_active(const Attachment& attachment);
   // Returns true if a notification may concern the node's interfaces.
   bool drain_notifications();
   bool has_periodic_check_failed(uint64_t now_ns);
@@ -60,7 +64,7 @@ class HookAttachments {
   bool is_detached_ = false;
   uint64_t verified_ns_ = 0;
   uint64_t check_start_ns_ = 0;
-  std::future<bool> periodic_check_;          // True if all programs are attached.
+  std::future<Status> periodic_check_;        // OK if all programs are active.
   ThreadPool check_thread_{"hook-check", 1};  // It reads the other members, so it is destroyed first.
 };
 

@@ -78,6 +78,12 @@ Status make_bpf_error(int error_number, std::string_view context) {
 
 bool is_capability_error(const Status& status) { return get_message(status).ends_with(kCapabilityMessage); }
 
+Status check_resource_error(int result) {
+  if (result != -EMFILE && result != -ENFILE && result != -ENOMEM && result != -ENOBUFS)
+    return absl::OkStatus();
+  return make_system_error(-result, "cannot query the capture hook");
+}
+
 uint64_t get_hook_object_hash() { return hash_bytes(kHookObject); }
 
 std::vector<std::string> list_hook_map_names() {

@@ -51,6 +51,8 @@ Status make_bpf_error(int error_number, std::string_view context);
 
 // True for the result of make_bpf_error for EPERM. The verifier rejects a program with EACCES.
 bool is_capability_error(const Status& status);
+// Returns ResourceExhausted if a libbpf `result` means a lack of descriptors or memory, and otherwise OK.
+Status check_resource_error(int result);
 
 // libbpf rejects options whose padding is not zero.
 template <typename Options>

@@ -1,9 +1,12 @@
 #include "capture/hook_point.h"
 
 #include <net/if.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 
+#include "base/file_descriptor.h"
 #include "base/hash.h"
 
 namespace callcap {
@@ -24,18 +27,26 @@ std::string get_pin_name(std::string interface_name, bool is_egress) {
 
 HookPoint::HookPoint(const std::filesystem::path& bpf_directory, const std::string& interface_name,
                      bool is_egress)
-    : filter_{static_cast<int>(if_nametoindex(interface_name.c_str())), is_egress,
-              get_owner_id(bpf_directory)},
-      link_{filter_.ifindex, is_egress, bpf_directory / get_pin_name(interface_name, is_egress)} {}
+    : filter_{0, is_egress, get_owner_id(bpf_directory)},
+      link_{0, is_egress, bpf_directory / get_pin_name(interface_name, is_egress)} {
+  const FileDescriptor query_socket(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (!query_socket.is_valid()) lookup_status_ = make_system_error(errno, "cannot query the interface");
+  ifreq request{};
+  interface_name.copy(request.ifr_name, IFNAMSIZ - 1);
+  if (ioctl(query_socket.get(), SIOCGIFINDEX, &request) == 0)
+    filter_.ifindex = link_.ifindex = request.ifr_ifindex;
+}
 
-uint32_t HookPoint::get_program_id() const {
-  const uint32_t program_id = get_attached_program_id(link_);
+StatusOr<uint32_t> HookPoint::get_program_id() const {
+  RETURN_IF_ERROR(lookup_status_);
+  ASSIGN_OR_RETURN(const uint32_t program_id, get_attached_program_id(link_));
   return program_id != 0 ? program_id : get_attached_program_id(filter_);
 }
 
 StatusOr<std::vector<uint32_t>> HookPoint::list_preceding_programs() const {
   std::vector<uint32_t> program_ids = list_tcx_programs(link_);
-  if (const uint32_t own_id = get_attached_program_id(link_)) {
+  ASSIGN_OR_RETURN(const uint32_t own_id, get_attached_program_id(link_));
+  if (own_id != 0) {
     program_ids.erase(std::ranges::find(program_ids, own_id), program_ids.end());
   } else {
     ASSIGN_OR_RETURN(const std::vector<uint32_t> filter_ids, callcap::list_preceding_programs(filter_));
@@ -45,7 +56,9 @@ StatusOr<std::vector<uint32_t>> HookPoint::list_preceding_programs() const {
 }
 
 Status HookPoint::attach_program(int program_descriptor, bool allows_tcx) const {
-  if (get_attached_program_id(link_) != 0 || (allows_tcx && get_attached_program_id(filter_) == 0)) {
+  ASSIGN_OR_RETURN(const uint32_t program_id, get_program_id());
+  ASSIGN_OR_RETURN(const uint32_t link_program_id, get_attached_program_id(link_));
+  if (link_program_id != 0 || (allows_tcx && program_id == 0)) {
     Status status = attach_tcx_link(link_, program_descriptor);
     if (!absl::IsUnimplemented(status)) return status;
   }
@@ -53,6 +66,7 @@ Status HookPoint::attach_program(int program_descriptor, bool allows_tcx) const 
 }
 
 Status HookPoint::detach_program() const {
+  RETURN_IF_ERROR(lookup_status_);
   RETURN_IF_ERROR(detach_tcx_link(link_));
   return detach_tc_filter(filter_);
 }

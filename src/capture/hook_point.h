@@ -11,8 +11,8 @@ class HookPoint {
  public:
   HookPoint(const std::filesystem::path& bpf_directory, const std::string& interface_name, bool is_egress);
 
-  // Returns zero if no program is attached.
-  uint32_t get_program_id() const;
+  // Returns zero if no program is attached. A lack of descriptors or memory gives ResourceExhausted.
+  StatusOr<uint32_t> get_program_id() const;
   // Returns the IDs of the programs that run before the attached one, with 0 for a classic BPF program.
   StatusOr<std::vector<uint32_t>> list_preceding_programs() const;
   // Replaces the attached program atomically, or else creates a tcx link or a tc filter in first position.
@@ -21,6 +21,7 @@ class HookPoint {
   Status detach_program() const;
 
  private:
+  Status lookup_status_;  // Of the interface's index. A missing interface is no error.
   TcFilter filter_;
   TcxLink link_;
 };

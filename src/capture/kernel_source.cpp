@@ -23,6 +23,7 @@ class KernelSource final : public PacketSource {
  public:
   KernelSource(const KernelSourceOptions& options, PinDirectory directory, PinnedMaps pinned)
       : clock_offset_(options.clock_offset),
+        needs_process_for_signaling_(options.needs_process_for_signaling),
         directory_(std::move(directory)),
         pinned_(std::move(pinned)),
         attachments_(pinned_, options),
@@ -54,6 +55,7 @@ class KernelSource final : public PacketSource {
     for (size_t index = 0; index < buffers_.size(); ++index)
       buffers_[index].seek_offset(position_.buffer_offsets[index]);
     drops_read_ns_ = 0;
+    is_resuming_ = true;
     return true;
   }
 
@@ -62,6 +64,9 @@ class KernelSource final : public PacketSource {
     const uint64_t now_ns = get_monotonic_time_ns();
     std::atomic_thread_fence(std::memory_order_seq_cst);
     PollResult result;
+    if (drops_read_ns_ == 0) add_restart_losses(now_ns, result);
+    // Without the directory, no tcx link can be pinned, which verify_attachments reports.
+    directory_.restore_directory(pinned_.maps).IgnoreError();
     if (const std::optional<uint64_t> detached_since_ns = attachments_.verify_attachments()) {
       result.losses.push_back(
           {CaptureLoss::Scope::kDetached, {to_timestamp(*detached_since_ns), to_timestamp(now_ns) + 1}});
@@ -121,6 +126,18 @@ class KernelSource final : public PacketSource {
     return position;
   }
 
+  void add_restart_losses(uint64_t now_ns, PollResult& result) const {
+    const Timestamp stop_time = to_timestamp(position_.watermark_ns);
+    if (needs_process_for_signaling_)
+      result.losses.push_back({CaptureLoss::Scope::kSignaling, {stop_time, to_timestamp(now_ns) + 1}});
+    // The hook may have been missing since the previous process last verified it.
+    if (is_resuming_ && pinned_.state->attached_since_ns > position_.watermark_ns) {
+      const Timestamp verification_time =
+          to_timestamp(position_.watermark_ns - HookAttachments::kVerificationIntervalNs);
+      result.losses.push_back({CaptureLoss::Scope::kDetached, {verification_time, stop_time + 1}});
+    }
+  }
+
   void read_drops(size_t ring, PollResult& result) {
     hook::DropCounter& counter = pinned_.state->drop_counters[ring];
     const uint64_t count = std::atomic_ref(counter.count).load();
@@ -132,7 +149,10 @@ class KernelSource final : public PacketSource {
     const uint64_t first_time_ns = std::atomic_ref(counter.first_time_ns).load();
     // The counts differ if an earlier process read drops after the position that it logged.
     if (std::atomic_ref(counter.reported_count).exchange(count) == previous_count) {
-      start_ns = std::max(start_ns, first_time_ns);
+      // The hook counts a skipped TCP segment only when its connection proves to carry signaling.
+      const uint64_t max_delay_ns =
+          ring == hook::kSignalingRing ? hook::kMaxJoinDelaySeconds * 1'000'000'000ull : 0;
+      if (first_time_ns + max_delay_ns > start_ns) start_ns = first_time_ns;
     }
     const TimeRange range{to_timestamp(start_ns), to_timestamp(get_monotonic_time_ns()) + 1};
     if (ring == hook::kSignalingRing) result.losses.push_back({CaptureLoss::Scope::kSignaling, range});
@@ -180,6 +200,8 @@ class KernelSource final : public PacketSource {
   }
 
   Duration clock_offset_;
+  bool needs_process_for_signaling_;
+  bool is_resuming_ = false;
   PinDirectory directory_;
   PinnedMaps pinned_;
   HookAttachments attachments_;

@@ -2,8 +2,14 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/stat.h>
 
 namespace callcap {
+
+uint64_t get_namespace_id(const std::filesystem::path& path) {
+  struct stat attributes{};
+  return !path.empty() && stat(path.c_str(), &attributes) == 0 ? attributes.st_ino : 0;
+}
 
 StatusOr<NetworkNamespaceScope> NetworkNamespaceScope::enter_namespace(const std::filesystem::path& path) {
   if (path.empty()) return NetworkNamespaceScope(FileDescriptor());

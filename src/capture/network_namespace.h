@@ -7,6 +7,9 @@
 
 namespace callcap {
 
+// Identifies the namespace at `path` for as long as a socket refers to it. Returns 0 if there is none.
+uint64_t get_namespace_id(const std::filesystem::path& path);
+
 // Keeps the calling thread in another network namespace. The same thread must destroy it.
 class NetworkNamespaceScope {
  public:

@@ -8,6 +8,8 @@
 
 #include "base/internet_checksum.h"
 #include "fragment/header_layout.h"
+#include "protocol/hep.h"
+#include "protocol/sip.h"
 
 namespace callcap {
 namespace {
@@ -46,6 +48,27 @@ std::optional<UdpLayout> find_udp_layout(ByteView frame, size_t ip_offset) {
     return std::nullopt;
   }
   return UdpLayout{ip_offset, ip_offset + ip_size, is_ipv4};
+}
+
+// True for a cookie that is followed by a dictionary in bencode or JSON.
+bool starts_with_ng_message(std::string_view payload) {
+  const size_t cookie_size = payload.find_first_of(" \r\n");
+  if (cookie_size == std::string_view::npos) return false;
+  const std::string_view rest = payload.substr(cookie_size);
+  return rest.starts_with(" {") || (rest.starts_with(" d") && rest.find_first_of("123456789") == 2);
+}
+
+// The kernel gives a segment size also to one datagram that awaits IP fragmentation (UFO), and the hook
+// cannot read which offload applies. Only signaling exceeds the MTU, and each datagram of it starts with a
+// message.
+bool is_single_datagram(std::string_view payload, size_t segment_size) {
+  constexpr size_t kFragmentAlignment = 8;
+  if (segment_size % kFragmentAlignment != 0 || payload.size() <= segment_size) return false;
+  const std::string_view rest = payload.substr(segment_size);
+  if (const std::optional<size_t> size = get_hep_packet_size(payload)) return *size > segment_size;
+  if (parse_legacy_hep_packet(payload)) return !parse_legacy_hep_packet(rest);
+  if (starts_with_ng_message(payload)) return !starts_with_ng_message(rest);
+  return starts_with_sip_message(payload) && !starts_with_sip_message(rest);
 }
 
 // Sets the lengths, IP ID and checksums of a segment as Linux's software segmentation does.
@@ -99,7 +122,8 @@ void ObservationBatch::split_udp_aggregate(size_t segment_size, bool is_ethernet
   const ByteView aggregate = observation.frame;
   const std::optional<UdpLayout> layout =
       find_udp_layout(aggregate, is_ethernet ? get_ethernet_header_size(aggregate) : 0);
-  if (!layout) return;
+  if (!layout || is_single_datagram(as_text(aggregate.subspan(layout->udp_offset + kUdpSize)), segment_size))
+    return;
   observations_.pop_back();
   const ByteView headers = aggregate.first(layout->udp_offset + kUdpSize);
   ByteView payloads = aggregate.subspan(headers.size());

@@ -85,14 +85,25 @@ StatusOr<PinnedMaps> PinDirectory::create_maps(const RingSizes& ring_sizes, uint
     return make_system_error(errno, "getentropy");
   state.released_position = {.instance_id = state.instance_id, .watermark_ns = start_time_ns};
 
+  RETURN_IF_ERROR(pin_maps(pinned.maps));
+  return pinned;
+}
+
+Status PinDirectory::restore_directory(const HookMaps& maps) {
+  if (std::error_code error; std::filesystem::exists(path_, error)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(*this, open_directory(path_));
+  return pin_maps(maps);
+}
+
+Status PinDirectory::pin_maps(const HookMaps& maps) const {
   RETURN_IF_ERROR(remove_maps());
-  for (const auto& [name, map] : pinned.maps) {
+  for (const auto& [name, map] : maps) {
     const std::string path = path_ / name;
     if (const int result = bpf_obj_pin(map.get(), path.c_str()); result < 0) {
       return make_bpf_error(-result, fmt::format("cannot pin map {}", path));
     }
   }
-  return pinned;
+  return absl::OkStatus();
 }
 
 Status PinDirectory::remove_maps() const {

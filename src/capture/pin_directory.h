@@ -27,10 +27,14 @@ class PinDirectory {
   // Replaces the pinned maps with empty ones whose read position is at `start_time_ns`.
   StatusOr<PinnedMaps> create_maps(const RingSizes& ring_sizes, uint64_t start_time_ns) const;
   Status remove_maps() const;
+  // If the directory was removed, creates it again with `maps`.
+  Status restore_directory(const HookMaps& maps);
 
  private:
   PinDirectory(std::filesystem::path path, FileDescriptor lock)
       : path_(std::move(path)), lock_(std::move(lock)) {}
+
+  Status pin_maps(const HookMaps& maps) const;
 
   std::filesystem::path path_;
   FileDescriptor lock_;

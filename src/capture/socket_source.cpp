@@ -46,6 +46,7 @@ class SocketSource final : public PacketSource {
   explicit SocketSource(const KernelSourceOptions& options)
       : clock_offset_(options.clock_offset),
         excluded_tcp_ports_(options.excluded_tcp_ports),
+        namespace_path_(options.network_namespace),
         converter_(sample_clocks()) {}
 
   Status start_capture(const KernelSourceOptions& options) {
@@ -134,7 +135,8 @@ class SocketSource final : public PacketSource {
     const auto add_loss = [&](CaptureLoss::Scope scope) {
       result.losses.push_back({scope, {previous_poll_time_, get_time() + 1}});
     };
-    if (!verify_links()) add_loss(CaptureLoss::Scope::kDetached);
+    if (!verify_links() || get_namespace_id(namespace_path_) != namespace_id_)
+      add_loss(CaptureLoss::Scope::kDetached);
     for (size_t ring = 0; ring < rings_.size(); ++ring) {
       const uint32_t drop_count = rings_[ring].take_drop_count();
       if (drop_count == 0) continue;
@@ -191,6 +193,8 @@ class SocketSource final : public PacketSource {
 
   Duration clock_offset_;
   std::vector<uint16_t> excluded_tcp_ports_;
+  std::filesystem::path namespace_path_;
+  uint64_t namespace_id_ = get_namespace_id(namespace_path_);
   WallClockConverter converter_;
   std::vector<CaptureInterface> interfaces_;
   std::vector<Link> links_;                   // Those that the filters accept.

@@ -30,9 +30,11 @@ bpf_tc_opts make_options(const TcFilter& filter) {
   return options;
 }
 
-uint32_t query_program_id(const bpf_tc_hook& hook, const TcFilter& filter) {
+StatusOr<uint32_t> query_program_id(const bpf_tc_hook& hook, const TcFilter& filter) {
   bpf_tc_opts options = make_options(filter);
-  return bpf_tc_query(&hook, &options) == 0 ? options.prog_id : 0;
+  const int result = bpf_tc_query(&hook, &options);
+  RETURN_IF_ERROR(check_resource_error(result));
+  return result == 0 ? options.prog_id : 0;
 }
 
 constexpr uint32_t kIngressParent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_INGRESS);
@@ -63,6 +65,7 @@ std::optional<CompetingFilter> parse_competing_filter(ByteView message) {
 StatusOr<std::vector<uint32_t>> list_preceding_programs(const TcFilter& filter) {
   constexpr size_t kMaxDatagramSize = 32 << 10;
   const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  if (!netlink.is_valid()) return make_system_error(errno, "cannot list the tc filters");
   const FilterMessage request{
       {sizeof(FilterMessage), RTM_GETTFILTER, NLM_F_REQUEST | NLM_F_DUMP},
       {.tcm_ifindex = filter.ifindex, .tcm_parent = filter.is_egress ? kEgressParent : kIngressParent}};
@@ -84,7 +87,7 @@ StatusOr<std::vector<uint32_t>> list_preceding_programs(const TcFilter& filter) 
   return make_system_error(errno, "cannot list the tc filters");
 }
 
-uint32_t get_attached_program_id(const TcFilter& filter) {
+StatusOr<uint32_t> get_attached_program_id(const TcFilter& filter) {
   return query_program_id(make_hook(filter.ifindex, filter.is_egress), filter);
 }
 
@@ -103,7 +106,7 @@ Status attach_tc_filter(const TcFilter& filter, int program_descriptor) {
                                       kFilterPriority));
   }
   // The ingress qdisc accepts an egress filter and runs it on ingress.
-  if (filter.is_egress && query_program_id(make_hook(filter.ifindex, false), filter) != 0) {
+  if (filter.is_egress && query_program_id(make_hook(filter.ifindex, false), filter).value_or(0) != 0) {
     RETURN_IF_ERROR(detach_tc_filter(filter));
     return absl::FailedPreconditionError(
         "its ingress qdisc has no egress hook; replace that qdisc with clsact");
@@ -112,7 +115,8 @@ Status attach_tc_filter(const TcFilter& filter, int program_descriptor) {
 }
 
 Status detach_tc_filter(const TcFilter& filter) {
-  if (get_attached_program_id(filter) == 0) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const uint32_t program_id, get_attached_program_id(filter));
+  if (program_id == 0) return absl::OkStatus();
   const bpf_tc_hook hook = make_hook(filter.ifindex, filter.is_egress);
   const bpf_tc_opts options = make_options(filter);
   const int result = bpf_tc_detach(&hook, &options);

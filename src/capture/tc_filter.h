@@ -16,8 +16,8 @@ struct TcFilter {
   uint32_t owner_id = 0;
 };
 
-// Returns zero if the filter does not exist.
-uint32_t get_attached_program_id(const TcFilter& filter);
+// Returns zero if the filter does not exist. Fails if it lacks resources.
+StatusOr<uint32_t> get_attached_program_id(const TcFilter& filter);
 
 // Returns the program IDs of the filters that run before `filter`, with 0 for a classic BPF program.
 StatusOr<std::vector<uint32_t>> list_preceding_programs(const TcFilter& filter);

@@ -30,8 +30,9 @@ std::vector<uint32_t> list_tcx_programs(const TcxLink& link) {
   return program_ids;
 }
 
-uint32_t get_attached_program_id(const TcxLink& link) {
+StatusOr<uint32_t> get_attached_program_id(const TcxLink& link) {
   const FileDescriptor descriptor(bpf_obj_get(link.pin_path.c_str()));
+  RETURN_IF_ERROR(check_resource_error(descriptor.get()));
   bpf_link_info info;
   std::memset(&info, 0, sizeof(info));
   uint32_t info_size = sizeof(info);
@@ -40,7 +41,8 @@ uint32_t get_attached_program_id(const TcxLink& link) {
 }
 
 Status attach_tcx_link(const TcxLink& link, int program_descriptor) {
-  if (get_attached_program_id(link) != 0) {
+  ASSIGN_OR_RETURN(const uint32_t program_id, get_attached_program_id(link));
+  if (program_id != 0) {
     const FileDescriptor descriptor(bpf_obj_get(link.pin_path.c_str()));
     const int result = bpf_link_update(descriptor.get(), program_descriptor, nullptr);
     return result == 0 ? absl::OkStatus()

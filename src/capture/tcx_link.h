@@ -14,8 +14,8 @@ struct TcxLink {
   std::filesystem::path pin_path;
 };
 
-// Returns zero unless the link exists and is attached to `link.ifindex`.
-uint32_t get_attached_program_id(const TcxLink& link);
+// Returns zero unless the link exists and is attached to `link.ifindex`. Fails if it lacks resources.
+StatusOr<uint32_t> get_attached_program_id(const TcxLink& link);
 
 // Returns the IDs of all tcx programs of the interface and direction, in the order in which they run.
 std::vector<uint32_t> list_tcx_programs(const TcxLink& link);

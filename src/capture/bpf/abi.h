@@ -33,6 +33,9 @@ enum {
   kMaxShardFrameSize = 65 * 1024,
 };
 
+// A message that was in transit when the hook was attached ends or times out within 64 * T1 (RFC 3261).
+enum { kMaxJoinDelaySeconds = 32 };
+
 // The two bits of a filter entry.
 enum { kCaptureFlag = 1, kShedFlag = 2 };
 

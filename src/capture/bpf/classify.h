@@ -209,7 +209,8 @@ __noinline int classify_udp(struct __sk_buff* skb, struct Packet* packet) {
   if (port == kTzspPort && (first_word & ~0x10000) == 0x01000001) return skip_tzsp(skb, packet);
   if (starts_with_binary_sip_prefix(&chunk)) return kSignalingRing;
   if (!starts_with_signaling(&chunk)) return classify_media(packet, &chunk);
-  return is_outside_call(skb, packet, first_word) ? kSkip : kSignalingRing;
+  // A later datagram of an aggregate can belong to a call.
+  return skb->gso_size == 0 && is_outside_call(skb, packet, first_word) ? kSkip : kSignalingRing;
 }
 
 // Only errors can belong to a call.

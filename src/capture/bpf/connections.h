@@ -14,11 +14,10 @@ enum {
   kSipOverTlsPort = 5061,
   kH248TextPort = 2944,
   kH248BinaryPort = 2945,
+  kMasked16BitLength = 0x80 | 126,  // The second byte of a WebSocket frame.
   // Every SIP message has "SIP/2.0" in its start line, so this many consecutive bytes without it are not SIP.
   kProbeBudget = 16384,
   kProbeWindowNs = 500 * 1000 * 1000,
-  // A message that was in transit when the hook was attached ends or times out within 64 * T1 (RFC 3261).
-  kMaxJoinDelaySeconds = 32,
   // A connection in signaling_flows is scanned again after this many bytes, and removed if as many further
   // bytes hold no signaling. That bounds the effect of a bulk transfer that quotes a SIP message.
   kConfirmationInterval = 1 << 20,
@@ -63,7 +62,6 @@ __noinline int contains_version(struct __sk_buff* skb, const struct Packet* pack
 
 // True if `chunk` starts with a masked WebSocket frame (RFC 6455) whose payload starts with a SIP start line.
 __noinline int starts_with_masked_sip(const struct Chunk* chunk) {
-  enum { kMasked16BitLength = 0x80 | 126 };
   if (!chunk || (chunk->bytes[0] & 0x7c) != 0 || chunk->bytes[1] != kMasked16BitLength) return false;
   switch (bpf_ntohl(chunk->words[1] ^ chunk->words[2])) {
     case TEXT4('S', 'I', 'P', '/'):
@@ -123,6 +121,12 @@ __noinline int starts_with_websocket_ng(struct __sk_buff* skb, const struct Pack
          (first_word == TEXT4('{', '"', 'c', 'o') && second_word == TEXT4('m', 'm', 'a', 'n'));
 }
 
+// True for a segment with only the header of a masked WebSocket frame, whose payload cannot be recognized.
+static __always_inline bool is_masked_frame_header(const struct Packet* packet, const struct Chunk* chunk) {
+  return packet->end - packet->offset == 8 && (chunk->bytes[0] == 0x81 || chunk->bytes[0] == 0x82) &&
+         chunk->bytes[1] == kMasked16BitLength;
+}
+
 // `chunk` has the start of the payload, also afterwards if the result is false.
 static __always_inline bool starts_with_message(struct __sk_buff* skb, const struct Packet* packet,
                                                 struct Chunk* chunk) {
@@ -158,6 +162,13 @@ __noinline int is_unreadable_signaling(const struct Packet* packet, const struct
 static __always_inline bool is_short_text(const struct Chunk* chunk, __u32 payload_size) {
   return payload_size < sizeof("SUBSCRIBE sip") - 1 && chunk->bytes[0] >= '\n' &&
          !((chunk->words[0] | chunk->words[1] | chunk->words[2]) & 0x80808080);
+}
+
+// True if the last bytes of the packet are ASCII text. Overwrites `chunk`.
+static __always_inline bool ends_with_text(struct __sk_buff* skb, const struct Packet* packet,
+                                           struct Chunk* chunk) {
+  load_chunk(skb, packet->end - 8, packet->end, chunk);
+  return is_short_text(chunk, 8);
 }
 
 // Scans the segment if the connection has budget left, and records in `probe` if any of it was not scanned.
@@ -207,15 +218,18 @@ __noinline int classify_unknown_connection(struct __sk_buff* skb, const struct P
     if (!probe) return kSignalingRing;
   }
   const __u64 time_ns = bpf_ktime_get_ns();
-  if (!has_message && !probe_segment(skb, packet, probe, time_ns)) {
+  const __u64 join_end_ns = state->attached_since_ns + kMaxJoinDelaySeconds * 1000000000ull;
+  if (!has_message && !is_masked_frame_header(packet, &chunk) &&
+      !probe_segment(skb, packet, probe, time_ns)) {
     if (is_unreadable_signaling(packet, &chunk)) return kUnmatchedRing;
-    return is_short_text(&chunk, packet->end - packet->offset) ? kSignalingRing : kSkip;
+    if (is_short_text(&chunk, packet->end - packet->offset)) return kSignalingRing;
+    const bool may_hide_message = probe->last_unscanned_ns == time_ns && time_ns < join_end_ns;
+    return may_hide_message && ends_with_text(skb, packet, &chunk) ? kUnmatchedRing : kSkip;
   }
   // A SIP connection exceeds the budget only if the hook joined it inside a large body. Skipped segments may
-  // then
-  // have held further messages. Any other connection that does so, such as a database's, merely quotes SIP.
-  if (probe->last_unscanned_ns != 0 &&
-      probe->last_unscanned_ns < state->attached_since_ns + kMaxJoinDelaySeconds * 1000000000ull)
+  // then have held further messages. Any other connection that does so, such as a database's, merely quotes
+  // SIP.
+  if (probe->last_unscanned_ns != 0 && probe->last_unscanned_ns < join_end_ns)
     count_drop(state, kSignalingRing, probe->last_unscanned_ns);
   probe->last_unscanned_ns = 0;
   const __u32 unconfirmed_size = 0;

@@ -361,9 +361,9 @@ TEST_P(AttachmentTest, RemovalDetachesTheHookAndInvalidatesPositions) {
   const std::string position = poll_source().position;
   EXPECT_THAT(get_message(remove_kernel_hooks({}, options.bpf_directory)), HasSubstr("another process"));
   source.reset();
-  EXPECT_NE(get_ingress_point().get_program_id(), 0u);
+  EXPECT_NE(get_ingress_point().get_program_id().value(), 0u);
   ASSERT_TRUE(remove_kernel_hooks({"missing"}, options.bpf_directory / "").ok());
-  EXPECT_EQ(get_ingress_point().get_program_id(), 0u);
+  EXPECT_EQ(get_ingress_point().get_program_id().value(), 0u);
   EXPECT_FALSE(std::filesystem::exists(options.bpf_directory));
   EXPECT_TRUE(remove_kernel_hooks({"receiver"}, options.bpf_directory).ok());
   reopen_source();

@@ -1,0 +1,78 @@
+#include <sys/resource.h>
+
+#include "capture/hook_point.h"
+#include "unit/capture/kernel_source_fixture.h"
+
+namespace callcap {
+namespace {
+
+using Scope = CaptureLoss::Scope;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The parameter is KernelSourceOptions::allows_tcx.
+class HookRecoveryTest : public KernelSourceFixture, public testing::WithParamInterface<bool> {
+ protected:
+  HookRecoveryTest() { options.allows_tcx = GetParam(); }
+
+  PolledPackets poll_with_verification() {
+    std::this_thread::sleep_for(std::chrono::nanoseconds(HookAttachments::kVerificationIntervalNs));
+    return poll_source();
+  }
+  HookPoint get_ingress_point() const { return {options.bpf_directory, "receiver", false}; }
+
+  const std::string invite = frames::make_udp_frame(5060, 5060, frames::make_invite());
+};
+INSTANTIATE_TEST_SUITE_P(, HookRecoveryTest, testing::Bool());
+
+TEST_P(HookRecoveryTest, LackOfDescriptorsLeavesTheHookAttached) {
+  rlimit original_limit{};
+  getrlimit(RLIMIT_NOFILE, &original_limit);
+  const rlimit no_descriptors{0, original_limit.rlim_max};
+  const uint64_t attached_since_ns = open_pinned_maps().state->attached_since_ns;
+  setrlimit(RLIMIT_NOFILE, &no_descriptors);
+  const PolledPackets polled = poll_with_verification();
+  setrlimit(RLIMIT_NOFILE, &original_limit);
+  // On a stalled machine, the hook is rightly reported as unverified.
+  if (get_monotonic_time_ns() < attached_since_ns + 2 * HookAttachments::kVerificationIntervalNs)
+    EXPECT_THAT(polled.losses, IsEmpty());
+  send_frame(invite);
+  EXPECT_THAT(poll_source().frames, ElementsAre(invite));
+}
+
+TEST_P(HookRecoveryTest, RemovedDirectoryIsCreatedAgainWithItsRings) {
+  std::filesystem::remove_all(options.bpf_directory);
+  for (int attempt = 0; attempt < 30; ++attempt) {
+    poll_with_verification();
+    if (get_ingress_point().get_program_id().value() != 0) break;
+  }
+  const std::string position = poll_source().position;
+  source.reset();
+  send_frame(invite);
+  reopen_source();
+  ASSERT_TRUE(source->seek_position(position));
+  EXPECT_THAT(poll_source().frames, ElementsAre(invite));
+}
+
+TEST_P(HookRecoveryTest, LossAfterARestartStartsAtThePreviousVerification) {
+  const Timestamp before_last_poll = get_separating_time();
+  const std::string position = poll_source().position;
+  ASSERT_TRUE(get_ingress_point().detach_program().ok());
+  reopen_source();
+  ASSERT_TRUE(source->seek_position(position));
+  EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, before_last_poll));
+}
+
+TEST_P(HookRecoveryTest, RestartIsALossOfSignalingThatNeedsAProcess) {
+  const std::string position = poll_source().position;
+  source.reset();
+  const Timestamp while_stopped = get_separating_time();
+  options.needs_process_for_signaling = true;
+  reopen_source();
+  ASSERT_TRUE(source->seek_position(position));
+  EXPECT_TRUE(poll_source().has_loss_covering(Scope::kSignaling, while_stopped));
+  EXPECT_THAT(poll_source().losses, IsEmpty());
+}
+
+}  // namespace
+}  // namespace callcap
