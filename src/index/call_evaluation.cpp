@@ -154,9 +154,11 @@ std::map<LegId, std::string> make_missing_links(const Call& call) {
   return missing_links;
 }
 
-std::vector<pb::Row> list_required_writes(const RowSet& legs, const Call& call, const EvaluatedCall& result) {
+// The sorted values of the rows that earlier calls have used. Thousands of calls can share a row.
+using RowValueCache = std::map<LegId, std::vector<std::string_view>>;
+
+void add_required_writes(const RowSet& legs, const Call& call, RowValueCache& cache, EvaluatedCall& result) {
   std::map<LegId, std::string> missing_links = make_missing_links(call);
-  std::vector<pb::Row> writes;
   for (const CallLeg& leg : call.legs) {
     pb::Row row = make_row(make_leg_key(leg.id), missing_links[leg.id]);
     if (result.is_final()) append_record(*row.mutable_values(), make_seal_record(leg, result));
@@ -165,11 +167,25 @@ std::vector<pb::Row> list_required_writes(const RowSet& legs, const Call& call, 
       if (record->fragment().has_withheld_stream()) append_record(*row.mutable_values(), *record);
     }
     const MergedRow& merged = legs.rows.at(row.key());
-    row.set_values(subtract_values(merge_values(row.key(), row.values()), merged.values) +
-                   merged.unreplicated_values);
-    if (!row.values().empty()) writes.push_back(std::move(row));
+    const auto [known, is_first_call] = cache.try_emplace(leg.id);
+    if (is_first_call) known->second = split_values(merged.values);
+    const std::string values = merge_values(row.key(), row.values());
+    row.set_values(is_first_call ? merged.unreplicated_values : "");
+    for (const std::string_view value : split_values(values)) {
+      if (!std::ranges::binary_search(known->second, value)) append_value(*row.mutable_values(), value);
+    }
+    result.has_unreplicated_row |= !merged.unreplicated_values.empty();
+    if (!row.values().empty()) result.required_writes.push_back(std::move(row));
   }
-  return writes;
+}
+
+// Past retention, a search finds a kept call only by the entries of its KeepRecords.
+bool lacks_kept_search_entry(const Call& call, const pb::Manifest& manifest) {
+  if (call.get_records(pb::Record::kKeep).empty()) return false;
+  const std::string entry = make_search_entry(manifest).SerializeAsString();
+  return std::ranges::none_of(call.get_root().records, [&](const pb::Record* record) {
+    return record->has_keep() && record->keep().search_entry().SerializeAsString() == entry;
+  });
 }
 
 void require_coverage(const Call& call, const std::set<std::string>& nodes, const CoverageSnapshot& coverage,
@@ -219,7 +235,7 @@ CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEva
 }
 
 void complete_evaluation(const RowSet& legs, const Call& call, const CoverageSnapshot& coverage,
-                         ManifestScope scope, EvaluatedCall& result) {
+                         ManifestScope scope, RowValueCache& cache, EvaluatedCall& result) {
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   const Timestamp sealed_at = find_seal_time(call);
   result.is_newly_sealed = sealed_at == 0 && is_ready_to_seal(call, result.end, coverage, table);
@@ -231,8 +247,9 @@ void complete_evaluation(const RowSet& legs, const Call& call, const CoverageSna
         build_manifest(call, result.end, table, result.is_newly_sealed ? coverage.time : sealed_at);
     for (pb::WithheldRange& range : list_withheld_ranges(call))
       *result.manifest.add_withheld_ranges() = std::move(range);
+    result.has_unkept_leg |= lacks_kept_search_entry(call, result.manifest);
   }
-  result.required_writes = list_required_writes(legs, call, result);
+  add_required_writes(legs, call, cache, result);
 }
 
 // If no remaining record has the INVITE, the root leg can start long after its first packets.
@@ -240,6 +257,10 @@ Timestamp find_retention_start(const Call& call) {
   Timestamp start = call.get_root().start;
   for (const pb::Record* record : call.get_root().records) {
     if (record->has_fragment()) start = std::min(start, get_slice_start(record->fragment().slice() + 1));
+  }
+  if (!call.is_start_missed()) return start;
+  for (const CallLeg& leg : call.legs) {
+    if (!leg.states.empty()) start = std::min(start, leg.start);
   }
   return start;
 }
@@ -268,9 +289,9 @@ std::optional<EvaluatedCall> evaluate_row(const RowSet& legs, const std::string&
 void finish_deletion(const Call& call, EvaluatedCall& result) {
   result.is_deleted = true;
   if (call.get_start() >= call.deletion_end) return;
-  for (pb::Record& record :
-       make_tombstones(result.legs, call.get_start(), std::max(call.deletion_end, result.deletion_end),
-                       /*has_root=*/false))
+  for (pb::Record& record : make_tombstones(result.legs, result.record_range.start,
+                                            std::max(call.deletion_end, result.deletion_end),
+                                            /*has_root=*/false))
     result.required_writes.push_back(make_record_row(std::move(record)));
 }
 
@@ -316,6 +337,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     if (auto result = evaluate_row(legs, key, row)) evaluation.calls.push_back(*std::move(result));
   }
   google::protobuf::Arena arena;
+  RowValueCache cache;
   retention_horizon = std::max(retention_horizon, legs.retention_horizon);
   for (Call& call : assemble_calls(parse_records(legs, arena), retention_horizon - kMinRemovalDelay)) {
     EvaluatedCall result{.status = check_call_rows(legs, call),
@@ -338,7 +360,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       evaluation.needs_coverage |= !(result.shards & coverage.shards) || lacks_kept_coverage;
       evaluation.coverage_shards |= result.shards;
       if (!evaluation.needs_coverage) result.end = evaluate_end(call, coverage, evaluation);
-      if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, scope, result);
+      if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, scope, cache, result);
       // A seal on the timeout needs the state of the replicas of all the call's shards.
       evaluation.needs_coverage |=
           !result.is_final() &&

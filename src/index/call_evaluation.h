@@ -49,11 +49,12 @@ struct EvaluatedCall {
   bool is_newly_sealed = false;
   // Seal records and unreplicated records. They must be on a quorum before `manifest` is given to a client.
   std::vector<pb::Row> required_writes;
+  bool has_unreplicated_row = false;  // Only the first call of a row has that row's unreplicated records.
   // It has no `manifest`, and may be reported as absent once `required_writes` are on a quorum.
   bool is_deleted = false;
   // What a kept call has received since it was kept.
   std::vector<pb::Record> unkept_fragments;
-  bool has_unkept_leg = false;
+  bool has_unkept_leg = false;  // Also if no KeepRecord has the present search entry.
 
   bool awaits_keep() const { return is_final() && (has_unkept_leg || !unkept_fragments.empty()); }
   bool is_final() const { return status.ok() && manifest.state() != pb::Manifest::NOT_YET_SEALED; }

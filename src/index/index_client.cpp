@@ -1,5 +1,8 @@
 #include "index/index_client.h"
 
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
 #include "index/call_keeper.h"
 #include "index/call_search.h"
 #include "index/rpc_methods.h"
@@ -51,6 +54,19 @@ NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& n
   return summary;
 }
 
+// Reverses the percent-encoding that a manifest gives to the bytes of a Call-ID that are not UTF-8.
+std::string unescape_call_id(const std::string& call_id) {
+  std::vector<std::pair<std::string, std::string>> replacements;
+  for (int byte = 0x80; byte <= 0xff; ++byte)
+    replacements.emplace_back(fmt::format("%{:02X}", byte), std::string{static_cast<char>(byte)});
+  return absl::StrReplaceAll(call_id, replacements);
+}
+
+bool has_call_id(const pb::Manifest& manifest, const std::string& call_id) {
+  return std::ranges::any_of(manifest.legs(),
+                             [&](const pb::ManifestLeg& leg) { return leg.state().call_id() == call_id; });
+}
+
 class QuorumIndexClient : public IndexClient {
  public:
   explicit QuorumIndexClient(NodeContext& context)
@@ -63,6 +79,13 @@ class QuorumIndexClient : public IndexClient {
     }
     if (calls.empty()) {
       CO_ASSIGN_OR_RETURN(calls, co_await read_calls_by_call_id(identifier));
+    }
+    if (const std::string original = unescape_call_id(identifier); original != identifier) {
+      CO_ASSIGN_OR_RETURN(auto escaped_calls, co_await read_calls_by_call_id(original));
+      for (EvaluatedCall& call : escaped_calls) {
+        if (has_call_id(call.manifest, identifier)) calls.push_back(std::move(call));
+      }
+      std::ranges::stable_sort(calls, {}, [](const EvaluatedCall& call) { return call.manifest.start(); });
     }
     std::vector<pb::Manifest> manifests;
     for (EvaluatedCall& call : calls) manifests.push_back(std::move(call.manifest));
@@ -137,7 +160,7 @@ class QuorumIndexClient : public IndexClient {
     }
     if (!records.empty()) CO_RETURN_IF_ERROR(co_await quorum_.write_records(std::exchange(records, {})));
     for (const EvaluatedCall& call : calls) {
-      std::ranges::move(make_tombstones(call.legs, call.manifest.start(), call.deletion_end),
+      std::ranges::move(make_tombstones(call.legs, call.record_range.start, call.deletion_end),
                         std::back_inserter(records));
     }
     co_return co_await quorum_.write_records(std::move(records));

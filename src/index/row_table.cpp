@@ -198,7 +198,7 @@ StatusOr<bool> RowTable::remove_expired_data(Timestamp now) {
                                       return static_cast<size_t>(expired.digests_size()) <
                                              kMaxExpiredChunkCount;
                                     }));
-  if (queue_deletion.value.empty()) return false;
+  if (queue_deletion.value.empty()) return search_key_sweep_.run_step(erased_ranges_);
   std::vector<Mutation> mutations = {queue_deletion};
   for (const pb::RowDigest& chunk : expired.digests()) {
     bool is_expired = !has_marker(Marker::kKept, chunk.key());
@@ -247,6 +247,7 @@ Status RowTable::remove_shard(size_t shard) {
           mutations.push_back({Mutation::Kind::kDelete, std::string(key)});
         return true;
       }));
+  ASSIGN_OR_RETURN(mutations.emplace_back(), search_key_sweep_.add_shard(shard));
   erased_ranges_.push_back(legs);
   return store_.write_batch(mutations);
 }

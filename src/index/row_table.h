@@ -6,6 +6,7 @@
 
 #include "base/range_set.h"
 #include "index/row.h"
+#include "index/search_key_sweep.h"
 
 namespace callcap {
 
@@ -31,6 +32,7 @@ class RowTable {
   // table has all
   // kept legs of its shards.
   Status remove_expired_coverage(Timestamp now);
+  // Later calls of remove_expired_data remove the shard's search keys.
   Status remove_shard(size_t shard);
   // The ranges in which deletion records have erased values since the previous call.
   std::vector<KeyRange> take_erased_ranges() { return std::exchange(erased_ranges_, {}); }
@@ -67,6 +69,7 @@ class RowTable {
   std::atomic<Duration> retention_;
   absl::flat_hash_set<std::string> markers_;  // The keys of Table::kMarkers.
   std::vector<KeyRange> erased_ranges_;
+  SearchKeySweep search_key_sweep_{store_, [this](const std::string& key) { return read_row(key); }};
   int64_t first_unscanned_coverage_day_ = 0;
   std::atomic<Timestamp> log_position_ = 0;
 };

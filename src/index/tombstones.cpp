@@ -1,6 +1,6 @@
 #include "index/tombstones.h"
 
-#include "manifest/timeouts.h"
+#include "manifest/deletions.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -11,7 +11,7 @@ std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestam
   std::map<LegId, size_t> indexes;
   for (const LegScope& leg : legs) {
     indexes.emplace(leg.id, records.size());
-    records.emplace_back(make_record(leg.id, "", std::max(leg.scope.start, call_start - kRingingTimeout)))
+    records.emplace_back(make_record(leg.id, "", std::max(leg.scope.start, call_start - kDeletionMargin)))
         .mutable_deletion()
         ->set_end(std::min(leg.scope.end, end));
     records.back().mutable_deletion()->set_is_root(has_root && !leg.parent);

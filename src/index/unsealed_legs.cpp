@@ -177,17 +177,23 @@ std::vector<std::string> UnsealedLegs::find_positions(const pb::SearchRequest& r
   const TimeRange range = {request.min_call_start(),
                            decode_search_position(request.first_position()).start + 1};
   std::vector<ManifestId> matches;
-  const auto check_call = [&](const ManifestId& id, std::string_view terms) {
-    if ((get_leg_shard(id.leg) & request.shards()) && range.contains(id.start) &&
-        matches_conditions(terms, request.conditions())) {
-      matches.push_back(id);
-    }
-  };
   {
     const std::lock_guard lock(mutex_);
-    for (const auto& [id, terms] : unstored_terms_) check_call(id, terms);
+    for (const auto& [id, terms] : unstored_terms_) {
+      if ((get_leg_shard(id.leg) & request.shards()) && range.contains(id.start) &&
+          matches_conditions(terms, request.conditions()))
+        matches.push_back(id);
+    }
+    // A call has the position of its first start, and the terms of all. The client discards other positions.
+    std::string terms;
     for (const auto& [id, leg] : legs_) {
-      for (const Start& start : leg.starts) check_call({start.time, id}, start.terms);
+      if (!(get_leg_shard(id) & request.shards())) continue;
+      terms.clear();
+      for (const Start& start : leg.starts) terms += start.terms;
+      if (!matches_conditions(terms, request.conditions())) continue;
+      for (const Start& start : leg.starts) {
+        if (range.contains(start.time)) matches.push_back({start.time, id});
+      }
     }
   }
   std::vector<std::string> positions;

@@ -25,6 +25,19 @@ bool was_sealed_as_root(const CallLeg& leg) {
   });
 }
 
+// True if `leg`, which has no seal, was in progress at `time`. A call that started then with its LegId is the
+// same call.
+bool was_in_progress_at(const CallLeg& leg, Timestamp time) {
+  if (leg.start >= time || std::ranges::any_of(leg.records, &pb::Record::has_seal)) return false;
+  bool has_later_message = false;
+  for (const pb::Record* record : leg.states) {
+    const pb::LegRecord& state = record->leg_state();
+    if (state.answered_at() != 0 && state.end() != 0 && state.end() < time - kScopeMargin) return false;
+    has_later_message |= std::max(state.answered_at(), state.end()) >= time - kScopeMargin;
+  }
+  return has_later_message;
+}
+
 // True if the link `record` would have put all of `call` into the call of the link's other leg.
 bool joins_whole_call(const Call& call, const pb::Record& record, bool is_other_root) {
   if (record.link().evidence() == kReversedTagsEvidence) return true;
@@ -100,6 +113,10 @@ void Deletions::mark_call(Call& call) const {
   for (const CallLeg& leg : call.legs) {
     if (const auto named = named_legs_.find({leg.id, leg.start}); named != named_legs_.end())
       call.deletion_end = std::max(call.deletion_end, named->second);
+    for (auto [entry, last] = tombstones_.equal_range(leg.id); entry != last; ++entry) {
+      if (was_in_progress_at(leg, entry->second.hidden_range.start + kDeletionMargin))
+        call.deletion_end = std::max(call.deletion_end, entry->second.erased_until);
+    }
   }
   for (const pb::Record* record : call.get_records(pb::Record::kLink)) {
     const Tombstone* tombstone = find_tombstone(from_proto(record->link().other()), record->time());

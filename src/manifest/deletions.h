@@ -6,6 +6,9 @@
 
 namespace callcap {
 
+// A tombstone starts this long before its call's first record, for the nodes upstream that publish late.
+inline constexpr Duration kDeletionMargin = kSecond;
+
 // Returns the end of the time range that the tombstones of `call` erase. It is the call's last evidence,
 // because a later call with one of its LegIds may not be indexed yet.
 Timestamp find_deletion_end(const Call& call);

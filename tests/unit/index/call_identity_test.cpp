@@ -1,3 +1,4 @@
+#include "index/call_evaluation.h"
 #include "unit/index/index_fixture.h"
 
 namespace callcap {
@@ -7,7 +8,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Property;
 
-// All calls have one Call-ID and From tag.
+// The calls that it adds have one Call-ID and From tag.
 class CallIdentityTest : public IndexFixture {
  protected:
   CallIdentityTest() { start_cluster(3, {.retention = 10 * kMinute}); }
@@ -120,6 +121,101 @@ TEST_F(CallIdentityTest, DeletedKeptCallStaysDeletedIfAReplicaReturnsAfterTheRet
   get_node("index3").start_process();
   cluster->run_for(kMinute);
   EXPECT_THAT(find_calls_without("index1", "call"), IsEmpty());
+}
+
+TEST_F(CallIdentityTest, DeletionSparesAnEarlierCallThatIsNotIndexedYet) {
+  const TestLeg first = make_leg("call");
+  const Timestamp end = cluster->get_time();
+  cluster->run_for(10 * kSecond);
+  delete_call(add_sealed_call());
+  publish_records({first.make_state("relay", end - kSecond, end), first.make_fragment("relay", end, 7)});
+  EXPECT_EQ(find_call("call").packet_count(), 7u);
+}
+
+TEST_F(CallIdentityTest, LateRecordsWithAnEarlierStartAreDeleted) {
+  const TestLeg upstream = make_leg("call");
+  cluster->run_for(6 * kMinute);
+  const Timestamp end = cluster->get_time();
+  publish_records({make_leg("call").make_state("relay", end - kSecond, end)});
+  delete_call(find_call("call"));
+  publish_records({upstream.make_state("proxy", end - kSecond, end), upstream.make_fragment("proxy", end)});
+  EXPECT_THAT(find_calls("call").value(), IsEmpty());
+}
+
+TEST_F(CallIdentityTest, KeptCallWhoseStartMovesStaysSearchableAfterTheRetention) {
+  const TestLeg leg = make_leg("call");
+  const Timestamp end = cluster->get_time();
+  publish_records({leg.make_state("relay", end - kSecond, end)});
+  keep_call(find_call("call"));
+  cluster->run_for(kMinute);
+  publish_records({leg.make_state("proxy", end - kSecond, end)});
+  cluster->run_for(75 * kMinute);
+  EXPECT_THAT(search_call_ids({.node = "proxy"}), ElementsAre("call"));
+  EXPECT_EQ(get_metric("index1", "index_unsealed_legs"), 0);
+}
+
+TEST_F(CallIdentityTest, CallWithoutItsInviteExpiresWithItsFirstLeg) {
+  const TestLeg child = make_leg("child");
+  publish_records({child.make_state("relay", child.start + kSecond)});
+  cluster->run_for(7 * kMinute);
+  const TestLeg root = make_leg("call");
+  pb::Record state = root.make_state("proxy", 0, root.start + kSecond);
+  state.mutable_leg_state()->set_is_start_missed(true);
+  publish_records(
+      {state, root.make_link(pb::LinkRecord::CHILD, child), child.make_link(pb::LinkRecord::PARENT, root)});
+  EXPECT_EQ(find_call("call").legs_size(), 2);
+  cluster->run_for(70 * kSecond);
+  EXPECT_THAT(find_calls("call").value(), IsEmpty());
+}
+
+TEST_F(CallIdentityTest, SearchFindsACallInProgressByEachOfItsSipNodes) {
+  const TestLeg leg = make_leg("call");
+  publish_records({leg.make_state("proxy"), leg.make_state("relay")});
+  ASSERT_EQ(find_call("call").state(), pb::Manifest::NOT_YET_SEALED);
+  for (const char* node : {"proxy", "relay"})
+    EXPECT_THAT(search_call_ids({.node = node}), ElementsAre("call"));
+}
+
+TEST_F(CallIdentityTest, ListedCallIdFindsACallIdThatIsNotUtf8) {
+  pb::Record state = make_leg("50%25@b\xFCro").make_state("proxy");
+  state.mutable_leg_state()->set_call_id("50%25@b%FCro");
+  publish_records({state, make_leg("b\xC3\xBCro").make_state("proxy")});
+  EXPECT_EQ(find_calls("50%25@b%FCro")->size(), 1u);
+  EXPECT_THAT(find_calls("b%C3%BCro").value(), IsEmpty());
+}
+
+TEST_F(CallIdentityTest, FormerReplicaKeepsNoSearchKeys) {
+  constexpr int kCallCount = 20;
+  publish_calls("call", kCallCount);
+  cluster->run_for(kMinute);
+  for (int index = 0; index < kCallCount; ++index) keep_call(find_call("call" + std::to_string(index)));
+  add_index_node("index4");
+  cluster->run_for(10 * kMinute);
+  ASSERT_EQ(get_metric("index4", "index_shards"), 48);
+  EXPECT_THAT(search_call_ids({}), testing::SizeIs(kCallCount));
+  for (int index = 0; index < kCallCount; ++index) delete_call(find_call("call" + std::to_string(index)));
+  cluster->run_for(kMinute);
+  for (const char* node : {"index1", "index2", "index3", "index4"})
+    EXPECT_EQ(list_keys(node, "s").size(), 0u) << node;
+}
+
+TEST(SharedRowTest, UnreplicatedRecordsAreWrittenBackOnce) {
+  TestLeg leg{"call", 1000 * kDay};
+  const std::string key = make_leg_key(leg.get_id());
+  std::string values;
+  for (int index = 0; index < 500; ++index, leg.start += kSecond)
+    append_record(values, leg.make_state("proxy", leg.start + 1, leg.start + 2));
+  RowSet rows;
+  rows.rows[key].values = rows.rows[key].unreplicated_values = merge_values(key, values);
+  CoverageSnapshot coverage{.time = leg.start, .requested_shards = kAllShards, .shards = kAllShards};
+  coverage.keys = evaluate_calls(rows, coverage, 0).coverage_keys;
+  const CallEvaluation evaluation = evaluate_calls(rows, coverage, 0);
+  ASSERT_EQ(evaluation.calls.size(), 500u);
+  size_t written_size = 0;
+  for (const EvaluatedCall& call : evaluation.calls) {
+    for (const pb::Row& row : call.required_writes) written_size += row.values().size();
+  }
+  EXPECT_EQ(written_size, values.size());
 }
 
 }  // namespace
