@@ -12,8 +12,9 @@ inline constexpr uint32_t kStorageFormatVersion = 2;
 // Returns the latest version that every member reads, including those that are down.
 inline uint32_t get_writable_format_version(const ClusterView& view) {
   uint32_t version = kStorageFormatVersion;
-  for (const pb::NodeInfo& node : view.get_nodes())
-    version = std::min(version, node.storage_format_version());
+  for (const pb::NodeInfo& node : view.get_nodes()) {
+    if (!node.is_decommissioned()) version = std::min(version, node.storage_format_version());
+  }
   return std::max(version, 1u);
 }
 

@@ -17,5 +17,12 @@ TEST(StorageFormatTest, WritesTheLowestVersionThatAnyMemberReads) {
   EXPECT_EQ(get_version_for_members({kStorageFormatVersion + 1}), kStorageFormatVersion);
 }
 
+TEST(StorageFormatTest, IgnoresDecommissionedNodes) {
+  pb::ClusterState state;
+  state.add_nodes()->set_storage_format_version(2);
+  state.add_nodes()->set_is_decommissioned(true);
+  EXPECT_EQ(get_writable_format_version(ClusterView(state)), 2);
+}
+
 }  // namespace
 }  // namespace callcap
