@@ -200,6 +200,11 @@ groups:
         for: 30m
         labels: {severity: warning, kind: awaiting_repair}
         annotations: {summary: "{{ $labels.instance }} has data that awaits repair."}
+      - alert: CallcapIndexRowsLost
+        expr: callcap_alert{kind="index_rows_lost"} == 1
+        for: 1m
+        labels: {severity: warning, kind: index_rows_lost}
+        annotations: {summary: "The index on {{ $labels.instance }} may have lost rows."}
       - alert: CallcapIndexStorageFailed
         expr: callcap_alert{kind="index_storage_failed"} == 1
         for: 1m

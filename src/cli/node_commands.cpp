@@ -5,6 +5,7 @@
 #include "capture/capture_method.h"
 #include "cli/commands.h"
 #include "cli/node_arguments.h"
+#include "index/backup.h"
 #include "node/node.h"
 #include "node/node_environment.h"
 
@@ -40,6 +41,21 @@ Status remove_hooks(NodeArguments& arguments) {
   return remove_kernel_hooks(options.interface_names, options.bpf_directory, options.network_namespace);
 }
 
+void add_backup_command(CommandLine& command_line) {
+  struct Options {
+    std::string data_directory;
+    std::string output_file;
+  };
+  auto options = std::make_shared<Options>();
+  CLI::App& command =
+      command_line.add_command("backup-index", "Copy a running or stopped node's index to a file");
+  command.add_option("--data-directory", options->data_directory, "The node's data directory")->required();
+  command.add_option("-o,--output", options->output_file, "The backup file to create")->required();
+  command_line.set_action(command, [options] {
+    return to_exit_code(back_up_index(options->data_directory, options->output_file));
+  });
+}
+
 }  // namespace
 
 void add_node_commands(CommandLine& command_line) {
@@ -48,6 +64,7 @@ void add_node_commands(CommandLine& command_line) {
                                 check_config);
   add_command_with_node_options(command_line, "remove-hooks",
                                 "Remove a stopped node's kernel hooks and rings", remove_hooks);
+  add_backup_command(command_line);
 }
 
 }  // namespace callcap

@@ -47,6 +47,7 @@ constexpr AlertKind kAlertKinds[] = {
     {"index_storage_failed", kProblem},
     {"index_replica_stale", kProblem},
     {"index_unavailable", kProblem},
+    {"index_rows_lost", kWarning},
     {"late_seals", kWarning},
 };
 

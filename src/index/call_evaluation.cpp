@@ -6,6 +6,7 @@
 
 #include "cluster/registration.h"
 #include "fragment/fragment.h"
+#include "index/loss_answers.h"
 #include "index/search_terms.h"
 #include "manifest/deletions.h"
 #include "manifest/kept_call.h"
@@ -354,6 +355,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     if (result.status.ok() && call.deletion_end != 0) {
       finish_deletion(call, result);
     } else if (result.status.ok()) {
+      add_row_loss_gap(legs, call, arena);
       require_coverage(call, result.nodes, coverage, evaluation);
       // Past retention, a replica has only the coverage that its own kept legs need.
       const bool lacks_kept_coverage = is_expired && (result.shards & ~coverage.shards);

@@ -5,6 +5,7 @@
 
 #include "index/call_keeper.h"
 #include "index/call_search.h"
+#include "index/loss_answers.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
 #include "manifest/withheld_packets.h"
@@ -87,6 +88,7 @@ class QuorumIndexClient : public IndexClient {
       }
       std::ranges::stable_sort(calls, {}, [](const EvaluatedCall& call) { return call.manifest.start(); });
     }
+    if (calls.empty()) CO_RETURN_IF_ERROR(co_await confirm_absence(context_, quorum_, identifier));
     std::vector<pb::Manifest> manifests;
     for (EvaluatedCall& call : calls) manifests.push_back(std::move(call.manifest));
     co_return manifests;

@@ -1,5 +1,6 @@
 #include "index/index_role.h"
 
+#include "index/backup_restorer.h"
 #include "index/sealer.h"
 
 namespace callcap {
@@ -11,7 +12,8 @@ class IndexRole : public Role {
       : loop_(context.loop),
         replica_(context, store, resident_mark),
         replication_(context, replica_),
-        sealer_(context, replica_, replication_) {}
+        sealer_(context, replica_, replication_),
+        restorer_(context) {}
 
   void start_serving() override { loop_.spawn_task(start_tasks()); }
 
@@ -19,6 +21,7 @@ class IndexRole : public Role {
     replication_.report_status(status);
     replica_.report_status(status);
     sealer_.report_status(status);
+    restorer_.report_status(status);
   }
 
  private:
@@ -26,15 +29,28 @@ class IndexRole : public Role {
     co_await replica_.open_replica();
     loop_.spawn_task(replication_.follow_peers());
     loop_.spawn_task(sealer_.seal_continuously());
+    loop_.spawn_task(restorer_.restore_continuously());
   }
 
   EventLoop& loop_;
   Replica replica_;
   Replication replication_;
   Sealer sealer_;
+  BackupRestorer restorer_;
 };
 
 }  // namespace
+
+Status check_standalone_setting(KeyValueStore& store, bool is_standalone) {
+  const pb::RepairProgress progress = read_progress(store).value_or(pb::RepairProgress());
+  if (progress.initialized_shards() == 0 || progress.cursors().empty() == is_standalone)
+    return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      is_standalone
+          ? "--data-directory has an index replica of a cluster, so --standalone would miss calls"
+          : "--data-directory has the index of a standalone node, whose calls a cluster would delete; "
+            "set --standalone, or move the calls as the manual's page \"Backup and recovery\" says");
+}
 
 std::unique_ptr<Role> make_index_role(NodeContext& context, KeyValueStore& store, Timestamp* resident_mark) {
   return std::make_unique<IndexRole>(context, store, resident_mark);

@@ -3,23 +3,23 @@
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <optional>
+
 #include "base/hash.h"
 #include "fragment/byte_stream.h"
 
 namespace callcap {
 namespace {
 
-constexpr const char* kDirectory = "index/journal";
-constexpr Duration kMaxFileAge = 20 * kSecond;
 constexpr uint64_t kMaxFileSize = uint64_t{128} << 20;
 constexpr size_t kMaxFrameHeaderSize = 14;
 // Not 0, so that a range of zero bytes is not a valid frame.
 constexpr uint32_t kChecksumSeed = 1;
 
-std::string get_path(Timestamp file_id) { return fmt::format("{}/{:020}", kDirectory, file_id); }
+std::string get_path(Timestamp file_id) { return fmt::format("{}/{:020}", Journal::kDirectory, file_id); }
 
 StatusOr<std::vector<Timestamp>> list_file_ids(Disk& disk) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list_files(kDirectory));
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list_files(Journal::kDirectory));
   std::vector<Timestamp> file_ids;
   for (const std::string& name : names) {
     if (Timestamp file_id = 0; absl::SimpleAtoi(name, &file_id)) file_ids.push_back(file_id);
@@ -27,7 +27,35 @@ StatusOr<std::vector<Timestamp>> list_file_ids(Disk& disk) {
   return file_ids;
 }
 
+// Removes the first frame from `frames` if it is intact, and returns its batch.
+std::optional<std::string_view> take_frame(ByteView& frames) {
+  constexpr uint8_t kRowsTag = 0x0a;
+  constexpr uint8_t kWriteMarkTag = 0x10;
+  ByteReader reader(frames);
+  const auto checksum = reader.read_fixed<uint32_t>();
+  const ByteView batch = reader.read_sized_bytes();
+  // The tag spares most checksums in the search for the frame after a damaged one.
+  if (reader.has_failed() || (!batch.empty() && batch[0] != kRowsTag && batch[0] != kWriteMarkTag) ||
+      compute_crc32c(batch, kChecksumSeed) != checksum)
+    return std::nullopt;
+  frames = reader.get_remaining();
+  return as_text(batch);
+}
+
 }  // namespace
+
+bool read_frames(ByteView frames, const std::function<void(std::string_view, bool)>& handler) {
+  bool is_damaged = false;
+  while (!frames.empty()) {
+    if (const std::optional<std::string_view> batch = take_frame(frames)) {
+      handler(*batch, is_damaged);
+    } else {
+      is_damaged = true;
+      frames = frames.subspan(1);
+    }
+  }
+  return !is_damaged;
+}
 
 Status Journal::open_journal() {
   ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids(disk_));
@@ -35,8 +63,8 @@ Status Journal::open_journal() {
   return absl::OkStatus();
 }
 
-StatusOr<Timestamp> Journal::replay_files(Timestamp last_file_id, const BatchHandler& handler) {
-  Timestamp first_damaged_id = kMaxTimestamp;
+StatusOr<Journal::Damage> Journal::replay_files(Timestamp last_file_id, const BatchHandler& handler) {
+  Damage damage;
   ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids(disk_));
   for (const Timestamp file_id : file_ids) {
     if (file_id > last_file_id) break;
@@ -44,17 +72,13 @@ StatusOr<Timestamp> Journal::replay_files(Timestamp last_file_id, const BatchHan
     ASSIGN_OR_RETURN(const auto file, disk_.open_file(get_path(file_id), Disk::OpenMode::kExisting));
     RETURN_IF_ERROR(file->sync_data());
     ASSIGN_OR_RETURN(const SharedBytes content, read_file(disk_, get_path(file_id)));
-    for (ByteReader reader(content.get_view()); !reader.get_remaining().empty();) {
-      const auto checksum = reader.read_fixed<uint32_t>();
-      const ByteView batch = reader.read_sized_bytes();
-      if (!reader.has_failed() && compute_crc32c(batch, kChecksumSeed) == checksum) {
-        handler(as_text(batch), file_id, first_damaged_id != kMaxTimestamp);
-      } else {
-        first_damaged_id = std::min(first_damaged_id, file_id);
-      }
-    }
+    const bool is_intact = read_frames(content.get_view(), [&](std::string_view batch, bool follows_damage) {
+      if (follows_damage) damage.corrupt_file_ids.insert(file_id);
+      handler(batch, file_id, follows_damage || damage.first_file_id != kMaxTimestamp);
+    });
+    if (!is_intact) damage.first_file_id = std::min(damage.first_file_id, file_id);
   }
-  return first_damaged_id;
+  return damage;
 }
 
 StatusOr<Timestamp> Journal::append_batches(const std::vector<std::string>& batches, Timestamp now) {
@@ -74,9 +98,11 @@ StatusOr<Timestamp> Journal::append_batches(const std::vector<std::string>& batc
     writer.write_fixed(compute_crc32c(as_bytes(batch), kChecksumSeed));
     writer.write_sized_bytes(as_bytes(batch));
   }
-  // After an error, the next call overwrites the same range.
+  // The rest of a longer, failed append would look like corruption.
+  if (std::exchange(has_failed_append_, true)) RETURN_IF_ERROR(file_->truncate_to(file_size_));
   RETURN_IF_ERROR(file_->write_at(file_size_, frames));
   RETURN_IF_ERROR(file_->sync_data());
+  has_failed_append_ = false;
   file_size_ += frames.size();
   return file_id_.load();
 }

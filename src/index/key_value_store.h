@@ -26,6 +26,8 @@ struct Mutation {
   std::string value;  // For kDeleteRange, the end of the range.
 };
 
+class SalvageReader;
+
 // An ordered map on disk. Methods block and are thread-safe. Corrupt data gives DataLoss.
 class KeyValueStore {
  public:
@@ -39,6 +41,7 @@ class KeyValueStore {
 
   // Atomic. A crash may undo the latest batches, back to the last sync_data.
   virtual Status write_batch(const std::vector<Mutation>& mutations) = 0;
+  // One thread at a time calls it.
   virtual Status sync_data() = 0;
   virtual StatusOr<std::optional<std::string>> get_value(std::string_view key) = 0;
   virtual Status scan_range(const KeyRange& range, const Visitor& visitor) = 0;
@@ -48,12 +51,29 @@ class KeyValueStore {
   // Returns the memory that the block cache uses. Does not block.
   virtual uint64_t get_cache_size() const = 0;
 
-  // Makes the store empty. Its files stay on disk until remove_quarantined_data, unless older ones still are.
+  // Verifies the checksums of the next file, in rotation. Returns its size. One thread at a time calls it.
+  virtual StatusOr<uint64_t> scrub_next_file() = 0;
+  // Makes the store empty. Its files stay on disk until remove_quarantined_data.
   virtual Status quarantine_data() = 0;
+  // Returns null if there is none.
+  virtual StatusOr<std::unique_ptr<SalvageReader>> open_quarantined_data() = 0;
   virtual Status remove_quarantined_data() = 0;
+};
+
+// Reads what is intact of a corrupt store, in key order. That can include overwritten and deleted values.
+class SalvageReader {
+ public:
+  virtual ~SalvageReader() = default;
+
+  // The next call starts with the entry for which `visitor` returned false. An error invalidates the reader.
+  virtual Status read_entries(const KeyValueStore::Visitor& visitor) = 0;
+  // The ranges, including their ends, in which entries have been unreadable.
+  virtual std::vector<KeyRange> get_damaged_ranges() const = 0;
 };
 
 // Creates `directory` if it is missing. If the store is too corrupt to open, its methods return DataLoss.
 StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::filesystem::path& directory);
+// Opens, for reading only, what a store has synced. Another process may have it open.
+StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_snapshot(const std::filesystem::path& directory);
 
 }  // namespace callcap

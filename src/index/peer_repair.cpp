@@ -10,6 +10,8 @@ constexpr Duration kRepairRpcTimeout = 10 * kSecond;
 constexpr Duration kMaxRoundInterval = 15 * kSecond;
 // Per round, so that a large shard does not delay the repair of the others.
 constexpr Duration kMaxTableScanDuration = 500 * kMillisecond;
+// A replica stores a sealed row with the first flush after this time.
+constexpr Duration kSealFlushDelay = 2 * kSecond;
 constexpr size_t kCopiedRowCount = 512;
 constexpr size_t kMinWindowRowCount = 32;
 constexpr size_t kMaxWindowRowCount = 8 * kCopiedRowCount;
@@ -46,6 +48,7 @@ Task<Status> PeerRepair::run_round() {
   const Timestamp start_time = context_.loop.get_monotonic_time();
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   if (layout->map.epoch() == 0) co_return absl::AbortedError("the shard map is not known yet");
+  if (replica_.is_salvaging()) co_return absl::AbortedError("the local rows are being salvaged");
   const ShardMask peer_shards = layout->get_shards(cursor_.peer());
   // The node that this replica has replaced in a shard stays its peer until the shard is current.
   const ShardMask taken_shards = cursor_.shards() & ~peer_shards & ~replica_.get_current_shards();
@@ -66,8 +69,9 @@ Task<Status> PeerRepair::run_round() {
                        : shards & cursor_.shards() & ~replica_.get_current_shards() & ~authoritative_shards_;
   CO_ASSIGN_OR_RETURN(const auto buffered,
                       co_await repair_source(pb::ListDigestsRequest::WRITE_BUFFER, pending_shards));
-  const Status status =
-      (co_await repair_source(pb::ListDigestsRequest::CHANGE_LOG, cursor_.shards() | scan_.shard)).status();
+  const StatusOr<pb::ListDigestsResponse> changes =
+      co_await repair_source(pb::ListDigestsRequest::CHANGE_LOG, cursor_.shards() | scan_.shard);
+  const Status& status = changes.status();
   if (absl::IsOutOfRange(status)) {
     cursor_.set_shards(0);
     scan_ = {};
@@ -79,7 +83,25 @@ Task<Status> PeerRepair::run_round() {
   authoritative_shards_ |=
       pending_shards & (buffered.state().current_shards() | buffered.state().retired_shards());
   last_round_time_ = context_.loop.get_monotonic_time();
+  if (pending_shards != 0) {
+    peer_progress_ = buffered.progress();
+    if (!buffered.has_progress()) peer_progress_.set_initialized_shards(kAllShards);
+    peer_progress_time_ = start_time;
+  }
+  advance_complete_times(*changes);
   co_return absl::OkStatus();
+}
+
+// Two current replicas together have every write.
+void PeerRepair::advance_complete_times(const pb::ListDigestsResponse& changes) {
+  const ShardMask shards =
+      cursor_.shards() & changes.state().current_shards() & replica_.get_current_shards();
+  auto& times = *replica_.get_progress().mutable_complete_times();
+  times.Resize(kShardCount, 0);
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    if (shards & get_shard_bit(shard))
+      times[shard] = std::max(times[shard], changes.log_end() - kSealFlushDelay);
+  }
 }
 
 Task<Status> PeerRepair::compare_tables(ShardMask shards) {

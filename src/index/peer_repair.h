@@ -23,6 +23,9 @@ class PeerRepair {
   ShardMask get_synchronized_shards() const { return synchronized_shards_ & cursor_.shards(); }
   // Those of them for which the peer had itself caught up, or had until this replica replaced it.
   ShardMask get_authoritative_shards() const { return authoritative_shards_ & get_synchronized_shards(); }
+  // The peer's progress when its write buffer was last compared, and the monotonic start of that round.
+  const pb::RepairProgress& get_peer_progress() const { return peer_progress_; }
+  Timestamp get_peer_progress_time() const { return peer_progress_time_; }
   // The monotonic time at which the last successful round ended.
   Timestamp get_last_round_time() const { return last_round_time_; }
   uint64_t get_repaired_row_count() const { return repaired_row_count_; }
@@ -36,6 +39,7 @@ class PeerRepair {
 
   template <typename Function>
   Task<std::invoke_result_t<Function>> read_store(Function function);
+  void advance_complete_times(const pb::ListDigestsResponse& changes);
   Task<Status> compare_tables(ShardMask shards);
   // Returns the peer's first response.
   Task<StatusOr<pb::ListDigestsResponse>> repair_source(pb::ListDigestsRequest::Source source,
@@ -53,6 +57,8 @@ class PeerRepair {
   ShardMask copied_shards_ = 0;
   ShardMask synchronized_shards_ = 0;
   ShardMask authoritative_shards_ = 0;
+  pb::RepairProgress peer_progress_;
+  Timestamp peer_progress_time_ = 0;
   Timestamp last_round_time_;
   size_t window_row_count_ = 256;  // The rows that are requested at once.
   uint64_t repaired_row_count_ = 0;

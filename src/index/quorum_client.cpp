@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_table.h"
 #include "index/write_marks.h"
@@ -66,6 +67,25 @@ Timestamp find_retention_horizon(const std::vector<std::pair<ShardMask, pb::Read
     retained_shards |= shards;
   }
   return result;
+}
+
+std::set<std::string> list_loss_keys(const std::vector<std::string>& keys) {
+  std::set<std::string> loss_keys;
+  for (const std::string& key : keys) {
+    if (get_table(key) == Table::kLegs)
+      loss_keys.insert(make_loss_key(get_shard(parse_leg_key(key).call_id_hash)));
+  }
+  return loss_keys;
+}
+
+void set_lost_times(const std::vector<std::string>& keys, RowSet& rows) {
+  for (const std::string& key : keys) {
+    if (get_table(key) != Table::kLegs) continue;
+    const uint64_t hash = parse_leg_key(key).call_id_hash;
+    const int64_t position = get_leg_position(hash);
+    if (const auto losses = rows.rows.find(make_loss_key(get_shard(hash))); losses != rows.rows.end())
+      rows.rows[key].lost_times = find_lost_times(losses->second.values, {position, position + 1});
+  }
 }
 
 }  // namespace
@@ -172,13 +192,18 @@ RowSet QuorumClient::merge_answers(Answers<pb::ReadRowsResponse> answers) {
 Task<RowSet> QuorumClient::read_keys(std::vector<std::string> keys, ShardMask coverage_shards) {
   ShardMask shards = 0;
   for (const std::string& key : keys) shards |= get_target_shards(key, coverage_shards);
-  co_return merge_answers(co_await query_replicas(kReadRows, shards, [&](ShardMask node_shards) {
+  const std::set<std::string> loss_keys = list_loss_keys(keys);
+  keys.insert(keys.end(), loss_keys.begin(), loss_keys.end());
+  RowSet result = merge_answers(co_await query_replicas(kReadRows, shards, [&](ShardMask node_shards) {
     pb::ReadRowsRequest request;
     for (const std::string& key : keys) {
       if (get_row_shards(key) & node_shards) request.mutable_selection()->add_keys(key);
     }
     return request;
   }));
+  set_lost_times(keys, result);
+  for (const std::string& key : loss_keys) result.rows.erase(key);
+  co_return result;
 }
 
 Task<RowSet> QuorumClient::read_range(KeyRange range, ShardMask shards, size_t row_limit) {

@@ -24,6 +24,7 @@ struct MergedRow {
   std::string unreplicated_values;
   std::vector<std::string> copies;  // Of each answering replica, if they differ.
   bool is_oversized = false;
+  RangeSet lost_times;  // Set by read_keys: the row may lack the records that were written then.
 };
 
 struct RowSet {

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
 #include "index/ticks.h"
+#include "records/conversions.h"
 
 namespace callcap {
 namespace {
@@ -17,6 +19,9 @@ constexpr Duration kMaxStoreDelay = 10 * kMinute;
 constexpr Duration kMaxTickInterval = 4 * kSecond;
 // Publishers retry within this time once the replica takes writes again.
 constexpr Duration kSettlingDuration = kIndexRpcTimeout + 2 * kSecond;
+constexpr Duration kMinScrubInterval = 10 * kSecond;  // Between two files.
+constexpr uint64_t kScrubBytesPerSecond = uint64_t{4} << 20;
+constexpr const char* kSalvageMessage = "the index replica is salvaging the rows of its corrupt tables";
 
 // Includes the time that does not count towards retention.
 Duration get_effective_retention(const NodeContext& context) {
@@ -60,10 +65,30 @@ Task<> Replica::open_replica() {
   write_mark_ = rows_.get_replayed_write_mark();
   matches_resident_mark_ = resident_mark_ && *resident_mark_ != 0 && *resident_mark_ <= write_mark_;
   unverified_mark_ = std::max(write_mark_ + 1, context_.clock.get_time());
+  check_corruption(co_await run_salvage_step());
+  co_await record_journal_losses();
   register_query_handlers();
+  context_.loop.spawn_task(scrub_tables());
   context_.loop.spawn_task(detect_pauses());
   context_.loop.spawn_task(maintain_store());
   context_.loop.spawn_task(purge_erased_ranges());
+}
+
+// In a cluster, repair copies the lost batches again.
+Task<> Replica::record_journal_losses() {
+  pb::RowBatch batch;
+  for (const TimeRange& times : rows_.get_corrupt_journal_times().get_ranges()) {
+    spdlog::error("the index journal of {} is corrupt", format_time(times.start));
+    for (size_t shard = 0; shard < kShardCount; ++shard)
+      *batch.add_rows() = make_loss_row(shard, RangeSet(get_shard_positions(shard)), times);
+  }
+  if (batch.rows().empty() || !context_.is_standalone) co_return;
+  const std::vector<std::string> batches = {batch.SerializeAsString()};
+  while (true) {
+    const Status status = co_await write_batches(batches);
+    if (status.ok()) co_return;
+    co_await sleep_for(context_.loop, kRetryDelay);
+  }
 }
 
 // The state is taken first, because an answer counts only if it was read after the replica had caught up.
@@ -117,6 +142,18 @@ Task<StatusOr<pb::WriteRowsResponse>> Replica::answer_write(pb::WriteRowsRequest
   co_return response;
 }
 
+Task<StatusOr<pb::ListDigestsResponse>> Replica::answer_listing(pb::ListDigestsRequest request) {
+  if (is_salvaging()) co_return absl::AbortedError(kSalvageMessage);
+  const uint64_t epoch = get_layout()->map.epoch();
+  const pb::RepairProgress progress = progress_;
+  StatusOr<pb::ListDigestsResponse> response = co_await answer_query(
+      epoch, WorkerPool::kDisk,
+      [this, &request] { return rows_.list_digests(request, context_.clock.get_time()); });
+  if (response.ok() && request.source() == pb::ListDigestsRequest::WRITE_BUFFER)
+    *response->mutable_progress() = progress;
+  co_return response;
+}
+
 void Replica::register_query_handlers() {
   Network& network = context_.network;
   register_rpc(network, kReadRows, [this](pb::ReadRowsRequest request) {
@@ -125,13 +162,12 @@ void Replica::register_query_handlers() {
   });
   register_rpc(network, kSearchCalls,
                [this](pb::SearchRequest request) { return answer_search(std::move(request)); });
-  register_rpc(network, kListDigests, [this](pb::ListDigestsRequest request) {
-    return answer_query(get_layout()->map.epoch(), WorkerPool::kDisk,
-                        [this, request] { return rows_.list_digests(request, context_.clock.get_time()); });
-  });
+  register_rpc(network, kListDigests,
+               [this](pb::ListDigestsRequest request) { return answer_listing(std::move(request)); });
   register_rpc(network, kExchangeState,
                [this](pb::ExchangeStateRequest request) -> Task<StatusOr<pb::ReplicaState>> {
                  update_layout(request.shard_map());
+                 if (is_salvaging()) co_return absl::AbortedError(kSalvageMessage);
                  co_return make_peer_state(request.shard_map().epoch());
                });
 }
@@ -145,6 +181,7 @@ std::shared_ptr<const ShardLayout> Replica::get_layout() {
   current_shards_ &= assigned_shards_;
   progress_.set_initialized_shards(progress_.initialized_shards() & assigned_shards_);
   progress_.set_stored_shards(progress_.stored_shards() | assigned_shards_ | incoming_shards_);
+  progress_.set_copied_shards((progress_.copied_shards() & assigned_shards_) | incoming_shards_);
   for (pb::RepairCursor& cursor : *progress_.mutable_cursors())
     cursor.set_shards(cursor.shards() & (assigned_shards_ | incoming_shards_));
   return layout;
@@ -157,14 +194,16 @@ void Replica::check_corruption(const Status& status) {
 void Replica::reset_progress() {
   ++generation_;
   current_shards_ = retired_shards_ = 0;
-  is_quarantine_released_ = false;
+  progress_.set_has_salvaged_rows(false);
   progress_.set_initialized_shards(0);
   for (pb::RepairCursor& cursor : *progress_.mutable_cursors()) cursor.set_shards(0);
 }
 
 Task<> Replica::quarantine_corrupt_tables() {
-  if (corruption_status_.ok() || context_.is_standalone) co_return;
-  spdlog::error("copying the index from its other replicas: {}", get_message(corruption_status_));
+  if (corruption_status_.ok()) co_return;
+  spdlog::error("{}: {}",
+                context_.is_standalone ? "salvaging the index" : "copying the index from its other replicas",
+                get_message(corruption_status_));
   reset_progress();
   maintenance_status_ = co_await run_in_worker(context_.loop, WorkerPool::kIndex, [this] {
     return rows_.quarantine_tables(context_.clock.get_time());
@@ -174,8 +213,37 @@ Task<> Replica::quarantine_corrupt_tables() {
   if (maintenance_status_.ok()) corruption_status_ = absl::OkStatus();
 }
 
+Task<Status> Replica::run_salvage_step() {
+  if (!is_salvaging()) co_return absl::OkStatus();
+  const StatusOr<std::optional<RangeSet>> result = co_await run_in_worker(
+      context_.loop, WorkerPool::kIndex, [this] { return rows_.salvage_rows(context_.clock.get_time()); });
+  if (!absl::IsNotFound(result.status())) {
+    CO_RETURN_IF_ERROR(result.status());
+    const std::optional<RangeSet>& positions = *result;
+    if (!positions) co_return absl::OkStatus();
+    progress_.set_copied_shards(kAllShards);
+    progress_.set_stored_shards(kAllShards);
+    progress_.clear_damaged_positions();
+    for (const TimeRange& range : positions->get_ranges())
+      *progress_.add_damaged_positions() = to_proto(range);
+  }
+  progress_.set_has_salvaged_rows(true);
+  co_return absl::OkStatus();
+}
+
+Task<> Replica::scrub_tables() {
+  StatusOr<uint64_t> size = 0;
+  while (true) {
+    co_await sleep_for(context_.loop, kMinScrubInterval + size.value_or(0) / kScrubBytesPerSecond * kSecond);
+    const uint64_t generation = generation_;
+    size =
+        co_await run_in_worker(context_.loop, WorkerPool::kDisk, [this] { return store_.scrub_next_file(); });
+    if (generation == generation_) check_corruption(size.status());
+  }
+}
+
 void Replica::add_current_shards(ShardMask shards) {
-  if (!corruption_status_.ok()) return;
+  if (!corruption_status_.ok() || is_salvaging()) return;
   if (current_shards_ == 0) last_interruption_time_ = context_.loop.get_monotonic_time();
   last_copy_time_ = context_.loop.get_monotonic_time();
   current_shards_ |= shards & assigned_shards_;
@@ -254,7 +322,10 @@ Task<> Replica::detect_pauses() {
 
 Task<> Replica::maintain_store() {
   while (true) {
-    co_await sleep_until_tick(context_, maintenance_status_.ok() ? kMaintenanceTick : kReplicaTick);
+    // A restart before the progress is saved makes a replica that has caught up look empty.
+    const bool is_steady =
+        maintenance_status_.ok() && current_shards_ != 0 && current_shards_ == assigned_shards_;
+    co_await sleep_until_tick(context_, is_steady ? kMaintenanceTick : kReplicaTick);
     maintenance_status_ = co_await run_maintenance_step();
     check_corruption(maintenance_status_);
     co_await quarantine_corrupt_tables();
@@ -270,7 +341,10 @@ Task<Status> Replica::run_maintenance_step() {
     shards_being_removed_ = removed_shards;
     retired_shards_ &= ~removed_shards;
     generation_ += removed_shards != 0;
-    const bool is_quarantine_released = std::exchange(is_quarantine_released_, false);
+    const bool has_caught_up =
+        get_layout()->map.epoch() != 0 && progress.initialized_shards() == assigned_shards_;
+    const TimeRange retained_times{context_.get_retention_horizon(), kMaxTimestamp};
+    RangeSet lost_times;
     const Timestamp now = context_.loop.get_monotonic_time();
     if (current_shards_ != assigned_shards_ || incoming_shards_ != 0) last_copy_time_ = now;
     const bool has_stored_copied_rows = now > last_copy_time_ + kMaxStoreDelay;
@@ -279,23 +353,27 @@ Task<Status> Replica::run_maintenance_step() {
         has_more, co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&]() -> StatusOr<bool> {
           disk_size = store_.get_disk_size();
           rows_.set_retention(get_effective_retention(context_));
-          if (is_quarantine_released) RETURN_IF_ERROR(store_.remove_quarantined_data());
           RETURN_IF_ERROR(rows_.save_progress(progress));
           if (removed_shards != 0) RETURN_IF_ERROR(rows_.remove_shards(removed_shards));
 
           ASSIGN_OR_RETURN(const bool has_flushed, rows_.flush_due_rows(context_.clock.get_time()));
           RETURN_IF_ERROR(rows_.trim_journal());
           // A keep record protects its row only once it is in the table.
-          if (has_flushed) return true;
+          if (has_flushed || !progress.has_salvaged_rows()) return true;
+          ASSIGN_OR_RETURN(lost_times, rows_.read_lost_times(progress.initialized_shards()));
+          if (has_caught_up && lost_times.get_intersection(retained_times).is_empty())
+            RETURN_IF_ERROR(store_.remove_quarantined_data());
           if (has_stored_copied_rows)
             RETURN_IF_ERROR(rows_.remove_expired_coverage(context_.clock.get_time()));
           return rows_.remove_expired_data(context_.clock.get_time());
         }));
     disk_size_ = disk_size;
+    if (!has_more) lost_times_ = lost_times.get_intersection(retained_times);
     shards_being_removed_ = 0;
     progress_.set_stored_shards(progress_.stored_shards() & ~removed_shards);
     std::ranges::move(rows_.take_erased_ranges(), std::back_inserter(erased_ranges_));
     if (!erased_ranges_.empty()) work_queued_.notify_all();
+    CO_RETURN_IF_ERROR(co_await run_salvage_step());
   }
   co_return absl::OkStatus();
 }
@@ -308,6 +386,7 @@ Task<> Replica::purge_erased_ranges() {
     if (status.ok()) {
       erased_ranges_.erase(erased_ranges_.begin());
     } else {
+      check_corruption(status);
       co_await sleep_for(context_.loop, kRetryDelay);
     }
   }
@@ -318,6 +397,13 @@ void Replica::report_status(pb::NodeStatus& status) const {
     if (error->ok()) continue;
     status.set_is_ready(false);
     raise_alert(status, "index_storage_failed", "index storage failed: " + get_message(*error));
+  }
+  if (!lost_times_.is_empty()) {
+    raise_alert(
+        status, "index_rows_lost",
+        fmt::format("the index may have lost calls, deletions and token changes from between {} and {}",
+                    format_time(lost_times_.get_ranges().front().start),
+                    format_time(lost_times_.get_ranges().back().end)));
   }
   if (rows_.get_unsealed_leg_count() >= UnsealedLegs::kMaxLegCount)
     raise_alert(status, "table_full",

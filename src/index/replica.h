@@ -42,12 +42,12 @@ class Replica {
   // Returns the state with the fields that only other index nodes need.
   pb::ReplicaState make_peer_state(uint64_t request_epoch);
 
-  // Permits the removal of quarantined tables, because other replicas have all of this node's shards.
-  void release_quarantined_tables() { is_quarantine_released_ = true; }
+  // True until the tables have every readable row of the quarantined ones, if there are any. The replica
+  // takes no part in repair meanwhile.
+  bool is_salvaging() const { return !progress_.has_salvaged_rows(); }
 
   RowStore& get_store() { return rows_; }
-  // If `status` is DataLoss, the replica stops counting and starts again with empty tables, unless it is the
-  // only one.
+  // If `status` is DataLoss, the replica stops counting and salvages its rows into new tables.
   void check_corruption(const Status& status);
   // Changes when the replica resets its progress or removes a shard.
   uint64_t get_generation() const { return generation_; }
@@ -60,12 +60,16 @@ class Replica {
   void register_query_handlers();
   Task<StatusOr<pb::WriteRowsResponse>> answer_write(pb::WriteRowsRequest request);
   Task<StatusOr<pb::SearchResponse>> answer_search(pb::SearchRequest request);
+  Task<StatusOr<pb::ListDigestsResponse>> answer_listing(pb::ListDigestsRequest request);
   pb::ReplicaState make_state(uint64_t request_epoch);
   template <typename Function>
   Task<std::invoke_result_t<Function>> answer_query(uint64_t request_epoch, WorkerPool pool,
                                                     Function function);
   void reset_progress();
   Task<> quarantine_corrupt_tables();
+  Task<Status> run_salvage_step();
+  Task<> record_journal_losses();
+  Task<> scrub_tables();
   Timestamp get_next_write_mark() const;
   Task<> commit_batches();
   Task<> detect_pauses();
@@ -91,7 +95,7 @@ class Replica {
   uint64_t generation_ = 0;
   Timestamp write_mark_ = 0;
   Timestamp unverified_mark_ = 0;
-  bool is_quarantine_released_ = false;
+  RangeSet lost_times_;  // Of the assigned shards, within the retention.
   // Monotonic times.
   Timestamp last_tick_time_ = 0;
   Timestamp last_copy_time_ = context_.loop.get_monotonic_time();  // When a shard was last being copied.

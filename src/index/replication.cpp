@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/time_units.h"
+#include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/ticks.h"
 #include "index/write_marks.h"
@@ -20,6 +21,8 @@ constexpr size_t kMaxListedNodeCount = 10;
 constexpr Duration kMaxNormalRepairLag = kMinute;
 // Longer than a reboot, because replacing a node copies all its shards.
 constexpr Duration kLostNodeTimeout = 10 * kMinute;
+// A decommissioned node can still be running, so a restart must not give up the writes that only it has.
+constexpr Duration kDecommissionedNodeTimeout = 30 * kSecond;
 
 }  // namespace
 
@@ -42,6 +45,7 @@ Task<> Replication::follow_peers() {
     update_move_state();
     co_await update_shard_map();
     update_shard_states();
+    co_await record_losses();
     co_await sleep_until_poll();
   }
 }
@@ -107,6 +111,11 @@ ReplicaReports Replication::collect_reports() {
   return reports;
 }
 
+bool Replication::is_decommissioned(const std::string& name) const {
+  const pb::NodeInfo* node = context_.membership.get_view()->find_node(name);
+  return node && node->is_decommissioned();
+}
+
 void Replication::update_move_state() {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   QuorumCounter sources(*layout);
@@ -115,8 +124,9 @@ void Replication::update_move_state() {
   for (const auto& [name, peer] : peers_) {
     sources.add_replica(peer.repair.get_copied_shards() & layout->get_staying_shards(name));
     if (peer.state) awaited_shards |= peer.state->current_shards() & ~peer.repair.get_copied_shards();
+    const Duration timeout = is_decommissioned(name) ? kDecommissionedNodeTimeout : kLostNodeTimeout;
     if ((layout->get_shards(name) | layout->get_incoming_shards(name)) && !peer.state &&
-        context_.loop.get_monotonic_time() > peer.last_contact_time + kLostNodeTimeout) {
+        context_.loop.get_monotonic_time() > peer.last_contact_time + timeout) {
       lost_nodes.push_back(name);
     }
   }
@@ -127,6 +137,9 @@ void Replication::update_move_state() {
 }
 
 Task<> Replication::verify_disk() {
+  // Only the witnesses can tell a new replica from one that has lost its disk.
+  if (replica_.get_progress().initialized_shards() == 0) co_await verification_->query_witnesses();
+  has_queried_witnesses_ = true;
   while (true) {
     co_await sleep_for(context_.loop, kWitnessRetryDelay);
     if (!replica_.has_unverified_shards()) co_return;
@@ -155,13 +168,59 @@ bool Replication::has_caught_up(size_t shard, const pb::ShardReplicas& replicas)
 
   const bool was_current = replica_.get_progress().initialized_shards() & shard_bit;
   // Decommissioning a dead node gives up the writes that only it has.
-  const bool are_decommissioned = std::ranges::all_of(unreachable_nodes, [&](const std::string& name) {
-    return context_.membership.get_view()->find_node(name)->is_decommissioned();
-  });
-  if (are_decommissioned) return was_current || has_current_peer;
+  if (std::ranges::all_of(unreachable_nodes, std::bind_front(&Replication::is_decommissioned, this)))
+    return was_current || unreachable_nodes.size() == 1;
   if (unreachable_nodes.size() > 1) return false;
   if (!was_current) return has_current_peer && has_copied_from_predecessor(shard_bit);
   return is_disk_latest(unreachable_nodes.front());
+}
+
+std::vector<pb::Row> Replication::find_losses(size_t shard) const {
+  const ShardMask shard_bit = get_shard_bit(shard);
+  const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
+  std::vector<pb::RepairProgress> replicas = {replica_.get_progress()};
+  for (const std::string& name : layout->map.shards(shard).nodes()) {
+    if (name == context_.name) continue;
+    const PeerRepair& repair = peers_.at(name).repair;
+    pb::RepairProgress& progress = replicas.emplace_back();
+    if (repair.get_synchronized_shards() & shard_bit) progress = repair.get_peer_progress();
+    if (repair.get_authoritative_shards() & shard_bit) progress.set_initialized_shards(shard_bit);
+  }
+  const bool is_new_shard = has_queried_witnesses_ && !verification_->is_refuted() &&
+                            std::ranges::none_of(replicas, [&](const pb::RepairProgress& progress) {
+                              return (progress.initialized_shards() | progress.copied_shards()) & shard_bit;
+                            });
+  return is_new_shard ? std::vector<pb::Row>()
+                      : find_shard_losses(shard, replicas, context_.clock.get_time());
+}
+
+// The peers are compared at different times, so one that seemed empty may have caught up since.
+bool Replication::is_loss_confirmed(size_t shard, Timestamp detection_time) const {
+  return std::ranges::all_of(replica_.get_layout()->map.shards(shard).nodes(), [&](const std::string& name) {
+    if (name == context_.name) return has_queried_witnesses_;
+    const Peer& peer = peers_.at(name);
+    return (peer.repair.get_authoritative_shards() & get_shard_bit(shard)) ||
+           peer.repair.get_peer_progress_time() > detection_time ||
+           (is_decommissioned(name) &&
+            context_.loop.get_monotonic_time() > peer.last_contact_time + kDecommissionedNodeTimeout);
+  });
+}
+
+Task<> Replication::record_losses() {
+  pb::RowBatch batch;
+  ShardMask shards = 0;
+  for (const auto& [shard, detection_time] : loss_detection_times_) {
+    if (!is_loss_confirmed(shard, detection_time)) continue;
+    shards |= get_shard_bit(shard);
+    for (pb::Row& row : find_losses(shard)) *batch.add_rows() = std::move(row);
+  }
+  if (shards == 0) co_return;
+  const uint64_t generation = replica_.get_generation();
+  const std::vector<std::string> batches = {batch.SerializeAsString()};
+  const Status status = co_await replica_.write_batches(batches);
+  if (!status.ok() || generation != replica_.get_generation()) co_return;
+  spdlog::error("{} index shards may have lost rows", std::popcount(shards));
+  replica_.add_current_shards(shards);
 }
 
 // The predecessor and any other replica together have every write from before the move.
@@ -184,21 +243,23 @@ bool Replication::is_disk_latest(const std::string& unreachable_node) const {
 
 void Replication::update_shard_states() {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
-  if (layout->map.epoch() == 0) return;
+  const std::map<size_t, Timestamp> detection_times = std::exchange(loss_detection_times_, {});
+  if (layout->map.epoch() == 0 || replica_.is_salvaging()) return;
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     const ShardMask pending =
         get_shard_bit(shard) & replica_.get_assigned_shards() & ~replica_.get_current_shards();
-    if (pending != 0 && has_caught_up(shard, layout->map.shards(shard))) replica_.add_current_shards(pending);
+    if (pending == 0 || !has_caught_up(shard, layout->map.shards(shard))) continue;
+    if (find_losses(shard).empty()) {
+      replica_.add_current_shards(pending);
+    } else {
+      loss_detection_times_[shard] =
+          detection_times.contains(shard) ? detection_times.at(shard) : context_.loop.get_monotonic_time();
+    }
   }
   ReplicaReports reports = collect_reports();
   ShardMask fully_replicated = kAllShards;
-  ShardMask available = 0;
-  for (const auto& [node, shards] : layout->node_shards) {
-    const ShardMask current_shards = reports.reachable_nodes[node].current_shards;
-    fully_replicated &= ~shards | current_shards;
-    available |= current_shards;
-  }
-  if (!(replica_.get_assigned_shards() & ~available)) replica_.release_quarantined_tables();
+  for (const auto& [node, shards] : layout->node_shards)
+    fully_replicated &= ~shards | reports.reachable_nodes[node].current_shards;
   replica_.set_removable_shards(fully_replicated & ~replica_.get_assigned_shards());
 }
 
@@ -238,6 +299,8 @@ ShardMask Replication::get_primary_shards() {
 }
 
 std::string Replication::describe_catch_up(int shard_count) const {
+  if (verification_ && replica_.is_salvaging())
+    return "the index replica is salvaging the rows of its corrupt tables";
   std::string message = fmt::format("the index replica is catching up on {} shards", shard_count);
   const ShardMask pending = replica_.get_assigned_shards() & ~replica_.get_current_shards();
   for (const auto& [name, peer] : peers_) {
@@ -270,7 +333,12 @@ void Replication::report_status(pb::NodeStatus& status) const {
   }
   for (const auto& [name, shards] : layout->node_shards) {
     const pb::NodeInfo* node = context_.membership.get_view()->find_node(name);
-    if (!node || !node->is_decommissioned()) continue;
+    if (node && !node->is_index() && !node->is_decommissioned()) {
+      raise_alert(status, "awaiting_repair",
+                  fmt::format("{} index shards lack a replica, because {} no longer has the index role",
+                              std::popcount(shards), name));
+    }
+    if (!is_decommissioned(name)) continue;
     raise_alert(status, "awaiting_repair",
                 fmt::format("{} index shards have not yet moved from the decommissioned node {}",
                             std::popcount(shards), name));

@@ -31,9 +31,14 @@ class Replication {
   bool is_catching_up() const;
   Task<> sleep_until_poll() const;
   ReplicaReports collect_reports();
+  bool is_decommissioned(const std::string& name) const;
   void update_move_state();
   Task<> verify_disk();
   bool has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const;
+  // Returns the loss rows that a shard needs before it counts. Requires has_caught_up.
+  std::vector<pb::Row> find_losses(size_t shard) const;
+  bool is_loss_confirmed(size_t shard, Timestamp detection_time) const;
+  Task<> record_losses();
   bool has_copied_from_predecessor(ShardMask shard) const;
   bool is_disk_latest(const std::string& unreachable_node) const;
   std::string describe_catch_up(int shard_count) const;
@@ -44,6 +49,9 @@ class Replication {
   Replica& replica_;
   std::map<std::string, Peer> peers_;
   std::optional<DiskVerification> verification_;  // Set once the replica is open.
+  // The shards that have caught up except for record_losses, with the monotonic time since when.
+  std::map<size_t, Timestamp> loss_detection_times_;
+  bool has_queried_witnesses_ = false;
   ShardMask moved_shards_ = 0;  // Not yet current, but copied from both other replicas during a move.
   // The latest inputs for which plan_shard_map returned nothing.
   std::tuple<std::shared_ptr<const ShardLayout>, std::shared_ptr<const ClusterView>, ReplicaReports>

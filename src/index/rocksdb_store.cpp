@@ -1,8 +1,10 @@
+#include <absl/strings/numbers.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/slice_transform.h>
+#include <rocksdb/sst_file_reader.h>
 #include <rocksdb/table.h>
 #include <spdlog/spdlog.h>
 
@@ -11,6 +13,7 @@
 #include <thread>
 
 #include "index/key_value_store.h"
+#include "index/rocksdb_salvage.h"
 #include "runtime/posix_disk.h"
 
 namespace callcap {
@@ -21,6 +24,7 @@ constexpr uint64_t kMinCacheSize = 8 * kMebibyte;
 constexpr uint64_t kMaxCacheSize = 128 * kMebibyte;
 constexpr uint64_t kTableBytesPerCacheByte = 16;
 constexpr std::chrono::milliseconds kFlushPollInterval{10};
+constexpr const char* kSyncNumberKey = "nsync_number";
 
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
@@ -99,20 +103,39 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& block_cache
   return options;
 }
 
+rocksdb::WriteOptions make_write_options() {
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;  // sync_data flushes the memtable instead.
+  return options;
+}
+
 class RocksDbStore : public KeyValueStore {
  public:
   explicit RocksDbStore(const std::filesystem::path& directory)
-      : directory_(directory), quarantine_directory_(directory.string() + ".corrupt") {}
+      : directory_(directory),
+        quarantine_directory_(directory.string() + ".corrupt"),
+        sync_number_path_(directory.string() + ".synced") {}
 
   Status open_database() {
     rocksdb::DB* database = nullptr;
     open_status_ = create_synced_directories(directory_);
     if (open_status_.ok()) open_status_ = check_current_file(directory_);
+    if (open_status_.ok()) open_status_ = check_sync_number();
     if (open_status_.ok())
       open_status_ = convert_status(rocksdb::DB::Open(make_options(block_cache_), directory_, &database));
     database_.reset(database);
+    if (open_status_.ok()) open_status_ = read_sync_number();
     if (open_status_.ok()) resize_cache();
     return open_status_;
+  }
+
+  Status open_for_reading() {
+    rocksdb::Options options = make_options(block_cache_);
+    options.create_if_missing = false;
+    rocksdb::DB* database = nullptr;
+    const rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options, directory_, &database);
+    database_.reset(database);
+    return convert_status(status);
   }
 
   Status write_batch(const std::vector<Mutation>& mutations) override {
@@ -131,13 +154,13 @@ class RocksDbStore : public KeyValueStore {
           break;
       }
     }
-    rocksdb::WriteOptions options;
-    options.disableWAL = true;  // sync_data flushes the memtable instead.
-    return resume_after_error(database_->Write(options, &batch));
+    return resume_after_error(database_->Write(make_write_options(), &batch));
   }
 
   Status sync_data() override {
     ASSIGN_OR_RETURN(const auto lock, lock_database());
+    const std::string sync_number = std::to_string(++sync_number_);
+    RETURN_IF_ERROR(resume_after_error(database_->Put(make_write_options(), kSyncNumberKey, sync_number)));
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
     // Once RocksDB 7.8 has recovered from an error, Flush returns without waiting.
@@ -147,7 +170,9 @@ class RocksDbStore : public KeyValueStore {
       std::this_thread::sleep_for(kFlushPollInterval);
     }
     resize_cache();
-    return absl::OkStatus();
+    // The file needs no sync, because a lower number only weakens check_sync_number.
+    return convert_status(
+        rocksdb::WriteStringToFile(rocksdb::Env::Default(), sync_number, sync_number_path_));
   }
 
   StatusOr<std::optional<std::string>> get_value(std::string_view key) override {
@@ -190,17 +215,42 @@ class RocksDbStore : public KeyValueStore {
     return lock.ok() ? get_table_size() : 0;
   }
 
+  StatusOr<uint64_t> scrub_next_file() override {
+    ASSIGN_OR_RETURN(auto files, list_table_files());
+    if (files.empty()) return 0;
+    // The newest files keep changing, so a rotation goes from them to the oldest.
+    const auto previous = files.lower_bound(scrubbed_file_number_);
+    const rocksdb::LiveFileMetaData file =
+        std::prev(previous == files.begin() ? files.end() : previous)->second;
+    scrubbed_file_number_ = file.file_number;
+    rocksdb::SstFileReader reader{rocksdb::Options()};
+    rocksdb::Status status = reader.Open(directory_ / file.relative_filename);
+    if (status.ok()) status = reader.VerifyChecksum();
+    ASSIGN_OR_RETURN(files, list_table_files());
+    if (status.ok() || !files.contains(file.file_number)) return file.size;
+    return convert_status(is_file_damage(status) ? rocksdb::Status::Corruption(status.ToString()) : status);
+  }
+
   Status quarantine_data() override {
     const std::lock_guard lock(mutex_);
     database_.reset();
     open_status_ = absl::DataLossError("index tables: cannot move the corrupt files");
+    RETURN_IF_ERROR(create_synced_directories(directory_));
+    RETURN_IF_ERROR(create_synced_directories(quarantine_directory_));
     std::error_code error;
-    if (std::filesystem::exists(quarantine_directory_, error)) {
-      std::filesystem::remove_all(directory_, error);
-    } else {
-      std::filesystem::rename(directory_, quarantine_directory_, error);
-    }
+    int number = 1;
+    while (std::filesystem::exists(quarantine_directory_ / std::to_string(number), error)) ++number;
+    std::filesystem::rename(directory_, quarantine_directory_ / std::to_string(number), error);
+    if (!error) std::filesystem::remove(sync_number_path_, error);
     return error ? make_system_error(error.value(), directory_.native()) : open_database();
+  }
+
+  StatusOr<std::unique_ptr<SalvageReader>> open_quarantined_data() override {
+    std::error_code error;
+    if (std::filesystem::exists(quarantine_directory_, error))
+      return open_salvage_reader(quarantine_directory_);
+    RETURN_IF_ERROR(make_system_error(error.value(), quarantine_directory_.native()));
+    return std::unique_ptr<SalvageReader>();
   }
 
   Status remove_quarantined_data() override {
@@ -214,6 +264,40 @@ class RocksDbStore : public KeyValueStore {
     std::shared_lock lock(mutex_);
     RETURN_IF_ERROR(open_status_);
     return lock;
+  }
+
+  Status read_sync_number() {
+    std::string value;
+    const rocksdb::Status status = database_->Get(rocksdb::ReadOptions(), kSyncNumberKey, &value);
+    if (!absl::SimpleAtoi(value, &sync_number_)) sync_number_ = 0;
+    return status.IsNotFound() ? absl::OkStatus() : convert_status(status);
+  }
+
+  // RocksDB can take a damaged MANIFEST for a torn one. It then opens an earlier state, and deletes the later
+  // tables unless it is read-only.
+  Status check_sync_number() {
+    std::string text;
+    const rocksdb::Status status =
+        rocksdb::ReadFileToString(rocksdb::Env::Default(), sync_number_path_, &text);
+    if (!status.IsPathNotFound()) RETURN_IF_ERROR(convert_status(status));
+    uint64_t expected_number = 0;
+    if (!absl::SimpleAtoi(text, &expected_number)) return absl::OkStatus();
+    RETURN_IF_ERROR(open_for_reading());
+    const Status read_status = read_sync_number();
+    database_.reset();
+    if (!read_status.ok() || sync_number_ >= expected_number) return read_status;
+    return absl::DataLossError(
+        fmt::format("index tables: the MANIFEST ends at sync {} of {}", sync_number_, expected_number));
+  }
+
+  // Returns them by their number.
+  StatusOr<std::map<uint64_t, rocksdb::LiveFileMetaData>> list_table_files() {
+    ASSIGN_OR_RETURN(const auto lock, lock_database());
+    std::vector<rocksdb::LiveFileMetaData> list;
+    database_->GetLiveFilesMetaData(&list);
+    std::map<uint64_t, rocksdb::LiveFileMetaData> files;
+    for (const rocksdb::LiveFileMetaData& file : list) files.emplace(file.file_number, file);
+    return files;
   }
 
   uint64_t get_property(const std::string& name) const {
@@ -238,6 +322,9 @@ class RocksDbStore : public KeyValueStore {
 
   std::filesystem::path directory_;
   std::filesystem::path quarantine_directory_;
+  std::filesystem::path sync_number_path_;
+  uint64_t sync_number_ = 0;
+  uint64_t scrubbed_file_number_ = 0;
   std::shared_mutex mutex_;  // Held exclusively to change the next two members.
   Status open_status_;
   const std::shared_ptr<rocksdb::Cache> block_cache_ = rocksdb::NewLRUCache(kMinCacheSize);
@@ -249,6 +336,12 @@ class RocksDbStore : public KeyValueStore {
 StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::filesystem::path& directory) {
   auto store = std::make_unique<RocksDbStore>(std::filesystem::absolute(directory));
   if (Status status = store->open_database(); !status.ok() && !absl::IsDataLoss(status)) return status;
+  return std::unique_ptr<KeyValueStore>(std::move(store));
+}
+
+StatusOr<std::unique_ptr<KeyValueStore>> open_rocksdb_snapshot(const std::filesystem::path& directory) {
+  auto store = std::make_unique<RocksDbStore>(std::filesystem::absolute(directory));
+  RETURN_IF_ERROR(store->open_for_reading());
   return std::unique_ptr<KeyValueStore>(std::move(store));
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "index/chunk.h"
+#include "index/row_losses.h"
 #include "index/search_terms.h"
 
 namespace callcap {
@@ -11,6 +12,7 @@ namespace {
 // Few enough to stay in the L2 cache.
 constexpr size_t kFlushRowCount = 128;
 constexpr size_t kMaxFlushCount = 8;  // Per call of flush_due_rows.
+constexpr size_t kSalvageStepSize = size_t{1} << 20;
 constexpr size_t kListedDigestCount = 4096;
 constexpr size_t kMaxBufferedSize = 2 * WriteBuffer::kTargetSize;
 
@@ -24,6 +26,11 @@ void merge_buffered_values(pb::Row& stored, std::string_view buffered) {
 }
 
 }  // namespace
+
+StatusOr<pb::RepairProgress> read_progress(KeyValueStore& store) {
+  ASSIGN_OR_RETURN(const std::optional<std::string> saved, store.get_value(make_progress_key()));
+  return parse_message<pb::RepairProgress>(saved.value_or(""));
+}
 
 Status RowStore::open_store(Timestamp now) {
   ASSIGN_OR_RETURN(const std::vector<std::string> unsealed_keys, table_.open_table(now));
@@ -42,7 +49,7 @@ Status RowStore::open_store(Timestamp now) {
 
 StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
   ASSIGN_OR_RETURN(
-      const Timestamp damaged_file_id,
+      const Journal::Damage damage,
       journal_.replay_files(
           last_replayed_file_id_, [&](std::string_view batch, Timestamp file_id, bool follows_damage) {
             std::vector<RowView> rows;
@@ -51,11 +58,12 @@ StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
             if (const Timestamp mark = rows.empty() ? parse_message<pb::RowBatch>(batch).write_mark() : 0)
               replayed_write_mark_ = follows_damage ? kLostWritesMark : mark;
           }));
+  for (const Timestamp file_id : damage.corrupt_file_ids)
+    corrupt_journal_times_.add_range({file_id, file_id + Journal::kMaxFileAge});
 
-  ASSIGN_OR_RETURN(const std::optional<std::string> saved, store_.get_value(make_progress_key()));
-  auto progress = parse_message<pb::RepairProgress>(saved.value_or(""));
+  ASSIGN_OR_RETURN(pb::RepairProgress progress, read_progress(store_));
   for (pb::RepairCursor& cursor : *progress.mutable_cursors()) {
-    cursor.set_log_position(std::min(cursor.log_position(), damaged_file_id - kMinute));
+    cursor.set_log_position(std::min(cursor.log_position(), damage.first_file_id - kMinute));
   }
   RETURN_IF_ERROR(save_progress(progress));
   return progress;
@@ -132,9 +140,51 @@ Status RowStore::trim_journal() {
 }
 
 Status RowStore::quarantine_tables(Timestamp now) {
+  salvage_reader_.reset();
   RETURN_IF_ERROR(store_.quarantine_data());
   coverage_cache_.invalidate_all_rows();
   return table_.open_table(now).status();
+}
+
+// Whole rows are stored again, which restores their markers, search keys and expiry, and applies deletions.
+StatusOr<std::optional<RangeSet>> RowStore::salvage_rows(Timestamp now) {
+  // After an error, the next call starts from the first row.
+  std::unique_ptr<SalvageReader> reader = std::move(salvage_reader_);
+  if (!reader) {
+    ASSIGN_OR_RETURN(reader, store_.open_quarantined_data());
+  }
+  if (!reader) return absl::NotFoundError("no index tables are quarantined");
+  std::vector<pb::Row> rows;
+  size_t size = 0;
+  RETURN_IF_ERROR(reader->read_entries([&](std::string_view chunk_key, std::string_view chunk) {
+    const std::string_view key = get_chunk_row_key(chunk_key);
+    if (!is_valid_row_key(key)) return get_table(key) <= Table::kLegs;
+    if (rows.empty() || rows.back().key() != key) {
+      if (size >= kSalvageStepSize) return false;
+      rows.push_back(make_row(std::string(key), ""));
+    }
+    if (std::string values; decompress_chunk(chunk, values).ok())
+      rows.back().mutable_values()->append(values);
+    size += chunk.size();
+    return true;
+  }));
+  if (rows.empty()) {
+    RangeSet positions;
+    for (const KeyRange& range : reader->get_damaged_ranges()) positions.add_range(get_leg_positions(range));
+    return std::optional(std::move(positions));
+  }
+  for (pb::Row& row : rows) {
+    // A buffered keep record must protect the row from expiry.
+    row.mutable_values()->append(buffer_.get_values(row.key()));
+    unsealed_legs_.apply_rows(std::array{RowView{row.key(), row.values()}}, now);
+  }
+  RETURN_IF_ERROR(store_rows(rows, now));
+  for (const pb::Row& row : rows) {
+    if (get_table(row.key()) == Table::kLegs) unsealed_legs_.confirm_stored_row(row);
+  }
+  coverage_cache_.invalidate_all_rows();
+  salvage_reader_ = std::move(reader);
+  return std::optional<RangeSet>();
 }
 
 Status RowStore::save_progress(const pb::RepairProgress& progress) {
@@ -202,6 +252,16 @@ StatusOr<pb::ReadRowsResponse> RowStore::read_rows(const pb::RowSelection& selec
   return response;
 }
 
+StatusOr<RangeSet> RowStore::read_lost_times(ShardMask shards) const {
+  RangeSet times;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    if (!(shards & get_shard_bit(shard))) continue;
+    ASSIGN_OR_RETURN(const pb::Row row, read_row(make_loss_key(shard)));
+    times.add_ranges(find_lost_times(row.values(), kAllLegPositions));
+  }
+  return times;
+}
+
 StatusOr<pb::SearchResponse> RowStore::search_calls(pb::SearchRequest request, SearchPart part,
                                                     std::vector<std::string> unsealed_positions,
                                                     Timestamp now) const {
@@ -248,6 +308,9 @@ StatusOr<pb::RowBatch> RowStore::find_missing_values(const pb::ReadRowsResponse&
     ASSIGN_OR_RETURN(const pb::Row local, read_row(row.key()));
     std::string values =
         subtract_values(merge_values(row.key(), local.values() + row.values()), local.values());
+    // The local values can expire before the keep record is stored.
+    if (get_table(row.key()) == Table::kLegs && contains_fact(values, {pb::Record::kKeep}))
+      values += local.values();
     if (!values.empty() && !local.is_oversized())
       *missing.add_rows() = make_row(row.key(), std::move(values));
   }

@@ -12,6 +12,9 @@ namespace callcap {
 // A write mark that no witness confirms.
 inline constexpr Timestamp kLostWritesMark = -1;
 
+// Returns an empty message if none was saved. That of a standalone node has no cursors.
+StatusOr<pb::RepairProgress> read_progress(KeyValueStore& store);
+
 // The local storage of a replica: journal, write buffer and tables. Methods block. Any
 // number of threads may read while one thread writes and another maintains.
 class RowStore {
@@ -26,6 +29,8 @@ class RowStore {
   // The last RowBatch.write_mark of the replayed journal, or kLostWritesMark if batches before it are
   // damaged. 0 if there is none.
   Timestamp get_replayed_write_mark() const { return replayed_write_mark_; }
+  // The times in which the corrupt files of the replayed journal were written.
+  const RangeSet& get_corrupt_journal_times() const { return corrupt_journal_times_; }
 
   // Writing. Each of `batches` is a serialized RowBatch. They are durable on return.
   Status write_batches(const std::vector<std::string>& batches, Timestamp now);
@@ -38,6 +43,9 @@ class RowStore {
   Status trim_journal();
   // Continues with empty tables.
   Status quarantine_tables(Timestamp now);
+  // Copies some readable rows from the quarantined tables. Once it has copied all, it returns the positions
+  // of the legs that may have been unreadable. Returns NotFound if no tables are quarantined.
+  StatusOr<std::optional<RangeSet>> salvage_rows(Timestamp now);
   Status save_progress(const pb::RepairProgress& progress);
   Status remove_shards(ShardMask shards);
   std::vector<KeyRange> take_erased_ranges() { return table_.take_erased_ranges(); }
@@ -45,6 +53,8 @@ class RowStore {
   // Reading. Returned rows are canonical, and those of a response are not empty.
   StatusOr<pb::Row> read_row(const std::string& key) const;
   StatusOr<pb::ReadRowsResponse> read_rows(const pb::RowSelection& selection) const;
+  // Returns the times for which the loss row of one of `shards` lists lost records.
+  StatusOr<RangeSet> read_lost_times(ShardMask shards) const;
   // Requires a valid first position.
   StatusOr<pb::SearchResponse> search_calls(pb::SearchRequest request, SearchPart part,
                                             std::vector<std::string> unsealed_positions, Timestamp now) const;
@@ -74,6 +84,8 @@ class RowStore {
   // Repair skips the values that `buffer_` has, so `unsealed_legs_` must gain and lose a shard's rows with
   // it.
   std::mutex buffering_mutex_;
+  std::unique_ptr<SalvageReader> salvage_reader_;
+  RangeSet corrupt_journal_times_;
   Timestamp replayed_write_mark_ = 0;
   Timestamp last_replayed_file_id_ = 0;
   Timestamp first_retained_file_id_ = 0;

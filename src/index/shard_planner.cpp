@@ -148,7 +148,8 @@ class ShardPlanner {
   // Only decommissioning two dead replicas gives up the writes that the third lacks.
   bool can_copy_shard(size_t shard, const std::string& source, const NodeNames& staying) const {
     const auto is_removed = [&](const std::string& node) {
-      return !is_member(node) && !reports_.reachable_nodes.contains(node);
+      const pb::NodeInfo* info = view_.find_node(node);
+      return info && info->is_decommissioned() && reports_.lost_nodes.contains(node);
     };
     const size_t current_count =
         std::ranges::count_if(staying, [&](const std::string& node) { return is_current(node, shard); });

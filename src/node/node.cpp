@@ -95,6 +95,7 @@ class Node {
     }
     if (options_.is_index) {
       ASSIGN_OR_RETURN(index_store_, open_rocksdb_store(options_.data_directory / kIndexTableDirectory));
+      RETURN_IF_ERROR(check_standalone_setting(*index_store_, options_.is_standalone));
       const auto mark = map_resident_mark(get_resident_mark_path(options_.name, credentials_.hash_key));
       resident_mark_ = mark.value_or(nullptr);
       if (!mark.ok())

@@ -60,6 +60,8 @@ class SimulatedKeyValueStore : public KeyValueStore {
   uint64_t get_disk_size() override { return disk_size_; }
   uint64_t get_cache_size() const override { return 0; }
 
+  StatusOr<uint64_t> scrub_next_file() override { return 0; }
+
   Status quarantine_data() override {
     if (disk_.open_file(kPath, Disk::OpenMode::kExisting).ok() &&
         !disk_.open_file(kQuarantinePath, Disk::OpenMode::kExisting).ok()) {
@@ -70,9 +72,22 @@ class SimulatedKeyValueStore : public KeyValueStore {
     return sync_data();
   }
 
+  StatusOr<std::unique_ptr<SalvageReader>> open_quarantined_data() override {
+    const Status status = disk_.open_file(kQuarantinePath, Disk::OpenMode::kExisting).status();
+    if (!absl::IsNotFound(status)) RETURN_IF_ERROR(status);
+    return std::unique_ptr<SalvageReader>(status.ok() ? std::make_unique<UnreadableSnapshot>() : nullptr);
+  }
+
   Status remove_quarantined_data() override { return disk_.remove_file(kQuarantinePath); }
 
  private:
+  // A snapshot has one checksum, so no part of a corrupt one is known to be intact.
+  class UnreadableSnapshot : public SalvageReader {
+   public:
+    Status read_entries(const Visitor& /*visitor*/) override { return absl::OkStatus(); }
+    std::vector<KeyRange> get_damaged_ranges() const override { return {{"", "\xff"}}; }
+  };
+
   static constexpr const char* kQuarantinePath = "index/tables.corrupt/snapshot";
   static constexpr uint32_t kFileVersion = 1;
 

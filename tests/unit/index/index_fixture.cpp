@@ -48,7 +48,8 @@ void IndexFixture::add_index_node(const std::string& name, const std::string& fa
   info.set_failure_domain(failure_domain);
   cluster->add_node(info, [this](NodeContext& context) {
     const auto mark = resident_marks.find(context.name);
-    return std::make_shared<IndexProcess>(context, mark == resident_marks.end() ? nullptr : &mark->second);
+    return std::make_shared<IndexProcess>(context, mark == resident_marks.end() ? nullptr : &mark->second,
+                                          open_tables ? open_tables(context.name) : nullptr);
   });
 }
 

@@ -17,13 +17,17 @@ namespace callcap {
 class IndexFixture : public testing::Test {
  protected:
   struct IndexProcess {
-    explicit IndexProcess(NodeContext& context, Timestamp* resident_mark = nullptr)
-        : store(context.disk), role(make_index_role(context, store, resident_mark)) {
+    explicit IndexProcess(NodeContext& context, Timestamp* resident_mark = nullptr,
+                          std::unique_ptr<KeyValueStore> tables = nullptr)
+        : store(context.disk),
+          real_store(std::move(tables)),
+          role(make_index_role(context, real_store ? *real_store : store, resident_mark)) {
       context.loop.spawn_task(serve_write_marks(context));
       role->start_serving();
     }
 
     SimulatedKeyValueStore store;
+    std::unique_ptr<KeyValueStore> real_store;  // If set, it replaces `store`.
     std::unique_ptr<Role> role;
   };
 
@@ -77,6 +81,8 @@ class IndexFixture : public testing::Test {
 
   // An index node without an entry restarts as after a reboot.
   std::map<std::string, Timestamp> resident_marks;
+  // If set, it gives an index node its store.
+  std::function<std::unique_ptr<KeyValueStore>(const std::string& node)> open_tables;
   std::unique_ptr<SimulatedCluster> cluster;
 };
 

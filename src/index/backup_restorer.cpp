@@ -1,0 +1,90 @@
+#include "index/backup_restorer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "index/backup.h"
+#include "index/row_losses.h"
+#include "index/ticks.h"
+#include "runtime/synchronization.h"
+
+namespace callcap {
+namespace {
+
+constexpr const char* kRestoreDirectory = "index/restore";
+
+Status verify_backup(File& file) {
+  for (uint64_t offset = 0;;) {
+    ASSIGN_OR_RETURN(const pb::BackupPart part, read_backup_part(file, offset));
+    if (part.complete_times_size() == kShardCount) return absl::OkStatus();
+  }
+}
+
+}  // namespace
+
+Task<> BackupRestorer::restore_continuously() {
+  while (true) {
+    status_ = co_await restore_files();
+    co_await sleep_until_tick(context_, kMaintenanceTick);
+  }
+}
+
+Task<Status> BackupRestorer::restore_files() {
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                      co_await run_in_worker(context_.loop, WorkerPool::kDisk,
+                                             [this] { return context_.disk.list_files(kRestoreDirectory); }));
+  Status result;
+  for (const std::string& name : names) {
+    const std::string path = fmt::format("{}/{}", kRestoreDirectory, name);
+    const Status status = co_await restore_file(path);
+    progress_message_.clear();
+    result.Update(add_context(status, path));
+  }
+  co_return result;
+}
+
+Task<Status> BackupRestorer::restore_file(std::string path) {
+  const auto run_job = [this](auto job) {
+    return run_in_worker(context_.loop, WorkerPool::kDisk, std::move(job));
+  };
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<File> file, co_await run_job([&] {
+                        return context_.disk.open_file(path, Disk::OpenMode::kExisting);
+                      }));
+  // The file may still be being copied.
+  CO_RETURN_IF_ERROR(co_await run_job([&] { return verify_backup(*file); }));
+  // A replica records its losses before it counts, so all those of the past precede `start_time`.
+  std::vector<pb::Row> empty_rows;
+  for (size_t shard = 0; shard < kShardCount; ++shard)
+    empty_rows.push_back(make_row(make_loss_key(shard), ""));
+  co_await write_rows(std::move(empty_rows));
+  const Timestamp start_time = context_.clock.get_time();
+  pb::BackupPart part;
+  for (uint64_t offset = 0; part.complete_times_size() != kShardCount;) {
+    progress_message_ = fmt::format("the restore of {} is at byte {}", path, offset);
+    CO_ASSIGN_OR_RETURN(part, co_await run_job([&] { return read_backup_part(*file, offset); }));
+    co_await write_rows({part.rows().begin(), part.rows().end()});
+  }
+  std::vector<pb::Row> restorations;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    if (const Timestamp backup_time = part.complete_times(shard))
+      restorations.push_back(make_restoration_row(shard, backup_time, start_time));
+  }
+  co_await write_rows(std::move(restorations));
+  spdlog::info("restored {}", path);
+  co_return co_await run_job([&] { return context_.disk.remove_file(path); });
+}
+
+Task<> BackupRestorer::write_rows(std::vector<pb::Row> rows) {
+  while (true) {
+    status_ = (co_await quorum_.write_rows(rows, kAllShards)).error;
+    if (status_.ok()) co_return;
+    co_await sleep_for(context_.loop, kSecond);
+  }
+}
+
+void BackupRestorer::report_status(pb::NodeStatus& status) const {
+  if (!progress_message_.empty()) raise_alert(status, "awaiting_repair", progress_message_);
+  if (!status_.ok())
+    raise_alert(status, "index_storage_failed", "cannot restore an index backup: " + get_message(status_));
+}
+
+}  // namespace callcap

@@ -1,0 +1,56 @@
+#include "index/loss_answers.h"
+
+#include <fmt/format.h>
+
+#include "manifest/manifest.h"
+#include "manifest/manifest_id.h"
+#include "records/conversions.h"
+#include "records/links.h"
+
+namespace callcap {
+
+void add_row_loss_gap(const RowSet& legs, Call& call, google::protobuf::Arena& arena) {
+  const Timestamp sealed_at = find_seal_time(call);
+  const TimeRange write_times{call.get_start(), sealed_at == 0 ? kMaxTimestamp : sealed_at + 1};
+  const auto has_loss = [&](const LegId& leg) {
+    const auto row = legs.rows.find(make_leg_key(leg));
+    return row != legs.rows.end() && !row->second.lost_times.get_intersection(write_times).is_empty();
+  };
+  const auto links_to_loss = [&](const pb::Record* record) {
+    return may_join_legs(record->link()) && has_loss(from_proto(record->link().other()));
+  };
+  if (std::ranges::none_of(call.legs, has_loss, &CallLeg::id) &&
+      std::ranges::none_of(call.get_records(pb::Record::kLink), links_to_loss))
+    return;
+  pb::Record& record = *google::protobuf::Arena::CreateMessage<pb::Record>(&arena);
+  record = make_record(call.get_root().id, *call.get_nodes().begin(), call.get_root().start);
+  pb::GapRecord& gap = *record.mutable_gap();
+  *gap.mutable_range() = to_proto(TimeRange{write_times.start, write_times.start + 1});
+  gap.set_reason(get_gap_reason_name(GapReason::kIndexRowsLost));
+  gap.set_message("the index may have lost records of this call");
+  gap.set_affects_all_nodes(true);
+  call.legs.front().records.push_back(&record);
+}
+
+Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::string identifier) {
+  const std::optional<ManifestId> id = parse_manifest_id(identifier);
+  const LegId leg = id ? id->leg : LegId{hash_call_id(identifier, context.hash_key)};
+  const std::vector<std::string> keys = {make_leg_key(leg)};
+  RowSet rows = co_await quorum.read_keys(keys);
+  CO_RETURN_IF_ERROR(rows.failures.error);
+  const RangeSet lost_times =
+      rows.rows[keys[0]].lost_times.get_intersection({context.get_retention_horizon(), kMaxTimestamp});
+  if (lost_times.is_empty()) co_return absl::OkStatus();
+
+  const KeyRange range = make_prefix_range(id ? keys[0] : make_call_id_prefix(leg.call_id_hash));
+  rows = co_await quorum.read_range(range, get_leg_shard(leg), 1);
+  CO_RETURN_IF_ERROR(rows.failures.error);
+  if (!rows.rows.empty() && contains_fact(rows.rows.begin()->second.values, {pb::Record::kDeletion}))
+    co_return absl::OkStatus();
+  co_return absl::UnavailableError(fmt::format(
+      "the index has no such call, but may have lost calls from between {} and {}; see the alert "
+      "index_rows_lost",
+      format_time(lost_times.get_ranges().front().start), format_time(lost_times.get_ranges().back().end)));
+}
+
+}  // namespace callcap

@@ -1,0 +1,257 @@
+#include "base/files.h"
+#include "index/backup.h"
+#include "index/row.h"
+#include "support/temporary_directory.h"
+#include "unit/index/index_fixture.h"
+
+namespace callcap {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// The replicas have RocksDB tables on the real disk, and their journals on the simulated one.
+class RecoveryTest : public IndexFixture {
+ protected:
+  static constexpr int kCallCount = 400;
+
+  struct Outcomes {
+    int complete_count = 0;
+    int reported_count = 0;  // Unavailable, or with a gap.
+  };
+
+  RecoveryTest() {
+    open_tables = [this](const std::string& node) { return open_rocksdb_store(get_tables(node)).value(); };
+  }
+  ~RecoveryTest() override { cluster.reset(); }
+
+  std::filesystem::path get_tables(const std::string& node) const { return directory / node / "tables"; }
+
+  // Leaves no row of the calls in the journal.
+  void store_calls(int node_count) {
+    start_cluster(node_count, {.is_standalone = node_count == 1});
+    publish_calls("call", kCallCount);
+    cluster->run_for(2 * kMinute);
+  }
+
+  void corrupt_tables(const std::string& node, const std::vector<double>& relative_offsets) {
+    get_node(node).kill_process();
+    ASSERT_TRUE(open_tables(node)->purge_range({"a", "z"}).ok());
+    for (const auto& file : std::filesystem::directory_iterator(get_tables(node))) {
+      if (file.path().extension() != ".sst") continue;
+      std::string content = read_text_file(file).value();
+      for (const double offset : relative_offsets) content[content.size() * offset] ^= '\xff';
+      ASSERT_TRUE(write_text_file(file, content).ok());
+    }
+    get_node(node).start_process();
+  }
+
+  void erase_disk(const std::string& node) {
+    get_node(node).kill_process();
+    std::filesystem::remove_all(directory / node);
+    restart_with_disk(node, {});
+  }
+
+  Bytes take_backup(const std::string& node) {
+    std::vector<std::string> journal_files;
+    for (const auto& [path, content] : get_node(node).get_disk().take_snapshot()) {
+      if (path.starts_with("index/journal")) journal_files.emplace_back(as_text(content));
+    }
+    Bytes backup;
+    EXPECT_TRUE(
+        encode_backup(*open_rocksdb_snapshot(get_tables(node)).value(), journal_files, [&](ByteView bytes) {
+          backup.insert(backup.end(), bytes.begin(), bytes.end());
+          return absl::OkStatus();
+        }).ok());
+    return backup;
+  }
+
+  void restore_backup(const std::string& node, ByteView backup) {
+    ASSERT_TRUE(replace_file(get_node(node).get_disk(), "index/restore/backup", backup).ok());
+    cluster->run_for(20 * kSecond);
+  }
+
+  // Fails the test for each call that is not found, or that lacks packets without a gap.
+  Outcomes classify_calls(const std::string& prefix = "call", int count = kCallCount) {
+    Outcomes outcomes;
+    for (int index = 0; index < count; ++index) {
+      const auto calls = find_calls(prefix + std::to_string(index));
+      if (absl::IsUnavailable(calls.status()) || (!calls.value().empty() && calls->front().gaps_size() > 0)) {
+        ++outcomes.reported_count;
+      } else if (!calls->empty() && calls->front().packet_count() == kCallPacketCount) {
+        ++outcomes.complete_count;
+      }
+    }
+    EXPECT_EQ(outcomes.complete_count + outcomes.reported_count, count);
+    return outcomes;
+  }
+
+  std::string get_alerts(const std::string& node) {
+    const pb::NodeStatus status = get_status(node);
+    std::string text;
+    for (const pb::Alert& alert : status.alerts()) text += alert.kind() + ": " + alert.message() + "\n";
+    return text;
+  }
+
+  TemporaryDirectory directory;
+};
+
+TEST_F(RecoveryTest, EmptyReplicaIsRebuiltFromTwoCorruptOnes) {
+  store_calls(3);
+  corrupt_tables("index1", {0.15});
+  corrupt_tables("index2", {0.4});
+  erase_disk("index3");
+  cluster->run_for(kMinute);
+  expect_complete_calls("call", kCallCount);
+  EXPECT_EQ(search_call_ids({}).size(), size_t{kCallCount});
+  EXPECT_THAT(get_alerts("index1"), testing::Not(HasSubstr("index_replica_stale")));
+}
+
+TEST_F(RecoveryTest, ScrubRepairsDamageThatNoLookupReads) {
+  store_calls(3);
+  for (const char* node : {"index1", "index2", "index3"}) {
+    corrupt_tables(node, {0.3});
+    cluster->run_for(kMinute);
+    EXPECT_GT(get_metric(node, "index_repaired_rows_total"), 20);
+    EXPECT_THAT(get_alerts(node), IsEmpty());
+    EXPECT_FALSE(std::filesystem::exists(directory / node / "tables.corrupt"));
+  }
+  expect_complete_calls("call", kCallCount);
+}
+
+TEST_F(RecoveryTest, StandaloneNodeSalvagesItsRowsAndRestoresTheOthers) {
+  store_calls(1);
+  const Bytes backup = take_backup("index1");
+  corrupt_tables("index1", {0.2, 0.45});
+  cluster->run_for(kMinute);
+  const Outcomes outcomes = classify_calls();
+  EXPECT_GT(outcomes.complete_count, kCallCount / 2);
+  EXPECT_GT(outcomes.reported_count, 0);
+  EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
+  EXPECT_TRUE(std::filesystem::exists(directory / "index1/tables.corrupt"));
+  publish_calls("new", 50);
+  cluster->run_for(kMinute);
+  expect_complete_calls("new", 50);
+
+  restore_backup("index1", backup);
+  expect_complete_calls("call", kCallCount);
+}
+
+TEST_F(RecoveryTest, StandaloneNodeLosesNothingWithADamagedManifest) {
+  store_calls(1);
+  get_node("index1").kill_process();
+  const std::string current = read_text_file(get_tables("index1") / "CURRENT").value();
+  const std::filesystem::path manifest = get_tables("index1") / current.substr(0, current.size() - 1);
+  std::string content = read_text_file(manifest).value();
+  // A record has a checksum of 4 bytes, a size of 2 bytes and a type.
+  size_t offset = 0;
+  for (int index = 0; index < 3; ++index)
+    offset += 7 + load_unaligned<uint16_t>(&as_bytes(content)[offset + 4]);
+  content[offset + 5] ^= '\xff';
+  ASSERT_TRUE(write_text_file(manifest, content).ok());
+  get_node("index1").start_process();
+  cluster->run_for(20 * kSecond);
+  expect_complete_calls("call", kCallCount);
+  EXPECT_THAT(get_alerts("index1"), IsEmpty());
+}
+
+TEST_F(RecoveryTest, StandaloneNodeReportsACorruptJournalButNoTornOne) {
+  start_cluster(1, {.is_standalone = true});
+  const auto modify_journal = [&](const std::function<void(Bytes&)>& modify) {
+    SimulatedDisk::Snapshot disk = get_node("index1").get_disk().take_snapshot();
+    for (auto& [path, content] : disk) {
+      if (path.starts_with("index/journal")) modify(content);
+    }
+    restart_with_disk("index1", disk);
+    cluster->run_for(2 * kMinute);
+  };
+  publish_calls("torn", 20);
+  cluster->run_for(15 * kSecond);
+  modify_journal([](Bytes& content) { content.pop_back(); });
+  expect_complete_calls("torn", 20);
+
+  publish_calls("call", 20);
+  cluster->run_for(15 * kSecond);
+  modify_journal([](Bytes& content) {
+    if (const size_t offset = as_text(content).find("block key"); offset != std::string::npos)
+      content[offset] ^= 1;
+  });
+  EXPECT_GT(classify_calls("call", 20).reported_count, 0);
+  EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
+  expect_complete_calls("torn", 20);
+}
+
+TEST_F(RecoveryTest, BackupRestoresAClusterThatLostAllIndexDisks) {
+  store_calls(3);
+  const Bytes backup = take_backup("index2");
+  for (const char* node : {"index1", "index2", "index3"}) erase_disk(node);
+  cluster->run_for(20 * kSecond);
+  EXPECT_EQ(classify_calls().reported_count, kCallCount);
+
+  restore_backup("index1", ByteView(backup).first(backup.size() - 1));
+  EXPECT_THAT(get_alerts("index1"), HasSubstr("index/restore/backup: the file is truncated or corrupt"));
+  restore_backup("index1", backup);
+  expect_complete_calls("call", kCallCount);
+  EXPECT_EQ(search_call_ids({}).size(), size_t{kCallCount});
+  EXPECT_THAT(get_node("index1").get_disk().list_files("index/restore").value(), IsEmpty());
+}
+
+TEST_F(RecoveryTest, RestoreBringsBackNoDeletedCall) {
+  store_calls(3);
+  const Bytes backup = take_backup("index1");
+  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call9"))).ok());
+  cluster->run_for(kMinute);
+  restore_backup("index1", backup);
+  EXPECT_THAT(get_node("index1").get_disk().list_files("index/restore").value(), IsEmpty());
+  EXPECT_THAT(find_calls("call9").value(), IsEmpty());
+  EXPECT_THAT(find_calls("call9-b2b").value(), IsEmpty());
+  expect_complete_calls("call", 9);
+  EXPECT_THAT(get_alerts("index1"), IsEmpty());
+}
+
+TEST_F(RecoveryTest, DecommissioningTwoDeadReplicasReportsWhatTheThirdMissed) {
+  store_calls(3);
+  cluster->set_node_isolated("index3", true);
+  get_node("index3").kill_process();
+  publish_calls("missed", 20);
+  cluster->run_for(2 * kMinute);
+  for (const char* node : {"index1", "index2"}) {
+    get_node(node).lose_power();
+    ASSERT_TRUE(run_task(cluster->get_membership().decommission_node(node)).ok());
+  }
+  for (const char* node : {"proxy", "relay"}) restart_with_disk(node, {});
+  cluster->set_node_isolated("index3", false);
+  get_node("index3").start_process();
+  for (const char* node : {"index4", "index5"}) add_index_node(node);
+  cluster->run_for(2 * kMinute);
+  EXPECT_EQ(classify_calls("missed", 20).reported_count, 20);
+  EXPECT_THAT(get_alerts("index4"), HasSubstr("index_rows_lost"));
+  expect_complete_calls("call", kCallCount);
+}
+
+TEST_F(RecoveryTest, ReplicaWithoutTheIndexRoleIsReportedAtOnce) {
+  start_cluster();
+  pb::NodeInfo info = *cluster->get_membership().get_view()->find_node("index3");
+  get_node("index3").kill_process();
+  info.set_is_index(false);
+  cluster->get_membership().register_node(info);
+  EXPECT_THAT(get_alerts("index1"), HasSubstr("64 index shards lack a replica, because index3"));
+}
+
+TEST_F(RecoveryTest, IndexOfAStandaloneNodeIsRefusedInACluster) {
+  start_cluster(1, {.is_standalone = true});
+  get_node("index1").kill_process();
+  EXPECT_TRUE(check_standalone_setting(*open_tables("index1"), true).ok());
+  EXPECT_THAT(get_message(check_standalone_setting(*open_tables("index1"), false)),
+              HasSubstr("set --standalone"));
+}
+
+TEST_F(RecoveryTest, IndexOfAClusterIsRefusedOnAStandaloneNode) {
+  start_cluster();
+  get_node("index1").kill_process();
+  EXPECT_TRUE(check_standalone_setting(*open_tables("index1"), false).ok());
+  EXPECT_FALSE(check_standalone_setting(*open_tables("index1"), true).ok());
+}
+
+}  // namespace
+}  // namespace callcap
