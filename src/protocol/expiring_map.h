@@ -21,6 +21,9 @@ class ExpiringMap {
   }
 
   size_t size() const { return entries_.size(); }
+  void visit_values(const auto& visitor) {
+    for (Entry& entry : entries_) visitor(entry.value);
+  }
 
   // Inserts the entry if it is missing, and restarts its lifetime.
   Value& refresh_value(uint64_t key, Timestamp now) {

@@ -3,25 +3,29 @@
 #define ZLIB_CONST
 #include <zlib.h>
 
+#include "protocol/frame.h"
 #include "protocol/sip.h"
 
 namespace callcap {
 namespace {
 
 enum ChunkType : uint16_t {
+  kIpProtocol = 2,
   kIpv4Source = 3,
   kIpv4Destination = 4,
   kIpv6Source = 5,
   kIpv6Destination = 6,
   kSourcePort = 7,
   kDestinationPort = 8,
+  kSeconds = 9,
+  kMicroseconds = 10,
   kProtocolType = 11,
   kPayload = 15,
   kCompressedPayload = 16,
   kCorrelationId = 17,
 };
 
-enum ProtocolType : uint8_t { kRtp = 4, kKeyExport = 103 };
+enum ProtocolType : uint8_t { kRtp = 4, kRtcpReport = 5, kLog = 100, kKeyExport = 103 };
 
 void store_chunk(uint16_t type, ByteView value, HepPacket& packet) {
   Endpoint& endpoint = type % 2 == 1 ? packet.source : packet.destination;
@@ -33,6 +37,13 @@ void store_chunk(uint16_t type, ByteView value, HepPacket& packet) {
     endpoint.port = load_be16(value.data());
   } else if (type == kProtocolType && value.size() == 1) {
     packet.reveals_media = value[0] == kRtp || value[0] == kKeyExport;
+    packet.is_report = value[0] == kRtcpReport || value[0] == kLog;
+  } else if (type == kIpProtocol && value.size() == 1) {
+    packet.is_from_stream = value[0] != kProtocolUdp;
+  } else if ((type == kSeconds || type == kMicroseconds) && value.size() == 4) {
+    const Duration fraction = packet.time % kSecond;
+    const Duration count = load_be32(value.data());
+    packet.time = type == kSeconds ? count * kSecond + fraction : packet.time - fraction + count % kSecond;
   } else if (type == kPayload) {
     packet.payload = as_text(value);
   } else if (type == kCompressedPayload) {
@@ -84,8 +95,10 @@ std::optional<HepPacket> parse_hep_packet(std::string_view input) {
   ByteView chunks = as_bytes(input).first(packet.size).subspan(kHepHeaderSize);
   while (chunks.size() >= kChunkHeaderSize) {
     const size_t chunk_size = load_be16(&chunks[4]);
-    if (chunk_size < kChunkHeaderSize || chunk_size > chunks.size()) break;
     const bool is_generic = load_be16(chunks.data()) == 0;
+    packet.is_truncated = chunk_size > chunks.size() && is_generic && load_be16(&chunks[2]) == kPayload;
+    if (packet.is_truncated) packet.payload = as_text(chunks.subspan(kChunkHeaderSize));
+    if (chunk_size < kChunkHeaderSize || chunk_size > chunks.size()) break;
     if (is_generic)
       store_chunk(load_be16(&chunks[2]), chunks.first(chunk_size).subspan(kChunkHeaderSize), packet);
     chunks = chunks.subspan(chunk_size);

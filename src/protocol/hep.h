@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/address.h"
+#include "base/time.h"
 
 namespace callcap {
 
@@ -16,7 +17,11 @@ struct HepPacket {
   std::string_view correlation_id;  // Points into the input, as does `payload`.
   std::string_view payload;
   std::string_view compressed_payload;
-  bool reveals_media = false;  // `payload` is RTP or a media encryption key.
+  bool reveals_media = false;   // `payload` is RTP or a media encryption key.
+  bool is_report = false;       // `payload` is a log or a quality report, whatever its text looks like.
+  bool is_from_stream = false;  // `payload` may be a segment that starts or ends inside a message.
+  bool is_truncated = false;    // The input ends inside `payload`.
+  Timestamp time = 0;           // When the sender saw `payload`, on its own clock. 0 if unknown.
 };
 
 // Returns the size in the header, or nothing if `input` does not start with a HEP version 3 header.
@@ -25,7 +30,8 @@ std::optional<size_t> get_hep_packet_size(std::string_view input);
 // Returns nothing unless `input` is a SIP message in HEP version 1 or 2, which have no size field.
 std::optional<HepPacket> parse_legacy_hep_packet(std::string_view input);
 
-// Accepts every version. Returns the chunks up to the first malformed one.
+// Accepts every version. Returns the chunks up to the first malformed one, and the start of a cut-off
+// payload.
 std::optional<HepPacket> parse_hep_packet(std::string_view input);
 
 // Points `packet.payload` to `buffer` with the content of the compressed payload, in zlib or gzip format.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/internet_checksum.h"
 #include "protocol/key_hash.h"
 
 namespace callcap {
@@ -20,11 +21,18 @@ IpReassembler::Output IpReassembler::add_fragment(Datagram fragment, const Decod
                                    packet.ip_id, packet.vlan, captured.interface_index, captured.direction);
   memory_size_ += fragment.get_memory_size();
   Group& group = groups_.refresh_value(key, now);
+  Output output;
+  const auto is_contradicted = [&](const Piece& piece) {
+    const size_t size = std::min<size_t>(piece.size, packet.payload.size());
+    return piece.offset == packet.fragment_offset &&
+           as_text(piece.get_bytes().first(size)) != as_text(packet.payload.first(size));
+  };
+  if (std::ranges::any_of(group, is_contradicted)) flush_group(std::exchange(group, {}), false, output);
   group.insert(
       std::ranges::upper_bound(group, packet.fragment_offset, {}, &Piece::offset),
       {std::move(fragment), packet.transport_offset, packet.fragment_offset,
        static_cast<uint32_t>(packet.payload.size()), !packet.has_more_fragments && packet.missing_size == 0});
-  Output output;
+  if (is_group_complete(group)) flush_stale_pieces(group, packet, output);
   if (is_group_complete(group)) assemble_datagram(group, output);
   if (group.empty() || group.size() > kMaxFragmentCount) flush_group(groups_.take_value(key), true, output);
   for (Overflow& overflow : output.overflows)
@@ -49,6 +57,38 @@ bool IpReassembler::is_group_complete(const Group& group) {
   return false;
 }
 
+std::optional<bool> IpReassembler::verify_checksum(const Group& group, const DecodedPacket& packet) {
+  using internet_checksum::sum_words;
+  const ByteView header = group.front().get_bytes();
+  const bool has_udp_checksum =
+      packet.protocol == kProtocolUdp && header.size() >= 8 && load_be16(&header[6]) != 0;
+  if (!has_udp_checksum && packet.protocol != kProtocolTcp) return std::nullopt;
+  uint64_t sum =
+      sum_words(packet.source.address.bytes) + sum_words(packet.destination.address.bytes) + packet.protocol;
+  size_t size = 0;
+  for (const Piece& piece : group) {
+    if (piece.offset > size || piece.offset + piece.size <= size) continue;
+    sum += sum_words(piece.get_bytes().subspan(size - piece.offset));
+    size = piece.offset + piece.size;
+  }
+  return (sum + size) % 0xffff == 0;
+}
+
+// A wrong checksum alone proves nothing, because tools that rewrite a capture's addresses leave one.
+void IpReassembler::flush_stale_pieces(Group& group, const DecodedPacket& packet, Output& output) {
+  constexpr Duration kMaxFragmentInterval = 10 * kMillisecond;
+  const std::optional<bool> is_valid = verify_checksum(group, packet);
+  if (is_valid == true) return;
+  const Timestamp header_time = group.front().get_time();
+  const Timestamp latest_time = std::ranges::max_element(group, {}, &Piece::get_time)->get_time();
+  const Timestamp start = is_valid.has_value() ? std::max(header_time, latest_time - kMaxFragmentInterval)
+                                               : header_time - kMaxFragmentInterval;
+  Group stale;
+  for (Piece& piece : std::exchange(group, {}))
+    (piece.get_time() < start ? stale : group).push_back(std::move(piece));
+  flush_group(std::move(stale), false, output);
+}
+
 // Duplicates stay in the group of a complete datagram: a capture of a bond and its member has every fragment
 // twice.
 void IpReassembler::assemble_datagram(Group& group, Output& output) {
@@ -58,9 +98,7 @@ void IpReassembler::assemble_datagram(Group& group, Output& output) {
   Group duplicates;
   for (Piece& piece : group) {
     if (piece.offset <= payload.size() && piece.offset + piece.size > payload.size()) {
-      const ByteView bytes = piece.datagram.get_frame()
-                                 .subspan(piece.frame_offset, piece.size)
-                                 .subspan(payload.size() - piece.offset);
+      const ByteView bytes = piece.get_bytes().subspan(payload.size() - piece.offset);
       payload.insert(payload.end(), bytes.begin(), bytes.end());
     } else if (result.is_complete && piece.size > 0) {
       duplicates.push_back(std::move(piece));

@@ -50,12 +50,18 @@ class IpReassembler {
     uint32_t size = 0;
     bool is_last = false;
 
+    ByteView get_bytes() const { return datagram.get_frame().subspan(frame_offset, size); }
+    Timestamp get_time() const { return datagram.packets.front().time; }
     void serialize(auto& archive) { archive(datagram, frame_offset, offset, size, is_last); }
   };
   // In order of offset, then of arrival.
   using Group = std::vector<Piece>;
 
   static bool is_group_complete(const Group& group);
+  // `group` is complete and has the fragment `packet`. Returns nothing without a UDP or TCP checksum.
+  static std::optional<bool> verify_checksum(const Group& group, const DecodedPacket& packet);
+  // Flushes the pieces of the complete `group` that may be of an earlier datagram with the same IP ID.
+  void flush_stale_pieces(Group& group, const DecodedPacket& packet, Output& output);
   void assemble_datagram(Group& group, Output& output);
   void flush_group(Group group, bool is_overflow, Output& output);
 

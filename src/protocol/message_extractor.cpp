@@ -94,14 +94,33 @@ void MessageExtractor::add_reassembled_datagrams(IpReassembler::Output output) {
 
 void MessageExtractor::add_to_flow(Datagram datagram, const DecodedPacket& packet, Timestamp time) {
   const CapturedPacket& captured = datagram.packets.front();
-  const uint64_t key = hash_values(hash_key_, packet.source, packet.destination, packet.protocol, packet.vlan,
-                                   captured.interface_index, captured.direction);
+  constexpr uint8_t kSctpInit = 1;
+  if (packet.protocol == kProtocolSctp && !packet.payload.empty() && packet.payload[0] == kSctpInit)
+    remove_reverse_flows(packet, captured.interface_index);
+  const uint64_t key = make_flow_key(packet, captured.interface_index, captured.direction);
   StreamFlow& flow = flows_.refresh_value(key, time);
   flow_memory_size_ -= flow.get_memory_size();
   flow.add_packet(std::move(datagram), packet, time, sink_);
   flow_memory_size_ += flow.get_memory_size();
   if (flow.get_oldest_packet_time() != kMaxTimestamp) flow_timers_.push_back({time, key});
   while (flows_.is_over_capacity() || flow_memory_size_ > kMaxFlowMemorySize) remove_oldest_flow(time);
+}
+
+uint64_t MessageExtractor::make_flow_key(const DecodedPacket& packet, uint16_t interface_index,
+                                         Direction direction) const {
+  return hash_values(hash_key_, packet.source, packet.destination, packet.protocol, packet.vlan,
+                     interface_index, direction);
+}
+
+void MessageExtractor::remove_reverse_flows(DecodedPacket packet, uint16_t interface_index) {
+  std::swap(packet.source, packet.destination);
+  for (const Direction direction : {Direction::kUnknown, Direction::kIngress, Direction::kEgress}) {
+    const uint64_t key = make_flow_key(packet, interface_index, direction);
+    if (!flows_.find_value(key)) continue;
+    StreamFlow flow = flows_.take_value(key);
+    flow_memory_size_ -= flow.get_memory_size();
+    flow.flush_packets(kMaxTimestamp, sink_);
+  }
 }
 
 void MessageExtractor::remove_oldest_flow(Timestamp now) {

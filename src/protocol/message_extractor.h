@@ -39,12 +39,14 @@ class MessageExtractor {
   void add_datagram(Datagram datagram, const DecodedPacket& packet, Timestamp time);
   void add_reassembled_datagrams(IpReassembler::Output output);
   void add_to_flow(Datagram datagram, const DecodedPacket& packet, Timestamp time);
+  uint64_t make_flow_key(const DecodedPacket& packet, uint16_t interface_index, Direction direction) const;
+  void remove_reverse_flows(DecodedPacket packet, uint16_t interface_index);
   void remove_oldest_flow(Timestamp now);
 
   MessageSink& sink_;
   uint64_t hash_key_;
   IpReassembler fragments_;
-  ExpiringMap<StreamFlow> flows_{StreamFlow::kHistoryDuration, kMaxFlowCount};
+  ExpiringMap<StreamFlow> flows_{StreamFlow::kIdleTimeout, kMaxFlowCount};
   std::deque<FlowTimer> flow_timers_;  // One for each packet that a flow had to hold.
   size_t checked_timer_count_ = 0;     // The leading timers that are older than kReassemblyTimeout.
   size_t flow_memory_size_ = 0;

@@ -21,6 +21,18 @@ std::optional<MgcpMessage> parse_first_line(std::string_view line) {
 
 }  // namespace
 
+bool matches_mgcp_endpoint(std::string_view pattern, std::string_view name) {
+  std::string_view pattern_terms = take_until(pattern, '@');
+  std::string_view terms = take_until(name, '@');
+  if (pattern != name) return false;
+  std::string_view pattern_term;
+  while (!pattern_terms.empty()) {
+    pattern_term = take_until(pattern_terms, '/');
+    if (take_until(terms, '/') != pattern_term && pattern_term != "*") return false;
+  }
+  return terms.empty() || pattern_term == "*";
+}
+
 std::optional<MgcpMessage> parse_mgcp_message(std::string_view input) {
   std::string_view remaining = input;
   std::optional<MgcpMessage> message = parse_first_line(take_line(remaining));
@@ -39,6 +51,8 @@ std::optional<MgcpMessage> parse_mgcp_message(std::string_view input) {
       message->endpoint = trim_space(line.substr(2));
     } else if (starts_with_ignoring_case(line, "I:")) {
       message->connection_id = trim_space(line.substr(2));
+    } else if (starts_with_ignoring_case(line, "RM:")) {
+      message->restart_method = trim_space(line.substr(3));
     }
   }
   message->size = input.size() - remaining.size();

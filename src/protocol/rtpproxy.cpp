@@ -23,16 +23,46 @@ void read_tags(std::string_view arguments, RelayMessage& message) {
   message.media_index = std::clamp<size_t>(parse_number<size_t>(from).value_or(1), 1, kMaxSdpMediaCount) - 1;
 }
 
+// True if rtpproxy has a session command with the letter and modifiers of `command` and this many
+// `arguments`.
+bool is_session_command(std::string_view command, std::string_view arguments) {
+  arguments = trim_space(arguments.substr(0, arguments.find(" &&")));
+  size_t count = 0;
+  while (!take_word(arguments).empty()) ++count;
+  const auto has_only_modifiers = [&](std::string_view modifiers) {
+    return command.find_first_not_of(modifiers, 1) == std::string_view::npos;
+  };
+  if (count < 2) return false;
+  switch (to_lower(command[0])) {
+    case 'u':
+    case 'l':
+      return count >= 4;
+    case 'd':
+      return count <= 3 && has_only_modifiers("wW");
+    case 'p':
+      return count >= 4 && count <= 5 && has_only_modifiers("-0123456789");
+    case 'c':
+      return count >= 3 && count <= 4;
+    case 'r':
+    case 's':
+    case 'n':
+      return count <= 3 && has_only_modifiers("sSaA");
+    case 'q':
+      return has_only_modifiers("vV");
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 std::optional<RelayMessage> parse_rtpproxy_command(std::string_view body) {
-  constexpr std::string_view kSessionCommands = "uldpsrcnq";
+  const std::string_view whole_body = body;
   body = take_line(body);
   const std::string_view command = take_word(body);
+  if (!is_session_command(command, body) || !is_printable(whole_body)) return std::nullopt;
   std::string_view call_id = take_word(body);
-  if (body.empty()) return std::nullopt;
   const char letter = to_lower(command[0]);
-  if (kSessionCommands.find(letter) == std::string_view::npos) return std::nullopt;
 
   // Kamailio may append ";<Via branch>" to the Call-ID.
   RelayMessage message{.command = std::string(1, command[0]),

@@ -72,6 +72,8 @@ void store_header(SipHeader header, SipMessage& message) {
     set_once(message.contact, header.value);
   } else if (header.has_name("content-type", 'c')) {
     set_once(message.content_type, header.value);
+  } else if (header.has_name("content-disposition")) {
+    set_once(message.content_disposition, header.value);
   } else if (header.has_name("content-length", 'l') && !message.content_length) {
     message.content_length = parse_number<uint32_t>(header.value);
   } else if (header.is_asserted_identity()) {
@@ -87,26 +89,38 @@ bool take_headers(std::string_view& input, SipMessage& message) {
   return is_complete;
 }
 
-std::string_view find_sdp_part(std::string_view content_type, std::string_view body,
-                               std::string_view part_type, int depth) {
-  if (content_type.empty() && body.starts_with("v=0")) content_type = "application/sdp";
-  if (starts_with_ignoring_case(content_type, part_type)) return body;
-  if (!starts_with_ignoring_case(content_type, "multipart/") || depth == kMaxMultipartDepth) return {};
-  const std::string delimiter = std::string("--").append(find_sip_parameter(content_type, "boundary"));
+// `part` is a message or one part of a multipart body.
+void collect_sdp_bodies(const SipMessage& part, int depth, SdpBodies& bodies) {
+  std::string_view body = part.body;
+  if (trim_space(body).empty()) return;
+  const auto has_type = [&](std::string_view type) {
+    return starts_with_ignoring_case(part.content_type, type);
+  };
+  if (has_type("application/trickle-ice-sdpfrag")) return set_once(bodies.ice_fragment, body);
+  if (has_type("application/sdp") || body.starts_with("v=0")) {
+    std::string_view& sdp = starts_with_ignoring_case(part.content_disposition, "early-session")
+                                ? bodies.early_session
+                                : bodies.session;
+    set_once(sdp, body);
+    bodies.has_unread_part |= sdp.data() != body.data();
+    return;
+  }
+  if (!has_type("multipart/")) return;
+  const std::string delimiter = std::string("--").append(find_sip_parameter(part.content_type, "boundary"));
   const char* part_start = nullptr;
-  while (!body.empty()) {
+  bool has_parts = false;
+  while (!body.empty() && depth < kMaxMultipartDepth) {
     const char* line_start = body.data();
     const bool is_delimiter = take_line(body).starts_with(delimiter);
     if (!is_delimiter && !body.empty()) continue;
     if (const char* start = std::exchange(part_start, body.data())) {
-      std::string_view part(start, is_delimiter ? line_start : body.data());
-      SipMessage part_headers;
-      take_headers(part, part_headers);
-      const std::string_view sdp = find_sdp_part(part_headers.content_type, part, part_type, depth + 1);
-      if (!sdp.empty()) return sdp;
+      SipMessage inner{.body = {start, is_delimiter ? line_start : body.data()}};
+      take_headers(inner.body, inner);
+      collect_sdp_bodies(inner, depth + 1, bodies);
+      has_parts = true;
     }
   }
-  return {};
+  bodies.has_unread_part |= !has_parts;
 }
 
 // Returns the status code, 0 for a request line, or nothing for another line.
@@ -115,7 +129,8 @@ std::optional<uint16_t> parse_start_line(std::string_view line) {
   const std::string_view first_word = take_until(line, ' ');
   if (equals_ignoring_case(first_word, kVersion)) {
     const auto status = parse_number<uint16_t>(trim_space(line));
-    return status >= 100 && status <= 699 ? status : std::nullopt;
+    if (status >= 700) return kMalformedSipStatus;
+    return status >= 100 ? status : std::nullopt;
   }
   const auto is_method_character = [](char character) {
     return (to_lower(character) >= 'a' && to_lower(character) <= 'z') || character == '-' || character == '_';
@@ -153,6 +168,11 @@ bool starts_with_sip_message(std::string_view input) {
   return parse_start_line(take_until(input, '\n')).has_value();
 }
 
+void skip_to_sip_message(std::string_view& input) {
+  take_line(input);
+  while (!input.empty() && !starts_with_sip_message(input)) take_line(input);
+}
+
 std::optional<SipMessage> parse_sip_message(std::string_view input) {
   std::string_view remaining = input.substr(std::min(input.find_first_not_of("\r\n"), input.size()));
   const std::string_view start_line = take_line(remaining);
@@ -168,12 +188,19 @@ std::optional<SipMessage> parse_sip_message(std::string_view input) {
   return message;
 }
 
+SdpBodies find_sdp_bodies(const SipMessage& message) {
+  SdpBodies bodies;
+  collect_sdp_bodies(message, 0, bodies);
+  return bodies;
+}
+
 std::string_view find_sdp_body(const SipMessage& message) {
-  return find_sdp_part(message.content_type, message.body, "application/sdp", 0);
+  const SdpBodies bodies = find_sdp_bodies(message);
+  return bodies.session.empty() ? bodies.early_session : bodies.session;
 }
 
 std::string_view find_ice_fragment(const SipMessage& message) {
-  return find_sdp_part(message.content_type, message.body, "application/trickle-ice-sdpfrag", 0);
+  return find_sdp_bodies(message).ice_fragment;
 }
 
 std::string_view take_sip_value(std::string_view& header_value) { return take_element(header_value, ','); }

@@ -9,6 +9,9 @@ namespace callcap {
 
 enum class SipMethod : uint8_t { kOther, kInvite, kAck, kBye, kCancel, kPrack, kUpdate, kInfo, kRefer };
 
+// SipMessage::status of a status line whose code exceeds 699.
+inline constexpr uint16_t kMalformedSipStatus = 999;
+
 struct SipHeader {
   std::string_view name;
   std::string_view value;  // A folded value includes its line breaks.
@@ -43,25 +46,39 @@ struct SipMessage {
   std::string_view second_via;
   std::string_view contact;
   std::string_view content_type;
+  std::string_view content_disposition;
   size_t header_size = 0;  // Through the empty line, or 0 if the input ends before it.
   std::optional<uint32_t> content_length;
   bool has_asserted_identity = false;
+  bool is_to_untagged_party = false;  // Set by the caller for a request in a dialog whose To tag is empty.
 
   bool is_request() const { return status == 0; }
-  bool is_initial_invite() const { return is_request() && method == SipMethod::kInvite && to_tag.empty(); }
+  bool is_initial_invite() const {
+    return is_request() && method == SipMethod::kInvite && to_tag.empty() && !is_to_untagged_party;
+  }
 };
 
 // True if `input` starts with a request line or a status line.
 bool starts_with_sip_message(std::string_view input);
+// Removes the first line from `input`, and all further lines before a request line or a status line.
+void skip_to_sip_message(std::string_view& input);
 
 // Returns nothing unless `input` starts with a SIP message, after any empty lines. The message may be cut
 // off. Without Content-Length, the body extends to the end of `input`.
 std::optional<SipMessage> parse_sip_message(std::string_view input);
 
-// Returns the body or the part of a multipart body that is SDP, or no text.
+// The SDP in the body of a message, or in the parts of a multipart body.
+struct SdpBodies {
+  std::string_view session;
+  std::string_view early_session;  // RFC 3959.
+  std::string_view ice_fragment;   // Trickled ICE candidates (RFC 8840).
+  bool has_unread_part = false;    // A further SDP part, or a multipart body whose parts cannot be found.
+};
+SdpBodies find_sdp_bodies(const SipMessage& message);
+// Returns the session's SDP, or else that of the early session, or no text.
 std::string_view find_sdp_body(const SipMessage& message);
 
-// Returns the SDP fragment with trickled ICE candidates (RFC 8840), or no text.
+// Returns SdpBodies::ice_fragment.
 std::string_view find_ice_fragment(const SipMessage& message);
 
 // Removes the first of the comma-separated values in `header_value`, and returns it.

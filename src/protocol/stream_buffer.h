@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,7 +15,8 @@ inline constexpr size_t kMaxStreamMessageSize = 256 << 10;
 
 // The positions [begin, end) of a stream, which the buffer has consumed: bytes for TCP and chunks for SCTP.
 struct StreamRegion {
-  enum class Kind : uint8_t { kMessage, kIncompleteMessage, kKeepAlive, kUnknown, kUnscanned };
+  // A kContinuation is a further part of the message of the preceding region.
+  enum class Kind : uint8_t { kMessage, kIncompleteMessage, kContinuation, kKeepAlive, kUnknown, kUnscanned };
 
   Kind kind = Kind::kUnknown;
   int64_t begin = 0;
@@ -59,6 +61,9 @@ struct SctpChunk {
   bool is_last = false;
   uint32_t sequence_number = 0;
   ByteView data;
+  bool starts_association = false;     // INIT or INIT ACK.
+  std::optional<uint64_t> message_id;  // Only in I-DATA (RFC 8260). Unique among all streams.
+  uint32_t fragment_index = 0;         // In the message with `message_id`.
 };
 
 // `payload` follows the common header.
@@ -69,7 +74,7 @@ class SctpBuffer {
   void add_chunk(int64_t position, const SctpChunk& chunk, std::vector<StreamRegion>& regions);
   void flush_before(int64_t position, std::vector<StreamRegion>& regions);
 
-  void serialize(auto& archive) { archive(runs_); }
+  void serialize(auto& archive) { archive(runs_, interleaved_); }
 
  private:
   // Consecutive chunks of one message.
@@ -82,9 +87,22 @@ class SctpBuffer {
     void serialize(auto& archive) { archive(end, has_first, has_last, bytes); }
   };
 
+  struct InterleavedChunk {
+    int64_t position = 0;
+    bool is_last = false;
+    std::string bytes;
+
+    void serialize(auto& archive) { archive(position, is_last, bytes); }
+  };
+  using InterleavedMessage = std::map<uint32_t, InterleavedChunk>;  // By fragment index.
+
+  void add_interleaved_chunk(int64_t position, const SctpChunk& chunk, std::vector<StreamRegion>& regions);
+  static bool is_complete(const InterleavedMessage& message);
+  static void append_regions(const InterleavedMessage& message, std::vector<StreamRegion>& regions);
   bool merge_with_next(std::map<int64_t, Run>::iterator entry);
 
   std::map<int64_t, Run> runs_;
+  std::map<uint64_t, InterleavedMessage> interleaved_;  // By message id. None is empty.
 };
 
 }  // namespace callcap

@@ -9,7 +9,7 @@ void StreamFlow::add_packet(Datagram datagram, const DecodedPacket& packet, Time
   constexpr uint8_t kSynFlag = 2;
   const uint8_t* header = &datagram.get_frame()[packet.transport_offset];
   const bool is_tcp = packet.protocol == kProtocolTcp;
-  if (is_tcp && (header[13] & kSynFlag) != 0) {
+  if (is_tcp ? (header[13] & kSynFlag) != 0 : update_association(header, packet.payload)) {
     flush_packets(kMaxTimestamp, sink);
     history_.clear();
   }
@@ -18,7 +18,7 @@ void StreamFlow::add_packet(Datagram datagram, const DecodedPacket& packet, Time
   direction_ = datagram.packets.front().direction;
   now_ = now;
   while (!history_.empty() &&
-         (history_.size() > kMaxHistorySize || history_.begin()->second.time + kHistoryDuration < now)) {
+         (history_.size() > kMaxHistorySize || history_.begin()->second.expiry_time < now)) {
     const int64_t end = history_.begin()->first;
     while (!held_.empty() && held_.front().extents.front().begin < end) flush_oldest_packet(sink);
     history_.erase(history_.begin());
@@ -64,6 +64,15 @@ size_t StreamFlow::get_memory_size() const {
   return 2 * held_size_ + history_.size() * (sizeof(ConsumedRegion) + kMapNodeOverhead);
 }
 
+bool StreamFlow::update_association(const uint8_t* header, ByteView payload) {
+  for (const SctpChunk& chunk : parse_sctp_chunks(payload)) {
+    if (chunk.starts_association) return true;
+    const uint32_t tag = load_be32(header + 4);
+    if (chunk.is_data) return std::exchange(verification_tag_, tag) != tag;
+  }
+  return false;
+}
+
 int64_t StreamFlow::unwrap_sequence_number(uint32_t sequence_number) {
   return last_position_ += static_cast<int32_t>(sequence_number - static_cast<uint32_t>(last_position_));
 }
@@ -102,8 +111,9 @@ std::vector<StreamFlow::Extent> StreamFlow::add_sctp_chunks(ByteView payload,
 void StreamFlow::consume_regions(const std::vector<StreamRegion>& regions, MessageSink& sink) {
   using enum StreamRegion::Kind;
   if (regions.empty()) return;
+  MessageResult result;
   for (const StreamRegion& region : regions) {
-    MessageResult result;
+    if (region.kind != kContinuation) result = {};
     if (region.kind == kUnscanned) report_overflow(now_ - kSegmentTimeout - kSecond, sink);
     if (region.kind == kKeepAlive) result.owner.kind = MessageOwner::Kind::kTransport;
     if (region.kind == kMessage || region.kind == kIncompleteMessage) {
@@ -111,7 +121,7 @@ void StreamFlow::consume_regions(const std::vector<StreamRegion>& regions, Messa
           {now_, source_, destination_, direction_, region.payload, region.kind == kMessage});
     }
     has_carried_signaling_ |= result.size > 0;
-    history_[region.end] = {region.begin, now_, result.owner};
+    history_[region.end] = {region.begin, now_, now_ + kHistoryDuration, result.owner};
   }
   std::vector<HeldPacket> remaining;
   for (HeldPacket& packet : held_) {
@@ -126,6 +136,9 @@ bool StreamFlow::release_packet(HeldPacket& packet, MessageSink& sink) {
     auto consumed = history_.upper_bound(extent.begin);
     for (int64_t position = extent.begin; position < extent.end; position = consumed++->first) {
       if (consumed == history_.end() || consumed->second.begin > position) return false;
+      // The interval between retransmissions doubles.
+      consumed->second.expiry_time =
+          now_ + std::min(kHistoryDuration + now_ - consumed->second.time, kIdleTimeout);
       const size_t begin_offset = position - extent.begin;
       const size_t end_offset = consumed->first >= extent.end ? extent.size : consumed->first - extent.begin;
       parts.push_back({extent.offset + begin_offset, end_offset - begin_offset, consumed->second.owner});

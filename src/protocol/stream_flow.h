@@ -11,6 +11,8 @@ class StreamFlow {
  public:
   static constexpr Duration kSegmentTimeout = 8 * kSecond;
   static constexpr Duration kHistoryDuration = 32 * kSecond;
+  // Exceeds the longest interval between two retransmissions, which is 120 s on Linux.
+  static constexpr Duration kIdleTimeout = 128 * kSecond;
   static constexpr size_t kMaxHeldPacketCount = 512;
   static constexpr size_t kMaxHistorySize = 4096;
 
@@ -28,7 +30,7 @@ class StreamFlow {
 
   void serialize(auto& archive) {
     archive(source_, destination_, direction_, now_, shared_flush_time_, last_position_,
-            has_carried_signaling_, tcp_, sctp_, history_, held_, held_size_);
+            has_carried_signaling_, tcp_, sctp_, history_, held_, held_size_, verification_tag_);
   }
 
  private:
@@ -49,11 +51,14 @@ class StreamFlow {
   struct ConsumedRegion {
     int64_t begin = 0;
     Timestamp time = 0;
+    Timestamp expiry_time = 0;
     MessageOwner owner;
 
-    void serialize(auto& archive) { archive(begin, time, owner); }
+    void serialize(auto& archive) { archive(begin, time, expiry_time, owner); }
   };
 
+  // Returns true if the SCTP packet is of another association than the previous one.
+  bool update_association(const uint8_t* header, ByteView payload);
   int64_t unwrap_sequence_number(uint32_t sequence_number);
   std::vector<Extent> add_tcp_segment(const uint8_t* header, ByteView payload,
                                       std::vector<StreamRegion>& regions);
@@ -71,6 +76,7 @@ class StreamFlow {
   Timestamp now_ = 0;
   Timestamp shared_flush_time_ = 0;
   int64_t last_position_ = 0;
+  uint32_t verification_tag_ = 0;  // Of the latest SCTP packet with data.
   bool has_carried_signaling_ = false;
   TcpBuffer tcp_;
   SctpBuffer sctp_;

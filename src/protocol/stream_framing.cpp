@@ -4,6 +4,7 @@
 #include "protocol/hep.h"
 #include "protocol/ng_framing.h"
 #include "protocol/sip.h"
+#include "protocol/text.h"
 
 namespace callcap {
 namespace {
@@ -64,6 +65,9 @@ StreamFrame read_websocket_message(ByteView input) {
   }
   if (std::optional<std::string> datagram = make_ng_datagram(frame.payload)) {
     frame.payload = *std::move(datagram);
+  } else if (frame.kind == Kind::kMessage && !frame.payload.empty() &&
+             frame.payload.find_first_not_of("\r\n") == std::string::npos) {
+    frame = {Kind::kKeepAlive, frame.size};
   } else if (!starts_with_sip_message(frame.payload)) {
     frame = {};
   }
@@ -76,15 +80,25 @@ StreamFrame make_frame(std::string_view input, size_t size) {
   return {Kind::kMessage, size, std::string(input.substr(0, size))};
 }
 
+// True if `message` is the body of another, such as the status line in a NOTIFY for a REFER (RFC 3515). It
+// then lacks a Call-ID, or its headers run into the next message of the stream.
+bool is_sip_fragment(const SipMessage& message) {
+  if (message.header_size != 0 && message.call_id.empty()) return true;
+  for (std::string_view lines = message.headers; !lines.empty();) {
+    const bool is_websocket_frame = lines[0] == '\x81' || lines[0] == '\x82';
+    if (is_websocket_frame || get_hep_packet_size(lines) || starts_with_sip_message(lines)) return true;
+    if (text::take_line(lines).empty()) break;
+  }
+  return false;
+}
+
 StreamFrame read_sip_message(std::string_view input) {
   const SipMessage message = parse_sip_message(input).value();
   // A segment may start inside the method, as with the "ACK" of "PRACK".
   const bool starts_inside_method = message.sequence_method_name != message.method_name &&
                                     message.sequence_method_name.ends_with(message.method_name);
-  // The body of a NOTIFY for a REFER is a status line (RFC 3515), which the next message follows.
-  const bool starts_at_body = starts_with_sip_message(message.headers);
   StreamFrame frame;
-  if (!starts_inside_method && !starts_at_body) {
+  if (!starts_inside_method && !is_sip_fragment(message)) {
     frame = make_frame(input, message.header_size == 0
                                   ? SIZE_MAX
                                   : message.header_size + message.content_length.value_or(0));

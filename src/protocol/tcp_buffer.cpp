@@ -88,8 +88,10 @@ void TcpBuffer::scan_run(int64_t start, const Run& run, int64_t flush_position,
       end = find_next_message(offset);
       frame = read_frame(bytes.substr(offset, end - offset));
     } else if (frame.kind != StreamFrame::Kind::kMessage) {
-      const size_t message_start =
-          frame.size == 0 || read_frame(bytes.substr(end)).payload.empty() ? find_next_message(offset) : end;
+      StreamFrame next;
+      while (frame.size != 0 && (next = read_frame(bytes.substr(end))).kind == StreamFrame::Kind::kKeepAlive)
+        end += next.size;
+      const size_t message_start = next.payload.empty() ? find_next_message(offset) : end;
       kind = message_start == end ? kKeepAlive : scan_budget_ > 0 ? kUnknown : kUnscanned;
       end = message_start;
       // An empty line that follows no message may be the end of one whose start is late.

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <cstring>
 #include <optional>
+#include <string>
 #include <string_view>
 
 // Scanning of ASCII protocol text. Results point into the input.
@@ -17,6 +18,17 @@ inline bool is_space(char character) {
 inline bool is_graphic(char character) { return character > ' ' && character < 0x7f; }
 inline char to_lower(char character) {
   return character >= 'A' && character <= 'Z' ? character + ('a' - 'A') : character;
+}
+
+inline std::string make_lower_case(std::string_view input) {
+  std::string result(input);
+  std::ranges::transform(result, result.begin(), to_lower);
+  return result;
+}
+
+inline bool is_printable(std::string_view input) {
+  return std::ranges::all_of(input,
+                             [](char character) { return is_graphic(character) || is_space(character); });
 }
 
 inline std::string_view trim_space(std::string_view input) {

@@ -233,6 +233,11 @@ void update_bindings(TrackerState& state, Leg& leg) {
   expect_media_owners(state, leg);
 }
 
+void check_description(TrackerState& state, Leg& leg, const SessionDescription& description) {
+  if (description.has_host_name) state.open_gap(leg, OpenGap::Kind::kUnreadableSdp, state.now);
+  if (description.exceeds_limit) state.open_gap(leg, OpenGap::Kind::kLimitExceeded, state.now);
+}
+
 void check_announced_media(TrackerState& state, Leg& leg, const SdpMedia& media) {
   const auto is_owned = [&](const Endpoint& endpoint) {
     return endpoint.address.is_host_scoped() ||

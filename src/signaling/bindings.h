@@ -8,6 +8,9 @@ namespace callcap::signaling {
 // negotiations.
 void update_bindings(TrackerState& state, Leg& leg);
 
+// Opens a gap if `description` may lack a media address of its SDP.
+void check_description(TrackerState& state, Leg& leg, const SessionDescription& description);
+
 // `media` is what a node announces as its own. Opens a gap if no node would capture it, as behind a NAT whose
 // public address is not configured.
 void check_announced_media(TrackerState& state, Leg& leg, const SdpMedia& media);

@@ -20,8 +20,19 @@ bool may_follow_missed_outcome(const TrackerState& state, const Leg& leg, const 
          (leg.last_signaling_time < state.signaling_loss_end || has_address_left(state, leg));
 }
 
+// True if `invite` has the transaction of an attempt on its hop, and is no retransmission. A device with
+// constant identifiers sends that in its next call.
+bool reuses_transaction(const TrackerState& state, const Leg& leg, const SipMessage& invite, const Hop& hop) {
+  const uint64_t transaction = get_transaction(state, invite);
+  return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+    return attempt.transaction == transaction && attempt.has_request &&
+           attempt.source_host == hop.source.host && attempt.destination == hop.destination.endpoint &&
+           (state.now > attempt.start + kRetransmissionWindow ||
+            attempt.numbers_hash != hash_numbers(state, invite));
+  });
+}
+
 bool starts_new_call(const TrackerState& state, const Leg& leg, const SipMessage& message, const Hop& hop) {
-  if (!message.is_initial_invite()) return false;
   const bool is_setup_over = leg.answered_at == 0
                                  ? may_follow_missed_outcome(state, leg, hop)
                                  : leg.end != 0 || state.now > leg.answered_at + kTransactionTimeout;
@@ -68,7 +79,14 @@ void separate_control_session(TrackerState& state, Leg& leg, NodeId sender, Time
 }  // namespace
 
 Leg& select_call_of_message(TrackerState& state, Leg& leg, const SipMessage& message, const Hop& hop) {
-  return starts_new_call(state, leg, message, hop) ? restart_leg(state, leg) : leg;
+  if (!message.is_initial_invite()) return leg;
+  const bool is_reuse = reuses_transaction(state, leg, message, hop);
+  // The index takes a call that starts while another with its id rings for a further attempt.
+  if (is_reuse && leg.answered_at == 0 && leg.end == 0) {
+    leg.end = leg.last_signaling_time;
+    state.mark_changed(leg);
+  }
+  return is_reuse || starts_new_call(state, leg, message, hop) ? restart_leg(state, leg) : leg;
 }
 
 Leg& select_call_of_offer(TrackerState& state, Leg& leg) {

@@ -76,8 +76,14 @@ class DialogUpdate {
         may_match_attempt && event_.requester == DialogRole::kCaller ? find_attempt() : nullptr;
     if (message_.is_initial_invite()) {
       if (!attempt || attempt->destination != hop_.destination.endpoint ||
-          attempt->source_host != hop_.source.host)
+          attempt->source_host != hop_.source.host) {
         start_attempt();
+      } else if (!std::exchange(attempt->has_request, true)) {
+        apply_late_offer(*attempt);
+      } else if (attempt->status >= 300) {
+        attempt->is_repeated = true;
+        attempt->repeated_offer = event_.description.media;
+      }
     } else if (message_.method == kCancel) {
       if (attempt) start_timeout(*attempt);
     } else if (message_.method == kInvite && !message_.is_request() && (attempt || leg_.dialogs.empty())) {
@@ -89,6 +95,7 @@ class DialogUpdate {
       apply_dialog_message();
     }
     if (message_.method == kInfo && message_.is_request()) apply_ice_fragment();
+    if (!event_.early_session.media.empty()) apply_early_session();
   }
 
  private:
@@ -127,9 +134,52 @@ class DialogUpdate {
     Attempt& attempt =
         leg_.attempts.emplace_back(Attempt{transaction_, hop_.source.endpoint, hop_.destination.endpoint,
                                            hop_.source.host, hop_.destination.host, state_.now});
+    attempt.has_request = message_.is_request();
+    attempt.sequence_number = message_.sequence_number;
+    attempt.numbers_hash = hash_numbers(state_, message_);
     start_timeout(attempt);
     if (message_.is_request()) apply_sdp(add_negotiation({.origin = get_origin(attempt)}));
     return &attempt;
+  }
+
+  // For an INVITE that follows a response to it.
+  void apply_late_offer(const Attempt& attempt) {
+    for (Negotiation& fork : leg_.negotiations) {
+      if (fork.origin == get_origin(attempt) && fork.parties[0].media.empty())
+        fork.parties[0].media = event_.description.media;
+    }
+    if (attempt.is_pending()) apply_sdp(add_negotiation({.origin = get_origin(attempt)}));
+  }
+
+  // A server that rejected an INVITE without keeping state may accept its retransmission.
+  void resume_attempt(Attempt& attempt) {
+    attempt.is_repeated = false;
+    attempt.status = 0;
+    attempt.end = 0;
+    if (Negotiation* fork = find_fork(get_origin(attempt)))
+      fork->add_offer(DialogRole::kCaller, std::exchange(attempt.repeated_offer, {}));
+  }
+
+  bool is_pending_on_hop(const Attempt& attempt) const {
+    return attempt.is_pending() && attempt.source_host == hop_.source.host &&
+           attempt.destination_host == hop_.destination.host;
+  }
+
+  // An early session is a negotiation of its own, which ends with its attempt.
+  void apply_early_session() {
+    const auto attempt =
+        std::ranges::find_if(leg_.attempts, [&](const Attempt& other) { return is_pending_on_hop(other); });
+    if (attempt == leg_.attempts.end()) return;
+    const uint64_t origin = get_origin(*attempt);
+    const uint64_t tag_hash = ~event_.tag_hash;
+    const auto known = std::ranges::find_if(leg_.negotiations, [&](const Negotiation& other) {
+      return other.origin == origin && other.tag_hash == tag_hash;
+    });
+    Negotiation* session = known == leg_.negotiations.end() ? add_negotiation({.origin = origin}) : &*known;
+    if (!session) return;
+    session->tag_hash = tag_hash;
+    session->add_answer(message_.is_request() ? event_.requester : get_opposite(event_.requester),
+                        event_.early_session.media);
   }
 
   void start_timeout(Attempt& attempt) const {
@@ -137,11 +187,15 @@ class DialogUpdate {
   }
 
   void apply_response(Attempt& attempt) {
+    if (attempt.is_repeated && message_.status > 100 && message_.status < 300) resume_attempt(attempt);
     const bool is_success = message_.status / 100 == 2;
     if (is_success ? open_dialog()
                    : attempt.is_pending() && message_.status < 200 && !event_.description.media.empty()) {
       Negotiation* negotiation = find_fork(get_origin(attempt));
-      if (negotiation) negotiation->is_confirmed |= is_success;
+      if (negotiation && !negotiation->is_confirmed) {
+        negotiation->parties[0].pending_invite_number = message_.sequence_number;
+        negotiation->is_confirmed = is_success;
+      }
       apply_sdp(negotiation);
     }
     if (is_success) apply_answer();
@@ -150,6 +204,7 @@ class DialogUpdate {
     if (message_.status < 200) return;
 
     end_attempt(state_, leg_, attempt);
+    if (!is_success) attempt.rejection_tag_hash = event_.tag_hash;
     // A host that has sent its final response gives up the attempts that it made.
     for (Attempt& other : leg_.attempts) {
       if (other.source_host == attempt.destination_host && other.start > attempt.start) start_timeout(other);
@@ -234,9 +289,7 @@ class DialogUpdate {
     if (fragment.media.empty()) return;
     Negotiation* negotiation = find_negotiation();
     for (const Attempt& attempt : leg_.attempts) {
-      if (attempt.is_pending() && attempt.source_host == hop_.source.host &&
-          attempt.destination_host == hop_.destination.host)
-        negotiation = find_fork(get_origin(attempt));
+      if (is_pending_on_hop(attempt)) negotiation = find_fork(get_origin(attempt));
     }
     if (negotiation &&
         (!negotiation->add_candidates(event_.requester, fragment.media) || fragment.exceeds_limit))
@@ -299,6 +352,10 @@ class DialogUpdate {
 
 uint64_t get_transaction(const TrackerState& state, const SipMessage& message) {
   return state.make_key(find_sip_parameter(message.top_via, "branch"), message.sequence_number);
+}
+
+uint64_t hash_numbers(const TrackerState& state, const SipMessage& message) {
+  return state.make_key(get_sip_user(message.from), get_sip_user(message.to));
 }
 
 void update_dialogs(TrackerState& state, Leg& leg, const SipEvent& event) {

@@ -7,6 +7,8 @@ namespace callcap::signaling {
 
 // See Attempt::transaction.
 uint64_t get_transaction(const TrackerState& state, const SipMessage& message);
+// Covers the users in the From and To headers.
+uint64_t hash_numbers(const TrackerState& state, const SipMessage& message);
 
 void update_dialogs(TrackerState& state, Leg& leg, const SipEvent& event);
 

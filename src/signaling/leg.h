@@ -25,13 +25,20 @@ struct Attempt {
   HostId source_host = 0;
   HostId destination_host = 0;
   Timestamp start = 0;
-  Timestamp end = 0;       // 0 while pending.
-  Timestamp deadline = 0;  // If not 0, it times out then.
-  uint16_t status = 0;     // Of the latest response.
+  Timestamp end = 0;         // 0 while pending.
+  Timestamp deadline = 0;    // If not 0, it times out then.
+  uint16_t status = 0;       // Of the latest response.
+  bool has_request = false;  // False if only responses were seen.
+  bool is_repeated = false;  // The INVITE was sent again after its rejection.
+  uint32_t sequence_number = 0;
+  uint64_t numbers_hash = 0;             // See hash_numbers.
+  uint64_t rejection_tag_hash = 0;       // Of the To tag in a final response other than 2xx.
+  std::vector<SdpMedia> repeated_offer;  // If `is_repeated`.
 
   bool is_pending() const { return end == 0; }
   void serialize(auto& archive) {
-    archive(transaction, source, destination, source_host, destination_host, start, end, deadline, status);
+    archive(transaction, source, destination, source_host, destination_host, start, end, deadline, status,
+            has_request, is_repeated, sequence_number, numbers_hash, rejection_tag_hash, repeated_offer);
   }
 };
 
@@ -182,12 +189,21 @@ enum class LinkRule : uint8_t {
   kNumber,
 };
 
-// The legs that `rule` matched, if it proved none to be the parent.
-struct ParentCandidates {
+struct LinkKey {
   LinkRule rule = LinkRule::kCallId;
+  uint64_t key = 0;
+  bool is_placeholder = false;  // The value does not look generated, as with "<null>" or "unknown".
+
+  auto operator<=>(const LinkKey&) const = default;
+  void serialize(auto& archive) { archive(rule, key, is_placeholder); }
+};
+
+// The legs that `key` matched, if it proved none to be the parent.
+struct ParentCandidates {
+  LinkKey key;
   std::vector<LegId> legs;
 
-  void serialize(auto& archive) { archive(rule, legs); }
+  void serialize(auto& archive) { archive(key, legs); }
 };
 
 // A message that its receiver may forward on another leg.
@@ -236,11 +252,12 @@ struct LegDialogs {
   std::vector<Attempt> attempts;
   std::vector<Dialog> dialogs;
   std::vector<Negotiation> negotiations;
-  std::vector<TimeRange> holds;  // The last has an end of 0 during a hold.
+  std::vector<TimeRange> holds;                         // The last has an end of 0 during a hold.
+  absl::InlinedVector<uint32_t, 4> sdp_message_hashes;  // Of the latest complete messages with SDP.
 
   void serialize(auto& archive) {
     archive(answered_at, end, last_sdp_time, end_reason, final_status, acknowledgement, is_silence_expected,
-            has_srtp_keys, attempts, dialogs, negotiations, holds);
+            has_srtp_keys, attempts, dialogs, negotiations, holds, sdp_message_hashes);
   }
 };
 
@@ -262,13 +279,15 @@ struct LegControl {
 // What can link a leg to others. linking.h and late_linking.h maintain it.
 struct LegLinkEvidence {
   ParentCandidates parent_candidates;
+  std::vector<LinkKey> unmatched_keys;  // Of a sent INVITE, whose parent a late HEP copy may yet show.
   ReceivedMessage last_received;
   uint64_t sdp_origin_hash = 0;     // Of the "o=" line in the latest received initial INVITE.
   bool has_constant_media = false;  // Another call has had the same pair of media addresses at the same time.
   bool has_shared_tags = false;     // Another leg has had both tags of one of its dialogs.
 
   void serialize(auto& archive) {
-    archive(parent_candidates, last_received, sdp_origin_hash, has_constant_media, has_shared_tags);
+    archive(parent_candidates, unmatched_keys, last_received, sdp_origin_hash, has_constant_media,
+            has_shared_tags);
   }
 };
 

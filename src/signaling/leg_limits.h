@@ -20,6 +20,7 @@ inline constexpr size_t kMaxLinkKeyCount = 64;
 inline constexpr size_t kMaxAliasCount = 256;
 inline constexpr size_t kMaxOtherNumberCount = 4;
 inline constexpr size_t kMaxHoldCount = 64;
+inline constexpr size_t kMaxSdpMessageCount = 8;
 inline constexpr size_t kMaxPreviousCallCount = 16;
 // Beyond kMaxPreviousCallCount, a call is kept only while its retransmissions can arrive.
 inline constexpr size_t kMaxRecentCallCount = 1024;
@@ -35,6 +36,10 @@ inline constexpr Duration kRelayReplyWindow = 2 * kSecond;
 inline constexpr Duration kForwardingWindow = 500 * kMillisecond;
 // 64 * T1 in RFC 3261.
 inline constexpr Duration kTransactionTimeout = 32 * kSecond;
+// No retransmission of an INVITE arrives this long after its first copy.
+inline constexpr Duration kRetransmissionWindow = 40 * kSecond;
+// From a message to its HEP copy.
+inline constexpr Duration kMaxHepDelay = 30 * kSecond;
 // From the first INVITE of a call to its last attempt.
 inline constexpr Duration kMaxRingingTime = 5 * kMinute;
 // A leg is removed this long after its last packet.

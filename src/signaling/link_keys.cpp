@@ -22,6 +22,13 @@ std::string compute_md5_text(std::string_view call_id) {
   return absl::BytesToHexString({as_text(digest).data(), digest.size()});
 }
 
+// A generated identifier has digits or is long. A failed variable lookup gives a word or the variable's name.
+bool is_placeholder(std::string_view value) {
+  constexpr size_t kMaxWordSize = 15;
+  return value.starts_with('$') ||
+         (value.size() <= kMaxWordSize && value.find_first_of("123456789") == std::string_view::npos);
+}
+
 class KeyExtractor {
  public:
   KeyExtractor(const TrackerState& state, const SipEvent& event) : state_(state), event_(event) {}
@@ -50,7 +57,9 @@ class KeyExtractor {
 
   void add_identifier(LinkRule rule, std::string_view value) {
     const bool is_nil = value.find_first_not_of("0-") == std::string_view::npos;
-    if (value.size() >= kMinIdentifierSize && !is_nil) add_carried_value(rule, value);
+    if (value.size() < kMinIdentifierSize || is_nil) return;
+    add_carried_value(rule, value);
+    keys_.parent_keys.back().is_placeholder = is_placeholder(value);
   }
 
   void add_call_id(std::string_view call_id) {
@@ -99,8 +108,9 @@ class KeyExtractor {
   void add_header(const SipHeader& header) {
     if (is_parent_header(header)) {
       // The header may have been copied from a parent, which then competes with the call that it names.
-      keys_.parent_keys.push_back(
-          {kParentHeader, keys_.own_keys.emplace_back(state_.make_key(kCallId, header.value))});
+      keys_.parent_keys.push_back({kParentHeader,
+                                   keys_.own_keys.emplace_back(state_.make_key(kCallId, header.value)),
+                                   is_placeholder(header.value)});
     } else if (header.has_name("p-charging-vector")) {
       add_identifier(kIcid, find_sip_parameter(header.value, "icid-value"));
     } else if (header.has_name("session-id")) {

@@ -11,13 +11,6 @@ inline constexpr size_t kMinIdentifierSize = 6;
 // The `evidence` of the LinkRecord.
 std::string_view get_rule_name(LinkRule rule);
 
-struct LinkKey {
-  LinkRule rule = LinkRule::kCallId;
-  uint64_t key = 0;
-
-  auto operator<=>(const LinkKey&) const = default;
-};
-
 struct InviteKeys {
   std::vector<LinkKey> parent_keys;  // Each finds a possible parent. In order of precedence.
   std::vector<uint64_t> own_keys;    // The leg's children find it by these.

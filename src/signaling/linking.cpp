@@ -28,8 +28,8 @@ Leg* find_named_dialog(const TrackerState& state, std::string_view value) {
   Leg* leg = state.find_dialog_leg(remove_sip_parameters(value), from_tag, to_tag);
   if (!leg || !leg->has_sip || !leg->is_active()) return nullptr;
   const auto is_named = [&](const Dialog& dialog) {
-    return !dialog.is_terminated &&
-           (dialog.tag_hash == state.make_key(from_tag) || dialog.tag_hash == state.make_key(to_tag));
+    return !dialog.is_terminated && (dialog.tag_hash == state.make_token_key(from_tag) ||
+                                     dialog.tag_hash == state.make_token_key(to_tag));
   };
   return leg->dialogs.empty() || std::ranges::any_of(leg->dialogs, is_named) ? leg : nullptr;
 }
@@ -44,9 +44,10 @@ void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, LinkRule rule) {
 }
 
 // The gaps are void in the call that the leg joins later.
-void defer_link(TrackerState& state, Leg& leg, LinkRule rule, const std::vector<Leg*>& candidates) {
-  constexpr std::string_view kMessage = "a leg is not linked, because more than one call can be its parent";
-  leg.parent_candidates.rule = rule;
+void defer_link(TrackerState& state, Leg& leg, const LinkKey& key, const std::vector<Leg*>& candidates) {
+  constexpr std::string_view kMessage =
+      "a leg is not linked, because the evidence does not prove which call is its parent";
+  leg.parent_candidates.key = key;
   for (const Leg* candidate : candidates) {
     leg.parent_candidates.legs.push_back(candidate->id);
     publish_gap(state, *candidate, {state.now, state.now + 1}, kUnlinkedLegReason, kMessage, leg.id);
@@ -77,14 +78,25 @@ void report_parent_on_previous_owner(TrackerState& state, const Leg& leg, const 
   }
 }
 
+// The key of a sent leg that found no parent with `parent_key`.
+uint64_t make_orphan_key(uint64_t parent_key) { return ~parent_key; }
+
+void await_late_parent(TrackerState& state, Leg& leg, const InviteKeys& keys) {
+  for (const LinkKey& key : keys.parent_keys) {
+    if (key.rule == kRelaySession || key.rule > kFromTag) continue;
+    leg.unmatched_keys.push_back(key);
+    state.legs.get_link_index().add_key(leg, make_orphan_key(key.key));
+  }
+}
+
 void link_sent_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
   std::vector<Leg*> candidates;
-  LinkRule candidate_rule = kCallId;
+  LinkKey candidate_key;
   for (const LinkKey& key : keys.parent_keys) {
     ParentMatch match = match_parent(state, leg, key, event);
     if (candidates.empty()) {
       candidates = std::move(match.candidates);
-      candidate_rule = key.rule;
+      candidate_key = key;
     }
     if (!match.parent) continue;
     if (key.rule == kNumber) {
@@ -99,8 +111,28 @@ void link_sent_leg(TrackerState& state, Leg& leg, const SipEvent& event, const I
     return link_to_parent(state, leg, *match.parent, key.rule);
   }
   if (!candidates.empty() && leg.parents.empty() && !find_named_dialog(state, keys.replaced_dialog))
-    defer_link(state, leg, candidate_rule, candidates);
+    defer_link(state, leg, candidate_key, candidates);
   if (leg.parents.empty()) report_parent_on_previous_owner(state, leg, event.hop);
+}
+
+// The HEP copy of a received INVITE, which is in `event`, can follow the INVITEs that it caused.
+void link_earlier_children(TrackerState& state, const Leg& leg, const SipEvent& event) {
+  std::map<LegId, Leg*> children;
+  for (const uint64_t key : extract_invite_keys(state, event).own_keys) {
+    for (Leg* child : state.legs.get_link_index().find_legs(make_orphan_key(key)))
+      children[child->id] = child;
+  }
+  for (const auto& [id, child] : children) {
+    if (child->ancestry.depth > 0 || id == leg.ancestry.root || child->attempts.empty() ||
+        !child->parent_candidates.legs.empty() || child->start + kMaxHepDelay < state.now)
+      continue;
+    const Attempt& invite = child->attempts.front();
+    const SipEvent sent{
+        event.message,
+        state.resolve_hop(invite.source, invite.destination,
+                          invite.source_host == kThisNode ? Direction::kEgress : Direction::kUnknown)};
+    link_sent_leg(state, *child, sent, {.parent_keys = child->unmatched_keys});
+  }
 }
 
 // `leg` replaces a dialog whose setup this node may have missed. The gap is void if another node links it.
@@ -115,6 +147,7 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
   // The call that it continues decides the admission, also if only another node knows that call.
   leg.is_refusable &= keys.replaced_dialog.empty();
   if (event.hop.is_sent_locally()) link_sent_leg(state, leg, event, keys);
+  if (event.hop.is_sent_locally() && leg.parents.empty()) await_late_parent(state, leg, keys);
   if (Leg* replaced = find_named_dialog(state, keys.replaced_dialog)) {
     // A later hop can report the link before this node reads the INVITE, and then fail to publish it.
     if (leg.parents.empty() && leg.ancestry.depth > 0 && leg.ancestry.root == replaced->ancestry.root)
@@ -196,10 +229,11 @@ void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view ev
 
 void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
   const bool is_received_locally = event.hop.is_received_locally();
-  if (!leg.attempts.empty() && !is_received_locally) return;
+  const bool is_first = std::ranges::none_of(leg.attempts, &Attempt::has_request);
+  if (!is_first && !is_received_locally) return;
   const InviteKeys keys = extract_invite_keys(state, event);
   for (const uint64_t key : keys.own_keys) state.legs.get_link_index().prefetch_key(key);
-  if (leg.attempts.empty()) link_new_leg(state, leg, event, keys);
+  if (is_first) link_new_leg(state, leg, event, keys);
   if (!is_received_locally)
     return state.legs.get_link_index().add_key(leg, state.make_key(kCallId, event.message.call_id));
   if (!event.hop.is_sent_locally()) revoke_received_addresses(state, leg, event);
@@ -235,11 +269,13 @@ void link_by_binding(TrackerState& state, Leg& leg, const Binding& binding) {
 
 void retry_link(TrackerState& state, Leg& leg) {
   Leg* parent = resolve_parent(state, leg);
-  if (parent) link_to_parent(state, leg, *parent, std::exchange(leg.parent_candidates, {}).rule);
+  if (parent) link_to_parent(state, leg, *parent, std::exchange(leg.parent_candidates, {}).key.rule);
 }
 
 void link_by_dialog(TrackerState& state, Leg& leg, const SipEvent& event) {
   if (!leg.is_active()) return;
+  if (event.hop.is_hep_copy && event.hop.is_received_locally() && event.message.is_initial_invite())
+    link_earlier_children(state, leg, event);
   if (event.message.is_request() && event.message.method == SipMethod::kRefer)
     link_by_refer(state, leg, event);
   if (event.description.media.empty()) return;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "protocol/text.h"
+#include "signaling/bindings.h"
 #include "signaling/control_session.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
@@ -17,12 +18,40 @@ bool has_verb(const MgcpMessage& command, std::string_view verb) {
   return text::equals_ignoring_case(command.verb, verb);
 }
 
-// With a `connection_hash` of 0, erases all connections on the gateway.
-void erase_connections(Leg& leg, const Hop& hop, uint64_t connection_hash) {
+// A graceful restart and a lost call agent leave the connections in place (RFC 3435, section 2.3.12).
+bool deletes_connections(const MgcpMessage& command) {
+  return has_verb(command, "DLCX") ||
+         (has_verb(command, "RSIP") && (text::equals_ignoring_case(command.restart_method, "forced") ||
+                                        text::equals_ignoring_case(command.restart_method, "restart")));
+}
+
+std::string normalize_endpoint(const MgcpMessage& message) {
+  constexpr size_t kMaxEndpointNameSize = 511;
+  return text::make_lower_case(message.endpoint.substr(0, kMaxEndpointNameSize));
+}
+
+uint64_t hash_connection_id(const TrackerState& state, const MgcpMessage& message) {
+  return message.connection_id.empty() ? 0 : state.make_token_key(message.connection_id);
+}
+
+// A response goes to the address and port from which its command came.
+uint64_t make_transaction_key(const TrackerState& state, const MgcpMessage& message, const Hop& command_hop) {
+  return state.make_key(message.transaction_id, command_hop.source.host, command_hop.source.endpoint.port,
+                        command_hop.destination.host);
+}
+
+// A hash of 0 matches every connection or endpoint.
+void erase_connections(Leg& leg, HostId gateway, uint64_t connection_hash, uint64_t endpoint_hash = 0) {
   std::erase_if(leg.negotiations, [&](const Negotiation& connection) {
-    return connection.origin == hop.destination.host &&
-           (connection_hash == 0 || connection.tag_hash == connection_hash);
+    return connection.origin == gateway && (connection_hash == 0 || connection.tag_hash == connection_hash) &&
+           (endpoint_hash == 0 || connection.branch_hash == endpoint_hash);
   });
+}
+
+std::vector<SdpMedia> read_media(TrackerState& state, Leg& leg, const MgcpMessage& message) {
+  SessionDescription description = parse_sdp(message.sdp);
+  check_description(state, leg, description);
+  return std::move(description.media);
 }
 
 void erase_ended_calls(const TrackerState& state, std::vector<LegId>& calls) {
@@ -38,8 +67,7 @@ Leg* MgcpHandler::handle_message(const MgcpMessage& message, const Hop& hop) {
   if (message.verb.empty()) {
     // Status 0 acknowledges a response, so it has the direction of the command.
     const Hop command_hop = message.status == 0 ? hop : hop.get_reverse();
-    Transaction* transaction = transactions_.find_value(
-        state_.make_key(message.transaction_id, command_hop.source.host, command_hop.destination.host));
+    Transaction* transaction = transactions_.find_value(make_transaction_key(state_, message, command_hop));
     if (!transaction) return nullptr;
     transaction->has_reply |= message.status >= 200;
     Leg* leg = state_.legs.find_leg(transaction->leg);
@@ -50,39 +78,90 @@ Leg* MgcpHandler::handle_message(const MgcpMessage& message, const Hop& hop) {
   }
   expire_transactions(state_, transactions_);
   endpoints_.expire_values(state_.now);
-  Transaction& transaction = transactions_.refresh_value(
-      state_.make_key(message.transaction_id, hop.source.host, hop.destination.host), state_.now);
-  if (std::exchange(transaction.has_command, true)) return state_.legs.find_leg(transaction.leg);
-  Leg* leg = find_command_leg(message, hop);
-  if (leg) apply_command(*leg, message, hop, transaction);
+  Transaction& transaction =
+      transactions_.refresh_value(make_transaction_key(state_, message, hop), state_.now);
+  // A sender that restarts may repeat its transaction identifiers.
+  const uint64_t command_hash = state_.make_key(message.verb, message.endpoint, message.call_id,
+                                                message.connection_id, text::trim_space(message.sdp));
+  if (transaction.command_hash == command_hash) return state_.legs.find_leg(transaction.leg);
+  transaction = {.command_hash = command_hash};
+  Leg* leg = message.call_id.empty() ? apply_endpoint_command(message, hop) : find_command_leg(message, hop);
+  if (!leg) return nullptr;
+  transaction.leg = leg->id;
+  if (!message.call_id.empty()) apply_command(*leg, message, hop, transaction);
   return leg;
 }
 
-Leg* MgcpHandler::find_command_leg(const MgcpMessage& command, const Hop& hop) {
-  if (!command.call_id.empty()) {
-    // Each call agent has its own space of call identifiers.
-    const LegId id = state_.make_id(command.call_id, format_ip_address(hop.source.endpoint.address));
-    return has_verb(command, "CRCX") || has_verb(command, "MDCX") ? state_.open_leg(id)
-                                                                  : state_.legs.find_leg(id);
-  }
-  for (const HostId gateway : {hop.destination.host, hop.source.host}) {
-    std::vector<LegId>* calls = endpoints_.find_value(state_.make_key(gateway, command.endpoint));
-    if (!calls) continue;
-    erase_ended_calls(state_, *calls);
-    if (calls->size() == 1) return state_.legs.find_leg(calls->front());
-    for (const LegId& id : *calls) {
-      publish_gap(state_, *state_.legs.find_leg(id), {state_.now, state_.now + kTransactionLifetime},
-                  "ambiguous", "an MGCP command names an endpoint that has several calls");
+std::vector<MgcpHandler::GatewayEndpoint*> MgcpHandler::find_endpoints(const MgcpMessage& command,
+                                                                       const Hop& hop) {
+  const std::string name = normalize_endpoint(command);
+  std::vector<GatewayEndpoint*> matches;
+  if (names_all_endpoints(name)) {
+    if (!deletes_connections(command)) return {};
+    endpoints_.visit_values([&](GatewayEndpoint& endpoint) {
+      if ((endpoint.gateway == hop.destination.host || endpoint.gateway == hop.source.host) &&
+          matches_mgcp_endpoint(name, endpoint.name))
+        matches.push_back(&endpoint);
+    });
+  } else {
+    for (const HostId gateway : {hop.destination.host, hop.source.host}) {
+      GatewayEndpoint* endpoint = endpoints_.find_value(state_.make_key(gateway, name));
+      if (endpoint && matches.empty()) matches.push_back(endpoint);
     }
   }
-  return nullptr;
+  for (GatewayEndpoint* endpoint : matches) erase_ended_calls(state_, endpoint->calls);
+  std::erase_if(matches, [](const GatewayEndpoint* endpoint) { return endpoint->calls.empty(); });
+  return matches;
+}
+
+Leg* MgcpHandler::apply_endpoint_command(const MgcpMessage& command, const Hop& hop) {
+  const bool is_deletion = deletes_connections(command);
+  const uint64_t connection_hash = hash_connection_id(state_, command);
+  std::map<LegId, Leg*> legs;
+  for (GatewayEndpoint* endpoint : find_endpoints(command, hop)) {
+    for (const LegId& id : endpoint->calls) {
+      Leg* leg = legs[id] = state_.legs.find_leg(id);
+      if (is_deletion)
+        erase_connections(*leg, endpoint->gateway, connection_hash, state_.make_key(endpoint->name));
+    }
+    if (is_deletion && connection_hash == 0) endpoint->calls.clear();
+  }
+  for (const auto& [id, leg] : legs) {
+    if (legs.size() > 1) {
+      publish_gap(state_, *leg, {state_.now, state_.now + kTransactionLifetime}, "ambiguous",
+                  "an MGCP command names the endpoints of several calls");
+    }
+    if (is_deletion || legs.size() == 1) commit_control_leg(state_, *leg);
+  }
+  return legs.size() == 1 ? legs.begin()->second : nullptr;
+}
+
+Leg* MgcpHandler::find_command_leg(const MgcpMessage& command, const Hop& hop) {
+  // Each call agent has its own space of call identifiers.
+  const auto make_id = [&](const HopEnd& agent) {
+    return state_.make_id(command.call_id, format_ip_address(agent.endpoint.address));
+  };
+  if (Leg* leg = state_.legs.find_leg(make_id(hop.source))) return leg;
+  // The sender can also be the gateway, or an agent that has taken over the call.
+  for (const GatewayEndpoint* endpoint : find_endpoints(command, hop)) {
+    for (const LegId& id : endpoint->calls) {
+      Leg* leg = state_.legs.find_leg(id);
+      if (!has_verb(command, "CRCX") && text::equals_ignoring_case(leg->call_id, command.call_id)) return leg;
+    }
+  }
+  return has_verb(command, "CRCX") || has_verb(command, "MDCX")
+             ? state_.open_leg(make_id(hop.source))
+             : state_.legs.find_leg(make_id(hop.destination));
 }
 
 void MgcpHandler::apply_command(Leg& leg, const MgcpMessage& command, const Hop& hop,
                                 Transaction& transaction) {
-  transaction.leg = leg.id;
-  const uint64_t connection_hash = command.connection_id.empty() ? 0 : state_.make_key(command.connection_id);
-  if (has_verb(command, "DLCX")) erase_connections(leg, hop, connection_hash);
+  const uint64_t connection_hash = hash_connection_id(state_, command);
+  if (has_verb(command, "DLCX")) {
+    const bool is_to_gateway =
+        std::ranges::count(leg.negotiations, hop.destination.host, &Negotiation::origin) != 0;
+    erase_connections(leg, (is_to_gateway ? hop.destination : hop.source).host, connection_hash);
+  }
   if (has_verb(command, "CRCX") || has_verb(command, "MDCX")) {
     if (leg.start == 0) leg.is_start_missed = has_verb(command, "MDCX");
     leg.is_refusable &= !leg.is_start_missed;
@@ -92,9 +171,9 @@ void MgcpHandler::apply_command(Leg& leg, const MgcpMessage& command, const Hop&
         connection_hash != 0 ? connection_hash : state_.make_key(command.transaction_id);
     if (Negotiation* connection =
             open_control_negotiation(state_, leg, hop, hop.destination.host, transaction.connection_hash)) {
-      connection->add_answer(get_opposite(kGatewayRole), parse_sdp(command.sdp).media);
+      connection->add_answer(get_opposite(kGatewayRole), read_media(state_, leg, command));
+      set_endpoint_leg(command, leg, *connection);
     }
-    set_endpoint_leg(command, hop, leg);
   }
   commit_control_leg(state_, leg);
 }
@@ -108,23 +187,28 @@ void MgcpHandler::apply_response(Leg& leg, const MgcpMessage& response, const Ho
   if (response.status >= 400) {
     if (!hop.destination.is_other_node())
       publish_event(state_, leg, hop, "relay_error", fmt::format("MGCP status {}", response.status));
-    if (connection->get_party(kGatewayRole).media.empty()) erase_connections(leg, hop, connection_hash);
+    if (connection->get_party(kGatewayRole).media.empty())
+      erase_connections(leg, hop.destination.host, connection_hash);
   } else {
-    std::vector<SdpMedia> media = parse_sdp(response.sdp).media;
+    std::vector<SdpMedia> media = read_media(state_, leg, response);
     if (hop.is_sent_locally()) add_relay_addresses(state_, leg, media);
-    if (!response.connection_id.empty()) connection->tag_hash = state_.make_key(response.connection_id);
+    if (!response.connection_id.empty()) connection->tag_hash = hash_connection_id(state_, response);
     connection->add_answer(kGatewayRole, std::move(media));
-    set_endpoint_leg(response, hop, leg);
+    set_endpoint_leg(response, leg, *connection);
   }
   commit_control_leg(state_, leg);
 }
 
-void MgcpHandler::set_endpoint_leg(const MgcpMessage& message, const Hop& hop, const Leg& leg) {
+void MgcpHandler::set_endpoint_leg(const MgcpMessage& message, const Leg& leg, Negotiation& connection) {
   constexpr size_t kMaxCallsPerEndpoint = 8;
   const bool is_wildcard = message.endpoint.find_first_of("$*") != std::string_view::npos;
   if (message.endpoint.empty() || is_wildcard) return;
-  std::vector<LegId>& calls =
-      endpoints_.refresh_value(state_.make_key(hop.destination.host, message.endpoint), state_.now);
+  std::string name = normalize_endpoint(message);
+  connection.branch_hash = state_.make_key(name);
+  GatewayEndpoint& endpoint = endpoints_.refresh_value(state_.make_key(connection.origin, name), state_.now);
+  endpoint.gateway = connection.origin;
+  endpoint.name = std::move(name);
+  std::vector<LegId>& calls = endpoint.calls;
   erase_ended_calls(state_, calls);
   if (calls.size() < kMaxCallsPerEndpoint && std::ranges::count(calls, leg.id) == 0) calls.push_back(leg.id);
 }

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/hash.h"
+
 namespace callcap::signaling {
 namespace {
 
@@ -38,6 +40,25 @@ bool apply_ice_fragments(const std::vector<SdpMedia>& fragments, std::vector<Sdp
     }
   }
   return is_within_limit;
+}
+
+uint64_t hash_addresses(const std::vector<SdpMedia>& media) {
+  uint64_t hash = 0;
+  for (const SdpMedia& section : media) hash = hash_values(hash, section.rtp);
+  return hash;
+}
+
+// `media` is the SDP of a response to the pending INVITE of `requester`.
+void add_invite_answer(Negotiation& negotiation, DialogRole requester, std::vector<SdpMedia> media,
+                       bool is_final) {
+  if (media.empty()) return;
+  const DialogRole responder = get_opposite(requester);
+  const uint64_t hash = hash_addresses(media);
+  const bool is_repeated = std::exchange(negotiation.get_party(requester).invite_answer_hash, hash) == hash;
+  if (!is_repeated || hash == hash_addresses(negotiation.get_party(responder).media))
+    return negotiation.add_answer(responder, std::move(media));
+  // An UPDATE has replaced this answer. A party may ignore the repetition (RFC 6337) or return to it.
+  if (is_final) negotiation.add_offer(responder, std::move(media));
 }
 
 void accept_offer(Negotiation::Party& offerer) {
@@ -91,6 +112,16 @@ void Negotiation::add_sip_message(const SipMessage& message, DialogRole requeste
   if (is_later && (!media.empty() || message.method == kInvite)) {
     party.sequence_number = message.sequence_number;
     party.is_transaction_complete = false;
+    if (message.method == kInvite) {
+      party.pending_invite_number = message.sequence_number;
+      party.invite_answer_hash = 0;
+    }
+  }
+  if (message.method == kInvite && !message.is_request() &&
+      message.sequence_number == party.pending_invite_number) {
+    const bool is_final = message.status >= 200;
+    if (is_final) party.pending_invite_number = -1;
+    if (message.status < 300) add_invite_answer(*this, requester, std::exchange(media, {}), is_final);
   }
   if (message.sequence_number != party.sequence_number || party.is_transaction_complete) return;
 

@@ -24,10 +24,13 @@ struct Negotiation {
     bool is_transaction_complete = false;
     bool is_relay = false;
     std::vector<SdpMedia> ice_fragments;  // Their candidates also apply to later SDP of the same ICE session.
+    // The party's INVITE without a final response, during which PRACK and UPDATE can occur.
+    int64_t pending_invite_number = -1;
+    uint64_t invite_answer_hash = 0;  // Of the media addresses in the latest response to that INVITE.
 
     void serialize(auto& archive) {
       archive(signaling, media, offered_media, sequence_number, is_transaction_complete, is_relay,
-              ice_fragments);
+              ice_fragments, pending_invite_number, invite_answer_hash);
     }
   };
 

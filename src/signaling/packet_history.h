@@ -30,8 +30,13 @@ class PacketHistory {
  private:
   static constexpr size_t kCapacity = 500'000;
 
+  // A quote is compared by the longest of these payload prefixes that it holds. The extensions of RFC 4884
+  // can
+  // follow 128 bytes of the IP packet.
+  static constexpr std::array<size_t, 3> kPrefixSizes = {0, 64, 448};
+
   struct Entry {
-    uint64_t key = 0;
+    std::array<uint64_t, kPrefixSizes.size()> keys{};
     Timestamp time = 0;
     LegId leg;
   };
@@ -42,11 +47,11 @@ class PacketHistory {
     void serialize(auto& archive) { archive(entries, ambiguity_end); }
   };
 
-  uint64_t make_key(const DecodedPacket& packet) const;
+  uint64_t make_key(const DecodedPacket& packet, size_t prefix_size) const;
 
   uint64_t hash_key_;
   std::deque<Entry> unindexed_;  // Such errors are rare, so only a lookup updates the index.
-  ExpiringMap<Candidates> index_{kLifetime, kCapacity};
+  ExpiringMap<Candidates> index_{kLifetime, kPrefixSizes.size() * kCapacity};
 };
 
 }  // namespace callcap::signaling

@@ -38,10 +38,61 @@ bool may_hide_reallocation(const TrackerState& state, const Leg& child, const Le
          std::ranges::none_of(parent.children, shares_number);
 }
 
-// True if signaling that this node missed may have given the key of `rule` to another call than `parent`.
-bool may_be_outdated(const TrackerState& state, const Leg& child, const Leg& parent, LinkRule rule) {
-  if (names_call_id(rule)) return may_hide_redial(state, child, parent);
-  return rule == kRelaySession && may_hide_reallocation(state, child, parent);
+// True if `key` is the Call-ID of `leg`.
+bool is_named(const TrackerState& state, const LinkKey& key, const Leg& leg) {
+  return key.key == state.make_key(kCallId, leg.call_id);
+}
+
+// True if `key` is a value that `parent` and its child merely have in common, so that it may be a constant.
+bool is_shared_value(const TrackerState& state, const LinkKey& key, const Leg& parent) {
+  return key.rule == kCallId || key.rule == kFromTag || (key.rule >= kIcid && key.rule <= kCiscoGuid) ||
+         (key.rule == kParentHeader && !is_named(state, key, parent));
+}
+
+// True if the legs have the same caller or the same callee, in any header.
+bool has_common_number(const Leg& left, const Leg& right) {
+  const auto has_common_value = [&](std::string Leg::* number,
+                                    std::vector<std::string> Leg::* other_numbers) {
+    const auto is_in_right = [&](std::string_view value) {
+      const auto is_equal = [&](std::string_view other) {
+        return get_number_suffix(value) == get_number_suffix(other);
+      };
+      return is_equal(right.*number) || std::ranges::any_of(right.*other_numbers, is_equal);
+    };
+    return is_in_right(left.*number) || std::ranges::any_of(left.*other_numbers, is_in_right);
+  };
+  return has_common_value(&Leg::from_number, &Leg::other_from_numbers) ||
+         has_common_value(&Leg::to_number, &Leg::other_to_numbers);
+}
+
+// True if `child` began right after an INVITE of `parent`, or right after another child's failure.
+bool follows_immediately(const TrackerState& state, const Leg& child, const Leg& parent) {
+  const auto is_recent = [&](Timestamp time) { return std::abs(child.start - time) <= kForwardingWindow; };
+  const auto has_just_failed = [&](const LegId& id) {
+    const Leg* sibling = state.legs.find_leg(id);
+    return sibling && sibling->answered_at == 0 && is_recent(sibling->end);
+  };
+  return parent.answered_at == 0 && (std::ranges::any_of(parent.attempts, is_recent, &Attempt::start) ||
+                                     std::ranges::any_of(parent.children, has_just_failed));
+}
+
+// True if nothing but `key` connects the legs, and unrelated calls could share it. The standard of each other
+// value requires it to be unique, whereas a parent header holds whatever a dial plan puts there.
+bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
+  const auto shares_number = [&](const LegId& id) {
+    const Leg* leg = state.legs.find_leg(id);
+    return leg && has_common_number(child, *leg);
+  };
+  return is_shared_value(state, key, parent) && !shares_number(parent.id) &&
+         std::ranges::none_of(parent.children, shares_number) &&
+         (key.rule == kParentHeader || !follows_immediately(state, child, parent));
+}
+
+// True if another call than `parent` may have given `key` to `child`.
+bool is_unproved(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
+  if (may_be_constant(state, child, parent, key)) return true;
+  if (names_call_id(key.rule)) return may_hide_redial(state, child, parent);
+  return key.rule == kRelaySession && may_hide_reallocation(state, child, parent);
 }
 
 class ParentSearch {
@@ -55,12 +106,11 @@ class ParentSearch {
     if (candidates.empty()) return {};
     if (names_call_id(key_.rule)) eliminate_other_uses(candidates);
     Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
-    if (is_one_call(candidates) && is_corroborated(*latest) &&
-        !may_be_outdated(state_, child_, *latest, key_.rule))
+    if (is_one_call(candidates) && is_corroborated(*latest) && !is_unproved(state_, child_, *latest, key_))
       return {latest};
     std::erase_if(candidates, [&](const Leg* leg) {
       return key_.rule == kNumber || !is_corroborated(*leg) ||
-             !(is_named(*leg) || has_received_invite(*leg, false));
+             !(is_named(state_, key_, *leg) || has_received_invite(*leg, false));
     });
     return {.candidates = std::move(candidates)};
   }
@@ -76,9 +126,6 @@ class ParentSearch {
   bool has_sent_invite(const Leg& leg) const {
     return std::ranges::count(leg.attempts, hop_.source.host, &Attempt::source_host) != 0;
   }
-
-  // True if the key is the leg's own Call-ID, and not a value that both legs carry.
-  bool is_named(const Leg& leg) const { return key_.key == state_.make_key(kCallId, leg.call_id); }
 
   // Without a topology, a B2BUA may send from another address than it receives on. A second call from the
   // same sender or to the same receiver is no such case.
@@ -104,7 +151,8 @@ class ParentSearch {
     if (rule > kRelaySession && leg.start < state_.signaling_loss_end && is_in_doubt) return false;
     if (rule == kForwardedOffer) return has_sent_invite(leg) && awaits_answer_of_caller(leg);
     if (rule >= kFromTag) return has_received_invite(leg, true);
-    if ((rule == kCallIdSuffix || rule == kParentHeader) && has_sent_invite(leg) && is_named(leg))
+    if ((rule == kCallIdSuffix || rule == kParentHeader) && has_sent_invite(leg) &&
+        is_named(state_, key_, leg))
       return true;
     return has_received_invite(leg, rule == kCallId || rule == kPrefixedFromTag) || may_continue_route(leg);
   }
@@ -148,10 +196,11 @@ class ParentSearch {
   // False if unrelated calls could share the key.
   bool is_corroborated(const Leg& leg) const {
     if (key_.rule == kMediaAddress) return excludes_port_reuse(leg);
+    if (!is_shared_value(state_, key_, leg) || has_same_numbers(child_, leg)) return true;
+    if (key_.is_placeholder && key_.rule == kParentHeader) return false;
+    if (has_received_invite(leg, false)) return !key_.is_placeholder || has_common_number(child_, leg);
     // Two outside peers may send the same constant to two hosts, which looks like a B2BUA with two addresses.
-    const bool is_shared_value =
-        (key_.rule >= kIcid && key_.rule <= kCiscoGuid) || (key_.rule == kParentHeader && !is_named(leg));
-    return !is_shared_value || has_received_invite(leg, false) || has_same_numbers(child_, leg);
+    return key_.rule == kCallId && has_common_number(child_, leg) && follows_immediately(state_, child_, leg);
   }
 
   const TrackerState& state_;
@@ -176,7 +225,7 @@ Leg* resolve_parent(const TrackerState& state, const Leg& child) {
   }
   if (candidates.empty() || !is_one_call(candidates)) return nullptr;
   Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
-  return may_be_outdated(state, child, *latest, child.parent_candidates.rule) ? nullptr : latest;
+  return is_unproved(state, child, *latest, child.parent_candidates.key) ? nullptr : latest;
 }
 
 bool awaits_answer_of_caller(const Leg& leg) {

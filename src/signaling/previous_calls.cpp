@@ -43,11 +43,14 @@ PreviousCall* find_previous_call(const TrackerState& state, Leg& leg, const SipM
   // The transaction decides first, because the callee may reuse its tag too.
   const uint64_t transaction = get_transaction(state, message);
   if (has_key(leg, transaction)) {
-    for (PreviousCall& call : leg.previous_calls) std::erase(call.keys, state.make_key(message.to_tag));
+    for (PreviousCall& call : leg.previous_calls) std::erase(call.keys, state.make_token_key(message.to_tag));
     return nullptr;
   }
-  for (const uint64_t key : {transaction, state.make_key(message.to_tag), state.make_key(message.from_tag)}) {
-    if (PreviousCall* call = find_previous_call_by_key(leg, key)) return call;
+  for (const uint64_t key :
+       {transaction, state.make_token_key(message.to_tag), state.make_token_key(message.from_tag)}) {
+    PreviousCall* call = find_previous_call_by_key(leg, key);
+    if (call && (!message.is_initial_invite() || state.now <= call->range.end + kRetransmissionWindow))
+      return call;
   }
   return nullptr;
 }
@@ -81,7 +84,10 @@ void assign_packet(TrackerState& state, const Leg& leg, const MessageOwner& owne
     assigned.identity = previous.identity;
     assigned.call_time = previous.range.start;
   }
-  if (!assigned.identity.is_shed) state.output.packets.push_back(std::move(assigned));
+  // A TCP retransmission can outlast every record of its call.
+  const bool is_of_removed_call =
+      owner.leg_start != 0 && owner.leg_start != leg.start && leg.previous_calls.empty();
+  if (!assigned.identity.is_shed && !is_of_removed_call) state.output.packets.push_back(std::move(assigned));
 }
 
 }  // namespace callcap::signaling

@@ -86,7 +86,7 @@ std::optional<MessageOwner> RelayHandler::handle_command(const ControlDatagram& 
   if (!hop.is_egress && hop.has_floating_local_end())
     floating_commands_.push_back({key, hop.destination.endpoint.address, state_.now});
   for (const std::string* tag : {&command.to_tag, &command.from_tag}) {
-    PreviousCall* previous = find_previous_call_by_key(*leg, state_.make_key(*tag));
+    PreviousCall* previous = find_previous_call_by_key(*leg, state_.make_token_key(*tag));
     // Without SIP, an offer or answer with a reused callee tag is not known to be of the new call.
     if (!previous || (!leg->has_sip && command.operation != RelayOperation::kDelete)) continue;
     if (previous->keys.size() < kMaxPreviousCallKeyCount) previous->keys.push_back(key);
@@ -206,7 +206,7 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
   LegIndex& aliases = state_.legs.get_alias_index();
   if (!other_tag.empty() && !is_caller_tag(other_tag)) {
     aliases.add_key(leg, state_.make_id(command.call_id, other_tag).tag_hash);
-    transaction.fork.tag_hash = state_.make_key(other_tag);
+    transaction.fork.tag_hash = state_.make_token_key(other_tag);
     // A new owner of the relay's address may know only this tag, and be unable to ask for the caller's.
     if (leg.has_sip && !is_caller_first && hop.destination.is_floating)
       publish_reversed_id(state_, leg, state_.make_id(command.call_id, other_tag));
@@ -268,7 +268,7 @@ Negotiation* RelayHandler::update_subscription(Leg& leg, const Hop& hop, const T
                                                const RelayMessage& message) {
   if (message.media.empty() || !hop.is_received_locally()) return nullptr;
   const uint64_t tag_hash =
-      message.to_tag.empty() ? transaction.fork.tag_hash : state_.make_key(message.to_tag);
+      message.to_tag.empty() ? transaction.fork.tag_hash : state_.make_token_key(message.to_tag);
   Negotiation* side = RelaySession(state_, leg, hop).open_subscription(tag_hash);
   if (side)
     side->add_answer(message.command.empty() ? DialogRole::kCaller : DialogRole::kCallee, message.media);

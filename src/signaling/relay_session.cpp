@@ -99,7 +99,7 @@ void RelaySession::bind_undisclosed_ports(const PendingOffer& offer, const std::
   for (const auto& [tag, relay, party] : ports) {
     // The statistics may include other calls with the Call-ID.
     const bool is_caller = state_.make_id(leg_.call_id, tag) == leg_.id;
-    if ((!is_caller && std::ranges::count(offer.callee_tag_hashes, state_.make_key(tag)) == 0) ||
+    if ((!is_caller && std::ranges::count(offer.callee_tag_hashes, state_.make_token_key(tag)) == 0) ||
         std::ranges::count(offer.disclosed_ports, relay.rtp.port) != 0)
       continue;
     const DialogRole role = is_caller ? DialogRole::kCaller : DialogRole::kCallee;

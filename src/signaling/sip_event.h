@@ -10,7 +10,8 @@ struct SipEvent {
   Hop hop;
   SessionDescription description;  // Without media if the message has no SDP.
   DialogRole requester = DialogRole::kCaller;
-  uint64_t tag_hash = 0;  // Of the callee's tag, or 0 if the message has none.
+  uint64_t tag_hash = 0;             // Of the callee's tag, or 0 if the message has none.
+  SessionDescription early_session;  // RFC 3959.
 
   // The hop in the direction from the caller to the callee.
   Hop get_forward_hop() const {

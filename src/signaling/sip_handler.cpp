@@ -19,7 +19,7 @@ namespace {
 
 bool has_required_headers(const SipMessage& message) {
   return !message.call_id.empty() && !message.from.empty() && !message.to.empty() &&
-         !message.method_name.empty();
+         !message.method_name.empty() && message.status != kMalformedSipStatus;
 }
 
 bool proves_call(const SipMessage& message) {
@@ -37,6 +37,21 @@ bool may_belong_to_setup(const SipMessage& message) {
              : message.method == kCancel || message.method == kPrack || message.method == kAck;
 }
 
+// `event` is the first message of `leg` that was sent, as far as this node knows.
+void set_first_message(Leg& leg, const SipEvent& event) {
+  leg.is_entry = !event.hop.source.is_other_node();
+  leg.is_originated = event.hop.source.node == kThisNode;
+  leg.is_start_missed = !event.message.is_initial_invite();
+}
+
+// True if `event` is the first INVITE of `leg`, whose HEP copy that of a response has overtaken. A
+// retransmission would be later.
+bool is_overtaken_invite(const TrackerState& state, const Leg& leg, const SipEvent& event) {
+  return event.hop.is_hep_copy && leg.is_start_missed && event.message.is_initial_invite() &&
+         state.now < leg.start + kForwardingWindow / 2 && leg.attempts.size() == 1 &&
+         leg.attempts[0].transaction == get_transaction(state, event.message);
+}
+
 void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   const SipMessage& message = event.message;
   const bool is_from_caller = event.requester == DialogRole::kCaller;
@@ -47,11 +62,10 @@ void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.to_number = get_sip_user(is_from_caller ? message.to : message.from).substr(0, kMaxNameSize);
   if (leg.start == 0) leg.start = state.now;
   leg.call_start = std::min(leg.call_start, leg.start);
+  if (leg.previous_calls.empty()) leg.call_start = std::min(leg.call_start, state.now - event.hop.copy_delay);
   leg.end = 0;
   leg.dialogs.clear();
-  leg.is_entry = !event.hop.source.is_other_node();
-  leg.is_originated = event.hop.source.node == kThisNode;
-  leg.is_start_missed = !message.is_initial_invite();
+  set_first_message(leg, event);
   leg.is_refusable &= !leg.is_start_missed;
   if (!message.to_tag.empty() && is_from_caller) {
     const LegId reversed_id = state.make_id(message.call_id, message.to_tag);
@@ -225,23 +239,61 @@ void check_own_media(TrackerState& state, Leg& leg, const SipEvent& event) {
 // If false, `event` changes no negotiation that it does not remove.
 bool may_change_media(const SipEvent& event) {
   const SipMessage& message = event.message;
-  return !event.description.media.empty() ||
+  return !event.description.media.empty() || !event.early_session.media.empty() ||
          (message.status / 100 != 1 && message.method != SipMethod::kAck &&
           message.method != SipMethod::kBye);
 }
 
+// False if the headers of `message`, which may be cut off, exclude an offer, an answer and ICE candidates.
+bool may_negotiate_media(const SipMessage& message) {
+  using enum SipMethod;
+  if (message.content_length == 0 || message.status == 100 || message.status >= 300) return false;
+  return message.method_name.empty() || message.method == kInvite || message.method == kAck ||
+         message.method == kPrack || message.method == kUpdate ||
+         text::starts_with_ignoring_case(message.content_type, "application/trickle-ice");
+}
+
+// Gives `leg` the gaps for an incomplete message. Its SDP is not missing if another copy was complete.
+void check_completeness(TrackerState& state, Leg& leg, const SipMessage& message, const Hop& hop,
+                        bool is_complete) {
+  auto& hashes = leg.sdp_message_hashes;
+  const auto hash = static_cast<uint32_t>(
+      state.make_key(get_transaction(state, message), message.status, message.method, message.to_tag));
+  const bool may_have_new_sdp = may_negotiate_media(message) && std::ranges::count(hashes, hash) == 0;
+  if (is_complete && may_have_new_sdp) {
+    if (hashes.size() == kMaxSdpMessageCount) hashes.erase(hashes.begin());
+    hashes.push_back(hash);
+  }
+  if (is_complete || leg.admission == Admission::kShed) return;
+  // The rest of a message can follow in other HEP packets.
+  const TimeRange range = {state.now - StreamFlow::kSegmentTimeout - kSecond,
+                           state.now + (hop.is_hep_copy ? StreamFlow::kSegmentTimeout : 1)};
+  publish_gap(state, leg, range, "incomplete_message", "part of a SIP message was not captured");
+  if (!may_have_new_sdp) return;
+  publish_gap(state, leg, range, "incomplete_message",
+              "part of an offer or answer was not captured, which may hide media");
+  state.output.records.back().mutable_gap()->set_affects_all_nodes(true);
+}
+
 void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, const Hop& hop,
                    bool is_complete) {
-  std::string_view sdp = find_sdp_body(message);
-  if (!is_complete) sdp = sdp.substr(0, sdp.rfind('\n') + 1);
+  const SdpBodies bodies = find_sdp_bodies(message);
+  const auto get_whole_lines = [&](std::string_view body) {
+    return is_complete ? body : body.substr(0, body.rfind('\n') + 1);
+  };
+  const std::string_view sdp = get_whole_lines(bodies.session);
   const bool is_from_caller = leg.has_sip ? message.from_tag.substr(0, kMaxNameSize) == leg.from_tag
                                           : state.make_id(message.call_id, message.from_tag) == leg.id;
   const std::string_view callee_tag = is_from_caller ? message.to_tag : message.from_tag;
-  const SipEvent event{message, hop, parse_sdp(sdp, /*keeps_rtp_maps=*/leg.admission != Admission::kShed),
+  const SipEvent event{message,
+                       hop,
+                       parse_sdp(sdp, /*keeps_rtp_maps=*/leg.admission != Admission::kShed),
                        is_from_caller ? DialogRole::kCaller : DialogRole::kCallee,
-                       callee_tag.empty() ? 0 : state.make_key(callee_tag)};
+                       callee_tag.empty() ? 0 : state.make_token_key(callee_tag),
+                       parse_sdp(get_whole_lines(bodies.early_session))};
   leg.last_signaling_time = state.now;
   if (!leg.has_sip) start_sip(state, leg, event);
+  if (is_overtaken_invite(state, leg, event)) set_first_message(leg, event);
   if (!callee_tag.empty())
     state.legs.get_alias_index().add_key(leg, state.make_id(message.call_id, callee_tag).tag_hash);
   if (!event.description.media.empty()) leg.last_sdp_time = state.now;
@@ -264,14 +316,15 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   link_by_dialog(state, leg, event);
   const bool is_encoded =
       event.description.media.empty() && !text::trim_space(sdp).empty() && !sdp.starts_with("v=");
-  if (is_encoded || event.description.has_host_name)
+  if (is_encoded || (bodies.has_unread_part && may_negotiate_media(message) && is_complete))
     state.open_gap(leg, OpenGap::Kind::kUnreadableSdp, state.now);
   const auto is_multicast = [](const SdpMedia& media) {
     return media.rtp.port != 0 && media.rtp.address.is_multicast();
   };
   if (!hop.is_tapped && std::ranges::any_of(event.description.media, is_multicast))
     state.open_gap(leg, OpenGap::Kind::kMulticast, leg.start);
-  if (event.description.exceeds_limit) state.open_gap(leg, OpenGap::Kind::kLimitExceeded, state.now);
+  check_description(state, leg, event.description);
+  check_description(state, leg, event.early_session);
   if (may_change_media(event) || leg.negotiations.size() != negotiation_count) update_bindings(state, leg);
   commit_leg(state, leg);
 }
@@ -291,11 +344,7 @@ MessageOwner handle_sip_message(TrackerState& state, const SipMessage& message, 
     if (leg) leg = &select_call_of_message(state, *leg, message, hop);
     if (leg) apply_message(state, *leg, message, hop, is_complete);
   }
-  if (leg && !is_complete) {
-    publish_gap(state, *leg, {state.now - StreamFlow::kSegmentTimeout - kSecond, state.now + 1},
-                "incomplete_message",
-                "part of a SIP message was not captured, which may hide a media address");
-  }
+  if (leg) check_completeness(state, *leg, message, hop, is_complete);
   return make_owner(leg);
 }
 

@@ -14,6 +14,7 @@
 #include "signaling/call_reuse.h"
 #include "signaling/channel_handler.h"
 #include "signaling/control_session.h"
+#include "signaling/dialog_tags.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
@@ -154,7 +155,7 @@ class Tracker::Implementation : public MessageSink {
 
   MessageResult handle_message(const TransportMessage& message) override {
     std::optional<HepPacket> hep = parse_hep_packet(message.text);
-    if (!hep) return handle_plain_message(message, false);
+    if (!hep) return handle_plain_message(message, nullptr);
     // A token without the media scope can fetch a call's HEP packets.
     if (hep->reveals_media) return {hep->size};
     if (!decompress_hep_payload(*hep, hep_buffer_)) add_compression_gap(hep->source, hep->destination);
@@ -164,27 +165,47 @@ class Tracker::Implementation : public MessageSink {
     return {hep->size, owner};
   }
 
-  // The payload can be a TCP segment with several messages.
+  // A server that listens on every address, or on loopback, reports that address as its own.
+  Endpoint resolve_hep_endpoint(Endpoint endpoint, const IpAddress& sender) const {
+    const bool is_remote_loopback = endpoint.address.is_host_scoped() && !sender.is_host_scoped() &&
+                                    !state_.topology->get_sites().empty() &&
+                                    !has_owned_address(*state_.topology, state_.options.node, sender);
+    if (endpoint.address.is_unspecified() || is_remote_loopback) endpoint.address = sender;
+    return endpoint;
+  }
+
+  // The payload can be a TCP segment with several messages, or with parts of them.
   MessageOwner handle_hep_payload(const HepPacket& hep, const TransportMessage& message) {
     std::vector<MessageOwner> owners;
     std::string_view remaining = hep.payload;
-    while (!remaining.empty()) {
-      const auto [size, owner] = handle_plain_message(
-          {message.time, hep.source, hep.destination, message.direction, remaining}, true);
-      if (size == 0) break;
-      if (owner.kind == MessageOwner::Kind::kCall &&
-          std::ranges::count(owners, owner.call_key, &MessageOwner::call_key) == 0) {
+    TransportMessage copy{message.time,
+                          resolve_hep_endpoint(hep.source, message.source.address),
+                          resolve_hep_endpoint(hep.destination, message.source.address),
+                          message.direction,
+                          {},
+                          !hep.is_truncated};
+    bool has_message = false;
+    bool has_other_bytes = false;
+    while (!remaining.empty() && !hep.is_report) {
+      copy.text = remaining;
+      const auto [size, owner] = handle_plain_message(copy, &hep);
+      has_message |= size != 0;
+      if (owner.kind != MessageOwner::Kind::kCall) {
+        has_other_bytes |= size != 0 || hep.is_from_stream;
+      } else if (std::ranges::count(owners, owner.call_key, &MessageOwner::call_key) == 0) {
         owners.push_back(owner);
       }
+      if (size == 0 && !hep.is_from_stream) break;
       remaining.remove_prefix(std::min(remaining.find_first_not_of("\r\n", size), remaining.size()));
+      if (size == 0) skip_to_sip_message(remaining);
     }
     // Other payloads, such as RTCP reports and logs, name their call.
-    if (remaining.size() == hep.payload.size()) {
+    if (!has_message) {
       for (const Leg* leg : state_.find_alias_legs(hash_call_id(hep.correlation_id, state_.options.hash_key)))
         owners.push_back(make_owner(leg));
       if (owners.empty()) shared_gaps_.add_call_id_gap(hep.correlation_id, {message.time, state_.now + 1});
     }
-    if (owners.size() == 1) return owners[0];
+    if (owners.size() == 1 && !(has_message && has_other_bytes)) return owners[0];
     for (const MessageOwner& owner : owners) {
       publish_gap(state_, *state_.legs.find_leg(owner.leg), {message.time, state_.now + 1}, "ambiguous",
                   "a HEP packet also holds a message or the Call-ID of another call");
@@ -192,7 +213,9 @@ class Tracker::Implementation : public MessageSink {
     return {};
   }
 
-  MessageResult handle_plain_message(const TransportMessage& message, bool is_hep_copy) {
+  // `hep` is the packet that holds `message`, or null.
+  MessageResult handle_plain_message(const TransportMessage& message, const HepPacket* hep) {
+    const bool is_hep_copy = hep != nullptr;
     const std::string_view text = message.text;
     if (get_channel_message_size(text) && !is_hep_copy)
       return {text.size(), channels_.handle_message(message)};
@@ -201,12 +224,17 @@ class Tracker::Implementation : public MessageSink {
     if (!sip && !control) return {};
     Hop hop = state_.resolve_hop(message.source, message.destination, message.direction);
     hop.is_hep_copy = is_hep_copy;
+    if (hep && TimeRange{kOrderingMargin, kMaxHepDelay}.contains(state_.now - hep->time))
+      hop.copy_delay = state_.now - hep->time;
     if (sip) sip_moves_.add_message(hop);
     if (sip) {
       const size_t size = sip->header_size == 0 ? text.size() : sip->header_size + sip->body.size();
       if (is_hep_copy && !hop.is_tapped) state_.unreadable.add_hep_copy(state_.now);
+      const bool is_cut_off =
+          hep && hep->is_from_stream && (sip->header_size == 0 || sip->content_length > sip->body.size());
+      const bool is_complete = (message.is_complete && !is_cut_off) || size < text.size();
       const MessageOwner owner =
-          handle_sip_message(state_, *sip, hop, message.is_complete || size < text.size());
+          handle_sip_message(state_, normalize_dialog_tags(state_, *sip), hop, is_complete);
       if (owner.kind == MessageOwner::Kind::kCall) channels_.add_channels(owner.leg, sip->body);
       if (owner.kind != MessageOwner::Kind::kCall) report_missing_tags(*sip);
       return {size, owner};
@@ -259,7 +287,7 @@ class Tracker::Implementation : public MessageSink {
     const std::optional<SipMessage> sip =
         quoted.is_udp() ? parse_sip_message(as_text(quoted.payload)) : std::nullopt;
     if (sip && !sip->call_id.empty()) {
-      Leg* leg = state_.find_message_leg(*sip);
+      Leg* leg = state_.find_message_leg(normalize_dialog_tags(state_, *sip));
       if (leg) return make_owner(leg, find_previous_call(state_, *leg, *sip));
       return report_missing_tags(*sip) ? std::optional(MessageOwner{}) : std::nullopt;
     }

@@ -1,5 +1,6 @@
 #include "signaling/tracker_state.h"
 
+#include "protocol/text.h"
 #include "records/conversions.h"
 #include "records/receipts.h"
 #include "signaling/binding_delivery.h"
@@ -19,6 +20,10 @@ void serialize_scalars(auto& state, auto& archive) {
 }
 
 }  // namespace
+
+uint64_t TrackerState::make_token_key(std::string_view token) const {
+  return make_key(text::make_lower_case(token));
+}
 
 NodeId TrackerState::get_node_id(const std::string& name) {
   if (name == options.node) return kThisNode;

@@ -32,7 +32,8 @@ struct Hop {
   // in for every host outside the fabric.
   bool is_tapped = false;
   bool is_hep_copy = false;
-  bool is_egress = false;  // The packet left an interface of this node.
+  bool is_egress = false;   // The packet left an interface of this node.
+  Duration copy_delay = 0;  // The age of a HEP copy, if the clock of its sender is right.
 
   bool is_sent_locally() const { return source.node == kThisNode || is_tapped; }
   bool is_received_locally() const { return destination.node == kThisNode || is_tapped; }
@@ -66,6 +67,8 @@ struct TrackerState {
   std::set<std::tuple<Endpoint, LegId, uint64_t>> shared_bindings;  // The local ones, with their ids.
 
   uint64_t make_key(const auto&... values) const { return hash_values(options.hash_key, values...); }
+  // For a tag or another token that is compared without case.
+  uint64_t make_token_key(std::string_view token) const;
   LegId make_id(std::string_view call_id, std::string_view tag) const {
     return make_leg_id(call_id, tag, options.hash_key);
   }

@@ -12,43 +12,7 @@ from tools.harness.processes import REPOSITORY_ROOT
 
 CASE_DIRECTORY = REPOSITORY_ROOT / "tests/data/split-cases"
 RECORDING_DIRECTORY = REPOSITORY_ROOT / "tests/data/recordings"
-OPEN_BUGS = {
-    "answer-after-early-update",
-    "compressed-multipart",
-    "constant-header-one-other-call",
-    "equal-call-id-unrelated-hosts",
-    "fragment-id-reused-after-loss",
-    "from-tag-changes-case",
-    "hep-copy-after-outgoing-invite",
-    "hep-late-copies-lose-media",
-    "hep-log-read-as-rtpproxy",
-    "hep-partial-message-no-gap",
-    "hep-report-on-collector",
-    "hep-segment-with-start-of-other-call",
-    "hep-wildcard-address",
-    "icmp-quotes-hep-rtp",
-    "incomplete-message-gap-on-other-node",
-    "incomplete-message-gap-too-short",
-    "malformed-start-line",
-    "mgcp-endpoint-name-case",
-    "mgcp-gateway-deletes-connection",
-    "mgcp-host-name-sdp",
-    "mgcp-transaction-id-two-agents",
-    "mgcp-wildcard-delete",
-    "notify-after-bye",
-    "reinvite-to-caller-without-tag",
-    "response-before-child-invite",
-    "retry-with-to-tag",
-    "same-call-id-and-branch-next-call",
-    "sctp-interleaved-data",
-    "sctp-restart-same-tsn",
-    "sdp-under-multipart-type",
-    "second-sdp-part",
-    "sipfrag-after-lost-segment",
-    "t38-read-as-rtpproxy",
-    "tcp-late-retransmission",
-    "websocket-keepalive-before-message",
-}
+OPEN_BUGS = {"hep-report-on-collector", "notify-after-bye"}
 EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see the known issues in README.md")
 CASES = [pytest.param(name, marks=[EXPECTED_FAILURE] if name in OPEN_BUGS else [])
          for name in sorted(str(path.parent.relative_to(CASE_DIRECTORY))
