@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
@@ -9,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/handlers.h"
+#include "base/hash.h"
 #include "findings/findings.h"
 #include "manifest/manifest_json.h"
 #include "manifest/media_expiry.h"
@@ -121,6 +123,8 @@ StatusOr<SearchQuery> parse_search_query(const ApiRequest& request) {
                     .node = http.get_parameter("node"),
                     .finding = http.get_parameter("finding"),
                     .page_token = http.get_parameter("page_token")};
+  if (!std::ranges::all_of(query.node, absl::ascii_isgraph))
+    return absl::InvalidArgumentError(fmt::format("node is \"{}\", expected a node name", query.node));
   ASSIGN_OR_RETURN(query.start_range, request.get_time_range());
   if (const std::string status = http.get_parameter("status");
       status.size() == 3 && absl::EndsWithIgnoreCase(status, "xx") && status[0] >= '2' && status[0] <= '6') {
@@ -154,13 +158,23 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
   RETURN_IF_ERROR(to_unavailable(lookup.status()));
   auto& [manifests, coverage] = *lookup;
   if (manifests.empty()) return report_not_found(backend.node, identifier, coverage);
-  if (manifests.size() > 1) return report_multiple_matches(backend, manifests);
+  if (manifests.size() > 1) {
+    RETURN_IF_ERROR(request.write_audit_entry("search", "call_id=" + identifier));
+    return report_multiple_matches(backend, manifests);
+  }
   pb::Manifest& manifest = manifests.front();
-  if (manifest.state() == pb::Manifest::NOT_YET_SEALED && !is_provisional)
+  if (manifest.state() == pb::Manifest::NOT_YET_SEALED && !is_provisional) {
+    RETURN_IF_ERROR(request.write_audit_entry("show", manifest.id()));
     return report_not_yet_sealed(std::move(manifest), backend.node.clock.get_time());
+  }
+  // A provisional dump has another comment than the sealed dump of the same packets.
+  if (manifest.state() == pb::Manifest::NOT_YET_SEALED)
+    manifest.set_revision(fmt::format("{:016x}", hash_text("provisional " + manifest.revision())));
   // The record of a shed call holds its numbers, so it can be erased too.
-  if (manifest.state() == pb::Manifest::NOT_CAPTURED && handler != delete_call)
+  if (manifest.state() == pb::Manifest::NOT_CAPTURED && handler != delete_call) {
+    RETURN_IF_ERROR(request.write_audit_entry("show", manifest.id()));
     return report_not_captured(manifest);
+  }
   skip_expired_blocks(manifest, std::bind_front(&ClusterClock::subtract_elapsed_time, &backend.node.clock));
   // A kept record supersedes its original only for the tracks that it lists.
   if (handler != keep_call) report_expired_media(manifest);

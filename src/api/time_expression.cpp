@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <filesystem>
 #include <optional>
 
 namespace callcap {
@@ -159,8 +160,13 @@ StatusOr<absl::TimeZone> load_time_zone(const std::string& name, absl::TimeZone 
   const auto is_allowed = [](unsigned char byte) {
     return absl::ascii_isalnum(byte) || std::string_view("/_+-").find(byte) != std::string_view::npos;
   };
+  // Abseil caches every name until the process exits, so only the names of files may reach it.
+  const char* directory = std::getenv("TZDIR");
+  const auto path = std::filesystem::path(directory && *directory ? directory : "/usr/share/zoneinfo") / name;
+  std::error_code error;
   absl::TimeZone zone;
-  if (name.front() != '/' && std::ranges::all_of(name, is_allowed) && absl::LoadTimeZone(name, &zone))
+  if (name.front() != '/' && std::ranges::all_of(name, is_allowed) && name.find("//") == name.npos &&
+      (name == "UTC" || std::filesystem::is_regular_file(path, error)) && absl::LoadTimeZone(name, &zone))
     return zone;
   return absl::InvalidArgumentError(
       fmt::format("time zone \"{}\" is unknown: use a name such as UTC or Europe/Berlin", name));

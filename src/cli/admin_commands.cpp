@@ -56,8 +56,9 @@ void add_token_command(CommandLine& command_line) {
   set_client_action(command_line, create, [options](const ApiClient& client) {
     const std::string target =
         make_request_target({"v1", "tokens", options->name}, {{"scope", options->scope}});
-    return handle_response(client.send_request("POST", target),
-                           [](const Json& body) { fmt::print("{}\n", get_text(body, "token")); });
+    return handle_response(
+        client.send_request("POST", target),
+        [](const Json& body) { fmt::print("{}\n", get_text(body, "token")); }, kUsageExitCode);
   });
 
   CLI::App& list = *command.add_subcommand("list", "List the tokens");

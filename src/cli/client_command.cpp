@@ -17,6 +17,23 @@ int get_exit_code(const std::string& state) {
   return codes.contains(state) ? codes.at(state) : 1;
 }
 
+StatusOr<int> report_argument_error(const Status& error) {
+  if (!absl::IsInvalidArgument(error)) return error;
+  print_error(error);
+  return kUsageExitCode;
+}
+
+// Abseil falls back to UTC for a TZ that names no file, such as the POSIX form "JST-9".
+StatusOr<absl::TimeZone> select_time_zone(const std::string& name) {
+  const absl::TimeZone local_zone = absl::LocalTimeZone();
+  tzset();
+  if (name.empty() && local_zone == absl::UTCTimeZone() && (timezone != 0 || daylight != 0)) {
+    return absl::InvalidArgumentError(
+        "TZ is not the name of a time zone: set it or --time-zone to a name such as Europe/Berlin");
+  }
+  return load_time_zone(name, local_zone);
+}
+
 void print_refusal_details(const Json& body) {
   constexpr size_t kMaxPrintedOutageCount = 10;
   const Json outages = body.value("outages", Json::array());
@@ -95,8 +112,9 @@ void set_client_action(CommandLine& command_line, CLI::App& command,
   auto connection = std::make_shared<ConnectionOptions>();
   connection->add_options(command);
   command_line.set_action(command, [connection, action = std::move(action)]() -> StatusOr<int> {
-    ASSIGN_OR_RETURN(const ApiClient client, connection->create_client());
-    return run_with_json_errors([&] { return action(client); });
+    const StatusOr<ApiClient> client = connection->create_client();
+    if (!client.ok()) return report_argument_error(client.status());
+    return run_with_json_errors([&] { return action(*client); });
   });
 }
 
@@ -115,7 +133,7 @@ std::string make_call_target(const std::string& call_id, const std::string& reso
   return make_request_target(segments, parameters);
 }
 
-int report_refusal(const ApiResponse& response) {
+int report_refusal(const ApiResponse& response, int invalid_request_exit_code) {
   const Json body = Json::parse(response.body, nullptr, false);
   if (!body.contains("message")) {
     fmt::print(stderr, "callcap: {} answered with HTTP status {}\n", response.url, response.status);
@@ -125,13 +143,14 @@ int report_refusal(const ApiResponse& response) {
   fmt::print(stderr, "callcap: {}{}\n", state == "unavailable" ? "unavailable: " : "",
              get_text(body, "message"));
   print_refusal_details(body);
-  return get_exit_code(state);
+  return get_text(body, "error") == "invalid_request" ? invalid_request_exit_code : get_exit_code(state);
 }
 
 StatusOr<int> handle_response(const StatusOr<ApiResponse>& response,
-                              const std::function<void(const Json&)>& print_body) {
+                              const std::function<void(const Json&)>& print_body,
+                              int invalid_request_exit_code) {
   RETURN_IF_ERROR(response.status());
-  if (response->status != 200) return report_refusal(*response);
+  if (response->status != 200) return report_refusal(*response, invalid_request_exit_code);
   print_body(Json::parse(response->body));
   return 0;
 }
@@ -142,11 +161,13 @@ void print_json(const Json& body) {
 
 StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options, Listing listing) {
   constexpr size_t kPageSize = 500;
-  ASSIGN_OR_RETURN(const absl::TimeZone zone, load_time_zone(options.time_zone, absl::LocalTimeZone()));
-  ASSIGN_OR_RETURN(const TimeRange range,
-                   resolve_time_filter(options.filter, absl::ToUnixMicros(absl::Now()), zone));
-  if (range.start != 0) listing.parameters["since"] = format_time(range.start);
-  if (range.end != kMaxTimestamp) listing.parameters["until"] = format_time(range.end);
+  const StatusOr<absl::TimeZone> zone = select_time_zone(options.time_zone);
+  if (!zone.ok()) return report_argument_error(zone.status());
+  const StatusOr<TimeRange> range =
+      resolve_time_filter(options.filter, absl::ToUnixMicros(absl::Now()), *zone);
+  if (!range.ok()) return report_argument_error(range.status());
+  if (range->start != 0) listing.parameters["since"] = format_time(range->start);
+  if (range->end != kMaxTimestamp) listing.parameters["until"] = format_time(range->end);
   std::string& page_token = listing.parameters["page_token"] = options.page_token;
 
   Json items = Json::array();
@@ -156,7 +177,7 @@ StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options,
     ASSIGN_OR_RETURN(
         const ApiResponse response,
         client.send_request("GET", make_request_target({"v1", listing.resource}, listing.parameters)));
-    if (response.status != 200) return report_refusal(response);
+    if (response.status != 200) return report_refusal(response, kUsageExitCode);
     page = Json::parse(response.body);
     for (Json& item : page.at(listing.item_name)) items.push_back(std::move(item));
     page_token = get_text(page, "next_page_token");
@@ -166,7 +187,7 @@ StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options,
     page[listing.item_name] = items;
     print_json(page);
   } else {
-    print_table(listing, items, zone);
+    print_table(listing, items, *zone);
     if (!page_token.empty())
       fmt::print(stderr, "For more {}, raise --limit or add --page-token {}\n", listing.item_name,
                  page_token);

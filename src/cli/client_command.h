@@ -54,10 +54,13 @@ std::string make_call_target(const std::string& call_id, const std::string& reso
                              const QueryParameters& parameters = {});
 
 // Explains a response that is not 200 on standard error, and returns the exit code for its state.
-int report_refusal(const ApiResponse& response);
+// HTTP status 400 gives `invalid_request_exit_code`, because it can also result from the state of a call or
+// node.
+int report_refusal(const ApiResponse& response, int invalid_request_exit_code = 1);
 // Passes the body of a 200 response to `print_body`, and otherwise calls report_refusal.
 StatusOr<int> handle_response(const StatusOr<ApiResponse>& response,
-                              const std::function<void(const Json&)>& print_body);
+                              const std::function<void(const Json&)>& print_body,
+                              int invalid_request_exit_code = 1);
 void print_json(const Json& body);
 StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options, Listing listing);
 

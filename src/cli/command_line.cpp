@@ -3,6 +3,22 @@
 #include <fmt/core.h>
 
 namespace callcap {
+namespace {
+
+// fmt::print throws if a write fails.
+StatusOr<int> run_action(const CommandLine::Action& action) {
+  try {
+    return action();
+  } catch (const std::system_error& error) {
+    return absl::UnavailableError(error.what());
+  }
+}
+
+}  // namespace
+
+void print_error(const Status& error) {
+  std::fputs(fmt::format("callcap: {}\n", get_message(error)).c_str(), stderr);
+}
 
 CommandLine::CommandLine()
     : root_("Per-call VoIP capture: one Call-ID, one pcapng with every leg and all media.", "callcap") {
@@ -21,7 +37,6 @@ void CommandLine::set_action(CLI::App& command, Action action) {
 }
 
 int CommandLine::run_command(int argument_count, char** arguments) {
-  constexpr int kUsageExitCode = 2;
   try {
     root_.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
@@ -31,8 +46,8 @@ int CommandLine::run_command(int argument_count, char** arguments) {
     fmt::print(stderr, "{}", root_.help());
     return kUsageExitCode;
   }
-  const StatusOr<int> exit_code = selected_action_();
-  if (!exit_code.ok()) fmt::print(stderr, "callcap: {}\n", get_message(exit_code.status()));
+  const StatusOr<int> exit_code = run_action(selected_action_);
+  if (!exit_code.ok()) print_error(exit_code.status());
   return exit_code.value_or(1);
 }
 

@@ -9,6 +9,11 @@
 
 namespace callcap {
 
+inline constexpr int kUsageExitCode = 2;
+
+// Writes to standard error, and ignores a failure to do so.
+void print_error(const Status& error);
+
 // The program's commands. A command declares its options on a CLI11 subcommand and sets its action.
 class CommandLine {
  public:

@@ -73,7 +73,11 @@ int main(int argument_count, char** arguments) {
   }
   callcap::CommandLine command_line;
   add_commands(command_line, argument_count > 1 ? arguments[1] : "");
-  const int exit_code = command_line.run_command(argument_count, arguments);
+  int exit_code = command_line.run_command(argument_count, arguments);
+  if (std::fflush(stdout) != 0 || std::ferror(stdout)) {
+    std::fputs("callcap: cannot write to standard output\n", stderr);
+    exit_code = 1;
+  }
   // Skips the libraries' exit handlers, which only free memory.
   std::fflush(nullptr);
   std::quick_exit(exit_code);

@@ -1,7 +1,9 @@
 #include "runtime/tls_socket.h"
 
+#include <linux/sockios.h>
 #include <openssl/err.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace callcap {
@@ -18,6 +20,22 @@ Status poll_socket(int socket, short events, Clock::time_point deadline, int sto
       return absl::DeadlineExceededError("the connection timed out");
     if (descriptors[1].revents != 0) return absl::CancelledError("the connection is cancelled");
   }
+  return absl::OkStatus();
+}
+
+int get_unacknowledged_size(int socket) {
+  int size = 0;
+  return ioctl(socket, SIOCOUTQ, &size) == 0 ? size : 0;
+}
+
+// Like poll_socket, but restarts `deadline` if the peer acknowledges output. POLLOUT alone needs a third of
+// the send buffer to be free, which can take a slow reader longer than the timeout.
+Status wait_for_progress(int socket, short events, Clock::time_point& deadline, const WaitLimit& limit) {
+  if (events != POLLOUT) return poll_socket(socket, events, deadline, limit.stop_event);
+  const int previous_size = get_unacknowledged_size(socket);
+  Status status = poll_socket(socket, events, deadline, limit.stop_event);
+  if (absl::IsCancelled(status) || get_unacknowledged_size(socket) >= previous_size) return status;
+  deadline = Clock::now() + limit.timeout;
   return absl::OkStatus();
 }
 
@@ -59,11 +77,11 @@ short TlsSocket::get_awaited_events() const { return SSL_want_write(session_.get
 
 template <typename Operation>
 StatusOr<size_t> TlsSocket::run_blocking(const WaitLimit& limit, Operation operation) {
-  const Clock::time_point deadline = Clock::now() + limit.timeout;
+  Clock::time_point deadline = Clock::now() + limit.timeout;
   while (true) {
     ASSIGN_OR_RETURN(const size_t size, operation());
     if (size > 0) return size;
-    RETURN_IF_ERROR(poll_socket(socket_.get(), get_awaited_events(), deadline, limit.stop_event));
+    RETURN_IF_ERROR(wait_for_progress(socket_.get(), get_awaited_events(), deadline, limit));
   }
 }
 
@@ -92,11 +110,11 @@ void TlsSocket::start_buffering(long size) {
 }
 
 Status TlsSocket::finish_buffering(const WaitLimit& limit) {
-  const Clock::time_point deadline = Clock::now() + limit.timeout;
+  Clock::time_point deadline = Clock::now() + limit.timeout;
   BIO* buffer = SSL_get_wbio(session_.get());
   while (BIO_flush(buffer) <= 0) {
     if (!BIO_should_retry(buffer)) return absl::UnavailableError("the connection is closed");
-    RETURN_IF_ERROR(poll_socket(socket_.get(), POLLOUT, deadline, limit.stop_event));
+    RETURN_IF_ERROR(wait_for_progress(socket_.get(), POLLOUT, deadline, limit));
   }
   SSL_set0_wbio(session_.get(), BIO_pop(buffer));
   return absl::OkStatus();

@@ -37,7 +37,7 @@ class TlsSocket {
   Status complete_handshake(const WaitLimit& limit);
   // Returns at least one byte. The end of the input is an error.
   StatusOr<size_t> read_bytes(char* destination, size_t size, const WaitLimit& limit);
-  // `limit` applies to each TLS record.
+  // `limit` applies to each TLS record, and restarts while the peer acknowledges bytes.
   Status write_bytes(std::string_view bytes, const WaitLimit& limit);
 
   // Between these calls, records are sent in batches of `size` bytes instead of one system call each.
