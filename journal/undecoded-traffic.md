@@ -40,8 +40,8 @@ recognizes media by content. MRCP and MSRP servers use one port for all calls, a
 identify a call. Their messages are assigned by channel, through the reassembly that SIP uses.
 
 For TURN, rewriting a stream's addresses to the relayed address and the peer would need a table of channels, and the stream would
-seem to come directly from another node. A second binding, between client and server, needs neither and also covers the TURN
-control messages. A third, between client and peer, covers the RTCP BYE that baresip sends directly after releasing its allocation.
+seem to come directly from another node. A second binding, between client and server, needed neither, but it gave a call every packet of an
+allocation that several calls use. It was replaced by a gap; see bugs/turn-foreign-media.md.
 
 ## Losses in capture files
 

@@ -16,6 +16,13 @@ std::string_view get_last_value(std::string_view line, std::string_view name) {
   return line.substr(line.rfind(' ') + 1);
 }
 
+std::string_view find_header_value(std::string_view message, std::string_view name) {
+  for (std::string_view line = take_line(message); !line.empty(); line = take_line(message)) {
+    if (const std::string_view value = get_last_value(line, name); !value.empty()) return value;
+  }
+  return {};
+}
+
 }  // namespace
 
 std::optional<size_t> get_channel_message_size(std::string_view input) {
@@ -35,12 +42,15 @@ std::optional<size_t> get_channel_message_size(std::string_view input) {
 }
 
 std::string_view find_message_channel(std::string_view message) {
-  for (std::string_view line = take_line(message); !line.empty(); line = take_line(message)) {
-    for (const std::string_view name : {"Channel-Identifier:", "To-Path:"}) {
-      if (const std::string_view channel = get_last_value(line, name); !channel.empty()) return channel;
-    }
-  }
-  return {};
+  const std::string_view channel = find_header_value(message, "Channel-Identifier:");
+  return channel.empty() ? find_header_value(message, "To-Path:") : channel;
+}
+
+std::string_view find_responder_channel(std::string_view message) {
+  std::string_view start_line = take_line(message);
+  if (take_word(start_line) != "MSRP") return {};
+  take_word(start_line);
+  return parse_number<uint16_t>(take_word(start_line)) ? find_header_value(message, "From-Path:") : "";
 }
 
 std::string_view parse_channel_attribute(std::string_view line) {

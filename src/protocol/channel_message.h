@@ -14,6 +14,10 @@ std::optional<size_t> get_channel_message_size(std::string_view input);
 // Returns the Channel-Identifier of MRCP or the last URI in the To-Path of MSRP, or no text.
 std::string_view find_message_channel(std::string_view message);
 
+// Returns the From-Path of an MSRP response, or no text. A response goes only to the previous hop, so its
+// To-Path can be that of a relay.
+std::string_view find_responder_channel(std::string_view message);
+
 // Returns the channel in an "a=channel" or "a=path" line, or no text.
 std::string_view parse_channel_attribute(std::string_view line);
 

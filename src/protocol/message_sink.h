@@ -18,6 +18,15 @@ struct TransportMessage {
   bool is_complete = true;
 };
 
+// The hashes of up to two names that a message gives its call. 0 stands for none.
+struct LookupKeys {
+  uint64_t first = 0;
+  uint64_t second = 0;
+
+  auto operator<=>(const LookupKeys&) const = default;
+  void serialize(auto& archive) { archive(first, second); }
+};
+
 struct MessageOwner {
   enum class Kind : uint8_t {
     kNoCall,     // Or an unknown one, so the bytes must not be in any dump.
@@ -31,8 +40,9 @@ struct MessageOwner {
   Timestamp leg_start = 0;  // Selects among consecutive calls with `leg`.
   bool is_media =
       false;  // The message is content of a media section, which a signaling-only token must not read.
+  LookupKeys lookup_keys;  // Unless they are 0, `leg` is not known yet.
 
-  void serialize(auto& archive) { archive(kind, leg, call_key, leg_start, is_media); }
+  void serialize(auto& archive) { archive(kind, leg, call_key, leg_start, is_media, lookup_keys); }
 };
 
 struct MessageResult {

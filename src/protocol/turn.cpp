@@ -1,6 +1,5 @@
 #include "protocol/turn.h"
 
-#include "protocol/key_hash.h"
 #include "protocol/media_packet.h"
 
 namespace callcap {
@@ -8,12 +7,17 @@ namespace {
 
 constexpr size_t kStunHeaderSize = 20;
 
-enum MessageType : uint16_t { kSendIndication = 0x0016, kDataIndication = 0x0017, kAllocateSuccess = 0x0103 };
+enum MessageType : uint16_t { kSendIndication = 0x0016, kDataIndication = 0x0017 };
+// A message type is its method plus its class, which is 0 for a request.
+enum Method : uint16_t { kAllocate = 3, kRefresh = 4, kCreatePermission = 8, kChannelBind = 9 };
+constexpr uint16_t kClassMask = 0x0110;
 enum AttributeType : uint16_t { kData = 0x0013, kXorRelayedAddress = 0x0016 };
 
-bool has_message_type(ByteView payload, MessageType type) {
-  return payload.size() >= kStunHeaderSize && load_be16(payload.data()) == type &&
-         classify_media_payload(payload) == MediaProtocol::kStun;
+// Returns 0 unless `payload` starts with a STUN message.
+uint16_t get_message_type(ByteView payload) {
+  const bool is_stun =
+      payload.size() >= kStunHeaderSize && classify_media_payload(payload) == MediaProtocol::kStun;
+  return is_stun ? load_be16(payload.data()) : 0;
 }
 
 void visit_attributes(ByteView message, AttributeType type, const auto& visit_value) {
@@ -45,7 +49,7 @@ std::optional<ByteView> find_turn_data(ByteView payload) {
     return payload.subspan(kChannelHeaderSize, size);
   }
   std::optional<ByteView> data;
-  if (has_message_type(payload, kSendIndication) || has_message_type(payload, kDataIndication))
+  if (const uint16_t type = get_message_type(payload); type == kSendIndication || type == kDataIndication)
     visit_attributes(payload, kData, [&](ByteView value) { data = value; });
   return data;
 }
@@ -64,21 +68,27 @@ bool has_turn_media(const DecodedPacket& packet) {
          !packet.has_port(kGtpControlPort);
 }
 
-void TurnAllocations::add_packet(const DecodedPacket& packet, Timestamp now) {
-  if (packet.is_fragment() || !has_message_type(packet.payload, kAllocateSuccess)) return;
-  visit_attributes(packet.payload, kXorRelayedAddress, [&](ByteView value) {
-    if (const std::optional<Endpoint> relayed = decode_xor_address(packet.payload, value)) {
-      allocations_.refresh_value(hash_values(hash_key_, *relayed), now) = {packet.destination, packet.source,
-                                                                           packet.protocol == kProtocolTcp};
-    }
-  });
-  allocations_.expire_values(now);
+bool is_turn_control(ByteView payload) {
+  const int method = get_message_type(payload) & ~kClassMask;
+  return method == kAllocate || method == kRefresh || method == kCreatePermission || method == kChannelBind;
 }
 
-const TurnAllocation* TurnAllocations::find_allocation(const Endpoint& relayed, Timestamp now) {
-  if (allocations_.size() == 0) return nullptr;
-  const uint64_t key = hash_values(hash_key_, relayed);
-  return allocations_.find_value(key) ? &allocations_.refresh_value(key, now) : nullptr;
+std::optional<std::vector<Endpoint>> parse_relayed_addresses(ByteView payload) {
+  if ((get_message_type(payload) & ~kClassMask) != kAllocate) return std::nullopt;
+  std::vector<Endpoint> addresses;
+  visit_attributes(payload, kXorRelayedAddress, [&](ByteView value) {
+    if (const std::optional<Endpoint> relayed = decode_xor_address(payload, value))
+      addresses.push_back(*relayed);
+  });
+  return addresses;
+}
+
+bool is_sent_by_turn_client(const DecodedPacket& packet) {
+  constexpr uint16_t kTurnPort = 3478;
+  if (const uint16_t type = get_message_type(packet.payload); type != 0)
+    return type == kSendIndication || (type & kClassMask) == 0;
+  return packet.has_port(kTurnPort) ? packet.destination.port == kTurnPort
+                                    : packet.destination.port < packet.source.port;
 }
 
 }  // namespace callcap

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
-#include "protocol/expiring_map.h"
 #include "protocol/frame.h"
 
 // TURN (RFC 8656), as seen between a client and its server.
@@ -13,32 +13,14 @@ ByteView unwrap_turn_media(ByteView payload);
 
 bool has_turn_media(const DecodedPacket& packet);
 
-struct TurnAllocation {
-  Endpoint client;
-  Endpoint server;
-  bool is_tcp = false;
+// True if `payload` starts with a request or response of Allocate, Refresh, CreatePermission or ChannelBind.
+bool is_turn_control(ByteView payload);
 
-  void serialize(auto& archive) { archive(client, server, is_tcp); }
-};
+// Returns nothing unless `payload` starts with a message of an Allocate transaction. Only its success
+// response has addresses.
+std::optional<std::vector<Endpoint>> parse_relayed_addresses(ByteView payload);
 
-// The allocations that a capture shows, by relayed address.
-class TurnAllocations {
- public:
-  static constexpr size_t kMaxAllocationCount = 100'000;
-
-  // `hash_key` seeds the keys of the table.
-  explicit TurnAllocations(uint64_t hash_key) : hash_key_(hash_key) {}
-
-  // Does nothing unless `packet` starts with an Allocate success response.
-  void add_packet(const DecodedPacket& packet, Timestamp now);
-  // The result is valid until the next call of add_packet.
-  const TurnAllocation* find_allocation(const Endpoint& relayed, Timestamp now);
-
-  void serialize(auto& archive) { archive(allocations_); }
-
- private:
-  uint64_t hash_key_;
-  ExpiringMap<TurnAllocation> allocations_{4 * kHour, kMaxAllocationCount};
-};
+// True if the TURN message in `packet` goes to the server. For ChannelData, the ports decide.
+bool is_sent_by_turn_client(const DecodedPacket& packet);
 
 }  // namespace callcap

@@ -86,7 +86,6 @@ class BindingUpdate {
             add_binding(negotiation, get_opposite(role), address,
                         is_pair ? peer_address : MediaAddress{peer_address.media});
         }
-        if (!peer_addresses.empty()) add_turn_bindings(negotiation, role, address, peer_addresses[0]);
       }
     }
   }
@@ -110,29 +109,13 @@ class BindingUpdate {
 
  private:
   void report_unsupported_transport(const Negotiation& negotiation, const MediaAddress& address) {
-    if (negotiation.is_tapped ||
-        state_.resolve_hop(address.rtp, address.rtp, Direction::kIngress).source.node == kThisNode)
-      state_.open_gap(leg_, OpenGap::Kind::kUnsupportedTransport, state_.now - kSecond);
-  }
-
-  // The media of a relayed address travels between the TURN client and its server.
-  void add_turn_bindings(const Negotiation& negotiation, DialogRole role, const MediaAddress& relayed,
-                         const MediaAddress& peer) {
-    const TurnAllocation* rtp = state_.turn_allocations.find_allocation(relayed.rtp, state_.now);
-    if (!rtp) return;
-    const TurnAllocation* rtcp = state_.turn_allocations.find_allocation(relayed.rtcp, state_.now);
-    // The next relayed port can be another client's.
-    if (!rtcp || rtcp->client.address != rtp->client.address || relayed.media->has_rtcp_mux) rtcp = rtp;
-    const MediaAddress client{relayed.media, rtp->client, rtcp->client, rtp->is_tcp};
-    const MediaAddress server{peer.media ? peer.media : relayed.media, rtp->server, rtcp->server,
-                              rtp->is_tcp};
-    add_binding(negotiation, get_opposite(role), client, server);
-    // The client's socket can also reach the peer directly, as with an RTCP BYE after it releases the
-    // allocation.
-    if (peer.rtp.port != 0 && !peer.is_tcp && !client.is_tcp)
-      add_binding(negotiation, get_opposite(role), client, peer);
-    if (state_.topology->find_owner(server.rtp.address, state_.now))
-      add_binding(negotiation, role, server, client);
+    const auto open_gap = [&](NodeId node) {
+      state_.open_gap(leg_, OpenGap::Kind::kUnsupportedTransport, state_.now - kSecond, node);
+    };
+    if (negotiation.is_tapped || address.rtp.address.is_host_scoped()) open_gap(kThisNode);
+    for (const AddressOwner* owner :
+         list_possible_owners(state_, address.rtp.address, {state_.now, kMaxTimestamp}))
+      open_gap(state_.get_node_id(owner->node));
   }
 
   // True if `party` has sent no SDP yet, and can be this node.

@@ -120,6 +120,15 @@ void send_peer_item(TrackerState& state, NodeId destination, const pb::Signaling
       {state.node_names[destination], item.SerializeAsString(), has_watermarks});
 }
 
+void broadcast_peer_item(TrackerState& state, pb::SignalingItem item) {
+  // Release 0.3.0 ignores an item with this field unless it knows the leg.
+  item.set_is_media_running(true);
+  const std::string serialized = item.SerializeAsString();
+  for (const auto& [node, site] : state.topology->get_sites()) {
+    if (node != state.options.node) state.output.peer_items.push_back({node, serialized});
+  }
+}
+
 LegPeer& add_leg_peer(TrackerState& state, Leg& leg, NodeId node, bool is_informed) {
   const auto known = std::ranges::find(leg.peers, node, &LegPeer::node);
   if (known != leg.peers.end()) return *known;

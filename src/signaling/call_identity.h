@@ -10,6 +10,8 @@ namespace callcap::signaling {
 pb::SignalingItem make_peer_item(const TrackerState& state, const Leg& leg);
 void send_peer_item(TrackerState& state, NodeId destination, const pb::SignalingItem& item,
                     bool has_watermarks = false);
+// Sends `item`, which has no leg, to all other nodes.
+void broadcast_peer_item(TrackerState& state, pb::SignalingItem item);
 
 // Adds `node` to the nodes that get every change of the leg's identity. Unless `is_informed`, it gets the
 // present identity too.

@@ -21,7 +21,8 @@ void ChannelHandler::add_channels(const LegId& leg_id, std::string_view body) {
   while (!body.empty()) {
     const std::string_view channel = parse_channel_attribute(text::take_line(body));
     if (channel.empty()) continue;
-    std::vector<Announcement>& announcements = channels_.refresh_value(state_.make_key(channel), state_.now);
+    std::vector<Announcement>& announcements =
+        channels_.refresh_value(state_.make_token_key(channel), state_.now);
     std::erase_if(announcements,
                   [&](const Announcement& other) { return other.leg == leg_id || !find_leg(other); });
     if (announcements.size() == kMaxLegsPerChannel) {
@@ -35,16 +36,29 @@ void ChannelHandler::add_channels(const LegId& leg_id, std::string_view body) {
   }
 }
 
-MessageOwner ChannelHandler::handle_message(const TransportMessage& message) {
-  const auto* announcements = channels_.find_value(state_.make_key(find_message_channel(message.text)));
-  if (!announcements) return {};
+std::vector<Leg*> ChannelHandler::find_legs(const LookupKeys& keys) {
   std::vector<Leg*> legs;
-  for (const Announcement& announcement : *announcements) {
-    if (Leg* leg = find_leg(announcement)) legs.push_back(leg);
+  for (const uint64_t key : {keys.first, keys.second}) {
+    const std::vector<Announcement>* announcements = channels_.find_value(key);
+    if (!announcements || !legs.empty()) continue;
+    for (const Announcement& announcement : *announcements) {
+      if (Leg* leg = find_leg(announcement)) legs.push_back(leg);
+    }
   }
   const auto has_ended = [&](const Leg* leg) { return leg->end != 0 && leg->end + kSecond < state_.now; };
   if (!std::ranges::all_of(legs, has_ended)) std::erase_if(legs, has_ended);
-  if (legs.empty()) return {};
+  return legs;
+}
+
+MessageOwner ChannelHandler::handle_message(const TransportMessage& message, CallLookup& lookup) {
+  const auto make_key = [&](std::string_view channel) {
+    return channel.empty() ? 0 : state_.make_token_key(channel);
+  };
+  const LookupKeys keys = {make_key(find_message_channel(message.text)),
+                           make_key(find_responder_channel(message.text))};
+  if (keys == LookupKeys{}) return {};
+  const std::vector<Leg*> legs = find_legs(keys);
+  if (legs.empty()) return lookup.add_message(keys, message.is_complete, /*is_media=*/true);
   MessageOwner owner = make_owner(legs.front());
   owner.is_media = true;
   const bool is_ambiguous =

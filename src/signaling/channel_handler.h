@@ -2,7 +2,7 @@
 
 #include "protocol/expiring_map.h"
 #include "protocol/message_sink.h"
-#include "signaling/tracker_state.h"
+#include "signaling/call_lookup.h"
 
 namespace callcap::signaling {
 
@@ -14,7 +14,10 @@ class ChannelHandler {
 
   // `body` is that of a SIP message of `leg_id`.
   void add_channels(const LegId& leg_id, std::string_view body);
-  MessageOwner handle_message(const TransportMessage& message);
+  // Passes `message` to `lookup` if no leg of this node has its channel.
+  MessageOwner handle_message(const TransportMessage& message, CallLookup& lookup);
+  // Returns the legs with the first of `keys` that any leg has. Legs in progress take precedence.
+  std::vector<Leg*> find_legs(const LookupKeys& keys);
 
   void serialize(auto& archive) { archive(channels_); }
 

@@ -137,13 +137,15 @@ struct OpenGap {
     kMulticast,
     kExpiredTransaction,
     kEncryptedAttempt,
-    kGatewayControl
+    kGatewayControl,
+    kTurn
   };
 
   Kind kind = Kind::kLimitExceeded;
   Timestamp start = 0;
+  NodeId node = kThisNode;  // The node that lacks packets.
 
-  void serialize(auto& archive) { archive(kind, start); }
+  void serialize(auto& archive) { archive(kind, start, node); }
 };
 
 // The entry of a leg in a LegIndex.

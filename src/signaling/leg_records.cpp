@@ -137,6 +137,8 @@ GapDescription describe_gap(OpenGap::Kind kind) {
     case OpenGap::Kind::kUnsupportedTransport:
       return {GapReason::kUnsupportedTransport,
               "a media section uses TLS, SCTP, or a protocol over TCP other than RTP, MRCPv2 and MSRP"};
+    case OpenGap::Kind::kTurn:
+      return {GapReason::kUndecodedTraffic, "media of the call may be between a TURN client and its server"};
     case OpenGap::Kind::kChildShed:
       return {GapReason::kShed, "a leg that joined the established call was shed", true};
   }
@@ -164,6 +166,7 @@ void publish_open_gap(TrackerState& state, const Leg& leg, const OpenGap& gap) {
       add_gap_record(state, leg, range, get_gap_reason_name(description.reason), description.message);
   record.set_affects_all_nodes(description.affects_all_nodes);
   record.set_is_open(leg.end == 0);
+  state.output.records.back().set_node(state.node_names[gap.node]);
 }
 
 }  // namespace

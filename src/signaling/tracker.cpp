@@ -25,6 +25,7 @@
 #include "signaling/shared_gaps.h"
 #include "signaling/sip_address_moves.h"
 #include "signaling/sip_handler.h"
+#include "signaling/turn_monitor.h"
 #include "signaling/unbound_streams.h"
 #include "signaling/undecoded_traffic.h"
 
@@ -41,6 +42,7 @@ class Tracker::Implementation : public MessageSink {
 
   TrackerState& get_state() { return state_; }
   UndecodedTraffic& get_undecoded_traffic() { return undecoded_; }
+  TurnMonitor& get_turn_monitor() { return turn_; }
   SipAddressMoves& get_sip_address_moves() { return sip_moves_; }
 
   bool add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
@@ -49,6 +51,8 @@ class Tracker::Implementation : public MessageSink {
     evict_shed_legs(state_);
     if (observation.truncated_size != 0) check_truncated_packet(packet);
     if (add_unreadable_packet(packet, observation.direction) && packet.is_udp()) return true;
+    // An allocation can serve several calls, so its control messages are in no dump.
+    if (packet.is_udp() && is_turn_control(packet.payload)) return true;
     if (extractor_.add_packet(observation, packet, link_type, tie_rank)) return true;
     const std::optional<IcmpError> error = decode_icmp_error(observation.frame, packet);
     const std::optional<MessageOwner> owner = error ? resolve_quoted_owner(error->quoted) : std::nullopt;
@@ -59,6 +63,8 @@ class Tracker::Implementation : public MessageSink {
   }
 
   void add_peer_item(const std::string& sender, const pb::SignalingItem& item) {
+    if (!item.queries().empty()) return lookup_.answer_queries(state_.get_node_id(sender), item);
+    if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
     evict_shed_legs(state_);
     const LegId id = from_proto(item.leg());
     Leg* reversed =
@@ -85,6 +91,7 @@ class Tracker::Implementation : public MessageSink {
     apply_peer_binding(state_, *leg, sender, item);
     if (item.has_binding_start()) check_unreadable_control(state_, *leg);
     if (item.is_media_running()) record_media_activity(state_, *leg, sender_id);
+    if (item.has_answered_query()) lookup_.add_reply(*leg, item);
     commit_leg(state_, *leg);
   }
 
@@ -93,12 +100,16 @@ class Tracker::Implementation : public MessageSink {
     sip_moves_.apply_due_moves(time);
     relays_.report_missing_replies(time - kSecond);
     extractor_.expire_packets(time);
+    lookup_.advance_time(time);
+    turn_.report_traffic(time);
     shared_gaps_.publish_gaps(time - kSecond);
     undecoded_.publish_events(time);
   }
 
   void finish_input() {
     extractor_.expire_packets(kMaxTimestamp);
+    lookup_.advance_time(kMaxTimestamp);
+    turn_.report_traffic(kMaxTimestamp);
     sip_moves_.apply_due_moves(kMaxTimestamp);
     shared_gaps_.publish_gaps(kMaxTimestamp);
     const std::vector<Leg*> legs = state_.legs.list_legs();
@@ -115,7 +126,8 @@ class Tracker::Implementation : public MessageSink {
   }
 
   void serialize(auto& archive) {
-    archive(extractor_, relays_, gateways_, history_, shared_gaps_, channels_, undecoded_, sip_moves_);
+    archive(extractor_, relays_, gateways_, history_, shared_gaps_, channels_, undecoded_, sip_moves_,
+            lookup_, turn_);
   }
 
  private:
@@ -200,10 +212,16 @@ class Tracker::Implementation : public MessageSink {
       if (size == 0) skip_to_sip_message(remaining);
     }
     // Other payloads, such as RTCP reports and logs, name their call.
-    if (!has_message) {
-      for (const Leg* leg : state_.find_alias_legs(hash_call_id(hep.correlation_id, state_.options.hash_key)))
-        owners.push_back(make_owner(leg));
-      if (owners.empty()) shared_gaps_.add_call_id_gap(hep.correlation_id, {message.time, state_.now + 1});
+    if (!has_message && !hep.correlation_id.empty()) {
+      const uint64_t call_id_hash = hash_call_id(hep.correlation_id, state_.options.hash_key);
+      const std::vector<Leg*> legs = state_.find_alias_legs(call_id_hash);
+      // A leg that only an earlier lookup brought here says nothing about later calls with its Call-ID.
+      const auto is_local = [](const Leg* leg) {
+        return leg->start != 0 || !leg->local_bindings.empty() || !leg->ended_binding_ids.empty();
+      };
+      if (std::ranges::none_of(legs, is_local))
+        return lookup_.add_message({call_id_hash}, /*is_complete=*/true, /*is_media=*/false);
+      for (const Leg* leg : legs) owners.push_back(make_owner(leg));
     }
     if (owners.size() == 1 && !(has_message && has_other_bytes)) return owners[0];
     for (const MessageOwner& owner : owners) {
@@ -218,7 +236,7 @@ class Tracker::Implementation : public MessageSink {
     const bool is_hep_copy = hep != nullptr;
     const std::string_view text = message.text;
     if (get_channel_message_size(text) && !is_hep_copy)
-      return {text.size(), channels_.handle_message(message)};
+      return {text.size(), channels_.handle_message(message, lookup_)};
     const std::optional<SipMessage> sip = parse_sip_message(text);
     const std::optional<ControlDatagram> control = sip ? std::nullopt : split_control_cookie(text);
     if (!sip && !control) return {};
@@ -247,21 +265,24 @@ class Tracker::Implementation : public MessageSink {
   }
 
   void handle_packet(const MessageOwner& owner, CapturedPacket packet, bool is_reframed) override {
+    if (owner.lookup_keys != LookupKeys{}) return lookup_.add_packet(owner, std::move(packet), is_reframed);
     Leg* leg = state_.legs.find_leg(owner.leg);
     if (!leg) return;
     constexpr uint32_t kFrameCheckSequenceSize = 4;
     if (packet.truncated_size > kFrameCheckSequenceSize)
       state_.open_gap(*leg, OpenGap::Kind::kUnreadableSdp, packet.time);
     if (!is_reframed) history_.add_packet(leg->id, packet, state_.now);
-    assign_packet(state_, *leg, owner, std::move(packet),
-                  is_reframed ? "re-framed: bytes that are not of this call were removed" : "");
+    assign_packet(state_, *leg, owner, std::move(packet), is_reframed ? kReframedComment : "");
   }
 
   void handle_other_datagram(Datagram datagram) override {
     DecodedPacket packet;
-    if (decode_frame(datagram.get_link_type(), datagram.get_frame(), packet) == DecodeResult::kDecoded &&
-        add_unreadable_packet(packet, datagram.packets.front().direction))
-      return;
+    if (decode_frame(datagram.get_link_type(), datagram.get_frame(), packet) == DecodeResult::kDecoded) {
+      turn_.add_packet(packet);
+      if (is_turn_control(packet.payload) ||
+          add_unreadable_packet(packet, datagram.packets.front().direction))
+        return;
+    }
     state_.output.media_datagrams.push_back(
         {std::move(datagram.reassembled_frame), std::move(datagram.packets)});
   }
@@ -308,6 +329,8 @@ class Tracker::Implementation : public MessageSink {
   RelayHandler relays_{state_, shared_gaps_};
   MgcpHandler gateways_{state_};
   ChannelHandler channels_{state_};
+  CallLookup lookup_{state_, channels_};
+  TurnMonitor turn_{state_};
   UndecodedTraffic undecoded_{state_};
   SipAddressMoves sip_moves_{state_};
   PacketHistory history_{state_.options.hash_key};
@@ -341,8 +364,7 @@ bool Tracker::add_packet(const Observation& observation, const DecodedPacket& pa
 }
 
 void Tracker::add_turn_packet(const DecodedPacket& packet) {
-  TrackerState& state = implementation_->get_state();
-  state.turn_allocations.add_packet(packet, state.now);
+  implementation_->get_turn_monitor().add_packet(packet);
 }
 
 bool Tracker::add_undecoded_packet(const std::optional<HostPair>& hosts, Timestamp time) {

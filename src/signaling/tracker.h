@@ -8,6 +8,7 @@
 #include "protocol/frame.h"
 #include "protocol/hep.h"
 #include "protocol/overflow.h"
+#include "protocol/turn.h"
 #include "signaling/tracker_output.h"
 
 namespace callcap {
@@ -47,12 +48,13 @@ struct DiscoveredAddress {
   AddressOwner owner;
 };
 
-// False if Tracker::add_packet would return false, as for all RTP, RTCP, STUN and ZRTP.
+// False if Tracker::add_packet would return false, as for all RTP, RTCP, ICE checks and ZRTP.
 inline bool may_be_signaling(const DecodedPacket& packet) {
   if (!packet.is_udp()) return true;
   if (packet.payload.empty()) return false;
   const uint8_t first_byte = packet.payload[0];
-  if (first_byte <= 2) return parse_legacy_hep_packet(as_text(packet.payload)).has_value();
+  if (first_byte <= 2)
+    return is_turn_control(packet.payload) || parse_legacy_hep_packet(as_text(packet.payload));
   return first_byte < 0x7f && (first_byte > ' ' || first_byte == '\r' || first_byte == '\n');
 }
 
@@ -76,7 +78,7 @@ class Tracker {
   // that is not signaling or an ICMP message that quotes none: the caller then treats it as media.
   bool add_packet(const Observation& observation, const DecodedPacket& packet, uint16_t link_type,
                   uint16_t tie_rank);
-  // Notes the allocation in a TURN response. Call it for every packet that is not known to be RTP.
+  // Notes TURN allocations and data. Call it for every packet that is not known to be RTP.
   void add_turn_packet(const DecodedPacket& packet);
   // Notes a packet of a tunnel between `hosts` that cannot be entered. Returns false if it has no effect.
   bool add_undecoded_packet(const std::optional<HostPair>& hosts, Timestamp time);

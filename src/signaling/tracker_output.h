@@ -63,6 +63,9 @@ inline uint32_t make_binding_key(const Endpoint& local, uint64_t hash_key) {
   return hash_values(hash_key, local) | 1;
 }
 
+inline constexpr std::string_view kReframedComment =
+    "re-framed: bytes that are not of this call were removed";
+
 // A SIP, relay control or HEP packet of an admitted leg, or an ICMP error that quotes one.
 struct AssignedPacket {
   LegIdentity identity;

@@ -16,7 +16,7 @@ constexpr Duration kCacheLifetime = 10 * kMillisecond;
 
 void serialize_scalars(auto& state, auto& archive) {
   archive.serialize_fields(state.now, state.node_names, state.admission, state.signaling_loss_end,
-                           state.statistics, state.reported_loss, state.turn_allocations, state.unreadable);
+                           state.statistics, state.reported_loss, state.unreadable);
 }
 
 }  // namespace
@@ -166,9 +166,10 @@ void TrackerState::add_expectation(Leg& leg, Expectation expectation, const Topo
   schedule_publication(leg);
 }
 
-void TrackerState::open_gap(Leg& leg, OpenGap::Kind kind, Timestamp start) {
-  if (std::ranges::count(leg.gaps, kind, &OpenGap::kind) != 0) return;
-  leg.gaps.push_back({kind, start});
+void TrackerState::open_gap(Leg& leg, OpenGap::Kind kind, Timestamp start, NodeId node) {
+  if (std::ranges::any_of(leg.gaps, [&](const OpenGap& gap) { return gap.kind == kind && gap.node == node; }))
+    return;
+  leg.gaps.push_back({kind, start, node});
   if (leg.admission == Admission::kShed) return;
   // The time of a LegRecord counts as activity of the call, which a gap is not.
   leg.unpublished_change_time = std::max(leg.unpublished_change_time, leg.last_signaling_time);

@@ -5,7 +5,6 @@
 
 #include "fragment/archive.h"
 #include "protocol/key_hash.h"
-#include "protocol/turn.h"
 #include "signaling/call_admission.h"
 #include "signaling/leg_limits.h"
 #include "signaling/leg_table.h"
@@ -56,7 +55,6 @@ struct TrackerState {
   CallAdmission admission{options.max_leg_count};
   Timestamp signaling_loss_end = 0;
   TimeRange reported_loss;  // The latest range of add_loss.
-  TurnAllocations turn_allocations{options.hash_key};
   UnreadableTraffic unreadable;
   TrackerStatistics statistics;
   TrackerOutput output;
@@ -94,7 +92,7 @@ struct TrackerState {
   void mark_changed(Leg& leg);
   // Its time defaults to now. `owners` are those of the address at which the node is expected.
   void add_expectation(Leg& leg, Expectation expectation, const Topology::Owners& owners = {});
-  void open_gap(Leg& leg, OpenGap::Kind kind, Timestamp start);
+  void open_gap(Leg& leg, OpenGap::Kind kind, Timestamp start, NodeId node = kThisNode);
 
   // Appends a record whose fact the caller sets.
   pb::Record& add_record(const LegId& leg, Timestamp time);

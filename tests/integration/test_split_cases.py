@@ -12,7 +12,7 @@ from tools.harness.processes import REPOSITORY_ROOT
 
 CASE_DIRECTORY = REPOSITORY_ROOT / "tests/data/split-cases"
 RECORDING_DIRECTORY = REPOSITORY_ROOT / "tests/data/recordings"
-OPEN_BUGS = {"hep-report-on-collector", "notify-after-bye"}
+OPEN_BUGS = {"notify-after-bye"}
 EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 CASES = [pytest.param(name, marks=[EXPECTED_FAILURE] if name in OPEN_BUGS else [])
          for name in sorted(str(path.parent.relative_to(CASE_DIRECTORY))
@@ -154,11 +154,18 @@ def test_dumps_match_labels(case, tmp_path):
     ("duplicate-address-two-sites", [1625, 1625]),
     ("ng-play-media-missing", [2540]),
     ("relay-floating-ip", [3407]),
-    ("turn-media-missing", [1867]),
 ])
 def test_recording_is_complete(recording, expected_packet_counts, tmp_path):
     manifests = split_manifests(RECORDING_DIRECTORY / recording, tmp_path)
     assert [manifest["packet_count"] for manifest in manifests] == expected_packet_counts
+
+
+def test_turn_recording_has_a_gap_on_the_client(tmp_path):
+    [manifest] = split_manifests(RECORDING_DIRECTORY / "turn-media-missing", tmp_path)
+    [gap] = [gap for gap in manifest["gaps"] if gap["node"] == "gw1"]
+    assert (gap["reason"], manifest["findings"]) == ("undecoded_traffic", [])
+    for packet in read_pcap(RECORDING_DIRECTORY / "turn-media-missing/gw1/eth0.pcap.gz"):
+        assert parse_time_us(gap["start"]) <= packet.time + GAP_TOLERANCE_US <= parse_time_us(gap["end"])
 
 
 @pytest.mark.parametrize(("recording", "expected_kinds"), [

@@ -104,7 +104,7 @@ def test_unrelated_tunnel_gives_complete_calls_no_gap(recording, tmp_path):
     assert [dump.manifest["gaps"] for dump in read_dumps(tmp_path).values()] == [[]] * len(recording.call_ids)
 
 
-def test_turn_indications_are_in_the_dump(tmp_path):
+def test_turn_indications_are_in_a_gap(tmp_path):
     def convert_channel_data(packet):
         payload = packet.frame[UDP_PAYLOAD_OFFSET:]
         if not payload.startswith(b"\x40\x00"):
@@ -115,9 +115,8 @@ def test_turn_indications_are_in_the_dump(tmp_path):
 
     packets = list(map(convert_channel_data, read_case("turn-channel-data")))
     [dump] = split_packets(packets, tmp_path)
-    assert get_frames(dump.packets) >= get_frames(packets[3:-1])
-    assert [stream["protocol"] for stream in dump.manifest["streams"]].count("rtp") == 2
-    assert dump.manifest["gaps"] == dump.manifest["findings"] == []
+    assert_gap_covers(dump, "undecoded_traffic", packets[9:-1])
+    assert dump.manifest["findings"] == []
 
 
 def test_turn_without_its_allocation_is_in_a_gap(tmp_path):

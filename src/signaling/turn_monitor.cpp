@@ -1,0 +1,105 @@
+#include "signaling/turn_monitor.h"
+
+#include "protocol/turn.h"
+#include "records/conversions.h"
+#include "signaling/call_identity.h"
+
+namespace callcap::signaling {
+namespace {
+
+constexpr Duration kReportInterval = 2 * kSecond;
+constexpr size_t kMaxTrafficCount = 200'000;
+constexpr size_t kMaxRelayedAddressCount = 2;  // One for each address family.
+
+}  // namespace
+
+void TurnMonitor::add_packet(const DecodedPacket& packet) {
+  if (packet.is_fragment()) return;
+  const bool has_media = has_turn_media(packet);
+  if (!has_media && !is_turn_control(packet.payload)) return;
+  const uint64_t flow_key = state_.make_key(std::min(packet.source, packet.destination),
+                                            std::max(packet.source, packet.destination), packet.protocol);
+  if (std::optional<std::vector<Endpoint>> relayed = parse_relayed_addresses(packet.payload)) {
+    relayed->resize(std::min(relayed->size(), kMaxRelayedAddressCount));
+    allocations_.refresh_value(flow_key, state_.now) = *std::move(relayed);
+    allocations_.expire_values(state_.now);
+  }
+  if (!has_media) return;
+  Endpoint client = packet.source, server = packet.destination;
+  if (!is_sent_by_turn_client(packet)) std::swap(client, server);
+  const std::vector<Endpoint>* relayed = allocations_.find_value(flow_key);
+  if (!relayed || relayed->empty()) return add_traffic({{server.address}, kThisNode, client}, state_.now);
+  for (const Endpoint& address : allocations_.refresh_value(flow_key, state_.now))
+    add_traffic({address, kThisNode, client}, state_.now);
+}
+
+void TurnMonitor::add_peer_item(NodeId sender, const pb::SignalingItem& item) {
+  for (const std::string& address : item.relayed_addresses())
+    add_traffic({decode_endpoint(address), sender}, item.time());
+}
+
+void TurnMonitor::add_traffic(const Key& key, Timestamp time) {
+  if (traffic_.empty()) next_report_time_ = state_.now + kReportInterval;
+  if (traffic_.size() < kMaxTrafficCount) {
+    traffic_.try_emplace(key, Traffic{time});
+  } else if (!traffic_.contains(key)) {
+    state_.add_loss({state_.now, state_.now + 1});
+  }
+}
+
+void TurnMonitor::report_traffic(Timestamp time) {
+  if (traffic_.empty() || time < next_report_time_) return;
+  for (Leg* leg : state_.legs.list_legs()) {
+    for (const auto& bindings : {std::span(leg->derived_bindings), std::span(leg->ended_bindings)}) {
+      for (const DerivedBinding& derived : bindings) {
+        for (const Endpoint& address : {derived.binding.local, derived.binding.local_rtcp})
+          match_address(*leg, address, derived.binding.range.end);
+      }
+    }
+    for (const Binding& binding : leg->local_bindings) {
+      for (const Endpoint& address : {binding.local, binding.local_rtcp, binding.peer, binding.peer_rtcp})
+        match_address(*leg, address, kMaxTimestamp);
+    }
+  }
+  send_unexplained_traffic();
+  traffic_.clear();
+}
+
+void TurnMonitor::match_address(Leg& leg, const Endpoint& address, Timestamp end) {
+  if (address.port == 0) return;
+  for (const Endpoint& relayed : {address, Endpoint{address.address}}) {
+    for (auto entry = traffic_.lower_bound({relayed});
+         entry != traffic_.end() && entry->first.relayed == relayed; ++entry) {
+      auto& [key, traffic] = *entry;
+      if (end < traffic.start) continue;
+      traffic.has_leg |= relayed.port != 0;
+      // The client's socket is also an ICE candidate, so its packets are attributed like any others.
+      const auto has_client = [&](const auto& binding) {
+        return binding.local == key.client || binding.local_rtcp == key.client;
+      };
+      const auto had_client = [&](const DerivedBinding& ended) {
+        return has_client(ended.binding) &&
+               std::ranges::count(ended.deliveries, kThisNode, &Delivery::node) != 0;
+      };
+      if (key.node != kThisNode || (std::ranges::none_of(leg.local_bindings, has_client) &&
+                                    std::ranges::none_of(leg.ended_bindings, had_client)))
+        state_.open_gap(leg, OpenGap::Kind::kTurn, leg.call_start, key.node);
+    }
+  }
+}
+
+void TurnMonitor::send_unexplained_traffic() {
+  pb::SignalingItem item;
+  Timestamp start = kMaxTimestamp;
+  Endpoint previous;
+  for (const auto& [key, traffic] : traffic_) {
+    if (key.node != kThisNode || traffic.has_leg) continue;
+    start = std::min(start, traffic.start);
+    if (std::exchange(previous, key.relayed) != key.relayed)
+      item.add_relayed_addresses(encode_endpoint(key.relayed));
+  }
+  item.set_time(start);
+  if (!item.relayed_addresses().empty()) broadcast_peer_item(state_, std::move(item));
+}
+
+}  // namespace callcap::signaling

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+
+#include "proto/signaling.pb.h"
+#include "protocol/expiring_map.h"
+#include "signaling/tracker_state.h"
+
+namespace callcap::signaling {
+
+// Gives a gap to each leg whose SDP has a relayed address, on the nodes that see data between that address's
+// TURN client and server. The addresses of those packets are in no SDP, and several calls can share them.
+class TurnMonitor {
+ public:
+  // `state` must outlive the object.
+  explicit TurnMonitor(TrackerState& state) : state_(state) {}
+
+  // Does nothing unless `packet` has TURN media or control.
+  void add_packet(const DecodedPacket& packet);
+  void add_peer_item(NodeId sender, const pb::SignalingItem& item);
+  // Opens the gaps that are due at `time`, or all with kMaxTimestamp. That reads every leg.
+  void report_traffic(Timestamp time);
+
+  void serialize(auto& archive) { archive(allocations_, traffic_, next_report_time_); }
+
+ private:
+  static constexpr size_t kMaxAllocationCount = 100'000;
+
+  struct Key {
+    Endpoint relayed;  // Without a known allocation, the server's address and port 0, which matches any port.
+    NodeId node = kThisNode;
+    Endpoint client;  // Only if `node` is this node.
+
+    auto operator<=>(const Key&) const = default;
+    void serialize(auto& archive) { archive(relayed, node, client); }
+  };
+  struct Traffic {
+    Timestamp start = 0;
+    bool has_leg = false;
+
+    void serialize(auto& archive) { archive(start, has_leg); }
+  };
+
+  void add_traffic(const Key& key, Timestamp time);
+  // `address` is in a binding of `leg` that lasts until `end`.
+  void match_address(Leg& leg, const Endpoint& address, Timestamp end);
+  // Tells all other nodes of the local traffic that no leg of this node explains.
+  void send_unexplained_traffic();
+
+  TrackerState& state_;
+  ExpiringMap<std::vector<Endpoint>> allocations_{4 * kHour, kMaxAllocationCount};  // By 5-tuple.
+  std::map<Key, Traffic> traffic_;                                                  // Since the last report.
+  Timestamp next_report_time_ = 0;
+};
+
+}  // namespace callcap::signaling
