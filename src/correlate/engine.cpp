@@ -58,12 +58,21 @@ class Engine::Implementation : public EngineCore {
     return index;
   }
 
+  void log_and_advance_time(Timestamp time) {
+    // The core logs an advance that ends a slice.
+    if (get_slice(time) == get_slice(get_time())) get_log().append_time_advance(time);
+    advance_time(time);
+  }
+
   Status replay_batch(const SharedBytes& batch) {
     const Status status = replayer_.replay_batch(
         batch,
         [this](std::span<const Observation> observations) { return replay_observations(observations); },
         [this](ControlType type, ByteView body) {
           const int64_t slice = get_slice(get_time());
+          // The size of the log determines when a slice is emitted and when memory is short.
+          if (type != ControlType::kAdvanceTime && type != ControlType::kInterface)
+            get_log().append_control(type, body);
           if (!replay_control(type, body)) {
             return absl::DataLossError(
                 fmt::format("invalid log control entry of type {}", static_cast<int>(type)));
@@ -108,7 +117,7 @@ class Engine::Implementation : public EngineCore {
       case ControlType::kAdvanceTime: {
         Timestamp time = 0;
         if (!read_fields(time) || !is_valid_time(time)) return false;
-        advance_time(time);
+        log_and_advance_time(time);
         return true;
       }
       case ControlType::kPeerUpdate: {
@@ -203,10 +212,7 @@ void Engine::set_admission(double level, uint64_t call_limit, std::string_view r
 
 void Engine::advance_time(Timestamp time) {
   implementation_->release_replayed_batches();
-  // The core logs an advance that ends a slice.
-  if (get_slice(time) == get_slice(implementation_->get_time()))
-    implementation_->get_log().append_time_advance(time);
-  implementation_->advance_time(time);
+  implementation_->log_and_advance_time(time);
 }
 
 void Engine::finish_input() {

@@ -106,9 +106,9 @@ class Engine {
   // Applies the inputs of a batch again, with the same outputs.
   Status replay_log_batch(const SharedBytes& batch);
 
-  // Serializes the options, the topology and all state except buffered packets. Call it directly after
-  // advance_time(start of a slice) and take_log_batch. The restored engine emits that slice and all later
-  // ones in full.
+  // Serializes the options, the topology and all state except the buffered packets that have an owner. Call
+  // it directly after advance_time(start of a slice) and take_log_batch. The restored engine emits that slice
+  // and all later ones in full.
   SharedBytes save_checkpoint() const;
   static StatusOr<std::unique_ptr<Engine>> restore_checkpoint(std::string_view checkpoint);
 

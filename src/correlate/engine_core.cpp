@@ -20,6 +20,8 @@ constexpr Duration kMaxIdleTickTime = 30 * kSecond;
 constexpr size_t kUnmatchedPercent = 75;
 // A node admits no new call while a table is this full.
 constexpr size_t kAdmissionPercent = 95;
+// Of the undecided packets in a checkpoint, which the mirror must acknowledge within one write timeout.
+constexpr size_t kMaxSavedPacketSize = size_t{64} << 20;
 
 Timestamp get_next_tick(Timestamp time) { return (time / kTickInterval + 1) * kTickInterval; }
 
@@ -92,29 +94,41 @@ void EngineCore::claim_addresses() {
 }
 
 void EngineCore::add_observations(std::span<const Observation> observations, bool enforces_limits) {
+  const Timestamp start_time = state_.now;
   while (!observations.empty()) {
     advance_time(observations.front().time);
     const size_t size = std::min(observations.size(), MediaRecorder::kMaxBlockSize);
     observations = observations.subspan(add_block(observations.first(size), enforces_limits));
   }
+  if (state_.now > start_time) log_.set_input_time(state_.now);
 }
 
 size_t EngineCore::add_block(std::span<const Observation> observations, bool enforces_limits) {
   std::array<uint32_t, MediaRecorder::kMaxBlockSize> slots;
   recorder_.predict_slots(observations, slots.data());
-  if (enforces_limits && exceeds_memory(kUnmatchedPercent)) slots.fill(kNoIndex);
+  const bool checks_memory = enforces_limits && exceeds_memory(kUnmatchedPercent);
+  const uint64_t cache_version = state_.streams.get_cache_version();
   const Timestamp next_tick = get_next_tick(state_.now);
   size_t count = 0;
   for (; count < observations.size() && observations[count].time < next_tick; ++count) {
     const Observation& observation = observations[count];
     state_.now = std::max(state_.now, observation.time);
     state_.statistics.observed_byte_count += observation.frame.size() + observation.truncated_size;
-    if (!recorder_.add_predicted_packet(observation, slots[count]))
+    // The result must not depend on the division of the input into blocks, which differs in a replay.
+    if (state_.streams.get_cache_version() != cache_version) [[unlikely]]
+      recorder_.predict_slots({&observation, 1}, &slots[count]);
+    Stream* stream = recorder_.find_predicted_stream(observation, slots[count]);
+    if (!stream) {
       decode_observation(observation, enforces_limits);
+    } else if (checks_memory && !admit_media(stream->key)) {
+      add_outcome(PacketOutcome::kDiscarded);
+    } else {
+      recorder_.add_predicted_packet(*stream, observation);
+    }
   }
   state_.statistics.observation_count += count;
   ledger_.add_packets(get_slice(state_.now), count);
-  state_.last_packet_time = state_.now;
+  state_.last_packet_time = std::max(state_.last_packet_time, log_.get_last_packet_time());
   return count;
 }
 
@@ -469,7 +483,8 @@ EngineStatistics EngineCore::get_statistics() const {
 
 void EngineCore::save_state(Bytes& output) const {
   ArchiveWriter archive(output);
-  archive(*this, recorder_.save_state());
+  const size_t byte_limit = std::min(kMaxSavedPacketSize, state_.options.memory_limit / 32);
+  archive(*this, recorder_.save_state(), cutter_.save_packets(state_.now, byte_limit));
   ByteWriter(output).write_sized_bytes([&] { tracker_->append_state(output); });
 }
 
@@ -477,7 +492,8 @@ Status EngineCore::restore_state(ByteView input) {
   ArchiveReader archive(input);
   CopyDetector::State copies;
   std::string tracker_state;
-  archive(*this, copies, tracker_state);
+  std::vector<SavedTrack> saved_tracks;
+  archive(*this, copies, saved_tracks, tracker_state);
   if (archive.has_failed()) return absl::DataLossError("the engine checkpoint is truncated");
   addresses_.apply_change({});
   state_.topology = addresses_.take_changed_topology();
@@ -492,7 +508,7 @@ Status EngineCore::restore_state(ByteView input) {
       streams.push_back(stream.id);
   }
   ledger_.close_slices(get_slice(state_.now));
-  cutter_.resume_from_checkpoint(state_.now, streams);
+  cutter_.resume_from_checkpoint(state_.now, streams, saved_tracks);
   drain_cutter();
   filters_.emit_all_filters();
   return tracker_->restore_state(as_bytes(tracker_state));

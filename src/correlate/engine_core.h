@@ -39,7 +39,8 @@ class EngineCore {
 
   void serialize(auto& archive) {
     archive(state_, addresses_, future_signaling_losses_, filters_, reporter_, discards_, attributor_,
-            cutter_, watermarks_, tcp_media_, shared_addresses_, last_heuristic_time_, tunnel_signatures_);
+            cutter_, watermarks_, tcp_media_, shared_addresses_, last_heuristic_time_, tunnel_signatures_,
+            recorder_);
   }
 
   EngineOptions& get_options() { return state_.options; }

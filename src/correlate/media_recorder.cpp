@@ -106,8 +106,8 @@ void MediaRecorder::predict_slots(std::span<const Observation> observations, uin
   for (size_t index = 0; index < observations.size(); ++index) {
     const Observation& observation = observations[index];
     const uint16_t interface = observation.interface_index;
-    const size_t ip_offset = interface < ip_offsets_.size() && ip_offsets_[interface]
-                                 ? *ip_offsets_[interface]
+    const size_t ip_offset = interface < ip_offsets_.size() && ip_offsets_[interface] != kNoIndex
+                                 ? ip_offsets_[interface]
                                  : rtp_template::find_ethernet_ip_offset(observation.frame);
     hashes[index] = rtp_template::hash_header(observation, ip_offset);
     state_.streams.prefetch_slot(hashes[index]);
@@ -124,17 +124,20 @@ void MediaRecorder::predict_slots(std::span<const Observation> observations, uin
   }
 }
 
-bool MediaRecorder::add_predicted_packet(const Observation& observation, uint32_t slot) {
-  if (slot == kNoIndex) return false;
+Stream* MediaRecorder::find_predicted_stream(const Observation& observation, uint32_t slot) {
+  if (slot == kNoIndex) return nullptr;
   Stream& stream = state_.streams.get_slot(slot);
   if (!rtp_template::matches_template(stream, observation) ||
       !is_next_rtp_packet(stream.last_prefix,
                           load_rtp_prefix(&observation.frame[stream.header_size - kRtpFixedHeaderSize]))) {
-    return false;
+    return nullptr;
   }
+  return &stream;
+}
+
+void MediaRecorder::add_predicted_packet(Stream& stream, const Observation& observation) {
   clear_old_tracks(stream);
   add_templated_packet(stream, observation);
-  return true;
 }
 
 void MediaRecorder::add_packet(const Observation& observation, const MediaFrame& frame) {
@@ -243,7 +246,7 @@ bool MediaRecorder::set_template(Stream& stream, const Observation& observation,
   stream.header_size = header_size;
   const uint16_t interface = observation.interface_index;
   if (state_.options.interfaces[interface].link_type != kLinkTypeEthernet) {
-    ip_offsets_.resize(state_.options.interfaces.size());
+    ip_offsets_.resize(state_.options.interfaces.size(), kNoIndex);
     ip_offsets_[interface] = stream.ip_offset;
   }
   return true;

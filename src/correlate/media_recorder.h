@@ -16,11 +16,13 @@ class MediaRecorder {
   MediaRecorder(EngineState& state, LogEncoder& log) : state_(state), log_(log) {}
 
   // Writes the probable stream slot of each of at most kMaxBlockSize observations, and prefetches the
-  // streams. The slots are valid until the next tick.
+  // streams. The slots are valid until the next tick or change of StreamTable::get_cache_version.
   void predict_slots(std::span<const Observation> observations, uint32_t* slots) const;
+  // Returns null unless `observation` is ordinary RTP of the stream in `slot`.
+  Stream* find_predicted_stream(const Observation& observation, uint32_t slot);
+
   // The following functions record `observation` at EngineState::now.
-  // Returns false, and does nothing, unless `observation` is ordinary RTP of the stream in `slot`.
-  bool add_predicted_packet(const Observation& observation, uint32_t slot);
+  void add_predicted_packet(Stream& stream, const Observation& observation);
   void add_packet(const Observation& observation, const MediaFrame& frame);
 
   // Accounts for a datagram that was reassembled from IP fragments since `observation.time`, without logging
@@ -31,6 +33,7 @@ class MediaRecorder {
   void expire_recent_packets() { copies_.expire_packets(); }
   void start_slice(int64_t slice);
 
+  void serialize(auto& archive) { archive(ip_offsets_); }
   CopyDetector::State save_state() const { return copies_.save_state(); }
   void restore_state(const CopyDetector::State& state) { copies_.restore_state(state); }
 
@@ -64,8 +67,8 @@ class MediaRecorder {
   CopyDetector copies_;
   Timestamp slice_start_ = 0;
   size_t slice_range_count_ = 0;
-  // By interface, for link types other than Ethernet: the IP offset of the last template.
-  std::vector<std::optional<uint8_t>> ip_offsets_;
+  // By interface, for link types other than Ethernet: the IP offset of the last template, or kNoIndex.
+  std::vector<uint32_t> ip_offsets_;
 };
 
 }  // namespace callcap

@@ -38,6 +38,7 @@ struct PacketState : StreamHistory {
 
 struct Stream : PacketState {
   uint32_t header_hash = 0;  // The key of the stream in the index of StreamTable::find_slot.
+  bool is_in_hash_index = false;
   uint32_t verbatim_track = kNoIndex;
   uint32_t verbatim_truncated_size = 0;
   ErrorCounters errors;
@@ -60,7 +61,7 @@ struct Stream : PacketState {
     archive(id);
     if (id.generation == 0) return;
     archive(static_cast<PacketState&>(*this), errors, rtp_statistics, rtcp_statistics, icmp_times, is_queued,
-            is_pinned, needed_until, has_shed_filter, shed_until);
+            is_pinned, needed_until, has_shed_filter, shed_until, header_hash, is_in_hash_index);
   }
 };
 

@@ -33,13 +33,14 @@ void StreamTable::add_to_indexes(const Stream& stream) {
                                  hash_hosts(stream.key.source.address, stream.key.destination.address),
                                  !std::ranges::all_of(stream.ranges, is_attributed)};
   indexes_by_key_[stream.key] = stream.id.index;
+  if (stream.is_in_hash_index) indexes_by_hash_[stream.header_hash] = stream.id.index;
   indexes_by_endpoint_[stream.key.source].push_back(stream.id.index);
   indexes_by_endpoint_[stream.key.destination].push_back(stream.id.index);
 }
 
 void StreamTable::remove_stream(Stream& stream) {
   indexes_by_key_.erase(stream.key);
-  indexes_by_hash_.erase(stream.header_hash);
+  remove_from_hash_index(stream);
   for (const Endpoint& endpoint : {stream.key.source, stream.key.destination}) {
     const auto entry = indexes_by_endpoint_.find(endpoint);
     entry->second.erase(std::ranges::find(entry->second, stream.id.index));
@@ -104,8 +105,16 @@ StreamList StreamTable::make_list(std::span<const uint32_t> slots) const {
 }
 
 void StreamTable::set_header_hash(Stream& stream, uint32_t header_hash) {
-  indexes_by_hash_.erase(std::exchange(stream.header_hash, header_hash));
+  ++cache_version_;
+  remove_from_hash_index(stream);
+  if (const uint32_t slot = find_slot(header_hash); slot != kNoIndex) remove_from_hash_index(streams_[slot]);
+  stream.header_hash = header_hash;
+  stream.is_in_hash_index = true;
   indexes_by_hash_[header_hash] = stream.id.index;
+}
+
+void StreamTable::remove_from_hash_index(Stream& stream) {
+  if (std::exchange(stream.is_in_hash_index, false)) indexes_by_hash_.erase(stream.header_hash);
 }
 
 void StreamTable::queue_stream(Stream& stream) {

@@ -61,6 +61,8 @@ class StreamTable final : public StreamIndex {
     return entry == indexes_by_hash_.end() ? kNoIndex : entry->second;
   }
   void set_header_hash(Stream& stream, uint32_t header_hash);
+  // Counts the calls of set_header_hash.
+  uint64_t get_cache_version() const { return cache_version_; }
 
   // Adds `stream` to the streams that have ranges to evaluate.
   void queue_stream(Stream& stream);
@@ -82,6 +84,7 @@ class StreamTable final : public StreamIndex {
   StreamList make_list(std::span<const uint32_t> slots) const;
   bool is_valid(StreamId id) const { return id.generation != 0 && streams_[id.index].id == id; }
   void add_to_indexes(const Stream& stream);
+  void remove_from_hash_index(Stream& stream);
 
   std::vector<Stream> streams_;
   std::vector<Summary> summaries_;  // By slot.
@@ -90,6 +93,7 @@ class StreamTable final : public StreamIndex {
   std::vector<StreamId> queued_streams_;
   absl::flat_hash_map<StreamKey, uint32_t> indexes_by_key_;
   absl::flat_hash_map<uint32_t, uint32_t> indexes_by_hash_;
+  uint64_t cache_version_ = 0;
   absl::flat_hash_map<Endpoint, absl::InlinedVector<uint32_t, 4>> indexes_by_endpoint_;
 };
 

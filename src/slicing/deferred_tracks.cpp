@@ -16,7 +16,6 @@ using Storage = DeferredTrack::Storage;
 
 // From the end of a slice. Its withheld packets are stored before their call can be sealed.
 constexpr Duration kMemoryRetention = 25 * kSecond;
-constexpr Duration kContestedStorageDelay = kSliceDuration;
 constexpr Duration kMaxRetention = 5 * kMinute;
 // A contested range can be decided as late as the end of a candidate call. Each retained track takes time.
 constexpr Duration kMaxContestedRetention = 4 * kHour;
@@ -25,6 +24,10 @@ constexpr size_t kMaxContestedTrackCount = 100'000;
 constexpr size_t kMaxStoredTrackSize = 16 << 20;
 // Without a candidate, shorter RTP is taken for unrelated UDP.
 constexpr size_t kMinUnknownRtpPacketCount = 2;
+// The key of a part exceeds that of its track by kTrackKeysPerCall times a factor from this value on.
+constexpr uint32_t kMaxPartCount = 32;
+
+static_assert(2 * kMaxPartCount - 1 <= UINT32_MAX / kTrackKeysPerCall);
 static_assert(kTrackKeysPerCall == 4 * log_format::kMaxTrackCount);
 
 Timestamp get_packet_time(const DeferredTrack& deferred, const PacketRecord& packet) {
@@ -67,8 +70,45 @@ void append_packet(const DeferredTrack& deferred, uint32_t key, const PacketReco
   }
   track->packets.emplace_back(packet).payload_offset = builder.payloads.append_payload(
       deferred.payloads.get_view().subspan(packet.payload_offset, packet.payload_size));
-  add_packet_index(builder.partial_runs, key, &packet - deferred.track.packets.data());
-  if (track->packets.size() == deferred.packet_count) builder.partial_runs.RemoveLast();
+  add_packet_index(builder.partial_runs, key,
+                   deferred.first_index + (&packet - deferred.track.packets.data()));
+  if (!deferred.is_part && track->packets.size() == deferred.packet_count) builder.partial_runs.RemoveLast();
+}
+
+const CallReference* find_emitted_owner(const DeferredTrack& deferred, const PacketRecord& packet) {
+  for (const auto& [range, owner] : deferred.emitted_ranges) {
+    if (range.contains(get_packet_time(deferred, packet))) return &owner;
+  }
+  return nullptr;
+}
+
+bool is_withheld(const StreamHistory& stream, const DeferredTrack& deferred, const PacketRecord& packet) {
+  return !find_verdict(stream, deferred, packet).is_attributed() && !find_emitted_owner(deferred, packet);
+}
+
+// Returns the withheld packets of each range of `whole`.
+std::vector<DeferredTrack> make_parts(const StreamHistory& stream, const DeferredTrack& whole) {
+  DeferredTrack empty_part = whole;
+  empty_part.is_part = true;
+  empty_part.track.packets.clear();
+  empty_part.emitted_counts.clear();
+  std::vector<DeferredTrack> parts;
+  const StreamRange* previous_range = nullptr;
+  for (const PacketRecord& packet : whole.track.packets) {
+    const Timestamp time = get_packet_time(whole, packet);
+    const StreamRange* range = is_withheld(stream, whole, packet) ? &stream.find_range(time) : nullptr;
+    if (std::exchange(previous_range, range) != range && range) {
+      DeferredTrack& part = parts.emplace_back(empty_part);
+      part.range.start = time;
+      part.first_index = &packet - whole.track.packets.data();
+      part.track.key += (kMaxPartCount + parts.size() - 1) * kTrackKeysPerCall;
+    }
+    if (!range) continue;
+    parts.back().range.end = time + 1;
+    parts.back().track.packets.push_back(packet);
+    parts.back().packet_count = parts.back().track.packets.size();
+  }
+  return parts;
 }
 
 bool can_belong_to_call(const StreamHistory& stream, const OwnershipSummary& summary) {
@@ -99,9 +139,9 @@ void DeferredTracks::resolve_tracks(Timestamp now, size_t byte_limit) {
 void DeferredTracks::resolve_blocking_tracks() {
   for (DeferredTrack& track : std::exchange(blocking_tracks_, {})) {
     const OwnershipSummary summary = summarize_ownership(get_stream(track), track.range);
-    // The engine that saved the checkpoint decides about a track without packets only when it cuts the slice.
+    // The engine that saved the checkpoint decides about a restored track only when it cuts the slice.
     const Timestamp cut_time = get_slice_start(track.get_slice() + 1) + kAttributionDelay;
-    if (summary.has_pending || (!track.is_in_memory() && now_ < cut_time && !is_flushing_)) {
+    if (summary.has_pending || (now_ < cut_time && !is_flushing_)) {
       blocking_tracks_.push_back(std::move(track));
     } else if (summary.has_provisional) {
       retain_track(std::move(track), summary);
@@ -116,7 +156,7 @@ void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
   for (DeferredTrack& track : std::exchange(retained_tracks_, {})) {
     const OwnershipSummary summary = summarize_ownership(get_stream(track), track.range);
     const TimeRange slice = get_slice_range(track.get_slice());
-    if (summary.is_final()) {
+    if (track.is_part ? summarize_ownership(get_stream(track), slice).is_final() : summary.is_final()) {
       release_track(track);
     } else if (slice.end +
                    (has_spare_capacity && summary.has_candidates ? kMaxContestedRetention : kMaxRetention) <
@@ -125,14 +165,8 @@ void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
     } else {
       const bool lacks_memory = byte_count_ > byte_limit;
       const bool is_old = slice.end + kMemoryRetention <= now_;
-      // A restart loses the packets that are only in memory, so those of a known call are stored early.
-      if (lacks_memory || is_old || (summary.has_candidates && slice.end + kContestedStorageDelay <= now_))
-        store_packets(track);
-      // Stored packets can be claimed only as a whole, so a track with several ranges stays in memory too.
-      if (track.storage == Storage::kAll && track.is_in_memory() &&
-          (lacks_memory || (is_old && summarize_ownership(get_stream(track), slice).range_count == 1)))
-        free_packets(track);
       retain_track(std::move(track), summary);
+      if (lacks_memory || is_old) store_last_track(lacks_memory);
     }
   }
   auto next = retained_tracks_.begin();
@@ -145,6 +179,43 @@ void DeferredTracks::retain_track(DeferredTrack deferred, const OwnershipSummary
   if (summary.has_captured || summary.has_candidates) report_gaps(deferred);
   unblock_coverage(deferred, true);
   retained_tracks_.push_back(std::move(deferred));
+}
+
+void DeferredTracks::store_last_track(bool lacks_memory) {
+  DeferredTrack& deferred = retained_tracks_.back();
+  if (!can_store_packets(deferred)) return;
+  const OwnershipSummary summary =
+      summarize_ownership(get_stream(deferred), get_slice_range(deferred.get_slice()));
+  if (summary.range_count == 1 && deferred.emitted_ranges.empty()) {
+    store_packets(deferred);
+    free_packets(deferred);
+  } else if (lacks_memory || !summary.has_unknown_candidate) {
+    // A part can be claimed only as a whole, and the binding of an unknown call can divide it.
+    store_parts();
+  }
+}
+
+void DeferredTracks::store_parts() {
+  const DeferredTrack& whole = retained_tracks_.back();
+  std::vector<DeferredTrack> parts = make_parts(get_stream(whole), whole);
+  if (parts.empty() || parts.size() > kMaxPartCount) return;
+  streams_.at(whole.stream).track_count += parts.size() - 1;
+  byte_count_ -= whole.get_byte_count();
+  visit_ranges(get_stream(whole), whole.range, [&](const StreamRange& range, const TimeRange& overlap) {
+    if (range.verdict.is_attributed()) owners_.mark_released(whole.stream, overlap);
+  });
+  retained_tracks_.pop_back();
+  for (DeferredTrack& part : parts) {
+    byte_count_ += part.get_byte_count();
+    store_packets(part);
+    free_packets(part);
+    retained_tracks_.push_back(std::move(part));
+  }
+}
+
+void DeferredTracks::claim_packets(const DeferredTrack& deferred, const CallReference& call) {
+  add_gap(deferred, call.leg, deferred.range, true).set_claims_withheld(true);
+  output_.records.back().set_time(std::max(call.call_start, std::min(call.time, deferred.range.start)));
 }
 
 void DeferredTracks::evict_track(DeferredTrack& deferred) {
@@ -160,17 +231,23 @@ void DeferredTracks::release_track(DeferredTrack& deferred) {
   const TimeRange slice = get_slice_range(deferred.get_slice());
   const OwnershipSummary summary = summarize_ownership(stream, slice);
   const bool is_decided = summary.is_final() && now_ >= slice.end && state.evicted_until <= slice.start;
+  const Verdict* part_owner =
+      deferred.is_part ? summarize_ownership(stream, deferred.range).sole_owner : nullptr;
   if (is_decided && !summary.has_unattributed && deferred.is_in_memory()) {
     emit_resolved_track(deferred);
+  } else if (part_owner) {
+    const CallReference& call = part_owner->get_call();
+    claim_packets(deferred, call);
+    // The record of a part lacks the key of the slice.
+    if (is_decided && !summary.has_unattributed)
+      add_gap(deferred, call.leg, deferred.range, false).set_is_resolved(true);
   } else if (is_decided && summary.sole_owner && deferred.storage == Storage::kAll) {
-    const CallReference& call = summary.sole_owner->get_call();
-    add_gap(deferred, call.leg, deferred.range, true).set_claims_withheld(true);
-    output_.records.back().set_time(std::max(call.call_start, std::min(call.time, deferred.range.start)));
+    claim_packets(deferred, summary.sole_owner->get_call());
   } else {
     emit_packets(deferred);
     report_gaps(deferred);
     report_pending_ranges(deferred);
-    store_packets(deferred);
+    if (can_store_packets(deferred)) store_packets(deferred);
     size_t unemitted_count = deferred.packet_count;
     for (const auto& [leg, count] : deferred.emitted_counts)
       unemitted_count -= std::min(count, unemitted_count);
@@ -211,15 +288,18 @@ void DeferredTracks::unblock_coverage(DeferredTrack& deferred, bool is_retained)
   }
 }
 
-LegId DeferredTracks::get_withheld_stream_id(const DeferredTrack& deferred) const {
-  const StreamHistory& stream = get_stream(deferred);
+LegId DeferredTracks::get_withheld_stream_id(const StreamHistory& stream) const {
   const auto key = std::bit_cast<std::array<uint8_t, sizeof(StreamKey)>>(stream.key);
   return {hash_bytes(key, hash_text(options_.node, options_.incarnation)),
           static_cast<uint64_t>(stream.first_time)};
 }
 
 uint64_t DeferredTracks::get_slice_gap_key(const DeferredTrack& deferred) const {
-  return hash_integer(deferred.get_slice(), get_withheld_stream_id(deferred).call_id_hash) | 1;
+  return get_slice_gap_key(get_stream(deferred), deferred.get_slice());
+}
+
+uint64_t DeferredTracks::get_slice_gap_key(const StreamHistory& stream, int64_t slice) const {
+  return hash_integer(slice, get_withheld_stream_id(stream).call_id_hash) | 1;
 }
 
 // A copy of the log that ends inside the slice gives a shorter track, which must not void the gap.
@@ -251,7 +331,7 @@ pb::GapRecord& DeferredTracks::add_gap(const DeferredTrack& deferred, const LegI
   gap.set_key(is_owner && has_own_gap_key(deferred) ? get_track_gap_key(deferred)
                                                     : get_slice_gap_key(deferred));
   if (options_.stores_withheld_packets)
-    *gap.mutable_withheld_stream() = to_proto(get_withheld_stream_id(deferred));
+    *gap.mutable_withheld_stream() = to_proto(get_withheld_stream_id(get_stream(deferred)));
   return gap;
 }
 
@@ -322,9 +402,6 @@ void DeferredTracks::emit_resolved_track(DeferredTrack& deferred) {
   for (FragmentBuilder* builder : emit_packets(deferred)) {
     if (std::ranges::count(builder->resolved_gap_keys, key) == 0) builder->resolved_gap_keys.push_back(key);
     if (has_own_gap_key(deferred)) builder->resolved_gap_keys.push_back(get_track_gap_key(deferred));
-    // The deletion of a call finds the stored copy of its packets through a gap, also if that is void.
-    if (deferred.storage != Storage::kNone && !deferred.candidate_gaps.contains(builder->call.leg))
-      add_gap(deferred, builder->call.leg, deferred.range, false);
   }
 }
 
@@ -334,22 +411,15 @@ std::vector<FragmentBuilder*> DeferredTracks::emit_packets(DeferredTrack& deferr
     if (deferred.is_in_memory() && range.verdict.is_captured() && !is_published(deferred, overlap))
       deferred.published_ranges.push_back(overlap);
   });
-  const auto find_owner = [&](const PacketRecord& packet) -> const CallReference* {
-    for (const auto& [range, owner] : deferred.emitted_ranges) {
-      if (range.contains(get_packet_time(deferred, packet))) return &owner;
-    }
-    return nullptr;
-  };
   std::map<LegId, size_t> counts;
   const Verdict* previous_verdict = nullptr;
   for (const PacketRecord& packet : deferred.track.packets) {
-    const CallReference* owner = find_owner(packet);
+    const CallReference* owner = find_emitted_owner(deferred, packet);
     const Verdict* verdict = owner ? nullptr : &find_verdict(stream, deferred, packet);
     if (verdict && verdict->is_captured()) {
       const Timestamp time = get_packet_time(deferred, packet);
-      if (verdict != previous_verdict)
-        deferred.emitted_ranges.emplace_back(TimeRange{time}, verdict->get_call());
-      deferred.emitted_ranges.back().first.end = time + 1;
+      if (verdict != previous_verdict) deferred.emitted_ranges.push_back({{time}, verdict->get_call()});
+      deferred.emitted_ranges.back().range.end = time + 1;
       owner = &verdict->get_call();
     }
     previous_verdict = verdict;
@@ -361,7 +431,7 @@ std::vector<FragmentBuilder*> DeferredTracks::emit_packets(DeferredTrack& deferr
   for (const auto& [range, owner] : deferred.emitted_ranges)
     find_or_add_owner(owners, owner, deferred.track.key);
   for (const PacketRecord& packet : deferred.track.packets) {
-    const CallReference* owner = find_owner(packet);
+    const CallReference* owner = find_emitted_owner(deferred, packet);
     if (!owner || counts[owner->leg] <= deferred.emitted_counts[owner->leg]) continue;
     const auto [call, key] = find_or_add_owner(owners, *owner, deferred.track.key);
     FragmentBuilder& builder = fragments_[deferred.get_slice()].get_builder(call);
@@ -373,24 +443,27 @@ std::vector<FragmentBuilder*> DeferredTracks::emit_packets(DeferredTrack& deferr
   return builders;
 }
 
-void DeferredTracks::store_packets(DeferredTrack& deferred) {
-  if (!options_.stores_withheld_packets || deferred.storage != Storage::kNone || !deferred.is_in_memory() ||
-      deferred.get_byte_count() > kMaxStoredTrackSize)
-    return;
+bool DeferredTracks::can_store_packets(const DeferredTrack& deferred) const {
   const StreamHistory& stream = get_stream(deferred);
-  if (!can_belong_to_call(stream, summarize_ownership(stream, deferred.range))) return;
-  const LegId id = get_withheld_stream_id(deferred);
+  return options_.stores_withheld_packets && deferred.is_in_memory() &&
+         deferred.get_byte_count() <= kMaxStoredTrackSize &&
+         can_belong_to_call(stream, summarize_ownership(stream, deferred.range));
+}
+
+void DeferredTracks::store_packets(DeferredTrack& deferred) {
+  const StreamHistory& stream = get_stream(deferred);
+  const LegId id = get_withheld_stream_id(stream);
   FragmentSet fragments;
   FragmentBuilder& builder = fragments.get_builder({id, id});
   builder.is_withheld = true;
   for (const PacketRecord& packet : deferred.track.packets) {
-    if (!find_verdict(stream, deferred, packet).is_attributed())
-      append_packet(deferred, deferred.track.key, packet, builder);
+    if (is_withheld(stream, deferred, packet)) append_packet(deferred, deferred.track.key, packet, builder);
   }
   if (builder.tracks.empty()) return;
   deferred.storage = builder.partial_runs.empty() ? Storage::kAll : Storage::kUnattributed;
   if (deferred.storage == Storage::kAll)
     builder.resolved_gap_keys = {get_track_gap_key(deferred), get_slice_gap_key(deferred)};
+  if (deferred.is_part) builder.resolved_gap_keys = {get_track_gap_key(deferred)};
   Timestamp& stored_until = streams_.at(deferred.stream).stored_until;
   stored_until = std::max(stored_until, deferred.range.end);
   fragments.emit_fragments(options_, deferred.get_slice(), output_.fragments);
@@ -409,8 +482,32 @@ Timestamp DeferredTracks::get_blocked_time() const {
   return track == blocking_tracks_.end() ? kMaxTimestamp : get_slice_start(track->get_slice());
 }
 
-void DeferredTracks::recompute_byte_count() {
-  byte_count_ = (blocking_tracks_.size() + retained_tracks_.size()) * DeferredTrack{}.get_byte_count();
+void DeferredTracks::save_packets(size_t& byte_limit, std::vector<SavedTrack>& saved) const {
+  for (const std::vector<DeferredTrack>* tracks : {&blocking_tracks_, &retained_tracks_}) {
+    for (const DeferredTrack& deferred : *tracks) {
+      if (!deferred.is_in_memory() || deferred.get_byte_count() > byte_limit ||
+          !awaits_owner(get_stream(deferred), deferred.range))
+        continue;
+      byte_limit -= deferred.get_byte_count();
+      saved.push_back({deferred.stream, deferred.get_slice(), deferred.track,
+                       std::string(as_text(deferred.payloads.get_view()))});
+    }
+  }
+}
+
+void DeferredTracks::restore_packets(std::span<SavedTrack> saved) {
+  std::map<std::tuple<StreamId, int64_t, uint32_t>, SavedTrack*> saved_by_key;
+  for (SavedTrack& item : saved) saved_by_key[{item.stream, item.slice, item.track.key}] = &item;
+  for (std::vector<DeferredTrack>* tracks : {&blocking_tracks_, &retained_tracks_}) {
+    for (DeferredTrack& deferred : *tracks) {
+      if (const auto entry =
+              saved_by_key.extract({deferred.stream, deferred.get_slice(), deferred.track.key})) {
+        deferred.track = std::move(entry.mapped()->track);
+        deferred.payloads = SharedBytes(std::move(entry.mapped()->payloads));
+      }
+      byte_count_ += deferred.get_byte_count();
+    }
+  }
 }
 
 }  // namespace callcap

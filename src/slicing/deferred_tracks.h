@@ -3,6 +3,7 @@
 #include "slicing/fragment_builder.h"
 #include "slicing/ownership_summary.h"
 #include "slicing/packet_ledger.h"
+#include "slicing/saved_track.h"
 
 namespace callcap {
 
@@ -10,6 +11,10 @@ namespace callcap {
 struct DeferredTrack {
   // Which of its packets are stored as withheld.
   enum class Storage : uint8_t { kNone, kUnattributed, kAll };
+  struct EmittedRange {
+    TimeRange range;
+    CallReference owner;
+  };
 
   StreamId stream;
   TimeRange range;
@@ -22,9 +27,12 @@ struct DeferredTrack {
   std::map<LegId, TimeRange> owner_gaps;
   std::map<LegId, size_t> emitted_counts;  // Of packets.
   // An emitted packet keeps its leg when its range is joined with one of another leg of the call.
-  std::vector<std::pair<TimeRange, CallReference>> emitted_ranges;
+  std::vector<EmittedRange> emitted_ranges;
   std::vector<TimeRange> published_ranges;  // These need no gap when a restart loses the packets.
-  Track track;  // Has no packets once they are only stored, or after a checkpoint is restored.
+  // A part has the packets of one range, which start at `first_index` in the whole track.
+  bool is_part = false;
+  uint32_t first_index = 0;
+  Track track;  // Has no packets once they are stored, or if a restored checkpoint omitted them.
   SharedBytes payloads;
 
   int64_t get_slice() const { return callcap::get_slice(range.start); }
@@ -34,7 +42,7 @@ struct DeferredTrack {
   }
   void serialize(auto& archive) {
     archive(stream, range, blocks_coverage, storage, packet_count, candidate_gaps, owner_gaps, track.key,
-            published_ranges);
+            published_ranges, is_part, emitted_counts, emitted_ranges);
   }
 };
 
@@ -57,8 +65,12 @@ class DeferredTracks {
   size_t get_byte_count() const { return byte_count_; }
 
   void serialize(auto& archive) { archive(blocking_tracks_, retained_tracks_, streams_); }
-  // Call it after the object was read from an archive.
-  void recompute_byte_count();
+  // Appends the packets in memory that a call can own, and subtracts their size from `byte_limit`.
+  void save_packets(size_t& byte_limit, std::vector<SavedTrack>& saved) const;
+  // Call it after the object was read from an archive. It takes the packets of its tracks from `saved`.
+  void restore_packets(std::span<SavedTrack> saved);
+  // The key of the gaps of all tracks of a stream and slice. It is equal in every engine that reads the log.
+  uint64_t get_slice_gap_key(const StreamHistory& stream, int64_t slice) const;
 
  private:
   struct StreamState {
@@ -74,13 +86,18 @@ class DeferredTracks {
   }
   bool has_own_gap_key(const DeferredTrack& deferred) const;
   // These are equal in every engine that reads the same log.
-  LegId get_withheld_stream_id(const DeferredTrack& deferred) const;
-  uint64_t get_slice_gap_key(const DeferredTrack& deferred) const;  // Of all tracks of the stream and slice.
+  LegId get_withheld_stream_id(const StreamHistory& stream) const;
+  uint64_t get_slice_gap_key(const DeferredTrack& deferred) const;
   uint64_t get_track_gap_key(const DeferredTrack& deferred) const;
 
   void resolve_blocking_tracks();
   void resolve_retained_tracks(size_t byte_limit);
   void retain_track(DeferredTrack deferred, const OwnershipSummary& summary);
+  // Stores the packets of the last retained track, and frees their memory.
+  void store_last_track(bool lacks_memory);
+  // Replaces the last retained track with a stored part for each of its ranges that has no owner.
+  void store_parts();
+  void claim_packets(const DeferredTrack& deferred, const CallReference& call);
   void evict_track(DeferredTrack& deferred);
   void release_track(DeferredTrack& deferred);
   void unblock_coverage(DeferredTrack& deferred, bool is_retained);
@@ -90,7 +107,8 @@ class DeferredTracks {
   std::vector<FragmentBuilder*> emit_packets(DeferredTrack& deferred);
   // Emits the track in fragments that void the gaps with its key.
   void emit_resolved_track(DeferredTrack& deferred);
-  // Stores the packets that have no owner, unless no call can own them.
+  bool can_store_packets(const DeferredTrack& deferred) const;
+  // Stores the packets that have no owner. They must not be emitted again: their owner claims them.
   void store_packets(DeferredTrack& deferred);
   void free_packets(DeferredTrack& deferred);
 

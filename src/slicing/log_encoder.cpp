@@ -37,6 +37,7 @@ void LogEncoder::append_verbatim(uint32_t track, Timestamp time, ByteView frame)
 }
 
 void LogEncoder::append_control(log_format::ControlType type, ByteView body) {
+  if (const Timestamp time = std::exchange(input_time_, kNoTime); time > time_) append_time_advance(time);
   append_entry(log_format::kControl, static_cast<uint32_t>(type), body, static_cast<uint32_t>(body.size()));
 }
 

@@ -46,6 +46,8 @@ class LogEncoder {
   uint32_t add_track(const log_format::TrackDefinition& definition, ByteView header, StreamId stream);
   void append_verbatim(uint32_t track, Timestamp time, ByteView frame);
   void append_control(log_format::ControlType type, ByteView body);
+  // A packet that is not logged also advances the time at which the next control entry applies.
+  void set_input_time(Timestamp time) { input_time_ = time; }
 
   // `track` need not be valid.
   void prefetch_track(uint32_t track) const { prefetch_line(slice_.tracks.data(), track * sizeof(LogTrack)); }
@@ -98,6 +100,8 @@ class LogEncoder {
   uint16_t get_next_tie_rank(Timestamp time) const {
     return time == time_ ? tie_rank_ + (tie_rank_ < UINT16_MAX) : 0;
   }
+  // Negative if the current slice has no packet.
+  Timestamp get_last_packet_time() const { return time_; }
   size_t get_track_count() const { return slice_.tracks.size(); }
 
  private:
@@ -128,6 +132,7 @@ class LogEncoder {
   uint8_t* limit_ = nullptr;
   uint8_t* batch_start_ = nullptr;
   Timestamp time_ = kNoTime;
+  Timestamp input_time_ = kNoTime;
   uint16_t tie_rank_ = 0;
   uint32_t rtp_count_ = 0;
   bool retains_batches_ = false;

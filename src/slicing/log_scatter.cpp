@@ -12,9 +12,13 @@ Track make_track(std::span<const CaptureInterface> interfaces, uint32_t key,
 }
 
 LogScatter::LogScatter(LogSlice log, std::span<const CaptureInterface> interfaces)
-    : log_(std::move(log)), interfaces_(interfaces), targets_(log_.tracks.size()) {}
+    : log_(std::move(log)),
+      interfaces_(interfaces),
+      targets_(log_.tracks.size()),
+      keys_(log_.tracks.size()) {}
 
-void LogScatter::set_builder(uint32_t track, FragmentBuilder& builder, Role role) {
+void LogScatter::set_builder(uint32_t track, uint32_t key, FragmentBuilder& builder, Role role) {
+  keys_[track] = key;
   const auto [entry, is_new] = builder_indexes_.try_emplace(&builder, builders_.size());
   if (is_new) builders_.push_back(&builder);
   targets_[track].builder_index = entry->second;
@@ -29,7 +33,7 @@ void LogScatter::add_tracks() {
     FragmentBuilder& builder = *builders_[target.builder_index];
     const auto& [definition, header] = log_.track_entries[index];
     target.track_index = builder.tracks.size();
-    Track& track = builder.tracks.emplace_back(make_track(interfaces_, 2 * index, definition));
+    Track& track = builder.tracks.emplace_back(make_track(interfaces_, keys_[index], definition));
     track.header.assign(header.begin(), header.end());
     if (target.role == Role::kDeferred) {
       track.packets.resize(log_.tracks[index].packet_count);

@@ -27,7 +27,7 @@ class LogScatter {
   std::span<const LogTrack> get_tracks() const { return log_.tracks; }
   const std::vector<SharedBytes>& get_chunks() const { return log_.chunks; }
   // Tracks without a builder are discarded.
-  void set_builder(uint32_t track, FragmentBuilder& builder, Role role);
+  void set_builder(uint32_t track, uint32_t key, FragmentBuilder& builder, Role role);
   // Adds the tracks, without their packets, to the builders, which must have none yet.
   void add_tracks();
   // Writes the records and payloads, and releases the log. The fragments must have their layouts.
@@ -55,6 +55,7 @@ class LogScatter {
   LogSlice log_;
   const std::span<const CaptureInterface> interfaces_;
   std::vector<Target> targets_;  // By log track.
+  std::vector<uint32_t> keys_;   // By log track.
   absl::flat_hash_map<const FragmentBuilder*, uint32_t> builder_indexes_;
   // By builder index. The builders' payload buffers are moved here, because a dense array stays in the cache.
   std::vector<FragmentBuilder*> builders_ = {nullptr};

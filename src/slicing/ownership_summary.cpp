@@ -17,11 +17,18 @@ OwnershipSummary summarize_ownership(const StreamHistory& stream, const TimeRang
     const Timestamp verdict_time = range.next_evaluation_time - kEvaluationInterval;
     summary.has_late_verdict |=
         verdict_time >= std::max(time_range.end, range.start + 2 * kEvaluationInterval);
+    summary.has_later_verdict |= verdict_time >= time_range.end;
     if (!first) first = &range.verdict;
     is_uniform &= range.verdict.is_captured() && range.verdict.has_same_owner(*first);
   });
   if (is_uniform) summary.sole_owner = first;
   return summary;
+}
+
+bool awaits_owner(const StreamHistory& stream, const TimeRange& time_range) {
+  const OwnershipSummary summary = summarize_ownership(stream, time_range);
+  return !summary.is_final() &&
+         (stream.key.kind != StreamKind::kUdp || summary.has_candidates || summary.has_captured);
 }
 
 }  // namespace callcap

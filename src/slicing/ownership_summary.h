@@ -16,12 +16,16 @@ struct OwnershipSummary {
   bool has_unknown_candidate = false;
   // A verdict that had to wait for evidence was reached after the time range.
   bool has_late_verdict = false;
+  bool has_later_verdict = false;       // Any verdict was reached after the time range.
   const Verdict* sole_owner = nullptr;  // Set if one call captures all the ranges.
 
   bool is_final() const { return !has_pending && !has_provisional; }
 };
 
 OwnershipSummary summarize_ownership(const StreamHistory& stream, const TimeRange& time_range);
+
+// True if `time_range` has undecided packets that are probably of a call.
+bool awaits_owner(const StreamHistory& stream, const TimeRange& time_range);
 
 // Calls `visit(range, overlap)` for each range of `stream` that can have packets in `time_range`.
 void visit_ranges(auto& stream, const TimeRange& time_range, const auto& visit) {

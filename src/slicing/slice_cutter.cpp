@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <future>
 #include <numeric>
+#include <set>
 
 #include "protocol/media_keys.h"
 #include "slicing/log_scatter.h"
+#include "slicing/track_keys.h"
 
 namespace callcap {
 namespace {
@@ -40,6 +42,23 @@ Track make_track(const FragmentOptions& options, uint32_t key, const CapturedPac
   return make_track(
       options.interfaces, key,
       log_format::TrackDefinition{packet.interface_index, packet.direction, 0, packet.truncated_size});
+}
+
+// Returns the key of each track of `log_tracks` that has a stream.
+std::vector<uint32_t> list_track_keys(const StreamOwners& owners, std::span<const LogTrack> log_tracks) {
+  TrackKeyAllocator allocator;
+  std::vector<uint32_t> keys;
+  for (const LogTrack& track : log_tracks) {
+    const StreamHistory* stream = owners.find_stream(track.stream);
+    keys.push_back(stream ? allocator.allocate_key(stream->key) : 0);
+  }
+  return keys;
+}
+
+DeferredTrack make_deferred_track(StreamId stream, int64_t slice, Track track, SharedBytes payloads) {
+  const TimeRange range = {get_slice_start(slice) + track.packets.front().time_offset,
+                           get_slice_start(slice) + track.packets.back().time_offset + 1};
+  return {.stream = stream, .range = range, .track = std::move(track), .payloads = std::move(payloads)};
 }
 
 // Reassembly delays packets, so they can arrive out of order.
@@ -109,8 +128,13 @@ class SliceCutter::Cut {
         log_size_(input.log.byte_count),
         remaining_tick_count_(count_cut_ticks(input.log)),
         scatter_(std::move(input.log), options_.interfaces) {
-    for (uint32_t track = 0; track < scatter_.get_tracks().size(); ++track) plan_track(track);
-    for (auto& [key, builder] : input.ip_fragments) defer_track(key.first) = std::move(builder);
+    const std::vector<uint32_t> keys = list_track_keys(cutter.owners_, scatter_.get_tracks());
+    for (uint32_t track = 0; track < keys.size(); ++track) plan_track(track, keys[track]);
+    TrackKeyAllocator allocator;
+    for (auto& [key, builder] : input.ip_fragments) {
+      builder.tracks.front().key += allocator.allocate_key(cutter.owners_.find_stream(key.first)->key);
+      defer_track(key.first) = std::move(builder);
+    }
     plan_signaling(input);
     if (options_.store_fragment) {
       fragments_.defer_copies();
@@ -135,13 +159,9 @@ class SliceCutter::Cut {
       cutter_.output_.fragments.push_back(std::move(fragment));
     }
     for (auto& [stream, builder] : deferred_builders_) {
-      Track& track = builder.tracks.front();
-      const TimeRange range = {range_.start + track.packets.front().time_offset,
-                               range_.start + track.packets.back().time_offset + 1};
-      cutter_.deferred_.add_track({.stream = stream,
-                                   .range = range,
-                                   .track = std::move(track),
-                                   .payloads = builder.payloads.take_payloads().concatenate_pieces()});
+      cutter_.deferred_.add_track(make_deferred_track(stream, get_slice(range_.start),
+                                                      std::move(builder.tracks.front()),
+                                                      builder.payloads.take_payloads().concatenate_pieces()));
     }
   }
 
@@ -160,7 +180,7 @@ class SliceCutter::Cut {
     return deferred_builders_.emplace_back(stream, FragmentBuilder{}).second;
   }
 
-  void plan_track(uint32_t index) {
+  void plan_track(uint32_t index, uint32_t key) {
     const LogTrack& track = scatter_.get_tracks()[index];
     const StreamHistory* stream = cutter_.owners_.find_stream(track.stream);
     if (!stream) return;
@@ -171,7 +191,7 @@ class SliceCutter::Cut {
                                                 : (summary.has_pending || summary.has_provisional ||
                                                    summary.has_captured || summary.has_candidates);
     if (is_deferred)
-      return scatter_.set_builder(index, defer_track(track.stream), LogScatter::Role::kDeferred);
+      return scatter_.set_builder(index, key, defer_track(track.stream), LogScatter::Role::kDeferred);
     cutter_.owners_.mark_released(track.stream, range_);
     if (!summary.sole_owner) {
       add_outcome(summary.has_unattributed ? PacketOutcome::kDiscarded : PacketOutcome::kShed,
@@ -181,7 +201,12 @@ class SliceCutter::Cut {
     }
     const CallReference& call = summary.sole_owner->get_call();
     const bool is_first_leg = first_legs_by_root_.try_emplace(call.root, call.leg).first->second == call.leg;
-    scatter_.set_builder(index, fragments_.get_builder(call),
+    FragmentBuilder& builder = fragments_.get_builder(call);
+    // A copy of the log that ends before the verdict gives a gap.
+    if (summary.has_later_verdict)
+      builder.resolved_gap_keys.push_back(
+          cutter_.deferred_.get_slice_gap_key(*stream, get_slice(range_.start)));
+    scatter_.set_builder(index, key, builder,
                          is_first_leg ? LogScatter::Role::kFirstLeg : LogScatter::Role::kOtherLeg);
   }
 
@@ -281,7 +306,7 @@ void SliceCutter::add_ip_fragment(StreamId stream, const CapturedPacket& packet)
   auto& builders = slices_[get_slice(packet.time)].ip_fragments;
   FragmentBuilder& builder = builders[{stream, packet.truncated_size}];
   if (builder.tracks.empty()) {
-    builder.tracks.push_back(make_track(options_, kFirstIpFragmentKey + 2 * builders.size(), packet));
+    builder.tracks.push_back(make_track(options_, kFirstIpFragmentKey, packet));
   }
   insert_packet(packet, builder.tracks.front(), builder);
 }
@@ -315,15 +340,63 @@ Timestamp SliceCutter::get_complete_until(Timestamp now) const {
   return std::min(get_slice_start(slice), deferred_.get_blocked_time());
 }
 
-void SliceCutter::resume_from_checkpoint(Timestamp now, std::span<const StreamId> streams) {
-  deferred_.recompute_byte_count();
+std::vector<SavedTrack> SliceCutter::save_packets(Timestamp now, size_t byte_limit) const {
+  std::vector<SavedTrack> saved;
+  deferred_.save_packets(byte_limit, saved);
+  const auto entry = slices_.find(get_slice(now) - 1);
+  if (entry == slices_.end()) return saved;
+  const auto& [slice, input] = *entry;
+
+  // A stream is saved with all its tracks of the slice, or not at all.
+  std::map<StreamId, size_t> sizes;
+  for (const LogTrack& track : input.log.tracks) {
+    const StreamHistory* stream = owners_.find_stream(track.stream);
+    if (stream && awaits_owner(*stream, get_slice_range(slice)))
+      sizes[track.stream] += track.packet_count * stream->counters.byte_count / stream->counters.packet_count;
+  }
+  for (const auto& [key, builder] : input.ip_fragments) sizes.erase(key.first);
+  std::erase_if(sizes, [&](const auto& item) {
+    if (item.second > byte_limit) return true;
+    byte_limit -= item.second;
+    return false;
+  });
+  if (sizes.empty()) return saved;
+
+  const std::vector<uint32_t> keys = list_track_keys(owners_, input.log.tracks);
+  std::deque<std::pair<StreamId, FragmentBuilder>> builders;
+  LogScatter scatter(input.log, options_.interfaces);
+  for (uint32_t index = 0; index < keys.size(); ++index) {
+    if (const StreamId stream = input.log.tracks[index].stream; sizes.contains(stream))
+      scatter.set_builder(index, keys[index], builders.emplace_back(stream, FragmentBuilder{}).second,
+                          LogScatter::Role::kDeferred);
+  }
+  scatter.add_tracks();
+  scatter.scatter_log();
+  for (auto& [stream, builder] : builders) {
+    saved.push_back({stream, slice, std::move(builder.tracks.front()),
+                     std::string(as_text(builder.payloads.take_payloads().concatenate_pieces().get_view()))});
+  }
+  return saved;
+}
+
+void SliceCutter::resume_from_checkpoint(Timestamp now, std::span<const StreamId> streams,
+                                         std::span<SavedTrack> saved) {
+  deferred_.restore_packets(saved);
   first_slice_ = get_slice(now);
+  std::set<StreamId> saved_streams;
+  for (auto& [stream, slice, track, payloads] : saved) {
+    if (slice != first_slice_ - 1) continue;
+    saved_streams.insert(stream);
+    deferred_.add_track(
+        make_deferred_track(stream, slice, std::move(track), SharedBytes(std::move(payloads))));
+  }
   // The previous slice was not cut yet. Its unattributed packets need a gap if a binding arrives later.
   const TimeRange previous_slice = get_slice_range(first_slice_ - 1);
   for (const StreamId id : streams) {
     const StreamHistory& stream = *owners_.find_stream(id);
     const TimeRange range = intersect_ranges(previous_slice, {stream.first_time, stream.last_time + 1});
-    if (!range.is_empty()) deferred_.add_track({.stream = stream.id, .range = range});
+    if (!range.is_empty() && !saved_streams.contains(id))
+      deferred_.add_track({.stream = stream.id, .range = range});
   }
 }
 

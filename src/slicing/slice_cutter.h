@@ -36,8 +36,10 @@ class SliceCutter {
   size_t get_deferred_byte_count() const { return deferred_.get_byte_count(); }
 
   void serialize(auto& archive) { archive(deferred_); }
+  // Returns the undecided packets for a checkpoint at `now`, as far as they fit in `byte_limit`.
+  std::vector<SavedTrack> save_packets(Timestamp now, size_t byte_limit) const;
   // Call it after the engine was read from an archive, with all its streams.
-  void resume_from_checkpoint(Timestamp now, std::span<const StreamId> streams);
+  void resume_from_checkpoint(Timestamp now, std::span<const StreamId> streams, std::span<SavedTrack> saved);
 
  private:
   struct BufferedSlice {

@@ -63,3 +63,10 @@ def test_fuzzer_finds_no_fault(name, tmp_path):
                "-reload=0", corpus_directory]
     process = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, errors="replace")
     assert process.returncode == 0, process.stderr[-6000:]
+
+
+@pytest.mark.parametrize("path", sorted(ROOT.glob("tests/data/fuzz/*/*.bin")), ids=lambda path: path.stem)
+def test_input_of_fixed_fault_passes(path, tmp_path):
+    command = [ROOT / "build-fuzz" / path.parent.name, path]
+    process = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, errors="replace")
+    assert process.returncode == 0, process.stderr[-6000:]

@@ -30,6 +30,24 @@ std::vector<uint64_t> hash_fragments(const std::vector<EmittedFragment>& fragmen
   return hashes;
 }
 
+// The leg, slice, track key, time offset and frame of a packet.
+using TrackPacket = std::tuple<LegId, int64_t, uint32_t, uint32_t, Bytes>;
+
+std::set<TrackPacket> list_track_packets(const std::vector<EmittedFragment>& fragments) {
+  std::set<TrackPacket> packets;
+  for (const EmittedFragment& emitted : fragments) {
+    const Fragment fragment = parse_fragment(emitted.content).value();
+    for (const Track& track : fragment.tracks) {
+      for (const PacketRecord& packet : track.packets) {
+        Bytes frame(get_frame_size(track, packet));
+        write_frame(fragment, track, packet, frame.data());
+        packets.emplace(fragment.leg, fragment.slice, track.key, packet.time_offset, std::move(frame));
+      }
+    }
+  }
+  return packets;
+}
+
 // Sends calls that reuse three sets of relay and gateway ports within a second, with NAT and stale senders.
 std::vector<Call> send_random_calls(Fabric& fabric, uint32_t seed) {
   std::mt19937 random(seed);
@@ -121,6 +139,7 @@ TEST_P(RandomTrafficTest, ReplayFromAnyCheckpointGivesSameFragments) {
   for (const auto& [address, log] : logs) {
     const std::vector<EmittedFragment>& expected = fabric.get_node(address).fragments;
     ASSERT_FALSE(expected.empty());
+    const std::set<TrackPacket> expected_packets = list_track_packets(expected);
     for (const auto& [time, checkpoint] : log.checkpoints) {
       const auto engine = Engine::restore_checkpoint(checkpoint.first);
       ASSERT_TRUE(engine.ok()) << engine.status();
@@ -128,8 +147,11 @@ TEST_P(RandomTrafficTest, ReplayFromAnyCheckpointGivesSameFragments) {
         ASSERT_EQ((*engine)->replay_log_batch(batch), absl::OkStatus());
       }
       EXPECT_TRUE((*engine)->take_log_batch().empty());
-      EXPECT_EQ(hash_fragments((*engine)->take_output().fragments, 0),
-                hash_fragments(expected, get_slice(time)))
+      const std::vector<EmittedFragment> replayed = (*engine)->take_output().fragments;
+      EXPECT_EQ(hash_fragments(replayed, get_slice(time)), hash_fragments(expected, get_slice(time)))
+          << address << " from " << format_time(time);
+      // The checkpoint has undecided packets of earlier slices. Each must get the same owner and track.
+      EXPECT_TRUE(std::ranges::includes(expected_packets, list_track_packets(replayed)))
           << address << " from " << format_time(time);
     }
   }

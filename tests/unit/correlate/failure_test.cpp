@@ -161,7 +161,8 @@ TEST(FailureTest, BindingBetweenCheckpointAndCutVoidsTheGapOfAResumedEngine) {
 }
 
 TEST(FailureTest, RestartLosesNoDeferredMediaSilently) {
-  Fabric fabric;
+  // With this limit, a checkpoint holds only a part of the undecided packets.
+  Fabric fabric(Fabric::Layout::kCluster, 4 << 20);
   const Call call = make_carrier_call(1);
   fabric.send_call(0, 2, make_carrier_call(2), 20);
   fabric.get_node(kProxy).partition = get_range(1, 40);

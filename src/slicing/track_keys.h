@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <bit>
+
+#include "attribution/stream_history.h"
+#include "base/hash.h"
+#include "slicing/log_format.h"
+
+namespace callcap {
+
+// Gives the media tracks of one slice distinct even keys below 2 * kMaxTrackCount. A key is a hash of the
+// stream's key, so two engines that disagree about some streams still agree on the keys of the others.
+class TrackKeyAllocator {
+ public:
+  // Call it in the order of the tracks' first packets.
+  uint32_t allocate_key(const StreamKey& stream) {
+    const uint64_t hash = hash_bytes(std::bit_cast<std::array<uint8_t, sizeof(StreamKey)>>(stream));
+    for (uint32_t& attempt_count = attempt_counts_[hash];;) {
+      const uint32_t key = 2 * (hash_integer(attempt_count++, hash) % log_format::kMaxTrackCount);
+      if (keys_.insert(key).second) return key;
+    }
+  }
+
+ private:
+  absl::flat_hash_map<uint64_t, uint32_t> attempt_counts_;  // By hash of the stream's key.
+  absl::flat_hash_set<uint32_t> keys_;
+};
+
+}  // namespace callcap
