@@ -236,11 +236,7 @@ void DeferredTracks::release_track(DeferredTrack& deferred) {
   if (is_decided && !summary.has_unattributed && deferred.is_in_memory()) {
     emit_resolved_track(deferred);
   } else if (part_owner) {
-    const CallReference& call = part_owner->get_call();
-    claim_packets(deferred, call);
-    // The record of a part lacks the key of the slice.
-    if (is_decided && !summary.has_unattributed)
-      add_gap(deferred, call.leg, deferred.range, false).set_is_resolved(true);
+    claim_packets(deferred, part_owner->get_call());
   } else if (is_decided && summary.sole_owner && deferred.storage == Storage::kAll) {
     claim_packets(deferred, summary.sole_owner->get_call());
   } else {
@@ -254,6 +250,7 @@ void DeferredTracks::release_track(DeferredTrack& deferred) {
     (summary.has_candidates ? output_.ambiguous_packet_count : output_.discarded_packet_count) +=
         unemitted_count;
   }
+  if (deferred.is_part && is_decided && !summary.has_unattributed) resolve_slice_gaps(deferred);
   // At the end of the input, a verdict is final without the evidence that another replay may get.
   if (is_decided && (!summary.has_unattributed || (!is_flushing_ && !summary.has_unknown_candidate)))
     dismiss_candidates(deferred);
@@ -376,6 +373,16 @@ void DeferredTracks::report_pending_ranges(const DeferredTrack& deferred) {
     for (const LegId& leg : stream.ranges[index].verdict.get_affected_legs())
       add_gap(deferred, leg, overlap, false);
   });
+}
+
+// The record of a part lacks the key of the slice. Until an owner has a part, its claim is a gap.
+void DeferredTracks::resolve_slice_gaps(const DeferredTrack& deferred) {
+  std::set<LegId> owners;
+  visit_ranges(get_stream(deferred), get_slice_range(deferred.get_slice()),
+               [&](const StreamRange& range, const TimeRange&) {
+                 if (range.verdict.is_captured()) owners.insert(range.verdict.get_call().leg);
+               });
+  for (const LegId& leg : owners) add_gap(deferred, leg, deferred.range, false).set_is_resolved(true);
 }
 
 void DeferredTracks::dismiss_candidates(const DeferredTrack& deferred) {

@@ -115,8 +115,10 @@ class DeferredTracks {
   pb::GapRecord& add_gap(const DeferredTrack& deferred, const LegId& leg, const TimeRange& range,
                          bool is_owner);
   void report_gaps(DeferredTrack& deferred);
-  // Voids the gaps of the legs that can own no packet of the track's stream and slice.
   void report_pending_ranges(const DeferredTrack& deferred);
+  // Voids the gaps of the legs that own packets of the part's stream and slice.
+  void resolve_slice_gaps(const DeferredTrack& deferred);
+  // Voids the gaps of the legs that can own no packet of the track's stream and slice.
   void dismiss_candidates(const DeferredTrack& deferred);
 
   const FragmentOptions& options_;

@@ -50,12 +50,12 @@ TEST_P(MirrorPortTest, KeepsOnlyTheMirroredMachineWithItsDirections) {
 
 TEST_P(MirrorPortTest, InterruptionBetweenTwoPollsIsALoss) {
   for (const auto& [stop_command, start_command] : interruptions) {
-    EXPECT_THAT(poll_source().losses, IsEmpty());
+    EXPECT_THAT(poll_until_complete().losses, IsEmpty());
     const Timestamp time = interrupt_reception(stop_command, start_command);
-    EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, time)) << stop_command;
-    poll_source();
+    EXPECT_TRUE(poll_until_complete().has_loss_covering(Scope::kDetached, time)) << stop_command;
+    poll_until_complete();
   }
-  EXPECT_THAT(poll_source().losses, IsEmpty());
+  EXPECT_THAT(poll_until_complete().losses, IsEmpty());
 }
 
 using MirrorPortHookTest = MirrorPortTest;
@@ -63,16 +63,16 @@ INSTANTIATE_TEST_SUITE_P(Hook, MirrorPortHookTest, testing::Values(CaptureMethod
 
 TEST_P(MirrorPortHookTest, RestartIsALossOnlyIfReceptionWasInterrupted) {
   for (const auto& [stop_command, start_command] : interruptions) {
-    std::string position = poll_source().position;
+    std::string position = poll_until_complete().position;
     reopen_source();
     ASSERT_TRUE(source->seek_position(position));
-    const PolledPackets polled = poll_source();
+    const PolledPackets polled = poll_until_complete();
     EXPECT_THAT(polled.losses, IsEmpty());
     source.reset();
     const Timestamp time = interrupt_reception(stop_command, start_command);
     reopen_source();
     ASSERT_TRUE(source->seek_position(polled.position));
-    EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, time)) << stop_command;
+    EXPECT_TRUE(poll_until_complete().has_loss_covering(Scope::kDetached, time)) << stop_command;
   }
 }
 
