@@ -17,6 +17,12 @@ LocalLog::LocalLog(EventLoop& loop, Disk& disk, uint64_t incarnation,
   }
 }
 
+void LocalLog::fail_current_file(Status status) {
+  FileState& file = files_.rbegin()->second;
+  file = {.size = file.size, .has_failed = true};
+  write_status_ = std::move(status);
+}
+
 LocalLog::PendingWrite LocalLog::append_batch(SharedBytes batch, bool is_deferrable) {
   auto& [file_slice, file] = *files_.rbegin();
   PendingWrite write{{file_slice, file.size, std::move(batch), is_deferrable}, Future<Status>(loop_)};

@@ -28,6 +28,8 @@ class LocalLog {
 
   // Later batches go to a new file. The first must be a checkpoint.
   void start_file(int64_t file_slice) { files_.try_emplace(file_slice); }
+  // Treats the current file of an earlier process as one whose first write failed with `status`.
+  void fail_current_file(Status status);
   PendingWrite append_batch(SharedBytes batch, bool is_deferrable = false);
   // Removes the files that end at or before `published_time`, and then the oldest files until at most
   // `size_limit` bytes remain. Keeps the current file.

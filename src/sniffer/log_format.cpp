@@ -127,14 +127,31 @@ StatusOr<LogBatch> decode_batch(const SharedBytes& bytes) {
 StatusOr<BatchReader> BatchReader::open_file(Disk& disk, const std::string& path) {
   BatchReader reader;
   ASSIGN_OR_RETURN(reader.file_, disk.open_file(path, Disk::OpenMode::kExisting));
-  ASSIGN_OR_RETURN(const SharedBytes bytes, reader.read_encoded_batch(0));
-  ASSIGN_OR_RETURN(reader.checkpoint_, decode_batch(bytes));
-  if (!reader.checkpoint_.metadata.has_checkpoint()) {
-    return absl::DataLossError("first batch is not a checkpoint");
-  }
-  reader.offset_ = bytes.size();
-  reader.sequence_ = reader.checkpoint_.metadata.sequence();
+  RETURN_IF_ERROR(reader.read_checkpoint());
   return reader;
+}
+
+StatusOr<BatchReader> BatchReader::open_content(SharedBytes content) {
+  BatchReader reader;
+  reader.content_ = std::move(content);
+  RETURN_IF_ERROR(reader.read_checkpoint());
+  return reader;
+}
+
+Status BatchReader::read_checkpoint() {
+  ASSIGN_OR_RETURN(const SharedBytes bytes, read_encoded_batch(0));
+  ASSIGN_OR_RETURN(checkpoint_, decode_batch(bytes));
+  if (!checkpoint_.metadata.has_checkpoint()) return absl::DataLossError("first batch is not a checkpoint");
+  offset_ = bytes.size();
+  sequence_ = checkpoint_.metadata.sequence();
+  return absl::OkStatus();
+}
+
+StatusOr<SharedBytes> BatchReader::read_range(uint64_t offset, size_t size) const {
+  if (file_) return file_->read_at(offset, size);
+  const ByteView range = content_.get_view().subspan(offset, std::min(size, content_.size() - offset));
+  // The output of a replay refers to its batches, and must not retain the whole content.
+  return SharedBytes(Bytes(range.begin(), range.end()));
 }
 
 StatusOr<LogBatch> BatchReader::read_next() {
@@ -163,13 +180,13 @@ pb::BatchMetadata BatchReader::peek_last_metadata() const {
 
 StatusOr<SharedBytes> BatchReader::read_encoded_batch(uint64_t offset) const {
   ASSIGN_OR_RETURN(const size_t size, read_batch_size(offset));
-  return file_->read_at(offset, size);
+  return read_range(offset, size);
 }
 
 StatusOr<size_t> BatchReader::read_batch_size(uint64_t offset) const {
-  ASSIGN_OR_RETURN(const uint64_t file_size, file_->get_size());
+  ASSIGN_OR_RETURN(const uint64_t file_size, file_ ? file_->get_size() : content_.size());
   if (offset >= file_size) return absl::OutOfRangeError("end of the log file");
-  ASSIGN_OR_RETURN(const SharedBytes page, file_->read_at(offset, kDiskAlignment));
+  ASSIGN_OR_RETURN(const SharedBytes page, read_range(offset, kDiskAlignment));
   ASSIGN_OR_RETURN(const BatchHeader header, parse_header(page.get_view(), file_size - offset));
   return header.get_padded_size();
 }

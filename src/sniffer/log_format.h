@@ -45,6 +45,8 @@ class BatchReader {
  public:
   // Fails unless the file starts with an intact checkpoint.
   static StatusOr<BatchReader> open_file(Disk& disk, const std::string& path);
+  // The same for a file's `content` in memory.
+  static StatusOr<BatchReader> open_content(SharedBytes content);
 
   const LogBatch& get_checkpoint() const { return checkpoint_; }
   // Fails at the end of the file, and at a torn, corrupt or out-of-sequence batch.
@@ -56,10 +58,13 @@ class BatchReader {
 
  private:
   BatchReader() = default;
+  Status read_checkpoint();
+  StatusOr<SharedBytes> read_range(uint64_t offset, size_t size) const;
   StatusOr<SharedBytes> read_encoded_batch(uint64_t offset) const;
   StatusOr<size_t> read_batch_size(uint64_t offset) const;
 
-  std::shared_ptr<File> file_;
+  std::shared_ptr<File> file_;  // If null, the batches are in `content_`.
+  SharedBytes content_;
   LogBatch checkpoint_;
   uint64_t offset_ = 0;
   uint64_t sequence_ = 0;

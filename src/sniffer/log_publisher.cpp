@@ -27,7 +27,11 @@ LogPublisher::LogPublisher(NodeContext& context, StoreClient& store, Publisher& 
       memory_limit_(memory_limit),
       received_(get_later_progress(published, live_start)),
       pipeline_(context.loop, store, publisher, received_) {
-  if (!published.has_reached(live_start)) deferred_ranges_.push_back({published, live_start});
+  if (!published.has_reached(live_start)) {
+    // The restored engine reports the earlier packets of a later binding as a gap.
+    deferred_ranges_.push_back(
+        {.start = published, .end = live_start, .max_receipt_horizon = live_start.time});
+  }
 }
 
 void LogPublisher::submit_output(BatchOutput output) {
@@ -134,7 +138,7 @@ Task<> LogPublisher::replay_first_range() {
                   format_time(range.end.time));
     mirror_.request_takeover(range.end.time);
   }
-  pipeline_.raise_receipt_horizon(replay_->get_receipt_horizon());
+  pipeline_.raise_receipt_horizon(std::min(replay_->get_receipt_horizon(), range.max_receipt_horizon));
   co_await publish_withheld_receipts(deferred_ranges_.front());
   replay_.reset();
   deferred_ranges_.pop_front();

@@ -33,6 +33,7 @@ class LogPublisher {
     LogReplay::Records records = LogReplay::Records::kAll;
     std::vector<pb::Record> later_receipts;  // From the live output, to publish after the replay.
     bool is_replayed = false;
+    Timestamp max_receipt_horizon = kMaxTimestamp;  // If part of the range is unreadable.
   };
 
   bool has_capacity() const;

@@ -13,6 +13,8 @@ namespace {
 
 // Nodes that lost power together do not start at the same time. Packets wait in memory for this long.
 constexpr Duration kMirrorStartTimeout = 15 * kSecond;
+// For a candidate that is only slow. A replaced machine has no local log that could match a copy.
+constexpr Duration kConfirmationTimeout = 2 * kSecond;
 // A log's time is continuous, so it cannot follow a larger step of cluster time.
 constexpr Duration kMaxClockStep = 2 * kSecond;
 
@@ -84,6 +86,14 @@ StatusOr<BatchReader> open_newest_file(Disk& disk) {
   return newest;
 }
 
+// Replaces the bytes from `offset` on. Also syncs the earlier ones, which the previous process may not have.
+Status write_file_end(Disk& disk, const std::string& path, uint64_t offset, ByteView bytes) {
+  ASSIGN_OR_RETURN(const auto file, disk.open_file(path, Disk::OpenMode::kCreateIfMissing));
+  RETURN_IF_ERROR(file->truncate_to(offset));
+  if (!bytes.empty()) RETURN_IF_ERROR(file->write_at(offset, bytes));
+  return file->sync_data();
+}
+
 // Adds the earlier files to `log`, and removes everything after its last replayed batch.
 Status prepare_files(Disk& disk, RecoveredLog& log) {
   const LogName name{kLocalLogDirectory, log.engine.get_incarnation()};
@@ -93,21 +103,18 @@ Status prepare_files(Disk& disk, RecoveredLog& log) {
     if (slice < last_slice) log.file_sizes[slice] = get_file_size(disk, name.get_path(slice)).value_or(0);
     if (slice > last_slice) RETURN_IF_ERROR(disk.remove_file(name.get_path(slice)));
   }
-  ASSIGN_OR_RETURN(const auto file, disk.open_file(name.get_path(last_slice), Disk::OpenMode::kExisting));
-  RETURN_IF_ERROR(file->truncate_to(last_size));
-  // The previous process may not have synced its last batches.
-  return file->sync_data();
+  if (log.last_file_status.ok())
+    log.last_file_status = write_file_end(disk, name.get_path(last_slice), last_size, {});
+  return absl::OkStatus();
 }
 
-// Replays the newest local file and positions `source` after it. If that fails, capture begins at `start`.
+// Replays the file of `reader` and positions `source` after it. If that fails, capture begins at `start`.
 // `source` is null if the rings are new, so that no log continues them.
-Task<StatusOr<RecoveredLog>> load_local_log(NodeContext& context, const SnifferOptions& options,
-                                            PacketSource* source, CaptureStart start,
-                                            CrashGuard& crash_guard) {
+Task<StatusOr<RecoveredLog>> load_file(NodeContext& context, const SnifferOptions& options,
+                                       std::function<StatusOr<BatchReader>()> open_reader,
+                                       PacketSource* source, CaptureStart start, CrashGuard& crash_guard) {
   EventLoop& loop = context.loop;
-  CO_ASSIGN_OR_RETURN(BatchReader reader, co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
-                        return open_newest_file(context.disk);
-                      }));
+  CO_ASSIGN_OR_RETURN(BatchReader reader, co_await run_in_worker(loop, WorkerPool::kCapture, open_reader));
   pb::BatchMetadata last_batch;
   std::optional<RingDrain> drain;
   if (source) {
@@ -143,31 +150,65 @@ bool is_stale(const pb::LogTail& tail, const RecoveredLog& log) {
   return log.engine.get_metadata().end_time() > tail.log_end().time() + tolerance;
 }
 
+// Replays the mirror's last file, whose first `local_size` bytes are on the local disk. The rest is written
+// only if the copy is current, so that a stale copy never becomes the local log.
+Task<StatusOr<RecoveredLog>> load_mirror_copy(NodeContext& context, const SnifferOptions& options,
+                                              const MirrorTail& mirror, uint64_t local_size,
+                                              PacketSource* source, CaptureStart start,
+                                              CrashGuard& crash_guard) {
+  const int64_t slice = mirror.tail.file_slice();
+  const std::string path = LogName{kLocalLogDirectory, mirror.tail.incarnation()}.get_path(slice);
+  Bytes download = co_await run_in_worker(context.loop, WorkerPool::kLog, [&] {
+    const SharedBytes prefix = read_log_range(context.disk, path, 0, local_size).value_or(SharedBytes());
+    return Bytes(prefix.data(), prefix.data() + prefix.size());
+  });
+  const size_t prefix_size = download.size();
+  CO_RETURN_IF_ERROR(co_await download_mirror_tail(context, mirror, download));
+  const SharedBytes content(std::move(download));
+  StatusOr<RecoveredLog> log = co_await load_file(
+      context, options, [&] { return BatchReader::open_content(content); }, source, start, crash_guard);
+  if (!has_reached_tail(log, mirror.tail))
+    co_return absl::DataLossError("the copy on " + mirror.node + " is incomplete");
+  if (log->capture_start) {
+    CO_RETURN_IF_ERROR(mirror.confirmation);
+    // The rings were released for batches that the copy lacks.
+    if (source && !mirror.matches_local_log)
+      co_return absl::FailedPreconditionError("the copy on " + mirror.node + " is stale");
+  }
+  log->last_file_status = co_await run_in_worker(context.loop, WorkerPool::kLog, [&] {
+    return write_file_end(context.disk, path, prefix_size, content.get_view().subspan(prefix_size));
+  });
+  co_return log;
+}
+
 // Fails unless the rings or the mirrors show that the result is the last state of the previous process. A
 // state that lacks acknowledged peer updates could attribute packets to the wrong call.
 Task<StatusOr<RecoveredLog>> load_current_log(NodeContext& context, const SnifferOptions& options,
                                               PacketSource* source, CaptureStart start,
                                               CrashGuard& crash_guard) {
-  StatusOr<RecoveredLog> log = co_await load_local_log(context, options, source, start, crash_guard);
+  StatusOr<RecoveredLog> log = co_await load_file(
+      context, options, [&] { return open_newest_file(context.disk); }, source, start, crash_guard);
   if (log.ok() && !log->capture_start) co_return log;
 
   // A standalone node has no peers, and its index is on the same disk as its log.
   if (context.is_standalone) co_return log;
   const Timestamp local_end = log.ok() ? log->engine.get_metadata().end_time() : 0;
   const bool can_wait = !source && start.get_cluster_time() - local_end <= kMaxPeerUpdateAge;
+  const Duration copy_timeout = can_wait ? kMirrorStartTimeout : 0;
+  // Earlier rings fill meanwhile, and can confirm a copy themselves.
+  const Duration confirmation_timeout = source ? 0 : std::max(copy_timeout, kConfirmationTimeout);
   CO_ASSIGN_OR_RETURN(const MirrorTail mirror,
-                      co_await find_mirror_tail(context, local_end, can_wait ? kMirrorStartTimeout : 0));
+                      co_await find_mirror_tail(context, local_end, copy_timeout, confirmation_timeout));
   if (log.ok() && is_stale(mirror.tail, *log)) {
     co_return absl::FailedPreconditionError("the copy on " + mirror.node + " is stale");
   }
-  if (has_reached_tail(log, mirror.tail)) co_return log;
+  const bool is_local_log_newest = has_reached_tail(log, mirror.tail);
+  if (is_local_log_newest || !source) CO_RETURN_IF_ERROR(mirror.confirmation);
+  if (is_local_log_newest) co_return log;
 
   const bool has_prefix = log.ok() && log->engine.get_incarnation() == mirror.tail.incarnation();
-  const uint64_t offset = has_prefix ? log->file_sizes[mirror.tail.file_slice()] : 0;
-  CO_RETURN_IF_ERROR(co_await download_mirror_tail(context, mirror, offset));
-  log = co_await load_local_log(context, options, source, start, crash_guard);
-  if (has_reached_tail(log, mirror.tail)) co_return log;
-  co_return absl::DataLossError("the copy on " + mirror.node + " is incomplete");
+  const uint64_t local_size = has_prefix ? log->file_sizes[mirror.tail.file_slice()] : 0;
+  co_return co_await load_mirror_copy(context, options, mirror, local_size, source, start, crash_guard);
 }
 
 Status check_continuity(const NodeContext& context, const RecoveredLog& log, const CaptureStart& start) {

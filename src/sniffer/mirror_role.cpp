@@ -120,7 +120,8 @@ class MirrorRole final : public Role {
     int64_t first_retained_slice = 0;
     LogProgress published;
     LogProgress log_end;
-    bool is_restored = false;  // Only an earlier process received writes for it.
+    Timestamp owner_log_end = 0;  // From the owner's latest answer to a probe.
+    bool is_restored = false;     // Only an earlier process received writes for it.
     bool is_closed = false;
     bool is_publishing = false;
   };
@@ -238,11 +239,12 @@ class MirrorRole final : public Role {
   Task<StatusOr<pb::LogTail>> get_log_tail(pb::LogTailRequest request) {
     co_await is_loaded_.wait_until_ready();
     const LogCopy* newest = nullptr;
-    for (const auto& [session_id, copy] : copies_) {
-      if (copy.owner == request.node() && copy.log_end.time > (newest ? newest->log_end.time : 0))
-        newest = &copy;
-    }
     pb::LogTail tail;
+    for (const auto& [session_id, copy] : copies_) {
+      if (copy.owner != request.node()) continue;
+      if (copy.log_end.time > (newest ? newest->log_end.time : 0)) newest = &copy;
+      tail.set_owner_log_end(std::max(tail.owner_log_end(), copy.owner_log_end));
+    }
     if (!newest) co_return tail;
     tail.set_incarnation(newest->incarnation);
     tail.set_session_id(newest->writer.get_name().id);
@@ -301,6 +303,7 @@ class MirrorRole final : public Role {
       request.set_last_slice(copy.files.rbegin()->first);
       const StatusOr<pb::CopyActionResponse> response =
           co_await context_.peers.call_rpc(copy.owner, kGetCopyAction, request, kProbeTimeout);
+      if (response.ok()) copy.owner_log_end = std::max(copy.owner_log_end, response->log_end());
       if (response.ok() && response->action() != pb::CopyActionResponse::KEEP) co_return response->action();
       if (response.ok()) {
         copy.last_owner_contact = loop.get_monotonic_time();

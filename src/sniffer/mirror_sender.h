@@ -19,6 +19,7 @@ class MirrorSender {
   // Makes the mirrors publish their copies, because the local log is unreadable somewhere before `time`.
   void request_takeover(Timestamp time);
   pb::CopyActionResponse::Action get_copy_action(const pb::CopyActionRequest& request) const;
+  const LogProgress& get_log_end() const { return log_end_; }
 
   void report_status(pb::NodeStatus& status) const;
 

@@ -1,80 +1,105 @@
 #include "sniffer/mirror_tail.h"
 
-#include "sniffer/local_log.h"
 #include "sniffer/mirror_placement.h"
 #include "sniffer/rpc_methods.h"
 
 namespace callcap {
 namespace {
 
-// The mirror is a later candidate while the first ones are starting or have recently failed.
-constexpr size_t kQueriedCandidateCount = 16;
-constexpr size_t kRequiredCandidateCount = 3;
+// If the local log matches a copy, only this many candidates must answer.
+constexpr size_t kPreferredCandidateCount = 3;
 constexpr Duration kQueryTimeout = 500 * kMillisecond;
 constexpr Duration kReadTimeout = 2 * kSecond;
 constexpr Duration kQueryRetryDelay = 100 * kMillisecond;
 
-// Returns NotFound only if every candidate has answered.
-Task<StatusOr<MirrorTail>> query_candidates(NodeContext& context) {
-  std::vector<std::string> nodes =
-      rank_mirror_candidates(*context.membership.get_view(), context.name, context.failure_domain);
-  nodes.resize(std::min(nodes.size(), kQueriedCandidateCount));
+struct Candidate {
+  std::string node;
+  StatusOr<pb::LogTail> tail;
+};
+
+Task<bool> query_candidate(NodeContext& context, Candidate& candidate) {
   pb::LogTailRequest request;
   request.set_node(context.name);
-  std::vector<Task<StatusOr<pb::LogTail>>> queries;
-  for (const std::string& node : nodes) {
-    queries.push_back(context.peers.call_rpc(node, kGetLogTail, request, kQueryTimeout));
-  }
-  std::vector<StatusOr<pb::LogTail>> tails = co_await wait_for_all(context.loop, std::move(queries));
+  candidate.tail = co_await context.peers.call_rpc(candidate.node, kGetLogTail, request, kQueryTimeout);
+  if (candidate.tail.ok() && candidate.tail->has_restored_log_end())
+    *candidate.tail->mutable_log_end() = candidate.tail->restored_log_end();
+  co_return candidate.tail.ok();
+}
 
-  MirrorTail newest;
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (!tails[index].ok() && index >= kRequiredCandidateCount && !newest.node.empty()) continue;
-    if (!tails[index].ok()) {
-      co_return absl::UnavailableError("cannot ask " + nodes[index] +
-                                       " for a copy: " + get_message(tails[index].status()));
-    }
-    if (tails[index]->has_restored_log_end())
-      *tails[index]->mutable_log_end() = tails[index]->restored_log_end();
-    if (tails[index]->log_end().time() > newest.tail.log_end().time()) newest = {nodes[index], *tails[index]};
+Status check_answers(std::span<const Candidate> candidates) {
+  for (const auto& [node, tail] : candidates) {
+    if (!tail.ok())
+      return absl::UnavailableError("cannot ask " + node + " for a copy: " + get_message(tail.status()));
   }
-  if (newest.node.empty()) co_return absl::NotFoundError("no mirror holds a copy");
-  co_return newest;
+  return absl::OkStatus();
+}
+
+// After a partition, any candidate can be the mirror, and earlier mirrors still hold their copies.
+Status confirm_tail(const MirrorTail& mirror, std::span<const Candidate> candidates) {
+  const bool is_superseded = std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+    return candidate.tail.ok() &&
+           candidate.tail->owner_log_end() > mirror.tail.log_end().time() + kMaxMirrorLag;
+  });
+  const bool is_corroborated = mirror.matches_local_log && !is_superseded;
+  RETURN_IF_ERROR(check_answers(is_corroborated
+                                    ? candidates.first(std::min(candidates.size(), kPreferredCandidateCount))
+                                    : candidates));
+  // A mirror that has restarted may run on an old disk.
+  if (is_superseded || (mirror.tail.has_restored_log_end() && !mirror.matches_local_log))
+    return absl::FailedPreconditionError("the copy on " + mirror.node + " may be stale");
+  return absl::OkStatus();
+}
+
+// Returns NotFound only if every candidate has answered.
+StatusOr<MirrorTail> select_newest_tail(std::span<const Candidate> candidates, Timestamp local_end) {
+  MirrorTail newest;
+  for (const auto& [node, tail] : candidates) {
+    if (tail.ok() && tail->log_end().time() > newest.tail.log_end().time()) newest = {node, *tail};
+  }
+  if (newest.node.empty()) {
+    RETURN_IF_ERROR(check_answers(candidates));
+    return absl::NotFoundError("no mirror holds a copy");
+  }
+  newest.matches_local_log = std::abs(newest.tail.log_end().time() - local_end) <= kMaxMirrorLag;
+  newest.confirmation = confirm_tail(newest, candidates);
+  return newest;
 }
 
 }  // namespace
 
-Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context, Timestamp local_end, Duration timeout) {
-  const Timestamp deadline = context.loop.get_monotonic_time() + timeout;
-  StatusOr<MirrorTail> newest = co_await query_candidates(context);
-  while (absl::IsUnavailable(newest.status()) && context.loop.get_monotonic_time() < deadline) {
+Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context, Timestamp local_end, Duration copy_timeout,
+                                            Duration confirmation_timeout) {
+  const Timestamp start = context.loop.get_monotonic_time();
+  std::vector<Candidate> candidates;
+  for (std::string& node :
+       rank_mirror_candidates(*context.membership.get_view(), context.name, context.failure_domain))
+    candidates.push_back({std::move(node), absl::UnknownError("not asked")});
+  while (true) {
+    std::vector<Task<bool>> queries;
+    for (Candidate& candidate : candidates) {
+      if (!candidate.tail.ok()) queries.push_back(query_candidate(context, candidate));
+    }
+    co_await wait_for_all(context.loop, std::move(queries));
+    StatusOr<MirrorTail> newest = select_newest_tail(candidates, local_end);
+    if (!absl::IsUnavailable(newest.ok() ? newest->confirmation : newest.status()) ||
+        context.loop.get_monotonic_time() >= start + (newest.ok() ? confirmation_timeout : copy_timeout))
+      co_return newest;
     co_await sleep_for(context.loop, kQueryRetryDelay);
-    newest = co_await query_candidates(context);
   }
-  if (newest.ok() && newest->tail.has_restored_log_end() &&
-      std::abs(newest->tail.log_end().time() - local_end) > kMaxMirrorLag) {
-    co_return absl::FailedPreconditionError("the copy on " + newest->node + " may be stale");
-  }
-  co_return newest;
 }
 
-Task<Status> download_mirror_tail(NodeContext& context, const MirrorTail& mirror, uint64_t offset) {
-  const std::string path =
-      LogName{kLocalLogDirectory, mirror.tail.incarnation()}.get_path(mirror.tail.file_slice());
+Task<Status> download_mirror_tail(NodeContext& context, const MirrorTail& mirror, Bytes& content) {
   pb::MirrorReadRequest request;
   request.set_session_id(mirror.tail.session_id());
   request.set_file_slice(mirror.tail.file_slice());
   while (true) {
-    request.set_offset(offset);
+    request.set_offset(content.size());
     CO_ASSIGN_OR_RETURN(const auto response,
                         co_await context.peers.call_rpc(mirror.node, kReadMirror, request, kReadTimeout));
     if (response.attachments.empty() || response.attachments[0].empty()) co_return absl::OkStatus();
     const ByteView bytes = response.attachments[0].get_view();
-    CO_RETURN_IF_ERROR(co_await run_in_worker(context.loop, WorkerPool::kLog, [&]() -> Status {
-      ASSIGN_OR_RETURN(const auto file, context.disk.open_file(path, Disk::OpenMode::kCreateIfMissing));
-      return file->write_at(offset, bytes);
-    }));
-    offset += bytes.size();
+    co_await run_in_worker(context.loop, WorkerPool::kLog,
+                           [&] { content.insert(content.end(), bytes.begin(), bytes.end()); });
   }
 }
 

@@ -12,14 +12,17 @@ inline constexpr Duration kMaxMirrorLag = 3 * kSecond;
 struct MirrorTail {
   std::string node;
   pb::LogTail tail;
+  bool matches_local_log = false;  // Both end within kMaxMirrorLag.
+  Status confirmation;             // OK if the mirror candidates' answers show that no later batch exists.
 };
 
-// Returns the newest tail that the mirror candidates hold, with its log_end set. Fails if a preferred
-// candidate has not answered after `timeout`. The copy of a mirror that has restarted may be stale, and so
-// may the local log, so such a copy counts only if it ends together with the local log, at `local_end`.
-Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context, Timestamp local_end, Duration timeout);
+// Asks every mirror candidate, and returns the newest tail with its log_end set. The local log ends at
+// `local_end`. Repeats the unanswered queries for `copy_timeout` while it has no tail, and for
+// `confirmation_timeout` while further answers could confirm one.
+Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context, Timestamp local_end, Duration copy_timeout,
+                                            Duration confirmation_timeout);
 
-// Copies the mirror's last file, from `offset`, to the local log.
-Task<Status> download_mirror_tail(NodeContext& context, const MirrorTail& mirror, uint64_t offset);
+// Appends the rest of the mirror's last file to `content`, which is a prefix of that file.
+Task<Status> download_mirror_tail(NodeContext& context, const MirrorTail& mirror, Bytes& content);
 
 }  // namespace callcap

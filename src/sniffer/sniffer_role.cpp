@@ -33,7 +33,9 @@ class SnifferRole final : public Role {
     register_rpc(context_.network, kGetCopyAction,
                  [this](pb::CopyActionRequest request) -> Task<StatusOr<pb::CopyActionResponse>> {
                    pb::CopyActionResponse response;
-                   if (capture_) response.set_action(capture_->get_mirror().get_copy_action(request));
+                   if (!capture_) co_return response;
+                   response.set_action(capture_->get_mirror().get_copy_action(request));
+                   response.set_log_end(capture_->get_mirror().get_log_end().time);
                    co_return response;
                  });
     context_.loop.spawn_task(run_sniffer());

@@ -272,6 +272,20 @@ TEST_P(SnifferClusterTest, OldOrEmptyDiskCatchesUpFromTheMirror) {
   expect_complete_capture();
 }
 
+TEST_P(SnifferClusterTest, RestartOnAFullDiskCatchesUpFromTheMirror) {
+  start_cluster();
+  schedule_calls(60 * kSecond);
+  run_to_random_phase(10 * kSecond);
+  get_relay().get_disk().set_capacity(0);
+  run_to_random_phase(kSecond);
+  get_relay().kill_process();
+  get_relay().start_process();
+  run_to_random_phase(kSecond);
+  get_relay().get_disk().set_capacity(uint64_t{1} << 40);
+  finish_traffic();
+  expect_complete_capture();
+}
+
 TEST_P(SnifferClusterTest, StartsANewLogAtOnceAfterDaysOfDowntime) {
   start_cluster();
   run_to_random_phase(10 * kSecond);

@@ -166,7 +166,7 @@ void SnifferClusterTest::start_cluster(SnifferOptions options) {
     roles->role->start_serving();
     return roles;
   };
-  for (const char* name : {"store1", "store2"}) {
+  for (const std::string& name : store_names) {
     pb::NodeInfo info;
     info.set_name(name);
     info.set_is_store(true);
@@ -230,7 +230,7 @@ void SnifferClusterTest::finish_traffic() {
 
 SimulatedNode& SnifferClusterTest::find_relay_mirror() {
   std::pair<uint64_t, std::string> newest;
-  for (const char* name : {"store1", "store2"}) {
+  for (const std::string& name : store_names) {
     Disk& disk = cluster.get_node(name).get_disk();
     const auto logs = list_logs(disk, "mirror-log").value();
     for (const auto& [id, files] : logs) {
@@ -262,7 +262,9 @@ double SnifferClusterTest::get_metric(const std::string& node, std::string_view 
 }
 
 double SnifferClusterTest::get_store_metric_sum(std::string_view name) {
-  return get_metric("store1", name) + get_metric("store2", name);
+  double sum = 0;
+  for (const std::string& node : store_names) sum += get_metric(node, name);
+  return sum;
 }
 
 CaptureAudit SnifferClusterTest::audit_capture(const std::string& node) {

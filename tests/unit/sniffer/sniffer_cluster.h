@@ -45,6 +45,7 @@ class SnifferClusterTest : public ::testing::TestWithParam<int> {
   // Expects every packet of both sniffers to be stored, without any gap.
   void expect_complete_capture();
 
+  std::vector<std::string> store_names = {"store1", "store2"};
   std::map<std::string, FakeRings> rings;
   std::map<std::string, Duration> mirror_write_delays;  // The transfer time of a write, by mirror.
   FakeBackend backend;
