@@ -39,6 +39,8 @@ struct PollResult {
   double ring_fill = 0;
   // The number of packets that the hook dropped in `losses`.
   uint64_t dropped_packet_count = 0;
+  // A configured interface is not captured. That is no loss if it was unused and has been removed.
+  bool lacks_interface = false;
 };
 
 // The packets of one node. All times are on the node's monotonic clock. One thread uses it at a time.

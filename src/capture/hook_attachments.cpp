@@ -19,6 +19,8 @@ namespace {
 
 // If verification lacks resources for longer, that time is a loss.
 constexpr uint64_t kMaxUnverifiedDurationNs = 5'000'000'000;
+// An interface that carried no signaling or media for this long before its removal is unused.
+constexpr uint64_t kUnusedDurationNs = 600'000'000'000;
 constexpr std::chrono::milliseconds kPeriodicCheckTimeout{500};
 
 StatusOr<FileDescriptor> subscribe_to_link_changes() {
@@ -141,7 +143,23 @@ Status HookAttachments::attach_interfaces() {
 Status HookAttachments::attach_programs() {
   ASSIGN_OR_RETURN(const auto scope, NetworkNamespaceScope::enter_namespace(options_.network_namespace));
   Status status;
-  for (Attachment& attachment : attachments_) status.Update(attach_program(attachment));
+  Status unused_status;
+  bool has_interface = false;
+  for (Attachment& attachment : attachments_) {
+    const char* name = state_.interfaces[attachment.interface_index].name;
+    const bool is_missing = absl::IsNotFound(query_link(notifications_, name).status());
+    has_interface |= !is_missing;
+    if (!is_missing || attachment.missing_since_ns == 0)
+      attachment.missing_since_ns = is_missing ? get_monotonic_time_ns() : 0;
+    const uint64_t traffic_ns = traffic_times_ns_[attachment.interface_index];
+    const bool is_unused =
+        is_missing && (traffic_ns == 0 || traffic_ns + kUnusedDurationNs < attachment.missing_since_ns);
+    const Status result = attach_program(attachment);
+    (is_unused ? unused_status : status).Update(result);
+  }
+  if (!has_interface) status.Update(unused_status);
+  if (!std::exchange(lacks_unused_interface_, !unused_status.ok()) && lacks_unused_interface_ && status.ok())
+    spdlog::warn("capturing without an unused interface: {}", get_message(unused_status));
   return status;
 }
 
@@ -157,7 +175,7 @@ bool HookAttachments::drain_notifications() {
     if (const ssize_t size = recv(notifications_.get(), &notification, sizeof(notification), 0); size >= 0) {
       const bool is_own =
           std::ranges::count(attachments_, notification.link.ifi_index, &Attachment::ifindex) > 0;
-      is_relevant |= is_detached_ || is_own;
+      is_relevant |= is_incomplete() || is_own;
       const std::optional<CompetingFilter> filter = parse_competing_filter(
           {reinterpret_cast<const uint8_t*>(&notification), static_cast<size_t>(size)});
       if (is_own && filter) added_program_ids_.push_back(filter->program_id);
@@ -173,7 +191,7 @@ bool HookAttachments::has_periodic_check_failed(uint64_t now_ns) {
   std::chrono::milliseconds timeout{0};
   if (!periodic_check_.valid()) {
     if (now_ns < verified_ns_ + kVerificationIntervalNs) return false;
-    if (is_detached_) return true;
+    if (is_incomplete()) return true;
     check_start_ns_ = now_ns;
     timeout = kPeriodicCheckTimeout;
     std::packaged_task<Status()> check([this]() -> Status {

@@ -34,18 +34,26 @@ class HookAttachments {
   // global RTNL lock, which unrelated work can hold for minutes. Unless one of the node's interfaces has
   // changed, this function stops waiting for it after a timeout, and a later call returns the result.
   std::optional<uint64_t> verify_attachments();
+  // The interface has carried signaling or media at `time_ns`.
+  void record_traffic(size_t interface_index, uint64_t time_ns) {
+    traffic_times_ns_[interface_index] = time_ns;
+  }
+  // True while the hook is missing from an interface, even if that loses no packet.
+  bool is_incomplete() const { return is_detached_ || lacks_unused_interface_; }
 
  private:
   struct Attachment {
     size_t interface_index = 0;
     bool is_egress = false;
     int ifindex = 0;
-    FileDescriptor program;  // Loaded when first needed.
+    uint64_t missing_since_ns = 0;  // 0 while the interface exists.
+    FileDescriptor program;         // Loaded when first needed.
   };
 
   StatusOr<size_t> find_or_add_interface(const CaptureInterface& interface);
   Status add_attachments(const std::string& interface_name);
   Status attach_program(Attachment& attachment);
+  // Ignores a missing interface that was unused before its removal, unless all are missing.
   Status attach_programs();
   // True if the program is attached, and only passive programs precede it. Fails if it lacks resources.
   StatusOr<bool> is_active(const Attachment& attachment);
@@ -61,7 +69,9 @@ class HookAttachments {
   FileDescriptor notifications_;
   PassivePrograms passive_programs_;         // Only `check_thread_` uses it while `periodic_check_` is valid.
   std::vector<uint32_t> added_program_ids_;  // Of the competing tc filters added since the last verification.
+  std::array<uint64_t, hook::kMaxInterfaceCount> traffic_times_ns_{};
   bool is_detached_ = false;
+  bool lacks_unused_interface_ = false;
   uint64_t verified_ns_ = 0;
   uint64_t check_start_ns_ = 0;
   std::future<Status> periodic_check_;        // OK if all programs are active.

@@ -71,6 +71,7 @@ class KernelSource final : public PacketSource {
       result.losses.push_back(
           {CaptureLoss::Scope::kDetached, {to_timestamp(*detached_since_ns), to_timestamp(now_ns) + 1}});
     }
+    result.lacks_interface = attachments_.is_incomplete();
     for (size_t ring = 0; ring < hook::kRingCount; ++ring) read_drops(ring, result);
     drops_read_ns_ = now_ns;
 
@@ -191,6 +192,8 @@ class KernelSource final : public PacketSource {
         const hook::RecordHeader& record = *buffer.get_record();
         batch_.add_record(record, &record + 1, pinned_.state->interfaces[record.interface_index].link_type,
                           to_timestamp(position_.watermark_ns));
+        if (index != hook::kUnmatchedRing)
+          attachments_.record_traffic(record.interface_index, position_.watermark_ns);
         buffer.skip_record();
         if (buffer.is_record_busy()) return;
         if (batch_.is_full()) batch_.flush_observations(consumer);

@@ -61,7 +61,7 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
                        .next_poll_time = input.now + delay,
                        .ring_fill = poll.ring_fill,
                        .dropped_packet_count = poll.dropped_packet_count,
-                       .was_hook_inactive = was_hook_inactive,
+                       .was_hook_inactive = was_hook_inactive || poll.lacks_interface,
                        .statistics = engine_.get_engine().get_statistics(),
                        .peer_updates = std::move(output.peer_updates)};
 

@@ -63,6 +63,29 @@ TEST_P(HookRecoveryTest, LossAfterARestartStartsAtThePreviousVerification) {
   EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, before_last_poll));
 }
 
+TEST_P(HookRecoveryTest, MissingInterfaceIsALossOnlyIfItWasInUse) {
+  run_command("ip link add spare type veth peer spare-peer");
+  options.interface_names.push_back("spare");
+  reopen_source();
+  send_frame(invite);
+  poll_source();
+  run_command("ip link delete spare");
+  poll_source();
+  const PolledPackets without_spare = poll_with_verification();
+  EXPECT_THAT(without_spare.losses, IsEmpty());
+  EXPECT_TRUE(without_spare.lacks_interface);
+
+  run_command("ip link add spare type veth peer spare-peer");
+  const Timestamp before_attachment = get_separating_time();
+  EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, before_attachment));
+  EXPECT_FALSE(poll_source().lacks_interface);
+
+  run_command("ip link delete receiver");
+  poll_source();
+  const Timestamp while_missing = get_separating_time();
+  EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_missing));
+}
+
 TEST_P(HookRecoveryTest, RestartIsALossOfSignalingThatNeedsAProcess) {
   const std::string position = poll_source().position;
   source.reset();
