@@ -178,6 +178,9 @@ const pb::Manifest* CallHistory::select_manifest(const std::vector<pb::Manifest>
 
 Task<Status> CallHistory::check_answer(Request request) {
   const StatusOr<LookupAnswer> answer = co_await request.client.look_up_call(call_ids_[0]);
+  if (request.phase == Phase::kReplicasDestroyed && absl::IsUnavailable(answer.status()) &&
+      get_message(answer.status()).ends_with("index_rows_lost"))
+    co_return check_not_found(request, "");
   if (!answer.ok()) co_return check_failure(request, "lookup_failure", answer.status());
   const pb::Manifest* manifest = select_manifest(answer->manifests);
   is_pending_ = manifest && manifest->state() == pb::Manifest::NOT_YET_SEALED;
@@ -268,7 +271,7 @@ Task<Status> CallHistory::check_sealed_answer(Request request, pb::Manifest mani
     report_.count_path("new revision");
     if (previous->gaps().empty())
       co_return make_violation("needless_revision", "the previous one had no gap");
-    if (request.phase == Phase::kDestroyed)
+    if (request.phase == Phase::kDestroyed || request.phase == Phase::kReplicasDestroyed)
       co_return make_violation("changed_dump", "a machine was destroyed");
   }
   if (request.phase == Phase::kFaults && dump_hashes_.contains(manifest.revision()) &&

@@ -14,6 +14,8 @@ class CallHistory {
     kFaults,     // Late data may still be missing.
     kRecovered,  // Only outages may have left gaps.
     kDestroyed,  // Machines were destroyed since the previous check, which must have changed nothing.
+    // The same, but two replicas of a shard were among them, so the index cannot know that a call is absent.
+    kReplicasDestroyed,
   };
 
   CallHistory(SimulatedSystem& system, const FaultHistory& faults, RunReport& report,

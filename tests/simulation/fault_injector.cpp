@@ -68,11 +68,11 @@ Task<> FaultInjector::destroy_random_domain() {
   co_await run_fault(fault);
 }
 
-Task<> FaultInjector::restore_index_quorums() {
+Task<bool> FaultInjector::restore_index_quorums() {
   std::vector<SimulatedNode*> destroyed_nodes = system_.list_members();
   std::erase_if(destroyed_nodes,
                 [](const SimulatedNode* node) { return node->is_running() || !node->get_info().is_index(); });
-  if (destroyed_nodes.size() < 2) co_return;
+  if (destroyed_nodes.size() < 2) co_return false;
   for (SimulatedNode* node : destroyed_nodes) co_await replace_index_node(*node);
   const auto is_restored = [&] {
     const std::shared_ptr<const ClusterView> view = system_.get_membership().get_view();
@@ -84,6 +84,7 @@ Task<> FaultInjector::restore_index_quorums() {
   if (!co_await system_.poll_until(is_restored, kMaxOperationTime))
     report_.check_status(
         make_violation("no_recovery", "the shards of two destroyed index nodes were not restored"));
+  co_return true;
 }
 
 SimulatedNode& FaultInjector::choose_node(bool (pb::NodeInfo::*has_role)() const) {

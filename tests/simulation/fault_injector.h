@@ -23,7 +23,8 @@ class FaultInjector {
   // Destroys the machines of a failure domain for good.
   Task<> destroy_random_domain();
   // If the index nodes of more than one failure domain are destroyed, replaces them as an operator would.
-  Task<> restore_index_quorums();
+  // Returns false if fewer than two index nodes are destroyed.
+  Task<bool> restore_index_quorums();
 
   const std::vector<std::string>& get_descriptions() const { return descriptions_; }
 

@@ -111,8 +111,8 @@ class Simulation {
     co_await checker_.check_all_calls(Phase::kDestroyed);
     if (!system_.get_plan().failure_domains.empty()) co_return;
     co_await injector_.destroy_random_domain();
-    co_await injector_.restore_index_quorums();
-    co_await checker_.check_all_calls(Phase::kDestroyed);
+    const bool has_lost_quorum = co_await injector_.restore_index_quorums();
+    co_await checker_.check_all_calls(has_lost_quorum ? Phase::kReplicasDestroyed : Phase::kDestroyed);
   }
 
   nlohmann::ordered_json make_result() {
