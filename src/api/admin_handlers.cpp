@@ -27,6 +27,7 @@ Json make_token_json(const pb::Token& token) {
 Task<Status> copy_and_keep_call(EventLoop& loop, IndexClient& index, StoreClient& store,
                                 pb::Manifest manifest) {
   std::vector<pb::Record> records(manifest.fragments().begin(), manifest.fragments().end());
+  std::erase_if(records, [](const pb::Record& record) { return record.fragment().is_kept(); });
   CO_RETURN_IF_ERROR(co_await copy_blocks(loop, records, std::bind_front(&StoreClient::keep_block, &store)));
   co_return co_await index.keep_call(manifest, std::move(records));
 }

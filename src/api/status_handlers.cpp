@@ -179,9 +179,29 @@ void limit_forecast_to_sites(const Json& sites, Json& storage) {
   }
 }
 
+// The other nodes of a role report the data that a decommissioned one still has, but only if there are any.
+void check_remaining_nodes(const ClusterView& view, pb::NodeStatus& status) {
+  const auto has_active_node = [&](bool (pb::NodeInfo::*has_role)() const) {
+    return std::ranges::any_of(view.get_nodes(), [&](const pb::NodeInfo& node) {
+      return (node.*has_role)() && !node.is_decommissioned();
+    });
+  };
+  for (const auto& [role, has_role] :
+       {std::pair("store", &pb::NodeInfo::is_store), std::pair("index", &pb::NodeInfo::is_index)}) {
+    const bool is_required =
+        std::ranges::any_of(view.get_nodes(), has_role) || has_active_node(&pb::NodeInfo::is_sniffer);
+    if (!is_required || has_active_node(has_role)) continue;
+    raise_alert(status, "awaiting_repair",
+                fmt::format("no active node has the {0} role, so the data of former {0} nodes cannot move; "
+                            "keep them running and add {0} nodes",
+                            role));
+  }
+}
+
 // Returns the alerts that depend on several nodes.
 pb::NodeStatus check_cluster(const ClusterReport& report, MetricTotals& totals, const Json& storage) {
   pb::NodeStatus status;
+  check_remaining_nodes(*report.view, status);
   if (!report.coverage.ok())
     raise_alert(status, "index_unavailable", "coverage is unknown: " + get_message(report.coverage.status()));
   if (const double count = totals["store_reduced_tolerance_segments"];

@@ -250,6 +250,18 @@ void Replica::add_current_shards(ShardMask shards) {
   progress_.set_initialized_shards(progress_.initialized_shards() | current_shards_);
 }
 
+// A saved horizon in the future is from before a step back of cluster time.
+Timestamp Replica::get_retention_horizon() const {
+  const Timestamp saved_horizon = progress_.saved_retention_horizon();
+  return std::max(context_.get_retention_horizon(),
+                  saved_horizon <= context_.clock.get_time() ? saved_horizon : 0);
+}
+
+void Replica::advance_retention_horizon(Timestamp horizon) {
+  progress_.set_saved_retention_horizon(
+      std::max(get_retention_horizon(), horizon <= context_.clock.get_time() ? horizon : 0));
+}
+
 pb::ReplicaState Replica::make_state(uint64_t request_epoch) {
   const std::shared_ptr<const ShardLayout> layout = get_layout();
   const Timestamp now = context_.loop.get_monotonic_time();
@@ -259,7 +271,7 @@ pb::ReplicaState Replica::make_state(uint64_t request_epoch) {
   state.set_current_shards(current_shards_);
   state.set_retired_shards(retired_shards_);
   state.set_write_mark(write_mark_);
-  state.set_retention_horizon(context_.get_retention_horizon());
+  state.set_retention_horizon(get_retention_horizon());
   if (current_shards_ != 0 && has_unverified_shards()) state.set_unverified_mark(unverified_mark_);
   state.set_is_settled(now <= last_tick_time_ + kMaxTickInterval &&
                        now >= last_interruption_time_ + kSettlingDuration);
@@ -268,6 +280,7 @@ pb::ReplicaState Replica::make_state(uint64_t request_epoch) {
 
 pb::ReplicaState Replica::make_peer_state(uint64_t request_epoch) {
   pb::ReplicaState state = make_state(request_epoch);
+  state.set_saved_retention_horizon(progress_.saved_retention_horizon());
   state.set_copying_shards(incoming_shards_ & ~copied_shards_);
   state.mutable_lost_nodes()->Assign(lost_nodes_.begin(), lost_nodes_.end());
   return state;
@@ -335,6 +348,7 @@ Task<> Replica::maintain_store() {
 // Runs until no work is due.
 Task<Status> Replica::run_maintenance_step() {
   for (bool has_more = true; has_more;) {
+    advance_retention_horizon(0);
     const pb::RepairProgress progress = progress_;
     const ShardMask removed_shards =
         progress.stored_shards() & removable_shards_ & ~assigned_shards_ & ~incoming_shards_;

@@ -39,6 +39,8 @@ class Replica {
   // Both determine the ReplicaState. `shards` are the incoming shards whose tables have been copied.
   void set_copied_shards(ShardMask shards) { copied_shards_ = shards; }
   void set_lost_nodes(std::vector<std::string> nodes) { lost_nodes_ = std::move(nodes); }
+  // Moves RepairProgress.saved_retention_horizon to the later of `horizon` and the node's own.
+  void advance_retention_horizon(Timestamp horizon);
   // Returns the state with the fields that only other index nodes need.
   pb::ReplicaState make_peer_state(uint64_t request_epoch);
 
@@ -61,6 +63,7 @@ class Replica {
   Task<StatusOr<pb::WriteRowsResponse>> answer_write(pb::WriteRowsRequest request);
   Task<StatusOr<pb::SearchResponse>> answer_search(pb::SearchRequest request);
   Task<StatusOr<pb::ListDigestsResponse>> answer_listing(pb::ListDigestsRequest request);
+  Timestamp get_retention_horizon() const;
   pb::ReplicaState make_state(uint64_t request_epoch);
   template <typename Function>
   Task<std::invoke_result_t<Function>> answer_query(uint64_t request_epoch, WorkerPool pool,

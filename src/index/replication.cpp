@@ -75,9 +75,21 @@ Task<> Replication::exchange_states(std::string name, Peer& peer) {
       replica_.update_layout(state->shard_map());
       peer.state = *std::move(state);
       peer.last_contact_time = context_.loop.get_monotonic_time();
+      adopt_retention_horizon();
     }
     co_await sleep_until_poll();
   }
+}
+
+// A replica that is new or was away copies partly expired calls. It needs two peers' horizons, so that one
+// node's wrong retention hides no call.
+void Replication::adopt_retention_horizon() {
+  std::vector<Timestamp> horizons;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.state) horizons.push_back(peer.state->saved_retention_horizon());
+  }
+  std::ranges::sort(horizons, std::greater());
+  if (horizons.size() >= 2) replica_.advance_retention_horizon(horizons[1]);
 }
 
 Task<> Replication::repair_continuously(Peer& peer) {

@@ -61,6 +61,9 @@ void publish_refusal(TrackerState& state, const Leg& leg, Timestamp time) {
   shed.set_reason(leg.refusal_reason);
   shed.set_from_number(escape_invalid_utf8(leg.from_number));
   shed.set_to_number(escape_invalid_utf8(leg.to_number));
+  if (!leg.has_sip || leg.is_start_missed) return;
+  shed.set_invite_node(state.node_names[kThisNode]);
+  shed.set_invite_time(leg.start);
 }
 
 void publish_expectations(TrackerState& state, Leg& leg) {

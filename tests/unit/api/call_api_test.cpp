@@ -294,6 +294,19 @@ TEST_F(ApiTest, KeptCallOutlivesItsOriginalBlocksUntilItIsDeleted) {
   request_json("/v1/calls/call1", 404);
 }
 
+TEST_F(ApiTest, RepeatedKeepCopiesOnlyTheFragmentsThatAreNotKept) {
+  add_call(TestCall(), 9 * kSecond);
+  const int fragment_count = index.calls.at(0).fragments_size();
+  const size_t block_count = store.blocks.size();
+  run_on_loop([&] {
+    for (int position = 1; position < fragment_count; ++position)
+      index.calls.at(0).mutable_fragments(position)->mutable_fragment()->set_is_kept(true);
+  });
+  request_json("/v1/calls/call1/keep", 200, "POST");
+  EXPECT_EQ(store.blocks.size(), block_count + 1);
+  EXPECT_EQ(index.calls.at(0).fragments_size(), fragment_count + 1);
+}
+
 TEST_F(ApiTest, TranslatesAndValidatesSearchParameters) {
   Json page =
       request_json("/v1/calls?from=%2B1+(202)*&on=yesterday&time_zone=Asia/Tokyo&status=503&page_size=7&to=");
@@ -331,6 +344,21 @@ TEST_F(ApiTest, ReportsReadinessMetricsAndClusterStatus) {
   std::vector<std::string> kinds;
   for (const Json& alert : status["alerts"]) kinds.push_back(alert["kind"]);
   EXPECT_THAT(kinds, testing::IsSupersetOf({"node_down", "retention_does_not_fit"}));
+}
+
+TEST_F(ApiTest, StatusReportsARoleWhoseNodesAreAllDecommissioned) {
+  const auto register_node = [&](const std::string& name, bool is_decommissioned) {
+    pb::NodeInfo node;
+    node.set_name(name);
+    node.set_is_store(true);
+    node.set_is_index(true);
+    run_on_loop([&] { membership.register_node(node); });
+    if (is_decommissioned) request_json("/v1/nodes/" + name + "/decommission", 200, "POST");
+    return request_json("/v1/status")["problems"].get<std::vector<std::string>>();
+  };
+  EXPECT_THAT(register_node("old", true),
+              testing::ElementsAre(HasSubstr("has the store role"), HasSubstr("has the index role")));
+  EXPECT_THAT(register_node("new", false), testing::IsEmpty());
 }
 
 TEST_F(ApiTest, RetentionAlertEndsWithMoreSpaceOrALowerRetention) {

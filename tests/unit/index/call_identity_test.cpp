@@ -69,6 +69,43 @@ TEST_F(CallIdentityTest, ExpiringCallLeavesNeitherItsIdNorItsRecordsToTheNextCal
   EXPECT_THAT(find_calls(first_id).value(), IsEmpty());
 }
 
+TEST_F(CallIdentityTest, LongerRetentionBringsBackNoPartlyExpiredCall) {
+  const TestLeg leg = make_leg("call");
+  publish_records(
+      {leg.make_state("proxy", leg.start + kSecond, 0), leg.make_fragment("proxy", leg.start, 3)});
+  while (cluster->get_time() < leg.start + 6 * kMinute) {
+    for (int slice = 0; slice < 4; ++slice) {
+      get_publisher("relay").publish_record(leg.make_fragment("relay", cluster->get_time()));
+      cluster->run_for(kSliceDuration);
+    }
+  }
+  publish_records({leg.make_state("proxy", leg.start + kSecond, cluster->get_time())});
+  ASSERT_EQ(find_call("call").state(), pb::Manifest::SEALED);
+  cluster->run_for(leg.start + 15 * kMinute - cluster->get_time());
+
+  const auto raise_retention = [&] {
+    for (const auto& [name, node] : cluster->get_nodes()) node->get_context().retention = kHour;
+    cluster->run_for(30 * kSecond);
+  };
+  raise_retention();
+  EXPECT_THAT(find_calls("call").value(), IsEmpty());
+  for (const char* name : {"index1", "index2", "index3"}) {
+    restart_with_disk(name, {});
+    raise_retention();
+    EXPECT_THAT(find_calls("call").value(), IsEmpty()) << name;
+  }
+  for (const char* name : {"index1", "index2", "index3"}) {
+    get_node(name).kill_process();
+    get_node(name).start_process();
+  }
+  raise_retention();
+  EXPECT_THAT(find_calls("call").value(), IsEmpty());
+
+  const pb::Manifest later_call = add_sealed_call();
+  cluster->run_for(30 * kMinute);
+  EXPECT_EQ(find_call(later_call.id()).revision(), later_call.revision());
+}
+
 TEST_F(CallIdentityTest, DeletionSparesACallThatIsNotIndexedYet) {
   const pb::Manifest first = add_sealed_call();
   const TestLeg second = make_leg("call");

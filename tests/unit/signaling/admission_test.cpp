@@ -38,6 +38,21 @@ TEST_P(RefusalTest, ShedsEveryLegOnEveryNode) {
   EXPECT_THAT(nodes["gateway"].packets, IsEmpty());
 }
 
+TEST_P(RefusalTest, RefusalNamesTheNodeAndTimeOfTheInvite) {
+  nodes[GetParam()].tracker->set_admission(0, 100, "cpu");
+  const Timestamp start_time = now;
+  offer_call();
+  answer_call();
+  const std::vector<pb::Record> records = get_records("proxy", pb::Record::kShed);
+  ASSERT_FALSE(records.empty());
+  for (const pb::Record& record : records) {
+    EXPECT_EQ(record.shed().invite_node(), "proxy");
+    EXPECT_NEAR(record.shed().invite_time(), start_time, 10 * kMillisecond);
+  }
+  for (const pb::Record& record : get_records("relay", pb::Record::kShed))
+    EXPECT_EQ(record.shed().invite_time(), 0);
+}
+
 TEST_F(AdmissionTest, NodesAtOneLevelRefuseTheSameCalls) {
   for (auto& [name, node] : nodes) node.tracker->set_admission(0.5, 1000, "cpu");
   for (int index = 0; index < 40; ++index) {
