@@ -76,8 +76,6 @@ void NodeArguments::add_node_options() {
       ->type_name("NAME");
   command_.add_option("--site", options_.site, "The node's data centre (default: one site for all nodes)")
       ->type_name("NAME");
-  command_.add_flag("--spread-segments", options_.spreads_segments,
-                    "Spread finished segments over the sites, so that they survive the loss of one");
   add_duration_option(command_, "--retention", options_.retention, kMinute, 36500 * kDay,
                       "Age at which calls expire; the same on all nodes");
   add_duration_option(command_, "--rtp-header-retention", options_.rtp_header_retention, kMinute,

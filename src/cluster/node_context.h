@@ -26,7 +26,7 @@ struct NodeContext {
   Membership& membership;
   Peers& peers;
   ClusterClock& clock;
-  bool spreads_segments = false;  // See NodeOptions for this and the next two fields.
+  // See NodeOptions for these two fields.
   std::atomic<Duration> payload_retention = 0;
   std::atomic<Duration> rtp_header_retention = 0;
   // What this node has received from each index node, as in pb::WriteMarks. See index/write_marks.h.

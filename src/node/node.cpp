@@ -153,8 +153,7 @@ class Node {
     co_await clock_->synchronize_time(options_.is_standalone ? 1 : 3);
     update_membership_time();
     context_.emplace(options_.name, options_.failure_domain, credentials_.hash_key, options_.is_standalone,
-                     options_.retention, loop_, network, *disk_, get_membership(), *peers_, *clock_,
-                     options_.spreads_segments);
+                     options_.retention, loop_, network, *disk_, get_membership(), *peers_, *clock_);
     update_retention();
     RoleResources resources{packet_source_.get(), options_.sniffer, options_.is_store, index_store_.get(),
                             [this](pb::NodeStatus& status) { report_process_status(status); }};

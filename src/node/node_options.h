@@ -13,10 +13,6 @@ struct NodeOptions {
   std::string name;
   std::string failure_domain;
   std::string site;
-  // Finished segments survive the loss of a site. Off by default, because three sites then need 1.35 times
-  // the disk, and every block crosses between sites. For calls that must outlive a site. See
-  // journal/sites.md.
-  bool spreads_segments = false;
   bool is_sniffer = false;
   bool is_store = false;
   bool is_index = false;

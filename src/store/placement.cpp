@@ -69,8 +69,6 @@ size_t find_densest_chunk_count(const StorePool& pool) {
   return best_count;
 }
 
-size_t get_max_spread_chunk_count(size_t site_count) { return site_count * kStandardParityCount; }
-
 size_t get_data_chunk_count(size_t chunk_count) {
   if (chunk_count >= kMinWideChunkCount) return chunk_count - kMaxParityCount;
   return chunk_count > kStandardParityCount ? chunk_count - kStandardParityCount : 1;

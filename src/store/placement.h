@@ -23,8 +23,6 @@ size_t get_min_chunk_count(size_t target_count);
 // The chunk count, standard or wide, with which the disks of `pool` hold the most data. A segment has one
 // chunk per failure domain, so a wide one cannot fill a few domains that are much larger than the others.
 size_t find_densest_chunk_count(const StorePool& pool);
-// The most chunks that survive the loss of one of `site_count` sites.
-size_t get_max_spread_chunk_count(size_t site_count);
 // How many of `chunk_count` chunks hold data. The others hold parity.
 size_t get_data_chunk_count(size_t chunk_count);
 

@@ -8,7 +8,6 @@
 #include "store/chunk_rebuilder.h"
 #include "store/placement.h"
 #include "store/schedule.h"
-#include "store/site_spread.h"
 #include "store/store_rpc.h"
 
 namespace callcap {
@@ -55,6 +54,14 @@ size_t count_domains(const ClusterView& view, const pb::Segment& segment) {
 // True if the segment survives the loss of any two failure domains while all its chunks are intact.
 bool survives_two_failures(const ClusterView& view, const pb::Segment& segment) {
   return count_domains(view, segment) >= segment.data_chunk_count() + kStandardParityCount;
+}
+
+// The pool for a rebuilt or added chunk: that of the holders' site, or the cluster's if they are in several.
+const StorePool& get_repair_pool(const ClusterView& view, const pb::Segment& segment) {
+  std::set<std::string_view> sites;
+  for (const std::string& holder : segment.holders()) sites.insert(view.get_site(holder));
+  const StorePools& pools = view.get_store_pools();
+  return sites.size() == 1 ? pools.get_site_pool(*sites.begin()) : pools.get_cluster_pool();
 }
 
 // These nodes divide the segment IDs evenly, in this order.
@@ -158,9 +165,7 @@ Task<bool> SegmentAuditor::audit_segments() {
         !context_.is_standalone && !find_critical_chunks(*view_, segment, audited.copy_reports).empty();
     statistics.no_tolerance_count += lacks_tolerance;
     if (segment.state() == pb::Segment::OPEN) continue;
-    const bool is_unspread = awaits_spreading(*view_, segment);
-    statistics.unspread_count += is_unspread;
-    if (!needs_repair && !can_spread && !is_unspread && !lacks_tolerance) continue;
+    if (!needs_repair && !can_spread && !lacks_tolerance) continue;
     queue.insert(intact_count == segment.data_chunk_count() ? queue.begin() : queue.end(), &audited);
   }
   statistics_ = statistics;
@@ -436,7 +441,7 @@ std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegmen
   std::map<std::string_view, size_t> other_chunk_counts = count_chunks_by_domain(*view_, segment);
   const pb::NodeInfo* holder_node = view_->find_node(holder);
   const bool shares_domain = holder_node && --other_chunk_counts[holder_node->failure_domain()] > 0;
-  if (is_active && is_intact && !shares_domain && !must_leave_site(*view_, segment, index)) return {};
+  if (is_active && is_intact && !shares_domain) return {};
   if (const auto outage = unreachable_since_.find(holder); is_active && outage != unreachable_since_.end()) {
     const bool is_urgent = count_intact_chunks(segment, audited.reports) <= segment.data_chunk_count();
     const Duration delay =
@@ -452,11 +457,7 @@ std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegmen
   };
   // A damaged chunk is rebuilt where its valid pieces are. A lost disk's chunks are spread over the cluster.
   if (is_active && !is_intact && report && report->exists()) nodes.push_back(holder);
-  std::vector<const pb::NodeInfo*> candidates = get_repair_pool(*view_, segment).get_nodes();
-  std::erase_if(candidates, [&](const pb::NodeInfo* node) {
-    return exceeds_site_limit(*view_, segment, index, node->site());
-  });
-  const StorePool pool(std::move(candidates));
+  const StorePool& pool = get_repair_pool(*view_, segment);
   add_nodes_sharing_domain_with(0, pool);
   if (is_active && is_intact) return nodes;
   // With two parity chunks, a segment survives the loss of a failure domain that holds two of its chunks.
@@ -465,7 +466,7 @@ std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegmen
     add_nodes_sharing_domain_with(1, pool);
   // A segment that is too wide for that gets copies of the excess chunks afterwards.
   if (pool.get_domain_count() > 1 &&
-      get_chunk_count(segment) > kStandardParityCount * get_repair_pool(*view_, segment).get_domain_count()) {
+      get_chunk_count(segment) > kStandardParityCount * pool.get_domain_count()) {
     for (size_t count = 2; nodes.empty() && count * pool.get_domain_count() < get_chunk_count(segment);
          ++count)
       add_nodes_sharing_domain_with(count, pool);

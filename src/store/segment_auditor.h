@@ -27,7 +27,6 @@ class SegmentAuditor {
     // With fewer than two parity chunks, or with two chunks in one failure domain.
     uint64_t reduced_tolerance_count = 0;
     uint64_t no_tolerance_count = 0;  // Unreadable after the loss of one failure domain, even if all intact.
-    uint64_t unspread_count = 0;      // Finished, and yet to be spread over sites.
   };
 
   SegmentAuditor(NodeContext& context, Catalog& catalog)

@@ -218,17 +218,11 @@ Task<> SegmentWriter::wait_for_space(std::string holder) {
   full_holders_.erase(holder);
 }
 
-bool SegmentWriter::spreads_over_sites() const {
-  return context_.spreads_segments && context_.membership.get_view()->get_store_pools().get_site_count() > 1;
-}
-
 // Returns the chunk count for stripes of `stripe_size` bytes if all failure domains are available.
 size_t SegmentWriter::choose_chunk_count(size_t stripe_size) const {
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   const StorePool& pool = view->get_store_pools().get_site_pool(site_);
   const size_t standard_count = get_target_chunk_count(pool.get_domain_count());
-  if (spreads_over_sites())
-    return std::min(standard_count, get_max_spread_chunk_count(view->get_store_pools().get_site_count()));
   const bool may_be_wide = stripe_size >= kMinWideStripeSize &&
                            context_.loop.get_monotonic_time() >= next_wide_time_ &&
                            get_writable_format_version(*view) >= 2;
@@ -273,7 +267,6 @@ std::vector<std::string> SegmentWriter::select_holders(size_t chunk_count) const
 bool SegmentWriter::needs_rotation(size_t chunk_count) const {
   const pb::Segment& segment = open_->entry.segment;
   if (context_.clock.get_time() >= open_->rotation_time) return true;
-  if (segment.spreads_over_sites() != spreads_over_sites()) return true;
   if (open_->tail.offset * segment.data_chunk_count() >= kMaxSegmentDataSize) return true;
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   for (const std::string& holder : segment.holders()) {
@@ -302,7 +295,6 @@ Task<Status> SegmentWriter::open_segment(size_t chunk_count) {
   segment.set_data_chunk_count(get_data_chunk_count(holders.size()));
   segment.mutable_holders()->Assign(holders.begin(), holders.end());
   segment.set_write_deadline(opened.rotation_time + kAppendTimeout);
-  segment.set_spreads_over_sites(spreads_over_sites());
   segment.set_is_permanent(lifetime_ == Lifetime::kPermanent);
   segment.set_retention_limit(retention_limit_);
   segment.set_format_version(get_required_format_version(segment));

@@ -50,7 +50,6 @@ class SegmentWriter {
   void record_failure(const std::string& holder);
   size_t choose_chunk_count(size_t stripe_size) const;
   std::vector<std::string> select_holders(size_t chunk_count) const;
-  bool spreads_over_sites() const;
   bool needs_rotation(size_t chunk_count) const;
   Task<> wait_for_space(std::string holder);
   Task<Status> open_segment(size_t chunk_count);

@@ -181,9 +181,6 @@ class StoreRole final : public Role {
     add_metric(status, "store_reduced_tolerance_segments",
                "Audited segments in too few failure domains to survive the loss of any two.",
                audit.reduced_tolerance_count);
-    add_metric(status, "store_unspread_segments",
-               "Audited segments that are finished, and are yet to be spread over sites.",
-               audit.unspread_count);
     add_metric(status, "store_damaged_chunks_total", "Chunks that failed verification.",
                chunks_.get_damaged_chunk_count());
     add_metric(status, "store_rebuilt_chunks_total", "Chunks rebuilt on this node.",

@@ -103,7 +103,6 @@ Plan parse_plan(const json& object) {
   plan.index_node_count = object.value("index_node_count", plan.index_node_count);
   plan.failure_domains = object.value("failure_domains", plan.failure_domains);
   plan.sites = object.value("sites", plan.sites);
-  plan.spreads_segments = object.value("spreads_segments", false);
   plan.link_delay = read_seconds(object, "link_delay_seconds");
   plan.retention = read_seconds(object, "retention_seconds", plan.retention);
   plan.limits = object.value("limits", plan.limits);
@@ -119,7 +118,6 @@ std::string format_plan(const Plan& plan) {
               {"index_node_count", plan.index_node_count},
               {"failure_domains", plan.failure_domains},
               {"sites", plan.sites},
-              {"spreads_segments", plan.spreads_segments},
               {"link_delay_seconds", to_seconds(plan.link_delay)},
               {"retention_seconds", to_seconds(plan.retention)},
               {"limits", plan.limits},

@@ -66,7 +66,6 @@ struct Plan {
   std::map<std::string, std::string> failure_domains;  // By node. Every other node has its own.
   Duration link_delay = 0;                             // One way, between sites, or else failure domains.
   std::map<std::string, std::string> sites;            // By node. Every other node is in the default site.
-  bool spreads_segments = false;
   Duration retention = 30 * kDay;
   std::map<std::string, SnifferLimits> limits;  // By node.
   // The share of the sealed calls that the client deletes, and the share that it keeps.

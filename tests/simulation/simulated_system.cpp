@@ -43,8 +43,7 @@ SimulatedSystem::SimulatedSystem(Plan plan)
                         .retention = plan.retention,
                         .synchronize_clocks = true,
                         // Even seeds bundle their requests as a large cluster does.
-                        .min_bundling_node_count = plan.seed % 2 == 0 ? 0 : kMinBundlingNodeCount,
-                        .spreads_segments = plan.spreads_segments}),
+                        .min_bundling_node_count = plan.seed % 2 == 0 ? 0 : kMinBundlingNodeCount}),
       plan_(std::move(plan)),
       model_(make_scenario(plan_)) {
   (plan_.sites.empty() ? get_links().delay_between_domains : get_links().delay_between_sites) =

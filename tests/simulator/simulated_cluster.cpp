@@ -117,7 +117,6 @@ NodeContext& SimulatedNode::get_context() { return process_->context; }
 void SimulatedNode::start_process() {
   CALLCAP_CHECK(!process_);
   process_ = std::make_unique<Process>(*this, cluster_, cluster_.get_options());
-  process_->context.spreads_segments = cluster_.get_options().spreads_segments;
   process_->loop.spawn_task(start_roles());
 }
 

@@ -81,7 +81,6 @@ struct SimulationOptions {
   // once.
   bool synchronize_clocks = false;
   int min_bundling_node_count = kMinBundlingNodeCount;
-  bool spreads_segments = false;
 };
 
 // Nodes on virtual time, network and disks. Equal seeds and calls give equal runs.

@@ -87,22 +87,5 @@ TEST(StoreSiteTest, DecommissionedSiteGivesItsChunksToOtherSites) {
   EXPECT_TRUE(cluster.are_all_readable());
 }
 
-TEST(StoreSiteTest, SpreadSegmentsSurviveTheLossOfAnySite) {
-  for (const std::string lost_site : {kCapturingSite, "east", "west"}) {
-    StoreCluster cluster(10, {.retention = kRetention, .spreads_segments = true});
-    add_site(cluster, "east", 3);
-    add_site(cluster, "west", 5);
-    cluster.write_slices(2, 40);
-    EXPECT_THAT(count_chunks_by_site(cluster), Each(ElementsAre(Pair(kCapturingSite, 6))));
-    cluster.run_for(kRepairDuration);
-    EXPECT_EQ(cluster.sum_metric("store_unspread_segments"), 0);
-    EXPECT_EQ(cluster.sum_metric("store_rebuilt_chunks_total"), 4 * count_chunks_by_site(cluster).size());
-    power_off_stores(cluster, lost_site);
-    cluster.run_for(kRepairDuration);
-    EXPECT_TRUE(cluster.are_all_readable());
-    EXPECT_THAT(count_chunks_by_site(cluster), Each(Each(Pair(testing::_, 2))));
-  }
-}
-
 }  // namespace
 }  // namespace callcap
