@@ -8,6 +8,6 @@
 quorum writes, so tombstones keep their effect.
 
 **Test.** `RecoveryTest.StandaloneNodeSalvagesItsRowsAndRestoresTheOthers`, `BackupRestoresAClusterThatLostAllIndexDisks` and
-`RestoreBringsBackNoDeletedCall`.
+`RestoreBringsBackNoDeletedCall`. `test_backup.py` runs the commands of the manual on a cluster.
 
 **Cost.** A new file format. A deletion does not reach backups.

@@ -175,7 +175,11 @@ void EtcdMembership::update_view() {
       if (shard_map.epoch() >= state.shard_map().epoch()) *state.mutable_shard_map() = std::move(shard_map);
     } else if (pb::NodeInfo node;
                key.starts_with(kNodePrefix) && entry.revision != 0 && node.ParseFromString(entry.value)) {
-      if (pb::NodeInfo& known = nodes[node.name()]; !is_outdated(node, known)) known = std::move(node);
+      pb::NodeInfo& known = nodes[node.name()];
+      // This node's own entry without a version is from a backup of etcd, or from before its upgrade.
+      const bool is_own_old_entry = node.name() == local_node_.name() && node.version() == 0 &&
+                                    known.version() != 0 && !node.is_decommissioned() && has_registered_;
+      if (!is_outdated(node, known) && !is_own_old_entry) known = std::move(node);
     }
   }
   pb::NodeInfo& local_node = nodes[local_node_.name()];

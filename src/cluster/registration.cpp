@@ -79,6 +79,9 @@ pb::NodeInfo make_decommissioned(pb::NodeInfo node, Timestamp now) {
 }
 
 bool is_outdated(const pb::NodeInfo& node, const pb::NodeInfo& known) {
+  // Release 0.3.0 writes no counters, also on a machine that has run a later release.
+  if (node.version() == 0 && is_same_machine(node, known))
+    return known.is_decommissioned() && !node.is_decommissioned();
   const auto get_rank = [](const pb::NodeInfo& info) {
     return std::tuple(info.is_decommissioned(), info.machine_generation(), info.version());
   };

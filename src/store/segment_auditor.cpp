@@ -64,6 +64,9 @@ const StorePool& get_repair_pool(const ClusterView& view, const pb::Segment& seg
   return sites.size() == 1 ? pools.get_site_pool(*sites.begin()) : pools.get_cluster_pool();
 }
 
+// Release 0.3.0 ignores Segment.copies, and deletes such a chunk as an orphan.
+bool keeps_copies(const pb::NodeInfo& node) { return node.storage_format_version() >= 2; }
+
 // These nodes divide the segment IDs evenly, in this order.
 std::vector<std::string> list_auditors(const ClusterView& view) {
   std::vector<std::string> auditors;
@@ -344,9 +347,14 @@ Task<size_t> SegmentAuditor::repair_segments(std::deque<AuditedSegment*>& queue,
     const uint64_t audited_version = audited.entry.version;
     const RebuildMode mode =
         is_size_in_doubt(audited) ? RebuildMode::kKeepHolderAsCopy : RebuildMode::kReplaceHolder;
-    for (size_t index = 0; index < audited.reports.size(); ++index)
-      rebuilt_count +=
-          co_await rebuild_on_any_node(audited.entry, index, choose_repair_nodes(audited, index), mode);
+    for (size_t index = 0; index < audited.reports.size(); ++index) {
+      const std::string holder = audited.entry.segment.holders(index);
+      // Its chunk may have further stripes, and it would delete them once it is replaced.
+      if (mode == RebuildMode::kKeepHolderAsCopy && !audited.reports[index] && is_active_holder(holder) &&
+          !keeps_copies(*view_->find_node(holder)))
+        continue;
+      rebuilt_count += co_await rebuild_on_any_node(audited.entry, index, choose_repair_nodes(audited, index), mode);
+    }
     // A parity chunk does not depend on the number of others, so a segment can gain one.
     const pb::Segment& segment = audited.entry.segment;
     if (get_parity_count(segment) < kStandardParityCount &&
@@ -372,7 +380,9 @@ Task<bool> SegmentAuditor::copy_critical_chunks(AuditedSegment& audited) {
         std::ranges::count(find_critical_chunks(*view_, segment, audited.copy_reports), index) == 0)
       continue;
     const std::string_view domain = view_->find_node(segment.holders(index))->failure_domain();
-    std::vector<std::string> nodes = choose_nodes(get_repair_pool(*view_, segment), {{domain, 1}}, 0);
+    std::vector<const pb::NodeInfo*> candidates = get_repair_pool(*view_, segment).get_nodes();
+    std::erase_if(candidates, [](const pb::NodeInfo* node) { return !keeps_copies(*node); });
+    std::vector<std::string> nodes = choose_nodes(StorePool(std::move(candidates)), {{domain, 1}}, 0);
     has_added_copy |=
         co_await rebuild_on_any_node(audited.entry, index, std::move(nodes), RebuildMode::kAddCopy);
   }
