@@ -4,8 +4,7 @@
 
 **Cause.** Replay treated damage in the middle of a file as a torn append, and relied on peers that a standalone node lacks.
 
-**Fix.** Replay searches for the next intact frame. If there is one, a standalone node records a loss for the time of that file. A
-missing file, or damage that reaches the end of a file, still passes for a torn append.
+**Fix.** Replay searches for the next intact frame. If there is one, a standalone node records a loss for the time of that file.
 
 **Test.** `RecoveryTest.StandaloneNodeReportsACorruptJournalButNoTornOne`.
 

@@ -1,10 +1,14 @@
 #pragma once
 
+#include "base/hash.h"
 #include "base/status.h"
 #include "cluster/cluster_view.h"
 
 // The settings on which the nodes of a cluster must agree.
 namespace callcap {
+
+// Returns the fingerprint in NodeInfo.cluster_id.
+inline uint64_t get_cluster_id(uint64_t hash_key) { return hash_integer(hash_key); }
 
 // Fails if `node` would answer wrongly as a member of `view`. The message names the setting.
 Status check_shared_settings(const pb::NodeInfo& node, const ClusterView& view);

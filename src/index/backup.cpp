@@ -48,8 +48,14 @@ class PartWriter {
     return status;
   }
 
-  Status write_part(const std::vector<Timestamp>& complete_times = {}) {
+  Status write_last_part(const std::vector<Timestamp>& complete_times, uint64_t cluster_id) {
     part_.mutable_complete_times()->Assign(complete_times.begin(), complete_times.end());
+    part_.set_cluster_id(cluster_id);
+    return write_part();
+  }
+
+ private:
+  Status write_part() {
     const std::string content = compress_chunk(std::exchange(part_, {}).SerializeAsString());
     size_ = 0;
     Bytes bytes;
@@ -61,7 +67,6 @@ class PartWriter {
     return write_bytes_(bytes);
   }
 
- private:
   ShardMask shards_;
   const std::function<Status(ByteView)>& write_bytes_;
   pb::BackupPart part_;
@@ -163,7 +168,7 @@ Status encode_backup(KeyValueStore& tables, const std::vector<std::string>& jour
       complete_times[shard] =
           progress.cursors().empty() ? last_write_time : get_complete_time(progress, shard);
   }
-  return writer.write_part(complete_times);
+  return writer.write_last_part(complete_times, progress.cluster_id());
 }
 
 StatusOr<pb::BackupPart> read_backup_part(File& file, uint64_t& offset) {

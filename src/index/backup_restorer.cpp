@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/shared_settings.h"
 #include "index/backup.h"
 #include "index/row_losses.h"
 #include "index/ticks.h"
@@ -12,10 +13,14 @@ namespace {
 
 constexpr const char* kRestoreDirectory = "index/restore";
 
-Status verify_backup(File& file) {
+Status verify_backup(File& file, uint64_t cluster_id) {
   for (uint64_t offset = 0;;) {
     ASSIGN_OR_RETURN(const pb::BackupPart part, read_backup_part(file, offset));
-    if (part.complete_times_size() == kShardCount) return absl::OkStatus();
+    if (part.complete_times_size() != kShardCount) continue;
+    if (part.cluster_id() == 0 || part.cluster_id() == cluster_id) return absl::OkStatus();
+    return absl::FailedPreconditionError(fmt::format(
+        "the backup is of cluster {:016x}, but --credentials has the cluster.key of cluster {:016x}",
+        part.cluster_id(), cluster_id));
   }
 }
 
@@ -50,7 +55,8 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
                         return context_.disk.open_file(path, Disk::OpenMode::kExisting);
                       }));
   // The file may still be being copied.
-  CO_RETURN_IF_ERROR(co_await run_job([&] { return verify_backup(*file); }));
+  CO_RETURN_IF_ERROR(
+      co_await run_job([&] { return verify_backup(*file, get_cluster_id(context_.hash_key)); }));
   // A replica records its losses before it counts, so all those of the past precede `start_time`.
   std::vector<pb::Row> empty_rows;
   for (size_t shard = 0; shard < kShardCount; ++shard)

@@ -355,14 +355,16 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     if (result.status.ok() && call.deletion_end != 0) {
       finish_deletion(call, result);
     } else if (result.status.ok()) {
-      add_row_loss_gap(legs, call, arena);
       require_coverage(call, result.nodes, coverage, evaluation);
       // Past retention, a replica has only the coverage that its own kept legs need.
       const bool lacks_kept_coverage = is_expired && (result.shards & ~coverage.shards);
       evaluation.needs_coverage |= !(result.shards & coverage.shards) || lacks_kept_coverage;
       evaluation.coverage_shards |= result.shards;
       if (!evaluation.needs_coverage) result.end = evaluate_end(call, coverage, evaluation);
-      if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, scope, cache, result);
+      if (!evaluation.needs_coverage) {
+        add_row_loss_gap(legs, result.end, call, arena);
+        complete_evaluation(legs, call, coverage, scope, cache, result);
+      }
       // A seal on the timeout needs the state of the replicas of all the call's shards.
       evaluation.needs_coverage |=
           !result.is_final() &&

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "fragment/byte_stream.h"
+#include "index/row.h"
 
 namespace callcap {
 namespace {
@@ -27,6 +28,16 @@ StatusOr<std::vector<Timestamp>> list_file_ids(Disk& disk) {
   return file_ids;
 }
 
+bool is_header(std::string_view batch) {
+  constexpr char kPreviousFileIdTag = 0x18;
+  return batch.starts_with(kPreviousFileIdTag);
+}
+
+void write_frame(ByteWriter& writer, std::string_view batch) {
+  writer.write_fixed(compute_crc32c(as_bytes(batch), kChecksumSeed));
+  writer.write_sized_bytes(as_bytes(batch));
+}
+
 // Removes the first frame from `frames` if it is intact, and returns its batch.
 std::optional<std::string_view> take_frame(ByteView& frames) {
   constexpr uint8_t kRowsTag = 0x0a;
@@ -35,7 +46,8 @@ std::optional<std::string_view> take_frame(ByteView& frames) {
   const auto checksum = reader.read_fixed<uint32_t>();
   const ByteView batch = reader.read_sized_bytes();
   // The tag spares most checksums in the search for the frame after a damaged one.
-  if (reader.has_failed() || (!batch.empty() && batch[0] != kRowsTag && batch[0] != kWriteMarkTag) ||
+  if (reader.has_failed() ||
+      (!batch.empty() && batch[0] != kRowsTag && batch[0] != kWriteMarkTag && !is_header(as_text(batch))) ||
       compute_crc32c(batch, kChecksumSeed) != checksum)
     return std::nullopt;
   frames = reader.get_remaining();
@@ -44,17 +56,19 @@ std::optional<std::string_view> take_frame(ByteView& frames) {
 
 }  // namespace
 
-bool read_frames(ByteView frames, const std::function<void(std::string_view, bool)>& handler) {
+size_t read_frames(ByteView frames, const std::function<void(std::string_view, bool)>& handler) {
+  size_t intact_size = 0;
   bool is_damaged = false;
-  while (!frames.empty()) {
+  for (const size_t size = frames.size(); !frames.empty();) {
     if (const std::optional<std::string_view> batch = take_frame(frames)) {
       handler(*batch, is_damaged);
+      if (!is_damaged) intact_size = size - frames.size();
     } else {
       is_damaged = true;
       frames = frames.subspan(1);
     }
   }
-  return !is_damaged;
+  return intact_size;
 }
 
 Status Journal::open_journal() {
@@ -63,20 +77,36 @@ Status Journal::open_journal() {
   return absl::OkStatus();
 }
 
-StatusOr<Journal::Damage> Journal::replay_files(Timestamp last_file_id, const BatchHandler& handler) {
+StatusOr<Journal::Damage> Journal::replay_files(Timestamp first_required_id, Timestamp last_file_id,
+                                                const BatchHandler& handler) {
   Damage damage;
   ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids(disk_));
+  const auto add_corruption = [&](Timestamp first_id, Timestamp last_id) {
+    damage.corrupt_times.add_range({first_id, last_id + kMaxFileAge});
+    damage.first_file_id = std::min(damage.first_file_id, first_id);
+  };
+  Timestamp previous_id = 0;
+  size_t previous_size = 0;
   for (const Timestamp file_id : file_ids) {
     if (file_id > last_file_id) break;
     // A killed process can leave batches that are readable but not yet durable.
     ASSIGN_OR_RETURN(const auto file, disk_.open_file(get_path(file_id), Disk::OpenMode::kExisting));
     RETURN_IF_ERROR(file->sync_data());
     ASSIGN_OR_RETURN(const SharedBytes content, read_file(disk_, get_path(file_id)));
-    const bool is_intact = read_frames(content.get_view(), [&](std::string_view batch, bool follows_damage) {
-      if (follows_damage) damage.corrupt_file_ids.insert(file_id);
-      handler(batch, file_id, follows_damage || damage.first_file_id != kMaxTimestamp);
-    });
-    if (!is_intact) damage.first_file_id = std::min(damage.first_file_id, file_id);
+    const size_t intact_size =
+        read_frames(content.get_view(), [&](std::string_view batch, bool follows_damage) {
+          if (follows_damage) add_corruption(file_id, file_id);
+          if (!is_header(batch)) return handler(batch, file_id, damage.first_file_id != kMaxTimestamp);
+          const auto header = parse_message<pb::RowBatch>(batch);
+          const Timestamp expected_id = header.previous_file_id();
+          if (expected_id == previous_id && header.previous_file_size() > previous_size)
+            add_corruption(previous_id, previous_id);
+          if (expected_id != previous_id && expected_id >= first_required_id)
+            add_corruption(std::max(previous_id, first_required_id), expected_id);
+        });
+    if (intact_size < content.size()) damage.first_file_id = std::min(damage.first_file_id, file_id);
+    previous_id = file_id;
+    previous_size = intact_size;
   }
   return damage;
 }
@@ -85,19 +115,21 @@ StatusOr<Timestamp> Journal::append_batches(const std::vector<std::string>& batc
   if (!file_ || now >= creation_time_ + kMaxFileAge || file_size_ >= kMaxFileSize) {
     const Timestamp file_id = std::max(now, file_id_ + 1);
     ASSIGN_OR_RETURN(file_, disk_.open_file(get_path(file_id), Disk::OpenMode::kCreateIfMissing));
+    pb::RowBatch header;
+    header.set_previous_file_id(file_id_);
+    header.set_previous_file_size(file_size_);
+    header_ = header.SerializeAsString();
     file_id_ = file_id;
     creation_time_ = now;
     file_size_ = 0;
   }
-  size_t max_size = 0;
+  size_t max_size = header_.size() + kMaxFrameHeaderSize;
   for (const std::string& batch : batches) max_size += batch.size() + kMaxFrameHeaderSize;
   Bytes frames;
   frames.reserve(max_size);
   ByteWriter writer(frames);
-  for (const std::string& batch : batches) {
-    writer.write_fixed(compute_crc32c(as_bytes(batch), kChecksumSeed));
-    writer.write_sized_bytes(as_bytes(batch));
-  }
+  if (file_size_ == 0 && !header_.empty()) write_frame(writer, header_);
+  for (const std::string& batch : batches) write_frame(writer, batch);
   // The rest of a longer, failed append would look like corruption.
   if (std::exchange(has_failed_append_, true)) RETURN_IF_ERROR(file_->truncate_to(file_size_));
   RETURN_IF_ERROR(file_->write_at(file_size_, frames));

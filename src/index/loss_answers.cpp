@@ -4,14 +4,19 @@
 
 #include "manifest/manifest.h"
 #include "manifest/manifest_id.h"
+#include "manifest/timeouts.h"
 #include "records/conversions.h"
 #include "records/links.h"
 
 namespace callcap {
 
-void add_row_loss_gap(const RowSet& legs, Call& call, google::protobuf::Arena& arena) {
+void add_row_loss_gap(const RowSet& legs, const CallEnd& end, Call& call, google::protobuf::Arena& arena) {
   const Timestamp sealed_at = find_seal_time(call);
-  const TimeRange write_times{call.get_start(), sealed_at == 0 ? kMaxTimestamp : sealed_at + 1};
+  // After a seal on the timeout, a node may have published further records. Its coverage is in every shard,
+  // so it can outlast them and close their gap.
+  const bool was_complete =
+      TimeRange{end.time + kTailDuration, end.earliest_time + kSealTimeout}.contains(sealed_at);
+  const TimeRange write_times{call.get_start(), was_complete ? sealed_at + 1 : kMaxTimestamp};
   const auto has_loss = [&](const LegId& leg) {
     const auto row = legs.rows.find(make_leg_key(leg));
     return row != legs.rows.end() && !row->second.lost_times.get_intersection(write_times).is_empty();

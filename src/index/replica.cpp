@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/shared_settings.h"
+#include "index/previous_release.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
@@ -62,6 +64,7 @@ Task<> Replica::open_replica() {
     return absl::OkStatus();
   });
   progress_ = std::move(progress);
+  progress_.set_cluster_id(get_cluster_id(context_.hash_key));
   write_mark_ = rows_.get_replayed_write_mark();
   matches_resident_mark_ = resident_mark_ && *resident_mark_ != 0 && *resident_mark_ <= write_mark_;
   unverified_mark_ = std::max(write_mark_ + 1, context_.clock.get_time());
@@ -157,8 +160,13 @@ Task<StatusOr<pb::ListDigestsResponse>> Replica::answer_listing(pb::ListDigestsR
 void Replica::register_query_handlers() {
   Network& network = context_.network;
   register_rpc(network, kReadRows, [this](pb::ReadRowsRequest request) {
-    return answer_query(request.epoch(), WorkerPool::kQuery,
-                        [this, request] { return rows_.read_rows(request.selection()); });
+    return answer_query(
+        request.epoch(), WorkerPool::kQuery,
+        [this, request, view = context_.membership.get_view()]() -> StatusOr<pb::ReadRowsResponse> {
+          ASSIGN_OR_RETURN(pb::ReadRowsResponse response, rows_.read_rows(request.selection()));
+          if (!request.reads_all_records()) RETURN_IF_ERROR(check_previous_release_can_read(response, *view));
+          return response;
+        });
   });
   register_rpc(network, kSearchCalls,
                [this](pb::SearchRequest request) { return answer_search(std::move(request)); });

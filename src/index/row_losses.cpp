@@ -38,9 +38,16 @@ TimeRange get_shard_positions(size_t shard) {
   return {start, start + kShardPositionCount};
 }
 
-TimeRange get_leg_positions(const KeyRange& keys) {
-  return {std::max<int64_t>(0, get_key_position(keys.start)),
-          std::min(kAllLegPositions.end, get_key_position(keys.end) + 1)};
+RangeSet get_key_positions(const KeyRange& keys) {
+  RangeSet positions({std::max<int64_t>(0, get_key_position(keys.start)),
+                      std::min(kAllLegPositions.end, get_key_position(keys.end) + 1)});
+  const KeyRange catalog = make_prefix_range(make_table_prefix(Table::kCatalog));
+  if (keys.start >= catalog.end || keys.end < catalog.start) return positions;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    const int64_t position = get_shard_positions(shard).start;
+    positions.add_range({position, position + 1});
+  }
+  return positions;
 }
 
 std::string make_loss_key(size_t shard) {

@@ -12,8 +12,9 @@ namespace callcap {
 inline constexpr TimeRange kAllLegPositions{0, int64_t{1} << 62};
 inline int64_t get_leg_position(uint64_t call_id_hash) { return static_cast<int64_t>(call_id_hash >> 2); }
 TimeRange get_shard_positions(size_t shard);
-// Returns the positions of the legs that have a key in `keys`.
-TimeRange get_leg_positions(const KeyRange& keys);
+// Returns the positions of the legs that have a key in `keys`. The catalog entries of a shard count as its
+// first position.
+RangeSet get_key_positions(const KeyRange& keys);
 
 std::string make_loss_key(size_t shard);
 // States that the legs of `shard` at `positions` may lack the records that were written during `times`.

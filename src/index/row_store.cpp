@@ -1,5 +1,6 @@
 #include "index/row_store.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "index/chunk.h"
@@ -17,6 +18,8 @@ constexpr size_t kListedDigestCount = 4096;
 constexpr size_t kMaxBufferedSize = 2 * WriteBuffer::kTargetSize;
 
 std::string make_progress_key() { return make_table_prefix(Table::kMetadata) + "repair_progress"; }
+
+std::string make_journal_start_key() { return make_table_prefix(Table::kMetadata) + "journal_start"; }
 
 void merge_buffered_values(pb::Row& stored, std::string_view buffered) {
   stored.set_values(merge_values(
@@ -48,18 +51,21 @@ Status RowStore::open_store(Timestamp now) {
 }
 
 StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
+  ASSIGN_OR_RETURN(const std::optional<std::string> start, store_.get_value(make_journal_start_key()));
+  Timestamp first_required_id = 0;
+  if (!absl::SimpleAtoi(start.value_or(""), &first_required_id)) first_required_id = kMaxTimestamp;
   ASSIGN_OR_RETURN(
       const Journal::Damage damage,
-      journal_.replay_files(
-          last_replayed_file_id_, [&](std::string_view batch, Timestamp file_id, bool follows_damage) {
-            std::vector<RowView> rows;
-            append_batch_rows(rows, batch);
-            apply_rows(rows, file_id, std::min(file_id, now));
-            if (const Timestamp mark = rows.empty() ? parse_message<pb::RowBatch>(batch).write_mark() : 0)
-              replayed_write_mark_ = follows_damage ? kLostWritesMark : mark;
-          }));
-  for (const Timestamp file_id : damage.corrupt_file_ids)
-    corrupt_journal_times_.add_range({file_id, file_id + Journal::kMaxFileAge});
+      journal_.replay_files(first_required_id, last_replayed_file_id_,
+                            [&](std::string_view batch, Timestamp file_id, bool follows_damage) {
+                              std::vector<RowView> rows;
+                              append_batch_rows(rows, batch);
+                              apply_rows(rows, file_id, std::min(file_id, now));
+                              if (const Timestamp mark =
+                                      rows.empty() ? parse_message<pb::RowBatch>(batch).write_mark() : 0)
+                                replayed_write_mark_ = follows_damage ? kLostWritesMark : mark;
+                            }));
+  corrupt_journal_times_.add_ranges(damage.corrupt_times);
 
   ASSIGN_OR_RETURN(pb::RepairProgress progress, read_progress(store_));
   for (pb::RepairCursor& cursor : *progress.mutable_cursors()) {
@@ -133,6 +139,8 @@ Status RowStore::trim_journal() {
   const Timestamp active_file_id = journal_.get_active_file_id();
   const Timestamp first_required_id = std::min(active_file_id, buffer_.get_oldest_file_id());
   if (first_required_id == first_retained_file_id_) return absl::OkStatus();
+  RETURN_IF_ERROR(store_.write_batch(
+      {{Mutation::Kind::kPut, make_journal_start_key(), std::to_string(first_required_id)}}));
   RETURN_IF_ERROR(store_.sync_data());
   RETURN_IF_ERROR(journal_.remove_files_before(first_required_id));
   first_retained_file_id_ = first_required_id;
@@ -170,7 +178,7 @@ StatusOr<std::optional<RangeSet>> RowStore::salvage_rows(Timestamp now) {
   }));
   if (rows.empty()) {
     RangeSet positions;
-    for (const KeyRange& range : reader->get_damaged_ranges()) positions.add_range(get_leg_positions(range));
+    for (const KeyRange& range : reader->get_damaged_ranges()) positions.add_ranges(get_key_positions(range));
     return std::optional(std::move(positions));
   }
   for (pb::Row& row : rows) {

@@ -278,7 +278,7 @@ class Node {
 
   const NodeOptions& options_;
   NodeCredentials credentials_;
-  const uint64_t cluster_id_ = hash_integer(credentials_.hash_key);
+  const uint64_t cluster_id_ = get_cluster_id(credentials_.hash_key);
   bool is_directory_used_ = false;
   pb::NodeInfo registration_;
   EpollLoop loop_;

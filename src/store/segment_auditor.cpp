@@ -353,7 +353,8 @@ Task<size_t> SegmentAuditor::repair_segments(std::deque<AuditedSegment*>& queue,
       if (mode == RebuildMode::kKeepHolderAsCopy && !audited.reports[index] && is_active_holder(holder) &&
           !keeps_copies(*view_->find_node(holder)))
         continue;
-      rebuilt_count += co_await rebuild_on_any_node(audited.entry, index, choose_repair_nodes(audited, index), mode);
+      rebuilt_count +=
+          co_await rebuild_on_any_node(audited.entry, index, choose_repair_nodes(audited, index), mode);
     }
     // A parity chunk does not depend on the number of others, so a segment can gain one.
     const pb::Segment& segment = audited.entry.segment;

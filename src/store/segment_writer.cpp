@@ -30,6 +30,8 @@ constexpr int kMaxAttemptCount = 4;
 constexpr Duration kMaxHolderBackoff = 10 * kMinute;
 // Every attempt leaves a catalog entry and pieces that take space, so failures must not repeat quickly.
 constexpr Duration kFailureDelay = kSecond;
+// Below the time from a call's last packet to its seal.
+constexpr Duration kEntryRewriteInterval = 20 * kSecond;
 constexpr Duration kSpaceCheckInterval = 5 * kSecond;
 constexpr Duration kSpaceCheckIntervalPerHolder = 200 * kMillisecond;
 
@@ -300,15 +302,30 @@ Task<Status> SegmentWriter::open_segment(size_t chunk_count) {
   segment.set_format_version(get_required_format_version(segment));
   CO_RETURN_IF_ERROR(
       add_context(co_await put_segment(catalog_, opened.entry), "cannot catalog a new segment"));
+  unconfirmed_entries_[segment.id()] = opened.entry;
+  context_.loop.spawn_task(rewrite_entry(segment.id()));
   ++opened.entry.version;
   open_ = std::move(opened);
   co_return absl::OkStatus();
 }
 
+// An index that has lost its disks lacks the entry, and later records still refer to the segment. A rewrite
+// has the version of the first write, so it changes nothing otherwise.
+Task<> SegmentWriter::rewrite_entry(uint64_t segment_id) {
+  for (bool is_done = false; !is_done;) {
+    const bool is_closed = unconfirmed_entries_.at(segment_id).segment.state() == pb::Segment::CLOSED;
+    co_await sleep_for(context_.loop, kEntryRewriteInterval);
+    const Status status = co_await put_segment(catalog_, unconfirmed_entries_.at(segment_id));
+    is_done = is_closed && status.ok();
+  }
+  unconfirmed_entries_.erase(segment_id);
+}
+
 void SegmentWriter::close_segment() {
   open_->entry.segment.set_state(pb::Segment::CLOSED);
   open_->entry.segment.set_chunk_size(open_->tail.offset);
-  // If this update fails, an auditor recovers the size from the chunks.
+  unconfirmed_entries_[open_->entry.segment.id()] = open_->entry;
+  // If no update succeeds, an auditor recovers the size from the chunks.
   start_task(context_.loop, put_segment(catalog_, open_->entry));
   open_.reset();
 }

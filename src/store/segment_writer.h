@@ -53,6 +53,7 @@ class SegmentWriter {
   bool needs_rotation(size_t chunk_count) const;
   Task<> wait_for_space(std::string holder);
   Task<Status> open_segment(size_t chunk_count);
+  Task<> rewrite_entry(uint64_t segment_id);
   void close_segment();
 
   NodeContext& context_;
@@ -69,6 +70,7 @@ class SegmentWriter {
   Condition queue_changed_;
   bool is_processing_ = false;
   std::optional<OpenSegment> open_;
+  std::map<uint64_t, SegmentEntry> unconfirmed_entries_;  // The last put_segment argument, by segment ID.
   Status last_status_;
   Timestamp last_stripe_time_ = 0;
   uint64_t retry_count_ = 0;

@@ -59,4 +59,3 @@ def test_backup_restores_the_calls_after_the_loss_of_all_index_disks(tmp_path):
         assert list_call_ids(cluster) == call_ids
         assert cluster.get_resource("index1", "/v1/tokens", token).status == 200
         wait_until(lambda: cluster.run_client("status", exit_codes=(0, 1)).returncode == 0, "it is healthy")
-        print(cluster.run_client("status").stdout)

@@ -13,6 +13,8 @@ class MemoryCatalog : public Catalog {
   // All operations fail with `error` unless it is OK.
   void set_error(Status error) { error_ = std::move(error); }
 
+  void erase_entries() { entries_.clear(); }
+
   Task<Status> put_entry(CatalogEntry entry) override {
     CO_RETURN_IF_ERROR(error_);
     CatalogEntry& stored = entries_.try_emplace(entry.key, entry).first->second;

@@ -7,8 +7,10 @@
 namespace callcap {
 namespace {
 
+using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Property;
 
 // The replicas have RocksDB tables on the real disk, and their journals on the simulated one.
 class RecoveryTest : public IndexFixture {
@@ -84,6 +86,12 @@ class RecoveryTest : public IndexFixture {
     }
     EXPECT_EQ(outcomes.complete_count + outcomes.reported_count, count);
     return outcomes;
+  }
+
+  std::vector<std::string> list_journal_files() {
+    std::vector<std::string> paths = get_node("index1").get_disk().list_files("index/journal").value();
+    for (std::string& path : paths) path.insert(0, "index/journal/");
+    return paths;
   }
 
   std::string get_alerts(const std::string& node) {
@@ -167,7 +175,11 @@ TEST_F(RecoveryTest, StandaloneNodeReportsACorruptJournalButNoTornOne) {
   };
   publish_calls("torn", 20);
   cluster->run_for(15 * kSecond);
-  modify_journal([](Bytes& content) { content.pop_back(); });
+  SimulatedDisk::Snapshot torn_disk = get_node("index1").get_disk().take_snapshot();
+  torn_disk.at(list_journal_files().back()).pop_back();
+  restart_with_disk("index1", torn_disk);
+  cluster->run_for(2 * kMinute);
+  EXPECT_THAT(get_alerts("index1"), IsEmpty());
   expect_complete_calls("torn", 20);
 
   publish_calls("call", 20);
@@ -179,6 +191,78 @@ TEST_F(RecoveryTest, StandaloneNodeReportsACorruptJournalButNoTornOne) {
   EXPECT_GT(classify_calls("call", 20).reported_count, 0);
   EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
   expect_complete_calls("torn", 20);
+}
+
+class JournalDamageTest : public RecoveryTest, public testing::WithParamInterface<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Kinds, JournalDamageTest, testing::Values("zeroed", "truncated", "missing"));
+
+TEST_P(JournalDamageTest, StandaloneNodeReportsTheLostEndOfAnOlderFile) {
+  start_cluster(1, {.is_standalone = true});
+  cluster->run_for(kMinute);
+  const TestLeg leg = make_leg("call");
+  get_publisher("proxy").publish_record(leg.make_state("proxy", leg.start + kSecond));
+  cluster->run_for(kMinute);
+  SimulatedDisk::Snapshot disk = get_node("index1").get_disk().take_snapshot();
+  const std::vector<std::string> paths = list_journal_files();
+  const std::string& path = paths.at(paths.size() - 2);
+  Bytes& content = disk.at(path);
+  if (GetParam() == "zeroed") std::fill(content.end() - 20, content.end(), 0);
+  if (GetParam() == "truncated") content.clear();
+  if (GetParam() == "missing") disk.erase(path);
+  restart_with_disk("index1", disk);
+  get_publisher("proxy").publish_record(leg.make_state("proxy", leg.start + kSecond, cluster->get_time()));
+  cluster->run_for(kMinute);
+  EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
+  EXPECT_THAT(find_call("call").gaps(), Contains(Property(&pb::ManifestGap::reason, "index_rows_lost")));
+}
+
+TEST_F(RecoveryTest, StandaloneNodeReportsDamageThatAffectsOnlyTheCatalog) {
+  start_cluster(1, {.is_standalone = true});
+  for (int index = 0; index < 300; ++index) {
+    std::string value;
+    while (value.size() < 1000) value += std::to_string(cluster->generate_random());
+    ASSERT_TRUE(run_task(get_client().put_entry({"segment/" + std::to_string(index), 1, value})).ok());
+  }
+  cluster->run_for(2 * kMinute);
+  corrupt_tables("index1", {0.3});
+  cluster->run_for(kMinute);
+  EXPECT_LT(run_task(get_client().scan_entries("segment/", "", 1000)).value().size(), 300);
+  EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
+  EXPECT_TRUE(std::filesystem::exists(directory / "index1/tables.corrupt"));
+}
+
+TEST_F(RecoveryTest, BackupOfAnotherClusterIsRefused) {
+  store_calls(1);
+  const Bytes backup = take_backup("index1");
+  cluster.reset();
+  std::filesystem::remove_all(directory / "index1");
+  start_cluster(1, {.seed = 2, .is_standalone = true});
+  restore_backup("index1", backup);
+  EXPECT_THAT(get_alerts("index1"), HasSubstr("the backup is of cluster"));
+  EXPECT_THAT(search_call_ids({}), IsEmpty());
+}
+
+TEST_F(RecoveryTest, CallThatWasSealedOnTheTimeoutHasAGapIfItsLaterRecordsMayBeLost) {
+  start_cluster();
+  cluster->set_node_isolated("relay", true);
+  publish_calls("call", 1);
+  cluster->run_for(2 * kMinute);
+  ASSERT_EQ(find_call("call0").state(), pb::Manifest::SEALED);
+  const Bytes backup = take_backup("index1");
+  cluster->set_node_isolated("relay", false);
+  cluster->run_for(kMinute);
+  expect_complete_calls("call", 1);
+
+  for (const char* node : {"index1", "index2", "index3"}) erase_disk(node);
+  cluster->run_for(20 * kSecond);
+  restore_backup("index1", backup);
+  // In a larger cluster, a surviving index node has this coverage.
+  get_publisher("relay").publish_coverage(
+      make_test_coverage("relay", {cluster->get_time() - kHour, cluster->get_time()}));
+  cluster->run_for(10 * kSecond);
+  const pb::Manifest manifest = find_call("call0");
+  EXPECT_LT(manifest.packet_count(), kCallPacketCount);
+  EXPECT_THAT(manifest.gaps(), Contains(Property(&pb::ManifestGap::reason, "index_rows_lost")));
 }
 
 TEST_F(RecoveryTest, BackupRestoresAClusterThatLostAllIndexDisks) {

@@ -148,6 +148,20 @@ TEST(StoreRecoveryTest, HolderOfThePreviousReleaseIsNotReplacedWhileItMayHaveMor
   EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0);
 }
 
+TEST(StoreRecoveryTest, WriterRestoresTheLostCatalogEntryOfItsSegment) {
+  for (const Duration outage_duration : {Duration{0}, 15 * kMinute}) {
+    StoreCluster cluster(3);
+    cluster.write_slices(1, 1);
+    cluster.get_catalog().erase_entries();
+    cluster.get_catalog().set_error(absl::UnavailableError("no quorum"));
+    cluster.run_for(outage_duration);
+    cluster.get_catalog().set_error(absl::OkStatus());
+    cluster.write_slices(1, 1);
+    cluster.run_for(30 * kSecond);
+    EXPECT_TRUE(cluster.are_all_readable()) << outage_duration;
+  }
+}
+
 TEST(StoreRecoveryTest, RepairsFromTheOnlyRemainingChunkOfAFailedWriter) {
   StoreCluster cluster(2);
   cluster.write_slices(2, 12);
