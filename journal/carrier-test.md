@@ -90,7 +90,7 @@ that were sealed after 42 to 44 s, but whose download got a 503 while the machin
 From seed 3001 on, each round had its own 4-core VM, and a run took 4 minutes. In 1 to 6% of a run's calls, an endpoint lacked CPU, so their
 findings were not judged. Round 3216 alone exceeds the limit of observations without a call, with 428, which were not examined.
 
-**The last run does not pass.** 12 of its 16 rounds do. Its failures are [not solved](#not-solved).
+**The last run does not pass.** 12 of its 16 rounds do. See [below](#not-solved) for its failures.
 
 The 400 calls of `make test` passed 3 of 8 runs on e2ec0dc, 22 of 30 from 3738fb9 to bba7316, 15 of 17 on b37f965 and e6fe47b, and 49 of 56 from 1c7b377 to ee56552.
 From ff65dac to 82d9782 they passed 49 of 51, including all 17 on 2 cores. The two failures were 503s in the same stall.
@@ -145,15 +145,7 @@ seeds. The cost of each rule alone was not measured. The tests are in `port_reus
 
 Each run of 40,000 new calls has shown one to five incidents of foreign packets or silent loss, 16 in 240,000 calls, and that rate has not clearly fallen.
 The test's small port ranges, short calls and continuing senders provoke such coincidences, and further ones must be expected.
-`split` shows all four failures of the last run. Their causes are not yet known.
-To reproduce one, unpack its archive in `carrier-failures/` and run `python3 -m tests.carrier judge DIRECTORY --verbose`.
-
-| Seed and call | Failure |
-|---|---|
-| 3509/198 | It has 25 RTP packets of call 2145 from a relay with a floating address. That call has no gap for them |
-| 3508/1162 | It has one UDP packet of call 1089 |
-| 3515/1788 | One RTCP packet to a moving address is missing on its gateway without a gap |
-| 3515/2425 | A healthy call with 0.8 s of talk time has `one_way_audio` and `icmp_unreachable` |
+The four failures of the last run are fixed. Each has a recording in `tests/carrier/recordings`, and a file of the same name in `bugs/`.
 
 A call without a BYE is sealed late if a withheld stream of its port's next call runs just as its media timeout expires. Call 3010/418 was sealed
 after 73 s. It no longer gets that stream, but its gap still postpones its end.

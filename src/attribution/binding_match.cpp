@@ -145,16 +145,22 @@ bool is_reassignment(const BindingMatch& older, const BindingMatch& newer) {
 // True if relay control has released the port from which the range is sent, while SIP has not.
 bool is_released_by_relay(const RangeContext& context, const BindingMatches& matches,
                           const BindingMatch& match) {
+  Timestamp session_start = 0;
   Timestamp release_time = 0;
   for (const BindingMatch& other : matches) {
-    if (is_reassignment(match, other) && other.has_same_call(match))
-      release_time = std::max(release_time, other.binding->range.end);
+    if (!is_reassignment(match, other) || !other.has_same_call(match)) continue;
+    session_start = std::max(session_start, other.binding->range.start);
+    release_time = std::max(release_time, other.binding->range.end);
   }
-  // The binding that showed the release has expired, but the port's next session shows it too.
+  // The port's next session shows the release too. The binding that showed it can have expired, and a relay
+  // can lose a session without a command.
   const auto next_session = std::ranges::find_if(matches, [&](const BindingMatch& other) {
-    return is_reassignment(match, other) && is_later_call(match, other);
+    return is_reassignment(match, other) && is_later_call(match, other) &&
+           other.binding->range.start > session_start;
   });
-  if (release_time == 0 && next_session != matches.end()) release_time = next_session->binding->range.start;
+  if (next_session != matches.end() &&
+      (release_time == 0 || release_time > next_session->binding->range.start))
+    release_time = next_session->binding->range.start;
   return match.is_source && match.phase == Phase::kActive &&
          release_time + kTimeTolerance > match.binding->range.start &&
          release_time + kTimeTolerance < context.start &&

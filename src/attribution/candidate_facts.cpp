@@ -32,10 +32,17 @@ Party get_sender(const BindingMatch& match) {
   return peer == Party::kCaller ? Party::kCallee : Party::kCaller;
 }
 
-bool carries_speech(const MediaBinding& binding, uint8_t payload_type) {
-  const PayloadFormat format = find_payload_format(binding.rtp_maps, payload_type, false);
-  return binding.media_type.empty() && has_payload_type(binding.rtp_maps, binding.media_type, payload_type) &&
-         !format.is_event() && !format.is_comfort_noise();
+// A payload type that is in no SDP of the call can be another call's codec.
+bool can_carry_speech(const BindingMatches& matches, uint8_t payload_type) {
+  bool is_announced = false;
+  for (const BindingMatch& match : matches) {
+    const MediaBinding& binding = *match.binding;
+    if (!has_payload_type(binding.rtp_maps, binding.media_type, payload_type)) continue;
+    const PayloadFormat format = find_payload_format(binding.rtp_maps, payload_type, false);
+    if (binding.media_type.empty() && !format.is_event() && !format.is_comfort_noise()) return true;
+    is_announced = true;
+  }
+  return !is_announced;
 }
 
 // True if, between the starts of `binding` and the range, another source reported its end or another call
@@ -351,10 +358,8 @@ bool CandidateInspector::can_be_forwarded_stale_sender() const {
   };
   if (run.end < run.start + kTimeTolerance / 2 && std::ranges::any_of(matches_, surrounds_run)) return false;
   const auto is_audio = [&](const StreamHistory& stream) {
-    return std::ranges::any_of(matches_, [&](const BindingMatch& match) {
-      return carries_speech(*match.binding, get_payload_type(stream.last_prefix)) ||
-             carries_speech(*match.binding, get_payload_type(stream.ranges.front().first_prefix));
-    });
+    return can_carry_speech(matches_, get_payload_type(stream.last_prefix)) ||
+           can_carry_speech(matches_, get_payload_type(stream.ranges.front().first_prefix));
   };
   return std::ranges::any_of(context_.list_flow_streams(), [&](const StreamHistory* other) {
     if (other == &context_.stream || other->key.kind != StreamKind::kRtp ||

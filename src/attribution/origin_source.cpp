@@ -112,10 +112,8 @@ class OriginFinder {
   // True if `source` arrives on a port that its own call still holds, and another call holds this range's.
   // A stream that is no older than that other call may also have started just after its own call ended.
   bool is_coincidence(const StreamHistory& source, const StreamRange& range) const {
-    // A relay that is known from its control sends no RTP of its own.
-    if (!context_.stream.is_received && context_.key.has_ssrc() &&
-        has_relay_control(context_, matches_, source))
-      return false;
+    // A relay that is known from its control sends no packet of its own that equals a received one.
+    if (!context_.stream.is_received && has_relay_control(context_, matches_, source)) return false;
     const Duration margin = precedes_holders(source.first_time) ? 0 : 2 * kTimeTolerance;
     const Timestamp start = context_.start;
     const auto is_own_binding = [&](const MediaBinding* binding) {

@@ -70,6 +70,13 @@ RangeSource find_related_source(const RangeContext& context, const BindingMatche
     source.add_range(is_running ? SourceKind::kSamePackets : SourceKind::kSameSender,
                      Evidence::kRelatedStream, rtp->ranges[index]);
     source.has_other_destination &= !is_in_port_pair(context.key.destination, rtp->key.destination);
+    // Another socket can be that of the host's next call, with the same SSRC.
+    const auto is_announced_source = [&](const BindingMatch& match) {
+      return match.binding->has_address(context.key.source) && match.binding->has_address(rtp->key.source);
+    };
+    source.identifies_sender &= context.stream.first_time <= rtp->last_time + kSecond ||
+                                is_in_port_pair(context.key.source, rtp->key.source) ||
+                                std::ranges::any_of(matches, is_announced_source);
   }
   // A sender that moves to its next call can still report to the ports of the previous one.
   if (running.exists() && running.has_other_destination && !stopped.has_other_destination)
@@ -109,6 +116,21 @@ bool has_kept_time(const RangeContext& context, uint64_t earlier_prefix, Timesta
     return std::abs(int64_t{get_timestamp_delta(expected, context.range.first_prefix)}) < rate / 2;
   };
   return std::ranges::any_of(std::array{8000, 16000, 32000, 44100, 48000, 90000}, is_clock_rate);
+}
+
+// True if RTP resumes in a later call than `previous` with a clock that did not run in the pause. That call
+// can repeat the RTP of the earlier one, with a numbering that fits by chance.
+bool can_be_repeated_rtp(const RangeContext& context, const BindingMatches& matches,
+                         const Ownership& previous) {
+  const TimeRange pause = {context.range.previous_packet_time, context.start};
+  const auto starts_in_pause = [&](const BindingMatch& match) {
+    return match.address >= AddressMatch::kHost && pause.contains(match.binding->range.start) &&
+           !previous.is_attributed_to(match.binding->call);
+  };
+  const StreamRange& first = context.stream.find_range(context.run_start);
+  return context.is_rtp() && previous.is_attributed() && pause.end > pause.start + kSecond &&
+         !is_holder(matches, previous) && std::ranges::any_of(matches, starts_in_pause) &&
+         !has_kept_time(context, first.first_prefix, first.start);
 }
 
 // A sender continues its SSRC, sequence number and timestamp when one address of its stream changes.
@@ -193,6 +215,7 @@ RangeSource find_sender_source(const RangeContext& context, const BindingMatches
                                ? has_ssrc
                                : context.is_rtp() && has_kept_time(context, first.first_prefix, first.start)};
   source.add_range(SourceKind::kSameSender, Evidence::kContinuity, *previous);
+  if (can_be_repeated_rtp(context, matches, source.ownership)) source.ownership.set_ambiguous();
   return source;
 }
 

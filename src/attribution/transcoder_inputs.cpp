@@ -164,8 +164,10 @@ RangeSource find_numbering_source(const RangeContext& context, const BindingMatc
       if (!is_plausible || is_copied_to(context, *input, context.key.source)) continue;
       const size_t index = input->find_range_index(context.start);
       source.add_range(SourceKind::kSamePackets, Evidence::kTranscodedCopy, input->ranges[index]);
-      // Fixed numbering can equal that of another running call by chance.
-      if (!requires_port && !has_random_timestamp(context) && arrives_in_own_call(context, *input) &&
+      // Fixed numbering can equal that of another running call by chance. A fixed SSRC shows such a sender
+      // too.
+      const bool is_fixed = !has_random_timestamp(context) || input->key.ssrc == context.key.ssrc;
+      if (!requires_port && is_fixed && arrives_in_own_call(context, *input) &&
           std::ranges::any_of(matches, &BindingMatch::is_current) && !is_holder(matches, source.ownership))
         source.ownership.set_ambiguous();
       if (index + 1 < input->ranges.size() && input->ranges[index + 1].start <= context.stream.last_time)

@@ -220,9 +220,13 @@ StreamTable::Slots Attributor::find_affected_slots(const BindingChange& change) 
 
 TimeRange Attributor::find_discards(const MediaBinding& binding, const Endpoint& endpoint) const {
   // The call's last RTCP can start after its end, and a sender can outlast it.
-  return discards_.find_overlap(
-      endpoint, {binding.get_earliest_media_time(), binding.range.end + kTimeTolerance},
-      [&](const Discard& discard) { return !binding.call.has_leg(discard.known_call); }, kMaxTrailDuration);
+  const auto is_new_evidence = [&](const Discard& discard) {
+    return !binding.call.has_leg(discard.known_call) ||
+           std::max(binding.range.start, discard.range.start) < discard.known_since - kTimeTolerance;
+  };
+  return discards_.find_overlap(endpoint,
+                                {binding.get_earliest_media_time(), binding.range.end + kTimeTolerance},
+                                is_new_evidence, kMaxTrailDuration);
 }
 
 void Attributor::report_late_bindings(Timestamp time) {

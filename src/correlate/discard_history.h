@@ -16,6 +16,8 @@ struct Discard {
   TimeRange range;
   uint64_t sender_hash = kAnySender;
   LegId known_call;  // Its binding was present, so it already has a gap if it can own the packets.
+  // The start of that binding. The call can have been eliminated for lack of an earlier one.
+  Timestamp known_since = 0;
 
   // Equal on all nodes, whatever address they know the sender by.
   static uint64_t hash_sender(const StreamKey& key) { return hash_integer(key.ssrc, key.source.port) | 1; }

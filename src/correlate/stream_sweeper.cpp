@@ -122,9 +122,11 @@ void StreamSweeper::record_discard(const Stream& stream) {
   for (const Endpoint& endpoint : {stream.key.source, stream.key.destination}) {
     Discard discard{.range = range, .sender_hash = Discard::hash_sender(stream.key)};
     for (const MediaBinding* binding : state_.bindings.find_bindings(endpoint)) {
-      if (TimeRange{binding->get_earliest_media_time() - kTimeTolerance, binding->range.end}.contains(
-              range.end - 1))
-        discard.known_call = binding->call.root;
+      const TimeRange known = {binding->get_earliest_media_time() - kTimeTolerance, binding->range.end};
+      if (!known.contains(range.end - 1)) continue;
+      if (std::exchange(discard.known_call, binding->call.root) != binding->call.root ||
+          binding->range.start < discard.known_since)
+        discard.known_since = binding->range.start;
     }
     discards_.add_discard(endpoint, discard);
   }

@@ -77,7 +77,12 @@ RangeSet get_unreachable_times(const CallMedia& call, const pb::MediaHop& hop) {
   if (quoted.icmp_times().empty()) return {};
   const Timestamp first_error_time = quoted.icmp_times(0);
   const RangeSet sending_times = get_active_times(hop) & call.talk_times;
-  if (hop.icmp_error_count() * 10 >= std::max(hop.sent().packet_count(), hop.received().packet_count()) * 9)
+  const TimeRange period = get_enclosing_range(sending_times);
+  // The counts include the packets of a sender that outlasts the call.
+  const bool starts_at_teardown =
+      first_error_time > std::max(period.start + kMaxTeardownDelay, period.end - kMaxTeardownDelay);
+  if (!starts_at_teardown &&
+      hop.icmp_error_count() * 10 >= std::max(hop.sent().packet_count(), hop.received().packet_count()) * 9)
     return sending_times;
   const RangeSet open_times = call.collect_active_times([&](const pb::MediaHop& other) {
     return get_address(other.source()) == get_address(hop.destination()) ||
@@ -86,7 +91,6 @@ RangeSet get_unreachable_times(const CallMedia& call, const pb::MediaHop& hop) {
   // Rate limits can suppress all further errors.
   if (open_times.get_intersection({first_error_time + kMaxTeardownDelay, kMaxTimestamp}).is_empty())
     return RangeSet({first_error_time, kMaxTimestamp}) & sending_times;
-  const TimeRange period = get_enclosing_range(sending_times);
   if (*quoted.icmp_times().rbegin() < period.start) return {};
   const TimeRange steady_period = {hop.range().start() + kMaxTransientDuration,
                                    period.end - kMaxTeardownDelay};

@@ -9,6 +9,8 @@ namespace {
 
 // A call that was deleted without a captured end continues for at most this long.
 constexpr Duration kMaxHiddenDuration = kDay;
+// From the SIP message that ends a call to the command that deletes its relay session.
+constexpr Duration kMaxRelayCommandDelay = kSecond;
 
 // A node that learns of a call late, or has lost its state, publishes no such record for it.
 bool starts_call(const pb::Record& record, Timestamp previous_end) {
@@ -58,6 +60,13 @@ Timestamp find_deletion_end(const Call& call) {
       if (record->has_fragment() || record->has_stream() || record->has_seal() || record->has_keep())
         time = std::max(time, get_scope_time(*record));
     }
+  }
+  // A relay publishes its session again if the last command comes from another node, as after an address
+  // move.
+  const Timestamp last_command_time = time + kMaxRelayCommandDelay;
+  for (const pb::Record* record : call.get_records(pb::Record::kExpectation)) {
+    if (!record->expectation().call_id().empty() && record->time() < last_command_time)
+      time = std::max(time, record->time());
   }
   return time + 1;
 }

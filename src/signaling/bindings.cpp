@@ -156,7 +156,9 @@ class BindingUpdate {
 
   void add_binding(const Negotiation& negotiation, DialogRole peer_role, const MediaAddress& local,
                    const MediaAddress& peer) {
-    const bool has_rtcp_mux = local.media->has_rtcp_mux && peer.media && peer.media->has_rtcp_mux;
+    // Until the answer accepts rtcp-mux, the offerer receives RTCP on both ports (RFC 5761, section 5.1.3).
+    const bool has_rtcp_mux =
+        local.rtp.port != 0 && local.media->has_rtcp_mux && peer.media && peer.media->has_rtcp_mux;
     SdpBinding binding{.local = local.rtp,
                        .local_rtcp = has_rtcp_mux ? local.rtp : local.rtcp,
                        .peer = peer.rtp,
