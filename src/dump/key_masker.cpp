@@ -1,154 +1,226 @@
 #include "dump/key_masker.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 
 #include "dump/checksum_masker.h"
-#include "dump/message_summary.h"
-#include "protocol/media_keys.h"
+#include "protocol/hep.h"
+#include "protocol/ng_framing.h"
+#include "protocol/sip.h"
 
 namespace callcap {
 namespace {
 
-constexpr char kMaskCharacter = 'X';
-// A shorter part of a key at the edge of a packet would also match other text, and reveals at most 18 bits.
-constexpr size_t kMinPartSize = 4;
 constexpr size_t kWebSocketMaskSize = 4;
+// A shorter part of a message can match other text by chance.
+constexpr size_t kMinPartSize = 4;
+constexpr size_t kMinMaskedPartSize = 16;
 
-// Returns the parts of `message` that can hold DTMF digits.
-std::vector<std::string_view> find_dtmf_digits(std::string_view message) {
-  constexpr auto kNone = std::string::npos;
-  const std::string text = absl::AsciiStrToLower(std::string(message));
-  std::vector<std::string_view> parts;
-  for (const std::string_view type :
-       {"application/dtmf", "application/kpml-response", "audio/telephone-event"}) {
-    for (size_t offset = 0; (offset = text.find(type, offset)) != kNone; ++offset) {
-      const size_t headers_end = text.find("\r\n\r\n", offset);
-      if (headers_end == kNone || text.compare(text.rfind('\n', offset) + 1, 6, "accept") == 0) continue;
-      // A part of a multipart body ends at the next boundary.
-      const std::string_view body = message.substr(headers_end + 4);
-      parts.push_back(body.substr(0, body.find("\r\n--")));
+struct SignalingPacket {
+  Timestamp time = 0;
+  size_t fragment_index = 0;
+  const Track* track = nullptr;
+  const PacketRecord* record = nullptr;
+};
+
+// In order of time.
+std::vector<SignalingPacket> list_packets(const std::vector<Fragment>& fragments) {
+  std::vector<SignalingPacket> packets;
+  for (size_t index = 0; index < fragments.size(); ++index) {
+    for (const Track& track : fragments[index].tracks) {
+      if (!track.is_signaling) continue;
+      for (const PacketRecord& record : track.packets)
+        packets.push_back(
+            {get_slice_start(fragments[index].slice) + record.time_offset, index, &track, &record});
     }
   }
-  const auto add_values = [&](std::string_view marker, size_t max_size) {
-    for (size_t start = 0; (start = text.find(marker, start)) != kNone;) {
-      start += marker.size();
-      parts.push_back(message.substr(start, std::min(max_size, text.find_first_of("\r\n", start) - start)));
-    }
+  std::ranges::stable_sort(packets, {}, &SignalingPacket::time);
+  return packets;
+}
+
+// `part` points into `original`, of which `copy` is a copy.
+MutableByteView get_copied_part(ByteView original, ByteView part, MutableByteView copy) {
+  return part.empty() ? MutableByteView() : copy.subspan(part.data() - original.data(), part.size());
+}
+
+// A WebSocket mask cancels out between bytes that are 4 apart.
+std::string cancel_websocket_mask(std::string_view input) {
+  std::string result(input.substr(std::min(kWebSocketMaskSize, input.size())));
+  for (size_t index = 0; index < result.size(); ++index) result[index] ^= input[index];
+  return result;
+}
+
+std::optional<size_t> find_only_occurrence(std::string_view text, std::string_view part) {
+  const auto find_from = [&](size_t offset) {
+    return static_cast<const char*>(
+        memmem(text.data() + offset, text.size() - offset, part.data(), part.size()));
   };
-  // The observed events of MGCP, and the digit of ng's "play DTMF".
-  if (text.starts_with("ntfy ")) add_values("\no:", kNone);
-  if (text.find("play dtmf") == kNone) return parts;
-  for (const std::string_view marker : {"4:code", "5:digit", "\"code\":", "\"digit\":"})
-    add_values(marker, 3);
-  return parts;
+  const char* first = find_from(0);
+  if (!first || find_from(first - text.data() + 1)) return std::nullopt;
+  return first - text.data();
 }
 
-// Masks `part`, after `context_size` bytes, in `copy` if `bytes` starts with it. A WebSocket mask cancels out
-// between bytes that are 4 apart.
-void mask_part(std::string_view part, size_t context_size, const uint8_t* bytes, uint8_t* copy) {
-  const auto get_difference = [&](size_t index) { return bytes[index] ^ static_cast<uint8_t>(part[index]); };
-  const bool may_be_masked = part.size() >= kMinPartSize + kWebSocketMaskSize;
-  for (size_t index = may_be_masked ? kWebSocketMaskSize : 0; index < part.size(); ++index) {
-    if (get_difference(index) != (may_be_masked ? get_difference(index - kWebSocketMaskSize) : 0)) return;
+// Changes the bytes of `part` that differ between `original` and `masked`. Returns false if `part` is not
+// known to be a contiguous piece of `original` with its framing.
+bool copy_mask(std::string_view original, std::string_view masked, MutableByteView part) {
+  const auto apply_mask = [&](MutableByteView bytes, size_t offset) {
+    for (size_t index = 0; index < bytes.size(); ++index)
+      bytes[index] ^= original[offset + index] ^ masked[offset + index];
+    return true;
+  };
+  if (const std::optional<size_t> offset = find_only_occurrence(as_text(part), original))
+    return apply_mask(part.subspan(*offset, original.size()), 0);
+  if (part.size() < kMinPartSize) return false;
+  if (const std::optional<size_t> offset = find_only_occurrence(original, as_text(part)))
+    return apply_mask(part, *offset);
+  const std::string differences = cancel_websocket_mask(original);
+  for (const size_t websocket_header_size : {0, 2, 4, 6, 8, 10, 14}) {
+    if (part.size() < websocket_header_size + kMinMaskedPartSize) break;
+    const MutableByteView content = part.subspan(websocket_header_size);
+    const std::optional<size_t> offset =
+        find_only_occurrence(differences, cancel_websocket_mask(as_text(content)));
+    if (offset && (*offset == 0 || websocket_header_size == 0)) return apply_mask(content, *offset);
   }
-  for (size_t index = context_size; index < part.size(); ++index)
-    copy[index] = get_difference(index) ^ kMaskCharacter;
+  return false;
 }
 
-// The key may start before `payload` or end after it.
-void mask_key(std::string_view key, ptrdiff_t context_size, ByteView payload, uint8_t* copy) {
-  const auto payload_size = std::ssize(payload);
-  for (ptrdiff_t offset = -std::ssize(key); offset < payload_size; ++offset) {
-    const ptrdiff_t start = std::max<ptrdiff_t>(offset, 0);
-    const std::string_view part = key.substr(start - offset, payload_size - start);
-    if (part.size() >= kMinPartSize)
-      mask_part(part, std::max<ptrdiff_t>(0, context_size + offset - start), &payload[start], copy + start);
-  }
+// Returns the IP payload of `fragment` as a range of the reassembled `frame`, whose last `payload_size` bytes
+// are its IP payload. The result is empty if the frame has other bytes there.
+ByteView find_fragment_bytes(ByteView frame, size_t payload_size, const DecodedPacket& fragment) {
+  if (fragment.fragment_offset + fragment.payload.size() > payload_size) return {};
+  const ByteView bytes = frame.last(payload_size).subspan(fragment.fragment_offset, fragment.payload.size());
+  return std::ranges::equal(bytes, fragment.payload) ? bytes : ByteView();
 }
 
 }  // namespace
 
-std::string mask_media_keys(std::string_view message) {
-  std::string masked(message);
-  for (const auto& secrets : {find_media_keys(message), find_dtmf_digits(message)}) {
-    for (const std::string_view secret : secrets)
-      masked.replace(secret.data() - message.data(), secret.size(), secret.size(), kMaskCharacter);
-  }
-  return masked;
-}
-
 std::vector<Fragment> KeyMasker::exchange_slice(std::vector<Fragment> fragments) {
-  previous_keys_ = std::exchange(keys_, {});
-  for (const Fragment& fragment : fragments) {
-    for (const Track& track : fragment.tracks) {
-      if (track.is_signaling) collect_keys(fragment, track);
-    }
-  }
-  previous_keys_.insert(keys_.begin(), keys_.end());
-  for (Fragment& fragment : previous_slice_) mask_fragment(fragment);
+  read_slice(fragments);
+  const Timestamp end = fragments.empty() ? kMaxTimestamp : get_slice_start(fragments.front().slice + 1);
+  for (auto& [point, extractor] : extractors_) extractor.expire_packets(end);
+  mask_slice(previous_slice_);
+  // A segment can be retransmitted this long after its message.
+  while (!messages_.empty() && messages_.begin()->second.time < end - 2 * StreamFlow::kIdleTimeout)
+    messages_.erase(messages_.begin());
   return std::exchange(previous_slice_, std::move(fragments));
 }
 
-void KeyMasker::add_secrets(std::string_view text) {
-  // A digit alone would match anywhere.
-  constexpr size_t kContextSize = 12;
-  for (const std::string_view key : find_media_keys(text)) keys_.emplace(key, 0);
-  for (const std::string_view digits : find_dtmf_digits(text)) {
-    const size_t context_size = std::min<size_t>(kContextSize, digits.data() - text.data());
-    if (!digits.empty())
-      keys_.emplace(std::string(digits.data() - context_size, context_size + digits.size()), context_size);
-  }
-}
-
-void KeyMasker::collect_keys(const Fragment& fragment, const Track& track) {
-  MessageExtractor& extractor =
-      extractors_.try_emplace({fragment.node, track.interface}, static_cast<MessageSink&>(*this), 0)
-          .first->second;
-  for (const PacketRecord& record : track.packets) {
-    const ByteView frame = fragment.payloads.get_view().subspan(record.payload_offset, record.payload_size);
-    const Observation observation = {get_slice_start(fragment.slice) + record.time_offset, frame,
-                                     track.truncated_size, 0, track.direction};
+void KeyMasker::read_slice(const std::vector<Fragment>& fragments) {
+  uint16_t next_index = 0;
+  for (const auto& [time, fragment_index, track, record] : list_packets(fragments)) {
+    const uint16_t index = next_index++;
+    const Fragment& fragment = fragments[fragment_index];
+    const ByteView frame = fragment.payloads.get_view().subspan(record->payload_offset, record->payload_size);
     DecodedPacket packet;
-    if (decode_frame(track.interface.link_type, frame, packet) != DecodeResult::kDecoded) continue;
-    // The packet's message may never be complete.
-    add_secrets(as_text(packet.payload));
-    extractor.expire_packets(observation.time);
-    extractor.add_packet(observation, packet, track.interface.link_type, 0);
+    if (decode_frame(track->interface.link_type, frame, packet) != DecodeResult::kDecoded) continue;
+    MessageExtractor& extractor =
+        extractors_.try_emplace({fragment.node, track->interface}, static_cast<MessageSink&>(*this), 0)
+            .first->second;
+    extractor.expire_packets(time);
+    if (!extractor.add_packet({time, frame, track->truncated_size, 0, track->direction}, packet,
+                              track->interface.link_type, index))
+      mask_icmp_error({time, index}, track->interface.link_type, frame, packet);
   }
 }
 
-void KeyMasker::mask_fragment(Fragment& fragment) const {
-  if (previous_keys_.empty() || std::ranges::none_of(fragment.tracks, &Track::is_signaling)) return;
-  const ByteView original = fragment.payloads.get_view();
-  Bytes payloads(original.begin(), original.end());
-  for (const Track& track : fragment.tracks) {
-    if (!track.is_signaling) continue;
-    for (const PacketRecord& record : track.packets) {
-      const ByteView frame = original.subspan(record.payload_offset, record.payload_size);
+void KeyMasker::mask_slice(std::vector<Fragment>& fragments) {
+  std::map<size_t, Bytes> payloads;  // By fragment index.
+  uint16_t index = 0;
+  for (const auto& [time, fragment_index, track, record] : list_packets(fragments)) {
+    const ByteView original = fragments[fragment_index].payloads.get_view();
+    const ByteView frame = original.subspan(record->payload_offset, record->payload_size);
+    const auto masked = masked_frames_.extract({time, index++});
+    const bool is_known = masked && masked.mapped().size() == frame.size();
+    if (is_known && std::ranges::equal(masked.mapped(), frame)) continue;
+    const MutableByteView copy =
+        get_copied_part(original, frame,
+                        payloads.try_emplace(fragment_index, original.begin(), original.end()).first->second);
+    if (is_known) {
+      std::ranges::copy(masked.mapped(), copy.begin());
+    } else {
       DecodedPacket packet;
-      const ByteView payload =
-          decode_frame(track.interface.link_type, frame, packet) == DecodeResult::kDecoded ? packet.payload
-                                                                                           : frame;
-      if (payload.empty()) continue;
-      for (const auto& [key, context_size] : previous_keys_)
-        mask_key(key, context_size, payload, payloads.data() + (payload.data() - original.data()));
-      const MutableByteView copy =
-          MutableByteView(payloads).subspan(record.payload_offset, record.payload_size);
-      // A first fragment has the checksum of the later ones.
-      if (packet.has_more_fragments || !std::ranges::equal(frame, copy))
-        mask_payload_checksums(track.interface.link_type, copy);
+      const bool is_decoded =
+          decode_first_fragment(track->interface.link_type, frame, packet) == DecodeResult::kDecoded;
+      std::ranges::fill(is_decoded ? get_copied_part(frame, packet.payload, copy) : copy, kMaskCharacter);
     }
+    mask_payload_checksums(track->interface.link_type, copy);
   }
-  fragment.payloads = SharedBytes(std::move(payloads));
+  for (auto& [fragment_index, bytes] : payloads)
+    fragments[fragment_index].payloads = SharedBytes(std::move(bytes));
+}
+
+void KeyMasker::mask_icmp_error(const PacketId& id, uint16_t link_type, ByteView frame,
+                                const DecodedPacket& packet) {
+  const std::optional<IcmpError> error = decode_icmp_error(frame, packet);
+  if (!error) return;
+  const ByteView quote = error->quoted.payload;
+  Bytes& copy = masked_frames_[id] = Bytes(frame.begin(), frame.end());
+  const bool starts_with_message =
+      error->quoted.fragment_offset == 0 &&
+      (error->quoted.protocol == kProtocolUdp || starts_with_sip_message(as_text(quote)));
+  std::ranges::copy(
+      starts_with_message ? mask_media_keys(as_text(quote)) : std::string(quote.size(), kMaskCharacter),
+      get_copied_part(frame, quote, copy).begin());
+  // The quoted checksum also covers the bytes that the quote lacks.
+  mask_payload_checksums(link_type, copy);
 }
 
 MessageResult KeyMasker::handle_message(const TransportMessage& message) {
-  const std::optional<MessageSummary> summary = summarize_message(message.text);
-  const size_t size = summary ? summary->size : message.text.size();
-  add_secrets(message.text.substr(0, size));
-  return {size};
+  std::string_view text = message.text;
+  if (const std::optional<HepPacket> hep = parse_hep_packet(text)) text = text.substr(0, hep->size);
+  MaskedMessage& entry = messages_[++message_count_] = {message.time};
+  if (const std::string masked = mask_media_keys(text); masked != text) {
+    const size_t cookie_size = text.starts_with(kImplicitNgCookie) ? kImplicitNgCookie.size() + 1 : 0;
+    entry.original = text.substr(std::min(cookie_size, text.size() - 1));
+    entry.masked = masked.substr(masked.size() - entry.original.size());
+  }
+  return {text.size(), {.kind = MessageOwner::Kind::kCall, .leg_start = message_count_}};
+}
+
+void KeyMasker::mask_part(const MessageOwner& owner, uint8_t protocol, MutableByteView part) const {
+  if (owner.kind == MessageOwner::Kind::kTransport) return;
+  if (protocol == kProtocolSctp) {
+    const std::vector<SctpChunk> chunks = parse_sctp_chunks(part);
+    if (chunks.size() == 1) part = get_copied_part(part, chunks[0].data, part);
+  }
+  const auto entry = messages_.find(owner.leg_start);
+  if (entry == messages_.end() ||
+      (!entry->second.original.empty() && !copy_mask(entry->second.original, entry->second.masked, part)))
+    std::ranges::fill(part, kMaskCharacter);
+}
+
+void KeyMasker::handle_parts(const Datagram& datagram, std::span<const PayloadPart> parts) {
+  const ByteView frame = datagram.get_frame();
+  DecodedPacket packet;
+  if (decode_frame(datagram.get_link_type(), frame, packet) != DecodeResult::kDecoded) return;
+  Bytes copy(frame.begin(), frame.end());
+  const MutableByteView payload = get_copied_part(frame, packet.payload, copy);
+  for (const PayloadPart& part : parts) {
+    if (part.offset + part.size > payload.size()) return;
+    mask_part(part.owner, packet.protocol, payload.subspan(part.offset, part.size));
+  }
+  // The checksum of an incomplete datagram also covers its missing bytes.
+  if (!datagram.is_complete || packet.missing_size != 0 || !std::ranges::equal(frame, copy))
+    mask_payload_checksums(datagram.get_link_type(), copy);
+  if (datagram.reassembled_frame.empty()) {
+    masked_frames_[{datagram.packets[0].time, datagram.packets[0].tie_rank}] = std::move(copy);
+    return;
+  }
+  std::vector<DecodedPacket> fragments(datagram.packets.size());
+  size_t payload_size = 0;
+  for (size_t index = 0; index < fragments.size(); ++index) {
+    DecodedPacket& fragment = fragments[index];
+    decode_frame(datagram.get_link_type(), datagram.packets[index].frame, fragment);
+    if (fragment.fragment_offset <= payload_size)
+      payload_size = std::max(payload_size, fragment.fragment_offset + fragment.payload.size());
+  }
+  for (size_t index = 0; index < fragments.size() && payload_size <= frame.size(); ++index) {
+    const CapturedPacket& captured = datagram.packets[index];
+    const ByteView bytes = find_fragment_bytes(frame, payload_size, fragments[index]);
+    if (bytes.empty()) continue;
+    Bytes& masked = masked_frames_[{captured.time, captured.tie_rank}] = captured.frame;
+    std::ranges::copy(get_copied_part(frame, bytes, copy),
+                      get_copied_part(captured.frame, fragments[index].payload, masked).begin());
+  }
 }
 
 }  // namespace callcap

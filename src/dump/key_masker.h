@@ -1,19 +1,16 @@
 #pragma once
 
 #include <map>
-#include <set>
 
+#include "dump/message_masker.h"
 #include "fragment/fragment.h"
 #include "protocol/message_extractor.h"
 
-// Replaces the media keys in SDP ("a=crypto", "a=key-mgmt" and "k="), and the DTMF digits in SIP bodies and
-// relay control, by as many 'X' characters.
 namespace callcap {
 
-std::string mask_media_keys(std::string_view message);
-
-// Masks the keys in the signaling tracks of a call, also where a key is divided among IP fragments or TCP
-// segments, or is inside a masked WebSocket frame. Checksums are not updated.
+// Applies mask_media_keys to the signaling tracks of a call, also where a message is divided among IP
+// fragments, TCP segments or SCTP chunks, or is inside a masked WebSocket frame. Bytes whose position in a
+// message is unknown are masked entirely. So are the checksums of a changed packet.
 class KeyMasker : private MessageSink {
  public:
   // Takes the slices in increasing order, and an empty one at the end. Returns the previous slice, because a
@@ -21,22 +18,30 @@ class KeyMasker : private MessageSink {
   std::vector<Fragment> exchange_slice(std::vector<Fragment> fragments);
 
  private:
-  // The text to find, and the size of its leading context, which stays readable.
-  using Secrets = std::set<std::pair<std::string, size_t>>;
+  // The time of a packet, and its index in the result of list_packets modulo 2^16.
+  using PacketId = std::pair<Timestamp, uint16_t>;
+  struct MaskedMessage {
+    Timestamp time = 0;
+    std::string original;  // Empty if the message has no secret, as is `masked`.
+    std::string masked;
+  };
 
-  void add_secrets(std::string_view text);
-  void collect_keys(const Fragment& fragment, const Track& track);
-  void mask_fragment(Fragment& fragment) const;
+  void read_slice(const std::vector<Fragment>& fragments);
+  void mask_slice(std::vector<Fragment>& fragments);
+  void mask_icmp_error(const PacketId& id, uint16_t link_type, ByteView frame, const DecodedPacket& packet);
+  void mask_part(const MessageOwner& owner, uint8_t protocol, MutableByteView part) const;
 
   MessageResult handle_message(const TransportMessage& message) override;
+  void handle_parts(const Datagram& datagram, std::span<const PayloadPart> parts) override;
   void handle_packet(const MessageOwner& /*owner*/, CapturedPacket /*packet*/,
                      bool /*is_reframed*/) override {}
   void handle_other_datagram(Datagram /*datagram*/) override {}
   void handle_overflow(const Overflow& /*overflow*/) override {}
 
   std::map<std::pair<std::string, CaptureInterface>, MessageExtractor> extractors_;
-  Secrets keys_;           // Of the latest slice.
-  Secrets previous_keys_;  // Of `previous_slice_`.
+  std::map<int64_t, MaskedMessage> messages_;  // By the MessageOwner::leg_start of handle_message.
+  int64_t message_count_ = 0;
+  std::map<PacketId, Bytes> masked_frames_;
   std::vector<Fragment> previous_slice_;
 };
 

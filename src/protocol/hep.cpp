@@ -103,6 +103,7 @@ std::optional<HepPacket> parse_hep_packet(std::string_view input) {
       store_chunk(load_be16(&chunks[2]), chunks.first(chunk_size).subspan(kChunkHeaderSize), packet);
     chunks = chunks.subspan(chunk_size);
   }
+  if (!packet.is_truncated) packet.unparsed_bytes = as_text(chunks);
   return packet;
 }
 
@@ -120,6 +121,22 @@ bool decompress_hep_payload(HepPacket& packet, std::string& buffer) {
   if (is_complete) packet.payload = {buffer.data(), stream.total_out};
   inflateEnd(&stream);
   return is_complete;
+}
+
+std::optional<std::string> recompress_hep_payload(const HepPacket& packet, std::string_view payload) {
+  constexpr int kGzipHeader = 16;
+  std::string output(packet.compressed_payload.size(), '\0');
+  z_stream stream{.next_in = as_bytes(payload).data(),
+                  .avail_in = static_cast<uInt>(payload.size()),
+                  .next_out = reinterpret_cast<Bytef*>(output.data()),
+                  .avail_out = static_cast<uInt>(output.size())};
+  const int window_bits = MAX_WBITS + (packet.compressed_payload.starts_with('\x1f') ? kGzipHeader : 0);
+  if (deflateInit2(&stream, Z_BEST_COMPRESSION, Z_DEFLATED, window_bits, MAX_MEM_LEVEL, Z_DEFAULT_STRATEGY) !=
+      Z_OK)
+    return std::nullopt;
+  const bool is_complete = deflate(&stream, Z_FINISH) == Z_STREAM_END;
+  deflateEnd(&stream);
+  return is_complete ? std::optional(std::move(output)) : std::nullopt;
 }
 
 }  // namespace callcap

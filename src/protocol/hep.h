@@ -17,11 +17,12 @@ struct HepPacket {
   std::string_view correlation_id;  // Points into the input, as does `payload`.
   std::string_view payload;
   std::string_view compressed_payload;
-  bool reveals_media = false;   // `payload` is RTP or a media encryption key.
-  bool is_report = false;       // `payload` is a log or a quality report, whatever its text looks like.
-  bool is_from_stream = false;  // `payload` may be a segment that starts or ends inside a message.
-  bool is_truncated = false;    // The input ends inside `payload`.
-  Timestamp time = 0;           // When the sender saw `payload`, on its own clock. 0 if unknown.
+  bool reveals_media = false;       // `payload` is RTP or a media encryption key.
+  bool is_report = false;           // `payload` is a log or a quality report, whatever its text looks like.
+  bool is_from_stream = false;      // `payload` may be a segment that starts or ends inside a message.
+  bool is_truncated = false;        // The input ends inside `payload`.
+  Timestamp time = 0;               // When the sender saw `payload`, on its own clock. 0 if unknown.
+  std::string_view unparsed_bytes;  // From the first malformed chunk on, unless that is a cut-off `payload`.
 };
 
 // Returns the size in the header, or nothing if `input` does not start with a HEP version 3 header.
@@ -37,5 +38,9 @@ std::optional<HepPacket> parse_hep_packet(std::string_view input);
 // Points `packet.payload` to `buffer` with the content of the compressed payload, in zlib or gzip format.
 // Returns false if that is malformed or exceeds 64 KiB. Has no effect without a compressed payload.
 bool decompress_hep_payload(HepPacket& packet, std::string& buffer);
+
+// Returns `payload` in the format and size of the compressed payload of `packet`, with zeros after the end of
+// the stream, or nothing if it does not fit.
+std::optional<std::string> recompress_hep_payload(const HepPacket& packet, std::string_view payload);
 
 }  // namespace callcap

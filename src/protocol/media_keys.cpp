@@ -1,6 +1,5 @@
 #include "protocol/media_keys.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
 #include "protocol/text.h"
@@ -37,25 +36,6 @@ bool parse_key_parameters(std::string_view parameters, SrtpKey& key) {
 }
 
 }  // namespace
-
-std::vector<std::string_view> find_media_keys(std::string_view text) {
-  constexpr size_t kMinKeySize = 12;
-  const auto is_key_character = [](char character) {
-    return absl::ascii_isalnum(character) ||
-           std::string_view("+/=").find(character) != std::string_view::npos;
-  };
-  const std::string lower_text = absl::AsciiStrToLower(std::string(text));
-  std::vector<std::string_view> keys;
-  for (const std::string_view marker : {"inline:", "k=base64:", "k=clear:", "key-mgmt:mikey "}) {
-    for (size_t end = 0; (end = lower_text.find(marker, end)) != std::string::npos;) {
-      const size_t start = end += marker.size();
-      // JSON may escape a '/'.
-      while (end < text.size() && (is_key_character(text[end]) || text.substr(end, 2) == "\\/")) ++end;
-      if (end - start >= kMinKeySize) keys.push_back(text.substr(start, end - start));
-    }
-  }
-  return keys;
-}
 
 std::vector<SrtpKey> find_srtp_keys(std::string_view text) {
   constexpr std::string_view kAttribute = "a=crypto:";

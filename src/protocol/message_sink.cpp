@@ -8,6 +8,7 @@ namespace callcap {
 
 void distribute_datagram(Datagram datagram, std::span<const PayloadPart> parts, MessageSink& sink) {
   using enum MessageOwner::Kind;
+  sink.handle_parts(datagram, parts);
   absl::InlinedVector<PayloadPart, 4> merged;
   for (const PayloadPart& part : parts) {
     if (part.owner.kind == kTransport) continue;

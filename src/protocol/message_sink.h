@@ -50,24 +50,26 @@ struct MessageResult {
   MessageOwner owner;
 };
 
+// A range of a datagram's transport payload.
+struct PayloadPart {
+  size_t offset = 0;
+  size_t size = 0;
+  MessageOwner owner;
+};
+
 // Receives the results of a MessageExtractor, which it must not call.
 class MessageSink {
  public:
   virtual ~MessageSink() = default;
 
   virtual MessageResult handle_message(const TransportMessage& message) = 0;
+  // Precedes the calls of handle_packet for `datagram`.
+  virtual void handle_parts(const Datagram& /*datagram*/, std::span<const PayloadPart> /*parts*/) {}
   // `packet` carried messages of `owner`. If `is_reframed`, other bytes were removed from it.
   virtual void handle_packet(const MessageOwner& owner, CapturedPacket packet, bool is_reframed) = 0;
   // `datagram` is fragmented UDP that is not signaling.
   virtual void handle_other_datagram(Datagram datagram) = 0;
   virtual void handle_overflow(const Overflow& overflow) = 0;
-};
-
-// A range of a datagram's transport payload.
-struct PayloadPart {
-  size_t offset = 0;
-  size_t size = 0;
-  MessageOwner owner;
 };
 
 // Passes the packets of `datagram` to `sink` if its consecutive `parts` belong to one call. Otherwise it

@@ -4,7 +4,6 @@
 
 #include "protocol/channel_message.h"
 #include "protocol/hep.h"
-#include "protocol/media_keys.h"
 #include "protocol/message_extractor.h"
 #include "records/conversions.h"
 #include "signaling/address_moves.h"
@@ -171,10 +170,7 @@ class Tracker::Implementation : public MessageSink {
     // A token without the media scope can fetch a call's HEP packets.
     if (hep->reveals_media) return {hep->size};
     if (!decompress_hep_payload(*hep, hep_buffer_)) add_compression_gap(hep->source, hep->destination);
-    MessageOwner owner = handle_hep_payload(*hep, message);
-    // Keys cannot be masked inside a compressed payload.
-    owner.is_media = !hep->compressed_payload.empty() && !find_media_keys(hep->payload).empty();
-    return {hep->size, owner};
+    return {hep->size, handle_hep_payload(*hep, message)};
   }
 
   // A server that listens on every address, or on loopback, reports that address as its own.

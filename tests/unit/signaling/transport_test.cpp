@@ -126,14 +126,14 @@ std::string encode_compressed_hep(const std::string& message) {
   return encode_hep(kCallerHop, std::string(as_text(compressed).substr(0, size)), "", 16);
 }
 
-TEST_F(TransportTest, CompressedHepIsReadAndCountsAsMediaIfItHoldsAKey) {
+TEST_F(TransportTest, CompressedHepIsSignalingEvenIfItHoldsAKey) {
   const std::string key_line = "a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" + std::string(40, 'k') + "\r\n";
   for (const std::string& line : {std::string(), key_line})
     send_datagram(kCollectorHop,
                   encode_compressed_hep(incoming.format_invite(format_sdp("198.18.1.9:30000", line))));
   ASSERT_EQ(count_packets("proxy", incoming), 2u);
   EXPECT_FALSE(nodes["proxy"].packets[0].is_media);
-  EXPECT_TRUE(nodes["proxy"].packets[1].is_media);
+  EXPECT_FALSE(nodes["proxy"].packets[1].is_media);
   EXPECT_THAT(get_open_bindings("relay"), ElementsAre("30000-0"));
   EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
   send_datagram(kCollectorHop, encode_hep(kCallerHop, "damaged", "", 16));

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace callcap {
+
+inline constexpr char kMaskCharacter = 'X';
+
+// Replaces whatever can be a media key, a DTMF digit or audio by as many mask characters. `message` is SIP,
+// relay control or HEP, and may be cut off. Any other text is masked entirely.
+std::string mask_media_keys(std::string_view message);
+
+}  // namespace callcap
