@@ -16,8 +16,8 @@ SEQUENCE_LENGTH = 20
 RUN_COUNT = 50_000
 # These take up to 0.1 s for one input.
 REDUCED_RUN_COUNTS = {"block_fuzzer": 1000, "dump_fuzzer": 3000, "engine_fuzzer": 200,
-                      "findings_fuzzer": 3000, "g711_fuzzer": 5000, "log_batch_fuzzer": 3000,
-                      "stripe_fuzzer": 5000, "tracker_fuzzer": 2000}
+                      "findings_fuzzer": 3000, "g711_fuzzer": 5000, "key_masker_fuzzer": 3000,
+                      "log_batch_fuzzer": 3000, "stripe_fuzzer": 5000, "tracker_fuzzer": 2000}
 
 
 def read_recordings():
