@@ -53,8 +53,8 @@ class MessageMasker {
       mask_ng_values(message);
     if (parse_mgcp_message(message)) return mask_mgcp_events(message);
     if (control && parse_ng_message(control->body)) return;
-    if (!control || !is_datagram ||
-        !(parse_rtpproxy_command(control->body) || parse_rtpproxy_reply(control->body)))
+    if (!is_datagram ||
+        (control && !parse_rtpproxy_command(control->body) && !parse_rtpproxy_reply(control->body)))
       mask_text(message);
   }
 
