@@ -87,6 +87,10 @@ RangeSet get_observed_times(const CallMedia& call, TimeRange range) {
     times.remove_range(gap_range);
     if (nodes.insert(gap.node()).second) times.remove_ranges(get_unreported_times(call.manifest, gap.node()));
   }
+  std::set<std::string_view> storing_nodes;
+  for (const pb::Record& record : call.manifest.fragments()) storing_nodes.insert(record.node());
+  for (const std::string_view node : storing_nodes)
+    times.remove_ranges(get_uncounted_times(call.manifest, node));
   return times;
 }
 

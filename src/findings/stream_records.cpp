@@ -38,7 +38,36 @@ RangeSet get_gap_times(const pb::Manifest& manifest, std::string_view node) {
     if (includes_node(node, gap.node()) && !gap.excludes_audio()) times.add_range(from_proto(gap.range()));
   }
   if (!times.is_empty()) times.add_ranges(get_unreported_times(manifest, node));
+  times.add_ranges(get_uncounted_times(manifest, node));
   return times;
+}
+
+RangeSet get_uncounted_times(const pb::Manifest& manifest, std::string_view node) {
+  constexpr int64_t kMaxUncountedPacketCount = 5;
+  const auto has_late_packets = [&](const pb::Record& record) {
+    return !record.fragment().resolved_gap_keys().empty() && includes_node(node, record.node());
+  };
+  if (std::ranges::none_of(manifest.fragments(), has_late_packets)) return {};
+  int64_t uncounted_count = 0;
+  std::vector<TimeRange> ranges;
+  for (const pb::Record& record : manifest.fragments()) {
+    const pb::FragmentRecord& fragment = record.fragment();
+    if (!includes_node(node, record.node())) continue;
+    for (int index = 0; index < std::min(fragment.track_keys_size(), fragment.track_packet_counts_size());
+         ++index) {
+      if (fragment.track_keys(index) % 2 != 0) continue;
+      uncounted_count += fragment.track_packet_counts(index);
+      ranges.push_back(get_slice_range(fragment.slice()));
+    }
+    for (const pb::FragmentRecord::PacketRun& run : fragment.omitted_runs())
+      uncounted_count -= run.end_index() - run.start_index();
+  }
+  for (const pb::Record& record : manifest.streams()) {
+    if (includes_node(node, record.node()))
+      uncounted_count -=
+          static_cast<int64_t>(record.stream().packet_count() + record.stream().icmp_error_count());
+  }
+  return uncounted_count > kMaxUncountedPacketCount ? RangeSet::from_ranges(std::move(ranges)) : RangeSet();
 }
 
 RangeSet get_unreported_times(const pb::Manifest& manifest, std::string_view node) {

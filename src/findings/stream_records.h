@@ -16,6 +16,9 @@ inline constexpr char kNodeSeparator[] = "+";
 bool includes_node(std::string_view path_node, std::string_view node);
 // The times about which the stream records of `node`, which may be such a group, prove nothing.
 RangeSet get_gap_times(const pb::Manifest& manifest, std::string_view node);
+// The times at which `node` stored media, if it has added withheld packets to the call and its stream records
+// count fewer packets than it stored. The record of such packets follows them later, or never.
+RangeSet get_uncounted_times(const pb::Manifest& manifest, std::string_view node);
 // The times at which `node` stored media but has no stream record, because it lost its state before it wrote
 // one.
 RangeSet get_unreported_times(const pb::Manifest& manifest, std::string_view node);

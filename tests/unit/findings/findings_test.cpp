@@ -270,6 +270,27 @@ TEST_F(FindingsTest, StatisticsThatWereLostWithANodeAreNoSilence) {
   EXPECT_THAT(list_findings(), IsEmpty());
 }
 
+TEST_F(FindingsTest, StoredPacketsThatAwaitTheirStreamRecordAreNotLost) {
+  const auto store_track = [&](const char* node) {
+    for (int index = 0; index < 4; ++index) {
+      pb::FragmentRecord& fragment =
+          *(*manifest.add_fragments() = make_record({}, node, 0)).mutable_fragment();
+      fragment.set_slice(kDay / (5 * kSecond) + index);
+      fragment.add_track_keys(2);
+      fragment.add_track_packet_counts(250);
+      if (index == 0) fragment.add_resolved_gap_keys(1);
+    }
+  };
+  remove_streams({kAtGateway});
+  store_track("gw");
+  EXPECT_THAT(list_findings(), testing::Contains("media_lost_between_nodes gw caller_to_callee"));
+  store_track("gw");
+  EXPECT_THAT(list_findings(), IsEmpty());
+
+  remove_streams({kFromCaller, kToGateway});
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
 TEST_F(FindingsTest, StandbyRelayContinuesThePath) {
   hand_over_to_standby(8);
   EXPECT_THAT(list_findings(), IsEmpty());
