@@ -1,7 +1,5 @@
 #include "api/http_codec.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
 #include <boost/beast/http/empty_body.hpp>
@@ -10,6 +8,7 @@
 #include <sstream>
 
 #include "api/zstd_writer.h"
+#include "base/percent_encoding.h"
 
 namespace callcap {
 namespace {
@@ -24,21 +23,6 @@ HttpResponse make_refusal(int status, const std::string& message) {
   HttpResponse response = make_error_response(absl::InvalidArgumentError(message));
   response.status = status;
   return response;
-}
-
-// A '%' without two hexadecimal digits is kept, as in a Call-ID that was pasted without encoding.
-std::string decode_percent(const std::string& text) {
-  std::string decoded;
-  for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] == '%' && index + 2 < text.size() && absl::ascii_isxdigit(text[index + 1]) &&
-        absl::ascii_isxdigit(text[index + 2])) {
-      decoded += absl::HexStringToBytes(text.substr(index + 1, 2));
-      index += 2;
-    } else {
-      decoded += text[index];
-    }
-  }
-  return decoded;
 }
 
 HttpRequest parse_target(const std::string& target) {

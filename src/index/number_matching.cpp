@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/ip_prefix.h"
+#include "base/percent_encoding.h"
 
 namespace callcap {
 namespace {
@@ -21,11 +22,11 @@ std::string_view remove_leading_zeros(std::string_view number) {
 
 }  // namespace
 
-std::string normalize_number(std::string_view number) {
+std::string normalize_number(std::string_view text) {
+  const std::string number = decode_percent(text);
   const bool has_country_code = number.find_first_of("123456789") < number.find("(0");
   std::string result;
-  for (const char character :
-       absl::StrReplaceAll(std::string(number), {{"(0", has_country_code ? "" : "0"}})) {
+  for (const char character : absl::StrReplaceAll(number, {{"(0", has_country_code ? "" : "0"}})) {
     if (absl::ascii_isalnum(character) && result.size() < kMaxNumberLength)
       result += absl::ascii_tolower(character);
   }
@@ -59,7 +60,8 @@ StatusOr<NumberQuery> parse_number_query(std::string_view text) {
   }
   NumberQuery query{normalize_number(text), text.ends_with('*')};
   if (query.number.empty()) return refuse("has no digits or letters");
-  query.is_international = text.find('+') != std::string_view::npos || query.number.starts_with("00");
+  query.is_international =
+      decode_percent(text).find('+') != std::string::npos || query.number.starts_with("00");
   return query;
 }
 

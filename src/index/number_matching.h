@@ -9,7 +9,7 @@
 namespace callcap {
 
 // Returns the digits and lower-case letters of `number`, without an optional trunk prefix "(0)".
-std::string normalize_number(std::string_view number);
+std::string normalize_number(std::string_view text);
 
 // Returns the last digits, which all forms of the normalized `number` share, or none if it is short or no
 // number.

@@ -24,6 +24,8 @@ constexpr char kMosKind = 'm';
 constexpr char kLossKind = 'l';
 constexpr char kQualityKind = 'q';
 constexpr char kSubscriberKind = 'e';  // Only in keys, which release 0.3.0 did not write.
+// Release 0.3.0 kept the digits of the escape in "%2B15550100".
+constexpr std::string_view kUndecodedPlus = "2b";
 
 bool is_number_term(std::string_view term) {
   return term.starts_with(kFromKind) || term.starts_with(kToKind);
@@ -115,6 +117,9 @@ bool matches_term(std::string_view term, const pb::SearchCondition& condition) {
   if (!is_number_term(term) || (term[0] != condition.term()[0] && !condition.is_either_party())) return false;
   const std::string_view query = std::string_view(condition.term()).substr(1);
   term.remove_prefix(1);
+  if (term.starts_with(kUndecodedPlus) && !query.starts_with(kUndecodedPlus) &&
+      !get_subscriber_digits(term.substr(kUndecodedPlus.size())).empty())
+    term.remove_prefix(kUndecodedPlus.size());
   return condition.is_prefix() ? term.starts_with(query) || term.starts_with(get_plus_form(condition))
                                : is_same_number(query, condition.is_international(), term);
 }
@@ -137,7 +142,8 @@ std::vector<KeyTerm> list_number_keys(const pb::SearchCondition& condition) {
   std::set<std::string> terms = {condition.is_prefix() ? "" : make_subscriber_term(condition.term())};
   for (const char kind : {kFromKind, kToKind}) {
     if (kind == condition.term()[0] || condition.is_either_party())
-      terms.insert({kind + condition.term().substr(1), kind + std::string(get_plus_form(condition))});
+      terms.insert({kind + condition.term().substr(1), kind + std::string(get_plus_form(condition)),
+                    fmt::format("{}{}{}", kind, kUndecodedPlus, get_plus_form(condition))});
   }
   terms.erase("");
   std::vector<KeyTerm> keys;

@@ -1,0 +1,22 @@
+#include "base/percent_encoding.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+
+namespace callcap {
+
+std::string decode_percent(std::string_view text) {
+  std::string decoded;
+  for (size_t index = 0; index < text.size(); ++index) {
+    if (text[index] == '%' && index + 2 < text.size() && absl::ascii_isxdigit(text[index + 1]) &&
+        absl::ascii_isxdigit(text[index + 2])) {
+      decoded += absl::HexStringToBytes({&text[index + 1], 2});
+      index += 2;
+    } else {
+      decoded += text[index];
+    }
+  }
+  return decoded;
+}
+
+}  // namespace callcap
