@@ -1,3 +1,4 @@
+import {getPageSignal, isCancellation} from './cancellation.js';
 import {createHtml} from './dom.js';
 import {getToken} from './token.js';
 
@@ -16,44 +17,60 @@ export class ApiError extends Error {
 }
 
 /**
- * Throws ApiError unless the status is 200.
+ * Resolves once the whole body has arrived. Throws ApiError unless the status is 200.
  * @param {string} path Relative to /v1/.
+ * @param {AbortSignal} signal Cancels the request.
  */
-export async function requestResource(path, token = getToken()) {
+export async function requestResource(path, signal = getPageSignal(), token = getToken()) {
   const controller = new AbortController();
-  const timer = setTimeout(() => controller.abort(), RESPONSE_TIMEOUT_SECONDS * 1000);
-  const response = await fetch(`v1/${path}`, {headers: {Authorization: `Bearer ${token}`}, signal: controller.signal})
-    .catch(() => {
-      const cause = controller.signal.aborted ? `did not answer within ${RESPONSE_TIMEOUT_SECONDS} s` : 'is unreachable';
-      throw new Error(`The node at ${location.host} ${cause}.`);
-    });
-  // A file may take longer to arrive.
-  if (!response.headers.get('Content-Type')?.includes('json')) clearTimeout(timer);
-  if (response.status !== 200) throw new ApiError(response.status, await response.json().catch(() => ({})));
-  return response;
+  const abortRequest = () => controller.abort();
+  let timer = 0;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(abortRequest, RESPONSE_TIMEOUT_SECONDS * 1000);
+  };
+  let response;
+  let body;
+  signal.throwIfAborted();
+  signal.addEventListener('abort', abortRequest);
+  try {
+    restartTimer();
+    response = await fetch(`v1/${path}`, {headers: {Authorization: `Bearer ${token}`}, signal: controller.signal});
+    body = await new Response(response.body?.pipeThrough(new TransformStream({
+      transform(chunk, output) {
+        restartTimer();
+        output.enqueue(chunk);
+      },
+    })), {headers: response.headers}).blob();
+  } catch {
+    signal.throwIfAborted();
+    const cause = controller.signal.aborted ? `did not answer within ${RESPONSE_TIMEOUT_SECONDS} s` :
+      response ? 'sent an incomplete answer' : 'is unreachable';
+    throw new Error(`The node at ${location.host} ${cause}.`);
+  } finally {
+    clearTimeout(timer);
+    signal.removeEventListener('abort', abortRequest);
+  }
+  const {status, headers} = response;
+  const isJson = headers.get('Content-Type')?.includes('json');
+  const json = isJson ? JSON.parse(await body.text()) : {};
+  signal.throwIfAborted();
+  if (status !== 200) throw new ApiError(status, json);
+  return {headers, body, json};
 }
 
 /** @param {string} path */
 export async function requestJson(path) {
-  return (await requestResource(path)).json();
+  return (await requestResource(path)).json;
 }
 
 /**
- * Returns the whole resource under the file name that the API gives it.
- * @param {string} path
- */
-export async function requestFile(path) {
-  const response = await requestResource(path);
-  return new File([await response.blob()], response.headers.get('Content-Disposition')?.split('"')[1] ?? '');
-}
-
-/**
- * The URL is valid until the user leaves the current page.
+ * The URL is valid until the user leaves the current page or signs out.
  * @param {Blob} content
  */
 export function createObjectUrl(content) {
   const url = URL.createObjectURL(content);
-  addEventListener('hashchange', () => URL.revokeObjectURL(url), {once: true});
+  getPageSignal().addEventListener('abort', () => URL.revokeObjectURL(url));
   return url;
 }
 
@@ -67,5 +84,16 @@ export function saveFile(content, name) {
 
 /** @param {string} identifier */
 export function getCallPath(identifier) {
-  return `calls/${encodeURIComponent(identifier)}`;
+  // Browsers remove the path segments "." and "..", and the API ignores a leading space.
+  return `calls/${encodeURIComponent(identifier.replace(/^\.\.?$/, ' $&'))}`;
+}
+
+/**
+ * Names `subject` in the error of a download, which can fail after the user has left its page.
+ * @param {string} subject
+ * @param {unknown} error
+ */
+export function describeDownloadError(subject, error) {
+  if (isCancellation(error) || !(error instanceof Error)) return error;
+  return new Error(`The download of ${subject} failed: ${error.message}`);
 }

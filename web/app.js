@@ -1,6 +1,7 @@
 import {ApiError, getCallPath} from './api.js';
 import {renderCallPage} from './call_page.js';
-import {createErrorNotice, updateNode} from './dom.js';
+import {cancelPageRequests} from './cancellation.js';
+import {createErrorNotice, createHtml, updateNode} from './dom.js';
 import {renderHealthPage} from './health_page.js';
 import {renderSearchPage} from './search_page.js';
 import {renderSignInPage} from './sign_in_page.js';
@@ -58,6 +59,11 @@ function scheduleRefresh(navigation) {
 async function showRoute(isRefresh = false) {
   const navigation = ++navigationCount;
   main.setAttribute('aria-busy', 'true');
+  if (!isRefresh) {
+    cancelPageRequests();
+    main.replaceChildren(createHtml('p', {class: 'empty'}, 'Loading…'));
+    document.title = 'callcap';
+  }
   const page = await renderRoute();
   if (navigation !== navigationCount) return;
   const isRefreshing = page.classList.contains('refreshing');
@@ -67,6 +73,7 @@ async function showRoute(isRefresh = false) {
   main.setAttribute('aria-busy', 'false');
   document.title = `${main.querySelector('h1')?.textContent ?? 'Error'} · callcap`;
   document.body.classList.toggle('signed-in', Boolean(getToken()));
+  if (!getToken()) document.getElementById('alerts')?.replaceChildren();
   for (const link of document.querySelectorAll('nav a')) {
     link.classList.toggle('current', (location.hash || '#/search').startsWith(String(link.getAttribute('href'))));
   }

@@ -1,4 +1,7 @@
-import {ApiError, createObjectUrl, getCallPath, requestFile, requestJson, saveFile} from './api.js';
+import {
+  ApiError, createObjectUrl, describeDownloadError, getCallPath, requestJson, requestResource, saveFile,
+} from './api.js';
+import {getPageSignal, getSignInSignal} from './cancellation.js';
 import {createActionButton, createBadge, createCard, createErrorNotice, createHtml, createTable} from './dom.js';
 import {
   TIME_ZONE, formatCount, formatDuration, formatName, formatTime, getFindingTone, getSecondsBetween,
@@ -9,6 +12,8 @@ import {createMediaDiagram} from './media_diagram.js';
 import {createCallTable, createGapTable} from './tables.js';
 import {createTimeline} from './timeline.js';
 
+const CHANGED_CALL_MESSAGE = 'The call has changed since this page was loaded. Reload the page.';
+
 /** The buttons that read a call's packets, and the area that shows their player or error. */
 class CallActions {
   /**
@@ -17,6 +22,8 @@ class CallActions {
    */
   constructor(manifest, mayReadMedia) {
     this.id = manifest.id;
+    this.revision = manifest.revision;
+    this.hops = manifest.media_path;
     this.start = Date.parse(manifest.start);
     this.isProvisional = manifest.state !== 'sealed';
     this.mayReadMedia = mayReadMedia;
@@ -26,14 +33,28 @@ class CallActions {
   }
 
   /**
+   * Throws unless the answer is of the revision that the page shows. A provisional call changes all the time.
+   * @param {string} resource
+   */
+  async requestRevision(resource, signal = getPageSignal()) {
+    const response = await requestResource(`${getCallPath(this.id)}/${resource}`, signal);
+    const isRevisionEqual = this.isProvisional || response.headers.get('Callcap-Revision') === this.revision;
+    if (response.headers.get('Callcap-Id') !== this.id || !isRevisionEqual) throw new Error(CHANGED_CALL_MESSAGE);
+    return response;
+  }
+
+  /**
+   * Continues if the user opens another page.
    * @param {Record<string, string>} parameters
    * @param {string} suffix Of the file name.
    */
   async downloadFile(parameters, suffix) {
     const query = new URLSearchParams({...parameters, provisional: String(this.isProvisional)});
-    const file = await requestFile(`${getCallPath(this.id)}/pcapng?${query}`);
+    const {body} = await this.requestRevision(`pcapng?${query}`, getSignInSignal()).catch((error) => {
+      throw describeDownloadError(this.id, error);
+    });
     const name = `${this.id}${this.mayReadMedia ? '' : '-signaling'}${suffix}${this.isProvisional ? '.provisional' : ''}`;
-    saveFile(file, `${name}.pcapng`);
+    saveFile(body, `${name}.pcapng`);
   }
 
   /** @param {string[]} addresses Suggested peers. */
@@ -61,7 +82,13 @@ class CallActions {
   /** @param {number} [hopNumber] Both parties if absent. */
   createPlayButton(hopNumber) {
     const play = async () => {
-      const url = createObjectUrl(await requestFile(`${getCallPath(this.id)}/wav?hop=${hopNumber ?? ''}`));
+      const {headers, body} = await this.requestRevision(`wav?hop=${hopNumber ?? ''}`);
+      // A late stream record renumbers the hops without changing the dump.
+      const hop = hopNumber && this.hops[hopNumber - 1];
+      if (hop && headers.get('Callcap-Hop') !== `${hop.source} ${hop.destination} ${hop.ssrc}`) {
+        throw new Error(CHANGED_CALL_MESSAGE);
+      }
+      const url = createObjectUrl(body);
       this.output.replaceChildren(createHtml('div', {class: 'card player'},
         createHtml('span', {}, hopNumber ? `Hop ${hopNumber}` : 'As spoken: caller left, callee right'),
         createHtml('audio', {src: url, controls: true, autoplay: true}),
@@ -74,7 +101,7 @@ class CallActions {
     const list = async () => {
       /** @type {{events: DtmfEvent[], is_truncated: boolean, has_expired_payloads?: boolean}} */
       const {events, is_truncated: isTruncated, has_expired_payloads: hasExpiredPayloads} =
-        await requestJson(`${getCallPath(this.id)}/dtmf`);
+        (await this.requestRevision('dtmf')).json;
       const rows = events.map((event) => [`${((Date.parse(event.time) - this.start) / 1000).toFixed(2)} s`,
         formatName(event.direction), event.digit, `${event.duration_ms} ms`, event.transport === 'rtp' ? 'RTP' : 'SIP INFO']);
       this.output.replaceChildren(createCard(isTruncated ? 'The first DTMF digits' : 'DTMF digits', rows.length > 0 ?
@@ -95,7 +122,7 @@ function createHeading(manifest, buttons = []) {
   const facts = [
     ['Start', `${formatTime(manifest.start)} ${TIME_ZONE}`],
     ['Duration', manifest.end && formatDuration(getSecondsBetween(manifest.start, manifest.end))],
-    ['Final status', String(manifest.legs[0]?.final_status || '')],
+    ['Final status', String(manifest.final_status || '')],
     ['Ended by', formatName(manifest.end_reason ?? '')],
     ['Packets', isSealed && formatCount(manifest.packet_count)],
     ['Call-ID', createHtml('code', {}, manifest.call_ids[0])],
@@ -163,8 +190,8 @@ function renderStoredCall(manifest, scope) {
   const actions = new CallActions(manifest, scope !== 'signaling');
   const ladderPlaceholder = createHtml('p', {class: 'empty'}, 'Loading…');
   const exportCard = createCard('File for a carrier');
-  requestJson(`${getCallPath(manifest.id)}/messages?provisional=${actions.isProvisional}`).then(
-    (/** @type {Ladder} */ ladder) => {
+  actions.requestRevision(`messages?provisional=${actions.isProvisional}`).then(
+    (/** @type {{json: Ladder}} */ {json: ladder}) => {
       ladderPlaceholder.replaceWith(createLadder(ladder, manifest.start));
       const peers = ladder.participants.filter((participant) => !participant.is_node);
       exportCard.append(actions.createExportForm(peers.flatMap((peer) => peer.addresses)));

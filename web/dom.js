@@ -1,7 +1,17 @@
 // Element constructors. Strings always become text nodes, so text from packets is never parsed as markup.
 
+import {isCancellation} from './cancellation.js';
+
 /** @typedef {Node | string | false | null | undefined} Child */
 /** @typedef {Record<string, string | number | boolean | EventListener>} Attributes */
+
+/**
+ * Format characters are invisible, and those such as U+202E reorder the text after them.
+ * @param {string} text
+ */
+function escapeFormatCharacters(text) {
+  return text.replace(/\p{Cf}/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
+}
 
 /**
  * @template {Element} T
@@ -12,10 +22,11 @@
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (typeof value === 'function') element.addEventListener(name, value);
+    else if (name === 'title') element.setAttribute(name, escapeFormatCharacters(String(value)));
     else if (value !== false) element.setAttribute(name, String(value));
   }
   for (const child of children.flat()) {
-    if (child) element.append(child);
+    if (child) element.append(typeof child === 'string' ? escapeFormatCharacters(child) : child);
   }
   return element;
 }
@@ -60,6 +71,22 @@ export function createErrorNotice(error) {
   return createHtml('p', {class: 'notice bad', role: 'alert'}, error instanceof Error ? error.message : String(error));
 }
 
+/**
+ * Adds `error` to `container` or, if the user has left its page, to the alerts above every page.
+ * @param {HTMLElement} container
+ * @param {unknown} error
+ */
+export function showError(container, error) {
+  if (isCancellation(error)) return;
+  const notice = createErrorNotice(error);
+  if (container.isConnected) {
+    container.append(notice);
+    return;
+  }
+  notice.append(createHtml('button', {type: 'button', click: () => notice.remove()}, 'Dismiss'));
+  document.getElementById('alerts')?.append(notice);
+}
+
 /** @param {string} title */
 function getColumnAttributes(title) {
   return {class: title.startsWith('>') && 'numeric'};
@@ -88,7 +115,7 @@ export function createActionButton(label, errorContainer, action, className = ''
   button.addEventListener('click', async () => {
     button.disabled = true;
     errorContainer.replaceChildren();
-    await action().catch((error) => errorContainer.replaceChildren(createErrorNotice(error)));
+    await action().catch((error) => showError(errorContainer, error));
     button.disabled = false;
   });
   return button;

@@ -22,19 +22,29 @@ function formatDays(days) {
 }
 
 /** @param {ClusterStatus} status */
-function createTiles({nodes, capture, storage}) {
+function createRedundancyTile({nodes, storage}) {
+  const {degraded_segment_count: degradedCount, unreadable_segment_count: unreadableCount} = storage;
+  // The counts omit the segments that those nodes audit, and follow their loss with a delay.
+  const downCount = nodes.filter((node) => node.state === 'down' && node.roles.includes('store')).length;
+  if (downCount > 0) return createTile('Redundancy', 'Unknown', `store nodes down: ${downCount}`, true);
+  const isDamaged = degradedCount + unreadableCount > 0;
+  return createTile('Redundancy', isDamaged ? `${formatCount(degradedCount)} degraded` : 'Full',
+    `${formatCount(storage.segment_count)} segments, ${unreadableCount} unreadable`, isDamaged);
+}
+
+/** @param {ClusterStatus} status */
+function createTiles(status) {
+  const {nodes, capture, storage} = status;
   const activeNodes = nodes.filter((node) => node.state !== 'decommissioned');
   const readyCount = activeNodes.filter((node) => node.state === 'ready').length;
   const sheddingCount = capture.shedding_nodes.length;
   const mediaRetention = storage.payload_retention_days < storage.retention_days ?
     `, RTP headers ${formatDays(storage.rtp_header_retention_days)}, payloads ${formatDays(storage.payload_retention_days)}` : '';
-  const damagedCount = storage.degraded_segment_count + storage.unreadable_segment_count;
   return createHtml('div', {class: 'tiles'},
     createTile('Nodes', `${readyCount} of ${activeNodes.length}`, 'ready', readyCount < activeNodes.length),
     createTile('Shedding', sheddingCount ? `${sheddingCount} of ${activeNodes.length} nodes` : 'None',
       `${formatCount(capture.shed_call_count)} calls shed since start`, sheddingCount > 0),
-    createTile('Redundancy', damagedCount ? `${formatCount(storage.degraded_segment_count)} degraded` : 'Full',
-      `${formatCount(storage.segment_count)} segments, ${storage.unreadable_segment_count} unreadable`, damagedCount > 0),
+    createRedundancyTile(status),
     createTile('Stored', formatByteCount(storage.stored_bytes), `${formatByteCount(storage.free_bytes)} free`, false),
     createTile('Retention that fits', storage.days_that_fit === null ? 'Unknown' : formatDays(storage.days_that_fit),
       `${formatDays(storage.retention_days)} configured${mediaRetention}`,

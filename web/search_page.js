@@ -93,7 +93,7 @@ async function showNextPage(results, query, earlierCalls = [], pageToken = '') {
   const parameters = new URLSearchParams({time_zone: TIME_ZONE, ...Object.fromEntries(query), page_token: pageToken});
   const response = await requestResource(`calls?${parameters}`);
   /** @type {SearchResults} */
-  const page = await response.json();
+  const page = response.json;
   page.calls = earlierCalls.concat(page.calls);
   resolveTimes(query, response.headers);
   if (location.hash === hash) history.replaceState(pageToken ? {page} : history.state, '', `#/search?${query}`);

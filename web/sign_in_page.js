@@ -1,5 +1,6 @@
 import {requestResource} from './api.js';
-import {createErrorNotice, createHtml} from './dom.js';
+import {getPageSignal} from './cancellation.js';
+import {createHtml, showError} from './dom.js';
 import {parsePastedToken, storeToken} from './token.js';
 
 /** @param {() => void} onSignedIn */
@@ -13,11 +14,12 @@ export function renderSignInPage(onSignedIn) {
     event.preventDefault();
     try {
       const token = parsePastedToken(tokenInput.value);
-      await requestResource('identity', token);
+      await requestResource('identity', getPageSignal(), token);
       storeToken(token, persistInput.checked);
       onSignedIn();
     } catch (error) {
-      errorContainer.replaceChildren(createErrorNotice(error));
+      errorContainer.replaceChildren();
+      showError(errorContainer, error);
     }
   }
 

@@ -1,5 +1,7 @@
 // The API token. Unless the user stays signed in, it lasts as long as one tab of this page is open.
 
+import {cancelAllRequests} from './cancellation.js';
+
 const TOKEN_KEY = 'callcap.token';
 const TAB_REPLY_TIMEOUT_MS = 300;
 const otherTabs = new BroadcastChannel(TOKEN_KEY);
@@ -16,10 +18,16 @@ export function storeToken(token, isPersistent) {
   (isPersistent ? localStorage : sessionStorage).setItem(TOKEN_KEY, token);
 }
 
+function signOutTab() {
+  sessionStorage.removeItem(TOKEN_KEY);
+  // Another tab's removal can arrive later than its message.
+  localStorage.removeItem(TOKEN_KEY);
+  cancelAllRequests();
+}
+
 /** Signs all tabs out. */
 export function removeToken() {
-  sessionStorage.removeItem(TOKEN_KEY);
-  localStorage.removeItem(TOKEN_KEY);
+  signOutTab();
   otherTabs.postMessage({isSignedOut: true});
 }
 
@@ -39,7 +47,7 @@ export function shareToken(onChange) {
     otherTabs.addEventListener('message', ({data}) => {
       if (data.isRequest && getToken()) otherTabs.postMessage({token: getToken()});
       if (!data.isSignedOut && (!data.token || getToken())) return;
-      if (data.isSignedOut) sessionStorage.removeItem(TOKEN_KEY);
+      if (data.isSignedOut) signOutTab();
       else storeToken(data.token, false);
       reportChange();
     });

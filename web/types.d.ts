@@ -46,6 +46,7 @@ interface MediaHop {
   source: string;
   destination: string;
   sdp_address: string | null;
+  ssrc: number;
   codec: string;
   media_type: string;
   start: string;
@@ -63,6 +64,8 @@ interface MediaHop {
 interface Manifest {
   id: string;
   state: string;
+  revision: string;
+  final_status: number;
   message?: string;
   call_ids: string[];
   from: string;

@@ -10,6 +10,7 @@
 #include "dump/dump_writer.h"
 #include "dump/key_masker.h"
 #include "dump/ladder_builder.h"
+#include "dump/printable_text.h"
 #include "dump/wav_writer.h"
 #include "manifest/media_expiry.h"
 
@@ -107,14 +108,20 @@ class Download {
   std::string timing_;
 };
 
+HttpResponse add_revision_headers(HttpResponse response, const pb::Manifest& manifest) {
+  response.headers["Callcap-Id"] = manifest.id();
+  response.headers["Callcap-Revision"] = manifest.revision();
+  return response;
+}
+
 HttpResponse make_file_response(const pb::Manifest& manifest, std::string_view extension,
                                 const char* content_type) {
-  return {.content_type = content_type,
-          .headers = {{"Content-Disposition",
-                       fmt::format("attachment; filename=\"{}.{}\"", manifest.id(), extension)},
-                      {"Callcap-Id", manifest.id()},
-                      {"Callcap-Revision", manifest.revision()},
-                      {"Callcap-Gap-Count", std::to_string(manifest.gaps_size())}}};
+  return add_revision_headers(
+      {.content_type = content_type,
+       .headers = {{"Content-Disposition",
+                    fmt::format("attachment; filename=\"{}.{}\"", manifest.id(), extension)},
+                   {"Callcap-Gap-Count", std::to_string(manifest.gaps_size())}}},
+      manifest);
 }
 
 void set_capture_body(HttpResponse& response, const std::shared_ptr<Download>& download,
@@ -205,7 +212,8 @@ ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest) {
     for (auto& message : body["messages"])
       message["text"] = mask_media_keys(message["text"].get<std::string>());
   }
-  return make_json_response(body);
+  escape_invalid_strings(body);
+  return add_revision_headers(make_json_response(body), download->get_manifest());
 }
 
 ApiResult list_dtmf_events(const ApiRequest& request, pb::Manifest manifest) {
@@ -217,18 +225,24 @@ ApiResult list_dtmf_events(const ApiRequest& request, pb::Manifest manifest) {
   RETURN_IF_ERROR(download->feed_slices(lister));
   ASSIGN_OR_RETURN(auto body, lister.finish_list());
   if (has_expired_payloads) body["has_expired_payloads"] = true;
-  return make_json_response(body);
+  return add_revision_headers(make_json_response(body), download->get_manifest());
 }
 
 ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest) {
   ASSIGN_OR_RETURN(const uint32_t hop_number, request.http.get_integer("hop", 1, UINT16_MAX, 0));
   RETURN_IF_ERROR(remove_expired_audio(manifest));
-  ASSIGN_OR_RETURN(const std::vector<int> hops, select_audio_hops(manifest, hop_number));
+  ASSIGN_OR_RETURN(const AudioSelection selection, select_audio_hops(manifest, hop_number));
   HttpResponse response = make_file_response(manifest, "wav", "audio/wav");
+  if (hop_number != 0) {
+    const pb::MediaHop& hop = manifest.media_path(static_cast<int>(hop_number) - 1);
+    response.headers["Callcap-Hop"] =
+        fmt::format("{} {} {}", format_endpoint(decode_endpoint(hop.source())),
+                    format_endpoint(decode_endpoint(hop.destination())), hop.ssrc());
+  }
   ASSIGN_OR_RETURN(auto download, Download::start_download(request, "fetch_audio", std::move(manifest),
                                                            /*signaling_only=*/false));
-  response.write_body = [download, hops](const HttpResponse::Sink& sink) {
-    WavWriter writer(download->get_manifest(), hops, sink);
+  response.write_body = [download, selection](const HttpResponse::Sink& sink) {
+    WavWriter writer(download->get_manifest(), selection, sink);
     RETURN_IF_ERROR(download->feed_slices(writer));
     return writer.finish_audio();
   };

@@ -36,8 +36,15 @@ void print_summary(const Json& status) {
   fmt::print("Shedding    {}; {} calls shed since the nodes started\n",
              capture.at("shedding_nodes").empty() ? "none" : get_text(capture, "shedding_nodes"),
              get_text(capture, "shed_call_count"));
-  fmt::print("Redundancy  {} segments, {} degraded, {} unreadable\n", get_text(storage, "segment_count"),
-             get_text(storage, "degraded_segment_count"), get_text(storage, "unreadable_segment_count"));
+  const auto down_count = std::count_if(nodes.begin(), nodes.end(), [](const Json& node) {
+    const Json& roles = node.at("roles");
+    return node.at("state") == "down" && std::count(roles.begin(), roles.end(), "store") != 0;
+  });
+  fmt::print(
+      "Redundancy  {}{} segments, {} degraded, {} unreadable\n",
+      down_count == 0 ? "" : fmt::format("unknown (store nodes down: {}); reported so far: ", down_count),
+      get_text(storage, "segment_count"), get_text(storage, "degraded_segment_count"),
+      get_text(storage, "unreadable_segment_count"));
   fmt::print("Storage     {} stored, {} free\n", format_byte_count(storage.at("stored_bytes")),
              format_byte_count(storage.at("free_bytes")));
   const Json& days_that_fit = storage.at("days_that_fit");

@@ -11,6 +11,7 @@
 #include "dump/media_payload.h"
 #include "dump/packet_view.h"
 #include "dump/printable_text.h"
+#include "dump/transmission_matcher.h"
 #include "manifest/media_expiry.h"
 
 namespace callcap {
@@ -51,7 +52,7 @@ std::string make_section_comment(const pb::Manifest& manifest, const DumpOptions
 }
 
 // Recognizes further observations of a packet at other capture points. A retransmission is not one, because
-// it appears at the same capture point again.
+// it appears at the same capture point again, or later on another interface of that node.
 class DuplicateFilter {
  public:
   bool is_duplicate(const MergedPacket& packet) {
@@ -65,8 +66,12 @@ class DuplicateFilter {
     const auto [entry, is_new] = originals_.try_emplace(hash_packet_on_hop(*view));
     Original& original = entry->second;
     const uint64_t capture_point = hash_capture_point(packet);
-    if (!is_new && original.time >= horizon && original.capture_point != capture_point) return true;
-    original = {packet.time, capture_point};
+    const bool is_retransmission =
+        original.capture_point == capture_point ||
+        (!view->rtp_header && original.node_index == packet.node_index &&
+         original.direction == packet.track.direction && packet.time - original.time > kMaxInterfaceDelay);
+    if (!is_new && original.time >= horizon && !is_retransmission) return true;
+    original = {packet.time, capture_point, packet.node_index, packet.track.direction};
     return false;
   }
 
@@ -74,6 +79,8 @@ class DuplicateFilter {
   struct Original {
     Timestamp time = 0;
     uint64_t capture_point = 0;
+    size_t node_index = 0;
+    Direction direction = Direction::kUnknown;
   };
 
   absl::flat_hash_map<uint64_t, Original> originals_;

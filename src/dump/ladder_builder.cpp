@@ -3,9 +3,10 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/hash.h"
 #include "dump/message_summary.h"
+#include "dump/transmission_matcher.h"
 #include "protocol/hep.h"
-#include "protocol/key_hash.h"
 #include "protocol/message_extractor.h"
 
 namespace callcap {
@@ -119,8 +120,13 @@ class LadderBuilder::Implementation final : private MessageSink {
     const std::optional<MessageSummary> summary = summarize_message(content.text);
     if (!summary) return {hep ? hep->size : 0};
     const auto& [node, interface] = *current_point_;
+    const std::string_view text = content.text.substr(0, summary->size);
     LadderMessage* entry = find_or_add_message(
-        content, *summary, hash_values(hep.has_value(), node, interface.name, message.direction));
+        content, *summary,
+        matcher_.match_observation({hash_text(text, content.destination.port),
+                                    hep && hep->time != 0 ? hep->time : message.time, content.source,
+                                    content.destination, node, interface.name, message.direction,
+                                    hep ? std::optional(message.source.address) : std::nullopt}));
     const bool is_sent_locally = message.direction == Direction::kEgress ||
                                  (hep && message.source.address == message.destination.address);
     if (entry && is_sent_locally) (hep ? entry->hep_node : entry->sender.node) = node;
@@ -128,27 +134,22 @@ class LadderBuilder::Implementation final : private MessageSink {
     return {hep ? hep->size : summary->size};
   }
 
-  // The n-th observation of a text by any one observer is its n-th transmission. Returns null beyond the
-  // limit.
+  // Returns null beyond the limit.
   LadderMessage* find_or_add_message(const TransportMessage& message, const MessageSummary& summary,
-                                     uint64_t observer) {
-    const std::string_view text = message.text.substr(0, summary.size);
-    const uint64_t content = hash_text(text, message.destination.port);
-    const uint32_t transmission = observation_counts_[{content, observer}]++;
-    const auto [entry, is_new] = message_indexes_.try_emplace({content, transmission}, messages_.size());
-    if (entry->second == kMaxMessageCount) {
-      omitted_count_ += is_new;
+                                     TransmissionMatcher::Transmission transmission) {
+    if (transmission.index >= kMaxMessageCount) {
+      omitted_count_ = std::max(omitted_count_, transmission.index + 1 - kMaxMessageCount);
       return nullptr;
     }
-    if (is_new) {
+    if (transmission.index == messages_.size()) {
       messages_.push_back({message.time,
                            {message.source},
                            {message.destination},
                            summary,
-                           std::string(text.substr(0, kMaxTextSize)),
-                           transmission > 0});
+                           std::string(message.text.substr(0, std::min(summary.size, kMaxTextSize))),
+                           transmission.is_retransmission});
     }
-    return &messages_[entry->second];
+    return &messages_[transmission.index];
   }
 
   void handle_packet(const MessageOwner& /*owner*/, CapturedPacket /*packet*/,
@@ -158,8 +159,7 @@ class LadderBuilder::Implementation final : private MessageSink {
 
   std::map<CapturePoint, MessageExtractor> extractors_;
   const CapturePoint* current_point_ = nullptr;
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint32_t> observation_counts_;
-  absl::flat_hash_map<std::pair<uint64_t, uint32_t>, size_t> message_indexes_;
+  TransmissionMatcher matcher_;
   std::vector<LadderMessage> messages_;
   size_t omitted_count_ = 0;
 };

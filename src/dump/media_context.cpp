@@ -49,8 +49,7 @@ std::optional<Bytes> MediaContext::read_rtp_packet(const PacketView& view, bool 
   packet.insert(packet.end(), view.ip.payload.begin(), view.ip.payload.end());
   if (!is_encrypted) return packet;
   if (ciphers_.empty()) return std::nullopt;
-  EncryptedStream& stream =
-      streams_[{view.ip.source.port, view.ip.destination.port, parse_rtp_header(header).ssrc}];
+  EncryptedStream& stream = streams_[get_stream_key(view)];
   const auto decrypt_packet = [&] {
     return ciphers_[stream.cipher_index].decrypt_body(header,
                                                       extend_sequence_number(header, stream.last_index),

@@ -48,7 +48,7 @@ class MediaContext : private MessageSink {
   std::map<std::pair<std::string, CaptureInterface>, MessageExtractor> extractors_;
   std::set<std::pair<uint8_t, std::string>> payload_types_;
   std::vector<SrtpCipher> ciphers_;
-  std::map<std::tuple<uint16_t, uint16_t, uint32_t>, EncryptedStream> streams_;  // By ports and SSRC.
+  std::map<RtpStreamKey, EncryptedStream> streams_;
 };
 
 }  // namespace callcap

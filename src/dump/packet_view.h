@@ -13,6 +13,19 @@ struct PacketView {
   uint64_t tcp_position = 0;  // The sequence number or, without payload, a hash of it and the flags.
 };
 
+struct RtpStreamKey {
+  Endpoint source;
+  Endpoint destination;
+  uint32_t ssrc = 0;
+
+  auto operator<=>(const RtpStreamKey&) const = default;
+};
+
+// `packet` has an RTP header.
+inline RtpStreamKey get_stream_key(const PacketView& packet) {
+  return {packet.ip.source, packet.ip.destination, parse_rtp_header(packet.rtp_header.value()).ssrc};
+}
+
 // Returns nothing for a frame without a valid IP packet.
 std::optional<PacketView> view_packet(const Fragment& fragment, const Track& track,
                                       const PacketRecord& record);

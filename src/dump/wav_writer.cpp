@@ -1,11 +1,10 @@
 #include "dump/wav_writer.h"
 
-#include <fmt/format.h>
-
 #include "dump/packet_view.h"
 #include "findings/media_path.h"
 #include "fragment/byte_stream.h"
 #include "protocol/payload_format.h"
+#include "protocol/text.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -22,90 +21,59 @@ constexpr Duration kMaxFileDuration = kDay;  // The format's sizes have 32 bits.
 // A packet waits this many samples for reordered predecessors.
 constexpr int64_t kReorderingDelay = kSampleRate / 5;
 
-// Returns the hops on which a node first saw the audio of `direction`, of those that are `is_eligible`.
-std::vector<int> find_first_hops(const pb::Manifest& manifest, std::string_view direction,
-                                 const auto& is_eligible) {
-  const auto is_candidate = [&](const pb::MediaHop& hop) {
-    return is_playable(hop) && hop.direction() == direction && is_eligible(hop);
-  };
-  std::vector<int> indexes;
-  for (int index = 0; index < manifest.media_path_size(); ++index) {
-    const pb::MediaHop& hop = manifest.media_path(index);
-    const auto is_previous = [&](const pb::MediaHop& other) {
-      return hop.has_sent() && is_candidate(other) && other.received().node() == hop.sent().node();
-    };
-    if (is_candidate(hop) && std::ranges::none_of(manifest.media_path(), is_previous))
-      indexes.push_back(index);
-  }
-  return indexes;
-}
-
-// Lower values are more certain to give audio.
-int get_decoding_rank(const pb::MediaHop& hop) {
-  return 2 * hop.is_encrypted() + !hop.codec().starts_with("PCM");
-}
-
-std::vector<int> select_default_hops(const pb::Manifest& manifest) {
-  std::map<std::string_view, int> best_ranks;
-  for (const pb::MediaHop& hop : manifest.media_path()) {
-    if (!is_playable(hop)) continue;
-    int& rank = best_ranks.try_emplace(hop.direction(), INT_MAX).first->second;
-    rank = std::min(rank, get_decoding_rank(hop));
-  }
-  std::vector<int> indexes;
-  for (const auto& best : best_ranks) {
-    const auto has_best_rank = [&](const pb::MediaHop& hop) { return get_decoding_rank(hop) == best.second; };
-    std::ranges::copy(find_first_hops(manifest, best.first, has_best_rank), std::back_inserter(indexes));
-  }
-  return indexes;
+RtpStreamKey get_hop_key(const pb::MediaHop& hop) {
+  return {decode_endpoint(hop.source()), decode_endpoint(hop.destination()), hop.ssrc()};
 }
 
 }  // namespace
 
-StatusOr<std::vector<int>> select_audio_hops(const pb::Manifest& manifest, uint32_t hop_number) {
-  std::vector<int> indexes;
-  if (hop_number == 0) {
-    indexes = select_default_hops(manifest);
-  } else if (const int index = hop_number - 1;
-             index < manifest.media_path_size() && is_playable(manifest.media_path(index))) {
-    indexes = {index};
-  }
-  for (const int index : indexes)
-    RETURN_IF_ERROR(create_audio_decoder(manifest.media_path(index).codec()).status());
-  if (!indexes.empty()) return indexes;
-  return absl::InvalidArgumentError(fmt::format(
-      "the call has no hop{} with G.711, G.722, G.729 or Opus that is unencrypted or has its keys in SDP",
-      hop_number == 0 ? "" : fmt::format(" {}", hop_number)));
-}
-
-WavWriter::WavWriter(const pb::Manifest& manifest, const std::vector<int>& hop_indexes, DumpWriter::Sink sink)
+WavWriter::WavWriter(const pb::Manifest& manifest, const AudioSelection& selection, DumpWriter::Sink sink)
     : sink_(std::move(sink)),
       merger_(manifest, /*signaling_only=*/false, [this](const MergedPacket& packet) { add_packet(packet); }),
-      channel_count_(hop_indexes.size() == 1 ? 1 : 2) {
-  for (const int index : hop_indexes) {
+      channel_count_(selection.channel_count) {
+  for (const pb::MediaHop& hop : manifest.media_path()) hop_keys_.insert(get_hop_key(hop));
+  for (const auto& [index, is_sent, times] : selection.hops)
+    add_source(manifest.media_path(index), is_sent, times);
+  for (const auto& [index, is_sent, times] : selection.hops) {
     const pb::MediaHop& hop = manifest.media_path(index);
-    const std::string& node = (hop.has_received() ? hop.received() : hop.sent()).node();
-    // A hop that lost everything can only be heard where it was sent.
-    add_source(hop, hop.received().packet_count() == 0 && hop.has_sent() ? hop.sent().node() : node,
-               RangeSet({0, kMaxTimestamp}));
-    const RangeSet gaps = get_gap_times(manifest, node);
+    const std::string& node = (is_sent ? hop.sent() : hop.received()).node();
+    const RangeSet gaps = get_gap_times(manifest, node) & times;
     for (const pb::MediaHop& other : manifest.media_path()) {
       if (!is_playable(other) || other.direction() != hop.direction()) continue;
-      for (const pb::HopObservation* copy : {&other.sent(), &other.received()}) {
-        if (!copy->node().empty() && copy->node() != node) add_source(other, copy->node(), gaps);
-      }
+      if (other.has_sent() && other.sent().node() != node) add_source(other, /*is_sent=*/true, gaps);
+      if (other.has_received() && other.received().node() != node) add_source(other, /*is_sent=*/false, gaps);
     }
   }
   end_position_ = std::min(range_.end + kTailDuration - range_.start, kMaxFileDuration) / kSampleDuration;
 }
 
-void WavWriter::add_source(const pb::MediaHop& hop, const std::string& node, const RangeSet& times) {
+void WavWriter::add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times) {
   const TimeRange range = get_enclosing_range(times.get_intersection(from_proto(hop.range())));
   if (range.is_empty()) return;
   range_ = enclose_ranges(range_, range);
-  sources_.push_back({node, decode_endpoint(hop.source()).port, decode_endpoint(hop.destination()).port,
-                      hop.ssrc(), hop.direction() == kCalleeToCaller ? channel_count_ - 1 : 0, times,
+  sources_.push_back({(is_sent ? hop.sent() : hop.received()).node(), get_hop_key(hop),
+                      !is_sent && hop.has_sent(), text::make_lower_case(hop.codec()),
+                      hop.direction() == kCalleeToCaller ? channel_count_ - 1 : 0, times,
                       hop.is_encrypted()});
+}
+
+WavWriter::Source* WavWriter::find_source(const MergedPacket& packet, const RtpStreamKey& key) {
+  // The media path names a hop with address translation by the addresses that its sender sees.
+  const bool is_translated = packet.track.direction != Direction::kEgress && !hop_keys_.contains(key);
+  Source* best = nullptr;
+  int best_score = 0;
+  for (Source& source : sources_) {
+    if (source.key != key && !(is_translated && source.may_be_translated && source.key.ssrc == key.ssrc))
+      continue;
+    const int score =
+        (source.key.source.port == key.source.port) + (source.key.destination.port == key.destination.port);
+    if (score > best_score && includes_node(source.node, packet.fragment.node) &&
+        source.times.contains_range({packet.time, packet.time + 1})) {
+      best = &source;
+      best_score = score;
+    }
+  }
+  return best;
 }
 
 Status WavWriter::add_slice(std::vector<Fragment> fragments) {
@@ -129,14 +97,8 @@ void WavWriter::add_packet(const MergedPacket& packet) {
   if (packet.track.is_signaling) return context_.add_signaling_packet(packet);
   const std::optional<PacketView> view = view_packet(packet.fragment, packet.track, packet.record);
   if (!view || !view->rtp_header) return;
-  const auto source = std::ranges::find_if(sources_, [&](const Source& candidate) {
-    return candidate.source_port == view->ip.source.port &&
-           candidate.destination_port == view->ip.destination.port &&
-           candidate.ssrc == parse_rtp_header(*view->rtp_header).ssrc &&
-           includes_node(candidate.node, packet.fragment.node) &&
-           candidate.times.contains_range({packet.time, packet.time + 1});
-  });
-  if (source == sources_.end()) return;
+  Source* source = find_source(packet, get_stream_key(*view));
+  if (!source) return;
   std::optional<Bytes> rtp_packet = context_.read_rtp_packet(*view, source->is_encrypted);
   if (!rtp_packet) return;
   if (!std::exchange(is_header_written_, true)) write_header();
@@ -162,9 +124,13 @@ void WavWriter::decode_packets_before(int64_t arrival_position) {
 AudioDecoder* WavWriter::find_decoder(Source& source, uint8_t payload_type) const {
   std::unique_ptr<AudioDecoder>& decoder = source.decoders[payload_type];
   if (!decoder) {
-    auto created = create_audio_decoder(context_.has_payload_type(payload_type, "opus")
-                                            ? "opus"
-                                            : find_payload_format("", payload_type, /*is_sent=*/false).codec);
+    // Legs can give one dynamic payload type to different codecs.
+    std::string codec(find_payload_format("", payload_type, /*is_sent=*/false).codec);
+    for (const std::string& name :
+         {source.codec, std::string("opus"), std::string("pcmu"), std::string("pcma")}) {
+      if (codec.empty() && context_.has_payload_type(payload_type, name)) codec = name;
+    }
+    auto created = create_audio_decoder(codec);
     if (created.ok()) decoder = *std::move(created);
   }
   return decoder.get();

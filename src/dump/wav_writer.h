@@ -5,23 +5,18 @@
 
 #include "base/range_set.h"
 #include "dump/audio_decoder.h"
+#include "dump/audio_selection.h"
 #include "dump/dump_writer.h"
 #include "dump/media_context.h"
 
 namespace callcap {
 
-// Returns the indexes in manifest.media_path() of the hops to export. `hop_number` counts from 1. With 0, the
-// result is each party's audio where a node first saw it, preferably unencrypted and as G.711. Returns
-// InvalidArgument if there is none.
-StatusOr<std::vector<int>> select_audio_hops(const pb::Manifest& manifest, uint32_t hop_number);
-
-// Decodes hops to a 16-bit, 8 kHz WAV file with a few seconds of memory. One hop gives one channel.
-// Several give two, with the caller on the left. During a node's gaps, the audio comes from other nodes'
-// copies. Packets that are still missing become silence.
+// Decodes hops to a 16-bit, 8 kHz WAV file with a few seconds of memory. During a node's gaps, the audio
+// comes from other nodes' copies. Packets that are still missing become silence.
 class WavWriter {
  public:
-  // `manifest` must outlive the writer. `hop_indexes` is a result of select_audio_hops.
-  WavWriter(const pb::Manifest& manifest, const std::vector<int>& hop_indexes, DumpWriter::Sink sink);
+  // `manifest` must outlive the writer.
+  WavWriter(const pb::Manifest& manifest, const AudioSelection& selection, DumpWriter::Sink sink);
 
   // Takes the same input as DumpWriter::add_slice.
   Status add_slice(std::vector<Fragment> fragments);
@@ -35,9 +30,9 @@ class WavWriter {
   };
   struct Source {
     std::string_view node;
-    uint16_t source_port = 0;
-    uint16_t destination_port = 0;
-    uint32_t ssrc = 0;
+    RtpStreamKey key;
+    bool may_be_translated = false;
+    std::string codec;  // In lower case.
     size_t channel = 0;
     RangeSet times;  // Packets outside are ignored.
     bool is_encrypted = false;
@@ -48,7 +43,8 @@ class WavWriter {
     std::map<uint8_t, std::unique_ptr<AudioDecoder>> decoders;  // By payload type.
   };
 
-  void add_source(const pb::MediaHop& hop, const std::string& node, const RangeSet& times);
+  void add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times);
+  Source* find_source(const MergedPacket& packet, const RtpStreamKey& key);
   void add_packet(const MergedPacket& packet);
   void decode_packets_before(int64_t arrival_position);
   AudioDecoder* find_decoder(Source& source, uint8_t payload_type) const;
@@ -60,6 +56,7 @@ class WavWriter {
   Status sink_status_;
   PacketMerger merger_;
   MediaContext context_;
+  std::set<RtpStreamKey> hop_keys_;
   std::deque<Source> sources_;
   size_t channel_count_;
   TimeRange range_;

@@ -4,6 +4,7 @@
 
 #include "findings/media_path.h"
 #include "findings/stream_quality.h"
+#include "manifest/manifest_json.h"
 
 namespace callcap {
 namespace {
@@ -50,7 +51,7 @@ CallSummary make_call_summary(const pb::Manifest& manifest) {
                       .to_number = root.to_number(),
                       .start = manifest.start(),
                       .end = manifest.end(),
-                      .final_status = root.final_status(),
+                      .final_status = get_final_status(manifest),
                       .state = manifest.state(),
                       .nodes = {nodes.begin(), nodes.end()},
                       .finding_kinds = {finding_kinds.begin(), finding_kinds.end()},

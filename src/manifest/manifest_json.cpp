@@ -172,6 +172,12 @@ Json make_gap_json(const pb::ManifestGap& gap) {
   return json;
 }
 
+uint32_t get_final_status(const pb::Manifest& manifest) {
+  const uint32_t status = manifest.legs().empty() ? 0 : manifest.legs(0).state().final_status();
+  const bool is_in_progress = manifest.state() == pb::Manifest::NOT_YET_SEALED && manifest.end() == 0;
+  return is_in_progress && status >= 300 ? 0 : status;
+}
+
 Json make_manifest_json(const pb::Manifest& manifest) {
   const pb::LegRecord& root =
       manifest.legs().empty() ? pb::LegRecord::default_instance() : manifest.legs(0).state();
@@ -182,7 +188,7 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["call_ids"] = list_call_ids(manifest);
   json["from"] = root.from_number();
   json["to"] = root.to_number();
-  json["final_status"] = root.final_status();
+  json["final_status"] = get_final_status(manifest);
   json["start"] = make_time_json(manifest.start());
   json["end"] = make_time_json(manifest.end());
   json["end_reason"] = manifest.end_reason();

@@ -8,6 +8,8 @@
 namespace callcap {
 
 std::string_view get_state_name(pb::Manifest::State state);
+// The root leg's status, or 0 while the call continues after that leg has failed.
+uint32_t get_final_status(const pb::Manifest& manifest);
 
 nlohmann::ordered_json make_gap_json(const pb::ManifestGap& gap);
 // The public form of a manifest. It omits block locations and keys.

@@ -141,6 +141,9 @@ def test_untidy_input_gives_no_script_error(cluster, browser):
     browser.wait_for_element("h1", "Search calls")
     browser.get(f"{url}/#/calls/%")
     browser.wait_for_element("h1", "Call not found")
+    for call_id in ".", "..":
+        browser.wait_for_element("[name=call_id]").send_keys(call_id + "\n")
+        browser.wait_for_element(".notice", f'no call with Call-ID "{call_id}"')
     browser.wait_for_element("[name=call_id]").send_keys("Call-ID:srtp\n")
     browser.wait_for_element(".facts", "srtp")
 
@@ -222,6 +225,145 @@ def test_signaling_scope_is_explained_and_gets_no_key(cluster, browser, tmp_path
         assert MEDIA_KEY.encode() in cluster.get_resource("index1", f"/v1/calls/srtp/{resource}").body
         body = cluster.get_resource("index1", f"/v1/calls/srtp/{resource}", token).body
         assert MEDIA_KEY.encode() not in body and body.count(b"inline:" + b"X" * len(MEDIA_KEY)) == 2
+
+
+def replace_fetch(browser, url_part, function):
+    """Passes each response whose URL has `url_part` through the JavaScript `function`."""
+    browser.execute_script(
+        "const original = fetch;"
+        "window.fetch = async (url, options) => {"
+        "  const response = await original(url, options);"
+        f"  return url.includes(arguments[0]) ? ({function})(response, options.signal) : response;"
+        "}",
+        url_part,
+    )
+
+
+def delay_responses(browser, url_part):
+    """Holds a complete response back until release_response."""
+    replace_fetch(browser, url_part, """async (response) => {
+      const body = await response.blob();
+      await new Promise((resolve) => { window.releaseResponse = resolve; });
+      return new Response(body, response);
+    }""")
+    browser.execute_script(
+        "window.urlCount = 0; const original = URL.createObjectURL;"
+        "URL.createObjectURL = (blob) => { ++urlCount; return original(blob); }"
+    )
+
+
+def wait_for_script(browser, expression):
+    WebDriverWait(browser, 30, 0.05).until(lambda _: browser.execute_script(f"return {expression}"))
+
+
+def release_response(browser):
+    """Returns the number of files that the page has since played or saved."""
+    browser.execute_script("releaseResponse()")
+    time.sleep(1)
+    return browser.execute_script("return urlCount")
+
+
+@pytest.mark.parametrize("leaves_by", ["navigation", "sign_out"])
+def test_late_audio_does_not_play_after_its_page(cluster, browser, leaves_by):
+    open_sealed_call(cluster, browser, "srtp")
+    delay_responses(browser, "/wav")
+    browser.wait_for_element("button", "Play audio").click()
+    wait_for_script(browser, "!!window.releaseResponse")
+    if leaves_by == "navigation":
+        browser.wait_for_element("[name=call_id]").send_keys("gsm\n")
+        browser.wait_for_element(".facts", "gsm")
+    else:
+        browser.wait_for_element("#sign-out").click()
+    assert release_response(browser) == 0 and browser.select_elements("[role=alert]") == []
+
+
+def test_sign_out_ends_the_player_and_the_download_of_another_tab(cluster, browser):
+    open_sealed_call(cluster, browser, "srtp")
+    browser.wait_for_element("button", "Play audio").click()
+    player = browser.wait_for_element("audio")
+    browser.execute_script("window.player = arguments[0]; player.loop = true", player)
+    delay_responses(browser, "/pcapng")
+    browser.wait_for_element("button", "Download pcapng").click()
+    wait_for_script(browser, "!!window.releaseResponse")
+    first_tab = browser.current_window_handle
+    browser.switch_to.new_window("tab")
+    browser.get(cluster.description["urls"][0])
+    browser.wait_for_element("#sign-out", "Sign out").click()
+    browser.switch_to.window(first_tab)
+    browser.wait_for_element("h1", "Sign in")
+    assert release_response(browser) == 0 and browser.execute_script("return player.paused")
+    assert browser.execute_script(
+        "const audio = new Audio(player.src);"
+        "return new Promise((resolve) => audio.onerror = audio.onloadeddata = ({type}) => resolve(type))"
+    ) == "error"
+
+
+@pytest.mark.parametrize("change", ["revision = 'old'", "media_path.reverse()"])
+def test_page_of_a_changed_call_plays_nothing(cluster, browser, change):
+    open_sealed_call(cluster, browser, "srtp")
+    replace_fetch(browser, "calls/srtp?", f"""async (response) => {{
+      const manifest = await response.json();
+      manifest.{change};
+      return Response.json(manifest);
+    }}""")
+    browser.wait_for_element("[name=call_id]").send_keys("srtp\n")
+    browser.wait_for_element("tr button", "Play").click()
+    browser.wait_for_element(".action-output", "The call has changed")
+    assert browser.select_elements("audio") == []
+
+
+def test_stalled_download_is_reported_on_the_next_page(cluster, browser):
+    open_sealed_call(cluster, browser, "srtp")
+    replace_fetch(browser, "/pcapng", """(response, signal) => new Response(new ReadableStream({
+      start: (stream) => signal.addEventListener('abort', () => stream.error(signal.reason)),
+    }), response)""")
+    browser.wait_for_element("button", "Download pcapng").click()
+    browser.wait_for_element("[name=call_id]").send_keys("gsm\n")
+    assert "The download of" in browser.wait_for_element("#alerts [role=alert]", "did not answer").text
+
+
+def test_previous_call_is_not_shown_while_the_node_is_paused(cluster, browser):
+    open_sealed_call(cluster, browser, "srtp")
+    with cluster.pause_node("index1"):
+        browser.wait_for_element("[name=call_id]").send_keys("gsm\n")
+        assert browser.wait_for_element("main[aria-busy=true]").text == "Loading…"
+    browser.wait_for_element(".facts", "gsm")
+
+
+def test_archive_without_some_calls_says_so_in_its_name(cluster, browser, tmp_path):
+    open_sealed_call(cluster, browser, "srtp")
+    replace_fetch(browser, "v1/calls?", """async (response) => {
+      const {calls} = await response.json();
+      return Response.json({calls: ['srtp', 'absent'].map((id) => ({...calls[0], id}))});
+    }""")
+    browser.wait_for_element("nav a", "Search").click()
+    browser.wait_for_element("button", "Download as one archive").click()
+    WebDriverWait(browser, 30).until(lambda _: (tmp_path / "calls-1-of-2.tar").exists())
+
+
+def test_empty_page_with_a_next_page_is_not_the_end(cluster, browser):
+    open_sealed_call(cluster, browser, "srtp")
+    replace_fetch(browser, "v1/calls?", "() => Response.json({calls: [], next_page_token: 'next'})")
+    browser.wait_for_element("nav a", "Search").click()
+    browser.wait_for_element("button", "Show older calls")
+    assert "No calls match" not in browser.wait_for_element("main").text
+
+
+def test_redundancy_is_unknown_while_a_store_node_is_down(cluster, browser):
+    browser.sign_in(f"{cluster.description['urls'][0]}/#/calls/%", cluster.token)
+    browser.wait_for_element("h1", "Call not found")
+    with cluster.pause_node("index3"):
+        browser.wait_for_element("nav a", "Cluster health").click()
+        browser.wait_for_element(".tiles", "store nodes down: 1")
+        assert "unknown (store nodes down: 1)" in cluster.run_client("status").stdout
+    browser.wait_for_element(".tiles", "4 of 4")
+
+
+def test_direction_override_does_not_reverse_a_number(cluster, browser):
+    browser.get(cluster.description["urls"][0])
+    call = {"id": "a", "state": "sealed", "start": "2027-01-08T10:00:05Z", "from": "\u202e1234"}
+    render_component(browser, "tables.js", "createCallTable", [call | dict(peers=[], nodes=[], findings=[])])
+    browser.wait_for_element("td", "\\u{202e}1234")
 
 
 def render_component(browser, module, function, argument):

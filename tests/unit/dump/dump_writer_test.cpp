@@ -383,6 +383,16 @@ TEST(DumpWriter, FiltersDuplicatesAndMedia) {
   EXPECT_EQ(parse_pcapng(call.write_dump({.signaling_only = true})).packets.size(), 2);
 }
 
+TEST(DumpWriter, DeduplicationKeepsARetransmissionOnAnotherInterface) {
+  TestCall call;
+  const Bytes frame = make_udp_frame(1, 2, "INVITE");
+  call.observe_frame(2, Direction::kIngress, 0, frame, {"eth0"});
+  call.observe_frame(2, Direction::kIngress, 10, frame, {"bond0"});
+  call.observe_frame(2, Direction::kIngress, 500 * kMillisecond, frame, {"eth1"});
+  EXPECT_THAT(parse_pcapng(call.write_dump({.deduplicate = true})).interfaces,
+              testing::ElementsAre("node2/eth0", "node2/eth1"));
+}
+
 TEST(DumpWriter, ConvertsOtherLinkTypesToEthernetInClassicPcap) {
   TestCall call;
   const Bytes frame = make_udp_frame(1, 2, "INVITE");

@@ -16,19 +16,51 @@ namespace {
 
 class WavWriterTest : public testing::Test {
  protected:
-  pb::MediaHop& add_hop(uint16_t source, uint16_t destination, const char* direction) {
+  static std::string make_endpoint(uint8_t host, uint16_t port) {
+    return encode_endpoint({IpAddress::from_ipv4(std::array<uint8_t, 4>{198, 18, 0, host}.data()), port});
+  }
+
+  // Only the destination observes the hop.
+  pb::MediaHop& add_hop(uint8_t source, uint8_t destination, const char* direction, Duration start = 0,
+                        Duration end = 12 * kSecond) {
     pb::MediaHop& hop = *call.manifest.add_media_path();
     hop.set_direction(direction);
     hop.set_codec("PCMU");
     hop.set_ssrc(source);
-    hop.set_source(encode_endpoint({{}, static_cast<uint16_t>(5000 + source)}));
-    hop.set_destination(encode_endpoint({{}, static_cast<uint16_t>(5000 + destination)}));
+    hop.set_source(make_endpoint(source, 5000 + source));
+    hop.set_destination(make_endpoint(destination, 5000 + destination));
     hop.mutable_received()->set_node("node" + std::to_string(destination));
-    *hop.mutable_range() = to_proto(TimeRange{kCallStart, kCallStart + 12 * kSecond});
+    hop.mutable_received()->set_packet_count(1);
+    *hop.mutable_range() = to_proto(TimeRange{kCallStart + start, kCallStart + end});
+    *hop.mutable_received()->add_ranges() = hop.range();
     return hop;
   }
 
+  // Adds a hop of the callee's audio that both ends observe, with one packet per 20 ms of [start, end).
+  pb::MediaHop& send_stream(uint8_t source, uint8_t destination, uint32_t ssrc, uint8_t code, Duration start,
+                            Duration end, Duration loss_start = kHour) {
+    pb::MediaHop& hop = add_hop(source, destination, "callee_to_caller", start, end);
+    hop.set_ssrc(ssrc);
+    *hop.mutable_sent() = hop.received();
+    hop.mutable_sent()->set_node("node" + std::to_string(source));
+    for (Duration time = start; time < end; time += 20 * kMillisecond) {
+      const Bytes frame =
+          make_udp_frame(source, destination, make_rtp_payload(ssrc, time / (20 * kMillisecond), code));
+      call.observe_frame(source, Direction::kEgress, time, frame);
+      if (time < loss_start) call.observe_frame(destination, Direction::kIngress, time + 20, frame);
+    }
+    return hop;
+  }
+
+  size_t count_samples(int16_t value, size_t channel) const {
+    size_t count = 0;
+    for (size_t offset = 44 + 2 * channel; offset < file.size(); offset += 2 * file[22])
+      count += load_unaligned<int16_t>(&as_bytes(file)[offset]) == value;
+    return count;
+  }
+
   void write_file(uint32_t hop_number) {
+    file.clear();
     auto slices = call.finish_fragments();
     WavWriter writer(call.manifest, select_audio_hops(call.manifest, hop_number).value(),
                      [&](ByteView bytes) {
@@ -80,7 +112,7 @@ TEST_F(WavWriterTest, KeepsABurstAtTheEnd) {
   for (uint32_t index = 0; index < 20; ++index)
     call.send_packet(1, 2, 12 * kSecond - 20 + index, make_rtp_payload(1, index, 0x80), 0);
   write_file(0);
-  ASSERT_GT(file.size(), 44 + 2 * 620 * 160u);
+  ASSERT_GT(file.size(), 44 + 4 * 620 * 160u);
   EXPECT_EQ(get_sample(619), 32124);
 }
 
@@ -96,6 +128,75 @@ TEST_F(WavWriterTest, FillsAGapWithAnotherNodesCopyButNotANetworkLoss) {
   write_file(0);
   EXPECT_THAT((std::array{get_sample(0), get_sample(100), get_sample(200)}),
               testing::ElementsAre(32124, 32124, 0));
+}
+
+TEST_F(WavWriterTest, TakesAudioFromItsSenderAndKeepsALoneCalleeOnTheRight) {
+  send_stream(1, 2, 7, 0x80, 0, 3 * kSecond, /*loss_start=*/kSecond);
+  write_file(0);
+  ASSERT_EQ(file[22], 2);
+  EXPECT_EQ(count_samples(32124, 1), 24000);
+  write_file(1);
+  EXPECT_EQ(count_samples(32124, 0), 8000);
+}
+
+TEST_F(WavWriterTest, FollowsAPathThatReturnsToItsFirstNode) {
+  send_stream(2, 1, 7, 0x00, 40, 2 * kSecond);
+  send_stream(1, 2, 7, 0x80, 0, 2 * kSecond);
+  write_file(0);
+  EXPECT_EQ(count_samples(32124, 1), 16000);
+}
+
+TEST_F(WavWriterTest, HasANodesOwnAudioBeforeAndAfterTheRelayedStream) {
+  send_stream(2, 1, 7, 0xfe, 0, kSecond);
+  send_stream(3, 2, 8, 0x80, kSecond, 2 * kSecond);
+  send_stream(2, 1, 8, 0x00, kSecond + 40, 2 * kSecond);
+  send_stream(2, 1, 9, 0xfe, 2 * kSecond, 3 * kSecond);
+  write_file(0);
+  EXPECT_EQ(count_samples(8, 1), 16000);
+  EXPECT_EQ(count_samples(32124, 1), 8000);
+}
+
+TEST_F(WavWriterTest, G711PromptDoesNotHideAPartyWithAnotherCodec) {
+  send_stream(2, 1, 7, 0xfe, 0, kSecond);
+  send_stream(3, 2, 8, 0x80, kSecond, 2 * kSecond).set_codec("G722");
+  EXPECT_EQ(select_audio_hops(call.manifest, 0)->hops.size(), 2);
+  send_stream(2, 1, 8, 0x80, kSecond + 40 * kMillisecond, 2 * kSecond);
+  EXPECT_THAT(
+      select_audio_hops(call.manifest, 0)->hops,
+      testing::ElementsAre(testing::Field(&SelectedHop::index, 0), testing::Field(&SelectedHop::index, 2)));
+}
+
+TEST_F(WavWriterTest, SeparatesPartiesWithEqualPortsAndSsrc) {
+  for (const uint8_t source : {1, 2}) {
+    pb::MediaHop& hop = add_hop(source, 3 - source, source == 1 ? "caller_to_callee" : "callee_to_caller");
+    hop.set_ssrc(7);
+    hop.set_source(make_endpoint(source, 6000));
+    hop.set_destination(make_endpoint(3 - source, 6000));
+    hop.mutable_received()->set_node("node2");
+    Bytes frame = make_udp_frame(source, 3 - source, make_rtp_payload(7, 0, source == 1 ? 0x80 : 0x00));
+    store_be16(&frame[34], 6000);
+    store_be16(&frame[36], 6000);
+    call.observe_frame(2, source == 1 ? Direction::kIngress : Direction::kEgress, 0, frame);
+  }
+  write_file(0);
+  EXPECT_THAT((std::array{get_sample(0, 0), get_sample(0, 1)}), testing::ElementsAre(32124, -32124));
+}
+
+TEST_F(WavWriterTest, FindsAHopWhoseSourceANatHasChanged) {
+  add_hop(1, 2, "caller_to_callee").mutable_sent()->set_node("node1");
+  call.observe_frame(2, Direction::kIngress, 0, make_udp_frame(9, 2, make_rtp_payload(1, 0, 0x80)));
+  write_file(1);
+  EXPECT_EQ(get_sample(0), 32124);
+}
+
+TEST_F(WavWriterTest, DecodesG711WithADynamicPayloadType) {
+  add_hop(1, 2, "caller_to_callee");
+  call.send_packet(1, 2, 0, "INVITE sip:a SIP/2.0\r\n\r\na=rtpmap:96 PCMU/8000\r\n");
+  std::string payload = make_rtp_payload(1, 1, 0x80);
+  payload[1] = 96;
+  call.send_packet(1, 2, 20 * kMillisecond, payload, 0);
+  write_file(0);
+  EXPECT_EQ(get_sample(1), 32124);
 }
 
 TEST_F(WavWriterTest, RefusesHopsThatItCannotDecode) {
@@ -158,7 +259,7 @@ TEST_P(WavCodecTest, DecodesAReorderedToneWithItsLevelAndPhase) {
   std::complex<double> sum;
   for (size_t index = 2000; index < 7000; ++index)
     sum += std::polar(1.0, kToneRadiansPerSample * index) *
-           (static_cast<int16_t>(read_word(file, 44 + 2 * index)) / 2500.0);
+           (static_cast<int16_t>(read_word(file, 44 + 4 * index)) / 2500.0);
   EXPECT_NEAR(std::abs(sum), kToneAmplitude, 0.15 * kToneAmplitude);
 }
 

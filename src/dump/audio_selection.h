@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/range_set.h"
+#include "base/status.h"
+#include "proto/manifest.pb.h"
+
+namespace callcap {
+
+struct SelectedHop {
+  int index = 0;         // In Manifest::media_path.
+  bool is_sent = false;  // Selects the sender's observation instead of the receiver's.
+  RangeSet times;        // At other times, the audio comes from other hops.
+};
+
+struct AudioSelection {
+  std::vector<SelectedHop> hops;
+  size_t channel_count = 0;  // With 2, the caller is on the left.
+};
+
+// `hop_number` counts from 1, and selects one channel with what arrived on that hop. With 0, the result is
+// each party's audio where a node first saw it at each time, preferably unencrypted and as G.711. Returns
+// InvalidArgument if there is none.
+StatusOr<AudioSelection> select_audio_hops(const pb::Manifest& manifest, uint32_t hop_number);
+
+}  // namespace callcap
