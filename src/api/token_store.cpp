@@ -79,9 +79,15 @@ Task<StatusOr<std::string>> TokenStore::create_token(pb::Token token) {
         fmt::format("a token named \"{}\" exists: choose another name", token.name()));
   }
   const std::string secret = generate_token();
-  CO_RETURN_IF_ERROR(co_await catalog_.put_entry(
-      {kKeyPrefix + hash_token(secret), kCreatedVersion, token.SerializeAsString()}));
-  co_return secret;
+  const std::string key = kKeyPrefix + hash_token(secret);
+  CO_RETURN_IF_ERROR(co_await catalog_.put_entry({key, kCreatedVersion, token.SerializeAsString()}));
+  // Of two concurrent creations, at least one reads the other here.
+  CO_ASSIGN_OR_RETURN(const std::vector<StoredToken> current, co_await load_tokens());
+  if (std::ranges::count_if(current, has_name) <= 1) co_return secret;
+  token.set_revoked_at(token.created_at());
+  CO_RETURN_IF_ERROR(co_await catalog_.put_entry({key, kRevokedVersion, token.SerializeAsString()}));
+  co_return absl::UnavailableError(
+      fmt::format("another request is creating a token named \"{}\"", token.name()));
 }
 
 Task<StatusOr<std::vector<pb::Token>>> TokenStore::list_tokens() {

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "client/local_time_zone.h"
 #include "client/text_format.h"
 #include "client/text_table.h"
 
@@ -15,23 +16,6 @@ int get_exit_code(const std::string& state) {
   const std::map<std::string, int> codes = {
       {"not_yet_sealed", 3}, {"not_found", 4}, {"not_captured", 5}, {"multiple_matches", 6}};
   return codes.contains(state) ? codes.at(state) : 1;
-}
-
-StatusOr<int> report_argument_error(const Status& error) {
-  if (!absl::IsInvalidArgument(error)) return error;
-  print_error(error);
-  return kUsageExitCode;
-}
-
-// Abseil falls back to UTC for a TZ that names no file, such as the POSIX form "JST-9".
-StatusOr<absl::TimeZone> select_time_zone(const std::string& name) {
-  const absl::TimeZone local_zone = absl::LocalTimeZone();
-  tzset();
-  if (name.empty() && local_zone == absl::UTCTimeZone() && (timezone != 0 || daylight != 0)) {
-    return absl::InvalidArgumentError(
-        "TZ is not the name of a time zone: set it or --time-zone to a name such as Europe/Berlin");
-  }
-  return load_time_zone(name, local_zone);
 }
 
 void print_refusal_details(const Json& body) {
@@ -99,6 +83,12 @@ void ListOptions::add_options(CLI::App& command) {
   command.add_flag("--json", prints_json, "Print JSON");
 }
 
+StatusOr<int> report_argument_error(const Status& error) {
+  if (!absl::IsInvalidArgument(error)) return error;
+  print_error(error);
+  return kUsageExitCode;
+}
+
 StatusOr<int> run_with_json_errors(const CommandLine::Action& action) {
   try {
     return action();
@@ -161,7 +151,9 @@ void print_json(const Json& body) {
 
 StatusOr<int> print_listing(const ApiClient& client, const ListOptions& options, Listing listing) {
   constexpr size_t kPageSize = 500;
-  const StatusOr<absl::TimeZone> zone = select_time_zone(options.time_zone);
+  const StatusOr<absl::TimeZone> zone = options.time_zone.empty()
+                                            ? load_local_time_zone()
+                                            : load_time_zone(options.time_zone, absl::UTCTimeZone());
   if (!zone.ok()) return report_argument_error(zone.status());
   const StatusOr<TimeRange> range =
       resolve_time_filter(options.filter, absl::ToUnixMicros(absl::Now()), *zone);

@@ -53,6 +53,8 @@ void add_call_id_argument(CLI::App& command, std::string& call_id);
 std::string make_call_target(const std::string& call_id, const std::string& resource = "",
                              const QueryParameters& parameters = {});
 
+// Prints an InvalidArgument `error` and returns kUsageExitCode. Returns any other error unchanged.
+StatusOr<int> report_argument_error(const Status& error);
 // Explains a response that is not 200 on standard error, and returns the exit code for its state.
 // HTTP status 400 gives `invalid_request_exit_code`, because it can also result from the state of a call or
 // node.

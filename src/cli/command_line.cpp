@@ -40,6 +40,15 @@ int CommandLine::run_command(int argument_count, char** arguments) {
   try {
     root_.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
+    // CLI11 reads the Call-ID "-h1" as the options -h and -1.
+    const auto is_help_option = [](std::string_view argument) {
+      return argument == "-h" || argument == "--help";
+    };
+    if (error.get_name() == "CallForHelp" &&
+        std::none_of(arguments, arguments + argument_count, is_help_option)) {
+      print_error(absl::InvalidArgumentError("unknown option: put -- before a Call-ID that starts with -"));
+      return kUsageExitCode;
+    }
     return root_.exit(error) == 0 ? 0 : kUsageExitCode;
   }
   if (!selected_action_) {

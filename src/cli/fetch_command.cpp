@@ -1,3 +1,6 @@
+#include <absl/strings/ascii.h>
+
+#include "base/ip_prefix.h"
 #include "cli/call_download.h"
 #include "cli/commands.h"
 
@@ -28,8 +31,12 @@ void add_fetch_command(CommandLine& command_line) {
       "5 not captured, 6 multiple matches.\n\nExample: callcap fetch CALL_ID -o - | wireshark -k -i -");
   set_client_action(command_line, command, [options](const ApiClient& client) -> StatusOr<int> {
     if (options->is_withheld && options->content.format != "pcapng")
-      return absl::InvalidArgumentError(
-          "--withheld needs --format pcapng, whose comment marks the file as no dump");
+      return report_argument_error(absl::InvalidArgumentError(
+          "--withheld needs --format pcapng, whose comment marks the file as no dump"));
+    if (const std::string peer(absl::StripAsciiWhitespace(options->content.peer)); !peer.empty()) {
+      if (const Status status = parse_ip_prefix(peer).status(); !status.ok())
+        return report_argument_error(status);
+    }
     return download_file(client, *options, options->is_withheld ? "withheld.pcapng" : options->content.format,
                          options->content.make_parameters());
   });
@@ -45,7 +52,8 @@ void add_audio_command(CommandLine& command_line) {
   command
       .add_option("--hop", options->hop,
                   "One hop, by its number in `callcap show` (default: caller left, callee right)")
-      ->type_name("NUMBER");
+      ->type_name("NUMBER")
+      ->check(CLI::Range(1, UINT16_MAX).description(""));
   set_client_action(command_line, command, [options](const ApiClient& client) {
     return download_file(client, *options, "wav", {{"hop", options->hop}});
   });

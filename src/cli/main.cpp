@@ -1,3 +1,6 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <cstdio>
 #include <cstdlib>
 #include <string_view>
@@ -61,9 +64,18 @@ bool has_inconsistent_cpu_features() {
 #endif
 }
 
+// Otherwise an output file could get the descriptor of a closed standard stream, and receive its messages.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    // A write to a closed standard output still fails.
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", descriptor == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  reserve_standard_descriptors();
   if (has_inconsistent_cpu_features()) {
     std::fputs(
         "callcap: the CPU has AES-NI without SSE4.1, which OpenSSL does not support; give the virtual "

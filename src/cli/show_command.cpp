@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "client/call_report.h"
 #include "dump/ladder_builder.h"
+#include "dump/printable_text.h"
 #include "split/capture_file.h"
 
 namespace callcap {
@@ -49,7 +50,7 @@ StatusOr<int> show_split_output(std::filesystem::path path, const ShowOptions& o
   Json manifest = Json::parse(*text);
   const StatusOr<Json> ladder = read_ladder(path.replace_extension(".pcapng"));
   RETURN_IF_ERROR(add_context(ladder.status(), path.string()));
-  manifest["signaling"] = *ladder;
+  escape_invalid_strings(manifest["signaling"] = *ladder);
   print_call(manifest, options);
   return 0;
 }
@@ -60,17 +61,18 @@ StatusOr<int> show_call(const ShowOptions& options) {
   if (std::error_code error; has_file_extension && (options.connection.urls.empty() || exists(path, error))) {
     return show_split_output(path, options);
   }
-  ASSIGN_OR_RETURN(const ApiClient client, options.connection.create_client());
+  const StatusOr<ApiClient> client = options.connection.create_client();
+  if (!client.ok()) return report_argument_error(client.status());
   const QueryParameters parameters = {{"provisional", fmt::to_string(options.is_provisional)}};
   ASSIGN_OR_RETURN(const ApiResponse response,
-                   client.send_request("GET", make_call_target(options.call_id, "", parameters)));
+                   client->send_request("GET", make_call_target(options.call_id, "", parameters)));
   if (response.status != 200) {
     if (options.prints_json) print_json(Json::parse(response.body));
     return report_refusal(response);
   }
   Json manifest = Json::parse(response.body);
   return handle_response(
-      client.send_request("GET", make_call_target(manifest.at("id"), "messages", parameters)),
+      client->send_request("GET", make_call_target(manifest.at("id"), "messages", parameters)),
       [&](const Json& ladder) {
         manifest["signaling"] = ladder;
         print_call(manifest, options);

@@ -15,7 +15,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kFastHedgeDelay = 100ms;
-constexpr auto kQueryHedgeDelay = 2s;
 constexpr auto kReadTimeout = 30s;
 constexpr auto kModificationTimeout = 300s;
 
@@ -65,14 +64,13 @@ ApiClient ApiClient::clone_client(size_t index) const {
 }
 
 StatusOr<ApiResponse> ApiClient::send_request(const std::string& method, const std::string& target) const {
+  if (method == "GET") return download_body(target, nullptr);
   if (options_.urls.size() > 1 && !(connection_ && connection_->is_reusable())) {
     RETURN_IF_ERROR(
         send_hedged_request(options_, {"GET", "/healthz", kFastHedgeDelay, kReadTimeout}, connection_)
             .status());
   }
-  return send_hedged_request(
-      options_, {method, target, kQueryHedgeDelay, method == "GET" ? kReadTimeout : kModificationTimeout},
-      connection_);
+  return send_hedged_request(options_, {method, target, kFastHedgeDelay, kModificationTimeout}, connection_);
 }
 
 StatusOr<ApiResponse> ApiClient::download_body(const std::string& target, const BodySink& sink) const {

@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
-#include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -14,6 +13,7 @@
 #include <sstream>
 
 #include "base/tls_groups.h"
+#include "client/host_resolver.h"
 #include "client/zstd_reader.h"
 #include "runtime/tls_handshake.h"
 
@@ -23,6 +23,7 @@ namespace {
 namespace http = boost::beast::http;
 
 constexpr std::chrono::seconds kConnectionTimeout{5};
+constexpr std::chrono::seconds kResolutionTimeout{60};
 constexpr std::chrono::seconds kMaxIdleDuration{1};
 constexpr int kDefaultPort = 443;
 constexpr size_t kReadBufferSize = size_t{128} << 10;
@@ -121,7 +122,7 @@ StatusOr<NodeAddress> parse_node_url(std::string url) {
   static const std::regex kPattern(R"((?:https://)?((?:\[([\da-fA-F:]+)\]|([\w.-]+))(?::(\d{1,5}))?)/?)");
   absl::StripAsciiWhitespace(&url);
   std::smatch match;
-  if (!std::regex_match(url, match, kPattern))
+  if (!std::regex_match(url, match, kPattern) || (match[4].matched && std::stoi(match.str(4)) > UINT16_MAX))
     return absl::InvalidArgumentError(fmt::format("URL is \"{}\", expected https://HOST:PORT", url));
   return NodeAddress{"https://" + match.str(1), match.str(2) + match.str(3),
                      match[4].matched ? std::stoi(match.str(4)) : kDefaultPort};
@@ -149,14 +150,10 @@ bool ApiConnection::is_reusable() const {
 void ApiConnection::cancel_requests() { eventfd_write(stop_event_.get(), 1); }
 
 StatusOr<FileDescriptor> ApiConnection::connect_socket() const {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* addresses = nullptr;
-  if (const int error =
-          getaddrinfo(address_.host.c_str(), std::to_string(address_.port).c_str(), &hints, &addresses))
-    return absl::UnavailableError(fmt::format("cannot resolve the host name: {}", gai_strerror(error)));
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(addresses, freeaddrinfo);
+  const auto addresses = resolve_host(address_.host, address_.port, {kResolutionTimeout, stop_event_.get()});
+  RETURN_IF_ERROR(add_context(addresses.status(), "cannot resolve the host name"));
   Status status;
-  for (const addrinfo* address = addresses; address; address = address->ai_next) {
+  for (const addrinfo* address = addresses->get(); address; address = address->ai_next) {
     FileDescriptor socket(::socket(address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     int error =
         socket.is_valid() && connect(socket.get(), address->ai_addr, address->ai_addrlen) == 0 ? 0 : errno;

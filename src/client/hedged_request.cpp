@@ -8,12 +8,24 @@
 #include <optional>
 #include <thread>
 
+#include "base/hash.h"
 #include "client/api_connection.h"
 
 namespace callcap {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+
+struct BodyPrefix {
+  size_t size = 0;
+  uint32_t checksum = 0;
+
+  void append_bytes(std::string_view bytes) {
+    size += bytes.size();
+    checksum = compute_crc32c(as_bytes(bytes), checksum);
+  }
+  bool operator==(const BodyPrefix&) const = default;
+};
 
 // The concurrent attempts of one request.
 class AttemptGroup {
@@ -41,7 +53,7 @@ class AttemptGroup {
       while (!result_ && failures_.size() == failure_count && Clock::now() < last_progress_time_ + delay) {
         changed_.wait_until(lock, last_progress_time_ + delay);
       }
-      delay *= 2;
+      if (failures_.size() == failure_count) delay *= 2;
     }
     changed_.wait(lock, [this] { return result_ || failures_.size() == threads_.size(); });
     connection = answering_connection_;
@@ -64,41 +76,48 @@ class AttemptGroup {
   void run_attempt(const std::shared_ptr<ApiConnection>& connection) {
     if (!register_connection(connection)) return;
     ApiResponse response;
-    size_t offset = 0;
-    const auto consume_body = [&](std::string_view bytes) {
-      return receive_bytes(response, std::exchange(offset, offset + bytes.size()), bytes);
-    };
-    const Status status = connection->send_request(
+    BodyPrefix prefix;
+    const auto consume_body = [&](std::string_view bytes) { return receive_bytes(response, prefix, bytes); };
+    Status status = connection->send_request(
         {request_.method, request_.target, options_.token, request_.read_timeout, consume_body}, response);
-    finish_attempt(connection, std::move(response), status);
+    finish_attempt(connection, std::move(response), prefix, std::move(status));
   }
 
-  // Returns false to end the attempt.
-  bool receive_bytes(ApiResponse& response, size_t offset, std::string_view bytes) {
+  // `prefix` is the part of the attempt's body before `bytes`. Returns false to end the attempt.
+  bool receive_bytes(ApiResponse& response, BodyPrefix& prefix, std::string_view bytes) {
     const std::lock_guard lock(mutex_);
     if (result_) return false;
     if (response.status != 200 || !request_.sink) {
       response.body += bytes;
     } else {
-      // One revision has the same bytes on every node, so whichever attempt is ahead supplies them.
-      if (delivered_size_ == 0) revision_ = response.headers["callcap-revision"];
-      if (offset == 0 && revision_ != response.headers["callcap-revision"]) return false;
-      bytes.remove_prefix(std::min(bytes.size(), delivered_size_ - offset));
-      delivered_size_ += bytes.size();
-      if (const Status status = request_.sink(as_bytes(bytes)); !status.ok()) result_ = status;
+      // Whichever attempt is ahead supplies the bytes. Nodes of different releases can encode one revision
+      // differently, so an attempt must also repeat the bytes that were delivered.
+      if (delivered_.size == 0) revision_ = response.headers["callcap-revision"];
+      if (prefix.size == 0 && revision_ != response.headers["callcap-revision"]) return false;
+      const std::string_view repeated = bytes.substr(0, delivered_.size - prefix.size);
+      prefix.append_bytes(repeated);
+      bytes.remove_prefix(repeated.size());
+      if (prefix.size == delivered_.size) {
+        if (prefix != delivered_) return false;
+        prefix.append_bytes(bytes);
+        delivered_ = prefix;
+        if (const Status status = request_.sink(as_bytes(bytes)); !status.ok()) result_ = status;
+      }
     }
     last_progress_time_ = Clock::now();
     return !result_;
   }
 
   void finish_attempt(const std::shared_ptr<ApiConnection>& connection, ApiResponse response,
-                      const Status& status) {
+                      const BodyPrefix& body, Status status) {
     const std::lock_guard lock(mutex_);
+    if (status.ok() && response.status == 200 && body != delivered_) status = absl::AbortedError("");
     if (!status.ok()) {
-      failures_.push_back(
-          fmt::format("{}: {}", response.url,
-                      absl::IsAborted(status) ? "the call has a new revision" : get_message(status)));
-    } else if (response.status == 503) {
+      failures_.push_back(fmt::format("{}: {}", response.url,
+                                      absl::IsAborted(status)
+                                          ? "the call has a new revision, or the node another release"
+                                          : get_message(status)));
+    } else if (response.status >= 500) {
       failures_.push_back(response.url);
       unavailable_response_ = std::move(response);
     } else if (!result_) {
@@ -117,7 +136,7 @@ class AttemptGroup {
   std::vector<std::string> failures_;
   Clock::time_point last_progress_time_;
   std::string revision_;
-  size_t delivered_size_ = 0;
+  BodyPrefix delivered_;
   std::vector<std::shared_ptr<ApiConnection>> connections_;
   std::shared_ptr<ApiConnection> answering_connection_;
   std::vector<std::jthread> threads_;  // Last, so that they end first.

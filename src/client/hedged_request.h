@@ -9,13 +9,13 @@ namespace callcap {
 struct HedgedRequest {
   std::string method;
   std::string target;
-  // The next URL is also tried after this long without progress. The delay doubles with each URL.
+  // The next URL is also tried after this long without progress. The delay doubles each time.
   std::chrono::milliseconds hedge_delay;
   std::chrono::seconds read_timeout;
   BodySink sink;  // If set, it takes the body of a 200 response.
 };
 
-// Sends `request` to options.urls in order and returns the first complete response. A 503 response is
+// Sends `request` to options.urls in order and returns the first complete response. A 5xx response is
 // returned only if no node gives another. Any request but GET goes to only one node. `connection` is tried
 // first if it is reusable, and is replaced with the connection that gave the response, or with null.
 StatusOr<ApiResponse> send_hedged_request(const ClientOptions& options, const HedgedRequest& request,

@@ -10,6 +10,8 @@
 namespace callcap {
 namespace {
 
+constexpr int kMaxLinkDepth = 40;  // As in Linux.
+
 std::array<std::atomic<const char*>, OutputFile::kMaxOpenCount> paths_to_remove_on_signal;
 
 // Null stands for a free element.
@@ -26,6 +28,11 @@ void remove_file_and_terminate(int signal_number) {
   }
   std::signal(signal_number, SIG_DFL);
   std::raise(signal_number);
+}
+
+// The shell has opened such a file, and has truncated it unless the user appends to it.
+bool names_descriptor(std::string_view path) {
+  return path == "/dev/stdout" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
 }
 
 }  // namespace
@@ -48,13 +55,13 @@ StatusOr<std::unique_ptr<OutputFile>> OutputFile::open_output(const std::string&
     }
     file->path_ = "standard output";
     file->stream_ = fdopen(dup(STDOUT_FILENO), "w");
-  } else if (is_other(status)) {
-    file->stream_ = std::fopen(path.c_str(), "w");
+  } else if (is_other(status) || names_descriptor(path)) {
+    file->stream_ = std::fopen(path.c_str(), "a");
   } else {
     if (is_directory(status)) file->path_ /= "";
     // Renaming onto a symbolic link would replace the link.
-    if (is_regular_file(status) && is_symlink(file->path_, error))
-      file->path_ = canonical(file->path_, error);
+    for (int depth = 0; depth < kMaxLinkDepth && is_symlink(file->path_, error); ++depth)
+      file->path_ = file->path_.parent_path() / read_symlink(file->path_, error);
     file->open_temporary_file();
   }
   if (!file->stream_)

@@ -1,6 +1,7 @@
 """Replays a recording into a live cluster, and examines it with the client commands and the web page."""
 
 import json
+import select
 import socket
 import struct
 import tarfile
@@ -14,7 +15,7 @@ from test_real_stack import DATA_DIRECTORY, read_pcap, read_pcapng
 
 from tools.harness.cluster import add_service_nodes, start_cluster
 from tools.harness.namespaces import enter_namespace
-from tools.harness.processes import wait_until
+from tools.harness.processes import CALLCAP, run_command, wait_until
 
 RECORDING = DATA_DIRECTORY / "a-serial-failover"
 ONE_WAY_CALL_ID = "16ef51621cc6b38e"
@@ -167,6 +168,62 @@ def test_audio_has_speech_on_both_channels(client, tmp_path):
 def test_failed_fetch_leaves_no_file(client, tmp_path):
     assert "retained since" in client.run_command("fetch", "unknown", "-o", tmp_path, exit_code=4)
     assert list(tmp_path.iterdir()) == []
+
+
+def run_shell(cluster, script, exit_code=0):
+    """Runs `script` with the program in $0."""
+    environment = cluster.client_environment
+    return run_command("sh", "-c", script, CALLCAP, exit_codes=[exit_code], environment=environment)
+
+
+@pytest.mark.parametrize("command", ["status", "status --json", "search", f"show {ONE_WAY_CALL_ID} --json"])
+def test_failed_write_to_standard_output_is_an_error(cluster, command):
+    assert "cannot write" in run_shell(cluster, f'"$0" {command} > /dev/full', 1).stderr
+
+
+def test_closed_standard_error_does_not_affect_the_file(cluster, tmp_path):
+    run_shell(cluster, f'"$0" fetch {ONE_WAY_CALL_ID} -o {tmp_path}/dump 2>&-')
+    expected = cluster.get_resource("index1", f"/v1/calls/{ONE_WAY_CALL_ID}/pcapng").body
+    assert (tmp_path / "dump").read_bytes() == expected
+
+
+@pytest.mark.parametrize("arguments", [
+    "search --since soon", "search --time-zone Mars/Olympus", "search --status 99", "search --from *1",
+    "search --page-token x", "search --url http://x", "show a --url http://x", "fetch a --peer x",
+    "fetch a --withheld --format pcap", "audio a --hop x", "fetch -h1@example.com",
+    "token create a/b --scope media",
+])
+def test_invalid_argument_gives_exit_code_2(client, arguments):
+    assert client.run_command(*arguments.split(), exit_code=2)
+
+
+@pytest.mark.parametrize("posix_zone, zone_name", [
+    ("JST-9", "Asia/Tokyo"), ("AEST-10AEDT,M10.1.0,M4.1.0/3", "Australia/Sydney"),
+])
+def test_posix_time_zone_equals_the_named_zone(cluster, posix_zone, zone_name):
+    script = f'export TZ={posix_zone}; "$0" search --until "$(date -d 1minute +"%F %T")" --since 1h'
+    listing = run_shell(cluster, script).stdout
+    assert listing and listing == cluster.run_client("search", "--time-zone", zone_name).stdout
+    assert run_shell(cluster, script.replace("1minute", "-30minutes")).stdout == ""
+
+
+def test_fetch_does_not_wait_for_an_unanswered_dns_lookup(cluster, tmp_path):
+    (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30 attempts:5\n")
+    (tmp_path / "nsswitch.conf").write_text("hosts: dns\n")
+    script = "".join(f"mount --bind {path} /etc/{path.name} && " for path in tmp_path.iterdir())
+    script += f'timeout 20 "$0" fetch {ONE_WAY_CALL_ID} -o /dev/null'
+    urls = f"https://node.example:7443,{cluster.description['urls'][0]}"
+    environment = {**cluster.client_environment, "CALLCAP_URL": urls}
+    with (
+        enter_namespace(cluster.description["hub_namespace"]),
+        socket.socket(type=socket.SOCK_DGRAM) as name_server,
+    ):
+        run_command("ip", "link", "set", "lo", "up")
+        name_server.bind(("127.0.0.1", 53))
+        # The order of the URLs is random.
+        for _ in range(40):
+            run_command("unshare", "--mount", "sh", "-c", script, CALLCAP, environment=environment)
+        assert select.select([name_server], [], [], 0)[0]
 
 
 def test_hostile_text_stays_text_in_the_terminal_and_file_names(client, tmp_path):

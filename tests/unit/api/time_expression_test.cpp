@@ -74,6 +74,11 @@ TEST(TimeExpression, FollowsDaylightSavingTime) {
     EXPECT_FALSE(load_time_zone(name, kZone).ok());
 }
 
+TEST(TimeExpression, AcceptsOneSpellingOfEachZone) {
+  for (const char* name : {"Europe//Berlin", "Europe/./Berlin", "Europe/Berlin/", "Fixed/UTC+01:00:00"})
+    EXPECT_FALSE(load_time_zone(name, kZone).ok()) << name;
+}
+
 TEST(TimeFilter, IncludesTheWholeLastDayAndRejectsContradictions) {
   EXPECT_EQ(resolve_time_filter({"tuesday", "tuesday"}, kNow, kZone).value(),
             resolve_time_filter({.on = "tuesday"}, kNow, kZone).value());
