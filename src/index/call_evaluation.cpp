@@ -6,7 +6,6 @@
 
 #include "cluster/registration.h"
 #include "fragment/fragment.h"
-#include "index/loss_answers.h"
 #include "index/search_terms.h"
 #include "manifest/deletions.h"
 #include "manifest/kept_call.h"
@@ -120,6 +119,10 @@ pb::Record make_seal_record(const CallLeg& leg, const EvaluatedCall& call) {
   seal.set_last_start_offset(last_start - record.time());
   seal.set_is_shed(manifest.state() == pb::Manifest::NOT_CAPTURED);
   seal.set_awaits_keep(call.awaits_keep());
+  if (call.late_publication) {
+    seal.set_published_node_count(call.late_publication->node_count);
+    seal.set_published_at(call.late_publication->time);
+  }
   if (leg.parent) {
     *seal.mutable_parent() = to_proto(*leg.parent);
   } else {
@@ -235,11 +238,19 @@ CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEva
   return end;
 }
 
-void complete_evaluation(const RowSet& legs, const Call& call, const CoverageSnapshot& coverage,
-                         ManifestScope scope, RowValueCache& cache, EvaluatedCall& result) {
+void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot& coverage,
+                         ManifestScope scope, RowValueCache& cache, google::protobuf::Arena& arena,
+                         EvaluatedCall& result) {
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   const Timestamp sealed_at = find_seal_time(call);
   result.is_newly_sealed = sealed_at == 0 && is_ready_to_seal(call, result.end, coverage, table);
+  Timestamp last_write_time = sealed_at == 0 ? kMaxTimestamp - 1 : sealed_at;
+  if (sealed_at != 0 || result.is_newly_sealed) {
+    result.late_publication = find_late_publication(
+        call, result.end, table, sealed_at != 0 ? sealed_at : coverage.time, coverage.time);
+    if (result.late_publication) last_write_time = std::max(last_write_time, result.late_publication->time);
+  }
+  add_row_loss_gap(legs, last_write_time, call, arena);
   if (scope == ManifestScope::kFinalCalls && sealed_at == 0 && !result.is_newly_sealed &&
       !call.find_refusal()) {
     result.manifest.set_state(pb::Manifest::NOT_YET_SEALED);
@@ -361,10 +372,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       evaluation.needs_coverage |= !(result.shards & coverage.shards) || lacks_kept_coverage;
       evaluation.coverage_shards |= result.shards;
       if (!evaluation.needs_coverage) result.end = evaluate_end(call, coverage, evaluation);
-      if (!evaluation.needs_coverage) {
-        add_row_loss_gap(legs, result.end, call, arena);
-        complete_evaluation(legs, call, coverage, scope, cache, result);
-      }
+      if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, scope, cache, arena, result);
       // A seal on the timeout needs the state of the replicas of all the call's shards.
       evaluation.needs_coverage |=
           !result.is_final() &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "index/loss_answers.h"
 #include "index/quorum_client.h"
 #include "index/tombstones.h"
 #include "manifest/lost_state.h"
@@ -47,6 +48,7 @@ struct EvaluatedCall {
   CallEnd end;
   pb::Manifest manifest;
   bool is_newly_sealed = false;
+  std::optional<LatePublication> late_publication;
   // Seal records and unreplicated records. They must be on a quorum before `manifest` is given to a client.
   std::vector<pb::Row> required_writes;
   bool has_unreplicated_row = false;  // Only the first call of a row has that row's unreplicated records.

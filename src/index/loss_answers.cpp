@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "manifest/manifest.h"
 #include "manifest/manifest_id.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
@@ -10,13 +9,26 @@
 
 namespace callcap {
 
-void add_row_loss_gap(const RowSet& legs, const CallEnd& end, Call& call, google::protobuf::Arena& arena) {
-  const Timestamp sealed_at = find_seal_time(call);
-  // After a seal on the timeout, a node may have published further records. Its coverage is in every shard,
-  // so it can outlast them and close their gap.
-  const bool was_complete =
-      TimeRange{end.time + kTailDuration, end.earliest_time + kSealTimeout}.contains(sealed_at);
-  const TimeRange write_times{call.get_start(), was_complete ? sealed_at + 1 : kMaxTimestamp};
+std::optional<LatePublication> find_late_publication(const Call& call, const CallEnd& end,
+                                                     const CoverageTable& coverage, Timestamp sealed_at,
+                                                     Timestamp now) {
+  if (TimeRange{end.time + kTailDuration, end.earliest_time + kSealTimeout}.contains(sealed_at))
+    return std::nullopt;
+  const Timestamp window_end = limit_open_end(call, end, sealed_at).time + kTailDuration;
+  LatePublication publication{.time = now};
+  for (const std::string& node : call.get_nodes())
+    publication.node_count += is_published_until(coverage, {node}, call.get_shards(), window_end);
+  for (const pb::Record* record : call.get_records(pb::Record::kSeal)) {
+    const pb::SealRecord& seal = record->seal();
+    if (seal.published_at() != 0 && seal.published_node_count() >= publication.node_count)
+      publication.time = std::min(publication.time, seal.published_at());
+  }
+  return publication;
+}
+
+void add_row_loss_gap(const RowSet& legs, Timestamp last_write_time, Call& call,
+                      google::protobuf::Arena& arena) {
+  const TimeRange write_times{call.get_start(), last_write_time + 1};
   const auto has_loss = [&](const LegId& leg) {
     const auto row = legs.rows.find(make_leg_key(leg));
     return row != legs.rows.end() && !row->second.lost_times.get_intersection(write_times).is_empty();

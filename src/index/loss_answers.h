@@ -6,8 +6,22 @@
 // How a lookup reports the losses of index/row_losses.h.
 namespace callcap {
 
-// Adds a gap record to `call` if a row of it, or one that it links to, may have lost records of the call.
-void add_row_loss_gap(const RowSet& legs, const CallEnd& end, Call& call, google::protobuf::Arena& arena);
+// A node can publish records of a call after its seal on the timeout. Its coverage is in every shard, so it
+// can outlast those records and close their gap.
+struct LatePublication {
+  uint32_t node_count = 0;  // The nodes that have published the call's window.
+  Timestamp time = 0;       // When a read first found that many.
+};
+
+// Returns nothing if the call was sealed before its timeout, and so with all its coverage.
+std::optional<LatePublication> find_late_publication(const Call& call, const CallEnd& end,
+                                                     const CoverageTable& coverage, Timestamp sealed_at,
+                                                     Timestamp now);
+
+// Adds a gap record to `call` if a row of it, or one that it links to, may have lost records that were
+// written up to `last_write_time`.
+void add_row_loss_gap(const RowSet& legs, Timestamp last_write_time, Call& call,
+                      google::protobuf::Arena& arena);
 
 // For a lookup of `identifier` that found no call. Returns Unavailable if the index may have lost one.
 Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::string identifier);

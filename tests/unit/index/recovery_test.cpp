@@ -252,6 +252,8 @@ TEST_F(RecoveryTest, CallThatWasSealedOnTheTimeoutHasAGapIfItsLaterRecordsMayBeL
   cluster->set_node_isolated("relay", false);
   cluster->run_for(kMinute);
   expect_complete_calls("call", 1);
+  cluster->run_for(kMinute);
+  const Bytes later_backup = take_backup("index1");
 
   for (const char* node : {"index1", "index2", "index3"}) erase_disk(node);
   cluster->run_for(20 * kSecond);
@@ -263,6 +265,9 @@ TEST_F(RecoveryTest, CallThatWasSealedOnTheTimeoutHasAGapIfItsLaterRecordsMayBeL
   const pb::Manifest manifest = find_call("call0");
   EXPECT_LT(manifest.packet_count(), kCallPacketCount);
   EXPECT_THAT(manifest.gaps(), Contains(Property(&pb::ManifestGap::reason, "index_rows_lost")));
+
+  restore_backup("index1", later_backup);
+  expect_complete_calls("call", 1);
 }
 
 TEST_F(RecoveryTest, BackupRestoresAClusterThatLostAllIndexDisks) {
