@@ -438,9 +438,11 @@ void EngineCore::finish_input() {
   tracker_->finish_input();
   drain_tracker();
   attributor_.finalize_ranges();
+  const Timestamp unreported_start = get_slice_start(get_slice(state_.now - kAttributionDelay));
+  filters_.add_open_offers({unreported_start, state_.now + 1});
   filters_.report_exposures(kMaxTimestamp);
-  shared_addresses_.report_losses(
-      {get_slice_start(get_slice(state_.now - kAttributionDelay)), kMaxTimestamp});
+  shared_addresses_.report_losses({unreported_start, kMaxTimestamp});
+  report_inherited_media(state_, {unreported_start, state_.now + 1});
   const int64_t next_slice = get_slice(state_.now) + 1;
   finish_slice(next_slice);
   cutter_.cut_all_slices(state_.now);

@@ -15,7 +15,12 @@ constexpr Duration kMaxRelayCommandDelay = kSecond;
 // A node that learns of a call late, or has lost its state, publishes no such record for it.
 bool starts_call(const pb::Record& record, Timestamp previous_end) {
   if (record.has_leg_state()) return !record.leg_state().is_start_missed();
-  if (record.has_shed()) return !record.shed().from_number().empty() || !record.shed().to_number().empty();
+  if (record.has_shed()) {
+    // A partition can delay a refusal of the deleted call itself.
+    const pb::ShedRecord& shed = record.shed();
+    if (shed.invite_time() != 0 && shed.invite_time() < previous_end) return false;
+    return !shed.from_number().empty() || !shed.to_number().empty();
+  }
   const pb::ExpectationRecord& session = record.expectation();
   const bool has_offer = !session.lacks_offer() && session.lacks_offer_since() == 0;
   return !session.call_id().empty() && record.time() >= previous_end + (has_offer ? 0 : kTailDuration);
