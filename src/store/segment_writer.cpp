@@ -32,6 +32,8 @@ constexpr Duration kMaxHolderBackoff = 10 * kMinute;
 constexpr Duration kFailureDelay = kSecond;
 // Below the time from a call's last packet to its seal.
 constexpr Duration kEntryRewriteInterval = 20 * kSecond;
+constexpr size_t kMaxAbandonedEntryCount = 10'000;
+constexpr Duration kAbandonedEntryRetryDelay = 5 * kSecond;
 constexpr Duration kSpaceCheckInterval = 5 * kSecond;
 constexpr Duration kSpaceCheckIntervalPerHolder = 200 * kMillisecond;
 
@@ -300,8 +302,11 @@ Task<Status> SegmentWriter::open_segment(size_t chunk_count) {
   segment.set_is_permanent(lifetime_ == Lifetime::kPermanent);
   segment.set_retention_limit(retention_limit_);
   segment.set_format_version(get_required_format_version(segment));
-  CO_RETURN_IF_ERROR(
-      add_context(co_await put_segment(catalog_, opened.entry), "cannot catalog a new segment"));
+  if (const Status status = co_await put_segment(catalog_, opened.entry); !status.ok()) {
+    if (abandoned_entries_.size() < kMaxAbandonedEntryCount) abandoned_entries_.push_back(opened.entry);
+    if (abandoned_entries_.size() == 1) context_.loop.spawn_task(close_abandoned_entries());
+    co_return add_context(status, "cannot catalog a new segment");
+  }
   unconfirmed_entries_[segment.id()] = opened.entry;
   context_.loop.spawn_task(rewrite_entry(segment.id()));
   ++opened.entry.version;
@@ -319,6 +324,21 @@ Task<> SegmentWriter::rewrite_entry(uint64_t segment_id) {
     is_done = is_closed && status.ok();
   }
   unconfirmed_entries_.erase(segment_id);
+}
+
+// A failed write may have reached one replica. If a holder is then destroyed, no auditor can tell that the
+// segment is empty.
+Task<> SegmentWriter::close_abandoned_entries() {
+  while (!abandoned_entries_.empty()) {
+    SegmentEntry entry = abandoned_entries_.front();
+    entry.segment.set_state(pb::Segment::CLOSED);
+    ++entry.version;
+    if ((co_await put_segment(catalog_, entry)).ok()) {
+      abandoned_entries_.pop_front();
+    } else {
+      co_await sleep_for(context_.loop, kAbandonedEntryRetryDelay);
+    }
+  }
 }
 
 void SegmentWriter::close_segment() {

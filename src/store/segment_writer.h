@@ -54,6 +54,7 @@ class SegmentWriter {
   Task<> wait_for_space(std::string holder);
   Task<Status> open_segment(size_t chunk_count);
   Task<> rewrite_entry(uint64_t segment_id);
+  Task<> close_abandoned_entries();
   void close_segment();
 
   NodeContext& context_;
@@ -71,6 +72,7 @@ class SegmentWriter {
   bool is_processing_ = false;
   std::optional<OpenSegment> open_;
   std::map<uint64_t, SegmentEntry> unconfirmed_entries_;  // The last put_segment argument, by segment ID.
+  std::deque<SegmentEntry> abandoned_entries_;  // Their first put_segment failed, so they have no chunks.
   Status last_status_;
   Timestamp last_stripe_time_ = 0;
   uint64_t retry_count_ = 0;

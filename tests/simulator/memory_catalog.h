@@ -13,13 +13,15 @@ class MemoryCatalog : public Catalog {
   // All operations fail with `error` unless it is OK.
   void set_error(Status error) { error_ = std::move(error); }
 
+  // As when a write reaches only one replica.
+  void apply_failed_writes() { applies_failed_writes_ = true; }
   void erase_entries() { entries_.clear(); }
 
   Task<Status> put_entry(CatalogEntry entry) override {
-    CO_RETURN_IF_ERROR(error_);
+    if (!applies_failed_writes_) CO_RETURN_IF_ERROR(error_);
     CatalogEntry& stored = entries_.try_emplace(entry.key, entry).first->second;
     if (std::tie(entry.version, entry.value) > std::tie(stored.version, stored.value)) stored = entry;
-    co_return absl::OkStatus();
+    co_return error_;
   }
 
   Task<StatusOr<CatalogEntry>> get_entry(std::string key) override {
@@ -47,6 +49,7 @@ class MemoryCatalog : public Catalog {
   const Scheduler& scheduler_;
   std::map<std::string, CatalogEntry> entries_;
   Status error_;
+  bool applies_failed_writes_ = false;
 };
 
 }  // namespace callcap

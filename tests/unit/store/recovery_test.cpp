@@ -162,6 +162,18 @@ TEST(StoreRecoveryTest, WriterRestoresTheLostCatalogEntryOfItsSegment) {
   }
 }
 
+TEST(StoreRecoveryTest, WriterClosesASegmentWhoseFailedCatalogWriteWasApplied) {
+  StoreCluster cluster(3);
+  cluster.get_catalog().apply_failed_writes();
+  cluster.get_catalog().set_error(absl::UnavailableError("no quorum"));
+  cluster.start_write("relay", 0, cluster.run_until_emission());
+  cluster.run_for(kMinute);
+  cluster.get_catalog().set_error(absl::OkStatus());
+  cluster.run_for(10 * kSecond);
+  EXPECT_THAT(cluster.get_segments(), testing::AllOf(testing::Not(testing::IsEmpty()),
+                                                     testing::Each(testing::Truly(is_segment_empty))));
+}
+
 TEST(StoreRecoveryTest, RepairsFromTheOnlyRemainingChunkOfAFailedWriter) {
   StoreCluster cluster(2);
   cluster.write_slices(2, 12);
