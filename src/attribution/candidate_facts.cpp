@@ -142,7 +142,9 @@ Timing CandidateInspector::find_timing(bool follows_other_call) const {
     return match.is_current() && match.address == best_.address && is_hold_confirmed(match);
   };
   // Signaling that ends a binding just as the stream stops shows that the call still existed.
-  const bool ends_with_binding = std::abs(context_.run_end - binding.range.end) <= kTimeTolerance &&
+  // A binding ends when the HEP copy of its BYE arrives, and a later call's stream can stop just then.
+  const bool ends_with_binding = context_.coverage.get_local_watermark() > context_.start &&
+                                 std::abs(context_.run_end - binding.range.end) <= kTimeTolerance &&
                                  binding.answer_time != 0 &&
                                  context_.has_elapsed(context_.run_end + kStopTimeout);
   if (!ends_with_binding && std::ranges::none_of(matches_, confirms_hold)) return Timing::kUnknown;

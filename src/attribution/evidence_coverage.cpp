@@ -41,7 +41,8 @@ void EvidenceCoverage::add_backlog(const TimeRange& range) {
   if (range.end > range.start + kRedeliveryTime) backlog_ = enclose_ranges(backlog_, range);
 }
 
-void EvidenceCoverage::advance_time(Timestamp now) {
+void EvidenceCoverage::advance_time(Timestamp now, Timestamp local_watermark) {
+  local_watermark_ = local_watermark;
   if (now > backlog_.end + kRedeliveryTime) backlog_ = {};
   update_earliest_watermark();
 }
@@ -77,7 +78,9 @@ Timestamp EvidenceCoverage::find_local_loss_start(const TimeRange& range) const 
 }
 
 bool EvidenceCoverage::covers_binding(const MediaBinding& binding, const TimeRange& range) const {
-  if (binding.sender.empty()) return !local_signaling_losses_.overlaps(range);
+  if (binding.sender.empty())
+    return !local_signaling_losses_.overlaps(range) &&
+           local_watermark_ >= std::min(range.end, binding.range.end);
   const auto entry = sources_.find(binding.sender);
   if (entry == sources_.end() || entry->second.holes.overlaps(range)) return false;
   const Source& source = entry->second;

@@ -33,8 +33,9 @@ class EvidenceCoverage {
   // This node reads the packets of `range` only at its end, so updates for that time can still be queued
   // elsewhere.
   void add_backlog(const TimeRange& range);
-  // Call it at every tick.
-  void advance_time(Timestamp now);
+  // Call it at every tick. This node's own bindings are complete before `local_watermark`.
+  void advance_time(Timestamp now, Timestamp local_watermark);
+  Timestamp get_local_watermark() const { return local_watermark_; }
   // Removes the sources that have been silent for an hour, unless `is_member`.
   // The bindings of a removed source are never confirmed.
   void expire_sources(Timestamp now, absl::FunctionRef<bool(const std::string&)> is_member);
@@ -47,7 +48,8 @@ class EvidenceCoverage {
   bool covers_binding(const MediaBinding& binding, const TimeRange& range) const;
   // True if some node that sends bindings here has not delivered those before `time`.
   bool has_silent_source(Timestamp time) const {
-    return earliest_watermark_ < time || (!backlog_.is_empty() && backlog_.start < time);
+    return std::min(earliest_watermark_, local_watermark_) < time ||
+           (!backlog_.is_empty() && backlog_.start < time);
   }
   // True if no binding that started in `range` can be missing.
   bool has_all_bindings(const TimeRange& range) const;
@@ -61,7 +63,7 @@ class EvidenceCoverage {
 
   void serialize(auto& archive) {
     archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_,
-            earliest_watermark_, earliest_idle_watermark_, last_hole_end_);
+            earliest_watermark_, earliest_idle_watermark_, last_hole_end_, local_watermark_);
   }
 
  private:
@@ -90,6 +92,7 @@ class EvidenceCoverage {
   Timestamp earliest_watermark_ = kMaxTimestamp;  // Of the periodic sources.
   Timestamp earliest_idle_watermark_ = kMaxTimestamp;
   Timestamp last_hole_end_ = 0;
+  Timestamp local_watermark_ = kMaxTimestamp;
   std::set<std::string> requested_sources_;
   Timestamp requested_time_ = 0;
 };

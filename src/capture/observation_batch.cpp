@@ -1,5 +1,6 @@
 #include "capture/observation_batch.h"
 
+#include <absl/strings/ascii.h>
 #include <linux/if_ether.h>
 #include <netinet/in.h>
 
@@ -53,7 +54,9 @@ std::optional<UdpLayout> find_udp_layout(ByteView frame, size_t ip_offset) {
 // True for a cookie that is followed by a dictionary in bencode or JSON.
 bool starts_with_ng_message(std::string_view payload) {
   const size_t cookie_size = payload.find_first_of(" \r\n");
-  if (cookie_size == std::string_view::npos) return false;
+  if (cookie_size == std::string_view::npos ||
+      !std::ranges::all_of(payload.substr(0, cookie_size), absl::ascii_isgraph))
+    return false;
   const std::string_view rest = payload.substr(cookie_size);
   return rest.starts_with(" {") || (rest.starts_with(" d") && rest.find_first_of("123456789") == 2);
 }

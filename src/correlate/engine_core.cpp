@@ -369,7 +369,7 @@ void EngineCore::run_tick(Timestamp time) {
   drain_tracker();
   if (time % kSecond == 0) claim_addresses();
   if (!recorder_.has_recent_packets()) state_.coverage.add_media_silence({time - kTickInterval, time});
-  state_.coverage.advance_time(time);
+  state_.coverage.advance_time(time, tracker_->get_watermark());
   recorder_.expire_recent_packets();
   attributor_.evaluate_ranges();
   filters_.report_exposures(time - kAttributionDelay);

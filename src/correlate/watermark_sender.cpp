@@ -53,8 +53,10 @@ void WatermarkSender::flush_updates() {
   for (auto& [node, update] : state_.peer_updates) {
     update.set_sender(state_.options.node);
     update.set_role(role_);
-    update.set_watermark(state_.now);
-    update.set_previous_watermark(std::exchange(last_watermarks_[node], state_.now));
+    Timestamp& watermark = last_watermarks_[node];
+    update.set_previous_watermark(watermark);
+    watermark = std::min(state_.now, std::max(watermark, state_.coverage.get_local_watermark()));
+    update.set_watermark(watermark);
     update.set_is_periodic(binding_times_.contains(node));
     for (const TimeRange& loss : state_.coverage.get_local_signaling_losses().get_ranges()) {
       // The time before this engine is in every update, because any node may hold an earlier engine's

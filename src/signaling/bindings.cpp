@@ -55,7 +55,8 @@ uint16_t store_media_format(Leg& leg, MediaFormat format) {
 // Starts the bindings that a leg lacks, and finds those that it no longer needs.
 class BindingUpdate {
  public:
-  BindingUpdate(TrackerState& state, Leg& leg) : state_(state), leg_(leg) {}
+  BindingUpdate(TrackerState& state, Leg& leg, Duration copy_delay)
+      : state_(state), leg_(leg), start_(state.now - copy_delay) {}
 
   void add_party(const Negotiation& negotiation, DialogRole role) {
     const Negotiation::Party& party = negotiation.get_party(role);
@@ -164,7 +165,7 @@ class BindingUpdate {
                        .peer = peer.rtp,
                        .peer_rtcp = has_rtcp_mux ? peer.rtp : peer.rtcp,
                        .signaling_address = negotiation.get_party(peer_role).signaling.address,
-                       .range = {state_.now, kMaxTimestamp},
+                       .range = {start_, kMaxTimestamp},
                        .is_relay_port = negotiation.get_party(get_opposite(peer_role)).is_relay,
                        .is_originated = leg_.is_originated,
                        .is_start_missed = leg_.is_start_missed,
@@ -198,6 +199,7 @@ class BindingUpdate {
 
   TrackerState& state_;
   Leg& leg_;
+  const Timestamp start_;    // Of new bindings.
   size_t needed_count_ = 0;  // The elements of Leg::derived_bindings from this index on are obsolete so far.
   size_t cluster_address_count_ = 0;  // In the SDP of confirmed dialogs, as is the next.
   size_t outside_address_count_ = 0;
@@ -205,8 +207,8 @@ class BindingUpdate {
 
 }  // namespace
 
-void update_bindings(TrackerState& state, Leg& leg) {
-  BindingUpdate update(state, leg);
+void update_bindings(TrackerState& state, Leg& leg, Duration copy_delay) {
+  BindingUpdate update(state, leg, copy_delay);
   for (const Negotiation& negotiation : leg.negotiations) {
     update.add_party(negotiation, DialogRole::kCaller);
     update.add_party(negotiation, DialogRole::kCallee);

@@ -27,12 +27,24 @@ bool reuses_transaction(const TrackerState& state, const Leg& leg, const SipMess
   return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
     return attempt.transaction == transaction && attempt.has_request &&
            attempt.source_host == hop.source.host && attempt.destination == hop.destination.endpoint &&
-           (state.now > attempt.start + kRetransmissionWindow ||
+           (state.now - hop.copy_delay > attempt.start + kRetransmissionWindow ||
             attempt.numbers_hash != hash_numbers(state, invite));
   });
 }
 
+// True if an INVITE on `hop` is a late copy from before the answer of `leg`, or if the host that answered
+// extends the call in progress.
+bool continues_answered_call(const TrackerState& state, const Leg& leg, const Hop& hop) {
+  return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+    return attempt.status / 100 == 2 &&
+           (attempt.was_pending(state.now, hop.copy_delay) ||
+            (leg.end == 0 && attempt.destination_host == hop.source.host &&
+             attempt.source_host != hop.source.host && leg.start >= state.signaling_loss_end));
+  });
+}
+
 bool starts_new_call(const TrackerState& state, const Leg& leg, const SipMessage& message, const Hop& hop) {
+  if (continues_answered_call(state, leg, hop)) return false;
   const bool is_setup_over = leg.answered_at == 0
                                  ? may_follow_missed_outcome(state, leg, hop)
                                  : leg.end != 0 || state.now > leg.answered_at + kTransactionTimeout;

@@ -21,6 +21,9 @@ bool has_record_route(const SipMessage& message) {
   return false;
 }
 
+// 408 and 481 end the dialog as a 2xx does (RFC 3261, section 15.1.1).
+bool is_bye_rejection(uint16_t status) { return status >= 300 && status != 408 && status != 481; }
+
 void update_hold(TrackerState& state, Leg& leg) {
   bool is_on_hold = false;
   bool is_silence_expected = false;
@@ -91,6 +94,8 @@ class DialogUpdate {
       if (attempt) apply_response(*attempt);
     } else if (message_.method == kBye) {
       terminate_dialog();
+      if (Dialog* dialog = find_dialog(); dialog && message_.status >= 200)
+        dialog->is_bye_rejected = is_bye_rejection(message_.status);
     } else if (event_.tag_hash != 0 && !(attempt && attempt->status >= 300)) {
       apply_dialog_message();
     }
@@ -204,6 +209,7 @@ class DialogUpdate {
     if (message_.status < 200) return;
 
     end_attempt(state_, leg_, attempt);
+    attempt.end_delay = event_.hop.copy_delay;
     if (!is_success) attempt.rejection_tag_hash = event_.tag_hash;
     // A host that has sent its final response gives up the attempts that it made.
     for (Attempt& other : leg_.attempts) {
@@ -271,7 +277,9 @@ class DialogUpdate {
         (leg_.attempts.empty() && (message_.method == kRefer || message_.method == kInfo ||
                                    message_.method == kUpdate || !event_.description.media.empty()));
     if (implies_answer && leg_.dialogs.empty() && open_dialog() && is_early) mark_answered(200);
-    const Dialog* dialog = find_dialog();
+    Dialog* dialog = find_dialog();
+    if (dialog && dialog->is_bye_rejected && message_.is_request() && !event_.description.media.empty())
+      dialog->is_terminated = dialog->is_bye_rejected = false;
     if (dialog ? dialog->is_terminated : !is_early) return;
     if (dialog && message_.is_request() && message_.method != kPrack &&
         std::exchange(leg_.acknowledgement, Acknowledgement::kReceived) == Acknowledgement::kTimedOut)

@@ -34,11 +34,17 @@ struct Attempt {
   uint64_t numbers_hash = 0;             // See hash_numbers.
   uint64_t rejection_tag_hash = 0;       // Of the To tag in a final response other than 2xx.
   std::vector<SdpMedia> repeated_offer;  // If `is_repeated`.
+  Duration end_delay = 0;                // The Hop::copy_delay of the final response.
 
   bool is_pending() const { return end == 0; }
+  // True if it was pending when a HEP copy that was captured at `now`, `copy_delay` late, was sent.
+  bool was_pending(Timestamp now, Duration copy_delay) const {
+    return is_pending() || (copy_delay != 0 && now - copy_delay < end - end_delay);
+  }
   void serialize(auto& archive) {
     archive(transaction, source, destination, source_host, destination_host, start, end, deadline, status,
-            has_request, is_repeated, sequence_number, numbers_hash, rejection_tag_hash, repeated_offer);
+            has_request, is_repeated, sequence_number, numbers_hash, rejection_tag_hash, repeated_offer,
+            end_delay);
   }
 };
 
@@ -46,8 +52,9 @@ struct Attempt {
 struct Dialog {
   uint64_t tag_hash = 0;
   bool is_terminated = false;
+  bool is_bye_rejected = false;  // The other party may continue the dialog.
 
-  void serialize(auto& archive) { archive(tag_hash, is_terminated); }
+  void serialize(auto& archive) { archive(tag_hash, is_terminated, is_bye_rejected); }
 };
 
 // A node that was given a binding.

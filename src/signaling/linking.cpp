@@ -99,6 +99,12 @@ void link_sent_leg(TrackerState& state, Leg& leg, const SipEvent& event, const I
       candidate_key = key;
     }
     if (!match.parent) continue;
+    const std::span remaining_keys(&key, keys.parent_keys.data() + keys.parent_keys.size());
+    if (Leg* other = find_better_parent(state, leg, *match.parent, remaining_keys, event)) {
+      candidates = {match.parent, other};
+      candidate_key = key;
+      continue;
+    }
     if (key.rule == kNumber) {
       relate_legs(state, leg, *match.parent, get_rule_name(key.rule));
       continue;

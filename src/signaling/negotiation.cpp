@@ -61,6 +61,41 @@ void add_invite_answer(Negotiation& negotiation, DialogRole requester, std::vect
   if (is_final) negotiation.add_offer(responder, std::move(media));
 }
 
+// A re-INVITE that fails leaves the session as it was (RFC 3261, section 14.1).
+void add_invite_response(Negotiation& negotiation, DialogRole requester, uint16_t status,
+                         std::vector<SdpMedia> media) {
+  Negotiation::Party& party = negotiation.get_party(requester);
+  auto& previous_media = party.media_before_invite;
+  const bool is_final = status >= 200;
+  if (!is_final && negotiation.is_confirmed && !media.empty() && previous_media.empty())
+    previous_media = {negotiation.parties[0].media, negotiation.parties[1].media};
+  if (status < 300) {
+    add_invite_answer(negotiation, requester, std::move(media), is_final);
+  } else {
+    for (size_t index = 0; index < previous_media.size(); ++index)
+      negotiation.parties[index].media = std::move(previous_media[index]);
+  }
+  if (!is_final) return;
+  party.pending_invite_number = -1;
+  previous_media.clear();
+}
+
+// `message` has the CSeq of the rejected transaction of `requester`, and the SDP `media`.
+void retry_transaction(Negotiation& negotiation, DialogRole requester, const SipMessage& message,
+                       const std::vector<SdpMedia>& media) {
+  Negotiation::Party& party = negotiation.get_party(requester);
+  if (message.is_request()) {
+    party.rejected_offer = media;
+  } else if (message.status / 100 == 2 || (message.status < 200 && !media.empty())) {
+    party.is_transaction_complete = party.is_transaction_rejected = false;
+    if (message.method == SipMethod::kInvite) {
+      party.pending_invite_number = message.sequence_number;
+      party.invite_answer_hash = 0;
+    }
+    negotiation.add_offer(requester, std::exchange(party.rejected_offer, {}));
+  }
+}
+
 void accept_offer(Negotiation::Party& offerer) {
   if (!offerer.offered_media.empty()) offerer.media = std::exchange(offerer.offered_media, {});
 }
@@ -111,18 +146,18 @@ void Negotiation::add_sip_message(const SipMessage& message, DialogRole requeste
   if (message.method != kInvite && message.method != kUpdate && message.method != kPrack) return;
   if (is_later && (!media.empty() || message.method == kInvite)) {
     party.sequence_number = message.sequence_number;
-    party.is_transaction_complete = false;
+    party.is_transaction_complete = party.is_transaction_rejected = false;
+    party.rejected_offer.clear();
     if (message.method == kInvite) {
       party.pending_invite_number = message.sequence_number;
       party.invite_answer_hash = 0;
     }
   }
+  if (party.is_transaction_rejected && message.sequence_number == party.sequence_number)
+    retry_transaction(*this, requester, message, media);
   if (message.method == kInvite && !message.is_request() &&
-      message.sequence_number == party.pending_invite_number) {
-    const bool is_final = message.status >= 200;
-    if (is_final) party.pending_invite_number = -1;
-    if (message.status < 300) add_invite_answer(*this, requester, std::exchange(media, {}), is_final);
-  }
+      message.sequence_number == party.pending_invite_number)
+    add_invite_response(*this, requester, message.status, std::exchange(media, {}));
   if (message.sequence_number != party.sequence_number || party.is_transaction_complete) return;
 
   if (message.is_request()) {
@@ -131,7 +166,11 @@ void Negotiation::add_sip_message(const SipMessage& message, DialogRole requeste
     return add_offer(requester, std::move(media));
   }
   party.is_transaction_complete = message.status >= 200;
-  if (message.status >= 300) return party.offered_media.clear();
+  if (message.status >= 300) {
+    party.is_transaction_rejected = true;
+    party.rejected_offer = std::exchange(party.offered_media, {});
+    return;
+  }
   add_answer(get_opposite(requester), std::move(media));
   if (party.is_transaction_complete) accept_offer(party);
 }

@@ -27,10 +27,16 @@ struct Negotiation {
     // The party's INVITE without a final response, during which PRACK and UPDATE can occur.
     int64_t pending_invite_number = -1;
     uint64_t invite_answer_hash = 0;  // Of the media addresses in the latest response to that INVITE.
+    // Both parties' `media` before a provisional answer to that INVITE changed an established session.
+    std::vector<std::vector<SdpMedia>> media_before_invite;
+    // A retry on another route has the same CSeq (RFC 3263), so a rejected transaction may yet succeed.
+    bool is_transaction_rejected = false;
+    std::vector<SdpMedia> rejected_offer;
 
     void serialize(auto& archive) {
       archive(signaling, media, offered_media, sequence_number, is_transaction_complete, is_relay,
-              ice_fragments, pending_invite_number, invite_answer_hash);
+              ice_fragments, pending_invite_number, invite_answer_hash, media_before_invite,
+              is_transaction_rejected, rejected_offer);
     }
   };
 

@@ -1,5 +1,6 @@
 #include "signaling/parent_search.h"
 
+#include "protocol/text.h"
 #include "signaling/sip_address_moves.h"
 
 namespace callcap::signaling {
@@ -49,6 +50,13 @@ bool is_shared_value(const TrackerState& state, const LinkKey& key, const Leg& p
          (key.rule == kParentHeader && !is_named(state, key, parent));
 }
 
+bool is_withheld_number(std::string_view number) {
+  constexpr std::array kPlaceholders = {"", "anonymous", "private", "restricted", "unavailable", "unknown"};
+  return std::ranges::any_of(kPlaceholders, [&](std::string_view placeholder) {
+    return text::equals_ignoring_case(number, placeholder);
+  });
+}
+
 // True if the legs have the same caller or the same callee, in any header.
 bool has_common_number(const Leg& left, const Leg& right) {
   const auto has_common_value = [&](std::string Leg::* number,
@@ -57,7 +65,8 @@ bool has_common_number(const Leg& left, const Leg& right) {
       const auto is_equal = [&](std::string_view other) {
         return get_number_suffix(value) == get_number_suffix(other);
       };
-      return is_equal(right.*number) || std::ranges::any_of(right.*other_numbers, is_equal);
+      return !is_withheld_number(value) &&
+             (is_equal(right.*number) || std::ranges::any_of(right.*other_numbers, is_equal));
     };
     return is_in_right(left.*number) || std::ranges::any_of(left.*other_numbers, is_in_right);
   };
@@ -118,7 +127,8 @@ class ParentSearch {
  private:
   bool has_received_invite(const Leg& leg, bool requires_pending) const {
     return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
-      return attempt.destination_host == hop_.source.host && (attempt.is_pending() || !requires_pending) &&
+      return attempt.destination_host == hop_.source.host &&
+             (attempt.was_pending(state_.now, hop_.copy_delay) || !requires_pending) &&
              may_be_forwarded(attempt, hop_.source.endpoint, hop_.destination.endpoint);
     });
   }
@@ -215,6 +225,19 @@ class ParentSearch {
 ParentMatch match_parent(const TrackerState& state, const Leg& child, const LinkKey& key,
                          const SipEvent& event) {
   return ParentSearch(state, child, key, event).match_parent();
+}
+
+Leg* find_better_parent(const TrackerState& state, const Leg& child, const Leg& parent,
+                        std::span<const LinkKey> keys, const SipEvent& event) {
+  const auto is_forwarded = [&](const Leg& leg) {
+    return leg.has_pending_attempt() && has_same_numbers(child, leg);
+  };
+  if (!is_shared_value(state, keys.front(), parent) || is_forwarded(parent)) return nullptr;
+  for (const LinkKey& key : keys.subspan(1)) {
+    Leg* other = match_parent(state, child, key, event).parent;
+    if (other && other->ancestry.root != parent.ancestry.root && is_forwarded(*other)) return other;
+  }
+  return nullptr;
 }
 
 Leg* resolve_parent(const TrackerState& state, const Leg& child) {

@@ -15,6 +15,10 @@ struct ParentMatch {
 // `key` is from the INVITE in `event`.
 ParentMatch match_parent(const TrackerState& state, const Leg& child, const LinkKey& key,
                          const SipEvent& event);
+// The first of `keys` matches `parent`. If that may be a constant, returns a leg of another call that a later
+// key matches, and that is pending with the numbers of `child` while `parent` is not. Otherwise returns null.
+Leg* find_better_parent(const TrackerState& state, const Leg& child, const Leg& parent,
+                        std::span<const LinkKey> keys, const SipEvent& event);
 // Returns the parent that later evidence has proved among Leg::parent_candidates, or null.
 Leg* resolve_parent(const TrackerState& state, const Leg& child);
 

@@ -292,6 +292,7 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
                        callee_tag.empty() ? 0 : state.make_token_key(callee_tag),
                        parse_sdp(get_whole_lines(bodies.early_session))};
   leg.last_signaling_time = state.now;
+  if (hop.is_hep_copy) state.hep_delay.add_copy(state.now, hop.copy_delay);
   if (!leg.has_sip) start_sip(state, leg, event);
   if (is_overtaken_invite(state, leg, event)) set_first_message(leg, event);
   if (!callee_tag.empty())
@@ -325,7 +326,8 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
     state.open_gap(leg, OpenGap::Kind::kMulticast, leg.start);
   check_description(state, leg, event.description);
   check_description(state, leg, event.early_session);
-  if (may_change_media(event) || leg.negotiations.size() != negotiation_count) update_bindings(state, leg);
+  if (may_change_media(event) || leg.negotiations.size() != negotiation_count)
+    update_bindings(state, leg, hop.copy_delay);
   commit_leg(state, leg);
 }
 

@@ -408,6 +408,11 @@ void Tracker::finish_input() { implementation_->finish_input(); }
 
 TrackerOutput& Tracker::get_output() { return implementation_->get_state().output; }
 
+Timestamp Tracker::get_watermark() const {
+  const TrackerState& state = implementation_->get_state();
+  return state.hep_delay.get_watermark(state.now);
+}
+
 TrackerStatistics Tracker::get_statistics() const {
   const TrackerState& state = implementation_->get_state();
   TrackerStatistics statistics = state.statistics;

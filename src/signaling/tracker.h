@@ -94,6 +94,8 @@ class Tracker {
   void set_admission(double level, uint64_t call_limit, std::string_view reason);
   // Runs the timers. Call it every 100 ms, and at the same times in a replay.
   void advance_time(Timestamp time);
+  // Returns the time before which no late HEP copy can start or end a binding, or kMaxTimestamp.
+  Timestamp get_watermark() const;
   // Outputs the packets and records that are still delayed.
   void finish_input();
 

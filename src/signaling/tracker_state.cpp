@@ -15,8 +15,8 @@ constexpr Duration kPublicationDelay = 500 * kMillisecond;
 constexpr Duration kCacheLifetime = 10 * kMillisecond;
 
 void serialize_scalars(auto& state, auto& archive) {
-  archive.serialize_fields(state.now, state.node_names, state.admission, state.signaling_loss_end,
-                           state.statistics, state.reported_loss, state.unreadable);
+  archive.serialize_fields(state.now, state.node_names, state.admission, state.hep_delay,
+                           state.signaling_loss_end, state.statistics, state.reported_loss, state.unreadable);
 }
 
 }  // namespace

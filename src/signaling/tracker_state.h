@@ -6,6 +6,7 @@
 #include "fragment/archive.h"
 #include "protocol/key_hash.h"
 #include "signaling/call_admission.h"
+#include "signaling/hep_delay.h"
 #include "signaling/leg_limits.h"
 #include "signaling/leg_table.h"
 #include "signaling/tracker.h"
@@ -56,6 +57,7 @@ struct TrackerState {
   Timestamp signaling_loss_end = 0;
   TimeRange reported_loss;  // The latest range of add_loss.
   UnreadableTraffic unreadable;
+  HepDelay hep_delay;
   TrackerStatistics statistics;
   TrackerOutput output;
 

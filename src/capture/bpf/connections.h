@@ -121,10 +121,28 @@ __noinline int starts_with_websocket_ng(struct __sk_buff* skb, const struct Pack
          (first_word == TEXT4('{', '"', 'c', 'o') && second_word == TEXT4('m', 'm', 'a', 'n'));
 }
 
-// True for a segment with only the header of a masked WebSocket frame, whose payload cannot be recognized.
+// True for a segment with only the header of a masked WebSocket frame, or its start, whose payload cannot be
+// recognized.
 static __always_inline bool is_masked_frame_header(const struct Packet* packet, const struct Chunk* chunk) {
-  return packet->end - packet->offset == 8 && (chunk->bytes[0] == 0x81 || chunk->bytes[0] == 0x82) &&
-         chunk->bytes[1] == kMasked16BitLength;
+  const __u32 size = packet->end - packet->offset;
+  return size < 12 && (chunk->bytes[0] == 0x81 || chunk->bytes[0] == 0x82) &&
+         (size == 1 || chunk->bytes[1] == kMasked16BitLength);
+}
+
+// True if masked ping or pong frames precede a masked SIP message. Overwrites `chunk`, which has the start of
+// the payload.
+__noinline int has_sip_after_control_frames(struct __sk_buff* skb, const struct Packet* packet,
+                                            struct Chunk* chunk) {
+  enum { kPing = 0x89, kPong = 0x8a, kMaskedHeaderSize = 6, kMaxFrameCount = 4 };
+  if (!packet || !chunk) return false;
+  __u32 offset = packet->offset;
+  for (__u32 count = 0; count < kMaxFrameCount; ++count) {
+    if ((chunk->bytes[0] != kPing && chunk->bytes[0] != kPong) || chunk->bytes[1] < 0x80) break;
+    offset += kMaskedHeaderSize + (chunk->bytes[1] & 0x7f);
+    if (offset >= packet->end) return false;
+    load_chunk(skb, offset, packet->end, chunk);
+  }
+  return starts_with_masked_sip(chunk);
 }
 
 // `chunk` has the start of the payload, also afterwards if the result is false.
@@ -133,8 +151,13 @@ static __always_inline bool starts_with_message(struct __sk_buff* skb, const str
   if (starts_with_request(chunk) || starts_with_masked_sip(chunk)) return true;
   if (chunk->words[0] == bpf_htonl(TEXT4('P', 'O', 'S', 'T')))
     return chunk->words[1] == bpf_htonl(TEXT4(' ', '/', 'n', 'g'));
-  if (chunk->bytes[0] != 0x81 && chunk->bytes[0] != 0x82) return false;
-  if (starts_with_websocket_ng(skb, packet, chunk) || starts_with_request(chunk)) return true;
+  if (chunk->bytes[0] == 0x81 || chunk->bytes[0] == 0x82) {
+    if (starts_with_websocket_ng(skb, packet, chunk) || starts_with_request(chunk)) return true;
+  } else if (chunk->bytes[0] == 0x89 || chunk->bytes[0] == 0x8a) {
+    if (has_sip_after_control_frames(skb, packet, chunk)) return true;
+  } else {
+    return false;
+  }
   load_chunk(skb, packet->offset, packet->end, chunk);
   return false;
 }

@@ -58,6 +58,36 @@ TEST_F(SegmentationTest, WebSocketPayloadAfterASeparateHeaderIsCopied) {
   EXPECT_EQ(poll_source().frames, sent);
 }
 
+TEST_F(SegmentationTest, WebSocketPayloadAfterAPartOfItsHeaderIsCopied) {
+  for (uint16_t size = 1; size < 12; ++size) {
+    const std::string frame = "\x81\xfe\x01\x2c\x9a\x31\xc7\x58" + std::string(300, '\xd3');
+    const std::vector<std::string> sent = {make_tcp_frame(41000 + size, 8080, frame.substr(0, size)),
+                                           make_tcp_frame(41000 + size, 8080, frame.substr(size))};
+    for (const std::string& segment : sent) send_frame(segment);
+    EXPECT_EQ(poll_source().frames, sent) << size;
+  }
+}
+
+TEST_F(SegmentationTest, WebSocketMessageAfterAPongIsCopied) {
+  std::string payload = make_invite();
+  payload.resize(300, 'x');
+  for (char& byte : payload) byte ^= 0x55;
+  const std::string frame = make_tcp_frame(41000, 8080, "\x8a\x82UUUUhi\x81\xfe\x01\x2cUUUU" + payload);
+  send_frame(frame);
+  EXPECT_THAT(poll_source().frames, ElementsAre(frame));
+}
+
+TEST_F(SegmentationTest, RtpAggregateThatResemblesNgIsSplit) {
+  std::string first = make_rtp(1), second = make_rtp(2);
+  first.resize(12);
+  first += " {";
+  first.resize(32, 'x');
+  second.resize(32, 'x');
+  if (!send_with_offload(make_udp_frame(41000, 42000, first + second), Offload::kSegmentation, 32))
+    GTEST_SKIP() << "UDP segmentation on a packet socket needs Linux 6.2";
+  EXPECT_THAT(poll_source().frames, ElementsAre(EndsWith(first), EndsWith(second)));
+}
+
 TEST_F(SegmentationTest, MessageAfterTheEndOfALargeBodyIsCopied) {
   const std::string frame = make_tcp_frame(41000, 5080, std::string(20000, 'x') + make_invite());
   send_frame(frame);
