@@ -54,15 +54,31 @@ Task<StatusOr<pb::NodeInfo>> EtcdMembership::load_state() {
     update_view();
     co_await changed_.wait_until(has_answered, check_conflicts().ok() ? kRestartTimeout : kConflictTimeout);
   } else {
-    co_await changed_.wait_until(has_answered);
-    const auto entry = entries_.find(kNodePrefix + local_node_.name());
-    is_new_node_ = entry == entries_.end();
-    if (!is_new_node_) previous_node.ParseFromString(entry->second.value);
+    awaits_state_ = true;
+    co_await changed_.wait_until([&] { return has_answered() || !awaits_state_; });
+    if (std::exchange(awaits_state_, false)) {
+      const auto entry = entries_.find(kNodePrefix + local_node_.name());
+      is_new_node_ = entry == entries_.end();
+      if (!is_new_node_) previous_node.ParseFromString(entry->second.value);
+    } else {
+      previous_node = *view_->find_node(local_node_.name());
+    }
   }
   update_view();
   if (is_replaced_) (co_await save_view()).IgnoreError();
   CO_RETURN_IF_ERROR(check_conflicts());
   co_return previous_node;
+}
+
+bool EtcdMembership::offer_state(pb::ClusterState state) {
+  if (!awaits_state_) return true;
+  auto view = std::make_shared<ClusterView>(std::move(state));
+  if (!view->find_node(local_node_.name())) return false;
+  spdlog::warn("starting with another node's cluster state, because etcd does not answer");
+  view_ = std::move(view);
+  awaits_state_ = false;
+  changed_.notify_all();
+  return true;
 }
 
 void EtcdMembership::start_updates(std::function<void()> request_restart) {

@@ -23,6 +23,9 @@ class EtcdMembership : public Membership {
   // state. Returns the node's entry in etcd if there is none, and otherwise an empty one. Fails if the node
   // conflicts with the cluster.
   Task<StatusOr<pb::NodeInfo>> load_state();
+  // If load_state waits for etcd because there is no cached state, it takes `state` instead, provided that
+  // has this node. Returns false if it still waits.
+  bool offer_state(pb::ClusterState state);
   // Keeps etcd and the cache current. After a conflict, it stops and calls `request_restart`.
   void start_updates(std::function<void()> request_restart);
 
@@ -61,6 +64,7 @@ class EtcdMembership : public Membership {
   std::shared_ptr<const ClusterView> view_ = std::make_shared<ClusterView>(pb::ClusterState());
   pb::NodeInfo local_node_;
   bool is_new_node_ = false;
+  bool awaits_state_ = false;
   bool has_registered_ = false;      // The view has had this data directory's registration.
   bool is_replaced_ = false;         // Another machine has since registered under this node's name.
   Timestamp local_change_time_ = 0;  // Monotonic.

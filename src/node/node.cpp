@@ -14,6 +14,7 @@
 #include "cluster/peer_connector.h"
 #include "cluster/registration.h"
 #include "cluster/shared_settings.h"
+#include "cluster/state_offers.h"
 #include "cluster/storage_format.h"
 #include "cluster/synchronized_clock.h"
 #include "correlate/log_version.h"
@@ -33,6 +34,7 @@ namespace {
 // Makes run_node destroy the node and create it again.
 constexpr int kRestartSignal = SIGUSR1;
 constexpr Duration kMinCertificateValidity = 30 * kDay;
+constexpr Duration kNamespaceCheckInterval = 250 * kMillisecond;
 
 void request_restart() { kill(getpid(), kRestartSignal); }
 
@@ -44,9 +46,10 @@ pb::Retention get_configured_retention(const NodeOptions& options) {
   return retention;
 }
 
-KernelSourceOptions get_capture_options(const NodeOptions& options) {
+KernelSourceOptions get_capture_options(const NodeOptions& options, Disk& disk) {
   KernelSourceOptions capture = options.capture;
   capture.clock_offset = options.clock_offset;
+  capture.needs_process_for_signaling = options.hep_endpoint && HepListener::may_have_tcp_sender(disk);
   capture.excluded_tcp_ports.push_back(options.rpc_endpoint.port);
   if (options.http_endpoint) capture.excluded_tcp_ports.push_back(options.http_endpoint->port);
   for (const EtcdUrl& url : options.etcd_urls) capture.excluded_tcp_ports.push_back(url.port);
@@ -86,12 +89,12 @@ class Node {
     if (options_.is_sniffer && !packet_source_) {
       const CaptureChoice choice = choose_capture_method(options_.capture.method);
       capture_method_ = choice.method;
-      ASSIGN_OR_RETURN(packet_source_, open_packet_source(get_capture_options(options_), choice));
+      ASSIGN_OR_RETURN(packet_source_, open_packet_source(get_capture_options(options_, *disk_), choice));
     }
     if (options_.hep_endpoint) {
       ASSIGN_OR_RETURN(const auto scope,
                        NetworkNamespaceScope::enter_namespace(options_.capture.network_namespace));
-      ASSIGN_OR_RETURN(hep_listener_, HepListener::open_sockets(loop_, *options_.hep_endpoint));
+      ASSIGN_OR_RETURN(hep_listener_, HepListener::open_sockets(loop_, *disk_, *options_.hep_endpoint));
     }
     if (options_.is_index) {
       ASSIGN_OR_RETURN(index_store_, open_rocksdb_store(options_.data_directory / kIndexTableDirectory));
@@ -134,6 +137,7 @@ class Node {
   Task<Status> join_cluster() {
     CO_RETURN_IF_ERROR(co_await update_registration());
     if (etcd_membership_) {
+      accept_state_offers(*listener_.network, *etcd_membership_);
       CO_ASSIGN_OR_RETURN(const pb::NodeInfo previous, co_await etcd_membership_->load_state());
       if (!is_directory_used_)
         CO_RETURN_IF_ERROR(co_await check_name_is_free(*listener_.network, previous, listener_.endpoint));
@@ -147,6 +151,7 @@ class Node {
   Task<Status> start_roles() {
     CO_RETURN_IF_ERROR(co_await join_cluster());
     loop_.spawn_task(maintain_registration());
+    if (options_.is_sniffer && namespace_id_ != 0) loop_.spawn_task(monitor_namespace());
     Network& network = *listener_.network;
     peers_.emplace(options_.name, loop_, network, get_membership());
     clock_.emplace(options_.name, loop_, network, *disk_, get_membership(), request_restart);
@@ -163,6 +168,8 @@ class Node {
     roles_.emplace(*context_, resources);
     peers_->start_serving();
     loop_.spawn_task(keep_peers_connected(*context_));
+    if (etcd_membership_ && options_.is_index)
+      loop_.spawn_task(send_state_offers(*context_, *etcd_membership_));
     co_return absl::OkStatus();
   }
 
@@ -244,6 +251,18 @@ class Node {
     }
   }
 
+  // The sockets of the packet source and the HEP listener stay in the namespace in which they were opened.
+  Task<> monitor_namespace() {
+    const auto is_replaced = [this] {
+      return get_namespace_id(options_.capture.network_namespace) != namespace_id_ &&
+             check_node_environment(options_).ok();
+    };
+    while (!co_await run_in_worker(loop_, WorkerPool::kControl, is_replaced))
+      co_await sleep_for(loop_, kNamespaceCheckInterval);
+    spdlog::warn("restarting, because {} is a new namespace", options_.capture.network_namespace.string());
+    request_restart();
+  }
+
   void report_process_status(pb::NodeStatus& status) const {
     add_metric(status, "process_cpu_seconds_total", "CPU time of the process.",
                to_seconds(get_process_cpu_time()));
@@ -279,6 +298,7 @@ class Node {
   const NodeOptions& options_;
   NodeCredentials credentials_;
   const uint64_t cluster_id_ = get_cluster_id(credentials_.hash_key);
+  const uint64_t namespace_id_ = get_namespace_id(options_.capture.network_namespace);
   bool is_directory_used_ = false;
   pb::NodeInfo registration_;
   EpollLoop loop_;

@@ -259,3 +259,13 @@ def test_standalone_node_keeps_its_identity(machines):
         start_standalone_node("other")
         assert expected in machines.read_refusal("relay")
         assert identity_file.read_bytes() == content
+
+
+def test_node_on_an_empty_disk_starts_without_etcd(machines):
+    machines.start_ready_node("relay", **machines.sniffer_options)
+    for machine in INDEX_NODES:
+        wait_until(lambda: machines.get_node_status("relay", machine), f"{machine} knows the relay")
+    machines.stop_process("etcd")
+    machines.stop_process("relay")
+    shutil.rmtree(machines.get_data_directory("relay"))
+    machines.start_ready_node("relay", **machines.sniffer_options)

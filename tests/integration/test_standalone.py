@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import json
 import signal
 import struct
 import sys
@@ -11,12 +12,17 @@ from manual import get_code_blocks
 from voice_stack.direct_calls import CALLEE_ADDRESS, DirectCalls
 from voice_stack.hosts import create_host
 
-from tools.harness.processes import BUILD_DIRECTORY, CALLCAP, wait_until
+from tools.harness.processes import BUILD_DIRECTORY, CALLCAP, run_command, wait_until
 
 pytestmark = pytest.mark.live
 
+NOT_YET_SEALED = 3
 SEND_FILE_OVER_TCP = ("import socket, sys; "
                       "socket.create_connection((sys.argv[1], 9060), 60).sendfile(open(sys.argv[2], 'rb'))")
+INVITE = (b"INVITE sip:102@example.com SIP/2.0\r\nVia: SIP/2.0/UDP 127.0.0.1;branch=z9hG4bK1\r\n"
+          b"Call-ID: after-recreation\r\nCSeq: 1 INVITE\r\nFrom: <sip:101@example.com>;tag=a\r\n"
+          b"To: <sip:102@example.com>\r\nContent-Length: 0\r\n\r\n")
+SEND_INVITE = f"import socket; socket.socket(type=socket.SOCK_DGRAM).sendto({INVITE!r}, ('127.0.0.1', 5060))"
 
 
 def encode_hep(source, destination, payload):
@@ -38,20 +44,31 @@ def send_rejected_call_as_hep(host, call_id):
     host.run_command(sys.executable, "-c", SEND_FILE_OVER_TCP, CALLEE_ADDRESS, host.directory / "hep")
 
 
+def prepare_node_command(host):
+    """Runs the manual's setup, and returns its command that starts the node."""
+    (host.directory / "build").symlink_to(BUILD_DIRECTORY)
+    [script] = get_code_blocks("Without the package")
+    setup, program, options = script.rpartition("build/callcap")
+    assert host.start_command("setup", "sh", "-ec", setup).wait() == 0
+    return f"exec {program}{options.rstrip()} --bpf-directory {host.mount_bpf_filesystem()}"
+
+
+def get_client_environment(host):
+    return {"CALLCAP_URL": "https://127.0.0.1:7443",
+            "CALLCAP_CA_FILE": f"{host.directory}/credentials/ca.pem",
+            "CALLCAP_TOKEN": (host.directory / "credentials/admin.token").read_text()}
+
+
+def read_node_status(run_client):
+    return json.loads(run_client("status", "--json").stdout)["nodes"][0]
+
+
 def test_standalone_node_captures_calls_across_restarts(tmp_path):
     with contextlib.ExitStack() as stack:
         host = create_host(stack, tmp_path / "standalone")
         calls = DirectCalls(host)
-        (host.directory / "build").symlink_to(BUILD_DIRECTORY)
-        [script] = get_code_blocks("Without the package")
-        setup, program, options = script.rpartition("build/callcap")
-        assert host.start_command("setup", "sh", "-ec", setup).wait() == 0
-        command = (f"exec {program}{options.rstrip()} --bpf-directory {host.mount_bpf_filesystem()} "
-                   f"--hep-listen {CALLEE_ADDRESS}:9060")
-        run_client = functools.partial(host.run_command, CALLCAP, environment={
-            "CALLCAP_URL": "https://127.0.0.1:7443",
-            "CALLCAP_CA_FILE": f"{host.directory}/credentials/ca.pem",
-            "CALLCAP_TOKEN": (host.directory / "credentials/admin.token").read_text()})
+        command = f"{prepare_node_command(host)} --hep-listen {CALLEE_ADDRESS}:9060"
+        run_client = functools.partial(host.run_command, CALLCAP, environment=get_client_environment(host))
 
         node = host.start_command("node", "sh", "-c", command)
         host.wait_for_port(7443)
@@ -67,3 +84,33 @@ def test_standalone_node_captures_calls_across_restarts(tmp_path):
         calls.assert_dumps_match_tcpdump(run_client)
         run_client("fetch", "hep-over-tcp", "--wait", "-o", tmp_path / "hep.pcapng")
         assert "486 Busy Here" in run_client("show", "hep-over-tcp").stdout
+
+        # From now on, a restart can lose the messages of the TCP sender.
+        earlier_outages = read_node_status(run_client)["outages"]
+        node.terminate()
+        node.wait(timeout=60)
+        host.start_command("node", "sh", "-c", command)
+        host.wait_for_port(7443)
+        wait_until(lambda: len(read_node_status(run_client)["outages"]) > len(earlier_outages),
+                   "the restart is an outage")
+
+
+def test_capture_resumes_in_a_recreated_namespace(tmp_path):
+    with contextlib.ExitStack() as stack:
+        host = create_host(stack, tmp_path / "standalone")
+        voice = create_host(stack, tmp_path / "voice")
+        command = prepare_node_command(host).replace("eth0", "lo")
+        host.start_command("node", "sh", "-c",
+                           f"{command} --interface-namespace /run/netns/{voice.namespace}")
+        host.wait_for_port(7443)
+        run_command("ip", "netns", "delete", voice.namespace)
+        run_command("ip", "netns", "add", voice.namespace)
+        voice.run_ip_commands("link set lo up")
+
+        def is_call_found():
+            voice.run_command(sys.executable, "-c", SEND_INVITE)
+            result = host.run_command(CALLCAP, "show", "after-recreation", exit_codes=range(256),
+                                      environment=get_client_environment(host))
+            return result.returncode == NOT_YET_SEALED
+
+        wait_until(is_call_found, "a call in the new namespace is found", 60)
