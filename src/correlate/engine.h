@@ -65,6 +65,7 @@ struct EngineStatistics {
   uint64_t admitted_call_count = 0;
   uint64_t shed_call_count = 0;
   uint64_t active_call_count = 0;
+  uint64_t leg_count = 0;  // Also of calls that are idle or have just ended.
   TableUse fullest_table;
   uint64_t signaling_overflow_count = 0;  // Of the losses that a full signaling table has caused.
   uint64_t active_stream_count = 0;

@@ -471,6 +471,7 @@ EngineStatistics EngineCore::get_statistics() const {
   statistics.admitted_call_count = calls.admitted_call_count;
   statistics.shed_call_count = calls.shed_call_count;
   statistics.active_call_count = calls.active_call_count;
+  statistics.leg_count = calls.leg_count;
   statistics.active_stream_count = state_.streams.get_stream_count();
   statistics.signaling_overflow_count = calls.overflow_count;
   statistics.fullest_table =

@@ -320,14 +320,21 @@ class MirrorRole final : public Role {
   // A mirror that is itself cut off would later publish gaps for calls that the owner has completed.
   Task<bool> is_other_node_reachable(std::string owner) {
     const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-    bool has_other_node = false;
+    std::vector<const pb::NodeInfo*> nodes;
     for (const pb::NodeInfo& node : view->get_nodes()) {
-      if (node.name() == context_.name || node.name() == owner || node.is_decommissioned()) continue;
-      has_other_node = true;
-      if (context_.peers.is_suspected(node.name())) continue;
-      co_return (co_await context_.peers.send_probe(node.name())).ok();
+      if (node.name() != context_.name && node.name() != owner && !node.is_decommissioned())
+        nodes.push_back(&node);
     }
-    co_return !has_other_node;
+    // The owner's failure domain may have failed with it, and each of its nodes would take one timeout.
+    if (const pb::NodeInfo* info = view->find_node(owner)) {
+      std::ranges::stable_partition(
+          nodes, [&](const pb::NodeInfo* node) { return node->failure_domain() != info->failure_domain(); });
+    }
+    for (const pb::NodeInfo* node : nodes) {
+      if (!context_.peers.is_suspected(node->name()))
+        co_return (co_await context_.peers.send_probe(node->name())).ok();
+    }
+    co_return nodes.empty();
   }
 
   NodeContext& context_;

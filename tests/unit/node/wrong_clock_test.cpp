@@ -77,6 +77,23 @@ TEST_F(WrongClockTest, StandaloneNodeStepsOnlyAfterItsCallsHaveEnded) {
   }
 }
 
+TEST_F(WrongClockTest, StandaloneNodeDoesNotStepWhileTheMediaOfACallPauses) {
+  start_cluster({.is_standalone = true});
+  send_call("paused", 3 * kMinute);
+  for (uint32_t sequence = 0; sequence < 300; ++sequence) {
+    rings["gateway"].packets.emplace(
+        cluster->get_time() + 2 * kSecond + sequence * 20 * kMillisecond,
+        ScheduledPacket{make_udp_frame(make_endpoint("198.18.9.9", 10000), make_endpoint("198.18.0.1", 10000),
+                                       make_rtp_packet(1, sequence, 1))});
+  }
+  cluster->run_for(10 * kSecond);
+  get_node("gateway").get_clocks().wall_offset += 5 * kHour;
+  cluster->run_for(160 * kSecond);
+  EXPECT_GT(get_node("gateway").get_context().clock.get_wall_offset(), 4 * kHour);
+  cluster->run_for(100 * kSecond);
+  EXPECT_LT(get_node("gateway").get_context().clock.get_wall_offset(), kSecond);
+}
+
 // The parameter is true if the sniffer has no power while the step is reverted.
 class RevertedStepTest : public NodeFixture, public ::testing::WithParamInterface<bool> {
  protected:

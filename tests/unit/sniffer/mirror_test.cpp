@@ -41,6 +41,16 @@ TEST_P(MirrorTest, PublishesAndRemovesTheLogOfADestroyedNode) {
     EXPECT_EQ(cluster.get_node(name).get_disk().get_used_size(), 0U);
 }
 
+TEST_P(MirrorTest, PublishesTheLogOfANodeInALargeFailedDomain) {
+  for (int index = 0; index < 133; ++index) {
+    pb::NodeInfo info;
+    info.set_name(fmt::format("gateway{}", index));
+    info.set_failure_domain(get_relay().get_info().failure_domain());
+    cluster.add_node(info, [](NodeContext& /*context*/) { return nullptr; }).lose_power();
+  }
+  expect_bounded_loss_on_destruction();
+}
+
 TEST_P(MirrorTest, HoldsTheOnlyCopyWhileTheLocalDiskFails) {
   get_relay().get_disk().set_error(absl::InternalError("I/O error"));
   cluster.run_for(8 * kSecond);
