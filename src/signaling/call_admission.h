@@ -24,6 +24,7 @@ class CallAdmission {
   void add_evicted_leg(const Leg& leg, Timestamp now) { evicted_legs_.refresh_value(leg.id.tag_hash, now); }
   void expire_evicted_legs(Timestamp now) { evicted_legs_.expire_values(now); }
 
+  bool is_overloaded() const { return level_ < 1; }
   uint64_t get_active_call_count() const { return active_leg_counts_.size(); }
   uint64_t get_admitted_call_count() const { return admitted_call_count_; }
   uint64_t get_shed_call_count() const { return shed_call_count_; }

@@ -14,6 +14,8 @@ constexpr Duration kSetupMargin = 2 * kSecond;
 constexpr Duration kIdleTimeout = 15 * kSecond;
 // A leg with neither signaling nor media this long after a signaling loss probably ended during the loss.
 constexpr Duration kRecountDelay = 8 * kSecond;
+// A peer's call starts further ahead of this node's time only while the node reads a backlog.
+constexpr Duration kMaxCallStartLead = 250 * kMillisecond;
 
 // Tells the engine and every peer except `source`.
 void announce_identity(TrackerState& state, Leg& leg, NodeId source) {
@@ -63,30 +65,59 @@ void update_ancestry(TrackerState& state, Leg& leg, const Ancestry& ancestry, No
   });
 }
 
-void shed_leg(TrackerState& state, Leg& leg, NodeId refusing_node, const std::string& reason, NodeId source);
+// Calls `visitor` with `first`, and with each leg that it adds to its second argument. Any SIP sender can
+// create a chain of legs that is too long for recursion.
+void traverse_legs(Leg& first, const auto& visitor) {
+  absl::InlinedVector<Leg*, 4> legs = {&first};
+  for (size_t index = 0; index < legs.size(); ++index) visitor(*legs[index], legs);
+}
+
+// As traverse_legs. It continues to the linked legs of each leg for which `visitor` returns true.
+void traverse_linked_legs(TrackerState& state, Leg& first, const auto& visitor) {
+  traverse_legs(first, [&](Leg& leg, auto& legs) {
+    if (!visitor(leg)) return;
+    const auto add_leg = [&](Leg& other) { legs.push_back(&other); };
+    visit_children(state, leg, add_leg);
+    visit_parent(state, leg, add_leg);
+  });
+}
+
+void send_to_peers(TrackerState& state, const Leg& leg, const pb::SignalingItem& item, NodeId source) {
+  for (const LegPeer& peer : leg.peers) {
+    if (peer.node != source) send_peer_item(state, peer.node, item);
+  }
+}
 
 bool joins_established_call(const Leg& child, const Leg& parent) {
   return parent.answered_at != 0 && parent.answered_at < child.start;
 }
 
-// A leg that joined an established call is shed alone.
-void shed_parent(TrackerState& state, const Leg& child, Leg& parent) {
-  if (!joins_established_call(child, parent)) {
-    shed_leg(state, parent, child.refusing_node, child.refusal_reason, kNoNode);
-  } else {
-    state.open_gap(parent, OpenGap::Kind::kChildShed, child.start);
-  }
+// Returns true if the parent of the shed `child` must be shed too. A leg that joined an established call is
+// shed alone.
+bool report_shed_child(TrackerState& state, const Leg& child, Leg& parent) {
+  if (!joins_established_call(child, parent)) return true;
+  state.open_gap(parent, OpenGap::Kind::kChildShed, child.start);
+  return false;
 }
 
-void shed_leg(TrackerState& state, Leg& leg, NodeId refusing_node, const std::string& reason, NodeId source) {
-  if (leg.admission == Admission::kShed) return;
-  state.mark_changed(leg);
-  leg.admission = Admission::kShed;
-  leg.refusing_node = refusing_node;
-  leg.refusal_reason = reason;
-  announce_identity(state, leg, source);
-  visit_children(state, leg, [&](Leg& child) { shed_leg(state, child, refusing_node, reason, kNoNode); });
-  visit_parent(state, leg, [&](Leg& parent) { shed_parent(state, leg, parent); });
+void shed_leg(TrackerState& state, Leg& first, NodeId refusing_node, const std::string& reason,
+              NodeId source) {
+  traverse_legs(first, [&](Leg& leg, auto& legs) {
+    if (leg.admission == Admission::kShed) return;
+    state.mark_changed(leg);
+    leg.admission = Admission::kShed;
+    leg.refusing_node = refusing_node;
+    leg.refusal_reason = reason;
+    announce_identity(state, leg, &leg == &first ? source : kNoNode);
+    visit_children(state, leg, [&](Leg& child) { legs.push_back(&child); });
+    visit_parent(state, leg, [&](Leg& parent) {
+      if (report_shed_child(state, leg, parent)) legs.push_back(&parent);
+    });
+  });
+}
+
+bool is_idle(const TrackerState& state, const Leg& leg) {
+  return leg.last_media_time != 0 ? state.now >= leg.last_media_time + kIdleTimeout : leg.is_media_stopped;
 }
 
 bool is_in_setup(const TrackerState& state, const Leg& leg) {
@@ -164,7 +195,7 @@ void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb:
   add_leg_peer(state, leg, sender, is_informed);
   if (leg.admission == Admission::kUndecided) {
     leg.is_refusable &= item.is_in_setup() && state.now < item.time() + kSetupMargin;
-    if (!item.is_undecided()) decide_admission(state, leg);
+    if (!item.is_undecided() && !defer_admission(state, leg)) decide_admission(state, leg);
   }
 }
 
@@ -191,25 +222,59 @@ void inherit_identity(TrackerState& state, Leg& child, Leg& parent) {
   if (parent.admission == Admission::kShed) {
     shed_leg(state, child, parent.refusing_node, parent.refusal_reason, kNoNode);
   } else if (child.admission == Admission::kShed) {
-    shed_parent(state, child, parent);
+    if (report_shed_child(state, child, parent))
+      shed_leg(state, parent, child.refusing_node, child.refusal_reason, kNoNode);
   } else if (child.admission == Admission::kUndecided) {
     child.admission = parent.admission;
   }
 }
 
-void record_media_activity(TrackerState& state, Leg& leg, NodeId source) {
-  const auto get_hour = [&](Timestamp time) { return std::max<Duration>(time - leg.call_start, 0) / kHour; };
-  const Timestamp previous_time = std::exchange(leg.last_media_time, state.now);
-  update_leg_count(state, leg);
-  if (get_hour(previous_time) == get_hour(state.now)) return;
-  pb::SignalingItem item = make_peer_item(state, leg);
-  item.set_is_media_running(true);
-  for (const LegPeer& peer : leg.peers) {
-    if (peer.node != source) send_peer_item(state, peer.node, item);
-  }
-  const auto refresh_leg = [&](Leg& other) { record_media_activity(state, other, kNoNode); };
-  visit_children(state, leg, refresh_leg);
-  visit_parent(state, leg, refresh_leg);
+void record_media_activity(TrackerState& state, Leg& first, NodeId source) {
+  traverse_linked_legs(state, first, [&](Leg& leg) {
+    const auto get_hour = [&](Timestamp time) {
+      return std::max<Duration>(time - leg.call_start, 0) / kHour;
+    };
+    const Timestamp previous_time = std::exchange(leg.last_media_time, state.now);
+    update_leg_count(state, leg);
+    if (get_hour(previous_time) == get_hour(state.now)) return false;
+    pb::SignalingItem item = make_peer_item(state, leg);
+    item.set_is_media_running(true);
+    send_to_peers(state, leg, item, &leg == &first ? source : kNoNode);
+    return true;
+  });
+}
+
+void report_media_state(TrackerState& state, Leg& leg) {
+  const bool is_stopped = is_idle(state, leg);
+  if (leg.local_bindings.empty() || leg.last_media_time == 0 || leg.admission != Admission::kAdmitted ||
+      std::exchange(leg.has_reported_media_stop, is_stopped) == is_stopped)
+    return;
+  pb::SignalingItem::MediaState media;
+  media.set_time(state.now);
+  media.set_is_stopped(is_stopped);
+  apply_media_state(state, leg, media, kNoNode);
+}
+
+void apply_media_state(TrackerState& state, Leg& first, const pb::SignalingItem::MediaState& media,
+                       NodeId source) {
+  traverse_linked_legs(state, first, [&](Leg& leg) {
+    if (media.time() <= leg.media_state_time) return false;
+    leg.media_state_time = media.time();
+    leg.is_media_stopped = media.is_stopped();
+    update_leg_count(state, leg);
+    pb::SignalingItem item = make_peer_item(state, leg);
+    *item.mutable_media_state() = media;
+    send_to_peers(state, leg, item, &leg == &first ? source : kNoNode);
+    return true;
+  });
+}
+
+bool defer_admission(TrackerState& state, Leg& leg) {
+  if (leg.admission != Admission::kUndecided || leg.call_start <= state.now + kMaxCallStartLead ||
+      state.admission.is_overloaded())
+    return false;
+  leg.publication_deadline = leg.call_start;
+  return true;
 }
 
 void decide_admission(TrackerState& state, Leg& leg) {
@@ -227,12 +292,13 @@ void decide_admission(TrackerState& state, Leg& leg) {
 }
 
 void update_leg_count(TrackerState& state, Leg& leg) {
-  const bool is_idle = leg.last_media_time != 0 && state.now >= leg.last_media_time + kIdleTimeout;
   const bool may_have_ended =
       (!leg.is_counted || state.now >= state.signaling_loss_end + kRecountDelay) &&
       std::max(leg.last_signaling_time, leg.last_media_time) < state.signaling_loss_end;
-  state.admission.set_leg_counted(
-      leg, leg.admission == Admission::kAdmitted && leg.is_active() && !is_idle && !may_have_ended);
+  // The proxy's bindings end later than the control session if its updates are delayed.
+  const bool is_session_deleted = !leg.has_sip && leg.start != 0 && leg.negotiations.empty();
+  state.admission.set_leg_counted(leg, leg.admission == Admission::kAdmitted && leg.is_active() &&
+                                           !is_session_deleted && !is_idle(state, leg) && !may_have_ended);
   if (leg.is_counted && leg.last_media_time != 0)
     state.legs.schedule_timer(leg, leg.last_media_time + kIdleTimeout);
 }

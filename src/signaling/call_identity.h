@@ -24,10 +24,18 @@ void apply_peer_identity(TrackerState& state, Leg& leg, NodeId sender, const pb:
 void reset_identity(TrackerState& state, Leg& leg, Timestamp call_start);
 // Makes `child` part of the call of `parent`.
 void inherit_identity(TrackerState& state, Leg& child, Leg& parent);
-// Notes that the call of `leg` has media. Once per hour of the call, that reaches its other legs and every
+// Notes that the call of `first` has media. Once per hour of the call, that reaches its other legs and every
 // peer except `source`, so that a node without media does not forget the call.
-void record_media_activity(TrackerState& state, Leg& leg, NodeId source);
+void record_media_activity(TrackerState& state, Leg& first, NodeId source);
+// Tells the call's other legs and nodes if the media of `leg` on this node has stopped or resumed. A node
+// without media could not otherwise stop counting a call that has no BYE.
+void report_media_state(TrackerState& state, Leg& leg);
+void apply_media_state(TrackerState& state, Leg& first, const pb::SignalingItem::MediaState& media,
+                       NodeId source);
 
+// If the call of `leg` starts after this node's time, postpones its admission until then and returns true.
+// The call would otherwise count together with calls that ended before it. An overloaded node does not wait.
+bool defer_admission(TrackerState& state, Leg& leg);
 // Admits or sheds `leg`, unless that is already decided.
 void decide_admission(TrackerState& state, Leg& leg);
 // Counts `leg` toward the call limit while it causes load.

@@ -308,14 +308,17 @@ struct LegMembership {
   std::vector<LegId> children;
   std::vector<LegPeer> peers;
   Admission admission = Admission::kUndecided;
-  bool is_refusable = true;  // The leg began during the setup of its call.
-  bool is_counted = false;   // It counts as an active leg of its root.
+  bool is_refusable = true;              // The leg began during the setup of its call.
+  bool is_counted = false;               // It counts as an active leg of its root.
+  bool has_reported_media_stop = false;  // Of this node's media.
+  bool is_media_stopped = false;  // According to the latest report of any node, from `media_state_time`.
+  Timestamp media_state_time = 0;
   NodeId refusing_node = kNoNode;
   std::string refusal_reason;
 
   void serialize(auto& archive) {
     archive(call_start, ancestry, parents, children, peers, admission, is_refusable, is_counted,
-            refusing_node, refusal_reason);
+            refusing_node, refusal_reason, has_reported_media_stop, is_media_stopped, media_state_time);
   }
 };
 

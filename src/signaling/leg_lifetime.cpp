@@ -90,7 +90,8 @@ void run_leg_timers(TrackerState& state, Timestamp time) {
       continue;
     }
     const bool is_publication_due = leg->publication_deadline != 0 && leg->publication_deadline <= state.now;
-    if (is_publication_due) flush_leg(state, *leg);
+    if (is_publication_due && !defer_admission(state, *leg)) flush_leg(state, *leg);
+    report_media_state(state, *leg);
     update_bindings(state, *leg);
     commit_leg(state, *leg);
   }

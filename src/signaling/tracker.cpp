@@ -70,7 +70,8 @@ class Tracker::Implementation : public MessageSink {
         item.has_reversed_leg() ? find_reversed_leg(id, from_proto(item.reversed_leg())) : nullptr;
     // If both nodes missed the start, the smaller id becomes the parent.
     if (item.has_reversed_leg() && (!reversed || (reversed->is_start_missed && id < reversed->id))) return;
-    const bool needs_known_leg = item.has_ended_binding_id() || item.is_media_running();
+    const bool needs_known_leg =
+        item.has_ended_binding_id() || item.is_media_running() || item.has_media_state();
     Leg* leg = needs_known_leg ? state_.legs.find_leg(id) : state_.open_leg(id);
     if (!leg) return;
     // The identity in such an item can be that of a previous call.
@@ -80,7 +81,7 @@ class Tracker::Implementation : public MessageSink {
     const Timestamp call_start = item.time() - item.call_age();
     const NodeId sender_id = state_.get_node_id(sender);
     leg = &select_call_of_peer_item(state_, *leg, sender_id, call_start);
-    if (!leg->has_sip)
+    if (!leg->has_sip && !item.has_media_state())
       leg->last_signaling_time = std::max(leg->last_signaling_time, std::min(item.time(), state_.now));
     apply_peer_identity(state_, *leg, sender_id, item);
     if (reversed) {
@@ -90,6 +91,7 @@ class Tracker::Implementation : public MessageSink {
     apply_peer_binding(state_, *leg, sender, item);
     if (item.has_binding_start()) check_unreadable_control(state_, *leg);
     if (item.is_media_running()) record_media_activity(state_, *leg, sender_id);
+    if (item.has_media_state()) apply_media_state(state_, *leg, item.media_state(), sender_id);
     if (item.has_answered_query()) lookup_.add_reply(*leg, item);
     commit_leg(state_, *leg);
   }
@@ -382,7 +384,10 @@ void Tracker::add_signaling_loss(const TimeRange& range) {
 
 void Tracker::refresh_leg(const LegId& leg) {
   TrackerState& state = implementation_->get_state();
-  if (Leg* entry = state.legs.find_leg(leg)) record_media_activity(state, *entry, kNoNode);
+  Leg* entry = state.legs.find_leg(leg);
+  if (!entry) return;
+  record_media_activity(state, *entry, kNoNode);
+  report_media_state(state, *entry);
 }
 
 std::vector<std::string> Tracker::list_media_nodes(const LegId& leg) {

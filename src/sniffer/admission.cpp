@@ -92,7 +92,7 @@ AdmissionController::Utilization AdmissionController::get_nominal_call_utilizati
   return std::max<Utilization>(
       {{kNominalCores / options_.cpu_budget.value_or(kUnlimited), "cpu_budget"},
        {kNominalObservationRate / options_.max_observation_rate.value_or(kUnlimited), "observation_rate"},
-       {kNominalMemorySize / MemoryLimits(options_.memory_budget).engine, "memory_budget"}});
+       {kNominalMemorySize / MemoryLimits(options_.memory_budget).admitted_packets, "memory_budget"}});
 }
 
 AdmissionController::Utilization AdmissionController::get_load_utilization() const {
@@ -111,7 +111,7 @@ AdmissionController::Utilization AdmissionController::get_load_utilization() con
         "capture_thread"},
        {static_cast<double>(
             std::ranges::max(samples_, {}, &LoadSample::engine_memory_size).engine_memory_size) /
-            MemoryLimits(options_.memory_budget).engine,
+            MemoryLimits(options_.memory_budget).admitted_packets,
         "memory_budget"}});
 }
 

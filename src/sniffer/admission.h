@@ -20,13 +20,18 @@ struct Admission {
 struct MemoryLimits {
   // Holds the checkpoint of small tables and the padded batches that follow it.
   static constexpr uint64_t kMinLogBacklog = 4 << 20;
+  // The engine drops media from 75% of its limit, and a call's packets accumulate for seconds after its
+  // admission.
+  static constexpr uint64_t kAdmittedPercent = 60;
 
   explicit MemoryLimits(uint64_t memory_budget)
       : engine(memory_budget / 2),
+        admitted_packets(engine / 100 * kAdmittedPercent),
         unstored_fragments(memory_budget / 4),
         log_backlog(std::max(memory_budget / 16, kMinLogBacklog)) {}
 
   size_t engine;
+  size_t admitted_packets;  // The part of `engine` at which no call is admitted.
   size_t unstored_fragments;
   size_t log_backlog;
 };

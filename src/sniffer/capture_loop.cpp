@@ -60,14 +60,15 @@ Task<> CaptureLoop::run_capture() {
   loop.spawn_task(monitor_disk_space());
   if (first_checkpoint_) co_await start_file(*std::exchange(first_checkpoint_, std::nullopt));
   while (true) {
-    const CaptureInput input = prepare_input();
+    CaptureInput input = prepare_input();
     const pb::BatchMetadata progress = save_progress();
     SharedBytes encoded_batch;
     CaptureResult result = co_await run_in_worker(loop, WorkerPool::kCapture, [&] {
       const Timestamp start = loop.get_monotonic_time();
       if (has_written_batch_) crash_guard_.finish_activity();
-      CaptureResult polled =
-          crash_guard_.run_step(kLiveInputPosition, [&] { return capture_.poll_source(input); });
+      CaptureResult polled = update_guard_.run_poll(input, [&] {
+        return crash_guard_.run_step(kLiveInputPosition, [&] { return capture_.poll_source(input); });
+      });
       if (polled.batch) {
         pb::BatchMetadata& metadata = polled.batch->metadata;
         metadata.MergeFrom(progress);

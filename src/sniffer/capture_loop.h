@@ -6,6 +6,7 @@
 #include "sniffer/log_recovery.h"
 #include "sniffer/peer_inbox.h"
 #include "sniffer/peer_outbox.h"
+#include "sniffer/peer_update_guard.h"
 
 namespace callcap {
 
@@ -60,6 +61,7 @@ class CaptureLoop {
   StoreClient& store_;
   PeerInbox& inbox_;
   CrashGuard& crash_guard_;  // Used by the capture job only. Its activity ends with the first written batch.
+  PeerUpdateGuard update_guard_{context_.disk};  // Used by the capture job only.
   PeerOutbox outbox_;
   LocalLog log_;
   MirrorSender mirror_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "runtime/disk.h"
 
@@ -22,24 +22,28 @@ class CrashGuard {
 
   // True if kMaxCrashCount processes have died in the step at `position`.
   bool must_skip_step(const std::string& position) const;
+  uint64_t get_crash_count(const std::string& position) const;
+  // False if the previous process finished the activity, or this one has.
+  bool is_counting() const { return !crash_counts_.empty(); }
   // Returns step().
-  auto run_step(const std::string& position, const auto& step) {
-    const uint64_t crash_count = get_crash_count(position);
-    set_crash_count(position, crash_count + 1);
+  auto run_step(const std::string& position, const auto& step) { return run_steps({&position, 1}, step); }
+  // The same for a step that reads the input at each of the distinct `positions`.
+  auto run_steps(std::span<const std::string> positions, const auto& step) {
+    for (const std::string& position : positions) write_crash_count(position, 1);
     auto result = step();
-    set_crash_count(position, crash_count);
+    for (const std::string& position : positions) write_crash_count(position, 0);
     return result;
   }
 
  private:
   std::string get_path(const std::string& position) const;
-  uint64_t get_crash_count(const std::string& position) const;
-  void set_crash_count(const std::string& position, uint64_t crash_count);
+  // Writes the count of earlier processes plus `increment`.
+  void write_crash_count(const std::string& position, uint64_t increment);
 
   Disk* disk_;
   std::string prefix_;
   bool is_started_ = false;
-  std::set<std::string> earlier_positions_;  // Those for which earlier processes left a file.
+  std::map<std::string, uint64_t> crash_counts_;  // By position, for the files that earlier processes left.
 };
 
 }  // namespace callcap

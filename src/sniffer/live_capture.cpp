@@ -70,7 +70,7 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   if (result.statistics.active_call_count > 0 || result.statistics.active_stream_count > 0)
     last_call_time_ = time_;
   const bool has_calls = time_ <= last_call_time_ + kCallWindowTail;
-  result.may_have_calls = has_calls || has_backlog;
+  result.may_have_calls = has_calls || has_backlog || result.statistics.leg_count > 0;
   const bool is_idle = !has_input && !has_calls;
   const Duration min_batch_duration = batch_interval_ > kMaxPollInterval ? batch_interval_ : 0;
   if (time_ < slice_end && time_ - batch_start < (is_idle ? kIdleBatchInterval : min_batch_duration))
@@ -99,7 +99,7 @@ void LiveCapture::apply_input(const CaptureInput& input) {
     engine.set_admission(input.admission->level, input.admission->call_limit, input.admission->reason);
   }
   for (const pb::PeerUpdate& update : input.peer_updates) engine.add_peer_update(update);
-  peer_update_count_ += input.peer_updates.size();
+  peer_update_count_ += input.peer_updates.size() + input.skipped_update_count;
 }
 
 PollResult LiveCapture::read_source(Timestamp until) {

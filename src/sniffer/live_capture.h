@@ -23,6 +23,7 @@ struct CaptureInput {
   std::shared_ptr<const Topology> topology;  // Null if unchanged.
   std::optional<Admission> admission;        // Set if changed.
   std::vector<pb::PeerUpdate> peer_updates;
+  size_t skipped_update_count = 0;  // Further updates, which are acknowledged without effect.
   std::optional<std::string> committed_position;
   bool is_checkpoint_due = false;  // Takes effect at the end of a slice.
 };

@@ -192,6 +192,8 @@ Task<StatusOr<RecoveredLog>> load_current_log(NodeContext& context, const Sniffe
 
   // A standalone node has no peers, and its index is on the same disk as its log.
   if (context.is_standalone) co_return log;
+  // The candidates do not know a new node yet, and would be suspected for refusing it.
+  if (context.membership.is_new_node()) co_return absl::NotFoundError("the node is new");
   const Timestamp local_end = log.ok() ? log->engine.get_metadata().end_time() : 0;
   const bool can_wait = !source && start.get_cluster_time() - local_end <= kMaxPeerUpdateAge;
   const Duration copy_timeout = can_wait ? kMirrorStartTimeout : 0;
@@ -240,6 +242,8 @@ EngineOptions make_engine_options(const NodeContext& context, const SnifferOptio
 Task<StatusOr<RecoveredLog>> resume_log(NodeContext& context, const SnifferOptions& options,
                                         PacketSource* source, CaptureStart start, CrashGuard& crash_guard) {
   co_await run_in_worker(context.loop, WorkerPool::kCapture, [&] { crash_guard.start_activity(); });
+  if (crash_guard.get_crash_count(kLiveInputPosition) >= 2 * CrashGuard::kMaxCrashCount)
+    co_return absl::DataLossError("the process crashes on the logged state even without the rings' packets");
   CO_ASSIGN_OR_RETURN(RecoveredLog log,
                       co_await load_current_log(context, options, source, start, crash_guard));
   CO_RETURN_IF_ERROR(check_continuity(context, log, start));

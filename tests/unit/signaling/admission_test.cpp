@@ -122,6 +122,58 @@ TEST_F(AdmissionTest, CallWhoseMediaStoppedCountsFor15Seconds) {
   EXPECT_EQ(tracker->get_statistics().active_call_count, 0u);
 }
 
+TEST_F(AdmissionTest, NodeWithoutMediaCountsACallOnlyWhileItsMediaRuns) {
+  outgoing = {kGatewayHop, "a-b2b_1"};
+  offer_call();
+  answer_call();
+  for (int round = 0; round < 2; ++round) {
+    nodes["gateway"].tracker->refresh_leg(outgoing.get_leg());
+    advance_time(14 * kSecond);
+    EXPECT_EQ(nodes["proxy"].tracker->get_statistics().active_call_count, 1u);
+    advance_time(2 * kSecond);
+    EXPECT_EQ(nodes["proxy"].tracker->get_statistics().active_call_count, 0u);
+  }
+}
+
+TEST_F(AdmissionTest, NodeThatReadsABacklogDecidesACallAtItsStart) {
+  nodes["relay"].tracker->set_admission(1, 1, "calls");
+  offer_call();
+  answer_call();
+  nodes["relay"].tracker->refresh_leg(incoming.get_leg());
+  advance_time(kSecond);
+  // The relay gets the next call's items before it reaches the end of this call's media.
+  const Bytes relay_before_pause = nodes["relay"].tracker->save_state();
+  advance_time(20 * kSecond);
+  ASSERT_TRUE(nodes["relay"].tracker->restore_state(relay_before_pause).ok());
+  incoming = outgoing = {kCallerHop, "b"};
+  outgoing.flow = kGatewayHop;
+  offer_call();
+  answer_call();
+  EXPECT_THAT(get_records("relay", pb::Record::kShed), IsEmpty());
+  EXPECT_EQ(nodes["relay"].tracker->get_statistics().admitted_call_count, 2u);
+}
+
+TEST_F(AdmissionTest, RefusalReachesTheEndOfALongChainOfLegs) {
+  constexpr int kLegCount = 100'000;
+  Tracker& tracker = *nodes["proxy"].tracker;
+  for (int index = 0; index < kLegCount; ++index) {
+    TestDialog dialog{kCallerHop, fmt::format("{}", index)};
+    dialog.headers = fmt::format("Replaces: {0};from-tag={0}-caller;to-tag=callee\r\n", index - 1);
+    const std::string frame = kCallerHop.build_udp(dialog.format_invite());
+    DecodedPacket packet;
+    ASSERT_EQ(decode_frame(kLinkTypeRawIp, as_bytes(frame), packet), DecodeResult::kDecoded);
+    tracker.add_packet({.time = ++now, .frame = as_bytes(frame)}, packet, kLinkTypeRawIp, 0);
+    tracker.get_output() = {};
+  }
+  const LegId first_leg = TestDialog{kCallerHop, "0"}.get_leg();
+  pb::SignalingItem refusal;
+  *refusal.mutable_leg() = to_proto(first_leg);
+  refusal.set_time(now);
+  refusal.mutable_refusal()->set_node("gateway");
+  tracker.add_peer_item("gateway", refusal.SerializeAsString());
+  EXPECT_GE(tracker.get_output().identity_changes.size(), size_t{kLegCount});
+}
+
 TEST_F(AdmissionTest, EstablishedCallIsNotRefusedByNodeThatJoinsLater) {
   send_invite(incoming);
   send_response(incoming, 200);

@@ -52,6 +52,18 @@ TEST_F(ControlTest, RelayDerivesBindingsAndReceiptsFromNgAlone) {
   EXPECT_EQ(events[0].event().message(), "asymmetric");
 }
 
+TEST_F(ControlTest, DeletedSessionStopsCountingWhileTheProxysUpdatesAreDelayed) {
+  exchange_sdp(*this, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  offer_call();
+  answer_call();
+  advance_time(kSecond);
+  EXPECT_EQ(nodes["relay"].tracker->get_statistics().active_call_count, 1u);
+  delays_peer_items = true;
+  send_datagram(kControlHop, format_ng("1", {"command", "delete", "call-id", "a", "from-tag", "a-caller"}));
+  send_datagram(kControlHop.get_reverse(), format_ng("1", {"result", "ok"}));
+  EXPECT_EQ(nodes["relay"].tracker->get_statistics().active_call_count, 0u);
+}
+
 TEST_F(ControlTest, LateOfferBelongsToLegOfCaller) {
   exchange_sdp(*this, incoming.get_reverse(), "offer", "198.18.1.2:6000", "198.18.1.9:30000");
   EXPECT_EQ(count_packets("relay", incoming), 2u);

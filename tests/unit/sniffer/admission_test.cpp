@@ -75,7 +75,7 @@ TEST(AdmissionTest, EachBudgetHoldsUnderOverloadAndRecovers) {
   // Each budget suffices for 1,000 calls.
   const std::map<std::string, SnifferOptions> budgets = {
       {"cpu_budget", {.cpu_budget = 0.2}},
-      {"memory_budget", {.memory_budget = 320'000'000}},
+      {"memory_budget", {.memory_budget = 533'000'000}},
       {"call_limit", {.max_concurrent_calls = 1000}},
       {"observation_rate", {.max_observation_rate = 200'000}}};
   for (const auto& [reason, options] : budgets) {
@@ -91,6 +91,13 @@ TEST(AdmissionTest, EachBudgetHoldsUnderOverloadAndRecovers) {
       EXPECT_EQ(model.offer_calls(500, kMinute), 0);
     }
   }
+}
+
+TEST(AdmissionTest, OverloadStaysBelowTheMemoryAtWhichTheEngineDropsMedia) {
+  constexpr uint64_t kBudget = 320'000'000;
+  LoadModel model({.memory_budget = kBudget}, 1000);
+  model.offer_calls(10'000, 2 * kMinute);
+  EXPECT_LT(model.max_call_count * 160'000, MemoryLimits(kBudget).engine * 3 / 4);
 }
 
 TEST(AdmissionTest, BurstOfRingingCallsDoesNotExceedTheBudget) {

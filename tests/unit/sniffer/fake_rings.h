@@ -26,6 +26,7 @@ struct FakeRings {
   double max_fill = 0;
   Timestamp released_until = Scheduler::kStartTime;
   std::function<void()> on_poll;
+  std::function<void()> on_filter_update;
 };
 
 // One process's reader of FakeRings. A position is a true time.
@@ -77,6 +78,7 @@ class FakePacketSource : public PacketSource {
   }
 
   void update_filters(std::span<const FilterUpdate> updates) override {
+    if (!updates.empty() && rings_.on_filter_update) rings_.on_filter_update();
     for (const FilterUpdate& update : updates) {
       for (std::set<Endpoint>* filters : {&own_filters_, &rings_.capture_filters}) {
         if (update.action == FilterUpdate::Action::kCapture) filters->insert(update.local);

@@ -61,6 +61,50 @@ TEST_P(SnifferClusterTest, RingsAreSkippedOnlyAfterRepeatedCrashesAtOnePosition)
   EXPECT_THAT(audit.uncovered_times, Each(AllOf(Ge(failure_time - kMaxLossWindow), Lt(restart_time))));
 }
 
+TEST_P(SnifferClusterTest, StateThatCrashesEveryPollIsDiscarded) {
+  start_cluster();
+  schedule_calls(40 * kSecond);
+  run_to_random_phase(20 * kSecond);
+  get_relay().kill_process();
+  const uint64_t incarnation = list_logs(get_relay().get_disk(), kLocalLogDirectory)->begin()->first;
+  for (uint64_t index = 0; index <= 2 * CrashGuard::kMaxCrashCount; ++index) {
+    CrashGuard guard(get_relay().get_disk(), "recovery");
+    guard.start_activity();
+    get_relay().get_disk().restore_snapshot(
+        guard.run_step("live", [&] { return get_relay().get_disk().take_snapshot(); }));
+  }
+  get_relay().start_process();
+  finish_traffic();
+  audit_capture("relay");
+  EXPECT_FALSE(list_logs(get_relay().get_disk(), kLocalLogDirectory)->contains(incarnation));
+}
+
+TEST_P(SnifferClusterTest, PeerUpdateThatCrashesEveryProcessIsSkipped) {
+  start_cluster();
+  run_to_random_phase(10 * kSecond);
+  schedule_call(1, cluster.get_time());
+  schedule_call(2, cluster.get_time() + 30 * kSecond);
+  get_relay().kill_process();
+  // The proxy now retries only once per second, so a process can log batches before the update arrives.
+  cluster.run_for(12 * kSecond);
+  uint64_t crash_count = 0;
+  for (;; ++crash_count) {
+    ASSERT_LE(crash_count, CrashGuard::kMaxCrashCount + 2);
+    std::optional<SimulatedDisk::Snapshot> disk_at_crash;
+    rings["relay"].on_filter_update = [&] { disk_at_crash = get_relay().get_disk().take_snapshot(); };
+    get_relay().start_process();
+    cluster.run_until([&] { return disk_at_crash.has_value(); }, 3 * kSecond);
+    rings["relay"].on_filter_update = nullptr;
+    if (!disk_at_crash) break;
+    get_relay().kill_process();
+    get_relay().get_disk().restore_snapshot(*disk_at_crash);
+  }
+  EXPECT_EQ(crash_count, CrashGuard::kMaxCrashCount + 2);
+  finish_traffic();
+  EXPECT_THAT(audit_capture("relay").uncovered_times, Each(Lt(30 * kSecond)));
+  EXPECT_EQ(get_metric("proxy", "sniffer_peer_backlog_bytes"), 0);
+}
+
 TEST_P(SnifferClusterTest, LogIsPublishedUpToABatchThatCrashesTheProcess) {
   start_cluster();
   schedule_calls(60 * kSecond);
