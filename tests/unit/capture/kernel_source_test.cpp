@@ -441,7 +441,13 @@ TEST_P(AttachmentTest, RegainsFirstPositionAndReportsTheHiddenTime) {
     send_frame(make_media_frame(1));
     if (restarts) reopen_source();
     std::this_thread::sleep_for(std::chrono::seconds(1));
-    const PolledPackets polled = poll_source();
+    PolledPackets polled = poll_source();
+    // While other work holds the RTNL lock, only a later poll has the result of the verification.
+    for (int poll_count = 0; polled.losses.empty() && polled.frames.empty() && poll_count < 600;
+         ++poll_count) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      polled = poll_source();
+    }
     EXPECT_THAT(polled.frames, IsEmpty());
     EXPECT_TRUE(polled.has_loss_covering(Scope::kDetached, while_hidden));
     send_frame(make_invite_frame());
