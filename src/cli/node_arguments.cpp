@@ -111,6 +111,8 @@ void NodeArguments::add_capture_options() {
       .add_option("--hep-listen", hep_endpoint_,
                   "Address on a captured interface at which to receive HEP over UDP and TCP")
       ->type_name("IP:PORT");
+  add_list_option(command_, "--hep-sender", hep_senders_, "IP[/LENGTH]",
+                  "Host or network outside the cluster whose HEP is read");
   command_
       .add_option("--bpf-directory", capture.bpf_directory,
                   "Directory for the pinned rings (default: /sys/fs/bpf/callcap/NAME)")
@@ -228,6 +230,11 @@ Status NodeArguments::resolve_capture() {
   if (options_.is_sniffer == capture.interface_names.empty()) {
     return absl::InvalidArgumentError(options_.is_sniffer ? "the sniffer role needs at least one --interface"
                                                           : "--interface needs the sniffer role in --roles");
+  }
+  for (const std::string& text : hep_senders_) {
+    const StatusOr<IpPrefix> prefix = parse_ip_prefix(text);
+    RETURN_IF_ERROR(add_context(prefix.status(), "--hep-sender"));
+    options_.sniffer.hep_senders.push_back(*prefix);
   }
   if (!hep_endpoint_.empty()) {
     if (!options_.is_sniffer)

@@ -35,6 +35,7 @@ class NodeArguments {
   std::string rpc_endpoint_;
   std::string http_endpoint_;
   std::string hep_endpoint_;
+  std::vector<std::string> hep_senders_;
   std::string capture_method_;
   std::vector<std::string> mirrored_addresses_;
   std::vector<std::string> advertised_addresses_;

@@ -27,7 +27,7 @@ void serialize_options(auto& archive, EngineOptions& options) {
   auto interface_count = static_cast<uint16_t>(options.interfaces.size());
   archive.serialize_fields(options.node, options.incarnation, options.state_start, options.hash_key,
                            options.extra_parent_headers, options.extra_call_id_suffixes, options.memory_limit,
-                           interface_count);
+                           interface_count, options.hep_senders);
   options.interfaces.resize(interface_count);
   for (CaptureInterface& interface : options.interfaces) archive(interface.name, interface.link_type);
 }
@@ -146,7 +146,8 @@ class Engine::Implementation : public EngineCore {
       }
       case ControlType::kOptions: {
         EngineOptions options;
-        if (!read_fields(options.extra_parent_headers, options.extra_call_id_suffixes, options.memory_limit))
+        if (!read_fields(options.extra_parent_headers, options.extra_call_id_suffixes, options.memory_limit,
+                         options.hep_senders))
           return false;
         update_options(options);
         return true;
@@ -182,7 +183,7 @@ void Engine::set_topology(const std::shared_ptr<const Topology>& topology) {
 
 void Engine::update_options(const EngineOptions& options) {
   implementation_->log_control(ControlType::kOptions, options.extra_parent_headers,
-                               options.extra_call_id_suffixes, options.memory_limit);
+                               options.extra_call_id_suffixes, options.memory_limit, options.hep_senders);
   implementation_->update_options(options);
 }
 

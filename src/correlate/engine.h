@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ip_prefix.h"
 #include "base/media_filter.h"
 #include "base/packet_source.h"
 #include "base/table_use.h"
@@ -25,6 +26,7 @@ struct EngineOptions {
   std::vector<CaptureInterface> interfaces;
   std::vector<std::string> extra_parent_headers;
   std::vector<std::string> extra_call_id_suffixes;
+  std::vector<IpPrefix> hep_senders;  // See TrackerOptions.
   // Bound on buffered packet bytes. Beyond it, unattributed packets are discarded first, with gaps.
   size_t memory_limit = size_t{2} << 30;
   // If set, it takes the content of each fragment as soon as that is built, and returns its storage_key. The
@@ -81,7 +83,8 @@ class Engine {
 
   // Replaces the addresses that nodes have registered. The change is logged.
   void set_topology(const std::shared_ptr<const Topology>& topology);
-  // Replaces extra_parent_headers, extra_call_id_suffixes and memory_limit. The change is logged.
+  // Replaces extra_parent_headers, extra_call_id_suffixes, hep_senders and memory_limit. The change is
+  // logged.
   void update_options(const EngineOptions& options);
   // Returns the index of `interface`, and appends it to the interface list if it is new.
   uint16_t add_interface(const CaptureInterface& interface);

@@ -27,10 +27,13 @@ Timestamp get_next_tick(Timestamp time) { return (time / kTickInterval + 1) * kT
 
 std::unique_ptr<Tracker> make_tracker(const EngineState& state) {
   const EngineOptions& options = state.options;
-  return std::make_unique<Tracker>(
-      TrackerOptions{options.node, options.hash_key, options.extra_parent_headers,
-                     options.extra_call_id_suffixes, options.state_start},
-      state.topology);
+  return std::make_unique<Tracker>(TrackerOptions{.node = options.node,
+                                                  .hash_key = options.hash_key,
+                                                  .extra_parent_headers = options.extra_parent_headers,
+                                                  .extra_call_id_suffixes = options.extra_call_id_suffixes,
+                                                  .state_start = options.state_start,
+                                                  .hep_senders = options.hep_senders},
+                                   state.topology);
 }
 
 FragmentOptions make_fragment_options(const EngineOptions& options) {
@@ -54,6 +57,7 @@ EngineCore::EngineCore(EngineOptions options, const Topology& topology)
 void EngineCore::update_options(const EngineOptions& options) {
   state_.options.extra_parent_headers = options.extra_parent_headers;
   state_.options.extra_call_id_suffixes = options.extra_call_id_suffixes;
+  state_.options.hep_senders = options.hep_senders;
   state_.options.memory_limit = options.memory_limit;
   const Bytes tracker_state = tracker_->save_state();
   tracker_ = make_tracker(state_);

@@ -1,6 +1,7 @@
 #include "signaling/tracker.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "protocol/channel_message.h"
 #include "protocol/hep.h"
@@ -170,9 +171,28 @@ class Tracker::Implementation : public MessageSink {
     std::optional<HepPacket> hep = parse_hep_packet(message.text);
     if (!hep) return handle_plain_message(message, nullptr);
     // A token without the media scope can fetch a call's HEP packets.
-    if (hep->reveals_media) return {hep->size};
+    if (hep->reveals_media || !admit_hep_sender(message)) return {hep->size};
     if (!decompress_hep_payload(*hep, hep_buffer_)) add_compression_gap(hep->source, hep->destination);
     return {hep->size, handle_hep_payload(*hep, message)};
+  }
+
+  // HEP is not authenticated, and names any addresses and call that its sender chooses.
+  bool admit_hep_sender(const TransportMessage& message) {
+    const IpAddress& sender = message.source.address;
+    const auto is_node = [](const AddressOwner& owner) {
+      return owner.basis <= AddressOwner::Basis::kSendsMedia;
+    };
+    if (message.direction == Direction::kEgress || sender.is_host_scoped() ||
+        std::ranges::any_of(state_.topology->get_history(sender), is_node) ||
+        std::ranges::any_of(state_.options.hep_senders,
+                            [&](const IpPrefix& prefix) { return prefix.contains_address(sender); }))
+      return true;
+    if (state_.now >= next_hep_warning_time_) {
+      next_hep_warning_time_ = state_.now + kMinute;
+      spdlog::warn("ignoring HEP from {}, which is neither a node nor in hep-sender",
+                   format_ip_address(sender));
+    }
+    return false;
   }
 
   // A server that listens on every address, or on loopback, reports that address as its own.
@@ -333,6 +353,7 @@ class Tracker::Implementation : public MessageSink {
   SipAddressMoves sip_moves_{state_};
   PacketHistory history_{state_.options.hash_key};
   std::string hep_buffer_;
+  Timestamp next_hep_warning_time_ = 0;
 };
 
 Tracker::Tracker(TrackerOptions options, std::shared_ptr<const Topology> topology)

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/ip_prefix.h"
 #include "base/status.h"
 #include "base/table_use.h"
 #include "base/topology.h"
@@ -20,6 +21,7 @@ struct TrackerOptions {
   std::vector<std::string> extra_call_id_suffixes;
   Timestamp state_start = 0;  // The tracker knows nothing about earlier packets.
   size_t max_leg_count = 500'000;
+  std::vector<IpPrefix> hep_senders;  // The hosts outside the cluster whose HEP is read.
 };
 
 struct TrackerStatistics {

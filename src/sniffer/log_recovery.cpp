@@ -236,6 +236,7 @@ EngineOptions make_engine_options(const NodeContext& context, const SnifferOptio
           .hash_key = context.hash_key,
           .extra_parent_headers = options.extra_parent_headers,
           .extra_call_id_suffixes = options.extra_call_id_suffixes,
+          .hep_senders = options.hep_senders,
           .memory_limit = MemoryLimits(options.memory_budget).engine};
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "base/ip_prefix.h"
 #include "base/packet_source.h"
 #include "cluster/node_context.h"
 #include "sniffer/publisher_factory.h"
@@ -25,6 +26,7 @@ struct SnifferOptions {
   Duration batch_interval = 100 * kMillisecond;
   std::vector<std::string> extra_parent_headers;
   std::vector<std::string> extra_call_id_suffixes;
+  std::vector<IpPrefix> hep_senders;
   // Returns the CPU time that the process has used. Required if cpu_budget is set.
   std::function<Duration()> get_process_cpu_time;
   // Monotonic. Rings that start at or after it are new. By default, the start of the role.

@@ -38,6 +38,7 @@ class Splitter {
                                        .hash_key = kSplitHashKey,
                                        .extra_parent_headers = options_.extra_parent_headers,
                                        .extra_call_id_suffixes = options_.extra_call_id_suffixes,
+                                       .hep_senders = {{.bit_count = 0}},
                                        .store_fragment = std::bind_front(&Splitter::spill_fragment, this),
                                        .stores_withheld_packets = false,
                                        .expects_site_peers = false};

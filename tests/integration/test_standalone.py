@@ -9,7 +9,7 @@ import sys
 
 import pytest
 from manual import get_code_blocks
-from voice_stack.direct_calls import CALLEE_ADDRESS, DirectCalls
+from voice_stack.direct_calls import CALLEE_ADDRESS, CALLER_ADDRESS, DirectCalls
 from voice_stack.hosts import create_host
 
 from tools.harness.processes import BUILD_DIRECTORY, CALLCAP, run_command, wait_until
@@ -67,7 +67,8 @@ def test_standalone_node_captures_calls_across_restarts(tmp_path):
     with contextlib.ExitStack() as stack:
         host = create_host(stack, tmp_path / "standalone")
         calls = DirectCalls(host)
-        command = f"{prepare_node_command(host)} --hep-listen {CALLEE_ADDRESS}:9060"
+        command = (f"{prepare_node_command(host)} --hep-listen {CALLEE_ADDRESS}:9060 "
+                   f"--hep-sender {CALLER_ADDRESS}")
         run_client = functools.partial(host.run_command, CALLCAP, environment=get_client_environment(host))
 
         node = host.start_command("node", "sh", "-c", command)

@@ -119,6 +119,19 @@ TEST_F(TransportTest, LongCallIdsAreComparedInFullAndRecordedAsUtf8) {
   EXPECT_EQ(get_leg_state("proxy", first).call_id(), prefix + "\xc3\xa9%E9");
 }
 
+TEST_F(TransportTest, HepOfAnUnlistedHostIsIgnored) {
+  send_invite(incoming);
+  const auto send_copies = [&](const std::string& sender) {
+    for (const std::string& payload : {incoming.format_message("INFO", 0), std::string("{}")})
+      send_datagram(make_flow(sender, "198.18.1.1:9060"), encode_hep(kCallerHop, payload, incoming.call_id));
+    return count_packets("proxy", incoming);
+  };
+  EXPECT_EQ(send_copies("198.18.7.1:9060"), 1u);
+  EXPECT_EQ(send_copies("198.18.8.1:9060"), 3u);
+  EXPECT_EQ(send_copies("198.18.1.2:9060"), 5u);
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
+}
+
 std::string encode_compressed_hep(const std::string& message) {
   uLongf size = compressBound(message.size());
   Bytes compressed(size);
