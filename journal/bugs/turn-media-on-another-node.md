@@ -8,5 +8,7 @@
   counted as undecoded traffic for the others.
 - Fix: Every 2 s, a node matches the relayed addresses that carried data against its legs, and sends the unexplained ones to all
   other nodes. Without the allocation, it uses the server's host.
+- A first version took any datagram with the layout of ChannelData for TURN. Under a flood of random UDP, 27 of 100 healthy calls
+  got a gap. Without an allocation, it now needs STUN, or consecutive RTP on one channel.
 - Test: `tests/integration/test_split_indirect_media.py`
 - Cost: A new field in `SignalingItem`, which 0.3.0 ignores. While a node sees TURN data, it reads every leg once in 2 s.

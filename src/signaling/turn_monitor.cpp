@@ -1,5 +1,6 @@
 #include "signaling/turn_monitor.h"
 
+#include "protocol/media_packet.h"
 #include "protocol/turn.h"
 #include "records/conversions.h"
 #include "signaling/call_identity.h"
@@ -28,9 +29,30 @@ void TurnMonitor::add_packet(const DecodedPacket& packet) {
   Endpoint client = packet.source, server = packet.destination;
   if (!is_sent_by_turn_client(packet)) std::swap(client, server);
   const std::vector<Endpoint>* relayed = allocations_.find_value(flow_key);
-  if (!relayed || relayed->empty()) return add_traffic({{server.address}, kThisNode, client}, state_.now);
+  if (!relayed || relayed->empty()) {
+    if (confirm_channel(flow_key, packet.payload))
+      add_traffic({{server.address}, kThisNode, client}, state_.now);
+    return;
+  }
   for (const Endpoint& address : allocations_.refresh_value(flow_key, state_.now))
     add_traffic({address, kThisNode, client}, state_.now);
+}
+
+bool TurnMonitor::confirm_channel(uint64_t flow_key, ByteView payload) {
+  constexpr uint32_t kMaxSequenceStep = 16;
+  const ByteView media = unwrap_turn_media(payload);
+  const MediaProtocol protocol = classify_media_payload(media);
+  // STUN has a magic cookie.
+  if (protocol == MediaProtocol::kStun || classify_media_payload(payload) == MediaProtocol::kStun)
+    return true;
+  if (protocol != MediaProtocol::kRtp) return false;
+  const uint64_t key = state_.make_key(flow_key, load_be16(payload.data()), load_be32(&media[8]));
+  const uint16_t number = load_be16(&media[2]);
+  const uint16_t* previous = sequence_numbers_.find_value(key);
+  const bool is_continued = previous && static_cast<uint16_t>(number - *previous - 1) < kMaxSequenceStep;
+  sequence_numbers_.refresh_value(key, state_.now) = number;
+  sequence_numbers_.expire_values(state_.now);
+  return is_continued;
 }
 
 void TurnMonitor::add_peer_item(NodeId sender, const pb::SignalingItem& item) {

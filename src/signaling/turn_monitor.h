@@ -21,7 +21,7 @@ class TurnMonitor {
   // Opens the gaps that are due at `time`, or all with kMaxTimestamp. That reads every leg.
   void report_traffic(Timestamp time);
 
-  void serialize(auto& archive) { archive(allocations_, traffic_, next_report_time_); }
+  void serialize(auto& archive) { archive(allocations_, traffic_, next_report_time_, sequence_numbers_); }
 
  private:
   static constexpr size_t kMaxAllocationCount = 100'000;
@@ -41,6 +41,9 @@ class TurnMonitor {
     void serialize(auto& archive) { archive(start, has_leg); }
   };
 
+  // One in about 50,000 random datagrams looks like ChannelData. Returns true if `payload` has STUN, or RTP
+  // that continues an earlier packet of its channel.
+  bool confirm_channel(uint64_t flow_key, ByteView payload);
   void add_traffic(const Key& key, Timestamp time);
   // `address` is in a binding of `leg` that lasts until `end`.
   void match_address(Leg& leg, const Endpoint& address, Timestamp end);
@@ -51,6 +54,7 @@ class TurnMonitor {
   ExpiringMap<std::vector<Endpoint>> allocations_{4 * kHour, kMaxAllocationCount};  // By 5-tuple.
   std::map<Key, Traffic> traffic_;                                                  // Since the last report.
   Timestamp next_report_time_ = 0;
+  ExpiringMap<uint16_t> sequence_numbers_{kMinute, kMaxAllocationCount};  // By 5-tuple, channel and SSRC.
 };
 
 }  // namespace callcap::signaling

@@ -142,6 +142,16 @@ def test_unused_allocation_gives_no_gap(tmp_path: Path) -> None:
     assert split_nodes(packets, {"gw1": GATEWAY}, tmp_path)["a"].gaps == []
 
 
+def test_datagrams_that_only_resemble_channel_data_give_no_gap(tmp_path: Path) -> None:
+    call = SyntheticCall(5, call_id="a")
+    call.caller.send_rtp(0, 5)
+    call.callee.send_rtp(0, 5)
+    for second in range(5):
+        payload = struct.pack("!2HB", 0x4000 + second, 172, 0x80) + bytes([second] * 171)
+        call.packets.append((second, encode_udp(("198.18.7.7", 50000), (GATEWAY, 9000), payload)))
+    assert split_nodes(call.packets, {"gw1": GATEWAY}, tmp_path)["a"].gaps == []
+
+
 def test_mrcp_on_another_node_is_in_its_dump(tmp_path: Path) -> None:
     packets, messages = [], {}
     for index, name in enumerate("ab"):
