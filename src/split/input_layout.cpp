@@ -4,6 +4,8 @@
 #include <netinet/ether.h>
 
 #include <nlohmann/json.hpp>
+#include <regex>
+#include <set>
 
 #include "base/files.h"
 
@@ -39,29 +41,56 @@ StatusOr<MacAddress> parse_mac_address(const std::string& text) {
   return absl::InvalidArgumentError(fmt::format("{:?} is not a MAC address", text));
 }
 
-fs::path find_capture_file(const std::string& stem) {
-  for (const char* extension : {".pcap", ".pcapng", ".pcap.gz", ".pcapng.gz", ".pcap.zst", ".pcapng.zst"}) {
-    if (get_file_size(stem + extension) > 0) return stem + extension;
+// Returns the first nonempty file with `stem`, and those that `tcpdump -C` has numbered. Without any, returns
+// the name of the missing one.
+std::vector<fs::path> find_capture_files(const fs::path& stem, std::vector<std::string>& warnings) {
+  static const std::regex kExtension(R"(\.pcap(?:ng)?(\d*)(?:\.gz|\.zst)?)");
+  const std::string prefix = stem.filename();
+  // The shortest name of a file comes first.
+  std::set<std::pair<size_t, std::string>> extensions;
+  std::error_code error;
+  for (const fs::path& path : fs::directory_iterator(stem.parent_path(), error)) {
+    const std::string name = path.filename();
+    if (name.starts_with(prefix) && get_file_size(path) > 0)
+      extensions.emplace(name.size(), name.substr(prefix.size()));
   }
-  return stem + ".pcap";
+  std::vector<fs::path> paths;
+  std::set<std::string> numbers;
+  for (const auto& [size, extension] : extensions) {
+    std::smatch match;
+    if (!std::regex_match(extension, match, kExtension)) continue;
+    const std::string path = stem.string() + extension;
+    if (numbers.insert(match[1]).second) {
+      paths.emplace_back(path);
+    } else {
+      warnings.push_back(fmt::format("{} is ignored, because its interface has another file", path));
+    }
+  }
+  return paths.empty() ? std::vector<fs::path>{stem.string() + ".pcap"} : paths;
 }
 
-Status add_interface(const fs::path& directory, const Json& definition, InputNode& node, Topology& topology) {
-  InputFile& file = node.files.emplace_back();
+Status add_interface(const fs::path& directory, const Json& definition, InputNode& node, Topology& topology,
+                     InputLayout& layout) {
+  InputFile file;
   ASSIGN_OR_RETURN(file.interface_name, parse_name(definition));
-  file.path = find_capture_file(directory / node.name / file.interface_name);
   if (definition.contains("mac")) {
     ASSIGN_OR_RETURN(file.mac_address, parse_mac_address(definition["mac"]));
   }
   for (const Json& text : definition.value("addresses", Json::array())) {
     ASSIGN_OR_RETURN(const IpAddress address, parse_address(text));
     node.addresses.push_back(address);
+    file.addresses.push_back(address);
     if (!address.is_host_scoped()) topology.add_address(address, {node.name, address});
   }
   if (definition.contains("advertised_address")) {
     ASSIGN_OR_RETURN(const IpAddress advertised, parse_address(definition["advertised_address"]));
     ASSIGN_OR_RETURN(const IpAddress local, parse_address(definition.at("addresses").at(0)));
     topology.add_address(advertised, {node.name, local});
+  }
+  for (const fs::path& path :
+       find_capture_files(directory / node.name / file.interface_name, layout.warnings)) {
+    node.files.emplace_back(file).path = path;
+    layout.total_size += get_file_size(path);
   }
   return absl::OkStatus();
 }
@@ -78,8 +107,7 @@ StatusOr<InputLayout> parse_topology(const fs::path& directory, const std::strin
     }
     topology->set_site(node.name, definition.value("site", ""));
     for (const Json& interface : definition.value("interfaces", Json::array())) {
-      RETURN_IF_ERROR(add_interface(directory, interface, node, *topology));
-      layout.total_size += get_file_size(node.files.back().path);
+      RETURN_IF_ERROR(add_interface(directory, interface, node, *topology, layout));
     }
     if (!node.files.empty()) layout.nodes.push_back(std::move(node));
   }

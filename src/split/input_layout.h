@@ -14,6 +14,7 @@ struct InputFile {
   std::filesystem::path path;
   std::string interface_name;  // Empty to use the names in the file.
   std::optional<MacAddress> mac_address;
+  std::vector<IpAddress> addresses;  // Of the interface.
 };
 
 struct InputNode {
@@ -27,6 +28,7 @@ struct InputLayout {
   std::vector<InputNode> nodes;
   std::shared_ptr<const Topology> topology;
   uint64_t total_size = 0;  // 0 for a pipe.
+  std::vector<std::string> warnings;
 };
 
 // `path` is one capture file, which becomes the node "capture", or a directory with a topology.json.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/range_algebra.h"
 #include "protocol/frame.h"
 
 namespace callcap {
@@ -68,6 +69,8 @@ NodeReader::NodeReader(const InputNode& node, Duration clock_offset)
       open_errors_.push_back(add_context(opened.status(), file.path.string()));
     }
   }
+  if (get_next_time() == kMaxTimestamp && !node.addresses.empty() && get_errors().empty())
+    open_errors_.push_back(absl::OutOfRangeError(node.name + ": no file has a packet"));
 }
 
 void NodeReader::read_packets(Timestamp until, const Consumer& consumer) {
@@ -88,6 +91,9 @@ std::span<const Observation> NodeReader::take_merged_packets(Timestamp until) {
   for (Source& source : sources_) {
     const std::span<Observation> packets = source.reader.take_packets(until);
     label_packets(source, packets);
+    if (!packets.empty())
+      source.packet_range =
+          enclose_ranges(source.packet_range, {packets.front().time, packets.back().time + 1});
     if (merged.empty()) {
       merged = packets;
     } else if (!packets.empty()) {
@@ -149,6 +155,15 @@ std::vector<InputLoss> NodeReader::list_losses() const {
                         "capture_overflow"});
   }
   return losses;
+}
+
+std::vector<std::pair<IpAddress, TimeRange>> NodeReader::list_address_ranges() const {
+  std::vector<std::pair<IpAddress, TimeRange>> ranges;
+  for (const Source& source : sources_) {
+    if (source.packet_range.is_empty()) continue;
+    for (const IpAddress& address : source.file->addresses) ranges.emplace_back(address, source.packet_range);
+  }
+  return ranges;
 }
 
 uint64_t NodeReader::get_read_size() const {

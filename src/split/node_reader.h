@@ -29,6 +29,8 @@ class NodeReader {
   std::vector<Status> get_errors() const;
   // The losses that the part read so far shows.
   std::vector<InputLoss> list_losses() const;
+  // For each address of a file's interface, the time from the first to the last packet read from that file.
+  std::vector<std::pair<IpAddress, TimeRange>> list_address_ranges() const;
   uint64_t get_read_size() const;
   uint64_t get_retimed_packet_count() const;
   uint64_t get_dropped_packet_count() const;
@@ -38,6 +40,7 @@ class NodeReader {
     const InputFile* file = nullptr;
     OrderedReader reader;
     std::vector<uint16_t> interface_indexes;  // In `interfaces_`, by the file's own index.
+    TimeRange packet_range;
   };
 
   std::span<const Observation> take_merged_packets(Timestamp until);

@@ -21,6 +21,11 @@ Timestamp get_final_time(std::span<const Observation> packets) {
   return times[count / 2];
 }
 
+Status make_step_error(Timestamp from, Timestamp to) {
+  return absl::InvalidArgumentError(fmt::format(
+      "timestamps go back from {} to {}; sort the file with reordercap", format_time(from), format_time(to)));
+}
+
 }  // namespace
 
 OrderedReader::OrderedReader(CaptureFile file, Duration time_shift)
@@ -43,11 +48,14 @@ void OrderedReader::read_ahead() {
   is_finished_ = !batch.ok() || batch->packets.empty();
   if (is_finished_) return;
 
+  error_ = remove_backward_step(batch->packets);
+  if (batch->packets.empty()) {
+    is_finished_ = true;
+    return;
+  }
   read_time_ = get_final_time(batch->packets) + time_shift_;
   if (read_time_ < taken_until_ - kMaxBackwardStep) {
-    error_ = absl::InvalidArgumentError(
-        fmt::format("timestamps go back from {} to {}; sort the file with reordercap",
-                    format_time(taken_until_), format_time(read_time_)));
+    error_ = make_step_error(taken_until_, read_time_);
     std::erase_if(batch->packets,
                   [&](const Observation& packet) { return packet.time + time_shift_ < taken_until_; });
   } else if (buffered_size_ > kMaxBufferedSize) {
@@ -56,6 +64,29 @@ void OrderedReader::read_ahead() {
   }
   is_finished_ = !error_.ok();
   add_batch(*std::move(batch));
+}
+
+Status OrderedReader::remove_backward_step(std::vector<Observation>& packets) {
+  for (size_t index = 0; index < packets.size(); ++index) {
+    Timestamp& time = packets[index].time;
+    // The earlier of two packets, because one corrupt timestamp can be far ahead.
+    const Timestamp recent_time = std::ranges::min(recent_file_times_);
+    const bool is_behind = time < recent_time - kMaxBackwardStep;
+    if (std::exchange(is_previous_behind_, is_behind) && is_behind) {
+      const Status error = make_step_error(recent_time + time_shift_, time + time_shift_);
+      if (index > 0) --retimed_packet_count_;
+      packets.resize(index > 0 ? index - 1 : 0);
+      return error;
+    }
+    if (is_behind) {
+      ++retimed_packet_count_;
+      time = std::max(std::min(recent_file_times_[1], recent_time + kMaxBackwardStep),
+                      taken_until_ - time_shift_);
+    } else {
+      recent_file_times_ = {recent_file_times_[1], time};
+    }
+  }
+  return absl::OkStatus();
 }
 
 void OrderedReader::add_batch(PacketBatch batch) {

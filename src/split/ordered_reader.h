@@ -30,6 +30,9 @@ class OrderedReader {
   uint64_t get_retimed_packet_count() const { return retimed_packet_count_; }
 
  private:
+  // Two consecutive packets that are far behind the previous ones are a step of the clock: they and the rest
+  // are removed, with an error. A single one gets a later time.
+  Status remove_backward_step(std::vector<Observation>& packets);
   void add_batch(PacketBatch batch);
 
   CaptureFile file_;
@@ -40,6 +43,8 @@ class OrderedReader {
   size_t buffered_size_ = 0;
   Timestamp read_time_ = 0;  // The typical time of the packets read last.
   Timestamp previous_file_time_ = 0;
+  std::array<Timestamp, 2> recent_file_times_{};  // Of the last packets that were not far behind.
+  bool is_previous_behind_ = false;
   Timestamp taken_until_ = 0;
   Duration max_disorder_ = 0;
   bool is_finished_ = false;

@@ -27,7 +27,7 @@ class Splitter {
         layout_(layout),
         spill_file_(std::move(spill_file)),
         coverage_(layout.topology),
-        report_{.total_size = layout.total_size},
+        report_{.total_size = layout.total_size, .warnings = layout.warnings},
         writer_(options, spill_file_, report_),
         has_known_losses_(!known_losses.empty()) {
     coverage_.set_input_losses(std::move(known_losses));
@@ -101,6 +101,8 @@ class Splitter {
       node.reader.read_packets(
           end, [&](std::span<const Observation> packets) { add_packets(name, node, packets); });
       node.engine->advance_time(end);
+      for (const auto& [address, range] : node.reader.list_address_ranges())
+        coverage_.add_address_range(name, address, range);
     }
     for (auto& [name, node] : nodes_) RETURN_IF_ERROR(collect_output(name, node));
     return absl::OkStatus();
@@ -111,7 +113,7 @@ class Splitter {
     while (node.interface_count < interfaces.size())
       node.engine->add_interface(interfaces[node.interface_count++]);
     node.engine->add_observations(packets);
-    coverage_.add_packet_range(name, {packets.front().time, packets.back().time + 1});
+    coverage_.add_packets(name, packets, interfaces);
     report_.read_packet_count += packets.size();
     node.truncated_packet_count += std::ranges::count_if(packets, &Observation::truncated_size);
   }

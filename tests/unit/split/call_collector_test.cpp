@@ -30,7 +30,8 @@ class CallCollectorTest : public testing::Test {
   std::vector<size_t> take_finished_leg_counts(Timestamp position) {
     InputCoverage coverage(std::make_shared<Topology>());
     coverage.add_node("proxy", 0);
-    coverage.add_packet_range("proxy", {kStart, position});
+    coverage.add_packets("proxy", std::array{Observation{.time = kStart}, Observation{.time = position - 1}},
+                         {});
     std::vector<size_t> counts;
     for (const CallGroup& group : collector_.take_finished_groups(coverage.build_table(position), position))
       counts.push_back(group.legs.size());

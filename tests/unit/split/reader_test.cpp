@@ -160,6 +160,16 @@ TEST_F(ReaderTest, StopsAtLargeBackwardStep) {
   EXPECT_THAT(get_message(result.error), HasSubstr("reordercap"));
 }
 
+TEST_F(ReaderTest, ReportsBackwardStepInsideOneBatch) {
+  std::vector<Timestamp> times = make_times(6);
+  for (Timestamp& time : std::span(times).subspan(3)) time -= kMinute;
+  const ReadResult result = read_times(times);
+  EXPECT_EQ(result.times, make_times(3));
+  EXPECT_THAT(get_message(result.error), HasSubstr("reordercap"));
+  times.resize(4);
+  EXPECT_EQ(read_times(times).retimed_count, 1);
+}
+
 TEST_F(ReaderTest, MergesInterfacesWithIngressFirstAtEqualTimes) {
   const MacAddress own = {'o', 'w', 'n', 'o', 'w', 'n'};
   const auto core = write_file(
