@@ -17,7 +17,8 @@ SNIFFERS = {
     "gw2": (32, ("core",), -30),
     "collector": (41, ("core",), -15),
 }
-NODE_OPTIONS = {"proxy1": ["--interface=lo"], "collector": ["--hep-listen=198.18.1.41:9060"]}
+NODE_OPTIONS = {"proxy1": ["--interface=lo"],
+                "collector": ["--hep-listen=198.18.1.41:9060", "--hep-sender=198.18.1.12"]}
 CALLER_ADDRESSES = {"customer": "198.18.0.101", "private": "198.19.0.10"}
 # relay2 has ports for only two calls.
 RELAY_MAX_PORTS = {"relay1": 30999, "relay2": 30003}
