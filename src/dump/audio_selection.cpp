@@ -6,6 +6,7 @@
 #include <set>
 
 #include "dump/audio_decoder.h"
+#include "findings/faults.h"
 #include "findings/media_path.h"
 
 namespace callcap {
@@ -49,10 +50,12 @@ RangeSet find_uncovered_times(const pb::MediaHop& hop, const RangeSet& covered_t
 }
 
 // `hops` are the playable hops of one direction, in the order of the media path.
-std::map<const pb::MediaHop*, RangeSet> assign_times(const Hops& hops) {
+std::map<const pb::MediaHop*, RangeSet> assign_times(const Hops& hops, const HopSet& conversation_hops) {
   std::map<const pb::MediaHop*, HopSet> upstream_hops;
   for (const pb::MediaHop* hop : hops) upstream_hops[hop] = find_upstream_hops(hops, *hop);
   const auto is_preferred = [&](const pb::MediaHop* hop, const pb::MediaHop* other) {
+    if (conversation_hops.contains(hop) != conversation_hops.contains(other))
+      return conversation_hops.contains(hop);
     if (get_decoding_rank(*hop) != get_decoding_rank(*other))
       return get_decoding_rank(*hop) < get_decoding_rank(*other);
     // If the path returns to a node, each hop is upstream of the other.
@@ -77,7 +80,10 @@ std::vector<SelectedHop> select_default_hops(const pb::Manifest& manifest) {
     if (is_playable(hop)) hops_by_direction[hop.direction()].push_back(&hop);
   }
   std::map<const pb::MediaHop*, RangeSet> times;
-  for (const auto& [direction, hops] : hops_by_direction) times.merge(assign_times(hops));
+  // A fork that lost can keep sending during the conversation.
+  const faults::CallMedia call(manifest);
+  const HopSet conversation_hops(call.hops.begin(), call.hops.end());
+  for (const auto& [direction, hops] : hops_by_direction) times.merge(assign_times(hops, conversation_hops));
   std::vector<SelectedHop> selected;
   for (int index = 0; index < manifest.media_path_size(); ++index) {
     const pb::MediaHop& hop = manifest.media_path(index);

@@ -7,6 +7,7 @@
 
 #include "base/time_units.h"
 #include "dump/capture_encoder.h"
+#include "dump/hop_finder.h"
 #include "dump/key_masker.h"
 #include "dump/media_payload.h"
 #include "dump/packet_view.h"
@@ -55,9 +56,16 @@ std::string make_section_comment(const pb::Manifest& manifest, const DumpOptions
 // it appears at the same capture point again, or later on another interface of that node.
 class DuplicateFilter {
  public:
+  explicit DuplicateFilter(const pb::Manifest& manifest) : hop_finder_(manifest) {}
+
   bool is_duplicate(const MergedPacket& packet) {
-    const std::optional<PacketView> view = view_packet(packet.fragment, packet.track, packet.record);
+    std::optional<PacketView> view = view_packet(packet.fragment, packet.track, packet.record);
     if (!view) return false;
+    if (view->rtp_header) {
+      const RtpStreamKey key = hop_finder_.find_hop_key(packet, *view);
+      view->ip.source = key.source;
+      view->ip.destination = key.destination;
+    }
     const Timestamp horizon = packet.time - kMaxMatchDistance;
     if (last_cleanup_time_ < horizon) {
       absl::erase_if(originals_, [&](const auto& entry) { return entry.second.time < horizon; });
@@ -83,6 +91,7 @@ class DuplicateFilter {
     Direction direction = Direction::kUnknown;
   };
 
+  HopFinder hop_finder_;
   absl::flat_hash_map<uint64_t, Original> originals_;
   Timestamp last_cleanup_time_ = 0;
 };
@@ -98,8 +107,8 @@ class DumpWriter::Implementation {
         encoder_(options.format == DumpOptions::Format::kPcap
                      ? make_pcap_encoder(output_)
                      : make_pcapng_encoder(make_section_comment(manifest, options), output_)),
-        merger_(manifest, options.signaling_only,
-                [this](const MergedPacket& packet) { add_packet(packet); }) {
+        merger_(manifest, options.signaling_only, [this](const MergedPacket& packet) { add_packet(packet); }),
+        duplicates_(manifest) {
     for (const pb::ManifestGap& gap : manifest.gaps()) unmarked_gaps_.emplace(gap.range().start(), &gap);
   }
 

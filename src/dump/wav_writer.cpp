@@ -21,17 +21,13 @@ constexpr Duration kMaxFileDuration = kDay;  // The format's sizes have 32 bits.
 // A packet waits this many samples for reordered predecessors.
 constexpr int64_t kReorderingDelay = kSampleRate / 5;
 
-RtpStreamKey get_hop_key(const pb::MediaHop& hop) {
-  return {decode_endpoint(hop.source()), decode_endpoint(hop.destination()), hop.ssrc()};
-}
-
 }  // namespace
 
 WavWriter::WavWriter(const pb::Manifest& manifest, const AudioSelection& selection, DumpWriter::Sink sink)
     : sink_(std::move(sink)),
       merger_(manifest, /*signaling_only=*/false, [this](const MergedPacket& packet) { add_packet(packet); }),
+      hop_finder_(manifest),
       channel_count_(selection.channel_count) {
-  for (const pb::MediaHop& hop : manifest.media_path()) hop_keys_.insert(get_hop_key(hop));
   for (const auto& [index, is_sent, times] : selection.hops)
     add_source(manifest.media_path(index), is_sent, times);
   for (const auto& [index, is_sent, times] : selection.hops) {
@@ -51,29 +47,9 @@ void WavWriter::add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet
   const TimeRange range = get_enclosing_range(times.get_intersection(from_proto(hop.range())));
   if (range.is_empty()) return;
   range_ = enclose_ranges(range_, range);
-  sources_.push_back({(is_sent ? hop.sent() : hop.received()).node(), get_hop_key(hop),
-                      !is_sent && hop.has_sent(), text::make_lower_case(hop.codec()),
-                      hop.direction() == kCalleeToCaller ? channel_count_ - 1 : 0, times,
-                      hop.is_encrypted()});
-}
-
-WavWriter::Source* WavWriter::find_source(const MergedPacket& packet, const RtpStreamKey& key) {
-  // The media path names a hop with address translation by the addresses that its sender sees.
-  const bool is_translated = packet.track.direction != Direction::kEgress && !hop_keys_.contains(key);
-  Source* best = nullptr;
-  int best_score = 0;
-  for (Source& source : sources_) {
-    if (source.key != key && !(is_translated && source.may_be_translated && source.key.ssrc == key.ssrc))
-      continue;
-    const int score =
-        (source.key.source.port == key.source.port) + (source.key.destination.port == key.destination.port);
-    if (score > best_score && includes_node(source.node, packet.fragment.node) &&
-        source.times.contains_range({packet.time, packet.time + 1})) {
-      best = &source;
-      best_score = score;
-    }
-  }
-  return best;
+  sources_.push_back(
+      {(is_sent ? hop.sent() : hop.received()).node(), get_hop_key(hop), text::make_lower_case(hop.codec()),
+       hop.direction() == kCalleeToCaller ? channel_count_ - 1 : 0, times, hop.is_encrypted()});
 }
 
 Status WavWriter::add_slice(std::vector<Fragment> fragments) {
@@ -97,8 +73,12 @@ void WavWriter::add_packet(const MergedPacket& packet) {
   if (packet.track.is_signaling) return context_.add_signaling_packet(packet);
   const std::optional<PacketView> view = view_packet(packet.fragment, packet.track, packet.record);
   if (!view || !view->rtp_header) return;
-  Source* source = find_source(packet, get_stream_key(*view));
-  if (!source) return;
+  const RtpStreamKey key = hop_finder_.find_hop_key(packet, *view);
+  const auto source = std::ranges::find_if(sources_, [&](const Source& candidate) {
+    return candidate.key == key && includes_node(candidate.node, packet.fragment.node) &&
+           candidate.times.contains_range({packet.time, packet.time + 1});
+  });
+  if (source == sources_.end()) return;
   std::optional<Bytes> rtp_packet = context_.read_rtp_packet(*view, source->is_encrypted);
   if (!rtp_packet) return;
   if (!std::exchange(is_header_written_, true)) write_header();

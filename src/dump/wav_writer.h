@@ -7,6 +7,7 @@
 #include "dump/audio_decoder.h"
 #include "dump/audio_selection.h"
 #include "dump/dump_writer.h"
+#include "dump/hop_finder.h"
 #include "dump/media_context.h"
 
 namespace callcap {
@@ -31,7 +32,6 @@ class WavWriter {
   struct Source {
     std::string_view node;
     RtpStreamKey key;
-    bool may_be_translated = false;
     std::string codec;  // In lower case.
     size_t channel = 0;
     RangeSet times;  // Packets outside are ignored.
@@ -44,7 +44,6 @@ class WavWriter {
   };
 
   void add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times);
-  Source* find_source(const MergedPacket& packet, const RtpStreamKey& key);
   void add_packet(const MergedPacket& packet);
   void decode_packets_before(int64_t arrival_position);
   AudioDecoder* find_decoder(Source& source, uint8_t payload_type) const;
@@ -56,7 +55,7 @@ class WavWriter {
   Status sink_status_;
   PacketMerger merger_;
   MediaContext context_;
-  std::set<RtpStreamKey> hop_keys_;
+  HopFinder hop_finder_;
   std::deque<Source> sources_;
   size_t channel_count_;
   TimeRange range_;

@@ -189,6 +189,34 @@ TEST_F(WavWriterTest, FindsAHopWhoseSourceANatHasChanged) {
   EXPECT_EQ(get_sample(0), 32124);
 }
 
+TEST_F(WavWriterTest, DeduplicationKeepsOneObservationOfAHopWithANat) {
+  add_hop(1, 2, "caller_to_callee").mutable_sent()->set_node("node1");
+  call.observe_frame(1, Direction::kEgress, 0, make_udp_frame(1, 2, make_rtp_payload(1, 0)));
+  for (const uint32_t index : {0, 1})
+    call.observe_frame(2, Direction::kIngress, kMillisecond,
+                       make_udp_frame(9, 2, make_rtp_payload(1, index)));
+  EXPECT_EQ(parse_pcapng(call.write_dump({.deduplicate = true})).packets.size(), 2);
+}
+
+TEST_F(WavWriterTest, ForkThatLostDoesNotOverwriteTheCallee) {
+  pb::LegRecord& leg = *call.manifest.mutable_legs(0)->mutable_state();
+  leg.set_answered_at(kCallStart + kSecond);
+  leg.set_end(kCallStart + 4 * kSecond);
+  call.manifest.set_end(leg.end());
+  for (const auto& [host, status] : {std::pair(3, 200), {4, 487}}) {
+    pb::Attempt& attempt = *leg.add_attempts();
+    attempt.set_source(make_endpoint(2, 5060));
+    attempt.set_destination(make_endpoint(host, 5060));
+    attempt.set_final_status(status);
+  }
+  add_hop(1, 2, "caller_to_callee", kSecond, 4 * kSecond);
+  send_stream(3, 2, 7, 0x80, kSecond, 4 * kSecond);
+  send_stream(4, 2, 8, 0xfe, 0, 4 * kSecond);
+  write_file(0);
+  EXPECT_EQ(count_samples(8, 1), 8000);
+  EXPECT_EQ(count_samples(32124, 1), 24000);
+}
+
 TEST_F(WavWriterTest, DecodesG711WithADynamicPayloadType) {
   add_hop(1, 2, "caller_to_callee");
   call.send_packet(1, 2, 0, "INVITE sip:a SIP/2.0\r\n\r\na=rtpmap:96 PCMU/8000\r\n");
