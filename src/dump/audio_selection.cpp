@@ -49,7 +49,7 @@ RangeSet find_uncovered_times(const pb::MediaHop& hop, const RangeSet& covered_t
   return times;
 }
 
-// `hops` are the playable hops of one direction, in the order of the media path.
+// `hops` are the playable hops of one channel, in the order of the media path.
 std::map<const pb::MediaHop*, RangeSet> assign_times(const Hops& hops, const HopSet& conversation_hops) {
   std::map<const pb::MediaHop*, HopSet> upstream_hops;
   for (const pb::MediaHop* hop : hops) upstream_hops[hop] = find_upstream_hops(hops, *hop);
@@ -74,20 +74,43 @@ std::map<const pb::MediaHop*, RangeSet> assign_times(const Hops& hops, const Hop
   return times;
 }
 
-std::vector<SelectedHop> select_default_hops(const pb::Manifest& manifest) {
-  std::map<std::string_view, Hops> hops_by_direction;
+// A hop of unknown direction follows an earlier one with its sender, its receiver or else its SSRC. The media
+// path lists the known directions first.
+std::vector<size_t> assign_channels(const pb::Manifest& manifest) {
+  std::map<std::string_view, size_t> channels_by_sender;
+  std::map<uint32_t, size_t> channels_by_ssrc;
+  std::vector<size_t> channels;
   for (const pb::MediaHop& hop : manifest.media_path()) {
-    if (is_playable(hop)) hops_by_direction[hop.direction()].push_back(&hop);
+    size_t channel = hop.direction() == kCalleeToCaller;
+    if (hop.direction().empty()) {
+      channel = channels_by_sender.contains(hop.source())        ? channels_by_sender[hop.source()]
+                : channels_by_sender.contains(hop.destination()) ? 1 - channels_by_sender[hop.destination()]
+                                                                 : channels_by_ssrc[hop.ssrc()];
+    }
+    channels_by_sender.try_emplace(hop.source(), channel);
+    channels_by_sender.try_emplace(hop.destination(), 1 - channel);
+    channels_by_ssrc.try_emplace(hop.ssrc(), channel);
+    channels.push_back(channel);
+  }
+  return channels;
+}
+
+std::vector<SelectedHop> select_default_hops(const pb::Manifest& manifest) {
+  const std::vector<size_t> channels = assign_channels(manifest);
+  std::array<Hops, 2> hops_by_channel;
+  for (int index = 0; index < manifest.media_path_size(); ++index) {
+    const pb::MediaHop& hop = manifest.media_path(index);
+    if (is_playable(hop)) hops_by_channel.at(channels[index]).push_back(&hop);
   }
   std::map<const pb::MediaHop*, RangeSet> times;
   // A fork that lost can keep sending during the conversation.
   const faults::CallMedia call(manifest);
   const HopSet conversation_hops(call.hops.begin(), call.hops.end());
-  for (const auto& [direction, hops] : hops_by_direction) times.merge(assign_times(hops, conversation_hops));
+  for (const Hops& hops : hops_by_channel) times.merge(assign_times(hops, conversation_hops));
   std::vector<SelectedHop> selected;
   for (int index = 0; index < manifest.media_path_size(); ++index) {
     const pb::MediaHop& hop = manifest.media_path(index);
-    if (!times[&hop].is_empty()) selected.push_back({index, hop.has_sent(), times[&hop]});
+    if (!times[&hop].is_empty()) selected.push_back({index, hop.has_sent(), times[&hop], channels[index]});
   }
   return selected;
 }

@@ -10,6 +10,7 @@ struct SelectedHop {
   int index = 0;         // In Manifest::media_path.
   bool is_sent = false;  // Selects the sender's observation instead of the receiver's.
   RangeSet times;        // At other times, the audio comes from other hops.
+  size_t channel = 0;
 };
 
 struct AudioSelection {

@@ -28,28 +28,29 @@ WavWriter::WavWriter(const pb::Manifest& manifest, const AudioSelection& selecti
       merger_(manifest, /*signaling_only=*/false, [this](const MergedPacket& packet) { add_packet(packet); }),
       hop_finder_(manifest),
       channel_count_(selection.channel_count) {
-  for (const auto& [index, is_sent, times] : selection.hops)
-    add_source(manifest.media_path(index), is_sent, times);
-  for (const auto& [index, is_sent, times] : selection.hops) {
+  for (const auto& [index, is_sent, times, channel] : selection.hops)
+    add_source(manifest.media_path(index), is_sent, times, channel);
+  for (const auto& [index, is_sent, times, channel] : selection.hops) {
     const pb::MediaHop& hop = manifest.media_path(index);
     const std::string& node = (is_sent ? hop.sent() : hop.received()).node();
     const RangeSet gaps = get_gap_times(manifest, node) & times;
     for (const pb::MediaHop& other : manifest.media_path()) {
       if (!is_playable(other) || other.direction() != hop.direction()) continue;
-      if (other.has_sent() && other.sent().node() != node) add_source(other, /*is_sent=*/true, gaps);
-      if (other.has_received() && other.received().node() != node) add_source(other, /*is_sent=*/false, gaps);
+      if (hop.direction().empty() && other.ssrc() != hop.ssrc()) continue;
+      if (other.has_sent() && other.sent().node() != node) add_source(other, /*is_sent=*/true, gaps, channel);
+      if (other.has_received() && other.received().node() != node)
+        add_source(other, /*is_sent=*/false, gaps, channel);
     }
   }
   end_position_ = std::min(range_.end + kTailDuration - range_.start, kMaxFileDuration) / kSampleDuration;
 }
 
-void WavWriter::add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times) {
+void WavWriter::add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times, size_t channel) {
   const TimeRange range = get_enclosing_range(times.get_intersection(from_proto(hop.range())));
   if (range.is_empty()) return;
   range_ = enclose_ranges(range_, range);
-  sources_.push_back(
-      {(is_sent ? hop.sent() : hop.received()).node(), get_hop_key(hop), text::make_lower_case(hop.codec()),
-       hop.direction() == kCalleeToCaller ? channel_count_ - 1 : 0, times, hop.is_encrypted()});
+  sources_.push_back({(is_sent ? hop.sent() : hop.received()).node(), get_hop_key(hop),
+                      text::make_lower_case(hop.codec()), channel, times, hop.is_encrypted()});
 }
 
 Status WavWriter::add_slice(std::vector<Fragment> fragments) {

@@ -43,7 +43,7 @@ class WavWriter {
     std::map<uint8_t, std::unique_ptr<AudioDecoder>> decoders;  // By payload type.
   };
 
-  void add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times);
+  void add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times, size_t channel);
   void add_packet(const MergedPacket& packet);
   void decode_packets_before(int64_t arrival_position);
   AudioDecoder* find_decoder(Source& source, uint8_t payload_type) const;

@@ -217,6 +217,14 @@ TEST_F(WavWriterTest, ForkThatLostDoesNotOverwriteTheCallee) {
   EXPECT_EQ(count_samples(32124, 1), 24000);
 }
 
+TEST_F(WavWriterTest, OppositeHopsOfUnknownDirectionDoNotShareAChannel) {
+  send_stream(1, 2, 7, 0x80, 0, kSecond).clear_direction();
+  send_stream(2, 1, 8, 0xfe, 0, kSecond).clear_direction();
+  write_file(0);
+  EXPECT_EQ(count_samples(32124, 0), 8000);
+  EXPECT_EQ(count_samples(8, 1), 8000);
+}
+
 TEST_F(WavWriterTest, DecodesG711WithADynamicPayloadType) {
   add_hop(1, 2, "caller_to_callee");
   call.send_packet(1, 2, 0, "INVITE sip:a SIP/2.0\r\n\r\na=rtpmap:96 PCMU/8000\r\n");
