@@ -33,6 +33,7 @@ class EtcdMembership : public Membership {
   void register_node(pb::NodeInfo node) override;
   Task<Status> update_shard_map(pb::ShardMap shard_map) override;
   Task<Status> decommission_node(std::string name) override;
+  bool is_view_current() const override { return get_connection_status().ok(); }
   bool is_new_node() const override { return is_new_node_; }
 
   // Gives the confirmed cluster time. Until then, a registered node keeps its previous addresses.

@@ -21,6 +21,8 @@ class Membership {
   virtual Task<Status> update_shard_map(pb::ShardMap shard_map) = 0;
   // Sets NodeInfo::is_decommissioned and ends the node's ownership of its addresses.
   virtual Task<Status> decommission_node(std::string name) = 0;
+  // False while the view cannot follow etcd.
+  virtual bool is_view_current() const { return true; }
   // True only if this process made the first registration of its node.
   virtual bool is_new_node() const { return false; }
 

@@ -6,6 +6,7 @@
 
 #include "cluster/registration.h"
 #include "fragment/fragment.h"
+#include "index/row_losses.h"
 #include "index/search_terms.h"
 #include "manifest/deletions.h"
 #include "manifest/kept_call.h"
@@ -250,7 +251,9 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
         call, result.end, table, sealed_at != 0 ? sealed_at : coverage.time, coverage.time);
     if (result.late_publication) last_write_time = std::max(last_write_time, result.late_publication->time);
   }
-  add_row_loss_gap(legs, last_write_time, call, arena);
+  add_row_loss_gap(legs,
+                   limit_to_past({call.get_start(), last_write_time + 1}, coverage.time + kMaxClockLead),
+                   call, arena);
   if (scope == ManifestScope::kFinalCalls && sealed_at == 0 && !result.is_newly_sealed &&
       !call.find_refusal()) {
     result.manifest.set_state(pb::Manifest::NOT_YET_SEALED);

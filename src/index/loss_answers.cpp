@@ -26,9 +26,7 @@ std::optional<LatePublication> find_late_publication(const Call& call, const Cal
   return publication;
 }
 
-void add_row_loss_gap(const RowSet& legs, Timestamp last_write_time, Call& call,
-                      google::protobuf::Arena& arena) {
-  const TimeRange write_times{call.get_start(), last_write_time + 1};
+void add_row_loss_gap(const RowSet& legs, TimeRange write_times, Call& call, google::protobuf::Arena& arena) {
   const auto has_loss = [&](const LegId& leg) {
     const auto row = legs.rows.find(make_leg_key(leg));
     return row != legs.rows.end() && !row->second.lost_times.get_intersection(write_times).is_empty();
@@ -42,7 +40,7 @@ void add_row_loss_gap(const RowSet& legs, Timestamp last_write_time, Call& call,
   pb::Record& record = *google::protobuf::Arena::CreateMessage<pb::Record>(&arena);
   record = make_record(call.get_root().id, *call.get_nodes().begin(), call.get_root().start);
   pb::GapRecord& gap = *record.mutable_gap();
-  *gap.mutable_range() = to_proto(TimeRange{write_times.start, write_times.start + 1});
+  *gap.mutable_range() = to_proto(TimeRange{call.get_start(), call.get_start() + 1});
   gap.set_reason(get_gap_reason_name(GapReason::kIndexRowsLost));
   gap.set_message("the index may have lost records of this call");
   gap.set_affects_all_nodes(true);

@@ -19,9 +19,8 @@ std::optional<LatePublication> find_late_publication(const Call& call, const Cal
                                                      Timestamp now);
 
 // Adds a gap record to `call` if a row of it, or one that it links to, may have lost records that were
-// written up to `last_write_time`.
-void add_row_loss_gap(const RowSet& legs, Timestamp last_write_time, Call& call,
-                      google::protobuf::Arena& arena);
+// written during `write_times`.
+void add_row_loss_gap(const RowSet& legs, TimeRange write_times, Call& call, google::protobuf::Arena& arena);
 
 // For a lookup of `identifier` that found no call. Returns Unavailable if the index may have lost one.
 Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::string identifier);

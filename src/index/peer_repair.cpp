@@ -1,5 +1,6 @@
 #include "index/peer_repair.h"
 
+#include "index/row_losses.h"
 #include "index/rpc_methods.h"
 
 namespace callcap {
@@ -98,9 +99,13 @@ void PeerRepair::advance_complete_times(const pb::ListDigestsResponse& changes) 
       cursor_.shards() & changes.state().current_shards() & replica_.get_current_shards();
   auto& times = *replica_.get_progress().mutable_complete_times();
   times.Resize(kShardCount, 0);
+  const Timestamp now = context_.clock.get_time();
+  const Timestamp store_time = changes.has_store_time() ? changes.store_time() : changes.log_end();
   for (size_t shard = 0; shard < kShardCount; ++shard) {
-    if (shards & get_shard_bit(shard))
-      times[shard] = std::max(times[shard], changes.log_end() - kSealFlushDelay);
+    // A time in the future is from before a step back of cluster time.
+    if (times[shard] > now) times[shard] = kUnknownCompleteTime;
+    if ((shards & get_shard_bit(shard)) && store_time - kSealFlushDelay <= now)
+      times[shard] = std::max(times[shard], store_time - kSealFlushDelay);
   }
 }
 

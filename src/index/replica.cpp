@@ -83,7 +83,8 @@ Task<> Replica::record_journal_losses() {
   for (const TimeRange& times : rows_.get_corrupt_journal_times().get_ranges()) {
     spdlog::error("the index journal of {} is corrupt", format_time(times.start));
     for (size_t shard = 0; shard < kShardCount; ++shard)
-      *batch.add_rows() = make_loss_row(shard, RangeSet(get_shard_positions(shard)), times);
+      *batch.add_rows() = make_loss_row(shard, RangeSet(get_shard_positions(shard)),
+                                        limit_to_past(times, context_.clock.get_time()));
   }
   if (batch.rows().empty() || !context_.is_standalone) co_return;
   const std::vector<std::string> batches = {batch.SerializeAsString()};

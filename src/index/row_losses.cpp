@@ -87,6 +87,10 @@ RangeSet find_lost_times(std::string_view values, TimeRange positions) {
   return lost_times;
 }
 
+TimeRange limit_to_past(TimeRange times, Timestamp now) {
+  return times.start > now ? TimeRange{0, now} : times;
+}
+
 Timestamp get_complete_time(const pb::RepairProgress& progress, size_t shard) {
   return std::cmp_less(shard, progress.complete_times_size()) ? progress.complete_times(shard) : 0;
 }
@@ -111,7 +115,7 @@ std::vector<pb::Row> find_shard_losses(size_t shard, std::span<const pb::RepairP
     // It is 0 in a new cluster, whose replicas are empty without a loss.
     const Timestamp complete_time = get_complete_time(survivor, shard);
     if (complete_time != 0 && !positions.is_empty())
-      rows.push_back(make_loss_row(shard, positions, {complete_time, now}));
+      rows.push_back(make_loss_row(shard, positions, limit_to_past({complete_time, now}, now)));
   }
   return rows;
 }

@@ -24,6 +24,12 @@ pb::Row make_restoration_row(size_t shard, Timestamp backup_time, Timestamp now)
 // Returns the times whose records a leg in `positions` may lack. `values` are those of a loss row.
 RangeSet find_lost_times(std::string_view values, TimeRange positions);
 
+// Returns all times up to `now` if `times` is from before a step back of cluster time, and otherwise `times`.
+TimeRange limit_to_past(TimeRange times, Timestamp now);
+
+// A complete time that vouches for no call. Unlike 0, it is not that of a new cluster.
+inline constexpr Timestamp kUnknownCompleteTime = 1;
+
 // Returns the time before which a replica has every sealed call of `shard`, or 0 if it knows of none.
 Timestamp get_complete_time(const pb::RepairProgress& progress, size_t shard);
 

@@ -118,6 +118,7 @@ Status RowTable::store_rows(const std::vector<pb::Row>& rows, const LegPredicate
   }
   RETURN_IF_ERROR(store_.write_batch(update.mutations));
   log_position_ = position;
+  store_time_ = now;
   for (const Mutation& mutation : update.mutations) {
     if (get_table(mutation.key) != Table::kMarkers) continue;
     if (mutation.kind == Mutation::Kind::kPut) {
@@ -319,6 +320,7 @@ StatusOr<pb::ListDigestsResponse> RowTable::list_chunks(ShardMask shards, const 
 
 StatusOr<pb::ListDigestsResponse> RowTable::list_changes(ShardMask shards, Timestamp log_position,
                                                          size_t limit, Timestamp now) const {
+  const Timestamp store_time = store_time_;
   const Timestamp last_position = log_position_;
   if (log_position > last_position ||
       (log_position < last_position && log_position < get_log_horizon(now) + kMinute)) {
@@ -327,6 +329,7 @@ StatusOr<pb::ListDigestsResponse> RowTable::list_changes(ShardMask shards, Times
   pb::ListDigestsResponse response;
   response.set_log_position(last_position);
   response.set_log_end(last_position);
+  response.set_store_time(store_time);
   size_t scanned_count = 0;
   RETURN_IF_ERROR(store_.scan_range({make_log_key(log_position + 1), make_log_key(last_position + 1)},
                                     [&](std::string_view key, std::string_view value) {

@@ -72,6 +72,7 @@ class RowTable {
   SearchKeySweep search_key_sweep_{store_, [this](const std::string& key) { return read_row(key); }};
   int64_t first_unscanned_coverage_day_ = 0;
   std::atomic<Timestamp> log_position_ = 0;
+  std::atomic<Timestamp> store_time_ = 0;  // Of the last store_rows.
 };
 
 }  // namespace callcap

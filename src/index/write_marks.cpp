@@ -72,16 +72,20 @@ class MarkFile {
   std::map<std::string, NodeContext::WriteMarks> saved_marks_;
 };
 
-// Returns this node, then the unsuspected ones with those of its site first, then the others.
+// Returns this node, then the unsuspected ones, then the others. The failure domains take turns, those of its
+// site first, because all the disks of one can be stalled.
 std::vector<std::string> rank_witnesses(const NodeContext& context) {
   const std::shared_ptr<const ClusterView> view = context.membership.get_view();
   const pb::NodeInfo* own = view->find_node(context.name);
-  std::multimap<std::tuple<bool, bool, bool>, std::string> ranked;
+  std::multimap<std::tuple<bool, bool, size_t, bool>, std::string> ranked;
+  std::map<std::tuple<bool, std::string_view, std::string_view>, size_t> counts_by_domain;
   for (const pb::NodeInfo& node : view->get_nodes()) {
     if (node.is_decommissioned()) continue;
-    ranked.emplace(std::tuple(node.name() != context.name, context.peers.is_suspected(node.name()),
-                              own && node.site() != own->site()),
-                   node.name());
+    const bool is_suspected = context.peers.is_suspected(node.name());
+    const size_t turn = counts_by_domain[{is_suspected, node.site(), node.failure_domain()}]++;
+    ranked.emplace(
+        std::tuple(node.name() != context.name, is_suspected, turn, own && node.site() != own->site()),
+        node.name());
   }
   std::vector<std::string> names;
   for (auto& [rank, name] : ranked) names.push_back(std::move(name));

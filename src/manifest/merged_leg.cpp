@@ -35,10 +35,27 @@ void add_missing_numbers(const auto& numbers, auto& merged) {
   }
 }
 
-// The node nearest to the caller takes precedence.
+// True if `state` starts with an INVITE that another node sent after it had received or sent an earlier one.
+bool is_downstream(const CallLeg& leg, const pb::LegRecord& state) {
+  if (state.attempts().empty()) return false;
+  const auto is_first_hop = [&](const pb::Attempt& attempt) {
+    return attempt.source() == state.attempts(0).source() &&
+           attempt.destination() == state.attempts(0).destination();
+  };
+  return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+    const auto& attempts = record->leg_state().attempts();
+    const auto hop = std::find_if(attempts.begin(), attempts.end(), is_first_hop);
+    return hop != attempts.begin() && hop != attempts.end();
+  });
+}
+
+// The node nearest to the caller takes precedence. Clock errors exceed the transit time of an INVITE, so the
+// order of the starts only breaks ties.
 pb::LegRecord merge_states(const CallLeg& leg) {
-  const auto first = std::ranges::min_element(
-      leg.states, {}, [](const pb::Record* record) { return record->leg_state().is_start_missed(); });
+  const auto first = std::ranges::min_element(leg.states, {}, [&](const pb::Record* record) {
+    const pb::LegRecord& state = record->leg_state();
+    return std::tuple(state.is_start_missed(), is_downstream(leg, state), !state.is_originated());
+  });
   pb::LegRecord merged = (*first)->leg_state();
   const bool has_final_status = merged.final_status() != 0;
   RangeSet holds;

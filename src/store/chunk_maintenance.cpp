@@ -18,6 +18,7 @@ constexpr Duration kMaxScrubPassDuration = 15 * kDay;
 // A chunk that this many audits did not ask about may be an orphan.
 constexpr int kOrphanAuditCount = 6;
 constexpr Duration kOrphanLookupInterval = 50 * kMillisecond;
+constexpr Duration kDiskProbeInterval = 10 * kSecond;
 constexpr Duration kCheckTimeout = 5 * kSecond;
 
 template <typename Predicate>
@@ -39,6 +40,13 @@ Task<> verify_suspect_chunks(NodeContext& context, ChunkStore& chunks) {
     const ChunkId id = co_await chunks.take_suspect_chunk();
     if (co_await chunks.verify_chunk(id, kMaxScrubBytesPerSecond))
       request_segment_audit(context, id.segment_id);
+  }
+}
+
+Task<> probe_disk_continuously(NodeContext& context, ChunkStore& chunks) {
+  while (true) {
+    co_await sleep_for(context.loop, kDiskProbeInterval);
+    co_await chunks.probe_disk();
   }
 }
 
@@ -115,6 +123,7 @@ Task<> remove_orphan_chunks(NodeContext& context, Catalog& catalog, ChunkStore& 
 
 void start_chunk_maintenance(NodeContext& context, Catalog& catalog, ChunkStore& chunks) {
   context.loop.spawn_task(verify_suspect_chunks(context, chunks));
+  context.loop.spawn_task(probe_disk_continuously(context, chunks));
   context.loop.spawn_task(scrub_chunks(context, chunks));
   context.loop.spawn_task(remove_expired_chunks(context, chunks));
   context.loop.spawn_task(remove_orphan_chunks(context, catalog, chunks));

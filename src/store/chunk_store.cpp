@@ -13,6 +13,7 @@ constexpr size_t kMaxPendingReadCount = 4096;
 constexpr size_t kMaxAppendFileCount = 512;
 constexpr Duration kAppendFileTimeout = 20 * kSecond;
 constexpr Duration kStalledWriteDuration = 10 * kSecond;
+constexpr char kProbePath[] = "cluster/disk-probe";
 constexpr size_t kVerifyReadSize = size_t{4} << 20;
 constexpr uint64_t kReservedDiskDivisor = 32;
 constexpr uint64_t kUnknownSize = std::numeric_limits<uint64_t>::max();
@@ -275,6 +276,37 @@ Status ChunkStore::check_free_space(uint64_t size) const {
                   disk_space_.free_bytes >> 20, reserved_size >> 20));
 }
 
+Task<> ChunkStore::probe_disk() {
+  if (!write_status_.ok()) {
+    const Status status = co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&]() -> Status {
+      RETURN_IF_ERROR(replace_file(context_.disk, kProbePath, as_bytes(std::string_view("probe"))));
+      return context_.disk.remove_file(kProbePath);
+    });
+    if (status.ok()) write_status_ = status;
+  }
+  // Continues as long as each chunk differs from its known state, as all do when the disk fails or returns.
+  for (size_t count = inventory_.size(); count > 0 && !inventory_.empty(); --count) {
+    const auto next = inventory_.upper_bound(last_probed_id_);
+    const std::shared_ptr<Chunk> chunk = (next == inventory_.end() ? inventory_.begin() : next)->second;
+    last_probed_id_ = chunk->name.id;
+    if (chunk->valid.size == 0 && !chunk->has_read_error) continue;
+    const Status status = co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&]() -> Status {
+      ASSIGN_OR_RETURN(const std::shared_ptr<File> file, open_chunk(context_.disk, chunk->name));
+      return file->read_at(0, kPieceHeaderSize).status();
+    });
+    if (absl::IsResourceExhausted(status) || status.ok() != chunk->has_read_error) co_return;
+    mark_suspect(chunk->name.id);
+  }
+}
+
+Status ChunkStore::check_disk_errors() const {
+  RETURN_IF_ERROR(add_context(write_status_, "cannot write"));
+  const auto count = std::ranges::count_if(std::views::values(inventory_), &Chunk::has_read_error);
+  return count == 0
+             ? absl::OkStatus()
+             : absl::DataLossError(fmt::format("{} chunk files give read errors; check the disk", count));
+}
+
 Status ChunkStore::check_write_progress() const {
   if (pending_write_starts_.empty()) return absl::OkStatus();
   const Duration age = context_.loop.get_monotonic_time() - *pending_write_starts_.begin();
@@ -314,6 +346,7 @@ Task<Status> ChunkStore::modify_file(Chunk& chunk, std::function<Status()> opera
   pending_write_starts_.erase(start);
   chunk.is_busy = false;
   if (!status.ok()) mark_suspect(chunk.name.id);
+  if (!absl::IsResourceExhausted(status)) write_status_.Update(status);
   co_return status;
 }
 

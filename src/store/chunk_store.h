@@ -63,6 +63,10 @@ class ChunkStore {
   Task<> refresh_disk_space();
   // Returns ResourceExhausted if writing `size` bytes would use the space reserved for the log and the index.
   Status check_free_space(uint64_t size) const;
+  // Reads the start of the next chunk in rotation, because an audit's answer comes from memory.
+  Task<> probe_disk();
+  // Returns an error if chunks are unreadable, or if a write has failed and probe_disk has not written since.
+  Status check_disk_errors() const;
   // Returns an error if a write has been pending for so long that the disk counts as stalled.
   Status check_write_progress() const;
 
@@ -96,6 +100,8 @@ class ChunkStore {
   std::set<ChunkId> suspects_;  // A subset of the inventory.
   Condition suspects_changed_;
   DiskSpace disk_space_;
+  ChunkId last_probed_id_;
+  Status write_status_;
   std::multiset<Timestamp> pending_write_starts_;  // Monotonic.
   size_t pending_read_count_ = 0;
   uint64_t stored_size_ = 0;

@@ -133,10 +133,21 @@ std::optional<std::string> FragmentSender::choose_node(uint64_t placement_key,
   const auto is_untried = [&](const pb::NodeInfo& node) {
     return std::ranges::count(tried_nodes, node.name()) == 0;
   };
-  std::optional<std::string> healthy_node = ranking_->choose_node(
-      placement_key,
-      [&](const pb::NodeInfo& node) { return is_untried(node) && backoff_.is_healthy(node.name()); });
-  return healthy_node ? healthy_node : ranking_->choose_node(placement_key, is_untried);
+  const auto is_healthy = [&](const pb::NodeInfo& node) {
+    return is_untried(node) && backoff_.is_healthy(node.name());
+  };
+  // A failed domain can have most of the nodes, and each must time out before it is suspected.
+  const auto is_in_untried_domain = [&](const pb::NodeInfo& node) {
+    return is_healthy(node) && std::ranges::none_of(tried_nodes, [&](const std::string& name) {
+             const pb::NodeInfo* tried = ranking_->get_view()->find_node(name);
+             return tried && tried->failure_domain() == node.failure_domain();
+           });
+  };
+  for (const NodePredicate& is_eligible :
+       std::array<NodePredicate, 3>{is_in_untried_domain, is_healthy, is_untried}) {
+    if (std::optional<std::string> node = ranking_->choose_node(placement_key, is_eligible)) return node;
+  }
+  return std::nullopt;
 }
 
 // Each encoder writes a stripe per slice, however little it has.

@@ -94,12 +94,15 @@ std::vector<const pb::NodeInfo*> choose_holders(const StorePool& pool, size_t co
   return holders;
 }
 
-bool is_pool_full(const StorePool& pool) {
+bool is_pool_full(const StorePool& pool, const std::map<std::string, bool>& is_nearly_full_by_node) {
   const size_t chunk_count = get_target_chunk_count(pool.get_domain_count());
   const size_t required_count =
       std::max(std::min(chunk_count, get_min_chunk_count(chunk_count)), chunk_count / 2);
   std::vector<const pb::NodeInfo*> nodes = pool.get_nodes();
-  std::erase_if(nodes, [](const pb::NodeInfo* node) { return is_nearly_full(*node); });
+  std::erase_if(nodes, [&](const pb::NodeInfo* node) {
+    const auto entry = is_nearly_full_by_node.find(node->name());
+    return entry == is_nearly_full_by_node.end() ? is_nearly_full(*node) : entry->second;
+  });
   return StorePool(std::move(nodes)).get_domain_count() < required_count;
 }
 

@@ -32,7 +32,8 @@ std::vector<const pb::NodeInfo*> choose_holders(const StorePool& pool, size_t co
                                                 const NodePredicate& is_eligible);
 
 // True if too few failure domains have more than 1/16 of their disk free.
-bool is_pool_full(const StorePool& pool);
+// `is_nearly_full_by_node` takes precedence over the nodes' registrations.
+bool is_pool_full(const StorePool& pool, const std::map<std::string, bool>& is_nearly_full_by_node = {});
 
 // Ranks the store pool of `sender` for a placement key by rendezvous hashing, identically throughout its
 // site.

@@ -3,6 +3,7 @@
 #include "store/block_reader.h"
 #include "store/fragment_sender.h"
 #include "store/segment_writer.h"
+#include "store/space_monitor.h"
 
 namespace callcap {
 namespace {
@@ -39,13 +40,7 @@ class ClusterStoreClient final : public StoreClient {
     co_return copy;
   }
 
-  bool is_storage_full() const override {
-    if (auto view = context_.membership.get_view(); view != evaluated_view_) {
-      is_full_ = is_pool_full(view->get_store_pool(context_.name));
-      evaluated_view_ = std::move(view);
-    }
-    return is_full_;
-  }
+  bool is_storage_full() const override { return space_.is_full(); }
 
  private:
   NodeContext& context_;
@@ -53,8 +48,7 @@ class ClusterStoreClient final : public StoreClient {
   FragmentSender sender_;
   BlockReader reader_;
   std::map<std::string, SegmentWriter> permanent_writers_;  // By site.
-  mutable std::shared_ptr<const ClusterView> evaluated_view_;
-  mutable bool is_full_ = false;
+  mutable SpaceMonitor space_{context_};
 };
 
 }  // namespace

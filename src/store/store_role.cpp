@@ -92,6 +92,13 @@ class StoreRole final : public Role {
       response.set_is_disk_full(!chunks_.check_free_space(margin).ok());
       co_return response;
     });
+    register_rpc(network, kGetDiskSpace,
+                 [this](pb::Empty /*request*/) -> Task<StatusOr<pb::DiskSpaceResponse>> {
+                   pb::DiskSpaceResponse response;
+                   const DiskSpace& space = chunks_.get_disk_space();
+                   response.set_is_nearly_full(space.free_bytes < space.total_bytes / 16);
+                   co_return response;
+                 });
     register_rpc(network, kRebuildChunk, [this](auto request) {
       return make_empty_response(rebuilder_.rebuild_chunk(std::move(request)));
     });
@@ -131,8 +138,9 @@ class StoreRole final : public Role {
     add_problem("store_failed", inventory_status_);
     if (inventory_status_.ok()) add_problem("disk_full", chunks_.check_free_space(0));
     add_problem("store_failed", chunks_.check_write_progress());
+    add_problem("store_failed", chunks_.check_disk_errors());
     add_problem("store_failed", writer_.get_recent_error());
-    if (is_pool_full(pool)) {
+    if (context_.membership.is_view_current() && is_pool_full(pool)) {
       raise_alert(
           status, "disk_full",
           "store: the cluster's disks are full, so new calls are shed; add disks or lower --retention");

@@ -25,6 +25,8 @@ inline constexpr RpcMethod<WithAttachments<pb::ReadChunkRequest>, ChunkBytes> kR
     "repair.read_pieces"};
 inline constexpr RpcMethod<pb::CheckChunksRequest, pb::CheckChunksResponse> kCheckChunks{
     "repair.check_chunks", RpcDelivery::kDeferred};
+inline constexpr RpcMethod<pb::Empty, pb::DiskSpaceResponse> kGetDiskSpace{"store.get_disk_space",
+                                                                           RpcDelivery::kDeferred};
 inline constexpr RpcMethod<pb::RebuildChunkRequest, pb::Empty> kRebuildChunk{"repair.rebuild_chunk"};
 
 template <typename T>

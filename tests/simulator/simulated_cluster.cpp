@@ -37,6 +37,7 @@ class CachedMembership : public Membership {
     }
     return cache_.view;
   }
+  bool is_view_current() const override { return cluster_.can_reach_etcd(address_); }
   void register_node(pb::NodeInfo node) override {
     pb::ClusterState state = get_view()->get_state();
     if (cluster_.can_reach_etcd(address_)) return cluster_.get_membership().register_node(std::move(node));

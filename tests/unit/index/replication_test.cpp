@@ -269,6 +269,30 @@ class OldDiskTest : public IndexFixture {
   SimulatedDisk::Snapshot old_disk;
 };
 
+using WitnessTest = IndexFixture;
+
+TEST_F(WitnessTest, WriteFindsOneOutsideALargeDomainWithStalledDisks) {
+  start_cluster(0);
+  for (const char* name : {"index1", "index2", "index3"}) add_index_node(name);
+  for (int index = 0; index < 80; ++index) {
+    pb::NodeInfo info;
+    info.set_name("a" + std::to_string(index));
+    info.set_failure_domain("east");
+    cluster->add_node(info, [](NodeContext& context) {
+      context.loop.spawn_task(serve_write_marks(context));
+      return std::make_shared<int>();
+    });
+  }
+  cluster->run_for(20 * kSecond);
+  for (const auto& [name, node] : cluster->get_nodes()) {
+    if (name.starts_with("a") || name == "client") node->get_disk().set_latency(kMinute);
+  }
+  get_node("index3").kill_process();
+  const Timestamp start_time = cluster->get_time();
+  EXPECT_EQ(run_task(get_client().put_entry({"key", 1, "value"})), absl::OkStatus());
+  EXPECT_LT(cluster->get_time() - start_time, kSecond);
+}
+
 TEST_F(OldDiskTest, WaitsForTheOnlyWitnessOfADeletion) {
   start_with_isolated_nodes({"index3", "proxy", "client"});
   ASSERT_EQ(delete_call_through("index1"), absl::OkStatus());

@@ -129,6 +129,21 @@ TEST_F(ManifestTest, SilenceOfFailedAttemptDoesNotEndCall) {
   }
 }
 
+TEST_F(ManifestTest, FinalStatusIsTheCallersAlsoIfTheClockOfAFailedGatewayIsBehind) {
+  records = {leg.make_state("proxy", 0, get_time(5)), leg.make_state("gateway", 0, get_time(1))};
+  const auto add_attempt = [](pb::Record& record, const char* source, const char* destination) {
+    pb::Attempt& attempt = *record.mutable_leg_state()->add_attempts();
+    attempt.set_source(source);
+    attempt.set_destination(destination);
+  };
+  add_attempt(records[0], "caller", "proxy");
+  for (pb::Record& record : records) add_attempt(record, "proxy", "gateway");
+  add_attempt(records[0], "proxy", "other");
+  records[1].mutable_leg_state()->set_final_status(503);
+  records[1].mutable_leg_state()->set_start(leg.start - 20 * kMillisecond);
+  EXPECT_EQ(build_single_manifest().legs(0).state().final_status(), 486);
+}
+
 TEST_F(ManifestTest, SessionRefreshRestartsTheDialogTimeout) {
   records = {leg.make_state("proxy", get_time(2)), leg.make_fragment("proxy", get_time(1800))};
   records.back().mutable_fragment()->clear_last_media_offset();

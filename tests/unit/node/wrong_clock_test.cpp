@@ -142,6 +142,26 @@ TEST_P(RevertedStepTest, EachUseOfATimeHasItsOwnCoverage) {
   }
 }
 
+// The parameter is true if the third replica is down while the step is reverted.
+TEST_P(RevertedStepTest, LossOfTwoIndexDisksIsStillReported) {
+  start_cluster();
+  set_wall_offsets(kDay);
+  cluster->run_for(kMinute);
+  if (GetParam()) get_node("index3").lose_power();
+  set_wall_offsets(0);
+  cluster->run_for(kMinute);
+  if (!GetParam()) get_node("index3").lose_power();
+  send_call("call");
+  cluster->run_for(2 * kMinute);
+  for (const char* name : {"index1", "index2"}) {
+    get_node(name).lose_power();
+    get_node(name).get_disk().restore_snapshot({});
+  }
+  for (const char* name : {"index1", "index2", "index3"}) get_node(name).start_process();
+  cluster->run_for(kMinute);
+  EXPECT_THAT(get_roles("index3").get_status().DebugString(), ::testing::HasSubstr("index_rows_lost"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Faults, RevertedStepTest, ::testing::Bool());
 
 TEST_F(WrongClockTest, IsolatedBootWithACorrectClockLosesNothing) {

@@ -66,6 +66,53 @@ TEST(StoreStallTest, StoresOrShedsWithAnyNumberOfFullDomains) {
   }
 }
 
+TEST(StoreStallTest, ShedsExactlyWhileTheDisksAreFullAlsoWithoutEtcd) {
+  StoreCluster cluster(3);
+  cluster.write_slices(1, 4);
+  cluster.set_etcd_down(true);
+  EXPECT_FALSE(cluster.get_client().is_storage_full());
+  for (const bool is_full : {true, false}) {
+    for (size_t index = 0; index < 3; ++index) {
+      SimulatedDisk& disk = cluster.get_store(index).get_disk();
+      disk.set_capacity(is_full ? disk.get_used_size() : uint64_t{1} << 40);
+    }
+    cluster.run_for(15 * kSecond);
+    EXPECT_EQ(cluster.get_client().is_storage_full(), is_full);
+  }
+}
+
+TEST(StoreStallTest, SendersLeaveASilentDomainThatHasMostNodes) {
+  StoreCluster cluster(4);
+  std::vector<std::string> names;
+  for (int index = 0; index < 60; ++index) {
+    pb::NodeInfo info;
+    info.set_failure_domain("west");
+    names.push_back(cluster.add_store(info).get_info().name());
+  }
+  cluster.run_for(kSecond);
+  for (const std::string& name : names) cluster.set_node_isolated(name, true);
+  cluster.write_slices(4, 6);
+  EXPECT_LT(cluster.get_max_acknowledgement_delay(), 15 * kSecond);
+}
+
+TEST(StoreStallTest, ReportsAFailedDiskAndRebuildsItsClosedSegments) {
+  StoreCluster cluster(8);
+  cluster.write_slices(2, 8);
+  cluster.run_for(11 * kMinute);
+  const pb::Segment segment = cluster.get_segments().at(0);
+  SimulatedNode& node = cluster.get_node(segment.holders(0));
+  node.get_disk().set_error(absl::InternalError("input/output error"));
+  cluster.run_for(15 * kSecond);
+  EXPECT_THAT(cluster.get_status(node).problems(), Contains(HasSubstr("read errors")));
+  cluster.run_for(kMinute);
+  for (const pb::Segment& repaired : cluster.get_segments())
+    EXPECT_THAT(repaired.holders(), testing::Not(Contains(segment.holders(0))));
+  node.get_disk().set_error(absl::OkStatus());
+  cluster.run_for(kMinute);
+  EXPECT_THAT(cluster.get_status(node).problems(), testing::IsEmpty());
+  EXPECT_TRUE(cluster.are_all_readable());
+}
+
 TEST(StoreStallTest, RefusesAnOversizedBlockPermanently) {
   constexpr uint32_t kPayloadSize = 60'000;
   StoreCluster cluster(3);

@@ -1,0 +1,49 @@
+#include "store/space_monitor.h"
+
+#include "runtime/synchronization.h"
+#include "store/placement.h"
+#include "store/store_rpc.h"
+
+namespace callcap {
+namespace {
+
+constexpr Duration kMinPollInterval = 5 * kSecond;
+constexpr Duration kPollIntervalPerNode = 100 * kMillisecond;
+
+}  // namespace
+
+bool SpaceMonitor::is_full() {
+  if (!std::exchange(is_started_, true)) context_.loop.spawn_task(poll_nodes());
+  if (auto view = context_.membership.get_view(); view != evaluated_view_) {
+    is_full_ = is_pool_full(view->get_store_pool(context_.name), is_nearly_full_by_node_);
+    evaluated_view_ = std::move(view);
+  }
+  return is_full_;
+}
+
+Task<> SpaceMonitor::poll_nodes() {
+  while (true) {
+    const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+    std::vector<const pb::NodeInfo*> nodes = view->get_store_pool(context_.name).get_nodes();
+    // Release 0.3.0 answers Unavailable to an unknown method, and would be suspected for it.
+    std::erase_if(nodes, [](const pb::NodeInfo* node) { return node->storage_format_version() == 0; });
+    co_await sleep_for(context_.loop,
+                       std::max<Duration>(kMinPollInterval, nodes.size() * kPollIntervalPerNode));
+    if (context_.membership.is_view_current()) {
+      if (!std::exchange(is_nearly_full_by_node_, {}).empty()) evaluated_view_.reset();
+      continue;
+    }
+    std::vector<Task<StatusOr<pb::DiskSpaceResponse>>> requests;
+    requests.reserve(nodes.size());
+    for (const pb::NodeInfo* node : nodes)
+      requests.push_back(context_.peers.call_rpc(node->name(), kGetDiskSpace, {}, kMinPollInterval));
+    const auto responses = co_await wait_for_all(context_.loop, std::move(requests));
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (responses[index].ok())
+        is_nearly_full_by_node_[nodes[index]->name()] = responses[index]->is_nearly_full();
+    }
+    evaluated_view_.reset();
+  }
+}
+
+}  // namespace callcap

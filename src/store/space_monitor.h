@@ -1,0 +1,26 @@
+#pragma once
+
+#include "cluster/node_context.h"
+
+namespace callcap {
+
+// Tells whether this node's store pool is full. While the nodes' registrations cannot change because etcd is
+// unreachable, it asks the nodes. Used on the event loop only.
+class SpaceMonitor {
+ public:
+  explicit SpaceMonitor(NodeContext& context) : context_(context) {}
+
+  // The first call starts the monitor, so that a node without a sniffer sends no requests.
+  bool is_full();
+
+ private:
+  Task<> poll_nodes();
+
+  NodeContext& context_;
+  bool is_started_ = false;
+  std::map<std::string, bool> is_nearly_full_by_node_;
+  std::shared_ptr<const ClusterView> evaluated_view_;  // Null if `is_full_` is outdated.
+  bool is_full_ = false;
+};
+
+}  // namespace callcap
