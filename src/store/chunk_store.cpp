@@ -150,6 +150,8 @@ Task<Status> ChunkStore::install_chunk(ChunkName name, std::string path, ValidPr
   };
   if (is_existing_longer()) co_await verify_chunk(name.id, kMaxScrubBytesPerSecond);
   if (is_existing_longer()) {
+    // The catalog is about to name this node, so the chunk is no orphan any longer.
+    find_chunk(name.id)->last_reference = context_.clock.get_time();
     co_return co_await run_in_worker(context_.loop, WorkerPool::kDisk,
                                      [&] { return context_.disk.remove_file(path); });
   }
@@ -279,8 +281,11 @@ Status ChunkStore::check_free_space(uint64_t size) const {
 Task<> ChunkStore::probe_disk() {
   if (!write_status_.ok()) {
     const Status status = co_await run_in_worker(context_.loop, WorkerPool::kDisk, [&]() -> Status {
-      RETURN_IF_ERROR(replace_file(context_.disk, kProbePath, as_bytes(std::string_view("probe"))));
-      return context_.disk.remove_file(kProbePath);
+      const auto file = context_.disk.open_file(kProbePath, Disk::OpenMode::kCreateIfMissing);
+      RETURN_IF_ERROR(file.status());
+      RETURN_IF_ERROR(context_.disk.remove_file(kProbePath));
+      RETURN_IF_ERROR((*file)->write_at(0, as_bytes(std::string_view("probe"))));
+      return (*file)->sync_data();
     });
     if (status.ok()) write_status_ = status;
   }

@@ -179,7 +179,9 @@ Task<Status> SegmentWriter::append_pieces(const EncodedStripe& stripe, Duration 
     if (!append->result.ok()) {
       // FailedPrecondition concerns only this chunk: the holder restarted or found it damaged.
       if (!absl::IsFailedPrecondition(append->result.status())) record_failure(holder);
-      co_return add_context(append->result.status(), "holder " + holder);
+      const Status status = add_context(append->result.status(), "holder " + holder);
+      // InvalidArgument would tell the senders that no node can store their fragments.
+      co_return absl::IsInvalidArgument(status) ? absl::AbortedError(status.message()) : status;
     }
     pending_holders.erase(holder);
     domain_backoff_.record_success(holder);

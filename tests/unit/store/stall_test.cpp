@@ -113,6 +113,15 @@ TEST(StoreStallTest, ReportsAFailedDiskAndRebuildsItsClosedSegments) {
   EXPECT_TRUE(cluster.are_all_readable());
 }
 
+TEST(StoreStallTest, InvalidArgumentErrorOfADiskRefusesNoFragmentPermanently) {
+  StoreCluster cluster(3);
+  for (size_t index = 0; index < 3; ++index)
+    cluster.get_store(index).get_disk().set_error(absl::InvalidArgumentError("EINVAL"));
+  const StoreCluster::Write& write = cluster.start_write("relay", 0, cluster.run_until_emission());
+  ASSERT_TRUE(cluster.run_until([&] { return write.location.has_value(); }, 2 * kMinute));
+  EXPECT_TRUE(absl::IsAborted(write.location->status())) << write.location->status();
+}
+
 TEST(StoreStallTest, RefusesAnOversizedBlockPermanently) {
   constexpr uint32_t kPayloadSize = 60'000;
   StoreCluster cluster(3);
