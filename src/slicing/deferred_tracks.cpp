@@ -20,6 +20,8 @@ constexpr Duration kMaxRetention = 5 * kMinute;
 // A contested range can be decided as late as the end of a candidate call. Each retained track takes time.
 constexpr Duration kMaxContestedRetention = 4 * kHour;
 constexpr size_t kMaxContestedTrackCount = 100'000;
+// Retained packets beyond this size are stored early, so that the others fit in a checkpoint.
+constexpr size_t kMaxUnstoredSize = 16 << 20;
 // A larger track is a flood.
 constexpr size_t kMaxStoredTrackSize = 16 << 20;
 // Without a candidate, shorter RTP is taken for unrelated UDP.
@@ -153,6 +155,8 @@ void DeferredTracks::resolve_blocking_tracks() {
 
 void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
   const bool has_spare_capacity = retained_tracks_.size() < kMaxContestedTrackCount;
+  const size_t unstored_limit = std::min(kMaxUnstoredSize, byte_limit / 32);
+  size_t unstored_size = 0;
   for (DeferredTrack& track : std::exchange(retained_tracks_, {})) {
     const OwnershipSummary summary = summarize_ownership(get_stream(track), track.range);
     const TimeRange slice = get_slice_range(track.get_slice());
@@ -165,8 +169,9 @@ void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
     } else {
       const bool lacks_memory = byte_count_ > byte_limit;
       const bool is_old = slice.end + kMemoryRetention <= now_;
+      if (can_store_packets(track)) unstored_size += track.get_byte_count();
       retain_track(std::move(track), summary);
-      if (lacks_memory || is_old) store_last_track(lacks_memory);
+      if (lacks_memory || is_old || unstored_size > unstored_limit) store_last_track(lacks_memory);
     }
   }
   auto next = retained_tracks_.begin();

@@ -1,6 +1,9 @@
 #include "simulation/call_history.h"
 
+#include <absl/time/time.h>
 #include <spdlog/spdlog.h>
+
+#include <regex>
 
 #include "checker/pcapng_reader.h"
 #include "manifest/manifest_json.h"
@@ -41,6 +44,19 @@ std::vector<uint64_t> hash_packets(std::string_view dump) {
 
 bool has_gap(const pb::Manifest& manifest, std::string_view reason) {
   return std::ranges::count(manifest.gaps(), reason, &pb::ManifestGap::reason) > 0;
+}
+
+// True if `error` says that the index may lack the calls of a time no longer than the replacement of two
+// replicas.
+bool reports_short_index_loss(const Status& error) {
+  constexpr absl::Duration kMaxLostTime = absl::Minutes(2);
+  const std::regex pattern("lost calls from between (\\S+) and (\\S+); see the alert index_rows_lost");
+  const std::string message = get_message(error);
+  std::smatch match;
+  absl::Time start, end;
+  return absl::IsUnavailable(error) && std::regex_search(message, match, pattern) &&
+         absl::ParseTime(absl::RFC3339_full, match.str(1), &start, nullptr) &&
+         absl::ParseTime(absl::RFC3339_full, match.str(2), &end, nullptr) && end - start <= kMaxLostTime;
 }
 
 }  // namespace
@@ -178,8 +194,7 @@ const pb::Manifest* CallHistory::select_manifest(const std::vector<pb::Manifest>
 
 Task<Status> CallHistory::check_answer(Request request) {
   const StatusOr<LookupAnswer> answer = co_await request.client.look_up_call(call_ids_[0]);
-  if (request.phase == Phase::kReplicasDestroyed && absl::IsUnavailable(answer.status()) &&
-      get_message(answer.status()).ends_with("index_rows_lost"))
+  if (request.phase == Phase::kReplicasDestroyed && reports_short_index_loss(answer.status()))
     co_return check_not_found(request, "");
   if (!answer.ok()) co_return check_failure(request, "lookup_failure", answer.status());
   const pb::Manifest* manifest = select_manifest(answer->manifests);

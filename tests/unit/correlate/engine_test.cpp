@@ -33,16 +33,19 @@ std::vector<uint64_t> hash_fragments(const std::vector<EmittedFragment>& fragmen
 // The leg, slice, track key, time offset and frame of a packet.
 using TrackPacket = std::tuple<LegId, int64_t, uint32_t, uint32_t, Bytes>;
 
-std::set<TrackPacket> list_track_packets(const std::vector<EmittedFragment>& fragments) {
+std::set<TrackPacket> list_track_packets(std::span<const EmittedFragment> fragments) {
   std::set<TrackPacket> packets;
   for (const EmittedFragment& emitted : fragments) {
     const Fragment fragment = parse_fragment(emitted.content).value();
     for (const Track& track : fragment.tracks) {
+      std::set<TrackPacket> track_packets;
       for (const PacketRecord& packet : track.packets) {
         Bytes frame(get_frame_size(track, packet));
         write_frame(fragment, track, packet, frame.data());
-        packets.emplace(fragment.leg, fragment.slice, track.key, packet.time_offset, std::move(frame));
+        track_packets.emplace(fragment.leg, fragment.slice, track.key, packet.time_offset, std::move(frame));
       }
+      EXPECT_EQ(track_packets.size(), track.packets.size());
+      packets.merge(track_packets);
     }
   }
   return packets;
@@ -118,6 +121,7 @@ TEST_P(RandomTrafficTest, ReplayFromAnyCheckpointGivesSameFragments) {
   struct CaptureLog {
     std::vector<SharedBytes> batches;
     std::map<Timestamp, std::pair<std::string, size_t>> checkpoints;  // With the index of the next batch.
+    std::map<Timestamp, size_t> fragment_counts;                      // At each checkpoint.
   };
   std::map<std::string_view, CaptureLog> logs = {{kProxy, {}}, {kRelay, {}}, {kGateway, {}}};
   Fabric fabric;
@@ -128,6 +132,7 @@ TEST_P(RandomTrafficTest, ReplayFromAnyCheckpointGivesSameFragments) {
     for (auto& [address, log] : logs) {
       Engine& engine = *fabric.get_node(address).engine;
       log.batches.push_back(take_joined_batch(engine));
+      log.fragment_counts[now] = fabric.get_node(address).fragments.size();
       if (now % kSliceDuration == 0)
         log.checkpoints[now] = {std::string(as_text(engine.save_checkpoint().get_view())),
                                 log.batches.size()};
@@ -151,7 +156,16 @@ TEST_P(RandomTrafficTest, ReplayFromAnyCheckpointGivesSameFragments) {
       EXPECT_EQ(hash_fragments(replayed, get_slice(time)), hash_fragments(expected, get_slice(time)))
           << address << " from " << format_time(time);
       // The checkpoint has undecided packets of earlier slices. Each must get the same owner and track.
-      EXPECT_TRUE(std::ranges::includes(expected_packets, list_track_packets(replayed)))
+      const std::set<TrackPacket> replayed_packets = list_track_packets(replayed);
+      EXPECT_TRUE(std::ranges::includes(expected_packets, replayed_packets))
+          << address << " from " << format_time(time);
+      // The replay of the previous file cuts the slice before the checkpoint.
+      std::set<TrackPacket> later_packets =
+          list_track_packets(std::span(expected).subspan(log.fragment_counts.at(time)));
+      std::erase_if(later_packets, [slice = get_slice(time)](const TrackPacket& packet) {
+        return std::get<1>(packet) == slice - 1;
+      });
+      EXPECT_TRUE(std::ranges::includes(replayed_packets, later_packets))
           << address << " from " << format_time(time);
     }
   }

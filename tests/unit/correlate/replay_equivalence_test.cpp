@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/correlate/fabric.h"
@@ -87,19 +88,37 @@ TEST(ReplayEquivalence, ReplayHasTheSameBufferSize) {
 class RestartInPartitionTest : public ::testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(, RestartInPartitionTest, ::testing::Values(15, 25, 45));
 
-TEST_P(RestartInPartitionTest, CheckpointKeepsPacketsThatAwaitTheirBinding) {
-  Fabric fabric;
+CallResult restart_relay_in_partition(double restart_time, size_t memory_limit) {
+  Fabric fabric(Fabric::Layout::kCluster, memory_limit);
   Call call = make_call(2);
   call.callee.address = *parse_ip_address(kCarrier);
   fabric.send_call(1, 4, make_call(1), 100);
-  fabric.send_call(14, 30, call, 200);
+  fabric.send_call(14, 48, call, 200);
   fabric.get_node(kProxy).partition = {get_time(5), get_time(50)};
-  fabric.run_until(GetParam());
+  fabric.run_until(restart_time);
 
   Fabric::Node& relay = fabric.get_node(kRelay);
   relay.engine = *Engine::restore_checkpoint(as_text(relay.engine->save_checkpoint().get_view()));
   fabric.run_until(100);
-  expect_exact_call(fabric, call);
+  const CallResult result = fabric.check_call(call);
+  EXPECT_GT(result.captured_count, 0);
+  EXPECT_EQ(result.foreign_count + result.lost_count, 0);
+  return result;
+}
+
+TEST_P(RestartInPartitionTest, CheckpointKeepsPacketsThatAwaitTheirBinding) {
+  const CallResult result = restart_relay_in_partition(GetParam(), EngineOptions{}.memory_limit);
+  EXPECT_EQ(result.withheld_count + result.gap_count, 0);
+}
+
+TEST_P(RestartInPartitionTest, PacketsThatExceedTheCheckpointAreStoredEarly) {
+  const CallResult result = restart_relay_in_partition(GetParam(), 16 << 20);
+  EXPECT_EQ(result.withheld_count + result.gap_count, 0);
+}
+
+TEST(KnownIssue, RestartInPartitionLosesTheLastSlicesThatExceedTheCheckpoint) {
+  const CallResult result = restart_relay_in_partition(25, 4 << 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.withheld_count, 0), "withheld_count");
 }
 
 TEST(ReplayEquivalence, OwnerVoidsGapOfLogCopyThatEndsBeforeVerdict) {
