@@ -166,6 +166,10 @@ class GapFinder {
     if (call_.is_start_missed()) {
       add_call_gap({window_.start - kRetryInterval, window_.start}, /*may_hide_leg=*/false,
                    GapReason::kStartMissed, "the first INVITE of the call was not captured");
+      if (!has_hidden_start_gap_) {
+        add_call_gap({window_.start - kRingingTimeout, window_.end}, /*may_hide_leg=*/true,
+                     GapReason::kStartMissed, "the missed INVITE may hide a media address of this call");
+      }
     }
     if (end_.is_open) {
       add_call_gap({end_.time, end_.time + kMaxHiddenDuration}, /*may_hide_leg=*/false, GapReason::kEndMissed,
@@ -381,6 +385,7 @@ class GapFinder {
       const Timestamp outage_start = outages.get_ranges().front().start;
       const bool is_truncated = outage_start == window_.start - kInactivityTimeout;
       const bool may_continue = !call_.is_answered() || end_.is_open || end_.reason == "no_response";
+      has_hidden_start_gap_ = true;
       add_hidden_range(node,
                        {outage_start - (is_truncated ? kMaxHiddenDuration : kRingingTimeout),
                         get_hidden_end(may_continue)},
@@ -438,6 +443,7 @@ class GapFinder {
   std::map<std::string, CallCoverage> nodes_;
   std::set<std::string> unbound_nodes_;       // They lack a binding from SDP. Set by add_binding_gaps.
   std::vector<const pb::Record*> move_gaps_;  // Set by add_reported_gaps.
+  bool has_hidden_start_gap_ = false;         // An outage before the start is a gap for the whole call.
   GapList gaps_;
 };
 

@@ -3,9 +3,12 @@
 namespace callcap::testing {
 namespace {
 
-using MissedOfferTest = NodeFixture;
+// The parameters are true if the answer is missed too, and if the carrier's media is behind NAT.
+class MissedOfferTest : public NodeFixture, public ::testing::WithParamInterface<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(, MissedOfferTest, ::testing::Combine(::testing::Bool(), ::testing::Bool()));
 
-TEST_F(MissedOfferTest, MediaIsCapturedOrInAGapOnANodeWithoutARecentOutage) {
+TEST_P(MissedOfferTest, MediaIsCapturedOrInAGapOnANodeWithoutARecentOutage) {
+  const auto [is_answer_missed, is_behind_nat] = GetParam();
   start_cluster({.is_standalone = true});
   cluster->run_for(5 * kHour);
   // The gateway calls, and its INVITE with the offer is not captured.
@@ -24,8 +27,10 @@ TEST_F(MissedOfferTest, MediaIsCapturedOrInAGapOnANodeWithoutARecentOutage) {
                                      {SipStep::kAck, 10 * kMillisecond},
                                      {SipStep::kBye, 10 * kSecond},
                                      {SipStep::kByeResponse, 10 * kSecond + kMillisecond}}) {
+    if (step == SipStep::kAnswer && is_answer_missed) continue;
     send_packet(offset, is_request(step) ? gateway : carrier, is_request(step) ? carrier : gateway,
-                as_bytes(make_sip_message("missed", step, carrier_media)));
+                as_bytes(make_sip_message(
+                    "missed", step, is_behind_nat ? make_endpoint("198.19.0.1", 4000) : carrier_media)));
   }
   constexpr uint32_t kRtpCount = 450;
   for (uint32_t sequence = 1; sequence <= kRtpCount; ++sequence) {
@@ -39,7 +44,8 @@ TEST_F(MissedOfferTest, MediaIsCapturedOrInAGapOnANodeWithoutARecentOutage) {
   const bool is_media_in_gap = std::ranges::any_of(call.gaps(), [&](const pb::ManifestGap& gap) {
     return gap.range().start() <= call.start() && gap.range().end() >= call.start() + 9 * kSecond;
   });
-  EXPECT_TRUE(call.packet_count() == 4 + kRtpCount || is_media_in_gap) << call.DebugString();
+  EXPECT_TRUE(call.packet_count() == 4 - is_answer_missed + kRtpCount || is_media_in_gap)
+      << call.DebugString();
 }
 
 }  // namespace
