@@ -13,7 +13,8 @@ The 256 MiB media ring holds 2.8 s, and a restart may use 2 s of it. The retaine
 | Replay only the last file, and older files in the background | A kill at the end of a slice took 2,427 ms to resume, and 359,000 packets were dropped. I had guessed 0.5 s |
 | **The same, while a second thread moves packets out of a ring that is over half full** | Replay still takes 1.1 to 2.6 s. No drop in six such kills. In the run that was checked, all 5,104 calls were exact |
 
-Moved packets are not durable until the engine logs them, so a second kill during the replay turns them into a gap.
+Moved packets are not durable until the engine logs them, so a second kill during the replay turned them into a gap,
+until they got a [spill file](bugs/second-kill-during-replay.md).
 
 ## A disk or rings that did not survive
 

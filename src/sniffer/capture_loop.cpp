@@ -122,6 +122,7 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
     if (!batch.writes.are_finished() && now < batch.appended_at + timeout) break;
     position = std::move(batch.ring_position);
     has_written_batch_ = true;
+    if (!batch.is_buffered && std::exchange(may_have_spill_, false)) context_.loop.spawn_task(remove_spill());
     unlogged_update_count_ += batch.peer_update_count;
     if (batch.writes.has_durable_copy()) inbox_.commit_updates(std::exchange(unlogged_update_count_, 0));
     for (EmittedFragment& fragment : batch.output.fragments)
@@ -129,6 +130,10 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
     publisher_.submit_output(std::move(batch.output));
   }
   return position;
+}
+
+Task<> CaptureLoop::remove_spill() {
+  co_await run_in_worker(context_.loop, WorkerPool::kDisk, [this] { RingSpill::remove_file(context_.disk); });
 }
 
 // Returns the admission if it has changed.
@@ -179,7 +184,7 @@ Task<> CaptureLoop::append_batch(CapturedBatch batch, SharedBytes encoded_batch)
   }
   log_.remove_files(published_.time, size_limit);
   uncommitted_.push_back({writes, context_.loop.get_monotonic_time(), batch.metadata.ring_position(),
-                          batch.peer_update_count, std::move(batch.output)});
+                          batch.peer_update_count, std::move(batch.output), batch.is_buffered});
   if (batch.needs_checkpoint) co_await start_file(co_await save_checkpoint());
 }
 

@@ -40,10 +40,12 @@ class CaptureLoop {
     std::string ring_position;
     size_t peer_update_count = 0;
     BatchOutput output;
+    bool is_buffered = false;
   };
 
   CaptureInput prepare_input();
   std::optional<std::string> commit_batches(Timestamp now);
+  Task<> remove_spill();
   std::optional<Admission> update_admission(Timestamp now);
   bool is_checkpoint_due() const;
   // Returns metadata with only the published progress and the peer cursors.
@@ -74,6 +76,7 @@ class CaptureLoop {
   std::deque<UncommittedBatch> uncommitted_;
   size_t unlogged_update_count_ = 0;  // Peer updates in committed batches without a durable copy.
   bool has_written_batch_ = false;
+  bool may_have_spill_ = true;
   LogProgress published_;
   std::optional<Admission> admission_;
   LoadSample load_;

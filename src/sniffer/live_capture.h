@@ -33,6 +33,7 @@ struct CapturedBatch {
   std::vector<SharedBytes> payload_pieces;
   size_t peer_update_count = 0;  // Of the received updates in the batch.
   BatchOutput output;
+  bool is_buffered = false;       // It ends with a poll of the RingDrain.
   bool needs_checkpoint = false;  // Before the next poll.
   // No packet, peer update, fragment or coverage waits for its commit, and the next batch follows soon.
   bool is_deferrable = false;

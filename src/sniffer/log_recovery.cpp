@@ -120,10 +120,10 @@ Task<StatusOr<RecoveredLog>> load_file(NodeContext& context, const SnifferOption
   if (source) {
     last_batch =
         co_await run_in_worker(loop, WorkerPool::kCapture, [&] { return reader.peek_last_metadata(); });
-    if (source->seek_position(last_batch.ring_position())) {
-      drain.emplace(*source, options, RingDrain::Mode::kWhenHalfFull, last_batch.end_time(),
-                    last_batch.monotonic_offset());
-    }
+    drain.emplace(*source, options, RingDrain::Mode::kWhenHalfFull, last_batch.end_time(),
+                  last_batch.monotonic_offset());
+    const auto seek_position = [&] { return drain->seek_position(context.disk, last_batch.ring_position()); };
+    if (!co_await run_in_worker(loop, WorkerPool::kCapture, seek_position)) drain.reset();
   }
   const auto replay = [&]() -> Task<StatusOr<RecoveredLog>> {
     co_return co_await run_in_worker(loop, WorkerPool::kCapture,

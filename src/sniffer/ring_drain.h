@@ -4,6 +4,7 @@
 
 #include "base/packet_source.h"
 #include "runtime/synchronization.h"
+#include "sniffer/ring_spill.h"
 #include "sniffer/sniffer_role.h"
 
 namespace callcap {
@@ -11,20 +12,12 @@ namespace callcap {
 // Returns the cluster time up to which one poll may read after `time`. No poll spans a slice boundary.
 Timestamp get_poll_limit(Timestamp time, Duration batch_interval);
 
-// A poll whose packets were copied out of the rings. Observation times are monotonic.
-struct BufferedPoll {
-  Timestamp until = 0;
-  PollResult result;
-  std::vector<Observation> observations;
-  std::vector<Buffer> frames;
-};
-
 // Keeps the rings from overflowing while a sniffer recovers, by moving their oldest packets to memory. One
 // thread uses it at a time.
 class RingDrain {
  public:
   enum class Mode {
-    // For rings that the log continues. Moved packets are lost if the process dies again before it logs them.
+    // For rings that the log continues.
     kWhenHalfFull,
     // For new rings. They have no filters, so all media goes to the small unmatched ring.
     kAlways,
@@ -32,10 +25,14 @@ class RingDrain {
 
   static constexpr Duration kInterval = 50 * kMillisecond;
 
-  // `source` is positioned at or before the cluster time `start_time`.
+  // `source` is positioned at or before the cluster time `start_time`, unless seek_position follows.
   RingDrain(PacketSource& source, const SnifferOptions& options, Mode mode, Timestamp start_time,
             Duration monotonic_offset);
 
+  // Positions the source after the ring `position`, or after the packets that an earlier process moved out of
+  // the rings since then, and keeps moved packets on `disk`. Returns false if some packets are in neither.
+  // Call it before move_packets.
+  bool seek_position(Disk& disk, const std::string& position);
   // Moves packets from before the monotonic time `now`. Has no effect within kInterval of the previous move,
   // or once a quarter of the memory budget has been moved.
   void move_packets(Timestamp now);
@@ -48,6 +45,7 @@ class RingDrain {
  private:
   // Returns PollResult::ring_fill.
   double add_poll(Timestamp until);
+  void release_polls();
 
   PacketSource* source_;
   Mode mode_;
@@ -59,6 +57,8 @@ class RingDrain {
   Timestamp next_move_time_ = -kMaxTimestamp;  // Monotonic.
   size_t moved_size_ = 0;
   std::deque<BufferedPoll> polls_;
+  std::optional<RingSpill> spill_;
+  size_t unspilled_count_ = 0;  // Of the last polls.
 };
 
 // Returns the result of `task`, and moves packets until then. `task` must not poll or position the source.

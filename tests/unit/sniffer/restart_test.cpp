@@ -170,6 +170,30 @@ TEST_P(SnifferClusterTest, PacketsDrainedDuringTheReplayAreNotLost) {
   EXPECT_LT(rings["relay"].max_fill, 1);
 }
 
+TEST_P(SnifferClusterTest, KillsDuringTheReplayLoseNoDrainedPacket) {
+  start_cluster();
+  schedule_calls(40 * kSecond);
+  rings["relay"].capacity = 2800 * kMillisecond;
+  run_to_random_phase(22 * kSecond);
+  get_relay().kill_process();
+  get_relay().get_disk().set_latency(kMillisecond);
+  cluster.run_for(2 * kSecond);
+  for (int kill_count = 0; kill_count < 2; ++kill_count) {
+    const Timestamp released_until = rings["relay"].released_until;
+    get_relay().start_process();
+    ASSERT_TRUE(cluster.run_until([&] { return rings["relay"].released_until > released_until; }, kMinute));
+    // Some seeds kill the process after it has logged a part of the moved packets.
+    if (GetParam() % 2 == 0) {
+      ASSERT_TRUE(cluster.run_until([&] { return get_status("relay").is_ready(); }, kMinute));
+    }
+    get_relay().kill_process();
+  }
+  get_relay().start_process();
+  finish_traffic();
+  expect_complete_capture();
+  EXPECT_FALSE(get_relay().get_disk().get_file_sizes().contains("ring-spill"));
+}
+
 TEST_P(SnifferClusterTest, ProxyRestartWithinTwoSecondsLosesNothing) {
   start_cluster();
   schedule_calls(40 * kSecond);
