@@ -155,12 +155,13 @@ struct StreamRange {
   TimeRange released;    // Contains the packets that are already emitted or discarded.
   Verdict verdict;
   MediaDescriptor descriptor;
+  uint8_t remaining_evaluation_count = 0;  // Before it can become final, after a silent source has returned.
 
   void serialize(auto& archive) {
     archive(start, previous_packet_time, first_prefix, start_counters, start_errors, is_continuous, is_mixed,
             origins, numbering_sources, state, next_evaluation_time, needs_request, has_sent_request,
             has_lost_evidence, follows_takeover, is_relayed, is_reported, evidence_streams, previous_owner,
-            released, verdict, descriptor);
+            released, verdict, descriptor, remaining_evaluation_count);
   }
 };
 

@@ -30,6 +30,9 @@ constexpr int64_t kStaleIntervalCount = 16;
 constexpr Duration kBacklogTime = kAttributionDelay - 2 * kTickInterval;
 // A periodic sender whose watermark is older than this is silent.
 constexpr Duration kSilenceTimeout = 3 * kSecond;
+// The bindings of a silent sender arrive at once, and a range can be evaluated before the one that it depends
+// on. The longest such chain is RTCP, its received RTP, and the forwarded copy of that.
+constexpr uint8_t kEvaluationCountAfterSilence = 3;
 // Bounds the chains of forwarded copies that one change or one final evaluation follows.
 constexpr int kMaxHopCount = 8;
 
@@ -91,7 +94,7 @@ bool is_verdict_urgent(const EngineState& state, const Stream& stream, size_t ra
 // True if the packets of an unattributed range are worth keeping for a binding that is delayed.
 bool can_binding_arrive(const EngineState& state, const Stream& stream, const StreamRange& range,
                         Duration age) {
-  if (state.coverage.has_silent_source(std::max(range.start, state.now - kSilenceTimeout))) return true;
+  if (range.remaining_evaluation_count > 0) return true;
   if (!stream.key.has_ssrc() && range.verdict.get_kind() == Verdict::Kind::kUnknown)
     return age < kAttributionDelay;
   // A node that has sent no binding recently is not known to be silent.
@@ -519,6 +522,11 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
   const bool is_changed = was_pending || !evaluation.verdict.has_same_owner(range.verdict);
   range.verdict.has_unknown_candidate = evaluation.verdict.has_unknown_candidate;
   if (is_changed) set_verdict(stream, range_index, evaluation);
+  if (state_.coverage.has_silent_source(std::max(range.start, state_.now - kSilenceTimeout))) {
+    range.remaining_evaluation_count = kEvaluationCountAfterSilence;
+  } else if (range.remaining_evaluation_count > 0) {
+    --range.remaining_evaluation_count;
+  }
   const bool can_change = evaluation.awaits_upstream ||
                           (evaluation.is_contested &&
                            state_.now < stream.get_last_packet_time(range_index) + kMaxContestedTime) ||

@@ -225,6 +225,56 @@ TEST(AddressOwnership, CapturesCallThatEndsBeforeItsAddressIsRegistered) {
   expect_exact_call(fabric, call);
 }
 
+struct WrongView {
+  const char* name;
+  std::vector<AddressOwner> owners;
+  std::vector<std::string_view> informed_nodes = {kAllNodes.begin(), kAllNodes.end()};
+};
+
+TEST(AddressOwnership, MediaIsCapturedWhateverTheRegistrationsState) {
+  const auto make_registration = [](std::string_view node, Timestamp start, Timestamp end = kMaxTimestamp) {
+    return make_owner(node, kNewAddress, {start, end});
+  };
+  const WrongView views[] = {{"no node registers it", {}},
+                             {"only its node knows", {make_registration(kRelay, get_time(2))}, {kRelay}},
+                             {"a standby registered it later",
+                              {make_registration(kRelay, 0), make_registration(kOtherRelay, get_time(1))}},
+                             {"it starts in an hour", {make_registration(kRelay, get_time(3600))}},
+                             {"it has ended", {make_registration(kRelay, 0, get_time(2))}}};
+  for (const WrongView& view : views) {
+    SCOPED_TRACE(view.name);
+    Fabric fabric;
+    Call call = make_call(1);
+    call.access.address = call.core.address = *parse_ip_address(kNewAddress);
+    fabric.locate_address(kNewAddress, kRelay);
+    fabric.send_call(10, 20, call, 100);
+    fabric.run_until(3);
+    if (!view.owners.empty()) register_owners(fabric, kNewAddress, view.owners, view.informed_nodes);
+    fabric.run_until(65);
+    const CallResult result = fabric.check_call(call);
+    EXPECT_GT(result.captured_count, 0);
+    EXPECT_EQ(result.withheld_count + result.lost_count + result.foreign_count, 0);
+  }
+}
+
+TEST(AddressOwnership, MediaIsCapturedAfterItsAddressWasAbsent) {
+  Fabric fabric;
+  const Call call = make_call(1);
+  fabric.start_call(1, call);
+  send_media(fabric, 1.32, 5, call, 100);
+  send_media(fabric, 30, 45, call, 100);
+  fabric.end_call(45, call);
+  const AddressOwner released = make_owner(kRelay, kRelay, {0, get_time(5)});
+  fabric.run_until(7);
+  register_owners(fabric, kRelay, {released});
+  fabric.run_until(27);
+  register_owners(fabric, kRelay, {released, make_owner(kRelay, kRelay, {get_time(25), kMaxTimestamp})});
+  fabric.run_until(90);
+  const CallResult result = fabric.check_call(call);
+  EXPECT_GT(result.captured_count, 0);
+  EXPECT_EQ(result.withheld_count + result.lost_count + result.foreign_count, 0);
+}
+
 TEST(AddressOwnership, DiscoversAddressThatAppearsOnlyInSdp) {
   for (const bool is_translated : {true, false}) {
     Fabric fabric;

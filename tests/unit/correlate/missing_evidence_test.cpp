@@ -72,6 +72,34 @@ TEST_F(TranscodedStaleSenderTest, OutputThatFollowsEachPacketOfTheCallsOwnInputI
   expect_exact_call(fabric, next);
 }
 
+TEST_F(MissingEvidenceTest, RtcpThatPrecedesItsRtpIsAddedAfterALongPartition) {
+  const Call running = make_call(3);
+  fabric.send_call(0, 110, running, 30);
+  fabric.get_node(kProxy).partition = get_range(5, 90);
+  fabric.start_call(7, first);
+  for (const double time : {7.38, 12.38, 17.38}) {
+    fabric.send_udp(time, get_rtcp_route(get_caller_route(first)), make_rtcp_packet(10, 0), first.id);
+    fabric.send_udp(time, get_rtcp_route(get_callee_route(first)), make_rtcp_packet(11, 0), first.id);
+  }
+  fabric.send_rtp(7.4, 19, get_caller_route(first), 10, first.id);
+  fabric.send_rtp(7.4, 19, get_callee_route(first), 11, first.id);
+  fabric.end_call(19, first);
+  fabric.run_until(160);
+  expect_exact_call(fabric, first);
+}
+
+TEST_F(MissingEvidenceTest, CallsBehindNatOnOnePortAreExactAfterTheProxyWasAwayForAMinute) {
+  fabric.send_call(0, 100, make_call(3), 30);
+  fabric.get_node(kProxy).partition = get_range(5, 65);
+  first.caller = make_endpoint("198.19.9.1", 4000);
+  next.caller = make_endpoint("198.19.9.2", 4000);
+  fabric.send_call(7, 15, first, 10);
+  fabric.send_call(18, 30, next, 20);
+  fabric.run_until(140);
+  expect_exact_call(fabric, first);
+  expect_exact_call(fabric, next);
+}
+
 TEST_F(MissingEvidenceTest, SecondAudioStreamFromAnUncapturedRelayIsWithheld) {
   fabric.send_call(0, 20, next, 20);
   fabric.send_rtp(0.33, 4, {{next.callee, next.core}}, 10, "");
