@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/correlate/fabric.h"
@@ -61,6 +62,27 @@ INSTANTIATE_TEST_SUITE_P(
                                          Membership::kOnlyNewOwnerInformed, Membership::kUnchanged,
                                          Membership::kAlwaysShared),
                        ::testing::Values(20.4, 40.0), ::testing::Bool()));
+
+// Its last check is expected to fail: a known issue in README.md.
+TEST(AddressOwnership, NewOwnerKeepsItsMediaDuringALongPartitionOfTheProxy) {
+  Fabric fabric;
+  Call call = make_call(1);
+  call.callee.address = *parse_ip_address(kCarrier);
+  for (const std::string_view node : {kProxy, kOtherRelay})
+    fabric.get_node(node).partition = {get_time(5), get_time(100)};
+  fabric.start_call(1, call);
+  send_media(fabric, 1.32, 10, call, 100);
+  fabric.locate_address(kRelay, kOtherRelay);
+  send_media(fabric, 10, 30, call, 100);
+  fabric.end_call(30, call);
+  fabric.run_until(155);
+
+  const CallResult result = fabric.check_call(call);
+  EXPECT_EQ(result.foreign_count, 0);
+  // The index derives their gap from the new owner's coverage.
+  const size_t missing_count = result.withheld_count + result.lost_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
+}
 
 TEST(AddressOwnership, ReportsGapOnAllNodesIfNoSnifferTakesOver) {
   Fabric fabric;

@@ -1,5 +1,6 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/signaling/tracker_fixture.h"
 
@@ -62,6 +63,21 @@ TEST_F(ControlTest, DeletedSessionStopsCountingWhileTheProxysUpdatesAreDelayed) 
   send_datagram(kControlHop, format_ng("1", {"command", "delete", "call-id", "a", "from-tag", "a-caller"}));
   send_datagram(kControlHop.get_reverse(), format_ng("1", {"result", "ok"}));
   EXPECT_EQ(nodes["relay"].tracker->get_statistics().active_call_count, 0u);
+}
+
+// Expected to fail: a known issue in README.md.
+TEST_F(ControlTest, OverloadedRelayAdmitsTheLegOfATransferWhileTheProxysUpdatesAreDelayed) {
+  offer_call();
+  answer_call();
+  advance_time(10 * kSecond);
+  delays_peer_items = true;
+  nodes["relay"].tracker->set_admission(0, 0, "cpu");
+  TestDialog transfer{kCallerHop, "b"};
+  transfer.headers = "Replaces: a;from-tag=a-caller;to-tag=callee\r\n";
+  send_invite(transfer, format_sdp("198.18.0.1:4002"));
+  exchange_sdp(*this, {.call_id = "b", .to_tag = ""}, "offer", "198.18.0.1:4002", "198.18.1.9:30006");
+  const size_t shed_record_count = get_records("relay", pb::Record::kShed).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shed_record_count, 0u), "shed_record_count");
 }
 
 TEST_F(ControlTest, LateOfferBelongsToLegOfCaller) {
