@@ -12,3 +12,10 @@ RTP, and the forwarded copy on which that depends.
 **Test.** `MissingEvidenceTest.RtcpThatPrecedesItsRtpIsAddedAfterALongPartition`.
 
 **Cost.** Two more evaluations of each such range.
+
+## With a relay port that is in no SDP
+
+The reproducer's `--hidden-side` variant lost one whole direction, in `ambiguous` gaps, even without the partition. A rule for
+transcoders withheld the relay's output while a stream without an owner arrived on that port. But the output was an exact copy
+of that stream, which gets its owner from the output. The rule now ignores such an input. The test is
+`MissingEvidenceTest.MediaOnAPortThatIsInNoSdpIsAddedAfterALongPartition`.

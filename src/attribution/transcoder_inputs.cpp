@@ -199,6 +199,14 @@ std::optional<Ownership> find_foreign_output(const RangeContext& context, const 
   return result;
 }
 
+// True if the range is an exact copy of `input`, for which no call is a candidate. Its input is then known,
+// and find_origin_source has weighed it.
+bool is_unclaimed_original(const RangeContext& context, const StreamHistory& input) {
+  const auto& origins = context.range.origins;
+  return origins.size() == 1 && origins[0].stream == input.id && origins[0].has_equal_header &&
+         input.find_range(context.start).verdict.get_kind() == Ownership::Kind::kUnknown;
+}
+
 // A relay receives on the port from which it forwards the opposite direction, even if no SDP has that port.
 std::optional<Ownership> find_undisclosed_input(const RangeContext& context) {
   std::optional<Ownership> result;
@@ -215,7 +223,7 @@ std::optional<Ownership> find_undisclosed_input(const RangeContext& context) {
           !context.bindings.list_call_bindings(verdict.get_call(), copy->key.source).empty())
         continue;
       for (const StreamHistory* input : context.streams.list_streams(copy->key.source)) {
-        if (input->key.destination != copy->key.source ||
+        if (input->key.destination != copy->key.source || is_unclaimed_original(context, *input) ||
             !is_foreign_input(context, *input, verdict.get_call()))
           continue;
         if (!result) result.emplace();

@@ -100,6 +100,20 @@ TEST_F(MissingEvidenceTest, CallsBehindNatOnOnePortAreExactAfterTheProxyWasAwayF
   expect_exact_call(fabric, next);
 }
 
+TEST_F(MissingEvidenceTest, MediaOnAPortThatIsInNoSdpIsAddedAfterALongPartition) {
+  fabric.send_call(0, 110, make_call(3), 30);
+  fabric.get_node(kProxy).partition = get_range(5, 90);
+  Call announced = first;
+  announced.caller = first.core;
+  announced.access = first.callee;
+  fabric.start_call(7, announced);
+  fabric.send_rtp(7.4, 19, get_caller_route(first), 10, first.id);
+  fabric.send_rtp(7.4, 19, get_callee_route(first), 11, first.id);
+  fabric.end_call(19, announced);
+  fabric.run_until(160);
+  expect_exact_call(fabric, first);
+}
+
 TEST_F(MissingEvidenceTest, SecondAudioStreamFromAnUncapturedRelayIsWithheld) {
   fabric.send_call(0, 20, next, 20);
   fabric.send_rtp(0.33, 4, {{next.callee, next.core}}, 10, "");
