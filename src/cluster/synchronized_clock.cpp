@@ -12,6 +12,8 @@ namespace callcap {
 namespace {
 
 constexpr char kStatePath[] = "cluster/time";
+// A node without peers has no other record of the time that does not count towards retention.
+constexpr char kStateCopyPath[] = "cluster/time-copy";
 constexpr uint32_t kStateFormatVersion = 1;
 // Releases up to 0.3.0 saved only the wall offset, in this file.
 constexpr char kWallOffsetPath[] = "cluster/clock";
@@ -426,8 +428,9 @@ Task<> SynchronizedClock::adopt_sample(ClockSample sample) {
 
 Task<> SynchronizedClock::load_state() {
   const auto [content, has_wall_offset] = co_await run_in_worker(loop_, WorkerPool::kDisk, [this] {
-    return std::pair(read_checked_file(disk_, kStatePath, kStateFormatVersion),
-                     read_file(disk_, kWallOffsetPath).ok());
+    StatusOr<SharedBytes> bytes = read_checked_file(disk_, kStatePath, kStateFormatVersion);
+    if (!bytes.ok()) bytes = read_checked_file(disk_, kStateCopyPath, kStateFormatVersion);
+    return std::pair(std::move(bytes), read_file(disk_, kWallOffsetPath).ok());
   });
   pb::ClockState state;
   const bool has_state =
@@ -451,9 +454,12 @@ Task<> SynchronizedClock::save_state(Timestamp monotonic_time, pb::ClockProbeRes
   state.set_monotonic_clock_id(monotonic_clock_id_);
   state.set_monotonic_time(monotonic_time);
   *state.mutable_reading() = std::move(reading);
+  const std::string bytes = state.SerializeAsString();
+  const bool has_peers = membership_.get_view()->get_nodes().size() > 1;
   co_await run_in_worker(loop_, WorkerPool::kDisk, [&] {
-    replace_checked_file(disk_, kStatePath, kStateFormatVersion, as_bytes(state.SerializeAsString()))
-        .IgnoreError();
+    replace_checked_file(disk_, kStatePath, kStateFormatVersion, as_bytes(bytes)).IgnoreError();
+    if (!has_peers)
+      replace_checked_file(disk_, kStateCopyPath, kStateFormatVersion, as_bytes(bytes)).IgnoreError();
   });
 }
 

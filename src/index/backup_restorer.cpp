@@ -64,15 +64,27 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
   co_await write_rows(std::move(empty_rows));
   const Timestamp start_time = context_.clock.get_time();
   pb::BackupPart part;
+  std::map<std::string, std::string> loss_rows;
+  for (size_t shard = 0; shard < kShardCount; ++shard) loss_rows[make_loss_key(shard)];
   for (uint64_t offset = 0; part.complete_times_size() != kShardCount;) {
     progress_message_ = fmt::format("the restore of {} is at byte {}", path, offset);
     CO_ASSIGN_OR_RETURN(part, co_await run_job([&] { return read_backup_part(*file, offset); }));
+    for (const pb::Row& row : part.rows()) {
+      if (const auto losses = loss_rows.find(row.key()); losses != loss_rows.end())
+        losses->second += row.values();
+    }
     co_await write_rows({part.rows().begin(), part.rows().end()});
   }
   std::vector<pb::Row> restorations;
   for (size_t shard = 0; shard < kShardCount; ++shard) {
-    if (const Timestamp backup_time = part.complete_times(shard))
-      restorations.push_back(make_restoration_row(shard, backup_time, start_time));
+    Timestamp backup_time = part.complete_times(shard);
+    // A backup from just after a loss lacks those rows too, although its time precedes the end of the loss.
+    const RangeSet lost_times =
+        find_lost_times(loss_rows.at(make_loss_key(shard)), get_shard_positions(shard));
+    for (const TimeRange& times : lost_times.get_ranges()) {
+      if (times.end > backup_time) backup_time = std::min(backup_time, times.start);
+    }
+    if (backup_time != 0) restorations.push_back(make_restoration_row(shard, backup_time, start_time));
   }
   co_await write_rows(std::move(restorations));
   spdlog::info("restored {}", path);

@@ -134,7 +134,9 @@ class QuorumIndexClient : public IndexClient {
     co_return co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
       const uint32_t timeline = context_.clock.get_timeline();
       const CoverageTable table = CoverageTimelines(rows, *view).get_table(timeline);
-      const Timestamp start = timeline == 0 ? retention_start : find_first_covered_time(table);
+      // A standalone node has no registration that could date its first start.
+      const Timestamp start =
+          timeline == 0 && !context_.is_standalone ? retention_start : find_first_covered_time(table);
       std::vector<NodeCoverage> summaries;
       for (const auto& [node, history] : table)
         summaries.push_back(summarize_coverage(table, node, std::max(start, retention_start)));

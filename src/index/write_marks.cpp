@@ -153,7 +153,8 @@ Task<ShardMask> store_write_marks(NodeContext& context, ShardLayout::NodeShards 
 std::vector<std::string> DiskVerification::list_missing_witnesses() const {
   std::vector<std::string> witnesses = rank_witnesses(context_);
   std::erase_if(witnesses, [&](const std::string& name) {
-    return name == context_.name || answered_witnesses_.contains(name);
+    // A standalone node's own marks outlive the loss of its index directory.
+    return (name == context_.name && !context_.is_standalone) || answered_witnesses_.contains(name);
   });
   return witnesses;
 }

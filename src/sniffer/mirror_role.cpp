@@ -295,6 +295,9 @@ class MirrorRole final : public Role {
         failed_probe_count = 0;
         continue;
       }
+      // The cluster refuses a decommissioned owner's records, also while it runs.
+      const pb::NodeInfo* owner = context_.membership.get_view()->find_node(copy.owner);
+      if (owner && owner->is_decommissioned() && !copy.is_closed) break;
       probe_time = loop.get_monotonic_time() + kProbeInterval;
       pb::CopyActionRequest request;
       request.set_incarnation(copy.incarnation);

@@ -1,6 +1,6 @@
 #include "base/files.h"
 #include "index/backup.h"
-#include "index/row.h"
+#include "index/row_store.h"
 #include "support/temporary_directory.h"
 #include "unit/index/index_fixture.h"
 
@@ -229,6 +229,28 @@ TEST_F(RecoveryTest, StandaloneNodeReportsDamageThatAffectsOnlyTheCatalog) {
   EXPECT_LT(run_task(get_client().scan_entries("segment/", "", 1000)).value().size(), 300);
   EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
   EXPECT_TRUE(std::filesystem::exists(directory / "index1/tables.corrupt"));
+}
+
+TEST_F(RecoveryTest, BackupFromJustAfterALossDoesNotClearIt) {
+  store_calls(3);
+  for (const char* node : {"index1", "index2", "index3"}) erase_disk(node);
+  cluster->run_for(20 * kSecond);
+  get_node("index1").kill_process();
+  {
+    // The replica's comparison with its peers lags the present by some seconds.
+    const std::unique_ptr<KeyValueStore> tables = open_tables("index1");
+    pb::RepairProgress progress = read_progress(*tables).value();
+    for (Timestamp& time : *progress.mutable_complete_times()) time = cluster->get_time() - 25 * kSecond;
+    ASSERT_TRUE(
+        tables->write_batch({{Mutation::Kind::kPut, "nrepair_progress", progress.SerializeAsString()}}).ok());
+    ASSERT_TRUE(tables->sync_data().ok());
+  }
+  const Bytes backup = take_backup("index1");
+  get_node("index1").start_process();
+  restore_backup("index2", backup);
+  EXPECT_THAT(get_node("index2").get_disk().list_files("index/restore").value(), IsEmpty());
+  const Timestamp horizon = cluster->get_time() - cluster->get_options().retention;
+  EXPECT_THAT(get_alerts("index2"), HasSubstr("from between " + format_time(horizon).substr(0, 10)));
 }
 
 TEST_F(RecoveryTest, BackupOfAnotherClusterIsRefused) {
