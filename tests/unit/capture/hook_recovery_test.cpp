@@ -29,12 +29,14 @@ TEST_P(HookRecoveryTest, LackOfDescriptorsLeavesTheHookAttached) {
   rlimit original_limit{};
   getrlimit(RLIMIT_NOFILE, &original_limit);
   const rlimit no_descriptors{0, original_limit.rlim_max};
-  const uint64_t attached_since_ns = open_pinned_maps().state->attached_since_ns;
+  // UndefinedBehaviorSanitizer needs a pipe to check a dynamic type for the first time.
+  poll_with_verification();
+  const uint64_t verified_ns = get_monotonic_time_ns();
   setrlimit(RLIMIT_NOFILE, &no_descriptors);
   const PolledPackets polled = poll_with_verification();
   setrlimit(RLIMIT_NOFILE, &original_limit);
   // On a stalled machine, the hook is rightly reported as unverified.
-  if (get_monotonic_time_ns() < attached_since_ns + 2 * HookAttachments::kVerificationIntervalNs)
+  if (get_monotonic_time_ns() < verified_ns + 3 * HookAttachments::kVerificationIntervalNs / 2)
     EXPECT_THAT(polled.losses, IsEmpty());
   send_frame(invite);
   EXPECT_THAT(poll_source().frames, ElementsAre(invite));
