@@ -6,7 +6,7 @@ and every call had gaps. Later attribution rules reduced that to 0.18%, still wi
 **Cause.** A missing interface was a loss of the whole node for as long as it was missing, so the proxy's bindings had no evidence
 coverage.
 
-**Fix.** An interface that does not exist receives nothing. Its absence is a loss only if it carried signaling or media in the
+**Fix.** An interface that does not exist receives nothing. Its absence is a loss only if it carried a packet in the
 10 minutes before, because that traffic may now take an interface that is not captured, or if no interface is left. The alert stays.
 
 **Test.** `HookRecoveryTest.MissingInterfaceIsALossOnlyIfItWasInUse`.

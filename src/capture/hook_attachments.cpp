@@ -11,6 +11,7 @@
 #include <chrono>
 
 #include "capture/hook_point.h"
+#include "capture/netlink_attributes.h"
 #include "capture/network_link.h"
 #include "capture/network_namespace.h"
 
@@ -19,7 +20,7 @@ namespace {
 
 // If verification lacks resources for longer, that time is a loss.
 constexpr uint64_t kMaxUnverifiedDurationNs = 5'000'000'000;
-// An interface that carried no signaling or media for this long before its removal is unused.
+// An interface that carried no packet for this long before its removal is unused.
 constexpr uint64_t kUnusedDurationNs = 600'000'000'000;
 constexpr std::chrono::milliseconds kPeriodicCheckTimeout{500};
 
@@ -151,16 +152,35 @@ Status HookAttachments::attach_programs() {
     has_interface |= !is_missing;
     if (!is_missing || attachment.missing_since_ns == 0)
       attachment.missing_since_ns = is_missing ? get_monotonic_time_ns() : 0;
-    const uint64_t traffic_ns = traffic_times_ns_[attachment.interface_index];
-    const bool is_unused =
-        is_missing && (traffic_ns == 0 || traffic_ns + kUnusedDurationNs < attachment.missing_since_ns);
-    const Status result = attach_program(attachment);
-    (is_unused ? unused_status : status).Update(result);
+    (is_missing_and_unused(attachment) ? unused_status : status).Update(attach_program(attachment));
   }
   if (!has_interface) status.Update(unused_status);
   if (!std::exchange(lacks_unused_interface_, !unused_status.ok()) && lacks_unused_interface_ && status.ok())
     spdlog::warn("capturing without an unused interface: {}", get_message(unused_status));
   return status;
+}
+
+bool HookAttachments::is_missing_and_unused(const Attachment& attachment) const {
+  const uint64_t traffic_ns = traffic_times_ns_[attachment.interface_index];
+  return attachment.missing_since_ns != 0 &&
+         (traffic_ns == 0 || traffic_ns + kUnusedDurationNs < attachment.missing_since_ns);
+}
+
+void HookAttachments::verify_unused_interfaces() {
+  for (const Attachment& attachment : attachments_) {
+    if (attachment.missing_since_ns == 0 || is_missing_and_unused(attachment)) continue;
+    is_detached_ = true;
+    state_.attached_since_ns = get_monotonic_time_ns();
+  }
+}
+
+void HookAttachments::record_new_link(int ifindex, ByteView attributes) {
+  const std::string_view name = as_text(find_attribute(attributes, IFLA_IFNAME));
+  for (const Attachment& attachment : attachments_) {
+    if (attachment.ifindex != ifindex &&
+        name.substr(0, name.find('\0')) == state_.interfaces[attachment.interface_index].name)
+      record_traffic(attachment.interface_index, get_monotonic_time_ns());
+  }
 }
 
 bool HookAttachments::drain_notifications() {
@@ -176,10 +196,13 @@ bool HookAttachments::drain_notifications() {
       const bool is_own =
           std::ranges::count(attachments_, notification.link.ifi_index, &Attachment::ifindex) > 0;
       is_relevant |= is_incomplete() || is_own;
+      if (notification.header.nlmsg_type == RTM_NEWLINK)
+        record_new_link(notification.link.ifi_index, notification.attributes);
       const std::optional<CompetingFilter> filter = parse_competing_filter(
           {reinterpret_cast<const uint8_t*>(&notification), static_cast<size_t>(size)});
       if (is_own && filter) added_program_ids_.push_back(filter->program_id);
     } else if (errno == ENOBUFS) {
+      traffic_times_ns_.fill(get_monotonic_time_ns());
       is_relevant = true;
     } else {
       return is_relevant;
@@ -216,6 +239,7 @@ std::optional<uint64_t> HookAttachments::verify_attachments() {
   std::optional<uint64_t> detached_since_ns;
   if (drain_notifications() || has_periodic_check_failed(now_ns)) {
     if (periodic_check_.valid()) periodic_check_.get().IgnoreError();
+    const bool was_incomplete = is_incomplete();
     const Status status = attach_programs();
     // Such a filter may have been removed already.
     for (const uint32_t program_id : std::exchange(added_program_ids_, {})) {
@@ -229,6 +253,8 @@ std::optional<uint64_t> HookAttachments::verify_attachments() {
     if (is_attached_again)
       spdlog::warn("the capture hook was detached or behind another tc program, and is active again");
     if (!is_detached_ && (is_attached_again || !status.ok())) detached_since_ns = verified_ns_;
+    // The hook of an interface that seems unused may have been missing before its removal.
+    if (!was_incomplete && lacks_unused_interface_) detached_since_ns = verified_ns_;
     is_detached_ = !status.ok();
     verified_ns_ = now_ns;
   }

@@ -34,10 +34,12 @@ class HookAttachments {
   // global RTNL lock, which unrelated work can hold for minutes. Unless one of the node's interfaces has
   // changed, this function stops waiting for it after a timeout, and a later call returns the result.
   std::optional<uint64_t> verify_attachments();
-  // The interface has carried signaling or media at `time_ns`.
+  // The interface has carried a packet at `time_ns`.
   void record_traffic(size_t interface_index, uint64_t time_ns) {
-    traffic_times_ns_[interface_index] = time_ns;
+    traffic_times_ns_[interface_index] = std::max(traffic_times_ns_[interface_index], time_ns);
   }
+  // Call it after reading the rings, whose backlog can show that a missing interface was in use.
+  void verify_unused_interfaces();
   // True while the hook is missing from an interface, even if that loses no packet.
   bool is_incomplete() const { return is_detached_ || lacks_unused_interface_; }
 
@@ -55,6 +57,9 @@ class HookAttachments {
   Status attach_program(Attachment& attachment);
   // Ignores a missing interface that was unused before its removal, unless all are missing.
   Status attach_programs();
+  bool is_missing_and_unused(const Attachment& attachment) const;
+  // An interface that takes a configured name can carry packets before the hook is attached to it.
+  void record_new_link(int ifindex, ByteView attributes);
   // True if the program is attached, and only passive programs precede it. Fails if it lacks resources.
   StatusOr<bool> is_active(const Attachment& attachment);
   // Returns true if a notification may concern the node's interfaces.

@@ -79,6 +79,7 @@ class KernelSource final : public PacketSource {
     const Timestamp limit = std::clamp(until, previous_watermark, to_timestamp(now_ns));
     merge_rings((limit - clock_offset_) * kNanosecondsPerMicrosecond, consumer);
     batch_.flush_observations(consumer);
+    attachments_.verify_unused_interfaces();
     result.watermark = to_timestamp(position_.watermark_ns);
 
     const TimeRange detached{previous_watermark,
@@ -192,8 +193,7 @@ class KernelSource final : public PacketSource {
         const hook::RecordHeader& record = *buffer.get_record();
         batch_.add_record(record, &record + 1, pinned_.state->interfaces[record.interface_index].link_type,
                           to_timestamp(position_.watermark_ns));
-        if (index != hook::kUnmatchedRing)
-          attachments_.record_traffic(record.interface_index, position_.watermark_ns);
+        attachments_.record_traffic(record.interface_index, position_.watermark_ns);
         buffer.skip_record();
         if (buffer.is_record_busy()) return;
         if (batch_.is_full()) batch_.flush_observations(consumer);

@@ -88,6 +88,30 @@ TEST_P(HookRecoveryTest, MissingInterfaceIsALossOnlyIfItWasInUse) {
   EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_missing));
 }
 
+TEST_P(HookRecoveryTest, MissingInterfaceIsALossIfAnyUnreadPacketShowsItsUse) {
+  run_command("ip link add spare type veth peer spare-peer");
+  options.interface_names.push_back("spare");
+  reopen_source();
+  poll_source();
+  send_frame(frames::make_udp_frame(1, 2, "unmatched"));
+  run_command("ip link delete receiver");
+  poll_source();
+  const Timestamp while_missing = get_separating_time();
+  EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_missing));
+}
+
+TEST_P(HookRecoveryTest, UnusedInterfaceThatExistsOnlyBetweenTwoPollsIsALoss) {
+  run_command("ip link add spare type veth peer spare-peer");
+  options.interface_names.push_back("spare");
+  reopen_source();
+  run_command("ip link delete spare");
+  poll_source();
+  run_command("ip link add spare type veth peer spare-peer");
+  const Timestamp while_present = get_separating_time();
+  run_command("ip link delete spare");
+  EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_present));
+}
+
 TEST_P(HookRecoveryTest, RestartIsALossOfSignalingThatNeedsAProcess) {
   const std::string position = poll_source().position;
   source.reset();
