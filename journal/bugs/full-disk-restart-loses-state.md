@@ -13,5 +13,4 @@ later ones itself.
 
 **Test.** `SnifferClusterTest.RestartOnAFullDiskCatchesUpFromTheMirror`.
 
-**Cost.** One log file in memory during the restart. Until the next checkpoint, at most 5 s later, no copy could be resumed, so a
-second restart on the full disk in that time still gives `state_lost` gaps.
+**Cost.** One log file in memory during the restart. A second restart needed [another fix](full-disk-second-restart.md).

@@ -49,7 +49,8 @@ CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, Pa
                options.batch_interval),
       admission_controller_(options),
       published_(log.published) {
-  if (!log.last_file_status.ok()) log_.fail_current_file(log.last_file_status);
+  if (!log.last_file_status.ok())
+    log_.fail_current_file(log.last_file_status, std::move(log.last_file_content));
   publisher_.raise_receipt_horizon(log.receipt_horizon);
   outbox_.send_updates(std::move(log.peer_updates));
   for (BatchOutput& output : log.outputs) publisher_.submit_output(std::move(output));

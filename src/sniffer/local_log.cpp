@@ -10,17 +10,35 @@ namespace callcap {
 LocalLog::LocalLog(EventLoop& loop, Disk& disk, uint64_t incarnation,
                    const std::map<int64_t, uint64_t>& file_sizes, size_t backlog_limit)
     : loop_(loop),
-      writer_(loop, disk, {kLocalLogDirectory, incarnation}, backlog_limit, JobCompletion::kDeferred) {
+      writer_(loop, disk, {kLocalLogDirectory, incarnation}, backlog_limit, JobCompletion::kDeferred),
+      backlog_limit_(backlog_limit) {
   for (const auto& [file_slice, size] : file_sizes) {
     files_[file_slice] = {.size = size, .synced_size = size};
     size_ += size;
   }
 }
 
-void LocalLog::fail_current_file(Status status) {
-  FileState& file = files_.rbegin()->second;
-  file = {.size = file.size, .has_failed = true};
+void LocalLog::start_file(int64_t file_slice) {
+  if (!files_.empty()) files_.rbegin()->second.unwritten_chunks.clear();
+  unwritten_size_ = 0;
+  files_.try_emplace(file_slice);
+}
+
+void LocalLog::fail_current_file(Status status, SharedBytes content) {
+  auto& [file_slice, file] = *files_.rbegin();
+  file.has_failed = true;
   write_status_ = std::move(status);
+  if (content.empty()) return;
+  file.synced_size = 0;
+  retain_chunk({file_slice, 0, std::move(content)});
+}
+
+// A file that has failed ends with its slice.
+void LocalLog::retain_chunk(const LogChunk& chunk) {
+  auto& [file_slice, file] = *files_.rbegin();
+  if (chunk.file_slice != file_slice || unwritten_size_ >= backlog_limit_) return;
+  unwritten_size_ += chunk.bytes.size();
+  file.unwritten_chunks.push_back({file_slice, chunk.offset, chunk.bytes});
 }
 
 LocalLog::PendingWrite LocalLog::append_batch(SharedBytes batch, bool is_deferrable) {
@@ -35,12 +53,14 @@ LocalLog::PendingWrite LocalLog::append_batch(SharedBytes batch, bool is_deferra
   }
   if (file.has_failed) {
     write.result.set_value(write_status_);
+    retain_chunk(write.chunk);
     return write;
   }
   write.result = writer_.write_chunk(write.chunk);
   if (write.result.is_ready()) {
     file.has_failed = true;
     write_status_ = write.result.get_value();
+    retain_chunk(write.chunk);
     return write;
   }
   pending_writes_.push_back(write);
@@ -62,7 +82,9 @@ Task<> LocalLog::track_writes() {
     } else if (file.synced_size == write.chunk.offset) {
       file.synced_size += write.chunk.bytes.size();
       if (!files_.rbegin()->second.has_failed) write_status_ = status;
+      continue;
     }
+    retain_chunk(write.chunk);
   }
 }
 

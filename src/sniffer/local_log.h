@@ -16,6 +16,8 @@ class LocalLog {
     uint64_t size = 0;         // Of all appended batches.
     uint64_t synced_size = 0;  // Of the prefix that is on the disk.
     bool has_failed = false;
+    // Of the current file only: the chunks after that prefix whose writes have finished, for a new mirror.
+    std::vector<LogChunk> unwritten_chunks;
   };
   struct PendingWrite {
     LogChunk chunk;
@@ -27,9 +29,10 @@ class LocalLog {
            size_t backlog_limit);
 
   // Later batches go to a new file. The first must be a checkpoint.
-  void start_file(int64_t file_slice) { files_.try_emplace(file_slice); }
-  // Treats the current file of an earlier process as one whose first write failed with `status`.
-  void fail_current_file(Status status);
+  void start_file(int64_t file_slice);
+  // Treats the current file of an earlier process as one whose write failed with `status`. `content` is the
+  // whole file, or empty if that can be read from the disk.
+  void fail_current_file(Status status, SharedBytes content);
   PendingWrite append_batch(SharedBytes batch, bool is_deferrable = false);
   // Removes the files that end at or before `published_time`, and then the oldest files until at most
   // `size_limit` bytes remain. Keeps the current file.
@@ -53,11 +56,14 @@ class LocalLog {
 
  private:
   Task<> track_writes();
+  void retain_chunk(const LogChunk& chunk);
 
   EventLoop& loop_;
   LogWriter writer_;
   std::map<int64_t, FileState> files_;
   std::deque<PendingWrite> pending_writes_;
+  const size_t backlog_limit_;
+  uint64_t unwritten_size_ = 0;
   uint64_t size_ = 0;
   uint64_t disk_limit_ = UINT64_MAX;
   Status write_status_;

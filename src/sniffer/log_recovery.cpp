@@ -178,6 +178,8 @@ Task<StatusOr<RecoveredLog>> load_mirror_copy(NodeContext& context, const Sniffe
   log->last_file_status = co_await run_in_worker(context.loop, WorkerPool::kLog, [&] {
     return write_file_end(context.disk, path, prefix_size, content.get_view().subspan(prefix_size));
   });
+  if (!log->last_file_status.ok())
+    log->last_file_content = content.get_subrange(0, log->file_sizes.rbegin()->second);
   co_return log;
 }
 

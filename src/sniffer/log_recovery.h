@@ -13,6 +13,7 @@ struct RecoveredLog {
   LoggedEngine engine;
   std::map<int64_t, uint64_t> file_sizes;  // Empty for a new log.
   Status last_file_status;                 // Not OK if the local disk lacks the end of the last file.
+  SharedBytes last_file_content;           // Set in that case, if a mirror supplied the file.
   Timestamp receipt_horizon = 0;
   LogProgress published;
   // `outputs` and `engine` give the output after this point. Earlier output needs a replay of older files.

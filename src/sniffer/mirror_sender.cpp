@@ -203,6 +203,7 @@ Task<> MirrorSender::copy_files(std::shared_ptr<Session> session,
                                 std::map<int64_t, LocalLog::FileState> files) {
   for (auto entry = files.rbegin(); entry != files.rend(); ++entry) {
     co_await copy_file(session, entry->first, entry->second.synced_size);
+    co_await copy_unwritten_chunks(session, std::move(entry->second.unwritten_chunks));
     if (!session->current_since) session->current_since = context_.loop.get_monotonic_time();
   }
 }
@@ -222,6 +223,20 @@ Task<> MirrorSender::copy_file(std::shared_ptr<Session> session, int64_t file_sl
     if (!session->copy_generation || writes.get_pending_count() == kMaxUnacknowledgedCopyChunks)
       co_await writes.take_next();
     co_await sleep_for(loop, std::max<Duration>(0, next_chunk_time - loop.get_monotonic_time()));
+  }
+  while (writes.get_pending_count() > 0) co_await writes.take_next();
+}
+
+Task<> MirrorSender::copy_unwritten_chunks(std::shared_ptr<Session> session, std::vector<LogChunk> chunks) {
+  TaskGroup<bool> writes(context_.loop);
+  for (const LogChunk& chunk : chunks) {
+    for (size_t offset = 0; offset < chunk.bytes.size() && is_open(*session); offset += kCopyChunkSize) {
+      const size_t size = std::min(kCopyChunkSize, chunk.bytes.size() - offset);
+      writes.add_task(write_chunk(
+          session, {chunk.file_slice, chunk.offset + offset, chunk.bytes.get_subrange(offset, size)}));
+      if (writes.get_pending_count() == kMaxUnacknowledgedCopyChunks) co_await writes.take_next();
+      co_await sleep_for(context_.loop, static_cast<Duration>(kCopyChunkInterval * size / kCopyChunkSize));
+    }
   }
   while (writes.get_pending_count() > 0) co_await writes.take_next();
 }

@@ -51,6 +51,7 @@ class MirrorSender {
   Task<bool> write_chunk(std::shared_ptr<Session> session, LogChunk chunk);
   Task<> copy_files(std::shared_ptr<Session> session, std::map<int64_t, LocalLog::FileState> files);
   Task<> copy_file(std::shared_ptr<Session> session, int64_t file_slice, uint64_t size);
+  Task<> copy_unwritten_chunks(std::shared_ptr<Session> session, std::vector<LogChunk> chunks);
 
   NodeContext& context_;
   const LocalLog& log_;

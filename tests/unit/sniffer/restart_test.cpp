@@ -354,6 +354,20 @@ TEST_P(SnifferClusterTest, RestartOnAFullDiskCatchesUpFromTheMirror) {
   expect_complete_capture();
 }
 
+TEST_P(SnifferClusterTest, RepeatedRestartsOnAFullDiskLoseNothing) {
+  start_cluster();
+  schedule_calls(70 * kSecond);
+  run_to_random_phase(10 * kSecond);
+  get_relay().get_disk().set_capacity(0);
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    run_to_random_phase(GetParam() * 1500 * kMillisecond);
+    get_relay().kill_process();
+    get_relay().start_process();
+  }
+  finish_traffic();
+  expect_complete_capture();
+}
+
 TEST_P(SnifferClusterTest, StartsANewLogAtOnceAfterDaysOfDowntime) {
   start_cluster();
   run_to_random_phase(10 * kSecond);
