@@ -7,6 +7,7 @@ lost `index` directory raised no warning.
 whether it had run before.
 
 **Fix.** Its outages start with its first coverage. It asks itself too, because its write marks are outside the `index` directory.
+It repeats that query until it is answered: the first version asked once, and could do so before the marks were read.
 
 **Test.** `LostStateTest.StandaloneNodeReportsALostIndexButNoOutageBeforeItsFirstStart`.
 

@@ -17,6 +17,7 @@ constexpr Duration kStateTimeout = 2 * kSecond;
 // A replica catches up without a peer that has not answered for this long.
 constexpr Duration kUnreachableTimeout = 3 * kSecond;
 constexpr Duration kWitnessRetryDelay = 2 * kSecond;
+constexpr Duration kOwnWitnessRetryDelay = 20 * kMillisecond;
 constexpr size_t kMaxListedNodeCount = 10;
 constexpr Duration kMaxNormalRepairLag = kMinute;
 // Longer than a reboot, because replacing a node copies all its shards.
@@ -150,7 +151,12 @@ void Replication::update_move_state() {
 
 Task<> Replication::verify_disk() {
   // Only the witnesses can tell a new replica from one that has lost its disk.
-  if (replica_.get_progress().initialized_shards() == 0) co_await verification_->query_witnesses();
+  while (replica_.get_progress().initialized_shards() == 0) {
+    co_await verification_->query_witnesses();
+    // A standalone node is its only witness, and answers only after it has read its marks.
+    if (!context_.is_standalone || verification_->list_missing_witnesses().empty()) break;
+    co_await sleep_for(context_.loop, kOwnWitnessRetryDelay);
+  }
   has_queried_witnesses_ = true;
   while (true) {
     co_await sleep_for(context_.loop, kWitnessRetryDelay);
