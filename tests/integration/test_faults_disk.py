@@ -61,19 +61,26 @@ def corrupt_disk(run, node_name, disk):
         disk.corrupt_files()
 
 
+def build_topology():
+    topology = separate_roles(SCENARIO)
+    if IS_FULL_SIZE:
+        # Rewriting the files of a relay with 2,000 calls takes longer than the default ring lasts.
+        relay = next(node for node in topology["nodes"] if node["name"] == "relay1")
+        relay["options"] = [*relay.get("options", []), "--media-ring-size=1GiB"]
+    return topology
+
+
 @pytest.fixture(scope="module")
 def run(tmp_path_factory):
     directory = tmp_path_factory.mktemp("disk_faults")
     with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(start_cluster(separate_roles(SCENARIO), log_directory=directory))
+        cluster = stack.enter_context(start_cluster(build_topology(), log_directory=directory))
         disks = {name: stack.enter_context(attach_loop_disk(cluster, name)) for name in TARGET_NODES}
         run = stack.enter_context(start_fault_run(cluster, SCENARIO, directory))
         start_seconds = 12
         for inject_fault in (cut_power, fill_disk, stall_disk, restore_old_disk, corrupt_disk, erase_disk):
             for node_name, disk in disks.items():
-                # Rewriting the files of a relay with 2,000 calls takes longer than its rings last.
-                is_slow = IS_FULL_SIZE and inject_fault in (restore_old_disk, corrupt_disk)
-                loses_packets = inject_fault is cut_power or (is_slow and node_name == "relay1")
+                loses_packets = inject_fault is cut_power
                 with run.record_fault(start_seconds, inject_fault.__name__, node_name, loses_packets):
                     inject_fault(run, node_name, disk)
                 start_seconds += FAULT_INTERVAL_SECONDS

@@ -8,6 +8,7 @@
 #include "checker/pcapng_reader.h"
 #include "manifest/manifest_json.h"
 #include "manifest/timeouts.h"
+#include "simulation/seal_check.h"
 
 namespace callcap {
 namespace {
@@ -260,6 +261,7 @@ Status CallHistory::check_unsealed_answer(const Request& request, const pb::Mani
     return make_violation("shed_call",
                           fmt::format("by {}: {}", manifest.shed().node(), manifest.shed().shed().reason()));
   }
+  last_pending_time_ = request.start;
   if (request.start < get_seal_deadline()) return absl::OkStatus();
   if (request.start < *first_found_time_ + kMaxSealDelayAfterReturn &&
       have_all_nodes_failed(get_seal_deadline()))
@@ -277,8 +279,14 @@ Task<Status> CallHistory::check_sealed_answer(Request request, pb::Manifest mani
     packet_hashes_.clear();
   }
   const std::optional<pb::Manifest> previous = std::exchange(sealed_manifest_, manifest);
-  if (system_.get_time() < range_.end && !is_affected(faults_.get_fault_windows()))
-    co_return make_violation("early_seal", manifest.end_reason());
+  const Timestamp now = system_.get_time();
+  CO_RETURN_IF_ERROR(check_seal(
+      manifest, {.call_range = range_,
+                 .last_pending_time = last_pending_time_,
+                 .answer_time = now,
+                 .clock_tolerance = kMaxClockError + faults_.get_max_clock_error({range_.start, now}),
+                 .has_fault = is_affected(faults_.get_fault_windows())}));
+  if (now < range_.end) report_.count_path("sealed before its end");
   if (previous && manifest.packet_count() < previous->packet_count())
     co_return make_violation("shrunk_dump", fmt::format("from {} to {} packets", previous->packet_count(),
                                                         manifest.packet_count()));
@@ -306,9 +314,12 @@ Task<Status> CallHistory::check_sealed_answer(Request request, pb::Manifest mani
 }
 
 traffic::CheckOptions CallHistory::make_check_options(const std::vector<traffic::NodeWindow>& outages) const {
+  const bool has_any_fault = std::ranges::any_of(faults_.get_fault_windows(), [&](const auto& window) {
+    return window.end >= range_.start && window.start <= range_.end + traffic::kMaxSealDelay;
+  });
   traffic::CheckOptions options{.checks_seal_delay = false,
+                                .checks_ambiguous_gaps = !has_any_fault,
                                 .outages = outages,
-
                                 .standby_windows = system_.get_standby_windows()};
   options.clock_tolerance += faults_.get_max_clock_error({range_.start, range_.end + kTailDuration});
   return options;
@@ -333,6 +344,7 @@ Status CallHistory::check_dump(const Request& request, const pb::Manifest& manif
                                                                            : faults_.get_fault_windows()));
   if (is_final) {
     final_report_ = report;
+    if (report.has_needless_ambiguous_gap) report_.count_path("needless ambiguous gap");
     report_.count_path("end: " + manifest.end_reason());
     for (const auto& [reason, occurrences] : report.gaps_by_reason) report_.count_path("gap: " + reason);
   } else if (is_affected(faults_.get_fault_windows())) {

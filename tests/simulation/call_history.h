@@ -82,6 +82,7 @@ class CallHistory {
   Progress deletion_ = Progress::kNone;
   Progress keeping_ = Progress::kNone;
   std::optional<Timestamp> first_found_time_;
+  Timestamp last_pending_time_ = 0;  // The start of the last lookup that answered "not yet sealed".
   bool is_pending_ = false;
   bool is_shed_ = false;
   bool has_failed_ = false;

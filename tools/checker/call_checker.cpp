@@ -1,11 +1,13 @@
 #include "checker/call_checker.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <set>
 
 #include "checker/expected_dump.h"
+#include "checker/other_calls.h"
 #include "checker/pcapng_reader.h"
 #include "traffic/fault_labels.h"
 
@@ -15,6 +17,24 @@ namespace {
 // An outage can take the evidence for the streams that start within this time before or after it.
 constexpr Microseconds kMaxEvidenceDistance = 10 * kSecond;
 constexpr Microseconds kTransactionTimeout = 32 * kSecond;
+// A node captures again within this time after its outage.
+constexpr Microseconds kMaxResumeDelay = 2 * kSecond;
+
+// True if `gap` states that its own node did not capture.
+bool is_capture_loss(const ReportedGap& gap) {
+  return gap.reason == "node_down" || gap.reason == "capture_detached" || gap.reason == "capture_overflow";
+}
+
+// True if `gap` can follow from an outage of `node`. Some reasons state which node has failed.
+bool can_blame_node(const ReportedGap& gap, std::string_view node) {
+  if (gap.window.node == node) return true;
+  if (is_capture_loss(gap) || gap.reason == "state_lost") return false;
+  if (gap.reason != "signaling_outage" && gap.reason != "relay_outage" &&
+      gap.reason != "binding_not_delivered")
+    return true;
+  const std::vector<std::string> words = absl::StrSplit(gap.message, absl::ByAnyChar(" ,"));
+  return std::ranges::count(words, node) > 0;
+}
 
 class CallChecker {
  public:
@@ -119,11 +139,15 @@ class CallChecker {
            inner.end <= outer.end + tolerance_;
   }
 
-  bool overlaps_outage(const NodeWindow& window) const {
-    return std::ranges::any_of(options_.outages, [&](const NodeWindow& outage) {
-      return outage.start <= window.end + tolerance_ && window.start - tolerance_ <= outage.end &&
-             is_call_machine(model_, index_, outage.node);
-    });
+  bool overlaps_outage(const ReportedGap& gap) const {
+    bool has_call_outage = false;
+    bool has_blamed_outage = false;
+    for (const NodeWindow& outage : options_.outages) {
+      if (outage.start > gap.window.end + tolerance_ || gap.window.start - tolerance_ > outage.end) continue;
+      has_call_outage |= is_call_machine(model_, index_, outage.node);
+      has_blamed_outage |= can_blame_node(gap, outage.node);
+    }
+    return has_call_outage && has_blamed_outage;
   }
 
   bool lacks_bye() const { return model_.get_calls()[index_].has_feature(Feature::kMissingBye); }
@@ -167,8 +191,8 @@ class CallChecker {
         is_state_lost(gap.window.start))
       return true;
     if (gap.reason == "ambiguous")
-      return overlaps_outage(
-          {.start = gap.window.start - kMaxEvidenceDistance, .end = gap.window.start + kMaxEvidenceDistance});
+      return overlaps_outage({{.start = gap.window.start - kMaxEvidenceDistance,
+                               .end = gap.window.start + kMaxEvidenceDistance}});
     // An outage can make any node a possible carrier of the call, whose own downtime is then a gap too.
     const auto is_enclosing_gap = [&](const ReportedGap& other) {
       return other.reason == "signaling_outage" && contains_window(other.window, gap.window) &&
@@ -184,7 +208,15 @@ class CallChecker {
     if (gap.reason == "signaling_outage" || gap.reason == "state_lost" ||
         (gap.reason == "end_missed" && lacks_bye()))
       gap.window.start = std::min(gap.window.start, start_time_ + plan_.packets[0].time);
-    return overlaps_outage(gap.window);
+    return overlaps_outage(gap);
+  }
+
+  // An outage explains its node's loss of capture only while it lasts.
+  bool explains_observation(const ReportedGap& gap, const ExpectedObservation& observation) const {
+    return !is_capture_loss(gap) || std::ranges::any_of(options_.outages, [&](NodeWindow outage) {
+      outage.end = std::min(outage.end, kNever - kMaxResumeDelay) + kMaxResumeDelay;
+      return may_be_inside(observation, outage);
+    });
   }
 
   void check_state(const ReportedCall& answer) {
@@ -324,6 +356,13 @@ class CallChecker {
     return receiver != call.gateways[0] && std::ranges::any_of(options_.outages, hides_evidence);
   }
 
+  // True for the messages of the setup and, in a call with a transfer, for all later ones.
+  bool can_link_legs(const ExpectedObservation& observation) const {
+    const CallOutline& call = model_.get_calls()[index_];
+    return !observation.is_media &&
+           (observation.time <= call.setup_end + kSecond || call.has_feature(Feature::kTransfer));
+  }
+
   void check_losses(const std::vector<ReportedGap>& gaps) {
     std::vector<ReportedGap> explained_gaps;
     std::vector<ReportedGap> unexplained_gaps;
@@ -335,16 +374,19 @@ class CallChecker {
         return is_missing(index) ? may_be_inside(observation, gap.window)
                                  : is_inside(observation, gap.window);
       };
-      report_.gap_observation_count += std::ranges::any_of(unexplained_gaps, is_in_gap);
+      const bool is_explained = std::ranges::any_of(explained_gaps, [&](const ReportedGap& gap) {
+        return is_in_gap(gap) && explains_observation(gap, observation);
+      });
+      report_.gap_observation_count += std::ranges::any_of(unexplained_gaps, is_in_gap) ||
+                                       (!is_explained && std::ranges::any_of(explained_gaps, is_in_gap));
       if (!is_missing(index)) continue;
       ++report_.missing_observation_count;
       if (std::ranges::any_of(gaps, is_in_gap)) {
-        report_.withheld_observation_count += std::ranges::none_of(explained_gaps, is_in_gap);
-        has_explained_message_gap_ |= !observation.is_media && std::ranges::any_of(explained_gaps, is_in_gap);
-        has_signaling_outage_ |=
-            !observation.is_media && std::ranges::any_of(options_.outages, [&](const NodeWindow& outage) {
-              return may_be_inside(observation, outage);
-            });
+        report_.withheld_observation_count += !is_explained;
+        if (!can_link_legs(observation)) continue;
+        has_explained_message_gap_ |= is_explained;
+        has_signaling_outage_ |= std::ranges::any_of(
+            options_.outages, [&](const NodeWindow& outage) { return may_be_inside(observation, outage); });
       } else if (!is_unrecognizable(observation)) {
         add_violation(Violation::kSilentLoss, describe_observation(observation));
       }
@@ -362,11 +404,19 @@ class CallChecker {
                                            gap.window.node, to_seconds(gap.window.start - start_time_),
                                            to_seconds(gap.window.end - start_time_), first_missing);
     add_occurrence(report_.gaps_by_reason[gap.reason], missing_count, detail);
-    // An ambiguous packet gives a gap in each candidate call, of which only one lacks it. A call without a
-    // BYE might continue after the end of a capture file.
-    const bool is_unavoidable = gap.reason == "ambiguous" || (gap.reason == "end_of_input" && lacks_bye());
-    if (missing_count == 0 && !is_unavoidable && !is_caused_by_outage(gap))
-      add_violation(Violation::kNeedlessGap, detail);
+    // A call without a BYE might continue after the end of a capture file.
+    if (missing_count > 0 || is_caused_by_outage(gap) || (gap.reason == "end_of_input" && lacks_bye()))
+      return;
+    if (gap.reason == "ambiguous") {
+      // An ambiguous packet gives a gap in each candidate call, of which only one lacks it.
+      const Microseconds start = gap.window.start - start_time_ - tolerance_ - options_.max_lateness;
+      if (has_packet_of_other_call(model_, index_, start, gap.window.end - start_time_ + tolerance_,
+                                   gap.message))
+        return;
+      report_.has_needless_ambiguous_gap = true;
+      if (!options_.checks_ambiguous_gaps) return;
+    }
+    add_violation(Violation::kNeedlessGap, detail);
   }
 
   void check_legs(const std::vector<std::string>& call_ids) {
@@ -376,7 +426,7 @@ class CallChecker {
     const NodeWindow setup{.start = start_time_ + plan_.packets[0].time - kTransactionTimeout,
                            .end = start_time_ + model_.get_calls()[index_].setup_end};
     const bool may_lack_legs =
-        has_signaling_outage_ || (has_explained_message_gap_ && overlaps_outage(setup));
+        has_signaling_outage_ || (has_explained_message_gap_ && overlaps_outage({setup}));
     if (may_lack_legs ? std::ranges::includes(expected, reported)
                       : reported == expected && call_ids[0] == plan_.call_ids[0])
       return;

@@ -15,12 +15,14 @@ struct CheckOptions {
   // The dumps come from write_capture_file, which has no node names or directions.
   bool is_single_file = false;
   bool checks_seal_delay = true;
+  // An `ambiguous` gap must hide a packet of this call or of another. A node's delay can break that.
+  bool checks_ambiguous_gaps = false;
   // How much later than planned the generator may have sent a packet.
   Microseconds max_lateness = 0;
   // The allowed error of a corrected timestamp, in addition to half the scenario's clock spread.
   Microseconds clock_tolerance = 10 * kMillisecond;
-  // Injected outages. The gaps that overlap an outage of one of the call's nodes are neither needless nor
-  // part of the gap share. The same holds for the gaps that follow from an outage during the call.
+  // Injected outages. The gaps that they explain (docs/testing.md) are neither needless nor part of the gap
+  // share.
   std::vector<NodeWindow> outages;
   // The times at which a node's addresses were on the machine that has its name and kStandbySuffix.
   std::vector<NodeWindow> standby_windows;

@@ -52,6 +52,7 @@ struct CheckReport {
   uint64_t missing_observation_count = 0;
   uint64_t gap_observation_count = 0;  // Inside a gap that no known outage explains, whether missing or not.
   uint64_t withheld_observation_count = 0;  // Missing, and inside only such gaps.
+  bool has_needless_ambiguous_gap = false;  // Only in the report of one call.
   uint64_t dump_digest = 0;                 // Of the bytes of all dumps, independent of their order.
   std::map<Violation, Occurrences> violations;
   std::map<std::string, Occurrences> gaps_by_reason;  // `count` is the number of missing observations.

@@ -12,6 +12,7 @@ namespace callcap::traffic {
 CheckReport check_dump_directory(const TrafficModel& model, const std::filesystem::path& dump_directory,
                                  CheckOptions options, int thread_count) {
   options.checks_seal_delay = false;
+  options.checks_ambiguous_gaps = true;
   std::map<std::string, ReportedCall> unmatched_dumps;
   std::map<std::string, std::vector<ReportedCall>> dumps_by_call_id;
   for (const auto& entry : std::filesystem::directory_iterator(dump_directory)) {

@@ -26,7 +26,9 @@ std::string get_optional_text(const json& object, const char* key) {
 std::vector<ReportedGap> parse_gaps(const json& array) {
   std::vector<ReportedGap> gaps;
   for (const json& gap : array)
-    gaps.push_back({{gap.at("node"), parse_time(gap, "start"), parse_time(gap, "end")}, gap.at("reason")});
+    gaps.push_back({{gap.at("node"), parse_time(gap, "start"), parse_time(gap, "end")},
+                    gap.at("reason"),
+                    gap.value("message", "")});
   return gaps;
 }
 

@@ -17,6 +17,7 @@ struct NodeWindow {
 struct ReportedGap {
   NodeWindow window;
   std::string reason;
+  std::string message;
 };
 
 // The part of an answer to GET /v1/calls/{call_id} that the checker uses. Times are Unix times.

@@ -90,9 +90,13 @@ class CallCheckerTest : public testing::Test {
     });
   }
 
-  void add_gap(std::string_view node, Microseconds start, Microseconds end) {
-    manifest_["gaps"].push_back(
-        {{"node", node}, {"start", format_time(start)}, {"end", format_time(end)}, {"reason", "node_down"}});
+  void add_gap(std::string_view node, Microseconds start, Microseconds end,
+               std::string_view reason = "node_down", std::string_view message = "") {
+    manifest_["gaps"].push_back({{"node", node},
+                                 {"start", format_time(start)},
+                                 {"end", format_time(end)},
+                                 {"reason", reason},
+                                 {"message", message}});
   }
 
   void add_outage(const std::string& node, Microseconds start, Microseconds end) {
@@ -196,8 +200,7 @@ TEST_F(CallCheckerTest, DowntimeOfAnotherNodeNeedsItsOutageAndAnEnclosingGap) {
   add_gap("other", 6 * kSecond, 7 * kSecond);
   manifest_["gaps"][0]["reason"] = "node_down";
   expect_only_violation(kNeedlessGap);
-  add_gap("other", kSecond, 20 * kSecond);
-  manifest_["gaps"][1]["reason"] = "signaling_outage";
+  add_gap("other", kSecond, 20 * kSecond, "signaling_outage", "proxy1 missed signaling");
   EXPECT_TRUE(check_dump().has_passed());
   add_gap("other", 6 * kSecond, 8 * kSecond);
   manifest_["gaps"][2]["reason"] = "node_down";
@@ -238,9 +241,9 @@ TEST_F(CallCheckerTest, LostStateExplainsAmbiguousGapsOnlyWhileItLasts) {
 
 TEST_F(CallCheckerTest, OutageExplainsOnlyContiguousPiecesOfABindingGap) {
   add_outage("relay1", 9 * kSecond, 10 * kSecond);
-  add_gap("other", 6 * kSecond, 7 * kSecond);
-  add_gap("other", 8 * kSecond, 10 * kSecond);
-  manifest_["gaps"][0]["reason"] = manifest_["gaps"][1]["reason"] = "binding_not_delivered";
+  const char* message = "other did not receive the call's media address from relay1";
+  add_gap("other", 6 * kSecond, 7 * kSecond, "binding_not_delivered", message);
+  add_gap("other", 8 * kSecond, 10 * kSecond, "binding_not_delivered", message);
   expect_only_violation(kNeedlessGap);
   add_gap("other", 7 * kSecond, 8 * kSecond);
   manifest_["gaps"][2]["reason"] = "ambiguous";
@@ -254,7 +257,56 @@ TEST_F(CallCheckerTest, LegThatOutageHidesNeedsGapOnItsOwnNode) {
   const size_t hidden_count = remove_packets("gw1", 0, kNever);
   add_outage("proxy1", 0, 5 * kSecond);
   expect_only_violation(kSilentLoss, hidden_count);
-  add_gap("gw1", 0, plan_.end + 40 * kSecond);
+  add_gap("gw1", 0, plan_.end + 40 * kSecond, "signaling_outage", "proxy1 missed signaling");
+  EXPECT_TRUE(check_dump().has_passed());
+}
+
+TEST_F(CallCheckerTest, OutageExplainsNoCaptureLossOfAnotherNode) {
+  add_outage("proxy1", 6 * kSecond, 7 * kSecond);
+  add_gap("relay1", 6 * kSecond, 7 * kSecond);
+  expect_only_violation(kNeedlessGap);
+  const size_t removed_count = remove_packets("relay1", 6 * kSecond, 7 * kSecond);
+  manifest_.erase("packet_count");
+  EXPECT_FALSE(check_dump().has_passed());
+  EXPECT_EQ(check_dump().withheld_observation_count, removed_count);
+}
+
+TEST_F(CallCheckerTest, OutageExplainsNoCaptureLossLongAfterIt) {
+  add_outage("relay1", 5 * kSecond, 6 * kSecond);
+  add_gap("relay1", 5 * kSecond, 11 * kSecond);
+  const size_t removed_count = remove_packets("relay1", 9 * kSecond, 11 * kSecond);
+  EXPECT_FALSE(check_dump().has_passed());
+  EXPECT_EQ(check_dump().withheld_observation_count, removed_count);
+  add_outage("relay1", 6 * kSecond, 11 * kSecond);
+  EXPECT_TRUE(check_dump().has_passed());
+}
+
+TEST_F(CallCheckerTest, SignalingOutageNeedsAnOutageOfTheNodeThatItNames) {
+  add_outage("gw1", 6 * kSecond, 7 * kSecond);
+  add_gap("relay1", 6 * kSecond, 7 * kSecond, "signaling_outage", "proxy1 missed signaling");
+  expect_only_violation(kNeedlessGap);
+  add_outage("proxy1", 6 * kSecond, 7 * kSecond);
+  EXPECT_TRUE(check_dump().has_passed());
+}
+
+TEST_F(CallCheckerTest, LostByeExplainsNoMissingLeg) {
+  manifest_["call_ids"].erase(1);
+  ASSERT_GT(remove_packets("proxy1", plan_.end - kSecond, kNever), 0);
+  add_gap("proxy1", plan_.end - kSecond, plan_.end + kSecond);
+  add_outage("proxy1", plan_.end - kSecond, plan_.end + kSecond);
+  expect_only_violation(kWrongLegs);
+}
+
+TEST_F(CallCheckerTest, AmbiguousGapNeedsAPacketOfSomeCallOnItsAddresses) {
+  const auto describe_media = [](const std::vector<Packet>& packets) {
+    const auto packet =
+        std::ranges::find_if(packets, [](const Packet& other) { return other.time > 6 * kSecond; });
+    return describe_frame(packet->frame);
+  };
+  options_.checks_ambiguous_gaps = true;
+  add_gap("other", 6 * kSecond, 7 * kSecond, "ambiguous", describe_media(packets_));
+  expect_only_violation(kNeedlessGap);
+  manifest_["gaps"][0]["message"] = describe_media(foreign_packets_);
   EXPECT_TRUE(check_dump().has_passed());
 }
 

@@ -103,8 +103,11 @@ class HistoryChecker:
             max_lag = MAX_INDEX_LAG_SECONDS if is_explained else CLOCK_TOLERANCE_SECONDS
             is_overdue = request_time > call.start + max_lag
             return "wrong_not_found" if is_overdue and not (is_affected and is_explained) else None
-        if exchange.state == "sealed" and exchange.end < call.end and not is_affected:
-            return "early_seal"
+        if exchange.state == "sealed" and exchange.end < call.end:
+            # A download has no manifest.
+            answer = exchange.answer
+            has_unknown_end = not answer or (answer["end_reason"] == "capture_lost" and answer["gaps"])
+            return None if is_affected and has_unknown_end else "early_seal"
         return "invalid_answer" if exchange.state == "multiple_matches" else None
 
     def _may_hide_call(self, outage: JsonObject, call: Call) -> bool:

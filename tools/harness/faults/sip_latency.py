@@ -32,7 +32,9 @@ class SipLink:
         """Makes the calls in the background. On exit, waits until all have succeeded."""
         in_node = ("ip", "netns", "exec", self._node_namespace)
         in_hub = ("ip", "netns", "exec", self._hub_namespace)
-        sipp = ("sipp", "-nostdin", "-ci", "127.0.0.1", "-p", 5060, "-m", call_count, "-bind_local", "-sn")
+        # By default, SIPp aborts a call at an INVITE that was retransmitted while it lacked CPU.
+        sipp = ("sipp", "-nostdin", "-ci", "127.0.0.1", "-p", 5060, "-m", call_count, "-bind_local",
+                "-default_behaviors", "all,-abortunexp", "-sn")
         tcpdump = ("tcpdump", "-Z", "root", "-U", "--immediate-mode", "-s", 1500, "-i", self._peer_name)
         server_log, capture_log, client_log = (
             log_directory / f"{self._interface_name}-{name}.log" for name in ("uas", "tcpdump", "uac")

@@ -1,0 +1,28 @@
+#include "simulation/seal_check.h"
+
+#include <fmt/format.h>
+
+#include "simulation/run_report.h"
+
+namespace callcap {
+
+Status check_seal(const pb::Manifest& manifest, const SealContext& context) {
+  // A call that no node can observe any longer is sealed without a claim about its end.
+  const bool has_unknown_end =
+      context.has_fault && manifest.end_reason() == "capture_lost" && !manifest.gaps().empty();
+  if (context.answer_time < context.call_range.end && !has_unknown_end)
+    return make_violation("early_seal", manifest.end_reason());
+  // A leg that a fault kept apart can have been sealed first.
+  const bool may_have_late_link = context.has_fault && manifest.legs_size() > 1;
+  const Timestamp earliest_time =
+      std::max(context.call_range.start, may_have_late_link ? 0 : context.last_pending_time);
+  if (manifest.sealed_at() >= earliest_time - context.clock_tolerance &&
+      manifest.sealed_at() <= context.answer_time + context.clock_tolerance)
+    return absl::OkStatus();
+  return make_violation(
+      "wrong_seal_time",
+      fmt::format("sealed_at is {}, expected from {} to {}", format_time(manifest.sealed_at()),
+                  format_time(earliest_time), format_time(context.answer_time)));
+}
+
+}  // namespace callcap

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/status.h"
+#include "base/time.h"
+#include "manifest/manifest.h"
+
+namespace callcap {
+
+// The truth about a call, and what its client has seen.
+struct SealContext {
+  TimeRange call_range;
+  Timestamp last_pending_time = 0;  // The start of the last lookup that answered "not yet sealed", or 0.
+  Timestamp answer_time = 0;
+  Duration clock_tolerance = 0;
+  bool has_fault = false;  // On one of the call's nodes.
+};
+
+// Returns an `early_seal` or `wrong_seal_time` violation of a sealed `manifest`.
+Status check_seal(const pb::Manifest& manifest, const SealContext& context);
+
+}  // namespace callcap
