@@ -50,7 +50,8 @@ class CallEndFinder {
       }
     }
     const bool may_follow_media = !end.is_open;
-    end.is_open |= has_unpublished_transfer();
+    end.is_open |= has_unpublished_transfer() || has_only_unknown_ends();
+    if (may_hide_next_attempt(end)) end = {.time = std::max(end.time, last_media_), .is_open = true};
     end.may_be_silent = is_on_hold() || is_media_elsewhere();
     if (end.time == 0) end = {.time = std::max(call_.get_start(), last_media_), .is_open = true};
     if (end.is_open) end.reason = "capture_lost";
@@ -100,6 +101,19 @@ class CallEndFinder {
                     !is_published_until(coverage_, {record->node()}, call_.get_shards(),
                                         record->time() + kSecond);
            });
+  }
+
+  // True if only a gateway saw the rejection `end`, and the node before it, which can fail over, missed it.
+  bool may_hide_next_attempt(const CallEnd& end) const {
+    if (end.reason != "rejected" || has_transit_node_ || call_.is_answered()) return false;
+    return std::ranges::any_of(call_.get_records(pb::Record::kExpectation), [&](const pb::Record* record) {
+      const std::string& node = record->expectation().expected_node();
+      const auto has_seen_end = [&](const CallLeg& leg) { return has_ended_on(leg, node); };
+      return record->expectation().sees_sip() && std::ranges::none_of(call_.legs, has_seen_end) &&
+             !CallCoverage(coverage_, node, kMaxTimestamp, 0)
+                  .get_signaling_ranges()
+                  .contains_range({end.time, end.time + 1});
+    });
   }
 
   // True if all legs on `node` have ended, as after a failed attempt or a transfer.
@@ -226,6 +240,13 @@ class CallEndFinder {
   // True if the node saw only messages that say nothing about the outcome, such as an ACK.
   static bool is_end_unknown(const pb::LegRecord& state) {
     return state.is_start_missed() && state.end_reason() == "no_response";
+  }
+
+  bool has_only_unknown_ends() const {
+    const std::vector<const pb::Record*> states = call_.get_records(pb::Record::kLegState);
+    return !states.empty() && std::ranges::all_of(states, [](const pb::Record* record) {
+      return is_end_unknown(record->leg_state());
+    });
   }
 
   static bool has_ended_on(const CallLeg& leg, const std::string& node) {
