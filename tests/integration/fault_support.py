@@ -53,8 +53,8 @@ def assert_only_lossy_faults_leave_gaps(run):
     assert [(call, gaps) for call, gaps in gaps_by_call.items() if gaps][:3] == []
 
 
-def assert_loss_is_bounded(run, node_name, failure_time):
-    """Each call that the node carried at `failure_time` has a gap on it that starts shortly before then."""
+def assert_loss_is_bounded(run, node_name, failure_time, latest_failure_time):
+    """Each call that the node carried at its failure has a gap on it that starts shortly before then."""
     gap_starts = []
     for call, answer in run.final_answers.items():
         is_active = call.start + run.get_lateness_seconds() + 1 < failure_time < call.end - 1
@@ -64,7 +64,7 @@ def assert_loss_is_bounded(run, node_name, failure_time):
                 for gap in answer["gaps"]
                 if (gap["node"], gap["reason"]) == (node_name, "node_down")
             ]
-            starts = [start for start, end in ranges if start - 0.1 < failure_time < end]
+            starts = [start for start, end in ranges if start - 0.1 < latest_failure_time < end]
             assert starts or any(gap["reason"] == "signaling_outage" for gap in answer["gaps"]), call
             gap_starts += starts
     loss_seconds = failure_time - min(gap_starts)

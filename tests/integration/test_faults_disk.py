@@ -30,7 +30,7 @@ FAULT_INTERVAL_SECONDS = 5.5
 
 
 def cut_power(run, node_name, disk):
-    run.figures[f"{node_name}_failure_time"] = set_link_state(run.cluster, node_name, is_up=False)
+    run.figures[f"{node_name}_failure_times"] = set_link_state(run.cluster, node_name, is_up=False)
     with disk.cut_power():
         run.cluster.kill_node(node_name)
     remove_rings(run.cluster, node_name)
@@ -97,7 +97,7 @@ def test_only_power_loss_leaves_gaps(run):
 
 
 def test_relay_power_loss_loses_only_the_last_batches(run):
-    assert_loss_is_bounded(run, "relay1", run.figures["relay1_failure_time"])
+    assert_loss_is_bounded(run, "relay1", *run.figures["relay1_failure_times"])
 
 
 def test_dumps_survive_the_loss_of_another_machine(run):

@@ -81,7 +81,7 @@ def run(tmp_path_factory):
             with run.record_fault(110, "decommissioned", "index2"):
                 cluster.run_client("decommission", "index2", "--url", cluster.nodes["index3"].url)
             run.playback.sleep_until(122)
-            failure_time = destroy_machine(cluster, "relay1")
+            failure_time, _ = run.figures["relay1_failure_times"] = destroy_machine(cluster, "relay1")
             run.faults.append(Fault("destroyed", "relay1", failure_time, failure_time + 3600, True))
             run.check_promises()
             yield run
@@ -96,7 +96,7 @@ def test_calls_that_no_failed_node_carried_have_no_gap(run):
 
 
 def test_destroyed_relay_loses_only_the_last_batches(run):
-    assert_loss_is_bounded(run, "relay1", run.faults[-1].start)
+    assert_loss_is_bounded(run, "relay1", *run.figures["relay1_failure_times"])
 
 
 def test_proxy_outage_is_named_by_its_calls(run):

@@ -25,12 +25,12 @@ def remove_rings(cluster: Cluster, node_name: str) -> None:
         run_command(CALLCAP, "remove-hooks", "--bpf-directory", directory)
 
 
-def destroy_machine(cluster: Cluster, node_name: str) -> float:
-    """Removes link, process, disk and rings, so that no peer gets a TCP reset. Returns the failure time."""
-    failure_time = set_link_state(cluster, node_name, is_up=False)
+def destroy_machine(cluster: Cluster, node_name: str) -> tuple[float, float]:
+    """Removes link, process, disk and rings, so that no peer gets a TCP reset. See set_link_state."""
+    failure_times = set_link_state(cluster, node_name, is_up=False)
     cluster.destroy_node(node_name)
     remove_rings(cluster, node_name)
-    return failure_time
+    return failure_times
 
 
 def replace_machine(cluster: Cluster, node_name: str) -> None:

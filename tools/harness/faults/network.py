@@ -36,13 +36,14 @@ def get_peer_name(cluster: Cluster, node_name: str, interface_name: str) -> str:
     return next(str(interface["peer"]) for interface in interfaces if interface["name"] == interface_name)
 
 
-def set_link_state(cluster: Cluster, node_name: str, is_up: bool) -> float:
-    """Connects or disconnects the node's management link. Returns the Unix time of the change."""
+def set_link_state(cluster: Cluster, node_name: str, is_up: bool) -> tuple[float, float]:
+    """Connects or disconnects the node's management link. Returns Unix times before and after that."""
     peer_name = get_node_description(cluster, node_name)["management_peer"]
     with open_udp_socket(cluster.description["hub_namespace"]) as control:
-        change_time = time.time()
+        start_time = time.time()
+        # It can wait for the kernel's RTNL lock.
         fcntl.ioctl(control, SIOCSIFFLAGS, struct.pack("16sH22x", peer_name.encode(), IFF_UP * is_up))
-    return change_time
+        return start_time, time.time()
 
 
 @contextlib.contextmanager

@@ -1,0 +1,47 @@
+"""Shows the violations that are not fixed. journal/simulation.md describes each."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.sweep import Result, get_kind, run_seed
+
+DIRECTORY = Path(__file__).with_name("known-failures")
+EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+
+
+def run_plan(plan_file: Path, seed: int) -> Result:
+    result = run_seed(seed, [str(plan_file)])
+    if "path_counts" not in result:
+        raise RuntimeError(f"{plan_file} has no result: {result['violations']}")
+    return result
+
+
+@EXPECTED_FAILURE
+@pytest.mark.parametrize("seed, kind", [
+    (7017125, "silent_loss"),
+    (5012571, "foreign_packet"),
+    (6015364, "changed_dump"),
+    (6013805, "no_longer_sealed"),
+    (7015859, "causal_order"),
+    (1005074, "late_seal"),
+    (6002806, "late_seal"),
+    (7010147, "late_seal"),
+    (8005120, "late_seal"),
+    (5005442, "needless_gap"),
+    (6015090, "needless_gap"),
+    (6003927, "needless_revision"),
+])
+def test_plan_has_no_violation(seed: int, kind: str) -> None:
+    assert kind not in map(get_kind, run_plan(DIRECTORY / f"{seed}.json", seed)["violations"])
+
+
+@EXPECTED_FAILURE
+def test_ambiguous_gap_hides_a_packet_while_a_proxy_is_down() -> None:
+    assert "needless ambiguous gap" not in run_plan(DIRECTORY / "12.json", 12)["path_counts"]
+
+
+@EXPECTED_FAILURE
+def test_call_in_progress_is_not_sealed_while_its_nodes_are_down() -> None:
+    plan_file = DIRECTORY.with_name("plans") / "failure_domain_loses_power_during_failovers.5.9.json"
+    assert "sealed before its end" not in run_plan(plan_file, 5)["path_counts"]
