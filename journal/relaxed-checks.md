@@ -115,3 +115,24 @@ A second model reviewed and approved both.
 It once measured 0.11 cross-site bytes per wire byte, against a limit of 0.05. A relay had started before the rest of its site,
 and mirrored to another site for 28 s. For a while, the test delayed its traffic until every mirror was in its owner's site. That
 hid a fault: the move waited for the next log file and then for a trial of 15 s. It now needs neither, and the delay is removed.
+
+## Restored checks
+
+Each has a test with a falsified record, in `call_checker_test.cpp`, `seal_check_test.cpp` or `test_history_checks.py`.
+
+| Was accepted | Now | What it found |
+|---|---|---|
+| Any node's outage explained a gap on any node | A node's loss of capture needs its own outage. A gap that names a failed node needs that node's outage | Nothing |
+| An outage explained all packets of a gap that it touched | Only those up to 2 s after it | Nothing |
+| Any lost message excused a missing leg | Only a message of the setup, or of a call with a transfer | Nothing |
+| An `ambiguous` gap was never needless | In `split`, and in the simulation outside faults, it must hide a packet of some call | Seed 12, under a fault |
+| Any early seal of a call with a fault | It needs a gap and the end reason `capture_lost` | [False end reasons](bugs/hidden-failover-sealed-as-rejected.md) |
+| Any `sealed_at` in the simulation | It must lie between the last "not yet sealed" and the first sealed answer | A call whose legs were sealed apart has the earliest leg's time. That is accepted under a fault |
+| Loss on old and corrupt disks at full size | None. The relay gets a ring of 1 GiB, so that its restart fits | Not run at full size |
+
+These stay as they were:
+
+- The 0.1% bound applies to each fixed plan, but to the sum of a scenario's seeds. One undecidable stream exceeds it in about 2% of the seeds.
+- A call without a BYE whose media nodes are all down has its 60 s from their return.
+- Default live runs allow a loss window of 2 s. The simulation and the full-size runs check 250 ms.
+- `signaling_outage` and `state_lost` gaps may outlast their outage until the end of the call.

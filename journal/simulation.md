@@ -63,23 +63,25 @@ Most fixes are described in the journal of their module, and have a plan in `tes
 
 ### Not solved
 
-These are the violations of the last three sweeps, and none is diagnosed. Each bold seed has its plan in the repository:
+The foreign packets and silent losses of the last three sweeps are fixed, each with a file in `bugs/`. Seeds 6000757, 6019100 and 7005734
+stopped failing without a diagnosis. Each seed below has a strict expected failure in `test_known_failures.py`:
 `build/callcap-simulate tests/simulation/known-failures/SEED.json SEED`.
 
-| Violation | Seeds | Examples and notes |
+| Violation | Seed | What is known |
 |---|---|---|
-| `foreign_packet`, `silent_loss` | 10 | **7018832**, **8009737** and **8019823** need no fault. **8007743** has both violations, and **7005734**, **7017125**, **7017939** and **8012762** have a loss. **6000757** has 168 foreign packets, with equal SSRCs while a gateway and a relay restart on corrupt disks. Their own call has a `silent_loss`. **6018708** has 102, with identical RTP in one-way partitions |
-| `changed_dump` | 2 | **6015364** and **6019100** got a new revision after the final destruction |
-| `no_longer_sealed` | 1 | **6013805** has a call without a BYE |
-| `no_recovery` | 1 | After an index outage of over 4 hours, **6019231** reports 10,538 segments with too few reachable chunks. No fetch failed |
-| `late_seal` | 7 | **6002806**, **7010147**, **8005120** |
-| `causal_order`, `slow_fetch` | 2, 4 | **7015859**; 7005077 |
-| `needless_gap`, `needless_revision` | 33, 10 | **6015090** needs no fault; **6003927** |
+| `foreign_packet` | 5012571 | Probably the check is wrong. After a blackout, the lookup returns an earlier call with the same Call-ID, 0.2 s before this one and without numbers |
+| `changed_dump` | 6015364 | When a relay is destroyed, a call that ended 7 minutes earlier gains `ambiguous` gaps. Its packets stay the same |
+| `no_longer_sealed` | 6013805 | An hour after a call without a BYE, its lookup returns an unsealed call without packets or Call-IDs. A gateway's address had moved during it |
+| `no_recovery` | 6019231 | After an index outage of over 4 hours, about 10,000 segments have too few reachable chunks. No fetch failed |
+| `late_seal` | 1005074, 6002806 | An outage hides the answer or the failover, and the end. The records equal those of a running call |
+| `late_seal` | 7010147, 8005120 | An outage hides the BYE. The call gets an end 11 or 19 s after the true one |
+| `causal_order` | 7015859 | A 180 Ringing is out of order on its proxy, just after a blackout |
+| `needless_gap` | 5005442, 6015090 | `unknown_address` in a partial partition; `address_moved` without a move or a fault |
+| `needless_revision` | 6003927 | A relay restarts after a call's seal, and the call gains a `binding_not_delivered` gap |
+| A needless `ambiguous` gap | 12 | While a B2BUA is down, a stream is emitted to one leg and then becomes ambiguous between two legs of its call |
 
 These are known from earlier sweeps, or from reading the code:
 
-- **1005074** is sealed after 4 hours. An outage hides its failover and it has no BYE, so its records equal those of a running call.
-- In **5012571** the check probably takes an earlier call for the one that reuses its Call-ID. **5005442** has a needless gap.
 - A call of 4 hours takes 5.2 to 5.6 s to fetch on slow links (1011645 and 5014780).
 - A call whose end is uncertain can be sealed on the timeout before its tail is published. That revision has `not_yet_published`
   gaps. Waiting instead would miss the 60 s whenever the earlier end is the true one.
@@ -203,5 +205,5 @@ gap, and get a new revision at their BYE.
   60 s later, although its outgoing leg had ended. Gaps from the next calls on its ports counted as activity, because only an
   end of the same leg could end an unanswered one. Any leg's end now does, if the node missed that time.
 - In a21918 (overload), a shed call's sender continued on the addresses of the next call. That call got the documented `shed` gap
-  for a continued SSRC, which the simulation rejects in a call without a fault.
+  for a continued SSRC, which the simulation rejects in a call without a fault. That seed now draws other traffic and passes, so the case is not shown.
 - If an outage hides a rejection and a redial with the same Call-ID and numbers, the redial's child leg still joins the first call.

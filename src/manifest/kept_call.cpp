@@ -3,6 +3,7 @@
 #include <map>
 
 #include "fragment/fragment.h"
+#include "manifest/timeouts.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -39,6 +40,29 @@ pb::Record make_expiry_gap(const pb::Record& record) {
   return result;
 }
 
+// A leg that is linked after the retention has lost the records of the nodes that published them in time.
+std::vector<pb::Record> make_expired_hop_gaps(const Call& call, const CallLeg& leg) {
+  Timestamp end = leg.start;
+  std::set<std::string_view> nodes;
+  for (const pb::Record* record : leg.records) {
+    if (record->has_leg_state() || record->has_shed()) nodes.insert(record->node());
+    if (record->has_leg_state()) end = std::max(end, record->time());
+  }
+  std::vector<pb::Record> gaps;
+  if (&leg == &call.get_root()) return gaps;
+  for (const pb::Record* record : leg.records) {
+    const pb::ExpectationRecord& hop = record->expectation();
+    if (!hop.sees_sip() || !hop.alternative_nodes().empty() || !nodes.insert(hop.expected_node()).second)
+      continue;
+    pb::GapRecord& gap =
+        *gaps.emplace_back(make_record(leg.id, hop.expected_node(), record->time())).mutable_gap();
+    *gap.mutable_range() = to_proto(TimeRange{hop.range().start() - kSecond, end + kTailDuration});
+    gap.set_reason(get_gap_reason_name(GapReason::kExpired));
+    gap.set_message("this node's part of a leg had expired when the leg was linked to the kept call");
+  }
+  return gaps;
+}
+
 }  // namespace
 
 std::set<const pb::Record*> find_unkept_fragments(const Call& call) {
@@ -65,6 +89,8 @@ void expire_unkept_fragments(Call& call, google::protobuf::Arena& arena) {
       if (unkept_fragments.contains(record))
         record = &(*google::protobuf::Arena::CreateMessage<pb::Record>(&arena) = make_expiry_gap(*record));
     }
+    for (pb::Record& gap : make_expired_hop_gaps(call, leg))
+      leg.records.push_back(&(*google::protobuf::Arena::CreateMessage<pb::Record>(&arena) = std::move(gap)));
   }
 }
 

@@ -8,7 +8,8 @@ namespace callcap {
 std::set<const pb::Record*> find_unkept_fragments(const Call& call);
 
 // For a kept call past its retention: replaces each unkept fragment, whose block may have expired, with a
-// gap. `arena` owns the new records and must outlive `call`.
+// gap, and adds a gap for each expired hop of a late leg. `arena` owns the new records and must outlive
+// `call`.
 void expire_unkept_fragments(Call& call, google::protobuf::Arena& arena);
 
 }  // namespace callcap

@@ -19,9 +19,9 @@ def run_plan(plan_file: Path, seed: int) -> Result:
 
 @EXPECTED_FAILURE
 @pytest.mark.parametrize("seed, kind", [
-    (7017125, "silent_loss"),
     (5012571, "foreign_packet"),
     (6015364, "changed_dump"),
+    (6019231, "no_recovery"),
     (6013805, "no_longer_sealed"),
     (7015859, "causal_order"),
     (1005074, "late_seal"),
