@@ -104,7 +104,7 @@ On seeds 2001 to 2006, the rules below reduced the observations in gaps to 0.005
 | Withheld stream | Observations in one call | Evidence that decides it |
 |---|--:|---|
 | A transcoded stream that a new binding split | 5,100 | It keeps its input while that runs |
-| A NATed stream that starts just before a failover | 1,688 | The backdated release of the address hides no packet, and the new owner repeats its request. The repetition has no regression test |
+| A NATed stream that starts just before a failover | 1,688 | The backdated release of the address hides no packet, and the new owner repeats its request. |
 | Two calls behind one NAT on one relay port | 1,383 | It stops with one call's BYE |
 | Early media beside an offer that got no response | 962 | That offer times out |
 | A sender that starts just after the BYE | 792 | It starts with the SDP, or has both addresses |
@@ -136,7 +136,7 @@ seeds. The cost of each rule alone was not measured. The tests are in `port_reus
 | 3112/1782, 3306/932 | A sender changed its SSRC after the relay had given its port to the next call | The previous stream on the 5-tuple keeps its call a candidate |
 | 3305/1119 | A transcoder's foreign input arrived on a port in no SDP | The port that sends the opposite direction is an input port |
 | 3311/2106 | A withheld transcoder output followed a re-INVITE, which looked like a party's move | A relay's withheld output cannot be taken over at a change of address |
-| 3305/1471 | Fixed numbering matched another call's input before the answer | The coincidence rule applies to offers too. `split` does not show this failure, so the fix is unconfirmed and has no test |
+| 3305/1471 | Fixed numbering matched another call's input before the answer | The coincidence rule applies to offers too. `split` does not show this failure, so the fix is unconfirmed. The rule has a test |
 | 3308/358, 3407/1862 | Another call with the same destination hid the RTP beside a report from an undisclosed port | Only a holder of the source port does that |
 | 3104/1694, 3205/1814 | After a redirect, one stream alternated between two references with one LegId. Its fragment had two tracks with one key, which the manifest omitted as copies of each other | One track per key (`slicing/conservation_test.cpp`). The cause was inferred from the missing packets, because `split` does not show it. The conservation check missed it, because the packets were stored |
 | 3114/2246, 3410/1204 | A NAT changed both addresses of a hop, and its halves were paired wrongly or not at all, which gave `media_lost_between_nodes` | Equal packet counts rank first, and a path may return to a node (`findings_test.cpp`) |

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "proto/correlate.pb.h"
 #include "unit/correlate/fabric.h"
 
 namespace callcap::testing {
@@ -437,6 +438,37 @@ TEST(AddressReleaseTest, BackdatedReleaseDoesNotHideTheStartOfAStream) {
   fabric.run_until(80);
   const CallResult result = fabric.check_call(call);
   EXPECT_EQ(result.lost_count + result.withheld_count, 0);
+}
+
+TEST(AddressReleaseTest, NewOwnerRepeatsItsRequestWhileTheStreamIsPending) {
+  Fabric fabric;
+  Call call = make_call(1);
+  // Both calls can own the stream, unless the previous owner of the address reports its verdict.
+  Call previous = make_call(2);
+  call.caller = previous.caller = make_endpoint("198.19.9.1", 4000);
+  previous.caller_public.address = call.caller_public.address;
+  previous.access = call.access;
+  fabric.send_call(12, 18.5, previous, 200);
+  fabric.start_call(19, call);
+  send_media(fabric, 19.32, 20, call, 100);
+  fabric.locate_address(kRelay, kOtherRelay);
+  send_media(fabric, 20, 40, call, 100);
+  fabric.get_node(kRelay).partition = {get_time(19.9), get_time(60)};
+  fabric.run_until(20.2);
+  register_owners(fabric, kRelay,
+                  {make_owner(kRelay, kRelay, {0, get_time(20)}),
+                   make_owner(kOtherRelay, kRelay, {get_time(20), kMaxTimestamp})});
+  fabric.run_until(25);
+
+  int request_count = 0;
+  for (const AddressedPeerUpdate& sent : fabric.get_node(kOtherRelay).sent_updates) {
+    for (const std::string& bytes : sent.update.media()) {
+      pb::MediaItem item;
+      ASSERT_TRUE(item.ParseFromString(bytes));
+      request_count += item.request().is_handover() && item.ssrc() == 100;
+    }
+  }
+  EXPECT_GT(request_count, 1);
 }
 
 }  // namespace

@@ -71,6 +71,17 @@ TEST_F(PortReuseTest, TranscodedStaleSenderFromAnUndisclosedPortStaysOutOfTheNex
   expect_no_foreign_packet_or_silent_loss();
 }
 
+TEST_F(PortReuseTest, FixedNumberingOfAnotherCallIsNoInputWithoutAnAnnouncedPairOfAddresses) {
+  second.caller = make_endpoint("198.19.9.1", 4000);
+  fabric.send_call(1, 18, first, 10);
+  fabric.send_call(4, 18, second, 20);
+  for (int sequence = 400; sequence < 450; ++sequence) {
+    fabric.send_udp(sequence * 0.02 + 0.001, {{second.access, second.caller_public}},
+                    make_rtp_packet(10, sequence, 99), second.id);
+  }
+  expect_no_foreign_packet_or_silent_loss();
+}
+
 TEST_F(PortReuseTest, WithheldTranscoderOutputStaysWithheldAfterAChangeOfPorts) {
   Call moved = second;
   moved.callee.port += 100;
