@@ -32,17 +32,26 @@ Party get_sender(const BindingMatch& match) {
   return peer == Party::kCaller ? Party::kCallee : Party::kCaller;
 }
 
-// A payload type that is in no SDP of the call can be another call's codec.
-bool can_carry_speech(const BindingMatches& matches, uint8_t payload_type) {
-  bool is_announced = false;
-  for (const BindingMatch& match : matches) {
-    const MediaBinding& binding = *match.binding;
-    if (!has_payload_type(binding.rtp_maps, binding.media_type, payload_type)) continue;
-    const PayloadFormat format = find_payload_format(binding.rtp_maps, payload_type, false);
-    if (binding.media_type.empty() && !format.is_event() && !format.is_comfort_noise()) return true;
-    is_announced = true;
-  }
-  return !is_announced;
+bool carries_speech(const MediaBinding& binding, uint8_t payload_type) {
+  const PayloadFormat format = find_payload_format(binding.rtp_maps, payload_type, false);
+  return binding.media_type.empty() && has_payload_type(binding.rtp_maps, binding.media_type, payload_type) &&
+         !format.is_event() && !format.is_comfort_noise();
+}
+
+// True if `stream` can have another call's codec: its payload type is in no SDP of `matches`, and its packets
+// are larger and more frequent than keep-alives or events.
+bool can_be_other_codec(const BindingMatches& matches, const StreamHistory& stream) {
+  const uint64_t max_keep_alive_size =
+      stream.key.source.address.is_ipv4() ? 62 : 82;  // Frames with 8 bytes of payload.
+  constexpr Duration kMaxSpeechInterval = 400 * kMillisecond;
+  const auto has_type = [&](const BindingMatch& match) {
+    return has_payload_type(match.binding->rtp_maps, match.binding->media_type,
+                            get_payload_type(stream.last_prefix));
+  };
+  const uint32_t count = stream.counters.packet_count;
+  return std::ranges::none_of(matches, has_type) &&
+         stream.counters.byte_count > count * max_keep_alive_size &&
+         stream.last_time - stream.first_time <= (count - 1) * kMaxSpeechInterval;
 }
 
 // True if, between the starts of `binding` and the range, another source reported its end or another call
@@ -360,8 +369,10 @@ bool CandidateInspector::can_be_forwarded_stale_sender() const {
   };
   if (run.end < run.start + kTimeTolerance / 2 && std::ranges::any_of(matches_, surrounds_run)) return false;
   const auto is_audio = [&](const StreamHistory& stream) {
-    return can_carry_speech(matches_, get_payload_type(stream.last_prefix)) ||
-           can_carry_speech(matches_, get_payload_type(stream.ranges.front().first_prefix));
+    return std::ranges::any_of(matches_, [&](const BindingMatch& match) {
+      return carries_speech(*match.binding, get_payload_type(stream.last_prefix)) ||
+             carries_speech(*match.binding, get_payload_type(stream.ranges.front().first_prefix));
+    });
   };
   return std::ranges::any_of(context_.list_flow_streams(), [&](const StreamHistory* other) {
     if (other == &context_.stream || other->key.kind != StreamKind::kRtp ||
@@ -370,7 +381,8 @@ bool CandidateInspector::can_be_forwarded_stale_sender() const {
     const bool overlaps =
         other->first_time < run.end - kTimeTolerance && run.start < run.end - kTimeTolerance;
     return (overlaps || std::abs(other->first_time - run.start) < kTimeTolerance) &&
-           other->last_time > run.end - kMaxBriefDuration && is_audio(*other) && is_audio(context_.stream);
+           other->last_time > run.end - kMaxBriefDuration && is_audio(*other) &&
+           (is_audio(context_.stream) || can_be_other_codec(matches_, context_.stream));
   });
 }
 
