@@ -42,6 +42,7 @@ struct MediaBinding {
   bool is_relay_port = false;  // Relay control shows that `local` is a relay's.
   bool is_forwarded = false;   // See Binding.
   bool is_originated = false;  // This node sent the leg's first INVITE.
+  HepOrigin hep;
   Party peer_party = Party::kUnknown;
   std::string media_type;  // Empty for audio.
   std::string rtp_maps;
@@ -72,7 +73,7 @@ struct MediaBinding {
   void serialize(auto& archive) {
     archive(id, call, local, local_rtcp, peer, peer_rtcp, signaling_address, range, call_start, answer_time,
             expired_media_time, is_tcp, is_relay_port, is_forwarded, is_originated, sender, is_shed,
-            is_encrypted, peer_party, media_type, rtp_maps);
+            is_encrypted, peer_party, media_type, rtp_maps, hep);
   }
 };
 

@@ -218,6 +218,12 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
       context_.run_end + kTimeTolerance < binding.range.start) {
     return false;
   }
+  // HEP can stall, and so hide the end of the call and the setup of the next one on its port.
+  if (binding.hep.is_copy && context_.is_rtp() &&
+      context_.run_start > binding.range.start + binding.hep.get_delay() + kAnswerWindow &&
+      !context_.has_elapsed(
+          std::min(context_.run_start + signaling::kMaxHepDelay, binding.range.end + kSecond)))
+    return false;
   const TimeRange hold = {binding.range.start, start + 1};
   // Other calls can have the same peer address.
   if (!match.has_local_address() &&

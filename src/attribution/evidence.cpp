@@ -348,6 +348,21 @@ Candidate inspect_candidate(const RangeContext& context, const RangeSource& sour
   return candidate;
 }
 
+// True if two calls have equal addresses, and which of them had those at the start of the range depends on
+// whether a HEP copy was late or its sender's clock is slow.
+bool depends_on_hep_clock(const RangeContext& context, const BindingMatches& matches) {
+  return std::ranges::any_of(matches, [&](const BindingMatch& later) {
+    const TimeRange& range = later.binding->range;
+    const auto is_earlier_holder = [&](const BindingMatch& other) {
+      return other.has_both_addresses() && !other.has_same_call(later) &&
+             other.binding->range.start < range.start && other.binding->range.end > context.start;
+    };
+    return later.has_both_addresses() &&
+           TimeRange{range.start, range.start + later.binding->hep.get_delay()}.contains(context.start) &&
+           std::ranges::any_of(matches, is_earlier_holder);
+  });
+}
+
 RangeEvidence collect_evidence(const RangeContext& context, const RangeSource& source,
                                Evaluation& evaluation) {
   RangeEvidence evidence{.source = source.kind,
@@ -355,6 +370,9 @@ RangeEvidence collect_evidence(const RangeContext& context, const RangeSource& s
   const auto groups = group_by_call(evaluation.matches);
   for (const BindingMatches& matches : groups)
     evidence.candidates.push_back(inspect_candidate(context, source, matches, groups.size(), evaluation));
+  if (depends_on_hep_clock(context, evaluation.matches)) {
+    for (Candidate& candidate : evidence.candidates) candidate.facts.timing = Timing::kUnknown;
+  }
   add_source_candidates(source.ownership, evaluation.matches, evidence);
   return evidence;
 }

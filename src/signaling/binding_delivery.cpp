@@ -118,6 +118,7 @@ void send_binding_start(TrackerState& state, const Leg& leg, const Binding& bind
   start.set_is_tcp(binding.is_tcp);
   start.set_is_start_missed(binding.is_start_missed);
   start.set_is_shared(binding.is_shared);
+  if (binding.hep.is_copy) start.set_hep_delay_milliseconds(binding.hep.delay_milliseconds);
   start.set_media_type(binding.media_type);
   start.set_rtp_maps(binding.rtp_maps);
   send_peer_item(state, delivery.node, item, delivery.has_watermarks);
@@ -155,6 +156,7 @@ Binding expand_binding(const Leg& leg, const SdpBinding& binding) {
           .peer_role = binding.peer_role,
           .is_encrypted = binding.is_encrypted,
           .is_tcp = binding.is_tcp,
+          .hep = {binding.is_hep_copy, binding.hep_delay_milliseconds},
           .media_type = format.media_type,
           .rtp_maps = format.rtp_maps};
 }
@@ -314,21 +316,23 @@ void apply_peer_binding(TrackerState& state, Leg& leg, const std::string& sender
     end_local_binding(state, leg, item.ended_binding_id(), item.time(), item.answer_time(), true);
   const pb::SignalingItem::BindingStart& start = item.binding_start();
   if (!item.has_binding_start() || std::ranges::count(leg.ended_binding_ids, start.id()) != 0) return;
-  Binding binding{.id = start.id(),
-                  .local = decode_endpoint(start.local()),
-                  .local_rtcp = decode_endpoint(start.local_rtcp()),
-                  .peer = decode_endpoint(start.peer()),
-                  .peer_rtcp = decode_endpoint(start.peer_rtcp()),
-                  .signaling_address = decode_endpoint(start.signaling_address()).address,
-                  .range = {item.time(), kMaxTimestamp},
-                  .is_start_missed = start.is_start_missed(),
-                  .peer_role = start.is_peer_callee() ? DialogRole::kCallee : DialogRole::kCaller,
-                  .is_encrypted = start.is_encrypted(),
-                  .is_tcp = start.is_tcp(),
-                  .is_shared = start.is_shared(),
-                  .sender = sender,
-                  .media_type = start.media_type(),
-                  .rtp_maps = start.rtp_maps()};
+  Binding binding{
+      .id = start.id(),
+      .local = decode_endpoint(start.local()),
+      .local_rtcp = decode_endpoint(start.local_rtcp()),
+      .peer = decode_endpoint(start.peer()),
+      .peer_rtcp = decode_endpoint(start.peer_rtcp()),
+      .signaling_address = decode_endpoint(start.signaling_address()).address,
+      .range = {item.time(), kMaxTimestamp},
+      .is_start_missed = start.is_start_missed(),
+      .peer_role = start.is_peer_callee() ? DialogRole::kCallee : DialogRole::kCaller,
+      .is_encrypted = start.is_encrypted(),
+      .is_tcp = start.is_tcp(),
+      .is_shared = start.is_shared(),
+      .hep = {start.has_hep_delay_milliseconds(), static_cast<uint16_t>(start.hep_delay_milliseconds())},
+      .sender = sender,
+      .media_type = start.media_type(),
+      .rtp_maps = start.rtp_maps()};
   // Without a receipt, a displaced binding gives a gap whenever no other owner carries its media.
   if (binding.is_shared && !acquire_shared_endpoint(state, leg, binding.local)) return;
   // So does a binding whose media an earlier state of this node may have discarded.

@@ -55,8 +55,7 @@ uint16_t store_media_format(Leg& leg, MediaFormat format) {
 // Starts the bindings that a leg lacks, and finds those that it no longer needs.
 class BindingUpdate {
  public:
-  BindingUpdate(TrackerState& state, Leg& leg, Duration copy_delay)
-      : state_(state), leg_(leg), start_(state.now - copy_delay) {}
+  BindingUpdate(TrackerState& state, Leg& leg, const HepOrigin& hep) : state_(state), leg_(leg), hep_(hep) {}
 
   void add_party(const Negotiation& negotiation, DialogRole role) {
     const Negotiation::Party& party = negotiation.get_party(role);
@@ -165,7 +164,9 @@ class BindingUpdate {
                        .peer = peer.rtp,
                        .peer_rtcp = has_rtcp_mux ? peer.rtp : peer.rtcp,
                        .signaling_address = negotiation.get_party(peer_role).signaling.address,
-                       .range = {start_, kMaxTimestamp},
+                       .range = {state_.now - hep_.get_delay(), kMaxTimestamp},
+                       .hep_delay_milliseconds = hep_.delay_milliseconds,
+                       .is_hep_copy = hep_.is_copy,
                        .is_relay_port = negotiation.get_party(get_opposite(peer_role)).is_relay,
                        .is_originated = leg_.is_originated,
                        .is_start_missed = leg_.is_start_missed,
@@ -199,7 +200,7 @@ class BindingUpdate {
 
   TrackerState& state_;
   Leg& leg_;
-  const Timestamp start_;    // Of new bindings.
+  const HepOrigin hep_;      // Of new bindings.
   size_t needed_count_ = 0;  // The elements of Leg::derived_bindings from this index on are obsolete so far.
   size_t cluster_address_count_ = 0;  // In the SDP of confirmed dialogs, as is the next.
   size_t outside_address_count_ = 0;
@@ -207,8 +208,8 @@ class BindingUpdate {
 
 }  // namespace
 
-void update_bindings(TrackerState& state, Leg& leg, Duration copy_delay) {
-  BindingUpdate update(state, leg, copy_delay);
+void update_bindings(TrackerState& state, Leg& leg, const HepOrigin& hep) {
+  BindingUpdate update(state, leg, hep);
   for (const Negotiation& negotiation : leg.negotiations) {
     update.add_party(negotiation, DialogRole::kCaller);
     update.add_party(negotiation, DialogRole::kCallee);

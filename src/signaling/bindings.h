@@ -6,9 +6,9 @@ namespace callcap::signaling {
 
 // Starts and ends bindings, here and on the owners of their addresses, so that they match the leg's
 // negotiations.
-// `copy_delay` is that of the message that caused the change. It moves the start of new bindings back, but
+// `hep` describes the message that caused the change. Its delay moves the start of new bindings back, but
 // not the end of others, because it may be a clock error of the HEP sender.
-void update_bindings(TrackerState& state, Leg& leg, Duration copy_delay = 0);
+void update_bindings(TrackerState& state, Leg& leg, const HepOrigin& hep = {});
 
 // Opens a gap if `description` may lack a media address of its SDP.
 void check_description(TrackerState& state, Leg& leg, const SessionDescription& description);

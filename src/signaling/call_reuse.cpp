@@ -35,9 +35,14 @@ bool reuses_transaction(const TrackerState& state, const Leg& leg, const SipMess
 // True if an INVITE on `hop` is a late copy from before the answer of `leg`, or if the host that answered
 // extends the call in progress.
 bool continues_answered_call(const TrackerState& state, const Leg& leg, const Hop& hop) {
+  // The delay of a copy can be a clock error, but the INVITE of this hop precedes its answer in any case.
+  const bool is_hop_answered = std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+    return attempt.status / 100 == 2 && attempt.has_request && attempt.source_host == hop.source.host &&
+           attempt.destination_host == hop.destination.host;
+  });
   return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
     return attempt.status / 100 == 2 &&
-           (attempt.was_pending(state.now, hop.copy_delay) ||
+           ((!is_hop_answered && attempt.was_pending(state.now, hop.copy_delay)) ||
             (leg.end == 0 && attempt.destination_host == hop.source.host &&
              attempt.source_host != hop.source.host && leg.start >= state.signaling_loss_end));
   });

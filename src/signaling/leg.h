@@ -85,7 +85,10 @@ struct SdpBinding {
   IpAddress signaling_address;
   TimeRange range;
   Timestamp answer_time = 0;
-  uint16_t format_index = 0;  // In Leg::media_formats.
+  uint16_t format_index = 0;            // In Leg::media_formats.
+  uint16_t hep_delay_milliseconds = 0;  // See HepOrigin.
+  bool is_hep_copy = false;
+  std::array<uint8_t, 5> padding = {};
   bool is_relay_port = false;
   bool is_originated = false;
   bool is_start_missed = false;

@@ -57,7 +57,8 @@ bool is_withheld_number(std::string_view number) {
   });
 }
 
-// True if the legs have the same caller or the same callee, in any header.
+// True if the legs have the same caller or the same callee, in any header. A withheld number counts only
+// while `right` is unanswered.
 bool has_common_number(const Leg& left, const Leg& right) {
   const auto has_common_value = [&](std::string Leg::* number,
                                     std::vector<std::string> Leg::* other_numbers) {
@@ -65,7 +66,7 @@ bool has_common_number(const Leg& left, const Leg& right) {
       const auto is_equal = [&](std::string_view other) {
         return get_number_suffix(value) == get_number_suffix(other);
       };
-      return !is_withheld_number(value) &&
+      return (right.answered_at == 0 || !is_withheld_number(value)) &&
              (is_equal(right.*number) || std::ranges::any_of(right.*other_numbers, is_equal));
     };
     return is_in_right(left.*number) || std::ranges::any_of(left.*other_numbers, is_in_right);
@@ -126,9 +127,13 @@ class ParentSearch {
 
  private:
   bool has_received_invite(const Leg& leg, bool requires_pending) const {
+    // The delay of a HEP copy can be a clock error, so it counts only with equal numbers.
+    const auto is_pending = [&](const Attempt& attempt) {
+      return attempt.is_pending() ||
+             (attempt.was_pending(state_.now, hop_.copy_delay) && has_same_numbers(child_, leg));
+    };
     return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
-      return attempt.destination_host == hop_.source.host &&
-             (attempt.was_pending(state_.now, hop_.copy_delay) || !requires_pending) &&
+      return attempt.destination_host == hop_.source.host && (is_pending(attempt) || !requires_pending) &&
              may_be_forwarded(attempt, hop_.source.endpoint, hop_.destination.endpoint);
     });
   }

@@ -327,7 +327,7 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   check_description(state, leg, event.description);
   check_description(state, leg, event.early_session);
   if (may_change_media(event) || leg.negotiations.size() != negotiation_count)
-    update_bindings(state, leg, hop.copy_delay);
+    update_bindings(state, leg, {hop.is_hep_copy, static_cast<uint16_t>(hop.copy_delay / kMillisecond)});
   commit_leg(state, leg);
 }
 

@@ -23,6 +23,16 @@ struct LegIdentity {
   void serialize(auto& archive) { archive(leg, root, is_shed, call_start); }
 };
 
+// Whether a binding is known from HEP copies, which can be late or have a wrong time.
+struct HepOrigin {
+  bool is_copy = false;
+  // The copy was captured this long after the start of the binding, which is the time in the copy.
+  uint16_t delay_milliseconds = 0;
+
+  Duration get_delay() const { return delay_milliseconds * kMillisecond; }
+  void serialize(auto& archive) { archive(is_copy, delay_milliseconds); }
+};
+
 // A leg holds `local` during `range`, and exchanges media with `peer` if its port is not 0. Each node that
 // sees the signaling contributes its own bindings, so several may say the same. On a node that has received
 // an offer and not yet answered it, the port of `local` is 0.
@@ -46,6 +56,7 @@ struct Binding {
   bool is_encrypted = false;
   bool is_tcp = false;
   bool is_shared = false;  // Other nodes own the address too, so the media may not pass this node.
+  HepOrigin hep;
   std::string sender;      // The node that saw the signaling, or empty for this node.
   std::string media_type;  // Empty for audio.
   std::string rtp_maps;    // For find_payload_format.
@@ -53,7 +64,7 @@ struct Binding {
   void serialize(auto& archive) {
     archive(id, local, local_rtcp, peer, peer_rtcp, signaling_address, range, answer_time, is_relay_port,
             is_originated, is_start_missed, peer_role, is_encrypted, is_shared, media_type, rtp_maps, is_tcp,
-            identity, call_start, sender);
+            identity, call_start, sender, hep);
   }
 };
 

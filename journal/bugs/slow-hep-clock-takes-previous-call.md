@@ -1,0 +1,16 @@
+# A slow HEP clock gave a call's media to the next call
+
+Found by the second signaling tester, a model.
+
+**Symptom.** A gateway's HEP copies are on time, but their timestamps are 20 s slow. The next call reuses the ports at both ends 4
+s after a BYE. All 744 RTP packets of the first call were in the second call's dump. The fix of late-hep-port-reuse caused this.
+
+**Cause.** The second call's binding was dated back to before the first call's streams, and counted as the later holder.
+
+**Fix.** A binding carries its delay. A stream that starts within it, on both addresses of an earlier binding too, has no known
+holder.
+
+**Test.** The split case `slow-hep-clock-takes-previous-call`.
+
+**Cost.** That stream is withheld with a gap, although 0.3.0 was exact. Media could tell a clock error from a delay, which is not
+done. The split case `slow-hep-clock-withholds-call` is the expected failure.
