@@ -33,7 +33,7 @@ bool can_blame_node(const ReportedGap& gap, std::string_view node) {
       gap.reason != "binding_not_delivered")
     return true;
   const std::vector<std::string> words = absl::StrSplit(gap.message, absl::ByAnyChar(" ,"));
-  return std::ranges::count(words, node) > 0;
+  return std::ranges::count(words, node) > 0 || gap.message.starts_with("no node ");
 }
 
 class CallChecker {
@@ -204,6 +204,12 @@ class CallChecker {
     if (gap.reason == "node_down" && std::ranges::any_of(options_.outages, is_enclosing_outage) &&
         std::ranges::any_of(gaps_, is_enclosing_gap))
       return true;
+    // A node that an outage has left without a binding can forward a sender that outlasts the call.
+    const auto is_missing_binding = [&](const ReportedGap& other) {
+      return other.reason == "binding_not_delivered" &&
+             gap.message.starts_with(other.window.node + " lacks") && is_caused_by_outage(other);
+    };
+    if (gap.reason == "signaling_outage" && std::ranges::any_of(gaps_, is_missing_binding)) return true;
     // These gaps outlast an outage during the call, because it took evidence or state.
     if (gap.reason == "signaling_outage" || gap.reason == "state_lost" ||
         (gap.reason == "end_missed" && lacks_bye()))
