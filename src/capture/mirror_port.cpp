@@ -20,14 +20,17 @@ constexpr std::chrono::milliseconds kCheckTimeout{50};
 constexpr Duration kMaxUnverifiedDuration = 5 * kSecond;
 constexpr double kMaxWaitingRingFill = 0.5;
 constexpr size_t kMaxDatagramCount = 1 << 14;
+// A busy tunnel uses its 65,536 IP IDs in well under a second.
+constexpr Duration kMaxFragmentInterval = 20 * kMillisecond;
 
 class DirectionFinder {
  public:
   explicit DirectionFinder(const std::set<IpAddress>& addresses)
       : addresses_(addresses.begin(), addresses.end()) {}
 
-  // Returns no value for a packet between other machines.
-  std::optional<Direction> find_direction(uint16_t link_type, ByteView frame) {
+  // Returns no value for a packet between other machines. An IP fragment without its first one has an unknown
+  // direction until IpReassembler joins them.
+  std::optional<Direction> find_direction(uint16_t link_type, ByteView frame, Timestamp time) {
     DecodedPacket packet;
     if (decode_frame(link_type, frame, packet) != DecodeResult::kDecoded) return Direction::kUnknown;
     if (!packet.is_fragment()) return find_packet_direction(packet);
@@ -36,16 +39,22 @@ class DirectionFinder {
     if (DecodedPacket inner; packet.fragment_offset == 0 &&
                              decode_first_fragment(link_type, frame, inner) == DecodeResult::kDecoded) {
       if (datagrams_[0].size() == kMaxDatagramCount) datagrams_[1] = std::exchange(datagrams_[0], {});
-      return datagrams_[0][key] = find_packet_direction(inner);
+      return (datagrams_[0][key] = {find_packet_direction(inner), time}).direction;
     }
     for (const auto& generation : datagrams_) {
-      if (const auto entry = generation.find(key); entry != generation.end()) return entry->second;
+      const auto entry = generation.find(key);
+      if (entry != generation.end() && time < entry->second.time + kMaxFragmentInterval)
+        return entry->second.direction;
     }
-    return find_packet_direction(packet);
+    return find_packet_direction(packet).value_or(Direction::kUnknown);
   }
 
  private:
   using DatagramKey = std::tuple<IpAddress, IpAddress, uint32_t>;
+  struct FirstFragment {
+    std::optional<Direction> direction;
+    Timestamp time = 0;
+  };
 
   std::optional<Direction> find_packet_direction(const DecodedPacket& packet) const {
     if (std::ranges::count(addresses_, packet.destination.address) != 0) return Direction::kIngress;
@@ -54,7 +63,7 @@ class DirectionFinder {
   }
 
   std::vector<IpAddress> addresses_;
-  std::array<absl::flat_hash_map<DatagramKey, std::optional<Direction>>, 2> datagrams_;  // The newer first.
+  std::array<absl::flat_hash_map<DatagramKey, FirstFragment>, 2> datagrams_;  // The newer first.
 };
 
 // The result of a check of all interfaces. It is part of each position, so the next process finds out whether
@@ -134,7 +143,7 @@ class MirrorPortSource final : public PacketSource {
     size_t count = 0;
     for (const Observation& observation : observations) {
       const std::optional<Direction> direction =
-          directions_.find_direction(interfaces[observation.interface_index].link_type, observation.frame);
+          directions_.find_direction(interfaces[observation.interface_index].link_type, observation.frame, observation.time);
       if (!direction) continue;
       observations[count] = observation;
       observations[count++].direction = *direction;

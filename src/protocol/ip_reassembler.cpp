@@ -16,9 +16,7 @@ size_t Datagram::get_memory_size() const {
 
 IpReassembler::Output IpReassembler::add_fragment(Datagram fragment, const DecodedPacket& packet,
                                                   Timestamp now) {
-  const CapturedPacket& captured = fragment.packets.front();
-  const uint64_t key = hash_values(hash_key_, packet.source, packet.destination, packet.protocol,
-                                   packet.ip_id, packet.vlan, captured.interface_index, captured.direction);
+  const uint64_t key = resolve_group_key(fragment, packet, now);
   memory_size_ += fragment.get_memory_size();
   Group& group = groups_.refresh_value(key, now);
   Output output;
@@ -39,6 +37,32 @@ IpReassembler::Output IpReassembler::add_fragment(Datagram fragment, const Decod
     overflow.hosts = {packet.source.address, packet.destination.address};
   while (memory_size_ > kMaxMemorySize) flush_group(groups_.take_oldest_value(), true, output);
   return output;
+}
+
+uint64_t IpReassembler::resolve_group_key(Datagram& fragment, const DecodedPacket& packet, Timestamp now) {
+  const CapturedPacket& captured = fragment.packets.front();
+  const auto make_key = [&](Direction direction) {
+    return hash_values(hash_key_, packet.source, packet.destination, packet.protocol, packet.ip_id, packet.vlan,
+                       captured.interface_index, direction);
+  };
+  const auto set_direction = [](Datagram& datagram, Direction direction) {
+    for (CapturedPacket& part : datagram.packets) part.direction = direction;
+  };
+  if (captured.direction == Direction::kUnknown && packet.fragment_offset != 0) {
+    for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+      if (groups_.find_value(make_key(direction))) set_direction(fragment, direction);
+    }
+  }
+  const uint64_t key = make_key(captured.direction);
+  if (captured.direction == Direction::kUnknown || packet.fragment_offset != 0 || groups_.find_value(key))
+    return key;
+  const Group* earlier = groups_.find_value(make_key(Direction::kUnknown));
+  if (earlier && earlier->front().offset != 0) {
+    Group group = groups_.take_value(make_key(Direction::kUnknown));
+    for (Piece& piece : group) set_direction(piece.datagram, captured.direction);
+    groups_.refresh_value(key, now) = std::move(group);
+  }
+  return key;
 }
 
 IpReassembler::Output IpReassembler::expire_fragments(Timestamp now) {

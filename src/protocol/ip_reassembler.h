@@ -57,6 +57,9 @@ class IpReassembler {
   // In order of offset, then of arrival.
   using Group = std::vector<Piece>;
 
+  // On a mirror port, only the first fragment of a tunnel packet shows its direction. Gives that to the other
+  // fragments, whether they come earlier or later.
+  uint64_t resolve_group_key(Datagram& fragment, const DecodedPacket& packet, Timestamp now);
   static bool is_group_complete(const Group& group);
   // `group` is complete and has the fragment `packet`. Returns nothing without a UDP or TCP checksum.
   static std::optional<bool> verify_checksum(const Group& group, const DecodedPacket& packet);

@@ -26,12 +26,23 @@ class MirrorPortTest : public KernelSourceFixture, public testing::WithParamInte
 INSTANTIATE_TEST_SUITE_P(Hook, MirrorPortTest, testing::Values(CaptureMethod::kHook));
 INSTANTIATE_TEST_SUITE_P(Socket, MirrorPortTest, testing::Values(CaptureMethod::kPacketSocket));
 
+std::string make_tunnel_fragment(uint16_t offset_field, const std::string& payload) {
+  return make_ipv6_frame(IPPROTO_FRAGMENT, encode_be16(IPPROTO_IPIP << 8) + encode_be16(offset_field) +
+                                               encode_be32(9) + payload);
+}
+
+TEST_P(MirrorPortTest, KeepsATunnelFragmentThatPrecedesTheFirst) {
+  const std::string tunnel_packet = make_ipv4(IPPROTO_UDP, make_udp(5060, 5060, make_invite()));
+  const std::vector<std::string> sent = {make_tunnel_fragment(96, tunnel_packet.substr(96)),
+                                         make_tunnel_fragment(1, tunnel_packet.substr(0, 96))};
+  options.mirrored_addresses = {make_endpoint(kSourceIpv4, 0).address};
+  reopen_source();
+  for (const std::string& frame : sent) send_frame(frame);
+  EXPECT_EQ(poll_until_complete().frames, sent);
+}
+
 TEST_P(MirrorPortTest, KeepsOnlyTheMirroredMachineWithItsDirections) {
   const std::string tunnel_packet = make_ipv4(IPPROTO_UDP, make_udp(5060, 5060, make_invite()));
-  const auto make_tunnel_fragment = [](uint16_t offset_field, const std::string& payload) {
-    return make_ipv6_frame(IPPROTO_FRAGMENT, encode_be16(IPPROTO_IPIP << 8) + encode_be16(offset_field) +
-                                                 encode_be32(9) + payload);
-  };
   const std::vector<std::string> sent = {make_udp_frame(41000, 42000, make_rtp(1)),
                                          make_udp_frame(5060, 5060, make_invite()),
                                          make_tunnel_fragment(1, tunnel_packet.substr(0, 96)),

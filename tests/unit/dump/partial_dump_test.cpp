@@ -58,6 +58,23 @@ TEST(PartialDump, DoesNotDependOnARemovedDigit) {
     EXPECT_TRUE(write_dump_with_digit(1, options) == write_dump_with_digit(2, options));
 }
 
+TEST(PartialDump, PeerSelectsTheFragmentsOfATunnelByItsInnerAddresses) {
+  TestCall call;
+  Duration offset = kSliceDuration - 1;
+  for (const uint8_t inner_host : {7, 8}) {
+    const Bytes inner = make_udp_frame(inner_host, 9, std::string(100, inner_host));
+    Bytes first = make_ip_frame(kProtocolIpv4, {}, ByteView(inner).subspan(kIpOffset, 64));
+    Bytes last = make_ip_frame(kProtocolIpv4, {}, ByteView(inner).subspan(kIpOffset + 64));
+    store_be16(&first[kIpOffset + 6], 0x2000);
+    store_be16(&last[kIpOffset + 6], 8);
+    for (const Bytes& frame : {last, first}) call.observe_frame(1, Direction::kEgress, offset++, frame);
+    offset += kSecond;
+  }
+  const ParsedDump dump = parse_pcapng(call.write_dump({.peer = *parse_ip_prefix("198.18.0.7")}));
+  ASSERT_EQ(dump.packets.size(), 2U);
+  for (const DumpedPacket& packet : dump.packets) EXPECT_EQ(packet.frame.back(), 7);
+}
+
 TEST(PartialDump, RefusesAPeerWithoutPackets) {
   TestCall call;
   call.send_relayed_audio(kSecond);

@@ -87,6 +87,19 @@ TEST_F(MessageExtractorTest, KeepsReorderedAndDuplicatedFragments) {
   EXPECT_THAT(whole_frames['#'], UnorderedElementsAreArray(frames));
 }
 
+TEST_F(MessageExtractorTest, JoinsFragmentsOfUnknownDirectionWithTheFirst) {
+  const std::vector<std::string> fragments = flow.build_udp_fragments(first, 64);
+  for (const size_t index : {1, 0, 2}) {
+    const ByteView frame = as_bytes(fragments.at(index));
+    DecodedPacket packet;
+    ASSERT_EQ(decode_frame(kLinkTypeRawIp, frame, packet), DecodeResult::kDecoded);
+    extractor.add_packet({++now, frame, 0, 0, index == 0 ? Direction::kEgress : Direction::kUnknown}, packet,
+                         kLinkTypeRawIp, 0);
+  }
+  EXPECT_THAT(messages, ElementsAre(first));
+  EXPECT_EQ(whole_frames['#'], fragments);
+}
+
 TEST_F(MessageExtractorTest, ReassemblesFragmentsInsideFragmentedTunnel) {
   std::vector<std::string> frames;
   for (const std::string& inner : flow.build_udp_fragments(first, 96)) {
