@@ -17,7 +17,8 @@ constexpr Duration kMaxTimerInterval = kMinute;
 bool is_unanswered(const Leg& leg) { return leg.has_sip && leg.dialogs.empty(); }
 
 Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
-  if (!leg.is_active() && leg.local_bindings.empty()) return leg.last_signaling_time + kEndedLegTimeout;
+  if (!leg.is_active() && leg.local_bindings.empty())
+    return std::max(leg.last_signaling_time, leg.subscription_end) + kEndedLegTimeout;
   // A loss of signaling may have hidden the answer.
   Duration unanswered_timeout =
       leg.start < state.signaling_loss_end ? kAnsweredLegTimeout : kUnansweredLegTimeout;

@@ -21,6 +21,7 @@
 #include "signaling/mgcp_handler.h"
 #include "signaling/packet_history.h"
 #include "signaling/previous_calls.h"
+#include "signaling/refer_subscription.h"
 #include "signaling/relay_handler.h"
 #include "signaling/shared_gaps.h"
 #include "signaling/sip_address_moves.h"
@@ -272,6 +273,11 @@ class Tracker::Implementation : public MessageSink {
       const MessageOwner owner =
           handle_sip_message(state_, normalize_dialog_tags(state_, *sip), hop, is_complete);
       if (owner.kind == MessageOwner::Kind::kCall) channels_.add_channels(owner.leg, sip->body);
+      if (Leg* leg = sip->method == SipMethod::kRefer || sip->method == SipMethod::kOther
+                         ? state_.legs.find_leg(owner.leg)
+                         : nullptr;
+          leg && leg->start == owner.leg_start)
+        update_refer_subscription(state_, *leg, *sip);
       if (owner.kind != MessageOwner::Kind::kCall) report_missing_tags(*sip);
       return {size, owner};
     }

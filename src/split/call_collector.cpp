@@ -18,6 +18,12 @@ bool is_group_finished(const CallGroup& group, const CoverageTable& coverage, Ti
   const std::vector<Call> calls = assemble_calls(std::move(records));
   return !calls.empty() && std::ranges::all_of(calls, [&](const Call& call) {
     const CallEnd end = find_call_end(call, coverage);
+    const auto awaits_notify = [&](const CallLeg& leg) {
+      return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+        return position < record->leg_state().subscription_end() + kTailDuration;
+      });
+    };
+    if (std::ranges::any_of(call.legs, awaits_notify)) return false;
     // A call that timed out can resume, and a written dump has no later revision.
     return end.is_observed() && end.time + kTailDuration <= position;
   });
