@@ -101,5 +101,5 @@ The counts are for `callcap split` on 4,478 calls (random mixes 3000 to 3023).
   without a gap.
 - An unconfigured public address that appears only in SDP looks like media outside the cluster.
 - The callee's BYE after 4 hours without signaling or captured media starts a second call with the same Call-ID.
-- Only the first port of `m=video 49170/2` is bound. A `Replaces` tag of 0 does not match a missing tag.
+- A `Replaces` tag of 0 does not match a missing tag.
 - Hostile TCP still costs up to 16 scans of each byte.

@@ -11,6 +11,7 @@
 #include "dump/key_masker.h"
 #include "dump/media_payload.h"
 #include "dump/packet_view.h"
+#include "dump/peer_filter.h"
 #include "dump/printable_text.h"
 #include "dump/transmission_matcher.h"
 #include "manifest/media_expiry.h"
@@ -115,6 +116,7 @@ class DumpWriter::Implementation {
   Status add_slice(std::vector<Fragment> fragments) {
     if (options_.masks_keys || options_.omits_payload)
       fragments = key_masker_.exchange_slice(std::move(fragments));
+    if (peer_filter_) peer_filter_->add_slice(fragments);
     if (!fragments.empty()) RETURN_IF_ERROR(merger_.add_slice(std::move(fragments)));
     return sink_status_;
   }
@@ -133,14 +135,8 @@ class DumpWriter::Implementation {
   }
 
  private:
-  bool is_exchanged_with_peer(const MergedPacket& packet) const {
-    const std::optional<PacketView> view = view_packet(packet.fragment, packet.track, packet.record);
-    return view && (options_.peer->contains_address(view->ip.source.address) ||
-                    options_.peer->contains_address(view->ip.destination.address));
-  }
-
   void add_packet(MergedPacket packet) {
-    if (options_.peer && !is_exchanged_with_peer(packet)) return;
+    if (peer_filter_ && !peer_filter_->matches_packet(packet)) return;
     if (options_.omits_payload || reduced_slices_.contains(packet.fragment.slice))
       packet.omitted_size = get_media_payload_size(packet.fragment, packet.track, packet.record);
     if (packet.node_index >= reported_offsets_.size()) reported_offsets_.resize(packet.node_index + 1);
@@ -193,6 +189,7 @@ class DumpWriter::Implementation {
   std::unique_ptr<CaptureEncoder> encoder_;
   PacketMerger merger_;
   KeyMasker key_masker_;
+  std::optional<PeerFilter> peer_filter_{options_.peer};
   DuplicateFilter duplicates_;
   std::vector<Duration> reported_offsets_;              // By node index.
   std::vector<std::optional<uint32_t>> interface_ids_;  // By MergedPacket::interface_index.

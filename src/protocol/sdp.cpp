@@ -81,6 +81,20 @@ void apply_attribute(std::string_view value, SdpMedia& media) {
   }
 }
 
+// "m=video 49170/2" has a stream on each of two consecutive pairs of ports (RFC 8866, section 5.14). Returns
+// false beyond the limit.
+bool add_further_ports(SdpMedia& media, uint16_t port_count) {
+  for (uint32_t index = 1; index < port_count && media.rtp.port != 0; ++index) {
+    const uint32_t port = media.rtp.port + 2 * index;
+    if (port >= UINT16_MAX || media.rtp.address.is_unspecified()) break;
+    if (!media.add_candidate({{media.rtp.address, static_cast<uint16_t>(port)},
+                              static_cast<uint16_t>(port + 1),
+                              media.transport != MediaTransport::kUdp}))
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 bool SdpMedia::add_candidate(const IceCandidate& candidate) {
@@ -98,6 +112,7 @@ bool SdpMedia::add_candidate(const IceCandidate& candidate) {
 SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
   SessionDescription description;
   SdpMedia session_defaults;
+  std::array<uint16_t, kMaxSdpMediaCount> port_counts{};
   while (!text.empty()) {
     const std::string_view line = take_line(text);
     if (line.size() < 2 || line[1] != '=') continue;
@@ -120,7 +135,9 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
     const std::string_view type = take_word(value).substr(0, 16);
     if (!equals_ignoring_case(type, "audio"))
       media.type = std::ranges::all_of(type, is_graphic) ? type : "unknown";
-    media.rtp.port = take_port(value);
+    std::string_view ports = take_word(value);
+    media.rtp.port = parse_number<uint16_t>(take_until(ports, '/')).value_or(0);
+    port_counts[description.media.size() - 1] = take_port(ports);
     const std::string_view protocol = take_word(value);
     media.transport = parse_transport(protocol);
     media.is_encrypted = protocol.find("SAVP") != std::string_view::npos;
@@ -128,6 +145,7 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
   for (SdpMedia& media : description.media) {
     if (media.rtcp.address.is_unspecified()) media.rtcp.address = media.rtp.address;
     if (media.rtcp.port == 0) media.rtcp.port = media.rtp.port + 1;
+    description.exceeds_limit |= !add_further_ports(media, port_counts[&media - description.media.data()]);
   }
   return description;
 }

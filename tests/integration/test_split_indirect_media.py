@@ -152,6 +152,17 @@ def test_datagrams_that_only_resemble_channel_data_give_no_gap(tmp_path: Path) -
     assert split_nodes(call.packets, {"gw1": GATEWAY}, tmp_path)["a"].gaps == []
 
 
+def test_further_port_of_a_section_is_in_the_dump(tmp_path: Path) -> None:
+    call = SyntheticCall(5, "m=video {}/2 RTP/AVP 31")
+    for _ in range(2):
+        for party in call.caller, call.callee:
+            party.send_rtp(0, 5)
+        for party in call.caller, call.callee:
+            party.port, party.ssrc = party.port + 2, party.ssrc + 2
+    [dump] = split_nodes(call.packets, {"gw1": GATEWAY}, tmp_path).values()
+    assert (dump.count_packets(call.packets), dump.gaps) == (len(call.packets), [])
+
+
 def test_mrcp_on_another_node_is_in_its_dump(tmp_path: Path) -> None:
     packets, messages = [], {}
     for index, name in enumerate("ab"):

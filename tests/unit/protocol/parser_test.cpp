@@ -78,7 +78,8 @@ TEST(SdpTest, ReadsEverySectionWithItsOwnAddresses) {
   EXPECT_EQ(audio.rtcp, make_endpoint("198.18.0.1:4001"));
   EXPECT_TRUE(audio.is_sendrecv && audio.has_rtcp_mux && audio.is_encrypted);
   EXPECT_THAT(audio.candidates,
-              ElementsAre(testing::FieldsAre(make_endpoint("198.19.0.1:9000"), 9001, false)));
+              ElementsAre(testing::FieldsAre(make_endpoint("198.19.0.1:9000"), 9001, false),
+                          testing::FieldsAre(make_endpoint("198.18.0.1:4002"), 4003, false)));
   EXPECT_EQ(find_payload_format(audio.rtp_maps, 96, false), (PayloadFormat{"opus", 48000}));
   EXPECT_EQ(description.media[1].rtp, make_endpoint("[2001:db8::1]:4002"));
   EXPECT_EQ(description.media[1].rtcp, make_endpoint("198.18.0.9:53"));
