@@ -142,8 +142,8 @@ class MirrorPortSource final : public PacketSource {
     const std::vector<CaptureInterface>& interfaces = get_interfaces();
     size_t count = 0;
     for (const Observation& observation : observations) {
-      const std::optional<Direction> direction =
-          directions_.find_direction(interfaces[observation.interface_index].link_type, observation.frame, observation.time);
+      const std::optional<Direction> direction = directions_.find_direction(
+          interfaces[observation.interface_index].link_type, observation.frame, observation.time);
       if (!direction) continue;
       observations[count] = observation;
       observations[count++].direction = *direction;

@@ -15,7 +15,8 @@ void PeerFilter::add_slice(std::span<const Fragment> fragments) {
     for (const Track& track : fragment.tracks) {
       if (!track.header.empty()) continue;
       for (const PacketRecord& record : track.packets) {
-        const ByteView frame = fragment.payloads.get_view().subspan(record.payload_offset, record.payload_size);
+        const ByteView frame =
+            fragment.payloads.get_view().subspan(record.payload_offset, record.payload_size);
         DecodedPacket outer, inner;
         if (decode_frame(track.interface.link_type, frame, outer) == DecodeResult::kDecoded &&
             outer.is_fragment() && outer.fragment_offset == 0 &&

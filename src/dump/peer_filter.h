@@ -25,7 +25,8 @@ class PeerFilter {
     return {fragment.node, packet.source.address, packet.destination.address, packet.ip_id};
   }
   bool has_peer(const DecodedPacket& packet) const {
-    return peer_.contains_address(packet.source.address) || peer_.contains_address(packet.destination.address);
+    return peer_.contains_address(packet.source.address) ||
+           peer_.contains_address(packet.destination.address);
   }
 
   IpPrefix peer_;

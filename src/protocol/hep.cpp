@@ -56,7 +56,8 @@ void store_chunk(uint16_t type, ByteView value, HepPacket& packet) {
 }  // namespace
 
 std::optional<size_t> get_hep_packet_size(std::string_view input) {
-  if (input.size() < kHepHeaderSize || !input.starts_with("HEP3")) return std::nullopt;
+  if (input.size() < kHepHeaderSize || !(input.starts_with("HEP3") || input.starts_with("EEP1")))
+    return std::nullopt;
   const size_t size = load_be16(&as_bytes(input)[4]);
   return size >= kHepHeaderSize ? std::optional(size) : std::nullopt;
 }

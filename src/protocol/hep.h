@@ -25,7 +25,8 @@ struct HepPacket {
   std::string_view unparsed_bytes;  // From the first malformed chunk on, unless that is a cut-off `payload`.
 };
 
-// Returns the size in the header, or nothing if `input` does not start with a HEP version 3 header.
+// Returns the size in the header, or nothing if `input` does not start with a HEP version 3 header, whose
+// identifier is "HEP3" or "EEP1".
 std::optional<size_t> get_hep_packet_size(std::string_view input);
 
 // Returns nothing unless `input` is a SIP message in HEP version 1 or 2, which have no size field.

@@ -42,8 +42,8 @@ IpReassembler::Output IpReassembler::add_fragment(Datagram fragment, const Decod
 uint64_t IpReassembler::resolve_group_key(Datagram& fragment, const DecodedPacket& packet, Timestamp now) {
   const CapturedPacket& captured = fragment.packets.front();
   const auto make_key = [&](Direction direction) {
-    return hash_values(hash_key_, packet.source, packet.destination, packet.protocol, packet.ip_id, packet.vlan,
-                       captured.interface_index, direction);
+    return hash_values(hash_key_, packet.source, packet.destination, packet.protocol, packet.ip_id,
+                       packet.vlan, captured.interface_index, direction);
   };
   const auto set_direction = [](Datagram& datagram, Direction direction) {
     for (CapturedPacket& part : datagram.packets) part.direction = direction;

@@ -65,7 +65,8 @@ void TcpBuffer::scan_run(int64_t start, const Run& run, int64_t flush_position,
     const auto segment = std::ranges::upper_bound(run.segment_starts, to_position(offset));
     const size_t limit = segment == run.segment_starts.end() ? bytes.size() : *segment - start;
     const size_t line_end = std::min(bytes.substr(0, limit).find('\n', offset), limit - 1) + 1;
-    return std::min(bytes.substr(0, line_end + 3).find("HEP3", offset + 1), line_end);
+    const std::string_view line = bytes.substr(0, line_end + 3);
+    return std::min({line.find("HEP3", offset + 1), line.find("EEP1", offset + 1), line_end});
   };
   const auto find_next_message = [&](size_t offset) {
     while ((offset = find_next_candidate(offset)) < bytes.size() && scan_budget_ > 0) {

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kLookupTimeout = kSecond;
 constexpr size_t kMaxLookupCount = 16384;
+constexpr Duration kRetryDelays[] = {6 * kSecond, kMaxHepDelay + kLookupTimeout};
+constexpr size_t kMaxRetryCount = 200'000;
 constexpr size_t kMaxHeldSize = size_t{64} << 20;
 
 size_t get_held_size(const CapturedPacket& packet) { return sizeof(packet) + packet.frame.size(); }
@@ -69,23 +71,35 @@ void CallLookup::add_reply(const Leg& leg, const pb::SignalingItem& item) {
   if (!TimeRange{0, kMaxTimestamp}.contains(query.start())) return;
   const auto entry = lookups_.find({query.first_key(), query.second_key()});
   if (entry == lookups_.end() || entry->second.start != query.start()) {
-    publish_gap(state_, leg, get_packet_range(query.start()), "late_binding",
-                "another node named the call of a message after its packets were discarded");
+    report_late_leg(leg, query.start());
   } else if (std::ranges::count(entry->second.legs, leg.id) == 0) {
     entry->second.legs.push_back(leg.id);
   }
 }
 
+void CallLookup::report_late_leg(const Leg& leg, Timestamp start) {
+  publish_gap(state_, leg, get_packet_range(start), "late_binding",
+              "the call of a message became known after its packets were discarded");
+}
+
 void CallLookup::advance_time(Timestamp time) {
   pb::SignalingItem item;
+  const auto add_query = [&](const LookupKeys& keys, Timestamp start) {
+    pb::SignalingItem::Query& query = *item.add_queries();
+    query.set_first_key(keys.first);
+    query.set_second_key(keys.second);
+    query.set_start(start);
+  };
+  while (!retries_.empty() && (retries_.begin()->first.time <= time || retries_.size() > kMaxRetryCount)) {
+    const auto [retry, start] = *retries_.begin();
+    retries_.erase(retries_.begin());
+    const std::vector<Leg*> legs = find_legs(retry.keys);
+    for (const Leg* leg : legs) report_late_leg(*leg, start);
+    if (legs.empty()) add_query(retry.keys, start);
+  }
   for (auto entry = lookups_.begin(); entry != lookups_.end();) {
     auto& [keys, lookup] = *entry;
-    if (!std::exchange(lookup.is_sent, true)) {
-      pb::SignalingItem::Query& query = *item.add_queries();
-      query.set_first_key(keys.first);
-      query.set_second_key(keys.second);
-      query.set_start(lookup.start);
-    }
+    if (!std::exchange(lookup.is_sent, true)) add_query(keys, lookup.start);
     const bool is_due = lookup.start + kLookupTimeout <= time;
     if (is_due) end_lookup(keys, std::move(lookup));
     entry = is_due ? lookups_.erase(entry) : std::next(entry);
@@ -100,7 +114,10 @@ void CallLookup::end_lookup(const LookupKeys& keys, Lookup lookup) {
   for (const LegId& id : lookup.legs) {
     if (Leg* leg = state_.legs.find_leg(id)) legs.push_back(leg);
   }
-  if (legs.empty()) return;
+  if (legs.empty()) {
+    for (const Duration delay : kRetryDelays) retries_[{lookup.start + delay, keys}] = lookup.start;
+    return;
+  }
   MessageOwner owner = make_owner(legs.front());
   const bool is_ambiguous =
       std::ranges::any_of(legs, [&](Leg* leg) { return make_owner(leg).call_key != owner.call_key; });

@@ -27,7 +27,7 @@ class CallLookup {
   // Sends the new queries, and ends the lookups that are due at `time`, or all with kMaxTimestamp.
   void advance_time(Timestamp time);
 
-  void serialize(auto& archive) { archive(lookups_, held_size_); }
+  void serialize(auto& archive) { archive(lookups_, held_size_, retries_); }
 
  private:
   struct HeldPacket {
@@ -47,6 +47,16 @@ class CallLookup {
     void serialize(auto& archive) { archive(start, is_sent, is_complete, packets, legs); }
   };
 
+  // A lookup that found no call, whose SIP may yet arrive in a late HEP copy.
+  struct Retry {
+    Timestamp time = 0;
+    LookupKeys keys;
+
+    auto operator<=>(const Retry&) const = default;
+    void serialize(auto& archive) { archive(time, keys); }
+  };
+
+  void report_late_leg(const Leg& leg, Timestamp start);
   // Returns null, and reports a loss, beyond a limit.
   Lookup* open_lookup(const LookupKeys& keys);
   // Returns the legs with SIP on this node that have one of `keys`.
@@ -57,6 +67,7 @@ class CallLookup {
   ChannelHandler& channels_;
   std::map<LookupKeys, Lookup> lookups_;
   size_t held_size_ = 0;
+  std::map<Retry, Timestamp> retries_;  // With Lookup::start.
 };
 
 }  // namespace callcap::signaling

@@ -278,6 +278,7 @@ class Tracker::Implementation : public MessageSink {
                          : nullptr;
           leg && leg->start == owner.leg_start)
         update_refer_subscription(state_, *leg, *sip);
+      if (is_hep_copy) turn_.match_leg(owner.leg);
       if (owner.kind != MessageOwner::Kind::kCall) report_missing_tags(*sip);
       return {size, owner};
     }

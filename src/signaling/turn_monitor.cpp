@@ -62,29 +62,39 @@ void TurnMonitor::add_peer_item(NodeId sender, const pb::SignalingItem& item) {
 
 void TurnMonitor::add_traffic(const Key& key, Timestamp time) {
   if (traffic_.empty()) next_report_time_ = state_.now + kReportInterval;
-  if (traffic_.size() < kMaxTrafficCount) {
-    traffic_.try_emplace(key, Traffic{time});
-  } else if (!traffic_.contains(key)) {
+  if (traffic_.size() < kMaxTrafficCount || traffic_.contains(key)) {
+    traffic_.try_emplace(key, Traffic{{time}}).first->second.range.end = state_.now + 1;
+  } else {
     state_.add_loss({state_.now, state_.now + 1});
   }
 }
 
 void TurnMonitor::report_traffic(Timestamp time) {
   if (traffic_.empty() || time < next_report_time_) return;
-  for (Leg* leg : state_.legs.list_legs()) {
-    for (const auto& bindings : {std::span(leg->derived_bindings), std::span(leg->ended_bindings)}) {
-      for (const DerivedBinding& derived : bindings) {
-        for (const Endpoint& address : {derived.binding.local, derived.binding.local_rtcp})
-          match_address(*leg, address, derived.binding.range.end);
-      }
-    }
-    for (const Binding& binding : leg->local_bindings) {
-      for (const Endpoint& address : {binding.local, binding.local_rtcp, binding.peer, binding.peer_rtcp})
-        match_address(*leg, address, kMaxTimestamp);
+  for (Leg* leg : state_.legs.list_legs()) match_bindings(*leg);
+  send_unexplained_traffic();
+  next_report_time_ = state_.now + kReportInterval;
+  // The SDP can follow in a late HEP copy.
+  std::erase_if(traffic_, [&](const auto& entry) {
+    return entry.second.has_leg || entry.second.range.end + kMaxHepDelay < state_.now;
+  });
+}
+
+void TurnMonitor::match_leg(const LegId& id) {
+  if (Leg* leg = traffic_.empty() ? nullptr : state_.legs.find_leg(id)) match_bindings(*leg);
+}
+
+void TurnMonitor::match_bindings(Leg& leg) {
+  for (const auto& bindings : {std::span(leg.derived_bindings), std::span(leg.ended_bindings)}) {
+    for (const DerivedBinding& derived : bindings) {
+      for (const Endpoint& address : {derived.binding.local, derived.binding.local_rtcp})
+        match_address(leg, address, derived.binding.range.end);
     }
   }
-  send_unexplained_traffic();
-  traffic_.clear();
+  for (const Binding& binding : leg.local_bindings) {
+    for (const Endpoint& address : {binding.local, binding.local_rtcp, binding.peer, binding.peer_rtcp})
+      match_address(leg, address, kMaxTimestamp);
+  }
 }
 
 void TurnMonitor::match_address(Leg& leg, const Endpoint& address, Timestamp end) {
@@ -93,7 +103,7 @@ void TurnMonitor::match_address(Leg& leg, const Endpoint& address, Timestamp end
     for (auto entry = traffic_.lower_bound({relayed});
          entry != traffic_.end() && entry->first.relayed == relayed; ++entry) {
       auto& [key, traffic] = *entry;
-      if (end < traffic.start) continue;
+      if (end < traffic.range.start) continue;
       traffic.has_leg |= relayed.port != 0;
       // The client's socket is also an ICE candidate, so its packets are attributed like any others.
       const auto has_client = [&](const auto& binding) {
@@ -105,7 +115,9 @@ void TurnMonitor::match_address(Leg& leg, const Endpoint& address, Timestamp end
       };
       if (key.node != kThisNode || (std::ranges::none_of(leg.local_bindings, has_client) &&
                                     std::ranges::none_of(leg.ended_bindings, had_client)))
-        state_.open_gap(leg, OpenGap::Kind::kTurn, leg.call_start, key.node);
+        state_.open_gap(leg, OpenGap::Kind::kTurn,
+                        std::clamp(traffic.range.start, leg.call_start - kMaxHepDelay, leg.call_start),
+                        key.node);
     }
   }
 }
@@ -115,8 +127,9 @@ void TurnMonitor::send_unexplained_traffic() {
   Timestamp start = kMaxTimestamp;
   Endpoint previous;
   for (const auto& [key, traffic] : traffic_) {
-    if (key.node != kThisNode || traffic.has_leg) continue;
-    start = std::min(start, traffic.start);
+    if (key.node != kThisNode || traffic.has_leg || traffic.range.end <= next_report_time_ - kReportInterval)
+      continue;
+    start = std::min(start, std::max(traffic.range.start, next_report_time_ - kReportInterval));
     if (std::exchange(previous, key.relayed) != key.relayed)
       item.add_relayed_addresses(encode_endpoint(key.relayed));
   }

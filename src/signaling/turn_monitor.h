@@ -18,6 +18,8 @@ class TurnMonitor {
   // Does nothing unless `packet` has TURN media or control.
   void add_packet(const DecodedPacket& packet);
   void add_peer_item(NodeId sender, const pb::SignalingItem& item);
+  // Call it after a late copy of a message, whose bindings may end before the next report.
+  void match_leg(const LegId& id);
   // Opens the gaps that are due at `time`, or all with kMaxTimestamp. That reads every leg.
   void report_traffic(Timestamp time);
 
@@ -35,16 +37,17 @@ class TurnMonitor {
     void serialize(auto& archive) { archive(relayed, node, client); }
   };
   struct Traffic {
-    Timestamp start = 0;
+    TimeRange range;
     bool has_leg = false;
 
-    void serialize(auto& archive) { archive(start, has_leg); }
+    void serialize(auto& archive) { archive(range, has_leg); }
   };
 
   // One in about 50,000 random datagrams looks like ChannelData. Returns true if `payload` has STUN, or RTP
   // that continues an earlier packet of its channel.
   bool confirm_channel(uint64_t flow_key, ByteView payload);
   void add_traffic(const Key& key, Timestamp time);
+  void match_bindings(Leg& leg);
   // `address` is in a binding of `leg` that lasts until `end`.
   void match_address(Leg& leg, const Endpoint& address, Timestamp end);
   // Tells all other nodes of the local traffic that no leg of this node explains.
@@ -52,7 +55,7 @@ class TurnMonitor {
 
   TrackerState& state_;
   ExpiringMap<std::vector<Endpoint>> allocations_{4 * kHour, kMaxAllocationCount};  // By 5-tuple.
-  std::map<Key, Traffic> traffic_;                                                  // Since the last report.
+  std::map<Key, Traffic> traffic_;  // Since the last report, or without a leg yet.
   Timestamp next_report_time_ = 0;
   ExpiringMap<uint16_t> sequence_numbers_{kMinute, kMaxAllocationCount};  // By 5-tuple, channel and SSRC.
 };

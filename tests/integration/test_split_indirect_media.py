@@ -163,6 +163,36 @@ def test_further_port_of_a_section_is_in_the_dump(tmp_path: Path) -> None:
     assert (dump.count_packets(call.packets), dump.gaps) == (len(call.packets), [])
 
 
+def delay_in_hep(packets: list[TimedPacket], delay: float) -> list[TimedPacket]:
+    def encode_hep(time: float, packet: bytes) -> bytes:
+        seconds, microseconds = (struct.pack("!I", value) for value in divmod(get_time_us(time), 10**6))
+        chunks = {3: packet[12:16], 4: packet[16:20], 7: packet[20:22], 8: packet[22:24], 9: seconds,
+                  10: microseconds, 15: packet[28:]}
+        body = b"".join(struct.pack("!3H", 0, kind, 6 + len(value)) + value for kind, value in chunks.items())
+        return b"HEP3" + struct.pack("!H", 6 + len(body)) + body
+
+    return [(time + delay, encode_udp((GATEWAY, 9000), ("198.18.9.9", 9060), encode_hep(time, packet)))
+            for time, packet in packets]
+
+
+@pytest.mark.parametrize("delay", [3, 20])
+@pytest.mark.parametrize(("node", "host"), [("gw1", GATEWAY), ("media1", MEDIA_HOST)])
+@pytest.mark.parametrize("protocol", ["mrcp", "turn"])
+def test_media_before_a_late_hep_copy_is_not_lost_silently(protocol: str, node: str, host: str, delay: int,
+                                                           tmp_path: Path) -> None:
+    if protocol == "turn":
+        signaling = make_relayed_call("a", 20000, 52000, duration=1)
+        media, allocation = send_channel_data(0, 1, (host, 16010), 1), allocate_port(-1, (host, 16010), 52000)
+    else:
+        answer = f"m=application 1544 TCP/MRCPv2 1\r\nc=IN IP4 {host}\r\na=channel:a@speechsynth"
+        signaling = SyntheticCall(1, "m=application 9 TCP/MRCPv2 1", answer, "a").packets
+        message = "MRCP/2.0 57 STOP 1\r\nChannel-Identifier: a@speechsynth\r\n\r\n"
+        media, allocation = send_segments((CALLER, 40000), (host, 1544), {0.5: message}), []
+    packets = delay_in_hep(signaling, delay) + media + allocation
+    dump = split_nodes(packets, {"gw1": GATEWAY, node: host}, tmp_path)["a"]
+    assert dump.count_silent_losses(node, media) == 0
+
+
 def test_mrcp_on_another_node_is_in_its_dump(tmp_path: Path) -> None:
     packets, messages = [], {}
     for index, name in enumerate("ab"):

@@ -88,7 +88,7 @@ __noinline int starts_with_masked_sip(const struct Chunk* chunk) {
 // Unlike starts_with_signaling, it is false for HTTP and other text protocols.
 __noinline int starts_with_request(const struct Chunk* chunk) {
   if (!chunk || !starts_with_signaling(chunk)) return false;
-  if (chunk->words[0] == bpf_htonl(TEXT4('H', 'E', 'P', '3'))) return true;
+  if (starts_with_hep(chunk)) return true;
   for (__u32 index = 0; index < kChunkSize - 3; ++index) {
     const __u8* next = &chunk->bytes[index + 1];
     if (chunk->bytes[index] != ' ') continue;

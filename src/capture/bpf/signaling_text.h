@@ -6,11 +6,16 @@
 
 enum { kMaxSipHeaderSize = 2048 };
 
+static __always_inline bool starts_with_hep(const struct Chunk* chunk) {
+  return chunk->words[0] == bpf_htonl(TEXT4('H', 'E', 'P', '3')) ||
+         chunk->words[0] == bpf_htonl(TEXT4('E', 'E', 'P', '1'));
+}
+
 // True if `chunk` starts with a HEP v3 header, or with a printable token, a space and a printable character,
 // as SIP, MGCP, rtpengine ng and rtpproxy messages do. Syslog ('<') and JSON ('{') are excluded.
 __noinline int starts_with_signaling(const struct Chunk* chunk) {
   if (!chunk || chunk->bytes[0] == '<' || chunk->bytes[0] == '{' || chunk->bytes[0] == ' ') return false;
-  if (chunk->words[0] == bpf_htonl(TEXT4('H', 'E', 'P', '3'))) return true;
+  if (starts_with_hep(chunk)) return true;
   if ((chunk->words[0] | chunk->words[1]) & 0x80808080) return false;
   for (__u32 index = 0; index < kChunkSize - 1; ++index) {
     const __u8 byte = chunk->bytes[index];

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/frame.h"
 #include "unit/dump/test_call.h"
 
 namespace callcap::test {

@@ -119,6 +119,13 @@ TEST_F(TransportTest, LongCallIdsAreComparedInFullAndRecordedAsUtf8) {
   EXPECT_EQ(get_leg_state("proxy", first).call_id(), prefix + "\xc3\xa9%E9");
 }
 
+TEST_F(TransportTest, HepWithTheIdentifierEep1IsRead) {
+  const std::string packet = encode_hep(kCallerHop, incoming.format_invite()).replace(0, 4, "EEP1");
+  send_datagram(kCollectorHop, packet);
+  send_frame(kCollectorHop, kCollectorHop.build_tcp(1, packet + packet));
+  EXPECT_EQ(count_packets("proxy", incoming), 2u);
+}
+
 TEST_F(TransportTest, HepOfAnUnlistedHostIsIgnored) {
   send_invite(incoming);
   const auto send_copies = [&](const std::string& sender) {
