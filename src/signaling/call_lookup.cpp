@@ -1,5 +1,7 @@
 #include "signaling/call_lookup.h"
 
+#include <functional>
+
 #include "protocol/stream_flow.h"
 #include "signaling/call_identity.h"
 #include "signaling/channel_handler.h"
@@ -9,17 +11,18 @@
 namespace callcap::signaling {
 namespace {
 
-constexpr Duration kLookupTimeout = kSecond;
-constexpr size_t kMaxLookupCount = 16384;
-constexpr Duration kRetryDelays[] = {6 * kSecond, kMaxHepDelay + kLookupTimeout};
-constexpr size_t kMaxRetryCount = 200'000;
+constexpr Duration kStepDuration = 500 * kMillisecond;
+constexpr Duration kReplyTimeout = kSecond;
+// From the start of a lookup. Each is a multiple of kStepDuration.
+constexpr std::array kQueryDelays = {kStepDuration, 4 * kSecond, 12 * kSecond, kMaxHepDelay + kSecond};
+constexpr size_t kMaxLookupCount = 200'000;
 constexpr size_t kMaxHeldSize = size_t{64} << 20;
 
 size_t get_held_size(const CapturedPacket& packet) { return sizeof(packet) + packet.frame.size(); }
 
 // A packet can wait for the rest of its message before the lookup starts at `start`.
 TimeRange get_packet_range(Timestamp start) {
-  return {start - StreamFlow::kSegmentTimeout - kSecond, start + kLookupTimeout + kOrderingMargin};
+  return {start - StreamFlow::kSegmentTimeout - kSecond, start + kStepDuration};
 }
 
 }  // namespace
@@ -42,10 +45,27 @@ void CallLookup::add_packet(const MessageOwner& owner, CapturedPacket packet, bo
 }
 
 CallLookup::Lookup* CallLookup::open_lookup(const LookupKeys& keys) {
-  if (held_size_ < kMaxHeldSize && (lookups_.size() < kMaxLookupCount || lookups_.contains(keys)))
-    return &lookups_.try_emplace(keys, Lookup{state_.now}).first->second;
-  state_.add_loss({get_packet_range(state_.now).start, state_.now + 1});
-  return nullptr;
+  const Timestamp start = state_.now - state_.now % kStepDuration;
+  if (lookups_.empty()) next_step_time_ = start + kStepDuration;
+  while (held_size_ >= kMaxHeldSize || lookups_.size() >= kMaxLookupCount) {
+    // An older lookup has had the replies to its first query.
+    if (lookups_.begin()->first.start + kStepDuration + kReplyTimeout >= next_step_time_) {
+      state_.add_loss({get_packet_range(start).start, state_.now + 1});
+      return nullptr;
+    }
+    remove_oldest_lookup();
+  }
+  return &lookups_[{start, keys}];
+}
+
+void CallLookup::remove_oldest_lookup() {
+  take_packets(lookups_.begin()->second);
+  lookups_.erase(lookups_.begin());
+}
+
+std::vector<CallLookup::HeldPacket> CallLookup::take_packets(Lookup& lookup) {
+  for (const HeldPacket& held : lookup.packets) held_size_ -= get_held_size(held.packet);
+  return std::exchange(lookup.packets, {});
 }
 
 std::vector<Leg*> CallLookup::find_legs(const LookupKeys& keys) {
@@ -69,59 +89,59 @@ void CallLookup::answer_queries(NodeId sender, const pb::SignalingItem& item) {
 void CallLookup::add_reply(const Leg& leg, const pb::SignalingItem& item) {
   const pb::SignalingItem::Query& query = item.answered_query();
   if (!TimeRange{0, kMaxTimestamp}.contains(query.start())) return;
-  const auto entry = lookups_.find({query.first_key(), query.second_key()});
-  if (entry == lookups_.end() || entry->second.start != query.start()) {
-    report_late_leg(leg, query.start());
+  const auto entry = lookups_.find({query.start(), {query.first_key(), query.second_key()}});
+  if (entry == lookups_.end()) {
+    report_discarded_packets(leg, query.start());
   } else if (std::ranges::count(entry->second.legs, leg.id) == 0) {
     entry->second.legs.push_back(leg.id);
   }
 }
 
-void CallLookup::report_late_leg(const Leg& leg, Timestamp start) {
+void CallLookup::report_discarded_packets(const Leg& leg, Timestamp start) {
   publish_gap(state_, leg, get_packet_range(start), "late_binding",
               "the call of a message became known after its packets were discarded");
 }
 
 void CallLookup::advance_time(Timestamp time) {
   pb::SignalingItem item;
-  const auto add_query = [&](const LookupKeys& keys, Timestamp start) {
-    pb::SignalingItem::Query& query = *item.add_queries();
-    query.set_first_key(keys.first);
-    query.set_second_key(keys.second);
-    query.set_start(start);
-  };
-  while (!retries_.empty() && (retries_.begin()->first.time <= time || retries_.size() > kMaxRetryCount)) {
-    const auto [retry, start] = *retries_.begin();
-    retries_.erase(retries_.begin());
-    const std::vector<Leg*> legs = find_legs(retry.keys);
-    for (const Leg* leg : legs) report_late_leg(*leg, start);
-    if (legs.empty()) add_query(retry.keys, start);
-  }
-  for (auto entry = lookups_.begin(); entry != lookups_.end();) {
-    auto& [keys, lookup] = *entry;
-    if (!std::exchange(lookup.is_sent, true)) add_query(keys, lookup.start);
-    const bool is_due = lookup.start + kLookupTimeout <= time;
-    if (is_due) end_lookup(keys, std::move(lookup));
-    entry = is_due ? lookups_.erase(entry) : std::next(entry);
-  }
+  for (; !lookups_.empty() && next_step_time_ <= time; next_step_time_ += kStepDuration)
+    run_step(next_step_time_, item);
   if (!item.queries().empty()) broadcast_peer_item(state_, std::move(item));
 }
 
-void CallLookup::end_lookup(const LookupKeys& keys, Lookup lookup) {
-  for (const HeldPacket& held : lookup.packets) held_size_ -= get_held_size(held.packet);
+void CallLookup::run_step(Timestamp time, pb::SignalingItem& item) {
+  const auto visit_lookups = [&](Timestamp start, const auto& visit_lookup) {
+    for (auto entry = lookups_.lower_bound({start}); entry != lookups_.end() && entry->first.start == start;
+         ++entry) {
+      if (!entry->second.is_resolved) visit_lookup(entry->first, entry->second);
+    }
+  };
+  for (const Duration delay : kQueryDelays) {
+    visit_lookups(time - delay, [&](const LookupId& id, const Lookup& /*lookup*/) {
+      pb::SignalingItem::Query& query = *item.add_queries();
+      query.set_first_key(id.keys.first);
+      query.set_second_key(id.keys.second);
+      query.set_start(id.start);
+    });
+    visit_lookups(time - delay - kReplyTimeout, std::bind_front(&CallLookup::resolve_lookup, this));
+  }
+  while (!lookups_.empty() && lookups_.begin()->first.start + kQueryDelays.back() + kReplyTimeout <= time)
+    remove_oldest_lookup();
+}
+
+void CallLookup::resolve_lookup(const LookupId& id, Lookup& lookup) {
   // This node's own SIP can follow the message.
-  std::vector<Leg*> legs = find_legs(keys);
-  for (const LegId& id : lookup.legs) {
-    if (Leg* leg = state_.legs.find_leg(id)) legs.push_back(leg);
+  std::vector<Leg*> legs = find_legs(id.keys);
+  for (const LegId& leg_id : lookup.legs) {
+    if (Leg* leg = state_.legs.find_leg(leg_id)) legs.push_back(leg);
   }
-  if (legs.empty()) {
-    for (const Duration delay : kRetryDelays) retries_[{lookup.start + delay, keys}] = lookup.start;
-    return;
-  }
+  if (legs.empty()) return;
+  lookup.is_resolved = true;
+  std::vector<HeldPacket> packets = take_packets(lookup);
   MessageOwner owner = make_owner(legs.front());
   const bool is_ambiguous =
       std::ranges::any_of(legs, [&](Leg* leg) { return make_owner(leg).call_key != owner.call_key; });
-  TimeRange range = get_packet_range(lookup.start);
+  TimeRange range = get_packet_range(id.start);
   if (!lookup.is_complete) range.end += StreamFlow::kHistoryDuration;
   for (const Leg* leg : legs) {
     if (is_ambiguous) {
@@ -131,7 +151,10 @@ void CallLookup::end_lookup(const LookupKeys& keys, Lookup lookup) {
     }
   }
   if (is_ambiguous) return;
-  for (HeldPacket& held : lookup.packets) {
+  // The message may be of an unseen call that had the same name before.
+  if (legs.front()->call_start > id.start + kStepDuration + kOrderingMargin)
+    return report_discarded_packets(*legs.front(), id.start);
+  for (HeldPacket& held : packets) {
     owner.is_media = held.is_media;
     assign_packet(state_, *legs.front(), owner, std::move(held.packet),
                   held.is_reframed ? kReframedComment : "");

@@ -11,7 +11,8 @@ namespace callcap::signaling {
 class ChannelHandler;
 
 // Finds the call of a message that names it by a Call-ID or channel which this node's SIP does not have. It
-// holds the packets, asks all other nodes, and assigns the packets if the replies name exactly one call.
+// holds the packets, asks all other nodes, and assigns the packets if the replies name exactly one call. It
+// repeats the query for kMaxHepDelay, because the SIP can be in a backlog or a late HEP copy.
 class CallLookup {
  public:
   // The arguments must outlive the object.
@@ -24,10 +25,10 @@ class CallLookup {
   void answer_queries(NodeId sender, const pb::SignalingItem& item);
   // `item` states that `leg` has the keys of its `answered_query`.
   void add_reply(const Leg& leg, const pb::SignalingItem& item);
-  // Sends the new queries, and ends the lookups that are due at `time`, or all with kMaxTimestamp.
+  // Sends the queries and ends the lookups that are due at `time`, or all with kMaxTimestamp.
   void advance_time(Timestamp time);
 
-  void serialize(auto& archive) { archive(lookups_, held_size_, retries_); }
+  void serialize(auto& archive) { archive(lookups_, held_size_, next_step_time_); }
 
  private:
   struct HeldPacket {
@@ -37,37 +38,39 @@ class CallLookup {
 
     void serialize(auto& archive) { archive(packet, is_reframed, is_media); }
   };
-  struct Lookup {
+  // The messages with equal keys in one step share a lookup.
+  struct LookupId {
     Timestamp start = 0;
-    bool is_sent = false;
+    LookupKeys keys;
+
+    auto operator<=>(const LookupId&) const = default;
+    void serialize(auto& archive) { archive(start, keys); }
+  };
+  struct Lookup {
+    bool is_resolved = false;
     bool is_complete = true;
     std::vector<HeldPacket> packets;
     std::vector<LegId> legs;
 
-    void serialize(auto& archive) { archive(start, is_sent, is_complete, packets, legs); }
+    void serialize(auto& archive) { archive(is_resolved, is_complete, packets, legs); }
   };
 
-  // A lookup that found no call, whose SIP may yet arrive in a late HEP copy.
-  struct Retry {
-    Timestamp time = 0;
-    LookupKeys keys;
-
-    auto operator<=>(const Retry&) const = default;
-    void serialize(auto& archive) { archive(time, keys); }
-  };
-
-  void report_late_leg(const Leg& leg, Timestamp start);
   // Returns null, and reports a loss, beyond a limit.
   Lookup* open_lookup(const LookupKeys& keys);
+  void remove_oldest_lookup();
+  std::vector<HeldPacket> take_packets(Lookup& lookup);
   // Returns the legs with SIP on this node that have one of `keys`.
   std::vector<Leg*> find_legs(const LookupKeys& keys);
-  void end_lookup(const LookupKeys& keys, Lookup lookup);
+  void run_step(Timestamp time, pb::SignalingItem& item);
+  // Does nothing if no leg is known yet.
+  void resolve_lookup(const LookupId& id, Lookup& lookup);
+  void report_discarded_packets(const Leg& leg, Timestamp start);
 
   TrackerState& state_;
   ChannelHandler& channels_;
-  std::map<LookupKeys, Lookup> lookups_;
+  std::map<LookupId, Lookup> lookups_;
   size_t held_size_ = 0;
-  std::map<Retry, Timestamp> retries_;  // With Lookup::start.
+  Timestamp next_step_time_ = 0;
 };
 
 }  // namespace callcap::signaling

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/files.h"
+#include "protocol/text.h"
 
 namespace callcap {
 namespace {
@@ -41,8 +42,8 @@ StatusOr<MacAddress> parse_mac_address(const std::string& text) {
   return absl::InvalidArgumentError(fmt::format("{:?} is not a MAC address", text));
 }
 
-// Returns the first nonempty file with `stem`, and those that `tcpdump -C` has numbered. Without any, returns
-// the name of the missing one.
+// Returns the first nonempty file with `stem`, and those that `tcpdump -C` has numbered. The result also
+// names the first missing file, if there is none or if the numbers are not consecutive.
 std::vector<fs::path> find_capture_files(const fs::path& stem, std::vector<std::string>& warnings) {
   static const std::regex kExtension(R"(\.pcap(?:ng)?(\d*)(?:\.gz|\.zst)?)");
   const std::string prefix = stem.filename();
@@ -54,19 +55,22 @@ std::vector<fs::path> find_capture_files(const fs::path& stem, std::vector<std::
     if (name.starts_with(prefix) && get_file_size(path) > 0)
       extensions.emplace(name.size(), name.substr(prefix.size()));
   }
-  std::vector<fs::path> paths;
-  std::set<std::string> numbers;
+  std::map<uint32_t, fs::path> paths;
   for (const auto& [size, extension] : extensions) {
     std::smatch match;
     if (!std::regex_match(extension, match, kExtension)) continue;
     const std::string path = stem.string() + extension;
-    if (numbers.insert(match[1]).second) {
-      paths.emplace_back(path);
-    } else {
+    if (!paths.emplace(text::parse_number<uint32_t>(match.str(1)).value_or(0), path).second)
       warnings.push_back(fmt::format("{} is ignored, because its interface has another file", path));
-    }
   }
-  return paths.empty() ? std::vector<fs::path>{stem.string() + ".pcap"} : paths;
+  std::vector<fs::path> result;
+  for (const auto& [number, path] : paths) result.push_back(path);
+  // Earlier files are like a capture that started later.
+  uint32_t number = paths.empty() ? 0 : paths.begin()->first;
+  while (paths.contains(number)) ++number;
+  if (paths.empty() || number < paths.rbegin()->first)
+    result.emplace_back(stem.string() + ".pcap" + (number == 0 ? "" : std::to_string(number)));
+  return result;
 }
 
 Status add_interface(const fs::path& directory, const Json& definition, InputNode& node, Topology& topology,

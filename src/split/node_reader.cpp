@@ -69,6 +69,13 @@ NodeReader::NodeReader(const InputNode& node, Duration clock_offset)
       open_errors_.push_back(add_context(opened.status(), file.path.string()));
     }
   }
+  for (const Source& source : sources_) {
+    const std::string& name = source.file->interface_name;
+    // The last of an interface's numbered files may have been opened just before the capture stopped.
+    const bool is_last = source.file == &node.files.back() || (source.file + 1)->interface_name != name;
+    if (!is_last && source.reader.get_next_time() == kMaxTimestamp && source.reader.get_error().ok())
+      open_errors_.push_back(absl::OutOfRangeError(source.file->path.string() + ": the file has no packet"));
+  }
   if (get_next_time() == kMaxTimestamp && !node.addresses.empty() && get_errors().empty())
     open_errors_.push_back(absl::OutOfRangeError(node.name + ": no file has a packet"));
 }

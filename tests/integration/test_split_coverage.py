@@ -71,3 +71,15 @@ def test_interface_file_that_ends_early(is_rotated: bool, tmp_path: Path) -> Non
         assert (manifest["packet_count"], manifest["gaps"]) == (len(call.packets) + len(media), [])
     else:
         assert_relay_gap(manifest)
+
+
+@pytest.mark.parametrize("content", [None, b"", encode_pcap([])], ids=["missing", "empty", "header"])
+def test_lost_rotated_file_gives_a_gap(content: bytes | None, tmp_path: Path) -> None:
+    call = SyntheticCall(CALL_SECONDS, answer=f"{PCMU_SECTION}\r\nc=IN IP4 {RELAY_CORE}")
+    write_file(tmp_path / "gw1/eth0.pcap", call.packets + make_unrelated_packets(GATEWAY))
+    write_file(tmp_path / "relay1/access.pcap", make_unrelated_packets(RELAY_ACCESS))
+    write_file(tmp_path / "relay1/core.pcap", make_unrelated_packets(RELAY_CORE)[:12])
+    write_file(tmp_path / "relay1/core.pcap2", make_unrelated_packets(RELAY_CORE)[30:])
+    if content is not None:
+        (tmp_path / "relay1/core.pcap1").write_bytes(content)
+    assert_relay_gap(split_directory(tmp_path))
