@@ -301,9 +301,43 @@ std::optional<EvaluatedCall> evaluate_row(const RowSet& legs, const std::string&
   return result;
 }
 
-void finish_deletion(const Call& call, EvaluatedCall& result) {
+// Returns a result for each row that has hidden records, with the tombstones that erase them.
+std::vector<EvaluatedCall> erase_hidden_records(std::span<const pb::Record* const> records,
+                                                Timestamp complete_until) {
+  const Deletions deletions(records);
+  std::map<LegId, RangeSet> ranges_by_leg;
+  std::set<LegId> awaiting_legs;
+  for (const pb::Record* record : records) {
+    const std::optional<TimeRange> range = deletions.find_erasure_range(*record);
+    if (!range) continue;
+    RangeSet& ranges = ranges_by_leg[from_proto(record->leg())];
+    if (range->end <= complete_until) {
+      ranges.add_range(*range);
+    } else {
+      awaiting_legs.insert(from_proto(record->leg()));
+    }
+  }
+  std::vector<EvaluatedCall> results;
+  for (const auto& [leg, ranges] : ranges_by_leg) {
+    EvaluatedCall& result =
+        results.emplace_back(EvaluatedCall{.legs = {{leg, {0, kMaxTimestamp}}},
+                                           .shards = get_leg_shard(leg),
+                                           .is_deleted = true,
+                                           .awaits_erasure = awaiting_legs.contains(leg)});
+    for (const TimeRange& range : ranges.get_ranges()) {
+      pb::Record tombstone = make_record(leg, "", range.start);
+      tombstone.mutable_deletion()->set_end(range.end);
+      result.required_writes.push_back(make_record_row(std::move(tombstone)));
+    }
+  }
+  return results;
+}
+
+void finish_deletion(const Call& call, Timestamp complete_until, EvaluatedCall& result) {
   result.is_deleted = true;
-  if (call.get_start() >= call.deletion_end) return;
+  result.awaits_erasure = call.get_start() >= call.deletion_end &&
+                          std::max(call.get_start(), call.deletion_link_time) >= complete_until;
+  if (result.awaits_erasure) return;
   for (pb::Record& record : make_tombstones(result.legs, result.record_range.start,
                                             std::max(call.deletion_end, result.deletion_end),
                                             /*has_root=*/false))
@@ -354,7 +388,9 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
   google::protobuf::Arena arena;
   RowValueCache cache;
   retention_horizon = std::max(retention_horizon, legs.retention_horizon);
-  for (Call& call : assemble_calls(parse_records(legs, arena), retention_horizon - kMinRemovalDelay)) {
+  std::vector<const pb::Record*> records = parse_records(legs, arena);
+  std::vector<EvaluatedCall> erasures = erase_hidden_records(records, coverage.complete_until);
+  for (Call& call : assemble_calls(std::move(records), retention_horizon - kMinRemovalDelay)) {
     EvaluatedCall result{.status = check_call_rows(legs, call),
                          .nodes = call.get_nodes(),
                          .shards = call.get_shards(),
@@ -367,7 +403,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     if (is_expired) expire_unkept_fragments(call, arena);
     for (const CallLeg& leg : call.legs) result.legs.push_back({leg.id, leg.scope, leg.start, leg.parent});
     if (result.status.ok() && call.deletion_end != 0) {
-      finish_deletion(call, result);
+      finish_deletion(call, coverage.complete_until, result);
     } else if (result.status.ok()) {
       require_coverage(call, result.nodes, coverage, evaluation);
       // Past retention, a replica has only the coverage that its own kept legs need.
@@ -384,6 +420,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     }
     evaluation.calls.push_back(std::move(result));
   }
+  std::ranges::move(erasures, std::back_inserter(evaluation.calls));
   return evaluation;
 }
 

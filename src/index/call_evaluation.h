@@ -30,6 +30,8 @@ struct CoverageSnapshot {
   std::set<std::string> keys;  // The rows that were requested.
   ShardMask requested_shards = 0;
   ShardMask shards = 0;  // Those whose quorum was read.
+  // Every sniffer has published the calls that started before this time. Only a sealer sets it.
+  Timestamp complete_until = 0;
 
   CoverageTimelines timelines;
   RowSet rows;
@@ -54,6 +56,9 @@ struct EvaluatedCall {
   bool has_unreplicated_row = false;  // Only the first call of a row has that row's unreplicated records.
   // It has no `manifest`, and may be reported as absent once `required_writes` are on a quorum.
   bool is_deleted = false;
+  // It has hidden records from after CoverageSnapshot::complete_until. They may belong to a later call with a
+  // deleted LegId, whose INVITE is not indexed yet.
+  bool awaits_erasure = false;
   // What a kept call has received since it was kept.
   std::vector<pb::Record> unkept_fragments;
   bool has_unkept_leg = false;  // Also if no KeepRecord has the present search entry.
@@ -70,7 +75,8 @@ struct CallEvaluation {
   ShardMask coverage_shards = 0;
 };
 
-// With kFinalCalls, the manifest of a call that is not yet sealed has only its state.
+// With kFinalCalls, the manifest of a call that is not yet sealed has only its state, and a deleted call that
+// awaits erasure is a result too.
 enum class ManifestScope : uint8_t { kAllCalls, kFinalCalls };
 
 // `legs` has a row, possibly empty, for each leg that was read.

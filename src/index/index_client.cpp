@@ -2,7 +2,9 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include "cluster/deleted_blocks.h"
 #include "index/call_keeper.h"
 #include "index/call_search.h"
 #include "index/loss_answers.h"
@@ -66,6 +68,17 @@ std::string unescape_call_id(const std::string& call_id) {
 bool has_call_id(const pb::Manifest& manifest, const std::string& call_id) {
   return std::ranges::any_of(manifest.legs(),
                              [&](const pb::ManifestLeg& leg) { return leg.state().call_id() == call_id; });
+}
+
+std::set<BlockId> list_kept_blocks(const std::vector<EvaluatedCall>& calls) {
+  std::set<BlockId> blocks;
+  for (const EvaluatedCall& call : calls) {
+    for (const pb::Record& record : call.manifest.fragments()) {
+      if (record.fragment().is_kept() && record.fragment().location().size() > 0)
+        blocks.insert(get_block_id(record.fragment().location()));
+    }
+  }
+  return blocks;
 }
 
 class QuorumIndexClient : public IndexClient {
@@ -167,7 +180,10 @@ class QuorumIndexClient : public IndexClient {
       std::ranges::move(make_tombstones(call.legs, call.record_range.start, call.deletion_end),
                         std::back_inserter(records));
     }
-    co_return co_await quorum_.write_records(std::move(records));
+    CO_RETURN_IF_ERROR(co_await quorum_.write_records(std::move(records)));
+    if (const Status status = co_await release_kept_blocks(calls); !status.ok())
+      spdlog::warn("cannot free the space of the deleted call {}: {}", manifest.id(), get_message(status));
+    co_return absl::OkStatus();
   }
 
   Task<Status> put_entry(CatalogEntry entry) override {
@@ -206,6 +222,19 @@ class QuorumIndexClient : public IndexClient {
   }
 
  private:
+  Task<Status> release_kept_blocks(const std::vector<EvaluatedCall>& deleted_calls) {
+    std::set<BlockId> blocks = list_kept_blocks(deleted_calls);
+    if (blocks.empty()) co_return absl::OkStatus();
+    std::vector<LegId> legs;
+    for (const EvaluatedCall& call : deleted_calls)
+      std::ranges::transform(call.legs, std::back_inserter(legs), &LegScope::id);
+    // Late records can have divided a kept call into several, which then share blocks.
+    CO_ASSIGN_OR_RETURN(const auto other_calls, co_await reader_.read_calls(std::move(legs)));
+    for (const EvaluatedCall& call : other_calls) CO_RETURN_IF_ERROR(call.status);
+    for (const BlockId& block : list_kept_blocks(other_calls)) blocks.erase(block);
+    co_return co_await put_deleted_blocks(*this, std::move(blocks));
+  }
+
   Task<StatusOr<std::vector<EvaluatedCall>>> read_calls_by_call_id(std::string call_id) {
     const uint64_t hash = hash_call_id(call_id, context_.hash_key);
     const KeyRange range = {make_leg_key({hash, 0}),

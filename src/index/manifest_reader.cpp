@@ -101,6 +101,7 @@ Task<StatusOr<std::vector<EvaluatedCall>>> ManifestReader::read_calls(std::vecto
     evaluation.coverage_shards |= coverage.requested_shards;
     CO_ASSIGN_OR_RETURN(new_coverage, co_await read_coverage(std::move(evaluation.coverage_keys),
                                                              evaluation.coverage_shards));
+    new_coverage->complete_until = known_coverage.complete_until;
   }
   co_return absl::UnavailableError(
       fmt::format("the call's nodes or index replicas changed in each of {} reads", kMaxRoundCount));
@@ -118,7 +119,10 @@ Task<> ManifestReader::write_results(std::vector<EvaluatedCall>& calls, const Co
     if (call.is_final() || call.has_unreplicated_row || !call.required_writes.empty())
       call.status = failures.check_shards(call.shards);
   }
-  std::erase_if(calls, [](const EvaluatedCall& call) { return call.is_deleted && call.status.ok(); });
+  std::erase_if(calls, [this](const EvaluatedCall& call) {
+    return call.is_deleted && call.status.ok() &&
+           !(call.awaits_erasure && scope_ == ManifestScope::kFinalCalls);
+  });
 }
 
 }  // namespace callcap

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/time_units.h"
+#include "cluster/registration.h"
 #include "index/ticks.h"
+#include "manifest/deletions.h"
 #include "manifest/timeouts.h"
 
 namespace callcap {
@@ -14,6 +16,7 @@ constexpr Duration kSuspectedNodeTimeout = 20 * kMillisecond;
 constexpr Duration kRetryDelay = 2 * kSecond;
 constexpr Duration kMaxRetryDelay = 30 * kSecond;
 constexpr Duration kKeepRetryDelay = 10 * kSecond;
+constexpr Duration kErasureRetryDelay = 10 * kSecond;
 // Below kTailDuration, so that a call that ends directly after one check is checked again in time.
 constexpr Duration kOpenCallCheckInterval = 30 * kSecond;
 constexpr Duration kPromisedSealDelay = 60 * kSecond;
@@ -52,8 +55,9 @@ Task<> Sealer::seal_due_calls() {
   });
   const std::vector<LegId>& legs = selection.legs;
   if (legs.empty()) co_return;
-  const StatusOr<CoverageSnapshot> coverage = co_await read_recent_coverage(selection);
+  StatusOr<CoverageSnapshot> coverage = co_await read_recent_coverage(selection);
   if (!coverage.ok()) co_return schedule_retries(legs);
+  coverage->complete_until = complete_until_;
 
   TaskGroup<Status> batches(context_.loop);
   for (auto first = legs.begin(); first != legs.end();) {
@@ -63,6 +67,31 @@ Task<> Sealer::seal_due_calls() {
     if (batches.get_pending_count() == kConcurrentBatchCount) co_await batches.take_next();
   }
   while (batches.get_pending_count() > 0) co_await batches.take_next();
+}
+
+// Runs beside the sealing rounds, so that a shard without a quorum delays none of them.
+Task<> Sealer::update_complete_time() {
+  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  const Timestamp now = context_.clock.get_time();
+  std::vector<std::string> sniffers;
+  std::set<std::string> keys;
+  for (const pb::NodeInfo& node : view->get_nodes()) {
+    // A former sniffer still publishes its log for a short time.
+    const std::optional<TimeRange> range = get_sniffer_range(node);
+    if (!range || range->end < now - kSealTimeout) continue;
+    sniffers.push_back(node.name());
+    std::ranges::move(list_recent_coverage_keys(node.name(), now), std::inserter(keys, keys.end()));
+  }
+  const StatusOr<CoverageSnapshot> coverage = co_await reader_.read_coverage(std::move(keys), kAllShards);
+  if (coverage.ok()) {
+    const CoverageTable& table = coverage->timelines.get_table(context_.clock.get_timeline());
+    Timestamp time = now;
+    for (const std::string& node : sniffers)
+      time = std::min(time, CallCoverage(table, node, kMaxTimestamp, kAllShards).get_published_until());
+    complete_until_ = time - kDeletionMargin;
+  }
+  co_await sleep_for(context_.loop, kErasureRetryDelay / 2);
+  is_updating_complete_time_ = false;
 }
 
 // Reads nothing for a few legs, whose first read then names the coverage that they need.
@@ -94,14 +123,23 @@ Task<Status> Sealer::seal_legs(std::vector<LegId> legs, const CoverageSnapshot& 
     co_return calls.status();
   }
   std::map<LegId, const EvaluatedCall*> unfinished_calls;  // The oldest of each leg.
+  std::set<LegId> awaiting_legs;                           // Those with records that await erasure.
   for (const EvaluatedCall& call : *calls) {
     if (call.is_final() && call.is_newly_sealed) count_seal(call.manifest);
+    if (call.awaits_erasure) {
+      for (const LegScope& leg : call.legs) awaiting_legs.insert(leg.id);
+      continue;
+    }
     if ((call.is_final() && !call.awaits_keep()) || absl::IsResourceExhausted(call.status)) continue;
     for (const LegScope& leg : call.legs) unfinished_calls.emplace(leg.id, &call);
   }
+  if (!awaiting_legs.empty() && !std::exchange(is_updating_complete_time_, true))
+    context_.loop.spawn_task(update_complete_time());
   for (const LegId& leg : legs) {
     if (const auto call = unfinished_calls.find(leg); call != unfinished_calls.end()) {
       unsealed_legs_.set_due_time(leg, schedule_call(leg, *call->second));
+    } else if (awaiting_legs.contains(leg)) {
+      unsealed_legs_.set_due_time(leg, context_.clock.get_time() + kErasureRetryDelay);
     } else {
       // The quorum that was read may lack a record that has only just reached this replica.
       unsealed_legs_.remove_leg(leg, coverage.time - kRetryDelay);

@@ -18,6 +18,7 @@ class Sealer {
 
  private:
   Task<> seal_due_calls();
+  Task<> update_complete_time();
   Task<StatusOr<CoverageSnapshot>> read_recent_coverage(const SealFilter::Selection& selection);
   Task<Status> seal_legs(std::vector<LegId> legs, const CoverageSnapshot& coverage);
   Timestamp record_failure();
@@ -34,6 +35,8 @@ class Sealer {
   SealFilter filter_;
   CallKeeper keeper_;
 
+  Timestamp complete_until_ = 0;  // As in CoverageSnapshot. Updated only while records await erasure.
+  bool is_updating_complete_time_ = false;
   TimeRange outage_;  // From the first to the last of the latest series of failed attempts.
   uint64_t sealed_count_ = 0;
   uint64_t late_count_ = 0;

@@ -55,9 +55,13 @@ void UnsealedLegs::apply_row(const RowView& row, Timestamp now, google::protobuf
       case pb::Record::kKeep:
         track_kept_leg(id, header.time, now);
         break;
-      case pb::Record::kDeletion:
-        finished.add_range({header.time, parse_message<pb::Record>(value).deletion().end()});
+      case pb::Record::kDeletion: {
+        const Timestamp end = parse_message<pb::Record>(value).deletion().end();
+        finished.add_range({header.time, end});
+        if (const auto leg = legs_.find(id); leg != legs_.end() && leg->second.last_record_time >= end)
+          leg->second.may_await_erasure = true;
         break;
+      }
       default:
         break;
     }
@@ -84,7 +88,8 @@ void UnsealedLegs::remove_starts(const LegId& id, const RangeSet& finished) {
                 [&](const Start& start) { return finished.contains_range({start.time, start.time + 1}); });
   // A relay session after the end can be another call with this LegId, which has no start of its own.
   const bool may_be_reused = leg.last_end != 0 && leg.last_session_time > leg.last_end + kSecond;
-  if (leg.starts.empty() && !may_be_reused && !leg.may_await_keep) legs_.erase(entry);
+  if (leg.starts.empty() && !may_be_reused && !leg.may_await_keep && !leg.may_await_erasure)
+    legs_.erase(entry);
 }
 
 void UnsealedLegs::confirm_stored_row(const pb::Row& row) {

@@ -29,6 +29,7 @@ struct Call {
   bool has_deleted_leg = false;
   // If not 0, the legs are the remainder of a deleted call, whose tombstones erase records up to this time.
   Timestamp deletion_end = 0;
+  Timestamp deletion_link_time = 0;  // Of the last link that joins the legs to a deleted call.
   ShardMask unreported_leg_shards =
       0;  // Of the legs that links name, but that have no LegRecord in the call.
 

@@ -100,10 +100,23 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
 }
 
 const Deletions::Tombstone* Deletions::find_tombstone(const LegId& leg, Timestamp time) const {
+  // The latest call's first tombstone. The others only extend it.
+  const auto get_rank = [](const Tombstone& tombstone) {
+    return std::tuple(tombstone.hidden_range.start, tombstone.is_root, -tombstone.erased_until);
+  };
+  const Tombstone* result = nullptr;
   for (auto [entry, last] = tombstones_.equal_range(leg); entry != last; ++entry) {
-    if (entry->second.hidden_range.contains(time)) return &entry->second;
+    if (entry->second.hidden_range.contains(time) && (!result || get_rank(entry->second) > get_rank(*result)))
+      result = &entry->second;
   }
-  return nullptr;
+  return result;
+}
+
+std::optional<TimeRange> Deletions::find_erasure_range(const pb::Record& record) const {
+  if (tombstones_.empty() || record.has_deletion() || record.has_withheld()) return std::nullopt;
+  const Timestamp time = get_scope_time(record);
+  const Tombstone* tombstone = find_tombstone(from_proto(record.leg()), time);
+  return tombstone ? std::optional(TimeRange{tombstone->hidden_range.start, time + 1}) : std::nullopt;
 }
 
 bool Deletions::hides_record(const pb::Record& record) const {
@@ -136,8 +149,10 @@ void Deletions::mark_call(Call& call) const {
     const Tombstone* tombstone = find_tombstone(from_proto(record->link().other()), record->time());
     if (!tombstone || !may_join_legs(record->link())) continue;
     call.has_deleted_leg = true;
-    if (joins_whole_call(call, *record, tombstone->is_root && record->time() < tombstone->erased_until))
-      call.deletion_end = std::max(call.deletion_end, tombstone->erased_until);
+    if (!joins_whole_call(call, *record, tombstone->is_root && record->time() < tombstone->erased_until))
+      continue;
+    call.deletion_end = std::max(call.deletion_end, tombstone->erased_until);
+    call.deletion_link_time = std::max(call.deletion_link_time, record->time());
   }
 }
 

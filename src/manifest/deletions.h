@@ -25,6 +25,8 @@ class Deletions {
   void limit_scope(CallLeg& leg) const;
   // Sets Call::deletion_end or Call::has_deleted_leg if a leg of `call` is linked to a deleted one.
   void mark_call(Call& call) const;
+  // If `record` is hidden, returns the range of a tombstone that erases it too.
+  std::optional<TimeRange> find_erasure_range(const pb::Record& record) const;
 
  private:
   struct Tombstone {

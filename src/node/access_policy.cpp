@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/deleted_blocks.h"
 #include "cluster/synchronized_clock.h"
 #include "index/row.h"
 #include "index/rpc_methods.h"
@@ -67,7 +68,9 @@ RoleMask get_roles(const pb::NodeInfo& node) {
 // A store node publishes the logs that it mirrors, and the placement of segments.
 bool may_write_row(const RowView& row, std::string_view sender, RoleMask roles) {
   const bool is_store = roles & kStore;
-  if (get_table(row.key) == Table::kCatalog) return is_store && is_segment_key(row.key);
+  if (get_table(row.key) == Table::kCatalog)
+    return is_store &&
+           (is_segment_key(row.key) || row.key.starts_with(make_catalog_key(kDeletedBlocksKeyPrefix)));
   const auto may_describe = [&](std::string_view node) { return is_store || node == sender; };
   return std::ranges::all_of(split_values(row.values), [&](std::string_view value) {
     if (get_table(row.key) == Table::kCoverage)

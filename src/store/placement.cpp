@@ -18,10 +18,6 @@ constexpr size_t kDomainCountWithoutSpare = 10;
 // In smaller clusters, leaving a failure domain for repair would cost over 10% of the disk.
 constexpr size_t kMinDomainCountForSpare = 7;
 
-bool is_nearly_full(const pb::NodeInfo& node) {
-  return node.disk_total_bytes() > 0 && node.free_disk_sixteenths() <= 1;
-}
-
 // A nearly full node, or one of unknown capacity, is drawn only when the others do not suffice.
 double get_placement_weight(const pb::NodeInfo& node) {
   return std::max(1.0, static_cast<double>(node.disk_total_bytes()) * (node.free_disk_sixteenths() - 1.0));
@@ -94,11 +90,18 @@ std::vector<const pb::NodeInfo*> choose_holders(const StorePool& pool, size_t co
   return holders;
 }
 
-bool is_pool_full(const StorePool& pool, const std::map<std::string, bool>& is_nearly_full_by_node) {
+bool is_nearly_full(const pb::NodeInfo& node) {
+  return node.disk_total_bytes() > 0 && node.free_disk_sixteenths() <= 1;
+}
+
+bool is_pool_full(const StorePool& pool, const std::map<std::string, bool>& is_nearly_full_by_node,
+                  const std::set<std::string>& unreachable_nodes) {
   const size_t chunk_count = get_target_chunk_count(pool.get_domain_count());
   const size_t required_count =
       std::max(std::min(chunk_count, get_min_chunk_count(chunk_count)), chunk_count / 2);
   std::vector<const pb::NodeInfo*> nodes = pool.get_nodes();
+  std::erase_if(nodes, [&](const pb::NodeInfo* node) { return unreachable_nodes.contains(node->name()); });
+  if (StorePool(nodes).get_domain_count() < required_count) nodes = pool.get_nodes();
   std::erase_if(nodes, [&](const pb::NodeInfo* node) {
     const auto entry = is_nearly_full_by_node.find(node->name());
     return entry == is_nearly_full_by_node.end() ? is_nearly_full(*node) : entry->second;

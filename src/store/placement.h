@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 
 #include "cluster/cluster_view.h"
 
@@ -32,8 +33,13 @@ std::vector<const pb::NodeInfo*> choose_holders(const StorePool& pool, size_t co
                                                 const NodePredicate& is_eligible);
 
 // True if too few failure domains have more than 1/16 of their disk free.
-// `is_nearly_full_by_node` takes precedence over the nodes' registrations.
-bool is_pool_full(const StorePool& pool, const std::map<std::string, bool>& is_nearly_full_by_node = {});
+// `is_nearly_full_by_node` takes precedence over the nodes' registrations. The space of `unreachable_nodes`
+// does not count, unless the other nodes are too few with any amount of space: this node is then probably cut
+// off.
+bool is_pool_full(const StorePool& pool, const std::map<std::string, bool>& is_nearly_full_by_node = {},
+                  const std::set<std::string>& unreachable_nodes = {});
+// True if at most 1/16 of the disk was free when `node` last registered.
+bool is_nearly_full(const pb::NodeInfo& node);
 
 // Ranks the store pool of `sender` for a placement key by rendezvous hashing, identically throughout its
 // site.

@@ -5,6 +5,7 @@
 
 #include <numeric>
 
+#include "cluster/deleted_blocks.h"
 #include "store/chunk_rebuilder.h"
 #include "store/placement.h"
 #include "store/schedule.h"
@@ -139,6 +140,7 @@ Task<bool> SegmentAuditor::audit_segments() {
   StatusOr<std::vector<AuditedSegment>> segments = co_await scan_assigned_segments();
   if (!segments.ok()) co_return false;
   const size_t rank_count = list_assigned_ranks().size();
+  co_await empty_deleted_segments(*segments);
   co_await collect_reports(*segments);
   const bool has_new_ranks = list_assigned_ranks().size() > rank_count;
 
@@ -232,6 +234,28 @@ Task<StatusOr<std::vector<SegmentAuditor::AuditedSegment>>> SegmentAuditor::scan
     }
   }
   co_return segments;
+}
+
+// Marks a permanent segment as empty once all its blocks belong to deleted calls. Its holders then remove
+// their chunks as orphans. The next audit repeats a failed update.
+Task<> SegmentAuditor::empty_deleted_segments(std::vector<AuditedSegment>& segments) {
+  const auto is_counted = [](const AuditedSegment& audited) {
+    const pb::Segment& segment = audited.entry.segment;
+    return segment.state() == pb::Segment::CLOSED && segment.block_count() > 0 && segment.chunk_size() > 0;
+  };
+  if (std::ranges::none_of(segments, is_counted)) co_return;
+  const StatusOr<std::map<uint64_t, DeletedBlocks>> deletions = co_await scan_deleted_blocks(catalog_);
+  if (!deletions.ok()) co_return;
+  for (AuditedSegment& audited : segments) {
+    const auto deleted = deletions->find(audited.entry.segment.id());
+    if (!is_counted(audited) || deleted == deletions->end() ||
+        deleted->second.blocks.size() != audited.entry.segment.block_count())
+      continue;
+    if (!(co_await put_empty_segment(catalog_, audited.entry.segment)).ok()) co_return;
+    audited.entry.segment.set_chunk_size(0);
+    (co_await remove_deleted_block_entries(catalog_, deleted->second.keys, context_.clock.get_time()))
+        .IgnoreError();
+  }
 }
 
 // The answers are the liveness check too, so it also asks its successors and the nodes that were unreachable.

@@ -53,6 +53,7 @@ class SegmentAuditor {
   bool select_interrupted_segments(const std::vector<AuditedSegment>& segments);
   std::vector<size_t> list_assigned_ranks() const;
   Task<StatusOr<std::vector<AuditedSegment>>> scan_assigned_segments();
+  Task<> empty_deleted_segments(std::vector<AuditedSegment>& segments);
   Task<> collect_reports(std::vector<AuditedSegment>& segments);
   Task<bool> delete_if_chunks_expired(const AuditedSegment& audited);
   Task<> recover_size(AuditedSegment& audited);

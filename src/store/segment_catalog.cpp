@@ -29,6 +29,11 @@ Task<Status> put_segment(Catalog& catalog, const SegmentEntry& entry) {
       {make_key(entry.segment.id()), entry.version + 1, entry.segment.SerializeAsString()});
 }
 
+Task<Status> put_empty_segment(Catalog& catalog, pb::Segment segment) {
+  segment.set_chunk_size(0);
+  return catalog.put_entry({make_key(segment.id()), kDeletionVersion, segment.SerializeAsString()});
+}
+
 Task<Status> delete_segment(Catalog& catalog, uint64_t segment_id, Timestamp now) {
   return catalog.put_entry(
       {.key = make_key(segment_id), .version = kDeletionVersion, .expires_at = now - kSecond});

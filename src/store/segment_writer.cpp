@@ -25,6 +25,8 @@ constexpr Duration kSlowHolderTimeout = kSecond;
 constexpr size_t kSlowHolderDivisor = 10;
 // Nodes often fail together, and a wide segment is three times as likely to include an undetected failure.
 constexpr Duration kWideSegmentBackoff = 30 * kSecond;
+// The space of a permanent segment is freed only as a whole, so calls that are kept apart do not share one.
+constexpr Duration kPermanentSegmentIdleTimeout = 5 * kSecond;
 constexpr Duration kErrorLifetime = 30 * kSecond;
 constexpr int kMaxAttemptCount = 4;
 constexpr Duration kMaxHolderBackoff = 10 * kMinute;
@@ -86,7 +88,13 @@ Task<> SegmentWriter::process_queue() {
   while (!queue_.empty() || open_) {
     if (!queue_.empty()) {
       co_await commit_next_stripe();
-    } else if (const Duration remaining = open_->rotation_time - context_.clock.get_time(); remaining > 0) {
+      continue;
+    }
+    const Timestamp close_time =
+        lifetime_ == Lifetime::kPermanent
+            ? std::min(open_->rotation_time, last_stripe_time_ + kPermanentSegmentIdleTimeout)
+            : open_->rotation_time;
+    if (const Duration remaining = close_time - context_.clock.get_time(); remaining > 0) {
       co_await queue_changed_.wait_for_notification(remaining);
     } else {
       close_segment();
@@ -149,6 +157,7 @@ Task<StatusOr<SegmentWriter::Locations>> SegmentWriter::write_stripe(
     co_return absl::AbortedError("the stripe completed after the write deadline of its segment");
   }
   open_->tail = std::move(stripe.tail);
+  open_->block_count += blocks.size();
   co_return std::move(stripe.locations);
 }
 
@@ -346,6 +355,7 @@ Task<> SegmentWriter::close_abandoned_entries() {
 void SegmentWriter::close_segment() {
   open_->entry.segment.set_state(pb::Segment::CLOSED);
   open_->entry.segment.set_chunk_size(open_->tail.offset);
+  if (lifetime_ == Lifetime::kPermanent) open_->entry.segment.set_block_count(open_->block_count);
   unconfirmed_entries_[open_->entry.segment.id()] = open_->entry;
   // If no update succeeds, an auditor recovers the size from the chunks.
   start_task(context_.loop, put_segment(catalog_, open_->entry));

@@ -4,8 +4,9 @@
 
 namespace callcap {
 
-// Tells whether this node's store pool is full. While the nodes' registrations cannot change because etcd is
-// unreachable, it asks the nodes. Used on the event loop only.
+// Tells whether this node's store pool is full. It asks the nodes while their registrations cannot change
+// because etcd is unreachable, and while any is nearly full, because a dead node's space is of no use. Used
+// on the event loop only.
 class SpaceMonitor {
  public:
   explicit SpaceMonitor(NodeContext& context) : context_(context) {}
@@ -19,7 +20,8 @@ class SpaceMonitor {
   NodeContext& context_;
   bool is_started_ = false;
   std::map<std::string, bool> is_nearly_full_by_node_;
-  std::shared_ptr<const ClusterView> evaluated_view_;  // Null if `is_full_` is outdated.
+  std::map<std::string, TimeRange> failure_times_by_node_;  // The first and last of consecutive failed polls.
+  std::shared_ptr<const ClusterView> evaluated_view_;       // Null if `is_full_` is outdated.
   bool is_full_ = false;
 };
 

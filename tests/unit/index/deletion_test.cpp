@@ -73,6 +73,72 @@ TEST_F(DeletionTest, LateAliasAndChildAreErased) {
   }
 }
 
+class LateLegDeletionTest : public DeletionTest {
+ protected:
+  LateLegDeletionTest() {
+    leg = make_leg("in progress");
+    publish_records({leg.make_state("proxy", leg.start + kSecond)});
+    delete_call(find_call(leg.call_id));
+    cluster->run_for(10 * kSecond);
+  }
+
+  void publish_child(const TestLeg& child, const TestLeg& parent) {
+    const pb::Record link = child.make_link(pb::LinkRecord::PARENT, parent);
+    pb::Record counterpart = parent.make_link(pb::LinkRecord::CHILD, child);
+    counterpart.set_time(link.time());
+    publish_records({child.make_state("proxy", child.start + kSecond),
+                     child.make_fragment("proxy", child.start), link, counterpart});
+  }
+
+  bool has_record(const std::string& replica, const TestLeg& row_leg) {
+    pb::ReadRowsRequest request;
+    request.mutable_selection()->add_keys(make_leg_key(row_leg.get_id()));
+    return contains_fact(call_replica(replica, kReadRows, request).rows(0).values(),
+                         {pb::Record::kLegState, pb::Record::kFragment, pb::Record::kLink});
+  }
+};
+
+TEST_F(LateLegDeletionTest, LegThatStartsAfterTheDeletionIsErasedWithItsLinks) {
+  const TestLeg child = make_leg("child");
+  publish_child(child, leg);
+  const TestLeg grandchild = make_leg("grandchild");
+  publish_child(grandchild, child);
+  for (const TestLeg& erased : {leg, child, grandchild}) {
+    for (const char* replica : {"index1", "index2", "index3"})
+      EXPECT_FALSE(has_record(replica, erased)) << erased.call_id << " on " << replica;
+    EXPECT_THAT(find_calls(erased.call_id).value(), IsEmpty());
+  }
+  EXPECT_EQ(get_metric("index1", "index_unsealed_legs"), 0);
+}
+
+TEST_F(LateLegDeletionTest, ErasureWaitsForAnUnreachableSniffer) {
+  cluster->set_node_isolated("relay", true);
+  cluster->run_for(10 * kSecond);
+  const TestLeg child = make_leg("child");
+  publish_child(child, leg);
+  EXPECT_THAT(find_calls(child.call_id).value(), IsEmpty());
+  EXPECT_TRUE(has_record("index1", child));
+  cluster->set_node_isolated("relay", false);
+  cluster->run_for(kMinute);
+  EXPECT_FALSE(has_record("index1", child));
+  EXPECT_FALSE(has_record("index1", leg));
+}
+
+TEST_F(LateLegDeletionTest, ChildOfALaterCallWithTheDeletedLegIdIsNotErased) {
+  cluster->set_node_isolated("relay", true);
+  cluster->run_for(10 * kSecond);
+  const TestLeg later = make_leg(leg.call_id);
+  get_publisher("relay").publish_record(later.make_state("relay", later.start + kSecond));
+  cluster->run_for(kSecond);
+  publish_child(make_leg("child"), later);
+  cluster->run_for(5 * kMinute);
+  cluster->set_node_isolated("relay", false);
+  cluster->run_for(2 * kMinute);
+  const pb::Manifest manifest = find_call("child");
+  EXPECT_EQ(manifest.legs_size(), 2);
+  EXPECT_EQ(manifest.fragments_size(), 1);
+}
+
 class InterruptedDeletionTest : public DeletionTest,
                                 public testing::WithParamInterface<std::tuple<int, std::string>> {};
 

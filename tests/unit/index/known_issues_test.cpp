@@ -2,8 +2,6 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "index/row.h"
-#include "index/rpc_methods.h"
 #include "unit/index/index_fixture.h"
 
 namespace callcap {
@@ -44,25 +42,6 @@ TEST_F(IndexKnownIssueTest, NewCallIsNotFoundUntilItsFirstRecordArrives) {
   publish_records({make_leg("call").make_state("proxy")});
   const size_t call_count = find_calls("call").value().size();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1), "call_count");
-}
-
-TEST_F(IndexKnownIssueTest, LegThatStartsAfterTheDeletionOfItsCallIsHiddenButNotErased) {
-  const TestLeg root = make_leg("call");
-  publish_records({root.make_state("proxy", root.start + kSecond)});
-  cluster->run_for(10 * kSecond);
-  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call"))).ok());
-  cluster->run_for(10 * kSecond);
-  const TestLeg child = make_leg("child");
-  publish_records({child.make_state("proxy", 0, cluster->get_time()),
-                   child.make_link(pb::LinkRecord::PARENT, root),
-                   root.make_link(pb::LinkRecord::CHILD, child)});
-  cluster->run_for(5 * kMinute);
-  EXPECT_THAT(find_calls("child").value(), testing::IsEmpty());
-  pb::ReadRowsRequest request;
-  request.mutable_selection()->add_keys(make_leg_key(child.get_id()));
-  const bool has_state =
-      contains_fact(call_replica("index1", kReadRows, request).rows(0).values(), {pb::Record::kLegState});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_state), "has_state");
 }
 
 }  // namespace

@@ -2,30 +2,19 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "index/call_keeper.h"
-#include "store/segment.h"
-#include "unit/node/node_fixture.h"
+#include "unit/node/kept_call_fixture.h"
 
 namespace callcap::testing {
 namespace {
 
-using NodeKnownIssueTest = NodeFixture;
+using NodeKnownIssueTest = KeptCallFixture;
 
-TEST_F(NodeKnownIssueTest, SpaceOfADeletedKeptCallIsNeverFreed) {
-  start_cluster({.retention = 5 * kMinute});
-  send_call("call");
+TEST_F(NodeKnownIssueTest, SpaceOfACallIsNeverFreedIfItsNodeFailedDirectlyAfterTheKeep) {
+  keep_call("first");
+  reboot_node(get_api_node());
   cluster->run_for(kMinute);
-  SimulatedNode& node = get_node(get_api_node());
-  NodeRoles& roles = get_roles(get_api_node());
-  const pb::Manifest call = find_calls("call").at(0);
-  std::vector<pb::Record> fragments(call.fragments().begin(), call.fragments().end());
-  ASSERT_TRUE(node.run_task(copy_blocks(node.get_context().loop, fragments,
-                                        std::bind_front(&StoreClient::keep_block, &roles.get_store_client())))
-                  .ok());
-  ASSERT_TRUE(node.run_task(roles.get_index_client().keep_call(call, fragments)).ok());
-  ASSERT_TRUE(node.run_task(roles.get_index_client().delete_call(call)).ok());
-  cluster->run_for(15 * kMinute);
-  const size_t chunk_count = node.get_disk().list_files(kChunkDirectory).value().size();
+  delete_call("first");
+  const size_t chunk_count = count_chunks();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunk_count, 0), "chunk_count");
 }
 

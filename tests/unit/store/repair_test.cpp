@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "store/chunk_store.h"
 #include "store/segment_health.h"
 #include "store/store_rpc.h"
 #include "store/stripe.h"
@@ -464,6 +465,21 @@ TEST(SegmentHealthTest, InfersSizeOnlyFromSufficientReports) {
             std::nullopt);
   EXPECT_EQ(infer_chunk_size(segment, {make_report(4), make_report(4), make_report(5, false), std::nullopt}),
             std::nullopt);
+}
+
+TEST(ChunkStoreTest, LongerOrphanThatARebuildAdoptsIsReferencedAgain) {
+  StoreCluster cluster(3);
+  cluster.write_slices(2, 4);
+  SimulatedNode& node = cluster.get_node(cluster.get_segments().at(0).holders(0));
+  ChunkStore chunks(node.get_context());
+  ASSERT_TRUE(node.run_task(chunks.load_inventory()).ok());
+  const std::shared_ptr<ChunkStore::Chunk> chunk = chunks.get_inventory().begin()->second;
+  ASSERT_TRUE(node.get_disk().open_file("rebuilt", Disk::OpenMode::kCreateIfMissing).ok());
+  cluster.run_for(kMinute);
+  const Timestamp install_time = node.get_context().clock.get_time();
+  ASSERT_TRUE(node.run_task(chunks.install_chunk(chunk->name, "rebuilt", {})).ok());
+  EXPECT_EQ(chunks.get_inventory().at(chunk->name.id), chunk);
+  EXPECT_GE(chunk->last_reference, install_time);
 }
 
 }  // namespace

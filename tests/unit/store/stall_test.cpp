@@ -81,6 +81,25 @@ TEST(StoreStallTest, ShedsExactlyWhileTheDisksAreFullAlsoWithoutEtcd) {
   }
 }
 
+TEST(StoreStallTest, SpaceOfADeadDomainDoesNotPreventShedding) {
+  StoreCluster cluster(3);
+  pb::NodeInfo info = cluster.get_store(0).get_info();
+  info.set_free_disk_sixteenths(1);
+  cluster.get_membership().register_node(info);
+  const auto is_full_after = [&](Duration duration) {
+    cluster.run_for(duration);
+    return cluster.get_client().is_storage_full();
+  };
+  EXPECT_FALSE(is_full_after(0));
+  cluster.set_node_isolated("store1", true);
+  EXPECT_FALSE(is_full_after(15 * kSecond));
+  EXPECT_TRUE(is_full_after(kMinute));
+  cluster.set_node_isolated("store1", false);
+  EXPECT_FALSE(is_full_after(15 * kSecond));
+  cluster.set_node_isolated("relay", true);
+  EXPECT_FALSE(is_full_after(2 * kMinute));
+}
+
 TEST(StoreStallTest, SendersLeaveASilentDomainThatHasMostNodes) {
   StoreCluster cluster(4);
   std::vector<std::string> names;

@@ -1,0 +1,58 @@
+#include "cluster/deleted_blocks.h"
+
+#include <fmt/format.h>
+
+#include "proto/index.pb.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kPageSize = 512;
+
+}  // namespace
+
+Task<Status> put_deleted_blocks(Catalog& catalog, std::set<BlockId> blocks) {
+  std::map<uint64_t, pb::DeletedBlocks> values;
+  for (const auto& [segment_id, stripe_offset, offset] : blocks) {
+    pb::DeletedBlocks& value = values[segment_id];
+    value.set_segment_id(segment_id);
+    value.add_stripe_offsets(stripe_offset);
+    value.add_offsets(offset);
+  }
+  for (const auto& [segment_id, value] : values) {
+    CatalogEntry entry{fmt::format("{}{:016x}-{}-{}", kDeletedBlocksKeyPrefix, segment_id,
+                                   value.stripe_offsets(0), value.offsets(0)),
+                       1, value.SerializeAsString()};
+    CO_RETURN_IF_ERROR(co_await catalog.put_entry(std::move(entry)));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<StatusOr<std::map<uint64_t, DeletedBlocks>>> scan_deleted_blocks(Catalog& catalog) {
+  std::map<uint64_t, DeletedBlocks> result;
+  for (std::string cursor;;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<CatalogEntry> page,
+                        co_await catalog.scan_entries(kDeletedBlocksKeyPrefix, cursor, kPageSize));
+    for (const CatalogEntry& entry : page) {
+      pb::DeletedBlocks value;
+      if (!value.ParseFromString(entry.value) || value.stripe_offsets_size() != value.offsets_size())
+        continue;
+      DeletedBlocks& deleted = result[value.segment_id()];
+      deleted.keys.push_back(entry.key);
+      for (int index = 0; index < value.offsets_size(); ++index)
+        deleted.blocks.emplace(value.segment_id(), value.stripe_offsets(index), value.offsets(index));
+    }
+    if (page.size() < kPageSize) co_return result;
+    cursor = page.back().key;
+  }
+}
+
+Task<Status> remove_deleted_block_entries(Catalog& catalog, std::vector<std::string> keys, Timestamp now) {
+  for (std::string& key : keys) {
+    CatalogEntry entry{.key = std::move(key), .version = 2, .expires_at = now - kSecond};
+    CO_RETURN_IF_ERROR(co_await catalog.put_entry(std::move(entry)));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace callcap

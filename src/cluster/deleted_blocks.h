@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/catalog.h"
+#include "records/block_id.h"
+
+// The catalog entries that list the permanent blocks of deleted calls. An entry that is missing only leaves
+// space in use. `catalog` must outlive the returned tasks.
+namespace callcap {
+
+inline constexpr char kDeletedBlocksKeyPrefix[] = "deleted_blocks/";
+
+struct DeletedBlocks {
+  std::set<BlockId> blocks;
+  std::vector<std::string> keys;  // Of the entries that list them.
+};
+
+// Requires that no call refers to any of `blocks`.
+Task<Status> put_deleted_blocks(Catalog& catalog, std::set<BlockId> blocks);
+// Returns the blocks by segment ID.
+Task<StatusOr<std::map<uint64_t, DeletedBlocks>>> scan_deleted_blocks(Catalog& catalog);
+Task<Status> remove_deleted_block_entries(Catalog& catalog, std::vector<std::string> keys, Timestamp now);
+
+}  // namespace callcap
