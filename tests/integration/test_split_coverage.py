@@ -1,4 +1,4 @@
-"""Runs `callcap split` on directories in which one capture file ends early."""
+"""Runs `callcap split` on capture files that end early, and on a call that outlasts its timeout."""
 
 import json
 from pathlib import Path
@@ -83,3 +83,11 @@ def test_lost_rotated_file_gives_a_gap(content: bytes | None, tmp_path: Path) ->
     if content is not None:
         (tmp_path / "relay1/core.pcap1").write_bytes(content)
     assert_relay_gap(split_directory(tmp_path))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
+def test_bye_after_five_idle_hours_is_in_its_call(tmp_path: Path) -> None:
+    call = SyntheticCall(5 * 3600)
+    write_file(tmp_path / "capture.pcap", call.packets)
+    manifests = split_manifests(tmp_path / "capture.pcap", tmp_path / "calls")
+    assert [manifest["packet_count"] for manifest in manifests] == [len(call.packets)]
