@@ -5,10 +5,10 @@
 **Cause.** Damage counted as corruption only if an intact frame followed it in the same file.
 
 **Fix.** Each file starts with the id and acknowledged size of the previous one, and the tables name the oldest file that must
-exist. That also reveals a truncated or missing file. Damage at the end of the last file of a process still cannot be told from a
-torn append.
+exist. That also reveals a truncated or missing file. Damage at the end of the last file of a process needed
+[a later fix](newest-journal-file-missing.md).
 
 **Test.** `JournalDamageTest`. `StandaloneNodeReportsACorruptJournalButNoTornOne` cut a byte off every file and called that torn;
-it now cuts the newest file only.
+it now tears an append to the newest file.
 
 **Cost.** About 20 bytes per journal file.

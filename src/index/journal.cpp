@@ -16,6 +16,7 @@ constexpr uint64_t kMaxFileSize = uint64_t{128} << 20;
 constexpr size_t kMaxFrameHeaderSize = 14;
 // Not 0, so that a range of zero bytes is not a valid frame.
 constexpr uint32_t kChecksumSeed = 1;
+constexpr const char* kEndPath = "index/acknowledged_end";
 
 std::string get_path(Timestamp file_id) { return fmt::format("{}/{:020}", Journal::kDirectory, file_id); }
 
@@ -31,6 +32,13 @@ StatusOr<std::vector<Timestamp>> list_file_ids(Disk& disk) {
 bool is_header(std::string_view batch) {
   constexpr char kPreviousFileIdTag = 0x18;
   return batch.starts_with(kPreviousFileIdTag);
+}
+
+std::string make_header(Timestamp previous_file_id, uint64_t previous_file_size) {
+  pb::RowBatch header;
+  header.set_previous_file_id(previous_file_id);
+  header.set_previous_file_size(previous_file_size);
+  return header.SerializeAsString();
 }
 
 void write_frame(ByteWriter& writer, std::string_view batch) {
@@ -74,7 +82,34 @@ size_t read_frames(ByteView frames, const std::function<void(std::string_view, b
 Status Journal::open_journal() {
   ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids(disk_));
   if (!file_ids.empty()) file_id_ = file_ids.back();
+  if (!records_end_) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const End end, read_end());
+  if (end.file_id < file_id_) return absl::OkStatus();
+  // The header of the next file preserves the end, which the next append overwrites.
+  opened_end_ = end;
+  file_id_ = end.file_id;
+  file_size_ = end.file_size;
   return absl::OkStatus();
+}
+
+StatusOr<Journal::End> Journal::read_end() {
+  const StatusOr<SharedBytes> content = read_file(disk_, kEndPath);
+  if (absl::IsNotFound(content.status())) return End();
+  RETURN_IF_ERROR(content.status());
+  ByteView frames = content->get_view();
+  const auto header = parse_message<pb::RowBatch>(take_frame(frames).value_or(""));
+  return End{header.previous_file_id(), header.previous_file_size()};
+}
+
+Status Journal::write_end() {
+  if (!end_file_) {
+    ASSIGN_OR_RETURN(end_file_, disk_.open_file(kEndPath, Disk::OpenMode::kCreateIfMissing));
+  }
+  Bytes frame;
+  ByteWriter writer(frame);
+  write_frame(writer, make_header(file_id_, file_size_));
+  RETURN_IF_ERROR(end_file_->write_at(0, frame));
+  return end_file_->sync_data();
 }
 
 StatusOr<Journal::Damage> Journal::replay_files(Timestamp first_required_id, Timestamp last_file_id,
@@ -87,6 +122,12 @@ StatusOr<Journal::Damage> Journal::replay_files(Timestamp first_required_id, Tim
   };
   Timestamp previous_id = 0;
   size_t previous_size = 0;
+  const auto check_previous_file = [&](const End& expected) {
+    if (expected.file_id == previous_id && expected.file_size > previous_size)
+      add_corruption(previous_id, previous_id);
+    if (expected.file_id != previous_id && expected.file_id >= first_required_id)
+      add_corruption(std::max(previous_id, first_required_id), expected.file_id);
+  };
   for (const Timestamp file_id : file_ids) {
     if (file_id > last_file_id) break;
     // A killed process can leave batches that are readable but not yet durable.
@@ -98,16 +139,13 @@ StatusOr<Journal::Damage> Journal::replay_files(Timestamp first_required_id, Tim
           if (follows_damage) add_corruption(file_id, file_id);
           if (!is_header(batch)) return handler(batch, file_id, damage.first_file_id != kMaxTimestamp);
           const auto header = parse_message<pb::RowBatch>(batch);
-          const Timestamp expected_id = header.previous_file_id();
-          if (expected_id == previous_id && header.previous_file_size() > previous_size)
-            add_corruption(previous_id, previous_id);
-          if (expected_id != previous_id && expected_id >= first_required_id)
-            add_corruption(std::max(previous_id, first_required_id), expected_id);
+          check_previous_file({header.previous_file_id(), header.previous_file_size()});
         });
     if (intact_size < content.size()) damage.first_file_id = std::min(damage.first_file_id, file_id);
     previous_id = file_id;
     previous_size = intact_size;
   }
+  if (opened_end_.file_id != 0) check_previous_file(opened_end_);
   return damage;
 }
 
@@ -115,10 +153,7 @@ StatusOr<Timestamp> Journal::append_batches(const std::vector<std::string>& batc
   if (!file_ || now >= creation_time_ + kMaxFileAge || file_size_ >= kMaxFileSize) {
     const Timestamp file_id = std::max(now, file_id_ + 1);
     ASSIGN_OR_RETURN(file_, disk_.open_file(get_path(file_id), Disk::OpenMode::kCreateIfMissing));
-    pb::RowBatch header;
-    header.set_previous_file_id(file_id_);
-    header.set_previous_file_size(file_size_);
-    header_ = header.SerializeAsString();
+    header_ = make_header(file_id_, file_size_);
     file_id_ = file_id;
     creation_time_ = now;
     file_size_ = 0;
@@ -136,6 +171,7 @@ StatusOr<Timestamp> Journal::append_batches(const std::vector<std::string>& batc
   RETURN_IF_ERROR(file_->sync_data());
   has_failed_append_ = false;
   file_size_ += frames.size();
+  if (records_end_) RETURN_IF_ERROR(write_end());
   return file_id_.load();
 }
 

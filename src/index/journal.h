@@ -26,7 +26,9 @@ class Journal {
     RangeSet corrupt_times;                   // When the files were written whose damage is no torn append.
   };
 
-  explicit Journal(Disk& disk) : disk_(disk) {}
+  // With `records_end`, each append also syncs the journal's end to another file, which reveals damage to the
+  // newest batches. A replica with peers does not need that second sync.
+  Journal(Disk& disk, bool records_end) : disk_(disk), records_end_(records_end) {}
 
   // Call it first. Later batches go to new files.
   Status open_journal();
@@ -41,7 +43,19 @@ class Journal {
   Status remove_files_before(Timestamp file_id);
 
  private:
+  struct End {
+    Timestamp file_id = 0;
+    uint64_t file_size = 0;
+  };
+
+  // Returns file_id 0 if no end is recorded, or if the record is torn.
+  StatusOr<End> read_end();
+  Status write_end();
+
   Disk& disk_;
+  const bool records_end_;
+  End opened_end_;  // As recorded before open_journal.
+  std::shared_ptr<File> end_file_;
   std::shared_ptr<File> file_;
   std::atomic<Timestamp> file_id_ = 0;
   Timestamp creation_time_ = 0;  // Less than `file_id_` after cluster time has stepped back.

@@ -37,7 +37,7 @@ Replica::Replica(NodeContext& context, KeyValueStore& store, Timestamp* resident
     : context_(context),
       store_(store),
       resident_mark_(resident_mark),
-      rows_(context.disk, store, get_effective_retention(context)),
+      rows_(context.disk, store, get_effective_retention(context), context.is_standalone),
       layouts_(context.membership),
       next_commit_(context.loop),
       work_queued_(context.loop) {}

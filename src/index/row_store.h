@@ -19,8 +19,8 @@ StatusOr<pb::RepairProgress> read_progress(KeyValueStore& store);
 // number of threads may read while one thread writes and another maintains.
 class RowStore {
  public:
-  RowStore(Disk& disk, KeyValueStore& store, Duration retention)
-      : store_(store), journal_(disk), table_(store, retention) {}
+  RowStore(Disk& disk, KeyValueStore& store, Duration retention, bool is_standalone = false)
+      : store_(store), journal_(disk, is_standalone), table_(store, retention) {}
 
   // Enables writing.
   Status open_store(Timestamp now);

@@ -176,7 +176,10 @@ TEST_F(RecoveryTest, StandaloneNodeReportsACorruptJournalButNoTornOne) {
   publish_calls("torn", 20);
   cluster->run_for(15 * kSecond);
   SimulatedDisk::Snapshot torn_disk = get_node("index1").get_disk().take_snapshot();
-  torn_disk.at(list_journal_files().back()).pop_back();
+  // An unacknowledged append has written only the start of a frame.
+  Bytes& newest_file = torn_disk.at(list_journal_files().back());
+  const Bytes frame_start(newest_file.begin(), newest_file.begin() + 7);
+  newest_file.insert(newest_file.end(), frame_start.begin(), frame_start.end());
   restart_with_disk("index1", torn_disk);
   cluster->run_for(2 * kMinute);
   EXPECT_THAT(get_alerts("index1"), IsEmpty());
@@ -214,6 +217,38 @@ TEST_P(JournalDamageTest, StandaloneNodeReportsTheLostEndOfAnOlderFile) {
   cluster->run_for(kMinute);
   EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
   EXPECT_THAT(find_call("call").gaps(), Contains(Property(&pb::ManifestGap::reason, "index_rows_lost")));
+}
+
+TEST_P(JournalDamageTest, StandaloneNodeReportsTheLostEndOfTheNewestFile) {
+  start_cluster(1, {.is_standalone = true});
+  cluster->run_for(kMinute);
+  ASSERT_TRUE(run_task(get_client().put_entry({.key = "key", .value = "value"})).ok());
+  SimulatedDisk::Snapshot disk = get_node("index1").get_disk().take_snapshot();
+  const std::string path = list_journal_files().back();
+  Bytes& content = disk.at(path);
+  if (GetParam() == "zeroed") std::fill(content.end() - 20, content.end(), 0);
+  if (GetParam() == "truncated") content.pop_back();
+  if (GetParam() == "missing") disk.erase(path);
+  restart_with_disk("index1", disk);
+  cluster->run_for(kMinute);
+  EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
+}
+
+TEST_F(RecoveryTest, StandaloneNodeReportsTheLossOfAllJournalFilesButNoPowerLoss) {
+  start_cluster(1, {.is_standalone = true});
+  for (int count = 0; count < 50; ++count) {
+    publish_calls("call" + std::to_string(count), 1);
+    cluster->run_for(cluster->generate_uniform(kMillisecond, 3 * kSecond));
+    get_node("index1").lose_power();
+    get_node("index1").start_process();
+  }
+  cluster->run_for(kMinute);
+  EXPECT_THAT(get_alerts("index1"), IsEmpty());
+  SimulatedDisk::Snapshot disk = get_node("index1").get_disk().take_snapshot();
+  for (const std::string& path : list_journal_files()) disk.erase(path);
+  restart_with_disk("index1", disk);
+  cluster->run_for(kMinute);
+  EXPECT_THAT(get_alerts("index1"), HasSubstr("index_rows_lost"));
 }
 
 TEST_F(RecoveryTest, StandaloneNodeReportsDamageThatAffectsOnlyTheCatalog) {
