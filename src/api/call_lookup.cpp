@@ -69,8 +69,11 @@ Task<StatusOr<CallLookup>> look_up_call(IndexClient& index, std::string identifi
 HttpResponse report_not_found(const NodeContext& node, const std::string& identifier,
                               const std::vector<NodeCoverage>& coverage) {
   const Timestamp now = node.clock.get_time();
-  const std::string horizon = format_time(node.get_retention_horizon());
-  std::vector<pb::ManifestGap> outages = list_outages(coverage, node.get_retention_horizon(), now);
+  Timestamp retention_horizon = node.get_retention_horizon();
+  for (const NodeCoverage& entry : coverage)
+    retention_horizon = std::max(retention_horizon, entry.retention_horizon);
+  const std::string horizon = format_time(retention_horizon);
+  std::vector<pb::ManifestGap> outages = list_outages(coverage, retention_horizon, now);
   const std::vector<pb::ManifestGap> lags = list_normal_lags(coverage, now);
   std::string message =
       fmt::format("no call with Call-ID \"{}\" was found; calls are retained since {}", identifier, horizon);

@@ -29,6 +29,8 @@ class Catalog {
   // Returns, in key order, up to `limit` entries whose key has `prefix` and is greater than `start_after`.
   virtual Task<StatusOr<std::vector<CatalogEntry>>> scan_entries(std::string prefix, std::string start_after,
                                                                  size_t limit) = 0;
+  // Returns the time before which calls have expired, whatever the retention is now. 0 if none have.
+  virtual Task<StatusOr<Timestamp>> read_retention_horizon() { co_return 0; }
 };
 
 }  // namespace callcap

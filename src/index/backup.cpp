@@ -48,9 +48,11 @@ class PartWriter {
     return status;
   }
 
-  Status write_last_part(const std::vector<Timestamp>& complete_times, uint64_t cluster_id) {
+  Status write_last_part(const std::vector<Timestamp>& complete_times, const pb::RepairProgress& progress) {
     part_.mutable_complete_times()->Assign(complete_times.begin(), complete_times.end());
-    part_.set_cluster_id(cluster_id);
+    part_.set_cluster_id(progress.cluster_id());
+    part_.set_retention_horizon(progress.saved_retention_horizon());
+    part_.set_is_standalone(progress.cursors().empty());
     return write_part();
   }
 
@@ -168,7 +170,7 @@ Status encode_backup(KeyValueStore& tables, const std::vector<std::string>& jour
       complete_times[shard] =
           progress.cursors().empty() ? last_write_time : get_complete_time(progress, shard);
   }
-  return writer.write_last_part(complete_times, progress.cluster_id());
+  return writer.write_last_part(complete_times, progress);
 }
 
 StatusOr<pb::BackupPart> read_backup_part(File& file, uint64_t& offset) {

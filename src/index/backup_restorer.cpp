@@ -13,11 +13,12 @@ namespace {
 
 constexpr const char* kRestoreDirectory = "index/restore";
 
-Status verify_backup(File& file, uint64_t cluster_id) {
+// Returns the last part.
+StatusOr<pb::BackupPart> verify_backup(File& file, uint64_t cluster_id) {
   for (uint64_t offset = 0;;) {
     ASSIGN_OR_RETURN(const pb::BackupPart part, read_backup_part(file, offset));
     if (part.complete_times_size() != kShardCount) continue;
-    if (part.cluster_id() == 0 || part.cluster_id() == cluster_id) return absl::OkStatus();
+    if (part.cluster_id() == 0 || part.cluster_id() == cluster_id) return part;
     return absl::FailedPreconditionError(fmt::format(
         "the backup is of cluster {:016x}, but --credentials has the cluster.key of cluster {:016x}",
         part.cluster_id(), cluster_id));
@@ -55,8 +56,13 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
                         return context_.disk.open_file(path, Disk::OpenMode::kExisting);
                       }));
   // The file may still be being copied.
-  CO_RETURN_IF_ERROR(
-      co_await run_job([&] { return verify_backup(*file, get_cluster_id(context_.hash_key)); }));
+  CO_ASSIGN_OR_RETURN(const pb::BackupPart last_part, co_await run_job([&] {
+                        return verify_backup(*file, get_cluster_id(context_.hash_key));
+                      }));
+  progress_message_ = fmt::format("the restore of {} is at byte 0", path);
+  // The horizon of a standalone node would hide the older calls of the cluster that it joins.
+  if (last_part.is_standalone() == context_.is_standalone)
+    co_await restore_horizon(last_part.retention_horizon());
   // A replica records its losses before it counts, so all those of the past precede `start_time`.
   std::vector<pb::Row> empty_rows;
   for (size_t shard = 0; shard < kShardCount; ++shard)
@@ -89,6 +95,16 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
   co_await write_rows(std::move(restorations));
   spdlog::info("restored {}", path);
   co_return co_await run_job([&] { return context_.disk.remove_file(path); });
+}
+
+Task<> BackupRestorer::restore_horizon(Timestamp horizon) {
+  // A horizon in the future is from before a step back of cluster time.
+  if (horizon <= context_.get_retention_horizon() || horizon > context_.clock.get_time()) co_return;
+  std::vector<pb::Row> rows;
+  for (size_t shard = 0; shard < kShardCount; ++shard) rows.push_back(make_horizon_row(shard, horizon));
+  co_await write_rows(std::move(rows));
+  // Replicas read their loss rows once per tick, and must do so before they get the expired calls.
+  co_await sleep_for(context_.loop, 2 * kMaintenanceTick.interval);
 }
 
 Task<> BackupRestorer::write_rows(std::vector<pb::Row> rows) {

@@ -134,7 +134,7 @@ class QuorumIndexClient : public IndexClient {
   }
 
   Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() override {
-    const Timestamp retention_start = std::max<Timestamp>(0, context_.get_retention_horizon());
+    Timestamp retention_start = std::max<Timestamp>(0, context_.get_retention_horizon());
     KeyRange range = {make_coverage_key(retention_start / kDay, ""), make_coverage_key(kMaxTimestamp, "")};
     RowSet rows;
     while (!range.start.empty()) {
@@ -142,6 +142,7 @@ class QuorumIndexClient : public IndexClient {
       CO_RETURN_IF_ERROR(page.failures.error);
       rows.rows.merge(page.rows);
       range.start = page.next_key;
+      retention_start = std::max(retention_start, page.retention_horizon);
     }
     const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
     co_return co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
@@ -151,8 +152,10 @@ class QuorumIndexClient : public IndexClient {
       const Timestamp start =
           timeline == 0 && !context_.is_standalone ? retention_start : find_first_covered_time(table);
       std::vector<NodeCoverage> summaries;
-      for (const auto& [node, history] : table)
+      for (const auto& [node, history] : table) {
         summaries.push_back(summarize_coverage(table, node, std::max(start, retention_start)));
+        summaries.back().retention_horizon = retention_start;
+      }
       return summaries;
     });
   }
@@ -219,6 +222,13 @@ class QuorumIndexClient : public IndexClient {
     }
     entries.resize(std::min(entries.size(), limit));
     co_return entries;
+  }
+
+  Task<StatusOr<Timestamp>> read_retention_horizon() override {
+    const RowSet rows = co_await quorum_.read_range(make_prefix_range(make_catalog_key("")),
+                                                    quorum_.choose_available_shard(), 1);
+    CO_RETURN_IF_ERROR(rows.failures.error);
+    co_return rows.retention_horizon;
   }
 
  private:

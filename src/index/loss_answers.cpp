@@ -53,8 +53,8 @@ Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::st
   const std::vector<std::string> keys = {make_leg_key(leg)};
   RowSet rows = co_await quorum.read_keys(keys);
   CO_RETURN_IF_ERROR(rows.failures.error);
-  const RangeSet lost_times =
-      rows.rows[keys[0]].lost_times.get_intersection({context.get_retention_horizon(), kMaxTimestamp});
+  const Timestamp horizon = std::max(context.get_retention_horizon(), rows.retention_horizon);
+  const RangeSet lost_times = rows.rows[keys[0]].lost_times.get_intersection({horizon, kMaxTimestamp});
   if (lost_times.is_empty()) co_return absl::OkStatus();
 
   const KeyRange range = make_prefix_range(id ? keys[0] : make_call_id_prefix(leg.call_id_hash));

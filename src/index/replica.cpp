@@ -366,8 +366,8 @@ Task<Status> Replica::run_maintenance_step() {
     generation_ += removed_shards != 0;
     const bool has_caught_up =
         get_layout()->map.epoch() != 0 && progress.initialized_shards() == assigned_shards_;
-    const TimeRange retained_times{context_.get_retention_horizon(), kMaxTimestamp};
-    RangeSet lost_times;
+    const TimeRange retained_times{get_retention_horizon(), kMaxTimestamp};
+    RowStore::LossSummary losses;
     const Timestamp now = context_.loop.get_monotonic_time();
     if (current_shards_ != assigned_shards_ || incoming_shards_ != 0) last_copy_time_ = now;
     const bool has_stored_copied_rows = now > last_copy_time_ + kMaxStoreDelay;
@@ -383,15 +383,16 @@ Task<Status> Replica::run_maintenance_step() {
           RETURN_IF_ERROR(rows_.trim_journal());
           // A keep record protects its row only once it is in the table.
           if (has_flushed || !progress.has_salvaged_rows()) return true;
-          ASSIGN_OR_RETURN(lost_times, rows_.read_lost_times(progress.initialized_shards()));
-          if (has_caught_up && lost_times.get_intersection(retained_times).is_empty())
+          ASSIGN_OR_RETURN(losses, rows_.read_loss_rows(progress.initialized_shards()));
+          if (has_caught_up && losses.lost_times.get_intersection(retained_times).is_empty())
             RETURN_IF_ERROR(store_.remove_quarantined_data());
           if (has_stored_copied_rows)
             RETURN_IF_ERROR(rows_.remove_expired_coverage(context_.clock.get_time()));
           return rows_.remove_expired_data(context_.clock.get_time());
         }));
     disk_size_ = disk_size;
-    if (!has_more) lost_times_ = lost_times.get_intersection(retained_times);
+    if (!has_more) lost_times_ = losses.lost_times.get_intersection(retained_times);
+    advance_retention_horizon(losses.restored_horizon);
     shards_being_removed_ = 0;
     progress_.set_stored_shards(progress_.stored_shards() & ~removed_shards);
     std::ranges::move(rows_.take_erased_ranges(), std::back_inserter(erased_ranges_));

@@ -260,14 +260,15 @@ StatusOr<pb::ReadRowsResponse> RowStore::read_rows(const pb::RowSelection& selec
   return response;
 }
 
-StatusOr<RangeSet> RowStore::read_lost_times(ShardMask shards) const {
-  RangeSet times;
+StatusOr<RowStore::LossSummary> RowStore::read_loss_rows(ShardMask shards) const {
+  LossSummary summary;
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     if (!(shards & get_shard_bit(shard))) continue;
     ASSIGN_OR_RETURN(const pb::Row row, read_row(make_loss_key(shard)));
-    times.add_ranges(find_lost_times(row.values(), kAllLegPositions));
+    summary.lost_times.add_ranges(find_lost_times(row.values(), kAllLegPositions));
+    summary.restored_horizon = std::max(summary.restored_horizon, find_restored_horizon(row.values()));
   }
-  return times;
+  return summary;
 }
 
 StatusOr<pb::SearchResponse> RowStore::search_calls(pb::SearchRequest request, SearchPart part,

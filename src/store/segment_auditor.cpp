@@ -34,6 +34,8 @@ constexpr Duration kRebuildProbeInterval = 3 * kSecond;
 constexpr int kMaxFailedRebuildProbeCount = 2;
 // How long an expired catalog entry is kept for holders that were removed and do not answer.
 constexpr Duration kRemovedHolderTimeout = 30 * kDay;
+// The index saves its retention horizon periodically, so holders can have expired chunks this far beyond it.
+constexpr Duration kMaxSavedHorizonLag = 10 * kSecond;
 
 std::map<std::string_view, size_t> count_chunks_by_domain(const ClusterView& view,
                                                           const pb::Segment& segment) {
@@ -144,6 +146,9 @@ Task<bool> SegmentAuditor::audit_segments() {
   co_await collect_reports(*segments);
   const bool has_new_ranks = list_assigned_ranks().size() > rank_count;
 
+  const StatusOr<Timestamp> index_horizon = co_await read_horizon_if_chunks_are_missing(*segments);
+  if (!index_horizon.ok()) co_return false;
+
   Statistics statistics;
   std::deque<AuditedSegment*> queue;
   for (size_t count = 0; AuditedSegment & audited : *segments) {
@@ -155,6 +160,9 @@ Task<bool> SegmentAuditor::audit_segments() {
       if (co_await delete_if_chunks_expired(audited) ||
           !is_retention_over(context_, last_expiry_start, segment.retention_limit()))
         continue;
+    } else if (get_retention_start(segment) < *index_horizon + kMaxSavedHorizonLag) {
+      // Its chunks may have expired under an earlier, shorter retention.
+      if (co_await delete_if_chunks_expired(audited)) continue;
     }
     if (is_segment_empty(segment)) continue;
     co_await recover_size(audited);
@@ -310,6 +318,18 @@ Task<> SegmentAuditor::collect_reports(std::vector<AuditedSegment>& segments) {
     for (size_t index = 0; index < check.reports.size(); ++index)
       *check.reports[index] = response->states(index);
   }
+}
+
+// Returns 0 if no holder of a segment past its write deadline reports a missing chunk.
+Task<StatusOr<Timestamp>> SegmentAuditor::read_horizon_if_chunks_are_missing(
+    const std::vector<AuditedSegment>& segments) {
+  const auto is_missing = [](const auto& report) { return report && !report->exists(); };
+  const auto has_missing_chunk = [&](const AuditedSegment& audited) {
+    return audited.entry.segment.write_deadline() < audit_start_ &&
+           std::ranges::any_of(audited.reports, is_missing);
+  };
+  if (std::ranges::none_of(segments, has_missing_chunk)) co_return 0;
+  co_return co_await catalog_.read_retention_horizon();
 }
 
 // Waits for the holders to expire their chunks, so that a wrong retention on this node alone deletes nothing.

@@ -55,6 +55,7 @@ class SegmentAuditor {
   Task<StatusOr<std::vector<AuditedSegment>>> scan_assigned_segments();
   Task<> empty_deleted_segments(std::vector<AuditedSegment>& segments);
   Task<> collect_reports(std::vector<AuditedSegment>& segments);
+  Task<StatusOr<Timestamp>> read_horizon_if_chunks_are_missing(const std::vector<AuditedSegment>& segments);
   Task<bool> delete_if_chunks_expired(const AuditedSegment& audited);
   Task<> recover_size(AuditedSegment& audited);
   Task<size_t> repair_segments(std::deque<AuditedSegment*>& queue, Timestamp deadline);

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/files.h"
 #include "index/backup.h"
 #include "index/row_store.h"
@@ -340,6 +342,50 @@ TEST_F(RecoveryTest, BackupRestoresAClusterThatLostAllIndexDisks) {
   expect_complete_calls("call", kCallCount);
   EXPECT_EQ(search_call_ids({}).size(), size_t{kCallCount});
   EXPECT_THAT(get_node("index1").get_disk().list_files("index/restore").value(), IsEmpty());
+}
+
+class RaisedRetentionTest : public RecoveryTest {
+ protected:
+  void set_retention(Duration retention) {
+    for (const auto& [name, node] : cluster->get_nodes()) node->get_context().retention = retention;
+    cluster->run_for(20 * kSecond);
+  }
+
+  // Returns a backup with the rows of the expired call "old0" and the retained call "new0".
+  Bytes back_up_expired_call(int node_count) {
+    start_cluster(node_count, {.is_standalone = node_count == 1});
+    publish_calls("old", 1);
+    cluster->run_for(2 * kMinute);
+    publish_calls("new", 1);
+    set_retention(2 * kMinute);
+    set_retention(kDay);
+    cluster->run_for(kMinute);
+    EXPECT_THAT(find_calls("old0").value(), IsEmpty());
+    return take_backup("index1");
+  }
+};
+
+TEST_F(RaisedRetentionTest, RestoreBringsBackNoExpiredCall) {
+  const Bytes backup = back_up_expired_call(3);
+  for (const char* node : {"index1", "index2", "index3"}) erase_disk(node);
+  cluster->run_for(20 * kSecond);
+  restore_backup("index1", backup);
+  expect_complete_calls("new", 1);
+  EXPECT_THAT(search_call_ids({}), testing::ElementsAre("new0"));
+}
+
+// README.md describes this known issue.
+TEST_F(RaisedRetentionTest, KnownIssueStandaloneBackupBringsExpiredCallsIntoACluster) {
+  const Bytes backup = back_up_expired_call(1);
+  const Timestamp time = cluster->get_time();
+  cluster.reset();
+  std::filesystem::remove_all(directory / "index1");
+  start_cluster(3);
+  cluster->run_for(time - cluster->get_time());
+  restore_backup("index1", backup);
+  expect_complete_calls("new", 1);
+  const size_t expired_call_count = find_calls("old0").value().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expired_call_count, 0), "expired_call_count");
 }
 
 TEST_F(RecoveryTest, RestoreBringsBackNoDeletedCall) {

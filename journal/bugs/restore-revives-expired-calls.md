@@ -1,0 +1,17 @@
+# A restore brought back expired calls
+
+**Found by** the storage tester, a model. Calls expired, the retention was raised, and a backup was restored to empty replicas.
+5 of 5 expired calls were `sealed` again, and their downloads were `unavailable`.
+
+**Cause.** The backup had the rows of those calls, but not the saved horizon that hid them.
+
+**Fix.** The backup has the horizon. If it is later than the present one, the restore first writes it to the loss rows, and each
+replica applies it from there.
+
+**Test.** `RaisedRetentionTest.RestoreBringsBackNoExpiredCall`.
+
+**Cost.** Such a restore takes 10 s longer. It trusts the horizon of the one replica that made the backup.
+
+**Still open.** A standalone node's horizon is not applied to a cluster, because a replica has one horizon for all calls, and it would
+hide the cluster's own older calls. A fix needs a horizon per origin, or a backup that evaluates calls and omits the expired ones.
+`RaisedRetentionTest.KnownIssueStandaloneBackupBringsExpiredCallsIntoACluster` expects that failure.
