@@ -28,7 +28,7 @@ class Journal {
 
   // With `records_end`, each append also syncs the journal's end to another file, which reveals damage to the
   // newest batches. A replica with peers does not need that second sync.
-  Journal(Disk& disk, bool records_end) : disk_(disk), records_end_(records_end) {}
+  explicit Journal(Disk& disk, bool records_end = false) : disk_(disk), records_end_(records_end) {}
 
   // Call it first. Later batches go to new files.
   Status open_journal();
