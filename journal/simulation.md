@@ -71,6 +71,8 @@ stopped failing without a diagnosis. Each seed below has a strict expected failu
 |---|---|---|
 | `foreign_packet` | 5012571 | Probably the check is wrong. After a blackout, the lookup returns an earlier call with the same Call-ID, 0.2 s before this one and without numbers |
 | `changed_dump` | 6015364 | When a relay is destroyed, a call that ended 7 minutes earlier gains `ambiguous` gaps. Its packets stay the same |
+| `changed_dump` | 9100395 | After two index nodes are destroyed, a call gains `index_rows_lost` gaps. Its packets stay the same |
+| `no_recovery` | 9100635 | One segment still lacks redundancy 3 minutes after the faults |
 | `no_longer_sealed` | 6013805 | An hour after a call without a BYE, its lookup returns an unsealed call without packets or Call-IDs. A gateway's address had moved during it |
 | `no_recovery` | 6019231 | After an index outage of over 4 hours, about 10,000 segments have too few reachable chunks. No fetch failed |
 | `late_seal` | 1005074, 6002806 | An outage hides the answer or the failover, and the end. The records equal those of a running call |
@@ -79,6 +81,11 @@ stopped failing without a diagnosis. Each seed below has a strict expected failu
 | `needless_gap` | 5005442, 6015090 | `unknown_address` in a partial partition; `address_moved` without a move or a fault |
 | `needless_revision` | 6003927 | A relay restarts after a call's seal, and the call gains a `binding_not_delivered` gap |
 | A needless `ambiguous` gap | 12 | While a B2BUA is down, a stream is emitted to one leg and then becomes ambiguous between two legs of its call |
+
+A sweep on 7bef312, before its last rebase, had no foreign packet and no silent loss in 824 drawn plans from seed 9100001, or in 209 runs
+with `--sniffer-faults`. That is too few to show a lower rate than before. Seven plans failed: three with a needless gap (9100003, 9100084 and
+9100641), two with `changed_dump` and two with `no_recovery`. So did seed 910057 of `all_features`, with a needless gap. Another 17 plans
+exceeded 15 CPU-seconds and were not judged.
 
 These are known from earlier sweeps, or from reading the code:
 
