@@ -99,14 +99,15 @@ class CallActions {
 
   createDtmfButton() {
     const list = async () => {
-      /** @type {{events: DtmfEvent[], is_truncated: boolean, has_expired_payloads?: boolean}} */
-      const {events, is_truncated: isTruncated, has_expired_payloads: hasExpiredPayloads} =
+      /** @type {{events: DtmfEvent[], is_truncated: boolean, gap_count?: number, has_expired_payloads?: boolean}} */
+      const {events, is_truncated: isTruncated, gap_count: gapCount, has_expired_payloads: hasExpiredPayloads} =
         (await this.requestRevision('dtmf')).json;
       const rows = events.map((event) => [`${((Date.parse(event.time) - this.start) / 1000).toFixed(2)} s`,
         formatName(event.direction), event.digit, `${event.duration_ms} ms`, event.transport === 'rtp' ? 'RTP' : 'SIP INFO']);
       this.output.replaceChildren(createCard(isTruncated ? 'The first DTMF digits' : 'DTMF digits', rows.length > 0 ?
         createTable(['Time', 'Direction', 'Digit', 'Duration', 'Transport'], rows) :
         createHtml('p', {class: 'empty'}, 'The call has no readable DTMF events.'),
+      !!gapCount && createHtml('p', {class: 'notice'}, 'Digits may be missing, because the call has capture gaps.'),
       !!hasExpiredPayloads && createHtml('p', {class: 'notice'}, 'Digits in expired media payloads are not listed.')));
     };
     return this.mayReadMedia && !this.isProvisional && createActionButton('List DTMF', this.output, list);
@@ -177,7 +178,8 @@ function createLegCards({legs, related_calls: relatedCalls}) {
 /** @param {MediaHop[]} hops */
 function explainUnplayableHops(hops) {
   const reasons = new Set(hops.filter((hop) => hop.media_type === 'audio' && !hop.is_playable)
-    .map((hop) => `${hop.is_encrypted ? 'encrypted ' : ''}${hop.codec || 'audio of an unknown codec'}`));
+    .map((hop) => `${hop.is_encrypted ? 'encrypted ' : ''}${hop.codec || 'audio of an unknown codec'}`)
+    .concat(hops.flatMap((hop) => hop.unplayable_codecs ?? [])));
   return reasons.size > 0 && createHtml('p', {class: 'muted unplayable'},
     `The player cannot decode ${[...reasons].join(' or ')}. The download has the packets.`);
 }

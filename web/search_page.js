@@ -22,6 +22,11 @@ const TEXT_FIELDS = [
   ['max_loss', 'Loss up to, %', '10'],
 ];
 
+/** @param {URLSearchParams} query */
+function isWorstFirst(query) {
+  return !/^(false|f|no|n|0)$/i.test(query.get('worst') ?? 'false');
+}
+
 /**
  * @param {URLSearchParams} query
  * @param {(hash: string) => void} navigateTo
@@ -35,7 +40,7 @@ function createSearchForm(query, navigateTo) {
     createHtml('label', {}, 'Finding',
       createHtml('select', {name: 'finding'}, createHtml('option', {value: ''}, 'Any or none'), findingOptions)),
     createHtml('label', {}, 'Order', createHtml('select', {name: 'worst'}, createHtml('option', {value: ''}, 'Newest first'),
-      createHtml('option', {value: 'true', selected: query.has('worst')}, 'Worst audio first'))),
+      createHtml('option', {value: 'true', selected: isWorstFirst(query)}, 'Worst audio first'))),
     createHtml('button', {class: 'primary'}, 'Search'));
   form.addEventListener('submit', (event) => {
     event.preventDefault();
@@ -74,9 +79,9 @@ function showResults(results, query, {calls, next_page_token: pageToken}) {
     calls.length ? createCallTable(calls) :
       createHtml('p', {class: 'empty'}, pageToken ? 'No recent call matches.' : 'No calls match.'),
     createHtml('footer', {},
-      createHtml('span', {class: 'muted'}, `${query.has('worst') ? 'Worst' : 'Newest'} first. Times are in ${TIME_ZONE}.`,
+      createHtml('span', {class: 'muted'}, `${isWorstFirst(query) ? 'Worst' : 'Newest'} first. Times are in ${TIME_ZONE}.`,
         dayZone !== TIME_ZONE && ` The day is that of ${dayZone}.`),
-      pageToken && createActionButton(query.has('worst') ? 'Show more calls' : 'Show older calls', errorContainer,
+      pageToken && createActionButton(isWorstFirst(query) ? 'Show more calls' : 'Show older calls', errorContainer,
         () => showNextPage(results, query, calls, pageToken))),
     errorContainer));
   if (calls.length > 0) results.append(createExportCard(calls, query.get('peer') ?? ''));

@@ -59,6 +59,7 @@ interface MediaHop {
   is_not_forwarded: boolean;
   is_encrypted: boolean;
   is_playable: boolean;
+  unplayable_codecs?: string[];
 }
 
 interface Manifest {

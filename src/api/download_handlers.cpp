@@ -1,3 +1,4 @@
+#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -224,6 +225,7 @@ ApiResult list_dtmf_events(const ApiRequest& request, pb::Manifest manifest) {
   DtmfLister lister(download->get_manifest());
   RETURN_IF_ERROR(download->feed_slices(lister));
   ASSIGN_OR_RETURN(auto body, lister.finish_list());
+  body["gap_count"] = download->get_manifest().gaps_size();
   if (has_expired_payloads) body["has_expired_payloads"] = true;
   return add_revision_headers(make_json_response(body), download->get_manifest());
 }
@@ -233,6 +235,8 @@ ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest) {
   RETURN_IF_ERROR(remove_expired_audio(manifest));
   ASSIGN_OR_RETURN(const AudioSelection selection, select_audio_hops(manifest, hop_number));
   HttpResponse response = make_file_response(manifest, "wav", "audio/wav");
+  if (!selection.omitted_codecs.empty())
+    response.headers["Callcap-Omitted-Codecs"] = absl::StrJoin(selection.omitted_codecs, ", ");
   if (hop_number != 0) {
     const pb::MediaHop& hop = manifest.media_path(static_cast<int>(hop_number) - 1);
     response.headers["Callcap-Hop"] =

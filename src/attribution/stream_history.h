@@ -113,9 +113,10 @@ struct MediaDescriptor {
   bool is_signaled = false;        // The call's binding has both addresses.
   bool is_source = false;          // The binding's local address is the stream's source.
   Party sender = Party::kUnknown;  // Known if `is_signaled`.
+  LegId leg;                       // `sender` is a role in this leg.
 
   void serialize(auto& archive) {
-    archive(rtp_maps, media_type, sdp_address, is_encrypted, is_signaled, is_source, sender);
+    archive(rtp_maps, media_type, sdp_address, is_encrypted, is_signaled, is_source, sender, leg);
   }
 };
 

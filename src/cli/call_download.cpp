@@ -72,6 +72,9 @@ StatusOr<int> finish_download(const ApiClient& client, const DownloadOptions& op
   if (content == "withheld")
     fmt::print(stderr,
                "The file is not the dump. It holds withheld packets, which may belong to other calls.\n");
+  if (const std::string codecs = response.headers["callcap-omitted-codecs"]; !codecs.empty())
+    fmt::print(stderr, "The file has silence for audio that cannot be decoded: {}.\n",
+               make_printable(codecs));
   print_gaps(client, response);
   return 0;
 }

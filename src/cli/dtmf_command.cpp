@@ -16,6 +16,10 @@ void print_events(const Json& body) {
   fmt::print("{}",
              body.at("events").empty() ? "The call has no readable DTMF events.\n" : table.render_text());
   if (body.at("is_truncated")) fmt::print("Later events are omitted.\n");
+  if (body.value("has_expired_payloads", false))
+    fmt::print("Digits in expired media payloads are not listed.\n");
+  if (const int gap_count = body.value("gap_count", 0); gap_count > 0)
+    fmt::print("Digits may be missing. Capture gaps: {}. `callcap show` lists them.\n", gap_count);
 }
 
 }  // namespace

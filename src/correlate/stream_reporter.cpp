@@ -21,6 +21,7 @@ void set_descriptor(Stream& stream, StreamRange& range, const BindingMatch& matc
     range.descriptor.sdp_address = stream.key.kind == StreamKind::kRtcp ? binding.peer_rtcp : binding.peer;
   }
   range.descriptor.is_source = match.is_source;
+  range.descriptor.leg = binding.call.leg;
   if (range.descriptor.is_signaled)
     range.descriptor.sender =
         (binding.peer_party == Party::kCaller) != match.is_source ? Party::kCaller : Party::kCallee;
@@ -204,6 +205,8 @@ void StreamReporter::report_range(const Stream& stream, size_t range_index) {
   // An echo is a copy of the other party's packet, so the signaled addresses take precedence.
   record.set_sender(static_cast<pb::StreamRecord::Party>(
       range.descriptor.is_signaled ? range.descriptor.sender : range.verdict.sender));
+  if (range.descriptor.is_signaled && range.descriptor.leg != range.verdict.get_call().leg)
+    *record.mutable_sdp_leg() = to_proto(range.descriptor.leg);
   record.set_is_encrypted(range.descriptor.is_encrypted);
   record.set_media_type(range.descriptor.media_type);
   if (range.descriptor.sdp_address.port != 0)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "protocol/payload_format.h"
 #include "records/conversions.h"
@@ -83,6 +84,7 @@ void RtpStatistics::fill_record(std::string_view rtp_maps, bool is_sent, int64_t
                                (!interruptions_.empty() && interruptions_.back().range.start > range.start);
   bool ends_with_event = false;
   std::tuple<bool, bool, uint32_t> best_rank;
+  std::set<std::string> codecs;
   for (const PayloadUse& use : payload_uses_) {
     const PayloadFormat format = find_payload_format(rtp_maps, use.payload_type, is_sent);
     const bool is_in_range = use.last_time >= range.start;
@@ -95,11 +97,14 @@ void RtpStatistics::fill_record(std::string_view rtp_maps, bool is_sent, int64_t
     }
     ends_with_event |= format.is_event() && use.last_time >= range.end - 1;
     const std::tuple rank(is_in_range, !format.is_comfort_noise() && !format.is_event(), use.packet_count);
+    if (is_in_range && std::get<1>(rank) && !format.codec.empty()) codecs.emplace(format.codec);
     if (rank <= best_rank) continue;
     best_rank = rank;
     record.set_payload_type(use.payload_type);
     record.set_codec(std::string(format.codec));
   }
+  codecs.erase(record.codec());
+  record.mutable_other_codecs()->Add(codecs.begin(), codecs.end());
   if (ends_with_event) record.clear_ends_in_talkspurt();
   record.set_suppresses_silence(suppresses_silence);
 }

@@ -4,10 +4,12 @@
 
 #include <map>
 #include <set>
+#include <span>
 
 #include "dump/audio_decoder.h"
 #include "findings/faults.h"
 #include "findings/media_path.h"
+#include "records/conversions.h"
 
 namespace callcap {
 namespace {
@@ -19,7 +21,30 @@ using HopSet = std::set<const pb::MediaHop*>;
 
 // Lower values are more certain to give audio.
 int get_decoding_rank(const pb::MediaHop& hop) {
-  return 2 * hop.is_encrypted() + !hop.codec().starts_with("PCM");
+  return 4 * !list_unplayable_codecs(hop).empty() + 2 * hop.is_encrypted() + !hop.codec().starts_with("PCM");
+}
+
+// True if the hops bring different senders to one mixer. Other hops can be copies of each other.
+bool are_mixer_inputs(const pb::MediaHop& left, const pb::MediaHop& right) {
+  const bool has_same_node = left.has_received() && !left.received().is_tapped() &&
+                             left.received().node() == right.received().node();
+  return left.ssrc() != right.ssrc() && left.source() != right.source() &&
+         (has_same_node || get_address(left.destination()) == get_address(right.destination()));
+}
+
+void assign_layers(const pb::Manifest& manifest, std::vector<SelectedHop>& hops) {
+  constexpr size_t kMaxLayerCount = 16;
+  for (SelectedHop& selected : hops) {
+    const pb::MediaHop& hop = manifest.media_path(selected.index);
+    std::set<size_t> used_layers;
+    for (const SelectedHop& earlier : std::span(hops.data(), &selected)) {
+      const pb::MediaHop& other = manifest.media_path(earlier.index);
+      if (earlier.channel == selected.channel && are_mixer_inputs(hop, other) &&
+          from_proto(hop.range()).overlaps(from_proto(other.range())))
+        used_layers.insert(earlier.layer);
+    }
+    while (used_layers.contains(selected.layer) && selected.layer + 1 < kMaxLayerCount) ++selected.layer;
+  }
 }
 
 // Returns the hops from which a sequence of nodes leads to the sender of `hop`.
@@ -50,13 +75,23 @@ RangeSet find_uncovered_times(const pb::MediaHop& hop, const RangeSet& covered_t
 }
 
 // `hops` are the playable hops of one channel, in the order of the media path.
-std::map<const pb::MediaHop*, RangeSet> assign_times(const Hops& hops, const HopSet& conversation_hops) {
+std::map<const pb::MediaHop*, RangeSet> assign_times(const Hops& hops, const faults::CallMedia& call) {
+  const HopSet conversation_hops(call.hops.begin(), call.hops.end());
   std::map<const pb::MediaHop*, HopSet> upstream_hops;
   for (const pb::MediaHop* hop : hops) upstream_hops[hop] = find_upstream_hops(hops, *hop);
+  const auto may_have_same_audio = [&](const pb::MediaHop* input, const pb::MediaHop* output) {
+    if (upstream_hops[input].contains(output)) std::swap(input, output);
+    if (!upstream_hops[output].contains(input)) return !are_mixer_inputs(*input, *output);
+    // An output that lasts for only a part of its node's input can be a prompt.
+    const RangeSet times = get_active_times(*input);
+    return !list_unplayable_codecs(*input).empty() || upstream_hops[input].contains(output) ||
+           input->ssrc() == output->ssrc() ||
+           4 * get_total_duration(times & get_active_times(*output)) > 3 * get_total_duration(times);
+  };
   const auto is_preferred = [&](const pb::MediaHop* hop, const pb::MediaHop* other) {
     if (conversation_hops.contains(hop) != conversation_hops.contains(other))
       return conversation_hops.contains(hop);
-    if (get_decoding_rank(*hop) != get_decoding_rank(*other))
+    if (get_decoding_rank(*hop) != get_decoding_rank(*other) && may_have_same_audio(hop, other))
       return get_decoding_rank(*hop) < get_decoding_rank(*other);
     // If the path returns to a node, each hop is upstream of the other.
     return upstream_hops[other].contains(hop) &&
@@ -67,6 +102,11 @@ std::map<const pb::MediaHop*, RangeSet> assign_times(const Hops& hops, const Hop
     const RangeSet active_times = get_active_times(*hop);
     for (const pb::MediaHop* other : hops) {
       if (is_preferred(hop, other)) covered_times[other].add_ranges(active_times);
+      if (!conversation_hops.contains(hop) || conversation_hops.contains(other)) continue;
+      // A losing fork is no substitute for a pause or a gap in the conversation.
+      RangeSet times = get_gap_times(call.manifest, get_first_observation(*hop).node());
+      times.add_range(from_proto(hop->range()));
+      covered_times[other].add_ranges(times.get_intersection(get_enclosing_range(call.talk_times)));
     }
   }
   std::map<const pb::MediaHop*, RangeSet> times;
@@ -100,19 +140,40 @@ std::vector<SelectedHop> select_default_hops(const pb::Manifest& manifest) {
   std::array<Hops, 2> hops_by_channel;
   for (int index = 0; index < manifest.media_path_size(); ++index) {
     const pb::MediaHop& hop = manifest.media_path(index);
-    if (is_playable(hop)) hops_by_channel.at(channels[index]).push_back(&hop);
+    if (is_playable(hop) && !hop.is_recording()) hops_by_channel.at(channels[index]).push_back(&hop);
   }
   std::map<const pb::MediaHop*, RangeSet> times;
   // A fork that lost can keep sending during the conversation.
   const faults::CallMedia call(manifest);
-  const HopSet conversation_hops(call.hops.begin(), call.hops.end());
-  for (const Hops& hops : hops_by_channel) times.merge(assign_times(hops, conversation_hops));
+  for (const Hops& hops : hops_by_channel) times.merge(assign_times(hops, call));
   std::vector<SelectedHop> selected;
   for (int index = 0; index < manifest.media_path_size(); ++index) {
     const pb::MediaHop& hop = manifest.media_path(index);
     if (!times[&hop].is_empty()) selected.push_back({index, hop.has_sent(), times[&hop], channels[index]});
   }
+  assign_layers(manifest, selected);
   return selected;
+}
+
+// Returns the codecs of the conversation for whose times no fully decodable hop of the channel is selected.
+std::set<std::string> list_omitted_codecs(const pb::Manifest& manifest,
+                                          const std::vector<SelectedHop>& selected) {
+  const std::vector<size_t> channels = assign_channels(manifest);
+  std::array<RangeSet, 2> decoded_times;
+  for (const SelectedHop& entry : selected) {
+    const pb::MediaHop& hop = manifest.media_path(entry.index);
+    if (list_unplayable_codecs(hop).empty())
+      decoded_times.at(entry.channel).add_ranges(get_active_times(hop));
+  }
+  std::set<std::string> codecs;
+  for (int index = 0; index < manifest.media_path_size(); ++index) {
+    const pb::MediaHop& hop = manifest.media_path(index);
+    if (!is_conversation_audio(hop) ||
+        get_total_duration(get_active_times(hop) - decoded_times.at(channels[index])) <= 2 * kMaxPathDelay)
+      continue;
+    for (std::string& codec : list_unplayable_codecs(hop)) codecs.insert(std::move(codec));
+  }
+  return codecs;
 }
 
 }  // namespace
@@ -121,11 +182,13 @@ StatusOr<AudioSelection> select_audio_hops(const pb::Manifest& manifest, uint32_
   AudioSelection selection;
   if (hop_number == 0) {
     selection = {select_default_hops(manifest), 2};
+    selection.omitted_codecs = list_omitted_codecs(manifest, selection.hops);
   } else if (const int index = hop_number - 1;
              index < manifest.media_path_size() && is_playable(manifest.media_path(index))) {
     const pb::MediaHop& hop = manifest.media_path(index);
     // A hop that lost everything can only be heard where it was sent.
     selection = {{{index, hop.has_sent() && hop.received().packet_count() == 0, RangeSet(kAllTimes)}}, 1};
+    for (std::string& codec : list_unplayable_codecs(hop)) selection.omitted_codecs.insert(std::move(codec));
   }
   if (selection.hops.empty()) {
     return absl::InvalidArgumentError(fmt::format(
@@ -133,7 +196,7 @@ StatusOr<AudioSelection> select_audio_hops(const pb::Manifest& manifest, uint32_
         hop_number == 0 ? "" : fmt::format(" {}", hop_number)));
   }
   for (const SelectedHop& hop : selection.hops)
-    RETURN_IF_ERROR(create_audio_decoder(manifest.media_path(hop.index).codec()).status());
+    RETURN_IF_ERROR(create_audio_decoder(get_playable_codec(manifest.media_path(hop.index))).status());
   return selection;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/range_set.h"
 #include "base/status.h"
 #include "proto/manifest.pb.h"
@@ -11,11 +13,15 @@ struct SelectedHop {
   bool is_sent = false;  // Selects the sender's observation instead of the receiver's.
   RangeSet times;        // At other times, the audio comes from other hops.
   size_t channel = 0;
+  size_t layer =
+      0;  // The layers of a channel are mixed. Within a layer, a later packet replaces an earlier one.
 };
 
 struct AudioSelection {
   std::vector<SelectedHop> hops;
   size_t channel_count = 0;  // With 2, the caller is on the left.
+  // The audio that the file lacks because no hop has it in a decodable form, such as "GSM".
+  std::set<std::string> omitted_codecs;
 };
 
 // `hop_number` counts from 1, and selects one channel with what arrived on that hop. With 0, the result is

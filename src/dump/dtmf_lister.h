@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "dump/hop_finder.h"
 #include "dump/media_context.h"
 
 namespace callcap {
@@ -28,15 +29,27 @@ class DtmfLister {
     uint64_t channel = 0;  // Identifies the hop or the leg.
   };
 
+  struct Channel {
+    size_t next_index = 0;   // In events_. A channel carries its events in their original order.
+    Timestamp copy_end = 0;  // Of its latest event, if that is a copy.
+    std::map<uint64_t, size_t> challenged_indexes;  // By event_id, for requests that await their repetition.
+    std::set<uint64_t> repeated_ids;
+  };
+
   void add_packet(const MergedPacket& packet);
   void add_message(Timestamp time, std::string_view text);
   // The packets of one event on one channel have the same `event_id`.
   void add_event(const Event& event, uint64_t event_id);
+  void add_challenge(uint64_t channel_id, uint64_t event_id);
+  // Returns the index of the event that the new `event` repeats or copies, or the size of events_.
+  size_t find_original(const Event& event, Channel& channel);
 
   const pb::Manifest& manifest_;
   PacketMerger merger_;
   MediaContext context_;
+  HopFinder hop_finder_;
   std::vector<Event> events_;
+  std::map<uint64_t, Channel> channels_;
   std::map<std::pair<uint64_t, uint64_t>, size_t> event_indexes_;  // By channel and event_id.
   bool is_truncated_ = false;
 };

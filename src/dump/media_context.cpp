@@ -36,8 +36,13 @@ MessageResult MediaContext::handle_message(const TransportMessage& message) {
   for (size_t offset = 0; (offset = content.find(kRtpMap, offset)) != std::string_view::npos;) {
     std::string_view value = content.substr(offset += kRtpMap.size(), kMaxRtpMapSize);
     const std::optional<uint8_t> type = text::parse_number<uint8_t>(text::take_word(value));
-    if (type && payload_types_.size() < kMaxPayloadTypeCount)
-      payload_types_.emplace(*type, absl::AsciiStrToLower(std::string(text::take_until(value, '/'))));
+    if (!type || payload_types_.size() >= kMaxPayloadTypeCount) continue;
+    const std::string codec = absl::AsciiStrToLower(std::string(text::take_until(value, '/')));
+    payload_types_.emplace(*type, codec);
+    if (codec != "telephone-event") continue;
+    const uint32_t rate =
+        text::parse_number<uint32_t>(value.substr(0, value.find_first_not_of("0123456789"))).value_or(0);
+    event_clock_rates_[*type] = event_clock_rates_[*type].value_or(rate) == rate ? rate : 0;
   }
   if (observer_) observer_(message.time, content);
   return {hep ? hep->size : message.text.size()};

@@ -24,6 +24,10 @@ class MediaContext : private MessageSink {
   bool has_payload_type(uint8_t payload_type, const std::string& lower_case_codec) const {
     return payload_types_.contains({payload_type, lower_case_codec});
   }
+  // Returns 0 unless all SDP of the call gives one clock rate to the events with `payload_type`.
+  uint32_t get_event_clock_rate(uint8_t payload_type) const {
+    return event_clock_rates_[payload_type].value_or(0);
+  }
   // Returns the header and the plaintext of the RTP packet `view`, or nothing if no key so far fits it.
   std::optional<Bytes> read_rtp_packet(const PacketView& view, bool is_encrypted);
 
@@ -47,6 +51,7 @@ class MediaContext : private MessageSink {
   MessageObserver observer_;
   std::map<std::pair<std::string, CaptureInterface>, MessageExtractor> extractors_;
   std::set<std::pair<uint8_t, std::string>> payload_types_;
+  std::array<std::optional<uint32_t>, 256> event_clock_rates_;  // By payload type.
   std::vector<SrtpCipher> ciphers_;
   std::map<RtpStreamKey, EncryptedStream> streams_;
 };

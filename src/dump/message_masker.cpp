@@ -19,6 +19,10 @@ bool contains_any(std::string_view input, std::initializer_list<std::string_view
   return std::ranges::any_of(words, [&](std::string_view word) { return lower.find(word) != kNotFound; });
 }
 
+bool is_digit_header(std::string_view name) {
+  return contains_any(name, {"dtmf", "digit"}) || make_lower_case(trim_space(name)).ends_with("signal");
+}
+
 // A body of any other type is masked, because vendors have their own types for digits.
 bool is_readable_type(std::string_view type, bool is_info) {
   constexpr std::string_view kTypes[] = {"application/conference-info+xml",
@@ -119,6 +123,23 @@ class MessageMasker {
         message,
         {"k=clear:", "k=base64:", "k=uri:", "k:clear:", "k:base64:", "k:uri:", "k\\u003d", "keymgmt:"},
         [&](std::string_view value) { return mask_until(value); });
+    // These forms are not standard: a key without its method.
+    visit_markers(message, {"\nk=", "\\nk="}, [&](std::string_view value) {
+      const bool is_handled =
+          std::ranges::any_of(std::array{"clear:", "base64:", "uri:", "prompt"},
+                              [&](const char* method) { return starts_with_ignoring_case(value, method); });
+      return is_handled ? 0 : mask_until(value);
+    });
+    visit_markers(message, {"a=crypto:"}, [&](std::string_view value) -> size_t {
+      std::string_view parameters = value.substr(0, value.find_first_of("\r\n\\"));
+      const size_t line_size = parameters.size();
+      if (contains_any(parameters, {"inline"})) return line_size;
+      take_word(parameters);  // The tag.
+      take_word(parameters);  // The suite.
+      return parameters.empty() ? line_size
+                                : parameters.data() - value.data() +
+                                      mask_until(value.substr(parameters.data() - value.data()), "\"");
+    });
     visit_markers(message, {"key-mgmt:"}, [&](std::string_view value) {
       const size_t protocol_size = starts_with_ignoring_case(value, "mikey ") ? 6 : 0;
       return protocol_size + mask_until(value.substr(protocol_size));
@@ -144,22 +165,28 @@ class MessageMasker {
   void mask_entity(std::string_view entity, bool is_info, int depth) {
     std::string_view content_type;
     bool is_encoded = false;
-    while (const std::optional<SipHeader> header = take_sip_header(entity)) {
+    for (const char* start = entity.data(); const std::optional<SipHeader> header = take_sip_header(entity);
+         start = entity.data()) {
+      if (const std::string_view line(start, entity.data()); line.find(':') == kNotFound)
+        mask_text(trim_space(line));
       if (header->has_name("content-type", 'c') && content_type.empty()) content_type = header->value;
       if (header->has_name("content-encoding", 'e') || header->has_name("content-transfer-encoding"))
         is_encoded |= !contains_any(header->value, {"identity", "binary", "7bit", "8bit"});
-      if (contains_any(header->name, {"dtmf", "digit"})) mask_text(header->value);
+      if (is_digit_header(header->name)) mask_text(header->value);
     }
     // This is the empty line, or a header that is cut off.
     std::string_view last_line = take_line(entity);
-    if (contains_any(take_until(last_line, ':'), {"dtmf", "digit"})) mask_text(last_line);
+    // A part without headers can also lack its empty line.
+    if (depth > 0 && last_line.find(':') == kNotFound) mask_text(last_line);
+    if (is_digit_header(take_until(last_line, ':'))) mask_text(last_line);
     const std::string_view body = trim_space(entity);
     const std::string type = make_lower_case(remove_sip_parameters(content_type));
     const bool is_sdp = body.starts_with("v=0") || (type.find("sdp") != kNotFound && body.find('=') == 1);
     if (body.empty() || is_sdp) return;
     if (is_encoded || depth == kMaxBodyDepth) return mask_text(entity);
     if (type.starts_with("message/sip")) {
-      if (starts_with_sip_message(entity) || body.find('\n') == kNotFound) take_line(entity);
+      if (starts_with_sip_message(entity) || body.starts_with("SIP/2.0 ") || body.ends_with(" SIP/2.0"))
+        take_line(entity);
       return mask_entity(entity, is_info, depth + 1);
     }
     if (type.starts_with("multipart/") || (type.empty() && body.starts_with("--")))

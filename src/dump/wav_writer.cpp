@@ -1,7 +1,7 @@
 #include "dump/wav_writer.h"
 
 #include "dump/packet_view.h"
-#include "findings/media_path.h"
+#include "findings/faults.h"
 #include "fragment/byte_stream.h"
 #include "protocol/payload_format.h"
 #include "protocol/text.h"
@@ -27,30 +27,37 @@ WavWriter::WavWriter(const pb::Manifest& manifest, const AudioSelection& selecti
     : sink_(std::move(sink)),
       merger_(manifest, /*signaling_only=*/false, [this](const MergedPacket& packet) { add_packet(packet); }),
       hop_finder_(manifest),
-      channel_count_(selection.channel_count) {
-  for (const auto& [index, is_sent, times, channel] : selection.hops)
-    add_source(manifest.media_path(index), is_sent, times, channel);
-  for (const auto& [index, is_sent, times, channel] : selection.hops) {
+      channel_count_(selection.channel_count),
+      lane_count_(channel_count_) {
+  for (const auto& [index, is_sent, times, channel, layer] : selection.hops) {
+    add_source(manifest.media_path(index), is_sent, times, layer * channel_count_ + channel);
+    lane_count_ = std::max(lane_count_, (layer + 1) * channel_count_);
+  }
+  const faults::CallMedia call(manifest);
+  const std::set<const pb::MediaHop*> conversation_hops(call.hops.begin(), call.hops.end());
+  for (const auto& [index, is_sent, times, channel, layer] : selection.hops) {
+    const size_t lane = layer * channel_count_ + channel;
     const pb::MediaHop& hop = manifest.media_path(index);
     const std::string& node = (is_sent ? hop.sent() : hop.received()).node();
     const RangeSet gaps = get_gap_times(manifest, node) & times;
     for (const pb::MediaHop& other : manifest.media_path()) {
       if (!is_playable(other) || other.direction() != hop.direction()) continue;
+      if (conversation_hops.contains(&other) != conversation_hops.contains(&hop)) continue;
       if (hop.direction().empty() && other.ssrc() != hop.ssrc()) continue;
-      if (other.has_sent() && other.sent().node() != node) add_source(other, /*is_sent=*/true, gaps, channel);
+      if (other.has_sent() && other.sent().node() != node) add_source(other, /*is_sent=*/true, gaps, lane);
       if (other.has_received() && other.received().node() != node)
-        add_source(other, /*is_sent=*/false, gaps, channel);
+        add_source(other, /*is_sent=*/false, gaps, lane);
     }
   }
   end_position_ = std::min(range_.end + kTailDuration - range_.start, kMaxFileDuration) / kSampleDuration;
 }
 
-void WavWriter::add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times, size_t channel) {
+void WavWriter::add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times, size_t lane) {
   const TimeRange range = get_enclosing_range(times.get_intersection(from_proto(hop.range())));
   if (range.is_empty()) return;
   range_ = enclose_ranges(range_, range);
   sources_.push_back({(is_sent ? hop.sent() : hop.received()).node(), get_hop_key(hop),
-                      text::make_lower_case(hop.codec()), channel, times, hop.is_encrypted()});
+                      text::make_lower_case(get_playable_codec(hop)), lane, times, hop.is_encrypted()});
 }
 
 Status WavWriter::add_slice(std::vector<Fragment> fragments) {
@@ -128,18 +135,23 @@ void WavWriter::add_samples(Source& source, const PendingPacket& packet) {
   int64_t position =
       source.last_position.value_or(0) +
       static_cast<int32_t>(header.timestamp - source.last_rtp_timestamp) / decoder->get_ticks_per_sample();
+  // Some senders never advance their timestamp.
+  if (header.timestamp == source.last_rtp_timestamp && header.sequence_number != source.last_sequence_number)
+    position = source.next_position;
   if (!source.last_position || std::abs(position - packet.arrival_position) > kMaxDrift)
     position = packet.arrival_position;
   source.last_position = position;
+  source.last_sequence_number = header.sequence_number;
   source.last_rtp_timestamp = header.timestamp;
   for (const int16_t sample : decoder->decode_payload(payload)) {
     if (written_position_ <= position && position < end_position_) {
-      const size_t index = (position - written_position_) * channel_count_ + source.channel;
+      const size_t index = (position - written_position_) * lane_count_ + source.lane;
       if (index >= samples_.size()) samples_.resize(index + kSampleRate);
       samples_[index] = sample;
     }
     ++position;
   }
+  source.next_position = position;
 }
 
 void WavWriter::write_header() {
@@ -166,11 +178,15 @@ void WavWriter::write_until(int64_t position) {
   position = std::min(position, end_position_);
   while (written_position_ < position) {
     const int64_t frame_count = std::min<int64_t>(position - written_position_, kSampleRate);
-    const size_t sample_count = frame_count * channel_count_;
+    const size_t sample_count = frame_count * lane_count_;
     samples_.resize(std::max(samples_.size(), sample_count));
+    std::vector<int16_t> mixed(frame_count * channel_count_);
+    for (size_t index = 0; index < sample_count; ++index) {
+      int16_t& sum = mixed[index / lane_count_ * channel_count_ + index % channel_count_];
+      sum = static_cast<int16_t>(std::clamp(sum + samples_[index], INT16_MIN, INT16_MAX));
+    }
     if (sink_status_.ok())
-      sink_status_ =
-          sink_({reinterpret_cast<const uint8_t*>(samples_.data()), sample_count * sizeof(int16_t)});
+      sink_status_ = sink_({reinterpret_cast<const uint8_t*>(mixed.data()), mixed.size() * sizeof(int16_t)});
     samples_.erase(samples_.begin(), samples_.begin() + sample_count);
     written_position_ += frame_count;
   }

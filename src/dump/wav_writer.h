@@ -33,17 +33,19 @@ class WavWriter {
     std::string_view node;
     RtpStreamKey key;
     std::string codec;  // In lower case.
-    size_t channel = 0;
-    RangeSet times;  // Packets outside are ignored.
+    size_t lane = 0;    // The index within a frame of samples_.
+    RangeSet times;     // Packets outside are ignored.
     bool is_encrypted = false;
     std::optional<int64_t> last_position;  // In samples since the start of the file.
+    int64_t next_position = 0;             // After the last packet's samples.
+    uint16_t last_sequence_number = 0;
     uint32_t last_rtp_timestamp = 0;
     uint32_t last_index = INT32_MAX;
     std::map<uint32_t, PendingPacket> pending_packets;          // By extended sequence number.
     std::map<uint8_t, std::unique_ptr<AudioDecoder>> decoders;  // By payload type.
   };
 
-  void add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times, size_t channel);
+  void add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times, size_t lane);
   void add_packet(const MergedPacket& packet);
   void decode_packets_before(int64_t arrival_position);
   AudioDecoder* find_decoder(Source& source, uint8_t payload_type) const;
@@ -58,11 +60,12 @@ class WavWriter {
   HopFinder hop_finder_;
   std::deque<Source> sources_;
   size_t channel_count_;
+  size_t lane_count_;  // A lane is one layer of one channel.
   TimeRange range_;
   bool is_header_written_ = false;
   int64_t end_position_ = 0;
   int64_t written_position_ = 0;
-  std::vector<int16_t> samples_;  // Interleaved, from written_position_ on.
+  std::vector<int16_t> samples_;  // Interleaved lanes, from written_position_ on.
 };
 
 }  // namespace callcap

@@ -1,1 +1,1 @@
-callcap_add_module(findings DEPENDS callcap_fragment callcap_records stable_algorithms)
+callcap_add_module(findings DEPENDS callcap_fragment callcap_protocol callcap_records stable_algorithms)

@@ -18,7 +18,7 @@ bool is_reverse_hop(const pb::MediaHop& hop, const pb::MediaHop& reverse) {
 
 CallMedia::CallMedia(const pb::Manifest& call) : manifest(call), talk_times(get_talk_times(call)) {
   for (const pb::MediaHop& hop : manifest.media_path()) {
-    if (hop.media_type().empty()) hops.push_back(&hop);
+    if (is_conversation_audio(hop)) hops.push_back(&hop);
   }
   for (const pb::MediaHop* hop : hops) {
     if (2 * hop->sent().forwarded_packet_count() > hop->sent().packet_count() ||

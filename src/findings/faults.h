@@ -32,7 +32,7 @@ struct CallMedia {
   RangeSet collect_active_times(Predicate predicate) const {
     RangeSet times;
     for (const pb::MediaHop& hop : manifest.media_path()) {
-      if (hop.media_type().empty() && predicate(hop)) times.add_ranges(get_active_times(hop));
+      if (is_conversation_audio(hop) && predicate(hop)) times.add_ranges(get_active_times(hop));
     }
     return times;
   }

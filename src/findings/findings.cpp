@@ -78,12 +78,7 @@ void mark_broken_hops(const Fault& fault, pb::Manifest& manifest) {
 void add_findings(pb::Manifest& manifest) {
   manifest.clear_findings();
   manifest.clear_media_path();
-  for (pb::MediaHop& hop : build_media_path(manifest)) {
-    hop.set_has_srtp_keys(hop.is_encrypted() && std::ranges::any_of(manifest.legs(), [](const auto& leg) {
-                            return leg.state().has_srtp_keys();
-                          }));
-    *manifest.add_media_path() = std::move(hop);
-  }
+  for (pb::MediaHop& hop : build_media_path(manifest)) *manifest.add_media_path() = std::move(hop);
 
   const CallMedia call(manifest);
   std::vector<Fault> faults;

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "findings/leg_roles.h"
 #include "records/conversions.h"
 
 namespace callcap::faults {
@@ -12,6 +13,7 @@ namespace {
 std::vector<const pb::Attempt*> list_callee_attempts(const pb::Manifest& manifest) {
   std::vector<const pb::Attempt*> attempts;
   for (const pb::ManifestLeg& leg : manifest.legs()) {
+    if (is_recording_leg(manifest, leg) || is_reversed_leg(manifest, leg)) continue;
     for (const pb::Attempt& attempt : leg.state().attempts()) {
       if (attempt.start() < manifest.legs(0).state().answered_at()) attempts.push_back(&attempt);
     }

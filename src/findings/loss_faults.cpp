@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/address.h"
+#include "findings/leg_roles.h"
 #include "findings/outages.h"
 #include "findings/stream_quality.h"
 #include "records/conversions.h"
@@ -104,12 +105,14 @@ TimeRange get_answered_range(const pb::LegRecord& leg) {
 RangeSet find_unbridged_times(const pb::Manifest& manifest) {
   std::set<std::string_view> parent_call_ids;
   for (const pb::ManifestLeg& leg : manifest.legs()) {
-    if (!leg.state().attempts().empty() && !leg.parent_call_id().empty() && leg.evidence() != "replaces")
+    if (!leg.state().attempts().empty() && !leg.parent_call_id().empty() && leg.evidence() != "replaces" &&
+        !is_recording_leg(manifest, leg))
       parent_call_ids.insert(leg.parent_call_id());
   }
   RangeSet unbridged_times;
   RangeSet later_answered_times;
   for (const pb::ManifestLeg& leg : std::views::reverse(manifest.legs())) {
+    if (is_recording_leg(manifest, leg)) continue;
     const TimeRange range = get_answered_range(leg.state());
     const bool is_last = &leg == &*manifest.legs().rbegin();
     if (!is_last && parent_call_ids.contains(leg.state().call_id()))
@@ -125,16 +128,21 @@ uint64_t count_forwarded_packets(const CallMedia& call, const pb::MediaHop& hop)
   constexpr uint64_t kMaxComfortNoiseCount = 20;
   const TimeRange range = {hop.range().start(), get_enclosing_range(call.talk_times).end};
   uint64_t output_count = 0;
+  uint64_t copy_count = 0;
   for (const pb::MediaHop* other : call.hops) {
     if (other->sent().node() != hop.received().node() || other->direction() != hop.direction() ||
         !from_proto(other->range()).overlaps(range))
       continue;
+    copy_count += other->sent().forwarded_packet_count();
     const bool is_transcoded =
         other->codec() != hop.codec() && from_proto(other->range()).overlaps(from_proto(hop.range()));
     if (is_transcoded || other->ssrc() == hop.ssrc()) output_count += other->sent().packet_count();
     if (is_transcoded && hop.suppresses_silence()) output_count += kMaxComfortNoiseCount;
   }
-  return std::max(output_count, hop.received().forwarded_packet_count());
+  // The input's count includes the copies for a recorder.
+  const uint64_t forwarded_count = hop.received().forwarded_packet_count();
+  const bool is_recorded = std::ranges::any_of(call.manifest.media_path(), &pb::MediaHop::is_recording);
+  return std::max(output_count, is_recorded ? std::min(copy_count, forwarded_count) : forwarded_count);
 }
 
 std::optional<Outage> find_unforwarded_media(const CallMedia& call, const pb::MediaHop& hop) {
@@ -284,7 +292,7 @@ uint64_t count_dropped_packets(const CallMedia& call, const pb::MediaHop& hop) {
   int64_t count = 0;
   int64_t total_count = 0;  // Exact, unlike the share of the talk time.
   for (const pb::MediaHop& other : call.manifest.media_path()) {
-    if (other.direction() != hop.direction() || !other.media_type().empty()) continue;
+    if (other.direction() != hop.direction() || !is_conversation_audio(other)) continue;
     count += count_packets(other.received()) - count_packets(other.sent());
     if (other.received().node() == hop.sent().node()) total_count += other.received().packet_count();
     if (other.sent().node() == hop.sent().node()) total_count -= other.sent().packet_count();

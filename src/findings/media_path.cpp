@@ -10,8 +10,10 @@
 
 #include "base/address.h"
 #include "base/observation.h"
+#include "findings/leg_roles.h"
 #include "findings/stream_quality.h"
 #include "findings/translated_hops.h"
+#include "protocol/payload_format.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -41,9 +43,53 @@ bool is_egress(const pb::StreamRecord& stream) {
   return stream.direction() == static_cast<uint32_t>(Direction::kEgress);
 }
 
-const char* get_direction_name(const pb::StreamRecord& stream) {
-  if (stream.sender() == pb::StreamRecord::CALLER) return kCallerToCallee;
-  return stream.sender() == pb::StreamRecord::CALLEE ? kCalleeToCaller : "";
+const char* get_direction_name(const pb::Manifest& manifest, const pb::Record& record) {
+  const pb::StreamRecord::Party sender = get_call_sender(manifest, record);
+  if (sender == pb::StreamRecord::CALLER) return kCallerToCallee;
+  return sender == pb::StreamRecord::CALLEE ? kCalleeToCaller : "";
+}
+
+bool is_playable_codec(const pb::MediaHop& hop, const std::string& codec) {
+  const auto is_codec = [&](const char* name) { return strcasecmp(codec.c_str(), name) == 0; };
+  return std::ranges::any_of(std::array{"PCMU", "PCMA", "G722", "G729", "opus"}, is_codec) &&
+         (!hop.is_encrypted() || hop.has_srtp_keys());
+}
+
+// The main codec is first.
+std::vector<std::string> list_codecs(const pb::MediaHop& hop) {
+  std::vector<std::string> codecs = {hop.codec()};
+  codecs.insert(codecs.end(), hop.other_codecs().begin(), hop.other_codecs().end());
+  return codecs;
+}
+
+void add_codec(const std::string& name, pb::MediaHop& hop) {
+  const std::string codec = absl::AsciiStrToUpper(name);
+  if (codec.empty() || std::ranges::count(list_codecs(hop), codec) != 0) return;
+  if (hop.codec().empty() || is_event_codec(hop.codec())) {
+    hop.set_codec(codec);
+  } else if (!is_event_codec(codec) && !PayloadFormat{codec}.is_comfort_noise()) {
+    hop.add_other_codecs(codec);
+  }
+}
+
+// Keys from DTLS are in no SDP, and a leg's keys do not decrypt the other legs.
+bool may_have_srtp_keys(const pb::Manifest& manifest, const pb::Record& record) {
+  const pb::ManifestLeg* own_leg = find_stream_leg(manifest, record);
+  const bool is_sdp_known = own_leg && !own_leg->state().attempts().empty() &&
+                            own_leg->state().last_sdp_time() != 0 && !own_leg->state().is_start_missed();
+  const std::string& source = record.stream().source();
+  const std::string& destination = record.stream().destination();
+  const auto has_keys = [&](const pb::ManifestLeg& leg) {
+    return leg.state().has_srtp_keys() && (!is_sdp_known || &leg == own_leg);
+  };
+  const auto has_dtls = [&](const std::string& sender, const std::string& receiver) {
+    return std::ranges::any_of(manifest.streams(), [&](const pb::Record& other) {
+      const pb::StreamRecord& stream = other.stream();
+      return stream.protocol() == "dtls" && stream.source() == sender && stream.destination() == receiver;
+    });
+  };
+  return std::ranges::any_of(manifest.legs(), has_keys) &&
+         !(has_dtls(source, destination) && has_dtls(destination, source));
 }
 
 void add_to_observation(const pb::Manifest& manifest, const pb::Record& record,
@@ -147,9 +193,9 @@ void set_icmp_errors(const StreamRecords& records, const NodeGroups& groups, pb:
 }
 
 pb::MediaHop make_hop(const pb::Manifest& manifest, const StreamRecords& records, const NodeGroups& groups) {
-  const pb::StreamRecord& largest = std::ranges::max(records, {}, [](const pb::Record* record) {
-                                      return record->stream().packet_count();
-                                    })->stream();
+  const pb::Record* largest_record =
+      std::ranges::max(records, {}, [](const pb::Record* record) { return record->stream().packet_count(); });
+  const pb::StreamRecord& largest = largest_record->stream();
   pb::MediaHop hop;
   hop.set_source(largest.source());
   hop.set_destination(largest.destination());
@@ -160,17 +206,24 @@ pb::MediaHop make_hop(const pb::Manifest& manifest, const StreamRecords& records
   *hop.mutable_range() = to_proto(get_enclosing_range(get_active_times(hop)));
   const pb::Record* first = std::ranges::min(
       records, {}, [](const pb::Record* record) { return record->stream().range().start(); });
-  hop.set_direction(get_direction_name(groups.empty() ? largest : first->stream()));
+  hop.set_direction(get_direction_name(manifest, groups.empty() ? *largest_record : *first));
   for (const pb::Record* record : records) {
     const pb::StreamRecord& stream = record->stream();
-    if (hop.direction().empty()) hop.set_direction(get_direction_name(stream));
-    if (hop.codec().empty()) hop.set_codec(absl::AsciiStrToUpper(stream.codec()));
+    if (hop.direction().empty()) hop.set_direction(get_direction_name(manifest, *record));
+    add_codec(stream.codec(), hop);
+    for (const std::string& codec : stream.other_codecs()) add_codec(codec, hop);
+    if (const pb::ManifestLeg* leg = find_stream_leg(manifest, *record);
+        leg && is_recording_leg(manifest, *leg))
+      hop.set_is_recording(true);
     if (stream.has_suppresses_silence())
       hop.set_suppresses_silence(hop.suppresses_silence() || stream.suppresses_silence());
     if (stream.is_encrypted()) hop.set_is_encrypted(true);
     if (hop.media_type().empty()) hop.set_media_type(stream.media_type());
     if (!is_egress(stream) && !stream.sdp_address().empty()) hop.set_sdp_address(stream.sdp_address());
   }
+  // A recording leg's caller sends the audio of both parties.
+  if (hop.is_recording()) hop.clear_direction();
+  hop.set_has_srtp_keys(may_have_srtp_keys(manifest, *largest_record));
   return hop;
 }
 
@@ -347,6 +400,7 @@ std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest) {
   add_receiver_rtcp(manifest, hops);
   hops = sort_hops(hops);
   for (pb::MediaHop& hop : hops) {
+    if (!hop.is_encrypted()) hop.clear_has_srtp_keys();
     limit_transcoded_loss(hops, hop);
     limit_received_loss(manifest, hops, hop);
   }
@@ -388,11 +442,25 @@ bool is_input_of(const pb::MediaHop& input, const pb::MediaHop& output) {
   return range.contains(get_enclosing_range(get_active_times(output.sent())).start);
 }
 
-bool is_playable(const pb::MediaHop& hop) {
-  const auto is_codec = [&](const char* name) { return strcasecmp(hop.codec().c_str(), name) == 0; };
-  return std::ranges::any_of(std::array{"PCMU", "PCMA", "G722", "G729", "opus"}, is_codec) &&
-         (!hop.is_encrypted() || hop.has_srtp_keys());
+std::vector<std::string> list_unplayable_codecs(const pb::MediaHop& hop) {
+  std::vector<std::string> names;
+  for (const std::string& codec : list_codecs(hop)) {
+    if (is_playable_codec(hop, codec) || is_event_codec(codec) || PayloadFormat{codec}.is_comfort_noise())
+      continue;
+    names.push_back((hop.is_encrypted() && !hop.has_srtp_keys() ? "encrypted " : "") +
+                    (codec.empty() ? "audio of an unknown codec" : codec));
+  }
+  return names;
 }
+
+std::string get_playable_codec(const pb::MediaHop& hop) {
+  for (const std::string& codec : list_codecs(hop)) {
+    if (is_playable_codec(hop, codec)) return codec;
+  }
+  return "";
+}
+
+bool is_playable(const pb::MediaHop& hop) { return !get_playable_codec(hop).empty(); }
 
 double get_loss_ratio(const pb::HopObservation& observation) {
   const auto lost_count = static_cast<double>(observation.network_lost_count());

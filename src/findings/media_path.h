@@ -18,6 +18,10 @@ inline const pb::HopObservation& get_first_observation(const pb::MediaHop& hop) 
   return hop.has_sent() ? hop.sent() : hop.received();
 }
 
+inline bool is_conversation_audio(const pb::MediaHop& hop) {
+  return hop.media_type().empty() && !hop.is_recording();
+}
+
 // Joins the ranges of `times` that are at most `max_duration` apart.
 RangeSet fill_pauses(RangeSet times, Duration max_duration);
 RangeSet get_active_times(const pb::HopObservation& observation);
@@ -28,7 +32,11 @@ RangeSet get_active_times(const pb::MediaHop& hop);
 // both ends of a call receives a stream only after it has sent it.
 bool is_input_of(const pb::MediaHop& input, const pb::MediaHop& output);
 
-// True if the hop can be exported as WAV.
+// Returns the codecs of `hop` that cannot be exported as WAV, such as "GSM" or "encrypted PCMU".
+std::vector<std::string> list_unplayable_codecs(const pb::MediaHop& hop);
+// Returns the main one of the other codecs, or an empty string.
+std::string get_playable_codec(const pb::MediaHop& hop);
+// True if some of the hop's audio can be exported as WAV.
 bool is_playable(const pb::MediaHop& hop);
 
 double get_loss_ratio(const pb::HopObservation& observation);

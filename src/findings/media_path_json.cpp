@@ -72,6 +72,9 @@ Json make_media_path_json(const pb::Manifest& manifest) {
     json["is_not_forwarded"] = hop.is_not_forwarded();
     json["is_encrypted"] = hop.is_encrypted();
     json["is_playable"] = is_playable(hop);
+    if (is_playable(hop) && !list_unplayable_codecs(hop).empty())
+      json["unplayable_codecs"] = list_unplayable_codecs(hop);
+    if (hop.is_recording()) json["is_recording"] = true;
     hops.push_back(std::move(json));
   }
   return hops;

@@ -30,19 +30,29 @@ TimeRange get_second_half(TimeRange range) {
   return {std::midpoint(range.start, range.end), range.end - kSignalingTolerance};
 }
 
+// `stream` is not RTP. Fax takes the place of audio at any rate. Keepalives and control protocols do not.
+bool may_replace_audio(const pb::StreamRecord& stream) {
+  constexpr Duration kMaxMeanPacketInterval = 200 * kMillisecond;
+  const Duration duration = stream.range().end() - stream.range().start();
+  return stream.media_type() == "image" ||
+         (stream.media_type().empty() &&
+          duration < static_cast<int64_t>(stream.packet_count()) * kMaxMeanPacketInterval);
+}
+
 // Also includes the streams of all forks and unknown parties, and media that is not RTP, which could be this
 // party's.
 std::vector<TimeRange> list_media_ranges(const CallMedia& call, std::string_view direction) {
   constexpr uint64_t kMaxKeepAliveCount = 20;
   std::vector<TimeRange> ranges;
   for (const pb::MediaHop& hop : call.manifest.media_path()) {
-    if (hop.media_type().empty() && (hop.direction() == direction || hop.direction().empty()))
+    if (is_conversation_audio(hop) && !is_event_codec(hop.codec()) &&
+        (hop.direction() == direction || hop.direction().empty()))
       ranges.push_back(from_proto(hop.range()));
   }
   for (const pb::Record& record : call.manifest.streams()) {
     const pb::StreamRecord& stream = record.stream();
     if ((stream.protocol() == "udp" || stream.protocol() == "tcp") &&
-        stream.packet_count() > kMaxKeepAliveCount)
+        stream.packet_count() > kMaxKeepAliveCount && (call.hops.empty() || may_replace_audio(stream)))
       ranges.push_back(from_proto(stream.range()));
   }
   return ranges;

@@ -56,6 +56,45 @@ bool is_same_sequence(const pb::Record& record, const pb::Record& other) {
           (left.direction() != 0 && left.sender() == right.sender()));
 }
 
+// True if `other` is another SSRC between the same ports. Some senders number all their SSRCs with one
+// counter.
+bool is_same_socket_pair(const pb::Record& record, const pb::Record& other) {
+  const pb::StreamRecord& left = record.stream();
+  const pb::StreamRecord& right = other.stream();
+  return left.ssrc() != right.ssrc() && right.protocol() == "rtp" && record.node() == other.node() &&
+         left.interface() == right.interface() && left.direction() == right.direction() &&
+         left.source() == right.source() && left.destination() == right.destination() &&
+         left.media_type() == right.media_type();
+}
+
+// Estimates the packets of the runs of `stream` that start and end within `range`.
+int64_t count_enclosed_packets(const pb::StreamRecord& stream, TimeRange range) {
+  const RangeSet times = get_active_times(stream);
+  Duration duration = 0;
+  for (const TimeRange& run : times.get_ranges()) {
+    if (range.start <= run.start && run.end <= range.end + 1) duration += run.end - run.start;
+  }
+  return std::llround(static_cast<double>(stream.packet_count()) * duration /
+                      std::max<Duration>(1, get_total_duration(times)));
+}
+
+// Counts the DTMF events that have an SSRC of their own and sequence numbers of `record`.
+int64_t count_shared_sequence_events(const pb::Manifest& manifest, const pb::Record& record) {
+  int64_t count = 0;
+  for (const pb::Record& other : manifest.streams()) {
+    if (!is_same_socket_pair(record, other) || !is_event_codec(other.stream().codec())) continue;
+    const Timestamp start = other.stream().range().start();
+    const auto has_event = [&](const pb::StreamRecord::Interruption& interruption) {
+      return interruption.skipped_count() > 0 && from_proto(interruption.range()).contains(start);
+    };
+    if (from_proto(record.stream().range()).contains(start) &&
+        (other.stream().lost_packet_count() > other.stream().packet_count() / 2 ||
+         std::ranges::any_of(record.stream().interruptions(), has_event)))
+      count += other.stream().packet_count();
+  }
+  return count;
+}
+
 // Counts the packets of other records that fill `interruption`, also if they arrive just after it.
 int64_t count_packets_within(const pb::Manifest& manifest, const pb::Record& record,
                              const pb::StreamRecord::Interruption& interruption) {
@@ -66,6 +105,8 @@ int64_t count_packets_within(const pb::Manifest& manifest, const pb::Record& rec
     if (other.stream().packet_count() <= interruption.skipped_count()) range.end += kMaxReorderingDelay;
     if (is_same_sequence(record, other) && range.contains(other.stream().range().start()))
       count += other.stream().packet_count();
+    if (is_same_socket_pair(record, other) && !is_event_codec(other.stream().codec()))
+      count += count_enclosed_packets(other.stream(), from_proto(interruption.range()));
   }
   return count;
 }
@@ -186,12 +227,13 @@ StreamQuality get_stream_quality(const pb::Manifest& manifest, const pb::Record&
   const pb::StreamRecord& statistics = stream.stream();
   StreamQuality quality;
   if (statistics.protocol() != "rtp" || statistics.packet_count() == 0) return quality;
-  const uint64_t missing_count = statistics.lost_packet_count();
+  const uint64_t missing_count = is_event_codec(statistics.codec()) ? 0 : statistics.lost_packet_count();
   const int64_t lost_count =
       missing_count == 0
           ? 0
           : static_cast<int64_t>(missing_count - estimate_uncaptured_count(manifest, stream)) -
-                count_harmless_skips(manifest, stream) - count_separated_packets(manifest, stream);
+                count_harmless_skips(manifest, stream) - count_separated_packets(manifest, stream) -
+                count_shared_sequence_events(manifest, stream);
   if (lost_count > 0) {
     const double share = is_lossy_on_another_node(manifest, stream) || may_have_restarted(manifest, stream)
                              ? 1

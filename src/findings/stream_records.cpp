@@ -2,10 +2,14 @@
 
 #include <absl/strings/str_split.h>
 
+#include "findings/leg_roles.h"
 #include "fragment/fragment.h"
+#include "protocol/payload_format.h"
 #include "records/conversions.h"
 
 namespace callcap {
+
+bool is_event_codec(std::string_view codec) { return PayloadFormat{codec}.is_event(); }
 
 RangeSet get_talk_times(const pb::Manifest& manifest) {
   if (manifest.legs().empty() || manifest.legs(0).state().answered_at() == 0) return {};
@@ -17,6 +21,7 @@ RangeSet get_talk_times(const pb::Manifest& manifest) {
   }
   RangeSet times({originator.answered_at(), originator.end() == 0 ? last_media_time : originator.end()});
   for (const pb::ManifestLeg& leg : manifest.legs()) {
+    if (is_recording_leg(manifest, leg)) continue;
     const Timestamp leg_end = leg.state().end() == 0 ? kMaxTimestamp : leg.state().end();
     for (const pb::TimeRange& hold : leg.state().holds())
       times.remove_range({hold.start(), hold.end() == 0 ? leg_end : hold.end()});

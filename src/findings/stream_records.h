@@ -9,7 +9,10 @@ namespace callcap {
 
 inline IpAddress get_address(const std::string& endpoint) { return decode_endpoint(endpoint).address; }
 
-// The call is answered and no leg is on hold.
+// A stream has such a codec only if it has nothing but DTMF events.
+bool is_event_codec(std::string_view codec);
+
+// The call is answered and no leg, other than a recorder's, is on hold.
 RangeSet get_talk_times(const pb::Manifest& manifest);
 // Nodes that take an address over from each other act as one in the media path, named like "relay1+relay2".
 inline constexpr char kNodeSeparator[] = "+";

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "findings/faults.h"
 #include "findings/media_path.h"
 #include "findings/stream_quality.h"
 #include "manifest/manifest_json.h"
@@ -14,9 +15,11 @@ double round_to_tenths(double value) { return std::round(value * 10) / 10; }
 void add_audio_quality(const pb::Manifest& manifest, CallSummary& summary) {
   // In a shorter stream, one lost packet would dominate the call's figures.
   constexpr uint64_t kMinPacketCount = 50;
-  for (const pb::MediaHop& hop : manifest.media_path()) {
+  const faults::CallMedia call(manifest);
+  for (const pb::MediaHop* conversation_hop : call.hops) {
+    const pb::MediaHop& hop = *conversation_hop;
     const pb::HopObservation& last = hop.has_received() ? hop.received() : hop.sent();
-    if (!hop.media_type().empty() || last.packet_count() + last.network_lost_count() < kMinPacketCount)
+    if (is_event_codec(hop.codec()) || last.packet_count() + last.network_lost_count() < kMinPacketCount)
       continue;
     const double loss_ratio = get_loss_ratio(last);
     const double mos = round_to_tenths(estimate_mos(hop.codec(), loss_ratio, last.jitter()));

@@ -52,6 +52,8 @@ StatusOr<NumberQuery> parse_number_query(std::string_view text) {
   const auto refuse = [&](const char* reason) {
     return absl::InvalidArgumentError(fmt::format("number \"{}\" {}", text, reason));
   };
+  // A stored number has no parameters, such as ";npdi".
+  text = text.substr(0, text.find(';'));
   if (parse_ip_prefix(text.substr(0, text.size() - text.ends_with('*'))).ok())
     return refuse("is an IP address: search for it as a peer");
   if (text.find('*') < text.size() - 1) {

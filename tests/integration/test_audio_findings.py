@@ -34,6 +34,23 @@ def test_audio_that_stops_is_one_way(stop_time, tmp_path):
     assert manifest["media_path"][0]["is_broken"] and manifest["media_path"][0]["received"]["mos"] is None
 
 
+def test_hop_is_playable_through_its_less_frequent_codec(tmp_path):
+    call = SyntheticCall(9, "m=audio {} RTP/AVP 0 3")
+    call.caller.send_rtp(0, 3)
+    call.caller.send_rtp(3, 9, payload_type=3)
+    [hop] = call.split_capture(tmp_path)["media_path"]
+    assert (hop["codec"], hop["is_playable"], hop["unplayable_codecs"]) == ("GSM", True, ["GSM"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="duplicates count as received packets")
+def test_duplicates_do_not_lower_the_loss(tmp_path):
+    call = make_call_with_callee_audio(10)
+    first_index = len(call.packets)
+    call.caller.send_rtp(0, 10, is_lost=lambda index: index % 5 == 2)
+    call.packets += [(time + 0.001, packet) for time, packet in call.packets[first_index:]]
+    assert call.split_capture(tmp_path)["media_path"][0]["received"]["loss_percent"] == 20
+
+
 def test_audio_that_starts_late_is_one_way(tmp_path):
     call = make_call_with_callee_audio()
     call.caller.send_rtp(8, 30)

@@ -86,6 +86,9 @@ def test_parts_of_a_call_expire_in_turn(cluster, browser):
     browser.wait_for_element("[role=alert]", "past their retention")
     browser.wait_for_element("button", "List DTMF").click()
     browser.wait_for_element(".notice", "expired media payloads")
+    browser.wait_for_element(".notice", "Digits may be missing")
+    digit_list = cluster.run_client("dtmf", "kept_headers").stdout
+    assert "expired media payloads" in digit_list and "Digits may be missing" in digit_list
     browser.get(f"{cluster.description['urls'][0]}/#/health")
     browser.wait_for_element(".tiles", "RTP headers")
     assert "payloads 0.000926 days" in cluster.run_client("status").stdout

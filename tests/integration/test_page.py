@@ -414,3 +414,8 @@ def test_http_1_0_gets_a_length_instead_of_chunks(cluster, tmp_path):
     ).stdout
     expected = (tmp_path / "expected").read_bytes()
     assert (tmp_path / "dump").read_bytes() == expected and f"Content-Length: {len(expected)}" in headers
+
+
+def test_worst_false_is_newest_first(cluster, browser):
+    browser.sign_in(f"{cluster.description['urls'][0]}/#/search?worst=false", cluster.token)
+    browser.wait_for_element("footer", "Newest first")

@@ -68,6 +68,8 @@ TEST_F(MediaExpiryTest, ExpiredPayloadsGiveTheFramesOfNoPayload) {
   EXPECT_THAT(request_json("/v1/calls/call1/wav", 400)["message"].get<std::string>(),
               HasSubstr("past their retention"));
   EXPECT_EQ(request_json("/v1/calls/call1/dtmf")["has_expired_payloads"], true);
+  EXPECT_EQ(request_json("/v1/calls/call1/dtmf")["gap_count"],
+            request_json("/v1/calls/call1")["gaps"].size());
 }
 
 TEST_F(MediaExpiryTest, EachExpiredSliceChangesTheRevisionAndTheDump) {

@@ -8,14 +8,18 @@
 namespace callcap::test {
 namespace {
 
+std::string make_endpoint(uint8_t host) {
+  return encode_endpoint(*parse_endpoint(fmt::format("198.18.0.{}:{}", host, 5000 + host)));
+}
+
 TEST(DtmfListerTest, ListsEachDigitOnceAcrossHopsAndRetransmissions) {
   TestCall call;
   call.send_packet(1, 2, 0, "INVITE sip:a SIP/2.0\r\n\r\na=rtpmap:96 telephone-event/8000\r\n");
   for (const uint16_t source : {1, 2}) {
     pb::MediaHop& hop = *call.manifest.add_media_path();
     hop.set_direction("caller_to_callee");
-    hop.set_source(encode_endpoint({{}, static_cast<uint16_t>(5000 + source)}));
-    hop.set_destination(encode_endpoint({{}, static_cast<uint16_t>(5001 + source)}));
+    hop.set_source(make_endpoint(source));
+    hop.set_destination(make_endpoint(source + 1));
     for (uint32_t index = 0; index < 10; ++index) {
       std::string packet = make_rtp_payload(0, index / 5 * 5).substr(0, kRtpFixedHeaderSize);
       packet[1] = 96;
@@ -47,6 +51,79 @@ TEST(DtmfListerTest, ListsEachDigitOnceAcrossHopsAndRetransmissions) {
       testing::ElementsAre(
           kRtpEvent, kRtpEvent,
           R"({"direction":"callee_to_caller","digit":"*","duration_ms":250,"transport":"sip_info"})"));
+}
+
+// The caller is host 1.
+class DtmfCallTest : public testing::Test {
+ protected:
+  DtmfCallTest() {
+    call.manifest.mutable_legs(0)->mutable_state()->set_from_tag("caller");
+    call.send_packet(1, 2, 0, "INVITE sip:a SIP/2.0\r\n\r\na=rtpmap:96 telephone-event/8000\r\n");
+    hop.set_direction("caller_to_callee");
+    hop.set_source(make_endpoint(2));
+    hop.set_destination(make_endpoint(3));
+  }
+
+  void send_info(Duration time, int sequence_number, int digit,
+                 const char* start_line = "INFO sip:a SIP/2.0") {
+    call.send_packet(1, 2, time,
+                     fmt::format("{}\r\ni: a@example.com\r\nf: <sip:b>;tag=caller\r\nCSeq: {} INFO\r\n"
+                                 "Content-Type: application/dtmf-relay\r\n\r\nSignal={}\r\nDuration=100\r\n",
+                                 start_line, sequence_number, digit));
+  }
+
+  // Sends the last packet of an event of 800 ticks.
+  void send_event(Duration time, char digit) {
+    std::string packet = make_rtp_payload(0, time / kMillisecond).substr(0, kRtpFixedHeaderSize);
+    packet[1] = 96;
+    call.send_packet(2, 3, time, packet + std::string{digit, 0, 3, 32});
+  }
+
+  std::vector<std::string> list_events() {
+    auto slices = call.finish_fragments();
+    DtmfLister lister(call.manifest);
+    for (auto& [slice, fragments] : slices) EXPECT_TRUE(lister.add_slice(std::move(fragments)).ok());
+    const auto body = lister.finish_list().value();
+    std::vector<std::string> events;
+    for (const auto& event : body["events"]) {
+      EXPECT_EQ(event["direction"], "caller_to_callee");
+      events.push_back(event["digit"].get<std::string>() + ' ' + event["duration_ms"].dump());
+    }
+    return events;
+  }
+
+  TestCall call;
+  pb::MediaHop& hop = *call.manifest.add_media_path();
+};
+
+TEST_F(DtmfCallTest, MatchesDigitsThatAGatewayQueues) {
+  for (const int index : {0, 1, 2, 3}) send_info(kSecond + index * kMillisecond, index + 2, 1 + index / 2);
+  for (const int index : {0, 1, 2, 3}) send_event(kSecond + (20 + 300 * index) * kMillisecond, 1 + index / 2);
+  send_event(4 * kSecond, 2);
+  EXPECT_THAT(list_events(), testing::ElementsAre("1 100", "1 100", "2 100", "2 100", "2 100"));
+}
+
+TEST_F(DtmfCallTest, ListsAChallengedInfoOnce) {
+  send_info(kSecond, 2, 5);
+  send_info(kSecond + kMillisecond, 2, 5, "SIP/2.0 407 Proxy Authentication Required");
+  send_info(2 * kSecond, 3, 5);
+  send_info(2 * kSecond + kMillisecond, 2, 5, "SIP/2.0 407 Proxy Authentication Required");
+  send_info(3 * kSecond, 4, 5);
+  EXPECT_THAT(list_events(), testing::ElementsAre("5 100", "5 100"));
+}
+
+TEST_F(DtmfCallTest, UsesTheClockRateOfTheEvents) {
+  hop.set_codec("OPUS");
+  send_event(kSecond, 1);
+  EXPECT_THAT(list_events(), testing::ElementsAre("1 100"));
+}
+
+TEST_F(DtmfCallTest, DistinguishesHopsWithEqualPortsAndSsrc) {
+  *call.manifest.add_media_path() = hop;
+  hop.set_direction("callee_to_caller");
+  hop.set_source(encode_endpoint(*parse_endpoint("198.18.0.9:5002")));
+  send_event(kSecond, 1);
+  EXPECT_THAT(list_events(), testing::ElementsAre("1 100"));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "dump/wav_writer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <opus/opus.h>
 
 #include <complex>
@@ -137,6 +138,83 @@ TEST_F(WavWriterTest, TakesAudioFromItsSenderAndKeepsALoneCalleeOnTheRight) {
   EXPECT_EQ(count_samples(32124, 1), 24000);
   write_file(1);
   EXPECT_EQ(count_samples(32124, 0), 8000);
+}
+
+TEST_F(WavWriterTest, MixesSimultaneousCallees) {
+  send_stream(1, 2, 7, 0x90, 0, 2 * kSecond);
+  send_stream(3, 2, 8, 0xff, 100, 2 * kSecond);
+  send_stream(4, 2, 9, 0x20, kSecond, 2 * kSecond);
+  write_file(0);
+  EXPECT_EQ(count_samples(15996, 1), 8000);
+  EXPECT_EQ(count_samples(15996 - 7932, 1), 8000);
+}
+
+TEST_F(WavWriterTest, OmitsTheCopyForARecorder) {
+  send_stream(1, 2, 7, 0x90, 0, kSecond);
+  send_stream(2, 3, 8, 0x20, 0, 2 * kSecond).set_is_recording(true);
+  write_file(0);
+  EXPECT_EQ(count_samples(-7932, 1), 0);
+}
+
+TEST_F(WavWriterTest, LosingForkDoesNotFillAGap) {
+  pb::LegRecord& leg = *call.manifest.mutable_legs(0)->mutable_state();
+  leg.set_answered_at(kCallStart + kSecond);
+  leg.set_end(kCallStart + 6 * kSecond);
+  leg.add_media_nodes("node2");
+  for (const auto& [host, status] : {std::pair(1, 200), std::pair(3, 487)}) {
+    pb::Attempt& attempt = *leg.add_attempts();
+    attempt.set_source(make_endpoint(2, 5060));
+    attempt.set_destination(make_endpoint(host, 5060));
+    attempt.set_final_status(status);
+  }
+  send_stream(1, 2, 7, 0x90, kSecond, 3 * kSecond).clear_received();
+  send_stream(3, 2, 8, 0x20, 0, 6 * kSecond);
+  call.add_gap("node1", 2 * kSecond, 6 * kSecond);
+  write_file(0);
+  EXPECT_EQ(count_samples(-7932, 1), 8000);
+  EXPECT_EQ(count_samples(15996, 1), 16000);
+}
+
+TEST_F(WavWriterTest, DecodesTheLessFrequentCodecAndNamesTheOmittedOne) {
+  pb::MediaHop& hop = send_stream(1, 2, 7, 0x90, 0, kSecond);
+  hop.set_codec("GSM");
+  hop.add_other_codecs("PCMU");
+  for (const uint32_t hop_number : {0, 1}) {
+    EXPECT_THAT(select_audio_hops(call.manifest, hop_number).value().omitted_codecs,
+                testing::ElementsAre("GSM"));
+    write_file(hop_number);
+    EXPECT_EQ(count_samples(15996, 1 - hop_number), 8000);
+  }
+}
+
+TEST_F(WavWriterTest, PromptDoesNotReplaceAPartyWithALessPreferredCodec) {
+  send_stream(1, 2, 7, 0x90, 0, 4 * kSecond).set_codec("G722");
+  send_stream(2, 3, 8, 0x20, kSecond, 2 * kSecond);
+  write_file(0);
+  EXPECT_EQ(count_samples(15996, 1), 32000);
+}
+
+TEST_F(WavWriterTest, KeepsAudioWithAConstantTimestamp) {
+  add_hop(1, 2, "caller_to_callee");
+  for (uint32_t index = 0; index < 100; ++index) {
+    std::string packet = make_rtp_payload(1, 0, 0x90);
+    packet[3] = index;
+    call.send_packet(1, 2, index * 20 * kMillisecond, packet, 0);
+  }
+  write_file(0);
+  EXPECT_EQ(count_samples(15996, 0), 16000);
+}
+
+// README.md describes this known issue.
+TEST_F(WavWriterTest, KnownIssueBurstAfterAStallOverwritesItself) {
+  add_hop(1, 2, "caller_to_callee");
+  for (uint32_t index = 0; index < 200; ++index) {
+    const uint32_t arrival_index = index >= 50 ? std::max(index, 100u) : index;
+    call.send_packet(1, 2, arrival_index * 20 * kMillisecond + index, make_rtp_payload(1, index, 0x90), 0);
+  }
+  write_file(0);
+  const size_t sample_count = count_samples(15996, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sample_count, 32000), "sample_count");
 }
 
 TEST_F(WavWriterTest, FollowsAPathThatReturnsToItsFirstNode) {

@@ -1,6 +1,7 @@
 #include "findings/findings.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/address.h"
 #include "base/observation.h"
@@ -755,6 +756,178 @@ TEST_F(FindingsTest, RtcpBeforeMostTalkspurtsDoesNotRefuteLoss) {
   EXPECT_THAT(list_findings(), IsEmpty());
   for (const int index : {kFromCaller, kToGateway, kAtGateway}) add_interruption(index, 0.1, 14);
   EXPECT_THAT(list_findings(), ElementsAre("packet_loss gw caller_to_callee"));
+}
+
+// The relay is a B2BUA, and the gateway's side is a leg of its own.
+class LegRoleTest : public FindingsTest {
+ protected:
+  LegRoleTest() {
+    leg.set_call_id("root");
+    leg.mutable_attempts(0)->set_final_status(200);
+    leg.mutable_attempts(0)->set_destination(encode("198.18.0.2:5060"));
+    for (const int index : {kToGateway, kAtGateway, kGatewayOutput, kFromGateway}) set_leg(index, 1);
+    for (int index = 0; index < manifest.streams_size(); ++index)
+      get_stream(index).set_suppresses_silence(false);
+  }
+
+  pb::ManifestLeg& add_leg(const char* parent_call_id, const char* source, const char* destination) {
+    const int number = manifest.legs_size();
+    pb::ManifestLeg& added = *manifest.add_legs();
+    added.mutable_id()->set_call_id_hash(number);
+    added.set_parent_call_id(parent_call_id);
+    pb::LegRecord& state = *added.mutable_state() = leg;
+    state.set_call_id("leg" + std::to_string(number));
+    state.set_start(leg.answered_at());
+    state.mutable_attempts(0)->set_source(encode(source));
+    state.mutable_attempts(0)->set_destination(encode(destination));
+    return added;
+  }
+
+  void set_leg(int index, int leg_number) {
+    get_stream(index).mutable_sdp_leg()->set_call_id_hash(leg_number);
+  }
+
+  void swap_senders(std::initializer_list<int> indexes) {
+    for (const int index : indexes)
+      get_stream(index).set_sender(static_cast<pb::StreamRecord::Party>(3 - get_stream(index).sender()));
+  }
+
+  // Returns the direction of each SSRC, or "mixed".
+  std::map<uint32_t, std::string> get_directions() {
+    add_findings(manifest);
+    std::map<uint32_t, std::string> directions;
+    for (const pb::MediaHop& hop : manifest.media_path()) {
+      std::string& direction = directions.try_emplace(hop.ssrc(), hop.direction()).first->second;
+      if (direction != hop.direction()) direction = "mixed";
+    }
+    return directions;
+  }
+
+  void add_recorder() {
+    pb::LegRecord& state = *add_leg("root", "198.18.0.2:5060", "198.18.2.1:5060").mutable_state();
+    *state.add_holds() = make_range(0, 20);
+    add_stream("relay", Direction::kEgress, "198.18.0.2:30004", "198.18.2.1:6000", pb::StreamRecord::CALLER)
+        .set_ssrc(pb::StreamRecord::CALLEE);
+    set_leg(manifest.streams_size() - 1, 2);
+  }
+};
+
+using testing::Pair;
+
+TEST_F(LegRoleTest, ClickToDialHasOneDirectionForEachParty) {
+  leg.mutable_attempts(0)->set_source(encode("198.18.0.2:5060"));
+  leg.mutable_attempts(0)->set_destination(encode("198.18.0.1:5060"));
+  add_leg("root", "198.18.0.2:5060", "198.18.1.3:5060");
+  swap_senders({kFromCaller, kToCaller});
+  EXPECT_THAT(get_directions(), ElementsAre(Pair(1, kCalleeToCaller), Pair(2, kCallerToCallee)));
+  EXPECT_THAT(list_findings(), IsEmpty());
+  remove_streams({kFromCaller, kToGateway, kAtGateway});
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay callee_to_caller"));
+}
+
+TEST_F(LegRoleTest, PartyThatReplacesTheCalleeIsTheCallee) {
+  add_leg("root", "198.18.1.2:5060", "198.18.1.4:5060").mutable_state()->set_end(make_range(0, 1).end());
+  add_leg("leg1", "198.18.1.3:5060", "198.18.1.2:5060").set_evidence("replaces");
+  for (const int index : {kToGateway, kAtGateway, kGatewayOutput, kFromGateway}) set_leg(index, 2);
+  swap_senders({kToGateway, kAtGateway, kGatewayOutput, kFromGateway});
+  EXPECT_THAT(get_directions(), ElementsAre(Pair(1, kCallerToCallee), Pair(2, kCalleeToCaller)));
+  remove_streams({kGatewayOutput, kFromGateway, kToCaller});
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio gw callee_to_caller"));
+}
+
+TEST_F(LegRoleTest, RecordingLegIsNoHoldAndNoPartysAudio) {
+  add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060");
+  add_recorder();
+  EXPECT_THAT(get_directions(), ElementsAre(Pair(1, kCallerToCallee), Pair(2, kCalleeToCaller)));
+  EXPECT_THAT(list_findings(), IsEmpty());
+  remove_streams({kFromCaller, kToGateway, kAtGateway});
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay caller_to_callee"));
+}
+
+TEST_F(LegRoleTest, CopyForARecorderIsNotForwarding) {
+  // The recorder answers before the callee, which is no losing fork.
+  add_leg("root", "198.18.0.2:5060", "198.18.1.3:5060").mutable_state()->mutable_attempts(0)->set_end(kDay);
+  add_recorder();
+  remove_streams({kToCaller});
+  EXPECT_THAT(list_findings(), Contains("media_not_forwarded relay callee_to_caller"));
+}
+
+TEST_F(LegRoleTest, OnlyTheLegWithKeysIsPlayable) {
+  leg.set_last_sdp_time(leg.answered_at());
+  add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060").mutable_state()->set_has_srtp_keys(true);
+  for (int index = 0; index < manifest.streams_size(); ++index) get_stream(index).set_is_encrypted(true);
+  const auto list_playable_sources = [&] {
+    std::vector<std::string> sources;
+    add_findings(manifest);
+    for (const pb::MediaHop& hop : manifest.media_path()) {
+      if (is_playable(hop)) sources.push_back(format_endpoint(decode_endpoint(hop.source())));
+    }
+    return sources;
+  };
+  EXPECT_THAT(list_playable_sources(), ElementsAre(kRelayCore, kGateway));
+  leg.set_has_srtp_keys(true);
+  add_stream("relay", Direction::kIngress, kCaller, kRelayAccess, pb::StreamRecord::CALLER)
+      .set_protocol("dtls");
+  add_stream("relay", Direction::kEgress, kRelayAccess, kCaller, pb::StreamRecord::CALLEE)
+      .set_protocol("dtls");
+  EXPECT_THAT(list_playable_sources(), ElementsAre(kRelayCore, kGateway));
+}
+
+TEST_F(FindingsTest, KeepalivesControlProtocolsAndDigitsAreNoAudio) {
+  remove_streams({kFromCaller, kToGateway, kAtGateway});
+  pb::StreamRecord& stream =
+      add_stream("relay", Direction::kIngress, kCaller, kRelayAccess, pb::StreamRecord::CALLER);
+  const auto is_one_way = Contains("one_way_audio relay caller_to_callee");
+  stream.set_codec("telephone-event");
+  EXPECT_THAT(list_findings(), is_one_way);
+  stream.set_protocol("udp");
+  EXPECT_THAT(list_findings(), IsEmpty());
+  stream.set_media_type("application");
+  EXPECT_THAT(list_findings(), is_one_way);
+  stream.clear_media_type();
+  stream.set_packet_count(30);
+  EXPECT_THAT(list_findings(), is_one_way);
+  stream.set_media_type("image");
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, SequenceNumbersOfAnotherSsrcOnTheSamePortsAreNoLoss) {
+  lose_packets({kFromCaller}, 300);
+  add_interruption(kFromCaller, 5, 11);
+  get_stream(kFromCaller).mutable_interruptions(0)->set_skipped_count(300);
+  EXPECT_THAT(list_findings(), Contains("packet_loss relay caller_to_callee"));
+  add_stream("relay", Direction::kIngress, kCaller, kRelayAccess, pb::StreamRecord::CALLER, 5, 11)
+      .set_ssrc(9);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, SequenceNumbersOfEventsWithAnotherSsrcAreNoLoss) {
+  lose_packets({kFromCaller}, 56);
+  pb::StreamRecord& events =
+      add_stream("relay", Direction::kIngress, kCaller, kRelayAccess, pb::StreamRecord::CALLER, 2, 18);
+  events.set_ssrc(9);
+  events.set_codec("telephone-event");
+  events.set_packet_count(56);
+  EXPECT_THAT(list_findings(), ElementsAre("packet_loss relay caller_to_callee"));
+  events.set_lost_packet_count(700);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+// README.md describes the known issues of the next two tests.
+TEST_F(FindingsTest, KnownIssueCopiesForAnotherCallCountAsForwarded) {
+  remove_streams({kToCaller});
+  const std::vector<std::string> findings = list_findings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, Contains("media_not_forwarded relay callee_to_caller")),
+                          "findings");
+}
+
+TEST_F(LegRoleTest, KnownIssueHeldLegHidesOneWayAudioOfOtherLegs) {
+  add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060");
+  *add_leg("root", "198.18.1.2:5060", "198.18.1.4:5060").mutable_state()->add_holds() = make_range(2, 20);
+  remove_streams({kGatewayOutput, kFromGateway, kToCaller});
+  set_period({kGatewayOutput, kFromGateway, kToCaller}, 0, 2);
+  const std::vector<std::string> findings = list_findings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, Contains("one_way_audio gw callee_to_caller")), "findings");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "index/number_matching.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace callcap {
 namespace {
@@ -23,6 +24,24 @@ TEST(NumberMatching, RefusesAnAddressAndAnInnerWildcard) {
     EXPECT_THAT(parse_number_query(text).status().ToString(), HasSubstr("is an IP address")) << text;
   for (const char* text : {"*7214", "*7214*", "44*7214"})
     EXPECT_THAT(parse_number_query(text).status().ToString(), HasSubstr("has a * before its end")) << text;
+}
+
+TEST(NumberMatching, IgnoresTheParametersOfAQuery) {
+  EXPECT_EQ(parse_number_query("+15557770004;npdi;rn=1555").value().number, "15557770004");
+}
+
+// README.md describes the known issues of the next two tests.
+TEST(NumberMatching, KnownIssueSuffixOfAStoredNumberHidesIt) {
+  for (const char* stored : {"15557770012p123", "15557770012%3Bcpc%3Dordinary"}) {
+    const bool is_match = is_same_number("15557770012", /*is_international=*/true, normalize_number(stored));
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_match), "is_match");
+  }
+}
+
+TEST(NumberMatching, KnownIssueLettersOutsideAsciiAreIgnored) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(normalize_number("m\u00f6ller"), normalize_number("m\u00fcller")),
+                          "mller");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(parse_number_query("\u0438\u0432").ok()), "parse_number_query");
 }
 
 }  // namespace
