@@ -72,6 +72,7 @@ struct EngineStatistics {
   uint64_t signaling_overflow_count = 0;  // Of the losses that a full signaling table has caused.
   uint64_t active_stream_count = 0;
   uint64_t buffered_byte_count = 0;
+  uint64_t call_byte_count = 0;  // The part of `buffered_byte_count` that is matched or deferred.
 };
 
 // Correlates the packets of one node. It is a deterministic state machine without I/O or clock, shared by

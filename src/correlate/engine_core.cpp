@@ -216,7 +216,7 @@ bool EngineCore::admit_media(const StreamKey& key) {
            (!stream && !state_.streams.has_capacity(key, percent));
   };
   if (!exceeds_limits(kUnmatchedPercent)) return true;
-  const bool is_matched = filters_.is_captured(key.source) || filters_.is_captured(key.destination);
+  const bool is_matched = filters_.is_matched(key);
   if (is_matched && !exceeds_limits(100)) return true;
   // Keep-alives of many clients fill the streams of one SIP port, which says nothing about other ports.
   if (!is_matched && key.kind != StreamKind::kRtp &&
@@ -365,6 +365,7 @@ void EngineCore::advance_time(Timestamp time) {
 }
 
 void EngineCore::run_tick(Timestamp time) {
+  matched_bytes_.count_tracks(log_.get_tracks());
   if (get_slice(time) != get_slice(state_.now)) finish_slice(get_slice(time));
   state_.now = time;
   refresh_legs();
@@ -388,6 +389,7 @@ void EngineCore::run_tick(Timestamp time) {
   const bool is_table_full = state_.streams.get_stream_count() > StreamTable::kMaxStreamCount / 3;
   cutter_.cut_due_slices(time, is_table_full ? 0 : state_.options.memory_limit);
   drain_cutter();
+  matched_bytes_.remove_cut_slices(cutter_);
   sweeper_.sweep_streams();
   if (time % kSliceDuration == kSecond) expire_tables();
   if (time % kSecond == 0) watermarks_.queue_watermarks();
@@ -485,6 +487,7 @@ EngineStatistics EngineCore::get_statistics() const {
                 TableUse{TableUse::Table::kAttributions, state_.peers.get_attribution_count(),
                          PeerTable::kMaxAttributionCount * kAdmissionPercent / 100}});
   statistics.buffered_byte_count = get_buffered_byte_count();
+  statistics.call_byte_count = matched_bytes_.get_byte_count() + cutter_.get_deferred_byte_count();
   return statistics;
 }
 

@@ -2,6 +2,7 @@
 
 #include "correlate/address_table.h"
 #include "correlate/attributor.h"
+#include "correlate/matched_byte_counter.h"
 #include "correlate/media_recorder.h"
 #include "correlate/shared_address_monitor.h"
 #include "correlate/stream_owner_table.h"
@@ -93,6 +94,7 @@ class EngineCore {
   StreamOwnerTable owners_{state_};
   PacketLedger ledger_;
   SliceCutter cutter_;
+  MatchedByteCounter matched_bytes_{state_, filters_};
   WatermarkSender watermarks_{state_};
   SharedAddressMonitor shared_addresses_{state_};
   std::map<log_format::TrackDefinition, uint32_t> signaling_tracks_;  // In the log of the current slice.

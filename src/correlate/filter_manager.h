@@ -20,6 +20,9 @@ class FilterManager {
   // Does so for `slice` and each open offer, whose end the node may miss.
   void add_open_offers(const TimeRange& slice);
   bool is_captured(const Endpoint& endpoint) const { return installation_times_.contains(endpoint); }
+  bool is_matched(const StreamKey& key) const {
+    return is_captured(key.source) || is_captured(key.destination);
+  }
   // Call it for a loss of all media too.
   void add_unmatched_loss(const TimeRange& range) { unmatched_losses_.add_range(range); }
   bool has_media_loss(const TimeRange& range) const { return unmatched_losses_.overlaps(range); }

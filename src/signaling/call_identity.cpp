@@ -12,6 +12,9 @@ constexpr uint32_t kMaxLinkDepth = 64;
 constexpr Duration kSetupMargin = 2 * kSecond;
 // A leg whose media stopped this long ago causes no load, whether or not its BYE was seen.
 constexpr Duration kIdleTimeout = 15 * kSecond;
+// A media node repeats its report while the media runs. Without a report for the timeout, it has failed.
+constexpr Duration kMediaReportInterval = 30 * kSecond;
+constexpr Duration kMediaReportTimeout = 2 * kMediaReportInterval;
 // A leg with neither signaling nor media this long after a signaling loss probably ended during the loss.
 constexpr Duration kRecountDelay = 8 * kSecond;
 // A peer's call starts further ahead of this node's time only while the node reads a backlog.
@@ -118,6 +121,17 @@ void shed_leg(TrackerState& state, Leg& first, NodeId refusing_node, const std::
 
 bool is_idle(const TrackerState& state, const Leg& leg) {
   return leg.last_media_time != 0 ? state.now >= leg.last_media_time + kIdleTimeout : leg.is_media_stopped;
+}
+
+// Returns kMaxTimestamp unless `leg` is counted and only other nodes capture its media.
+Timestamp get_media_report_deadline(const Leg& leg) {
+  const auto is_remote_media = [](const Expectation& expectation) {
+    return expectation.binding_key != 0 && expectation.node != kThisNode;
+  };
+  const bool expects_report = leg.is_counted && leg.answered_at != 0 && leg.last_media_time == 0 &&
+                              std::ranges::any_of(leg.expectations, is_remote_media);
+  return expects_report ? std::max(leg.answered_at, leg.media_state_time) + kMediaReportTimeout
+                        : kMaxTimestamp;
 }
 
 bool is_in_setup(const TrackerState& state, const Leg& leg) {
@@ -245,11 +259,18 @@ void record_media_activity(TrackerState& state, Leg& first, NodeId source) {
 }
 
 void report_media_state(TrackerState& state, Leg& leg) {
-  const bool is_stopped = is_idle(state, leg);
-  if (leg.local_bindings.empty() || leg.last_media_time == 0 || leg.admission != Admission::kAdmitted ||
-      std::exchange(leg.has_reported_media_stop, is_stopped) == is_stopped)
-    return;
   pb::SignalingItem::MediaState media;
+  if (state.now >= get_media_report_deadline(leg)) {
+    // Any report that is only delayed has a later time, and so replaces this one.
+    media.set_time(leg.media_state_time + 1);
+    media.set_is_stopped(true);
+    return apply_media_state(state, leg, media, kNoNode);
+  }
+  if (leg.local_bindings.empty() || leg.last_media_time == 0 || leg.admission != Admission::kAdmitted) return;
+  const bool is_stopped = is_idle(state, leg);
+  const bool is_repetition_due =
+      !is_stopped && state.now >= std::max(leg.call_start, leg.media_state_time) + kMediaReportInterval;
+  if (std::exchange(leg.has_reported_media_stop, is_stopped) == is_stopped && !is_repetition_due) return;
   media.set_time(state.now);
   media.set_is_stopped(is_stopped);
   apply_media_state(state, leg, media, kNoNode);
@@ -301,6 +322,8 @@ void update_leg_count(TrackerState& state, Leg& leg) {
                                            !is_session_deleted && !is_idle(state, leg) && !may_have_ended);
   if (leg.is_counted && leg.last_media_time != 0)
     state.legs.schedule_timer(leg, leg.last_media_time + kIdleTimeout);
+  if (const Timestamp deadline = get_media_report_deadline(leg); deadline != kMaxTimestamp)
+    state.legs.schedule_timer(leg, deadline);
 }
 
 void recount_legs_after_loss(TrackerState& state, Timestamp previous_time) {

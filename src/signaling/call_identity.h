@@ -27,8 +27,9 @@ void inherit_identity(TrackerState& state, Leg& child, Leg& parent);
 // Notes that the call of `first` has media. Once per hour of the call, that reaches its other legs and every
 // peer except `source`, so that a node without media does not forget the call.
 void record_media_activity(TrackerState& state, Leg& first, NodeId source);
-// Tells the call's other legs and nodes if the media of `leg` on this node has stopped or resumed. A node
-// without media could not otherwise stop counting a call that has no BYE.
+// Tells the call's other legs and nodes if the media of `leg` on this node has stopped or still runs. A node
+// without media could not otherwise stop counting a call that has no BYE. Such a node takes overdue reports
+// for a stop.
 void report_media_state(TrackerState& state, Leg& leg);
 void apply_media_state(TrackerState& state, Leg& first, const pb::SignalingItem::MediaState& media,
                        NodeId source);

@@ -102,6 +102,7 @@ class LogEncoder {
   }
   // Negative if the current slice has no packet.
   Timestamp get_last_packet_time() const { return time_; }
+  std::span<const LogTrack> get_tracks() const { return slice_.tracks; }
   size_t get_track_count() const { return slice_.tracks.size(); }
 
  private:

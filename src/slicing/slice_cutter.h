@@ -32,6 +32,7 @@ class SliceCutter {
 
   // Every packet of a known call before this time has a fragment or a gap.
   Timestamp get_complete_until(Timestamp now) const;
+  bool has_slice(int64_t slice) const { return slices_.contains(slice); }
   size_t get_byte_count() const { return byte_count_ + get_deferred_byte_count(); }
   size_t get_deferred_byte_count() const { return deferred_.get_byte_count(); }
 

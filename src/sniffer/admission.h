@@ -20,8 +20,8 @@ struct Admission {
 struct MemoryLimits {
   // Holds the checkpoint of small tables and the padded batches that follow it.
   static constexpr uint64_t kMinLogBacklog = 4 << 20;
-  // The engine drops media from 75% of its limit, and a call's packets accumulate for seconds after its
-  // admission.
+  // The engine drops unmatched media from 75% of its limit, and a call's packets accumulate for seconds after
+  // its admission.
   static constexpr uint64_t kAdmittedPercent = 60;
 
   explicit MemoryLimits(uint64_t memory_budget)

@@ -147,7 +147,7 @@ std::optional<Admission> CaptureLoop::update_admission(Timestamp now) {
   load_.observation_count = statistics_.observation_count;
   load_.fullest_table = statistics_.fullest_table;
   load_.active_call_count = statistics_.active_call_count;
-  load_.engine_memory_size = statistics_.buffered_byte_count;
+  load_.engine_memory_size = statistics_.call_byte_count;
   load_.log_size = log_.get_size();
   load_.publish_lag = load_.capture_time - published_.time;
   load_.deferred_range_count = publisher_.get_deferred_range_count();

@@ -576,6 +576,30 @@ TEST(FailureTest, UdpFloodBeyondMemoryLimitDoesNotDamageCall) {
   expect_exact_call(fabric, call);
 }
 
+TEST(FailureTest, UdpFloodDoesNotCountAsMemoryOfCalls) {
+  const auto measure_call_bytes = [](int flood_packet_count) {
+    Fabric fabric(Fabric::Layout::kCluster, 4 << 20);
+    fabric.send_call(0, 20, make_call(1), 10);
+    for (int index = 0; index < flood_packet_count; ++index) {
+      fabric.send_udp(5 + index * 0.001,
+                      {{make_endpoint("198.19.9.9", index % 50), make_endpoint(kRelay, 53)}}, Bytes(1400, 99),
+                      "");
+    }
+    uint64_t max_byte_count = 0;
+    fabric.run_until(40, [&](Timestamp) {
+      const EngineStatistics statistics = fabric.get_node(kRelay).engine->get_statistics();
+      max_byte_count = std::max(max_byte_count, statistics.call_byte_count);
+    });
+    const EngineStatistics statistics = fabric.get_node(kRelay).engine->get_statistics();
+    EXPECT_EQ(statistics.call_byte_count, 0u);
+    return max_byte_count;
+  };
+  const uint64_t expected_byte_count = measure_call_bytes(0);
+  // One slice of G.711 payloads in both directions.
+  EXPECT_GT(expected_byte_count, 5u * 2 * 10 * 160);
+  EXPECT_NEAR(measure_call_bytes(10'000), expected_byte_count, expected_byte_count * 0.1);
+}
+
 TEST(FailureTest, FloodFromRandomSourcesTakesFewStreamsAndGivesNoGap) {
   Fabric fabric;
   const Call call = make_call(1);

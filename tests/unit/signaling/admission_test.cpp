@@ -135,6 +135,30 @@ TEST_F(AdmissionTest, NodeWithoutMediaCountsACallOnlyWhileItsMediaRuns) {
   }
 }
 
+TEST_F(AdmissionTest, NodeWithoutMediaStopsCountingACallWhoseMediaNodeIsSilent) {
+  outgoing = {kGatewayHop, "a-b2b_1"};
+  offer_call();
+  answer_call();
+  const auto get_call_count = [&] { return nodes["proxy"].tracker->get_statistics().active_call_count; };
+  const auto run_media = [&](Duration duration) {
+    for (Duration elapsed = 0; elapsed < duration; elapsed += 5 * kSecond) {
+      nodes["gateway"].tracker->refresh_leg(outgoing.get_leg());
+      advance_time(5 * kSecond);
+      if (!delays_peer_items) ASSERT_EQ(get_call_count(), 1u);
+    }
+  };
+  // The first silence precedes the first report.
+  for (int round = 0; round < 2; ++round) {
+    delays_peer_items = true;
+    run_media(25 * kSecond);
+    EXPECT_EQ(get_call_count(), 1u);
+    run_media(40 * kSecond);
+    EXPECT_EQ(get_call_count(), 0u);
+    delays_peer_items = false;
+    run_media(3 * kMinute);
+  }
+}
+
 TEST_F(AdmissionTest, NodeThatReadsABacklogDecidesACallAtItsStart) {
   nodes["relay"].tracker->set_admission(1, 1, "calls");
   offer_call();

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "correlate/engine_state.h"
+#include "correlate/filter_manager.h"
+#include "slicing/slice_cutter.h"
+
+namespace callcap {
+
+// Estimates the buffered bytes of signaling and of media on an endpoint with a binding. The engine discards
+// all other packets first, so they must not count toward the admission of calls.
+class MatchedByteCounter {
+ public:
+  // The arguments must outlive the counter.
+  MatchedByteCounter(const EngineState& state, const FilterManager& filters)
+      : state_(state), filters_(filters) {}
+
+  // Call it at every tick, with the tracks of the slice of EngineState::now. It classifies each track once.
+  void count_tracks(std::span<const LogTrack> tracks);
+  void remove_cut_slices(const SliceCutter& cutter);
+  size_t get_byte_count() const;
+
+ private:
+  const EngineState& state_;
+  const FilterManager& filters_;
+  std::map<int64_t, size_t> byte_counts_;  // By slice.
+  std::vector<uint32_t> matched_tracks_;   // Indexes in the current slice.
+  uint32_t classified_track_count_ = 0;
+};
+
+}  // namespace callcap
