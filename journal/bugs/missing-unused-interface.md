@@ -11,5 +11,5 @@ coverage.
 
 **Test.** `HookRecoveryTest.MissingInterfaceIsALossOnlyIfItWasInUse`.
 
-**Cost.** One store per packet. A process knows only the traffic that it has read. AF_PACKET still reports every missing interface
+**Cost.** One store per packet. A node knows only the traffic since its rings were created. AF_PACKET still reports every missing interface
 as a loss.

@@ -22,7 +22,7 @@ namespace {
 constexpr uint64_t kMaxUnverifiedDurationNs = 5'000'000'000;
 // An interface that carried no packet for this long before its removal is unused.
 constexpr uint64_t kUnusedDurationNs = 600'000'000'000;
-constexpr std::chrono::milliseconds kPeriodicCheckTimeout{500};
+constexpr uint64_t kNanosecondsPerSecond = 1'000'000'000;
 
 StatusOr<FileDescriptor> subscribe_to_link_changes() {
   FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
@@ -79,6 +79,7 @@ Status HookAttachments::add_attachments(const std::string& interface_name) {
   ASSIGN_OR_RETURN(const Link link, query_link(notifications_, interface_name));
   ASSIGN_OR_RETURN(const size_t index, find_or_add_interface({interface_name, link.link_type}));
   if (std::ranges::count(attachments_, index, &Attachment::interface_index) != 0) return absl::OkStatus();
+  record_traffic(index, state_.interfaces[index].traffic_time_seconds * kNanosecondsPerSecond);
   for (const bool is_egress : {false, true}) {
     // A loopback packet passes both hooks of the same interface.
     if (is_egress && link.is_loopback) continue;
@@ -168,6 +169,9 @@ bool HookAttachments::is_missing_and_unused(const Attachment& attachment) const 
 
 void HookAttachments::verify_unused_interfaces() {
   for (const Attachment& attachment : attachments_) {
+    // The next process does not read the released packets.
+    state_.interfaces[attachment.interface_index].traffic_time_seconds = static_cast<uint32_t>(
+        (traffic_times_ns_[attachment.interface_index] + kNanosecondsPerSecond - 1) / kNanosecondsPerSecond);
     if (attachment.missing_since_ns == 0 || is_missing_and_unused(attachment)) continue;
     is_detached_ = true;
     state_.attached_since_ns = get_monotonic_time_ns();

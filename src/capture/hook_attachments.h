@@ -18,6 +18,7 @@ class HookAttachments {
   // The removal of a tcx link sends no notification. The interval is shorter than the engine's attribution
   // delay.
   static constexpr uint64_t kVerificationIntervalNs = 1'000'000'000;
+  static constexpr std::chrono::milliseconds kPeriodicCheckTimeout{500};
 
   // `pinned` must outlive the object.
   HookAttachments(const PinnedMaps& pinned, const KernelSourceOptions& options)

@@ -110,6 +110,7 @@ struct AttachedProgram {
 struct InterfaceEntry {
   char name[kInterfaceNameSize];  // Empty in an unused entry.
   __u32 link_type;
+  __u32 traffic_time_seconds;  // Of the last packet that a process has read, or 0. Padding in release 0.3.0.
   struct AttachedProgram programs[2];  // Indexed by is_egress.
 };
 

@@ -100,6 +100,18 @@ TEST_P(HookRecoveryTest, MissingInterfaceIsALossIfAnyUnreadPacketShowsItsUse) {
   EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_missing));
 }
 
+TEST_P(HookRecoveryTest, MissingInterfaceIsALossIfThePreviousProcessSawItsUse) {
+  run_command("ip link add spare type veth peer spare-peer");
+  options.interface_names.push_back("spare");
+  send_frame(invite);
+  ASSERT_THAT(poll_until_complete().frames, ElementsAre(invite));
+  reopen_source();
+  run_command("ip link delete receiver");
+  poll_source();
+  const Timestamp while_missing = get_separating_time();
+  EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_missing));
+}
+
 TEST_P(HookRecoveryTest, UnusedInterfaceThatExistsOnlyBetweenTwoPollsIsALoss) {
   run_command("ip link add spare type veth peer spare-peer");
   options.interface_names.push_back("spare");
