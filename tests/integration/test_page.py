@@ -355,7 +355,9 @@ def test_redundancy_is_unknown_while_a_store_node_is_down(cluster, browser):
     with cluster.pause_node("index3"):
         browser.wait_for_element("nav a", "Cluster health").click()
         browser.wait_for_element(".tiles", "store nodes down: 1")
-        assert "unknown (store nodes down: " in cluster.run_client("status").stdout
+        # A slow node can be down too for a moment.
+        wait_until(lambda: "unknown (store nodes down: 1)" in cluster.run_client("status").stdout,
+                   "the status command counts one store node as down", 60)
     browser.wait_for_element(".tiles", "4 of 4")
 
 

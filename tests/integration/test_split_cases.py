@@ -164,6 +164,8 @@ def test_turn_recording_has_a_gap_on_the_client(tmp_path):
     [manifest] = split_manifests(RECORDING_DIRECTORY / "turn-media-missing", tmp_path)
     [gap] = [gap for gap in manifest["gaps"] if gap["node"] == "gw1"]
     assert (gap["reason"], manifest["findings"]) == ("undecoded_traffic", [])
+    # All SIP, relay commands and media of relay1. The other 624 packets of the call are in gaps.
+    assert manifest["packet_count"] == 1243
     for packet in read_pcap(RECORDING_DIRECTORY / "turn-media-missing/gw1/eth0.pcap.gz"):
         assert parse_time_us(gap["start"]) <= packet.time + GAP_TOLERANCE_US <= parse_time_us(gap["end"])
 

@@ -6,9 +6,11 @@ import json
 import signal
 import struct
 import sys
+import time
 
 import pytest
 from manual import get_code_blocks
+from test_split_cases import parse_time_us
 from voice_stack.direct_calls import CALLEE_ADDRESS, CALLER_ADDRESS, DirectCalls
 from voice_stack.hosts import create_host
 
@@ -94,6 +96,35 @@ def test_standalone_node_captures_calls_across_restarts(tmp_path):
         host.wait_for_port(7443)
         wait_until(lambda: len(read_node_status(run_client)["outages"]) > len(earlier_outages),
                    "the restart is an outage")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue in README.md")
+def test_first_hep_connection_during_a_restart_is_in_an_outage(tmp_path):
+    with contextlib.ExitStack() as stack:
+        host = create_host(stack, tmp_path / "standalone")
+        sender = DirectCalls(host).caller
+        command = (f"{prepare_node_command(host)} --hep-listen {CALLEE_ADDRESS}:9060 "
+                   f"--hep-sender {CALLER_ADDRESS}")
+        run_client = functools.partial(host.run_command, CALLCAP, environment=get_client_environment(host))
+        node = host.start_command("node", "sh", "-c", command)
+        host.wait_for_port(7443)
+        wait_until(lambda: "1 of 1 nodes ready" in run_client("status").stdout, "the node is ready")
+        node.terminate()
+        node.wait(timeout=60)
+
+        refusal_time_us = time.time_ns() // 1000
+        result = sender.run_command(sys.executable, "-c", SEND_FILE_OVER_TCP, CALLEE_ADDRESS, "/dev/null",
+                                    exit_codes=[1])
+        assert "ConnectionRefusedError" in result.stderr
+        host.start_command("node", "sh", "-c", command)
+        host.wait_for_port(7443)
+        # The seal of a later call shows that the node has reported the time of the restart.
+        send_rejected_call_as_hep(sender, "after-restart")
+        run_client("fetch", "after-restart", "--wait", "-o", tmp_path / "hep.pcapng")
+
+        if not any(parse_time_us(outage["start"]) <= refusal_time_us <= parse_time_us(outage["end"])
+                   for outage in read_node_status(run_client)["outages"]):
+            pytest.fail("the refused connection is in no outage")
 
 
 def test_capture_resumes_in_a_recreated_namespace(tmp_path):

@@ -51,6 +51,7 @@ class KernelSourceFixture : public testing::Test {
 
   void reopen_source() {
     source.reset();
+    has_verification_timed_out = false;
     StatusOr<std::unique_ptr<PacketSource>> opened =
         open_packet_source(options, choose_capture_method(options.method));
     ASSERT_TRUE(opened.ok()) << opened.status();
@@ -85,6 +86,7 @@ class KernelSourceFixture : public testing::Test {
 
   PolledPackets poll_without_release(Timestamp until = kMaxTimestamp) {
     get_separating_time();
+    const auto start = std::chrono::steady_clock::now();
     PolledPackets polled;
     static_cast<PollResult&>(polled) = source->poll_packets(until, [&](std::span<Observation> observations) {
       for (Observation& observation : observations) {
@@ -92,6 +94,8 @@ class KernelSourceFixture : public testing::Test {
         polled.observations.push_back(observation);
       }
     });
+    has_verification_timed_out |=
+        std::chrono::steady_clock::now() - start >= HookAttachments::kPeriodicCheckTimeout;
     return polled;
   }
 
@@ -137,6 +141,7 @@ class KernelSourceFixture : public testing::Test {
                               .unmatched_ring_size = kRingSize,
                               .excluded_tcp_ports = {7400}};
   std::unique_ptr<PacketSource> source;
+  bool has_verification_timed_out = false;  // A poll of `source` took long enough to leave one pending.
   FileDescriptor sender;
   FileDescriptor marker_receiver;
   cpu_set_t allowed_cpus{};

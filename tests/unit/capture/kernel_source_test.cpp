@@ -443,7 +443,8 @@ TEST_P(AttachmentTest, RegainsFirstPositionAndReportsTheHiddenTime) {
     std::this_thread::sleep_for(std::chrono::seconds(1));
     PolledPackets polled = poll_source();
     // While other work holds the RTNL lock, only a later poll has the result of the verification.
-    for (int poll_count = 0; polled.losses.empty() && polled.frames.empty() && poll_count < 600;
+    for (int poll_count = 0;
+         has_verification_timed_out && polled.losses.empty() && polled.frames.empty() && poll_count < 600;
          ++poll_count) {
       std::this_thread::sleep_for(std::chrono::milliseconds(100));
       polled = poll_source();
