@@ -36,6 +36,8 @@ constexpr int kMaxFailedRebuildProbeCount = 2;
 constexpr Duration kRemovedHolderTimeout = 30 * kDay;
 // The index saves its retention horizon periodically, so holders can have expired chunks this far beyond it.
 constexpr Duration kMaxSavedHorizonLag = 10 * kSecond;
+// Per audit, because each of these segments costs queries to every store node.
+constexpr size_t kMaxSearchedSegmentCount = 128;
 
 std::map<std::string_view, size_t> count_chunks_by_domain(const ClusterView& view,
                                                           const pb::Segment& segment) {
@@ -69,6 +71,8 @@ const StorePool& get_repair_pool(const ClusterView& view, const pb::Segment& seg
 
 // Release 0.3.0 ignores Segment.copies, and deletes such a chunk as an orphan.
 bool keeps_copies(const pb::NodeInfo& node) { return node.storage_format_version() >= 2; }
+
+bool is_chunk_present(const std::optional<pb::ChunkState>& report) { return report && report->exists(); }
 
 // These nodes divide the segment IDs evenly, in this order.
 std::vector<std::string> list_auditors(const ClusterView& view) {
@@ -146,6 +150,7 @@ Task<bool> SegmentAuditor::audit_segments() {
   co_await collect_reports(*segments);
   const bool has_new_ranks = list_assigned_ranks().size() > rank_count;
 
+  if (!(co_await find_unlisted_chunks(*segments)).ok()) co_return false;
   const StatusOr<Timestamp> index_horizon = co_await read_horizon_if_chunks_are_missing(*segments);
   if (!index_horizon.ok()) co_return false;
 
@@ -318,6 +323,79 @@ Task<> SegmentAuditor::collect_reports(std::vector<AuditedSegment>& segments) {
     for (size_t index = 0; index < check.reports.size(); ++index)
       *check.reports[index] = response->states(index);
   }
+}
+
+// Returns the unreadable segments to search in this audit. Successive audits take turns among the closed
+// ones.
+std::vector<SegmentAuditor::AuditedSegment*> SegmentAuditor::select_searched_segments(
+    std::vector<AuditedSegment>& segments) {
+  const uint64_t previous_id = std::exchange(last_searched_segment_id_, 0);
+  std::vector<AuditedSegment*> selected;
+  for (AuditedSegment& audited : segments) {
+    const pb::Segment& segment = audited.entry.segment;
+    const size_t existing_count = std::ranges::count_if(audited.reports, is_chunk_present);
+    if (is_segment_empty(segment) || existing_count >= segment.data_chunk_count() ||
+        is_retention_over(context_, get_retention_start(segment), segment.retention_limit()))
+      continue;
+    if (segment.state() == pb::Segment::OPEN) {
+      const bool is_unwritten =
+          existing_count == 0 && !has_decommissioned_holder(segment) &&
+          std::ranges::count(audited.reports, false, &std::optional<pb::ChunkState>::has_value) == 0;
+      if (is_recovery_due(segment) && !is_unwritten) selected.push_back(&audited);
+    } else if (segment.id() > previous_id && last_searched_segment_id_ == 0) {
+      selected.push_back(&audited);
+      if (selected.size() >= kMaxSearchedSegmentCount) last_searched_segment_id_ = segment.id();
+    }
+  }
+  return selected;
+}
+
+// A restored catalog entry can name holders that repair has since replaced. This asks the other store nodes
+// for the missing chunks of unreadable segments, and lists those that it finds as copies, which recover_size
+// promotes.
+Task<Status> SegmentAuditor::find_unlisted_chunks(std::vector<AuditedSegment>& segments) {
+  pb::CheckChunksRequest request;
+  std::vector<std::pair<AuditedSegment*, size_t>> chunks;
+  for (AuditedSegment* audited : select_searched_segments(segments)) {
+    for (size_t index = 0; index < audited->reports.size(); ++index) {
+      if (is_chunk_present(audited->reports[index])) continue;
+      pb::CheckChunksRequest::Query& query = *request.add_queries();
+      *query.mutable_chunk() = to_proto(ChunkId{audited->entry.segment.id(), index});
+      query.set_needs_final_size(is_recovery_due(audited->entry.segment));
+      chunks.emplace_back(audited, index);
+    }
+  }
+  if (chunks.empty()) co_return absl::OkStatus();
+  std::vector<std::string> nodes = list_auditors(*view_);
+  std::erase_if(nodes, [this](const std::string& node) {
+    return unreachable_since_.contains(node) || !keeps_copies(*view_->find_node(node));
+  });
+  std::vector<Task<StatusOr<pb::CheckChunksResponse>>> calls;
+  for (const std::string& node : nodes)
+    calls.push_back(context_.peers.call_rpc(node, kCheckChunks, request, kCheckTimeout));
+  const auto responses = co_await wait_for_all(context_.loop, std::move(calls));
+
+  std::set<AuditedSegment*> updated_segments;
+  for (size_t node_index = 0; node_index < nodes.size(); ++node_index) {
+    const StatusOr<pb::CheckChunksResponse>& response = responses[node_index];
+    if (!response.ok() || response->states_size() != request.queries_size()) continue;
+    const std::string& node = nodes[node_index];
+    for (size_t position = 0; const auto& [audited, index] : chunks) {
+      const pb::ChunkState& state = response->states(position++);
+      pb::Segment& segment = audited->entry.segment;
+      if (!state.exists() || !is_chunk_intact(segment, state) || segment.holders(index) == node ||
+          has_copy(segment, index, node))
+        continue;
+      add_copy(segment, index, node);
+      audited->copy_reports.push_back({.state = state});
+      updated_segments.insert(audited);
+    }
+  }
+  for (AuditedSegment* audited : updated_segments) {
+    CO_RETURN_IF_ERROR(co_await put_segment(catalog_, audited->entry));
+    ++audited->entry.version;
+  }
+  co_return absl::OkStatus();
 }
 
 // Returns 0 if no holder of a segment past its write deadline reports a missing chunk.

@@ -55,6 +55,8 @@ class SegmentAuditor {
   Task<StatusOr<std::vector<AuditedSegment>>> scan_assigned_segments();
   Task<> empty_deleted_segments(std::vector<AuditedSegment>& segments);
   Task<> collect_reports(std::vector<AuditedSegment>& segments);
+  std::vector<AuditedSegment*> select_searched_segments(std::vector<AuditedSegment>& segments);
+  Task<Status> find_unlisted_chunks(std::vector<AuditedSegment>& segments);
   Task<StatusOr<Timestamp>> read_horizon_if_chunks_are_missing(const std::vector<AuditedSegment>& segments);
   Task<bool> delete_if_chunks_expired(const AuditedSegment& audited);
   Task<> recover_size(AuditedSegment& audited);
@@ -88,6 +90,7 @@ class SegmentAuditor {
   Timestamp audit_start_ = 0;
   std::map<std::string, Timestamp> unreachable_since_;
   std::set<uint64_t> interrupted_segment_ids_;
+  uint64_t last_searched_segment_id_ = 0;  // 0 if the next search starts with the first segment.
   Statistics statistics_;
   // The active store nodes, with their failure domains, that `statistics_` assumes.
   std::map<std::string, std::string> audited_stores_;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "store/chunk_store.h"
+#include "store/segment_catalog.h"
 #include "store/segment_health.h"
 #include "store/store_rpc.h"
 #include "store/stripe.h"
@@ -60,6 +61,33 @@ TEST(StoreRepairTest, ReadsWithAnyTwoMachinesLost) {
         cluster.run_for(kSecond);
       }
     }
+  }
+}
+
+TEST(StoreRepairTest, FindsTheChunksThatMovedAfterARestoredCatalogEntry) {
+  for (const bool is_open : {false, true}) {
+    StoreCluster cluster(3, {.retention = 2 * kRetention});
+    cluster.write_slices(2, 12);
+    if (!is_open) cluster.run_for(kRepairDuration);
+    const std::vector<pb::Segment> backup = cluster.get_segments();
+    ASSERT_EQ(backup.at(0).state() == pb::Segment::OPEN, is_open);
+    for (size_t index = 0; index < 3; ++index) {
+      cluster.add_store();
+      const std::string name = "store" + std::to_string(index);
+      ASSERT_TRUE(cluster.run_task(cluster.get_membership().decommission_node(name)).ok());
+    }
+    cluster.run_for(kRepairDuration);
+    for (size_t index = 0; index < 3; ++index) cluster.get_store(index).lose_power();
+    ASSERT_TRUE(cluster.are_all_readable());
+
+    cluster.get_catalog().erase_entries();
+    for (const pb::Segment& segment : backup)
+      ASSERT_TRUE(cluster.run_task(put_segment(cluster.get_catalog(), {segment})).ok());
+    cluster.run_for(2 * kMinute);
+    for (const char* name : {"relay", "gateway"}) restart_with_disk(cluster.get_node(name), {});
+    cluster.run_for(kMinute);
+    EXPECT_TRUE(cluster.are_all_readable()) << is_open;
+    EXPECT_TRUE(is_fully_redundant(cluster)) << is_open;
   }
 }
 
