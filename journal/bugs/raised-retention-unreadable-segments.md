@@ -12,5 +12,6 @@ horizon whose chunks are gone. It allows 10 s, because the index saves the horiz
 
 **Cost.** One index read per audit while chunks are missing. A segment that is really lost in its last 10 s raises no alert.
 
-**Not covered.** By reading, holders that expire chunks while all index nodes are stopped get ahead of the saved horizon. A raise at
-that start then shows calls that cannot be downloaded.
+**Still open.** Holders that expire chunks while all index nodes are stopped get ahead of the saved horizon. A raise at
+that start then shows calls that cannot be downloaded. A fix needs holders to save and report their own horizons; it was not attempted.
+`NodeRetentionTest.KnownIssueRaiseAfterAnIndexOutageShowsACallWithoutChunks` expects that failure.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <nlohmann/json.hpp>
 
 #include "api/call_lookup.h"
@@ -71,6 +73,27 @@ TEST_F(NodeRetentionTest, NotFoundReportsAHorizonAfterTheExpiredCall) {
   const auto answer =
       nlohmann::json::parse(report_not_found(node.get_context(), "call", lookup.coverage).body);
   EXPECT_GT(answer.at("retention_horizon").get<std::string>(), format_time(call_start));
+}
+
+// README.md describes this known issue.
+TEST_F(NodeRetentionTest, KnownIssueRaiseAfterAnIndexOutageShowsACallWithoutChunks) {
+  cluster.emplace(SimulationOptions{.retention = 3 * kMinute, .synchronize_clocks = true});
+  add_node("gateway", "sniffer");
+  const std::vector<std::string> index_nodes = {"index1", "index2", "index3"};
+  for (const std::string& name : index_nodes) add_node(name, "index");
+  for (const char* name : {"store1", "store2", "store3"}) add_node(name, "store");
+  cluster->run_for(40 * kSecond);
+  send_call("call");
+  cluster->run_for(kMinute);
+  expect_complete_call("call");
+  for (const std::string& name : index_nodes) get_node(name).kill_process();
+  cluster->run_for(4 * kMinute);
+  ASSERT_EQ(count_chunks(), 0);
+  for (const std::string& name : index_nodes) get_node(name).start_process();
+  raise_retention();
+  cluster->run_for(kMinute);
+  const size_t expired_call_count = find_calls("call").size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expired_call_count, 0), "expired_call_count");
 }
 
 }  // namespace
