@@ -7,7 +7,7 @@ gaps. The fix of constant-header-same-callee caused this.
 
 **Cause.** `anonymous` no longer counted as a common number, and the legs had no other.
 
-**Fix.** It counts while the parent is unanswered.
+**Fix.** See anonymous-callers-merge, which replaced the first fix.
 
 **Test.** The split case `anonymous-caller-splits-b2bua`.
 

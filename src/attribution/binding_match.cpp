@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "signaling/leg_limits.h"
+
 namespace callcap {
 namespace {
 
@@ -295,6 +297,19 @@ StreamList list_binding_streams(const StreamIndex& streams, const MediaBinding& 
   const bool uses_peer = !binding.has_local() || (streams.count_streams(binding.local) > kMaxUnsharedCount &&
                                                   streams.count_streams(binding.peer) > 0);
   return streams.list_streams(uses_peer ? binding.peer : binding.local);
+}
+
+bool may_follow_hep_stall(const RangeContext& context, const BindingMatch& match) {
+  const MediaBinding& binding = *match.binding;
+  if (!binding.hep.is_copy ||
+      context.has_elapsed(std::min(context.run_start + signaling::kMaxHepDelay, binding.range.end + kSecond)))
+    return false;
+  if (context.is_rtp() && context.run_start > binding.range.start + binding.hep.get_delay() + kAnswerWindow)
+    return true;
+  return std::ranges::any_of(list_binding_streams(context.streams, binding), [&](const StreamHistory* other) {
+    return other->key.kind == StreamKind::kRtp && other->last_time >= binding.range.start &&
+           other->last_time < context.run_start;
+  });
 }
 
 MediaActivity find_media_activity(const RangeContext& context, const MediaBinding& binding) {

@@ -41,6 +41,9 @@ BindingMatches match_bindings(const RangeContext& context);
 // True if the stream's floating address moved to this node too late for it to see a packet at `time`.
 bool has_just_taken_over_address(const RangeContext& context, Timestamp time);
 
+// True if a stall of HEP may still hide the end of the call of `match`, and the setup of the range's call.
+bool may_follow_hep_stall(const RangeContext& context, const BindingMatch& match);
+
 // What other RTP streams show about a call's use of the local address of one binding.
 struct MediaActivity {
   bool is_running = false;  // One continues after the start of the range.

@@ -39,19 +39,16 @@ bool carries_speech(const MediaBinding& binding, uint8_t payload_type) {
 }
 
 // True if `stream` can have another call's codec: its payload type is in no SDP of `matches`, and its packets
-// are larger and more frequent than keep-alives or events.
+// are larger than keep-alives or events.
 bool can_be_other_codec(const BindingMatches& matches, const StreamHistory& stream) {
   const uint64_t max_keep_alive_size =
-      stream.key.source.address.is_ipv4() ? 62 : 82;  // Frames with 8 bytes of payload.
-  constexpr Duration kMaxSpeechInterval = 400 * kMillisecond;
+      stream.key.source.address.is_ipv4() ? 58 : 78;  // Frames with 4 bytes of payload.
   const auto has_type = [&](const BindingMatch& match) {
     return has_payload_type(match.binding->rtp_maps, match.binding->media_type,
                             get_payload_type(stream.last_prefix));
   };
   const uint32_t count = stream.counters.packet_count;
-  return std::ranges::none_of(matches, has_type) &&
-         stream.counters.byte_count > count * max_keep_alive_size &&
-         stream.last_time - stream.first_time <= (count - 1) * kMaxSpeechInterval;
+  return std::ranges::none_of(matches, has_type) && stream.counters.byte_count > count * max_keep_alive_size;
 }
 
 // True if, between the starts of `binding` and the range, another source reported its end or another call
@@ -218,12 +215,7 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
       context_.run_end + kTimeTolerance < binding.range.start) {
     return false;
   }
-  // HEP can stall, and so hide the end of the call and the setup of the next one on its port.
-  if (binding.hep.is_copy && context_.is_rtp() &&
-      context_.run_start > binding.range.start + binding.hep.get_delay() + kAnswerWindow &&
-      !context_.has_elapsed(
-          std::min(context_.run_start + signaling::kMaxHepDelay, binding.range.end + kSecond)))
-    return false;
+  if (may_follow_hep_stall(context_, match)) return false;
   const TimeRange hold = {binding.range.start, start + 1};
   // Other calls can have the same peer address.
   if (!match.has_local_address() &&

@@ -357,8 +357,10 @@ bool depends_on_hep_clock(const RangeContext& context, const BindingMatches& mat
       return other.has_both_addresses() && !other.has_same_call(later) &&
              other.binding->range.start < range.start && other.binding->range.end > context.start;
     };
-    return later.has_both_addresses() &&
-           TimeRange{range.start, range.start + later.binding->hep.get_delay()}.contains(context.start) &&
+    const Duration delay = later.binding->hep.get_delay();
+    const Timestamp call_start = std::min(later.binding->call_start, range.start) - kTimeTolerance;
+    return later.has_both_addresses() && delay != 0 &&
+           TimeRange{call_start, range.start + delay}.contains(context.run_start) &&
            std::ranges::any_of(matches, is_earlier_holder);
   });
 }

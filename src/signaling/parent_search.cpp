@@ -57,8 +57,7 @@ bool is_withheld_number(std::string_view number) {
   });
 }
 
-// True if the legs have the same caller or the same callee, in any header. A withheld number counts only
-// while `right` is unanswered.
+// True if the legs have the same caller or the same callee, in any header.
 bool has_common_number(const Leg& left, const Leg& right) {
   const auto has_common_value = [&](std::string Leg::* number,
                                     std::vector<std::string> Leg::* other_numbers) {
@@ -66,7 +65,7 @@ bool has_common_number(const Leg& left, const Leg& right) {
       const auto is_equal = [&](std::string_view other) {
         return get_number_suffix(value) == get_number_suffix(other);
       };
-      return (right.answered_at == 0 || !is_withheld_number(value)) &&
+      return !is_withheld_number(value) &&
              (is_equal(right.*number) || std::ranges::any_of(right.*other_numbers, is_equal));
     };
     return is_in_right(left.*number) || std::ranges::any_of(left.*other_numbers, is_in_right);
@@ -93,9 +92,11 @@ bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& par
     const Leg* leg = state.legs.find_leg(id);
     return leg && has_common_number(child, *leg);
   };
+  const bool are_both_anonymous =
+      is_withheld_number(child.from_number) && is_withheld_number(parent.from_number);
   return is_shared_value(state, key, parent) && !shares_number(parent.id) &&
          std::ranges::none_of(parent.children, shares_number) &&
-         (key.rule == kParentHeader || !follows_immediately(state, child, parent));
+         ((key.rule == kParentHeader && !are_both_anonymous) || !follows_immediately(state, child, parent));
 }
 
 // True if another call than `parent` may have given `key` to `child`.

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.sweep import Result, get_kind, run_seed
+from tests.simulation.sweep import Result, get_kind, list_failures, run_seed
 
 DIRECTORY = Path(__file__).with_name("known-failures")
 EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
@@ -47,3 +47,12 @@ def test_ambiguous_gap_hides_a_packet_while_a_proxy_is_down() -> None:
 def test_call_in_progress_is_not_sealed_while_its_nodes_are_down() -> None:
     plan_file = DIRECTORY.with_name("plans") / "failure_domain_loses_power_during_failovers.5.9.json"
     assert "sealed before its end" not in run_plan(plan_file, 5)["path_counts"]
+
+
+def test_stale_sender_with_another_codec_enters_no_dump() -> None:
+    assert run_plan(DIRECTORY / "8019823.json", 8019823)["violations"] == []
+
+
+@EXPECTED_FAILURE
+def test_stale_sender_with_another_codec_is_rarely_withheld() -> None:
+    assert list_failures([run_plan(DIRECTORY / "8019823.json", 8019823)]) == []

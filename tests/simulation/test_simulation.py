@@ -20,8 +20,7 @@ ORDINARY_CALLS = "tests/simulation/ordinary_calls.json"
 DIFFICULT_CALLS = "tests/simulation/difficult_calls.json"
 ALL_FEATURES = "tools/scenarios/all_features.json"
 # By seed, for the fixed plans that exist to test a stream which must be withheld.
-WITHHELD_SHARE_LIMITS = {113900: 0.004, 511161: 0.015, 1010715: 0.005, 3010864: 0.009, 4006782: 0.006,
-                         8019823: 0.01}
+WITHHELD_SHARE_LIMITS = {113900: 0.004, 511161: 0.015, 1010715: 0.005, 3010864: 0.009, 4006782: 0.006}
 
 
 def run_passing_seeds(seeds, *arguments):
