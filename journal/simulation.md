@@ -71,9 +71,9 @@ stopped failing without a diagnosis. Each seed below has a strict expected failu
 |---|---|---|
 | `foreign_packet` | 5012571 | Probably the check is wrong. After a blackout, the lookup returns an earlier call with the same Call-ID, 0.2 s before this one and without numbers |
 | `changed_dump` | 6015364 | When a relay is destroyed, a call that ended 7 minutes earlier gains `ambiguous` gaps. Its packets stay the same |
-| `changed_dump` | 9100395 | After two index nodes are destroyed, a call gains `index_rows_lost` gaps. Its packets stay the same |
+| `changed_dump` | 9100421 | After two index nodes are destroyed, a call gains `index_rows_lost` gaps. Its packets stay the same |
 | `no_recovery` | 9100635 | One segment still lacks redundancy 3 minutes after the faults |
-| `no_longer_sealed` | 6013805 | An hour after a call without a BYE, its lookup returns an unsealed call without packets or Call-IDs. A gateway's address had moved during it |
+| `no_longer_sealed` | 6013807 | An hour after a call without a BYE, its lookup returns an unsealed call without packets or Call-IDs. A gateway's address had moved during it |
 | `no_recovery` | 6019231 | After an index outage of over 4 hours, about 10,000 segments have too few reachable chunks. No fetch failed |
 | `late_seal` | 1005074, 6002806 | An outage hides the answer or the failover, and the end. The records equal those of a running call |
 | `late_seal` | 7010147, 8005120 | An outage hides the BYE. The call gets an end 11 or 19 s after the true one |

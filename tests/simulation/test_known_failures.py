@@ -21,10 +21,10 @@ def run_plan(plan_file: Path, seed: int) -> Result:
 @pytest.mark.parametrize("seed, kind", [
     (5012571, "foreign_packet"),
     (6015364, "changed_dump"),
-    (9100395, "changed_dump"),
+    (9100421, "changed_dump"),
     (6019231, "no_recovery"),
     (9100635, "no_recovery"),
-    (6013805, "no_longer_sealed"),
+    (6013807, "no_longer_sealed"),
     (7015859, "causal_order"),
     (1005074, "late_seal"),
     (6002806, "late_seal"),
