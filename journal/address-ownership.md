@@ -100,7 +100,7 @@ first option above. If P leaves no hole, the captures also equal those of a thir
 Four cases are decidable from packets but not from records, and are not solved. Records do not count the SIP messages and relay commands
 of a hop. A stream without any record on one end looks like one that leaves the cluster. A node that fails before it publishes a stream's
 record loses the counts. Lost RTCP has no time, so it is dated by lost RTP if there is any: counting its whole stream gave an ordinary call a gap on
-an unrelated gateway that failed 8 s after the call's relay.
+an unrelated gateway that failed 8 s after the call's relay. The second and the fourth case were [fixed later](bugs/short-move-leaves-no-gap.md).
 
 ## Expired claims
 

@@ -11,4 +11,15 @@ revisions but stays `sealed`, because a sealed call never reopens.
 The same argument applies to two late answers. A held call that ends without a BYE sends what a call that stays on hold sends, so it is
 sealed after 4 hours. A call is `not_found` until its first record arrives, and that answer lists the times that no node has published.
 
-**Test.** `IndexKnownIssueTest` expects each of these failures.
+## Review by a model that did not write this argument
+
+**It holds** for the moment of the seal if all the call's nodes are cut off, and for a held call that ends without any packet. It does not
+cover three cases in which the system does know:
+
+| Case | Result |
+|---|---|
+| A new call whose sniffer is reachable | [Fixed](new-call-not-found.md). The argument confused what the index knows with what the cluster knows |
+| The nodes return, and their records show that the call continues | Open, by choice. `not_yet_sealed` would be true, but it would withdraw a dump that was confirmed as sealed, which release 0.3.0 promises never to do, and the history checks report that as a violation. Each revision has the packets so far, and a gap for the rest |
+| The sniffers are reachable, but publish no coverage for 55 s because nothing can be stored | Open, found by reading and not attempted. A sealer could ask them whether the call is in progress. It takes a failure of several failure domains, or full disks |
+
+**Test.** `IndexKnownIssueTest` expects the failure of the two undecidable cases, and of the call that stays sealed.

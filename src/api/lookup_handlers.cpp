@@ -10,6 +10,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/handlers.h"
+#include "api/new_call_lookup.h"
 #include "base/hash.h"
 #include "findings/findings.h"
 #include "manifest/manifest_json.h"
@@ -157,6 +158,12 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
   StatusOr<CallLookup> lookup = backend.run_on_loop([&] { return look_up_call(backend.index, identifier); });
   RETURN_IF_ERROR(to_unavailable(lookup.status()));
   auto& [manifests, coverage] = *lookup;
+  if (manifests.empty()) {
+    auto new_calls =
+        backend.run_on_loop([&] { return look_up_new_call(backend.node, backend.index, identifier); });
+    RETURN_IF_ERROR(to_unavailable(new_calls.status()));
+    manifests = *std::move(new_calls);
+  }
   if (manifests.empty()) return report_not_found(backend.node, identifier, coverage);
   if (manifests.size() > 1) {
     RETURN_IF_ERROR(request.write_audit_entry("search", "call_id=" + identifier));

@@ -20,6 +20,8 @@ constexpr Duration kMaxRecordDelay = 5 * kSecond;
 // After this many consecutive failures, a replica gets empty requests until it answers one. If only its
 // answers are lost, it would otherwise apply the same backlog in every round.
 constexpr int kMaxFailedDeliveryCount = 30;
+// Several seconds of a proxy's records at full load.
+constexpr size_t kMaxPendingCallCount = 65'536;
 
 // What a publisher knows of one index node.
 struct Cursor {
@@ -120,7 +122,12 @@ class QuorumPublisher : public Publisher {
     const bool is_urgent = record.has_leg_state() || record.has_link() || record.has_shed();
     state_->close_time = std::min(
         state_->close_time, state_->context.loop.get_monotonic_time() + (is_urgent ? 0 : kMaxRecordDelay));
-    return state_->queue.add_record(std::move(record));
+    const bool is_call_record = describes_call(record);
+    const uint64_t call_id_hash = record.leg().call_id_hash();
+    const uint64_t sequence = state_->queue.add_record(std::move(record));
+    if (is_call_record) pending_calls_.push_back({sequence, call_id_hash});
+    if (pending_calls_.size() > kMaxPendingCallCount) pending_calls_.pop_front();
+    return sequence;
   }
 
   uint64_t publish_coverage(pb::Coverage coverage) override {
@@ -131,14 +138,29 @@ class QuorumPublisher : public Publisher {
     const uint64_t sequence =
         state_->queue.add_coverage(std::move(coverage), state_->context.loop.get_monotonic_time());
     state_->close_batches();
+    pending_calls_.erase(pending_calls_.begin(), find_first_pending_call());
     return sequence;
   }
 
   uint64_t get_acknowledged_sequence() const override { return state_->queue.get_acknowledged_sequence(); }
   size_t get_backlog_size() const override { return state_->queue.get_backlog_size(); }
+  bool has_pending_call(uint64_t call_id_hash) const override {
+    return std::any_of(find_first_pending_call(), pending_calls_.end(),
+                       [&](const PendingCall& call) { return call.call_id_hash == call_id_hash; });
+  }
 
  private:
+  struct PendingCall {
+    uint64_t sequence = 0;
+    uint64_t call_id_hash = 0;
+  };
+
+  std::deque<PendingCall>::const_iterator find_first_pending_call() const {
+    return std::ranges::upper_bound(pending_calls_, get_acknowledged_sequence(), {}, &PendingCall::sequence);
+  }
+
   std::shared_ptr<PublisherState> state_;
+  std::deque<PendingCall> pending_calls_;  // Each coverage removes the acknowledged ones.
   pb::Coverage::SipRole sip_role_ = pb::Coverage::UNKNOWN;
   std::optional<Duration> clock_offset_;
 };

@@ -5,6 +5,9 @@
 
 namespace callcap {
 
+// True for the records that name a call's Call-ID and numbers.
+inline bool describes_call(const pb::Record& record) { return record.has_leg_state() || record.has_shed(); }
+
 // Delivers the records and coverage of one capture log to the index, with one ordered cursor per index node,
 // so that a slow shard delays only itself. It keeps nothing on disk. Used on the event loop only, and may be
 // destroyed at any time.
@@ -21,6 +24,8 @@ class Publisher {
   virtual uint64_t get_acknowledged_sequence() const = 0;
   // The memory held by items that are not yet durable on a quorum.
   virtual size_t get_backlog_size() const = 0;
+  // True if a recent record of this Call-ID satisfies describes_call, and may not be on a quorum yet.
+  virtual bool has_pending_call(uint64_t call_id_hash) const = 0;
 };
 
 std::unique_ptr<Publisher> make_publisher(NodeContext& context);

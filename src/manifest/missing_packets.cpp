@@ -1,5 +1,6 @@
 #include "manifest/missing_packets.h"
 
+#include "base/address.h"
 #include "base/range_algebra.h"
 #include "fragment/fragment.h"
 #include "records/conversions.h"
@@ -88,6 +89,12 @@ bool is_sip_hop(const CallLeg& leg, const std::string& node) {
 
 }  // namespace
 
+bool has_withheld_packets(const Call& call, const std::string& node) {
+  return std::ranges::any_of(call.get_records(pb::Record::kGap), [&](const pb::Record* record) {
+    return record->node() == node && record->gap().key() != 0;
+  });
+}
+
 RangeSet find_sequence_losses(const pb::StreamRecord& stream) {
   RangeSet losses;
   uint64_t listed_count = 0;
@@ -102,6 +109,41 @@ RangeSet find_sequence_losses(const pb::StreamRecord& stream) {
   return losses;
 }
 
+RangeSet find_absent_streams(const Call& call, const std::set<std::string>& nodes, Direction direction) {
+  const auto is_egress = [](const pb::StreamRecord& stream) {
+    return stream.direction() == static_cast<uint32_t>(Direction::kEgress);
+  };
+  const bool is_sender = direction == Direction::kEgress;
+  // It omits the other endpoint, which a NAT between the two nodes can change.
+  const auto get_key = [&](const pb::StreamRecord& stream) {
+    return std::tuple<std::string_view, std::string_view, uint32_t>(
+        stream.protocol(), is_sender ? stream.source() : stream.destination(), stream.ssrc());
+  };
+  const std::vector<const pb::Record*> records = call.get_records(pb::Record::kStream);
+  std::set<std::tuple<std::string_view, std::string_view, uint32_t>> captured_keys;
+  std::map<IpAddress, std::string_view> nodes_by_address;
+  for (const pb::Record* record : records) {
+    const pb::StreamRecord& stream = record->stream();
+    if (is_egress(stream) == is_sender) captured_keys.insert(get_key(stream));
+    const std::string& local_endpoint = is_egress(stream) ? stream.source() : stream.destination();
+    // Withheld packets have a gap, and no stream record.
+    if (!local_endpoint.empty() && nodes.contains(record->node()) &&
+        !has_withheld_packets(call, record->node()))
+      nodes_by_address.emplace(decode_endpoint(local_endpoint).address, record->node());
+  }
+  RangeSet times;
+  for (const pb::Record* record : records) {
+    const pb::StreamRecord& stream = record->stream();
+    const std::string& remote_endpoint = is_sender ? stream.source() : stream.destination();
+    if (remote_endpoint.empty() || is_egress(stream) == is_sender || captured_keys.contains(get_key(stream)))
+      continue;
+    const auto owner = nodes_by_address.find(decode_endpoint(remote_endpoint).address);
+    if (owner != nodes_by_address.end() && owner->second != record->node())
+      times.add_range(widen_range(from_proto(stream.range()), kHopMargin));
+  }
+  return times;
+}
+
 RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& nodes) {
   using StreamKey = std::tuple<std::string_view, std::string_view, std::string_view, uint32_t>;
   std::map<StreamKey, std::map<std::string_view, HopEnd>> hops;
@@ -112,25 +154,18 @@ RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& node
     hops[key][record->node()].add_record(stream);
   }
   RangeSet mismatches;
-  RangeSet unsequenced;
   for (const auto& [key, ends] : hops) {
     const bool is_rtp = std::get<0>(key) == "rtp";
     for (const auto& [node, end] : ends) {
       for (const auto& [other_node, other] : ends) {
         // A network can lose packets, but it cannot deliver one that was not sent.
         if (node == other_node || !end.is_sender()) continue;
-        if (is_rtp) {
-          mismatches.add_ranges(end.find_missing_times(other));
-        } else {
-          unsequenced.add_ranges(end.find_unsequenced_missing_times(other));
-        }
+        mismatches.add_ranges(is_rtp ? end.find_missing_times(other)
+                                     : end.find_unsequenced_missing_times(other));
       }
     }
   }
-  // A concurrent RTP mismatch gives the time of a loss without sequence numbers.
-  for (const TimeRange& range : unsequenced.get_ranges()) {
-    if (mismatches.get_intersection(range).is_empty()) mismatches.add_range(range);
-  }
+  mismatches.add_ranges(find_absent_streams(call, nodes, Direction::kEgress));
   return mismatches;
 }
 

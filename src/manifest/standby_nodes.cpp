@@ -57,20 +57,17 @@ Timestamp find_media_start(const Call& call, const CallEnd& end) {
   return start;
 }
 
-// Returns the times at which an alternative node of `expectation` lacks sequence numbers of an RTP stream.
-RangeSet find_missing_rtp(const Call& call, const pb::ExpectationRecord& expectation) {
-  RangeSet missing;
+// Returns the times at which an alternative node of `expectation` lacks sequence numbers of an RTP stream, or
+// a whole stream that another node sent to it.
+RangeSet find_missing_media(const Call& call, const pb::ExpectationRecord& expectation) {
+  RangeSet missing = find_absent_streams(
+      call, {expectation.alternative_nodes().begin(), expectation.alternative_nodes().end()},
+      Direction::kIngress);
   for (const pb::Record* record : call.get_records(pb::Record::kStream)) {
     if (std::ranges::count(expectation.alternative_nodes(), record->node()) != 0)
       missing.add_ranges(find_sequence_losses(record->stream()));
   }
   return missing;
-}
-
-bool has_withheld_packets(const Call& call, const std::string& node) {
-  return std::ranges::any_of(call.get_records(pb::Record::kGap), [&](const pb::Record* record) {
-    return record->node() == node && record->gap().key() != 0;
-  });
 }
 
 }  // namespace
@@ -103,7 +100,7 @@ std::map<std::string, RangeSet> find_standby_windows(const Call& call, const Cal
     const Timestamp start = expectation.range().start();
     if (!expectation.sees_sip()) {
       ranges.add_ranges(find_silences(*media, {std::max(start, media_start), end.time}));
-      ranges.add_ranges(find_missing_rtp(call, expectation).get_intersection({start, window.end}));
+      ranges.add_ranges(find_missing_media(call, expectation).get_intersection({start, window.end}));
       ranges.add_ranges(hop_mismatches.get_intersection({start, window.end}));
     }
     if (!end.is_observed() || ranges.contains_range({end.time - 1, end.time}))

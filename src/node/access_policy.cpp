@@ -37,6 +37,7 @@ constexpr std::pair<std::string_view, RoleMask> kRequiredRoles[] = {
     {kSearchCalls.name, kApi},          {kListDigests.name, kIndex},
     {kExchangeState.name, kIndex},      {kKeepBlock.name, kIndex},
     {kGetPlan.name, kSniffer},          {kReadFragments.name, kStore},
+    {kFindPendingCall.name, kApi},
 };
 
 bool holds_shard(const pb::ShardMap& map, const std::string& node) {

@@ -133,6 +133,14 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
   return position;
 }
 
+bool CaptureLoop::has_uncommitted_call(uint64_t call_id_hash) const {
+  return std::ranges::any_of(uncommitted_, [&](const UncommittedBatch& batch) {
+    return std::ranges::any_of(batch.output.records, [&](const pb::Record& record) {
+      return record.leg().call_id_hash() == call_id_hash && describes_call(record);
+    });
+  });
+}
+
 Task<> CaptureLoop::remove_spill() {
   co_await run_in_worker(context_.loop, WorkerPool::kDisk, [this] { RingSpill::remove_file(context_.disk); });
 }

@@ -12,6 +12,8 @@ inline constexpr RpcMethod<pb::LogTailRequest, pb::LogTail> kGetLogTail{"mirror.
 inline constexpr RpcMethod<pb::MirrorReadRequest, WithAttachments<pb::Empty>> kReadMirror{"mirror.read"};
 inline constexpr RpcMethod<pb::CopyActionRequest, pb::CopyActionResponse> kGetCopyAction{
     "sniffer.get_copy_action"};
+inline constexpr RpcMethod<pb::PendingCallRequest, pb::PendingCallResponse> kFindPendingCall{
+    "sniffer.find_pending_call", RpcDelivery::kDeferred};
 inline constexpr RpcMethod<pb::PeerDeliveryRequest, pb::Empty> kDeliverPeerUpdates{"sniffer.deliver_updates",
                                                                                    RpcDelivery::kDeferred};
 

@@ -38,10 +38,23 @@ TEST_F(IndexKnownIssueTest, HeldCallThatEndsWithoutAByeIsNotSealedWithinAMinute)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(manifest.state(), pb::Manifest::SEALED), "SEALED");
 }
 
-TEST_F(IndexKnownIssueTest, NewCallIsNotFoundUntilItsFirstRecordArrives) {
-  publish_records({make_leg("call").make_state("proxy")});
-  const size_t call_count = find_calls("call").value().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1), "call_count");
+TEST_F(IndexKnownIssueTest, CallStaysSealedAfterItsNodesShowThatItIsInProgress) {
+  const TestLeg leg = make_leg("call");
+  publish_records(
+      {leg.make_state("proxy", leg.start + kSecond), leg.make_fragment("relay", cluster->get_time())});
+  cluster->run_for(10 * kSecond);
+  for (const bool is_isolated : {true, false}) {
+    for (const char* node : {"proxy", "relay"}) cluster->set_node_isolated(node, is_isolated);
+    for (int slice = 0; slice < 24; ++slice) {
+      publish_records({leg.make_fragment("relay", cluster->get_time())});
+      cluster->run_for(kSliceDuration);
+    }
+  }
+  const pb::Manifest manifest = find_call("call");
+  EXPECT_EQ(manifest.fragments_size(), 49);
+  EXPECT_TRUE(std::ranges::any_of(
+      manifest.gaps(), [&](const pb::ManifestGap& gap) { return gap.range().end() > cluster->get_time(); }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(manifest.state(), pb::Manifest::NOT_YET_SEALED), "NOT_YET_SEALED");
 }
 
 }  // namespace

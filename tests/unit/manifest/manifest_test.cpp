@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 #include <random>
@@ -394,6 +395,86 @@ TEST_F(ManifestTest, PacketThatItsSenderLacksGivesGapOnAnyNodeWithoutCoverage) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
   set_coverage("other", {{-1000, 29}, {30, 20000}});
   EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other address_moved 29 30"));
+}
+
+// The relay sends RTP to the gateway. The node "other" is down from second 10 to 20.
+class ShortMoveTest : public ManifestTest {
+ protected:
+  ShortMoveTest() {
+    add_answered_call(30);
+    add_bye(30);
+    for (int second = 4; second < 30; second += 5)
+      records.push_back(leg.make_fragment("relay", get_time(second)));
+    set_coverage("other", {{-1000, 10}, {20, 20000}});
+    for (const char* node : {"gateway", "relay"}) add_stream(node, "relay", "rtp", 1400);
+  }
+
+  pb::StreamRecord& add_stream(const std::string& node, const std::string& sender, const char* protocol,
+                               int packet_count) {
+    const std::string relay = encode_endpoint({*parse_ip_address("198.18.0.1"), 10000});
+    const std::string gateway = encode_endpoint({*parse_ip_address("198.18.0.2"), 20000});
+    pb::StreamRecord& stream = add_rtp_stream(node, packet_count, 0);
+    stream.set_protocol(protocol);
+    stream.set_direction(static_cast<uint32_t>(node == sender ? Direction::kEgress : Direction::kIngress));
+    stream.set_source(sender == "relay" ? relay : gateway);
+    stream.set_destination(sender == "relay" ? gateway : relay);
+    return stream;
+  }
+
+  bool has_gap_on_other() {
+    const pb::Manifest manifest = build_single_manifest();
+    return std::ranges::any_of(manifest.gaps(), [](const pb::ManifestGap& gap) {
+      return gap.node() == "other" && from_proto(gap.range()).contains(get_time(15));
+    });
+  }
+};
+
+TEST_F(ShortMoveTest, StreamThatItsSenderLacksEntirelyGivesGap) {
+  EXPECT_FALSE(has_gap_on_other());
+  add_stream("gateway", "relay", "rtcp", 1);
+  EXPECT_TRUE(has_gap_on_other());
+  add_stream("relay", "relay", "rtcp", 1)
+      .set_destination(encode_endpoint({*parse_ip_address("198.18.9.9"), 1}));
+  EXPECT_FALSE(has_gap_on_other());
+}
+
+TEST_F(ShortMoveTest, StreamThatItsReceiverLacksEntirelyGivesGapOnlyOnAnotherOwner) {
+  add_stream("gateway", "gateway", "rtcp", 1);
+  EXPECT_FALSE(has_gap_on_other());
+  records.push_back(leg.make_receipt("other", 7));
+  records.emplace_back(leg.make_expectation("proxy", "other", 7))
+      .mutable_expectation()
+      ->add_alternative_nodes("relay");
+  EXPECT_TRUE(has_gap_on_other());
+  add_stream("relay", "gateway", "rtcp", 1);
+  EXPECT_FALSE(has_gap_on_other());
+}
+
+TEST_F(ShortMoveTest, LostRtcpGivesGapAlthoughRtpIsLostAtAnotherTime) {
+  add_stream("gateway", "relay", "rtp", 1400).set_ssrc(9);
+  add_stream("relay", "relay", "rtp", 1399).set_ssrc(9);
+  EXPECT_FALSE(has_gap_on_other());
+  add_stream("gateway", "relay", "rtcp", 6);
+  add_stream("relay", "relay", "rtcp", 5);
+  EXPECT_TRUE(has_gap_on_other());
+}
+
+// Each test expects the failure of a check of the right answer. README.md describes these known issues.
+using ShortMoveKnownIssueTest = ShortMoveTest;
+
+TEST_F(ShortMoveKnownIssueTest, LostSipInsideADialogGivesNoGap) {
+  // The gateway received a message at second 15, and the proxy has none in that slice.
+  records.emplace_back(leg.make_fragment("gateway", get_time(15), 1))
+      .mutable_fragment()
+      ->clear_last_media_offset();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap_on_other()), "has_gap_on_other");
+}
+
+TEST_F(ShortMoveKnownIssueTest, LossGivesNoGapIfASecondFailureDestroysTheStreamRecord) {
+  // The relay lacks a packet that the gateway has, and loses power before it publishes its count.
+  records.pop_back();
+  set_coverage("relay", {{-1000, 29}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap_on_other()), "has_gap_on_other");
 }
 
 TEST_F(ManifestTest, NodeThatMayHaveReplacedDeadOwnerUnnoticedHasGap) {

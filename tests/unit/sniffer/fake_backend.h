@@ -61,6 +61,7 @@ class FakePublisher : public Publisher {
   uint64_t get_acknowledged_sequence() const override { return acknowledged_count_; }
   // Items count as large, so that a short test reaches the sniffer's backlog limits.
   size_t get_backlog_size() const override { return backlog_.size() << 18; }
+  bool has_pending_call(uint64_t /*call_id_hash*/) const override { return false; }
 
  private:
   uint64_t add_item(FakeBackend::Item item) {

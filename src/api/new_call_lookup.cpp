@@ -1,0 +1,57 @@
+#include "api/new_call_lookup.h"
+
+#include "base/leg_id.h"
+#include "runtime/synchronization.h"
+#include "sniffer/rpc_methods.h"
+
+namespace callcap {
+namespace {
+
+// Long, because a request that times out makes its node suspected.
+constexpr Duration kRequestTimeout = 5 * kSecond;
+// A lookup waits this long for the sniffers' answers. Its `not_found` lists the lag of the others.
+constexpr Duration kResponseTimeout = kSecond;
+constexpr Duration kPublicationTimeout = 3 * kSecond;
+constexpr Duration kPollInterval = 200 * kMillisecond;
+
+Task<bool> has_pending_call(Peers& peers, std::string node, pb::PendingCallRequest request) {
+  const auto response = co_await peers.call_rpc(std::move(node), kFindPendingCall, request, kRequestTimeout);
+  co_return response.ok() && response->is_pending();
+}
+
+Task<bool> is_pending_on_any_sniffer(NodeContext& context, uint64_t call_id_hash) {
+  pb::PendingCallRequest request;
+  request.set_call_id_hash(call_id_hash);
+  TaskGroup<bool> requests(context.loop);
+  const std::shared_ptr<const ClusterView> view = context.membership.get_view();
+  for (const pb::NodeInfo& node : view->get_nodes()) {
+    // Release 0.3.0 answers Unavailable to an unknown method, and would be suspected for it.
+    if (node.is_sniffer() && !node.is_decommissioned() && node.storage_format_version() != 0 &&
+        !context.peers.is_suspected(node.name()))
+      requests.add_task(has_pending_call(context.peers, node.name(), request));
+  }
+  const Timestamp deadline = context.loop.get_monotonic_time() + kResponseTimeout;
+  while (const std::optional<bool> is_pending = co_await requests.take_next(
+             std::max<Duration>(0, deadline - context.loop.get_monotonic_time()))) {
+    if (*is_pending) co_return true;
+  }
+  co_return false;
+}
+
+}  // namespace
+
+Task<StatusOr<std::vector<pb::Manifest>>> look_up_new_call(NodeContext& context, IndexClient& index,
+                                                           std::string call_id) {
+  const Timestamp deadline = context.loop.get_monotonic_time() + kPublicationTimeout;
+  // The index is read afterwards in any case, because a record may have just reached it.
+  const bool is_pending =
+      co_await is_pending_on_any_sniffer(context, hash_call_id(call_id, context.hash_key));
+  while (true) {
+    CO_ASSIGN_OR_RETURN(std::vector<pb::Manifest> manifests, co_await index.find_calls(call_id));
+    if (!manifests.empty() || !is_pending || context.loop.get_monotonic_time() >= deadline)
+      co_return manifests;
+    co_await sleep_for(context.loop, kPollInterval);
+  }
+}
+
+}  // namespace callcap
