@@ -401,7 +401,8 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     if ((is_expired && !is_kept) || result.nodes.empty() || !has_call_evidence(call)) continue;
     if (is_kept) list_unkept_records(call, result);
     if (is_expired) expire_unkept_fragments(call, arena);
-    for (const CallLeg& leg : call.legs) result.legs.push_back({leg.id, leg.scope, leg.start, leg.parent});
+    for (const CallLeg& leg : call.legs)
+      result.legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed()});
     if (result.status.ok() && call.deletion_end != 0) {
       finish_deletion(call, coverage.complete_until, result);
     } else if (result.status.ok()) {

@@ -10,6 +10,7 @@ struct LegScope {
   TimeRange scope;
   Timestamp start = 0;
   std::optional<LegId> parent;
+  bool is_start_missed = false;
 };
 
 // Returns the records that erase the call of `legs` up to `end`. Each names its leg's parent and children, so

@@ -468,9 +468,11 @@ const pb::Record* Call::find_refusal() const {
   return refusal;
 }
 
-bool Call::is_start_missed() const {
-  return std::ranges::none_of(get_root().records, &pb::Record::has_shed) &&
-         std::ranges::all_of(get_root().states,
+bool Call::is_start_missed() const { return get_root().is_start_missed(); }
+
+bool CallLeg::is_start_missed() const {
+  return std::ranges::none_of(records, &pb::Record::has_shed) &&
+         std::ranges::all_of(states,
                              [](const pb::Record* record) { return record->leg_state().is_start_missed(); });
 }
 

@@ -21,6 +21,9 @@ struct CallLeg {
   std::string call_id;
   std::optional<LegId> parent;
   std::string parent_evidence;
+
+  // True if no node saw the first INVITE.
+  bool is_start_missed() const;
 };
 
 // A tree of legs. It points into the records that it was assembled from.

@@ -45,6 +45,15 @@ bool was_in_progress_at(const CallLeg& leg, Timestamp time) {
   return has_later_message;
 }
 
+// True if `leg` has no seal and no end, and is the last use of its LegId before the tombstone at `time`. The
+// records of a leg whose start was missed would then have joined it.
+bool is_open_until(const CallLeg& leg, Timestamp time) {
+  return leg.scope.end == time && leg.start > time - kMaxHiddenDuration &&
+         std::ranges::none_of(leg.records, [](const pb::Record* record) {
+           return record->has_seal() || record->leg_state().end() != 0;
+         });
+}
+
 // True if the link `record` would have put all of `call` into the call of the link's other leg.
 bool joins_whole_call(const Call& call, const pb::Record& record, bool is_other_root) {
   if (record.link().evidence() == kReversedTagsEvidence) return true;
@@ -80,9 +89,11 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
   for (const pb::Record* record : records) {
     if (!record->has_deletion()) continue;
     const pb::DeletionRecord& deletion = record->deletion();
-    tombstones_.emplace(
-        from_proto(record->leg()),
-        Tombstone{{record->time(), deletion.end() + kMaxHiddenDuration}, deletion.end(), deletion.is_root()});
+    tombstones_.emplace(from_proto(record->leg()),
+                        Tombstone{{record->time(), deletion.end() + kMaxHiddenDuration},
+                                  deletion.end(),
+                                  deletion.is_root(),
+                                  deletion.is_start_missed()});
     for (const pb::DeletionRecord::LinkedLeg& leg : deletion.linked_legs()) {
       Timestamp& end = named_legs_[{from_proto(leg.id()), leg.start()}];
       end = std::max(end, leg.deletion_end());
@@ -141,7 +152,9 @@ void Deletions::mark_call(Call& call) const {
     if (const auto named = named_legs_.find({leg.id, leg.start}); named != named_legs_.end())
       call.deletion_end = std::max(call.deletion_end, named->second);
     for (auto [entry, last] = tombstones_.equal_range(leg.id); entry != last; ++entry) {
-      if (was_in_progress_at(leg, entry->second.hidden_range.start + kDeletionMargin))
+      const Timestamp start = entry->second.hidden_range.start;
+      if (was_in_progress_at(leg, start + kDeletionMargin) ||
+          (entry->second.is_start_missed && is_open_until(leg, start)))
         call.deletion_end = std::max(call.deletion_end, entry->second.erased_until);
     }
   }

@@ -33,6 +33,7 @@ class Deletions {
     TimeRange hidden_range;
     Timestamp erased_until = 0;
     bool is_root = false;
+    bool is_start_missed = false;
   };
 
   const Tombstone* find_tombstone(const LegId& leg, Timestamp time) const;

@@ -73,6 +73,20 @@ TEST_F(DeletionTest, LateAliasAndChildAreErased) {
   }
 }
 
+TEST_F(DeletionTest, LateRefusalBelongsToADeletedCallOnlyIfItsStartWasMissed) {
+  for (const bool is_start_missed : {true, false}) {
+    const TestLeg shed = make_leg(is_start_missed ? "missed" : "retried");
+    cluster->run_for(6 * kSecond);
+    const TestLeg later = make_leg(shed.call_id);
+    pb::Record state = later.make_state("relay", 0, later.start + kSecond);
+    state.mutable_leg_state()->set_is_start_missed(is_start_missed);
+    publish_records({state});
+    delete_call(find_call(shed.call_id));
+    publish_records({shed.make_shed("proxy")});
+    EXPECT_EQ(find_calls(shed.call_id).value().size(), is_start_missed ? 0 : 1) << shed.call_id;
+  }
+}
+
 class LateLegDeletionTest : public DeletionTest {
  protected:
   LateLegDeletionTest() {
