@@ -225,6 +225,10 @@ EngineOutput Engine::take_output() { return implementation_->take_output(); }
 
 EngineStatistics Engine::get_statistics() const { return implementation_->get_statistics(); }
 
+bool Engine::has_unpublished_leg(uint64_t call_id_hash) const {
+  return implementation_->get_tracker().has_unpublished_leg(call_id_hash);
+}
+
 std::vector<SharedBytes> Engine::take_log_batch() { return implementation_->get_log().take_batch(); }
 
 Status Engine::replay_log_batch(const SharedBytes& batch) { return implementation_->replay_batch(batch); }

@@ -104,6 +104,8 @@ class Engine {
 
   EngineOutput take_output();
   EngineStatistics get_statistics() const;
+  // As Tracker::has_unpublished_leg.
+  bool has_unpublished_leg(uint64_t call_id_hash) const;
 
   // Returns the compact encoding of all inputs since the previous call, as pieces to concatenate. A new
   // engine retains nothing for it until the first call, so call it once before the first checkpoint.

@@ -26,6 +26,7 @@ class LegTable {
   // By the names that a message may use instead of the id: the LegId::call_id_hash, and the LegId::tag_hash
   // of each callee tag.
   LegIndex& get_alias_index() { return alias_index_; }
+  const LegIndex& get_alias_index() const { return alias_index_; }
 
   // Adds `leg` to the legs that may be removed to make space, or removes it from them.
   void set_evictable(Leg& leg, bool is_evictable, Timestamp now);

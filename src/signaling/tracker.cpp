@@ -446,6 +446,11 @@ Timestamp Tracker::get_watermark() const {
   return state.hep_delay.get_watermark(state.now);
 }
 
+bool Tracker::has_unpublished_leg(uint64_t call_id_hash) const {
+  return std::ranges::any_of(implementation_->get_state().legs.get_alias_index().find_legs(call_id_hash),
+                             [](const Leg* leg) { return leg->unpublished_change_time != 0; });
+}
+
 TrackerStatistics Tracker::get_statistics() const {
   const TrackerState& state = implementation_->get_state();
   TrackerStatistics statistics = state.statistics;

@@ -104,6 +104,8 @@ class Tracker {
   // The caller consumes the elements and clears the vectors, at the latest before save_state.
   TrackerOutput& get_output();
   TrackerStatistics get_statistics() const;
+  // True if a leg with this LegId::call_id_hash has a change whose record is not in the output yet.
+  bool has_unpublished_leg(uint64_t call_id_hash) const;
   // The nodes that hold an open binding from this node, sorted.
   std::vector<std::string> get_binding_destinations() const;
 

@@ -17,6 +17,9 @@ constexpr Duration kUrgentCommitTimeout = 250 * kMillisecond;
 constexpr double kUrgentRingFill = 0.25;
 constexpr Duration kCheckpointCommitInterval = 50 * kMillisecond;
 
+constexpr Duration kNextPollTimeout = 500 * kMillisecond;
+constexpr Duration kNextPollCheckInterval = 25 * kMillisecond;
+
 // A file ends with the first slice at which it is this many times larger than its checkpoint, or this old.
 // That bounds both the cost of checkpoints and the replay before a restarted sniffer reads its rings.
 constexpr uint64_t kFileToCheckpointRatio = 4;
@@ -133,8 +136,16 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
   return position;
 }
 
-bool CaptureLoop::has_uncommitted_call(uint64_t call_id_hash) const {
-  return std::ranges::any_of(uncommitted_, [&](const UncommittedBatch& batch) {
+Task<bool> CaptureLoop::find_pending_call(uint64_t call_id_hash) {
+  EventLoop& loop = context_.loop;
+  const Timestamp request_time = context_.clock.get_time();
+  const Timestamp deadline = loop.get_monotonic_time() + kNextPollTimeout;
+  while (load_.capture_time < request_time && loop.get_monotonic_time() < deadline)
+    co_await sleep_for(loop, kNextPollCheckInterval);
+  if (co_await run_in_worker(loop, WorkerPool::kCapture,
+                             [&] { return capture_.has_unpublished_leg(call_id_hash); }))
+    co_return true;
+  co_return std::ranges::any_of(uncommitted_, [&](const UncommittedBatch& batch) {
     return std::ranges::any_of(batch.output.records, [&](const pb::Record& record) {
       return record.leg().call_id_hash() == call_id_hash && describes_call(record);
     });

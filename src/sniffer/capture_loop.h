@@ -21,10 +21,9 @@ class CaptureLoop {
   Task<> run_capture();
 
   const MirrorSender& get_mirror() const { return mirror_; }
-  // The packets before this time have been read.
-  Timestamp get_capture_time() const { return load_.capture_time; }
-  // As Publisher::has_pending_call, for the records that have not reached the publisher.
-  bool has_uncommitted_call(uint64_t call_id_hash) const;
+  // As Publisher::has_pending_call, for the records that have not reached the publisher. Waits for the next
+  // poll, because the INVITE may still be in a ring.
+  Task<bool> find_pending_call(uint64_t call_id_hash);
   void report_status(pb::NodeStatus& status) const;
 
  private:

@@ -63,6 +63,9 @@ class LiveCapture {
               std::optional<CaptureStart> start, std::optional<RingDrain> drain, Duration batch_interval);
 
   CaptureResult poll_source(const CaptureInput& input);
+  bool has_unpublished_leg(uint64_t call_id_hash) {
+    return engine_.get_engine().has_unpublished_leg(call_id_hash);
+  }
   // Requires CapturedBatch::needs_checkpoint.
   LogBatch save_checkpoint() const { return engine_.save_checkpoint(); }
   // As CaptureInput::committed_position. Another thread may call it during save_checkpoint.

@@ -12,9 +12,6 @@ namespace {
 // A sniffer reads its rings no earlier than this after its start, so that its peers can first deliver the
 // bindings for the packets that arrived while it was down.
 constexpr Duration kPeerRedeliveryDelay = 150 * kMillisecond;
-// A request for a pending call waits at most this long for the capture to reach the time of the request.
-constexpr Duration kNextPollTimeout = 500 * kMillisecond;
-constexpr Duration kNextPollCheckInterval = 25 * kMillisecond;
 
 class SnifferRole final : public Role {
  public:
@@ -58,14 +55,9 @@ class SnifferRole final : public Role {
 
  private:
   Task<StatusOr<pb::PendingCallResponse>> find_pending_call(uint64_t call_id_hash) {
-    // The INVITE may still be in a ring.
-    const Timestamp request_time = context_.clock.get_time();
-    for (Duration waited = 0;
-         capture_ && capture_->get_capture_time() < request_time && waited < kNextPollTimeout;
-         waited += kNextPollCheckInterval)
-      co_await sleep_for(context_.loop, kNextPollCheckInterval);
     pb::PendingCallResponse response;
-    response.set_is_pending((capture_ && capture_->has_uncommitted_call(call_id_hash)) ||
+    // In the order in which a record passes them.
+    response.set_is_pending((capture_ && co_await capture_->find_pending_call(call_id_hash)) ||
                             publisher_->has_pending_call(call_id_hash));
     co_return response;
   }
