@@ -199,11 +199,12 @@ std::optional<Ownership> find_foreign_output(const RangeContext& context, const 
   return result;
 }
 
-// True if the range is an exact copy of `input`, for which no call is a candidate. Its input is then known,
-// and find_origin_source has weighed it.
+// True if the range is an exact copy of `input`, for which no call is a candidate and no binding is delayed.
+// Its input is then known, and find_origin_source has weighed it.
 bool is_unclaimed_original(const RangeContext& context, const StreamHistory& input) {
   const auto& origins = context.range.origins;
   return origins.size() == 1 && origins[0].stream == input.id && origins[0].has_equal_header &&
+         !context.coverage.has_silent_source(context.start) &&
          input.find_range(context.start).verdict.get_kind() == Ownership::Kind::kUnknown;
 }
 

@@ -90,6 +90,14 @@ TEST_P(RandomTrafficTest, EveryCallIsExact) {
   }
 }
 
+TEST_P(RandomTrafficTest, EveryCallIsExactAfterAPartitionOfTheProxy) {
+  Fabric fabric;
+  const std::vector<Call> calls = send_random_calls(fabric, GetParam());
+  fabric.get_node(kProxy).partition = {get_time(8), get_time(22)};
+  fabric.run_until(90);
+  for (const Call& call : calls) expect_exact_call(fabric, call);
+}
+
 TEST_P(RandomTrafficTest, StoredFragmentsEqualEmittedFragments) {
   Fabric emitting(Fabric::Layout::kSingleFile);
   Fabric storing(Fabric::Layout::kSingleFile);
