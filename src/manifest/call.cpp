@@ -122,11 +122,16 @@ bool is_reuse(RecordSpan states, const LegStart& next) {
   return !is_open && (is_final || next.time > last_end + kTailDuration);
 }
 
-Timestamp find_scope_end(const CallLeg& leg, Timestamp next_start) {
+Timestamp find_scope_end(const CallLeg& leg, const LegStart& next) {
+  const Duration delay = next.record->leg_state().start_delay_milliseconds() * kMillisecond;
   Timestamp last_activity = leg.start;
   for (const pb::Record* record : leg.states) {
-    last_activity = std::max({last_activity, record->leg_state().start(), record->leg_state().end()});
+    // The node that reports a delay has compared it with the end that it saw, which can be as late.
+    const Timestamp end = delay != 0 && record->node() == next.node ? 0 : record->leg_state().end();
+    last_activity = std::max({last_activity, record->leg_state().start(), end});
   }
+  const Timestamp next_start =
+      std::min(next.time, std::max(next.time - delay, last_activity + 2 * kScopeMargin));
   return next_start - std::clamp<Duration>((next_start - last_activity) / 2, 0, kScopeMargin);
 }
 
@@ -158,7 +163,7 @@ void split_legs(RecordSpan records, std::vector<CallLeg>& legs) {
     const pb::LegRecord& state = record->leg_state();
     if (!state.is_start_missed() &&
         (is_reuse(legs.back().states, *start) || is_reuse_after_refusal(refusals, {start, starts.end()}))) {
-      const Timestamp boundary = find_scope_end(legs.back(), start->time);
+      const Timestamp boundary = find_scope_end(legs.back(), *start);
       legs.back().scope.end = boundary;
       legs.push_back({.id = id, .start = start->time, .scope = {boundary, kMaxTimestamp}});
       refusals.clear();
@@ -279,9 +284,19 @@ class LegForest {
     return leg - legs_.begin();
   }
 
+  // A leg can start before its parent, so the time of its link selects the use of the parent's LegId.
+  std::optional<size_t> find_sealed_parent(const CallLeg& leg, const pb::Record& seal) const {
+    const LegId parent = from_proto(seal.seal().parent());
+    const auto link = std::ranges::find_if(leg.records, [&](const pb::Record* record) {
+      return record->has_link() && may_join_legs(record->link()) &&
+             from_proto(record->link().other()) == parent;
+    });
+    return find_leg(parent, link == leg.records.end() ? seal.time() : (*link)->time());
+  }
+
   void add_edges(size_t index, const pb::Record& record) {
     if (record.seal().has_parent()) {
-      if (const auto parent = find_leg(from_proto(record.seal().parent()), record.time())) {
+      if (const auto parent = find_sealed_parent(legs_[index], record)) {
         edges_.push_back({false, record.seal().sealed_at(), index, *parent});
       }
     }

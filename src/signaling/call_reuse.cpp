@@ -64,6 +64,14 @@ bool is_superseded(const Leg& leg, Timestamp call_start) {
          leg.last_signaling_time < call_start;
 }
 
+// True if an offer without a callee tag is for another call, whose INVITE has yet to arrive as a HEP copy.
+bool precedes_copy_of_next_invite(const TrackerState& state, const Leg& leg) {
+  const bool is_session_deleted = leg.relay_sdp_time != 0 && !leg.has_relay_session;
+  return leg.has_sip && leg.answered_at != 0 &&
+         (leg.is_started_by_copy || state.unreadable.has_hep_copies(state.now)) &&
+         (leg.end != 0 || is_session_deleted);
+}
+
 // Replaces `leg` with an empty one that has the same id.
 Leg& restart_leg(TrackerState& state, Leg& leg) {
   const LegId id = leg.id;
@@ -111,6 +119,14 @@ Leg& select_call_of_offer(TrackerState& state, Leg& leg) {
       !leg.has_sip && !leg.has_outside_controller && leg.negotiations.empty() && !leg.dialogs.empty();
   const bool may_be_shed =
       leg.admission == Admission::kShed || leg.previous_calls.size() + 1 >= kMaxRecentCallCount;
+  if (precedes_copy_of_next_invite(state, leg)) {
+    if (leg.end == 0) {
+      leg.end = leg.last_signaling_time;
+      leg.end_reason = EndReason::kRelayDelete;
+      state.mark_changed(leg);
+    }
+    return restart_leg(state, leg);
+  }
   if (is_superseded(leg, state.now) || (follows_answered_session && may_be_shed))
     return restart_leg(state, leg);
   if (!follows_answered_session) return leg;

@@ -154,4 +154,12 @@ Timestamp get_link_expiry_time(const TrackerState& state, const Leg& leg) {
   return leg.has_sip ? leg.end + kForwardingWindow : 0;
 }
 
+void expire_link_keys(TrackerState& state, Leg& leg) {
+  const bool is_proxied = leg.is_transit && leg.children.empty() && leg.unmatched_keys.empty();
+  if (leg.has_sip && !is_proxied) {
+    for (const IndexEntry& entry : leg.link_keys) state.legs.get_expired_link_index().add_key(leg, entry.key);
+  }
+  state.legs.get_link_index().remove_leg(leg);
+}
+
 }  // namespace callcap::signaling

@@ -12,5 +12,7 @@ void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event);
 
 // Returns the time from which nothing can link to `leg`.
 Timestamp get_link_expiry_time(const TrackerState& state, const Leg& leg);
+// Call it from that time on.
+void expire_link_keys(TrackerState& state, Leg& leg);
 
 }  // namespace callcap::signaling

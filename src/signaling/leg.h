@@ -154,8 +154,9 @@ struct OpenGap {
   Kind kind = Kind::kLimitExceeded;
   Timestamp start = 0;
   NodeId node = kThisNode;  // The node that lacks packets.
+  uint64_t key = 0;         // Its GapRecord.key, while it is published and can be withdrawn.
 
-  void serialize(auto& archive) { archive(kind, start, node); }
+  void serialize(auto& archive) { archive(kind, start, node, key); }
 };
 
 // The entry of a leg in a LegIndex.
@@ -181,8 +182,9 @@ struct PreviousCall {
   // The hashes of its callee tags, its INVITE transactions and its late control transactions.
   std::vector<uint64_t> keys;
   bool is_merged = false;  // It stands for several shed calls, and has the keys of only the last.
+  Timestamp last_signaling_time = 0;
 
-  void serialize(auto& archive) { archive(identity, range, keys, is_merged); }
+  void serialize(auto& archive) { archive(identity, range, keys, is_merged, last_signaling_time); }
 };
 
 // In order of precedence.
@@ -291,15 +293,16 @@ struct LegControl {
 // What can link a leg to others. linking.h and late_linking.h maintain it.
 struct LegLinkEvidence {
   ParentCandidates parent_candidates;
-  std::vector<LinkKey> unmatched_keys;  // Of a sent INVITE, whose parent a late HEP copy may yet show.
+  std::vector<LegId> unproved_children;  // The latest legs whose `parent_candidates` are all in this call.
+  std::vector<LinkKey> unmatched_keys;   // Of a sent INVITE, whose parent a late HEP copy may yet show.
   ReceivedMessage last_received;
   uint64_t sdp_origin_hash = 0;     // Of the "o=" line in the latest received initial INVITE.
   bool has_constant_media = false;  // Another call has had the same pair of media addresses at the same time.
   bool has_shared_tags = false;     // Another leg has had both tags of one of its dialogs.
 
   void serialize(auto& archive) {
-    archive(parent_candidates, unmatched_keys, last_received, sdp_origin_hash, has_constant_media,
-            has_shared_tags);
+    archive(parent_candidates, unproved_children, unmatched_keys, last_received, sdp_origin_hash,
+            has_constant_media, has_shared_tags);
   }
 };
 
@@ -353,14 +356,24 @@ struct LegPublication {
   }
 };
 
+// How late HEP copies describe a leg. The other times of a leg are those of capture.
+struct LegCopyTimes {
+  bool is_started_by_copy = false;  // Its first SIP message was a HEP copy.
+  Duration start_delay = 0;         // See LegRecord.start_delay_milliseconds.
+  Timestamp last_send_time = 0;     // Of any SIP message, if the clock of the HEP sender is right.
+
+  void serialize(auto& archive) { archive(is_started_by_copy, start_delay, last_send_time); }
+};
+
 // The entries of a leg in the indexes and queues of LegTable.
 struct LegTableEntries {
   std::vector<IndexEntry> link_keys;
+  std::vector<IndexEntry> expired_link_keys;
   std::vector<IndexEntry> aliases;
   Timestamp eviction_time = 0;  // See LegTable::set_evictable. 0 unless it is evictable.
   Timestamp timer = 0;
 
-  void serialize(auto& archive) { archive(link_keys, aliases, eviction_time, timer); }
+  void serialize(auto& archive) { archive(link_keys, expired_link_keys, aliases, eviction_time, timer); }
 };
 
 // What one node knows of a leg, from its own packets or from other nodes. Times are 0 until they are known.
@@ -371,6 +384,7 @@ struct Leg : LegParties,
              LegMembership,
              LegBindings,
              LegPublication,
+             LegCopyTimes,
              LegTableEntries {
   LegId id;
   Timestamp start = 0;  // Of the first SIP or control message on this node.
@@ -407,9 +421,9 @@ struct Leg : LegParties,
     archive(static_cast<LegParties&>(*this), static_cast<LegDialogs&>(*this), static_cast<LegControl&>(*this),
             static_cast<LegLinkEvidence&>(*this), static_cast<LegMembership&>(*this),
             static_cast<LegBindings&>(*this), static_cast<LegPublication&>(*this),
-            static_cast<LegTableEntries&>(*this), id, start, last_signaling_time, last_media_time, has_sip,
-            is_entry, is_originated, is_transit, is_start_missed, is_setup_divided, sip_addresses,
-            previous_calls, subscription_end);
+            static_cast<LegCopyTimes&>(*this), static_cast<LegTableEntries&>(*this), id, start,
+            last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
+            is_start_missed, is_setup_divided, sip_addresses, previous_calls, subscription_end);
   }
 };
 

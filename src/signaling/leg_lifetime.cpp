@@ -30,9 +30,9 @@ Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
 }  // namespace
 
 void commit_leg(TrackerState& state, Leg& leg) {
-  retry_link(state, leg);
+  retry_links(state, leg);
   const Timestamp link_expiry_time = get_link_expiry_time(state, leg);
-  if (link_expiry_time <= state.now) state.legs.get_link_index().remove_leg(leg);
+  if (link_expiry_time <= state.now) expire_link_keys(state, leg);
   update_leg_count(state, leg);
   // The bindings of a shed call keep its media out of other calls.
   const auto has_both_addresses = [](const Binding& binding) {
@@ -45,6 +45,8 @@ void commit_leg(TrackerState& state, Leg& leg) {
   Timestamp time =
       std::min({get_expiry_time(state, leg), leg.get_ack_deadline(), state.now + kMaxTimerInterval});
   if (!leg.link_keys.empty()) time = std::min(time, link_expiry_time);
+  if (!leg.parent_candidates.legs.empty() && state.now < leg.start + kMaxHepDelay)
+    time = std::min(time, leg.start + kMaxHepDelay);
   if (leg.publication_deadline != 0) time = std::min(time, leg.publication_deadline);
   for (const Attempt& attempt : leg.attempts) {
     if (attempt.deadline != 0) time = std::min(time, attempt.deadline);

@@ -14,6 +14,7 @@ inline constexpr size_t kMaxControlTransactionCount = 500'000;
 inline constexpr size_t kMaxAttemptCount = 128;
 inline constexpr size_t kMaxDialogCount = 128;
 inline constexpr size_t kMaxChildCount = 1024;
+inline constexpr size_t kMaxUnprovedChildCount = 16;
 inline constexpr size_t kMaxBindingCount = 256;
 inline constexpr size_t kMaxDerivedBindingCount = 2 * kMaxBindingCount;  // For the addresses of both parties.
 inline constexpr size_t kMaxLinkKeyCount = 64;

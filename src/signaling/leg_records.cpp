@@ -23,6 +23,7 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   record.set_from_number(escape_invalid_utf8(leg.from_number));
   record.set_to_number(escape_invalid_utf8(leg.to_number));
   record.set_start(leg.start);
+  record.set_start_delay_milliseconds(leg.start_delay / kMillisecond);
   record.set_answered_at(leg.answered_at);
   record.set_end(leg.end);
   if (leg.end != 0) record.set_end_reason(get_end_reason_name(leg.end_reason));
@@ -162,13 +163,18 @@ bool is_disproved(const Leg& leg, OpenGap::Kind kind) {
          (std::ranges::any_of(leg.attempts, explains_outcome) || !leg.children.empty());
 }
 
-void publish_open_gap(TrackerState& state, const Leg& leg, const OpenGap& gap) {
+void publish_open_gap(TrackerState& state, const Leg& leg, OpenGap& gap) {
+  using enum OpenGap::Kind;
+  const bool can_be_disproved = gap.kind == kEncryptedIncomingHop || gap.kind == kEncryptedOutgoingHop;
   if (is_disproved(leg, gap.kind)) return;
+  if (can_be_disproved && gap.key == 0)
+    gap.key = state.make_key(state.options.node, leg.id, gap.kind, state.now);
   const TimeRange range = {gap.start, leg.end == 0 ? state.now : leg.end + kTransactionTimeout};
   const GapDescription description = describe_gap(gap.kind);
   pb::GapRecord& record =
       add_gap_record(state, leg, range, get_gap_reason_name(description.reason), description.message);
   record.set_affects_all_nodes(description.affects_all_nodes);
+  record.set_key(gap.key);
   record.set_is_open(leg.end == 0);
   state.output.records.back().set_node(state.node_names[gap.node]);
 }
@@ -201,7 +207,7 @@ void publish_leg(TrackerState& state, Leg& leg) {
     return;
   }
   if (leg.has_sip || (leg.has_outside_controller && leg.parents.empty())) publish_state(state, leg, time);
-  for (const OpenGap& gap : leg.gaps) publish_open_gap(state, leg, gap);
+  for (OpenGap& gap : leg.gaps) publish_open_gap(state, leg, gap);
 }
 
 void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::LinkRecord::Relation relation,
@@ -232,6 +238,19 @@ void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, st
   if (leg.admission == Admission::kShed) return;
   pb::GapRecord& gap = add_gap_record(state, leg, range, reason, message);
   if (holder) *gap.mutable_holder() = to_proto(*holder);
+}
+
+void withdraw_gap(TrackerState& state, const LegId& leg, Timestamp time, uint64_t key) {
+  pb::GapRecord& gap = *state.add_record(leg, time).mutable_gap();
+  gap.set_key(key);
+  gap.set_is_resolved(true);
+}
+
+void withdraw_disproved_gaps(TrackerState& state, Leg& leg) {
+  for (OpenGap& gap : leg.gaps) {
+    if (gap.key != 0 && is_disproved(leg, gap.kind))
+      withdraw_gap(state, leg.id, leg.start, std::exchange(gap.key, 0));
+  }
 }
 
 void publish_event(TrackerState& state, const Leg& leg, const Hop& hop, std::string_view kind,

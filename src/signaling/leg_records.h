@@ -18,6 +18,10 @@ void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::Lin
 void publish_reversed_id(TrackerState& state, const Leg& leg, const LegId& reversed_id);
 void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, std::string_view reason,
                  std::string_view message, std::optional<LegId> holder = std::nullopt);
+// Voids the gaps with `key` in the call that has `leg` at `time`.
+void withdraw_gap(TrackerState& state, const LegId& leg, Timestamp time, uint64_t key);
+// Voids the published gaps of hops that seemed to be encrypted, and have since appeared in plain text.
+void withdraw_disproved_gaps(TrackerState& state, Leg& leg);
 void publish_event(TrackerState& state, const Leg& leg, const Hop& hop, std::string_view kind,
                    std::string_view message);
 

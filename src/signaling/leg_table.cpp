@@ -19,6 +19,7 @@ Leg& LegTable::insert_leg(Leg leg) {
   if (leg.eviction_time != 0) evictable_legs_.emplace(leg.eviction_time, leg.id);
   entry = std::make_unique<Leg>(std::move(leg));
   link_index_.add_leg(*entry);
+  expired_link_index_.add_leg(*entry);
   alias_index_.add_leg(*entry);
   entry->aliases.reserve(2);
   alias_index_.add_key(*entry, entry->id.call_id_hash);
@@ -29,6 +30,7 @@ void LegTable::erase_leg(LegId id) {
   alias_index_.prefetch_key(id.call_id_hash);
   const auto entry = legs_.find(id);
   link_index_.remove_leg(*entry->second);
+  expired_link_index_.remove_leg(*entry->second);
   alias_index_.remove_leg(*entry->second);
   set_evictable(*entry->second, false, 0);
   legs_.erase(entry);

@@ -23,6 +23,9 @@ class LegTable {
   // By the values that can link another leg to them.
   LegIndex& get_link_index() { return link_index_; }
   const LegIndex& get_link_index() const { return link_index_; }
+  // By the link keys of legs that have ended, which only a late HEP copy can still match.
+  LegIndex& get_expired_link_index() { return expired_link_index_; }
+  const LegIndex& get_expired_link_index() const { return expired_link_index_; }
   // By the names that a message may use instead of the id: the LegId::call_id_hash, and the LegId::tag_hash
   // of each callee tag.
   LegIndex& get_alias_index() { return alias_index_; }
@@ -57,6 +60,7 @@ class LegTable {
   absl::flat_hash_map<LegId, std::unique_ptr<Leg>> legs_;
   absl::btree_set<std::pair<Timestamp, LegId>> evictable_legs_;
   LegIndex link_index_{&Leg::link_keys, kMaxLinkKeyCount};
+  LegIndex expired_link_index_{&Leg::expired_link_keys, kMaxLinkKeyCount};
   LegIndex alias_index_{&Leg::aliases, kMaxAliasCount};
   // An entry that differs from its leg's timer is obsolete.
   std::map<int64_t, TimerBucket> timers_;  // By interval number.

@@ -6,6 +6,7 @@
 #include "signaling/late_linking.h"
 #include "signaling/leg_records.h"
 #include "signaling/parent_search.h"
+#include "signaling/previous_calls.h"
 
 namespace callcap::signaling {
 namespace {
@@ -41,6 +42,11 @@ uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::st
 void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, LinkRule rule) {
   link_legs(state, leg, parent, get_rule_name(rule));
   if (!std::exchange(parent.is_transit, true)) state.mark_changed(parent);
+  for (Leg* linked : {&leg, &parent}) withdraw_disproved_gaps(state, *linked);
+}
+
+uint64_t make_candidate_gap_key(const TrackerState& state, const Leg& child) {
+  return state.make_key(state.options.node, child.id, child.start);
 }
 
 // The gaps are void in the call that the leg joins later.
@@ -48,10 +54,22 @@ void defer_link(TrackerState& state, Leg& leg, const LinkKey& key, const std::ve
   constexpr std::string_view kMessage =
       "a leg is not linked, because the evidence does not prove which call is its parent";
   leg.parent_candidates.key = key;
-  for (const Leg* candidate : candidates) {
+  for (Leg* candidate : candidates) {
     leg.parent_candidates.legs.push_back(candidate->id);
+    if (is_one_call(candidates)) {
+      std::vector<LegId>& children = candidate->unproved_children;
+      if (children.size() == kMaxUnprovedChildCount) children.erase(children.begin());
+      children.push_back(leg.id);
+    }
     publish_gap(state, *candidate, {state.now, state.now + 1}, kUnlinkedLegReason, kMessage, leg.id);
+    pb::Record& record = state.output.records.back();
+    record.mutable_gap()->set_key(make_candidate_gap_key(state, leg));
+    // By now, a call whose HEP copies are late may have the LegId.
+    if (candidate->is_started_by_copy) record.set_time(candidate->start);
   }
+  // It probably joins an established call.
+  if (candidates[0]->answered_at != 0 && awaits_late_copies(state, leg, *candidates[0], key))
+    leg.is_refusable = false;
   const Timestamp call_start = std::ranges::min(candidates, {}, &Leg::call_start)->call_start;
   publish_gap(state, leg, {call_start - kSecond, state.now + 1}, kUnlinkedLegReason, kMessage);
 }
@@ -116,28 +134,48 @@ void link_sent_leg(TrackerState& state, Leg& leg, const SipEvent& event, const I
     }
     return link_to_parent(state, leg, *match.parent, key.rule);
   }
+  if (!leg.parent_candidates.legs.empty()) return;
   if (!candidates.empty() && leg.parents.empty() && !find_named_dialog(state, keys.replaced_dialog))
     defer_link(state, leg, candidate_key, candidates);
   if (leg.parents.empty()) report_parent_on_previous_owner(state, leg, event.hop);
 }
 
+// `child` has proved to be of another call than its candidates.
+void withdraw_candidate_gaps(TrackerState& state, Leg& child) {
+  for (const LegId& id : std::exchange(child.parent_candidates, {}).legs) {
+    Leg* candidate = state.legs.find_leg(id);
+    if (!candidate) continue;
+    const PreviousCall* previous = find_previous_call_by_time(*candidate, child.start);
+    withdraw_gap(state, id, previous ? previous->range.start : candidate->start,
+                 make_candidate_gap_key(state, child));
+  }
+}
+
 // The HEP copy of a received INVITE, which is in `event`, can follow the INVITEs that it caused.
-void link_earlier_children(TrackerState& state, const Leg& leg, const SipEvent& event) {
+void link_earlier_children(TrackerState& state, Leg& leg, const SipEvent& event) {
+  const Timestamp send_time = state.now - event.hop.copy_delay;
   std::map<LegId, Leg*> children;
   for (const uint64_t key : extract_invite_keys(state, event).own_keys) {
-    for (Leg* child : state.legs.get_link_index().find_legs(make_orphan_key(key)))
-      children[child->id] = child;
+    for (const LegIndex* index : {&state.legs.get_link_index(), &state.legs.get_expired_link_index()}) {
+      for (Leg* child : index->find_legs(make_orphan_key(key))) children[child->id] = child;
+    }
   }
   for (const auto& [id, child] : children) {
     if (child->ancestry.depth > 0 || id == leg.ancestry.root || child->attempts.empty() ||
-        !child->parent_candidates.legs.empty() || child->start + kMaxHepDelay < state.now)
+        child->start + kMaxHepDelay < state.now)
       continue;
+    const bool follows_invite = child->start > send_time - kOrderingMargin;
+    if (!follows_invite && (!child->parent_candidates.legs.empty() || !child->is_active())) continue;
     const Attempt& invite = child->attempts.front();
     const SipEvent sent{
         event.message,
         state.resolve_hop(invite.source, invite.destination,
                           invite.source_host == kThisNode ? Direction::kEgress : Direction::kUnknown)};
     link_sent_leg(state, *child, sent, {.parent_keys = child->unmatched_keys});
+    if (child->parents != std::vector{leg.id}) continue;
+    withdraw_candidate_gaps(state, *child);
+    if (follows_invite)
+      backdate_start(leg, std::max(send_time, child->start - kOrderingMargin), /*is_confirmed=*/true);
   }
 }
 
@@ -225,6 +263,11 @@ void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event)
   }
 }
 
+void retry_link(TrackerState& state, Leg& leg) {
+  Leg* parent = resolve_parent(state, leg);
+  if (parent) link_to_parent(state, leg, *parent, std::exchange(leg.parent_candidates, {}).key.rule);
+}
+
 }  // namespace
 
 void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view evidence) {
@@ -273,9 +316,11 @@ void link_by_binding(TrackerState& state, Leg& leg, const Binding& binding) {
   link_legs(state, is_child ? leg : *others[0], is_child ? *others[0] : leg, get_rule_name(kRelaySession));
 }
 
-void retry_link(TrackerState& state, Leg& leg) {
-  Leg* parent = resolve_parent(state, leg);
-  if (parent) link_to_parent(state, leg, *parent, std::exchange(leg.parent_candidates, {}).key.rule);
+void retry_links(TrackerState& state, Leg& leg) {
+  retry_link(state, leg);
+  for (const LegId& id : leg.unproved_children) {
+    if (Leg* child = state.legs.find_leg(id)) retry_link(state, *child);
+  }
 }
 
 void link_by_dialog(TrackerState& state, Leg& leg, const SipEvent& event) {

@@ -12,8 +12,8 @@ void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view ev
 void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event);
 // Handles a new binding on this node before it is added to `leg`.
 void link_by_binding(TrackerState& state, Leg& leg, const Binding& binding);
-// Links `leg` if evidence has arrived that selects one of its Leg::parent_candidates.
-void retry_link(TrackerState& state, Leg& leg);
+// Links `leg` and its Leg::unproved_children if evidence has arrived that selects one of their candidates.
+void retry_links(TrackerState& state, Leg& leg);
 // Handles any message after it is applied to the dialogs of `leg`.
 void link_by_dialog(TrackerState& state, Leg& leg, const SipEvent& event);
 // Notes that the control session of `leg` has allocated the addresses in `media`.

@@ -10,11 +10,6 @@ using enum LinkRule;
 
 bool names_call_id(LinkRule rule) { return rule <= kParentHeader; }
 
-bool is_one_call(const std::vector<Leg*>& legs) {
-  return std::ranges::all_of(legs,
-                             [&](const Leg* leg) { return leg->ancestry.root == legs[0]->ancestry.root; });
-}
-
 // True if a loss may hide both the end of `parent` and the INVITE of the next call with its Call-ID.
 bool may_hide_redial(const TrackerState& state, const Leg& child, const Leg& parent) {
   if (parent.answered_at == 0 && has_address_left(state, parent) && !has_same_numbers(child, parent))
@@ -101,7 +96,8 @@ bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& par
 
 // True if another call than `parent` may have given `key` to `child`.
 bool is_unproved(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
-  if (may_be_constant(state, child, parent, key)) return true;
+  if (may_be_constant(state, child, parent, key) || awaits_late_copies(state, child, parent, key))
+    return true;
   if (names_call_id(key.rule)) return may_hide_redial(state, child, parent);
   return key.rule == kRelaySession && may_hide_reallocation(state, child, parent);
 }
@@ -113,7 +109,8 @@ class ParentSearch {
 
   ParentMatch match_parent() const {
     std::vector<Leg*> candidates = state_.legs.get_link_index().find_legs(key_.key);
-    std::erase_if(candidates, [&](const Leg* leg) { return !may_be_parent(*leg); });
+    std::erase_if(candidates, [&](const Leg* leg) { return !leg->is_active() || !may_be_parent(*leg); });
+    if (candidates.empty() && hop_.copy_delay != 0) candidates = list_ended_candidates();
     if (candidates.empty()) return {};
     if (names_call_id(key_.rule)) eliminate_other_uses(candidates);
     Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
@@ -127,6 +124,22 @@ class ParentSearch {
   }
 
  private:
+  // Returns the legs that were in progress when the late copy was sent. The delay can be a clock error, so a
+  // value that may be a constant needs equal numbers.
+  std::vector<Leg*> list_ended_candidates() const {
+    const Timestamp send_time = state_.now - hop_.copy_delay;
+    std::vector<Leg*> legs;
+    for (const LegIndex* index : {&state_.legs.get_link_index(), &state_.legs.get_expired_link_index()}) {
+      for (Leg* leg : index->find_legs(key_.key)) {
+        const TimeRange lifetime = {leg->start - leg->start_delay - kOrderingMargin, leg->last_send_time};
+        if (key_.rule <= kFromTag && lifetime.contains(send_time) && !leg->is_active() &&
+            may_be_parent(*leg) && (!is_shared_value(state_, key_, *leg) || has_same_numbers(child_, *leg)))
+          legs.push_back(leg);
+      }
+    }
+    return legs;
+  }
+
   bool has_received_invite(const Leg& leg, bool requires_pending) const {
     // The delay of a HEP copy can be a clock error, so it counts only with equal numbers.
     const auto is_pending = [&](const Attempt& attempt) {
@@ -155,7 +168,7 @@ class ParentSearch {
 
   bool may_be_parent(const Leg& leg) const {
     const LinkRule rule = key_.rule;
-    if (&leg == &child_ || !leg.has_sip || !leg.is_active()) return false;
+    if (&leg == &child_ || !leg.has_sip) return false;
     if (rule >= kRelaySession && has_address_left(state_, leg)) return false;
     if (rule == kRelaySession) {
       return holds_relay_addresses(state_, leg) &&
@@ -255,6 +268,20 @@ Leg* resolve_parent(const TrackerState& state, const Leg& child) {
   if (candidates.empty() || !is_one_call(candidates)) return nullptr;
   Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
   return is_unproved(state, child, *latest, child.parent_candidates.key) ? nullptr : latest;
+}
+
+bool is_one_call(const std::vector<Leg*>& legs) {
+  return std::ranges::all_of(legs,
+                             [&](const Leg* leg) { return leg->ancestry.root == legs[0]->ancestry.root; });
+}
+
+bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
+  if (!names_call_id(key.rule) || !parent.is_started_by_copy || child.is_started_by_copy ||
+      state.now >= child.start + kMaxHepDelay)
+    return false;
+  if (parent.answered_at != 0) return parent.last_send_time < child.start;
+  const bool is_late = parent.start_delay != 0;
+  return is_late && parent.last_send_time + kForwardingWindow < child.start;
 }
 
 bool awaits_answer_of_caller(const Leg& leg) {

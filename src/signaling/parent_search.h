@@ -22,6 +22,10 @@ Leg* find_better_parent(const TrackerState& state, const Leg& child, const Leg& 
 // Returns the parent that later evidence has proved among Leg::parent_candidates, or null.
 Leg* resolve_parent(const TrackerState& state, const Leg& child);
 
+bool is_one_call(const std::vector<Leg*>& legs);
+// True if HEP copies may yet show that `parent` had ended, and that `key` of `child` names the next call with
+// its Call-ID.
+bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key);
 // True if the callee has made an offer in a response, and the caller has not answered it.
 bool awaits_answer_of_caller(const Leg& leg);
 // False if the relay may have given the leg's addresses to another call.

@@ -21,6 +21,7 @@ void add_previous_call(const TrackerState& state, Leg& leg) {
   while (calls.size() >= kMaxPreviousCallCount && calls.front().range.end + kEndedLegTimeout < state.now)
     calls.erase(calls.begin());
   PreviousCall call{leg.get_packet_identity(), {leg.start, state.now}};
+  call.last_signaling_time = leg.last_signaling_time;
   for (const Attempt& attempt : leg.attempts) call.keys.push_back(attempt.transaction);
   for (const Dialog& dialog : leg.dialogs) call.keys.push_back(dialog.tag_hash);
   if (calls.size() > kMaxRecentCallCount) {
@@ -29,6 +30,16 @@ void add_previous_call(const TrackerState& state, Leg& leg) {
     calls.pop_back();
   }
   calls.push_back(std::move(call));
+}
+
+void backdate_start(Leg& leg, Timestamp send_time, bool is_confirmed) {
+  if (!leg.previous_calls.empty()) {
+    const PreviousCall& previous = leg.previous_calls.back();
+    const Timestamp previous_time = is_confirmed ? previous.range.start : previous.last_signaling_time;
+    send_time = std::max(send_time, previous_time + 2 * kOrderingMargin);
+  }
+  leg.start_delay = std::max(leg.start_delay, leg.start - send_time);
+  leg.call_start = std::min(leg.call_start, leg.start - leg.start_delay);
 }
 
 bool exceeds_previous_call_limit(const TrackerState& state, const Leg& leg) {
@@ -79,6 +90,8 @@ void assign_packet(TrackerState& state, const Leg& leg, const MessageOwner& owne
                    std::string_view comment) {
   AssignedPacket assigned{leg.get_packet_identity(), std::move(packet), comment};
   assigned.is_media = owner.is_media;
+  // A late copy can be captured during the next call with the LegId.
+  if (leg.is_started_by_copy) assigned.call_time = leg.start;
   for (const PreviousCall& previous : leg.previous_calls) {
     if (previous.range.start != owner.leg_start) continue;
     assigned.identity = previous.identity;

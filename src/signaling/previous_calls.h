@@ -8,6 +8,9 @@ namespace callcap::signaling {
 
 // Appends the present call of `leg` to Leg::previous_calls.
 void add_previous_call(const TrackerState& state, Leg& leg);
+// Notes that the first message of `leg` has the HEP timestamp `send_time`. Unless a packet that was captured
+// on time confirms it, it can be from a slow clock, and so does not reach into the previous call.
+void backdate_start(Leg& leg, Timestamp send_time, bool is_confirmed);
 // If true, the present call must be shed, because its messages may not be separable from those of other
 // calls.
 bool exceeds_previous_call_limit(const TrackerState& state, const Leg& leg);

@@ -61,8 +61,8 @@ void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.from_number = get_sip_user(is_from_caller ? message.from : message.to).substr(0, kMaxNameSize);
   leg.to_number = get_sip_user(is_from_caller ? message.to : message.from).substr(0, kMaxNameSize);
   if (leg.start == 0) leg.start = state.now;
-  leg.call_start = std::min(leg.call_start, leg.start);
-  if (leg.previous_calls.empty()) leg.call_start = std::min(leg.call_start, state.now - event.hop.copy_delay);
+  leg.is_started_by_copy = event.hop.is_hep_copy;
+  backdate_start(leg, state.now - event.hop.copy_delay, /*is_confirmed=*/false);
   leg.end = 0;
   leg.dialogs.clear();
   set_first_message(leg, event);
@@ -292,6 +292,7 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
                        callee_tag.empty() ? 0 : state.make_token_key(callee_tag),
                        parse_sdp(get_whole_lines(bodies.early_session))};
   leg.last_signaling_time = state.now;
+  leg.last_send_time = std::max(leg.last_send_time, state.now - hop.copy_delay);
   if (hop.is_hep_copy) state.hep_delay.add_copy(state.now, hop.copy_delay);
   if (!leg.has_sip) start_sip(state, leg, event);
   if (is_overtaken_invite(state, leg, event)) set_first_message(leg, event);
@@ -315,6 +316,7 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   const size_t negotiation_count = leg.negotiations.size();
   update_dialogs(state, leg, event);
   link_by_dialog(state, leg, event);
+  if (hop.is_hep_copy) withdraw_disproved_gaps(state, leg);
   const bool is_encoded =
       event.description.media.empty() && !text::trim_space(sdp).empty() && !sdp.starts_with("v=");
   if (is_encoded || (bodies.has_unread_part && may_negotiate_media(message) && is_complete))

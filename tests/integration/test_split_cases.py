@@ -3,6 +3,7 @@
 import json
 from collections import defaultdict, namedtuple
 from datetime import datetime
+from pathlib import Path
 
 import pytest
 from capture_files import encode_pcap, read_pcap, read_pcapng
@@ -122,12 +123,11 @@ class LabelledInput:
         return [f"call {call.name}: {line}" for line in lines]
 
 
-@pytest.mark.parametrize("case", CASES)
-def test_dumps_match_labels(case, tmp_path):
-    expected = json.loads((CASE_DIRECTORY / case / "expected.json").read_text())
-    labelled_input = LabelledInput(CASE_DIRECTORY / case)
-    dumps = [labelled_input.label_dump(manifest, tmp_path)
-             for manifest in split_manifests(labelled_input.path, tmp_path, *expected["options"])]
+def assert_dumps_match_labels(case_directory: Path, output_directory: Path) -> None:
+    expected = json.loads((case_directory / "expected.json").read_text())
+    labelled_input = LabelledInput(case_directory)
+    dumps = [labelled_input.label_dump(manifest, output_directory)
+             for manifest in split_manifests(labelled_input.path, output_directory, *expected["options"])]
     is_merged = expected["allow_merge"] and len(dumps) == 1
     calls = [merge_expected_calls(entries)
              for entries in ([expected["calls"]] if is_merged else [[entry] for entry in expected["calls"]])]
@@ -147,6 +147,11 @@ def test_dumps_match_labels(case, tmp_path):
         if missing_count > expected.get("max_missing_packets", {}).get(call.name, missing_count):
             differences.append(f"call {call.name}: {missing_count} packets are missing")
     assert not differences, "\n".join(differences)
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_dumps_match_labels(case, tmp_path):
+    assert_dumps_match_labels(CASE_DIRECTORY / case, tmp_path)
 
 
 @pytest.mark.parametrize(("recording", "expected_packet_counts"), [

@@ -766,6 +766,18 @@ TEST_F(ManifestTest, LegWithTwoParentsDoesNotMergeCalls) {
   EXPECT_EQ(get_parent(), "second");
 }
 
+TEST_F(ManifestTest, SealOfALegThatPrecedesItsParentKeepsItOutOfThePreviousCall) {
+  const TestLeg next{leg.call_id, get_time(128)};
+  const TestLeg child{"child", get_time(100)};
+  records = {leg.make_state("proxy", get_time(1), get_time(3)), next.make_state("proxy"),
+             child.make_state("proxy"), child.make_link(pb::LinkRecord::PARENT, next)};
+  *records.emplace_back(make_record(child.get_id(), "", child.start)).mutable_seal()->mutable_parent() =
+      to_proto(next.get_id());
+  const std::vector<pb::Manifest> manifests = build_manifests();
+  ASSERT_EQ(manifests.size(), 2u);
+  EXPECT_EQ(std::ranges::min(manifests, {}, &pb::Manifest::start).legs_size(), 1);
+}
+
 TEST_F(ManifestTest, DialogThatIsKnownByBothTagsIsInOneCall) {
   const TestLeg outgoing{"outgoing", get_time(0)};
   const pb::LegId reversed_id = to_proto(LegId{leg.get_id().call_id_hash, 1});

@@ -1,0 +1,152 @@
+"""Builds an input of `callcap split` in the format of tests/data/split-cases, with each frame's call."""
+
+import gzip
+import json
+import random
+import socket
+import struct
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+
+from capture_files import Packet, encode_pcap
+from synthetic_call import PACKET_SECONDS, PCMU_SECTION, START_SECONDS, encode_udp
+from test_split_cases import assert_dumps_match_labels
+
+Endpoint = tuple[str, int]
+
+SERVER, RELAY = "198.18.0.14", "198.18.0.15"
+CALLER, CALLEE, COLLECTOR = "198.19.0.1", "198.19.0.3", "198.19.0.99"
+NODE_NAMES = {SERVER: "server", RELAY: "relay"}
+
+
+def format_sdp(media: Endpoint) -> str:
+    host, port = media
+    return f"v=0\r\no=- {port} 1 IN IP4 {host}\r\nc=IN IP4 {host}\r\n{PCMU_SECTION.format(port)}\r\n"
+
+
+def encode_hep(source: Endpoint, destination: Endpoint, payload: bytes, time: float) -> bytes:
+    seconds, microseconds = divmod(round((START_SECONDS + time) * 1e6), 10**6)
+    chunks = {1: b"\2", 2: b"\6", 3: socket.inet_aton(source[0]), 4: socket.inet_aton(destination[0]),
+              7: struct.pack("!H", source[1]), 8: struct.pack("!H", destination[1]),
+              9: struct.pack("!I", seconds), 10: struct.pack("!I", microseconds), 11: b"\1", 15: payload}
+    body = b"".join(struct.pack("!3H", 0, kind, 6 + len(value)) + value for kind, value in chunks.items())
+    return b"HEP3" + struct.pack("!H", 6 + len(body)) + body
+
+
+class LabelledCapture:
+    def __init__(self) -> None:
+        self.random = random.Random(1)
+        self.frames: dict[str, list[tuple[float, bytes, str]]] = defaultdict(list)
+        self.call_ids: dict[str, set[str]] = defaultdict(set)
+
+    def make_token(self) -> str:
+        return self.random.randbytes(8).hex()
+
+    def send_udp(self, call: str, time: float, source: Endpoint, destination: Endpoint, data: bytes) -> None:
+        for host, delay in (source[0], 0), (destination[0], 0.0002):
+            if host in NODE_NAMES:
+                self.frames[host].append((time + delay, encode_udp(source, destination, data), call))
+
+    def send_audio(self, call: str, start: float, end: float, *endpoints: Endpoint) -> None:
+        """Sends RTP in both directions. `endpoints` has the two ends of each hop."""
+        for path in endpoints, endpoints[::-1]:
+            ssrc, number, timestamp = (self.random.getrandbits(count) for count in (32, 15, 30))
+            for index in range(round((end - start) / PACKET_SECONDS)):
+                header = struct.pack("!BBHII", 0x80, 0, number + index, timestamp + 160 * index, ssrc)
+                data = header + self.random.randbytes(20)
+                for hop_index, hop in enumerate(zip(path[::2], path[1::2])):
+                    self.send_udp(call, start + index * PACKET_SECONDS + hop_index / 2000, *hop, data)
+
+    def send_ng(self, call: str, time: float, command: dict[str, str], reply: Endpoint | None = None) -> None:
+        cookie, ends = self.make_token(), ((SERVER, 3000), (RELAY, 2223))
+        result = {"result": "ok"} | ({"sdp": format_sdp(reply)} if reply else {})
+        for delay, hop, fields in (0, ends, command), (0.001, ends[::-1], result):
+            body = "".join(f"{len(text)}:{text}" for field in fields.items() for text in field)
+            self.send_udp(call, time + delay, *hop, f"{cookie} d{body}e".encode())
+
+    def write_case(self, directory: Path, allow_gaps: bool) -> None:
+        end = max(time for frames in self.frames.values() for time, _, _ in frames)
+        numbers: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
+        for host, frames in self.frames.items():
+            for time in -10, end + 45:
+                self.send_udp("", time, (COLLECTOR, 9), (host, 9), bytes(8))
+            frames.sort()
+            file_name = f"{NODE_NAMES[host]}/eth0.pcap"
+            for number, (_, _, call) in enumerate(frames, 1):
+                numbers[call][file_name].append(str(number))
+            path = directory / f"input/{file_name}.gz"
+            path.parent.mkdir(parents=True)
+            path.write_bytes(gzip.compress(encode_pcap(
+                Packet("", round((START_SECONDS + time) * 1e6), b"\2" * 12 + b"\x08\0" + data)
+                for time, data, _ in frames)))
+        (directory / "input/topology.json").write_text(json.dumps({"nodes": [
+            {"name": NODE_NAMES[host], "interfaces": [{"name": "eth0", "addresses": [host]}]}
+            for host in self.frames]}))
+        calls = [{"name": call, "call_ids": sorted(call_ids), "findings": [], "optional_findings": [],
+                  "packets": {name: ",".join(values) for name, values in numbers[call].items()},
+                  "optional_packets": {}} for call, call_ids in self.call_ids.items()]
+        (directory / "expected.json").write_text(
+            json.dumps({"options": [], "allow_gaps": allow_gaps, "allow_merge": False, "calls": calls}))
+
+    def assert_dumps(self, directory: Path, allow_gaps: bool = False) -> None:
+        self.write_case(directory, allow_gaps)
+        assert_dumps_match_labels(directory, directory / "calls")
+
+
+@dataclass
+class Dialog:
+    """One SIP dialog on one hop. With `hep_delay`, the hop uses TLS and only its HEP copies are captured."""
+
+    capture: LabelledCapture
+    call: str
+    caller: str
+    callee: str
+    call_id: str = ""
+    from_tag: str = ""
+    to_tag: str = ""
+    from_number: str = "12025550101"
+    to_number: str = "442079460000"
+    invite_headers: str = ""
+    hep_delay: float | None = None
+    hep_clock_offset: float = 0
+
+    def __post_init__(self) -> None:
+        self.branch = self.capture.make_token()
+        for name in "call_id", "from_tag", "to_tag":
+            setattr(self, name, getattr(self, name) or self.capture.make_token())
+        self.capture.call_ids[self.call].add(self.call_id)
+
+    def send_message(self, time: float, method: str, status: int = 0, media: Endpoint | None = None,
+                     number: int = 1, is_callee_transaction: bool = False) -> None:
+        is_initial = method in ("INVITE", "CANCEL") and (status, number, is_callee_transaction) == (0, 1, 0)
+        parties = [f"<sip:{self.from_number}@example.com>;tag={self.from_tag}",
+                   f"<sip:{self.to_number}@example.com>" + ("" if is_initial else f";tag={self.to_tag}")]
+        transport, port = ("UDP", 5060) if self.hep_delay is None else ("TLS", 5061)
+        ends = [(self.caller, port), (self.callee, port)]
+        if is_callee_transaction:
+            parties, ends = parties[::-1], ends[::-1]
+        body = format_sdp(media) if media else ""
+        start_line = f"SIP/2.0 {status} Reason" if status else f"{method} sip:{self.to_number}@host SIP/2.0"
+        data = (f"{start_line}\r\n"
+                f"Via: SIP/2.0/{transport} {ends[0][0]};branch=z9hG4bK{self.branch}.{number}\r\n"
+                f"From: {parties[0]}\r\nTo: {parties[1]}\r\nCall-ID: {self.call_id}\r\n"
+                f"CSeq: {number} {method}\r\n{self.invite_headers if is_initial else ''}"
+                f"Content-Type: application/sdp\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode()
+        source, destination = ends[::-1] if status else ends
+        if self.hep_delay is not None:
+            data = encode_hep(source, destination, data, time + self.hep_clock_offset)
+            time, source, destination = time + self.hep_delay, (SERVER, 9999), (COLLECTOR, 9060)
+        self.capture.send_udp(self.call, time, source, destination, data)
+
+    def send_invite(self, time: float, media: Endpoint) -> None:
+        self.send_message(time, "INVITE", media=media)
+        self.send_message(time + 0.001, "INVITE", 100)
+
+    def send_answer(self, time: float, media: Endpoint) -> None:
+        self.send_message(time, "INVITE", 200, media)
+        self.send_message(time + 0.02, "ACK")
+
+    def send_bye(self, time: float, is_from_callee: bool = False) -> None:
+        for delay, status in (0, 0), (0.01, 200):
+            self.send_message(time + delay, "BYE", status, number=50, is_callee_transaction=is_from_callee)
