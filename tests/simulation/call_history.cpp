@@ -84,6 +84,8 @@ void CallHistory::note_call_id_reuse(CallHistory& earlier) {
   if (earlier.call_ids_[0] != call_ids_[0]) return;
   earlier.reuse_time_ = std::min(earlier.reuse_time_, range_.start);
   is_reuse_ = true;
+  other_calls_.push_back(earlier.index_);
+  earlier.other_calls_.push_back(index_);
 }
 
 // True if one of the call's nodes has one of `windows` between the call's start and its deadline for sealing.
@@ -169,10 +171,40 @@ Task<> CallHistory::check_call(SimulatedClient client, Phase phase) {
                   fmt::join(model_.get_calls()[index_].features.get_names(), " "))));
 }
 
+// True if `manifest` has no numbers, and precedes a reuse of the Call-ID by less than a fault's clock error.
+bool CallHistory::has_uncertain_owner(const pb::Manifest& manifest) const {
+  const auto is_just_before = [&](Timestamp time) {
+    const Timestamp end = time - kMaxClockError;
+    return TimeRange{end - faults_.get_max_clock_error({time, time + 1}), end}.contains(manifest.start());
+  };
+  return manifest.legs(0).state().to_number().empty() &&
+         !is_other_call_by_revision_.contains(manifest.revision()) &&
+         ((is_reuse_ && is_just_before(range_.start)) ||
+          (reuse_time_ != kMaxTimestamp && is_just_before(reuse_time_)));
+}
+
+// Such a manifest is that of another call only if all its packets are. That call's history then checks it.
+Task<Status> CallHistory::identify_owners(Request request, const std::vector<pb::Manifest>& manifests) {
+  for (const pb::Manifest& manifest : manifests) {
+    if (manifest.state() != pb::Manifest::SEALED || !has_uncertain_owner(manifest)) continue;
+    CO_ASSIGN_OR_RETURN(const std::string dump, co_await request.client.fetch_dump(manifest));
+    const auto owns_all_packets = [&](traffic::CallIndex index) {
+      return !traffic::check_call(model_, index, format_manifest_json(manifest), dump, make_check_options({}))
+                  .violations.contains(Violation::kForeignPacket);
+    };
+    is_other_call_by_revision_[manifest.revision()] =
+        !owns_all_packets(index_) && std::ranges::any_of(other_calls_, owns_all_packets);
+  }
+  co_return absl::OkStatus();
+}
+
 // Calls with the same Call-ID have different callees, but a manifest has numbers only if a node saw its SIP.
 bool CallHistory::is_other_call(const pb::Manifest& manifest) const {
   const bool is_reused = reuse_time_ != kMaxTimestamp;
   if (!is_reuse_ && !is_reused) return false;
+  if (const auto entry = is_other_call_by_revision_.find(manifest.revision());
+      entry != is_other_call_by_revision_.end())
+    return entry->second;
   if (const pb::LegRecord& state = manifest.legs(0).state(); !state.to_number().empty())
     return state.to_number() != callee_number_ && state.from_number() != callee_number_;
   const auto may_start_after = [&](Timestamp time) {
@@ -198,6 +230,8 @@ Task<Status> CallHistory::check_answer(Request request) {
   if (request.phase == Phase::kReplicasDestroyed && reports_short_index_loss(answer.status()))
     co_return check_not_found(request, "");
   if (!answer.ok()) co_return check_failure(request, "lookup_failure", answer.status());
+  if (const Status status = co_await identify_owners(request, answer->manifests); !status.ok())
+    co_return may_have_expired() ? absl::OkStatus() : check_failure(request, "fetch_failure", status);
   const pb::Manifest* manifest = select_manifest(answer->manifests);
   is_pending_ = manifest && manifest->state() == pb::Manifest::NOT_YET_SEALED;
   if (request.phase == Phase::kRecovered) {
@@ -209,7 +243,7 @@ Task<Status> CallHistory::check_answer(Request request) {
   if (!manifest) co_return check_not_found(request, answer->not_found_json);
   report_.count_path(fmt::format("answer: {}", get_state_name(manifest->state())));
   if (deletion_ == Progress::kConfirmed) co_return make_violation("deleted_call_returned", manifest->id());
-  if (!first_found_time_) first_found_time_ = system_.get_time();
+  if (!first_found_time_ && !has_uncertain_owner(*manifest)) first_found_time_ = system_.get_time();
   // A leg that was sealed by itself stays sealed when late records link it to a shed call.
   const bool may_have_late_link = manifest->state() == pb::Manifest::SEALED && manifest->legs_size() > 1 &&
                                   is_affected(faults_.get_fault_windows());
@@ -263,7 +297,7 @@ Status CallHistory::check_unsealed_answer(const Request& request, const pb::Mani
   }
   last_pending_time_ = request.start;
   if (request.start < get_seal_deadline()) return absl::OkStatus();
-  if (request.start < *first_found_time_ + kMaxSealDelayAfterReturn &&
+  if (first_found_time_ && request.start < *first_found_time_ + kMaxSealDelayAfterReturn &&
       have_all_nodes_failed(get_seal_deadline()))
     return absl::OkStatus();
   return make_violation("late_seal",

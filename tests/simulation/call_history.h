@@ -52,6 +52,8 @@ class CallHistory {
   Task<Status> check_answer(Request request);
   Task<Status> check_sealed_answer(Request request, pb::Manifest manifest);
   Task<Status> check_other_legs(Request request, const pb::Manifest* manifest);
+  bool has_uncertain_owner(const pb::Manifest& manifest) const;
+  Task<Status> identify_owners(Request request, const std::vector<pb::Manifest>& manifests);
   bool is_other_call(const pb::Manifest& manifest) const;
   const pb::Manifest* select_manifest(const std::vector<pb::Manifest>& manifests) const;
   Status check_failure(const Request& request, std::string_view kind, const Status& error);
@@ -73,8 +75,11 @@ class CallHistory {
   std::set<std::string> sites_;
   std::string callee_number_;
   TimeRange range_;
-  Timestamp reuse_time_ = kMaxTimestamp;  // The start of the next call with the same Call-ID.
-  bool is_reuse_ = false;                 // An earlier call has the Call-ID.
+  Timestamp reuse_time_ = kMaxTimestamp;         // The start of the next call with the same Call-ID.
+  bool is_reuse_ = false;                        // An earlier call has the Call-ID.
+  std::vector<traffic::CallIndex> other_calls_;  // With the same Call-ID.
+  std::map<std::string, bool>
+      is_other_call_by_revision_;  // For the manifests that identify_owners has fetched.
 
   std::optional<pb::Manifest> sealed_manifest_;
   std::map<std::string, uint64_t> dump_hashes_;  // By revision.

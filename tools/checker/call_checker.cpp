@@ -252,12 +252,14 @@ class CallChecker {
           list_heads.try_emplace({name, observation.frame}, kNoObservation).first->second, index);
     }
     dump_positions_.assign(expected_.size(), kNoObservation);
+    std::map<std::string, Microseconds> message_times;  // Of each machine's last matched message.
     for (int position = 0; position < std::ssize(packets); ++position) {
       const DumpedPacket& packet = packets[position];
       const auto head = list_heads.find({options_.is_single_file ? "" : packet.interface_name, packet.frame});
-      const int index = head == list_heads.end()
-                            ? kNoObservation
-                            : find_unmatched(head->second, next_equal, std::span(packets).subspan(position));
+      const int index =
+          head == list_heads.end()
+              ? kNoObservation
+              : find_unmatched(head->second, next_equal, std::span(packets).subspan(position), message_times);
       if (index == kNoObservation) {
         add_violation(head == list_heads.end() ? Violation::kForeignPacket : Violation::kDuplicate,
                       fmt::format("frame {}: {} at {:.6f} s {}", position + 1, packet.interface_name,
@@ -265,14 +267,16 @@ class CallChecker {
         continue;
       }
       dump_positions_[index] = position;
+      if (!expected_[index].is_media) message_times[get_machine(expected_[index])] = expected_[index].time;
       check_metadata(expected_[index], packet);
     }
   }
 
   // Returns the earliest unmatched observation of a list, preferring those whose time the first of
-  // `remaining_packets` can have.
+  // `remaining_packets` can have, and then those that follow their machine's entry in `message_times`.
   int find_unmatched(int head, const std::vector<int>& next_equal,
-                     std::span<const DumpedPacket> remaining_packets) const {
+                     std::span<const DumpedPacket> remaining_packets,
+                     const std::map<std::string, Microseconds>& message_times) const {
     constexpr Microseconds kHalfRetransmissionInterval = 250 * kMillisecond;
     const DumpedPacket& packet = remaining_packets.front();
     // If the dump lacks a copy, a larger tolerance would take a retransmission for its missing original.
@@ -292,7 +296,12 @@ class CallChecker {
     }
     const auto get_rank = [&](int index) {
       const Microseconds time = start_time_ + expected_[index].time;
-      return std::pair(time + tolerance + options_.max_lateness < packet.unix_time, time);
+      const auto previous = message_times.find(get_machine(expected_[index]));
+      const bool is_out_of_order = !expected_[index].is_media && previous != message_times.end() &&
+                                   expected_[index].time < previous->second;
+      return std::tuple(
+          time + tolerance + options_.max_lateness<packet.unix_time, time - tolerance> packet.unix_time,
+          is_out_of_order, time);
     };
     int best = kNoObservation;
     for (int index = head; index != kNoObservation; index = next_equal[index]) {
