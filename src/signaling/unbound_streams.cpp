@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMaxDiscoveryDelay = 5 * kMinute;
 // A sender outlasts its call by at most this time in the session of the port's next call.
 constexpr Duration kMaxForwardingTime = 10 * kSecond;
+// With the 15 s after which a node reports the stop, this is the media timeout that ends a call.
+constexpr Duration kMinSilenceAfterStop = 15 * kSecond;
 
 // A relay without a sniffer can forward a sender that outlasts `ended` to any node, with any SSRC.
 void report_forwarded_sender(TrackerState& state, const Leg& leg, const DerivedBinding& ended,
@@ -32,6 +34,13 @@ void report_forwarded_sender(TrackerState& state, const Leg& leg, const DerivedB
 bool is_discovery_time(const DerivedBinding& derived, Timestamp stream_start) {
   const Timestamp start = derived.binding.range.start;
   return TimeRange{start - kSecond, start + kMaxDiscoveryDelay}.contains(stream_start);
+}
+
+// True if a node reported that the media of `leg` had stopped. A call without a BYE keeps its bindings.
+bool follows_media_end(const Leg& leg, Timestamp stream_start) {
+  return leg.is_media_stopped && !leg.is_silence_expected &&
+         TimeRange{leg.last_signaling_time, stream_start - kMinSilenceAfterStop}.contains(
+             leg.media_state_time);
 }
 
 // Omits the streams on ports whose bindings this node has sent. They are unbound only until those arrive.
@@ -86,6 +95,7 @@ std::vector<DiscoveredAddress> match_unbound_streams(TrackerState& state,
       for (const UnboundStream* stream : entry->second) {
         if (!TimeRange{leg.call_start, binding.range.end}.contains(stream->start)) continue;
         const bool is_own_address = derived.is_announced_locally && stream->node == state.options.node;
+        if (!is_own_address && follows_media_end(leg, stream->start)) continue;
         if (stream->remote == binding.peer) {
           if (!is_own_address && !is_discovery_time(derived, stream->start)) continue;
           discovered.push_back(

@@ -314,6 +314,20 @@ TEST(AddressOwnership, DiscoversAddressThatAppearsOnlyInSdp) {
   }
 }
 
+TEST(AddressOwnership, CallWithoutAByeDiscoversNoAddressAfterItsMediaTimeout) {
+  Fabric fabric;
+  const Call call = make_call(1);
+  fabric.start_call(1, call);
+  send_media(fabric, 1.32, 10, call, 100);
+  Call next = make_call(2);
+  next.access = call.access;
+  fabric.send_call(60, 65, next, 200);
+  fabric.send_rtp(70, 80, {{call.access, make_endpoint(kOtherRelay, call.caller.port)}}, 300, "");
+  fabric.run_until(100);
+  for (const pb::Record& record : fabric.get_records(call, kProxy, pb::Record::kExpectation))
+    EXPECT_NE(record.expectation().expected_node(), kOtherRelay);
+}
+
 TEST(AddressOwnership, UnknownPublicAddressGivesPacketsOrGapDespiteUnrelatedRtp) {
   for (const bool are_peers_behind_nat : {false, true}) {
     Fabric fabric;
