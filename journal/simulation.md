@@ -60,6 +60,8 @@ Most fixes are described in the journal of their module, and have a plan in `tes
 - Too strict: a node cannot register a moved address without etcd, so the outage of a move lasts until etcd returns.
 - Too strict: the final check could precede the last revision of a call whose end was missed. It now waits until 60 s after the
   reported end.
+- Too strict: [an earlier call with the same Call-ID](bugs/check-selects-earlier-call.md) was checked as the later one.
+- Too strict: [a repeated message](bugs/check-matches-missed-copy.md) was taken for its missed first copy.
 
 ### Not solved
 
@@ -69,17 +71,12 @@ stopped failing without a diagnosis. Each seed below has a strict expected failu
 
 | Violation | Seed | What is known |
 |---|---|---|
-| `foreign_packet` | 5012571 | Probably the check is wrong. After a blackout, the lookup returns an earlier call with the same Call-ID, 0.2 s before this one and without numbers |
-| `changed_dump` | 6015364 | When a relay is destroyed, a call that ended 7 minutes earlier gains `ambiguous` gaps. Its packets stay the same |
 | `changed_dump` | 9100421 | After two index nodes are destroyed, a call gains `index_rows_lost` gaps. Its packets stay the same |
 | `no_recovery` | 9100635 | One segment still lacks redundancy 3 minutes after the faults |
 | `no_longer_sealed` | 6013807 | An hour after a call without a BYE, its lookup returns an unsealed call without packets or Call-IDs. A gateway's address had moved during it |
 | `no_recovery` | 6019231 | After an index outage of over 4 hours, about 10,000 segments have too few reachable chunks. No fetch failed |
-| `late_seal` | 1005074, 6002806 | An outage hides the answer or the failover, and the end. The records equal those of a running call |
-| `late_seal` | 7010147, 8005120 | An outage hides the BYE. The call gets an end 11 or 19 s after the true one |
-| `causal_order` | 7015859 | A 180 Ringing is out of order on its proxy, just after a blackout |
-| `needless_gap` | 5005442, 6015090 | `unknown_address` in a partial partition; `address_moved` without a move or a fault |
-| `needless_revision` | 6003927 | A relay restarts after a call's seal, and the call gains a `binding_not_delivered` gap |
+| `late_seal` | 1005074 | After an outage, the answered leg of a failover is not linked. The first leg then has neither media nor a BYE |
+| `needless_gap` | 5005442 | `unknown_address` in a partial partition |
 | A needless `ambiguous` gap | 12 | While a B2BUA is down, a stream is emitted to one leg and then becomes ambiguous between two legs of its call |
 
 A sweep on 7bef312, before its last rebase, had no foreign packet and no silent loss in 824 drawn plans from seed 9100001, or in 209 runs

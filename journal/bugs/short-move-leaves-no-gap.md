@@ -7,8 +7,9 @@
 | One end of a hop has no packet of a stream | Only streams with records on both ends were compared | The call's other streams tell which node has an address. If it lacks a stream from that address, the outages of all sniffers are gaps. If it lacks one to that address, those of the address's other owners are |
 | RTCP is lost, and RTP is lost at another time | The RTP loss was taken for the time of the RTCP loss | The whole RTCP stream counts |
 | SIP inside a dialog, or relay control, is lost | Records do not count the messages of a hop | Open. It needs such counts from the sniffers |
-| A second failure destroys the stream's record | Nothing is left to compare | Open. The only rule that would cover it gives every call of a failed node a gap on every other node that was down during the call |
+| A second failure destroys the stream's record | Nothing is left to compare | The outages of all sniffers during media without a stream record are gaps |
+| One end of the hop has an outage at another time of the call | Only nodes without any outage were compared | All are compared |
 
-**Test.** `ShortMoveTest`, and `ShortMoveKnownIssueTest` for the open cases.
+**Test.** `ShortMoveTest`, and `ShortMoveKnownIssueTest` for the open case.
 
 **Cost.** A call with one of these mismatches can get a gap on a node that was down at the time and never carried it.

@@ -208,6 +208,11 @@ class CallEndFinder {
     RangeSet bursts;
     for (const pb::Record* record : gaps)
       bursts.add_range({record->gap().range().start(), record->gap().range().end() + kMediaTrailDuration});
+    continuous_media_end_ = last_media_;
+    for (const TimeRange& burst : bursts.get_ranges()) {
+      if (burst.start < last_media_ + kMediaTrailDuration)
+        continuous_media_end_ = std::max(last_media_, burst.end - kMediaTrailDuration);
+    }
     for (const pb::Record* record : gaps) {
       // After a media timeout, withheld packets are those of the ports' next calls. So are those after a
       // pause, unless they still run when the timeout expires.
@@ -305,15 +310,16 @@ class CallEndFinder {
           last_media_ <= state.end() + kMediaTrailDuration)
         return state.end();
     }
-    return find_missed_media_end(record);
+    if (last_media_ == 0 && last_gap_ == 0 && end != 0) return find_missed_bye(leg, record);
+    // Packets that are withheld after a pause may be those of the ports' next calls.
+    if (const auto time = find_missed_media_end(record, continuous_media_end_)) return time;
+    return find_missed_media_end(record, std::max(last_media_, last_gap_));
   }
 
   // Returns the earliest end of a dialog whose media stopped while its node missed signaling. The BYE that
   // the node saw later may be a retransmission.
-  std::optional<Timestamp> find_missed_media_end(const pb::Record& record) const {
-    const Timestamp media_end = std::max(last_media_, last_gap_);
+  std::optional<Timestamp> find_missed_media_end(const pb::Record& record, Timestamp media_end) const {
     const pb::LegRecord& state = record.leg_state();
-    if (media_end == 0 && state.end() != 0) return find_missed_bye(record);
     if (!has_dialog(state) ||
         !TimeRange{state.end() - kTailDuration, state.end() - kSecond}.contains(media_end))
       return std::nullopt;
@@ -325,15 +331,31 @@ class CallEndFinder {
     return possible_ends.start;
   }
 
+  // True if an endpoint of `leg` captured the signaling around `time`, and still holds the dialog.
+  bool has_endpoint_without_bye(const CallLeg& leg, Timestamp time) const {
+    return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+      const pb::LegRecord& state = record->leg_state();
+      return state.end() == 0 && state.answered_at() != 0 && !state.is_transit() &&
+             CallCoverage(coverage_, record->node(), kMaxTimestamp, call_.get_shards())
+                 .get_signaling_ranges()
+                 .contains_range({time - kSecond, time + kSecond});
+    });
+  }
+
   // Returns the earliest time at which the node of `record` can have missed the original of its BYE.
-  std::optional<Timestamp> find_missed_bye(const pb::Record& record) const {
+  std::optional<Timestamp> find_missed_bye(const CallLeg& leg, const pb::Record& record) const {
     const pb::LegRecord& state = record.leg_state();
-    // The BYE must be the first message of the dialog that the node saw.
+    // The BYE must be the first message of the dialog that the node saw, or one that it did not forward.
     const Timestamp dialog_start = state.is_start_missed() ? state.start() : state.answered_at();
-    if (dialog_start < state.end() - kSecond) return std::nullopt;
+    const bool is_first_message = dialog_start >= state.end() - kSecond;
+    if (!is_first_message && (state.end_reason() != "bye" || !has_endpoint_without_bye(leg, state.end())))
+      return std::nullopt;
+    const Timestamp earliest_bye = state.is_start_missed() ? 0
+                                   : is_first_message      ? state.start()
+                                                           : std::max(state.start(), dialog_start);
     const CallCoverage coverage(coverage_, record.node(), kMaxTimestamp, 0);
     const RangeSet missed = coverage.get_signaling_ranges().get_complement(
-        {std::max(state.end() - kTailDuration, state.is_start_missed() ? 0 : state.start()), state.end()});
+        {std::max(state.end() - kTailDuration, earliest_bye), state.end()});
     if (coverage.get_observed_until() <= state.end() || missed.is_empty()) return std::nullopt;
     return missed.get_ranges().front().start;
   }
@@ -399,7 +421,8 @@ class CallEndFinder {
               "ack_timeout"};
     // The end may be in the first range, since the last captured packet, in which the node missed signaling.
     const RangeSet missed = signaling.get_complement(
-        {std::max(record.time(), call_.is_answered() ? last_media_ - kMediaTrailDuration : 0), deadline});
+        {std::max(get_signaling_time(record), call_.is_answered() ? last_media_ - kMediaTrailDuration : 0),
+         deadline});
     if (!missed.is_empty()) {
       // Without running media, later withheld packets may all be those of the ports' next calls.
       const Timestamp outage_start = missed.get_ranges().front().start;
@@ -570,6 +593,7 @@ class CallEndFinder {
   std::map<std::string_view, Timestamp> last_media_times_;  // By node.
   Timestamp last_packet_ = 0;  // Includes the SIP that changes no state, such as a session refresh.
   Timestamp last_gap_ = 0;
+  Timestamp continuous_media_end_ = 0;  // Of the withheld packets that follow `last_media_` without a pause.
   bool has_capture_gap_ = false;
   Timestamp last_signaling_ = 0;
   Timestamp last_end_ = 0;

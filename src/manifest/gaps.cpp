@@ -53,6 +53,7 @@ class GapFinder {
   void add_reported_gaps() {
     const std::set<uint64_t> resolved_keys = call_.find_resolved_gap_keys();
     const auto final_takeover_gaps = find_final_takeover_gaps();
+    const Timestamp silence_end = find_final_silence_end();
     std::vector<const pb::GapRecord*> cluster_gaps;
     for (const pb::Record* record : call_.get_records(pb::Record::kGap)) {
       const pb::GapRecord& gap = record->gap();
@@ -69,6 +70,7 @@ class GapFinder {
         continue;
       }
       if (end_.reason == "media_timeout" && start >= window_.end) continue;
+      if (has_reason(gap, GapReason::kAmbiguous) && gap.key() != 0 && start >= silence_end) continue;
       if (has_reason(gap, GapReason::kAddressMoved) && !gap.is_open()) {
         move_gaps_.push_back(record);
         continue;
@@ -241,6 +243,24 @@ class GapFinder {
     for (const auto& [node, history] : table_) {
       if (history.membership.overlaps(window_)) gaps_.add_whole_gap(node, range, reason, message);
     }
+  }
+
+  // Returns the end of the first media timeout without any packet after the call's observed end, if its media
+  // nodes captured that. Later withheld packets are those of the ports' next calls.
+  Timestamp find_final_silence_end() const {
+    if (!end_.is_observed()) return kMaxTimestamp;
+    std::vector<TimeRange> activity = {{0, std::max(window_.end, end_.last_media + kMediaTimeout)}};
+    for (const pb::Record* record : call_.get_records(pb::Record::kGap))
+      activity.push_back({record->gap().range().start(), record->gap().range().end() + kMediaTimeout});
+    const RangeSet ranges = RangeSet::from_ranges(std::move(activity));
+    if (ranges.get_ranges().size() == 1) return kMaxTimestamp;
+    const Timestamp time = ranges.get_ranges().front().end;
+    const std::set<std::string> media_nodes = find_media_nodes();
+    const auto has_captured_silence = [&](const std::string& node) {
+      return nodes_.at(node).get_captured_ranges().contains_range({time - kMediaTimeout, time});
+    };
+    return !media_nodes.empty() && std::ranges::all_of(media_nodes, has_captured_silence) ? time
+                                                                                          : kMaxTimestamp;
   }
 
   // Returns the part of `range` in which `node` can have packets of the call.

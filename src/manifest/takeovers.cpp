@@ -121,10 +121,35 @@ bool may_lack_media(const Call& call, const CallEnd& end, const UnattributedMedi
           has_binding(call, loss.address_owner(), loss.binding_key()));
 }
 
+// Returns the times of the media whose node failed before it published their stream records.
+RangeSet find_uncounted_media(const Call& call, const CoverageTable& coverage) {
+  std::map<std::string_view, RangeSet> times;
+  for (const pb::Record* record : call.get_records(pb::Record::kFragment)) {
+    const pb::FragmentRecord& fragment = record->fragment();
+    if (fragment.has_last_media_offset()) times[record->node()].add_range(get_slice_range(fragment.slice()));
+  }
+  RangeSet uncounted;
+  for (auto& [node, ranges] : times) {
+    const TimeRange media = get_enclosing_range(ranges);
+    if (CallCoverage(coverage, node, media.start + kSliceDuration, call.get_shards()).get_observed_until() >=
+        media.end + kMediaTimeout)
+      continue;
+    for (const pb::Record* record : call.get_records(pb::Record::kStream)) {
+      const pb::TimeRange& range = record->stream().range();
+      if (record->node() == node && record->stream().protocol() != "rtcp")
+        ranges.remove_range({range.start() - kSliceDuration, range.end() + kSliceDuration});
+    }
+    uncounted.add_ranges(ranges);
+  }
+  return uncounted;
+}
+
 }  // namespace
 
 RangeSet find_owner_outages(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
-  const TimeRange window = {call.get_start(), std::max(end.time, end.last_media) + kMediaTrailDuration};
+  const TimeRange window = {
+      call.get_start(),
+      std::min(std::max(end.time, end.last_media) + kMediaTrailDuration, end.time + kTailDuration)};
   RangeSet outages;
   for (const std::string& node : call.get_nodes()) {
     const CallCoverage node_coverage(coverage, node, kMaxTimestamp, call.get_shards());
@@ -165,8 +190,14 @@ RangesByNode find_reported_takeovers(const Call& call, const CallEnd& end, const
 RangesByNode find_possible_takeovers(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
   RangesByNode takeovers = find_reported_takeovers(call, end, coverage);
   const RangeSet outages = find_owner_outages(call, end, coverage);
-  const RangeSet bypass_times = find_bypass_times(call, end, coverage);
+  RangeSet bypass_times = find_bypass_times(call, end, coverage);
   if (outages.is_empty() && bypass_times.is_empty()) return takeovers;
+  // find_bypass_times omits the nodes with an outage, which can hide a move at another time of the call.
+  if (!outages.is_empty()) {
+    const TimeRange window = {call.get_start(), end.time + kMediaTrailDuration};
+    bypass_times.add_ranges(find_hop_mismatches(call, call.get_nodes()).get_intersection(window));
+    bypass_times.add_ranges(find_uncounted_media(call, coverage).get_intersection(window));
+  }
   for (const auto& [node, history] : coverage) {
     const CallCoverage node_coverage(coverage, node, kMaxTimestamp, call.get_shards());
     takeovers[node].add_ranges(bypass_times.get_intersection(history.membership) -

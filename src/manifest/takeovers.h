@@ -21,7 +21,7 @@ RangesByNode find_reported_takeovers(const Call& call, const CallEnd& end, const
 
 // Returns find_reported_takeovers, and the times around find_owner_outages at which a node has no coverage or
 // reported any unattributed media on an address of the call's nodes. Also returns the find_bypass_times at
-// which a node has no coverage.
+// which a node has no coverage, and its outages during the media that an owner's outage leaves unchecked.
 RangesByNode find_possible_takeovers(const Call& call, const CallEnd& end, const CoverageTable& coverage);
 
 }  // namespace callcap

@@ -19,20 +19,12 @@ def run_plan(plan_file: Path, seed: int) -> Result:
 
 @EXPECTED_FAILURE
 @pytest.mark.parametrize("seed, kind", [
-    (5012571, "foreign_packet"),
-    (6015364, "changed_dump"),
     (9100421, "changed_dump"),
     (6019231, "no_recovery"),
     (9100635, "no_recovery"),
     (6013807, "no_longer_sealed"),
-    (7015859, "causal_order"),
     (1005074, "late_seal"),
-    (6002806, "late_seal"),
-    (7010147, "late_seal"),
-    (8005120, "late_seal"),
     (5005442, "needless_gap"),
-    (6015090, "needless_gap"),
-    (6003927, "needless_revision"),
 ])
 def test_plan_has_no_violation(seed: int, kind: str) -> None:
     assert kind not in map(get_kind, run_plan(DIRECTORY / f"{seed}.json", seed)["violations"])

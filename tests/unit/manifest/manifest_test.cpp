@@ -459,6 +459,21 @@ TEST_F(ShortMoveTest, LostRtcpGivesGapAlthoughRtpIsLostAtAnotherTime) {
   EXPECT_TRUE(has_gap_on_other());
 }
 
+TEST_F(ShortMoveTest, LossGivesGapIfASecondFailureDestroysTheStreamRecord) {
+  // The relay lacks a packet that the gateway has, and loses power before it publishes its count.
+  records.pop_back();
+  set_coverage("relay", {{-1000, 29}});
+  EXPECT_TRUE(has_gap_on_other());
+}
+
+TEST_F(ShortMoveTest, LossGivesGapAlthoughTheSenderHasAnOutageAtAnotherTime) {
+  set_coverage("relay", {{-1000, 25}, {26, 20000}});
+  EXPECT_FALSE(has_gap_on_other());
+  records.back().mutable_stream()->set_packet_count(1349);
+  records.back().mutable_stream()->set_lost_packet_count(51);
+  EXPECT_TRUE(has_gap_on_other());
+}
+
 // Each test expects the failure of a check of the right answer. README.md describes these known issues.
 using ShortMoveKnownIssueTest = ShortMoveTest;
 
@@ -467,13 +482,6 @@ TEST_F(ShortMoveKnownIssueTest, LostSipInsideADialogGivesNoGap) {
   records.emplace_back(leg.make_fragment("gateway", get_time(15), 1))
       .mutable_fragment()
       ->clear_last_media_offset();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap_on_other()), "has_gap_on_other");
-}
-
-TEST_F(ShortMoveKnownIssueTest, LossGivesNoGapIfASecondFailureDestroysTheStreamRecord) {
-  // The relay lacks a packet that the gateway has, and loses power before it publishes its count.
-  records.pop_back();
-  set_coverage("relay", {{-1000, 29}});
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap_on_other()), "has_gap_on_other");
 }
 
@@ -539,6 +547,54 @@ TEST_F(ManifestTest, SoleByeAfterOutageMayBeRetransmission) {
   EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(0));
   set_coverage("proxy", {{-1000, -25}, {-15, 20000}});
   EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(-25));
+}
+
+TEST_F(ManifestTest, ByeThatARunningEndpointDidNotSeeMayBeRetransmission) {
+  add_answered_call(0);
+  add_bye(30, {"proxy"});
+  for (const char* node : {"proxy", "gateway"}) set_coverage(node, {{-1000, 10}, {20, 20000}});
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(10));
+  add_bye(30, {"gateway"});
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(30));
+}
+
+TEST_F(ManifestTest, WithheldPacketsAfterAPauseDoNotDisproveAMissedBye) {
+  records = {leg.make_fragment("relay", get_time(20))};
+  add_bye(45, {"proxy"});
+  set_coverage("proxy", {{-1000, 10}, {40, 20000}});
+  add_relay_gap(30, 35).set_reason("ambiguous");
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(15));
+  add_relay_gap(21, 30).set_reason("ambiguous");
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(30));
+}
+
+TEST_F(ManifestTest, AckTimeoutInAnOutageDoesNotDelayTheSeal) {
+  pb::Record& state = records.emplace_back(leg.make_state("proxy", get_time(2)));
+  state.set_time(get_time(34));
+  state.mutable_leg_state()->set_is_unacknowledged(true);
+  state.mutable_leg_state()->set_has_direct_media(true);
+  set_coverage("proxy", {{-1000, 3}, {50, 20000}});
+  EXPECT_EQ(find_call_end(get_calls().at(0), coverage).earliest_time, get_time(3));
+}
+
+TEST_F(ManifestTest, CallWithAnOutageGetsNoGapFromLaterCallsOfItsPorts) {
+  add_answered_call(30);
+  add_bye(30, {"gateway"});
+  set_coverage("proxy", {{-1000, 29}, {200, 20000}});
+  const std::string revision = build_single_manifest().revision();
+  add_relay_gap(150, 160).set_reason("ambiguous");
+  records.back().mutable_gap()->set_key(1);
+  EXPECT_EQ(build_single_manifest().revision(), revision);
+  set_coverage("relay", {{-1000, 40}, {150, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay ambiguous 150 160"));
+}
+
+TEST_F(ManifestTest, UnpublishedTimeAfterTheWindowIsNoAddressMove) {
+  add_answered_call(30);
+  add_bye(30);
+  add_relay_gap(34, 70).set_reason("ambiguous");
+  for (const char* node : {"proxy", "relay", "gateway", "other"}) set_coverage(node, {{-1000, 70}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay ambiguous 34 70"));
 }
 
 TEST_F(ManifestTest, CoverageDoesNotAdvanceOpenEndOfSealedCall) {
