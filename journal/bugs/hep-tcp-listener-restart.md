@@ -11,5 +11,4 @@ that a node with only UDP senders still restarts without a gap. Without that rec
 
 **Cost.** Every call on such a node has a gap for the restart.
 
-**Not covered.** A sender whose very first connection falls into the restart, and a UDP sender that drops messages after an ICMP error.
-`test_first_hep_connection_during_a_restart_is_in_an_outage` is the expected failure for the first.
+[hep-sender-refused-in-restart](hep-sender-refused-in-restart.md) covers two more cases, and replaced the record in the data directory.

@@ -11,5 +11,7 @@ coverage.
 
 **Test.** `HookRecoveryTest.MissingInterfaceIsALossOnlyIfItWasInUse`.
 
-**Cost.** One store per packet. A node knows only the traffic since its rings were created. AF_PACKET still reports every missing interface
-as a loss.
+**Cost.** One store per packet.
+
+AF_PACKET got the same rule later, and reported every missing interface as a loss until then. Its test is
+`InterfaceUsageTest.LossEndsAtTheRemovalOfAnUnusedInterface`.

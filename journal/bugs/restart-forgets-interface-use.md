@@ -9,4 +9,4 @@ a call, the node restarted, and the interface was removed. The media of the next
 
 **Test.** `HookRecoveryTest.MissingInterfaceIsALossIfThePreviousProcessSawItsUse`.
 
-**Not covered.** Use before a reboot, a change of the ring sizes, or the upgrade from release 0.3.0.
+[reboot-forgets-interface-use](reboot-forgets-interface-use.md) covers rings that lack the record.

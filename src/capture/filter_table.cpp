@@ -34,6 +34,15 @@ void FilterTable::set_excluded_tcp_ports(std::span<const uint16_t> ports) {
   std::ranges::copy(bitmap, state_.excluded_tcp_ports);
 }
 
+void FilterTable::set_hep_endpoint(const Endpoint& endpoint, uint64_t now_ns) {
+  hook::HepListenerState& listener = state_.hep_listener;
+  const hook::HookEndpoint hook_endpoint = to_hook_endpoint(endpoint);
+  if (listener.known_since_ns != 0 &&
+      std::memcmp(&listener.endpoint, &hook_endpoint, sizeof(hook_endpoint)) == 0)
+    return;
+  listener = {.endpoint = hook_endpoint, .known_since_ns = now_ns};
+}
+
 void FilterTable::set_mirrored_addresses(const std::set<IpAddress>& addresses) {
   Bytes bitmap(sizeof(state_.unmirrored_addresses), addresses.empty() ? 0 : 0xff);
   for (const IpAddress& address : addresses) {

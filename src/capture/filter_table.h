@@ -18,6 +18,8 @@ class FilterTable {
   explicit FilterTable(hook::SharedState& state);
 
   void set_excluded_tcp_ports(std::span<const uint16_t> ports);
+  // Call it after this release's program is attached.
+  void set_hep_endpoint(const Endpoint& endpoint, uint64_t now_ns);
   // Unless `addresses` is empty, the hook skips most RTP between other addresses.
   void set_mirrored_addresses(const std::set<IpAddress>& addresses);
   void apply_updates(std::span<const FilterUpdate> updates, uint64_t now_ns);

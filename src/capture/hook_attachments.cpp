@@ -1,17 +1,13 @@
 #include "capture/hook_attachments.h"
 
 #include <bpf/bpf.h>
-#include <linux/netlink.h>
-#include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <chrono>
 
 #include "capture/hook_point.h"
-#include "capture/netlink_attributes.h"
 #include "capture/network_link.h"
 #include "capture/network_namespace.h"
 
@@ -20,19 +16,7 @@ namespace {
 
 // If verification lacks resources for longer, that time is a loss.
 constexpr uint64_t kMaxUnverifiedDurationNs = 5'000'000'000;
-// An interface that carried no packet for this long before its removal is unused.
-constexpr uint64_t kUnusedDurationNs = 600'000'000'000;
 constexpr uint64_t kNanosecondsPerSecond = 1'000'000'000;
-
-StatusOr<FileDescriptor> subscribe_to_link_changes() {
-  FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
-  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_TC};
-  if (!netlink.is_valid() ||
-      bind(netlink.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
-    return make_system_error(errno, "cannot subscribe to rtnetlink notifications");
-  }
-  return netlink;
-}
 
 uint32_t get_program_id(const FileDescriptor& program) {
   bpf_prog_info info;
@@ -135,6 +119,11 @@ Status HookAttachments::attach_interfaces() {
   verified_ns_ = get_monotonic_time_ns();
   ASSIGN_OR_RETURN(notifications_, subscribe_to_link_changes());
   for (const std::string& name : interface_names) RETURN_IF_ERROR(add_attachments(name));
+  // New rings, and those of release 0.3.0, do not record the earlier traffic.
+  if (options_.has_earlier_process && state_.hep_listener.known_since_ns == 0) {
+    usage_.record_traffic_everywhere(verified_ns_);
+    verify_unused_interfaces();
+  }
   for (const CaptureInterface& interface : get_recorded_interfaces(state_)) {
     if (std::ranges::count(interface_names, interface.name) != 0) continue;
     RETURN_IF_ERROR(detach_interface(options_.bpf_directory, interface.name));
@@ -151,9 +140,9 @@ Status HookAttachments::attach_programs() {
     const char* name = state_.interfaces[attachment.interface_index].name;
     const bool is_missing = absl::IsNotFound(query_link(notifications_, name).status());
     has_interface |= !is_missing;
-    if (!is_missing || attachment.missing_since_ns == 0)
-      attachment.missing_since_ns = is_missing ? get_monotonic_time_ns() : 0;
-    (is_missing_and_unused(attachment) ? unused_status : status).Update(attach_program(attachment));
+    usage_.record_presence(attachment.interface_index, !is_missing, get_monotonic_time_ns());
+    const bool is_unused = is_missing && !usage_.is_missing_and_used(attachment.interface_index);
+    (is_unused ? unused_status : status).Update(attach_program(attachment));
   }
   if (!has_interface) status.Update(unused_status);
   if (!std::exchange(lacks_unused_interface_, !unused_status.ok()) && lacks_unused_interface_ && status.ok())
@@ -161,57 +150,36 @@ Status HookAttachments::attach_programs() {
   return status;
 }
 
-bool HookAttachments::is_missing_and_unused(const Attachment& attachment) const {
-  const uint64_t traffic_ns = traffic_times_ns_[attachment.interface_index];
-  return attachment.missing_since_ns != 0 &&
-         (traffic_ns == 0 || traffic_ns + kUnusedDurationNs < attachment.missing_since_ns);
-}
-
 void HookAttachments::verify_unused_interfaces() {
   for (const Attachment& attachment : attachments_) {
     // The next process does not read the released packets.
     state_.interfaces[attachment.interface_index].traffic_time_seconds = static_cast<uint32_t>(
-        (traffic_times_ns_[attachment.interface_index] + kNanosecondsPerSecond - 1) / kNanosecondsPerSecond);
-    if (attachment.missing_since_ns == 0 || is_missing_and_unused(attachment)) continue;
+        (usage_.get_traffic_time_ns(attachment.interface_index) + kNanosecondsPerSecond - 1) /
+        kNanosecondsPerSecond);
+    if (!usage_.is_missing_and_used(attachment.interface_index)) continue;
     is_detached_ = true;
     state_.attached_since_ns = get_monotonic_time_ns();
   }
 }
 
-void HookAttachments::record_new_link(int ifindex, ByteView attributes) {
-  const std::string_view name = as_text(find_attribute(attributes, IFLA_IFNAME));
+void HookAttachments::record_new_link(int ifindex, std::string_view name) {
   for (const Attachment& attachment : attachments_) {
-    if (attachment.ifindex != ifindex &&
-        name.substr(0, name.find('\0')) == state_.interfaces[attachment.interface_index].name)
+    if (attachment.ifindex != ifindex && name == state_.interfaces[attachment.interface_index].name)
       record_traffic(attachment.interface_index, get_monotonic_time_ns());
   }
 }
 
 bool HookAttachments::drain_notifications() {
-  static_assert(offsetof(ifinfomsg, ifi_index) == offsetof(tcmsg, tcm_ifindex));
-  struct {
-    nlmsghdr header;
-    ifinfomsg link;
-    std::array<uint8_t, 1024> attributes;
-  } notification{};
   bool is_relevant = false;
-  while (true) {
-    if (const ssize_t size = recv(notifications_.get(), &notification, sizeof(notification), 0); size >= 0) {
-      const bool is_own =
-          std::ranges::count(attachments_, notification.link.ifi_index, &Attachment::ifindex) > 0;
-      is_relevant |= is_incomplete() || is_own;
-      if (notification.header.nlmsg_type == RTM_NEWLINK)
-        record_new_link(notification.link.ifi_index, notification.attributes);
-      const std::optional<CompetingFilter> filter = parse_competing_filter(
-          {reinterpret_cast<const uint8_t*>(&notification), static_cast<size_t>(size)});
-      if (is_own && filter) added_program_ids_.push_back(filter->program_id);
-    } else if (errno == ENOBUFS) {
-      traffic_times_ns_.fill(get_monotonic_time_ns());
-      is_relevant = true;
-    } else {
-      return is_relevant;
-    }
-  }
+  const bool is_complete = read_link_notifications(notifications_, [&](const LinkNotification& notification) {
+    const bool is_own = std::ranges::count(attachments_, notification.ifindex, &Attachment::ifindex) > 0;
+    is_relevant |= is_incomplete() || is_own;
+    record_new_link(notification.ifindex, notification.link_name);
+    const std::optional<CompetingFilter> filter = parse_competing_filter(notification.message);
+    if (is_own && filter) added_program_ids_.push_back(filter->program_id);
+  });
+  if (!is_complete) usage_.record_traffic_everywhere(get_monotonic_time_ns());
+  return is_relevant || !is_complete;
 }
 
 bool HookAttachments::has_periodic_check_failed(uint64_t now_ns) {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "capture/interface_usage.h"
 #include "capture/kernel_source.h"
 #include "capture/passive_programs.h"
 #include "capture/pin_directory.h"
@@ -37,7 +38,7 @@ class HookAttachments {
   std::optional<uint64_t> verify_attachments();
   // The interface has carried a packet at `time_ns`.
   void record_traffic(size_t interface_index, uint64_t time_ns) {
-    traffic_times_ns_[interface_index] = std::max(traffic_times_ns_[interface_index], time_ns);
+    usage_.record_traffic(interface_index, time_ns);
   }
   // Call it after reading the rings, whose backlog can show that a missing interface was in use.
   void verify_unused_interfaces();
@@ -49,8 +50,7 @@ class HookAttachments {
     size_t interface_index = 0;
     bool is_egress = false;
     int ifindex = 0;
-    uint64_t missing_since_ns = 0;  // 0 while the interface exists.
-    FileDescriptor program;         // Loaded when first needed.
+    FileDescriptor program;  // Loaded when first needed.
   };
 
   StatusOr<size_t> find_or_add_interface(const CaptureInterface& interface);
@@ -58,9 +58,8 @@ class HookAttachments {
   Status attach_program(Attachment& attachment);
   // Ignores a missing interface that was unused before its removal, unless all are missing.
   Status attach_programs();
-  bool is_missing_and_unused(const Attachment& attachment) const;
   // An interface that takes a configured name can carry packets before the hook is attached to it.
-  void record_new_link(int ifindex, ByteView attributes);
+  void record_new_link(int ifindex, std::string_view name);
   // True if the program is attached, and only passive programs precede it. Fails if it lacks resources.
   StatusOr<bool> is_active(const Attachment& attachment);
   // Returns true if a notification may concern the node's interfaces.
@@ -75,7 +74,7 @@ class HookAttachments {
   FileDescriptor notifications_;
   PassivePrograms passive_programs_;         // Only `check_thread_` uses it while `periodic_check_` is valid.
   std::vector<uint32_t> added_program_ids_;  // Of the competing tc filters added since the last verification.
-  std::array<uint64_t, hook::kMaxInterfaceCount> traffic_times_ns_{};
+  InterfaceUsage usage_;
   bool is_detached_ = false;
   bool lacks_unused_interface_ = false;
   uint64_t verified_ns_ = 0;

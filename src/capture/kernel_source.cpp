@@ -23,7 +23,8 @@ class KernelSource final : public PacketSource {
  public:
   KernelSource(const KernelSourceOptions& options, PinDirectory directory, PinnedMaps pinned)
       : clock_offset_(options.clock_offset),
-        needs_process_for_signaling_(options.needs_process_for_signaling),
+        has_hep_listener_(options.hep_endpoint),
+        had_hep_tcp_sender_(pinned.state->hep_listener.has_tcp_sender),
         directory_(std::move(directory)),
         pinned_(std::move(pinned)),
         attachments_(pinned_, options),
@@ -38,6 +39,7 @@ class KernelSource final : public PacketSource {
       ASSIGN_OR_RETURN(buffers_[index], RingReader::open_buffer(pinned_, index));
     }
     RETURN_IF_ERROR(attachments_.attach_interfaces());
+    filters_.set_hep_endpoint(options.hep_endpoint.value_or(Endpoint{}), get_monotonic_time_ns());
     interfaces_ = get_recorded_interfaces(*pinned_.state);
     return absl::OkStatus();
   }
@@ -130,7 +132,10 @@ class KernelSource final : public PacketSource {
 
   void add_restart_losses(uint64_t now_ns, PollResult& result) const {
     const Timestamp stop_time = to_timestamp(position_.watermark_ns);
-    if (needs_process_for_signaling_)
+    // A TCP sender cannot send HEP without a process.
+    const bool are_senders_unknown =
+        is_resuming_ && position_.watermark_ns < pinned_.state->hep_listener.known_since_ns;
+    if (has_hep_listener_ && (had_hep_tcp_sender_ || are_senders_unknown))
       result.losses.push_back({CaptureLoss::Scope::kSignaling, {stop_time, to_timestamp(now_ns) + 1}});
     // The hook may have been missing since the previous process last verified it.
     if (is_resuming_ && pinned_.state->attached_since_ns > position_.watermark_ns) {
@@ -203,7 +208,8 @@ class KernelSource final : public PacketSource {
   }
 
   Duration clock_offset_;
-  bool needs_process_for_signaling_;
+  bool has_hep_listener_;
+  bool had_hep_tcp_sender_;  // When this process had opened its listener.
   bool is_resuming_ = false;
   PinDirectory directory_;
   PinnedMaps pinned_;

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -30,8 +31,10 @@ struct KernelSourceOptions {
   // The ports of callcap's own RPC, HTTP and etcd traffic. TCP to or from them is neither scanned nor copied,
   // unless a segment starts with a SIP request: a SIP client can choose any source port.
   std::vector<uint16_t> excluded_tcp_ports;
-  // True if some signaling is sent only while a process runs, so that a restart is a loss of signaling.
-  bool needs_process_for_signaling = false;
+  // The endpoint of this process's HEP listener, which must be open already.
+  std::optional<Endpoint> hep_endpoint;
+  // True if the node has run before, so that its interfaces may have carried traffic that no rings record.
+  bool has_earlier_process = false;
   // Added to every CLOCK_MONOTONIC time that the source reports.
   Duration clock_offset = 0;
   // If false, new attachments are tc filters, as on kernels before 6.6. Tests use it to cover both kinds.

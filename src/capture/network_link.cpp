@@ -36,6 +36,41 @@ StatusOr<Link> query_link(const FileDescriptor& socket, const std::string& name)
   }
 }
 
+StatusOr<FileDescriptor> subscribe_to_link_changes() {
+  FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_TC};
+  if (!netlink.is_valid() ||
+      bind(netlink.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
+    return make_system_error(errno, "cannot subscribe to rtnetlink notifications");
+  }
+  return netlink;
+}
+
+bool read_link_notifications(const FileDescriptor& subscription,
+                             const std::function<void(const LinkNotification&)>& handler) {
+  static_assert(offsetof(ifinfomsg, ifi_index) == offsetof(tcmsg, tcm_ifindex));
+  struct {
+    nlmsghdr header;
+    ifinfomsg link;
+    std::array<uint8_t, 1024> attributes;
+  } message{};
+  bool is_complete = true;
+  while (true) {
+    if (const ssize_t size = recv(subscription.get(), &message, sizeof(message), 0); size >= 0) {
+      const std::string_view name = message.header.nlmsg_type == RTM_NEWLINK
+                                        ? as_text(find_attribute(message.attributes, IFLA_IFNAME))
+                                        : "";
+      handler({message.link.ifi_index,
+               name.substr(0, name.find('\0')),
+               {reinterpret_cast<const uint8_t*>(&message), static_cast<size_t>(size)}});
+    } else if (errno == ENOBUFS) {
+      is_complete = false;
+    } else {
+      return is_complete;
+    }
+  }
+}
+
 StatusOr<ReceptionState> query_reception_state(const FileDescriptor& netlink, const std::string& name) {
   struct LinkMessage {
     nlmsghdr header;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <string>
 
+#include "base/bytes.h"
 #include "base/file_descriptor.h"
 #include "base/status.h"
 
@@ -18,6 +20,20 @@ struct Link {
 
 // Fails unless the interface exists and has a supported link type. It does not need the kernel's RTNL lock.
 StatusOr<Link> query_link(const FileDescriptor& socket, const std::string& name);
+
+// Opens an rtnetlink socket for the changes of links and tc filters in the calling thread's namespace.
+StatusOr<FileDescriptor> subscribe_to_link_changes();
+
+struct LinkNotification {
+  int ifindex = 0;
+  std::string_view link_name;  // Empty unless the message is RTM_NEWLINK.
+  ByteView message;            // Possibly truncated.
+};
+
+// Passes the queued notifications of `subscription` to `handler`. Returns false if the kernel has dropped
+// some.
+bool read_link_notifications(const FileDescriptor& subscription,
+                             const std::function<void(const LinkNotification&)>& handler);
 
 // Changes whenever the interface may have missed a frame on its wire.
 struct ReceptionState {

@@ -4,8 +4,10 @@
 #include <sys/socket.h>
 
 #include <chrono>
+#include <ranges>
 
 #include "capture/hook_attachments.h"
+#include "capture/interface_usage.h"
 #include "capture/network_namespace.h"
 #include "capture/observation_batch.h"
 #include "capture/socket_filter.h"
@@ -50,9 +52,10 @@ class SocketSource final : public PacketSource {
         converter_(sample_clocks()) {}
 
   Status start_capture(const KernelSourceOptions& options) {
-    const FileDescriptor query_socket(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    ASSIGN_OR_RETURN(notifications_, subscribe_to_link_changes());
+    if (options.has_earlier_process) usage_.record_traffic_everywhere(get_monotonic_time_ns());
     for (const std::string& name : options.interface_names) {
-      ASSIGN_OR_RETURN(const Link link, query_link(query_socket, name));
+      ASSIGN_OR_RETURN(const Link link, query_link(notifications_, name));
       if (std::ranges::count(links_, link) != 0) continue;
       if (links_.size() == hook::kMaxInterfaceCount)
         return absl::InvalidArgumentError(
@@ -84,6 +87,7 @@ class SocketSource final : public PacketSource {
     PollResult result;
     read_losses(result);
     previous_poll_time_ = now;
+    const Timestamp previous_watermark = watermark_;
 
     std::array<std::optional<Timestamp>, hook::kRingCount> pending_times;
     std::ranges::transform(rings_, pending_times.begin(), &SocketRing::refresh_blocks);
@@ -94,6 +98,10 @@ class SocketSource final : public PacketSource {
     }
     if (limit > watermark_) merge_rings(limit, consumer);
     batch_.flush_observations(consumer);
+    // The packets that were just read can show that a missing interface was in use.
+    if (lacks_used_interface())
+      result.losses.push_back({CaptureLoss::Scope::kDetached, {previous_watermark, get_time() + 1}});
+    result.lacks_interface = links_.size() < interfaces_.size();
     result.watermark = watermark_;
     result.ring_fill = std::max(rings_[hook::kSignalingRing].get_fill(), rings_[hook::kMediaRing].get_fill());
     for (SocketRing& ring : rings_) ring.release_blocks();
@@ -111,16 +119,38 @@ class SocketSource final : public PacketSource {
     return {{start, get_time()}, std::chrono::duration_cast<std::chrono::microseconds>(wall_time).count()};
   }
 
-  // Returns false if an interface is missing or was re-created since the previous poll.
+  bool lacks_used_interface() const {
+    return std::ranges::any_of(std::views::iota(size_t{0}, interfaces_.size()),
+                               [&](size_t index) { return usage_.is_missing_and_used(index); });
+  }
+
+  // An interface that takes a configured name can carry packets before the filters accept it.
+  void record_new_links() {
+    const bool is_complete =
+        read_link_notifications(notifications_, [&](const LinkNotification& notification) {
+          const auto interface =
+              std::ranges::find(interfaces_, notification.link_name, &CaptureInterface::name);
+          if (interface != interfaces_.end() &&
+              std::ranges::count(links_, notification.ifindex, &Link::ifindex) == 0)
+            usage_.record_traffic(interface - interfaces_.begin(), get_monotonic_time_ns());
+        });
+    if (!is_complete) usage_.record_traffic_everywhere(get_monotonic_time_ns());
+  }
+
+  // Returns false if an interface was removed or re-created since the previous poll, or if none is left.
   bool verify_links() {
+    record_new_links();
     std::vector<Link> links;
     for (size_t index = 0; index < interfaces_.size(); ++index) {
       const StatusOr<Link> link = query_link(rings_[0].get_socket(), interfaces_[index].name);
-      if (!link.ok() || link->link_type != interfaces_[index].link_type) continue;
+      const bool is_present = link.ok() && link->link_type == interfaces_[index].link_type;
+      usage_.record_presence(index, is_present, get_monotonic_time_ns());
+      if (link.ok() && !is_present) usage_.record_traffic(index, get_monotonic_time_ns());
+      if (!is_present) continue;
       links.push_back(*link);
       interface_indexes_[link->ifindex] = index;
     }
-    if (links == links_) return links.size() == interfaces_.size();
+    if (links == links_) return !links.empty();
     spdlog::warn("a captured interface was removed or re-created; {} of {} exist", links.size(),
                  interfaces_.size());
     for (size_t ring = 0; ring < rings_.size(); ++ring) {
@@ -173,6 +203,7 @@ class SocketSource final : public PacketSource {
     const auto* start = reinterpret_cast<const uint8_t*>(&packet);
     const auto& address = *reinterpret_cast<const sockaddr_ll*>(start + TPACKET_ALIGN(sizeof(packet)));
     const uint8_t interface_index = interface_indexes_.at(address.sll_ifindex);
+    usage_.record_traffic(interface_index, (watermark_ - clock_offset_) * 1000);
     const uint16_t link_type = interfaces_[interface_index].link_type;
     const bool is_ethernet = link_type == kLinkTypeEthernet;
     const ByteView frame = ByteView(start + packet.tp_mac, packet.tp_snaplen)
@@ -199,6 +230,8 @@ class SocketSource final : public PacketSource {
   std::vector<CaptureInterface> interfaces_;
   std::vector<Link> links_;                   // Those that the filters accept.
   std::map<int, uint8_t> interface_indexes_;  // By present and former ifindex.
+  FileDescriptor notifications_;
+  InterfaceUsage usage_;
   std::array<SocketRing, hook::kRingCount> rings_;
   Timestamp start_time_ = 0;
   Timestamp watermark_ = 0;

@@ -5,7 +5,6 @@
 
 #include "base/address.h"
 #include "base/status.h"
-#include "runtime/disk.h"
 #include "runtime/epoll_loop.h"
 
 namespace callcap {
@@ -14,23 +13,16 @@ namespace callcap {
 // copied the packets. Open it before the loop runs, and destroy it after the loop has stopped.
 class HepListener {
  public:
-  static StatusOr<std::unique_ptr<HepListener>> open_sockets(EpollLoop& loop, Disk& disk,
-                                                             const Endpoint& endpoint);
-  // False if `disk` shows that no earlier listener had a TCP sender. Such a sender cannot send while the
-  // process is stopped. Call it before open_sockets.
-  static bool may_have_tcp_sender(Disk& disk);
+  static StatusOr<std::unique_ptr<HepListener>> open_sockets(EpollLoop& loop, const Endpoint& endpoint);
 
-  HepListener(EpollLoop& loop, Disk& disk, FileDescriptor udp_socket, FileDescriptor tcp_listener);
+  HepListener(EpollLoop& loop, FileDescriptor udp_socket, FileDescriptor tcp_listener);
   HepListener(const HepListener&) = delete;
 
  private:
   void accept_sender();
-  Task<> record_tcp_sender();
   void discard_input(int connection);
 
   EpollLoop& loop_;
-  Disk& disk_;
-  bool has_tcp_sender_ = false;
   FileDescriptor udp_socket_;
   FileDescriptor tcp_listener_;
   std::map<int, FileDescriptor> connections_;

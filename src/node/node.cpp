@@ -46,10 +46,11 @@ pb::Retention get_configured_retention(const NodeOptions& options) {
   return retention;
 }
 
-KernelSourceOptions get_capture_options(const NodeOptions& options, Disk& disk) {
+KernelSourceOptions get_capture_options(const NodeOptions& options, bool is_directory_used) {
   KernelSourceOptions capture = options.capture;
   capture.clock_offset = options.clock_offset;
-  capture.needs_process_for_signaling = options.hep_endpoint && HepListener::may_have_tcp_sender(disk);
+  capture.hep_endpoint = options.hep_endpoint;
+  capture.has_earlier_process = is_directory_used;
   capture.excluded_tcp_ports.push_back(options.rpc_endpoint.port);
   if (options.http_endpoint) capture.excluded_tcp_ports.push_back(options.http_endpoint->port);
   for (const EtcdUrl& url : options.etcd_urls) capture.excluded_tcp_ports.push_back(url.port);
@@ -86,15 +87,16 @@ class Node {
     ASSIGN_OR_RETURN(is_directory_used_, check_identity(*disk_, options_, cluster_id_));
     ASSIGN_OR_RETURN(listener_,
                      open_tls_network(loop_, options_.rpc_endpoint, credentials_.files, options_.name));
-    if (options_.is_sniffer && !packet_source_) {
-      const CaptureChoice choice = choose_capture_method(options_.capture.method);
-      capture_method_ = choice.method;
-      ASSIGN_OR_RETURN(packet_source_, open_packet_source(get_capture_options(options_, *disk_), choice));
-    }
     if (options_.hep_endpoint) {
       ASSIGN_OR_RETURN(const auto scope,
                        NetworkNamespaceScope::enter_namespace(options_.capture.network_namespace));
-      ASSIGN_OR_RETURN(hep_listener_, HepListener::open_sockets(loop_, *disk_, *options_.hep_endpoint));
+      ASSIGN_OR_RETURN(hep_listener_, HepListener::open_sockets(loop_, *options_.hep_endpoint));
+    }
+    if (options_.is_sniffer && !packet_source_) {
+      const CaptureChoice choice = choose_capture_method(options_.capture.method);
+      capture_method_ = choice.method;
+      ASSIGN_OR_RETURN(packet_source_,
+                       open_packet_source(get_capture_options(options_, is_directory_used_), choice));
     }
     if (options_.is_index) {
       ASSIGN_OR_RETURN(index_store_, open_rocksdb_store(options_.data_directory / kIndexTableDirectory));

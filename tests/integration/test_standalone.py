@@ -98,7 +98,6 @@ def test_standalone_node_captures_calls_across_restarts(tmp_path):
                    "the restart is an outage")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue in README.md")
 def test_first_hep_connection_during_a_restart_is_in_an_outage(tmp_path):
     with contextlib.ExitStack() as stack:
         host = create_host(stack, tmp_path / "standalone")
@@ -122,9 +121,8 @@ def test_first_hep_connection_during_a_restart_is_in_an_outage(tmp_path):
         send_rejected_call_as_hep(sender, "after-restart")
         run_client("fetch", "after-restart", "--wait", "-o", tmp_path / "hep.pcapng")
 
-        if not any(parse_time_us(outage["start"]) <= refusal_time_us <= parse_time_us(outage["end"])
-                   for outage in read_node_status(run_client)["outages"]):
-            pytest.fail("the refused connection is in no outage")
+        assert any(parse_time_us(outage["start"]) <= refusal_time_us <= parse_time_us(outage["end"])
+                   for outage in read_node_status(run_client)["outages"])
 
 
 def test_capture_resumes_in_a_recreated_namespace(tmp_path):

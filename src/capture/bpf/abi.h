@@ -6,6 +6,8 @@
 #include <linux/types.h>
 
 #ifdef __cplusplus
+#include <cstddef>
+
 namespace callcap::hook {
 #endif
 
@@ -114,6 +116,13 @@ struct InterfaceEntry {
   struct AttachedProgram programs[2];  // Indexed by is_egress.
 };
 
+// The node's own HEP listener, whose sockets close with the process.
+struct HepListenerState {
+  struct HookEndpoint endpoint;  // Zero without a listener.
+  __u32 has_tcp_sender;          // Set by the hook at any TCP segment to `endpoint`.
+  __u64 known_since_ns;          // When `endpoint` took effect. 0 until a process has set it.
+};
+
 // The value of the pinned, memory-mapped `shared_state` array.
 struct SharedState {
   __u64 abi_version;
@@ -121,6 +130,7 @@ struct SharedState {
   __u64 attached_since_ns;  // The end of the last period in which a hook was missing.
   struct ReadPosition released_position;
   struct InterfaceEntry interfaces[kMaxInterfaceCount];
+  struct HepListenerState hep_listener;  // Padding in release 0.3.0.
   struct MediaShard media_shards[kMediaShardCount];
   struct DropCounter drop_counters[kRingCount];
   struct ShedEntry shed_entries[1 << kShedBucketBits][kShedBucketSize];
@@ -169,5 +179,7 @@ static __always_inline __u64 get_shed_bucket_index(__u64 stream_hash) {
 }
 
 #ifdef __cplusplus
+static_assert(kAbiVersion != 4 || offsetof(SharedState, media_shards) == 3840);
+
 }  // namespace callcap::hook
 #endif

@@ -4,6 +4,7 @@
 // An unknown EtherType or IP protocol goes to the unmatched ring, for the process to decode or report.
 
 #include <linux/if_ether.h>
+#include <linux/if_packet.h>
 #include <linux/in.h>
 #include <linux/ip.h>
 #include <linux/ipv6.h>
@@ -313,6 +314,23 @@ static __always_inline int classify_ip(struct __sk_buff* skb, struct Packet* pac
   return first_byte >> 4 == 6 ? classify_ipv6(skb, packet) : kUnmatchedRing;
 }
 
+// While the process is stopped, the kernel would refuse the senders of its HEP listener.
+__noinline int track_hep_sender(struct __sk_buff* skb, const struct Packet* packet) {
+  struct SharedState* state = get_shared_state();
+  if (!packet || !state) return 0;
+  struct HepListenerState* listener = &state->hep_listener;
+  if (listener->endpoint.port == 0 || packet->destination.port != listener->endpoint.port) return 0;
+  for (int index = 0; index < 4; ++index) {
+    if (packet->destination.address[index] != listener->endpoint.address[index]) return 0;
+  }
+  if (packet->protocol == IPPROTO_TCP && !listener->has_tcp_sender) listener->has_tcp_sender = 1;
+  // An ICMP error makes a connected socket fail its next send. A link-layer broadcast causes none (RFC 1122
+  // and RFC 4443), and still reaches a socket that has the port.
+  if (packet->protocol == IPPROTO_UDP && !constants.is_egress && skb->pkt_type == PACKET_HOST)
+    bpf_skb_change_type(skb, PACKET_BROADCAST);
+  return 0;
+}
+
 // Returns a ring index or kSkip. Sets `is_plain_udp` for UDP that is neither a tunnel nor inside one.
 static __always_inline int classify_frame(struct __sk_buff* skb, bool is_ethernet, bool* is_plain_udp) {
   struct Packet packet = {};
@@ -320,6 +338,7 @@ static __always_inline int classify_frame(struct __sk_buff* skb, bool is_etherne
   for (int depth = 0; depth < kMaxIpHeaderCount && verdict == kEncapsulated; ++depth) {
     verdict = classify_ip(skb, &packet);
     *is_plain_udp = depth == 0 && packet.protocol == IPPROTO_UDP;
+    if (depth == 0) track_hep_sender(skb, &packet);
   }
   if (verdict == kEncapsulated) verdict = kSignalingRing;
   if (packet.fragment_hash == 0) return verdict;

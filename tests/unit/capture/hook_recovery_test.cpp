@@ -124,16 +124,5 @@ TEST_P(HookRecoveryTest, UnusedInterfaceThatExistsOnlyBetweenTwoPollsIsALoss) {
   EXPECT_TRUE(poll_source().has_loss_covering(Scope::kDetached, while_present));
 }
 
-TEST_P(HookRecoveryTest, RestartIsALossOfSignalingThatNeedsAProcess) {
-  const std::string position = poll_source().position;
-  source.reset();
-  const Timestamp while_stopped = get_separating_time();
-  options.needs_process_for_signaling = true;
-  reopen_source();
-  ASSERT_TRUE(source->seek_position(position));
-  EXPECT_TRUE(poll_source().has_loss_covering(Scope::kSignaling, while_stopped));
-  EXPECT_THAT(poll_source().losses, IsEmpty());
-}
-
 }  // namespace
 }  // namespace callcap

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <netinet/udp.h>
 
 #include "capture/wall_clock_converter.h"
@@ -95,20 +94,6 @@ TEST_F(SocketSourceTest, RecreatedInterfaceIsALossAndIsCapturedAgain) {
   const PolledPackets polled = poll_until_complete();
   EXPECT_THAT(polled.frames, ElementsAre(make_udp_frame(1, 2, "x")));
   EXPECT_THAT(polled.losses, IsEmpty());
-}
-
-using SocketSourceKnownIssueTest = SocketSourceTest;
-
-TEST_F(SocketSourceKnownIssueTest, MissingUnusedInterfaceIsALoss) {
-  run_command("ip link add spare type veth peer spare-peer");
-  options.interface_names.push_back("spare");
-  reopen_source();
-  run_command("ip link delete spare");
-  poll_until_complete();
-  send_frame(make_udp_frame(1, 2, "x"));
-  const PolledPackets polled = poll_until_complete();
-  EXPECT_THAT(polled.frames, ElementsAre(make_udp_frame(1, 2, "x")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(polled.get_loss_scopes().contains(Scope::kDetached)), "kDetached");
 }
 
 TEST_F(SocketSourceTest, SplitsALoopbackRtpAggregateIntoDatagramsSeenOnce) {
