@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kMirrorStartTimeout = 15 * kSecond;
 // For a candidate that is only slow. A replaced machine has no local log that could match a copy.
 constexpr Duration kConfirmationTimeout = 2 * kSecond;
+// For the mirror, if the copies of the other candidates do not continue the rings. Those can overflow
+// meanwhile, but a lost state would cost the calls in progress all their further packets.
+constexpr Duration kSlowMirrorTimeout = 3 * kSecond;
 // A log's time is continuous, so it cannot follow a larger step of cluster time.
 constexpr Duration kMaxClockStep = 2 * kSecond;
 
@@ -183,6 +186,26 @@ Task<StatusOr<RecoveredLog>> load_mirror_copy(NodeContext& context, const Sniffe
   co_return log;
 }
 
+// Returns `local_log` or the copy on `mirror`, whichever is current. A failure leaves `local_log` unchanged.
+Task<StatusOr<RecoveredLog>> load_newer_copy(NodeContext& context, const SnifferOptions& options,
+                                             StatusOr<RecoveredLog>& local_log,
+                                             const StatusOr<MirrorTail>& mirror, PacketSource* source,
+                                             CaptureStart start, CrashGuard& crash_guard) {
+  CO_RETURN_IF_ERROR(mirror.status());
+  if (local_log.ok() && is_stale(mirror->tail, *local_log)) {
+    co_return absl::FailedPreconditionError("the copy on " + mirror->node + " is stale");
+  }
+  const bool is_local_log_newest = has_reached_tail(local_log, mirror->tail);
+  if (is_local_log_newest || !source) CO_RETURN_IF_ERROR(mirror->confirmation);
+  if (is_local_log_newest) co_return std::move(local_log);
+
+  const bool has_prefix = local_log.ok() && local_log->engine.get_incarnation() == mirror->tail.incarnation();
+  const uint64_t local_size = has_prefix && local_log->file_sizes.contains(mirror->tail.file_slice())
+                                  ? local_log->file_sizes.at(mirror->tail.file_slice())
+                                  : 0;
+  co_return co_await load_mirror_copy(context, options, *mirror, local_size, source, start, crash_guard);
+}
+
 // Fails unless the rings or the mirrors show that the result is the last state of the previous process. A
 // state that lacks acknowledged peer updates could attribute packets to the wrong call.
 Task<StatusOr<RecoveredLog>> load_current_log(NodeContext& context, const SnifferOptions& options,
@@ -197,22 +220,18 @@ Task<StatusOr<RecoveredLog>> load_current_log(NodeContext& context, const Sniffe
   // The candidates do not know a new node yet, and would be suspected for refusing it.
   if (context.membership.is_new_node()) co_return absl::NotFoundError("the node is new");
   const Timestamp local_end = log.ok() ? log->engine.get_metadata().end_time() : 0;
-  const bool can_wait = !source && start.get_cluster_time() - local_end <= kMaxPeerUpdateAge;
-  const Duration copy_timeout = can_wait ? kMirrorStartTimeout : 0;
+  const bool can_wait = start.get_cluster_time() - local_end <= kMaxPeerUpdateAge;
   // Earlier rings fill meanwhile, and can confirm a copy themselves.
-  const Duration confirmation_timeout = source ? 0 : std::max(copy_timeout, kConfirmationTimeout);
-  CO_ASSIGN_OR_RETURN(const MirrorTail mirror,
-                      co_await find_mirror_tail(context, local_end, copy_timeout, confirmation_timeout));
-  if (log.ok() && is_stale(mirror.tail, *log)) {
-    co_return absl::FailedPreconditionError("the copy on " + mirror.node + " is stale");
-  }
-  const bool is_local_log_newest = has_reached_tail(log, mirror.tail);
-  if (is_local_log_newest || !source) CO_RETURN_IF_ERROR(mirror.confirmation);
-  if (is_local_log_newest) co_return log;
+  const Duration timeout = source ? 0 : can_wait ? kMirrorStartTimeout : kConfirmationTimeout;
+  const StatusOr<MirrorTail> mirror = co_await find_mirror_tail(context, local_end, timeout);
+  StatusOr<RecoveredLog> current =
+      co_await load_newer_copy(context, options, log, mirror, source, start, crash_guard);
+  if (current.ok() || !source || !lacks_answers(mirror)) co_return current;
 
-  const bool has_prefix = log.ok() && log->engine.get_incarnation() == mirror.tail.incarnation();
-  const uint64_t local_size = has_prefix ? log->file_sizes[mirror.tail.file_slice()] : 0;
-  co_return co_await load_mirror_copy(context, options, mirror, local_size, source, start, crash_guard);
+  const StatusOr<MirrorTail> slow_mirror = co_await find_mirror_tail(context, local_end, kSlowMirrorTimeout);
+  if (mirror.ok() && slow_mirror.ok() && slow_mirror->node == mirror->node && !slow_mirror->confirmation.ok())
+    co_return current;
+  co_return co_await load_newer_copy(context, options, log, slow_mirror, source, start, crash_guard);
 }
 
 Status check_continuity(const NodeContext& context, const RecoveredLog& log, const CaptureStart& start) {

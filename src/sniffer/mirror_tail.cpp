@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kPreferredCandidateCount = 3;
 constexpr Duration kQueryTimeout = 500 * kMillisecond;
 constexpr Duration kReadTimeout = 2 * kSecond;
+constexpr int kMaxReadRetryCount = 2;
 constexpr Duration kQueryRetryDelay = 100 * kMillisecond;
 
 struct Candidate {
@@ -67,8 +68,11 @@ StatusOr<MirrorTail> select_newest_tail(std::span<const Candidate> candidates, T
 
 }  // namespace
 
-Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context, Timestamp local_end, Duration copy_timeout,
-                                            Duration confirmation_timeout) {
+bool lacks_answers(const StatusOr<MirrorTail>& mirror) {
+  return absl::IsUnavailable(mirror.ok() ? mirror->confirmation : mirror.status());
+}
+
+Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context, Timestamp local_end, Duration timeout) {
   const Timestamp start = context.loop.get_monotonic_time();
   std::vector<Candidate> candidates;
   for (std::string& node :
@@ -81,9 +85,7 @@ Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context, Timestamp loca
     }
     co_await wait_for_all(context.loop, std::move(queries));
     StatusOr<MirrorTail> newest = select_newest_tail(candidates, local_end);
-    if (!absl::IsUnavailable(newest.ok() ? newest->confirmation : newest.status()) ||
-        context.loop.get_monotonic_time() >= start + (newest.ok() ? confirmation_timeout : copy_timeout))
-      co_return newest;
+    if (!lacks_answers(newest) || context.loop.get_monotonic_time() >= start + timeout) co_return newest;
     co_await sleep_for(context.loop, kQueryRetryDelay);
   }
 }
@@ -92,12 +94,16 @@ Task<Status> download_mirror_tail(NodeContext& context, const MirrorTail& mirror
   pb::MirrorReadRequest request;
   request.set_session_id(mirror.tail.session_id());
   request.set_file_slice(mirror.tail.file_slice());
-  while (true) {
+  for (int retry_count = 0;;) {
     request.set_offset(content.size());
-    CO_ASSIGN_OR_RETURN(const auto response,
-                        co_await context.peers.call_rpc(mirror.node, kReadMirror, request, kReadTimeout));
-    if (response.attachments.empty() || response.attachments[0].empty()) co_return absl::OkStatus();
-    const ByteView bytes = response.attachments[0].get_view();
+    const auto response = co_await context.peers.call_rpc(mirror.node, kReadMirror, request, kReadTimeout);
+    if (!response.ok()) {
+      if (retry_count++ == kMaxReadRetryCount) co_return response.status();
+      co_await sleep_for(context.loop, kQueryRetryDelay);
+      continue;
+    }
+    if (response->attachments.empty() || response->attachments[0].empty()) co_return absl::OkStatus();
+    const ByteView bytes = response->attachments[0].get_view();
     co_await run_in_worker(context.loop, WorkerPool::kLog,
                            [&] { content.insert(content.end(), bytes.begin(), bytes.end()); });
   }

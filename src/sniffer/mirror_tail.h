@@ -17,10 +17,10 @@ struct MirrorTail {
 };
 
 // Asks every mirror candidate, and returns the newest tail with its log_end set. The local log ends at
-// `local_end`. Repeats the unanswered queries for `copy_timeout` while it has no tail, and for
-// `confirmation_timeout` while further answers could confirm one.
-Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context, Timestamp local_end, Duration copy_timeout,
-                                            Duration confirmation_timeout);
+// `local_end`. Repeats the unanswered queries for `timeout`, while lacks_answers is true.
+Task<StatusOr<MirrorTail>> find_mirror_tail(NodeContext& context, Timestamp local_end, Duration timeout);
+// True if a candidate that has not answered could give a tail, or confirm or replace that of `mirror`.
+bool lacks_answers(const StatusOr<MirrorTail>& mirror);
 
 // Appends the rest of the mirror's last file to `content`, which is a prefix of that file.
 Task<Status> download_mirror_tail(NodeContext& context, const MirrorTail& mirror, Bytes& content);

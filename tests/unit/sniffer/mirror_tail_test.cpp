@@ -55,6 +55,37 @@ TEST_P(MirrorTailTest, RingsConfirmTheCopyOnTheLastCandidate) {
   expect_complete_capture();
 }
 
+TEST_P(MirrorTailTest, RestartWaitsForAMirrorThatMissesTheFirstQuery) {
+  // Only the first candidate has another copy, which is stale.
+  if (GetParam() % 2 == 0) cluster.get_node(candidates.front()).lose_power();
+  get_relay().kill_process();
+  reconnect_first_mirror();
+  cluster.run_for(100 * kMillisecond);
+  cluster.get_node(candidates.back()).set_paused(true);
+  get_relay().get_disk().restore_snapshot({});
+  get_relay().start_process();
+  cluster.run_for(3 * kSecond);
+  cluster.get_node(candidates.back()).set_paused(false);
+  finish_traffic();
+  expect_complete_capture();
+}
+
+TEST_P(MirrorTailTest, RestartRepeatsAReadOfTheCopyThatTimesOut) {
+  SimulatedDisk& mirror_disk = cluster.get_node(candidates.back()).get_disk();
+  get_relay().kill_process();
+  reconnect_first_mirror();
+  cluster.run_for(kSecond);
+  get_relay().get_disk().restore_snapshot({});
+  if (GetParam() % 2 == 0) reset_rings("relay");
+  mirror_disk.set_latency(2500 * kMillisecond);
+  get_relay().start_process();
+  cluster.run_for(kSecond);
+  mirror_disk.set_latency(kMillisecond);
+  finish_traffic();
+  audit_capture("relay");
+  EXPECT_TRUE(has_resumed_log());
+}
+
 TEST_P(MirrorTailTest, AnswersOfAllCandidatesConfirmTheCopyOnTheLastOne) {
   restart_relay_on_empty_disk(/*has_new_rings=*/true);
   audit_capture("relay");

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sniffer/mirror_placement.h"
 #include "unit/sniffer/sniffer_cluster.h"
@@ -61,6 +62,28 @@ TEST_P(MirrorTest, DestroyedMirrorIsReplaced) {
   find_relay_mirror().lose_power();
   cluster.run_for(2500 * kMillisecond);
   expect_bounded_loss_on_destruction();
+}
+
+TEST_P(MirrorTest, OwnDiskBoundsTheLossOfAPowerFailureWhileTheMirrorStalls) {
+  SimulatedNode& mirror = find_relay_mirror();
+  mirror_write_delays[mirror.get_info().name()] = kMinute;
+  cluster.run_for(GetParam() * 150 * kMillisecond);
+  const Duration failure_time = get_elapsed_time();
+  get_relay().lose_power();
+  cluster.run_for(GetParam() * 2 * kSecond);
+  const Duration restart_time = get_elapsed_time();
+  reset_rings("relay");
+  get_relay().start_process();
+  finish_traffic();
+  for (const Duration time : audit_capture("relay").missing_times)
+    ASSERT_TRUE(time >= failure_time - kMaxLossWindow && time < restart_time) << time - failure_time;
+}
+
+// Expected to fail: a known issue in README.md.
+TEST_P(MirrorTest, DestructionBeforeAStalledMirrorIsReplacedHasABoundedLoss) {
+  mirror_write_delays[find_relay_mirror().get_info().name()] = kMinute;
+  cluster.run_for(450 * kMillisecond);
+  EXPECT_NONFATAL_FAILURE(expect_bounded_loss_on_destruction(), "kMaxLossWindow");
 }
 
 TEST_P(MirrorTest, SlowMirrorIsReplaced) {
