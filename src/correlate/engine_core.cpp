@@ -272,7 +272,8 @@ void EngineCore::drain_cutter() {
   std::ranges::move(output.fragments, std::back_inserter(state_.output.fragments));
   state_.statistics.discarded_packet_count += output.discarded_packet_count;
   state_.statistics.ambiguous_packet_count += output.ambiguous_packet_count;
-  state_.deferred_byte_count = cutter_.get_deferred_byte_count();
+  // A restored engine defers the packets of its checkpoint before their slice is cut.
+  state_.deferred_byte_count = cutter_.get_retained_byte_count();
 }
 
 void EngineCore::check_conservation(int64_t end_slice) {

@@ -32,6 +32,8 @@ constexpr uint32_t kMaxPartCount = 32;
 static_assert(2 * kMaxPartCount - 1 <= UINT32_MAX / kTrackKeysPerCall);
 static_assert(kTrackKeysPerCall == 4 * log_format::kMaxTrackCount);
 
+size_t get_unstored_limit(size_t byte_limit) { return std::min(kMaxUnstoredSize, byte_limit / 32); }
+
 Timestamp get_packet_time(const DeferredTrack& deferred, const PacketRecord& packet) {
   return get_slice_start(deferred.get_slice()) + packet.time_offset;
 }
@@ -124,7 +126,6 @@ bool can_belong_to_call(const StreamHistory& stream, const OwnershipSummary& sum
 
 void DeferredTracks::add_track(DeferredTrack track) {
   if (streams_[track.stream].track_count++ == 0) owners_.set_pinned(track.stream, true);
-  track.packet_count = track.track.packets.size();
   byte_count_ += track.get_byte_count();
   blocking_tracks_.push_back(std::move(track));
 }
@@ -132,8 +133,12 @@ void DeferredTracks::add_track(DeferredTrack track) {
 void DeferredTracks::resolve_tracks(Timestamp now, size_t byte_limit) {
   now_ = now;
   is_flushing_ = byte_limit == 0;
+  const size_t retained_count = retained_tracks_.size();
   resolve_blocking_tracks();
-  if (now % kSecond == 0 || byte_count_ > byte_limit) resolve_retained_tracks(byte_limit);
+  // What a checkpoint has omitted must be stored before the coverage passes it, where a replay stops.
+  const bool must_store =
+      retained_tracks_.size() > retained_count && byte_count_ > get_unstored_limit(byte_limit);
+  if (now % kSecond == 0 || byte_count_ > byte_limit || must_store) resolve_retained_tracks(byte_limit);
   for (auto& [slice, set] : std::exchange(fragments_, {}))
     set.emit_fragments(options_, slice, output_.fragments);
 }
@@ -155,7 +160,7 @@ void DeferredTracks::resolve_blocking_tracks() {
 
 void DeferredTracks::resolve_retained_tracks(size_t byte_limit) {
   const bool has_spare_capacity = retained_tracks_.size() < kMaxContestedTrackCount;
-  const size_t unstored_limit = std::min(kMaxUnstoredSize, byte_limit / 32);
+  const size_t unstored_limit = get_unstored_limit(byte_limit);
   size_t unstored_size = 0;
   for (DeferredTrack& track : std::exchange(retained_tracks_, {})) {
     const OwnershipSummary summary = summarize_ownership(get_stream(track), track.range);
@@ -219,7 +224,9 @@ void DeferredTracks::store_parts() {
 }
 
 void DeferredTracks::claim_packets(const DeferredTrack& deferred, const CallReference& call) {
-  add_gap(deferred, call.leg, deferred.range, true).set_claims_withheld(true);
+  pb::GapRecord& claim = add_gap(deferred, call.leg, deferred.range, true);
+  claim.set_claims_withheld(true);
+  claim.set_key(get_track_gap_key(deferred));
   output_.records.back().set_time(std::max(call.call_start, std::min(call.time, deferred.range.start)));
 }
 
@@ -238,11 +245,14 @@ void DeferredTracks::release_track(DeferredTrack& deferred) {
   const bool is_decided = summary.is_final() && now_ >= slice.end && state.evicted_until <= slice.start;
   const Verdict* part_owner =
       deferred.is_part ? summarize_ownership(stream, deferred.range).sole_owner : nullptr;
+  const bool may_be_stored =
+      deferred.storage == Storage::kAll ||
+      (deferred.is_omitted() && !deferred.blocks_coverage && deferred.emitted_ranges.empty());
   if (is_decided && !summary.has_unattributed && deferred.is_in_memory()) {
     emit_resolved_track(deferred);
   } else if (part_owner) {
     claim_packets(deferred, part_owner->get_call());
-  } else if (is_decided && summary.sole_owner && deferred.storage == Storage::kAll) {
+  } else if (is_decided && summary.sole_owner && may_be_stored) {
     claim_packets(deferred, summary.sole_owner->get_call());
   } else {
     emit_packets(deferred);
@@ -413,7 +423,7 @@ void DeferredTracks::emit_resolved_track(DeferredTrack& deferred) {
   const uint64_t key = get_slice_gap_key(deferred);
   for (FragmentBuilder* builder : emit_packets(deferred)) {
     if (std::ranges::count(builder->resolved_gap_keys, key) == 0) builder->resolved_gap_keys.push_back(key);
-    if (has_own_gap_key(deferred)) builder->resolved_gap_keys.push_back(get_track_gap_key(deferred));
+    builder->resolved_gap_keys.push_back(get_track_gap_key(deferred));
   }
 }
 
@@ -492,6 +502,12 @@ void DeferredTracks::free_packets(DeferredTrack& deferred) {
 Timestamp DeferredTracks::get_blocked_time() const {
   const auto track = std::ranges::find_if(blocking_tracks_, &DeferredTrack::is_in_memory);
   return track == blocking_tracks_.end() ? kMaxTimestamp : get_slice_start(track->get_slice());
+}
+
+size_t DeferredTracks::get_retained_byte_count() const {
+  size_t byte_count = byte_count_;
+  for (const DeferredTrack& track : blocking_tracks_) byte_count -= track.get_byte_count();
+  return byte_count;
 }
 
 void DeferredTracks::save_packets(size_t& byte_limit, std::vector<SavedTrack>& saved) const {

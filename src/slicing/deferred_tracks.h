@@ -37,6 +37,9 @@ struct DeferredTrack {
 
   int64_t get_slice() const { return callcap::get_slice(range.start); }
   bool is_in_memory() const { return !track.packets.empty(); }
+  // The checkpoint lacked space for its packets, so the engine that saved it may have stored them as
+  // withheld.
+  bool is_omitted() const { return !is_in_memory() && storage == Storage::kNone && packet_count > 0; }
   size_t get_byte_count() const {
     return sizeof(DeferredTrack) + payloads.size() + track.packets.size() * sizeof(PacketRecord);
   }
@@ -63,6 +66,8 @@ class DeferredTracks {
   // Returns the start of the first slice with a track that blocks coverage, or kMaxTimestamp.
   Timestamp get_blocked_time() const;
   size_t get_byte_count() const { return byte_count_; }
+  // Excludes the tracks that block coverage.
+  size_t get_retained_byte_count() const;
 
   void serialize(auto& archive) { archive(blocking_tracks_, retained_tracks_, streams_); }
   // Appends the packets in memory that a call can own, and subtracts their size from `byte_limit`.

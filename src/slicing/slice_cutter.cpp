@@ -58,7 +58,11 @@ std::vector<uint32_t> list_track_keys(const StreamOwners& owners, std::span<cons
 DeferredTrack make_deferred_track(StreamId stream, int64_t slice, Track track, SharedBytes payloads) {
   const TimeRange range = {get_slice_start(slice) + track.packets.front().time_offset,
                            get_slice_start(slice) + track.packets.back().time_offset + 1};
-  return {.stream = stream, .range = range, .track = std::move(track), .payloads = std::move(payloads)};
+  return {.stream = stream,
+          .range = range,
+          .packet_count = static_cast<uint32_t>(track.packets.size()),
+          .track = std::move(track),
+          .payloads = std::move(payloads)};
 }
 
 // Reassembly delays packets, so they can arrive out of order.
@@ -355,20 +359,23 @@ std::vector<SavedTrack> SliceCutter::save_packets(Timestamp now, size_t byte_lim
       sizes[track.stream] += track.packet_count * stream->counters.byte_count / stream->counters.packet_count;
   }
   for (const auto& [key, builder] : input.ip_fragments) sizes.erase(key.first);
-  std::erase_if(sizes, [&](const auto& item) {
-    if (item.second > byte_limit) return true;
-    byte_limit -= item.second;
-    return false;
-  });
   if (sizes.empty()) return saved;
 
   const std::vector<uint32_t> keys = list_track_keys(owners_, input.log.tracks);
   std::deque<std::pair<StreamId, FragmentBuilder>> builders;
   LogScatter scatter(input.log, options_.interfaces);
+  // The cut retains the tracks in this order too, and stores the later ones as withheld.
   for (uint32_t index = 0; index < keys.size(); ++index) {
-    if (const StreamId stream = input.log.tracks[index].stream; sizes.contains(stream))
-      scatter.set_builder(index, keys[index], builders.emplace_back(stream, FragmentBuilder{}).second,
-                          LogScatter::Role::kDeferred);
+    const LogTrack& track = input.log.tracks[index];
+    const auto size = sizes.find(track.stream);
+    if (size == sizes.end()) continue;
+    if (size->second > byte_limit) {
+      saved.push_back({track.stream, slice, {.key = keys[index]}, {}, track.packet_count});
+      continue;
+    }
+    byte_limit -= std::exchange(size->second, 0);
+    scatter.set_builder(index, keys[index], builders.emplace_back(track.stream, FragmentBuilder{}).second,
+                        LogScatter::Role::kDeferred);
   }
   scatter.add_tracks();
   scatter.scatter_log();
@@ -383,20 +390,28 @@ void SliceCutter::resume_from_checkpoint(Timestamp now, std::span<const StreamId
                                          std::span<SavedTrack> saved) {
   deferred_.restore_packets(saved);
   first_slice_ = get_slice(now);
+  // The previous slice was not cut yet. Its unattributed packets need a gap if a binding arrives later.
+  const auto add_omitted_track = [this](StreamId id, uint32_t key, uint32_t packet_count) {
+    const StreamHistory& stream = *owners_.find_stream(id);
+    const TimeRange range =
+        intersect_ranges(get_slice_range(first_slice_ - 1), {stream.first_time, stream.last_time + 1});
+    if (!range.is_empty())
+      deferred_.add_track(
+          {.stream = id, .range = range, .packet_count = packet_count, .track = {.key = key}});
+  };
   std::set<StreamId> saved_streams;
-  for (auto& [stream, slice, track, payloads] : saved) {
+  for (auto& [stream, slice, track, payloads, omitted_packet_count] : saved) {
     if (slice != first_slice_ - 1) continue;
     saved_streams.insert(stream);
-    deferred_.add_track(
-        make_deferred_track(stream, slice, std::move(track), SharedBytes(std::move(payloads))));
+    if (omitted_packet_count > 0) {
+      add_omitted_track(stream, track.key, omitted_packet_count);
+    } else {
+      deferred_.add_track(
+          make_deferred_track(stream, slice, std::move(track), SharedBytes(std::move(payloads))));
+    }
   }
-  // The previous slice was not cut yet. Its unattributed packets need a gap if a binding arrives later.
-  const TimeRange previous_slice = get_slice_range(first_slice_ - 1);
   for (const StreamId id : streams) {
-    const StreamHistory& stream = *owners_.find_stream(id);
-    const TimeRange range = intersect_ranges(previous_slice, {stream.first_time, stream.last_time + 1});
-    if (!range.is_empty() && !saved_streams.contains(id))
-      deferred_.add_track({.stream = stream.id, .range = range});
+    if (!saved_streams.contains(id)) add_omitted_track(id, 0, 0);
   }
 }
 

@@ -35,6 +35,7 @@ class SliceCutter {
   bool has_slice(int64_t slice) const { return slices_.contains(slice); }
   size_t get_byte_count() const { return byte_count_ + get_deferred_byte_count(); }
   size_t get_deferred_byte_count() const { return deferred_.get_byte_count(); }
+  size_t get_retained_byte_count() const { return deferred_.get_retained_byte_count(); }
 
   void serialize(auto& archive) { archive(deferred_); }
   // Returns the undecided packets for a checkpoint at `now`, as far as they fit in `byte_limit`.

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/correlate/fabric.h"
@@ -114,11 +113,6 @@ TEST_P(RestartInPartitionTest, CheckpointKeepsPacketsThatAwaitTheirBinding) {
 TEST_P(RestartInPartitionTest, PacketsThatExceedTheCheckpointAreStoredEarly) {
   const CallResult result = restart_relay_in_partition(GetParam(), 16 << 20);
   EXPECT_EQ(result.withheld_count + result.gap_count, 0);
-}
-
-TEST(KnownIssue, RestartInPartitionLosesTheLastSlicesThatExceedTheCheckpoint) {
-  const CallResult result = restart_relay_in_partition(25, 4 << 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.withheld_count, 0), "withheld_count");
 }
 
 TEST(ReplayEquivalence, OwnerVoidsGapOfLogCopyThatEndsBeforeVerdict) {

@@ -149,6 +149,23 @@ TEST_P(SnifferClusterTest, PartitionedRelayDeliversTheCallsWhoseBindingsArriveLa
   EXPECT_THAT(audit_capture("relay").missing_times, IsEmpty());
 }
 
+TEST_P(SnifferClusterTest, RestartInAPartitionKeepsTheUnboundMediaThatExceedsTheCheckpoint) {
+  start_cluster({.memory_budget = 64 << 20});
+  schedule_calls(45 * kSecond);
+  for (int index = 100; index < 180; ++index)
+    schedule_call(index, Scheduler::kStartTime + 22 * kSecond + index * 20 * kMillisecond);
+  cluster.run_for(12 * kSecond);
+  cluster.set_link_blocked("proxy", "relay", true);
+  // The second log file starts at 30 s.
+  cluster.run_for(18 * kSecond + GetParam() * GetParam() * 200 * kMillisecond);
+  get_relay().kill_process();
+  get_relay().start_process();
+  cluster.run_for(GetParam() % 2 * 10 * kSecond);
+  cluster.set_link_blocked("proxy", "relay", false);
+  finish_traffic();
+  expect_complete_capture();
+}
+
 TEST_P(SnifferClusterTest, IndexOutageWithRestartLosesNothing) {
   start_cluster();
   schedule_calls(140 * kSecond);
