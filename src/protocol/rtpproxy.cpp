@@ -44,6 +44,7 @@ bool is_session_command(std::string_view command, std::string_view arguments) {
     case 'c':
       return count >= 3 && count <= 4;
     case 'r':
+      return count <= 3 && command.size() <= 3;
     case 's':
     case 'n':
       return count <= 3 && has_only_modifiers("sSaA");
@@ -57,6 +58,8 @@ bool is_session_command(std::string_view command, std::string_view arguments) {
 }  // namespace
 
 std::optional<RelayMessage> parse_rtpproxy_command(std::string_view body) {
+  // rtpproxy reads the datagram as a C string.
+  if (body.ends_with('\0')) body.remove_suffix(1);
   const std::string_view whole_body = body;
   body = take_line(body);
   const std::string_view command = take_word(body);

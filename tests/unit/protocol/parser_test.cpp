@@ -120,6 +120,11 @@ TEST(RelayControlTest, ReadsRtpproxy) {
   EXPECT_FALSE(parse_rtpproxy_command("user logged in from somewhere"));
 }
 
+TEST(RelayControlTest, ReadsRtpproxyCommandWithTerminatorOrUnknownModifier) {
+  for (const std::string& command : {std::string("D c f t") + '\0', std::string("Rx c f t\n")})
+    EXPECT_EQ(parse_rtpproxy_command(command).value_or(RelayMessage{}).to_tag, "t") << command;
+}
+
 TEST(MgcpTest, SeparatesPiggybackedMessages) {
   const std::string_view datagram =
       "200 1203 OK\r\nI: FD\r\n\r\nv=0\r\n.\r\nDLCX 1204 ds/1@gw MGCP 1.0\r\nc: A3\r\n";
