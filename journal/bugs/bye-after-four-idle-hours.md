@@ -4,5 +4,6 @@
 - Trigger: A call has neither signaling nor captured media for over 4 hours, and then a BYE.
 - Effect: In `split`, the BYE and its response are a second dump with the same Call-ID, and the first dump has no gap.
 - Cause: A node removes such a leg after 4 hours, and `split` writes its dump then.
-- Fix: None; it was reproduced but not attempted. A longer timeout only moves the limit.
-- Test: `test_bye_after_five_idle_hours_is_in_its_call`, an expected failure
+- Fix: `split` keeps an answered call without an end until the input ends. Its records then join as they do in the index.
+- Test: `test_bye_after_five_idle_hours_is_in_its_call`
+- Cost: The records of calls without a BYE stay in the memory of `split`.

@@ -9,13 +9,18 @@ namespace callcap {
 namespace {
 
 bool is_group_finished(const CallGroup& group, const CoverageTable& coverage, Timestamp position) {
-  if (position > group.last_activity + kInactivityTimeout + kTailDuration) return true;
   std::vector<const pb::Record*> records;
   for (const pb::Record& record : group.records) {
     // Only the SIP state can prove an end.
     if (record.has_leg_state() || record.has_link()) records.push_back(&record);
   }
   const std::vector<Call> calls = assemble_calls(std::move(records));
+  if (position > group.last_activity + kInactivityTimeout + kTailDuration) {
+    // The BYE of a call whose media is not captured can follow at any time.
+    return std::ranges::none_of(calls, [&](const Call& call) {
+      return call.is_answered() && !find_call_end(call, coverage).is_observed();
+    });
+  }
   return !calls.empty() && std::ranges::all_of(calls, [&](const Call& call) {
     const CallEnd end = find_call_end(call, coverage);
     const auto awaits_notify = [&](const CallLeg& leg) {

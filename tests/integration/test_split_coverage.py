@@ -85,7 +85,6 @@ def test_lost_rotated_file_gives_a_gap(content: bytes | None, tmp_path: Path) ->
     assert_relay_gap(split_directory(tmp_path))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
 def test_bye_after_five_idle_hours_is_in_its_call(tmp_path: Path) -> None:
     call = SyntheticCall(5 * 3600)
     write_file(tmp_path / "capture.pcap", call.packets)
