@@ -345,7 +345,8 @@ class DialogUpdate {
   }
 
   void apply_sdp(Negotiation* negotiation) {
-    if (negotiation) negotiation->add_sip_message(message_, event_.requester, event_.description.media);
+    if (negotiation)
+      negotiation->add_sip_message(message_, transaction_, event_.requester, event_.description.media);
   }
 
   TrackerState& state_;

@@ -1,5 +1,6 @@
 #include "signaling/late_linking.h"
 
+#include "signaling/forwarded_outcome.h"
 #include "signaling/linking.h"
 #include "signaling/parent_search.h"
 
@@ -110,6 +111,7 @@ bool is_same_setup(const TrackerState& state, const Leg& parent, const Leg& chil
 }  // namespace
 
 void link_by_message(TrackerState& state, Leg& leg, const SipEvent& event) {
+  record_termination(state, leg, event);
   link_by_tags(state, leg, event);
   if (may_lack_link(state, leg)) link_forwarded_message(state, leg, event);
 }

@@ -207,9 +207,10 @@ struct LinkKey {
   LinkRule rule = LinkRule::kCallId;
   uint64_t key = 0;
   bool is_placeholder = false;  // The value does not look generated, as with "<null>" or "unknown".
+  bool is_generated = false;    // The value has a long random part.
 
   auto operator<=>(const LinkKey&) const = default;
-  void serialize(auto& archive) { archive(rule, key, is_placeholder); }
+  void serialize(auto& archive) { archive(rule, key, is_placeholder, is_generated); }
 };
 
 // The legs that `key` matched, if it proved none to be the parent.
@@ -227,6 +228,13 @@ struct ReceivedMessage {
   Timestamp time = 0;
 
   void serialize(auto& archive) { archive(message_hash, route_hash, time); }
+};
+
+struct MessageTime {
+  Timestamp time = 0;       // Of its capture, or 0 without a message.
+  Duration copy_delay = 0;  // See Hop::copy_delay.
+
+  void serialize(auto& archive) { archive(time, copy_delay); }
 };
 
 enum class Admission : uint8_t { kUndecided, kAdmitted, kShed };
@@ -296,13 +304,16 @@ struct LegLinkEvidence {
   std::vector<LegId> unproved_children;  // The latest legs whose `parent_candidates` are all in this call.
   std::vector<LinkKey> unmatched_keys;   // Of a sent INVITE, whose parent a late HEP copy may yet show.
   ReceivedMessage last_received;
-  uint64_t sdp_origin_hash = 0;     // Of the "o=" line in the latest received initial INVITE.
+  MessageTime termination;            // The latest CANCEL, rejection or BYE up to the end of the leg.
+  HostId terminating_host = 0;        // Its sender.
+  bool is_linked_by_outcome = false;  // See forwarded_outcome.h.
+  uint64_t sdp_origin_hash = 0;       // Of the "o=" line in the latest received initial INVITE.
   bool has_constant_media = false;  // Another call has had the same pair of media addresses at the same time.
   bool has_shared_tags = false;     // Another leg has had both tags of one of its dialogs.
 
   void serialize(auto& archive) {
-    archive(parent_candidates, unproved_children, unmatched_keys, last_received, sdp_origin_hash,
-            has_constant_media, has_shared_tags);
+    archive(parent_candidates, unproved_children, unmatched_keys, last_received, termination,
+            terminating_host, is_linked_by_outcome, sdp_origin_hash, has_constant_media, has_shared_tags);
   }
 };
 

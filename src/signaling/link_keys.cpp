@@ -1,5 +1,6 @@
 #include "signaling/link_keys.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <openssl/evp.h>
 
@@ -27,6 +28,20 @@ bool is_placeholder(std::string_view value) {
   constexpr size_t kMaxWordSize = 15;
   return value.starts_with('$') ||
          (value.size() <= kMaxWordSize && value.find_first_of("123456789") == std::string_view::npos);
+}
+
+// True if `value` has a run of 8 letters and digits that includes a digit, unlike a name such as
+// "trunk-0042".
+bool is_generated(std::string_view value) {
+  constexpr size_t kMinRunSize = 8;
+  size_t run_size = 0;
+  bool has_digit = false;
+  for (const char character : value) {
+    run_size = absl::ascii_isalnum(character) ? run_size + 1 : 0;
+    has_digit = run_size != 0 && (has_digit || absl::ascii_isdigit(character));
+    if (has_digit && run_size >= kMinRunSize) return true;
+  }
+  return false;
 }
 
 class KeyExtractor {
@@ -60,6 +75,7 @@ class KeyExtractor {
     if (value.size() < kMinIdentifierSize || is_nil) return;
     add_carried_value(rule, value);
     keys_.parent_keys.back().is_placeholder = is_placeholder(value);
+    keys_.parent_keys.back().is_generated = is_generated(value);
   }
 
   void add_call_id(std::string_view call_id) {
@@ -110,7 +126,7 @@ class KeyExtractor {
       // The header may have been copied from a parent, which then competes with the call that it names.
       keys_.parent_keys.push_back({kParentHeader,
                                    keys_.own_keys.emplace_back(state_.make_key(kCallId, header.value)),
-                                   is_placeholder(header.value)});
+                                   is_placeholder(header.value), is_generated(header.value)});
     } else if (header.has_name("p-charging-vector")) {
       add_identifier(kIcid, find_sip_parameter(header.value, "icid-value"));
     } else if (header.has_name("session-id")) {

@@ -124,6 +124,12 @@ void link_sent_leg(TrackerState& state, Leg& leg, const SipEvent& event, const I
       continue;
     }
     if (key.rule == kNumber) {
+      // The true parent may lack a constant that other calls have.
+      const auto is_constant = [&](const Leg* other) {
+        return may_be_constant(state, leg, *other, candidate_key);
+      };
+      if (!candidates.empty() && std::ranges::all_of(candidates, is_constant))
+        candidates.push_back(match.parent);
       relate_legs(state, leg, *match.parent, get_rule_name(key.rule));
       continue;
     }
@@ -263,9 +269,21 @@ void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event)
   }
 }
 
+void retry_child_links(TrackerState& state, const Leg& parent);
+
 void retry_link(TrackerState& state, Leg& leg) {
   Leg* parent = resolve_parent(state, leg);
-  if (parent) link_to_parent(state, leg, *parent, std::exchange(leg.parent_candidates, {}).key.rule);
+  if (!parent) return;
+  const LinkKey key = std::exchange(leg.parent_candidates, {}).key;
+  leg.is_linked_by_outcome = may_be_constant(state, leg, *parent, key);
+  link_to_parent(state, leg, *parent, key.rule);
+  retry_child_links(state, *parent);
+}
+
+void retry_child_links(TrackerState& state, const Leg& parent) {
+  for (const LegId& id : parent.unproved_children) {
+    if (Leg* child = state.legs.find_leg(id)) retry_link(state, *child);
+  }
 }
 
 }  // namespace
@@ -318,9 +336,7 @@ void link_by_binding(TrackerState& state, Leg& leg, const Binding& binding) {
 
 void retry_links(TrackerState& state, Leg& leg) {
   retry_link(state, leg);
-  for (const LegId& id : leg.unproved_children) {
-    if (Leg* child = state.legs.find_leg(id)) retry_link(state, *child);
-  }
+  retry_child_links(state, leg);
 }
 
 void link_by_dialog(TrackerState& state, Leg& leg, const SipEvent& event) {

@@ -96,6 +96,30 @@ void retry_transaction(Negotiation& negotiation, DialogRole requester, const Sip
   }
 }
 
+// A party that lost its state in a failover restarts its CSeq, and its peer may accept that. Only the Via
+// branch distinguishes such a request from a retransmission. Returns false if `transaction` preceded a
+// restart.
+bool record_transaction(Negotiation::Party& party, const SipMessage& message, uint32_t transaction,
+                        bool can_offer) {
+  constexpr size_t kMaxTransactionCount = 16;
+  auto& transactions = party.transactions;
+  if (const auto known = std::ranges::find(transactions, transaction); known != transactions.end())
+    return known - transactions.begin() >= party.obsolete_transaction_count;
+  const bool is_number_used = message.sequence_number < party.sequence_number ||
+                              (message.sequence_number == party.sequence_number &&
+                               party.is_transaction_complete && !party.is_transaction_rejected);
+  if (can_offer && is_number_used) {
+    party.obsolete_transaction_count = transactions.size();
+    party.sequence_number = party.pending_invite_number = -1;
+  }
+  if (transactions.size() == kMaxTransactionCount) {
+    transactions.erase(transactions.begin());
+    party.obsolete_transaction_count -= party.obsolete_transaction_count != 0;
+  }
+  transactions.push_back(transaction);
+  return true;
+}
+
 void accept_offer(Negotiation::Party& offerer) {
   if (!offerer.offered_media.empty()) offerer.media = std::exchange(offerer.offered_media, {});
 }
@@ -134,16 +158,19 @@ void Negotiation::add_answer(DialogRole sender, std::vector<SdpMedia> media) {
   for (Party& party : parties) accept_offer(party);
 }
 
-void Negotiation::add_sip_message(const SipMessage& message, DialogRole requester,
+void Negotiation::add_sip_message(const SipMessage& message, uint64_t transaction, DialogRole requester,
                                   std::vector<SdpMedia> media) {
   using enum SipMethod;
   Party& party = get_party(requester);
-  const bool is_later = message.sequence_number > party.sequence_number;
   if (message.method == kAck) {
     if (message.sequence_number >= party.sequence_number) add_answer(requester, std::move(media));
     return;
   }
   if (message.method != kInvite && message.method != kUpdate && message.method != kPrack) return;
+  const bool can_offer = is_confirmed && message.is_request() &&
+                         (message.method == kInvite || (message.method == kUpdate && !media.empty()));
+  if (!record_transaction(party, message, static_cast<uint32_t>(transaction), can_offer)) return;
+  const bool is_later = message.sequence_number > party.sequence_number;
   if (is_later && (!media.empty() || message.method == kInvite)) {
     party.sequence_number = message.sequence_number;
     party.is_transaction_complete = party.is_transaction_rejected = false;

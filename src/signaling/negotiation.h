@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 
 #include "protocol/sip.h"
@@ -32,11 +34,15 @@ struct Negotiation {
     // A retry on another route has the same CSeq (RFC 3263), so a rejected transaction may yet succeed.
     bool is_transaction_rejected = false;
     std::vector<SdpMedia> rejected_offer;
+    // Hashes of the party's latest transactions. The first `obsolete_transaction_count` preceded a restart of
+    // its CSeq.
+    absl::InlinedVector<uint32_t, 4> transactions;
+    uint8_t obsolete_transaction_count = 0;
 
     void serialize(auto& archive) {
       archive(signaling, media, offered_media, sequence_number, is_transaction_complete, is_relay,
               ice_fragments, pending_invite_number, invite_answer_hash, media_before_invite,
-              is_transaction_rejected, rejected_offer);
+              is_transaction_rejected, rejected_offer, transactions, obsolete_transaction_count);
     }
   };
 
@@ -58,8 +64,9 @@ struct Negotiation {
   // candidates.
   bool add_candidates(DialogRole sender, const std::vector<SdpMedia>& fragments);
   // `media` is the SDP of `message`, if any. Retransmissions and messages of earlier transactions have no
-  // effect.
-  void add_sip_message(const SipMessage& message, DialogRole requester, std::vector<SdpMedia> media);
+  // effect. `transaction` is a result of get_transaction.
+  void add_sip_message(const SipMessage& message, uint64_t transaction, DialogRole requester,
+                       std::vector<SdpMedia> media);
 
   bool is_complete() const { return !parties[0].media.empty() && !parties[1].media.empty(); }
   // `type` is an SdpMedia::type.

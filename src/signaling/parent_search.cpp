@@ -1,6 +1,7 @@
 #include "signaling/parent_search.h"
 
 #include "protocol/text.h"
+#include "signaling/forwarded_outcome.h"
 #include "signaling/sip_address_moves.h"
 
 namespace callcap::signaling {
@@ -80,23 +81,10 @@ bool follows_immediately(const TrackerState& state, const Leg& child, const Leg&
                                      std::ranges::any_of(parent.children, has_just_failed));
 }
 
-// True if nothing but `key` connects the legs, and unrelated calls could share it. The standard of each other
-// value requires it to be unique, whereas a parent header holds whatever a dial plan puts there.
-bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
-  const auto shares_number = [&](const LegId& id) {
-    const Leg* leg = state.legs.find_leg(id);
-    return leg && has_common_number(child, *leg);
-  };
-  const bool are_both_anonymous =
-      is_withheld_number(child.from_number) && is_withheld_number(parent.from_number);
-  return is_shared_value(state, key, parent) && !shares_number(parent.id) &&
-         std::ranges::none_of(parent.children, shares_number) &&
-         ((key.rule == kParentHeader && !are_both_anonymous) || !follows_immediately(state, child, parent));
-}
-
 // True if another call than `parent` may have given `key` to `child`.
 bool is_unproved(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
-  if (may_be_constant(state, child, parent, key) || awaits_late_copies(state, child, parent, key))
+  if ((may_be_constant(state, child, parent, key) && !has_forwarded_outcome(state, child, parent, key)) ||
+      awaits_late_copies(state, child, parent, key))
     return true;
   if (names_call_id(key.rule)) return may_hide_redial(state, child, parent);
   return key.rule == kRelaySession && may_hide_reallocation(state, child, parent);
@@ -282,6 +270,17 @@ bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& 
   if (parent.answered_at != 0) return parent.last_send_time < child.start;
   const bool is_late = parent.start_delay != 0;
   return is_late && parent.last_send_time + kForwardingWindow < child.start;
+}
+
+bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
+  // A child that its outcome linked can have a constant, and then shares its numbers with other calls'
+  // children.
+  const auto shares_number = [&](const LegId& id) {
+    const Leg* sibling = state.legs.find_leg(id);
+    return sibling && !sibling->is_linked_by_outcome && has_common_number(child, *sibling);
+  };
+  return is_shared_value(state, key, parent) && !has_common_number(child, parent) &&
+         std::ranges::none_of(parent.children, shares_number);
 }
 
 bool awaits_answer_of_caller(const Leg& leg) {

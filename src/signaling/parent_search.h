@@ -23,6 +23,8 @@ Leg* find_better_parent(const TrackerState& state, const Leg& child, const Leg& 
 Leg* resolve_parent(const TrackerState& state, const Leg& child);
 
 bool is_one_call(const std::vector<Leg*>& legs);
+// True if nothing but `key` connects the INVITEs of the legs, and unrelated calls could share it.
+bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key);
 // True if HEP copies may yet show that `parent` had ended, and that `key` of `child` names the next call with
 // its Call-ID.
 bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key);

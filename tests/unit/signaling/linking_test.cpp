@@ -178,6 +178,16 @@ TEST_F(LinkingTest, ConstantHeaderYieldsToNextRule) {
   EXPECT_THAT(get_links("proxy", child), ElementsAre("PARENT a from_tag"));
 }
 
+TEST_F(LinkingTest, CallWithTheNumbersOfALegThatAConstantLeavesUnlinkedHasAGap) {
+  const std::string constant = "X-CID: trunk-0042\r\n";
+  send_invite({.flow = kOtherCallerHop,
+               .call_id = "b",
+               .headers = constant + "From: <sip:1@host>;tag=b-caller\r\nTo: <sip:2@host>\r\n"});
+  send_invite(incoming);
+  send_invite({.flow = kGatewayHop, .call_id = "c", .headers = constant});
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("unlinked_leg"));
+}
+
 TEST_F(LinkingTest, SharedValueProvesNothingAfterCaptureLoss) {
   incoming.headers = "P-Charging-Vector: icid-value=constant\r\n";
   send_invite(incoming);

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "signaling/sip_event.h"
+
+// Two legs that share an identifier but no number are one call, or two calls with a constant. A B2BUA
+// forwards the answer and the end of one leg to the other, and a host with two calls does not.
+namespace callcap::signaling {
+
+// Updates Leg::termination. Call it before `event` is applied to the dialogs of `leg`.
+void record_termination(const TrackerState& state, Leg& leg, const SipEvent& event);
+
+// True if the later messages of `parent` and `child`, which share `key`, show that they are one call.
+bool has_forwarded_outcome(const TrackerState& state, const Leg& child, const Leg& parent,
+                           const LinkKey& key);
+
+}  // namespace callcap::signaling

@@ -1,0 +1,85 @@
+"""Runs `callcap split` on legs that share an identifier but no number, and on a CSeq that restarts."""
+
+from pathlib import Path
+
+import pytest
+from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
+
+MEDIA = (CALLER, 4000), (SERVER, 6000), (SERVER, 6002), (CALLEE, 4000)
+IDENTIFIERS = {
+    "icid": {"invite_headers": "P-Charging-Vector: icid-value=a81f03c2d9e4\r\n"},
+    "guid": {"invite_headers": "Cisco-Guid: 1234567890-123456789-2345678901-345678901\r\n"},
+    "header": {"invite_headers": "X-CID: 8a7sd6f87a6sdf\r\n"},
+    "name": {"invite_headers": "X-CID: trunk-0042\r\n"},
+    "tag": {"from_tag": "as1f2e3d4c"},
+}
+
+
+def make_dialog(capture: LabelledCapture, call: str, identifier: str, is_incoming: bool) -> Dialog:
+    hosts, number = ((CALLER, SERVER), "442079460000") if is_incoming else ((SERVER, CALLEE), "2001")
+    return Dialog(capture, call, *hosts, from_number="anonymous", to_number=number, **IDENTIFIERS[identifier])
+
+
+@pytest.mark.parametrize(("identifier", "routing_time"), [("icid", 0.01), ("header", 2)])
+@pytest.mark.parametrize("course", ["plain", "slow_answer", "announcement", "failover", "busy", "cancel"])
+def test_forwarded_outcome_links_legs_without_a_common_number(
+        identifier: str, routing_time: float, course: str, tmp_path: Path) -> None:
+    capture, time = LabelledCapture(), routing_time
+    incoming, outgoing = (make_dialog(capture, "a", identifier, value) for value in (True, False))
+    incoming.send_invite(0, MEDIA[0])
+    if course == "failover":
+        attempt = make_dialog(capture, "a", identifier, False)
+        attempt.send_invite(time, (SERVER, 6004))
+        attempt.send_message(time + 0.99, "INVITE", 503)
+        time += 1
+    outgoing.send_invite(time, MEDIA[2])
+    time += 2
+    if course == "busy":
+        outgoing.send_message(time, "INVITE", 486)
+        incoming.send_message(time + 0.01, "INVITE", 486)
+    elif course == "cancel":
+        for dialog, delay in (incoming, 0.001), (outgoing, 0.03):
+            dialog.send_message(time + delay, "CANCEL")
+            dialog.send_message(time + 10 * delay, "INVITE", 487)
+    else:
+        outgoing.send_answer(time, MEDIA[3])
+        answer_times = {"announcement": 0.005, "slow_answer": time + 0.3}
+        incoming.send_answer(answer_times.get(course, time + 0.01), MEDIA[1])
+        capture.send_audio("a", time + 0.4, time + 10, *MEDIA)
+        outgoing.send_bye(time + 10, is_from_callee=True)
+        incoming.send_bye(time + 10.02, is_from_callee=True)
+    capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("identifier", ["guid", "name", "tag"])
+@pytest.mark.parametrize("interval", [0.02, 0.3, 3])
+def test_constant_does_not_link_unrelated_calls(identifier: str, interval: float, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for call, start, media in ("a", 0, MEDIA[:2]), ("b", interval, MEDIA[2:]):
+        dialog = make_dialog(capture, call, identifier, call == "a")
+        dialog.send_invite(start, media[0])
+        dialog.send_answer(start + 1, media[1])
+        capture.send_audio(call, start + 1.05, start + 6, *media)
+        dialog.send_bye(start + 6)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
+
+
+@pytest.mark.parametrize("is_callee_transaction", [False, True])
+@pytest.mark.parametrize("number", [2, 10])
+def test_reinvite_with_a_used_cseq_moves_the_media(number: int, is_callee_transaction: bool,
+                                                   tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    dialog = Dialog(capture, "a", CALLER, SERVER)
+    first_media, second_media = MEDIA[:2], ((CALLER, 4010), (SERVER, 6010))
+    dialog.send_invite(0, first_media[0])
+    dialog.send_answer(1, first_media[1])
+    # The last transaction is a retransmission of the first.
+    for time, dialog.branch, cseq, media in ((2, "x", 10, first_media), (4, "y", number, second_media),
+                                             (5, "x", 10, first_media)):
+        offer, answer = media[::-1] if is_callee_transaction else media
+        dialog.send_message(time, "INVITE", 0, offer, cseq, is_callee_transaction)
+        dialog.send_message(time + 0.02, "INVITE", 200, answer, cseq, is_callee_transaction)
+    capture.send_audio("a", 1.05, 4, *first_media)
+    capture.send_audio("a", 4.05, 10, *second_media)
+    dialog.send_bye(10)
+    capture.assert_dumps(tmp_path)
