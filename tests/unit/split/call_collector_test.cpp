@@ -41,8 +41,11 @@ class CallCollectorTest : public testing::Test {
   CallCollector collector_;
 };
 
-TEST_F(CallCollectorTest, ReleasesLinkedLegsAfterTailAndOpenCallAfterTimeout) {
+TEST_F(CallCollectorTest, ReleasesLinkedLegsAfterTailAndUnansweredCallAfterTimeout) {
   for (const uint64_t leg : {1, 2, 3}) add_leg(leg, 0);
+  pb::Record unanswered = make_record(LegId{4, 4}, "proxy", kStart);
+  unanswered.mutable_leg_state()->set_start(kStart);
+  collector_.add_record(unanswered, kStart);
   add_link(2, 1, pb::LinkRecord::PARENT);
   add_link(3, 1, pb::LinkRecord::RELATED);
   EXPECT_TRUE(take_finished_leg_counts(kStart + kHour).empty());
@@ -51,7 +54,10 @@ TEST_F(CallCollectorTest, ReleasesLinkedLegsAfterTailAndOpenCallAfterTimeout) {
   EXPECT_TRUE(take_finished_leg_counts(kStart + kHour + kTailDuration - 1).empty());
   EXPECT_EQ(take_finished_leg_counts(kStart + kHour + kTailDuration), std::vector<size_t>{2});
   EXPECT_EQ(take_finished_leg_counts(kStart + kHour + kInactivityTimeout), std::vector<size_t>{1});
-  EXPECT_TRUE(collector_.take_all_groups().empty());
+  // The answered call awaits its BYE.
+  const std::list<CallGroup> remaining = collector_.take_all_groups();
+  ASSERT_EQ(remaining.size(), 1u);
+  EXPECT_EQ(remaining.front().legs.at(0), (LegId{3, 3}));
 }
 
 using SpillFileTest = TemporaryDirectoryTest;
