@@ -64,14 +64,22 @@ class Engine::Implementation : public EngineCore {
     advance_time(time);
   }
 
+  // A replay can assign other track numbers than the log has, because a checkpoint omits some packets.
+  void add_live_observations(std::span<const Observation> observations) {
+    if (std::exchange(has_replayed_, false)) log_resumption();
+    add_observations(observations, true);
+  }
+
   Status replay_batch(const SharedBytes& batch) {
+    has_replayed_ = true;
     const Status status = replayer_.replay_batch(
         batch,
         [this](std::span<const Observation> observations) { return replay_observations(observations); },
         [this](ControlType type, ByteView body) {
           const int64_t slice = get_slice(get_time());
           // The size of the log determines when a slice is emitted and when memory is short.
-          if (type != ControlType::kAdvanceTime && type != ControlType::kInterface)
+          if (type != ControlType::kAdvanceTime && type != ControlType::kInterface &&
+              type != ControlType::kResume)
             get_log().append_control(type, body);
           if (!replay_control(type, body)) {
             return absl::DataLossError(
@@ -158,6 +166,9 @@ class Engine::Implementation : public EngineCore {
         apply_topology_change(change);
         return true;
       }
+      case ControlType::kResume:
+        log_resumption();
+        return true;
       case ControlType::kFinishInput:
         finish_input();
         return true;
@@ -166,6 +177,7 @@ class Engine::Implementation : public EngineCore {
   }
 
   LogReplayer replayer_;
+  bool has_replayed_ = false;  // Since the last live observation.
   std::shared_ptr<Bytes> checkpoint_buffer_;
 };
 
@@ -192,7 +204,7 @@ uint16_t Engine::add_interface(const CaptureInterface& interface) {
 }
 
 void Engine::add_observations(std::span<const Observation> observations) {
-  implementation_->add_observations(observations, true);
+  implementation_->add_live_observations(observations);
   if (const std::optional<CaptureLoss> loss = implementation_->take_overload_loss()) add_capture_loss(*loss);
 }
 

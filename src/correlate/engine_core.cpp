@@ -402,6 +402,16 @@ void EngineCore::finish_slice(int64_t next_slice) {
   recorder_.start_slice(next_slice);
 }
 
+void EngineCore::log_resumption() {
+  std::vector<log_format::PrefixPredictor> predictors;
+  for (const LogTrack& track : log_.get_tracks()) {
+    const Stream* stream = state_.streams.find_stream(track.stream);
+    predictors.push_back(stream ? stream->predictor : log_format::PrefixPredictor{});
+  }
+  log_.append_resumption(predictors);
+  recorder_.clear_payload_locations();
+}
+
 void EngineCore::expire_tables() {
   sweeper_.expire_evidence();
   // The demand varies between slices, and mapping a chunk again costs a huge page fault.

@@ -28,6 +28,8 @@ class EngineCore {
   void add_capture_loss(const CaptureLoss& loss);
   void advance_time(Timestamp time);
   void finish_input();
+  // Makes the later log entries independent of the earlier ones.
+  void log_resumption();
 
   EngineOutput take_output();
   // Returns the packets that add_observations dropped to stay within limits.

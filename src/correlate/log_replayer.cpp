@@ -9,9 +9,14 @@ namespace callcap {
 // Holds the decoded inputs: a block of observations, which lets the engine prefetch, and then a control
 // entry.
 struct LogReplayer::Visitor {
-  void add_track(uint32_t, const log_format::TrackDefinition& definition, ByteView header) const {
+  void add_track(uint32_t track, const log_format::TrackDefinition& definition, ByteView header) const {
     slice->tracks.push_back(
         {definition, {.header = Bytes(header.begin(), header.end()), .ip_offset = definition.ip_offset}});
+    using log_format::PrefixPredictor;
+    if (const ByteView predictors = slice->initial_predictors;
+        track < predictors.size() / sizeof(PrefixPredictor))
+      slice->decoder.set_predictor(
+          track, load_unaligned<PrefixPredictor>(&predictors[track * sizeof(PrefixPredictor)]));
   }
 
   void add_packet(const LoggedPacket& packet) {
@@ -52,6 +57,9 @@ Status LogReplayer::replay_batch(const SharedBytes& batch, const ObservationHand
     if (reader.has_failed())
       return absl::DataLossError(fmt::format("invalid log entry at batch offset {}", offset));
     if (const auto control = std::exchange(visitor.control, {})) {
+      if (control->first == log_format::ControlType::kResume)
+        slice_ = std::make_unique<SliceState>(
+            SliceState{.batches = {batch}, .initial_predictors = control->second});
       RETURN_IF_ERROR(handle_control(control->first, control->second));
     }
   }

@@ -28,6 +28,7 @@ class LogReplayer {
     LogDecoder decoder;
     std::vector<ReplayedTrack> tracks;
     std::vector<SharedBytes> batches;
+    ByteView initial_predictors;  // The body of the ControlType::kResume entry that started this state.
   };
   struct Visitor;
 

@@ -32,6 +32,8 @@ class MediaRecorder {
   bool has_recent_packets() const { return copies_.get_packet_count() > 0; }
   void expire_recent_packets() { copies_.expire_packets(); }
   void start_slice(int64_t slice);
+  // Later log entries refer to no earlier payload.
+  void clear_payload_locations() { copies_.clear_payload_locations(); }
 
   void serialize(auto& archive) { archive(ip_offsets_); }
   CopyDetector::State save_state() const { return copies_.save_state(); }

@@ -39,6 +39,11 @@ class LogDecoder {
 
   uint32_t get_rtp_count() const { return rtp_count_; }
 
+  // `track` must have been decoded.
+  void set_predictor(uint32_t track, const log_format::PrefixPredictor& predictor) {
+    tracks_[track].predictor = predictor;
+  }
+
   // Decodes one entry and passes it to `visitor.add_track(track, definition, header)`,
   // `visitor.add_packet(packet)` or `visitor.add_control(type, body)`. An invalid entry makes `reader` fail.
   [[gnu::always_inline]] void decode_entry(ByteReader& reader, auto& visitor) {

@@ -46,6 +46,17 @@ void LogEncoder::append_time(Timestamp time) {
   time_ = time;
 }
 
+void LogEncoder::append_resumption(std::span<const log_format::PrefixPredictor> predictors) {
+  LogEncoder encoder(pool_);
+  encoder.retains_batches_ = true;
+  encoder.append_control(log_format::ControlType::kResume,
+                         {reinterpret_cast<const uint8_t*>(predictors.data()), predictors.size_bytes()});
+  for (const auto& [definition, header] : slice_.track_entries) encoder.add_track(definition, header, {});
+  if (time_ != kNoTime) encoder.append_time(time_);
+  add_batch_piece();
+  std::ranges::move(encoder.take_batch(), std::back_inserter(batch_));
+}
+
 LogSlice LogEncoder::finish_slice(int64_t slice) {
   finish_chunk();
   time_ = kNoTime;

@@ -90,6 +90,9 @@ class LogEncoder {
     return {body, ordinal};
   }
 
+  // Adds the state on which later entries depend to the batch, but not to the slice. `predictors` has one
+  // element for each track. No later entry may be a copy of an earlier payload.
+  void append_resumption(std::span<const log_format::PrefixPredictor> predictors);
   // Returns the entries since the previous call. Later entries refer to nothing in them.
   LogSlice finish_slice(int64_t slice);
   // Returns the entries since the previous call. Entries are retained for it only after its first call.

@@ -27,6 +27,7 @@ enum class ControlType : uint8_t {
   kFinishInput,
   kOptions,
   kTopology,
+  kResume,
 };
 
 inline constexpr uint32_t kMaxTrackCount = 1 << 24;

@@ -84,6 +84,56 @@ TEST(ReplayEquivalence, ReplayHasTheSameBufferSize) {
   EXPECT_EQ(restored->get_statistics().buffered_byte_count, engine.get_statistics().buffered_byte_count);
 }
 
+// A checkpoint omits some packets, so the streams of a flood can expire at other times in a replay.
+TEST(ReplayEquivalence, ContinuedLogIsReadableIfTheReplayHadOtherTracks) {
+  const Call call = make_call(1);
+  std::vector<SharedBytes> log;
+  const auto add_frame = [](Engine& engine, double time, const Bytes& frame, Direction direction) {
+    const Observation observation{get_time(time), frame, 0, 0, direction};
+    engine.add_observations({&observation, 1});
+  };
+  const auto resume_engine = [&](uint32_t extra_track_count) {
+    auto engine = std::make_unique<Engine>(EngineOptions{.node = "relay", .interfaces = {{"eth0"}}},
+                                           std::make_shared<Topology>());
+    for (uint32_t index = 0; index < extra_track_count; ++index)
+      add_frame(*engine, 0, make_rtp_frame(make_call(2 + index), 0), Direction::kIngress);
+    engine->take_log_batch();
+    for (const SharedBytes& piece : log) EXPECT_TRUE(engine->replay_log_batch(piece).ok());
+    return engine;
+  };
+  const auto list_rtp_packets = [](Engine& engine) {
+    std::multiset<std::pair<uint32_t, std::array<uint8_t, 8>>> packets;
+    engine.finish_input();
+    for (const EmittedFragment& fragment : engine.take_output().fragments) {
+      for (const Track& track : parse_tracks(fragment)) {
+        if (fragment.record.has_withheld() || track.is_signaling) continue;
+        for (const PacketRecord& packet : track.packets)
+          packets.emplace(packet.time_offset, packet.rtp_prefix);
+      }
+    }
+    return packets;
+  };
+
+  std::unique_ptr<Engine> engine;
+  uint32_t packet_count = 0;
+  for (const uint32_t extra_track_count : {0, 2, 1}) {
+    engine = resume_engine(extra_track_count);
+    if (log.empty()) {
+      for (const auto& [time, frame] : make_setup_frames(call))
+        add_frame(*engine, time, frame, Direction::kIngress);
+    }
+    // The first restart separates a received packet from its forwarded copy.
+    for (const uint32_t end = packet_count + 11; packet_count < end; ++packet_count) {
+      add_frame(*engine, 1 + 0.01 * packet_count, make_rtp_frame(call, packet_count / 2),
+                packet_count % 2 == 0 ? Direction::kIngress : Direction::kEgress);
+    }
+    std::ranges::copy(engine->take_log_batch(), std::back_inserter(log));
+  }
+  const auto expected = list_rtp_packets(*engine);
+  ASSERT_EQ(expected.size(), packet_count);
+  EXPECT_TRUE(list_rtp_packets(*resume_engine(0)) == expected);
+}
+
 class RestartInPartitionTest : public ::testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(, RestartInPartitionTest, ::testing::Values(15, 25, 45));
 
