@@ -13,6 +13,7 @@ The engine tester, a model, then exceeded the checkpoint's limit with 400 calls.
 The last slice before a checkpoint is not yet retained, and needs about 400 kB per call, so a restart still lost it beyond some 150 calls.
 The previous process, or the replay of its log file, stored those packets as withheld, but the restored engine did not claim them. The
 checkpoint now has the key and packet count of each omitted track, which identify the stored one. If that is absent, the claim stays a gap.
+That left 86 of 5.9 million observations missing. Tracks with several ranges are not stored, so they now enter the checkpoint first.
 
 The test for that showed a second cause. The restored engine counted the checkpoint's packets as deferred 2 s sooner than the original
 engine had. It then saw no spare memory, and discarded every stream that awaited a binding from a node without periodic watermarks.

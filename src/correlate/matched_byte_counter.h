@@ -18,6 +18,8 @@ class MatchedByteCounter {
   void count_tracks(std::span<const LogTrack> tracks);
   void remove_cut_slices(const SliceCutter& cutter);
   size_t get_byte_count() const;
+  // Returns by how much get_byte_count() is below its recent peak, to which it returns before the next cut.
+  size_t get_reserved_byte_count() const { return reserved_byte_count_; }
 
  private:
   const EngineState& state_;
@@ -25,6 +27,9 @@ class MatchedByteCounter {
   std::map<int64_t, size_t> byte_counts_;  // By slice.
   std::vector<uint32_t> matched_tracks_;   // Indexes in the current slice.
   uint32_t classified_track_count_ = 0;
+  size_t peak_byte_count_ = 0;  // In the current slice.
+  size_t previous_peak_byte_count_ = 0;
+  size_t reserved_byte_count_ = 0;
 };
 
 }  // namespace callcap

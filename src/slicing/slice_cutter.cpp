@@ -364,6 +364,12 @@ std::vector<SavedTrack> SliceCutter::save_packets(Timestamp now, size_t byte_lim
   const std::vector<uint32_t> keys = list_track_keys(owners_, input.log.tracks);
   std::deque<std::pair<StreamId, FragmentBuilder>> builders;
   LogScatter scatter(input.log, options_.interfaces);
+  // A track with several ranges is not stored as withheld, so it has precedence.
+  for (auto& [stream, size] : sizes) {
+    if (size <= byte_limit &&
+        summarize_ownership(*owners_.find_stream(stream), get_slice_range(slice)).range_count > 1)
+      byte_limit -= std::exchange(size, 0);
+  }
   // The cut retains the tracks in this order too, and stores the later ones as withheld.
   for (uint32_t index = 0; index < keys.size(); ++index) {
     const LogTrack& track = input.log.tracks[index];

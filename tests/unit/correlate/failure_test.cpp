@@ -600,6 +600,29 @@ TEST(FailureTest, UdpFloodDoesNotCountAsMemoryOfCalls) {
   EXPECT_NEAR(measure_call_bytes(10'000), expected_byte_count, expected_byte_count * 0.1);
 }
 
+TEST(FailureTest, UdpFloodLeavesTheMemoryThatEstablishedCallsNeed) {
+  constexpr size_t kMemoryLimit = 2 << 20;
+  Fabric fabric(Fabric::Layout::kCluster, kMemoryLimit);
+  std::vector<Call> calls;
+  for (int index = 1; index <= 11; ++index)
+    fabric.send_call(0, 30, calls.emplace_back(make_call(index)), 10 * index);
+  for (int index = 0; index < 12'000; ++index) {
+    fabric.send_udp(11 + index * 0.001,
+                    {{make_endpoint("198.19.9.9", 1 + index % 10), make_endpoint(kRelay, 53)}},
+                    Bytes(1400, 99), "");
+  }
+  uint64_t max_call_byte_count = 0;
+  fabric.run_until(10, [&](Timestamp) {
+    max_call_byte_count =
+        std::max(max_call_byte_count, fabric.get_node(kRelay).engine->get_statistics().call_byte_count);
+  });
+  // Admission allows 60%.
+  EXPECT_NEAR(max_call_byte_count, 0.5 * kMemoryLimit, 0.1 * kMemoryLimit);
+  fabric.run_until(50);
+  EXPECT_GT(fabric.get_node(kRelay).engine->get_statistics().discarded_packet_count, 0u);
+  for (const Call& call : calls) expect_exact_call(fabric, call);
+}
+
 TEST(FailureTest, FloodFromRandomSourcesTakesFewStreamsAndGivesNoGap) {
   Fabric fabric;
   const Call call = make_call(1);

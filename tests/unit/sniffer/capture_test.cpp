@@ -154,6 +154,11 @@ TEST_P(SnifferClusterTest, RestartInAPartitionKeepsTheUnboundMediaThatExceedsThe
   schedule_calls(45 * kSecond);
   for (int index = 100; index < 180; ++index)
     schedule_call(index, Scheduler::kStartTime + 22 * kSecond + index * 20 * kMillisecond);
+  // Packet loss starts a second range in the streams of the last call.
+  std::erase_if(rings["relay"].packets, [](const auto& entry) {
+    return entry.second.call_start == Scheduler::kStartTime + 22 * kSecond + 179 * 20 * kMillisecond &&
+           TimeRange{26 * kSecond, 28 * kSecond}.contains(entry.first - Scheduler::kStartTime);
+  });
   cluster.run_for(12 * kSecond);
   cluster.set_link_blocked("proxy", "relay", true);
   // The second log file starts at 30 s.
