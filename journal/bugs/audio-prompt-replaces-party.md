@@ -4,8 +4,11 @@ Found by the page tester, a model. An SBC's prompt replaced 4 s of an SRTP calle
 
 **Cause.** Unencrypted G.711 was preferred to any other hop, also if it was no copy of that hop.
 
-**Fix.** An output with another SSRC is preferred to its input only if it lasts for three quarters of it.
+**Fix.** The first fix preferred an output only with its input's SSRC or three quarters of its duration, which a prompt
+can have too. Now a decodable input always takes precedence. If it is encrypted, the output is used while none of its
+packets can be decrypted.
 
-**Test.** `PromptDoesNotReplaceAPartyWithALessPreferredCodec` in `tests/unit/dump`.
+**Test.** `PromptWithThePartysSsrcDoesNotReplaceIt` and `RelayOutputReplacesAnEncryptedPartyOnlyWithoutItsKey` in
+`tests/unit/dump`.
 
-**Cost.** A longer prompt, or one within the relayed stream, still replaces the party.
+**Cost.** Audio is decrypted and decoded also where a G.711 copy exists.

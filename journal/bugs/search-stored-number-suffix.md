@@ -5,6 +5,8 @@ escaped `%3Bcpc%3Dordinary`.
 
 **Cause.** The suffix is part of the stored search term.
 
-**Fix.** Open, and not attempted.
+**Fix.** The number without its suffix is a second search term.
 
-**Test.** `KnownIssueSuffixOfAStoredNumberHidesIt` in `tests/unit/index` is an expected failure.
+**Test.** `FindsAStoredNumberWithAndWithoutItsSuffix` in `tests/unit/index`.
+
+**Cost.** More keys for such numbers. Calls that release 0.3.0 sealed keep their terms, and are found by a prefix.

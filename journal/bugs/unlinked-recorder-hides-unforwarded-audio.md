@@ -5,6 +5,9 @@ Found by the page tester, a model. An SBC that sends a party's audio only to a r
 
 **Cause.** `forwarded_packet_count` includes the copies in other calls.
 
-**Fix.** Open, and not attempted.
+**Fix.** While the relay forwards the other party's audio within this call, only this call's copies count. At other
+times, the party may have been transferred to another call.
 
-**Test.** `KnownIssueCopiesForAnotherCallCountAsForwarded` in `tests/unit/findings` is an expected failure.
+**Test.** `CopiesForAnotherCallAreNoForwardingWhileThePartyIsBridged` in `tests/unit/findings`.
+
+**Cost.** None.

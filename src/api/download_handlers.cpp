@@ -168,6 +168,7 @@ ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
       make_file_response(manifest, mark.empty() ? extension : mark + '.' + extension,
                          is_pcap ? "application/vnd.tcpdump.pcap" : "application/x-pcapng");
   response.headers["Callcap-Content"] = !mark.empty() ? mark : options.signaling_only ? "signaling" : "all";
+  if (options.masks_keys || options.omits_payload) response.headers["Callcap-Masked"] = "true";
   ASSIGN_OR_RETURN(auto download,
                    Download::start_download(request, options.signaling_only ? "fetch_signaling" : "fetch",
                                             std::move(manifest), options.signaling_only));

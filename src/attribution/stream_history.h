@@ -86,6 +86,7 @@ struct ErrorCounters {
   uint32_t icmp_error_count = 0;
   uint32_t report_count = 0;
   uint32_t report_block_count = 0;
+  uint32_t duplicate_packet_count = 0;
 };
 
 // A stream as an evaluation read it.

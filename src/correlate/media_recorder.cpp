@@ -345,13 +345,16 @@ void MediaRecorder::follow_irregular_sequence(Stream& stream, uint64_t prefix) {
                              is_rtp_continuation(stream.last_prefix, prefix, state_.now - stream.last_time);
   const int step = is_continuous ? get_sequence_delta(stream.last_prefix, prefix) : 1;
   // A reordered packet was counted as lost when its successor arrived.
-  int32_t lost_count = step < 0 ? -1 : 0;
+  const bool is_reordered = step < 0 && stream.rtp_statistics.remove_missing_packet(prefix >> 32);
+  int32_t lost_count = is_reordered ? -1 : 0;
+  if (step > 1) stream.rtp_statistics.add_missing_packets(prefix >> 32, step - 1);
   if (step > 0 && !stream.ranges.empty())
     lost_count = count_irregular_packet(stream, prefix, step <= kMaxCountedLoss ? step - 1 : 0, state_.now);
   if (step > 0) stream.last_prefix = prefix;
   if (stream.ranges.empty()) stream.first_sequence_number = prefix >> 32;
   if (!is_continuous || stream.needs_new_range || step > kMaxSequenceStep) start_range(stream, is_continuous);
   stream.errors.lost_packet_count += lost_count;
+  stream.errors.duplicate_packet_count += step <= 0 && !is_reordered;
 }
 
 void MediaRecorder::start_range(Stream& stream, bool is_continuous) {

@@ -213,6 +213,8 @@ void StreamReporter::report_range(const Stream& stream, size_t range_index) {
     record.set_sdp_address(encode_endpoint(range.descriptor.sdp_address));
   if (stream.key.kind == StreamKind::kRtp) {
     record.set_jitter(stream.scaled_jitter / 16);
+    record.set_duplicate_packet_count(errors.duplicate_packet_count -
+                                      range.start_errors.duplicate_packet_count);
     RtpStatistics statistics = stream.rtp_statistics;
     statistics.end_payload_run(get_payload_type(stream.last_prefix), stream.counters.packet_count,
                                stream.last_time);

@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kMaxInterruptionCount = 16;
 constexpr size_t kMaxPayloadUseCount = 8;
+// A packet that is delayed by more packets than this does not continue its stream.
+constexpr uint32_t kMissingBitCount = 64;
 // An interruption is listed if it lasts this long or skips this many sequence numbers.
 constexpr Duration kMinListedDuration = 2 * kSecond;
 constexpr uint32_t kMinListedSkippedCount = 5;
@@ -38,6 +40,18 @@ uint32_t RtpStatistics::add_interruption(TimeRange range, Duration media_duratio
   const auto lost_count = static_cast<uint32_t>(shortest->skipped_count);
   interruptions_.erase(shortest);
   return lost_count;
+}
+
+void RtpStatistics::add_missing_packets(uint16_t sequence_number, uint32_t skipped_count) {
+  const uint16_t shift = sequence_number - std::exchange(missing_end_, sequence_number);
+  missing_bits_ = shift < kMissingBitCount ? missing_bits_ << shift : 0;
+  missing_bits_ |= skipped_count < kMissingBitCount ? (uint64_t{1} << skipped_count) - 1 : UINT64_MAX;
+}
+
+bool RtpStatistics::remove_missing_packet(uint16_t sequence_number) {
+  const uint16_t index = missing_end_ - 1 - sequence_number;
+  const uint64_t bit = index < kMissingBitCount ? uint64_t{1} << index : 0;
+  return (std::exchange(missing_bits_, missing_bits_ & ~bit) & bit) != 0;
 }
 
 void RtpStatistics::end_payload_run(uint8_t payload_type, uint32_t packet_count, Timestamp time) {

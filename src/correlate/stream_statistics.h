@@ -28,6 +28,10 @@ class RtpStatistics {
   // No packet arrived in `range`, while the RTP clock advanced by `media_duration` and the sequence number
   // skipped `skipped_count` values. Returns the number of lost packets that no interruption accounts for.
   uint32_t add_interruption(TimeRange range, Duration media_duration, uint32_t skipped_count);
+  // The `skipped_count` packets before `sequence_number` have not arrived.
+  void add_missing_packets(uint16_t sequence_number, uint32_t skipped_count);
+  // A packet arrives that does not advance the sequence. Returns false if it is a duplicate.
+  bool remove_missing_packet(uint16_t sequence_number);
   // The stream stops using `payload_type`, whose last packet was its `packet_count`th, at `time`.
   void end_payload_run(uint8_t payload_type, uint32_t packet_count, Timestamp time);
   // Returns the tick duration of the standard clock rate at which `rtp_timestamp` advanced since an earlier
@@ -47,7 +51,7 @@ class RtpStatistics {
 
   void serialize(auto& archive) {
     archive(interruptions_, payload_uses_, counted_packet_count_, last_pause_time_, clock_time_,
-            clock_timestamp_);
+            clock_timestamp_, missing_end_, missing_bits_);
   }
 
  private:
@@ -67,6 +71,8 @@ class RtpStatistics {
   Timestamp last_pause_time_ = 0;      // The sender paused on purpose, as silence suppression does.
   Timestamp clock_time_ = 0;
   uint32_t clock_timestamp_ = 0;
+  uint16_t missing_end_ = 0;
+  uint64_t missing_bits_ = 0;  // Bit N is set if sequence number `missing_end_` - 1 - N is missing.
 };
 
 // The progress that the reports of an RTCP stream state.

@@ -74,33 +74,48 @@ RangeSet find_uncovered_times(const pb::MediaHop& hop, const RangeSet& covered_t
   return times;
 }
 
+struct HopUse {
+  RangeSet times;
+  HopSet originals;  // As SelectedHop::original_indexes.
+};
+
 // `hops` are the playable hops of one channel, in the order of the media path.
-std::map<const pb::MediaHop*, RangeSet> assign_times(const Hops& hops, const faults::CallMedia& call) {
+std::map<const pb::MediaHop*, HopUse> assign_times(const Hops& hops, const faults::CallMedia& call) {
   const HopSet conversation_hops(call.hops.begin(), call.hops.end());
   std::map<const pb::MediaHop*, HopSet> upstream_hops;
-  for (const pb::MediaHop* hop : hops) upstream_hops[hop] = find_upstream_hops(hops, *hop);
-  const auto may_have_same_audio = [&](const pb::MediaHop* input, const pb::MediaHop* output) {
-    if (upstream_hops[input].contains(output)) std::swap(input, output);
-    if (!upstream_hops[output].contains(input)) return !are_mixer_inputs(*input, *output);
-    // An output that lasts for only a part of its node's input can be a prompt.
-    const RangeSet times = get_active_times(*input);
-    return !list_unplayable_codecs(*input).empty() || upstream_hops[input].contains(output) ||
-           input->ssrc() == output->ssrc() ||
-           4 * get_total_duration(times & get_active_times(*output)) > 3 * get_total_duration(times);
+  HopSet decodable_hops;
+  for (const pb::MediaHop* hop : hops) {
+    upstream_hops[hop] = find_upstream_hops(hops, *hop);
+    if (list_unplayable_codecs(*hop).empty() && create_audio_decoder(get_playable_codec(*hop)).ok())
+      decodable_hops.insert(hop);
+  }
+  const auto is_original = [&](const pb::MediaHop* input, const pb::MediaHop* output) {
+    return upstream_hops[output].contains(input) && !upstream_hops[input].contains(output) &&
+           decodable_hops.contains(input);
+  };
+  // Only the packets show whether a key decrypts `input`.
+  const auto is_fallback = [&](const pb::MediaHop* input, const pb::MediaHop* output) {
+    return is_original(input, output) && input->is_encrypted() && !output->is_encrypted() &&
+           conversation_hops.contains(input) == conversation_hops.contains(output);
   };
   const auto is_preferred = [&](const pb::MediaHop* hop, const pb::MediaHop* other) {
     if (conversation_hops.contains(hop) != conversation_hops.contains(other))
       return conversation_hops.contains(hop);
-    if (get_decoding_rank(*hop) != get_decoding_rank(*other) && may_have_same_audio(hop, other))
+    // A node's output can be a prompt instead of its input.
+    if (is_original(hop, other)) return !is_fallback(hop, other);
+    if (is_original(other, hop)) return false;
+    if (get_decoding_rank(*hop) != get_decoding_rank(*other) && !are_mixer_inputs(*hop, *other))
       return get_decoding_rank(*hop) < get_decoding_rank(*other);
     // If the path returns to a node, each hop is upstream of the other.
     return upstream_hops[other].contains(hop) &&
            (!upstream_hops[hop].contains(other) || hop->range().start() < other->range().start());
   };
   std::map<const pb::MediaHop*, RangeSet> covered_times;
+  std::map<const pb::MediaHop*, HopUse> uses;
   for (const pb::MediaHop* hop : hops) {
     const RangeSet active_times = get_active_times(*hop);
     for (const pb::MediaHop* other : hops) {
+      if (is_fallback(hop, other)) uses[other].originals.insert(hop);
       if (is_preferred(hop, other)) covered_times[other].add_ranges(active_times);
       if (!conversation_hops.contains(hop) || conversation_hops.contains(other)) continue;
       // A losing fork is no substitute for a pause or a gap in the conversation.
@@ -109,9 +124,8 @@ std::map<const pb::MediaHop*, RangeSet> assign_times(const Hops& hops, const fau
       covered_times[other].add_ranges(times.get_intersection(get_enclosing_range(call.talk_times)));
     }
   }
-  std::map<const pb::MediaHop*, RangeSet> times;
-  for (const pb::MediaHop* hop : hops) times[hop] = find_uncovered_times(*hop, covered_times[hop]);
-  return times;
+  for (const pb::MediaHop* hop : hops) uses[hop].times = find_uncovered_times(*hop, covered_times[hop]);
+  return uses;
 }
 
 // A hop of unknown direction follows an earlier one with its sender, its receiver or else its SSRC. The media
@@ -142,14 +156,19 @@ std::vector<SelectedHop> select_default_hops(const pb::Manifest& manifest) {
     const pb::MediaHop& hop = manifest.media_path(index);
     if (is_playable(hop) && !hop.is_recording()) hops_by_channel.at(channels[index]).push_back(&hop);
   }
-  std::map<const pb::MediaHop*, RangeSet> times;
+  std::map<const pb::MediaHop*, HopUse> uses;
   // A fork that lost can keep sending during the conversation.
   const faults::CallMedia call(manifest);
-  for (const Hops& hops : hops_by_channel) times.merge(assign_times(hops, call));
+  for (const Hops& hops : hops_by_channel) uses.merge(assign_times(hops, call));
   std::vector<SelectedHop> selected;
   for (int index = 0; index < manifest.media_path_size(); ++index) {
     const pb::MediaHop& hop = manifest.media_path(index);
-    if (!times[&hop].is_empty()) selected.push_back({index, hop.has_sent(), times[&hop], channels[index]});
+    const auto& [times, originals] = uses[&hop];
+    if (times.is_empty()) continue;
+    selected.push_back({index, hop.has_sent(), times, channels[index]});
+    for (int other = 0; other < manifest.media_path_size(); ++other) {
+      if (originals.contains(&manifest.media_path(other))) selected.back().original_indexes.push_back(other);
+    }
   }
   assign_layers(manifest, selected);
   return selected;

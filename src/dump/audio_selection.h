@@ -15,6 +15,8 @@ struct SelectedHop {
   size_t channel = 0;
   size_t layer =
       0;  // The layers of a channel are mixed. Within a layer, a later packet replaces an earlier one.
+  // The encrypted hops before this one. It is used only while none of them can be decrypted.
+  std::vector<int> original_indexes;
 };
 
 struct AudioSelection {
@@ -25,7 +27,7 @@ struct AudioSelection {
 };
 
 // `hop_number` counts from 1, and selects one channel with what arrived on that hop. With 0, the result is
-// each party's audio where a node first saw it at each time, preferably unencrypted and as G.711. Returns
+// each party's audio where a node first saw it at each time in a decodable form. Returns
 // InvalidArgument if there is none.
 StatusOr<AudioSelection> select_audio_hops(const pb::Manifest& manifest, uint32_t hop_number);
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "findings/leg_roles.h"
+#include "findings/leg_graph.h"
 #include "findings/media_path.h"
 #include "protocol/key_hash.h"
 #include "protocol/sip.h"
@@ -44,8 +44,10 @@ bool is_sent_by_caller(const pb::Manifest& manifest, const SipMessage& request) 
       return leg.state().from_tag() == caller_tag && leg.state().call_id() == request.call_id;
     });
   };
-  if (const auto leg = find_leg(request.from_tag); leg != legs.end()) return !is_reversed_leg(manifest, *leg);
-  if (const auto leg = find_leg(request.to_tag); leg != legs.end()) return is_reversed_leg(manifest, *leg);
+  if (const auto leg = find_leg(request.from_tag); leg != legs.end())
+    return !LegGraph(manifest).is_reversed_leg(*leg);
+  if (const auto leg = find_leg(request.to_tag); leg != legs.end())
+    return LegGraph(manifest).is_reversed_leg(*leg);
   // A manifest escapes a Call-ID that is not UTF-8.
   return std::ranges::any_of(legs,
                              [&](const auto& leg) { return leg.state().from_tag() == request.from_tag; });

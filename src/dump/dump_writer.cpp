@@ -70,6 +70,7 @@ class DuplicateFilter {
     const Timestamp horizon = packet.time - kMaxMatchDistance;
     if (last_cleanup_time_ < horizon) {
       absl::erase_if(originals_, [&](const auto& entry) { return entry.second.time < horizon; });
+      absl::erase_if(departures_, [&](const auto& entry) { return entry.second.back().time < horizon; });
       last_cleanup_time_ = packet.time;
     }
     const auto [entry, is_new] = originals_.try_emplace(hash_packet_on_hop(*view));
@@ -79,9 +80,9 @@ class DuplicateFilter {
         original.capture_point == capture_point ||
         (!view->rtp_header && original.node_index == packet.node_index &&
          original.direction == packet.track.direction && packet.time - original.time > kMaxInterfaceDelay);
-    if (!is_new && original.time >= horizon && !is_retransmission) return true;
-    original = {packet.time, capture_point, packet.node_index, packet.track.direction};
-    return false;
+    const bool is_copy = !is_new && original.time >= horizon && !is_retransmission;
+    if (!is_copy) original = {packet.time, capture_point, packet.node_index, packet.track.direction};
+    return (!view->rtp_header && match_departure(packet, *view, is_copy)) || is_copy;
   }
 
  private:
@@ -92,7 +93,43 @@ class DuplicateFilter {
     Direction direction = Direction::kUnknown;
   };
 
+  // A packet that a node has sent, and no other has received yet.
+  struct Departure {
+    Timestamp time = 0;
+    size_t node_index = 0;
+    Endpoint source;
+    Endpoint destination;
+  };
+
+  // Records a sent packet. Returns true for a received one that another node sent, also through a NAT.
+  // `is_copy` means that the packet was observed before with the same addresses.
+  bool match_departure(const MergedPacket& packet, PacketView view, bool is_copy) {
+    constexpr size_t kMaxDepartureCount = 16;
+    const Endpoint source = std::exchange(view.ip.source, {});
+    const Endpoint destination = std::exchange(view.ip.destination, {});
+    const uint64_t key = hash_packet_on_hop(view);
+    if (packet.track.direction == Direction::kEgress && !is_copy) {
+      std::vector<Departure>& departures = departures_[key];
+      if (departures.size() == kMaxDepartureCount) departures.erase(departures.begin());
+      departures.push_back({packet.time, packet.node_index, source, destination});
+    }
+    const auto entry = departures_.find(key);
+    if (packet.track.direction != Direction::kIngress || entry == departures_.end()) return false;
+    const auto get_score = [&](const Departure& departure) {
+      if (departure.node_index == packet.node_index || departure.time < packet.time - kMaxMatchDistance ||
+          (departure.source.port != source.port && departure.destination.port != destination.port))
+        return 0;
+      return 1 + (departure.source == source) + (departure.destination == destination);
+    };
+    const auto best = std::ranges::max_element(entry->second, {}, get_score);
+    if (get_score(*best) < (is_copy ? 3 : 1)) return false;
+    entry->second.erase(best);
+    if (entry->second.empty()) departures_.erase(entry);
+    return true;
+  }
+
   HopFinder hop_finder_;
+  absl::flat_hash_map<uint64_t, std::vector<Departure>> departures_;  // By content. No value is empty.
   absl::flat_hash_map<uint64_t, Original> originals_;
   Timestamp last_cleanup_time_ = 0;
 };

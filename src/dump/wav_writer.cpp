@@ -20,6 +20,8 @@ constexpr Duration kMaxFileDuration = kDay;  // The format's sizes have 32 bits.
 
 // A packet waits this many samples for reordered predecessors.
 constexpr int64_t kReorderingDelay = kSampleRate / 5;
+// The longest stall of a sender that its next packets can make up for, and the time that they have for it.
+constexpr int64_t kMaxStall = int64_t{10} * kSampleRate;
 
 }  // namespace
 
@@ -29,13 +31,17 @@ WavWriter::WavWriter(const pb::Manifest& manifest, const AudioSelection& selecti
       hop_finder_(manifest),
       channel_count_(selection.channel_count),
       lane_count_(channel_count_) {
-  for (const auto& [index, is_sent, times, channel, layer] : selection.hops) {
-    add_source(manifest.media_path(index), is_sent, times, layer * channel_count_ + channel);
+  for (const auto& [index, is_sent, times, channel, layer, original_indexes] : selection.hops) {
+    std::vector<RtpStreamKey> original_keys(original_indexes.size());
+    std::ranges::transform(original_indexes, original_keys.begin(),
+                           [&](int other) { return get_hop_key(manifest.media_path(other)); });
+    add_source(manifest.media_path(index), is_sent, times, layer * channel_count_ + channel,
+               std::move(original_keys));
     lane_count_ = std::max(lane_count_, (layer + 1) * channel_count_);
   }
   const faults::CallMedia call(manifest);
   const std::set<const pb::MediaHop*> conversation_hops(call.hops.begin(), call.hops.end());
-  for (const auto& [index, is_sent, times, channel, layer] : selection.hops) {
+  for (const auto& [index, is_sent, times, channel, layer, original_indexes] : selection.hops) {
     const size_t lane = layer * channel_count_ + channel;
     const pb::MediaHop& hop = manifest.media_path(index);
     const std::string& node = (is_sent ? hop.sent() : hop.received()).node();
@@ -52,12 +58,14 @@ WavWriter::WavWriter(const pb::Manifest& manifest, const AudioSelection& selecti
   end_position_ = std::min(range_.end + kTailDuration - range_.start, kMaxFileDuration) / kSampleDuration;
 }
 
-void WavWriter::add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times, size_t lane) {
+void WavWriter::add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet& times, size_t lane,
+                           std::vector<RtpStreamKey> original_keys) {
   const TimeRange range = get_enclosing_range(times.get_intersection(from_proto(hop.range())));
   if (range.is_empty()) return;
   range_ = enclose_ranges(range_, range);
   sources_.push_back({(is_sent ? hop.sent() : hop.received()).node(), get_hop_key(hop),
-                      text::make_lower_case(get_playable_codec(hop)), lane, times, hop.is_encrypted()});
+                      text::make_lower_case(get_playable_codec(hop)), lane, times, hop.is_encrypted(),
+                      std::move(original_keys)});
 }
 
 Status WavWriter::add_slice(std::vector<Fragment> fragments) {
@@ -86,13 +94,17 @@ void WavWriter::add_packet(const MergedPacket& packet) {
     return candidate.key == key && includes_node(candidate.node, packet.fragment.node) &&
            candidate.times.contains_range({packet.time, packet.time + 1});
   });
-  if (source == sources_.end()) return;
+  const auto is_decrypted = [&](const RtpStreamKey& original) {
+    return packet.time - decryption_times_[original] <= kMaxPathDelay;
+  };
+  if (source == sources_.end() || std::ranges::any_of(source->original_keys, is_decrypted)) return;
   std::optional<Bytes> rtp_packet = context_.read_rtp_packet(*view, source->is_encrypted);
   if (!rtp_packet) return;
+  if (source->is_encrypted) decryption_times_[key] = packet.time;
   if (!std::exchange(is_header_written_, true)) write_header();
   const int64_t arrival_position = (packet.time - range_.start) / kSampleDuration;
   decode_packets_before(arrival_position - kReorderingDelay);
-  const int64_t final_position = arrival_position - kReorderingDelay - kMaxDrift;
+  const int64_t final_position = arrival_position - kReorderingDelay - kMaxDrift - 2 * kMaxStall;
   if (final_position >= written_position_ + kSampleRate) write_until(final_position);
   source->last_index = extend_sequence_number(*view->rtp_header, source->last_index);
   source->pending_packets.try_emplace(source->last_index,
@@ -106,6 +118,7 @@ void WavWriter::decode_packets_before(int64_t arrival_position) {
     const auto is_due = [&](const auto& entry) { return entry.second.arrival_position < arrival_position; };
     while (packets.size() > kMaxPendingPacketCount || std::ranges::any_of(packets, is_due))
       add_samples(source, packets.extract(packets.begin()).mapped());
+    position_late_audio(source, arrival_position);
   }
 }
 
@@ -138,20 +151,43 @@ void WavWriter::add_samples(Source& source, const PendingPacket& packet) {
   // Some senders never advance their timestamp.
   if (header.timestamp == source.last_rtp_timestamp && header.sequence_number != source.last_sequence_number)
     position = source.next_position;
-  if (!source.last_position || std::abs(position - packet.arrival_position) > kMaxDrift)
+  const int64_t delay = packet.arrival_position - position;
+  if (!source.last_position || delay < -kMaxDrift ||
+      delay > (position < *source.last_position ? kMaxDrift : kMaxStall)) {
+    position_late_audio(source, INT64_MAX);
     position = packet.arrival_position;
+  }
   source.last_position = position;
   source.last_sequence_number = header.sequence_number;
   source.last_rtp_timestamp = header.timestamp;
-  for (const int16_t sample : decoder->decode_payload(payload)) {
-    if (written_position_ <= position && position < end_position_) {
-      const size_t index = (position - written_position_) * lane_count_ + source.lane;
-      if (index >= samples_.size()) samples_.resize(index + kSampleRate);
-      samples_[index] = sample;
+  source.late_audio.push_back({position, packet.arrival_position, decoder->decode_payload(payload)});
+  source.next_position = position + std::ssize(source.late_audio.back().samples);
+  position_late_audio(source, packet.arrival_position);
+}
+
+// Late audio keeps the position of its timestamps if its sender catches up within kMaxStall. Otherwise the
+// timestamps have omitted a pause.
+void WavWriter::position_late_audio(Source& source, int64_t arrival_position) {
+  for (auto& queue = source.late_audio; !queue.empty(); queue.pop_front()) {
+    if (std::min(queue.front().get_delay(), queue.back().get_delay()) > kMaxDrift) {
+      constexpr size_t kMaxLatePacketCount = 2048;
+      if (queue.front().arrival_position + kMaxStall > arrival_position && queue.size() < kMaxLatePacketCount)
+        return;
+      const int64_t pause = std::ranges::min_element(queue, {}, &DecodedAudio::get_delay)->get_delay();
+      for (DecodedAudio& audio : queue) audio.position += pause;
+      source.last_position = queue.back().position;
+      source.next_position += pause;
     }
-    ++position;
+    int64_t position = queue.front().position;
+    for (const int16_t sample : queue.front().samples) {
+      if (written_position_ <= position && position < end_position_) {
+        const size_t index = (position - written_position_) * lane_count_ + source.lane;
+        if (index >= samples_.size()) samples_.resize(index + kSampleRate);
+        samples_[index] = sample;
+      }
+      ++position;
+    }
   }
-  source.next_position = position;
 }
 
 void WavWriter::write_header() {

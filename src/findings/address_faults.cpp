@@ -76,7 +76,7 @@ RangeSet get_unreachable_times(const CallMedia& call, const pb::MediaHop& hop) {
   const pb::MediaHop& quoted = find_quoted_hop(call, hop);
   if (quoted.icmp_times().empty()) return {};
   const Timestamp first_error_time = quoted.icmp_times(0);
-  const RangeSet sending_times = get_active_times(hop) & call.talk_times;
+  const RangeSet sending_times = get_active_times(hop) & call.get_hop_talk_times(hop);
   const TimeRange period = get_enclosing_range(sending_times);
   // The counts include the packets of a sender that outlasts the call.
   const bool starts_at_teardown =
@@ -208,7 +208,7 @@ std::optional<Outage> check_destination(const CallMedia& call, const pb::MediaHo
 
 void find_misdirections(const CallMedia& call, const pb::MediaHop& hop, std::vector<Outage>& outages) {
   if (hop.has_sent() && hop.has_received()) return;
-  RangeSet unanswered_times = get_active_times(hop) & call.talk_times;
+  RangeSet unanswered_times = get_active_times(hop) & call.get_hop_talk_times(hop);
   for (const pb::MediaHop* other : call.hops) {
     if (other->source() == hop.destination()) unanswered_times.remove_range(from_proto(other->range()));
   }

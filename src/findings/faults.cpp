@@ -5,6 +5,7 @@
 #include "base/address.h"
 #include "base/time_units.h"
 #include "findings/forks.h"
+#include "findings/leg_roles.h"
 #include "records/conversions.h"
 
 namespace callcap::faults {
@@ -25,8 +26,19 @@ CallMedia::CallMedia(const pb::Manifest& call) : manifest(call), talk_times(get_
         std::ranges::any_of(hops, [&](const pb::MediaHop* input) { return is_input_of(*input, *hop); }))
       relayed_hops_.insert(hop);
   }
+  for (const pb::Record& record : manifest.streams()) {
+    const pb::StreamRecord& stream = record.stream();
+    if (const pb::ManifestLeg* leg = find_stream_leg(manifest, record); leg && !leg->state().holds().empty())
+      held_times_[{stream.source(), stream.destination()}].add_ranges(
+          (get_hold_times(leg->state()) & talk_times).get_intersection(from_proto(stream.range())));
+  }
   if (may_have_uncaptured_conversation(*this)) talk_times = {};
   hops = list_conversation_hops(*this);
+}
+
+RangeSet CallMedia::get_held_times(const pb::MediaHop& hop) const {
+  const auto entry = held_times_.find({hop.source(), hop.destination()});
+  return entry == held_times_.end() ? RangeSet() : entry->second;
 }
 
 bool CallMedia::is_broken(Duration duration) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -25,6 +26,9 @@ struct CallMedia {
   bool is_broken(Duration duration) const;
   // True if the node that sends `hop` is not its origin.
   bool is_relayed(const pb::MediaHop& hop) const { return relayed_hops_.contains(&hop); }
+  // The talk times at which the leg of `hop` is on hold, while other legs have the conversation.
+  RangeSet get_held_times(const pb::MediaHop& hop) const;
+  RangeSet get_hop_talk_times(const pb::MediaHop& hop) const { return talk_times - get_held_times(hop); }
 
   // The union of the active times of the audio hops that satisfy `predicate`. Those of all forks count,
   // because these times refute faults.
@@ -32,18 +36,21 @@ struct CallMedia {
   RangeSet collect_active_times(Predicate predicate) const {
     RangeSet times;
     for (const pb::MediaHop& hop : manifest.media_path()) {
-      if (is_conversation_audio(hop) && predicate(hop)) times.add_ranges(get_active_times(hop));
+      if (is_conversation_audio(hop) && predicate(hop))
+        times.add_ranges(get_active_times(hop) - get_held_times(hop));
     }
     return times;
   }
 
   const pb::Manifest& manifest;
   std::vector<const pb::MediaHop*> hops;  // Audio only, without that of forks that lost.
-  // The call is answered and no leg is on hold. Empty if `hops` may not be of the conversation.
+  // As get_talk_times. Empty if `hops` may not be of the conversation.
   RangeSet talk_times;
 
  private:
   std::set<const pb::MediaHop*> relayed_hops_;
+  // By source and destination.
+  std::map<std::pair<std::string_view, std::string_view>, RangeSet> held_times_;
 };
 
 struct Fault {

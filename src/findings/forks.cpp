@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "findings/leg_graph.h"
 #include "findings/leg_roles.h"
 #include "records/conversions.h"
 
@@ -11,9 +12,10 @@ namespace {
 
 // Returns the attempts before the answer, without those to a host that passes the call on.
 std::vector<const pb::Attempt*> list_callee_attempts(const pb::Manifest& manifest) {
+  const LegGraph graph(manifest);
   std::vector<const pb::Attempt*> attempts;
   for (const pb::ManifestLeg& leg : manifest.legs()) {
-    if (is_recording_leg(manifest, leg) || is_reversed_leg(manifest, leg)) continue;
+    if (is_recording_leg(manifest, leg) || graph.is_reversed_leg(leg)) continue;
     for (const pb::Attempt& attempt : leg.state().attempts()) {
       if (attempt.start() < manifest.legs(0).state().answered_at()) attempts.push_back(&attempt);
     }

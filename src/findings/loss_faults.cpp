@@ -58,7 +58,7 @@ bool is_received_by_relay(const CallMedia& call, const pb::MediaHop& hop) {
 // Returns the talk times at which `observation` of `hop` is active and the next capture point is not.
 RangeSet find_missing_times(const CallMedia& call, const pb::MediaHop& hop,
                             const pb::HopObservation& observation, const RangeSet& downstream_times) {
-  return (get_active_times(observation) & call.talk_times) -
+  return (get_active_times(observation) & call.get_hop_talk_times(hop)) -
          fill_pauses(downstream_times, hop.suppresses_silence() ? kMaxUncertainPause : 0);
 }
 
@@ -122,9 +122,20 @@ RangeSet find_unbridged_times(const pb::Manifest& manifest) {
   return unbridged_times;
 }
 
+// True if, for most of `times`, the relay that receives `hop` has a party of this call to send it to.
+bool has_listener(const CallMedia& call, const pb::MediaHop& hop, const RangeSet& times) {
+  const RangeSet arrival_times = call.collect_active_times([&](const pb::MediaHop& other) {
+    return other.received().node() == hop.received().node() && other.direction() != hop.direction();
+  });
+  const RangeSet relayed_times = call.collect_active_times(
+      [&](const pb::MediaHop& other) { return is_reverse_hop(other, hop) && call.is_relayed(other); });
+  return 2 * get_total_duration(times & arrival_times & relayed_times) > get_total_duration(times);
+}
+
 // A transcoder's packets are no copies, and it drops most comfort noise. The copies of a relay that stalled
 // come too late to be recognized.
-uint64_t count_forwarded_packets(const CallMedia& call, const pb::MediaHop& hop) {
+uint64_t count_forwarded_packets(const CallMedia& call, const pb::MediaHop& hop,
+                                 const RangeSet& missing_times) {
   constexpr uint64_t kMaxComfortNoiseCount = 20;
   const TimeRange range = {hop.range().start(), get_enclosing_range(call.talk_times).end};
   uint64_t output_count = 0;
@@ -139,9 +150,10 @@ uint64_t count_forwarded_packets(const CallMedia& call, const pb::MediaHop& hop)
     if (is_transcoded || other->ssrc() == hop.ssrc()) output_count += other->sent().packet_count();
     if (is_transcoded && hop.suppresses_silence()) output_count += kMaxComfortNoiseCount;
   }
-  // The input's count includes the copies for a recorder.
+  // The input's count includes the copies for a recorder, which can be in another call.
   const uint64_t forwarded_count = hop.received().forwarded_packet_count();
-  const bool is_recorded = std::ranges::any_of(call.manifest.media_path(), &pb::MediaHop::is_recording);
+  const bool is_recorded = std::ranges::any_of(call.manifest.media_path(), &pb::MediaHop::is_recording) ||
+                           has_listener(call, hop, missing_times);
   return std::max(output_count, is_recorded ? std::min(copy_count, forwarded_count) : forwarded_count);
 }
 
@@ -158,8 +170,8 @@ std::optional<Outage> find_unforwarded_media(const CallMedia& call, const pb::Me
   const RangeSet times = find_missing_times(call, hop, hop.received(), sending_times) -
                          get_gap_times(call.manifest, node) - find_unbridged_times(call.manifest);
   if (get_total_duration(times) < kMinOutageDuration) return std::nullopt;
-  if (!is_confirmed_by_counts(call, hop.received(), times, count_forwarded_packets(call, hop)))
-    return std::nullopt;
+  const uint64_t forwarded_count = count_forwarded_packets(call, hop, times);
+  if (!is_confirmed_by_counts(call, hop.received(), times, forwarded_count)) return std::nullopt;
   if (is_tap ? !is_tapped_relay(call, hop) : !is_received_by_relay(call, hop)) return std::nullopt;
   pb::Finding finding = make_hop_finding("media_not_forwarded", hop, node, get_enclosing_range(times));
   finding.set_message(fmt::format("the {}'s audio enters {} and does not leave it",
@@ -168,7 +180,7 @@ std::optional<Outage> find_unforwarded_media(const CallMedia& call, const pb::Me
   finding.set_evidence(fmt::format("{} packets from {} arrived at {}, and {} were forwarded",
                                    hop.received().packet_count(), describe_endpoint(hop.source()),
                                    describe_endpoint(hop.destination()),
-                                   hop.received().forwarded_packet_count()));
+                                   std::min(forwarded_count, hop.received().forwarded_packet_count())));
   return Outage{finding, &hop.received(), times};
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/address.h"
 #include "base/observation.h"
+#include "findings/leg_graph.h"
 #include "findings/leg_roles.h"
 #include "findings/stream_quality.h"
 #include "findings/translated_hops.h"
@@ -43,8 +44,8 @@ bool is_egress(const pb::StreamRecord& stream) {
   return stream.direction() == static_cast<uint32_t>(Direction::kEgress);
 }
 
-const char* get_direction_name(const pb::Manifest& manifest, const pb::Record& record) {
-  const pb::StreamRecord::Party sender = get_call_sender(manifest, record);
+const char* get_direction_name(const LegGraph& graph, const pb::Record& record) {
+  const pb::StreamRecord::Party sender = graph.get_call_sender(record);
   if (sender == pb::StreamRecord::CALLER) return kCallerToCallee;
   return sender == pb::StreamRecord::CALLEE ? kCalleeToCaller : "";
 }
@@ -100,9 +101,10 @@ void add_to_observation(const pb::Manifest& manifest, const pb::Record& record,
   observation.set_interface(stream.interface());
   const RangeSet active_times = get_active_times(stream);
   for (const TimeRange& range : active_times.get_ranges()) *observation.add_ranges() = to_proto(range);
-  observation.set_packet_count(observation.packet_count() + stream.packet_count());
+  const uint64_t packet_count = count_distinct_packets(stream);
+  observation.set_packet_count(observation.packet_count() + packet_count);
   observation.set_forwarded_packet_count(observation.forwarded_packet_count() +
-                                         stream.forwarded_packet_count());
+                                         std::min(packet_count, stream.forwarded_packet_count()));
   observation.set_network_lost_count(observation.network_lost_count() +
                                      get_stream_quality(manifest, record).network_lost_count);
 }
@@ -192,7 +194,8 @@ void set_icmp_errors(const StreamRecords& records, const NodeGroups& groups, pb:
   }
 }
 
-pb::MediaHop make_hop(const pb::Manifest& manifest, const StreamRecords& records, const NodeGroups& groups) {
+pb::MediaHop make_hop(const pb::Manifest& manifest, const LegGraph& graph, const StreamRecords& records,
+                      const NodeGroups& groups) {
   const pb::Record* largest_record =
       std::ranges::max(records, {}, [](const pb::Record* record) { return record->stream().packet_count(); });
   const pb::StreamRecord& largest = largest_record->stream();
@@ -206,10 +209,10 @@ pb::MediaHop make_hop(const pb::Manifest& manifest, const StreamRecords& records
   *hop.mutable_range() = to_proto(get_enclosing_range(get_active_times(hop)));
   const pb::Record* first = std::ranges::min(
       records, {}, [](const pb::Record* record) { return record->stream().range().start(); });
-  hop.set_direction(get_direction_name(manifest, groups.empty() ? *largest_record : *first));
+  hop.set_direction(get_direction_name(graph, groups.empty() ? *largest_record : *first));
   for (const pb::Record* record : records) {
     const pb::StreamRecord& stream = record->stream();
-    if (hop.direction().empty()) hop.set_direction(get_direction_name(manifest, *record));
+    if (hop.direction().empty()) hop.set_direction(get_direction_name(graph, *record));
     add_codec(stream.codec(), hop);
     for (const std::string& codec : stream.other_codecs()) add_codec(codec, hop);
     if (const pb::ManifestLeg* leg = find_stream_leg(manifest, *record);
@@ -388,9 +391,10 @@ std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest) {
     groups[{stream.source(), stream.destination(), stream.ssrc()}].push_back(&record);
   }
   std::vector<pb::MediaHop> hops;
+  const LegGraph graph(manifest);
   NodeGroups node_groups;
   for (const auto& [key, records] : groups) add_handovers(records, node_groups);
-  for (const auto& [key, records] : groups) hops.push_back(make_hop(manifest, records, node_groups));
+  for (const auto& [key, records] : groups) hops.push_back(make_hop(manifest, graph, records, node_groups));
   keep_largest_hops(hops);
   mark_tapped_hops(hops);
   join_translated_hops(hops);

@@ -46,8 +46,10 @@ std::vector<TimeRange> list_media_ranges(const CallMedia& call, std::string_view
   std::vector<TimeRange> ranges;
   for (const pb::MediaHop& hop : call.manifest.media_path()) {
     if (is_conversation_audio(hop) && !is_event_codec(hop.codec()) &&
-        (hop.direction() == direction || hop.direction().empty()))
-      ranges.push_back(from_proto(hop.range()));
+        (hop.direction() == direction || hop.direction().empty())) {
+      const RangeSet times = call.get_held_times(hop).get_complement(from_proto(hop.range()));
+      ranges.insert(ranges.end(), times.get_ranges().begin(), times.get_ranges().end());
+    }
   }
   for (const pb::Record& record : call.manifest.streams()) {
     const pb::StreamRecord& stream = record.stream();
@@ -109,8 +111,9 @@ void locate_silent_party(const CallMedia& call, pb::Finding& finding) {
   const pb::MediaHop* last_hop = nullptr;
   for (const pb::MediaHop* hop : call.hops) {
     if (hop->direction() == finding.direction()) continue;
-    if (hop->range().end() > finding.range().start() + kSignalingTolerance &&
-        hop->range().start() < finding.range().end())
+    const RangeSet times = call.get_held_times(*hop).get_complement(from_proto(hop->range()));
+    if (!times.get_intersection({finding.range().start() + kSignalingTolerance, finding.range().end()})
+             .is_empty())
       last_hop = hop;
   }
   const char* speaker = get_speaker_name(finding.direction());
@@ -321,8 +324,8 @@ std::optional<Fault> find_unreceived_audio(const CallMedia& call, const char* di
     const Timestamp reception_time = rtcp.latest.reception_time();
     if (rtcp.latest.stalled_report_count() < 2 || (reception_time != 0 && has_silence_suppression(call, hop)))
       continue;
-    const RangeSet times =
-        (get_active_times(hop) & call.talk_times).get_intersection({reception_time, rtcp.range.end});
+    const RangeSet times = (get_active_times(hop) & call.get_hop_talk_times(hop))
+                               .get_intersection({reception_time, rtcp.range.end});
     if (!call.is_broken(get_total_duration(times))) continue;
     const std::string& node = (hop.has_received() ? hop.received() : hop.sent()).node();
     pb::Finding finding = make_hop_finding("", hop, node, get_enclosing_range(times));

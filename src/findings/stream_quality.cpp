@@ -38,7 +38,7 @@ uint64_t estimate_uncaptured_count(const pb::Manifest& manifest, const pb::Recor
   if (std::ranges::none_of(manifest.gaps(), may_hide_packets)) gaps.remove_ranges(get_active_times(stream));
   const Duration gap_duration = get_total_duration(gaps);
   if (gap_duration == 0) return 0;
-  const double mean_rate = static_cast<double>(stream.packet_count() + stream.lost_packet_count()) /
+  const double mean_rate = static_cast<double>(count_distinct_packets(stream) + stream.lost_packet_count()) /
                            static_cast<double>(range.end - range.start);
   return std::llround(std::max(mean_rate, kMinPacketRate) * kRateMargin * gap_duration) +
          gaps.get_ranges().size() * kBoundaryPacketCount;
@@ -241,7 +241,7 @@ StreamQuality get_stream_quality(const pb::Manifest& manifest, const pb::Record&
     quality.network_lost_count = std::llround(lost_count * share);
   }
   quality.loss_ratio = static_cast<double>(quality.network_lost_count) /
-                       static_cast<double>(statistics.packet_count() + quality.network_lost_count);
+                       static_cast<double>(count_distinct_packets(statistics) + quality.network_lost_count);
   quality.jitter = statistics.jitter();
   quality.mos = estimate_mos(statistics.codec(), quality.loss_ratio, quality.jitter);
   return quality;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
+#include "findings/leg_graph.h"
 #include "findings/leg_roles.h"
 #include "fragment/fragment.h"
 #include "protocol/payload_format.h"
@@ -12,19 +13,27 @@ namespace callcap {
 bool is_event_codec(std::string_view codec) { return PayloadFormat{codec}.is_event(); }
 
 RangeSet get_talk_times(const pb::Manifest& manifest) {
-  if (manifest.legs().empty() || manifest.legs(0).state().answered_at() == 0) return {};
+  if (manifest.legs().empty()) return {};
   const pb::LegRecord& originator = manifest.legs(0).state();
   Timestamp last_media_time = 0;
   for (const pb::Record& record : manifest.streams()) {
     if (record.stream().protocol() == "rtp")
       last_media_time = std::max(last_media_time, record.stream().range().end());
   }
-  RangeSet times({originator.answered_at(), originator.end() == 0 ? last_media_time : originator.end()});
+  RangeSet times;
+  if (originator.answered_at() != 0)
+    times.add_range({originator.answered_at(), originator.end() == 0 ? last_media_time : originator.end()});
   for (const pb::ManifestLeg& leg : manifest.legs()) {
-    if (is_recording_leg(manifest, leg)) continue;
-    const Timestamp leg_end = leg.state().end() == 0 ? kMaxTimestamp : leg.state().end();
-    for (const pb::TimeRange& hold : leg.state().holds())
-      times.remove_range({hold.start(), hold.end() == 0 ? leg_end : hold.end()});
+    if (!is_recording_leg(manifest, leg)) times.remove_ranges(get_hold_times(leg.state()));
+  }
+  if (manifest.legs_size() == 1) return times;
+  const LegGraph graph(manifest);
+  const RangeSet connected_times =
+      graph.find_connected_times().get_intersection({0, std::max(originator.end(), last_media_time)});
+  times.add_ranges(connected_times);
+  for (const Timestamp time : graph.list_disconnection_times()) {
+    if (connected_times.contains_range({time - kSecond, time + kSecond}))
+      times.remove_range({time, time + 1});
   }
   return times;
 }

@@ -12,7 +12,12 @@ inline IpAddress get_address(const std::string& endpoint) { return decode_endpoi
 // A stream has such a codec only if it has nothing but DTMF events.
 bool is_event_codec(std::string_view codec);
 
-// The call is answered and no leg, other than a recorder's, is on hold.
+inline uint64_t count_distinct_packets(const pb::StreamRecord& stream) {
+  // A range can start with a duplicate of the previous range's last packet.
+  return stream.packet_count() - std::min(stream.duplicate_packet_count(), stream.packet_count() - 1);
+}
+
+// Answered legs that are not on hold connect a caller and a callee. A change of party starts a new range.
 RangeSet get_talk_times(const pb::Manifest& manifest);
 // Nodes that take an address over from each other act as one in the media path, named like "relay1+relay2".
 inline constexpr char kNodeSeparator[] = "+";

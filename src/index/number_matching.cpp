@@ -20,17 +20,46 @@ std::string_view remove_leading_zeros(std::string_view number) {
   return number.substr(std::min(number.find_first_not_of('0'), number.size() - kSubscriberDigitCount));
 }
 
+// Returns the size of the UTF-8 space, punctuation or symbol outside ASCII that `text` starts with, or 0.
+size_t get_punctuation_size(std::string_view text) {
+  static constexpr std::pair<std::string_view, std::string_view> kRanges[] = {
+      {"\u0080", "\u00bf"}, {"\u061b", "\u061f"}, {"\u2000", "\u2bff"},
+      {"\u3000", "\u3004"}, {"\u3008", "\u3020"}, {"\u30fb", "\u30fc"},
+      {"\ufe00", "\ufe6f"}, {"\ufeff", "\uff0f"}, {"\U0001f300", "\U0001faff"}};
+  for (const auto& [first, last] : kRanges) {
+    const std::string_view character = text.substr(0, first.size());
+    if (first <= character && character <= last) return character.size();
+  }
+  return 0;
+}
+
 }  // namespace
 
 std::string normalize_number(std::string_view text) {
   const std::string number = decode_percent(text);
   const bool has_country_code = number.find_first_of("123456789") < number.find("(0");
   std::string result;
-  for (const char character : absl::StrReplaceAll(number, {{"(0", has_country_code ? "" : "0"}})) {
-    if (absl::ascii_isalnum(character) && result.size() < kMaxNumberLength)
-      result += absl::ascii_tolower(character);
+  size_t byte_count = 0;
+  const std::string characters = absl::StrReplaceAll(number, {{"(0", has_country_code ? "" : "0"}});
+  for (std::string_view rest = characters; !rest.empty() && byte_count < kMaxNumberLength;) {
+    const size_t punctuation_size =
+        absl::ascii_isascii(rest[0]) ? !absl::ascii_isalnum(rest[0]) : get_punctuation_size(rest);
+    if (punctuation_size == 0) {
+      result += absl::ascii_isascii(rest[0]) ? std::string(1, absl::ascii_tolower(rest[0]))
+                                             : fmt::format("%{:02x}", static_cast<uint8_t>(rest[0]));
+      ++byte_count;
+    }
+    rest.remove_prefix(std::max<size_t>(punctuation_size, 1));
   }
   return result;
+}
+
+std::string remove_number_suffix(std::string_view text) {
+  std::string number = decode_percent(text);
+  number.resize(std::min(number.find(';'), number.size()));
+  if (number.find_first_not_of("0123456789+-.() *#pPwW,") == std::string::npos)
+    number.resize(std::min(number.find_first_of("pPwW,"), number.size()));
+  return number;
 }
 
 std::string_view get_subscriber_digits(std::string_view number) {

@@ -8,8 +8,12 @@
 // carrier's routing prefix. All of them end with the same subscriber digits.
 namespace callcap {
 
-// Returns the digits and lower-case letters of `number`, without an optional trunk prefix "(0)".
+// Returns the digits and lower-case letters of `number`, without an optional trunk prefix "(0)". Letters
+// outside ASCII keep their case and are percent-encoded.
 std::string normalize_number(std::string_view text);
+
+// Returns `text` without escaped parameters, and without digits that are dialed after a pause (RFC 2806).
+std::string remove_number_suffix(std::string_view text);
 
 // Returns the last digits, which all forms of the normalized `number` share, or none if it is short or no
 // number.

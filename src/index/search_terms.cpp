@@ -31,7 +31,11 @@ bool is_number_term(std::string_view term) {
   return term.starts_with(kFromKind) || term.starts_with(kToKind);
 }
 
-std::string make_number_term(char kind, std::string_view number) { return kind + normalize_number(number); }
+void add_number_forms(char kind, std::string_view number, std::set<std::string>& terms) {
+  terms.insert(kind + normalize_number(number));
+  if (const std::string base = remove_number_suffix(number); base != number)
+    terms.insert(kind + normalize_number(base));
+}
 
 // The whole bytes of `prefix` in hexadecimal, after the IP version.
 std::string make_address_term(const IpPrefix& prefix) {
@@ -77,15 +81,14 @@ std::string_view get_plus_form(const pb::SearchCondition& condition) {
 
 template <typename Message>
 void add_number_terms(const Message& message, std::set<std::string>& terms) {
-  terms.insert(make_number_term(kFromKind, message.from_number()));
-  terms.insert(make_number_term(kToKind, message.to_number()));
+  add_number_forms(kFromKind, message.from_number(), terms);
+  add_number_forms(kToKind, message.to_number(), terms);
 }
 
 void add_leg_terms(const pb::LegRecord& leg, std::set<std::string>& terms) {
   add_number_terms(leg, terms);
-  for (const std::string& number : leg.other_from_numbers())
-    terms.insert(make_number_term(kFromKind, number));
-  for (const std::string& number : leg.other_to_numbers()) terms.insert(make_number_term(kToKind, number));
+  for (const std::string& number : leg.other_from_numbers()) add_number_forms(kFromKind, number, terms);
+  for (const std::string& number : leg.other_to_numbers()) add_number_forms(kToKind, number, terms);
   terms.insert(kStatusKind + std::to_string(leg.final_status()));
   for (const pb::Attempt& attempt : leg.attempts()) {
     terms.insert(kStatusKind + std::to_string(attempt.final_status()));

@@ -1,5 +1,6 @@
 #include "manifest/merged_leg.h"
 
+#include "base/address.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -72,6 +73,9 @@ pb::LegRecord merge_states(const CallLeg& leg) {
     add_missing_numbers(state.other_from_numbers(), *merged.mutable_other_from_numbers());
     add_missing_numbers(state.other_to_numbers(), *merged.mutable_other_to_numbers());
     if (state.has_srtp_keys()) merged.set_has_srtp_keys(true);
+    if (state.is_recording_session()) merged.set_is_recording_session(true);
+    if (merged.replaced_party() == pb::StreamRecord::UNKNOWN)
+      merged.set_replaced_party(state.replaced_party());
     merged.set_last_sdp_time(std::max(merged.last_sdp_time(), state.last_sdp_time()));
     merged.set_is_transit(merged.is_transit() || state.is_transit());
     for (const pb::TimeRange& hold : state.holds()) {
@@ -85,6 +89,15 @@ pb::LegRecord merge_states(const CallLeg& leg) {
   }
   merge_attempts(leg, merged);
   return merged;
+}
+
+// True if the node that published `state` sent the first INVITE of the leg, and did not receive it again.
+bool is_caller_state(const pb::LegRecord& state, const pb::LegRecord& merged) {
+  return state.is_originated() && !state.attempts().empty() && !merged.attempts().empty() &&
+         std::ranges::all_of(state.attempts(), [&](const pb::Attempt& attempt) {
+           return decode_endpoint(attempt.source()).address ==
+                  decode_endpoint(merged.attempts(0).source()).address;
+         });
 }
 
 // For a root leg that only a relay reported.
@@ -141,7 +154,11 @@ pb::ManifestLeg merge_leg(const Call& call, const CallLeg& leg) {
     }
   }
   result.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  for (const pb::Record* record : leg.states) {
+    if (is_caller_state(record->leg_state(), state)) result.set_originating_node(record->node());
+  }
   if (leg.parent) {
+    *result.mutable_parent() = to_proto(*leg.parent);
     result.set_parent_call_id(std::ranges::find(call.legs, *leg.parent, &CallLeg::id)->call_id);
     result.set_evidence(leg.parent_evidence);
   }

@@ -30,6 +30,8 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   if (leg.end != 0 || leg.answered_at != 0) record.set_final_status(leg.final_status);
   record.set_is_on_hold(leg.is_silence_expected);
   record.set_has_srtp_keys(leg.has_srtp_keys);
+  record.set_is_recording_session(leg.is_recording_session);
+  record.set_replaced_party(static_cast<pb::StreamRecord::Party>(leg.replaced_party));
   record.set_subscription_end(leg.subscription_end);
   record.set_last_sdp_time(leg.last_sdp_time);
   for (const std::string& number : leg.other_from_numbers)

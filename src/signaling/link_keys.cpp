@@ -137,6 +137,10 @@ class KeyExtractor {
       keys_.replaced_dialog = header.value;
     } else if (header.has_name("join") || header.has_name("target-dialog")) {
       keys_.related_dialog = header.value;
+    } else if (header.has_name("require")) {
+      for (std::string_view options = header.value; !options.empty();)
+        keys_.is_recording_session |=
+            text::equals_ignoring_case(text::trim_space(text::take_until(options, ',')), "siprec");
     }
   }
 

@@ -16,6 +16,7 @@ struct InviteKeys {
   std::vector<uint64_t> own_keys;    // The leg's children find it by these.
   std::string_view replaced_dialog;  // The value of Replaces.
   std::string_view related_dialog;   // The value of Join or Target-Dialog.
+  bool is_recording_session = false;
 };
 
 InviteKeys extract_invite_keys(const TrackerState& state, const SipEvent& event);

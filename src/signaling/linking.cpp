@@ -196,9 +196,15 @@ void report_unknown_dialog(TrackerState& state, const Leg& leg) {
 void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
   // The call that it continues decides the admission, also if only another node knows that call.
   leg.is_refusable &= keys.replaced_dialog.empty();
+  leg.is_recording_session = keys.is_recording_session;
   if (event.hop.is_sent_locally()) link_sent_leg(state, leg, event, keys);
   if (event.hop.is_sent_locally() && leg.parents.empty()) await_late_parent(state, leg, keys);
   if (Leg* replaced = find_named_dialog(state, keys.replaced_dialog)) {
+    // The to-tag is that of the party that receives the header (RFC 3891, section 3).
+    leg.replaced_party = text::equals_ignoring_case(find_sip_parameter(keys.replaced_dialog, "to-tag"),
+                                                    text::make_lower_case(replaced->from_tag))
+                             ? pb::StreamRecord::CALLEE
+                             : pb::StreamRecord::CALLER;
     // A later hop can report the link before this node reads the INVITE, and then fail to publish it.
     if (leg.parents.empty() && leg.ancestry.depth > 0 && leg.ancestry.root == replaced->ancestry.root)
       publish_link(state, leg, *replaced, pb::LinkRecord::PARENT, kReplacesEvidence);

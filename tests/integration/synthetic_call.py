@@ -57,11 +57,12 @@ class Party:
         to_tag = (
             "" if cseq == "1 INVITE" and start_line.startswith("INVITE") else f";tag=to-{self.call.from_tag}"
         )
+        headers = "" if to_tag else self.call.invite_headers
         text = (
             f"{start_line}\r\nVia: SIP/2.0/UDP {self.call.caller.host};branch=z9hG4bK{cseq[0]}\r\n"
             f"From: <sip:+12025550101@example.com>;tag={self.call.from_tag}\r\n"
             f"To: <sip:+442079460000@example.com>{to_tag}\r\nCall-ID: {self.call.call_id}\r\nCSeq: {cseq}\r\n"
-            f"Content-Type: application/sdp\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+            f"{headers}Content-Type: application/sdp\r\nContent-Length: {len(body)}\r\n\r\n{body}"
         )
         self.call.packets.append((time, encode_udp((self.host, 5060), (self.peer.host, 5060), text.encode())))
 
@@ -79,7 +80,9 @@ class SyntheticCall:
         gateway_host="198.18.0.2",
         port=20000,
         caller_host="198.18.0.98",
+        invite_headers="",
     ):
+        self.invite_headers = invite_headers
         self.packets = []
         self.random = random.Random(port)
         self.call_id, self.from_tag = call_id, from_tag
@@ -105,15 +108,14 @@ class SyntheticCall:
             for time, packet in sorted(self.packets, key=lambda item: item[0])
         ]
 
-    def split_capture(self, directory):
+    def split_capture(self, directory, other_hosts=()):
         """Returns the manifest of the call as the gateway captures it."""
         unrelated = encode_udp((self.callee.host, 9), ("198.18.9.9", 9), bytes(8))
         self.packets += [(-10, unrelated), (max(time for time, _ in self.packets) + 60, unrelated)]
         (directory / "input/gw1").mkdir(parents=True)
         (directory / "input/gw1/eth0.pcap").write_bytes(encode_pcap(self.list_frames()))
-        topology = {
-            "nodes": [{"name": "gw1", "interfaces": [{"name": "eth0", "addresses": [self.callee.host]}]}]
-        }
+        interface = {"name": "eth0", "addresses": [self.callee.host, *other_hosts]}
+        topology = {"nodes": [{"name": "gw1", "interfaces": [interface]}]}
         (directory / "input/topology.json").write_text(json.dumps(topology))
         run_command(CALLCAP, "split", directory / "input", "--output-directory", directory / "calls")
         [path] = (directory / "calls").glob("*.json")

@@ -42,12 +42,12 @@ def test_hop_is_playable_through_its_less_frequent_codec(tmp_path):
     assert (hop["codec"], hop["is_playable"], hop["unplayable_codecs"]) == ("GSM", True, ["GSM"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="duplicates count as received packets")
-def test_duplicates_do_not_lower_the_loss(tmp_path):
+@pytest.mark.parametrize("delay_seconds", [0.001, 0.05])
+def test_duplicates_do_not_lower_the_loss(delay_seconds, tmp_path):
     call = make_call_with_callee_audio(10)
     first_index = len(call.packets)
     call.caller.send_rtp(0, 10, is_lost=lambda index: index % 5 == 2)
-    call.packets += [(time + 0.001, packet) for time, packet in call.packets[first_index:]]
+    call.packets += [(time + delay_seconds, packet) for time, packet in call.packets[first_index:]]
     assert call.split_capture(tmp_path)["media_path"][0]["received"]["loss_percent"] == 20
 
 

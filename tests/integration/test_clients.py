@@ -302,6 +302,17 @@ def test_signaling_token_gets_no_media_and_can_be_revoked(client, browser):
     browser.wait_for_element("h1", "Sign in")
 
 
+def test_header_marks_a_masked_dump(cluster, client):
+    token = client.run_command("token", "create", "masked", "--scope", "signaling").strip()
+    node_name = next(name for name, node in cluster.nodes.items() if node.url == client.url)
+    path = f"/v1/calls/{ONE_WAY_CALL_ID}/pcapng?signaling_only=true"
+    responses = [cluster.get_resource(node_name, path, value) for value in (token, cluster.token)]
+    assert [(item.status, item.headers["Callcap-Masked"]) for item in responses] == [
+        (200, "true"),
+        (200, None),
+    ]
+
+
 # The remaining tests modify the cluster, so they come last.
 def test_deleted_call_is_gone_even_if_it_was_kept(client):
     call = json.loads(client.run_command("show", LAST_CALL_ID, "--json"))

@@ -1,7 +1,6 @@
 #include "dump/wav_writer.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <opus/opus.h>
 
 #include <complex>
@@ -205,16 +204,61 @@ TEST_F(WavWriterTest, KeepsAudioWithAConstantTimestamp) {
   EXPECT_EQ(count_samples(15996, 0), 16000);
 }
 
-// README.md describes this known issue.
-TEST_F(WavWriterTest, KnownIssueBurstAfterAStallOverwritesItself) {
+// The parameter is the interval at which the sender empties its queue.
+class WavBurstTest : public WavWriterTest, public testing::WithParamInterface<Duration> {};
+
+TEST_P(WavBurstTest, BurstAfterAStallKeepsItsTimestamps) {
   add_hop(1, 2, "caller_to_callee");
-  for (uint32_t index = 0; index < 200; ++index) {
-    const uint32_t arrival_index = index >= 50 ? std::max(index, 100u) : index;
-    call.send_packet(1, 2, arrival_index * 20 * kMillisecond + index, make_rtp_payload(1, index, 0x90), 0);
+  send_stream(3, 2, 8, 0x80, 0, 12 * kSecond);
+  for (int index = 0; index < 600; ++index) {
+    Duration time = index * 20 * kMillisecond;
+    if (index >= 50) time = std::max(time, 4 * kSecond + (index - 50) * GetParam());
+    call.send_packet(1, 2, time, make_rtp_payload(1, index, 0x90), 0);
   }
   write_file(0);
-  const size_t sample_count = count_samples(15996, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sample_count, 32000), "sample_count");
+  EXPECT_EQ(count_samples(15996, 0), 96000);
+}
+
+INSTANTIATE_TEST_SUITE_P(, WavBurstTest, testing::Values(1, 10 * kMillisecond));
+
+TEST_F(WavWriterTest, PausesThatDoNotAdvanceTheTimestampStaySilent) {
+  add_hop(1, 2, "caller_to_callee");
+  for (int index = 0; index < 200; ++index)
+    call.send_packet(1, 2, index * 20 * kMillisecond + index / 50 * kSecond, make_rtp_payload(1, index, 0x90),
+                     0);
+  write_file(0);
+  for (size_t period = 0; period < 400; ++period)
+    ASSERT_EQ(get_sample(period), period / 50 % 2 == 0 ? 15996 : 0) << period;
+}
+
+// The parameter is true if the SDP has the party's key.
+class WavFallbackTest : public WavWriterTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(WavFallbackTest, RelayOutputReplacesAnEncryptedPartyOnlyWithoutItsKey) {
+  pb::MediaHop& hop = add_hop(1, 2, "callee_to_caller", 0, 2 * kSecond);
+  hop.set_is_encrypted(true);
+  hop.set_has_srtp_keys(true);
+  call.send_packet(1, 2, 0,
+                   "INVITE sip:a SIP/2.0\r\n\r\na=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" +
+                       std::string(40, GetParam() ? 'A' : 'B') + "\r\n",
+                   0);
+  for (uint32_t index = 0; index < 100; ++index) {
+    std::string packet = make_rtp_payload(1, index, 0x90);
+    traffic::SrtpSender(std::string(30, 0)).protect_packet(index, packet);
+    call.send_packet(1, 2, 10 + index * 20 * kMillisecond, packet, 0);
+  }
+  send_stream(2, 3, 1, 0x20, 50, 2 * kSecond);
+  write_file(0);
+  EXPECT_EQ(count_samples(GetParam() ? 15996 : -7932, 1), 16000);
+}
+
+INSTANTIATE_TEST_SUITE_P(, WavFallbackTest, testing::Bool());
+
+TEST_F(WavWriterTest, PromptWithThePartysSsrcDoesNotReplaceIt) {
+  send_stream(1, 2, 7, 0x90, 0, 4 * kSecond).set_codec("G722");
+  send_stream(2, 3, 7, 0x20, 40, 4 * kSecond);
+  write_file(0);
+  EXPECT_EQ(count_samples(15996, 1), 32000);
 }
 
 TEST_F(WavWriterTest, FollowsAPathThatReturnsToItsFirstNode) {
@@ -241,7 +285,7 @@ TEST_F(WavWriterTest, G711PromptDoesNotHideAPartyWithAnotherCodec) {
   send_stream(2, 1, 8, 0x80, kSecond + 40 * kMillisecond, 2 * kSecond);
   EXPECT_THAT(
       select_audio_hops(call.manifest, 0)->hops,
-      testing::ElementsAre(testing::Field(&SelectedHop::index, 0), testing::Field(&SelectedHop::index, 2)));
+      testing::ElementsAre(testing::Field(&SelectedHop::index, 0), testing::Field(&SelectedHop::index, 1)));
 }
 
 TEST_F(WavWriterTest, SeparatesPartiesWithEqualPortsAndSsrc) {
@@ -274,6 +318,18 @@ TEST_F(WavWriterTest, DeduplicationKeepsOneObservationOfAHopWithANat) {
     call.observe_frame(2, Direction::kIngress, kMillisecond,
                        make_udp_frame(9, 2, make_rtp_payload(1, index)));
   EXPECT_EQ(parse_pcapng(call.write_dump({.deduplicate = true})).packets.size(), 2);
+}
+
+TEST_F(WavWriterTest, DeduplicationKeepsEachTransmissionOfAMessageThroughANatOnce) {
+  const std::string message = "OPTIONS sip:a SIP/2.0\r\n\r\n";
+  for (const Duration time : {0 * kSecond, kSecond / 2}) {
+    call.observe_frame(1, Direction::kEgress, time, make_udp_frame(1, 2, message));
+    call.observe_frame(2, Direction::kIngress, time + kMillisecond, make_udp_frame(9, 2, message));
+  }
+  // Another sender's equal message, and a node that forwards it unchanged, are other hops.
+  call.observe_frame(2, Direction::kIngress, 600 * kMillisecond, make_udp_frame(8, 2, message));
+  call.observe_frame(2, Direction::kEgress, 601 * kMillisecond, make_udp_frame(2, 3, message));
+  EXPECT_EQ(parse_pcapng(call.write_dump({.deduplicate = true})).packets.size(), 4);
 }
 
 TEST_F(WavWriterTest, ForkThatLostDoesNotOverwriteTheCallee) {

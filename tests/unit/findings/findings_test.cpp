@@ -1,7 +1,6 @@
 #include "findings/findings.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/address.h"
 #include "base/observation.h"
@@ -349,6 +348,8 @@ TEST_F(FindingsTest, ReportsSilenceAfterEarlyMediaOnlyIfItIsLong) {
 }
 
 TEST_F(FindingsTest, AcceptsSilenceSuppressionWhileMediaMoves) {
+  get_stream(kFromCaller).set_packet_count(300);
+  get_stream(kFromCaller).set_forwarded_packet_count(300);
   set_period({kToGateway, kAtGateway}, 0, 5);
   add_stream("relay", Direction::kEgress, kRelayCore, "198.18.1.4:6000", pb::StreamRecord::CALLER, 19, 20);
   EXPECT_THAT(list_findings(), IsEmpty());
@@ -770,11 +771,18 @@ class LegRoleTest : public FindingsTest {
       get_stream(index).set_suppresses_silence(false);
   }
 
+  void set_parent(pb::ManifestLeg& child, const char* parent_call_id) const {
+    child.set_parent_call_id(parent_call_id);
+    for (const pb::ManifestLeg& other : manifest.legs()) {
+      if (other.state().call_id() == parent_call_id) *child.mutable_parent() = other.id();
+    }
+  }
+
   pb::ManifestLeg& add_leg(const char* parent_call_id, const char* source, const char* destination) {
     const int number = manifest.legs_size();
     pb::ManifestLeg& added = *manifest.add_legs();
     added.mutable_id()->set_call_id_hash(number);
-    added.set_parent_call_id(parent_call_id);
+    set_parent(added, parent_call_id);
     pb::LegRecord& state = *added.mutable_state() = leg;
     state.set_call_id("leg" + std::to_string(number));
     state.set_start(leg.answered_at());
@@ -801,6 +809,29 @@ class LegRoleTest : public FindingsTest {
       if (direction != hop.direction()) direction = "mixed";
     }
     return directions;
+  }
+
+  // Adds a leg from the relay to a party that exchanges audio with the caller from 0 to `end`.
+  pb::LegRecord& add_first_callee(double end) {
+    pb::LegRecord& state = *add_leg("root", "198.18.1.2:5060", "198.18.1.4:5060").mutable_state();
+    add_stream("relay", Direction::kIngress, "198.18.1.4:6000", "198.18.1.2:30004", pb::StreamRecord::CALLEE,
+               0, end)
+        .set_ssrc(4);
+    add_stream("relay", Direction::kEgress, kRelayAccess, kCaller, pb::StreamRecord::CALLEE, 0, 4)
+        .set_ssrc(4);
+    add_stream("relay", Direction::kEgress, "198.18.1.2:30004", "198.18.1.4:6000", pb::StreamRecord::CALLER,
+               0, 4);
+    for (const int offset : {1, 3}) {
+      set_leg(manifest.streams_size() - offset, manifest.legs_size() - 1);
+      get_stream(manifest.streams_size() - offset).set_suppresses_silence(false);
+    }
+    return state;
+  }
+
+  static void set_leg_period(pb::LegRecord& state, double start, double end) {
+    state.set_start(make_range(start, end).start());
+    state.set_answered_at(state.start());
+    state.set_end(make_range(start, end).end());
   }
 
   void add_recorder() {
@@ -913,21 +944,62 @@ TEST_F(FindingsTest, SequenceNumbersOfEventsWithAnotherSsrcAreNoLoss) {
   EXPECT_THAT(list_findings(), IsEmpty());
 }
 
-// README.md describes the known issues of the next two tests.
-TEST_F(FindingsTest, KnownIssueCopiesForAnotherCallCountAsForwarded) {
+TEST_F(FindingsTest, CopiesForAnotherCallAreNoForwardingWhileThePartyIsBridged) {
   remove_streams({kToCaller});
-  const std::vector<std::string> findings = list_findings();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, Contains("media_not_forwarded relay callee_to_caller")),
-                          "findings");
+  EXPECT_THAT(list_findings(), Contains("media_not_forwarded relay callee_to_caller"));
 }
 
-TEST_F(LegRoleTest, KnownIssueHeldLegHidesOneWayAudioOfOtherLegs) {
-  add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060");
-  *add_leg("root", "198.18.1.2:5060", "198.18.1.4:5060").mutable_state()->add_holds() = make_range(2, 20);
+TEST_F(FindingsTest, CopiesForAnotherCallAreForwardingAfterATransferToIt) {
+  set_period({kFromCaller, kToCaller}, 0, 10);
+  EXPECT_THAT(list_findings(), testing::Not(Contains("media_not_forwarded relay callee_to_caller")));
+}
+
+TEST_F(LegRoleTest, HeldLegAndItsMusicDoNotHideOneWayAudioOfOtherLegs) {
+  set_leg_period(*add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060").mutable_state(), 4, 20);
+  *add_first_callee(20).add_holds() = make_range(4, 20);
+  set_period({kToGateway, kAtGateway, kGatewayOutput, kFromGateway, kToCaller}, 4, 20);
+  EXPECT_THAT(list_findings(), IsEmpty());
   remove_streams({kGatewayOutput, kFromGateway, kToCaller});
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio gw callee_to_caller"));
+  *leg.add_holds() = make_range(4, 20);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(LegRoleTest, SilenceAfterATransferIsLocatedAtTheNewParty) {
+  set_leg_period(*add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060").mutable_state(), 4, 20);
+  set_leg_period(add_first_callee(4), 0, 4.1);
+  set_period({kToGateway, kAtGateway}, 4, 20);
+  remove_streams({kGatewayOutput, kFromGateway, kToCaller});
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio gw callee_to_caller"));
+}
+
+TEST_F(LegRoleTest, HoldOfALaterLegInAChainIsNoTalkTime) {
+  add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060");
+  pb::ManifestLeg& held = add_leg("", "198.18.2.3:5060", "198.18.2.4:5060");
+  *held.mutable_state()->add_holds() = make_range(2, 20);
   set_period({kGatewayOutput, kFromGateway, kToCaller}, 0, 2);
-  const std::vector<std::string> findings = list_findings();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, Contains("one_way_audio gw callee_to_caller")), "findings");
+  // A B2BUA can copy the parent header that it has received.
+  for (const char* parent_call_id : {"leg1", "root"}) {
+    set_parent(held, parent_call_id);
+    EXPECT_THAT(list_findings(), IsEmpty());
+  }
+}
+
+TEST_F(LegRoleTest, TransferTargetTakesTheSideThatHasNoOtherParty) {
+  set_leg_period(leg, -4, 0.1);
+  add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060");
+  set_leg_period(*manifest.mutable_legs(1)->mutable_state(), -4, 20);
+  pb::ManifestLeg& target = add_leg("", "198.18.1.2:5060", "198.18.0.1:5060");
+  set_leg_period(*target.mutable_state(), 0, 20);
+  for (const int index : {kFromCaller, kToCaller}) set_leg(index, 2);
+  swap_senders({kFromCaller, kToCaller});
+  for (const char* parent_call_id : {"leg1", "root"}) {
+    set_parent(target, parent_call_id);
+    EXPECT_THAT(get_directions(), ElementsAre(Pair(1, kCallerToCallee), Pair(2, kCalleeToCaller)));
+    EXPECT_THAT(list_findings(), IsEmpty());
+  }
+  remove_streams({kGatewayOutput, kFromGateway, kToCaller});
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio gw callee_to_caller"));
 }
 
 }  // namespace

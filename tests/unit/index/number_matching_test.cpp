@@ -1,7 +1,8 @@
 #include "index/number_matching.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+
+#include "index/search_terms.h"
 
 namespace callcap {
 namespace {
@@ -30,18 +31,29 @@ TEST(NumberMatching, IgnoresTheParametersOfAQuery) {
   EXPECT_EQ(parse_number_query("+15557770004;npdi;rn=1555").value().number, "15557770004");
 }
 
-// README.md describes the known issues of the next two tests.
-TEST(NumberMatching, KnownIssueSuffixOfAStoredNumberHidesIt) {
-  for (const char* stored : {"15557770012p123", "15557770012%3Bcpc%3Dordinary"}) {
-    const bool is_match = is_same_number("15557770012", /*is_international=*/true, normalize_number(stored));
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_match), "is_match");
-  }
+bool is_found(const std::string& query, const std::string& stored) {
+  pb::Record record;
+  record.mutable_leg_state()->set_to_number(stored);
+  const auto conditions = make_search_conditions({.to_number = query}, 0);
+  return conditions.ok() && matches_conditions(join_terms(make_search_entry(record)), *conditions);
 }
 
-TEST(NumberMatching, KnownIssueLettersOutsideAsciiAreIgnored) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(normalize_number("m\u00f6ller"), normalize_number("m\u00fcller")),
-                          "mller");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(parse_number_query("\u0438\u0432").ok()), "parse_number_query");
+TEST(NumberMatching, FindsAStoredNumberWithAndWithoutItsSuffix) {
+  for (const std::string suffix : {"p123", "W1%23", ",,123#", "%2C123", "%3Bcpc%3Dordinary", "p1%3Bnpdi"}) {
+    EXPECT_TRUE(is_found("+15557770012", "15557770012" + suffix)) << suffix;
+    EXPECT_TRUE(is_found("15557770012" + suffix, "15557770012" + suffix)) << suffix;
+  }
+  EXPECT_FALSE(is_found("hel", "help1"));
+  EXPECT_FALSE(is_found("100", "100west"));
+}
+
+TEST(NumberMatching, ComparesLettersOutsideAscii) {
+  EXPECT_FALSE(is_found("m\u00f6ller", "m\u00fcller"));
+  EXPECT_FALSE(is_found("mc3bcller", "m\u00fcller"));
+  EXPECT_TRUE(is_found("M\u00fcller", "m%C3%BCller"));
+  EXPECT_TRUE(is_found("m\xfcller", "m%FCller"));
+  EXPECT_TRUE(is_found("\u0438*", "\u0438\u0432"));
+  EXPECT_TRUE(is_found("\u202a\uff0b44\u3000\uff0820\uff099873\u22127214\u202c", "+442098737214"));
 }
 
 }  // namespace
