@@ -6,6 +6,7 @@ namespace callcap {
 namespace {
 
 constexpr size_t kStunHeaderSize = 20;
+constexpr uint16_t kSecureTurnPort = 5349;
 
 enum MessageType : uint16_t { kSendIndication = 0x0016, kDataIndication = 0x0017 };
 // A message type is its method plus its class, which is 0 for a request.
@@ -68,6 +69,13 @@ bool has_turn_media(const DecodedPacket& packet) {
          !packet.has_port(kGtpControlPort);
 }
 
+bool is_encrypted_turn(const DecodedPacket& packet) {
+  constexpr uint8_t kApplicationData = 23;
+  if (!packet.has_port(kSecureTurnPort) || packet.payload.empty()) return false;
+  const bool has_unified_header = packet.is_udp() && packet.payload[0] >> 5 == 1;  // DTLS 1.3.
+  return packet.payload[0] == kApplicationData || has_unified_header;
+}
+
 bool is_turn_control(ByteView payload) {
   const int method = get_message_type(payload) & ~kClassMask;
   return method == kAllocate || method == kRefresh || method == kCreatePermission || method == kChannelBind;
@@ -85,6 +93,7 @@ std::optional<std::vector<Endpoint>> parse_relayed_addresses(ByteView payload) {
 
 bool is_sent_by_turn_client(const DecodedPacket& packet) {
   constexpr uint16_t kTurnPort = 3478;
+  if (is_encrypted_turn(packet)) return packet.destination.port == kSecureTurnPort;
   if (const uint16_t type = get_message_type(packet.payload); type != 0)
     return type == kSendIndication || (type & kClassMask) == 0;
   return packet.has_port(kTurnPort) ? packet.destination.port == kTurnPort

@@ -13,6 +13,9 @@ ByteView unwrap_turn_media(ByteView payload);
 
 bool has_turn_media(const DecodedPacket& packet);
 
+// True if `packet` starts with TLS or DTLS application data on the standard port of secure TURN.
+bool is_encrypted_turn(const DecodedPacket& packet);
+
 // True if `payload` starts with a request or response of Allocate, Refresh, CreatePermission or ChannelBind.
 bool is_turn_control(ByteView payload);
 

@@ -8,7 +8,6 @@ namespace {
 
 using namespace text;
 
-constexpr uint16_t kSipOverTlsPort = 5061;
 constexpr uint16_t kH248TextPort = 2944;
 constexpr uint16_t kH248BinaryPort = 2945;
 

@@ -6,6 +6,8 @@
 
 namespace callcap {
 
+inline constexpr uint16_t kSipOverTlsPort = 5061;
+
 // Signaling that callcap recognizes, but whose call it cannot identify.
 enum class UnreadableProtocol : uint8_t { kSipOverTls, kCompressedWebSocket, kH248 };
 

@@ -165,6 +165,16 @@ void send_peer_item(TrackerState& state, NodeId destination, const pb::Signaling
       {state.node_names[destination], item.SerializeAsString(), has_watermarks});
 }
 
+void report_hep_copy(TrackerState& state, const Hop& hop) {
+  if (hop.source.endpoint.port != kSipOverTlsPort && hop.destination.endpoint.port != kSipOverTlsPort) return;
+  pb::SignalingItem item;
+  item.set_has_hep_copy(true);
+  item.set_is_media_running(true);  // As in broadcast_peer_item.
+  for (const HopEnd* end : {&hop.source, &hop.destination}) {
+    if (end->is_other_node()) send_peer_item(state, end->node, item);
+  }
+}
+
 void broadcast_peer_item(TrackerState& state, pb::SignalingItem item) {
   // Release 0.3.0 ignores an item with this field unless it knows the leg.
   item.set_is_media_running(true);

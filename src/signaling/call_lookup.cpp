@@ -59,7 +59,9 @@ CallLookup::Lookup* CallLookup::open_lookup(const LookupKeys& keys) {
 }
 
 void CallLookup::remove_oldest_lookup() {
-  take_packets(lookups_.begin()->second);
+  auto& [id, lookup] = *lookups_.begin();
+  if (!lookup.is_resolved) channels_.report_lost_messages(id.keys, get_packet_range(id.start));
+  take_packets(lookup);
   lookups_.erase(lookups_.begin());
 }
 

@@ -3,6 +3,9 @@
 #include "protocol/channel_message.h"
 #include "protocol/stream_flow.h"
 #include "protocol/text.h"
+#include "records/conversions.h"
+#include "records/receipts.h"
+#include "signaling/call_identity.h"
 #include "signaling/leg_records.h"
 #include "signaling/previous_calls.h"
 
@@ -10,6 +13,8 @@ namespace callcap::signaling {
 namespace {
 
 constexpr size_t kMaxLegsPerChannel = 16;
+// In expectations and receipts, it stands for all channels of a leg.
+constexpr uint32_t kChannelBindingKey = 1;
 
 }  // namespace
 
@@ -18,11 +23,12 @@ void ChannelHandler::add_channels(const LegId& leg_id, std::string_view body) {
     return memmem(body.data(), body.size(), text.data(), text.size());
   };
   if (body.empty() || (!has_text("a=channel:") && !has_text("a=path:"))) return;
+  std::vector<uint64_t> keys;
   while (!body.empty()) {
     const std::string_view channel = parse_channel_attribute(text::take_line(body));
     if (channel.empty()) continue;
     std::vector<Announcement>& announcements =
-        channels_.refresh_value(state_.make_token_key(channel), state_.now);
+        channels_.refresh_value(keys.emplace_back(state_.make_token_key(channel)), state_.now);
     std::erase_if(announcements,
                   [&](const Announcement& other) { return other.leg == leg_id || !find_leg(other); });
     if (announcements.size() == kMaxLegsPerChannel) {
@@ -31,9 +37,52 @@ void ChannelHandler::add_channels(const LegId& leg_id, std::string_view body) {
     }
     announcements.push_back({leg_id, state_.now});
   }
+  if (Leg* leg = state_.legs.find_leg(leg_id); leg && !keys.empty()) announce_channels(*leg, keys);
   while (channels_.is_over_capacity() || channels_.has_expired_value(state_.now)) {
     for (const Announcement& announcement : channels_.take_oldest_value()) report_eviction(announcement);
   }
+}
+
+void ChannelHandler::announce_channels(Leg& leg, std::span<const uint64_t> keys) {
+  std::set<NodeId> nodes;
+  for (const Negotiation& negotiation : leg.negotiations) {
+    for (const Negotiation::Party& party : negotiation.parties) {
+      for (const SdpMedia& media : party.media) {
+        const AddressOwner* owner = state_.topology->find_owner(media.rtp.address, state_.now);
+        if (owner && media.transport == MediaTransport::kChannel && media.rtp.port != 0)
+          nodes.insert(state_.get_node_id(owner->node));
+      }
+    }
+  }
+  pb::SignalingItem item = make_peer_item(state_, leg);
+  item.mutable_channel_keys()->Add(keys.begin(), keys.end());
+  for (const NodeId node : nodes) {
+    const auto sees_sdp = [&](const LegPeer& peer) { return peer.node == node && peer.sees_sdp; };
+    if (node == kThisNode || leg.admission == Admission::kShed || std::ranges::any_of(leg.peers, sees_sdp))
+      continue;
+    state_.add_expectation(leg, {node, kChannelBindingKey});
+    send_peer_item(state_, node, item);
+  }
+}
+
+void ChannelHandler::add_remote_channels(const pb::SignalingItem& item) {
+  const Announcement announcement = {from_proto(item.leg()), item.time()};
+  for (const uint64_t key : item.channel_keys())
+    remote_channels_.refresh_value(key, state_.now) = announcement;
+  remote_channels_.expire_values(state_.now);
+  // Later, the lookup of a message may have ended without a gap.
+  if (state_.now < item.time() + kMaxHepDelay && item.time() >= state_.options.state_start)
+    set_receipt(state_.add_record(announcement.leg, item.time()), kChannelBindingKey);
+}
+
+void ChannelHandler::report_lost_messages(const LookupKeys& keys, const TimeRange& range) {
+  const Announcement* announcement = remote_channels_.find_value(keys.first);
+  if (!announcement) announcement = remote_channels_.find_value(keys.second);
+  if (!announcement) return;
+  pb::GapRecord& gap = *state_.add_record(announcement->leg, announcement->time).mutable_gap();
+  *gap.mutable_range() = to_proto(range);
+  gap.set_reason("late_binding");
+  gap.set_message("no node confirmed the call of an MRCP or MSRP message");
 }
 
 std::vector<Leg*> ChannelHandler::find_legs(const LookupKeys& keys) {

@@ -63,6 +63,10 @@ Leg* find_message_origin(const TrackerState& state, const Leg& leg, uint64_t dia
   return origin == others.end() ? nullptr : *origin;
 }
 
+uint64_t make_dialog_key(const TrackerState& state, const SipMessage& message) {
+  return state.make_key(message.from_tag) + state.make_key(message.to_tag);
+}
+
 // A proxy that masks the Call-ID forwards both tags and the CSeq.
 void link_by_tags(TrackerState& state, Leg& leg, const SipEvent& event) {
   const SipMessage& message = event.message;
@@ -70,7 +74,7 @@ void link_by_tags(TrackerState& state, Leg& leg, const SipEvent& event) {
   const auto [min_size, max_size] = std::minmax({message.from_tag.size(), message.to_tag.size()});
   if (min_size == 0 || max_size < kMinIdentifierSize) return;
   const uint64_t from_hash = state.make_key(message.from_tag);
-  const uint64_t dialog_key = from_hash + state.make_key(message.to_tag);
+  const uint64_t dialog_key = make_dialog_key(state, message);
   const auto describe_message = [&](HostId proxy) {
     const Hop request_hop = message.is_request() ? hop : hop.get_reverse();
     return ReceivedMessage{
@@ -148,6 +152,18 @@ void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event) {
     if (child.attempts.front().source_host == end.host && is_same_setup(state, parent, child))
       link_legs(state, child, parent, get_rule_name(kMediaAddress));
   }
+}
+
+Leg* find_masked_dialog(const TrackerState& state, const SipMessage& message, const Hop& hop) {
+  const std::vector<Leg*> legs = state.legs.get_link_index().find_legs(make_dialog_key(state, message));
+  if (legs.size() != 1 || legs[0]->has_shared_tags) return nullptr;
+  const auto has_hosts = [&](const Attempt& attempt) {
+    return std::minmax(attempt.source_host, attempt.destination_host) ==
+           std::minmax(hop.source.host, hop.destination.host);
+  };
+  const bool has_numbers = std::minmax<std::string_view>({legs[0]->from_number, legs[0]->to_number}) ==
+                           std::minmax({get_sip_user(message.from), get_sip_user(message.to)});
+  return has_numbers && std::ranges::any_of(legs[0]->attempts, has_hosts) ? legs[0] : nullptr;
 }
 
 Timestamp get_link_expiry_time(const TrackerState& state, const Leg& leg) {

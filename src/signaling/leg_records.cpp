@@ -153,22 +153,33 @@ GapDescription describe_gap(OpenGap::Kind kind) {
 }
 
 // True if the hop that seemed to be encrypted has appeared in plain text.
-bool is_disproved(const Leg& leg, OpenGap::Kind kind) {
+bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind) {
+  const auto has_child = [&](const auto& predicate) {
+    return std::ranges::any_of(leg.children,
+                               [&](const LegId& id) { return predicate(state.legs.find_leg(id)); });
+  };
+  // A relay session was adopted before its own SIP appeared.
+  const auto is_incoming_leg = [](const Leg* child) {
+    return child && std::ranges::count(child->attempts, kThisNode, &Attempt::destination_host) != 0;
+  };
+  const auto is_outgoing_leg = [](const Leg* child) {
+    return !child || child->has_sip || child->relay_sdp_time == 0;
+  };
   if (kind == OpenGap::Kind::kEncryptedIncomingHop)
     return std::ranges::count(leg.attempts, kThisNode, &Attempt::destination_host) != 0 ||
-           !leg.parents.empty();
+           !leg.parents.empty() || has_child(is_incoming_leg);
   // After a failed attempt in plain text, the one that is answered may use TLS.
   const auto explains_outcome = [&](const Attempt& attempt) {
     return attempt.source_host == kThisNode && (leg.answered_at == 0 || attempt.status / 100 == 2);
   };
   return kind == OpenGap::Kind::kEncryptedOutgoingHop &&
-         (std::ranges::any_of(leg.attempts, explains_outcome) || !leg.children.empty());
+         (std::ranges::any_of(leg.attempts, explains_outcome) || has_child(is_outgoing_leg));
 }
 
 void publish_open_gap(TrackerState& state, const Leg& leg, OpenGap& gap) {
   using enum OpenGap::Kind;
   const bool can_be_disproved = gap.kind == kEncryptedIncomingHop || gap.kind == kEncryptedOutgoingHop;
-  if (is_disproved(leg, gap.kind)) return;
+  if (is_disproved(state, leg, gap.kind)) return;
   if (can_be_disproved && gap.key == 0)
     gap.key = state.make_key(state.options.node, leg.id, gap.kind, state.now);
   const TimeRange range = {gap.start, leg.end == 0 ? state.now : leg.end + kTransactionTimeout};
@@ -250,7 +261,7 @@ void withdraw_gap(TrackerState& state, const LegId& leg, Timestamp time, uint64_
 
 void withdraw_disproved_gaps(TrackerState& state, Leg& leg) {
   for (OpenGap& gap : leg.gaps) {
-    if (gap.key != 0 && is_disproved(leg, gap.kind))
+    if (gap.key != 0 && is_disproved(state, leg, gap.kind))
       withdraw_gap(state, leg.id, leg.start, std::exchange(gap.key, 0));
   }
 }

@@ -146,9 +146,28 @@ bool is_setup_response_with_sdp(const Leg& leg, const SipEvent& event) {
 }
 
 // A relay session joins two parties, so its controller has a second side even if no header reveals it.
+// If the controller masks the Call-ID, the session is a child of `leg`.
 bool controls_relay_without_linked_leg(const TrackerState& state, const Leg& leg) {
-  return leg.relay_allocation_time != 0 && leg.parents.empty() && leg.children.empty() &&
-         is_setup_captured(state, leg);
+  const auto is_relay_session = [&](const LegId& id) {
+    const Leg* child = state.legs.find_leg(id);
+    return child && !child->has_sip && child->has_relay_session;
+  };
+  return leg.parents.empty() && (leg.children.empty() ? leg.relay_allocation_time != 0
+                                                      : std::ranges::all_of(leg.children, is_relay_session));
+}
+
+// `leg` reflects `event`. After a loss, the incoming INVITE may have been missed, but a response to it
+// precedes the ACK.
+void detect_hidden_caller(TrackerState& state, Leg& leg, const SipEvent& event) {
+  if (event.hop.source.node != kThisNode || event.requester != DialogRole::kCaller || !leg.is_originated ||
+      leg.is_start_missed || std::ranges::count(leg.attempts, kThisNode, &Attempt::destination_host) != 0 ||
+      !controls_relay_without_linked_leg(state, leg))
+    return;
+  const bool is_answer_acknowledged =
+      event.message.method == SipMethod::kAck && leg.answered_at > state.signaling_loss_end;
+  const bool is_proxy = !event.message.second_via.empty() || !leg.children.empty();
+  if (event.message.is_initial_invite() ? is_setup_captured(state, leg) : is_answer_acknowledged && is_proxy)
+    state.open_gap(leg, OpenGap::Kind::kEncryptedIncomingHop, leg.start - UnreadableTraffic::kReactionTime);
 }
 
 // What this node sends in plain text reveals an encrypted hop on its other side. `leg` does not yet reflect
@@ -159,7 +178,8 @@ void detect_encrypted_hops(TrackerState& state, Leg& leg, const SipEvent& event)
   if (event.hop.source.node != kThisNode || message.method != SipMethod::kInvite ||
       event.requester != DialogRole::kCaller)
     return;
-  const bool has_second_side = controls_relay_without_linked_leg(state, leg);
+  const bool has_second_side = controls_relay_without_linked_leg(state, leg) && !leg.is_start_missed &&
+                               state.signaling_loss_end < leg.start;
   const bool has_sent_invite = std::ranges::count(leg.attempts, kThisNode, &Attempt::source_host) != 0;
   const auto may_be_origin = [&](const Attempt& attempt) {
     return attempt.source_host == kThisNode && (attempt.is_pending() || attempt.status / 100 == 2 ||
@@ -167,7 +187,7 @@ void detect_encrypted_hops(TrackerState& state, Leg& leg, const SipEvent& event)
   };
   if (message.is_initial_invite()) {
     const Timestamp cause_time = leg.start - UnreadableTraffic::kReactionTime;
-    const bool has_hidden_cause = has_second_side || state.unreadable.has_received_sip_since(cause_time);
+    const bool has_hidden_cause = state.unreadable.has_received_sip_since(cause_time);
     if (is_encrypted_via(message.second_via) || (has_hidden_cause && leg.attempts.empty()))
       state.open_gap(leg, kEncryptedIncomingHop, cause_time);
   } else if (is_response_from_encrypted_hop(message)) {
@@ -316,7 +336,12 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   const size_t negotiation_count = leg.negotiations.size();
   update_dialogs(state, leg, event);
   link_by_dialog(state, leg, event);
-  if (hop.is_hep_copy) withdraw_disproved_gaps(state, leg);
+  if (leg.admission != Admission::kShed) detect_hidden_caller(state, leg, event);
+  if (hop.is_hep_copy) {
+    withdraw_disproved_gaps(state, leg);
+    if (Leg* parent = leg.parents.empty() ? nullptr : state.legs.find_leg(leg.parents[0]))
+      withdraw_disproved_gaps(state, *parent);
+  }
   const bool is_encoded =
       event.description.media.empty() && !text::trim_space(sdp).empty() && !sdp.starts_with("v=");
   if (is_encoded || (bodies.has_unread_part && may_negotiate_media(message) && is_complete))
@@ -343,6 +368,7 @@ MessageOwner handle_sip_message(TrackerState& state, const SipMessage& message, 
   Leg* leg = state.find_message_leg(message);
   if (const PreviousCall* previous = leg ? find_previous_call(state, *leg, message) : nullptr)
     return make_owner(leg, previous);
+  if (is_usable && !leg && !proves_call(message)) return make_owner(find_masked_dialog(state, message, hop));
   if (is_usable) {
     if (!leg && proves_call(message)) leg = state.open_leg(state.make_id(message.call_id, message.from_tag));
     if (leg) leg = &select_call_of_message(state, *leg, message, hop);

@@ -65,6 +65,8 @@ class Tracker::Implementation : public MessageSink {
 
   void add_peer_item(const std::string& sender, const pb::SignalingItem& item) {
     if (!item.queries().empty()) return lookup_.answer_queries(state_.get_node_id(sender), item);
+    if (item.has_hep_copy()) return state_.unreadable.add_hep_copy(state_.get_node_id(sender), state_.now);
+    if (!item.channel_keys().empty()) return channels_.add_remote_channels(item);
     if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
     evict_shed_legs(state_);
     const LegId id = from_proto(item.leg());
@@ -156,8 +158,7 @@ class Tracker::Implementation : public MessageSink {
     const std::optional<UnreadableProtocol> protocol = identify_unreadable_signaling(packet);
     if (!protocol) return false;
     const Hop hop = state_.resolve_hop(packet.source, packet.destination, direction);
-    state_.unreadable.add_message(*protocol, hop.source.node == kThisNode, hop.destination.node == kThisNode,
-                                  state_.now);
+    state_.unreadable.add_message(*protocol, hop.source.node, hop.destination.node, state_.now);
     if (protocol == UnreadableProtocol::kCompressedWebSocket && !state_.unreadable.has_hep_copies(state_.now))
       add_compression_gap(packet.source, packet.destination);
     return true;
@@ -266,7 +267,10 @@ class Tracker::Implementation : public MessageSink {
     if (sip) sip_moves_.add_message(hop);
     if (sip) {
       const size_t size = sip->header_size == 0 ? text.size() : sip->header_size + sip->body.size();
-      if (is_hep_copy && !hop.is_tapped) state_.unreadable.add_hep_copy(state_.now);
+      if (is_hep_copy && !hop.is_tapped) {
+        state_.unreadable.add_hep_copy(kThisNode, state_.now);
+        if (sip->is_request()) report_hep_copy(state_, hop);
+      }
       const bool is_cut_off =
           hep && hep->is_from_stream && (sip->header_size == 0 || sip->content_length > sip->body.size());
       const bool is_complete = (message.is_complete && !is_cut_off) || size < text.size();

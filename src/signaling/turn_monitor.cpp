@@ -16,7 +16,8 @@ constexpr size_t kMaxRelayedAddressCount = 2;  // One for each address family.
 
 void TurnMonitor::add_packet(const DecodedPacket& packet) {
   if (packet.is_fragment()) return;
-  const bool has_media = has_turn_media(packet);
+  const bool is_encrypted = is_encrypted_turn(packet);
+  const bool has_media = is_encrypted || has_turn_media(packet);
   if (!has_media && !is_turn_control(packet.payload)) return;
   const uint64_t flow_key = state_.make_key(std::min(packet.source, packet.destination),
                                             std::max(packet.source, packet.destination), packet.protocol);
@@ -30,7 +31,7 @@ void TurnMonitor::add_packet(const DecodedPacket& packet) {
   if (!is_sent_by_turn_client(packet)) std::swap(client, server);
   const std::vector<Endpoint>* relayed = allocations_.find_value(flow_key);
   if (!relayed || relayed->empty()) {
-    if (confirm_channel(flow_key, packet.payload))
+    if (is_encrypted ? confirm_media_rate(flow_key) : confirm_channel(flow_key, packet.payload))
       add_traffic({{server.address}, kThisNode, client}, state_.now);
     return;
   }
@@ -53,6 +54,13 @@ bool TurnMonitor::confirm_channel(uint64_t flow_key, ByteView payload) {
   sequence_numbers_.refresh_value(key, state_.now) = number;
   sequence_numbers_.expire_values(state_.now);
   return is_continued;
+}
+
+bool TurnMonitor::confirm_media_rate(uint64_t flow_key) {
+  constexpr uint32_t kMinRecordsPerSecond = 12;
+  record_counts_.expire_values(state_.now);
+  return ++record_counts_.refresh_value(state_.make_key(flow_key, state_.now / kSecond), state_.now) >=
+         kMinRecordsPerSecond;
 }
 
 void TurnMonitor::add_peer_item(NodeId sender, const pb::SignalingItem& item) {

@@ -23,7 +23,9 @@ class TurnMonitor {
   // Opens the gaps that are due at `time`, or all with kMaxTimestamp. That reads every leg.
   void report_traffic(Timestamp time);
 
-  void serialize(auto& archive) { archive(allocations_, traffic_, next_report_time_, sequence_numbers_); }
+  void serialize(auto& archive) {
+    archive(allocations_, traffic_, next_report_time_, sequence_numbers_, record_counts_);
+  }
 
  private:
   static constexpr size_t kMaxAllocationCount = 100'000;
@@ -46,6 +48,8 @@ class TurnMonitor {
   // One in about 50,000 random datagrams looks like ChannelData. Returns true if `payload` has STUN, or RTP
   // that continues an earlier packet of its channel.
   bool confirm_channel(uint64_t flow_key, ByteView payload);
+  // Counts an encrypted record. Returns false while its flow has no more of them than an idle allocation.
+  bool confirm_media_rate(uint64_t flow_key);
   void add_traffic(const Key& key, Timestamp time);
   void match_bindings(Leg& leg);
   // `address` is in a binding of `leg` that lasts until `end`.
@@ -58,6 +62,7 @@ class TurnMonitor {
   std::map<Key, Traffic> traffic_;  // Since the last report, or without a leg yet.
   Timestamp next_report_time_ = 0;
   ExpiringMap<uint16_t> sequence_numbers_{kMinute, kMaxAllocationCount};  // By 5-tuple, channel and SSRC.
+  ExpiringMap<uint32_t> record_counts_{kSecond, kMaxAllocationCount};     // By 5-tuple and second.
 };
 
 }  // namespace callcap::signaling

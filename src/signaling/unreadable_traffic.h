@@ -1,7 +1,9 @@
 #pragma once
 
-#include "base/time.h"
+#include <map>
+
 #include "protocol/unreadable_signaling.h"
+#include "signaling/leg.h"
 
 namespace callcap::signaling {
 
@@ -11,34 +13,43 @@ class UnreadableTraffic {
   // A node reacts to a message within this time.
   static constexpr Duration kReactionTime = 2 * kSecond;
 
-  void add_message(UnreadableProtocol protocol, bool is_sent, bool is_received, Timestamp time) {
+  void add_message(UnreadableProtocol protocol, NodeId source, NodeId destination, Timestamp time) {
     if (protocol == UnreadableProtocol::kH248) {
-      if (is_sent || is_received) gateway_control_time_ = time;
+      if (source == kThisNode || destination == kThisNode) gateway_control_time_ = time;
       return;
     }
-    if (is_sent) sent_time_ = time;
-    if (is_received) received_time_ = time;
+    if (source == kThisNode) peers_[destination].sent_time = time;
+    if (destination == kThisNode) peers_[source].received_time = time;
   }
-  // Notes a HEP copy of one of this node's SIP messages.
-  void add_hep_copy(Timestamp time) { hep_expiry_time_ = time + kHour; }
+  // Notes a HEP copy of one of the SIP messages of `node`.
+  void add_hep_copy(NodeId node, Timestamp time) { peers_[node].hep_expiry_time = time + kHour; }
 
   // A node that copies its SIP with HEP has no unreadable SIP.
-  bool has_hep_copies(Timestamp time) const { return time < hep_expiry_time_; }
-  bool has_sent_sip_since(Timestamp time) const { return sent_time_ >= time && !has_hep_copies(time); }
-  bool has_received_sip_since(Timestamp time) const {
-    return received_time_ >= time && !has_hep_copies(time);
+  bool has_hep_copies(Timestamp time) const {
+    const auto entry = peers_.find(kThisNode);
+    return entry != peers_.end() && time < entry->second.hep_expiry_time;
   }
+  bool has_sent_sip_since(Timestamp time) const { return has_sip_since(&Peer::sent_time, time); }
+  bool has_received_sip_since(Timestamp time) const { return has_sip_since(&Peer::received_time, time); }
   bool has_gateway_control_since(Timestamp time) const { return gateway_control_time_ >= time; }
 
-  void serialize(auto& archive) {
-    archive(sent_time_, received_time_, gateway_control_time_, hep_expiry_time_);
-  }
+  void serialize(auto& archive) { archive(peers_, gateway_control_time_); }
 
  private:
-  Timestamp sent_time_ = -kMaxTimestamp;
-  Timestamp received_time_ = -kMaxTimestamp;
+  struct Peer {
+    Timestamp sent_time = -kMaxTimestamp;
+    Timestamp received_time = -kMaxTimestamp;
+    Timestamp hep_expiry_time = -kMaxTimestamp;
+  };
+
+  bool has_sip_since(Timestamp Peer::* last_time, Timestamp time) const {
+    return !has_hep_copies(time) && std::ranges::any_of(peers_, [&](const auto& entry) {
+      return entry.second.*last_time >= time && entry.second.hep_expiry_time <= time;
+    });
+  }
+
+  std::map<NodeId, Peer> peers_;  // kNoNode stands for all hosts outside the fabric.
   Timestamp gateway_control_time_ = -kMaxTimestamp;
-  Timestamp hep_expiry_time_ = -kMaxTimestamp;
 };
 
 }  // namespace callcap::signaling

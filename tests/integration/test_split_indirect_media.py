@@ -122,6 +122,20 @@ def test_turn_media_is_in_a_gap_of_its_node(node: str, client_host: str, allocat
     assert split_nodes(packets, hosts, tmp_path)["a"].count_silent_losses(node, media) == 0
 
 
+@pytest.mark.parametrize("is_used", [True, False])
+@pytest.mark.parametrize("protocol", ["tls", "dtls"])
+def test_encrypted_turn_gives_a_gap_if_it_has_media(protocol: str, is_used: bool, tmp_path: Path) -> None:
+    client, server = (GATEWAY, 16010), (TURN_HOST, 5349)
+    records = []
+    for index in range(1, 250, 1 if is_used else 100):
+        segment = struct.pack("!2HI4xBBH4x", client[1], server[1], 205 * index, 0x50, 0x18, 65535)
+        tls = encode_ip(GATEWAY, TURN_HOST, 6, segment + b"\x17\3\3\0\xc8" + b"\xff" * 200)
+        dtls = encode_udp(client, server, struct.pack("!B2H2xIH", 23, 0xFEFD, 1, index, 200) + b"\xff" * 200)
+        records.append((index / 50, tls if protocol == "tls" else dtls))
+    dump = split_nodes(make_relayed_call("a", 20000, 52000) + records, {"gw1": GATEWAY}, tmp_path)["a"]
+    assert dump.count_silent_losses("gw1", records) == (0 if is_used else len(records))
+
+
 def test_missed_allocation_beside_a_captured_one_is_in_a_gap(tmp_path: Path) -> None:
     first, second = (GATEWAY, 16010), (GATEWAY, 16012)
     media = send_channel_data(0, 5, second, 2)

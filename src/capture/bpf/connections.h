@@ -12,6 +12,7 @@
 enum {
   kSipPort = 5060,
   kSipOverTlsPort = 5061,
+  kSecureTurnPort = 5349,
   kH248TextPort = 2944,
   kH248BinaryPort = 2945,
   kMasked16BitLength = 0x80 | 126,  // The second byte of a WebSocket frame.
@@ -167,12 +168,13 @@ static __always_inline bool has_port(const struct Packet* packet, __u16 port) {
 }
 
 // True for the segments in which identify_unreadable_signaling can find TLS, a compressed WebSocket frame or
-// H.248.
+// H.248, and for those of is_encrypted_turn.
 __noinline int is_unreadable_signaling(const struct Packet* packet, const struct Chunk* chunk) {
   enum { kTlsApplicationData = 0x17, kMinSipMessageSize = 150 };
   if (!packet || !chunk) return false;
   const __u32 size = packet->end - packet->offset;
   if (has_port(packet, kH248TextPort) || has_port(packet, kH248BinaryPort)) return true;
+  if (has_port(packet, kSecureTurnPort)) return chunk->bytes[0] == kTlsApplicationData;
   if (has_port(packet, kSipOverTlsPort))
     return chunk->bytes[0] == kTlsApplicationData && size >= kMinSipMessageSize;
   const __u32 opcode = chunk->bytes[0] & 0x7f;

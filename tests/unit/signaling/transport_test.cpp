@@ -199,6 +199,83 @@ TEST_F(TransportTest, TlsRecordGivesNoGapOnANodeWithHep) {
   EXPECT_THAT(get_gap_reasons("proxy", incoming), IsEmpty());
 }
 
+TEST_F(TransportTest, TlsRecordGivesNoGapIfTheOtherNodeHasHep) {
+  const Flow tls_hop = make_flow("198.18.1.1:41000", "198.18.1.2:5061");
+  send_invite(outgoing);
+  send_datagram(kCollectorHop, encode_hep(tls_hop, TestDialog{tls_hop, "b"}.format_invite()));
+  send_frame(tls_hop.get_reverse(), tls_hop.get_reverse().build_tcp(0, kTlsRecord));
+  send_response(outgoing, 200);
+  EXPECT_THAT(get_gap_reasons("gateway", outgoing), IsEmpty());
+}
+
+class TopologyHidingTest : public TrackerFixture {
+ protected:
+  void allocate_relay_port() {
+    send_datagram(kControlHop, "1_1 U a 198.18.0.1 4000 a-caller;1");
+    send_datagram(kControlHop.get_reverse(), "1_1 30002 198.18.1.9");
+  }
+  void lose_signaling() {
+    nodes["proxy"].tracker->add_signaling_loss({0, now});
+    advance_time(5 * kSecond);
+  }
+
+  TestDialog masked{kGatewayHop, "masked", "a-caller"};
+};
+
+TEST_F(TopologyHidingTest, RelaySessionRevealsTheCallerBehindAMaskedCallId) {
+  allocate_relay_port();
+  send_invite(masked, format_sdp("198.18.1.9:30002"));
+  EXPECT_THAT(get_gap_reasons("proxy", masked), ElementsAre("encrypted"));
+}
+
+TEST_F(TopologyHidingTest, AnswerThatIsNotForwardedRevealsTheCallerAfterALoss) {
+  lose_signaling();
+  allocate_relay_port();
+  send_invite(masked, format_sdp("198.18.1.9:30002"));
+  EXPECT_THAT(get_gap_reasons("proxy", masked), IsEmpty());
+  send_response(masked, 200, format_sdp("198.18.1.2:6000"));
+  send_request(masked, "ACK");
+  EXPECT_THAT(get_gap_reasons("proxy", masked), ElementsAre("encrypted"));
+}
+
+TEST_F(TopologyHidingTest, RelaySessionRevealsTheCalleeAfterALoss) {
+  lose_signaling();
+  send_invite(incoming, format_sdp("198.18.0.1:4000"));
+  allocate_relay_port();
+  send_response(incoming, 200, format_sdp("198.18.1.9:30000"));
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("encrypted"));
+}
+
+TEST_F(TopologyHidingTest, KeepAliveWithTheUnmaskedCallIdBelongsToTheDialogWithItsTags) {
+  send_invite(masked);
+  send_response(masked, 200);
+  send_request(outgoing, "OPTIONS");
+  send_response(outgoing, 200, "", "OPTIONS");
+  send_request({kGatewayHop, "a", "a-caller", "other-callee"}, "OPTIONS");
+  EXPECT_EQ(count_packets("gateway", masked), 4u);
+}
+
+TEST_F(TransportTest, MrcpMessageWhoseQueriesAreLostIsInAGap) {
+  const Flow channel = make_flow("198.18.0.1:41000", "198.18.1.2:1544");
+  send_invite(incoming, "v=0\r\nc=IN IP4 198.18.0.1\r\nm=application 9 TCP/MRCPv2 1\r\n");
+  send_response(
+      incoming, 200,
+      "v=0\r\nc=IN IP4 198.18.1.2\r\nm=application 1544 TCP/MRCPv2 1\r\na=channel:a@speechsynth\r\n");
+  // Without the receipt, the expectation gives the gap.
+  const std::vector<pb::Record> expectations = get_records("proxy", pb::Record::kExpectation);
+  const std::vector<pb::Record> receipts = get_records("gateway", pb::Record::kReceipt);
+  ASSERT_EQ(expectations.size(), 1u);
+  ASSERT_EQ(receipts.size(), 1u);
+  EXPECT_EQ(expectations[0].expectation().binding_key(), receipts[0].receipt().binding_key());
+
+  delays_peer_items = true;
+  advance_time(kMinute);
+  send_frame(channel,
+             channel.build_tcp(0, "MRCP/2.0 57 STOP 1\r\nChannel-Identifier: a@speechsynth\r\n\r\n"));
+  advance_time(kMinute);
+  EXPECT_THAT(get_gap_reasons("gateway", incoming), ElementsAre("late_binding"));
+}
+
 TEST_F(TransportTest, IcmpQuoteThatMatchesSeveralCallsGivesEachAGap) {
   const Flow router = make_flow("198.18.0.254:1", "198.18.1.1:1");
   const std::vector<TestDialog> dialogs = {{kCarrierHop, "a"}, {kCarrierHop, "b"}, {kCarrierHop, "c"}};
