@@ -43,7 +43,7 @@ const BindingMatch* find_own_match(const StreamRange& range, const BindingMatche
   };
   const BindingMatch* best = nullptr;
   for (const BindingMatch& match : matches) {
-    if (verdict.is_attributed_to(match.binding->call) && (!best || get_rank(match) > get_rank(*best)))
+    if (verdict.is_attributed_to(match.get_call()) && (!best || get_rank(match) > get_rank(*best)))
       best = &match;
   }
   return best;
@@ -74,7 +74,7 @@ void StreamReporter::add_verdict(Stream& stream, size_t range_index, BindingMatc
   }
   const bool is_owner_current = std::ranges::any_of(matches, [&](const BindingMatch& match) {
     return match.is_current() && match.binding->range.end > state_.now &&
-           verdict.is_attributed_to(match.binding->call);
+           verdict.is_attributed_to(match.get_call());
   });
   if (is_owner_current || (!verdict.is_attributed() && verdict.get_kind() != Verdict::Kind::kForeign)) return;
   for (const BindingMatch& match : matches) {

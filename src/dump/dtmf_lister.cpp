@@ -90,11 +90,29 @@ void DtmfLister::add_packet(const MergedPacket& packet) {
       hop == hops.end() ? std::nullopt : context_.read_rtp_packet(*view, hop->is_encrypted());
   const ByteView payload = rtp ? get_rtp_payload(*rtp) : ByteView();
   if (payload.size() != kEventSize || payload[0] >= kDigits.size()) return;
+  const auto channel_id = static_cast<uint64_t>(hop - hops.begin());
   add_event({packet.time, hop->direction(), "rtp", kDigits[payload[0]],
              load_be16(&payload[2]) /
                  get_ticks_per_millisecond(context_.get_event_clock_rate(header.payload_type), hop->codec()),
-             static_cast<uint64_t>(hop - hops.begin())},
-            uint64_t{header.timestamp} << 8 | payload[0]);
+             channel_id},
+            uint64_t{find_event_timestamp(channel_id, header, payload)} << 8 | payload[0]);
+}
+
+// A transcoder can advance the timestamp of each repeated end packet. No event starts during the previous
+// one.
+uint32_t DtmfLister::find_event_timestamp(uint64_t channel_id, const RtpHeader& header, ByteView payload) {
+  constexpr uint8_t kEndBit = 0x80;
+  if ((payload[1] & kEndBit) == 0) return header.timestamp;
+  EventEnd& end = event_ends_[channel_id];
+  const uint32_t offset = header.timestamp - end.first_timestamp;
+  const uint32_t last_offset = end.last_timestamp - end.first_timestamp;
+  if (load_be32(payload.data()) != end.payload || offset > last_offset + load_be16(&payload[2]) ||
+      header.has_marker) {
+    end = {load_be32(payload.data()), header.timestamp, header.timestamp};
+  } else if (offset > last_offset) {
+    end.last_timestamp = header.timestamp;
+  }
+  return end.first_timestamp;
 }
 
 void DtmfLister::add_message(Timestamp time, std::string_view text) {

@@ -36,7 +36,15 @@ class DtmfLister {
     std::set<uint64_t> repeated_ids;
   };
 
+  // The latest packet of a hop that has the end bit.
+  struct EventEnd {
+    uint32_t payload = 0;
+    uint32_t first_timestamp = 0;  // Of its event.
+    uint32_t last_timestamp = 0;
+  };
+
   void add_packet(const MergedPacket& packet);
+  uint32_t find_event_timestamp(uint64_t channel_id, const RtpHeader& header, ByteView payload);
   void add_message(Timestamp time, std::string_view text);
   // The packets of one event on one channel have the same `event_id`.
   void add_event(const Event& event, uint64_t event_id);
@@ -51,6 +59,7 @@ class DtmfLister {
   std::vector<Event> events_;
   std::map<uint64_t, Channel> channels_;
   std::map<std::pair<uint64_t, uint64_t>, size_t> event_indexes_;  // By channel and event_id.
+  std::map<uint64_t, EventEnd> event_ends_;                        // By channel.
   bool is_truncated_ = false;
 };
 

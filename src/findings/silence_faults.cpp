@@ -311,6 +311,16 @@ std::optional<Fault> find_stopped_party(const CallMedia& call, const char* direc
   return std::nullopt;
 }
 
+// SRTCP is unreadable, but a relay that passes it on in plaintext shows the reports on its input's ports.
+HopRtcp summarize_receiver_rtcp(const CallMedia& call, const pb::MediaHop& hop) {
+  for (const pb::MediaHop* input : call.hops) {
+    if (hop.is_encrypted() && !input->is_encrypted() && input->ssrc() == hop.ssrc() &&
+        is_input_of(*input, hop))
+      return summarize_rtcp(call, input->destination(), input->source());
+  }
+  return summarize_rtcp(call, hop.destination(), hop.source());
+}
+
 // Finds audio that passes the last node, while its receiver's RTCP reports no new packet.
 std::optional<Fault> find_unreceived_audio(const CallMedia& call, const char* direction) {
   for (auto position = call.hops.rbegin(); position != call.hops.rend(); ++position) {
@@ -320,7 +330,7 @@ std::optional<Fault> find_unreceived_audio(const CallMedia& call, const char* di
           return other->direction() == direction && other->sent().node() == hop.received().node();
         });
     if (hop.direction() != direction || is_forwarded) continue;
-    const HopRtcp rtcp = summarize_rtcp(call, hop.destination(), hop.source());
+    const HopRtcp rtcp = summarize_receiver_rtcp(call, hop);
     const Timestamp reception_time = rtcp.latest.reception_time();
     if (rtcp.latest.stalled_report_count() < 2 || (reception_time != 0 && has_silence_suppression(call, hop)))
       continue;

@@ -72,6 +72,8 @@ void apply_attribute(std::string_view value, SdpMedia& media) {
     if (!value.empty()) media.rtcp.address = parse_connection(value).value_or(IpAddress{});
   } else if (name == "rtcp-mux") {
     media.has_rtcp_mux = true;
+  } else if (name == "crypto") {
+    media.has_crypto_attribute = true;
   } else if (name == "mid") {
     media.id_hash = hash_text(value, 0) | 1;
   } else if (name == "ice-ufrag") {

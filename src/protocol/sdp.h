@@ -34,7 +34,8 @@ struct SdpMedia {
   bool has_rtcp_mux = false;
   bool is_sendrecv = true;
   bool is_encrypted = false;  // The transport is SRTP.
-  std::string type;           // "video", "image" and so on. Empty for audio.
+  bool has_crypto_attribute = false;
+  std::string type;      // "video", "image" and so on. Empty for audio.
   std::string rtp_maps;  // The values of the "a=rtpmap" lines, each followed by a line feed. At most 1 KiB.
   std::vector<IceCandidate> candidates;  // Those with an IP address other than `rtp`, and further ports.
   MediaTransport transport = MediaTransport::kUdp;
@@ -47,7 +48,7 @@ struct SdpMedia {
 
   void serialize(auto& archive) {
     archive(rtp, rtcp, has_rtcp_mux, is_sendrecv, is_encrypted, type, rtp_maps, candidates, transport,
-            id_hash, ice_session_hash);
+            id_hash, ice_session_hash, has_crypto_attribute);
   }
 };
 

@@ -159,6 +159,8 @@ class BindingUpdate {
     // Until the answer accepts rtcp-mux, the offerer receives RTCP on both ports (RFC 5761, section 5.1.3).
     const bool has_rtcp_mux =
         local.rtp.port != 0 && local.media->has_rtcp_mux && peer.media && peer.media->has_rtcp_mux;
+    // "RTP/AVP" is SRTP if both the offer and the answer have a key (RFC 8643).
+    const bool has_keys = local.media->has_crypto_attribute && peer.media && peer.media->has_crypto_attribute;
     SdpBinding binding{.local = local.rtp,
                        .local_rtcp = has_rtcp_mux ? local.rtp : local.rtcp,
                        .peer = peer.rtp,
@@ -171,7 +173,7 @@ class BindingUpdate {
                        .is_originated = leg_.is_originated,
                        .is_start_missed = leg_.is_start_missed,
                        .peer_role = peer_role,
-                       .is_encrypted = local.media->is_encrypted,
+                       .is_encrypted = local.media->is_encrypted || has_keys,
                        .is_tcp = local.is_tcp};
     const uint64_t address_hash =
         state_.make_key(std::array{binding.local, binding.local_rtcp, binding.peer, binding.peer_rtcp,

@@ -214,3 +214,12 @@ def test_fax_is_neither_hold_nor_silence(tmp_path):
     manifest = call.split_capture(tmp_path)
     assert_healthy(manifest)
     assert manifest["legs"][0]["holds"] == []
+
+
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_optional_srtp_is_encrypted_if_the_answer_has_a_key(is_accepted, tmp_path):
+    offer = PCMU_SECTION + "\r\na=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" + "A" * 40
+    call = SyntheticCall(3, offer, offer if is_accepted else PCMU_SECTION)
+    for party in (call.caller, call.callee):
+        party.send_rtp(0, 3)
+    assert [hop["is_encrypted"] for hop in call.split_capture(tmp_path)["media_path"]] == [is_accepted] * 2

@@ -944,6 +944,18 @@ TEST_F(FindingsTest, SequenceNumbersOfEventsWithAnotherSsrcAreNoLoss) {
   EXPECT_THAT(list_findings(), IsEmpty());
 }
 
+TEST_F(FindingsTest, ReadsTheReportsOfAnSrtpReceiverWhereTheRelayHasDecryptedThem) {
+  pb::StreamRecord& reports =
+      add_stream("relay", Direction::kEgress, kRelayCore, kGateway, pb::StreamRecord::CALLER);
+  reports.set_protocol("rtcp");
+  reports.mutable_rtcp()->set_report_count(4);
+  reports.mutable_rtcp()->set_reception_time(make_range(5, 5).start());
+  get_stream(kToCaller).set_is_encrypted(true);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  reports.mutable_rtcp()->set_stalled_report_count(3);
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay callee_to_caller"));
+}
+
 TEST_F(FindingsTest, CopiesForAnotherCallAreNoForwardingWhileThePartyIsBridged) {
   remove_streams({kToCaller});
   EXPECT_THAT(list_findings(), Contains("media_not_forwarded relay callee_to_caller"));
