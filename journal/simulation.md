@@ -66,7 +66,7 @@ Most fixes are described in the journal of their module, and have a plan in `tes
 ### Not solved
 
 The foreign packets and silent losses of the last three sweeps are fixed, each with a file in `bugs/`. Seeds 6000757, 6019100 and 7005734
-stopped failing without a diagnosis. Each seed below has a strict expected failure in `test_known_failures.py`:
+stopped failing without a diagnosis. So did seed 12, whose needless `ambiguous` gap is in none of 32 seeds of its plan. Each seed below has a strict expected failure in `test_known_failures.py`:
 `build/callcap-simulate tests/simulation/known-failures/SEED.json SEED`.
 
 | Violation | Seed | What is known |
@@ -77,7 +77,6 @@ stopped failing without a diagnosis. Each seed below has a strict expected failu
 | `no_recovery` | 6019231 | After an index outage of over 4 hours, about 10,000 segments have too few reachable chunks. No fetch failed |
 | `late_seal` | 1005074 | After an outage, the answered leg of a failover is not linked. The first leg then has neither media nor a BYE |
 | `needless_gap` | 5005442 | `unknown_address` in a partial partition |
-| A needless `ambiguous` gap | 12 | While a B2BUA is down, a stream is emitted to one leg and then becomes ambiguous between two legs of its call |
 
 A sweep on 7bef312, before its last rebase, had no foreign packet and no silent loss in 824 drawn plans from seed 9100001, or in 209 runs
 with `--sniffer-faults`. That is too few to show a lower rate than before. Seven plans failed: three with a needless gap (9100003, 9100084 and

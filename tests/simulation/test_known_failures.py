@@ -30,7 +30,6 @@ def test_plan_has_no_violation(seed: int, kind: str) -> None:
     assert kind not in map(get_kind, run_plan(DIRECTORY / f"{seed}.json", seed)["violations"])
 
 
-@EXPECTED_FAILURE
 def test_ambiguous_gap_hides_a_packet_while_a_proxy_is_down() -> None:
     assert "needless ambiguous gap" not in run_plan(DIRECTORY / "12.json", 12)["path_counts"]
 
