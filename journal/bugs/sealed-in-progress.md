@@ -20,6 +20,6 @@ cover three cases in which the system does know:
 |---|---|
 | A new call whose sniffer is reachable | [Fixed](new-call-not-found.md). The argument confused what the index knows with what the cluster knows |
 | The nodes return, and their records show that the call continues | Open, by choice. `not_yet_sealed` would be true, but it would withdraw a dump that was confirmed as sealed, which release 0.3.0 promises never to do, and the history checks report that as a violation. Each revision has the packets so far, and a gap for the rest |
-| The sniffers are reachable, but publish no coverage for 55 s because nothing can be stored | Open, found by reading and not attempted. A sealer could ask them whether the call is in progress. It takes a failure of several failure domains, or full disks |
+| The sniffers are reachable, but publish no coverage for 55 s because nothing can be stored | [Fixed](stalled-storage-seals-calls.md) |
 
 **Test.** `IndexKnownIssueTest` expects the failure of the two undecidable cases, and of the call that stays sealed.

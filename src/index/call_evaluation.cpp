@@ -13,6 +13,7 @@
 #include "manifest/manifest.h"
 #include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
+#include "manifest/unstored_capture.h"
 #include "manifest/withheld_packets.h"
 #include "records/conversions.h"
 #include "records/inherited_media.h"
@@ -201,6 +202,16 @@ void require_coverage(const Call& call, const std::set<std::string>& nodes, cons
   evaluation.coverage_keys.merge(keys);
 }
 
+// Advances the open `end` to `progress`, unless the call is due even then.
+void postpone_seal(const Call& call, const CoverageSnapshot& coverage, Timestamp progress, CallEnd& end) {
+  if (progress == 0) return;
+  CallEnd advanced = end;
+  advanced.time = std::max(end.time, progress);
+  advanced.earliest_time = std::max(end.earliest_time, progress);
+  if (!is_ready_to_seal(call, advanced, coverage, coverage.timelines.get_table(get_timeline(call))))
+    end = std::move(advanced);
+}
+
 // Lets the nodes that have lost the state of a call postpone its seal while it continues, or start the seal's
 // timeout if its media had stopped when they returned.
 void adjust_open_end(const Call& call, const CoverageSnapshot& coverage, CallEnd& end,
@@ -218,18 +229,17 @@ void adjust_open_end(const Call& call, const CoverageSnapshot& coverage, CallEnd
   if (!restarts.empty() && std::ranges::none_of(restarts, has_media))
     end.earliest_time =
         std::min(end.earliest_time, std::ranges::min(std::views::values(restarts)) - kMediaTrailDuration);
-  CallEnd advanced = end;
-  const Timestamp progress = find_last_progress(call, end, table, media);
-  advanced.time = std::max(end.time, progress);
-  advanced.earliest_time = std::max(end.earliest_time, progress);
-  if (!is_ready_to_seal(call, advanced, coverage, table)) end = std::move(advanced);
+  postpone_seal(call, coverage, find_last_progress(call, end, table, media), end);
 }
 
 // Finds the end, and requires the coverage of all sniffers if any may have replaced a node of the call.
 CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEvaluation& evaluation) {
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   CallEnd end = find_call_end(call, table);
-  if (end.is_open && find_seal_time(call) == 0) adjust_open_end(call, coverage, end, evaluation);
+  if (end.is_open && find_seal_time(call) == 0) {
+    adjust_open_end(call, coverage, end, evaluation);
+    postpone_seal(call, coverage, find_unstored_progress(call, end, table), end);
+  }
   const bool has_gap_list = find_seal_time(call) != 0 || is_ready_to_seal(call, end, coverage, table);
   if ((has_gap_list && !find_owner_outages(call, end, table).is_empty()) ||
       !find_bypass_times(call, end, table).is_empty()) {
@@ -280,10 +290,12 @@ Timestamp find_retention_start(const Call& call) {
   return start;
 }
 
-// False for what nodes still publish about an expired call: gaps, events, and SIP that changes no state.
+// False for what nodes still publish about an expired call: gaps, events, SIP that changes no state, and the
+// new owners of its addresses.
 bool has_call_evidence(const Call& call) {
   return call.legs.size() > 1 || std::ranges::any_of(call.get_root().records, [](const pb::Record* record) {
            if (record->has_fragment()) return record->fragment().has_last_media_offset();
+           if (record->has_expectation()) return record->expectation().sees_sip();
            return !record->has_gap() && !record->has_event();
          });
 }

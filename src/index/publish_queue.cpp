@@ -130,6 +130,9 @@ bool PublishQueue::release_coverage(Timestamp now) {
       sizeof(WaitingCoverage) * std::erase_if(waiting_coverage_, [](const WaitingCoverage& waiting) {
         return waiting.coverage.lagging_shards() == 0;
       });
+  if (unstored_report_ && queue.pending.empty() && waiting_coverage_.empty())
+    add_batch(queue, make_coverage_rows(*std::exchange(unstored_report_, std::nullopt)), kAllShards,
+              kNoSequence);
   return queue.pending.size() > previous_count;
 }
 

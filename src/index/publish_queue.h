@@ -32,6 +32,8 @@ class PublishQueue {
 
   uint64_t add_record(pb::Record record);
   uint64_t add_coverage(pb::Coverage coverage, Timestamp now);
+  // The latest report enters the coverage queue once that is empty. It has no sequence number.
+  void set_unstored_report(pb::Coverage report) { unstored_report_ = std::move(report); }
 
   // Turns added records into batches, and drops durable batches that a lagging replica did not take in time.
   void close_batches(Timestamp now);
@@ -71,6 +73,7 @@ class PublishQueue {
 
   std::array<Queue, kShardCount + 1> queues_;  // The last is for coverage.
   std::deque<WaitingCoverage> waiting_coverage_;
+  std::optional<pb::Coverage> unstored_report_;
   // This many first entries of `waiting_coverage_` cannot be released until one of the sequences changes.
   size_t blocked_coverage_count_ = 0;
   std::array<uint64_t, kShardCount> first_pending_sequences_{};

@@ -142,6 +142,12 @@ class QuorumPublisher : public Publisher {
     return sequence;
   }
 
+  void report_unstored_range(pb::Coverage coverage) override {
+    // With the same offset, the later coverage of the range replaces the report in its row.
+    coverage.set_clock_offset(clock_offset_.value_or(0));
+    state_->queue.set_unstored_report(make_unstored_report(std::move(coverage)));
+  }
+
   uint64_t get_acknowledged_sequence() const override { return state_->queue.get_acknowledged_sequence(); }
   size_t get_backlog_size() const override { return state_->queue.get_backlog_size(); }
   bool has_pending_call(uint64_t call_id_hash) const override {

@@ -19,6 +19,9 @@ class Publisher {
   virtual uint64_t publish_record(pb::Record record) = 0;
   // `coverage` counts for a shard only once every earlier record of that shard is on a quorum.
   virtual uint64_t publish_coverage(pb::Coverage coverage) = 0;
+  // Reports that the packets in the range of `coverage` are captured, but not all stored. A report that is
+  // not yet sent is replaced by the next.
+  virtual void report_unstored_range(pb::Coverage coverage) = 0;
 
   // Every item up to this sequence number is durable on a quorum.
   virtual uint64_t get_acknowledged_sequence() const = 0;

@@ -116,13 +116,27 @@ std::map<std::string, pb::Coverage> extract_unattributed_media(pb::Coverage& cov
   return entries;
 }
 
+pb::Coverage make_unstored_report(pb::Coverage coverage) {
+  coverage.set_lagging_shards(kAllShards);
+  coverage.clear_losses();
+  pb::Loss& loss = *coverage.add_losses();
+  *loss.mutable_range() = coverage.range();
+  loss.set_reason(get_gap_reason_name(GapReason::kNotYetPublished));
+  loss.set_affects_signaling(true);
+  return coverage;
+}
+
 void add_coverage_entry(CoverageTable& table, pb::Coverage entry) {
   for (const auto& [owner, media] : extract_unattributed_media(entry)) {
     for (const pb::Loss& loss : media.losses())
       table[owner].unattributed_media.push_back({entry.node(), loss});
   }
-  std::vector<pb::Coverage>& entries = table[entry.node()].entries;
-  if (entry.lagging_shards() != kAllShards) entries.push_back(std::move(entry));
+  CoverageHistory& history = table[entry.node()];
+  for (const pb::Loss& loss : entry.losses()) {
+    if (has_reason(loss, GapReason::kNotYetPublished))
+      history.unstored_ranges.add_range(from_proto(loss.range()));
+  }
+  if (entry.lagging_shards() != kAllShards) history.entries.push_back(std::move(entry));
 }
 
 CallCoverage::CallCoverage(const CoverageTable& table, std::string_view node, Timestamp call_start,

@@ -33,6 +33,7 @@ struct CoverageHistory {
   TimeRange membership = {0, kMaxTimestamp};  // When the node could have carried calls.
   std::vector<pb::Coverage> entries;
   std::vector<UnattributedMedia> unattributed_media;  // Of other nodes, on this node's addresses.
+  RangeSet unstored_ranges;  // From make_unstored_report. `entries` may have covered them since.
 };
 
 // The coverage of all sniffer nodes, by name.
@@ -45,7 +46,10 @@ std::vector<pb::Coverage> merge_coverage(const std::vector<pb::Coverage>& entrie
 // Moves the losses with an `address_owner` from `coverage` to one entry for each owner, which the index
 // stores with the coverage of that owner. Such an entry lags in all shards, so it is no coverage of any call.
 std::map<std::string, pb::Coverage> extract_unattributed_media(pb::Coverage& coverage);
-// Adds `entry`, which may be a result of extract_unattributed_media, to `table`.
+// Returns an entry which states that the node has captured the range of `coverage`, and has yet to store it.
+// It lags in all shards, so it is no coverage of any call.
+pb::Coverage make_unstored_report(pb::Coverage coverage);
+// Adds `entry`, which may be a result of either of these functions, to `table`.
 void add_coverage_entry(CoverageTable& table, pb::Coverage entry);
 
 // The part of one node's coverage that counts for one call. The table must outlive it.

@@ -6,6 +6,8 @@ namespace callcap {
 namespace {
 
 constexpr Duration kMaxStoreDelay = 12 * kSecond;
+// Far below the timeout after which the index seals the calls of a node without coverage.
+constexpr Duration kMinReportedLag = 20 * kSecond;
 constexpr Duration kAcknowledgementPollInterval = 100 * kMillisecond;
 constexpr size_t kMaxPublisherBacklog = size_t{128} << 20;
 
@@ -36,6 +38,7 @@ LogPublisher::LogPublisher(NodeContext& context, StoreClient& store, Publisher& 
 
 void LogPublisher::submit_output(BatchOutput output) {
   const LogProgress progress = output.progress;
+  if (output.coverage) report_unstored_range(*output.coverage);
   if (has_capacity()) {
     is_deferring_ = false;
     withhold_receipts(output);
@@ -52,6 +55,16 @@ void LogPublisher::submit_output(BatchOutput output) {
   if (received_.time > end.time && pipeline_.poll_progress().sequence >= end.sequence) {
     context_.loop.spawn_task(replay_first_range());
   }
+}
+
+// Without this, the index cannot tell a node that waits for the stores from one that has failed.
+void LogPublisher::report_unstored_range(const pb::Coverage& coverage) {
+  live_coverage_start_ = std::min(live_coverage_start_, coverage.range().start());
+  const Timestamp start = std::max(live_coverage_start_, poll_progress().time);
+  if (coverage.range().start() < start + kMinReportedLag) return;
+  pb::Coverage report = coverage;
+  report.mutable_range()->set_start(start);
+  publisher_.report_unstored_range(std::move(report));
 }
 
 // A range extends to its last dropped fragment, so it can end after a later range.

@@ -36,6 +36,7 @@ class LogPublisher {
     Timestamp max_receipt_horizon = kMaxTimestamp;  // If part of the range is unreadable.
   };
 
+  void report_unstored_range(const pb::Coverage& coverage);
   bool has_capacity() const;
   Timestamp get_deferred_end() const;
   void withhold_receipts(BatchOutput& output);
@@ -51,6 +52,7 @@ class LogPublisher {
   MirrorSender& mirror_;
   const size_t memory_limit_;
   LogProgress received_;  // Of the latest submitted or deferred output.
+  Timestamp live_coverage_start_ = kMaxTimestamp;
   OutputPipeline pipeline_;
   std::deque<DeferredRange> deferred_ranges_;
   bool is_deferring_ = false;  // The last range is still growing.

@@ -22,7 +22,6 @@ def run_plan(plan_file: Path, seed: int) -> Result:
     (9100421, "changed_dump"),
     (6019231, "no_recovery"),
     (9100635, "no_recovery"),
-    (6013807, "no_longer_sealed"),
     (1005074, "late_seal"),
     (5005442, "needless_gap"),
 ])

@@ -251,6 +251,13 @@ TEST_F(ClientTest, EventAndSessionRefreshOfAnExpiredCallAreNoCall) {
   EXPECT_THAT(find_calls("call").value(), IsEmpty());
 }
 
+TEST_F(ClientTest, NewAddressOwnerOfAnExpiredCallIsNoCall) {
+  start_cluster();
+  get_publisher("proxy").publish_record(make_leg("call").make_expectation("proxy", "relay", 7));
+  cluster->run_for(10 * kSecond);
+  EXPECT_THAT(find_calls("call").value(), IsEmpty());
+}
+
 TEST_F(ClientTest, CallWithoutItsInviteExpiresWithItsFirstPackets) {
   start_cluster(3, {.retention = 10 * kMinute});
   get_publisher("relay").publish_record(make_leg("call").make_fragment("relay", cluster->get_time()));

@@ -58,6 +58,7 @@ class FakePublisher : public Publisher {
 
   uint64_t publish_record(pb::Record record) override { return add_item(std::move(record)); }
   uint64_t publish_coverage(pb::Coverage coverage) override { return add_item(std::move(coverage)); }
+  void report_unstored_range(pb::Coverage /*coverage*/) override {}
   uint64_t get_acknowledged_sequence() const override { return acknowledged_count_; }
   // Items count as large, so that a short test reaches the sniffer's backlog limits.
   size_t get_backlog_size() const override { return backlog_.size() << 18; }
