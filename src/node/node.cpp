@@ -34,6 +34,7 @@ namespace {
 // Makes run_node destroy the node and create it again.
 constexpr int kRestartSignal = SIGUSR1;
 constexpr Duration kMinCertificateValidity = 30 * kDay;
+constexpr Duration kIndexRetryInterval = 2 * kSecond;
 constexpr Duration kNamespaceCheckInterval = 250 * kMillisecond;
 
 void request_restart() { kill(getpid(), kRestartSignal); }
@@ -99,13 +100,9 @@ class Node {
                        open_packet_source(get_capture_options(options_, is_directory_used_), choice));
     }
     if (options_.is_index) {
-      ASSIGN_OR_RETURN(index_store_, open_rocksdb_store(options_.data_directory / kIndexTableDirectory));
-      RETURN_IF_ERROR(check_standalone_setting(*index_store_, options_.is_standalone));
-      const auto mark = map_resident_mark(get_resident_mark_path(options_.name, credentials_.hash_key));
-      resident_mark_ = mark.value_or(nullptr);
-      if (!mark.ok())
-        spdlog::warn("the index will catch up after a restart as after a reboot: {}",
-                     get_message(mark.status()));
+      // A full disk must not stop the other roles.
+      index_status_ = open_index_store();
+      if (!absl::IsResourceExhausted(index_status_)) RETURN_IF_ERROR(index_status_);
     }
     if (!options_.is_standalone)
       etcd_membership_.emplace(loop_, *disk_, options_.etcd_urls, credentials_.files);
@@ -133,6 +130,27 @@ class Node {
  private:
   Membership& get_membership() {
     return etcd_membership_ ? static_cast<Membership&>(*etcd_membership_) : local_membership_;
+  }
+
+  Status open_index_store() {
+    ASSIGN_OR_RETURN(index_store_, open_rocksdb_store(options_.data_directory / kIndexTableDirectory));
+    RETURN_IF_ERROR(check_standalone_setting(*index_store_, options_.is_standalone));
+    const auto mark = map_resident_mark(get_resident_mark_path(options_.name, credentials_.hash_key));
+    resident_mark_ = mark.value_or(nullptr);
+    if (!mark.ok())
+      spdlog::warn("the index will catch up after a restart as after a reboot: {}",
+                   get_message(mark.status()));
+    return absl::OkStatus();
+  }
+
+  Task<> retry_index_start() {
+    while (absl::IsResourceExhausted(index_status_)) {
+      co_await sleep_for(loop_, kIndexRetryInterval);
+      index_status_ = co_await run_in_worker(loop_, WorkerPool::kDisk, [this] { return open_index_store(); });
+    }
+    // The restart exits with the error if that persists.
+    if (!index_status_.ok()) co_return request_restart();
+    co_await roles_->start_index_role(*index_store_, resident_mark_.get());
   }
 
   // A node that is refused leaves a new data directory unused.
@@ -168,6 +186,7 @@ class Node {
     resources.sniffer_options.get_process_cpu_time = get_process_cpu_time;
     resources.sniffer_options.process_start_time = start_time_;
     roles_.emplace(*context_, resources);
+    if (!index_status_.ok()) loop_.spawn_task(retry_index_start());
     peers_->start_serving();
     loop_.spawn_task(keep_peers_connected(*context_));
     if (etcd_membership_ && options_.is_index)
@@ -278,6 +297,10 @@ class Node {
                   fmt::format("the certificate or its CA expires in {:.1f} days; rotate it",
                               static_cast<double>(validity) / kDay));
     }
+    if (!index_status_.ok()) {
+      status.set_is_ready(false);
+      raise_alert(status, "index_storage_failed", "cannot open the index: " + get_message(index_status_));
+    }
     add_metric(status, "retention_seconds", "The retention that is in effect.",
                to_seconds(context_->retention));
     if (capture_method_) {
@@ -312,6 +335,7 @@ class Node {
   std::optional<CaptureMethod> capture_method_;
   std::set<IpAddress> injected_addresses_;
   std::map<std::string, std::set<IpAddress>> addresses_by_interface_;
+  Status index_status_;  // Of the last attempt to open `index_store_`.
   std::unique_ptr<KeyValueStore> index_store_;
   std::shared_ptr<Timestamp> resident_mark_;
   LocalMembership local_membership_;

@@ -34,11 +34,19 @@ void NodeRoles::start_role(std::unique_ptr<Role> role) {
   roles_.emplace_back(std::move(role))->start_serving();
 }
 
-// These roles order and expire their data by cluster time.
-Task<> NodeRoles::start_storage_roles(RoleResources resources) {
+// The storage roles order and expire their data by cluster time.
+Task<> NodeRoles::wait_for_confirmed_time() {
   while (!context_.clock.is_confirmed()) co_await sleep_for(context_.loop, kConfirmationPollInterval);
-  if (resources.index_store)
-    start_role(make_index_role(context_, *resources.index_store, resources.resident_mark));
+}
+
+Task<> NodeRoles::start_index_role(KeyValueStore& index_store, Timestamp* resident_mark) {
+  co_await wait_for_confirmed_time();
+  start_role(make_index_role(context_, index_store, resident_mark));
+}
+
+Task<> NodeRoles::start_storage_roles(RoleResources resources) {
+  co_await wait_for_confirmed_time();
+  if (resources.index_store) co_await start_index_role(*resources.index_store, resources.resident_mark);
   if (!resources.is_store) co_return;
   start_role(make_store_role(context_, *index_client_));
   register_rpc(context_.network, kKeepBlock,

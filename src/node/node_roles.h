@@ -27,9 +27,12 @@ class NodeRoles {
   IndexClient& get_index_client() const { return *index_client_; }
   StoreClient& get_store_client() const { return *store_client_; }
   pb::NodeStatus get_status() const;
+  // For an index store that was not open at the construction. The arguments are as in RoleResources.
+  Task<> start_index_role(KeyValueStore& index_store, Timestamp* resident_mark);
 
  private:
   void start_role(std::unique_ptr<Role> role);
+  Task<> wait_for_confirmed_time();
   Task<> start_storage_roles(RoleResources resources);
 
   NodeContext& context_;

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import json
+import shutil
 import signal
 import struct
 import sys
@@ -19,6 +20,7 @@ from tools.harness.processes import BUILD_DIRECTORY, CALLCAP, run_command, wait_
 pytestmark = pytest.mark.live
 
 NOT_YET_SEALED = 3
+NOT_CAPTURED = 5
 SEND_FILE_OVER_TCP = ("import socket, sys; "
                       "socket.create_connection((sys.argv[1], 9060), 60).sendfile(open(sys.argv[2], 'rb'))")
 INVITE = (b"INVITE sip:102@example.com SIP/2.0\r\nVia: SIP/2.0/UDP 127.0.0.1;branch=z9hG4bK1\r\n"
@@ -123,6 +125,35 @@ def test_first_hep_connection_during_a_restart_is_in_an_outage(tmp_path):
 
         assert any(parse_time_us(outage["start"]) <= refusal_time_us <= parse_time_us(outage["end"])
                    for outage in read_node_status(run_client)["outages"])
+
+
+def test_node_starts_on_a_full_disk_and_opens_its_index_later(tmp_path):
+    with contextlib.ExitStack() as stack:
+        data_directory = tmp_path / "data"
+        data_directory.mkdir()
+        run_command("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", data_directory)
+        stack.callback(run_command, "umount", "--lazy", data_directory)
+        host = create_host(stack, tmp_path / "standalone")
+        (host.directory / "data").symlink_to(data_directory)
+        command = prepare_node_command(host).replace("eth0", "lo")
+        run_client = functools.partial(host.run_command, CALLCAP, environment=get_client_environment(host),
+                                       exit_codes=range(256))
+        node = host.start_command("node", "sh", "-c", command)
+        wait_until(lambda: "1 of 1 nodes ready" in run_client("status").stdout, "the node is ready")
+        node.terminate()
+        node.wait(timeout=60)
+
+        run_command("mount", "-o", f"remount,size={shutil.disk_usage(data_directory).used}", data_directory)
+        node = host.start_command("node", "sh", "-c", command)
+        wait_until(lambda: node.poll() is not None or "cannot open the index" in run_client("status").stdout,
+                   "the node reports its index")
+        assert node.poll() is None
+        host.run_command(sys.executable, "-c", SEND_INVITE)
+        run_command("mount", "-o", "remount,size=256m", data_directory)
+        # The node sheds the call if it has noticed that its store is full.
+        expected_exit_codes = NOT_CAPTURED, NOT_YET_SEALED
+        wait_until(lambda: run_client("show", "after-recreation").returncode in expected_exit_codes,
+                   "the call from the time of the full disk is found")
 
 
 def test_capture_resumes_in_a_recreated_namespace(tmp_path):
