@@ -9,7 +9,10 @@ with `capture_lost`, although its sniffer was running and reached the index.
 its nodes reports such a range after the call's last evidence. Leg records need no store, so a call whose BYE falls into the stall is still sealed within 60 s.
 Asking the sniffers instead would take a request per call and check, just when the cluster is overloaded.
 
-**Test.** `StalledStorageTest`.
+The first version also sent reports that an unreachable index had delayed beyond the seal's timeout. In simulation seed 66, a lookup then answered `not_yet_sealed`
+while slow disks wrote an earlier seal. Such a report now starts at the present.
+
+**Test.** `StalledStorageTest`, and that seed.
 
 **Cost.** A new kind of coverage entry, which release 0.3.0 counts for no call. A call that ends without a BYE during the stall, and whose media nodes all stall, is sealed
 only after the stall.

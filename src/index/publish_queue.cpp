@@ -19,6 +19,8 @@ constexpr Duration kDurableBatchLifetime = 20 * kSecond;
 constexpr Duration kMaxConfirmationAge = 5 * kSecond;
 // Coverage waits this long for all shards before it is published for some.
 constexpr Duration kPartialCoverageDelay = 1500 * kMillisecond;
+// The seal timeout, less the delay of coverage and of its delivery.
+constexpr Duration kMaxReportInterval = 45 * kSecond;
 
 pb::RowBatch make_coverage_rows(pb::Coverage coverage) {
   const TimeRange range = from_proto(coverage.range());
@@ -130,10 +132,22 @@ bool PublishQueue::release_coverage(Timestamp now) {
       sizeof(WaitingCoverage) * std::erase_if(waiting_coverage_, [](const WaitingCoverage& waiting) {
         return waiting.coverage.lagging_shards() == 0;
       });
-  if (unstored_report_ && queue.pending.empty() && waiting_coverage_.empty())
-    add_batch(queue, make_coverage_rows(*std::exchange(unstored_report_, std::nullopt)), kAllShards,
-              kNoSequence);
+  if (unstored_report_ && queue.pending.empty() && waiting_coverage_.empty()) release_unstored_report();
   return queue.pending.size() > previous_count;
+}
+
+void PublishQueue::release_unstored_report() {
+  pb::Coverage report = *std::exchange(unstored_report_, std::nullopt);
+  TimeRange range = from_proto(report.range());
+  // After a longer interval, a sealer may already be writing the seals that the report would postpone.
+  if (range.end > std::max(range.start, timely_reports_.end) + kMaxReportInterval)
+    timely_reports_.start = range.end;
+  timely_reports_.end = range.end;
+  range = intersect_ranges(range, timely_reports_);
+  *report.mutable_range() = to_proto(range);
+  if (!range.is_empty())
+    add_batch(queues_.back(), make_coverage_rows(make_unstored_report(std::move(report))), kAllShards,
+              kNoSequence);
 }
 
 PublishQueue::Delivery PublishQueue::select_batches(std::string_view node, ShardMask shards,

@@ -68,12 +68,14 @@ class PublishQueue {
     Timestamp partial_release_time = 0;
   };
 
+  void release_unstored_report();
   void close_batch(size_t shard);
   void add_batch(Queue& queue, const pb::RowBatch& rows, ShardMask shards, uint64_t first_sequence);
 
   std::array<Queue, kShardCount + 1> queues_;  // The last is for coverage.
   std::deque<WaitingCoverage> waiting_coverage_;
   std::optional<pb::Coverage> unstored_report_;
+  TimeRange timely_reports_;  // Released reports start in this range, and the last one ends with it.
   // This many first entries of `waiting_coverage_` cannot be released until one of the sequences changes.
   size_t blocked_coverage_count_ = 0;
   std::array<uint64_t, kShardCount> first_pending_sequences_{};

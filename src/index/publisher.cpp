@@ -145,7 +145,7 @@ class QuorumPublisher : public Publisher {
   void report_unstored_range(pb::Coverage coverage) override {
     // With the same offset, the later coverage of the range replaces the report in its row.
     coverage.set_clock_offset(clock_offset_.value_or(0));
-    state_->queue.set_unstored_report(make_unstored_report(std::move(coverage)));
+    state_->queue.set_unstored_report(std::move(coverage));
   }
 
   uint64_t get_acknowledged_sequence() const override { return state_->queue.get_acknowledged_sequence(); }
