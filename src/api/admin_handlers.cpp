@@ -108,7 +108,10 @@ ApiResult decommission_node(const ApiRequest& request) {
   if (backend.node.is_standalone)
     return absl::InvalidArgumentError(
         "a standalone node cannot be decommissioned: no node could take its data");
-  RETURN_IF_ERROR(request.write_audit_entry("decommission", request.argument));
+  // The index can need this request to regain its quorum. It would never accept a decommissioned node's
+  // entry.
+  RETURN_IF_ERROR(request.write_audit_entry("decommission", request.argument,
+                                            /*may_defer=*/!backend.node.is_decommissioned()));
   RETURN_IF_ERROR(
       backend.run_on_loop([&] { return backend.node.membership.decommission_node(request.argument); }));
   return make_confirmation(fmt::format(

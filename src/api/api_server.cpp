@@ -4,7 +4,9 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
+#include "api/audit_log.h"
 #include "api/handlers.h"
 #include "api/https_server.h"
 #include "api/web_assets.h"
@@ -75,13 +77,21 @@ StatusOr<pb::Token> authenticate_request(ApiBackend& backend, const HttpRequest&
   });
 }
 
-std::optional<HttpResponse> serve_public_resource(ApiBackend& backend, const std::string& name) {
+HttpResponse get_health(ApiBackend& backend, const HttpRequest& request) {
+  if (request.get_flag("member").value_or(false) &&
+      backend.run_on_loop([&]() -> Task<bool> { co_return backend.node.is_decommissioned(); }))
+    return {503, "text/plain", "the node is decommissioned\n"};
+  return {200, "text/plain", "ok\n"};
+}
+
+std::optional<HttpResponse> serve_public_resource(ApiBackend& backend, const HttpRequest& request,
+                                                  const std::string& name) {
   constexpr std::pair<const char*, const char*> kContentTypes[] = {{".html", "text/html; charset=utf-8"},
                                                                    {".css", "text/css; charset=utf-8"},
                                                                    {".js", "text/javascript; charset=utf-8"},
                                                                    {".svg", "image/svg+xml"}};
 
-  if (name == "healthz") return HttpResponse{200, "text/plain", "ok\n"};
+  if (name == "healthz") return get_health(backend, request);
   if (name == "readyz") return get_readiness(backend);
   const std::optional<std::string_view> content = find_web_asset(name);
   for (const auto& [extension, content_type] : kContentTypes) {
@@ -107,7 +117,7 @@ ApiResult route_request(ApiBackend& backend, const HttpRequest& request, const p
 HttpResponse create_response(ApiBackend& backend, const HttpRequest& request) {
   if (request.method == "GET" && request.path.size() <= 1) {
     const std::string name = request.path.empty() ? "index.html" : request.path[0];
-    if (std::optional<HttpResponse> response = serve_public_resource(backend, name))
+    if (std::optional<HttpResponse> response = serve_public_resource(backend, request, name))
       return *std::move(response);
   }
   const Timestamp start_time = backend.node.loop.get_monotonic_time();
@@ -130,6 +140,8 @@ HttpResponse handle_request(ApiBackend& backend, const HttpRequest& request) {
 
 StatusOr<std::unique_ptr<ApiServer>> start_api_server(ApiOptions options, NodeContext& context,
                                                       IndexClient& index, StoreClient& store) {
+  if (const Status status = resume_deferred_audit_entries(context, index); !status.ok())
+    spdlog::warn("cannot read the deferred audit entries: {}", get_message(status));
   const std::shared_ptr<ApiBackend> backend(
       new ApiBackend{context, index, store, TokenStore(index, options.admin_token_hash),
                      DownloadBudget(options.max_download_count, options.download_memory_allowance,

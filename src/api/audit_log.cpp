@@ -1,16 +1,35 @@
 #include "api/audit_log.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
+
+#include "runtime/synchronization.h"
 
 namespace callcap {
 namespace {
 
 constexpr char kKeyPrefix[] = "audit/";
 constexpr Duration kAuditRetention = 400 * kDay;
+// Has one serialized AuditEntry per file, named by its nonce.
+constexpr char kDeferredDirectory[] = "audit";
+constexpr Duration kRetryDelay = kSecond;
 
 // Later times sort first.
 std::string make_time_key(Timestamp time) {
   return fmt::format("{}{:016x}", kKeyPrefix, kMaxTimestamp - time);
+}
+
+std::string get_deferred_path(uint64_t nonce) { return fmt::format("{}/{}", kDeferredDirectory, nonce); }
+
+Task<> append_deferred_entry(NodeContext& context, Catalog& catalog, pb::AuditEntry entry, uint64_t nonce) {
+  for (bool is_appended = false; !is_appended;) {
+    co_await sleep_for(context.loop, kRetryDelay);
+    is_appended = (co_await append_audit_entry(catalog, entry, nonce)).ok();
+  }
+  // If this fails, the next process appends an equal entry, which has no effect.
+  (co_await run_in_worker(context.loop, WorkerPool::kDisk, [&] {
+    return context.disk.remove_file(get_deferred_path(nonce));
+  })).IgnoreError();
 }
 
 }  // namespace
@@ -20,6 +39,29 @@ Task<Status> append_audit_entry(Catalog& catalog, pb::AuditEntry entry, uint64_t
                                         .version = 1,
                                         .value = entry.SerializeAsString(),
                                         .expires_at = entry.time() + kAuditRetention});
+}
+
+Task<Status> defer_audit_entry(NodeContext& context, Catalog& catalog, pb::AuditEntry entry, uint64_t nonce) {
+  CO_RETURN_IF_ERROR(co_await run_in_worker(context.loop, WorkerPool::kDisk, [&] {
+    return replace_file(context.disk, get_deferred_path(nonce), as_bytes(entry.SerializeAsString()));
+  }));
+  context.loop.spawn_task(append_deferred_entry(context, catalog, std::move(entry), nonce));
+  co_return absl::OkStatus();
+}
+
+Status resume_deferred_audit_entries(NodeContext& context, Catalog& catalog) {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, context.disk.list_files(kDeferredDirectory));
+  for (const std::string& name : names) {
+    uint64_t nonce = 0;
+    if (!absl::SimpleAtoi(name, &nonce)) continue;
+    ASSIGN_OR_RETURN(const SharedBytes content, read_file(context.disk, get_deferred_path(nonce)));
+    pb::AuditEntry entry;
+    if (!entry.ParseFromArray(content.data(), static_cast<int>(content.size()))) continue;
+    context.loop.post_callback([&context, &catalog, entry, nonce] {
+      context.loop.spawn_task(append_deferred_entry(context, catalog, entry, nonce));
+    });
+  }
+  return absl::OkStatus();
 }
 
 Task<StatusOr<AuditPage>> read_audit_page(Catalog& catalog, TimeRange range, std::string page_token,

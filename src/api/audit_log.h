@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/catalog.h"
+#include "cluster/node_context.h"
 #include "proto/access.pb.h"
 
 namespace callcap {
@@ -12,6 +13,11 @@ struct AuditPage {
 
 // `nonce` distinguishes entries with equal times.
 Task<Status> append_audit_entry(Catalog& catalog, pb::AuditEntry entry, uint64_t nonce);
+
+// Syncs `entry` to this node's disk, and appends it once the catalog is available.
+Task<Status> defer_audit_entry(NodeContext& context, Catalog& catalog, pb::AuditEntry entry, uint64_t nonce);
+// Continues with the entries that an earlier process deferred. Blocks, and is thread-safe.
+Status resume_deferred_audit_entries(NodeContext& context, Catalog& catalog);
 
 Task<StatusOr<AuditPage>> read_audit_page(Catalog& catalog, TimeRange range, std::string page_token,
                                           size_t page_size);

@@ -5,7 +5,8 @@
 
 namespace callcap {
 
-Status ApiRequest::write_audit_entry(std::string_view action, std::string_view subject) const {
+Status ApiRequest::write_audit_entry(std::string_view action, std::string_view subject,
+                                     bool may_defer) const {
   pb::AuditEntry entry;
   entry.set_time(backend.node.clock.get_time());
   entry.set_user(token.name());
@@ -13,8 +14,12 @@ Status ApiRequest::write_audit_entry(std::string_view action, std::string_view s
   entry.set_node(backend.node.name);
   entry.set_action(std::string(action));
   entry.set_subject(std::string(subject));
-  const Status status = backend.run_on_loop(
-      [&] { return append_audit_entry(backend.index, entry, backend.node.loop.generate_random()); });
+  const Status status = backend.run_on_loop([&]() -> Task<Status> {
+    const uint64_t nonce = backend.node.loop.generate_random();
+    const Status append_status = co_await append_audit_entry(backend.index, entry, nonce);
+    if (append_status.ok() || !may_defer) co_return append_status;
+    co_return co_await defer_audit_entry(backend.node, backend.index, entry, nonce);
+  });
   return to_unavailable(add_context(status, "cannot write the audit log"));
 }
 

@@ -47,8 +47,8 @@ struct ApiRequest {
   std::string argument;  // The variable path segment without surrounding whitespace, if the route has one.
   Timestamp start_time = 0;  // Monotonic.
 
-  // The caller must not perform `action` if this fails.
-  Status write_audit_entry(std::string_view action, std::string_view subject) const;
+  // The caller must not perform `action` if this fails. With `may_defer`, this node's disk suffices.
+  Status write_audit_entry(std::string_view action, std::string_view subject, bool may_defer = false) const;
   // Resolves the parameters since, until, on and time_zone.
   StatusOr<TimeRange> get_time_range() const;
 };

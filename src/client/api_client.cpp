@@ -66,9 +66,9 @@ ApiClient ApiClient::clone_client(size_t index) const {
 StatusOr<ApiResponse> ApiClient::send_request(const std::string& method, const std::string& target) const {
   if (method == "GET") return download_body(target, nullptr);
   if (options_.urls.size() > 1 && !(connection_ && connection_->is_reusable())) {
-    RETURN_IF_ERROR(
-        send_hedged_request(options_, {"GET", "/healthz", kFastHedgeDelay, kReadTimeout}, connection_)
-            .status());
+    RETURN_IF_ERROR(send_hedged_request(
+                        options_, {"GET", "/healthz?member=true", kFastHedgeDelay, kReadTimeout}, connection_)
+                        .status());
   }
   return send_hedged_request(options_, {method, target, kFastHedgeDelay, kModificationTimeout}, connection_);
 }

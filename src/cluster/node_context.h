@@ -40,6 +40,11 @@ struct NodeContext {
 
   // Data from before this time is past its retention.
   Timestamp get_retention_horizon() const { return clock.subtract_elapsed_time(retention); }
+  bool is_decommissioned() const {
+    const std::shared_ptr<const ClusterView> view = membership.get_view();
+    const pb::NodeInfo* node = view->find_node(name);
+    return node && node->is_decommissioned();
+  }
 };
 
 // Every node answers with the combined status of its roles.
