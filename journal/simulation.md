@@ -72,8 +72,6 @@ stopped failing without a diagnosis. So did seed 12, whose needless `ambiguous` 
 | Violation | Seed | What is known |
 |---|---|---|
 | `changed_dump` | 9100421 | After two index nodes are destroyed, a call gains `index_rows_lost` gaps. Its packets stay the same |
-| `no_recovery` | 9100635 | One segment still lacks redundancy 3 minutes after the faults |
-| `no_recovery` | 6019231 | After an index outage of over 4 hours, about 10,000 segments have too few reachable chunks. No fetch failed |
 | `late_seal` | 1005074 | After an outage, the answered leg of a failover is not linked. The first leg then has neither media nor a BYE |
 | `needless_gap` | 5005442 | `unknown_address` in a partial partition |
 

@@ -4,13 +4,16 @@
 
 **Cause.** Nothing recorded which blocks of a permanent segment were still in use.
 
-**Fix.** A reference count that misses one write would destroy a kept call, so the fix uses only positive evidence. The writer records the number of
-blocks. A deletion lists its call's blocks in the catalog, after its tombstones are on a quorum. An auditor empties the segment when all blocks
-are listed. Any lost write then only leaves space in use. A permanent segment is closed after 5 idle seconds, so that it normally has one call.
+**Fix.** A reference count that misses one write would destroy a kept call, so the fix uses only positive evidence. A deletion lists its call's
+blocks in the catalog, after its tombstones are on a quorum. An auditor empties the segment when the listed blocks fill all its stripes. Any lost
+write then only leaves space in use. A permanent segment is closed after 5 idle seconds, so that it normally has one call.
+
+The first version compared the list with a block count from the writer. A writer that failed left no count, and nor did release 0.3.0.
 
 **Test.** `KeptSpaceTest`.
 
-**Cost.** One segment for each separate `keep`, in place of one per node and 10 minutes. A field in `Segment`, and a new kind of catalog entry.
+**Cost.** One segment for each separate `keep`, in place of one per node and 10 minutes, and a new kind of catalog entry. A permanent segment is
+never wide, because the padding of a wide stripe can be as large as a block.
 
-**Still open.** The space stays if the writer failed before it closed the segment (`NodeKnownIssueTest`), if a failed `keep` left
-blocks that no record names, if the deleting node failed directly after the tombstones, or if release 0.3.0 wrote the segment.
+**Still open.** The space stays if a failed `keep` left blocks that no record names (`NodeKnownIssueTest`), or if the deleting node failed directly
+after the tombstones.

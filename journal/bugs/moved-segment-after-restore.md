@@ -12,5 +12,8 @@ copies, which the existing promotion turns into holders. The former holders stay
 
 **Cost.** While segments are unreadable, each audit sends one more request to every store node, for up to 128 closed segments.
 
-**Not covered.** An entry that was open at the backup is taken as never written if all its former holders are still active and have
-no chunk. Store nodes of release 0.3.0 are not searched.
+**An entry that was open at the backup.** Until its write deadline, a new holder compared its chunk with the former holder's. If it had one
+stripe, as for a kept call, an absent chunk passed for a replacement, and the holder deleted its own. It now deletes nothing for an open entry
+or an absent replacement. The test is `StoreRepairTest.KeepsTheMovedChunksOfAnOpenEntryWhoseFormerHoldersAreActive`.
+
+**Not covered.** Store nodes of release 0.3.0 are not searched.

@@ -12,6 +12,7 @@ horizon whose chunks are gone. It allows 10 s, because the index saves the horiz
 
 **Cost.** One index read per audit while chunks are missing. A segment that is really lost in its last 10 s raises no alert.
 
-**Still open.** Holders that expire chunks while all index nodes are stopped get ahead of the saved horizon. A raise at
-that start then shows calls that cannot be downloaded. A fix needs holders to save and report their own horizons; it was not attempted.
-`NodeRetentionTest.KnownIssueRaiseAfterAnIndexOutageShowsACallWithoutChunks` expects that failure.
+**After an index outage.** Holders expired chunks while all index nodes were stopped, and so got ahead of the saved horizon. A raise at
+that start showed calls that could not be downloaded. A holder now removes a chunk only once the index's horizon has passed it, or if its
+disk is nearly full. That costs one index read per removal round. The test is
+`NodeRetentionTest.RaiseAfterAnIndexOutageShowsNoCallWithoutItsChunks`.

@@ -12,6 +12,6 @@ replica applies it from there.
 
 **Cost.** Such a restore takes 10 s longer. It trusts the horizon of the one replica that made the backup.
 
-**Still open.** A standalone node's horizon is not applied to a cluster, because a replica has one horizon for all calls, and it would
-hide the cluster's own older calls. A fix needs a horizon per origin, or a backup that evaluates calls and omits the expired ones.
-`RaisedRetentionTest.KnownIssueStandaloneBackupBringsExpiredCallsIntoACluster` expects that failure.
+**From a standalone node to a cluster.** A replica has one horizon for all calls, so the node's would hide the cluster's own older calls.
+Such a restore instead writes the horizon into each restored record that precedes it. The test is
+`RaisedRetentionTest.StandaloneBackupBringsNoExpiredCallIntoAClusterAndHidesNoneOfItsCalls`.

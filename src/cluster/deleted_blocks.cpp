@@ -11,17 +11,16 @@ constexpr size_t kPageSize = 512;
 
 }  // namespace
 
-Task<Status> put_deleted_blocks(Catalog& catalog, std::set<BlockId> blocks) {
+Task<Status> put_deleted_blocks(Catalog& catalog, BlockLocations blocks) {
   std::map<uint64_t, pb::DeletedBlocks> values;
-  for (const auto& [segment_id, stripe_offset, offset] : blocks) {
-    pb::DeletedBlocks& value = values[segment_id];
-    value.set_segment_id(segment_id);
-    value.add_stripe_offsets(stripe_offset);
-    value.add_offsets(offset);
+  for (auto& [id, location] : blocks) {
+    location.clear_key();
+    location.clear_successor();
+    *values[location.segment_id()].add_blocks() = location;
   }
   for (const auto& [segment_id, value] : values) {
     CatalogEntry entry{fmt::format("{}{:016x}-{}-{}", kDeletedBlocksKeyPrefix, segment_id,
-                                   value.stripe_offsets(0), value.offsets(0)),
+                                   value.blocks(0).stripe_offset(), value.blocks(0).offset()),
                        1, value.SerializeAsString()};
     CO_RETURN_IF_ERROR(co_await catalog.put_entry(std::move(entry)));
   }
@@ -35,12 +34,11 @@ Task<StatusOr<std::map<uint64_t, DeletedBlocks>>> scan_deleted_blocks(Catalog& c
                         co_await catalog.scan_entries(kDeletedBlocksKeyPrefix, cursor, kPageSize));
     for (const CatalogEntry& entry : page) {
       pb::DeletedBlocks value;
-      if (!value.ParseFromString(entry.value) || value.stripe_offsets_size() != value.offsets_size())
-        continue;
-      DeletedBlocks& deleted = result[value.segment_id()];
+      if (!value.ParseFromString(entry.value) || value.blocks().empty()) continue;
+      DeletedBlocks& deleted = result[value.blocks(0).segment_id()];
       deleted.keys.push_back(entry.key);
-      for (int index = 0; index < value.offsets_size(); ++index)
-        deleted.blocks.emplace(value.segment_id(), value.stripe_offsets(index), value.offsets(index));
+      for (const pb::BlockLocation& block : value.blocks())
+        deleted.blocks.emplace(get_block_id(block), block);
     }
     if (page.size() < kPageSize) co_return result;
     cursor = page.back().key;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "cluster/catalog.h"
 #include "records/block_id.h"
@@ -12,13 +11,15 @@ namespace callcap {
 
 inline constexpr char kDeletedBlocksKeyPrefix[] = "deleted_blocks/";
 
+using BlockLocations = std::map<BlockId, pb::BlockLocation>;
+
 struct DeletedBlocks {
-  std::set<BlockId> blocks;
+  BlockLocations blocks;
   std::vector<std::string> keys;  // Of the entries that list them.
 };
 
 // Requires that no call refers to any of `blocks`.
-Task<Status> put_deleted_blocks(Catalog& catalog, std::set<BlockId> blocks);
+Task<Status> put_deleted_blocks(Catalog& catalog, BlockLocations blocks);
 // Returns the blocks by segment ID.
 Task<StatusOr<std::map<uint64_t, DeletedBlocks>>> scan_deleted_blocks(Catalog& catalog);
 Task<Status> remove_deleted_block_entries(Catalog& catalog, std::vector<std::string> keys, Timestamp now);

@@ -26,26 +26,27 @@ class PartWriter {
   PartWriter(ShardMask shards, const std::function<Status(ByteView)>& write_bytes)
       : shards_(shards), write_bytes_(write_bytes) {}
 
-  // The chunks of a row stay in one part, because a keep record protects only the values that it is stored
-  // with.
-  Status add_row(const RowView& row) {
-    if (!(get_row_shards(row.key) & shards_)) return absl::OkStatus();
-    if (size_ >= kTargetPartSize && part_.rows().rbegin()->key() != row.key) RETURN_IF_ERROR(write_part());
-    *part_.add_rows() = make_row(std::string(row.key), std::string(row.values));
-    size_ += row.values.size();
-    return absl::OkStatus();
-  }
-
-  Status add_table(KeyValueStore& tables, Table table) {
+  // Merges the rows of `table` with those of the journal, which applies the tombstones of either to both.
+  Status add_table(KeyValueStore& tables, Table table, std::span<const RowView> journal_rows) {
+    std::map<std::string, std::string> rows;
+    for (const RowView& row : journal_rows) {
+      if (get_table(row.key) == table) rows[std::string(row.key)] += row.values;
+    }
+    const auto add_rows_before = [&](const std::string& key) {
+      for (; !rows.empty() && rows.begin()->first < key; rows.erase(rows.begin()))
+        RETURN_IF_ERROR(add_row(rows.begin()->first, std::move(rows.begin()->second)));
+      return absl::OkStatus();
+    };
+    const KeyRange range = make_prefix_range(make_table_prefix(table));
     Status status;
-    RETURN_IF_ERROR(tables.scan_range(make_prefix_range(make_table_prefix(table)),
-                                      [&](std::string_view key, std::string_view chunk) {
-                                        std::string values;
-                                        status = decompress_chunk(chunk, values);
-                                        if (status.ok()) status = add_row({get_chunk_row_key(key), values});
-                                        return status.ok();
-                                      }));
-    return status;
+    RETURN_IF_ERROR(tables.scan_range(range, [&](std::string_view chunk_key, std::string_view chunk) {
+      const std::string key(get_chunk_row_key(chunk_key));
+      status = add_rows_before(key);
+      if (status.ok()) status = decompress_chunk(chunk, rows[key]);
+      return status.ok();
+    }));
+    RETURN_IF_ERROR(status);
+    return add_rows_before(range.end);
   }
 
   Status write_last_part(const std::vector<Timestamp>& complete_times, const pb::RepairProgress& progress) {
@@ -57,6 +58,17 @@ class PartWriter {
   }
 
  private:
+  // A row stays in one part, because a keep record protects only the values that it is stored with.
+  Status add_row(const std::string& key, std::string values) {
+    if (!(get_row_shards(key) & shards_)) return absl::OkStatus();
+    if (size_ >= kTargetPartSize) RETURN_IF_ERROR(write_part());
+    if (get_table(key) == Table::kLegs && contains_fact(values, {pb::Record::kDeletion}))
+      values = merge_values(key, values);
+    size_ += values.size();
+    *part_.add_rows() = make_row(key, std::move(values));
+    return absl::OkStatus();
+  }
+
   Status write_part() {
     const std::string content = compress_chunk(std::exchange(part_, {}).SerializeAsString());
     size_ = 0;
@@ -158,12 +170,8 @@ Status encode_backup(KeyValueStore& tables, const std::vector<std::string>& jour
 
   PartWriter writer(progress.initialized_shards(), write_bytes);
   // Coverage vouches for the records of legs, so a restore must write it last.
-  for (const Table table : {Table::kCatalog, Table::kLegs, Table::kCoverage}) {
-    for (const RowView& row : journal_rows) {
-      if (get_table(row.key) == table) RETURN_IF_ERROR(writer.add_row(row));
-    }
-    RETURN_IF_ERROR(writer.add_table(tables, table));
-  }
+  for (const Table table : {Table::kCatalog, Table::kLegs, Table::kCoverage})
+    RETURN_IF_ERROR(writer.add_table(tables, table, journal_rows));
   std::vector<Timestamp> complete_times(kShardCount);
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     if (progress.initialized_shards() & get_shard_bit(shard))

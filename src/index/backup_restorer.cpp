@@ -6,6 +6,7 @@
 #include "index/backup.h"
 #include "index/row_losses.h"
 #include "index/ticks.h"
+#include "manifest/call.h"
 #include "runtime/synchronization.h"
 
 namespace callcap {
@@ -23,6 +24,21 @@ StatusOr<pb::BackupPart> verify_backup(File& file, uint64_t cluster_id) {
         "the backup is of cluster {:016x}, but --credentials has the cluster.key of cluster {:016x}",
         part.cluster_id(), cluster_id));
   }
+}
+
+void add_horizon_to_records(pb::Row& row, Timestamp horizon) {
+  if (get_table(row.key()) != Table::kLegs) return;
+  std::string values;
+  for (const std::string_view value : split_values(row.values())) {
+    auto record = parse_message<pb::Record>(value);
+    if (record.has_deletion() || get_scope_time(record) >= horizon) {
+      append_value(values, value);
+    } else {
+      record.set_restored_horizon(horizon);
+      append_record(values, std::move(record));
+    }
+  }
+  row.set_values(std::move(values));
 }
 
 }  // namespace
@@ -60,9 +76,12 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
                         return verify_backup(*file, get_cluster_id(context_.hash_key));
                       }));
   progress_message_ = fmt::format("the restore of {} is at byte 0", path);
-  // The horizon of a standalone node would hide the older calls of the cluster that it joins.
-  if (last_part.is_standalone() == context_.is_standalone)
-    co_await restore_horizon(last_part.retention_horizon());
+  // A horizon in the future is from before a step back of cluster time.
+  const Timestamp horizon =
+      last_part.retention_horizon() <= context_.clock.get_time() ? last_part.retention_horizon() : 0;
+  // The horizon of a standalone node must not hide the older calls of the cluster that it joins.
+  const bool is_same_index = last_part.is_standalone() == context_.is_standalone;
+  if (is_same_index) co_await restore_horizon(horizon);
   // A replica records its losses before it counts, so all those of the past precede `start_time`.
   std::vector<pb::Row> empty_rows;
   for (size_t shard = 0; shard < kShardCount; ++shard)
@@ -75,7 +94,8 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
   for (uint64_t offset = 0; part.complete_times_size() != kShardCount;) {
     progress_message_ = fmt::format("the restore of {} is at byte {}", path, offset);
     CO_ASSIGN_OR_RETURN(part, co_await run_job([&] { return read_backup_part(*file, offset); }));
-    for (const pb::Row& row : part.rows()) {
+    for (pb::Row& row : *part.mutable_rows()) {
+      if (!is_same_index) add_horizon_to_records(row, horizon);
       if (const auto losses = loss_rows.find(row.key()); losses != loss_rows.end())
         losses->second += row.values();
     }
@@ -98,8 +118,7 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
 }
 
 Task<> BackupRestorer::restore_horizon(Timestamp horizon) {
-  // A horizon in the future is from before a step back of cluster time.
-  if (horizon <= context_.get_retention_horizon() || horizon > context_.clock.get_time()) co_return;
+  if (horizon <= context_.get_retention_horizon()) co_return;
   std::vector<pb::Row> rows;
   for (size_t shard = 0; shard < kShardCount; ++shard) rows.push_back(make_horizon_row(shard, horizon));
   co_await write_rows(std::move(rows));

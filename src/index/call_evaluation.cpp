@@ -290,6 +290,16 @@ Timestamp find_retention_start(const Call& call) {
   return start;
 }
 
+Timestamp find_latest_horizon(std::span<const pb::Record* const> records, Timestamp horizon) {
+  for (const pb::Record* record : records) horizon = std::max(horizon, record->restored_horizon());
+  return horizon;
+}
+
+bool has_expired(const Call& call, Timestamp horizon) {
+  for (const CallLeg& leg : call.legs) horizon = find_latest_horizon(leg.records, horizon);
+  return find_retention_start(call) < horizon;
+}
+
 // False for what nodes still publish about an expired call: gaps, events, SIP that changes no state, and the
 // new owners of its addresses.
 bool has_call_evidence(const Call& call) {
@@ -402,19 +412,21 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
   retention_horizon = std::max(retention_horizon, legs.retention_horizon);
   std::vector<const pb::Record*> records = parse_records(legs, arena);
   std::vector<EvaluatedCall> erasures = erase_hidden_records(records, coverage.complete_until);
-  for (Call& call : assemble_calls(std::move(records), retention_horizon - kMinRemovalDelay)) {
+  const Timestamp removal_horizon = find_latest_horizon(records, retention_horizon) - kMinRemovalDelay;
+  for (Call& call : assemble_calls(std::move(records), removal_horizon)) {
     EvaluatedCall result{.status = check_call_rows(legs, call),
                          .nodes = call.get_nodes(),
                          .shards = call.get_shards(),
                          .record_range = call.find_record_range(),
                          .deletion_end = find_deletion_end(call)};
-    const bool is_expired = find_retention_start(call) < retention_horizon;
+    const bool is_expired = has_expired(call, retention_horizon);
     const bool is_kept = !call.get_records(pb::Record::kKeep).empty();
     if ((is_expired && !is_kept) || result.nodes.empty() || !has_call_evidence(call)) continue;
     if (is_kept) list_unkept_records(call, result);
     if (is_expired) expire_unkept_fragments(call, arena);
     for (const CallLeg& leg : call.legs)
-      result.legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed()});
+      result.legs.push_back(
+          {leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_dialog_end()});
     if (result.status.ok() && call.deletion_end != 0) {
       finish_deletion(call, coverage.complete_until, result);
     } else if (result.status.ok()) {

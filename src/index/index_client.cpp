@@ -70,12 +70,12 @@ bool has_call_id(const pb::Manifest& manifest, const std::string& call_id) {
                              [&](const pb::ManifestLeg& leg) { return leg.state().call_id() == call_id; });
 }
 
-std::set<BlockId> list_kept_blocks(const std::vector<EvaluatedCall>& calls) {
-  std::set<BlockId> blocks;
+BlockLocations list_kept_blocks(const std::vector<EvaluatedCall>& calls) {
+  BlockLocations blocks;
   for (const EvaluatedCall& call : calls) {
     for (const pb::Record& record : call.manifest.fragments()) {
       if (record.fragment().is_kept() && record.fragment().location().size() > 0)
-        blocks.insert(get_block_id(record.fragment().location()));
+        blocks.emplace(get_block_id(record.fragment().location()), record.fragment().location());
     }
   }
   return blocks;
@@ -233,7 +233,7 @@ class QuorumIndexClient : public IndexClient {
 
  private:
   Task<Status> release_kept_blocks(const std::vector<EvaluatedCall>& deleted_calls) {
-    std::set<BlockId> blocks = list_kept_blocks(deleted_calls);
+    BlockLocations blocks = list_kept_blocks(deleted_calls);
     if (blocks.empty()) co_return absl::OkStatus();
     std::vector<LegId> legs;
     for (const EvaluatedCall& call : deleted_calls)
@@ -241,7 +241,7 @@ class QuorumIndexClient : public IndexClient {
     // Late records can have divided a kept call into several, which then share blocks.
     CO_ASSIGN_OR_RETURN(const auto other_calls, co_await reader_.read_calls(std::move(legs)));
     for (const EvaluatedCall& call : other_calls) CO_RETURN_IF_ERROR(call.status);
-    for (const BlockId& block : list_kept_blocks(other_calls)) blocks.erase(block);
+    for (const auto& [id, location] : list_kept_blocks(other_calls)) blocks.erase(id);
     co_return co_await put_deleted_blocks(*this, std::move(blocks));
   }
 

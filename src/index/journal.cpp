@@ -113,7 +113,7 @@ Status Journal::write_end() {
 }
 
 StatusOr<Journal::Damage> Journal::replay_files(Timestamp first_required_id, Timestamp last_file_id,
-                                                const BatchHandler& handler) {
+                                                End known_end, const BatchHandler& handler) {
   Damage damage;
   ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids(disk_));
   const auto add_corruption = [&](Timestamp first_id, Timestamp last_id) {
@@ -128,6 +128,7 @@ StatusOr<Journal::Damage> Journal::replay_files(Timestamp first_required_id, Tim
     if (expected.file_id != previous_id && expected.file_id >= first_required_id)
       add_corruption(std::max(previous_id, first_required_id), expected.file_id);
   };
+  bool has_known_end = known_end.file_id == 0 || known_end.file_id < first_required_id;
   for (const Timestamp file_id : file_ids) {
     if (file_id > last_file_id) break;
     // A killed process can leave batches that are readable but not yet durable.
@@ -142,10 +143,12 @@ StatusOr<Journal::Damage> Journal::replay_files(Timestamp first_required_id, Tim
           check_previous_file({header.previous_file_id(), header.previous_file_size()});
         });
     if (intact_size < content.size()) damage.first_file_id = std::min(damage.first_file_id, file_id);
+    if (file_id == known_end.file_id) has_known_end = intact_size >= known_end.file_size;
     previous_id = file_id;
     previous_size = intact_size;
   }
   if (opened_end_.file_id != 0) check_previous_file(opened_end_);
+  if (!has_known_end) add_corruption(known_end.file_id, known_end.file_id);
   return damage;
 }
 
@@ -172,7 +175,14 @@ StatusOr<Timestamp> Journal::append_batches(const std::vector<std::string>& batc
   has_failed_append_ = false;
   file_size_ += frames.size();
   if (records_end_) RETURN_IF_ERROR(write_end());
+  const std::lock_guard lock(durable_end_mutex_);
+  durable_end_ = {file_id_, file_size_};
   return file_id_.load();
+}
+
+Journal::End Journal::get_durable_end() const {
+  const std::lock_guard lock(durable_end_mutex_);
+  return durable_end_;
 }
 
 Status Journal::remove_files_before(Timestamp file_id) {

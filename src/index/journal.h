@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 
 #include "base/range_set.h"
 #include "runtime/disk.h"
@@ -21,6 +22,11 @@ class Journal {
   static constexpr const char* kDirectory = "index/journal";
   static constexpr Duration kMaxFileAge = 20 * kSecond;
 
+  struct End {
+    Timestamp file_id = 0;
+    uint64_t file_size = 0;
+  };
+
   struct Damage {
     Timestamp first_file_id = kMaxTimestamp;  // Of the files that are torn or corrupt.
     RangeSet corrupt_times;                   // When the files were written whose damage is no torn append.
@@ -33,21 +39,18 @@ class Journal {
   // Call it first. Later batches go to new files.
   Status open_journal();
   // Passes on every intact batch of the files up to `last_file_id`. No file from `first_required_id` on has
-  // been removed.
-  StatusOr<Damage> replay_files(Timestamp first_required_id, Timestamp last_file_id,
+  // been removed, and the journal has reached `known_end`.
+  StatusOr<Damage> replay_files(Timestamp first_required_id, Timestamp last_file_id, End known_end,
                                 const BatchHandler& handler);
   // Returns the id of the file in which `batches` are durable.
   StatusOr<Timestamp> append_batches(const std::vector<std::string>& batches, Timestamp now);
   // Later batches go to this file or a newer one.
   Timestamp get_active_file_id() const { return file_id_; }
+  // The end of this process's last durable append. Thread-safe.
+  End get_durable_end() const;
   Status remove_files_before(Timestamp file_id);
 
  private:
-  struct End {
-    Timestamp file_id = 0;
-    uint64_t file_size = 0;
-  };
-
   // Returns file_id 0 if no end is recorded, or if the record is torn.
   StatusOr<End> read_end();
   Status write_end();
@@ -62,6 +65,8 @@ class Journal {
   uint64_t file_size_ = 0;
   std::string header_;  // The first batch of the active file.
   bool has_failed_append_ = false;
+  mutable std::mutex durable_end_mutex_;
+  End durable_end_;
 };
 
 }  // namespace callcap

@@ -371,12 +371,14 @@ Task<Status> Replica::run_maintenance_step() {
     const Timestamp now = context_.loop.get_monotonic_time();
     if (current_shards_ != assigned_shards_ || incoming_shards_ != 0) last_copy_time_ = now;
     const bool has_stored_copied_rows = now > last_copy_time_ + kMaxStoreDelay;
+    const bool has_purged_all_ranges = erased_ranges_.empty();
     uint64_t disk_size = 0;
     CO_ASSIGN_OR_RETURN(
         has_more, co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&]() -> StatusOr<bool> {
           disk_size = store_.get_disk_size();
           rows_.set_retention(get_effective_retention(context_));
           RETURN_IF_ERROR(rows_.save_progress(progress));
+          if (has_purged_all_ranges) RETURN_IF_ERROR(rows_.confirm_purges());
           if (removed_shards != 0) RETURN_IF_ERROR(rows_.remove_shards(removed_shards));
 
           ASSIGN_OR_RETURN(const bool has_flushed, rows_.flush_due_rows(context_.clock.get_time()));
@@ -384,8 +386,11 @@ Task<Status> Replica::run_maintenance_step() {
           // A keep record protects its row only once it is in the table.
           if (has_flushed || !progress.has_salvaged_rows()) return true;
           ASSIGN_OR_RETURN(losses, rows_.read_loss_rows(progress.initialized_shards()));
-          if (has_caught_up && losses.lost_times.get_intersection(retained_times).is_empty())
-            RETURN_IF_ERROR(store_.remove_quarantined_data());
+          if (has_caught_up) {
+            RETURN_IF_ERROR(losses.lost_times.get_intersection(retained_times).is_empty()
+                                ? store_.remove_quarantined_data()
+                                : store_.finish_salvage());
+          }
           if (has_stored_copied_rows)
             RETURN_IF_ERROR(rows_.remove_expired_coverage(context_.clock.get_time()));
           return rows_.remove_expired_data(context_.clock.get_time());

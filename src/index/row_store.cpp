@@ -28,6 +28,19 @@ void merge_buffered_values(pb::Row& stored, std::string_view buffered) {
   if (stored.is_oversized()) stored.clear_values();
 }
 
+RangeSet find_damaged_positions(const SalvageReader& reader) {
+  RangeSet positions;
+  for (const KeyRange& range : reader.get_damaged_ranges()) positions.add_ranges(get_key_positions(range));
+  // Earlier damage counts again in a shard whose loss row, which is at its first position, may be lost.
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    const TimeRange shard_positions = get_shard_positions(shard);
+    if (!positions.contains_range({shard_positions.start, shard_positions.start + 1})) continue;
+    for (const KeyRange& range : reader.get_recorded_ranges())
+      positions.add_ranges(get_key_positions(range).get_intersection(shard_positions));
+  }
+  return positions;
+}
+
 }  // namespace
 
 StatusOr<pb::RepairProgress> read_progress(KeyValueStore& store) {
@@ -54,9 +67,11 @@ StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
   ASSIGN_OR_RETURN(const std::optional<std::string> start, store_.get_value(make_journal_start_key()));
   Timestamp first_required_id = 0;
   if (!absl::SimpleAtoi(start.value_or(""), &first_required_id)) first_required_id = kMaxTimestamp;
+  ASSIGN_OR_RETURN(pb::RepairProgress progress, read_progress(store_));
+  const Journal::End known_end{progress.journal_file_id(), progress.journal_file_size()};
   ASSIGN_OR_RETURN(
       const Journal::Damage damage,
-      journal_.replay_files(first_required_id, last_replayed_file_id_,
+      journal_.replay_files(first_required_id, last_replayed_file_id_, known_end,
                             [&](std::string_view batch, Timestamp file_id, bool follows_damage) {
                               std::vector<RowView> rows;
                               append_batch_rows(rows, batch);
@@ -67,9 +82,10 @@ StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
                             }));
   corrupt_journal_times_.add_ranges(damage.corrupt_times);
 
-  ASSIGN_OR_RETURN(pb::RepairProgress progress, read_progress(store_));
   for (pb::RepairCursor& cursor : *progress.mutable_cursors()) {
     cursor.set_log_position(std::min(cursor.log_position(), damage.first_file_id - kMinute));
+    // The lost batches can have rows from any position of a peer's log, or from its tables.
+    if (!damage.corrupt_times.is_empty()) cursor.set_shards(0);
   }
   RETURN_IF_ERROR(save_progress(progress));
   return progress;
@@ -176,11 +192,7 @@ StatusOr<std::optional<RangeSet>> RowStore::salvage_rows(Timestamp now) {
     size += chunk.size();
     return true;
   }));
-  if (rows.empty()) {
-    RangeSet positions;
-    for (const KeyRange& range : reader->get_damaged_ranges()) positions.add_ranges(get_key_positions(range));
-    return std::optional(std::move(positions));
-  }
+  if (rows.empty()) return std::optional(find_damaged_positions(*reader));
   for (pb::Row& row : rows) {
     // A buffered keep record must protect the row from expiry.
     row.mutable_values()->append(buffer_.get_values(row.key()));
@@ -195,7 +207,11 @@ StatusOr<std::optional<RangeSet>> RowStore::salvage_rows(Timestamp now) {
   return std::optional<RangeSet>();
 }
 
-Status RowStore::save_progress(const pb::RepairProgress& progress) {
+Status RowStore::save_progress(pb::RepairProgress progress) {
+  if (const Journal::End end = journal_.get_durable_end(); end.file_id != 0) {
+    progress.set_journal_file_id(end.file_id);
+    progress.set_journal_file_size(end.file_size);
+  }
   RETURN_IF_ERROR(
       store_.write_batch({{Mutation::Kind::kPut, make_progress_key(), progress.SerializeAsString()}}));
   // A replica that has lost this mask needs both peers after a restart.

@@ -46,9 +46,10 @@ class RowStore {
   // Copies some readable rows from the quarantined tables. Once it has copied all, it returns the positions
   // of the legs that may have been unreadable. Returns NotFound if no tables are quarantined.
   StatusOr<std::optional<RangeSet>> salvage_rows(Timestamp now);
-  Status save_progress(const pb::RepairProgress& progress);
+  Status save_progress(pb::RepairProgress progress);
   Status remove_shards(ShardMask shards);
   std::vector<KeyRange> take_erased_ranges() { return table_.take_erased_ranges(); }
+  Status confirm_purges() { return table_.confirm_purges(); }
 
   // Reading. Returned rows are canonical, and those of a response are not empty.
   StatusOr<pb::Row> read_row(const std::string& key) const;

@@ -39,6 +39,16 @@ KeyRange get_leg_range(size_t shard) {
           make_prefix_range(make_call_id_prefix(first_hash | (~uint64_t{0} >> kShardBitCount))).end};
 }
 
+std::string make_purge_key(std::string_view start) {
+  return (make_table_prefix(Table::kMetadata) + "purge/").append(start);
+}
+
+// Saves `range` for a restart. It is widened, because the rest of a search key has a phone number.
+Mutation make_purge_entry(const KeyRange& range) {
+  return {Mutation::Kind::kPut, make_purge_key(range.start.substr(0, KeyValueStore::kPrefixSize)),
+          make_prefix_range(range.end.substr(0, KeyValueStore::kPrefixSize)).end};
+}
+
 // What storing a leg row needs to know of its records.
 struct LegRowSummary {
   Timestamp last_time = 0;
@@ -92,6 +102,12 @@ StatusOr<std::vector<std::string>> RowTable::open_table(Timestamp now) {
                                       log_position_ = decode_key_integer(key, 1);
                                       return true;
                                     }));
+  const std::string purge_prefix = make_purge_key("");
+  RETURN_IF_ERROR(
+      store_.scan_range(make_prefix_range(purge_prefix), [&](std::string_view key, std::string_view end) {
+        erased_ranges_.push_back({std::string(key.substr(purge_prefix.size())), std::string(end)});
+        return true;
+      }));
   const std::string unsealed_prefix = make_marker_key(Marker::kUnsealed, "");
   std::vector<std::string> unsealed_keys;
   RETURN_IF_ERROR(store_.scan_range(make_prefix_range(make_table_prefix(Table::kMarkers)),
@@ -171,6 +187,7 @@ Status RowTable::take_stored_values(const std::string& key, std::string& values,
     ranges.push_back(get_row_range(entry.key));
   for (KeyRange& range : ranges) {
     update.mutations.push_back({Mutation::Kind::kDeleteRange, range.start, range.end});
+    update.mutations.push_back(make_purge_entry(range));
     erased_ranges_.push_back(std::move(range));
   }
   values = merge_values(key, values + stored.values());
@@ -249,8 +266,13 @@ Status RowTable::remove_shard(size_t shard) {
         return true;
       }));
   ASSIGN_OR_RETURN(mutations.emplace_back(), search_key_sweep_.add_shard(shard));
+  mutations.push_back(make_purge_entry(legs));
   erased_ranges_.push_back(legs);
   return store_.write_batch(mutations);
+}
+
+Status RowTable::confirm_purges() {
+  return erased_ranges_.empty() ? remove_range(make_prefix_range(make_purge_key(""))) : absl::OkStatus();
 }
 
 // Writes no range deletion for an empty range, because each one slows reads until it is compacted.

@@ -36,6 +36,8 @@ class RowTable {
   Status remove_shard(size_t shard);
   // The ranges in which deletion records have erased values since the previous call.
   std::vector<KeyRange> take_erased_ranges() { return std::exchange(erased_ranges_, {}); }
+  // Records that all taken ranges are purged. Until then, open_table lists them again.
+  Status confirm_purges();
 
   // Returned values are not canonical.
   StatusOr<pb::Row> read_row(const std::string& key) const;

@@ -5,7 +5,6 @@
 #include "base/time_units.h"
 #include "cluster/registration.h"
 #include "index/ticks.h"
-#include "manifest/deletions.h"
 #include "manifest/timeouts.h"
 
 namespace callcap {
@@ -88,7 +87,9 @@ Task<> Sealer::update_complete_time() {
     Timestamp time = now;
     for (const std::string& node : sniffers)
       time = std::min(time, CallCoverage(table, node, kMaxTimestamp, kAllShards).get_published_until());
-    complete_until_ = time - kDeletionMargin;
+    // A node can get an INVITE this much later than the traffic that it caused, as a HEP copy or a
+    // retransmission.
+    complete_until_ = time - kTailDuration;
   }
   co_await sleep_for(context_.loop, kErasureRetryDelay / 2);
   is_updating_complete_time_ = false;

@@ -161,8 +161,9 @@ void split_legs(RecordSpan records, std::vector<CallLeg>& legs) {
   for (auto start = starts.begin(); start != starts.end(); ++start) {
     const pb::Record* record = start->record;
     const pb::LegRecord& state = record->leg_state();
-    if (!state.is_start_missed() &&
-        (is_reuse(legs.back().states, *start) || is_reuse_after_refusal(refusals, {start, starts.end()}))) {
+    if (state.is_start_missed() ? follows_ended_dialog(state, legs.back().find_dialog_end())
+                                : is_reuse(legs.back().states, *start) ||
+                                      is_reuse_after_refusal(refusals, {start, starts.end()})) {
       const Timestamp boundary = find_scope_end(legs.back(), *start);
       legs.back().scope.end = boundary;
       legs.push_back({.id = id, .start = start->time, .scope = {boundary, kMaxTimestamp}});
@@ -489,6 +490,23 @@ bool CallLeg::is_start_missed() const {
   return std::ranges::none_of(records, &pb::Record::has_shed) &&
          std::ranges::all_of(states,
                              [](const pb::Record* record) { return record->leg_state().is_start_missed(); });
+}
+
+Timestamp CallLeg::find_dialog_end() const {
+  Timestamp end = 0;
+  bool has_bye = false;
+  for (const pb::Record* record : states) {
+    const pb::LegRecord& state = record->leg_state();
+    if (state.end() == 0) return 0;
+    end = std::max({end, state.end(), state.subscription_end()});
+    has_bye |= state.answered_at() != 0 && state.end_reason() == "bye";
+  }
+  return has_bye ? end : 0;
+}
+
+bool follows_ended_dialog(const pb::LegRecord& state, Timestamp dialog_end) {
+  return dialog_end != 0 && state.start() > dialog_end + kTailDuration &&
+         state.signaling_loss_end() > dialog_end;
 }
 
 bool is_alias(const CallLeg& leg, const CallLeg& original) {

@@ -24,6 +24,9 @@ struct CallLeg {
 
   // True if no node saw the first INVITE.
   bool is_start_missed() const;
+  // If a BYE ended the answered leg and no node still has it in progress, returns the end of the leg and its
+  // subscriptions. Otherwise returns 0.
+  Timestamp find_dialog_end() const;
 };
 
 // A tree of legs. It points into the records that it was assembled from.
@@ -63,6 +66,10 @@ struct Call {
 // True if `leg`, which is linked to `original`, is the same dialog. A node that joins a dialog at a request
 // of the callee knows it by the callee's tag.
 bool is_alias(const CallLeg& leg, const CallLeg& original);
+
+// True if `state`, whose start was missed, is of another call than the dialog that ended at `dialog_end`: it
+// is too late for a retransmission, and its node missed signaling in between. False if `dialog_end` is 0.
+bool follows_ended_dialog(const pb::LegRecord& state, Timestamp dialog_end);
 
 // The time that decides which use of a LegId has `record`.
 Timestamp get_scope_time(const pb::Record& record);

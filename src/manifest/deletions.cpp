@@ -26,6 +26,14 @@ bool starts_call(const pb::Record& record, Timestamp previous_end) {
   return !session.call_id().empty() && record.time() >= previous_end + (has_offer ? 0 : kTailDuration);
 }
 
+// The records of the call that `record` starts can precede a late HEP copy of its INVITE. That delay can also
+// be a clock error, so it does not reach into the previous call.
+Timestamp find_first_record_time(const pb::Record& record, Timestamp previous_end) {
+  const Timestamp start = get_scope_time(record);
+  const Duration delay = record.leg_state().start_delay_milliseconds() * kMillisecond;
+  return std::min(start, std::max(start - delay, previous_end + kScopeMargin));
+}
+
 bool was_sealed_as_root(const CallLeg& leg) {
   return std::ranges::any_of(leg.records, [](const pb::Record* record) {
     return record->has_seal() && !record->seal().has_parent();
@@ -93,19 +101,30 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
                         Tombstone{{record->time(), deletion.end() + kMaxHiddenDuration},
                                   deletion.end(),
                                   deletion.is_root(),
-                                  deletion.is_start_missed()});
+                                  deletion.is_start_missed(),
+                                  deletion.dialog_end()});
     for (const pb::DeletionRecord::LinkedLeg& leg : deletion.linked_legs()) {
       Timestamp& end = named_legs_[{from_proto(leg.id()), leg.start()}];
       end = std::max(end, leg.deletion_end());
     }
   }
   if (tombstones_.empty()) return;
+  // The tombstones that extend a call's first one have its start, but not its dialog_end.
+  std::map<std::pair<LegId, Timestamp>, Timestamp> dialog_ends;
+  for (const auto& [leg, tombstone] : tombstones_) {
+    Timestamp& end = dialog_ends[{leg, tombstone.hidden_range.start}];
+    end = std::max(end, tombstone.dialog_end);
+  }
+  for (auto& [leg, tombstone] : tombstones_)
+    tombstone.dialog_end = dialog_ends[{leg, tombstone.hidden_range.start}];
   for (const pb::Record* record : records) {
     const Timestamp start = get_scope_time(*record);
     for (auto [entry, last] = tombstones_.equal_range(from_proto(record->leg())); entry != last; ++entry) {
       TimeRange& range = entry->second.hidden_range;
-      if (start >= range.start && starts_call(*record, entry->second.erased_until))
-        range.end = std::min(range.end, start - kScopeMargin);
+      const Timestamp previous_end = entry->second.erased_until;
+      if (start >= range.start && (starts_call(*record, previous_end) ||
+                                   follows_ended_dialog(record->leg_state(), entry->second.dialog_end)))
+        range.end = std::min(range.end, find_first_record_time(*record, previous_end) - kScopeMargin);
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "store/chunk_copies.h"
+#include "store/entry_rebuilder.h"
 #include "store/retention_tiers.h"
 #include "store/schedule.h"
 #include "store/segment_auditor.h"
@@ -66,25 +67,44 @@ Task<> scrub_chunks(NodeContext& context, ChunkStore& chunks) {
   }
 }
 
-// Needs neither the catalog nor other nodes, so a full disk recovers during an index outage too.
-Task<> remove_expired_chunks(NodeContext& context, ChunkStore& chunks) {
+// Returns the retention start up to which no index replica can show a call again after a raised retention. A
+// disk that is nearly full does not wait for that, because it may be the cause of an index outage.
+Task<Timestamp> find_expiry_limit(Catalog& catalog, const ChunkStore& chunks) {
+  if (chunks.is_nearly_full()) co_return kMaxTimestamp;
+  const StatusOr<Timestamp> horizon = co_await catalog.read_retention_horizon();
+  // The replicas of release 0.3.0 report none.
+  co_return horizon.ok() && *horizon == 0 ? kMaxTimestamp : horizon.value_or(0);
+}
+
+Task<> remove_expired_chunks(NodeContext& context, Catalog& catalog, ChunkStore& chunks) {
   const auto is_expired = [&](const ChunkStore::Chunk& chunk) {
     return is_retention_over(context, chunk.name.retention_start, chunk.name.retention_limit);
   };
   while (true) {
     co_await sleep_for(context.loop, get_segment_duration(get_payload_retention(context)) / 4);
-    for (const SharedChunk& chunk : select_chunks(chunks, is_expired)) co_await remove_or_warn(chunks, chunk);
+    const std::vector<SharedChunk> expired_chunks = select_chunks(chunks, is_expired);
+    if (expired_chunks.empty()) continue;
+    Timestamp limit = kMaxTimestamp;
+    // The index refuses the request of a decommissioned node.
+    if (!context.is_decommissioned()) limit = co_await find_expiry_limit(catalog, chunks);
+    for (const SharedChunk& chunk : expired_chunks) {
+      const auto& [id, retention_start, retention_limit] = chunk->name;
+      const bool is_past_own_limit =
+          retention_limit > 0 && context.clock.subtract_elapsed_time(retention_limit) >= retention_start;
+      if (retention_start <= limit || is_past_own_limit) co_await remove_or_warn(chunks, chunk);
+    }
   }
 }
 
-// True only with proof that the chunk is not needed: a missing catalog entry may be a misconfigured index.
-Task<bool> is_orphan(NodeContext& context, Catalog& catalog, ChunkStore& chunks, SharedChunk chunk) {
+// True only with proof that the chunk is not needed.
+Task<bool> is_orphan(NodeContext& context, const pb::Segment& segment, ChunkStore& chunks,
+                     SharedChunk chunk) {
   const ChunkId id = chunk->name.id;
-  const StatusOr<SegmentEntry> entry = co_await get_segment(catalog, id.segment_id);
-  if (!entry.ok() || id.index >= get_chunk_count(entry->segment)) co_return false;
-  const pb::Segment& segment = entry->segment;
+  if (id.index >= get_chunk_count(segment)) co_return false;
   if (is_segment_empty(segment)) co_return true;
   if (segment.holders(id.index) == context.name || has_copy(segment, id.index, context.name)) co_return false;
+  // Repair moves no chunk of an open segment, so the entry is from a backup.
+  if (segment.state() == pb::Segment::OPEN) co_return false;
   if (!chunk->is_exact) co_await chunks.verify_chunk(id, kMaxScrubBytesPerSecond);
 
   pb::CheckChunksRequest request;
@@ -96,7 +116,7 @@ Task<bool> is_orphan(NodeContext& context, Catalog& catalog, ChunkStore& chunks,
   if (!response.ok() || response->states_size() != 1) co_return false;
   // Every piece but the last was acknowledged, whatever size the catalog has.
   const pb::ChunkState& replacement = response->states(0);
-  co_return replacement.is_exact() &&
+  co_return replacement.exists() && replacement.is_exact() &&
       replacement.valid_size() >= std::max(segment.chunk_size(), chunk->valid.last_piece_offset);
 }
 
@@ -112,8 +132,14 @@ Task<> remove_orphan_chunks(NodeContext& context, Catalog& catalog, ChunkStore& 
     };
     for (const SharedChunk& chunk : select_chunks(chunks, is_unreferenced)) {
       if (!is_unreferenced(*chunk)) continue;
-      if (co_await is_orphan(context, catalog, chunks, chunk) && is_unreferenced(*chunk))
-        co_await remove_or_warn(chunks, chunk);
+      const StatusOr<SegmentEntry> entry = co_await get_segment(catalog, chunk->name.id.segment_id);
+      if (entry.ok()) {
+        if (co_await is_orphan(context, entry->segment, chunks, chunk) && is_unreferenced(*chunk))
+          co_await remove_or_warn(chunks, chunk);
+      } else if (absl::IsNotFound(entry.status()) && !context.is_decommissioned() &&
+                 !is_retention_over(context, chunk->name.retention_start, chunk->name.retention_limit)) {
+        co_await rebuild_catalog_entry(context, catalog, chunk->name);
+      }
       co_await sleep_for(context.loop, kOrphanLookupInterval);
     }
   }
@@ -125,7 +151,7 @@ void start_chunk_maintenance(NodeContext& context, Catalog& catalog, ChunkStore&
   context.loop.spawn_task(verify_suspect_chunks(context, chunks));
   context.loop.spawn_task(probe_disk_continuously(context, chunks));
   context.loop.spawn_task(scrub_chunks(context, chunks));
-  context.loop.spawn_task(remove_expired_chunks(context, chunks));
+  context.loop.spawn_task(remove_expired_chunks(context, catalog, chunks));
   context.loop.spawn_task(remove_orphan_chunks(context, catalog, chunks));
 }
 

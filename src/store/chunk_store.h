@@ -72,6 +72,7 @@ class ChunkStore {
 
   const Inventory& get_inventory() const { return inventory_; }
   const DiskSpace& get_disk_space() const { return disk_space_; }
+  bool is_nearly_full() const { return disk_space_.free_bytes < disk_space_.total_bytes / 16; }
   uint64_t get_stored_size() const { return stored_size_; }
   uint64_t get_appended_size() const { return appended_size_; }
   // The appended bytes, each weighted by the share of the retention period for which it is no longer stored.

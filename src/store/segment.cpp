@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "base/bytes.h"
 #include "cluster/storage_format.h"
 #include "store/erasure_code.h"
 
@@ -34,6 +35,17 @@ std::optional<ChunkName> parse_chunk_name(const std::string& file_name) {
 
 std::string get_chunk_path(const ChunkName& name) {
   return fmt::format("{}/{}", kChunkDirectory, format_chunk_name(name));
+}
+
+uint64_t get_min_chunk_size(const pb::Segment& segment) {
+  const ByteView bytes = as_bytes(segment.acknowledged_size());
+  if (bytes.size() != sizeof(uint64_t)) return segment.chunk_size();
+  return std::max(segment.chunk_size(), __builtin_bswap64(load_unaligned<uint64_t>(bytes.data())));
+}
+
+void set_acknowledged_size(pb::Segment& segment, uint64_t size) {
+  const uint64_t big_endian_size = __builtin_bswap64(size);
+  segment.set_acknowledged_size(&big_endian_size, sizeof(big_endian_size));
 }
 
 uint32_t get_required_format_version(const pb::Segment& segment) {

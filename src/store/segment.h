@@ -56,6 +56,10 @@ inline bool is_segment_empty(const pb::Segment& segment) {
   return segment.state() == pb::Segment::CLOSED && segment.chunk_size() == 0;
 }
 
+// The size that each chunk is known to have reached, also while the segment is open.
+uint64_t get_min_chunk_size(const pb::Segment& segment);
+void set_acknowledged_size(pb::Segment& segment, uint64_t size);
+
 // The earliest format version that can describe `segment`.
 uint32_t get_required_format_version(const pb::Segment& segment);
 

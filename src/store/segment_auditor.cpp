@@ -10,6 +10,7 @@
 #include "store/placement.h"
 #include "store/schedule.h"
 #include "store/store_rpc.h"
+#include "store/stripe.h"
 
 namespace callcap {
 namespace {
@@ -38,6 +39,8 @@ constexpr Duration kRemovedHolderTimeout = 30 * kDay;
 constexpr Duration kMaxSavedHorizonLag = 10 * kSecond;
 // Per audit, because each of these segments costs queries to every store node.
 constexpr size_t kMaxSearchedSegmentCount = 128;
+// The tag, the version and a size. It exceeds the padding of a stripe that is not wide.
+constexpr size_t kMinBlockSize = kBlockTagSize + 2;
 
 std::map<std::string_view, size_t> count_chunks_by_domain(const ClusterView& view,
                                                           const pb::Segment& segment) {
@@ -73,6 +76,21 @@ const StorePool& get_repair_pool(const ClusterView& view, const pb::Segment& seg
 bool keeps_copies(const pb::NodeInfo& node) { return node.storage_format_version() >= 2; }
 
 bool is_chunk_present(const std::optional<pb::ChunkState>& report) { return report && report->exists(); }
+
+// True if `blocks` leave no space in `segment` for another block.
+bool is_filled_by_blocks(const pb::Segment& segment, const BlockLocations& blocks) {
+  std::map<uint64_t, uint64_t> unlisted_sizes;  // By stripe offset.
+  uint64_t chunk_size = 0;
+  for (const auto& [id, block] : blocks) {
+    const auto [stripe, is_new] = unlisted_sizes.try_emplace(
+        block.stripe_offset(), uint64_t{block.piece_size()} * segment.data_chunk_count());
+    if (is_new) chunk_size += kPieceHeaderSize + block.piece_size();
+    stripe->second -= block.size();
+  }
+  return chunk_size == segment.chunk_size() && std::ranges::all_of(unlisted_sizes, [](const auto& stripe) {
+           return stripe.second < kMinBlockSize;
+         });
+}
 
 // These nodes divide the segment IDs evenly, in this order.
 std::vector<std::string> list_auditors(const ClusterView& view) {
@@ -146,8 +164,8 @@ Task<bool> SegmentAuditor::audit_segments() {
   StatusOr<std::vector<AuditedSegment>> segments = co_await scan_assigned_segments();
   if (!segments.ok()) co_return false;
   const size_t rank_count = list_assigned_ranks().size();
-  co_await empty_deleted_segments(*segments);
   co_await collect_reports(*segments);
+  co_await empty_deleted_segments(*segments);
   const bool has_new_ranks = list_assigned_ranks().size() > rank_count;
 
   if (!(co_await find_unlisted_chunks(*segments)).ok()) co_return false;
@@ -252,19 +270,25 @@ Task<StatusOr<std::vector<SegmentAuditor::AuditedSegment>>> SegmentAuditor::scan
 // Marks a permanent segment as empty once all its blocks belong to deleted calls. Its holders then remove
 // their chunks as orphans. The next audit repeats a failed update.
 Task<> SegmentAuditor::empty_deleted_segments(std::vector<AuditedSegment>& segments) {
-  const auto is_counted = [](const AuditedSegment& audited) {
+  const auto has_final_size = [this](const AuditedSegment& audited) {
     const pb::Segment& segment = audited.entry.segment;
-    return segment.state() == pb::Segment::CLOSED && segment.block_count() > 0 && segment.chunk_size() > 0;
+    const auto confirms_size = [&](const std::optional<pb::ChunkState>& report) {
+      return report && report->is_exact() && get_written_size(*report) == segment.chunk_size();
+    };
+    return segment.is_permanent() && segment.chunk_size() > 0 &&
+           (segment.state() == pb::Segment::CLOSED ||
+            (!is_size_in_doubt(audited) && std::ranges::all_of(audited.reports, confirms_size)));
   };
-  if (std::ranges::none_of(segments, is_counted)) co_return;
+  if (std::ranges::none_of(segments, has_final_size)) co_return;
   const StatusOr<std::map<uint64_t, DeletedBlocks>> deletions = co_await scan_deleted_blocks(catalog_);
   if (!deletions.ok()) co_return;
   for (AuditedSegment& audited : segments) {
     const auto deleted = deletions->find(audited.entry.segment.id());
-    if (!is_counted(audited) || deleted == deletions->end() ||
-        deleted->second.blocks.size() != audited.entry.segment.block_count())
+    if (!has_final_size(audited) || deleted == deletions->end() ||
+        !is_filled_by_blocks(audited.entry.segment, deleted->second.blocks))
       continue;
     if (!(co_await put_empty_segment(catalog_, audited.entry.segment)).ok()) co_return;
+    audited.entry.segment.set_state(pb::Segment::CLOSED);
     audited.entry.segment.set_chunk_size(0);
     (co_await remove_deleted_block_entries(catalog_, deleted->second.keys, context_.clock.get_time()))
         .IgnoreError();
@@ -437,10 +461,12 @@ Task<> SegmentAuditor::recover_size(AuditedSegment& audited) {
   AuditedSegment updated = audited;
   pb::Segment& segment = updated.entry.segment;
   promote_copies(segment, updated.reports, updated.copy_reports);
-  const std::optional<uint64_t> size = infer_min_chunk_size(segment, updated.reports);
+  const std::optional<uint64_t> size =
+      is_never_written(updated) ? 0 : infer_min_chunk_size(segment, updated.reports);
   if (size && is_recovery_due(stored)) {
     segment.set_state(pb::Segment::RECOVERED);
-    segment.set_chunk_size(std::max(*size, stored.chunk_size()));
+    segment.set_chunk_size(std::max(*size, get_min_chunk_size(stored)));
+    segment.clear_acknowledged_size();
   }
   for (size_t position = 0; auto& [state, is_usable] : updated.copy_reports) {
     const std::string& holder = segment.copies(position++).holder();
@@ -657,6 +683,19 @@ bool SegmentAuditor::is_recovery_due(const pb::Segment& segment) const {
   if (segment.state() != pb::Segment::OPEN) return segment.state() == pb::Segment::RECOVERED;
   return interrupted_segment_ids_.contains(segment.id()) ||
          audit_start_ > segment.write_deadline() + kSegmentRecoveryDelay;
+}
+
+// A stripe needs every holder. One empty chunk can be due to a replaced disk, so this requires two. A removed
+// holder may never answer.
+bool SegmentAuditor::is_never_written(const AuditedSegment& audited) const {
+  const auto& [entry, reports, copy_reports] = audited;
+  size_t empty_count = 0;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (reports[index] ? reports[index]->exists() : !is_removed_holder(entry.segment.holders(index)))
+      return false;
+    empty_count += reports[index].has_value();
+  }
+  return empty_count >= 2 && get_min_chunk_size(entry.segment) == 0;
 }
 
 // A holder can close only a chunk that exists.

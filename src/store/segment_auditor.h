@@ -75,6 +75,7 @@ class SegmentAuditor {
   bool has_decommissioned_holder(const pb::Segment& segment) const;
   bool has_lost_chunk(const AuditedSegment& audited) const;
   bool is_recovery_due(const pb::Segment& segment) const;
+  bool is_never_written(const AuditedSegment& audited) const;
   bool may_get_first_stripe(const pb::Segment& segment) const;
   // True if a chunk may have an acknowledged stripe beyond the recorded size.
   bool is_size_in_doubt(const AuditedSegment& audited) const;

@@ -30,8 +30,13 @@ Task<Status> put_segment(Catalog& catalog, const SegmentEntry& entry) {
 }
 
 Task<Status> put_empty_segment(Catalog& catalog, pb::Segment segment) {
+  segment.set_state(pb::Segment::CLOSED);
   segment.set_chunk_size(0);
   return catalog.put_entry({make_key(segment.id()), kDeletionVersion, segment.SerializeAsString()});
+}
+
+Task<Status> put_rebuilt_segment(Catalog& catalog, const pb::Segment& segment) {
+  return catalog.put_entry({make_key(segment.id()), 0, segment.SerializeAsString()});
 }
 
 Task<Status> delete_segment(Catalog& catalog, uint64_t segment_id, Timestamp now) {

@@ -15,8 +15,10 @@ struct SegmentEntry {
 
 // Stores `entry` as the successor of entry.version.
 Task<Status> put_segment(Catalog& catalog, const SegmentEntry& entry);
-// Stores `segment`, which is closed, with a size of 0 and in place of any concurrent update.
+// Stores `segment` as closed, with a size of 0 and in place of any concurrent update.
 Task<Status> put_empty_segment(Catalog& catalog, pb::Segment segment);
+// Stores `segment` with a lower version than any other entry has.
+Task<Status> put_rebuilt_segment(Catalog& catalog, const pb::Segment& segment);
 Task<Status> delete_segment(Catalog& catalog, uint64_t segment_id, Timestamp now);
 Task<StatusOr<SegmentEntry>> get_segment(Catalog& catalog, uint64_t segment_id);
 // Returns the segments with an ID in (after_id, last_id], except those that this release cannot read.

@@ -22,7 +22,7 @@ std::vector<const pb::ChunkState*> sort_exact_reports(const ChunkReports& report
 }  // namespace
 
 bool is_chunk_intact(const pb::Segment& segment, const std::optional<pb::ChunkState>& report) {
-  return report && report->valid_size() >= segment.chunk_size();
+  return report && report->valid_size() >= get_min_chunk_size(segment);
 }
 
 size_t count_intact_chunks(const pb::Segment& segment, const ChunkReports& reports) {

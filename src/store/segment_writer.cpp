@@ -35,6 +35,8 @@ constexpr Duration kFailureDelay = kSecond;
 // Below the time from a call's last packet to its seal.
 constexpr Duration kEntryRewriteInterval = 20 * kSecond;
 constexpr size_t kMaxAbandonedEntryCount = 10'000;
+// With this many abandoned entries, a new one is written only if its shard has just answered a read.
+constexpr size_t kMaxUnprobedEntryCount = 8;
 constexpr Duration kAbandonedEntryRetryDelay = 5 * kSecond;
 constexpr Duration kSpaceCheckInterval = 5 * kSecond;
 constexpr Duration kSpaceCheckIntervalPerHolder = 200 * kMillisecond;
@@ -157,7 +159,7 @@ Task<StatusOr<SegmentWriter::Locations>> SegmentWriter::write_stripe(
     co_return absl::AbortedError("the stripe completed after the write deadline of its segment");
   }
   open_->tail = std::move(stripe.tail);
-  open_->block_count += blocks.size();
+  set_acknowledged_size(unconfirmed_entries_.at(open_->entry.segment.id()).segment, open_->tail.offset);
   co_return std::move(stripe.locations);
 }
 
@@ -238,7 +240,8 @@ size_t SegmentWriter::choose_chunk_count(size_t stripe_size) const {
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   const StorePool& pool = view->get_store_pools().get_site_pool(site_);
   const size_t standard_count = get_target_chunk_count(pool.get_domain_count());
-  const bool may_be_wide = stripe_size >= kMinWideStripeSize &&
+  // An auditor could not tell the padding of a wide stripe from a block that is still kept.
+  const bool may_be_wide = lifetime_ != Lifetime::kPermanent && stripe_size >= kMinWideStripeSize &&
                            context_.loop.get_monotonic_time() >= next_wide_time_ &&
                            get_writable_format_version(*view) >= 2;
   return may_be_wide ? find_densest_chunk_count(pool) : standard_count;
@@ -313,6 +316,10 @@ Task<Status> SegmentWriter::open_segment(size_t chunk_count) {
   segment.set_is_permanent(lifetime_ == Lifetime::kPermanent);
   segment.set_retention_limit(retention_limit_);
   segment.set_format_version(get_required_format_version(segment));
+  if (abandoned_entries_.size() >= kMaxUnprobedEntryCount) {
+    const Status status = (co_await get_segment(catalog_, segment.id())).status();
+    if (!absl::IsNotFound(status)) CO_RETURN_IF_ERROR(add_context(status, "cannot catalog a new segment"));
+  }
   if (const Status status = co_await put_segment(catalog_, opened.entry); !status.ok()) {
     if (abandoned_entries_.size() < kMaxAbandonedEntryCount) abandoned_entries_.push_back(opened.entry);
     if (abandoned_entries_.size() == 1) context_.loop.spawn_task(close_abandoned_entries());
@@ -326,7 +333,7 @@ Task<Status> SegmentWriter::open_segment(size_t chunk_count) {
 }
 
 // An index that has lost its disks lacks the entry, and later records still refer to the segment. A rewrite
-// has the version of the first write, so it changes nothing otherwise.
+// has the version of the first write, so otherwise it only raises Segment.acknowledged_size.
 Task<> SegmentWriter::rewrite_entry(uint64_t segment_id) {
   for (bool is_done = false; !is_done;) {
     const bool is_closed = unconfirmed_entries_.at(segment_id).segment.state() == pb::Segment::CLOSED;
@@ -355,7 +362,6 @@ Task<> SegmentWriter::close_abandoned_entries() {
 void SegmentWriter::close_segment() {
   open_->entry.segment.set_state(pb::Segment::CLOSED);
   open_->entry.segment.set_chunk_size(open_->tail.offset);
-  if (lifetime_ == Lifetime::kPermanent) open_->entry.segment.set_block_count(open_->block_count);
   unconfirmed_entries_[open_->entry.segment.id()] = open_->entry;
   // If no update succeeds, an auditor recovers the size from the chunks.
   start_task(context_.loop, put_segment(catalog_, open_->entry));

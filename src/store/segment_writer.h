@@ -38,7 +38,6 @@ class SegmentWriter {
     SegmentEntry entry;
     SegmentTail tail;
     Timestamp rotation_time = 0;
-    uint64_t block_count = 0;
   };
   using Locations = std::vector<pb::BlockLocation>;
 

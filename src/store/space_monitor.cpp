@@ -21,7 +21,10 @@ bool SpaceMonitor::is_full() {
     for (const auto& [node, failures] : failure_times_by_node_) {
       if (failures.end - failures.start >= kUnreachableTimeout) unreachable_nodes.insert(node);
     }
-    is_full_ = is_pool_full(view->get_store_pool(context_.name), is_nearly_full_by_node_, unreachable_nodes);
+    const StorePool& pool = view->get_store_pool(context_.name);
+    // An outage may be short, so it can use half the reserve of the nearly full disks.
+    is_full_ = is_pool_full(pool, is_nearly_full_by_node_, {}) ||
+               (!unreachable_nodes.empty() && is_pool_full(pool, is_disk_full_by_node_, unreachable_nodes));
     evaluated_view_ = std::move(view);
   }
   return is_full_;
@@ -56,6 +59,7 @@ Task<> SpaceMonitor::poll_nodes() {
         continue;
       }
       failure_times_by_node_.erase(node);
+      is_disk_full_by_node_[node] = responses[index]->is_disk_full();
       if (!is_view_current) is_nearly_full_by_node_[node] = responses[index]->is_nearly_full();
     }
     evaluated_view_.reset();

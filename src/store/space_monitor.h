@@ -20,6 +20,7 @@ class SpaceMonitor {
   NodeContext& context_;
   bool is_started_ = false;
   std::map<std::string, bool> is_nearly_full_by_node_;
+  std::map<std::string, bool> is_disk_full_by_node_;
   std::map<std::string, TimeRange> failure_times_by_node_;  // The first and last of consecutive failed polls.
   std::shared_ptr<const ClusterView> evaluated_view_;       // Null if `is_full_` is outdated.
   bool is_full_ = false;

@@ -88,20 +88,23 @@ class StoreRole final : public Role {
     register_rpc(network, kCheckChunks, [this](auto request) -> Task<StatusOr<pb::CheckChunksResponse>> {
       pb::CheckChunksResponse response;
       for (const auto& query : request.queries()) *response.add_states() = chunks_.check_chunk(query);
-      const uint64_t margin = chunks_.get_disk_space().total_bytes / kFreeMarginDivisor;
-      response.set_is_disk_full(!chunks_.check_free_space(margin).ok());
+      response.set_is_disk_full(is_disk_full());
       co_return response;
     });
     register_rpc(network, kGetDiskSpace,
                  [this](pb::Empty /*request*/) -> Task<StatusOr<pb::DiskSpaceResponse>> {
                    pb::DiskSpaceResponse response;
-                   const DiskSpace& space = chunks_.get_disk_space();
-                   response.set_is_nearly_full(space.free_bytes < space.total_bytes / 16);
+                   response.set_is_nearly_full(chunks_.is_nearly_full());
+                   response.set_is_disk_full(is_disk_full());
                    co_return response;
                  });
     register_rpc(network, kRebuildChunk, [this](auto request) {
       return make_empty_response(rebuilder_.rebuild_chunk(std::move(request)));
     });
+  }
+
+  bool is_disk_full() const {
+    return !chunks_.check_free_space(chunks_.get_disk_space().total_bytes / kFreeMarginDivisor).ok();
   }
 
   Task<> sample_disk_usage() {

@@ -20,8 +20,6 @@ def run_plan(plan_file: Path, seed: int) -> Result:
 @EXPECTED_FAILURE
 @pytest.mark.parametrize("seed, kind", [
     (9100421, "changed_dump"),
-    (6019231, "no_recovery"),
-    (9100635, "no_recovery"),
     (1005074, "late_seal"),
     (5005442, "needless_gap"),
 ])

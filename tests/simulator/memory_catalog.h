@@ -43,6 +43,11 @@ class MemoryCatalog : public Catalog {
     co_return result;
   }
 
+  Task<StatusOr<Timestamp>> read_retention_horizon() override {
+    CO_RETURN_IF_ERROR(error_);
+    co_return 0;
+  }
+
  private:
   bool is_expired(const CatalogEntry& entry) const { return entry.expires_at <= scheduler_.get_time(); }
 

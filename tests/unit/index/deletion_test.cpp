@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "index/row.h"
 #include "index/rpc_methods.h"
 #include "index/tombstones.h"
@@ -87,6 +89,46 @@ TEST_F(DeletionTest, LateRefusalBelongsToADeletedCallOnlyIfItsStartWasMissed) {
   }
 }
 
+TEST_F(DeletionTest, CallWithAMissedInviteAfterAnEndedCallSurvivesItsDeletion) {
+  for (const bool is_deleted_first : {true, false}) {
+    const std::string call_id = is_deleted_first ? "before" : "after";
+    publish_call(make_leg(call_id));
+    cluster->run_for(kMinute);
+    const pb::Manifest first_call = find_call(call_id);
+    if (is_deleted_first) {
+      delete_call(first_call);
+      // The erasure of a late record adds a second tombstone.
+      publish_records({make_leg(call_id).make_fragment("relay", cluster->get_time())});
+    }
+    const TestLeg next = make_leg(call_id);
+    pb::Record state = next.make_state("proxy", 0, next.start + kSecond);
+    state.mutable_leg_state()->set_is_start_missed(true);
+    state.mutable_leg_state()->set_signaling_loss_end(next.start - kSecond);
+    publish_records({state, next.make_fragment("proxy", next.start)});
+    if (!is_deleted_first) {
+      EXPECT_EQ(find_call(first_call.id()).revision(), first_call.revision());
+      delete_call(first_call);
+    }
+    cluster->run_for(2 * kMinute);
+    EXPECT_THAT(find_calls(call_id).value(),
+                testing::ElementsAre(testing::Property(&pb::Manifest::fragments_size, 1)));
+  }
+}
+
+// README.md describes this known issue.
+TEST_F(DeletionTest, KnownIssueCallWithAMissedInviteIsErasedWithACallWithoutABye) {
+  const TestLeg first = make_leg("no BYE");
+  publish_records({first.make_state("proxy", first.start + kSecond)});
+  delete_call(find_call(first.call_id));
+  const TestLeg next = make_leg(first.call_id);
+  pb::Record state = next.make_state("proxy", 0, next.start + kSecond);
+  state.mutable_leg_state()->set_is_start_missed(true);
+  state.mutable_leg_state()->set_signaling_loss_end(next.start - kSecond);
+  publish_records({state});
+  const size_t call_count = find_calls(next.call_id).value().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1), "call_count");
+}
+
 class LateLegDeletionTest : public DeletionTest {
  protected:
   LateLegDeletionTest() {
@@ -151,6 +193,25 @@ TEST_F(LateLegDeletionTest, ChildOfALaterCallWithTheDeletedLegIdIsNotErased) {
   const pb::Manifest manifest = find_call("child");
   EXPECT_EQ(manifest.legs_size(), 2);
   EXPECT_EQ(manifest.fragments_size(), 1);
+}
+
+TEST_F(LateLegDeletionTest, RecordOfALaterCallWithALateHepCopyIsNotErased) {
+  const auto publish_fragments = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      get_publisher("proxy").publish_record(
+          make_leg(leg.call_id).make_fragment("proxy", cluster->get_time()));
+      cluster->run_for(5 * kSecond);
+    }
+  };
+  // The deleted call's records make the sealer check the row while the copy is outstanding.
+  publish_fragments(15);
+  publish_fragments(5);
+  cluster->run_for(3 * kSecond);
+  const TestLeg later = make_leg(leg.call_id);
+  pb::Record state = later.make_state("proxy", later.start + kSecond);
+  state.mutable_leg_state()->set_start_delay_milliseconds(28'000);
+  publish_records({state});
+  EXPECT_EQ(find_call(leg.call_id).fragments_size(), 5);
 }
 
 class InterruptedDeletionTest : public DeletionTest,

@@ -1,8 +1,8 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/files.h"
 #include "index/backup.h"
 #include "index/row_store.h"
+#include "index/rpc_methods.h"
+#include "records/conversions.h"
 #include "support/temporary_directory.h"
 #include "unit/index/index_fixture.h"
 
@@ -374,18 +374,19 @@ TEST_F(RaisedRetentionTest, RestoreBringsBackNoExpiredCall) {
   EXPECT_THAT(search_call_ids({}), testing::ElementsAre("new0"));
 }
 
-// README.md describes this known issue.
-TEST_F(RaisedRetentionTest, KnownIssueStandaloneBackupBringsExpiredCallsIntoACluster) {
+TEST_F(RaisedRetentionTest, StandaloneBackupBringsNoExpiredCallIntoAClusterAndHidesNoneOfItsCalls) {
   const Bytes backup = back_up_expired_call(1);
   const Timestamp time = cluster->get_time();
   cluster.reset();
   std::filesystem::remove_all(directory / "index1");
   start_cluster(3);
+  publish_calls("own", 1);
   cluster->run_for(time - cluster->get_time());
   restore_backup("index1", backup);
   expect_complete_calls("new", 1);
-  const size_t expired_call_count = find_calls("old0").value().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expired_call_count, 0), "expired_call_count");
+  expect_complete_calls("own", 1);
+  for (const char* call_id : {"old0", "old0-b2b"}) EXPECT_THAT(find_calls(call_id).value(), IsEmpty());
+  EXPECT_THAT(search_call_ids({}), testing::ElementsAre("new0", "own0"));
 }
 
 TEST_F(RecoveryTest, RestoreBringsBackNoDeletedCall) {
@@ -399,6 +400,71 @@ TEST_F(RecoveryTest, RestoreBringsBackNoDeletedCall) {
   EXPECT_THAT(find_calls("call9-b2b").value(), IsEmpty());
   expect_complete_calls("call", 9);
   EXPECT_THAT(get_alerts("index1"), IsEmpty());
+}
+
+TEST_F(RecoveryTest, BackupDirectlyAfterADeletionHasNoRecordOfTheCall) {
+  start_cluster(1, {.is_standalone = true});
+  // The records are in the journal at the first age, and only in the tables at the second.
+  for (const Duration age : {15 * kSecond, 4 * kMinute}) {
+    publish_calls("call", 1);
+    cluster->run_for(age);
+    ASSERT_TRUE(run_task(get_client().delete_call(find_call("call0"))).ok());
+    SimulatedDisk disk;
+    const Bytes backup = take_backup("index1");
+    ASSERT_TRUE(replace_file(disk, "backup", backup).ok());
+    const auto file = disk.open_file("backup", Disk::OpenMode::kExisting).value();
+    std::string values;
+    for (uint64_t offset = 0; offset < backup.size();) {
+      const pb::BackupPart part = read_backup_part(*file, offset).value();
+      for (const pb::Row& row : part.rows())
+        values += get_table(row.key()) == Table::kLegs ? row.values() : "";
+    }
+    EXPECT_TRUE(contains_fact(values, {pb::Record::kDeletion})) << age;
+    EXPECT_FALSE(contains_fact(values, {pb::Record::kLegState, pb::Record::kFragment})) << age;
+  }
+}
+
+TEST_F(RecoveryTest, ReplicaCopiesRepairedRowsAgainAfterTheLossOfItsNewestJournalFiles) {
+  start_cluster();
+  cluster->run_for(kMinute);
+  get_node("index1").kill_process();
+  // No sealer reads a row that has only an event, so only repair copies it.
+  const LegId leg = make_leg("call").get_id();
+  pb::Record record = make_record(leg, "proxy", cluster->get_time());
+  record.mutable_event();
+  pb::RowBatch batch;
+  *batch.add_rows() = make_record_row(record);
+  pb::WriteRowsRequest write;
+  write.add_batches(batch.SerializeAsString());
+  for (const char* node : {"index2", "index3"}) call_replica(node, kWriteRows, write);
+  cluster->run_for(10 * kMinute);
+  const std::string last_old_file = list_journal_files().back();
+  get_node("index1").start_process();
+  cluster->run_for(15 * kSecond);
+  SimulatedDisk::Snapshot disk = get_node("index1").get_disk().take_snapshot();
+  for (const std::string& path : list_journal_files()) {
+    if (path > last_old_file) disk.erase(path);
+  }
+  restart_with_disk("index1", disk);
+  cluster->run_for(kMinute);
+  pb::ReadRowsRequest request;
+  request.mutable_selection()->add_keys(make_leg_key(leg));
+  EXPECT_EQ(call_replica("index1", kReadRows, request).rows_size(), 1);
+  EXPECT_THAT(get_alerts("index1"), IsEmpty());
+}
+
+TEST_F(RecoveryTest, SecondSalvageDoesNotRecordTheDamageOfTheFirstAgain) {
+  store_calls(1);
+  corrupt_tables("index1", {0.2, 0.45});
+  cluster->run_for(kMinute);
+  publish_calls("new", 100);
+  cluster->run_for(2 * kMinute);
+  get_node("index1").kill_process();
+  std::filesystem::remove(get_tables("index1") / "CURRENT");
+  get_node("index1").start_process();
+  cluster->run_for(kMinute);
+  expect_complete_calls("new", 100);
+  EXPECT_GT(classify_calls().reported_count, 0);
 }
 
 TEST_F(RecoveryTest, DecommissioningTwoDeadReplicasReportsWhatTheThirdMissed) {

@@ -190,6 +190,27 @@ TEST_F(StorageTest, DeletionLeavesNoTraceInAnyFile) {
   EXPECT_FALSE(contains_text_on_disk(number));
 }
 
+TEST_F(StorageTest, PurgeOfADeletedCallResumesAfterARestart) {
+  ASSERT_TRUE(open_store().ok());
+  const TestLeg leg{.call_id = "call", .start = kNow};
+  write_call(leg, kNow);
+  ASSERT_TRUE(rows->flush_due_rows(kNow + kMinute).ok());
+  ASSERT_TRUE(store->sync_data().ok());
+  pb::Record tombstone = make_record(leg.get_id(), "", leg.start);
+  tombstone.mutable_deletion()->set_end(leg.start + kMinute);
+  write_records({tombstone}, kNow + kMinute);
+  ASSERT_TRUE(rows->flush_due_rows(kNow + 2 * kMinute).ok());
+  const std::vector<KeyRange> expected_ranges = rows->take_erased_ranges();
+  ASSERT_GT(expected_ranges.size(), 1);
+  ASSERT_TRUE(open_store().ok());
+  const std::vector<KeyRange> ranges = rows->take_erased_ranges();
+  for (const KeyRange& expected : expected_ranges) {
+    EXPECT_TRUE(std::ranges::any_of(ranges, [&](const KeyRange& range) {
+      return range.start <= expected.start && range.end >= expected.end;
+    }));
+  }
+}
+
 TEST_F(StorageTest, BroadPrefixReturnsTheNewestCalls) {
   ASSERT_TRUE(open_store().ok());
   constexpr int kCallCount = 21'000;

@@ -28,5 +28,16 @@ TEST_F(KeptSpaceTest, SharedSegmentIsFreedWithItsLastCall) {
   EXPECT_EQ(count_chunks(), 0);
 }
 
+TEST_F(KeptSpaceTest, SpaceIsFreedIfTheWriterFailedDirectlyAfterTheKeep) {
+  keep_call("first");
+  keep_call("second");
+  reboot_node(get_api_node());
+  cluster->run_for(kMinute);
+  delete_call("first");
+  expect_readable_blocks("second");
+  delete_call("second");
+  EXPECT_EQ(count_chunks(), 0);
+}
+
 }  // namespace
 }  // namespace callcap::testing

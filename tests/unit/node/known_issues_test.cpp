@@ -9,10 +9,11 @@ namespace {
 
 using NodeKnownIssueTest = KeptCallFixture;
 
-TEST_F(NodeKnownIssueTest, SpaceOfACallIsNeverFreedIfItsNodeFailedDirectlyAfterTheKeep) {
+TEST_F(NodeKnownIssueTest, SpaceOfAnInterruptedKeepIsNeverFreed) {
+  StoreClient& store = get_roles(get_api_node()).get_store_client();
+  const pb::BlockLocation location = find_calls("first").at(0).fragments(0).fragment().location();
+  ASSERT_TRUE(get_node(get_api_node()).run_task(store.keep_block(location)).ok());
   keep_call("first");
-  reboot_node(get_api_node());
-  cluster->run_for(kMinute);
   delete_call("first");
   const size_t chunk_count = count_chunks();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunk_count, 0), "chunk_count");

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <nlohmann/json.hpp>
 
 #include "api/call_lookup.h"
@@ -75,8 +73,7 @@ TEST_F(NodeRetentionTest, NotFoundReportsAHorizonAfterTheExpiredCall) {
   EXPECT_GT(answer.at("retention_horizon").get<std::string>(), format_time(call_start));
 }
 
-// README.md describes this known issue.
-TEST_F(NodeRetentionTest, KnownIssueRaiseAfterAnIndexOutageShowsACallWithoutChunks) {
+TEST_F(NodeRetentionTest, RaiseAfterAnIndexOutageShowsNoCallWithoutItsChunks) {
   cluster.emplace(SimulationOptions{.retention = 3 * kMinute, .synchronize_clocks = true});
   add_node("gateway", "sniffer");
   const std::vector<std::string> index_nodes = {"index1", "index2", "index3"};
@@ -86,14 +83,14 @@ TEST_F(NodeRetentionTest, KnownIssueRaiseAfterAnIndexOutageShowsACallWithoutChun
   send_call("call");
   cluster->run_for(kMinute);
   expect_complete_call("call");
+  const size_t chunk_count = count_chunks();
   for (const std::string& name : index_nodes) get_node(name).kill_process();
   cluster->run_for(4 * kMinute);
-  ASSERT_EQ(count_chunks(), 0);
   for (const std::string& name : index_nodes) get_node(name).start_process();
   raise_retention();
   cluster->run_for(kMinute);
-  const size_t expired_call_count = find_calls("call").size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expired_call_count, 0), "expired_call_count");
+  expect_complete_call("call");
+  EXPECT_EQ(count_chunks(), chunk_count);
 }
 
 }  // namespace

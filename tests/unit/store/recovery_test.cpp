@@ -174,6 +174,15 @@ TEST(StoreRecoveryTest, WriterClosesASegmentWhoseFailedCatalogWriteWasApplied) {
                                                      testing::Each(testing::Truly(is_segment_empty))));
 }
 
+TEST(StoreRecoveryTest, LongOutageOfTheCatalogsResponsesLeavesFewEntries) {
+  StoreCluster cluster(3);
+  cluster.get_catalog().apply_failed_writes();
+  cluster.get_catalog().set_error(absl::UnavailableError("no quorum"));
+  for (int index = 0; index < 100; ++index) cluster.start_write("relay", 0, cluster.run_until_emission());
+  cluster.get_catalog().set_error(absl::OkStatus());
+  EXPECT_LE(cluster.get_segments().size(), 24);
+}
+
 TEST(StoreRecoveryTest, RepairsFromTheOnlyRemainingChunkOfAFailedWriter) {
   StoreCluster cluster(2);
   cluster.write_slices(2, 12);
@@ -182,6 +191,41 @@ TEST(StoreRecoveryTest, RepairsFromTheOnlyRemainingChunkOfAFailedWriter) {
   cluster.run_for(2 * kMinute);
   cluster.get_store(1).lose_power();
   EXPECT_TRUE(cluster.are_all_readable());
+}
+
+TEST(StoreRecoveryTest, StandaloneNodeReportsATruncatedOrMissingOpenChunk) {
+  for (const bool is_removed : {false, true}) {
+    StoreCluster cluster(1, {.is_standalone = true});
+    cluster.write_slices(12, 4);
+    cluster.run_for(25 * kSecond);
+    SimulatedNode& node = cluster.get_store(0);
+    node.kill_process();
+    SimulatedDisk::Snapshot files = node.get_disk().take_snapshot();
+    const std::string path = get_chunk_path(get_chunk_name(cluster.get_segments().at(0), 0));
+    files.at(path).resize(cluster.get_writes().back().location->value().stripe_offset());
+    if (is_removed) files.erase(path);
+    node.get_disk().restore_snapshot(files);
+    node.start_process();
+    for (const Duration duration : {45 * kSecond, 15 * kMinute}) {
+      cluster.run_for(duration);
+      EXPECT_EQ(cluster.sum_metric("store_unreadable_segments"), 1) << is_removed;
+    }
+  }
+}
+
+TEST(StoreRecoveryTest, UnwrittenSegmentOfADestroyedAndDecommissionedHolderRecovers) {
+  StoreCluster cluster(4);
+  pb::Segment segment;
+  segment.set_format_version(1);
+  segment.set_id(1);
+  segment.set_data_chunk_count(1);
+  for (const char* holder : {"store0", "store1", "store2"}) segment.add_holders(holder);
+  segment.set_write_deadline(cluster.get_time() + 10 * kMinute);
+  ASSERT_TRUE(cluster.run_task(put_segment(cluster.get_catalog(), {segment})).ok());
+  cluster.get_store(0).lose_power();
+  ASSERT_TRUE(cluster.run_task(cluster.get_membership().decommission_node("store0")).ok());
+  cluster.run_for(2 * kMinute);
+  EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0);
 }
 
 TEST(StoreRecoveryTest, StandaloneNodeReportsDamageBeforeAndAfterRecovery) {

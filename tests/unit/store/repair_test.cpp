@@ -91,6 +91,43 @@ TEST(StoreRepairTest, FindsTheChunksThatMovedAfterARestoredCatalogEntry) {
   }
 }
 
+TEST(StoreRepairTest, KeepsTheMovedChunksOfAnOpenEntryWhoseFormerHoldersAreActive) {
+  for (const size_t slice_count : {1, 2}) {
+    StoreCluster cluster(3, {.retention = 4 * kRetention});
+    cluster.write_slices(slice_count, 1);
+    std::vector<pb::Segment> backup = cluster.get_segments();
+    for (size_t index = 0; index < 3; ++index) {
+      cluster.get_store(index).kill_process();
+      cluster.add_store();
+      for (pb::Segment& segment : backup) segment.set_holders(index, "store" + std::to_string(3 + index));
+    }
+    cluster.get_catalog().erase_entries();
+    for (const pb::Segment& segment : backup)
+      ASSERT_TRUE(cluster.run_task(put_segment(cluster.get_catalog(), {segment})).ok());
+    for (size_t index = 0; index < 3; ++index) cluster.get_store(index).start_process();
+    cluster.run_for(2 * kRepairDuration);
+    EXPECT_TRUE(cluster.are_all_readable()) << slice_count;
+    EXPECT_TRUE(is_fully_redundant(cluster)) << slice_count;
+  }
+}
+
+TEST(StoreRepairTest, RebuildsLostCatalogEntriesFromTheChunks) {
+  for (const size_t store_count : {1, 2, 3, 4, 7, 12}) {
+    SCOPED_TRACE(store_count);
+    StoreCluster cluster(store_count, {.is_standalone = store_count == 1, .retention = 2 * kRetention});
+    cluster.write_slices(2, 12);
+    StoreCluster::Write& kept = cluster.get_writes().front();
+    kept.location = cluster.run_task(cluster.get_client().keep_block(kept.location->value()));
+    cluster.run_for(kRepairDuration);
+    cluster.get_catalog().erase_entries();
+    if (store_count > 2) restart_with_disk(cluster.get_store(0), {});
+    cluster.run_for(2 * kRepairDuration);
+    restart_with_disk(cluster.get_node("relay"), {});
+    EXPECT_TRUE(cluster.are_all_readable());
+    EXPECT_TRUE(is_fully_redundant(cluster));
+  }
+}
+
 TEST(StoreRepairTest, AuditsOfALargeClusterSkipNodesWithoutChunksAndStillRepairEverything) {
   constexpr size_t kStoreCount = 80;
   StoreCluster cluster(kStoreCount, {.retention = kRetention});
@@ -437,6 +474,18 @@ TEST(StoreExpiryTest, ExpiresOnlyAfterRetentionDespiteRestartsAndKeepsKeptBlocks
     ASSERT_FALSE(cluster.is_readable(cluster.get_writes().front()));
     ASSERT_TRUE(cluster.is_readable(kept));
   }
+}
+
+TEST(StoreExpiryTest, OnlyANearlyFullDiskExpiresChunksDuringAnIndexOutage) {
+  StoreCluster cluster(3, {.retention = 2 * kMinute});
+  cluster.write_slices(2, 12);
+  cluster.get_catalog().set_error(absl::UnavailableError("no quorum"));
+  cluster.run_for(5 * kMinute);
+  SimulatedDisk& disk = cluster.get_store(0).get_disk();
+  ASSERT_THAT(disk.list_files(kChunkDirectory).value(), testing::Not(testing::IsEmpty()));
+  disk.set_capacity(disk.get_used_size());
+  cluster.run_for(kMinute);
+  EXPECT_THAT(disk.list_files(kChunkDirectory).value(), testing::IsEmpty());
 }
 
 TEST(StoreExpiryTest, WrongRetentionOnOneNodeLosesNothing) {

@@ -90,10 +90,18 @@ TEST(StoreStallTest, SpaceOfADeadDomainDoesNotPreventShedding) {
     cluster.run_for(duration);
     return cluster.get_client().is_storage_full();
   };
+  SimulatedDisk& disk = cluster.get_store(0).get_disk();
+  ASSERT_TRUE(replace_file(disk, "filler", Bytes(960 << 10)).ok());
+  disk.set_capacity(1000 << 10);
   EXPECT_FALSE(is_full_after(0));
   cluster.set_node_isolated("store1", true);
   EXPECT_FALSE(is_full_after(15 * kSecond));
   EXPECT_TRUE(is_full_after(kMinute));
+  // With 5.5% free, the disk still accepts stripes for a long time.
+  disk.set_capacity(1016 << 10);
+  EXPECT_FALSE(is_full_after(30 * kSecond));
+  disk.set_capacity(1000 << 10);
+  EXPECT_TRUE(is_full_after(30 * kSecond));
   cluster.set_node_isolated("store1", false);
   EXPECT_FALSE(is_full_after(15 * kSecond));
   cluster.set_node_isolated("relay", true);

@@ -65,6 +65,10 @@ class RemoteCatalog final : public Catalog {
     CO_RETURN_IF_ERROR(check_link());
     co_return co_await cluster_.get_catalog().scan_entries(prefix, start_after, limit);
   }
+  Task<StatusOr<Timestamp>> read_retention_horizon() override {
+    CO_RETURN_IF_ERROR(check_link());
+    co_return co_await cluster_.get_catalog().read_retention_horizon();
+  }
 
  private:
   Status check_link() const {
