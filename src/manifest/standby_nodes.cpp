@@ -11,6 +11,8 @@ namespace {
 
 // A silence of up to twice this time is no evidence of an address move.
 constexpr Duration kMediaMargin = kSecond;
+// From a BYE to the last media of the parties that get it, including the clock difference of two nodes.
+constexpr Duration kMaxMediaStopDelay = 200 * kMillisecond;
 
 // The times at which each node with a fragment carried media.
 using MediaTimes = std::map<std::string_view, RangeSet>;
@@ -102,6 +104,10 @@ std::map<std::string, RangeSet> find_standby_windows(const Call& call, const Cal
       ranges.add_ranges(find_silences(*media, {std::max(start, media_start), end.time}));
       ranges.add_ranges(find_missing_media(call, expectation).get_intersection({start, window.end}));
       ranges.add_ranges(hop_mismatches.get_intersection({start, window.end}));
+      // No signaling shows whether a sender that outlasts the call has stopped or moved.
+      if (const Timestamp media_end = get_enclosing_range(*media).end - kMediaMargin;
+          media_end > end.time + kMaxMediaStopDelay)
+        ranges.add_range({std::max(start, media_end - kMaxMediaStopDelay), window.end});
     }
     if (!end.is_observed() || ranges.contains_range({end.time - 1, end.time}))
       ranges.add_range({std::max(start, end.time), window.end});

@@ -1,12 +1,34 @@
 #include "signaling/control_session.h"
 
 #include "signaling/address_moves.h"
+#include "signaling/binding_delivery.h"
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/sip_address_moves.h"
 
 namespace callcap::signaling {
+namespace {
+
+// True if the first command of `leg` on this node is not the first of its session.
+bool has_missed_command(const TrackerState& state, const Leg& leg) {
+  return leg.is_start_missed || !leg.ended_binding_ids.empty() ||
+         std::ranges::any_of(leg.local_bindings, [&](const Binding& binding) {
+           return binding.local.port != 0 && binding.range.start + kOrderingMargin < state.now;
+         });
+}
+
+// An expectation without alternatives makes the outages of an owner gaps, even if it has no packet of the
+// call.
+void expect_other_owners(TrackerState& state, Leg& leg, const IpAddress& address) {
+  for (const AddressOwner* owner : list_possible_owners(state, address, {leg.call_start, state.now + 1})) {
+    if (owner->node != state.options.node)
+      state.add_expectation(leg,
+                            {.node = state.get_node_id(owner->node), .unpublished_time = leg.call_start});
+  }
+}
+
+}  // namespace
 
 void check_unreadable_control(TrackerState& state, Leg& leg) {
   const Timestamp start = state.now - UnreadableTraffic::kReactionTime;
@@ -21,6 +43,8 @@ void add_control_command(TrackerState& state, Leg& leg, const Hop& hop, std::str
     leg.call_id = call_id.substr(0, kMaxCallIdSize);
     leg.has_outside_controller = hop.source.node == kNoNode;
     state.mark_changed(leg);
+    if (hop.destination.node == kThisNode && hop.destination.is_floating && has_missed_command(state, leg))
+      expect_other_owners(state, leg, hop.destination.endpoint.address);
   }
   add_sip_address(state, leg, hop.source);
   expect_owners(state, leg, hop.destination.endpoint.address, state.now);

@@ -362,6 +362,21 @@ TEST_F(ManifestTest, StandbyThatIsDownHasGapOnlyWhileNoOtherOwnerCarriesMedia) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other node_down 30 137"));
 }
 
+TEST_F(ManifestTest, MediaThatOutlastsItsCallMayContinueOnAStandbyThatIsDown) {
+  add_answered_call(30);
+  add_bye(30);
+  for (int second = 4; second < 35; second += 5)
+    records.push_back(leg.make_fragment("relay", get_time(second)));
+  records.push_back(leg.make_receipt("other", 7));
+  records.emplace_back(leg.make_expectation("proxy", "other", 7))
+      .mutable_expectation()
+      ->add_alternative_nodes("relay");
+  set_coverage("other", {{-1000, 10}, {20, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  set_coverage("other", {{-1000, 10}, {40, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other node_down 33 40"));
+}
+
 TEST_F(ManifestTest, OneMissingSequenceNumberGivesGapOnlyOnStandbyWithoutCoverage) {
   add_answered_call(30);
   add_bye(30);

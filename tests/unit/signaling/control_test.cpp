@@ -448,6 +448,32 @@ TEST_F(ControlTest, StandbyRelayKeepsACommandForAnAddressThatItDoesNotYetOwn) {
   EXPECT_THAT(get_links("proxy", incoming.get_reverse()), ElementsAre("PARENT a call_id"));
 }
 
+// The parameter is the time at which the relay gets its first command.
+class SharedRelayAddressTest : public TrackerFixture, public testing::WithParamInterface<std::string_view> {};
+INSTANTIATE_TEST_SUITE_P(, SharedRelayAddressTest,
+                         testing::Values("offer", "answer", "answer without bindings", "end"));
+
+TEST_P(SharedRelayAddressTest, OtherOwnerIsNoStandbyIfTheRelayMissedTheOffer) {
+  add_address("gateway", kControlHop.destination.address);
+  delays_peer_items = GetParam() == "answer without bindings";
+  if (GetParam() == "offer")
+    exchange_sdp(*this, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  offer_call();
+  advance_time(3 * kSecond);
+  if (GetParam() != "end") exchange_sdp(*this, incoming, "answer", "198.18.1.2:6000", "198.18.1.9:30000");
+  answer_call();
+  advance_time(3 * kSecond);
+  for (const TestDialog& dialog : {incoming, outgoing}) send_request(dialog, "BYE");
+  send_datagram(kControlHop, format_ng("1", {"command", "delete", "call-id", "a", "from-tag", "a-caller"}));
+  const auto is_unconditional = [](const pb::Record& record) {
+    return record.expectation().expected_node() == "gateway" &&
+           record.expectation().alternative_nodes().empty();
+  };
+  EXPECT_GT(count_packets("relay", incoming), 0u);
+  EXPECT_EQ(std::ranges::any_of(get_records("relay", pb::Record::kExpectation), is_unconditional),
+            GetParam() != "offer");
+}
+
 struct NgTransport {
   const char* name;
   // `message` is a cookie of one character, a space and a dictionary.
