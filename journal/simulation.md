@@ -66,14 +66,13 @@ Most fixes are described in the journal of their module, and have a plan in `tes
 ### Not solved
 
 The foreign packets and silent losses of the last three sweeps are fixed, each with a file in `bugs/`. Seeds 6000757, 6019100 and 7005734
-stopped failing without a diagnosis. So did seed 12, whose needless `ambiguous` gap is in none of 32 seeds of its plan. Each seed below has a strict expected failure in `test_known_failures.py`:
-`build/callcap-simulate tests/simulation/known-failures/SEED.json SEED`.
+stopped failing without a diagnosis. So did seed 12, whose needless `ambiguous` gap is in none of 32 seeds of its plan.
+Any change of timing can make a seed miss its bug, so each of these has a unit test that expects the failure:
 
 | Violation | Seed | What is known |
 |---|---|---|
-| `changed_dump` | 9100421 | After two index nodes are destroyed, a call gains `index_rows_lost` gaps. Its packets stay the same |
-| `late_seal` | 1005074 | After an outage, the answered leg of a failover is not linked. The first leg then has neither media nor a BYE |
-| `needless_gap` | 5005442 | `unknown_address` in a partial partition |
+| `changed_dump` | 9100421 | After two index nodes are destroyed, a call [gains `index_rows_lost` gaps](bugs/two-lost-replicas-add-gap.md). Its packets stay the same |
+| `needless_gap` | 5005442 | [`unknown_address` in a partial partition](bugs/delayed-binding-gives-unknown-address.md) |
 
 A sweep on 7bef312, before its last rebase, had no foreign packet and no silent loss in 824 drawn plans from seed 9100001, or in 209 runs
 with `--sniffer-faults`. That is too few to show a lower rate than before. Seven plans failed: three with a needless gap (9100003, 9100084 and

@@ -307,10 +307,10 @@ void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
   const InviteKeys keys = extract_invite_keys(state, event);
   for (const uint64_t key : keys.own_keys) state.legs.get_link_index().prefetch_key(key);
   if (is_first) link_new_leg(state, leg, event, keys);
+  leg.sdp_origin_hash = state.make_key(event.description.origin);
   if (!is_received_locally)
     return state.legs.get_link_index().add_key(leg, state.make_key(kCallId, event.message.call_id));
   if (!event.hop.is_sent_locally()) revoke_received_addresses(state, leg, event);
-  leg.sdp_origin_hash = state.make_key(event.description.origin);
   leg.link_keys.reserve(std::bit_ceil(keys.own_keys.size() + 1));
   for (const uint64_t key : keys.own_keys) state.legs.get_link_index().add_key(leg, key);
 }

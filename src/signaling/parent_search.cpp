@@ -154,6 +154,20 @@ class ParentSearch {
            });
   }
 
+  // True if the child has the unique value of `leg`, and repeats the numbers and the SDP origin of another
+  // child that has just failed.
+  bool is_next_attempt(const Leg& leg) const {
+    const std::string_view origin = event_.description.origin;
+    const auto is_previous_attempt = [&](const LegId& id) {
+      const Leg* sibling = state_.legs.find_leg(id);
+      return sibling && sibling->answered_at == 0 &&
+             std::abs(child_.start - sibling->end) <= kForwardingWindow &&
+             has_same_numbers(child_, *sibling) && sibling->sdp_origin_hash == state_.make_key(origin);
+    };
+    return key_.rule >= kIcid && key_.rule <= kCiscoGuid && !key_.is_placeholder && !origin.empty() &&
+           std::ranges::any_of(leg.children, is_previous_attempt);
+  }
+
   bool may_be_parent(const Leg& leg) const {
     const LinkRule rule = key_.rule;
     if (&leg == &child_ || !leg.has_sip) return false;
@@ -164,7 +178,8 @@ class ParentSearch {
     }
     // A loss may hide the end of the leg, whose port is then reused, or another INVITE with the same value.
     const bool is_in_doubt =
-        rule == kMediaAddress || state_.now < state_.signaling_loss_end + kTransactionTimeout;
+        rule == kMediaAddress ||
+        (state_.now < state_.signaling_loss_end + kTransactionTimeout && !is_next_attempt(leg));
     if (rule > kRelaySession && leg.start < state_.signaling_loss_end && is_in_doubt) return false;
     if (rule == kForwardedOffer) return has_sent_invite(leg) && awaits_answer_of_caller(leg);
     if (rule >= kFromTag) return has_received_invite(leg, true);

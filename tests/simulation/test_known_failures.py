@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.sweep import Result, get_kind, list_failures, run_seed
+from tests.simulation.sweep import Result, list_failures, run_seed
 
 DIRECTORY = Path(__file__).with_name("known-failures")
 EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue in README.md")
@@ -15,16 +15,6 @@ def run_plan(plan_file: Path, seed: int) -> Result:
     if "path_counts" not in result:
         raise RuntimeError(f"{plan_file} has no result: {result['violations']}")
     return result
-
-
-@EXPECTED_FAILURE
-@pytest.mark.parametrize("seed, kind", [
-    (9100421, "changed_dump"),
-    (1005074, "late_seal"),
-    (5005442, "needless_gap"),
-])
-def test_plan_has_no_violation(seed: int, kind: str) -> None:
-    assert kind not in map(get_kind, run_plan(DIRECTORY / f"{seed}.json", seed)["violations"])
 
 
 def test_ambiguous_gap_hides_a_packet_while_a_proxy_is_down() -> None:

@@ -328,6 +328,29 @@ TEST(AddressOwnership, CallWithoutAByeDiscoversNoAddressAfterItsMediaTimeout) {
     EXPECT_NE(record.expectation().expected_node(), kOtherRelay);
 }
 
+// Its last check is expected to fail: a known issue in README.md.
+TEST(AddressOwnership, DelayedBindingGivesNoGapToACallOnAnOutsideRelay) {
+  const auto count_gaps = [](TimeRange partition) {
+    Fabric fabric;
+    Call delayed = make_call(1);
+    delayed.proxy = kOtherProxy;
+    delayed.callee.address = *parse_ip_address(kCarrier);
+    Call outside = make_call(2);
+    outside.callee.address = delayed.callee.address;
+    outside.access.address = outside.core.address = *parse_ip_address(kNewAddress);
+    outside.core.port = delayed.core.port;
+    fabric.get_node(kOtherProxy).partition = partition;
+    fabric.start_call(1, outside);
+    fabric.send_call(5, 30, delayed, 100);
+    fabric.end_call(30, outside);
+    fabric.run_until(80);
+    return fabric.get_records(outside, kProxy, pb::Record::kGap).size();
+  };
+  EXPECT_EQ(count_gaps({}), 0);
+  const size_t gap_count = count_gaps({get_time(3), get_time(20)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gap_count, 0), "gap_count");
+}
+
 TEST(AddressOwnership, UnknownPublicAddressGivesPacketsOrGapDespiteUnrelatedRtp) {
   for (const bool are_peers_behind_nat : {false, true}) {
     Fabric fabric;

@@ -197,6 +197,23 @@ TEST_F(LinkingTest, SharedValueProvesNothingAfterCaptureLoss) {
   EXPECT_THAT(get_links("proxy", child), IsEmpty());
 }
 
+TEST_F(LinkingTest, SharedValueLinksAFailoverAfterCaptureLoss) {
+  incoming.headers = "P-Charging-Vector: icid-value=5f0c2a9be41d7733\r\n";
+  const std::string sdp = format_sdp("198.18.1.9:30002").insert(5, "o=- 7 7 IN IP4 198.18.1.9\r\n");
+  send_invite(incoming);
+  outgoing = {.flow = kGatewayHop, .call_id = "b", .headers = incoming.headers};
+  send_invite(outgoing, sdp);
+  nodes["proxy"].tracker->add_signaling_loss({now, now + kMillisecond});
+  advance_time(2 * kSecond);
+  send_response(outgoing, 503);
+  const TestDialog other{.flow = kGatewayHop, .call_id = "c", .headers = incoming.headers};
+  send_invite(other);
+  outgoing.call_id = "d";
+  send_invite(outgoing, sdp);
+  EXPECT_THAT(get_links("proxy", other), IsEmpty());
+  EXPECT_THAT(get_links("proxy", outgoing), ElementsAre("PARENT a icid"));
+}
+
 TEST_F(LinkingTest, NilSessionIdAndEqualNumbersOnlyRelateCalls) {
   incoming.headers = fmt::format("Session-ID: {:032}\r\n", 0);
   outgoing = {.flow = kGatewayHop, .call_id = "b", .headers = incoming.headers};
