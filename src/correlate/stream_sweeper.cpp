@@ -13,6 +13,15 @@ constexpr Duration kDiscardRetention = 10 * kMinute;
 constexpr int64_t kTicksPerSweep = kSecond / kTickInterval;
 // A range stays for up to this time after its end, as evidence for provisional ranges.
 constexpr Duration kEvidenceRetention = 5 * kMinute;
+// DTLS retransmits after up to 60 s (RFC 6347), and STUN keep-alives are at least 15 s apart (RFC 8445).
+constexpr Duration kMaxRetransmissionInterval = 62 * kSecond;
+
+// True if only `stream` can tell the owner of a retransmission on its addresses.
+bool awaits_retransmission(const Stream& stream, Timestamp now) {
+  return (stream.key.kind == StreamKind::kDtls || stream.key.kind == StreamKind::kStun) &&
+         stream.ranges.size() == 1 && stream.ranges[0].verdict.is_attributed() &&
+         stream.last_time + kMaxRetransmissionInterval > now;
+}
 
 }  // namespace
 
@@ -111,7 +120,7 @@ bool StreamSweeper::is_first_range_needed(const Stream& stream) const {
   if (stream.is_pinned) return true;
   const Timestamp end = stream.get_last_packet_time(0);
   // A delayed binding can make any stream of its time evidence.
-  return (stream.needed_until > state_.now ||
+  return (stream.needed_until > state_.now || awaits_retransmission(stream, state_.now) ||
           (stream.key.has_ssrc() && state_.coverage.has_silent_source(end))) &&
          end + kEvidenceRetention > state_.now &&
          state_.streams.get_stream_count() < StreamTable::kMaxStreamCount / 4;

@@ -147,6 +147,10 @@ bool may_have_uncaptured_conversation(const CallMedia& call) {
       directions.insert(hop->direction());
   }
   if (directions.contains(kCallerToCallee) && directions.contains(kCalleeToCaller)) return false;
+  const auto has_direct_candidates = [](const pb::ManifestLeg& leg) {
+    return leg.state().has_direct_candidates();
+  };
+  if (directions.empty() && std::ranges::any_of(call.manifest.legs(), has_direct_candidates)) return true;
   // The media nodes include those of a second answer, which the caller ends at once.
   std::vector<const pb::Attempt*> attempts = list_callee_attempts(call.manifest);
   if (is_on_media_path)

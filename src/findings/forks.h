@@ -5,7 +5,8 @@
 // A call's dump also holds the media of the forks that lost, which says nothing about its conversation.
 namespace callcap::faults {
 
-// True if all captured media can be that of forks that lost, while the conversation bypasses the nodes.
+// True if all captured media can be that of forks or ICE candidates that lost, while the conversation
+// bypasses the nodes.
 bool may_have_uncaptured_conversation(const CallMedia& call);
 
 // Returns `call.hops` without the streams that come from a fork that lost.

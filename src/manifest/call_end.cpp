@@ -10,6 +10,8 @@ namespace {
 
 // From a call's first INVITE to its forwarded copy. Below the retransmission interval.
 constexpr Duration kMaxForwardingDelay = 400 * kMillisecond;
+// ICE's checks of a candidate pair end within a STUN transaction's timeout (RFC 8489).
+constexpr Duration kIceTimeout = 40 * kSecond;
 
 class CallEndFinder {
  public:
@@ -141,7 +143,9 @@ class CallEndFinder {
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.states) {
         const pb::LegRecord& state = record->leg_state();
-        has_direct_media |= state.end() == 0 && state.has_direct_media();
+        const bool may_have_selected_direct_path =
+            state.has_direct_candidates() && last_media_ < state.last_sdp_time() + kIceTimeout;
+        has_direct_media |= state.end() == 0 && (state.has_direct_media() || may_have_selected_direct_path);
         // Release 0.3.0 sets no last_sdp_time. A node that only saw the answer does not know the media nodes.
         has_media_node |= !state.media_nodes().empty() ||
                           (state.answered_at() != 0 &&

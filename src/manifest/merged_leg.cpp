@@ -72,6 +72,7 @@ pb::LegRecord merge_states(const CallLeg& leg) {
     if (merged.media_nodes().empty()) *merged.mutable_media_nodes() = state.media_nodes();
     add_missing_numbers(state.other_from_numbers(), *merged.mutable_other_from_numbers());
     add_missing_numbers(state.other_to_numbers(), *merged.mutable_other_to_numbers());
+    if (state.has_direct_candidates()) merged.set_has_direct_candidates(true);
     if (state.has_srtp_keys()) merged.set_has_srtp_keys(true);
     if (state.is_recording_session()) merged.set_is_recording_session(true);
     if (merged.replaced_party() == pb::StreamRecord::UNKNOWN)

@@ -78,7 +78,7 @@ class BindingUpdate {
         };
         if (negotiation.is_confirmed && !negotiation.is_control && !is_rejected &&
             !std::ranges::all_of(peer_addresses, is_on_same_host))
-          add_media_nodes(address);
+          add_media_nodes(address, peer_addresses);
         for (const MediaAddress& peer_address : peer_addresses) {
           // The peer of a candidate without a counterpart has an address that is in no SDP.
           const bool is_pair = peer_address.is_tcp == address.is_tcp;
@@ -94,6 +94,8 @@ class BindingUpdate {
     if (outside_address_count_ + cluster_address_count_ == 0) return;
     const bool is_direct = !leg_.media_nodes.empty() && cluster_address_count_ == 0;
     if (std::exchange(leg_.has_direct_media, is_direct) != is_direct) state_.mark_changed(leg_);
+    const bool can_be_direct = has_outside_candidate_pair_ && cluster_address_count_ > 0;
+    if (std::exchange(leg_.has_direct_candidates, can_be_direct) != can_be_direct) state_.mark_changed(leg_);
   }
 
   void end_obsolete_bindings() {
@@ -127,12 +129,21 @@ class BindingUpdate {
     return has_owned_address(*state_.topology, state_.options.node, party.signaling.address);
   }
 
-  void add_media_nodes(const MediaAddress& address) {
+  bool is_outside_cluster(const MediaAddress& address) const {
+    return state_.topology->get_history(address.rtp.address).empty();
+  }
+
+  void add_media_nodes(const MediaAddress& address, const MediaAddresses& peer_addresses) {
     const Topology::Owners owners =
         state_.topology->list_owners(address.rtp.address, {state_.now, state_.now + 1});
-    ++(state_.topology->get_history(address.rtp.address).empty() ? outside_address_count_
-                                                                 : cluster_address_count_);
+    ++(is_outside_cluster(address) ? outside_address_count_ : cluster_address_count_);
     if (!address.media->type.empty()) return;
+    const auto is_outside_candidate = [&](const MediaAddress& other) {
+      return other.media && other.media->ice_session_hash != 0 && is_outside_cluster(other) &&
+             other.rtp.address.is_ipv4() == address.rtp.address.is_ipv4();
+    };
+    has_outside_candidate_pair_ |=
+        is_outside_candidate(address) && std::ranges::any_of(peer_addresses, is_outside_candidate);
     for (const AddressOwner* owner : owners) {
       const NodeId node = state_.get_node_id(owner->node);
       if (std::ranges::count(leg_.media_nodes, node) != 0) continue;
@@ -205,6 +216,7 @@ class BindingUpdate {
   const HepOrigin hep_;      // Of new bindings.
   size_t needed_count_ = 0;  // The elements of Leg::derived_bindings from this index on are obsolete so far.
   size_t cluster_address_count_ = 0;  // In the SDP of confirmed dialogs, as is the next.
+  bool has_outside_candidate_pair_ = false;
   size_t outside_address_count_ = 0;
 };
 

@@ -351,10 +351,11 @@ struct LegBindings {
   std::vector<uint64_t> ended_binding_ids;
   std::vector<NodeId> media_nodes;
   bool has_direct_media = false;
+  bool has_direct_candidates = false;
 
   void serialize(auto& archive) {
     archive(derived_bindings, ended_bindings, media_formats, local_bindings, ended_binding_ids, media_nodes,
-            has_direct_media);
+            has_direct_media, has_direct_candidates);
   }
 };
 

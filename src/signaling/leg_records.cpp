@@ -52,6 +52,7 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   }
   for (const TimeRange& hold : leg.holds) *record.add_holds() = to_proto(hold);
   record.set_has_direct_media(leg.has_direct_media);
+  record.set_has_direct_candidates(leg.has_direct_candidates);
   for (const NodeId node : leg.media_nodes) record.add_media_nodes(state.node_names[node]);
 }
 

@@ -21,7 +21,7 @@ ALLOCATE_REQUEST, ALLOCATE_SUCCESS = 0x003, 0x103
 
 class Dump:
     def __init__(self, manifest: dict, directory: Path) -> None:
-        self.gaps = manifest["gaps"]
+        self.manifest, self.gaps = manifest, manifest["gaps"]
         self.packets = {packet.frame[14:] for packet in read_pcapng(directory / f"{manifest['id']}.pcapng")}
 
     def count_packets(self, packets: list[TimedPacket]) -> int:
