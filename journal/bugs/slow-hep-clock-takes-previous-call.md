@@ -12,5 +12,5 @@ holder.
 
 **Test.** The split case `slow-hep-clock-takes-previous-call`.
 
-**Cost.** That stream is withheld with a gap, although 0.3.0 was exact. Media could tell a clock error from a delay, which is not
-done. The split case `slow-hep-clock-withholds-call` is the expected failure.
+**Cost.** That stream is withheld with a gap, although 0.3.0 was exact, unless it starts and stops as the first call's copies are
+captured. That shows a clock error, as in the split case `slow-hep-clock-withholds-call`.

@@ -126,6 +126,24 @@ bool is_later_call(const BindingMatch& older, const BindingMatch& newer) {
   return older.binding->range.start < newer.binding->range.start && !older.has_same_call(newer);
 }
 
+// True if the range started and stopped as the HEP copies of `older` were captured, and before those of
+// `newer`. They were then on time, and `newer` seems to overlap the range only because their sender's clock
+// is slow.
+bool disproves_hep_delay(const RangeContext& context, const BindingMatch& older, const BindingMatch& newer) {
+  const MediaBinding& binding = *older.binding;
+  const Timestamp start = binding.range.start + binding.hep.get_delay();
+  const auto is_earlier_rtp = [&](const StreamHistory* other) {
+    return other->key.kind == StreamKind::kRtp &&
+           TimeRange{binding.range.start - kTimeTolerance, start - kTimeTolerance}.contains(
+               other->first_time);
+  };
+  return newer.binding->hep.get_delay() != 0 && older.has_both_addresses() && is_later_call(older, newer) &&
+         context.run_end < newer.binding->range.start + newer.binding->hep.get_delay() &&
+         TimeRange{start - kTimeTolerance, start + kSecond}.contains(context.run_start) &&
+         std::abs(context.run_end - binding.range.end) <= kTimeTolerance &&
+         std::ranges::none_of(context.list_flow_streams(), is_earlier_rtp);
+}
+
 // True if the range cannot be early media of `newer`, because `older` still had the port.
 bool precedes_release(const RangeContext& context, const BindingMatch& older, const BindingMatch& newer) {
   const Timestamp release_time = older.binding->range.end;
@@ -260,7 +278,9 @@ BindingMatches match_bindings(const RangeContext& context) {
   if (all.size() > kMaxUnsharedCount) return all;
   BindingMatches matches;
   for (const BindingMatch& newer : all) {
-    if (std::ranges::none_of(all, [&](const auto& older) { return precedes_release(context, older, newer); }))
+    if (std::ranges::none_of(all, [&](const auto& older) {
+          return precedes_release(context, older, newer) || disproves_hep_delay(context, older, newer);
+        }))
       matches.push_back(newer);
   }
   for (BindingMatch& older : matches) {
@@ -301,8 +321,29 @@ StreamList list_binding_streams(const StreamIndex& streams, const MediaBinding& 
 
 bool may_follow_hep_stall(const RangeContext& context, const BindingMatch& match) {
   const MediaBinding& binding = *match.binding;
-  if (!binding.hep.is_copy ||
-      context.has_elapsed(std::min(context.run_start + signaling::kMaxHepDelay, binding.range.end + kSecond)))
+  if (!binding.hep.is_copy) return false;
+  const TimeRange copy_times = {context.run_start, context.run_start + signaling::kMaxHepDelay};
+  // Only the node that reads the copies knows how far they have arrived. Another would have to delay every
+  // call.
+  const Endpoint& remote = match.is_source ? context.key.destination : context.key.source;
+  const bool may_lack_copies = binding.sender.empty()
+                                   ? context.coverage.get_last_hep_time() < context.run_start
+                                   : !match.has_both_addresses() && !binding.is_nat_of_peer(remote.address);
+  if (may_lack_copies && !context.has_elapsed(std::min(copy_times.end, binding.range.end + kSecond)))
+    return true;
+  const bool stops_with_binding =
+      context.has_elapsed(binding.range.end + kSecond) &&
+      TimeRange{binding.range.end - binding.hep.get_delay() - kSecond, binding.range.end + kSecond / 2}
+          .contains(context.run_end);
+  // A fast clock can hide the delay of the copies, and with it that the later call had already begun.
+  const auto is_of_later_call = [&](const MediaBinding* other) {
+    return other->hep.is_copy && !other->call.is_same_call(binding.call) &&
+           copy_times.contains(other->call_start);
+  };
+  const Endpoint& local = match.is_source ? context.key.source : context.key.destination;
+  if (stops_with_binding ||
+      (context.has_elapsed(copy_times.end) &&
+       std::ranges::none_of(context.bindings.list_pair_bindings(local, remote), is_of_later_call)))
     return false;
   if (context.is_rtp() && context.run_start > binding.range.start + binding.hep.get_delay() + kAnswerWindow)
     return true;

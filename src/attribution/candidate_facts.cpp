@@ -396,8 +396,11 @@ const StreamHistory* CandidateInspector::find_competing_stream(bool is_source,
       !includes_same_flow &&
       (std::ranges::any_of(matches_, ends_with_run) ||
        (address_ == AddressMatch::kHost && context_.run_end > context_.run_start + kMaxBriefDuration));
+  // A run that waited for HEP copies would otherwise have had its verdict before its successor began.
+  const bool has_waited = binding.hep.is_copy && context_.run_end > context_.run_start + kMaxReactionTime;
   const Timestamp last_start =
-      std::min(context_.run_end + (can_be_replaced ? -kTimeTolerance : kTimeTolerance), last_binding_end_);
+      std::min(context_.run_end + (can_be_replaced || has_waited ? -kTimeTolerance : kTimeTolerance),
+               last_binding_end_);
   const auto is_competing = [&](const StreamHistory* other) {
     if (other == &context_.stream || other->key.kind != StreamKind::kRtp ||
         !(is_source ? other->is_sent : other->is_received) ||

@@ -35,6 +35,9 @@ class EvidenceCoverage {
   void add_backlog(const TimeRange& range);
   // Call it at every tick. This node's own bindings are complete before `local_watermark`.
   void advance_time(Timestamp now, Timestamp local_watermark);
+  // See Tracker::get_last_hep_time.
+  void set_last_hep_time(Timestamp time) { last_hep_time_ = time; }
+  Timestamp get_last_hep_time() const { return last_hep_time_; }
   Timestamp get_local_watermark() const { return local_watermark_; }
   // Removes the sources that have been silent for an hour, unless `is_member`.
   // The bindings of a removed source are never confirmed.
@@ -63,7 +66,7 @@ class EvidenceCoverage {
 
   void serialize(auto& archive) {
     archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_,
-            earliest_watermark_, earliest_idle_watermark_, last_hole_end_, local_watermark_);
+            earliest_watermark_, earliest_idle_watermark_, last_hole_end_, local_watermark_, last_hep_time_);
   }
 
  private:
@@ -93,6 +96,7 @@ class EvidenceCoverage {
   Timestamp earliest_idle_watermark_ = kMaxTimestamp;
   Timestamp last_hole_end_ = 0;
   Timestamp local_watermark_ = kMaxTimestamp;
+  Timestamp last_hep_time_ = 0;
   std::set<std::string> requested_sources_;
   Timestamp requested_time_ = 0;
 };

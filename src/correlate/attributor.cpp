@@ -6,6 +6,7 @@
 
 #include "attribution/evidence_text.h"
 #include "records/conversions.h"
+#include "signaling/leg_limits.h"
 
 namespace callcap {
 namespace {
@@ -186,6 +187,8 @@ void Attributor::add_binding(MediaBinding binding) {
     for (const Endpoint& endpoint : {binding.peer, binding.peer_rtcp})
       filters_.capture_endpoint(endpoint, binding.call.leg, binding.get_earliest_media_time());
   }
+  if (is_new && !binding.is_shed && binding.hep.is_copy && binding.has_local() && binding.has_peer())
+    report_media_before_copy(binding);
   if (has_ended && !binding.has_local()) filters_.add_unannounced_port(binding, binding.range);
   if (!is_new || !binding.has_local()) return;
   for (const uint32_t index : find_affected_slots(make_change(binding, binding.local))) {
@@ -193,6 +196,33 @@ void Attributor::add_binding(MediaBinding binding) {
     if (!stream.ranges.back().verdict.is_attributed_to(binding.call))
       filters_.yield_shed_filter(stream, binding);
   }
+}
+
+void Attributor::report_media_before_copy(const MediaBinding& binding) {
+  const TimeRange window = {binding.range.start + binding.hep.get_delay() - signaling::kMaxHepDelay,
+                            binding.call_start - kTimeTolerance};
+  if (window.is_empty()) return;
+  const auto has_no_call = [](const Discard& discard) { return discard.known_call == LegId{}; };
+  TimeRange range = intersect_ranges(discards_.find_overlap(binding.local, window, has_no_call),
+                                     discards_.find_overlap(binding.peer, window, has_no_call));
+  for (const uint32_t slot : find_affected_slots(make_change(binding, binding.local))) {
+    const Stream& stream = state_.streams.get_slot(slot);
+    if (stream.key.kind != StreamKind::kRtp ||
+        (!binding.is_peer(stream.key.source) && !binding.is_peer(stream.key.destination)))
+      continue;
+    for (size_t index = 0; index < stream.ranges.size(); ++index) {
+      if (stream.ranges[index].verdict.is_attributed() || !window.contains(stream.get_run_start(index)))
+        continue;
+      range.start =
+          range.is_empty() ? stream.ranges[index].start : std::min(range.start, stream.ranges[index].start);
+      range.end = range.start + 1;
+    }
+  }
+  if (range.is_empty()) return;
+  // A sender that is older than its call is attributed only from shortly after the answer.
+  state_.add_gap(binding.call.leg, {range.start, binding.range.start + kSecond}, "ambiguous",
+                 "Packets on " + format_endpoint(binding.local) + " preceded the HEP copy of their SDP");
+  state_.output.records.back().set_time(binding.range.start);
 }
 
 Attributor::BindingChange Attributor::make_change(const MediaBinding& binding, const Endpoint& endpoint) {

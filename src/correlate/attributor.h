@@ -56,6 +56,9 @@ class Attributor {
   };
 
   TimeRange find_discards(const MediaBinding& binding, const Endpoint& endpoint) const;
+  // Gives a gap for RTP without an owner that had both addresses of `binding` before it. A fast clock of the
+  // HEP sender can hide that its copy was late.
+  void report_media_before_copy(const MediaBinding& binding);
   void report_late_bindings(Timestamp time);
   // If `is_ambiguous`, another call has the packets, and `leg` has only become a candidate for them.
   void report_discarded_packets(const LegId& leg, const Endpoint& endpoint, const TimeRange& range,

@@ -216,11 +216,15 @@ class Tracker::Implementation : public MessageSink {
                           message.direction,
                           {},
                           !hep.is_truncated};
+    const Duration copy_delay =
+        hep.is_report
+            ? 0
+            : state_.hep_delay.measure_delay(state_.make_key(message.source.address), hep.time, state_.now);
     bool has_message = false;
     bool has_other_bytes = false;
     while (!remaining.empty() && !hep.is_report) {
       copy.text = remaining;
-      const auto [size, owner] = handle_plain_message(copy, &hep);
+      const auto [size, owner] = handle_plain_message(copy, &hep, copy_delay);
       has_message |= size != 0;
       if (owner.kind != MessageOwner::Kind::kCall) {
         has_other_bytes |= size != 0 || hep.is_from_stream;
@@ -252,7 +256,8 @@ class Tracker::Implementation : public MessageSink {
   }
 
   // `hep` is the packet that holds `message`, or null.
-  MessageResult handle_plain_message(const TransportMessage& message, const HepPacket* hep) {
+  MessageResult handle_plain_message(const TransportMessage& message, const HepPacket* hep,
+                                     Duration copy_delay = 0) {
     const bool is_hep_copy = hep != nullptr;
     const std::string_view text = message.text;
     if (get_channel_message_size(text) && !is_hep_copy)
@@ -262,8 +267,7 @@ class Tracker::Implementation : public MessageSink {
     if (!sip && !control) return {};
     Hop hop = state_.resolve_hop(message.source, message.destination, message.direction);
     hop.is_hep_copy = is_hep_copy;
-    if (hep && TimeRange{kOrderingMargin, kMaxHepDelay}.contains(state_.now - hep->time))
-      hop.copy_delay = state_.now - hep->time;
+    hop.copy_delay = copy_delay;
     if (sip) sip_moves_.add_message(hop);
     if (sip) {
       const size_t size = sip->header_size == 0 ? text.size() : sip->header_size + sip->body.size();
@@ -448,6 +452,10 @@ TrackerOutput& Tracker::get_output() { return implementation_->get_state().outpu
 Timestamp Tracker::get_watermark() const {
   const TrackerState& state = implementation_->get_state();
   return state.hep_delay.get_watermark(state.now);
+}
+
+Timestamp Tracker::get_last_hep_time() const {
+  return implementation_->get_state().hep_delay.get_last_send_time();
 }
 
 bool Tracker::has_unpublished_leg(uint64_t call_id_hash) const {

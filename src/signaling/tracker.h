@@ -98,6 +98,8 @@ class Tracker {
   void advance_time(Timestamp time);
   // Returns the time before which no late HEP copy can start or end a binding, or kMaxTimestamp.
   Timestamp get_watermark() const;
+  // The time of the SIP message in the latest HEP copy.
+  Timestamp get_last_hep_time() const;
   // Outputs the packets and records that are still delayed.
   void finish_input();
 

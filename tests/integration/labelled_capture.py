@@ -110,6 +110,7 @@ class Dialog:
     invite_headers: str = ""
     hep_delay: float | None = None
     hep_clock_offset: float = 0
+    hep_stall: tuple[float, float] = (0, 0)  # The copies of this time are sent at its end.
 
     def __post_init__(self) -> None:
         self.branch = self.capture.make_token()
@@ -137,6 +138,8 @@ class Dialog:
         if self.hep_delay is not None:
             data = encode_hep(source, destination, data, time + self.hep_clock_offset)
             time, source, destination = time + self.hep_delay, (SERVER, 9999), (COLLECTOR, 9060)
+            if self.hep_stall[0] <= time < self.hep_stall[1]:
+                time = self.hep_stall[1] + time / 1000
         self.capture.send_udp(self.call, time, source, destination, data)
 
     def send_invite(self, time: float, media: Endpoint) -> None:

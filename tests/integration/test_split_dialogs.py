@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
+from test_split_cases import EXPECTED_FAILURE
 
 MEDIA = (CALLER, 4000), (SERVER, 6000), (SERVER, 6002), (CALLEE, 4000)
 IDENTIFIERS = {
@@ -48,6 +49,21 @@ def test_forwarded_outcome_links_legs_without_a_common_number(
         capture.send_audio("a", time + 0.4, time + 10, *MEDIA)
         outgoing.send_bye(time + 10, is_from_callee=True)
         incoming.send_bye(time + 10.02, is_from_callee=True)
+    capture.assert_dumps(tmp_path)
+
+
+@EXPECTED_FAILURE
+def test_from_tag_links_a_leg_that_follows_an_announcement(tmp_path: Path) -> None:
+    test_forwarded_outcome_links_legs_without_a_common_number("tag", 2, "announcement", tmp_path)
+
+
+@EXPECTED_FAILURE
+def test_new_from_tag_after_a_challenge_continues_the_call(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for start, status in (0, 407), (0.1, 486):
+        dialog = Dialog(capture, "a", CALLER, SERVER, "one-id")
+        dialog.send_invite(start, MEDIA[0])
+        dialog.send_message(start + 0.05, "INVITE", status)
     capture.assert_dumps(tmp_path)
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from capture_files import Packet, encode_pcap, read_pcapng
 from synthetic_call import PCMU_SECTION, START_SECONDS, SyntheticCall, encode_ip, encode_udp
-from test_split_cases import parse_time_us, split_manifests
+from test_split_cases import EXPECTED_FAILURE, parse_time_us, split_manifests
 
 Endpoint = tuple[str, int]
 TimedPacket = tuple[float, bytes]
@@ -189,7 +189,7 @@ def delay_in_hep(packets: list[TimedPacket], delay: float) -> list[TimedPacket]:
             for time, packet in packets]
 
 
-@pytest.mark.parametrize("delay", [3, 20])
+@pytest.mark.parametrize("delay", [3, 20, pytest.param(40, marks=EXPECTED_FAILURE)])
 @pytest.mark.parametrize(("node", "host"), [("gw1", GATEWAY), ("media1", MEDIA_HOST)])
 @pytest.mark.parametrize("protocol", ["mrcp", "turn"])
 def test_media_before_a_late_hep_copy_is_not_lost_silently(protocol: str, node: str, host: str, delay: int,

@@ -52,7 +52,8 @@ def test_call_that_ends_before_its_copies_arrive_is_linked(delays: tuple, tmp_pa
     capture.assert_dumps(tmp_path)
 
 
-@pytest.mark.parametrize(("delay", "clock_offset"), [(0.001, 0), (0.001, -2), (2, 0)])
+@pytest.mark.parametrize(("delay", "clock_offset"),
+                         [(0.001, 0), (0.001, -2), (2, 0), pytest.param(0.001, -20, marks=EXPECTED_FAILURE)])
 @pytest.mark.parametrize("end", [10, 50])
 def test_leg_that_follows_an_announcement_is_linked(delay: float, clock_offset: int, end: int,
                                                     tmp_path: Path) -> None:
@@ -83,3 +84,49 @@ def test_offer_before_the_copy_of_its_invite_starts_the_next_call(
         outgoing = Dialog(capture, call, SERVER, CALLEE, *names, hep_delay=None if has_plain_hop else delay)
         send_call(incoming, outgoing, start, RELAY)
     capture.assert_dumps(tmp_path)
+
+
+def send_gateway_call(dialog: Dialog, start: float, caller_port: int, gateway_port: int) -> None:
+    media = (CALLER, caller_port), (SERVER, gateway_port)
+    dialog.send_invite(start, media[0])
+    dialog.send_answer(start + 0.2, media[1])
+    dialog.capture.send_audio(dialog.call, start + 0.25, start + 8, *media)
+    dialog.send_bye(start + 8)
+
+
+@pytest.mark.parametrize("second_ports", [(4010, 6010), (4010, 6000), (4000, 6000)])
+@pytest.mark.parametrize(("delay", "clock_offset"), [(2, 1), (2, 5), (20, 20)])
+def test_delay_that_a_fast_clock_hides_gives_gaps(delay: int, clock_offset: int,
+                                                  second_ports: tuple[int, int], tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for call, start, ports in ("a", 0, (4000, 6000)), ("b", 9, second_ports):
+        dialog = Dialog(capture, call, CALLER, SERVER, hep_delay=delay, hep_clock_offset=clock_offset)
+        send_gateway_call(dialog, start, *ports)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
+
+
+@EXPECTED_FAILURE
+def test_audio_that_late_copies_withhold_is_no_finding(tmp_path: Path) -> None:
+    test_delay_that_a_fast_clock_hides_gives_gaps(20, 0, (4000, 6000), tmp_path)
+
+
+@pytest.mark.parametrize("clock_offset", [2, 3600])
+def test_earlier_copies_reveal_a_fast_clock(clock_offset: int, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for call, start, delay in ("a", 0, 0.001), ("b", 20, 2):
+        dialog = Dialog(capture, call, CALLER, SERVER, hep_delay=delay, hep_clock_offset=clock_offset)
+        send_gateway_call(dialog, start, 4000 + start, 6000 + start)
+    capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("stall_end", [4, 25])
+@pytest.mark.parametrize("caller_port", [4000, 4002])
+def test_stall_after_a_call_without_media(caller_port: int, stall_end: int, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    rejected, answered = (Dialog(capture, call, CALLER, SERVER, hep_delay=0, hep_stall=(1, stall_end))
+                          for call in "ab")
+    rejected.send_invite(0, (CALLER, 4000))
+    rejected.send_message(0.2, "INVITE", 183, (SERVER, 6000))
+    rejected.send_message(1, "INVITE", 486)
+    send_gateway_call(answered, 1.3, caller_port, 6000)
+    capture.assert_dumps(tmp_path, allow_gaps=caller_port == 4000)
