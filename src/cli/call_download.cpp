@@ -50,19 +50,12 @@ void print_gaps(const ApiClient& client, ApiResponse& download) {
 
 // Commits `file` or reports the refusal, and returns the exit code.
 StatusOr<int> finish_download(const ApiClient& client, const DownloadOptions& options,
-                              const std::string& format, const QueryParameters& parameters,
-                              ApiResponse& response, OutputFile& file) {
+                              const std::string& format, ApiResponse& response, OutputFile& file) {
   if (response.status != 200) return report_refusal(response);
   const std::string content = response.headers["callcap-content"];
   const bool is_partial = content.starts_with("partial");
   const bool is_provisional = content.ends_with("provisional");
   const bool is_marked = is_partial || is_provisional;
-  const auto get_parameter = [&](const char* name) {
-    return parameters.contains(name) ? parameters.at(name) : "";
-  };
-  if (!is_partial && (get_parameter("no_payload") == "true" || !get_parameter("peer").empty()))
-    return absl::UnimplementedError(
-        fmt::format("{} ignored --peer or --no-payload: upgrade that node", response.url));
   ASSIGN_OR_RETURN(const std::string path, file.commit_file(make_file_stem(response.headers["callcap-id"]) +
                                                             (is_marked ? '.' + content : "") + '.' + format));
   if (options.output != "-") fmt::print(stderr, "Wrote {} ({})\n", path, format_byte_count(file.get_size()));
@@ -103,7 +96,7 @@ StatusOr<int> download_file(const ApiClient& client, const DownloadOptions& opti
   ASSIGN_OR_RETURN(const std::unique_ptr<OutputFile> file, OutputFile::open_output(options.output));
   const std::string target = make_call_target(options.call_id, format, parameters);
   ASSIGN_OR_RETURN(ApiResponse response, download_when_sealed(client, target, options.waits, *file));
-  return finish_download(client, options, format, parameters, response, *file);
+  return finish_download(client, options, format, response, *file);
 }
 
 StatusOr<int> download_calls(const ApiClient& client, const Json& calls, const std::string& output_directory,
@@ -125,7 +118,7 @@ StatusOr<int> download_calls(const ApiClient& client, const Json& calls, const s
     const std::lock_guard lock(mutex);
     fmt::print(stderr, "[{}/{}] {}", ++finished_count, calls.size(),
                response.status == 200 ? "" : get_text(call, "id") + ": ");
-    return finish_download(own_client, options, content.format, parameters, response, *file);
+    return finish_download(own_client, options, content.format, response, *file);
   };
   const auto download_remaining_calls = [&](const ApiClient& own_client) {
     for (size_t index = next_index++; index < calls.size(); index = next_index++) {
