@@ -15,3 +15,5 @@ replica applies it from there.
 **From a standalone node to a cluster.** A replica has one horizon for all calls, so the node's would hide the cluster's own older calls.
 Such a restore instead writes the horizon into each restored record that precedes it. The test is
 `RaisedRetentionTest.StandaloneBackupBringsNoExpiredCallIntoAClusterAndHidesNoneOfItsCalls`.
+
+[Since a further bug](restore-hides-sealed-calls.md), every restore does so, and none uses the loss rows.

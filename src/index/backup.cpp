@@ -53,7 +53,6 @@ class PartWriter {
     part_.mutable_complete_times()->Assign(complete_times.begin(), complete_times.end());
     part_.set_cluster_id(progress.cluster_id());
     part_.set_retention_horizon(progress.saved_retention_horizon());
-    part_.set_is_standalone(progress.cursors().empty());
     return write_part();
   }
 

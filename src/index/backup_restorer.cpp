@@ -76,12 +76,10 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
                         return verify_backup(*file, get_cluster_id(context_.hash_key));
                       }));
   progress_message_ = fmt::format("the restore of {} is at byte 0", path);
+  const Timestamp horizon = last_part.retention_horizon();
   // A horizon in the future is from before a step back of cluster time.
-  const Timestamp horizon =
-      last_part.retention_horizon() <= context_.clock.get_time() ? last_part.retention_horizon() : 0;
-  // The horizon of a standalone node must not hide the older calls of the cluster that it joins.
-  const bool is_same_index = last_part.is_standalone() == context_.is_standalone;
-  if (is_same_index) co_await restore_horizon(horizon);
+  const bool has_later_horizon =
+      horizon > context_.get_retention_horizon() && horizon <= context_.clock.get_time();
   // A replica records its losses before it counts, so all those of the past precede `start_time`.
   std::vector<pb::Row> empty_rows;
   for (size_t shard = 0; shard < kShardCount; ++shard)
@@ -95,7 +93,7 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
     progress_message_ = fmt::format("the restore of {} is at byte {}", path, offset);
     CO_ASSIGN_OR_RETURN(part, co_await run_job([&] { return read_backup_part(*file, offset); }));
     for (pb::Row& row : *part.mutable_rows()) {
-      if (!is_same_index) add_horizon_to_records(row, horizon);
+      if (has_later_horizon) add_horizon_to_records(row, horizon);
       if (const auto losses = loss_rows.find(row.key()); losses != loss_rows.end())
         losses->second += row.values();
     }
@@ -115,15 +113,6 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
   co_await write_rows(std::move(restorations));
   spdlog::info("restored {}", path);
   co_return co_await run_job([&] { return context_.disk.remove_file(path); });
-}
-
-Task<> BackupRestorer::restore_horizon(Timestamp horizon) {
-  if (horizon <= context_.get_retention_horizon()) co_return;
-  std::vector<pb::Row> rows;
-  for (size_t shard = 0; shard < kShardCount; ++shard) rows.push_back(make_horizon_row(shard, horizon));
-  co_await write_rows(std::move(rows));
-  // Replicas read their loss rows once per tick, and must do so before they get the expired calls.
-  co_await sleep_for(context_.loop, 2 * kMaintenanceTick.interval);
 }
 
 Task<> BackupRestorer::write_rows(std::vector<pb::Row> rows) {

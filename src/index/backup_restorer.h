@@ -18,8 +18,6 @@ class BackupRestorer {
  private:
   Task<Status> restore_files();
   Task<Status> restore_file(std::string path);
-  // Hides the calls that had expired at the backup, if the retention has been raised since they did.
-  Task<> restore_horizon(Timestamp horizon);
   // Retries until a quorum has `rows`.
   Task<> write_rows(std::vector<pb::Row> rows);
 

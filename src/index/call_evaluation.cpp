@@ -11,6 +11,7 @@
 #include "manifest/deletions.h"
 #include "manifest/kept_call.h"
 #include "manifest/manifest.h"
+#include "manifest/restored_records.h"
 #include "manifest/takeovers.h"
 #include "manifest/timeouts.h"
 #include "manifest/unstored_capture.h"
@@ -57,6 +58,7 @@ std::vector<const pb::Record*> parse_records(const RowSet& legs, google::protobu
       records.push_back(record);
     }
   }
+  remove_restored_duplicates(records);
   for (pb::Record& fragment : make_claimed_fragments(records))
     records.push_back(&(*google::protobuf::Arena::CreateMessage<pb::Record>(&arena) = std::move(fragment)));
   return records;
@@ -290,16 +292,6 @@ Timestamp find_retention_start(const Call& call) {
   return start;
 }
 
-Timestamp find_latest_horizon(std::span<const pb::Record* const> records, Timestamp horizon) {
-  for (const pb::Record* record : records) horizon = std::max(horizon, record->restored_horizon());
-  return horizon;
-}
-
-bool has_expired(const Call& call, Timestamp horizon) {
-  for (const CallLeg& leg : call.legs) horizon = find_latest_horizon(leg.records, horizon);
-  return find_retention_start(call) < horizon;
-}
-
 // False for what nodes still publish about an expired call: gaps, events, SIP that changes no state, and the
 // new owners of its addresses.
 bool has_call_evidence(const Call& call) {
@@ -419,11 +411,13 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
                          .shards = call.get_shards(),
                          .record_range = call.find_record_range(),
                          .deletion_end = find_deletion_end(call)};
-    const bool is_expired = has_expired(call, retention_horizon);
+    const bool is_expired =
+        find_retention_start(call) < std::max(retention_horizon, find_restored_horizon(call));
     const bool is_kept = !call.get_records(pb::Record::kKeep).empty();
     if ((is_expired && !is_kept) || result.nodes.empty() || !has_call_evidence(call)) continue;
     if (is_kept) list_unkept_records(call, result);
     if (is_expired) expire_unkept_fragments(call, arena);
+    expire_restored_fragments(call, arena);
     for (const CallLeg& leg : call.legs)
       result.legs.push_back(
           {leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_dialog_end()});

@@ -367,7 +367,7 @@ Task<Status> Replica::run_maintenance_step() {
     const bool has_caught_up =
         get_layout()->map.epoch() != 0 && progress.initialized_shards() == assigned_shards_;
     const TimeRange retained_times{get_retention_horizon(), kMaxTimestamp};
-    RowStore::LossSummary losses;
+    RangeSet lost_times;
     const Timestamp now = context_.loop.get_monotonic_time();
     if (current_shards_ != assigned_shards_ || incoming_shards_ != 0) last_copy_time_ = now;
     const bool has_stored_copied_rows = now > last_copy_time_ + kMaxStoreDelay;
@@ -385,9 +385,9 @@ Task<Status> Replica::run_maintenance_step() {
           RETURN_IF_ERROR(rows_.trim_journal());
           // A keep record protects its row only once it is in the table.
           if (has_flushed || !progress.has_salvaged_rows()) return true;
-          ASSIGN_OR_RETURN(losses, rows_.read_loss_rows(progress.initialized_shards()));
+          ASSIGN_OR_RETURN(lost_times, rows_.read_lost_times(progress.initialized_shards()));
           if (has_caught_up) {
-            RETURN_IF_ERROR(losses.lost_times.get_intersection(retained_times).is_empty()
+            RETURN_IF_ERROR(lost_times.get_intersection(retained_times).is_empty()
                                 ? store_.remove_quarantined_data()
                                 : store_.finish_salvage());
           }
@@ -396,8 +396,7 @@ Task<Status> Replica::run_maintenance_step() {
           return rows_.remove_expired_data(context_.clock.get_time());
         }));
     disk_size_ = disk_size;
-    if (!has_more) lost_times_ = losses.lost_times.get_intersection(retained_times);
-    advance_retention_horizon(losses.restored_horizon);
+    if (!has_more) lost_times_ = lost_times.get_intersection(retained_times);
     shards_being_removed_ = 0;
     progress_.set_stored_shards(progress_.stored_shards() & ~removed_shards);
     std::ranges::move(rows_.take_erased_ranges(), std::back_inserter(erased_ranges_));

@@ -67,19 +67,6 @@ pb::Row make_restoration_row(size_t shard, Timestamp backup_time, Timestamp now)
   return make_entry_row(shard, std::move(entry));
 }
 
-pb::Row make_horizon_row(size_t shard, Timestamp horizon) {
-  pb::RowLoss entry;
-  entry.set_retention_horizon(horizon);
-  return make_entry_row(shard, std::move(entry));
-}
-
-Timestamp find_restored_horizon(std::string_view values) {
-  Timestamp horizon = 0;
-  for (const std::string_view value : split_values(values))
-    horizon = std::max(horizon, parse_message<pb::RowLoss>(value).retention_horizon());
-  return horizon;
-}
-
 RangeSet find_lost_times(std::string_view values, TimeRange positions) {
   std::vector<pb::RowLoss> entries;
   for (const std::string_view value : split_values(values))

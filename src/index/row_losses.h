@@ -21,10 +21,6 @@ std::string make_loss_key(size_t shard);
 pb::Row make_loss_row(size_t shard, const RangeSet& positions, TimeRange times);
 // States that `shard` has regained, at `now`, all that it had at `backup_time`.
 pb::Row make_restoration_row(size_t shard, Timestamp backup_time, Timestamp now);
-// States that `shard` may have regained rows of the calls that expired before `horizon`.
-pb::Row make_horizon_row(size_t shard, Timestamp horizon);
-// Returns the latest `horizon` among `values`, which are those of a loss row, or 0.
-Timestamp find_restored_horizon(std::string_view values);
 // Returns the times whose records a leg in `positions` may lack. `values` are those of a loss row.
 RangeSet find_lost_times(std::string_view values, TimeRange positions);
 

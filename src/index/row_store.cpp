@@ -276,15 +276,14 @@ StatusOr<pb::ReadRowsResponse> RowStore::read_rows(const pb::RowSelection& selec
   return response;
 }
 
-StatusOr<RowStore::LossSummary> RowStore::read_loss_rows(ShardMask shards) const {
-  LossSummary summary;
+StatusOr<RangeSet> RowStore::read_lost_times(ShardMask shards) const {
+  RangeSet times;
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     if (!(shards & get_shard_bit(shard))) continue;
     ASSIGN_OR_RETURN(const pb::Row row, read_row(make_loss_key(shard)));
-    summary.lost_times.add_ranges(find_lost_times(row.values(), kAllLegPositions));
-    summary.restored_horizon = std::max(summary.restored_horizon, find_restored_horizon(row.values()));
+    times.add_ranges(find_lost_times(row.values(), kAllLegPositions));
   }
-  return summary;
+  return times;
 }
 
 StatusOr<pb::SearchResponse> RowStore::search_calls(pb::SearchRequest request, SearchPart part,

@@ -54,11 +54,8 @@ class RowStore {
   // Reading. Returned rows are canonical, and those of a response are not empty.
   StatusOr<pb::Row> read_row(const std::string& key) const;
   StatusOr<pb::ReadRowsResponse> read_rows(const pb::RowSelection& selection) const;
-  struct LossSummary {
-    RangeSet lost_times;  // For which one of the rows lists lost records.
-    Timestamp restored_horizon = 0;
-  };
-  StatusOr<LossSummary> read_loss_rows(ShardMask shards) const;
+  // Returns the times for which the loss row of one of `shards` lists lost records.
+  StatusOr<RangeSet> read_lost_times(ShardMask shards) const;
   // Requires a valid first position.
   StatusOr<pb::SearchResponse> search_calls(pb::SearchRequest request, SearchPart part,
                                             std::vector<std::string> unsealed_positions, Timestamp now) const;

@@ -94,4 +94,19 @@ void expire_unkept_fragments(Call& call, google::protobuf::Arena& arena) {
   }
 }
 
+void expire_restored_fragments(Call& call, google::protobuf::Arena& arena) {
+  std::optional<std::set<const pb::Record*>> unkept_fragments;
+  for (CallLeg& leg : call.legs) {
+    for (const pb::Record*& record : leg.records) {
+      if (record->restored_horizon() == 0) continue;
+      if (!unkept_fragments) unkept_fragments = find_unkept_fragments(call);
+      if (!unkept_fragments->contains(record)) continue;
+      pb::Record& gap = *google::protobuf::Arena::CreateMessage<pb::Record>(&arena) =
+          make_expiry_gap(*record);
+      gap.mutable_gap()->set_message("these packets had expired in the index whose backup was restored");
+      record = &gap;
+    }
+  }
+}
+
 }  // namespace callcap

@@ -11,5 +11,7 @@ std::set<const pb::Record*> find_unkept_fragments(const Call& call);
 // gap, and adds a gap for each expired hop of a late leg. `arena` owns the new records and must outlive
 // `call`.
 void expire_unkept_fragments(Call& call, google::protobuf::Arena& arena);
+// Replaces each unkept fragment that had expired in a restored backup with a gap.
+void expire_restored_fragments(Call& call, google::protobuf::Arena& arena);
 
 }  // namespace callcap

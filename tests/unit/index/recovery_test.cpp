@@ -389,6 +389,40 @@ TEST_F(RaisedRetentionTest, StandaloneBackupBringsNoExpiredCallIntoAClusterAndHi
   EXPECT_THAT(search_call_ids({}), testing::ElementsAre("new0", "own0"));
 }
 
+TEST_F(RaisedRetentionTest, RestoreHidesNoCallOfAnotherStandaloneNode) {
+  const Bytes backup = back_up_expired_call(1);
+  const Timestamp time = cluster->get_time();
+  cluster.reset();
+  std::filesystem::remove_all(directory / "index1");
+  start_cluster(1, {.is_standalone = true});
+  // This node has its own record of the call that has expired on the other.
+  const TestLeg leg = make_leg("old0");
+  get_publisher("relay").publish_record(
+      leg.make_state("relay", leg.start + kSecond, leg.start + 2 * kSecond));
+  publish_calls("own", 1);
+  cluster->run_for(time - cluster->get_time());
+  restore_backup("index1", backup);
+  expect_complete_calls("new", 1);
+  expect_complete_calls("own", 1);
+  const pb::Manifest manifest = find_call("old0");
+  EXPECT_EQ(manifest.packet_count(), 0);
+  EXPECT_THAT(manifest.gaps(), Contains(Property(&pb::ManifestGap::reason, "expired")));
+}
+
+TEST_F(RaisedRetentionTest, RestoreHidesNoCallThatHadExpiredOnlyOnTheBackupsReplica) {
+  start_cluster();
+  publish_calls("call", 1);
+  cluster->run_for(2 * kMinute);
+  const std::string revision = find_call("call0").revision();
+  get_node("index1").get_context().retention = 2 * kMinute;
+  cluster->run_for(20 * kSecond);
+  set_retention(kDay);
+  cluster->run_for(kMinute);
+  restore_backup("index2", take_backup("index1"));
+  expect_complete_calls("call", 1);
+  EXPECT_EQ(find_call("call0").revision(), revision);
+}
+
 TEST_F(RecoveryTest, RestoreBringsBackNoDeletedCall) {
   store_calls(3);
   const Bytes backup = take_backup("index1");
