@@ -112,8 +112,12 @@ ApiResult decommission_node(const ApiRequest& request) {
   // entry.
   RETURN_IF_ERROR(request.write_audit_entry("decommission", request.argument,
                                             /*may_defer=*/!backend.node.is_decommissioned()));
-  RETURN_IF_ERROR(
-      backend.run_on_loop([&] { return backend.node.membership.decommission_node(request.argument); }));
+  constexpr Duration kProbeTimeout = 5 * kSecond;
+  const StatusOr<pb::NodeStatus> answer = backend.run_on_loop(
+      [&] { return backend.node.peers.call_rpc(request.argument, kGetNodeStatus, {}, kProbeTimeout); });
+  const bool is_down = !answer.ok() && !absl::IsPermissionDenied(answer.status());
+  RETURN_IF_ERROR(backend.run_on_loop(
+      [&] { return backend.node.membership.decommission_node(request.argument, is_down); }));
   return make_confirmation(fmt::format(
       "node {} is decommissioned: it gets no new data, and its data is being copied to other nodes",
       request.argument));

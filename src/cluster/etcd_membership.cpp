@@ -111,13 +111,13 @@ Task<Status> EtcdMembership::update_shard_map(pb::ShardMap shard_map) {
   co_return co_await put_value(kShardMapKey, shard_map.SerializeAsString());
 }
 
-Task<Status> EtcdMembership::decommission_node(std::string name) {
+Task<Status> EtcdMembership::decommission_node(std::string name, bool is_down) {
   update_view();
   const pb::NodeInfo* node = view_->find_node(name);
   if (!node) co_return make_unknown_node_error(name);
-  co_return co_await put_value(
-      kNodePrefix + name,
-      make_decommissioned(*node, to_cluster_time(loop_.get_monotonic_time())).SerializeAsString());
+  pb::NodeInfo decommissioned = make_decommissioned(*node, to_cluster_time(loop_.get_monotonic_time()));
+  decommissioned.set_is_destroyed(is_down);
+  co_return co_await put_value(kNodePrefix + name, decommissioned.SerializeAsString());
 }
 
 // Runs on its own thread.

@@ -129,6 +129,11 @@ bool Replication::is_decommissioned(const std::string& name) const {
   return node && node->is_decommissioned();
 }
 
+bool Replication::is_destroyed(const std::string& name) const {
+  const pb::NodeInfo* node = context_.membership.get_view()->find_node(name);
+  return node && node->is_destroyed();
+}
+
 void Replication::update_move_state() {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   QuorumCounter sources(*layout);
@@ -150,14 +155,16 @@ void Replication::update_move_state() {
 }
 
 Task<> Replication::verify_disk() {
-  // Only the witnesses can tell a new replica from one that has lost its disk.
-  while (replica_.get_progress().initialized_shards() == 0) {
+  // Only the witnesses can tell a new replica from one that has lost its disk, or a standalone node's
+  // index from an earlier copy.
+  while (context_.is_standalone || replica_.get_progress().initialized_shards() == 0) {
     co_await verification_->query_witnesses();
     // A standalone node is its only witness, and answers only after it has read its marks.
     if (!context_.is_standalone || verification_->list_missing_witnesses().empty()) break;
     co_await sleep_for(context_.loop, kOwnWitnessRetryDelay);
   }
   has_queried_witnesses_ = true;
+  if (context_.is_standalone) update_shard_states();
   while (true) {
     co_await sleep_for(context_.loop, kWitnessRetryDelay);
     if (!replica_.has_unverified_shards()) co_return;
@@ -169,6 +176,7 @@ Task<> Replication::verify_disk() {
 // Every acknowledged write is on two replicas. So a replica may count once it has copied from all the others,
 // or if it still has every write that it acknowledged.
 bool Replication::has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const {
+  if (context_.is_standalone && !has_queried_witnesses_) return false;
   const ShardMask shard_bit = get_shard_bit(shard);
   bool has_current_peer = false;
   std::vector<std::string> unreachable_nodes;
@@ -186,8 +194,10 @@ bool Replication::has_caught_up(size_t shard, const pb::ShardReplicas& replicas)
 
   const bool was_current = replica_.get_progress().initialized_shards() & shard_bit;
   // Decommissioning a dead node gives up the writes that only it has.
-  if (std::ranges::all_of(unreachable_nodes, std::bind_front(&Replication::is_decommissioned, this)))
-    return was_current || unreachable_nodes.size() == 1;
+  if (std::ranges::all_of(unreachable_nodes, std::bind_front(&Replication::is_decommissioned, this))) {
+    return was_current || unreachable_nodes.size() == 1 ||
+           std::ranges::all_of(unreachable_nodes, std::bind_front(&Replication::is_destroyed, this));
+  }
   if (unreachable_nodes.size() > 1) return false;
   if (!was_current) return has_current_peer && has_copied_from_predecessor(shard_bit);
   return is_disk_latest(unreachable_nodes.front());
@@ -197,19 +207,37 @@ std::vector<pb::Row> Replication::find_losses(size_t shard) const {
   const ShardMask shard_bit = get_shard_bit(shard);
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   std::vector<pb::RepairProgress> replicas = {replica_.get_progress()};
+  size_t dead_peer_count = 0;
   for (const std::string& name : layout->map.shards(shard).nodes()) {
     if (name == context_.name) continue;
     const PeerRepair& repair = peers_.at(name).repair;
     pb::RepairProgress& progress = replicas.emplace_back();
-    if (repair.get_synchronized_shards() & shard_bit) progress = repair.get_peer_progress();
+    if (repair.get_synchronized_shards() & shard_bit) {
+      progress = repair.get_peer_progress();
+    } else {
+      ++dead_peer_count;
+    }
     if (repair.get_authoritative_shards() & shard_bit) progress.set_initialized_shards(shard_bit);
   }
+  const Timestamp now = context_.clock.get_time();
+  const RangeSet all_positions(get_shard_positions(shard));
+  if (dead_peer_count == kReplicaCount - 1 && !(replicas[0].initialized_shards() & shard_bit) &&
+      get_complete_time(replicas[0], shard) == 0)
+    return {make_loss_row(shard, all_positions, {0, now})};
+  // No witness refutes the disk of a node that got the shard by a move.
+  const bool may_replace_dead_node = dead_peer_count > 0 && layout->map.epoch() > 1;
   const bool is_new_shard = has_queried_witnesses_ && !verification_->is_refuted() &&
+                            !may_replace_dead_node &&
                             std::ranges::none_of(replicas, [&](const pb::RepairProgress& progress) {
                               return (progress.initialized_shards() | progress.copied_shards()) & shard_bit;
                             });
-  return is_new_shard ? std::vector<pb::Row>()
-                      : find_shard_losses(shard, replicas, context_.clock.get_time());
+  if (is_new_shard) return {};
+  std::vector<pb::Row> losses = find_shard_losses(shard, replicas, now);
+  // A journal without a mark is either trimmed or damaged, and the replica itself records the damage.
+  if (context_.is_standalone && verification_->is_refuted() && replica_.get_write_mark() > 0)
+    losses.push_back(
+        make_loss_row(shard, all_positions, limit_to_past({replica_.get_write_mark(), now}, now)));
+  return losses;
 }
 
 // The peers are compared at different times, so one that seemed empty may have caught up since.

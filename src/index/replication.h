@@ -32,6 +32,7 @@ class Replication {
   Task<> sleep_until_poll() const;
   ReplicaReports collect_reports();
   bool is_decommissioned(const std::string& name) const;
+  bool is_destroyed(const std::string& name) const;
   void adopt_retention_horizon();
   void update_move_state();
   Task<> verify_disk();

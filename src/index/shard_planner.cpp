@@ -151,6 +151,11 @@ class ShardPlanner {
       const pb::NodeInfo* info = view_.find_node(node);
       return info && info->is_decommissioned() && reports_.lost_nodes.contains(node);
     };
+    const auto is_destroyed = [&](const std::string& node) {
+      return is_removed(node) && view_.find_node(node)->is_destroyed();
+    };
+    // The new replica then starts empty, and records the loss.
+    if (is_destroyed(source) && std::ranges::all_of(staying, is_destroyed)) return true;
     const size_t current_count =
         std::ranges::count_if(staying, [&](const std::string& node) { return is_current(node, shard); });
     const size_t removed_count = is_removed(source) ? std::ranges::count_if(staying, is_removed) : 0;

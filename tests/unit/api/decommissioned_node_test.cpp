@@ -19,6 +19,13 @@ TEST_F(ApiTest, ClientSendsNoModificationToADecommissionedNode) {
   EXPECT_EQ(client.send_request("POST", "/v1/nodes/api2/decommission").value().status, 200);
 }
 
+TEST_F(ApiTest, DecommissionRecordsWhetherTheNodeIsDown) {
+  for (const std::string name : {"api2", "api1"}) {
+    request_json("/v1/nodes/" + name + "/decommission", 200, "POST");
+    EXPECT_EQ(membership.get_view()->find_node(name)->is_destroyed(), name == "api2");
+  }
+}
+
 TEST_F(ApiTest, DecommissionWithoutAnIndexQuorumIsAuditedOnceTheIndexReturns) {
   run_on_loop([&] { index.catalog.set_error(absl::UnavailableError("no quorum")); });
   ASSERT_EQ(send_request("POST", "/v1/nodes/api2/decommission").status, 200);

@@ -1,0 +1,81 @@
+#include "unit/index/index_fixture.h"
+
+namespace callcap {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Property;
+
+class LostShardTest : public IndexFixture {
+ protected:
+  static constexpr int kCallCount = 20;
+
+  void store_calls(const std::string& prefix) {
+    publish_calls(prefix, kCallCount);
+    cluster->run_for(2 * kMinute);
+  }
+
+  // Adds the spare index nodes index4 to index6.
+  void decommission_nodes(const std::vector<std::string>& names, bool is_down) {
+    for (const std::string& name : names)
+      ASSERT_TRUE(run_task(cluster->get_membership().decommission_node(name, is_down)).ok());
+    for (const char* name : {"index4", "index5", "index6"}) add_index_node(name);
+    cluster->run_for(3 * kMinute);
+  }
+
+  void expect_reported_loss(const std::string& node) {
+    EXPECT_THAT(get_status(node).alerts(), ElementsAre(Property(&pb::Alert::kind, "index_rows_lost")));
+    for (int index = 0; index < kCallCount; ++index)
+      EXPECT_TRUE(absl::IsUnavailable(find_calls("lost" + std::to_string(index)).status())) << index;
+    store_calls("new");
+    expect_complete_calls("new", kCallCount);
+  }
+
+  const std::vector<std::string> replicas = {"index1", "index2", "index3"};
+};
+
+TEST_F(LostShardTest, ShardIsRecreatedAfterItsThreeDeadReplicasAreDecommissioned) {
+  start_cluster();
+  store_calls("lost");
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  decommission_nodes(replicas, /*is_down=*/true);
+  expect_reported_loss("index4");
+}
+
+TEST_F(LostShardTest, EmptyReplicaCountsAfterBothDeadPeersAreDecommissioned) {
+  start_cluster();
+  store_calls("lost");
+  for (const char* name : {"index1", "index2"}) get_node(name).lose_power();
+  restart_with_disk("index3", {});
+  decommission_nodes({"index1", "index2"}, /*is_down=*/true);
+  expect_reported_loss("index3");
+}
+
+TEST_F(LostShardTest, ShardWaitsForReplicasThatStopAfterTheyAreDecommissioned) {
+  start_cluster();
+  store_calls("call");
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  decommission_nodes(replicas, /*is_down=*/false);
+  for (const std::string& name : replicas) get_node(name).start_process();
+  cluster->run_for(2 * kMinute);
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  expect_complete_calls("call", kCallCount);
+  EXPECT_THAT(get_status("index4").alerts(), IsEmpty());
+}
+
+TEST_F(LostShardTest, StandaloneNodeReportsAnOutdatedIndexDirectory) {
+  start_cluster(1, {.is_standalone = true});
+  store_calls("early");
+  SimulatedDisk::Snapshot disk = get_node("index1").get_disk().take_snapshot();
+  store_calls("lost");
+  const std::string marks_path = "cluster/write-marks";
+  disk[marks_path] = get_node("index1").get_disk().take_snapshot().at(marks_path);
+  restart_with_disk("index1", disk);
+  cluster->run_for(kMinute);
+  expect_reported_loss("index1");
+  expect_complete_calls("early", kCallCount);
+}
+
+}  // namespace
+}  // namespace callcap
