@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/address.h"
+#include "findings/forks.h"
 #include "findings/outages.h"
 #include "records/conversions.h"
 #include "records/icmp_sampling.h"
@@ -99,6 +100,10 @@ RangeSet get_unreachable_times(const CallMedia& call, const pb::MediaHop& hop) {
       hop.receiver_rtcp().report_count() > 0 && hop.receiver_rtcp().report_block_count() == 0 &&
       std::ranges::any_of(hop.icmp_times(), [&](Timestamp time) { return steady_period.contains(time); });
   return is_confirmed ? sending_times : find_recurring_errors(quoted, steady_period.end) & sending_times;
+}
+
+std::string describe_sender(const pb::MediaHop& hop) {
+  return hop.has_sent() ? hop.sent().node() : describe_endpoint(hop.source());
 }
 
 std::string describe_misdirection(const CallMedia& call, const pb::MediaHop& hop) {
@@ -197,8 +202,7 @@ std::optional<Outage> check_destination(const CallMedia& call, const pb::MediaHo
   pb::Finding finding =
       make_hop_finding(is_sent_to_sdp_address ? "media_to_private_address" : "media_to_wrong_address", hop,
                        node, get_enclosing_range(times));
-  finding.set_message(fmt::format("{} sends audio to {}{}, but the {} sends from {}",
-                                  hop.has_sent() ? node : describe_endpoint(hop.source()),
+  finding.set_message(fmt::format("{} sends audio to {}{}, but the {} sends from {}", describe_sender(hop),
                                   is_sent_to_sdp_address ? "the private SDP address " : "",
                                   describe_endpoint(hop.destination()), get_listener_name(hop.direction()),
                                   describe_endpoint(reverse.source())));
@@ -223,6 +227,29 @@ void find_misdirections(const CallMedia& call, const pb::MediaHop& hop, std::vec
   }
 }
 
+// A relay follows the latest answer, even if the caller has accepted an earlier one.
+std::optional<Outage> find_audio_to_wrong_fork(const CallMedia& call, const pb::MediaHop& hop) {
+  if (hop.direction().empty() || !is_unacknowledged_fork(call.manifest, hop.destination()))
+    return std::nullopt;
+  const RangeSet times = (get_active_times(hop) & call.get_hop_talk_times(hop)) -
+                         call.collect_active_times([&](const pb::MediaHop& other) {
+                           const bool has_same_sender =
+                               hop.has_sent() ? other.sent().node() == hop.sent().node()
+                                              : get_address(other.source()) == get_address(hop.source());
+                           return has_same_sender && other.direction() == hop.direction() &&
+                                  !is_unacknowledged_fork(call.manifest, other.destination());
+                         });
+  if (get_total_duration(times) < kMinOutageDuration) return std::nullopt;
+  const pb::HopObservation& observation = get_first_observation(hop);
+  pb::Finding finding =
+      make_hop_finding("media_to_wrong_address", hop, observation.node(), get_enclosing_range(times));
+  finding.set_message(fmt::format("{} sends the {}'s audio only to {}, a fork whose answer got no ACK",
+                                  describe_sender(hop), get_speaker_name(hop.direction()),
+                                  describe_endpoint(hop.destination())));
+  finding.set_evidence(describe_misdirection(call, hop));
+  return Outage{finding, &observation, times};
+}
+
 std::optional<Outage> find_icmp_errors(const CallMedia& call, const pb::MediaHop& hop) {
   const RangeSet times = get_unreachable_times(call, hop);
   if (get_total_duration(times) < kMinOutageDuration) return std::nullopt;
@@ -230,7 +257,7 @@ std::optional<Outage> find_icmp_errors(const CallMedia& call, const pb::MediaHop
   pb::Finding finding =
       make_hop_finding("icmp_unreachable", hop, observation.node(), get_enclosing_range(times));
   finding.set_message(fmt::format("{} sends the {}'s audio to {}, which ICMP reports as unreachable",
-                                  observation.node(), get_speaker_name(hop.direction()),
+                                  describe_sender(hop), get_speaker_name(hop.direction()),
                                   describe_endpoint(hop.destination())));
   finding.set_evidence(describe_misdirection(call, hop));
   return Outage{finding, &observation, times};
@@ -242,7 +269,9 @@ void find_address_faults(const CallMedia& call, std::vector<Fault>& faults) {
   std::vector<Outage> outages;
   for (const pb::MediaHop* hop : call.hops) {
     if (!is_explained(*hop, faults)) find_misdirections(call, *hop, outages);
-    if (std::optional<Outage> outage = find_icmp_errors(call, *hop)) outages.push_back(*std::move(outage));
+    for (const auto rule : {find_audio_to_wrong_fork, find_icmp_errors}) {
+      if (std::optional<Outage> outage = rule(call, *hop)) outages.push_back(*std::move(outage));
+    }
   }
   confirm_outages(call, outages, faults);
 }

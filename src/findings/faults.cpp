@@ -36,6 +36,13 @@ CallMedia::CallMedia(const pb::Manifest& call) : manifest(call), talk_times(get_
   hops = list_conversation_hops(*this);
 }
 
+bool CallMedia::has_relay_session(std::string_view node) const {
+  return std::ranges::any_of(manifest.legs(), [&](const pb::ManifestLeg& leg) {
+    return std::ranges::any_of(leg.relay_nodes(),
+                               [&](const std::string& relay) { return includes_node(node, relay); });
+  });
+}
+
 RangeSet CallMedia::get_held_times(const pb::MediaHop& hop) const {
   const auto entry = held_times_.find({hop.source(), hop.destination()});
   return entry == held_times_.end() ? RangeSet() : entry->second;

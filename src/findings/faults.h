@@ -26,6 +26,8 @@ struct CallMedia {
   bool is_broken(Duration duration) const;
   // True if the node that sends `hop` is not its origin.
   bool is_relayed(const pb::MediaHop& hop) const { return relayed_hops_.contains(&hop); }
+  // True if relay control shows that `node`, as named in the media path, is no party of the call.
+  bool has_relay_session(std::string_view node) const;
   // The talk times at which the leg of `hop` is on hold, while other legs have the conversation.
   RangeSet get_held_times(const pb::MediaHop& hop) const;
   RangeSet get_hop_talk_times(const pb::MediaHop& hop) const { return talk_times - get_held_times(hop); }

@@ -56,7 +56,8 @@ bool is_abandoned_stream(const CallMedia& call, const pb::MediaHop& hop) {
   RangeSet replaced_times;
   for (const pb::MediaHop* other : call.hops) {
     if (other->direction() == hop.direction() && other->ssrc() != hop.ssrc() &&
-        other->range().end() > get_enclosing_range(times).start && is_origin(call, *other))
+        other->range().end() > get_enclosing_range(times).start && is_origin(call, *other) &&
+        !is_unacknowledged_fork(call.manifest, other->source()))
       replaced_times.add_ranges(get_answered_times(*other));
   }
   // Both parties of the fork that won may be silent.
@@ -70,7 +71,7 @@ bool is_abandoned_stream(const CallMedia& call, const pb::MediaHop& hop) {
 std::set<IpAddress> find_answering_hosts(const pb::Manifest& manifest) {
   std::map<IpAddress, const pb::Attempt*> first_answers;
   for (const pb::Attempt* attempt : list_callee_attempts(manifest)) {
-    if (!is_answered(*attempt)) continue;
+    if (!is_answered(*attempt) || is_unacknowledged_fork(manifest, attempt->destination())) continue;
     const pb::Attempt*& first = first_answers[get_address(attempt->source())];
     if (!first || attempt->end() < first->end()) first = attempt;
   }
@@ -134,6 +135,21 @@ bool has_fork_on_caller_host(const pb::Manifest& manifest, const std::vector<con
 }
 
 }  // namespace
+
+bool is_unacknowledged_fork(const pb::Manifest& manifest, const std::string& endpoint) {
+  const IpAddress host = get_address(endpoint);
+  ptrdiff_t fork_count = 0;
+  for (const pb::ManifestLeg& leg : manifest.legs())
+    fork_count += std::ranges::count(leg.state().unacknowledged_forks(), host, get_address);
+  if (fork_count == 0) return false;
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    for (const pb::Attempt& attempt : leg.state().attempts()) {
+      if (get_address(attempt.source()) == host) return false;
+      fork_count -= is_answered(attempt) && get_address(attempt.destination()) == host;
+    }
+  }
+  return fork_count >= 0;
+}
 
 bool may_have_uncaptured_conversation(const CallMedia& call) {
   std::set<std::string_view> directions;

@@ -70,7 +70,7 @@ LegGraph::LegGraph(const pb::Manifest& manifest) : manifest_(manifest) {
     const pb::LegRecord& state = leg.state();
     Edge edge{.leg = &leg, .callee = edges_.size() + 1};
     edge.unheld_times =
-        RangeSet({state.start(), state.end() == 0 ? default_end : state.end()}) - get_hold_times(state);
+        RangeSet({state.start(), get_conversation_end(state, default_end)}) - get_hold_times(state);
     if (state.answered_at() != 0 && has_invite(state))
       edge.active_times = edge.unheld_times.get_intersection({state.answered_at(), kMaxTimestamp});
     if (const Edge* parent = find_parent(leg)) attach_edge(*parent, edge);

@@ -14,4 +14,10 @@ RangeSet get_hold_times(const pb::LegRecord& leg);
 // True if `leg` only takes copies of the conversation to a recorder, as with SIPREC.
 bool is_recording_leg(const pb::Manifest& manifest, const pb::ManifestLeg& leg);
 
+// Returns `default_end` while the conversation of `leg` is in progress.
+inline Timestamp get_conversation_end(const pb::LegRecord& leg, Timestamp default_end) {
+  if (leg.conversation_end() != 0) return leg.conversation_end();
+  return leg.end() == 0 ? default_end : leg.end();
+}
+
 }  // namespace callcap

@@ -30,11 +30,13 @@ bool is_received_by_relay(const CallMedia& call, const pb::MediaHop& hop) {
                                              kMaxUncertainPause);
   Duration relayed_duration = 0;
   Duration output_duration = 0;
+  RangeSet output_times;
   bool receives_both_directions = false;
   for (const pb::MediaHop* other : call.hops) {
     if (other->sent().node() == node && is_reverse_hop(*other, hop)) {
       const RangeSet times = get_active_times(other->sent());
       output_duration += get_total_duration(times);
+      output_times.add_ranges(times);
       if (call.is_relayed(*other)) relayed_duration += get_total_duration(times & arrival_times);
     }
     if (other->received().node() != node) continue;
@@ -52,6 +54,10 @@ bool is_received_by_relay(const CallMedia& call, const pb::MediaHop& hop) {
         other->destination() != hop.destination() &&
         get_total_duration(get_active_times(*other) & call.talk_times) >= kMinSustainedDuration;
   }
+  // A relay that plays an announcement can be the only other party.
+  if (call.has_relay_session(node) &&
+      get_total_duration(output_times & call.talk_times) < kMinSustainedDuration)
+    return true;
   return 4 * relayed_duration > 3 * output_duration || (receives_both_directions && output_duration == 0);
 }
 
@@ -97,7 +103,7 @@ bool is_tapped_relay(const CallMedia& call, const pb::MediaHop& hop) {
 
 TimeRange get_answered_range(const pb::LegRecord& leg) {
   if (leg.answered_at() == 0) return {};
-  return {leg.answered_at(), leg.end() == 0 ? kMaxTimestamp : leg.end()};
+  return {leg.answered_at(), get_conversation_end(leg, kMaxTimestamp)};
 }
 
 // Returns the times at which a B2BUA has answered a leg and has no other to bridge it to, as in a menu or a

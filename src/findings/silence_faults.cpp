@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/observation.h"
 #include "findings/faults.h"
 #include "records/conversions.h"
 #include "records/gap_reason.h"
@@ -106,6 +107,25 @@ RangeSet get_observed_times(const CallMedia& call, TimeRange range) {
   return times;
 }
 
+// `last_hop` ends in a relay that exchanges no RTP with the silent party. DTLS, STUN or RTCP can show that
+// party's address, whose lowest port is the one for RTP.
+void locate_party_behind_relay(const CallMedia& call, const pb::MediaHop& last_hop, pb::Finding& finding) {
+  std::set<std::pair<Endpoint, Endpoint>> flows;
+  for (const pb::Record& record : call.manifest.streams()) {
+    const pb::StreamRecord& stream = record.stream();
+    Endpoint remote = decode_endpoint(stream.source());
+    Endpoint local = decode_endpoint(stream.destination());
+    if (stream.direction() == static_cast<uint32_t>(Direction::kEgress)) std::swap(remote, local);
+    if (includes_node(finding.node(), record.node()) && stream.protocol() != "rtp" &&
+        stream.media_type().empty() && stream.range().end() > finding.range().start() &&
+        remote.address != get_address(last_hop.source()) &&
+        local.port / 2 != decode_endpoint(last_hop.destination()).port / 2)
+      flows.emplace(remote, local);
+  }
+  finding.set_source(flows.empty() ? "" : encode_endpoint(flows.begin()->first));
+  finding.set_destination(flows.empty() ? "" : encode_endpoint(flows.begin()->second));
+}
+
 // The missing audio should have entered where the other party's audio leaves.
 void locate_silent_party(const CallMedia& call, pb::Finding& finding) {
   const pb::MediaHop* last_hop = nullptr;
@@ -124,11 +144,18 @@ void locate_silent_party(const CallMedia& call, pb::Finding& finding) {
   finding.set_node(last_hop->has_received() ? last_hop->received().node() : last_hop->sent().node());
   finding.set_source(last_hop->destination());
   finding.set_destination(last_hop->source());
-  const std::string source = describe_endpoint(finding.source());
+  if (last_hop->has_received() && !last_hop->received().is_tapped()) {
+    if (!call.has_relay_session(finding.node())) {
+      finding.set_message(fmt::format(
+          "{} ({}) sends no RTP to {}", finding.node(), describe_endpoint(finding.source()),
+          last_hop->has_sent() ? last_hop->sent().node() : describe_endpoint(finding.destination())));
+      return;
+    }
+    locate_party_behind_relay(call, *last_hop, finding);
+  }
   finding.set_message(
-      last_hop->has_sent() && last_hop->has_received() && !last_hop->received().is_tapped()
-          ? fmt::format("{} ({}) sends no RTP to {}", finding.node(), source, last_hop->sent().node())
-          : fmt::format("{} sees no RTP from the {}'s side ({})", finding.node(), speaker, source));
+      fmt::format("{} sees no RTP from the {}'s side{}", finding.node(), speaker,
+                  finding.source().empty() ? "" : " (" + describe_endpoint(finding.source()) + ")"));
 }
 
 // Returns an empty name if the call's media bypasses all nodes.
@@ -339,9 +366,13 @@ std::optional<Fault> find_unreceived_audio(const CallMedia& call, const char* di
     if (!call.is_broken(get_total_duration(times))) continue;
     const std::string& node = (hop.has_received() ? hop.received() : hop.sent()).node();
     pb::Finding finding = make_hop_finding("", hop, node, get_enclosing_range(times));
+    const std::string destination = describe_endpoint(hop.destination());
     finding.set_message(
-        fmt::format("the audio passes {} on its way to {}, whose RTCP reports that none arrives", node,
-                    describe_endpoint(hop.destination())));
+        hop.has_received() && !hop.received().is_tapped()
+            ? fmt::format("the audio reaches {} at {}, but the RTCP from there reports that none arrives",
+                          node, destination)
+            : fmt::format("the audio passes {} on its way to {}, whose RTCP reports that none arrives", node,
+                          destination));
     finding.set_evidence(fmt::format("{} consecutive reports without a new packet, in a stream of {} packets",
                                      rtcp.latest.stalled_report_count(),
                                      get_first_observation(hop).packet_count()));

@@ -2,6 +2,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <map>
+
 #include "findings/leg_graph.h"
 #include "findings/leg_roles.h"
 #include "fragment/fragment.h"
@@ -22,7 +24,7 @@ RangeSet get_talk_times(const pb::Manifest& manifest) {
   }
   RangeSet times;
   if (originator.answered_at() != 0)
-    times.add_range({originator.answered_at(), originator.end() == 0 ? last_media_time : originator.end()});
+    times.add_range({originator.answered_at(), get_conversation_end(originator, last_media_time)});
   for (const pb::ManifestLeg& leg : manifest.legs()) {
     if (!is_recording_leg(manifest, leg)) times.remove_ranges(get_hold_times(leg.state()));
   }
@@ -62,6 +64,10 @@ RangeSet get_uncounted_times(const pb::Manifest& manifest, std::string_view node
     return !record.fragment().resolved_gap_keys().empty() && includes_node(node, record.node());
   };
   if (std::ranges::none_of(manifest.fragments(), has_late_packets)) return {};
+  // By slice, node, leg, incarnation, track key and variant. A takeover can store a shorter version of a
+  // track.
+  std::map<std::tuple<int64_t, std::string_view, LegId, uint64_t, uint32_t, uint32_t>, uint32_t>
+      packet_counts;
   int64_t uncounted_count = 0;
   std::vector<TimeRange> ranges;
   for (const pb::Record& record : manifest.fragments()) {
@@ -70,12 +76,16 @@ RangeSet get_uncounted_times(const pb::Manifest& manifest, std::string_view node
     for (int index = 0; index < std::min(fragment.track_keys_size(), fragment.track_packet_counts_size());
          ++index) {
       if (fragment.track_keys(index) % 2 != 0) continue;
-      uncounted_count += fragment.track_packet_counts(index);
+      uint32_t& count =
+          packet_counts[{fragment.slice(), record.node(), from_proto(record.leg()), fragment.incarnation(),
+                         fragment.track_keys(index), get_track_variant(fragment, index)}];
+      count = std::max(count, fragment.track_packet_counts(index));
       ranges.push_back(get_slice_range(fragment.slice()));
     }
     for (const pb::FragmentRecord::PacketRun& run : fragment.omitted_runs())
       uncounted_count -= run.end_index() - run.start_index();
   }
+  for (const auto& [track, count] : packet_counts) uncounted_count += count;
   for (const pb::Record& record : manifest.streams()) {
     if (includes_node(node, record.node()))
       uncounted_count -=

@@ -144,8 +144,10 @@ pb::ManifestLeg merge_leg(const Call& call, const CallLeg& leg) {
                     media_nodes.end());
   state.set_start(leg.start);
 
-  std::set<std::string> nodes;
+  std::set<std::string> nodes, relay_nodes;
   for (const pb::Record* record : leg.records) {
+    if (record->leg_state().is_from_relay() || record->expectation().is_from_relay())
+      relay_nodes.insert(record->node());
     if (record->has_leg_state() || record->has_fragment() || record->has_shed()) nodes.insert(record->node());
     // A node that sees no SIP publishes its refusal without numbers.
     if (record->has_shed() && leg.states.empty() && state.from_number().empty() &&
@@ -155,6 +157,7 @@ pb::ManifestLeg merge_leg(const Call& call, const CallLeg& leg) {
     }
   }
   result.mutable_nodes()->Assign(nodes.begin(), nodes.end());
+  result.mutable_relay_nodes()->Assign(relay_nodes.begin(), relay_nodes.end());
   for (const pb::Record* record : leg.states) {
     if (is_caller_state(record->leg_state(), state)) result.set_originating_node(record->node());
   }

@@ -77,6 +77,7 @@ class DialogUpdate {
         message_.method == kInvite || message_.method == kCancel || message_.method == kAck;
     Attempt* attempt =
         may_match_attempt && event_.requester == DialogRole::kCaller ? find_attempt() : nullptr;
+    acknowledge_dialog();
     if (message_.is_initial_invite()) {
       if (!attempt || attempt->destination != hop_.destination.endpoint ||
           attempt->source_host != hop_.source.host) {
@@ -210,7 +211,7 @@ class DialogUpdate {
 
     end_attempt(state_, leg_, attempt);
     attempt.end_delay = event_.hop.copy_delay;
-    if (!is_success) attempt.rejection_tag_hash = event_.tag_hash;
+    (is_success ? attempt.answer_tag_hash : attempt.rejection_tag_hash) = event_.tag_hash;
     // A host that has sent its final response gives up the attempts that it made.
     for (Attempt& other : leg_.attempts) {
       if (other.source_host == attempt.destination_host && other.start > attempt.start) start_timeout(other);
@@ -253,9 +254,32 @@ class DialogUpdate {
     return true;
   }
 
+  // A caller may ignore the 2xx of a second fork, whose dialog then lasts until its ACK timeout.
+  void acknowledge_dialog() {
+    const bool is_accepted_by_caller = event_.requester == DialogRole::kCaller
+                                           ? message_.is_request() && message_.method != kPrack
+                                           : message_.status / 100 == 2;
+    Dialog* dialog = is_accepted_by_caller ? find_dialog() : nullptr;
+    if (dialog && (!std::exchange(dialog->is_acknowledged, true) || !dialog->is_terminated))
+      set_conversation_end(0);
+  }
+
+  void set_conversation_end(Timestamp time) {
+    if (std::exchange(leg_.conversation_end, time) != time) state_.mark_changed(leg_);
+  }
+
+  bool has_open_dialog(bool is_acknowledged) const {
+    return std::ranges::any_of(leg_.dialogs, [&](const Dialog& dialog) {
+      return !dialog.is_terminated && dialog.is_acknowledged == is_acknowledged;
+    });
+  }
+
   void terminate_dialog() {
     if (!open_dialog()) return;
     find_dialog()->is_terminated = true;
+    if (find_dialog()->is_acknowledged && !has_open_dialog(/*is_acknowledged=*/true) &&
+        has_open_dialog(/*is_acknowledged=*/false))
+      set_conversation_end(state_.now);
     std::erase_if(leg_.negotiations,
                   [&](const Negotiation& negotiation) { return negotiation.tag_hash == event_.tag_hash; });
     // A leg that this node joined at its ACK has counted as ended since then.

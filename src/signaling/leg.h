@@ -33,6 +33,7 @@ struct Attempt {
   uint32_t sequence_number = 0;
   uint64_t numbers_hash = 0;             // See hash_numbers.
   uint64_t rejection_tag_hash = 0;       // Of the To tag in a final response other than 2xx.
+  uint64_t answer_tag_hash = 0;          // Of the To tag in the first 2xx.
   std::vector<SdpMedia> repeated_offer;  // If `is_repeated`.
   Duration end_delay = 0;                // The Hop::copy_delay of the final response.
 
@@ -43,8 +44,8 @@ struct Attempt {
   }
   void serialize(auto& archive) {
     archive(transaction, source, destination, source_host, destination_host, start, end, deadline, status,
-            has_request, is_repeated, sequence_number, numbers_hash, rejection_tag_hash, repeated_offer,
-            end_delay);
+            has_request, is_repeated, sequence_number, numbers_hash, rejection_tag_hash, answer_tag_hash,
+            repeated_offer, end_delay);
   }
 };
 
@@ -53,8 +54,9 @@ struct Dialog {
   uint64_t tag_hash = 0;
   bool is_terminated = false;
   bool is_bye_rejected = false;  // The other party may continue the dialog.
+  bool is_acknowledged = false;  // The caller has sent a request or a 2xx in it.
 
-  void serialize(auto& archive) { archive(tag_hash, is_terminated, is_bye_rejected); }
+  void serialize(auto& archive) { archive(tag_hash, is_terminated, is_bye_rejected, is_acknowledged); }
 };
 
 // A node that was given a binding.
@@ -265,6 +267,7 @@ struct LegParties {
 struct LegDialogs {
   Timestamp answered_at = 0;
   Timestamp end = 0;
+  Timestamp conversation_end = 0;  // As in pb::LegRecord.
   Timestamp last_sdp_time = 0;
   EndReason end_reason = EndReason::kNoResponse;
   uint16_t final_status = 0;
@@ -278,8 +281,8 @@ struct LegDialogs {
   absl::InlinedVector<uint32_t, 4> sdp_message_hashes;  // Of the latest complete messages with SDP.
 
   void serialize(auto& archive) {
-    archive(answered_at, end, last_sdp_time, end_reason, final_status, acknowledgement, is_silence_expected,
-            has_srtp_keys, attempts, dialogs, negotiations, holds, sdp_message_hashes);
+    archive(answered_at, end, conversation_end, last_sdp_time, end_reason, final_status, acknowledgement,
+            is_silence_expected, has_srtp_keys, attempts, dialogs, negotiations, holds, sdp_message_hashes);
   }
 };
 
@@ -287,14 +290,15 @@ struct LegDialogs {
 struct LegControl {
   Timestamp relay_allocation_time = 0;  // Of the latest address from a control session. 0 after its deletion.
   Timestamp relay_sdp_time = 0;         // Of the latest relay command with SDP.
-  bool has_relay_session = false;  // From an offer or answer command until the deletion of its last fork.
+  bool has_relay_session = false;   // From an offer or answer command until the deletion of its last fork.
+  bool is_relayed_locally = false;  // This node has received a relay command with SDP.
   bool has_outside_controller = false;  // No other node reports the leg of this control session.
   std::vector<std::string> published_relay_flags;
   std::vector<uint64_t> relay_address_keys;  // The link keys of the addresses that its session allocated.
 
   void serialize(auto& archive) {
-    archive(relay_allocation_time, relay_sdp_time, has_relay_session, has_outside_controller,
-            published_relay_flags, relay_address_keys);
+    archive(relay_allocation_time, relay_sdp_time, has_relay_session, is_relayed_locally,
+            has_outside_controller, published_relay_flags, relay_address_keys);
   }
 };
 

@@ -16,6 +16,19 @@ const char* get_end_reason_name(EndReason reason) {
   return kNames[static_cast<size_t>(reason)];
 }
 
+bool is_relay_node(const Leg& leg) {
+  return leg.is_relayed_locally && (!leg.has_sip || (leg.is_transit && !leg.is_originated));
+}
+
+bool is_unacknowledged_fork(const Leg& leg, const Attempt& attempt) {
+  const auto is_acknowledged_sibling = [&](const Attempt& other) {
+    const auto dialog = std::ranges::find(leg.dialogs, other.answer_tag_hash, &Dialog::tag_hash);
+    return other.source_host == attempt.source_host && dialog != leg.dialogs.end() && dialog->is_acknowledged;
+  };
+  return attempt.answer_tag_hash != 0 && !is_acknowledged_sibling(attempt) &&
+         std::ranges::any_of(leg.attempts, is_acknowledged_sibling);
+}
+
 void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   pb::LegRecord& record = *state.add_record(leg.id, time).mutable_leg_state();
   record.set_call_id(escape_invalid_utf8(leg.call_id));
@@ -42,6 +55,8 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   record.set_is_transit(leg.is_transit);
   record.set_is_start_missed(leg.is_start_missed);
   record.set_is_originated(leg.is_originated);
+  record.set_is_from_relay(is_relay_node(leg));
+  record.set_conversation_end(leg.conversation_end);
   for (const Attempt& attempt : leg.attempts) {
     pb::Attempt& entry = *record.add_attempts();
     entry.set_source(encode_endpoint(attempt.source));
@@ -49,6 +64,7 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
     entry.set_start(attempt.start);
     entry.set_end(attempt.end);
     if (attempt.status >= 200) entry.set_final_status(attempt.status);
+    if (is_unacknowledged_fork(leg, attempt)) record.add_unacknowledged_forks(entry.destination());
   }
   for (const TimeRange& hold : leg.holds) *record.add_holds() = to_proto(hold);
   record.set_has_direct_media(leg.has_direct_media);
@@ -90,6 +106,7 @@ void publish_expectations(TrackerState& state, Leg& leg) {
     fact.set_sees_sip(expectation.sees_sip);
     if (!expectation.sees_sip || leg.has_sip) continue;
     fact.set_call_id(escape_invalid_utf8(leg.call_id));
+    fact.set_is_from_relay(is_relay_node(leg));
     fact.set_lacks_offer(leg.is_start_missed && state.signaling_loss_end + kEndedLegTimeout < leg.start);
     if (leg.is_start_missed && !fact.lacks_offer()) fact.set_lacks_offer_since(state.signaling_loss_end);
   }

@@ -213,6 +213,7 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
   }
   if (!command.via_branch.empty()) transaction.fork.branch_hash = state_.make_key(command.via_branch);
   leg.has_relay_session |= !command.media.empty();
+  leg.is_relayed_locally |= !command.media.empty() && hop.destination.node == kThisNode;
   transaction.operation = command.operation;
   transaction.sender = is_caller_first == (command.operation != RelayOperation::kAnswer)
                            ? DialogRole::kCaller

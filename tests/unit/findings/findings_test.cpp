@@ -271,24 +271,107 @@ TEST_F(FindingsTest, StatisticsThatWereLostWithANodeAreNoSilence) {
 }
 
 TEST_F(FindingsTest, StoredPacketsThatAwaitTheirStreamRecordAreNotLost) {
-  const auto store_track = [&](const char* node) {
+  const auto store_track = [&](const char* node, uint32_t track_key) {
     for (int index = 0; index < 4; ++index) {
       pb::FragmentRecord& fragment =
           *(*manifest.add_fragments() = make_record({}, node, 0)).mutable_fragment();
       fragment.set_slice(kDay / (5 * kSecond) + index);
-      fragment.add_track_keys(2);
+      fragment.add_track_keys(track_key);
       fragment.add_track_packet_counts(250);
       if (index == 0) fragment.add_resolved_gap_keys(1);
     }
   };
   remove_streams({kAtGateway});
-  store_track("gw");
+  store_track("gw", 2);
   EXPECT_THAT(list_findings(), testing::Contains("media_lost_between_nodes gw caller_to_callee"));
-  store_track("gw");
+  store_track("gw", 4);
   EXPECT_THAT(list_findings(), IsEmpty());
 
   remove_streams({kFromCaller, kToGateway});
   EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, TwoVersionsOfAStoredTrackDoNotHideAFault) {
+  drop_caller_audio_in_relay();
+  for (const uint32_t packet_count : {250, 100}) {
+    for (int index = 0; index < 4; ++index) {
+      pb::FragmentRecord& fragment =
+          *(*manifest.add_fragments() = make_record({}, "relay", 0)).mutable_fragment();
+      fragment.set_slice(kDay / (5 * kSecond) + index);
+      fragment.add_resolved_gap_keys(1);
+      for (const uint32_t track_key : {2, 4, 6}) {
+        fragment.add_track_keys(track_key);
+        fragment.add_track_packet_counts(packet_count);
+      }
+    }
+  }
+  EXPECT_THAT(list_findings(), Contains("media_not_forwarded relay caller_to_callee"));
+}
+
+TEST_F(FindingsTest, RelayThatExchangesNoRtpWithTheCallerIsNotItsEndpoint) {
+  manifest.mutable_legs(0)->add_relay_nodes("relay");
+  remove_streams({kFromCaller, kToGateway, kAtGateway, kToCaller});
+  get_stream(kFromGateway).set_forwarded_packet_count(0);
+  const auto expected = ElementsAre("no_audio relay caller_to_callee", "no_audio relay callee_to_caller",
+                                    "media_not_forwarded relay callee_to_caller");
+  ASSERT_THAT(list_findings(), expected);
+  EXPECT_THAT(manifest.findings(0).message(), testing::EndsWith("relay sees no RTP from the caller's side"));
+  EXPECT_EQ(manifest.findings(0).source(), "");
+
+  for (const auto& [source, destination] : {std::pair<const char*, const char*>(kRelayCore, kGateway),
+                                            {"198.18.0.2:30001", "198.18.0.1:4001"},
+                                            {kRelayAccess, kCaller}})
+    add_stream("relay", Direction::kEgress, source, destination, pb::StreamRecord::UNKNOWN)
+        .set_protocol("dtls");
+  ASSERT_THAT(list_findings(), expected);
+  EXPECT_EQ(manifest.findings(0).source(), encode(kCaller));
+  EXPECT_EQ(manifest.findings(0).destination(), encode(kRelayAccess));
+}
+
+TEST_F(FindingsTest, RelayThatPlaysAnAnnouncementNeedNotForward) {
+  manifest.mutable_legs(0)->add_relay_nodes("relay");
+  drop_caller_audio_in_relay();
+  remove_streams({kGatewayOutput, kFromGateway});
+  get_stream(kToCaller).set_forwarded_packet_count(0);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, SilentGatewayWithoutARelayIsNamedAsTheSender) {
+  remove_streams({kFromCaller, kToGateway, kGatewayOutput, kFromGateway, kToCaller});
+  ASSERT_THAT(list_findings(), ElementsAre("one_way_audio gw callee_to_caller"));
+  EXPECT_THAT(manifest.findings(0).message(),
+              HasSubstr("gw (198.18.1.3:6000) sends no RTP to 198.18.1.2:30002"));
+}
+
+TEST_F(FindingsTest, NodeWithAClosedPortIsNotNamedAsTheSender) {
+  get_stream(kFromCaller).set_icmp_error_count(1000);
+  get_stream(kFromCaller).add_icmp_times(make_range(0, 0).start());
+  ASSERT_THAT(list_findings(), Contains("icmp_unreachable relay caller_to_callee"));
+  EXPECT_THAT(manifest.findings(0).message(), HasSubstr("198.18.0.1:4000 sends the caller's audio to"));
+}
+
+TEST_F(FindingsTest, ForkWithoutAckThatOutlastsTheCallIsNoTalkTime) {
+  add_stream("relay", Direction::kIngress, "198.18.1.4:6000", kRelayCore, pb::StreamRecord::CALLEE, 0, 32)
+      .set_ssrc(9);
+  for (const int index : {kFromCaller, kToGateway, kAtGateway})
+    get_stream(index).set_suppresses_silence(false);
+  leg.set_conversation_end(leg.end());
+  leg.set_end(make_range(0, 32).end());
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(FindingsTest, ReportsAudioThatOnlyAForkWithoutAckGets) {
+  constexpr char kFork[] = "198.18.1.4:6000";
+  add_callee_attempt("198.18.1.4:5060", 200);
+  add_callee_attempt("198.18.1.3:5060", 200, 0.1);
+  leg.add_unacknowledged_forks(encode("198.18.1.4:5060"));
+  add_stream("relay", Direction::kIngress, kFork, kRelayCore, pb::StreamRecord::CALLEE).set_ssrc(9);
+  add_stream("relay", Direction::kEgress, "198.18.1.2:30004", kFork, pb::StreamRecord::CALLER);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  remove_streams({kToGateway, kAtGateway});
+  ASSERT_THAT(list_findings(), ElementsAre("one_way_audio relay caller_to_callee",
+                                           "media_to_wrong_address relay caller_to_callee"));
+  EXPECT_EQ(manifest.findings(0).destination(), encode(kFork));
 }
 
 TEST_F(FindingsTest, StandbyRelayContinuesThePath) {
@@ -954,6 +1037,15 @@ TEST_F(FindingsTest, ReadsTheReportsOfAnSrtpReceiverWhereTheRelayHasDecryptedThe
   EXPECT_THAT(list_findings(), IsEmpty());
   reports.mutable_rtcp()->set_stalled_report_count(3);
   EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay callee_to_caller"));
+}
+
+TEST_F(FindingsTest, AudioDoesNotPassTheNodeThatIsItsDestination) {
+  add_lossless_gateway_report(5);
+  pb::RtcpSummary& reports = *get_stream(manifest.streams_size() - 1).mutable_rtcp();
+  reports.set_report_count(4);
+  reports.set_stalled_report_count(3);
+  ASSERT_THAT(list_findings(), ElementsAre("one_way_audio gw caller_to_callee"));
+  EXPECT_THAT(manifest.findings(0).message(), HasSubstr("the audio reaches gw at 198.18.1.3:6000"));
 }
 
 TEST_F(FindingsTest, CopiesForAnotherCallAreNoForwardingWhileThePartyIsBridged) {

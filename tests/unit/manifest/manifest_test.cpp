@@ -130,6 +130,16 @@ TEST_F(ManifestTest, SilenceOfFailedAttemptDoesNotEndCall) {
   }
 }
 
+TEST_F(ManifestTest, LegListsTheNodesWithARelaySession) {
+  add_answered_call(30);
+  records.emplace_back(leg.make_expectation("relay", "proxy", 0))
+      .mutable_expectation()
+      ->set_is_from_relay(true);
+  add_bye(30, {"gateway", "proxy"});
+  records.back().mutable_leg_state()->set_is_from_relay(true);
+  EXPECT_THAT(build_single_manifest().legs(0).relay_nodes(), ElementsAre("proxy", "relay"));
+}
+
 TEST_F(ManifestTest, FinalStatusIsTheCallersAlsoIfTheClockOfAFailedGatewayIsBehind) {
   records = {leg.make_state("proxy", 0, get_time(5)), leg.make_state("gateway", 0, get_time(1))};
   const auto add_attempt = [](pb::Record& record, const char* source, const char* destination) {

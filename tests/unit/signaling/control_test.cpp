@@ -80,6 +80,14 @@ TEST_F(ControlTest, OverloadedRelayAdmitsTheLegOfATransferWhileTheProxysUpdatesA
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shed_record_count, 0u), "shed_record_count");
 }
 
+TEST_F(ControlTest, OnlyTheReceiverOfARelayCommandIsARelay) {
+  exchange_sdp(*this, {.to_tag = ""}, "offer", "198.18.0.1:4000", "198.18.1.9:30002");
+  offer_call();
+  EXPECT_TRUE(get_records("relay", pb::Record::kExpectation).at(0).expectation().is_from_relay());
+  EXPECT_FALSE(get_leg_state("proxy", incoming).is_from_relay());
+  EXPECT_FALSE(get_leg_state("tap", incoming).is_from_relay());
+}
+
 TEST_F(ControlTest, LateOfferBelongsToLegOfCaller) {
   exchange_sdp(*this, incoming.get_reverse(), "offer", "198.18.1.2:6000", "198.18.1.9:30000");
   EXPECT_EQ(count_packets("relay", incoming), 2u);

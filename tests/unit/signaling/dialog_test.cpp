@@ -105,6 +105,40 @@ TEST_F(DialogTest, ByeForSecondAnsweredForkLeavesCallInProgress) {
   EXPECT_EQ(get_leg_state("proxy", incoming).end(), 0);
 }
 
+TEST_F(DialogTest, ForkWithoutAckDoesNotExtendTheConversation) {
+  const TestDialog fork{.flow = kCarrierHop, .to_tag = "fork"};
+  offer_call();
+  send_invite(fork);
+  answer_call();
+  send_response(fork, 200, format_sdp("198.18.0.3:7000"));
+  send_request(incoming, "ACK");
+  send_request(incoming, "BYE");
+  const Timestamp bye_time = now;
+  advance_time(20 * kSecond);
+  send_request(fork.get_reverse(), "BYE");
+  send_response(fork.get_reverse(), 481, "", "BYE");
+  const pb::LegRecord state = get_leg_state("proxy", incoming);
+  EXPECT_EQ(state.conversation_end(), bye_time);
+  EXPECT_GE(state.end(), bye_time + 20 * kSecond);
+  EXPECT_THAT(state.unacknowledged_forks(), ElementsAre(encode_endpoint(kCarrierHop.destination)));
+}
+
+TEST_F(DialogTest, ConversationContinuesInAForkWhoseAckWasNotCaptured) {
+  const TestDialog fork{.flow = kCarrierHop, .to_tag = "fork"};
+  offer_call();
+  send_invite(fork);
+  answer_call();
+  send_response(fork, 200, format_sdp("198.18.0.3:7000"));
+  send_request(incoming, "BYE");
+  advance_time(20 * kSecond);
+  send_request(fork.get_reverse(), "BYE");
+  advance_time(2 * kSecond);
+  send_response(fork.get_reverse(), 200, "", "BYE");
+  const pb::LegRecord state = get_leg_state("proxy", incoming);
+  EXPECT_EQ(state.conversation_end(), 0);
+  EXPECT_THAT(state.unacknowledged_forks(), testing::IsEmpty());
+}
+
 TEST_F(DialogTest, RetryAfterChallengeOrRedirectResumesLeg) {
   const Timestamp start = now + kMillisecond;
   for (const int status : {401, 407, 302}) {
