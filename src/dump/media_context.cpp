@@ -4,9 +4,20 @@
 
 #include "protocol/hep.h"
 #include "protocol/media_keys.h"
+#include "protocol/sdp.h"
 #include "protocol/text.h"
 
 namespace callcap {
+namespace {
+
+Bytes copy_rtp_packet(const PacketView& view) {
+  const RtpFixedHeader& header = view.rtp_header.value();
+  Bytes packet(header.begin(), header.end());
+  packet.insert(packet.end(), view.ip.payload.begin(), view.ip.payload.end());
+  return packet;
+}
+
+}  // namespace
 
 void MediaContext::add_signaling_packet(const MergedPacket& packet) {
   const Track& track = packet.track;
@@ -33,6 +44,12 @@ MessageResult MediaContext::handle_message(const TransportMessage& message) {
     if (ciphers_.size() < kMaxKeyCount && std::ranges::count(ciphers_, key, &SrtpCipher::get_key) == 0)
       ciphers_.emplace_back(key);
   }
+  for (const SdpMedia& media : parse_sdp(content, /*keeps_rtp_maps=*/false).media) {
+    srtp_modes_[media.rtp.port] = media.is_encrypted           ? SrtpMode::kRequired
+                                  : media.has_crypto_attribute ? SrtpMode::kOptional
+                                                               : SrtpMode::kDisabled;
+    has_sdp_response_ |= content.starts_with("SIP/");
+  }
   for (size_t offset = 0; (offset = content.find(kRtpMap, offset)) != std::string_view::npos;) {
     std::string_view value = content.substr(offset += kRtpMap.size(), kMaxRtpMapSize);
     const std::optional<uint8_t> type = text::parse_number<uint8_t>(text::take_word(value));
@@ -49,11 +66,28 @@ MessageResult MediaContext::handle_message(const TransportMessage& message) {
 }
 
 std::optional<Bytes> MediaContext::read_rtp_packet(const PacketView& view, bool is_encrypted) {
-  const RtpFixedHeader& header = view.rtp_header.value();
-  Bytes packet(header.begin(), header.end());
-  packet.insert(packet.end(), view.ip.payload.begin(), view.ip.payload.end());
-  if (!is_encrypted) return packet;
+  const std::array modes = {get_srtp_mode(view.ip.source.port), get_srtp_mode(view.ip.destination.port)};
+  const auto has_mode = [&](SrtpMode mode) { return std::ranges::count(modes, mode) != 0; };
+  if (is_encrypted || has_mode(SrtpMode::kOptional) || has_mode(SrtpMode::kRequired)) {
+    if (std::optional<Bytes> packet = decrypt_rtp_packet(view)) return packet;
+  }
+  // Optional SRTP can precede the answer that has its key.
+  const bool allows_plaintext =
+      !has_mode(SrtpMode::kRequired) &&
+      (has_mode(SrtpMode::kDisabled) || (has_mode(SrtpMode::kOptional) && has_sdp_response_));
+  if (is_encrypted && !allows_plaintext) return std::nullopt;
+  return copy_rtp_packet(view);
+}
+
+MediaContext::SrtpMode MediaContext::get_srtp_mode(uint16_t port) const {
+  const auto entry = srtp_modes_.find(port);
+  return entry == srtp_modes_.end() ? SrtpMode::kUnknown : entry->second;
+}
+
+std::optional<Bytes> MediaContext::decrypt_rtp_packet(const PacketView& view) {
   if (ciphers_.empty()) return std::nullopt;
+  const RtpFixedHeader& header = view.rtp_header.value();
+  Bytes packet = copy_rtp_packet(view);
   EncryptedStream& stream = streams_[get_stream_key(view)];
   const auto decrypt_packet = [&] {
     return ciphers_[stream.cipher_index].decrypt_body(header,
@@ -67,11 +101,21 @@ std::optional<Bytes> MediaContext::read_rtp_packet(const PacketView& view, bool 
 }
 
 bool MediaContext::synchronize_stream(EncryptedStream& stream, const PacketView& view) {
+  // Plain RTP can change to SRTP at any packet, with a recent key and a rollover count of 0.
+  constexpr size_t kRecentKeyCount = 8;
+  const RtpFixedHeader& header = view.rtp_header.value();
+  Bytes plaintext(view.ip.payload.size());
+  for (size_t index = ciphers_.size() - std::min(ciphers_.size(), kRecentKeyCount); index < ciphers_.size();
+       ++index) {
+    if (!ciphers_[index].decrypt_body(header, load_be16(&header[2]), view.ip.payload, plaintext.data()))
+      continue;
+    stream = {index, load_be16(&header[2])};
+    return true;
+  }
   // While a stream keeps failing, the old keys are tried at doubling intervals.
   if (std::has_single_bit(++stream.failure_count)) stream.tried_cipher_count = 0;
   for (; stream.tried_cipher_count < ciphers_.size(); ++stream.tried_cipher_count) {
-    if (const auto index =
-            ciphers_[stream.tried_cipher_count].find_index(view.rtp_header.value(), view.ip.payload)) {
+    if (const auto index = ciphers_[stream.tried_cipher_count].find_index(header, view.ip.payload)) {
       stream = {stream.tried_cipher_count, *index};
       return true;
     }

@@ -28,10 +28,14 @@ class MediaContext : private MessageSink {
   uint32_t get_event_clock_rate(uint8_t payload_type) const {
     return event_clock_rates_[payload_type].value_or(0);
   }
-  // Returns the header and the plaintext of the RTP packet `view`, or nothing if no key so far fits it.
+  // Returns the header and the plaintext of the RTP packet `view`, or nothing if it must be SRTP and no key
+  // so far fits it. `is_encrypted` is that of the hop, whose other SDP exchanges can differ.
   std::optional<Bytes> read_rtp_packet(const PacketView& view, bool is_encrypted);
 
  private:
+  // kOptional is "RTP/AVP" with a key (RFC 8643).
+  enum class SrtpMode : uint8_t { kUnknown, kOptional, kDisabled, kRequired };
+
   struct EncryptedStream {
     size_t cipher_index = 0;
     uint32_t last_index = 0;
@@ -39,6 +43,9 @@ class MediaContext : private MessageSink {
     size_t failure_count = 0;
   };
 
+  SrtpMode get_srtp_mode(uint16_t port) const;
+  // Returns nothing if no key so far authenticates `view`.
+  std::optional<Bytes> decrypt_rtp_packet(const PacketView& view);
   // Selects the cipher and index for `view`. Returns false if there is none.
   bool synchronize_stream(EncryptedStream& stream, const PacketView& view);
 
@@ -53,6 +60,8 @@ class MediaContext : private MessageSink {
   std::set<std::pair<uint8_t, std::string>> payload_types_;
   std::array<std::optional<uint32_t>, 256> event_clock_rates_;  // By payload type.
   std::vector<SrtpCipher> ciphers_;
+  std::map<uint16_t, SrtpMode> srtp_modes_;  // By port, from its latest SDP. A NAT changes the address.
+  bool has_sdp_response_ = false;
   std::map<RtpStreamKey, EncryptedStream> streams_;
 };
 

@@ -71,7 +71,7 @@ LegGraph::LegGraph(const pb::Manifest& manifest) : manifest_(manifest) {
     Edge edge{.leg = &leg, .callee = edges_.size() + 1};
     edge.unheld_times =
         RangeSet({state.start(), get_conversation_end(state, default_end)}) - get_hold_times(state);
-    if (state.answered_at() != 0 && has_invite(state))
+    if (state.answered_at() != 0 && has_invite(state) && !is_music_leg(manifest, leg))
       edge.active_times = edge.unheld_times.get_intersection({state.answered_at(), kMaxTimestamp});
     if (const Edge* parent = find_parent(leg)) attach_edge(*parent, edge);
     edges_.push_back(std::move(edge));
@@ -126,7 +126,13 @@ bool LegGraph::is_bridged_to_own_side(const Edge& edge) const {
       may_be_fork &= state.start() < other.leg->state().answered_at();
     }
   }
-  return get_total_duration(own_side_times - other_side_times) - get_total_duration(other_side_times) >
+  // The target of an attended transfer takes its side in the transferred call, however long the consultation.
+  constexpr Duration kMinBridgeDuration = 2 * kSecond;
+  const RangeSet only_own_times = own_side_times - other_side_times;
+  const RangeSet only_other_times = other_side_times - own_side_times;
+  if (std::min(get_total_duration(only_own_times), get_total_duration(only_other_times)) > kMinBridgeDuration)
+    return get_enclosing_range(only_own_times).end > get_enclosing_range(only_other_times).end;
+  return get_total_duration(only_own_times) - get_total_duration(other_side_times) >
          (may_be_fork ? kMaxForkOverlap : std::min(kMaxForkOverlap, get_total_duration(times) / 2));
 }
 

@@ -2,16 +2,58 @@
 
 #include <set>
 
+#include "findings/stream_records.h"
 #include "records/conversions.h"
 
 namespace callcap {
 namespace {
 
+// Between the messages with which a B2BUA changes several legs at once.
+constexpr Duration kTolerance = kSecond;
+
 bool is_never_two_way(const pb::LegRecord& leg) {
-  constexpr Duration kTolerance = kSecond;
   return leg.answered_at() != 0 && leg.holds_size() == 1 &&
          leg.holds(0).start() <= leg.answered_at() + kTolerance &&
          (leg.holds(0).end() == 0 || (leg.end() != 0 && leg.holds(0).end() >= leg.end() - kTolerance));
+}
+
+bool has_audio_from(const pb::Manifest& manifest, const pb::ManifestLeg& leg, pb::StreamRecord::Party party) {
+  return std::ranges::any_of(manifest.streams(), [&](const pb::Record& record) {
+    const pb::StreamRecord& stream = record.stream();
+    return stream.protocol() == "rtp" && stream.media_type().empty() && stream.packet_count() != 0 &&
+           (stream.sender() == party || stream.sender() == pb::StreamRecord::UNKNOWN) &&
+           find_stream_leg(manifest, record) == &leg;
+  });
+}
+
+// True if `leg` only receives, while its B2BUA has another callee that talks and stays until `leg` ends.
+bool is_listener_beside_callee(const pb::Manifest& manifest, const pb::ManifestLeg& leg) {
+  if (manifest.legs_size() < 3 || leg.state().attempts().empty() ||
+      has_audio_from(manifest, leg, pb::StreamRecord::CALLEE) ||
+      !has_audio_from(manifest, leg, pb::StreamRecord::CALLER))
+    return false;
+  const IpAddress host = get_address(leg.state().attempts(0).source());
+  const TimeRange range = get_answered_range(leg.state());
+  RangeSet unheld_times = RangeSet(range).get_intersection(get_answered_range(manifest.legs(0).state()));
+  int incoming_leg_count = 0;
+  for (const pb::ManifestLeg& other : manifest.legs()) {
+    unheld_times.remove_ranges(get_hold_times(other.state()));
+    incoming_leg_count += std::ranges::any_of(other.state().attempts(), [&](const pb::Attempt& attempt) {
+      return get_address(attempt.destination()) == host;
+    });
+  }
+  // If the call returns to `host`, its outgoing legs can be in series.
+  return incoming_leg_count < 2 &&
+         std::ranges::any_of(
+             manifest.legs(),
+             [&](const pb::ManifestLeg& other) {
+               const TimeRange other_range = get_answered_range(other.state());
+               return &other != &manifest.legs(0) && !other.state().attempts().empty() &&
+                      get_address(other.state().attempts(0).source()) == host &&
+                      other_range.end > range.end - kTolerance &&
+                      get_total_duration(unheld_times.get_intersection(other_range)) > kTolerance &&
+                      has_audio_from(manifest, other, pb::StreamRecord::CALLEE);
+             });
 }
 
 }  // namespace
@@ -22,6 +64,11 @@ const pb::ManifestLeg* find_stream_leg(const pb::Manifest& manifest, const pb::R
     if (from_proto(leg.id()) == id) return &leg;
   }
   return nullptr;
+}
+
+TimeRange get_answered_range(const pb::LegRecord& leg) {
+  if (leg.answered_at() == 0) return {};
+  return {leg.answered_at(), get_conversation_end(leg, kMaxTimestamp)};
 }
 
 RangeSet get_hold_times(const pb::LegRecord& leg) {
@@ -36,7 +83,8 @@ bool is_recording_leg(const pb::Manifest& manifest, const pb::ManifestLeg& leg) 
   // A recording session that is a call of its own has no other audio.
   if (leg.state().is_recording_session()) return !manifest.legs(0).state().is_recording_session();
   // Other recording protocols have no marker, and neither have the records of release 0.3.0.
-  if (&leg == &manifest.legs(0) || !is_never_two_way(leg.state())) return false;
+  if (&leg == &manifest.legs(0)) return false;
+  if (!is_never_two_way(leg.state())) return is_listener_beside_callee(manifest, leg);
   std::set<std::string_view> destinations;
   std::set<uint32_t> ssrcs, callee_ssrcs;
   for (const pb::Record& record : manifest.streams()) {
@@ -60,6 +108,17 @@ bool is_recording_leg(const pb::Manifest& manifest, const pb::ManifestLeg& leg) 
                   !is_never_two_way(other.state()) &&
                   (other.state().end() == 0 || other.state().end() > leg.state().answered_at() + kSecond);
          });
+}
+
+bool is_music_leg(const pb::Manifest& manifest, const pb::ManifestLeg& leg) {
+  const TimeRange range = get_answered_range(leg.state());
+  const auto is_held_throughout = [&](const pb::ManifestLeg& other) {
+    return !other.state().holds().empty() &&
+           get_total_duration(get_hold_times(other.state()).get_complement(range)) < kTolerance;
+  };
+  return std::ranges::any_of(manifest.legs(), is_held_throughout) &&
+         has_audio_from(manifest, leg, pb::StreamRecord::CALLEE) &&
+         !has_audio_from(manifest, leg, pb::StreamRecord::CALLER);
 }
 
 }  // namespace callcap

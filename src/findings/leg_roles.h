@@ -20,4 +20,10 @@ inline Timestamp get_conversation_end(const pb::LegRecord& leg, Timestamp defaul
   return leg.end() == 0 ? default_end : leg.end();
 }
 
+// From the answer to the end of the conversation. Empty if `leg` is unanswered.
+TimeRange get_answered_range(const pb::LegRecord& leg);
+
+// True if `leg` exists only during a hold, and its callee sends audio and gets none, whatever its SDP says.
+bool is_music_leg(const pb::Manifest& manifest, const pb::ManifestLeg& leg);
+
 }  // namespace callcap

@@ -101,11 +101,6 @@ bool is_tapped_relay(const CallMedia& call, const pb::MediaHop& hop) {
   });
 }
 
-TimeRange get_answered_range(const pb::LegRecord& leg) {
-  if (leg.answered_at() == 0) return {};
-  return {leg.answered_at(), get_conversation_end(leg, kMaxTimestamp)};
-}
-
 // Returns the times at which a B2BUA has answered a leg and has no other to bridge it to, as in a menu or a
 // queue.
 RangeSet find_unbridged_times(const pb::Manifest& manifest) {

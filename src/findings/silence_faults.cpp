@@ -7,6 +7,7 @@
 
 #include "base/observation.h"
 #include "findings/faults.h"
+#include "findings/leg_roles.h"
 #include "records/conversions.h"
 #include "records/gap_reason.h"
 
@@ -170,6 +171,18 @@ std::string find_media_node(const pb::Manifest& manifest) {
   return "";
 }
 
+// True if the parties of `period` are connected by a leg that joined in mid-call and has no media node.
+bool may_bypass_nodes(const CallMedia& call, TimeRange period) {
+  const Timestamp middle = std::midpoint(period.start, period.end);
+  const TimeRange join_range = {get_enclosing_range(call.talk_times).start + kSignalingTolerance, middle};
+  return std::ranges::any_of(call.manifest.legs(), [&](const pb::ManifestLeg& leg) {
+    const pb::LegRecord& state = leg.state();
+    return (state.media_nodes().empty() || state.has_direct_media()) &&
+           join_range.contains(state.answered_at()) && get_conversation_end(state, kMaxTimestamp) > middle &&
+           !is_recording_leg(call.manifest, leg);
+  });
+}
+
 // Finds whole talk periods without RTP. Gaps count only if `complete_node` is empty.
 std::optional<Fault> find_silent_periods(const CallMedia& call, const char* direction,
                                          const std::string& complete_node) {
@@ -181,8 +194,8 @@ std::optional<Fault> find_silent_periods(const CallMedia& call, const char* dire
         complete_node.empty() ? get_observed_times(call, period) : RangeSet(period);
     const bool is_sending = may_send_media(call, direction, period);
     may_have_sent |= is_sending || !observed_times.contains_range(period);
-    if (!is_sending &&
-        (!media_node.empty() || may_send_media(call, get_opposite(direction), get_second_half(period))))
+    if (!is_sending && ((!media_node.empty() && !may_bypass_nodes(call, period)) ||
+                        may_send_media(call, get_opposite(direction), get_second_half(period))))
       silence.add_ranges(observed_times);
   }
   const Duration duration = get_total_duration(silence);
@@ -339,13 +352,19 @@ std::optional<Fault> find_stopped_party(const CallMedia& call, const char* direc
 }
 
 // SRTCP is unreadable, but a relay that passes it on in plaintext shows the reports on its input's ports.
+// A relay's own reports have other times than the receiver's.
 HopRtcp summarize_receiver_rtcp(const CallMedia& call, const pb::MediaHop& hop) {
+  HopRtcp reports = summarize_rtcp(call, hop.destination(), hop.source());
   for (const pb::MediaHop* input : call.hops) {
-    if (hop.is_encrypted() && !input->is_encrypted() && input->ssrc() == hop.ssrc() &&
-        is_input_of(*input, hop))
-      return summarize_rtcp(call, input->destination(), input->source());
+    if (!hop.is_encrypted() || input->is_encrypted() || input->ssrc() != hop.ssrc() ||
+        !is_input_of(*input, hop))
+      continue;
+    HopRtcp copies = summarize_rtcp(call, input->destination(), input->source());
+    if (std::abs(copies.range.start - reports.range.start) < kMaxPathDelay ||
+        std::abs(copies.range.end - reports.range.end) < kMaxPathDelay)
+      return copies;
   }
-  return summarize_rtcp(call, hop.destination(), hop.source());
+  return reports;
 }
 
 // Finds audio that passes the last node, while its receiver's RTCP reports no new packet.

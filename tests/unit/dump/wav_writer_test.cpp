@@ -254,6 +254,29 @@ TEST_P(WavFallbackTest, RelayOutputReplacesAnEncryptedPartyOnlyWithoutItsKey) {
 
 INSTANTIATE_TEST_SUITE_P(, WavFallbackTest, testing::Bool());
 
+// The parameter is the hop's `is_encrypted`, which is that of one of its SDP exchanges.
+class WavOptionalSrtpTest : public WavWriterTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(WavOptionalSrtpTest, PlaysAStreamThatChangesBetweenRtpAndSrtp) {
+  pb::MediaHop& hop = add_hop(1, 2, "callee_to_caller", 0, 6 * kSecond);
+  hop.set_is_encrypted(GetParam());
+  hop.set_has_srtp_keys(GetParam());
+  call.send_packet(
+      1, 2, 0,
+      "SIP/2.0 200 OK\r\n\r\nm=audio 5001 RTP/AVP 0\r\na=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" +
+          std::string(40, 'A') + "\r\n",
+      0);
+  for (uint32_t index = 0; index < 300; ++index) {
+    std::string packet = make_rtp_payload(1, index, 0x90);
+    if (index / 100 == 1) traffic::SrtpSender(std::string(30, 0)).protect_packet(index, packet);
+    call.send_packet(1, 2, 10 + index * 20 * kMillisecond, packet, 0);
+  }
+  write_file(0);
+  EXPECT_EQ(count_samples(15996, 1), 48000);
+}
+
+INSTANTIATE_TEST_SUITE_P(, WavOptionalSrtpTest, testing::Bool());
+
 TEST_F(WavWriterTest, PromptWithThePartysSsrcDoesNotReplaceIt) {
   send_stream(1, 2, 7, 0x90, 0, 4 * kSecond).set_codec("G722");
   send_stream(2, 3, 7, 0x20, 40, 4 * kSecond);

@@ -1,6 +1,7 @@
 #include "findings/findings.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/address.h"
 #include "base/observation.h"
@@ -1036,6 +1037,14 @@ TEST_F(FindingsTest, ReadsTheReportsOfAnSrtpReceiverWhereTheRelayHasDecryptedThe
   get_stream(kToCaller).set_is_encrypted(true);
   EXPECT_THAT(list_findings(), IsEmpty());
   reports.mutable_rtcp()->set_stalled_report_count(3);
+  // The relay's reports are its own unless the receiver's arrive at the same times.
+  EXPECT_THAT(list_findings(), IsEmpty());
+  pb::StreamRecord& encrypted_reports =
+      add_stream("relay", Direction::kIngress, kCaller, kRelayAccess, pb::StreamRecord::CALLER, 2, 18);
+  encrypted_reports.set_protocol("rtcp");
+  encrypted_reports.mutable_rtcp();
+  EXPECT_THAT(list_findings(), IsEmpty());
+  set_period({manifest.streams_size() - 1}, 0, 20);
   EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay callee_to_caller"));
 }
 
@@ -1104,6 +1113,67 @@ TEST_F(LegRoleTest, TransferTargetTakesTheSideThatHasNoOtherParty) {
   }
   remove_streams({kGatewayOutput, kFromGateway, kToCaller});
   EXPECT_THAT(list_findings(), ElementsAre("one_way_audio gw callee_to_caller"));
+}
+
+TEST_F(LegRoleTest, LegWhoseMediaBypassesTheNodesIsNotSilent) {
+  *add_first_callee(20).add_holds() = make_range(4, 20);
+  set_period({kFromCaller}, 0, 4);
+  remove_streams({kToGateway, kAtGateway, kGatewayOutput, kFromGateway, kToCaller});
+  pb::LegRecord& target = *add_leg("root", "198.18.1.2:5060", "198.18.2.3:5060").mutable_state();
+  set_leg_period(target, 4, 20);
+  EXPECT_THAT(list_findings(), Contains("no_audio relay caller_to_callee"));
+  target.clear_media_nodes();
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(LegRoleTest, SendrecvRecorderDoesNotReplaceAHeldParty) {
+  *add_leg("root", "198.18.0.2:5060", "198.18.1.3:5060").mutable_state()->add_holds() = make_range(8, 20);
+  set_period({kToGateway, kAtGateway, kGatewayOutput, kFromGateway, kToCaller}, 0, 8);
+  add_recorder();
+  manifest.mutable_legs(2)->mutable_state()->clear_holds();
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(LegRoleTest, SendrecvMusicServerDoesNotReplaceAHeldParty) {
+  set_leg_period(*add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060").mutable_state(), 4, 20);
+  pb::LegRecord& first_callee = add_first_callee(4);
+  *first_callee.add_holds() = make_range(4, 20);
+  set_period({kGatewayOutput, kFromGateway, kToCaller}, 4, 20);
+  drop_caller_audio_in_relay();
+  EXPECT_THAT(list_findings(), IsEmpty());
+  first_callee.clear_holds();
+  set_leg_period(first_callee, 0, 4);
+  EXPECT_THAT(list_findings(), Contains("media_not_forwarded relay caller_to_callee"));
+}
+
+// The callee consults the gateway for 30 s and leaves at second 0.
+class ConsultationTest : public LegRoleTest {
+ protected:
+  ConsultationTest() {
+    set_leg_period(*add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060").mutable_state(), -30, 20);
+    set_leg_period(*add_leg("root", "198.18.1.2:5060", "198.18.1.4:5060").mutable_state(), -31, 0);
+    manifest.mutable_legs()->SwapElements(1, 2);
+    manifest.mutable_legs(2)->mutable_state()->mutable_attempts(0)->set_start(make_range(-30, 0).start());
+    set_leg_period(leg, -31, 20);
+    *leg.add_holds() = make_range(-30, 0);
+  }
+};
+
+TEST_F(ConsultationTest, TargetIsTheCalleeOfAShorterTransferredCall) {
+  EXPECT_THAT(get_directions(), ElementsAre(Pair(1, kCallerToCallee), Pair(2, kCalleeToCaller)));
+  remove_streams({kGatewayOutput, kFromGateway, kToCaller});
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio gw callee_to_caller"));
+}
+
+// Expected to fail: a known issue in README.md.
+TEST_F(ConsultationTest, ReportsATargetThatIsSilentOnlyDuringTheConsultation) {
+  add_stream("relay", Direction::kIngress, "198.18.1.4:6000", "198.18.1.2:30004", pb::StreamRecord::CALLEE,
+             -31, 0)
+      .set_ssrc(4);
+  set_leg(manifest.streams_size() - 1, 2);
+  set_period({kToGateway, kAtGateway}, -30, 20);
+  const std::vector<std::string> findings = list_findings();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, Contains(HasSubstr("one_way_audio"))), "one_way_audio");
 }
 
 }  // namespace
