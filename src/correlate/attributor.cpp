@@ -92,6 +92,18 @@ bool is_verdict_urgent(const EngineState& state, const Stream& stream, size_t ra
          state.find_remote_owner(stream.key.destination.address, state.now);
 }
 
+// True if this node got `address` from another one so recently that an isolated proxy may not know that yet.
+bool is_new_owner(const EngineState& state, const IpAddress& address) {
+  const std::vector<AddressOwner>& history = state.topology->get_history(address);
+  return std::ranges::any_of(history, [&](const AddressOwner& owner) {
+    const auto is_predecessor = [&](const AddressOwner& other) {
+      return other.node != owner.node && other.range.start < owner.range.start;
+    };
+    return owner.node == state.options.node && state.now < owner.range.start + kMaxContestedTime &&
+           std::ranges::any_of(history, is_predecessor);
+  });
+}
+
 // True if the packets of an unattributed range are worth keeping for a binding that is delayed.
 bool can_binding_arrive(const EngineState& state, const Stream& stream, const StreamRange& range,
                         Duration age) {
@@ -102,6 +114,8 @@ bool can_binding_arrive(const EngineState& state, const Stream& stream, const St
   const bool has_spare_memory = state.deferred_byte_count < state.options.memory_limit / 64;
   // A restarted engine can read its backlog before its peers deliver their bindings again.
   if (has_spare_memory && state.now < state.delayed_until + kSilenceTimeout + kAttributionDelay) return true;
+  if (has_spare_memory && age >= kSpeculativeAge)
+    return is_new_owner(state, stream.get_local_endpoint().address);
   return age < (has_spare_memory ? kSpeculativeAge : kMaxProvisionalAge);
 }
 

@@ -166,6 +166,9 @@ class Engine::Implementation : public EngineCore {
         apply_topology_change(change);
         return true;
       }
+      case ControlType::kIsolation:
+        get_tracker().report_isolation();
+        return true;
       case ControlType::kResume:
         log_resumption();
         return true;
@@ -221,6 +224,11 @@ void Engine::add_capture_loss(const CaptureLoss& loss) {
 void Engine::set_admission(double level, uint64_t call_limit, std::string_view reason) {
   implementation_->log_control(ControlType::kAdmission, Admission{level, call_limit, std::string(reason)});
   implementation_->get_tracker().set_admission(level, call_limit, reason);
+}
+
+void Engine::report_isolation() {
+  implementation_->log_control(ControlType::kIsolation);
+  implementation_->get_tracker().report_isolation();
 }
 
 void Engine::advance_time(Timestamp time) {

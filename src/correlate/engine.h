@@ -97,6 +97,8 @@ class Engine {
   // Admits a new call if its priority (a keyed hash of its root Call-ID, in [0, 1)) is below `level` and
   // fewer than `call_limit` calls are active. Other new calls are shed with `reason`.
   void set_admission(double level, uint64_t call_limit, std::string_view reason);
+  // States that no other sniffer is reachable at present. Repeat it every few seconds while that holds.
+  void report_isolation();
   // Promises that no later observation is earlier than `time`.
   void advance_time(Timestamp time);
   // Emits everything that is buffered, because no input follows. Legs in progress are not ended.

@@ -12,6 +12,8 @@ constexpr Duration kOwnershipMargin = 5 * kSecond;
 constexpr Duration kTakeoverTimeout = 10 * kSecond;
 // A new owner needs an ended binding also to recognize a sender that outlasts its call.
 constexpr Duration kEndedBindingRetention = 30 * kSecond;
+// A node keeps media without a binding for at most this long.
+constexpr Duration kMaxEndedBindingRetention = 5 * kMinute;
 // A leg that had no packet for this long may have ended unnoticed.
 constexpr Duration kActivityTimeout = 15 * kSecond;
 
@@ -300,14 +302,24 @@ void end_binding(TrackerState& state, Leg& leg, DerivedBinding derived) {
   leg.ended_bindings.push_back(std::move(derived));
 }
 
+Timestamp get_retention_end(const TrackerState& state, const Leg& leg, const DerivedBinding& ended) {
+  const Timestamp end = ended.binding.range.end;
+  // An unanswered leg that stayed longer would take the next call with its identifiers for a further attempt.
+  if (leg.answered_at == 0 || state.get_leg_table_use().get_utilization() > 0.5)
+    return end + kEndedBindingRetention;
+  // An isolated node cannot learn of a new owner.
+  return std::min(std::max(end, state.last_isolation_time) + kEndedBindingRetention,
+                  end + kMaxEndedBindingRetention);
+}
+
 void deliver_ended_bindings(TrackerState& state, Leg& leg) {
   const size_t expired_count = std::erase_if(leg.ended_bindings, [&](const DerivedBinding& derived) {
-    return derived.binding.range.end + kEndedBindingRetention <= state.now;
+    return get_retention_end(state, leg, derived) <= state.now;
   });
   if (expired_count > 0) leg.ended_bindings.shrink_to_fit();
   for (DerivedBinding& derived : leg.ended_bindings) deliver_binding(state, leg, derived);
   if (!leg.ended_bindings.empty())
-    state.legs.schedule_timer(leg, leg.ended_bindings.front().binding.range.end + kEndedBindingRetention);
+    state.legs.schedule_timer(leg, get_retention_end(state, leg, leg.ended_bindings.front()));
 }
 
 void apply_peer_binding(TrackerState& state, Leg& leg, const std::string& sender,

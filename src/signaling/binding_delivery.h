@@ -20,6 +20,8 @@ void expect_successors(TrackerState& state, Leg& leg, const Binding& binding);
 void deliver_offers_to_relays(TrackerState& state, Leg& leg);
 // Ends `derived` on its owners, and retains it in Leg::ended_bindings for an owner that is learned later.
 void end_binding(TrackerState& state, Leg& leg, DerivedBinding derived);
+// Returns the time at which `ended` leaves Leg::ended_bindings.
+Timestamp get_retention_end(const TrackerState& state, const Leg& leg, const DerivedBinding& ended);
 // Like deliver_binding for Leg::ended_bindings, of which it removes the expired ones.
 void deliver_ended_bindings(TrackerState& state, Leg& leg);
 

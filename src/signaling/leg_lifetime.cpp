@@ -17,8 +17,11 @@ constexpr Duration kMaxTimerInterval = kMinute;
 bool is_unanswered(const Leg& leg) { return leg.has_sip && leg.dialogs.empty(); }
 
 Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
-  if (!leg.is_active() && leg.local_bindings.empty())
-    return std::max(leg.last_signaling_time, leg.subscription_end) + kEndedLegTimeout;
+  if (!leg.is_active() && leg.local_bindings.empty()) {
+    return std::max(
+        std::max(leg.last_signaling_time, leg.subscription_end) + kEndedLegTimeout,
+        leg.ended_bindings.empty() ? 0 : get_retention_end(state, leg, leg.ended_bindings.back()));
+  }
   // A loss of signaling may have hidden the answer.
   Duration unanswered_timeout =
       leg.start < state.signaling_loss_end ? kAnsweredLegTimeout : kUnansweredLegTimeout;

@@ -439,6 +439,11 @@ std::vector<std::string> Tracker::list_media_nodes(const LegId& leg) {
   return nodes;
 }
 
+void Tracker::report_isolation() {
+  auto& state = implementation_->get_state();
+  state.last_isolation_time = state.now;
+}
+
 void Tracker::set_admission(double level, uint64_t call_limit, std::string_view reason) {
   implementation_->get_state().admission.set_limits(level, call_limit, reason);
 }

@@ -92,6 +92,8 @@ class Tracker {
   void refresh_leg(const LegId& leg);
   // Returns the other nodes that own or owned a media address of `leg`.
   std::vector<std::string> list_media_nodes(const LegId& leg);
+  // See Engine::report_isolation.
+  void report_isolation();
   // See Engine::set_admission.
   void set_admission(double level, uint64_t call_limit, std::string_view reason);
   // Runs the timers. Call it every 100 ms, and at the same times in a replay.

@@ -55,7 +55,8 @@ struct TrackerState {
   std::vector<std::string> node_names = {options.node};
   CallAdmission admission{options.max_leg_count};
   Timestamp signaling_loss_end = 0;
-  TimeRange reported_loss;  // The latest range of add_loss.
+  Timestamp last_isolation_time = 0;  // See Engine::report_isolation.
+  TimeRange reported_loss;            // The latest range of add_loss.
   UnreadableTraffic unreadable;
   HepDelay hep_delay;
   TrackerStatistics statistics;

@@ -28,6 +28,7 @@ enum class ControlType : uint8_t {
   kOptions,
   kTopology,
   kResume,
+  kIsolation,
 };
 
 inline constexpr uint32_t kMaxTrackCount = 1 << 24;

@@ -110,7 +110,8 @@ CaptureInput CaptureLoop::prepare_input() {
                      .admission = update_admission(now),
                      .peer_updates = inbox_.take_updates(),
                      .committed_position = commit_batches(now),
-                     .is_checkpoint_due = is_checkpoint_due()};
+                     .is_checkpoint_due = is_checkpoint_due(),
+                     .is_isolated = outbox_.is_isolated()};
   if (auto topology = context_.membership.get_view()->get_topology(); topology != topology_) {
     input.topology = topology_ = std::move(topology);
   }

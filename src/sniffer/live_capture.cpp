@@ -95,6 +95,7 @@ void LiveCapture::apply_input(const CaptureInput& input) {
   const TimeRange filter_delay{std::exchange(previous_poll_start_, time_), input.now + monotonic_offset_};
   if (filter_delay.end - filter_delay.start > kNormalFilterDelay)
     engine.add_capture_loss({CaptureLoss::Scope::kFilterDelay, filter_delay});
+  if (input.is_isolated) engine.report_isolation();
   if (input.topology) engine.set_topology(input.topology);
   if (input.admission) {
     engine.set_admission(input.admission->level, input.admission->call_limit, input.admission->reason);

@@ -26,6 +26,7 @@ struct CaptureInput {
   size_t skipped_update_count = 0;  // Further updates, which are acknowledged without effect.
   std::optional<std::string> committed_position;
   bool is_checkpoint_due = false;  // Takes effect at the end of a slice.
+  bool is_isolated = false;        // See Engine::report_isolation.
 };
 
 struct CapturedBatch {

@@ -15,6 +15,7 @@ constexpr Duration kRequestTimeout = 3 * kSecond;
 constexpr Duration kFastRetryPeriod = 10 * kSecond;
 constexpr Duration kFastRetryDelay = 100 * kMillisecond;
 constexpr Duration kSlowRetryDelay = kSecond;
+constexpr Duration kIsolationTimeout = 10 * kSecond;
 
 bool has_only_watermark(const pb::PeerDeliveryRequest& request) {
   return request.updates_size() == 1 && request.updates(0).signaling().empty() &&
@@ -117,6 +118,7 @@ Task<bool> PeerOutbox::send_request(Channel& channel, size_t size_limit) {
     channel.direct_end_number = end_number;
     response = co_await context_.peers.call_rpc(node, kDeliverPeerUpdates, request, kRequestTimeout);
   }
+  if (response.ok()) last_acknowledgement_time_ = context_.loop.get_monotonic_time();
   while (response.ok() && channel.first_number < end_number) remove_first_update(channel);
   if (absl::IsFailedPrecondition(response.status()) && !request.updates().empty()) {
     channel.last_received_number = std::max(channel.last_received_number, end_number - 1);
@@ -141,6 +143,11 @@ void PeerOutbox::drop_first_update(Channel& channel) {
   recent_drops_.add_events(context_.loop.get_monotonic_time());
   last_drop_destination_ = channel.updates.front().destination();
   remove_first_update(channel);
+}
+
+bool PeerOutbox::is_isolated() const {
+  return context_.loop.get_monotonic_time() > last_acknowledgement_time_ + kIsolationTimeout &&
+         std::ranges::any_of(busy_channels_, [](const auto& entry) { return entry.second->is_retrying; });
 }
 
 void PeerOutbox::report_status(pb::NodeStatus& status) const {

@@ -31,6 +31,8 @@ class PeerOutbox {
   void save_cursors(pb::BatchMetadata& metadata) const;
   void save_updates(pb::LogCheckpoint& checkpoint) const;
 
+  // True if requests fail, and none has been acknowledged for several seconds.
+  bool is_isolated() const;
   size_t get_backlog_size() const { return backlog_size_; }
   void report_status(pb::NodeStatus& status) const;
 
@@ -58,6 +60,7 @@ class PeerOutbox {
   std::map<std::string_view, const Channel*>
       busy_channels_;  // Those with updates. Keys are those of `channels_`.
   size_t backlog_size_ = 0;
+  Timestamp last_acknowledgement_time_ = 0;  // Monotonic.
   uint64_t dropped_count_ = 0;
   RecentEvents recent_drops_;
   std::string last_drop_destination_;

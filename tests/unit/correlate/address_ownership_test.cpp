@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "proto/correlate.pb.h"
@@ -64,7 +63,6 @@ INSTANTIATE_TEST_SUITE_P(
                                          Membership::kAlwaysShared),
                        ::testing::Values(20.4, 40.0), ::testing::Bool()));
 
-// Its last check is expected to fail: a known issue in README.md.
 TEST(AddressOwnership, NewOwnerKeepsItsMediaDuringALongPartitionOfTheProxy) {
   Fabric fabric;
   Call call = make_call(1);
@@ -80,9 +78,29 @@ TEST(AddressOwnership, NewOwnerKeepsItsMediaDuringALongPartitionOfTheProxy) {
 
   const CallResult result = fabric.check_call(call);
   EXPECT_EQ(result.foreign_count, 0);
-  // The index derives their gap from the new owner's coverage.
-  const size_t missing_count = result.withheld_count + result.lost_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
+  EXPECT_EQ(result.withheld_count + result.lost_count, 0);
+}
+
+TEST(AddressOwnership, RetainedBindingsOfAnIsolatedProxySeparateCallsWithTheSamePorts) {
+  Fabric fabric;
+  for (const std::string_view node : {kProxy, kOtherRelay})
+    fabric.get_node(node).partition = {get_time(5), get_time(125)};
+  fabric.locate_address(kRelay, kOtherRelay);
+  std::vector<Call> calls;
+  for (const int start : {10, 15, 70}) {
+    Call& call = calls.emplace_back(make_call(1));
+    call.id += std::to_string(start);
+    call.callee.address = *parse_ip_address(kCarrier);
+    fabric.start_call(start, call);
+    send_media(fabric, start + 0.32, start + 3, call, 10 * start);
+    fabric.end_call(start + 3, call);
+  }
+  fabric.run_until(180);
+  for (const Call& call : calls) {
+    const CallResult result = fabric.check_call(call);
+    EXPECT_EQ(result.foreign_count, 0) << call.id;
+    EXPECT_EQ(result.withheld_count + result.lost_count, 0) << call.id;
+  }
 }
 
 TEST(AddressOwnership, ReportsGapOnAllNodesIfNoSnifferTakesOver) {

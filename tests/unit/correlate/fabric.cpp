@@ -158,6 +158,7 @@ void Fabric::run_step() {
   for (auto& [name, node] : nodes_) {
     if (node.outage.contains(now_)) continue;
     if (node.outage.end == now_) node.engine->add_capture_loss({node.outage_scope, node.outage});
+    if (node.partition.contains(now_)) node.engine->report_isolation();
     node.engine->advance_time(now_);
     collect_output(node);
     while (!node.outbox.empty() && node.outbox.front().first <= now_ && !node.partition.contains(now_)) {

@@ -89,6 +89,25 @@ TEST_F(PeerChannelTest, DeliversOnceAndInOrderOverLossyLinks) {
   EXPECT_EQ(outbox->get_backlog_size(), 0U);
 }
 
+TEST_F(PeerChannelTest, SenderIsIsolatedOnlyWhileAllItsRequestsFail) {
+  const auto run_for_seconds = [&](int second_count) {
+    for (int second = 0; second < second_count; ++second) {
+      send_update();
+      cluster.run_for(kSecond);
+      receive_and_commit();
+    }
+  };
+  cluster.run_for(kMinute);
+  EXPECT_FALSE(outbox->is_isolated());
+  cluster.set_link_blocked("sender", "hub", true);
+  send_update("hub");
+  for (const bool is_blocked : {false, true, false}) {
+    cluster.set_link_blocked("sender", "receiver", is_blocked);
+    run_for_seconds(15);
+    EXPECT_EQ(outbox->is_isolated(), is_blocked);
+  }
+}
+
 TEST_F(PeerChannelTest, WatermarkInAPausedHubDelaysNoBinding) {
   cluster.get_node("hub").set_paused(true);
   send_watermark();
