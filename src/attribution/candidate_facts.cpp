@@ -41,14 +41,11 @@ bool carries_speech(const MediaBinding& binding, uint8_t payload_type) {
 // True if `stream` can have another call's codec: its payload type is in no SDP of `matches`, and its packets
 // are larger than keep-alives or events.
 bool can_be_other_codec(const BindingMatches& matches, const StreamHistory& stream) {
-  const uint64_t max_keep_alive_size =
-      stream.key.source.address.is_ipv4() ? 58 : 78;  // Frames with 4 bytes of payload.
   const auto has_type = [&](const BindingMatch& match) {
     return has_payload_type(match.binding->rtp_maps, match.binding->media_type,
                             get_payload_type(stream.last_prefix));
   };
-  const uint32_t count = stream.counters.packet_count;
-  return std::ranges::none_of(matches, has_type) && stream.counters.byte_count > count * max_keep_alive_size;
+  return stream.has_codec_payload && std::ranges::none_of(matches, has_type);
 }
 
 // True if, between the starts of `binding` and the range, another source reported its end or another call

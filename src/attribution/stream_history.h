@@ -183,6 +183,7 @@ struct StreamHistory {
   StreamCounters counters;
   bool is_received = false;  // Both flags are set if the direction is unknown.
   bool is_sent = false;
+  bool has_codec_payload = false;  // Some RTP payload is larger than that of a keep-alive or an event.
 
   const Endpoint& get_local_endpoint() const { return is_received ? key.destination : key.source; }
   const Endpoint& get_remote_endpoint() const { return is_received ? key.source : key.destination; }
@@ -198,7 +199,7 @@ struct StreamHistory {
 
   void serialize(auto& archive) {
     archive(key, first_sequence_number, first_time, ranges, dependents, last_time, last_prefix, counters,
-            is_received, is_sent);
+            is_received, is_sent, has_codec_payload);
   }
 };
 

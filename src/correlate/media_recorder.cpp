@@ -25,6 +25,7 @@ constexpr size_t kMaxRangesPerSlice = 100'000;
 constexpr size_t kMinRangeLimit = 4;
 // A larger step in the sequence number starts a range, because the route of the packets may have changed.
 constexpr int kMaxSequenceStep = 16;
+constexpr size_t kMaxKeepAlivePayloadSize = 4;
 constexpr int kMaxCountedLoss = 3000;
 constexpr Duration kSuspiciousJitter = 8 * kMillisecond;
 // A check of the clock rate costs a cache miss. Two intervals exceed the second that a measurement needs.
@@ -153,14 +154,14 @@ void MediaRecorder::add_packet(const Observation& observation, const MediaFrame&
   if (has_template) {
     add_templated_packet(stream, observation);
   } else {
-    analyze_packet(stream, frame);
+    analyze_packet(stream, observation, frame);
     add_verbatim_packet(stream, observation);
   }
 }
 
 StreamId MediaRecorder::add_reassembled_packet(const Observation& observation, const MediaFrame& frame) {
   Stream& stream = find_or_add_stream(select_key(frame));
-  analyze_packet(stream, frame);
+  analyze_packet(stream, observation, frame);
   if (StreamRange& range = stream.ranges.back(); range.start == state_.now) {
     range.start = stream.ranges.size() == 1 ? observation.time : std::max(observation.time, stream.last_time);
   }
@@ -267,6 +268,7 @@ void MediaRecorder::start_rtp_track(Stream& stream, const Observation& observati
   const log_format::RtpFields fields = rtp_template::load_fields(stream, observation.frame.data());
   const ByteView payload = observation.frame.subspan(stream.header_size);
   follow_sequence(stream, fields.prefix);
+  stream.has_codec_payload |= payload.size() > kMaxKeepAlivePayloadSize;
   const Fingerprint fingerprint =
       Fingerprint::from_packet(fields.prefix, load_be32(payload.data() - 4), payload);
   const CopyDetector::Packet* original = find_original(stream, fingerprint);
@@ -280,11 +282,13 @@ void MediaRecorder::start_rtp_track(Stream& stream, const Observation& observati
   finish_packet(stream, observation);
 }
 
-void MediaRecorder::analyze_packet(Stream& stream, const MediaFrame& frame) {
+void MediaRecorder::analyze_packet(Stream& stream, const Observation& observation, const MediaFrame& frame) {
   Fingerprint fingerprint;
   if (stream.key.kind == StreamKind::kRtp) {
     const uint64_t prefix = load_rtp_prefix(frame.payload.data());
     follow_sequence(stream, prefix);
+    stream.has_codec_payload |=
+        frame.payload.size() + observation.truncated_size > kRtpFixedHeaderSize + kMaxKeepAlivePayloadSize;
     fingerprint =
         Fingerprint::from_packet(prefix, stream.key.ssrc, frame.payload.subspan(kRtpFixedHeaderSize));
   } else if (stream.key.kind == StreamKind::kIcmp) {

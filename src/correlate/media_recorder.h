@@ -51,7 +51,7 @@ class MediaRecorder {
   bool set_template(Stream& stream, const Observation& observation, const MediaFrame& frame);
   void start_rtp_track(Stream& stream, const Observation& observation);
   void add_templated_packet(Stream& stream, const Observation& observation);
-  void analyze_packet(Stream& stream, const MediaFrame& frame);
+  void analyze_packet(Stream& stream, const Observation& observation, const MediaFrame& frame);
   void add_verbatim_packet(Stream& stream, const Observation& observation);
   void finish_packet(Stream& stream, const Observation& observation) const;
 

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "attribution/peer_table.h"
@@ -621,6 +622,21 @@ TEST(FailureTest, UdpFloodLeavesTheMemoryThatEstablishedCallsNeed) {
   fabric.run_until(50);
   EXPECT_GT(fabric.get_node(kRelay).engine->get_statistics().discarded_packet_count, 0u);
   for (const Call& call : calls) expect_exact_call(fabric, call);
+}
+
+// Expected to fail: a known issue in README.md.
+TEST(FailureTest, CallThatIsAdmittedWhileAFloodFillsTheMemoryHasNoGap) {
+  Fabric fabric(Fabric::Layout::kCluster, 2 << 20);
+  const Call call = make_call(1);
+  fabric.send_call(4, 10, call, 10);
+  for (int index = 0; index < 6000; ++index) {
+    fabric.send_udp(index * 0.001, {{make_endpoint("198.19.9.9", 1 + index % 10), make_endpoint(kRelay, 53)}},
+                    Bytes(1400, 99), "");
+  }
+  fabric.run_until(30);
+  const CallResult result = fabric.check_call(call);
+  EXPECT_EQ(result.foreign_count + result.lost_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.withheld_count, 0), "withheld_count");
 }
 
 TEST(FailureTest, FloodFromRandomSourcesTakesFewStreamsAndGivesNoGap) {

@@ -1,0 +1,12 @@
+# Overload can give an admitted call a gap (open)
+
+**Found by** the live fault tests. [flood-damages-admitted-calls](flood-damages-admitted-calls.md) fixed the case of established calls. Two remain.
+
+**A transfer's leg.** An overloaded relay that cannot reach the proxy gets an offer with a new Call-ID. Its packets are the same whether that
+is a new call or the transfer of an admitted one, because only the proxy sees `Replaces`. If it admitted all such legs, it would shed
+nothing during the partition, and every admitted call would lose packets. The expected failure is
+`ControlTest.OverloadedRelayAdmitsTheLegOfATransferWhileTheProxysUpdatesAreDelayed`.
+
+**A flood.** Media that precedes its filter looks like unrelated UDP, and is dropped with a flood that exceeds the ring or the memory.
+Shedding the calls of that time would lose whole calls instead of their first second, and was itself reported as a bug
+(unrelated-udp-sheds-calls). It was not built. The expected failure is `FailureTest.CallThatIsAdmittedWhileAFloodFillsTheMemoryHasNoGap`.
