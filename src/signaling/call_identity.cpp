@@ -165,10 +165,11 @@ void send_peer_item(TrackerState& state, NodeId destination, const pb::Signaling
       {state.node_names[destination], item.SerializeAsString(), has_watermarks});
 }
 
-void report_hep_copy(TrackerState& state, const Hop& hop) {
+void report_hep_copy(TrackerState& state, const Hop& hop, bool is_initial_invite) {
   if (hop.source.endpoint.port != kSipOverTlsPort && hop.destination.endpoint.port != kSipOverTlsPort) return;
   pb::SignalingItem item;
   item.set_has_hep_copy(true);
+  item.set_is_invite_of_receiver(is_initial_invite && hop.source.is_other_node());
   item.set_is_media_running(true);  // As in broadcast_peer_item.
   for (const HopEnd* end : {&hop.source, &hop.destination}) {
     if (end->is_other_node()) send_peer_item(state, end->node, item);

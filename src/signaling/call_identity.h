@@ -13,7 +13,7 @@ void send_peer_item(TrackerState& state, NodeId destination, const pb::Signaling
 // Sends `item`, which has no leg, to all other nodes.
 void broadcast_peer_item(TrackerState& state, pb::SignalingItem item);
 // Tells a node that sees only the TLS records of `hop` that this node has HEP copies of them.
-void report_hep_copy(TrackerState& state, const Hop& hop);
+void report_hep_copy(TrackerState& state, const Hop& hop, bool is_initial_invite);
 
 // Adds `node` to the nodes that get every change of the leg's identity. Unless `is_informed`, it gets the
 // present identity too.

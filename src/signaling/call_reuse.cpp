@@ -66,10 +66,13 @@ bool is_superseded(const Leg& leg, Timestamp call_start) {
 
 // True if an offer without a callee tag is for another call, whose INVITE has yet to arrive as a HEP copy.
 bool precedes_copy_of_next_invite(const TrackerState& state, const Leg& leg) {
-  const bool is_session_deleted = leg.relay_sdp_time != 0 && !leg.has_relay_session;
+  // A B2BUA can also open another session for a caller that stays.
+  const bool awaits_copy_of_bye = leg.relay_sdp_time != 0 && !leg.has_relay_session && leg.children.empty() &&
+                                  leg.is_started_by_copy &&
+                                  state.hep_delay.get_watermark(state.now) != kMaxTimestamp;
   return leg.has_sip && leg.answered_at != 0 &&
          (leg.is_started_by_copy || state.unreadable.has_hep_copies(state.now)) &&
-         (leg.end != 0 || is_session_deleted);
+         (leg.end != 0 || awaits_copy_of_bye);
 }
 
 // Replaces `leg` with an empty one that has the same id.

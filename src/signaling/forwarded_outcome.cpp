@@ -16,8 +16,11 @@ MessageTime find_answer(const Leg& leg) {
   return attempt == leg.attempts.end() ? MessageTime{} : MessageTime{attempt->end, attempt->end_delay};
 }
 
-bool has_failed(const Leg& leg) {
-  return leg.answered_at == 0 && (leg.termination.time != 0 || leg.end != 0);
+bool has_failed(const Leg& leg) { return leg.answered_at == 0 && leg.termination.time != 0; }
+
+// The client repeats its INVITE after a redirection, a challenge or a 422. A 487 only confirms a CANCEL.
+bool is_rejection(uint16_t status) {
+  return status >= 400 && status != 401 && status != 407 && status != 422 && status != 487;
 }
 
 class OutcomeComparison {
@@ -32,8 +35,12 @@ class OutcomeComparison {
         answer.time != 0 && answer.time - answer.copy_delay <= child.start - child.start_delay;
     const bool is_answer_forwarded = is_followed_by(find_answer(child), answer, kOutcomeWindow);
     if (child.answered_at != 0 && !was_answered && !is_answer_forwarded) {
-      return is_followed_by(find_answer(child), answer, kForwardingWindow) &&
-             (key.is_generated || is_start_forwarded(child)) && is_end_forwarded(child);
+      const bool is_answer_prompt = is_followed_by(find_answer(child), answer, kForwardingWindow);
+      // With call screening, the answer waits for the callee's confirmation.
+      if (key.is_generated && is_start_forwarded(child) &&
+          is_followed_by(find_answer(child), answer, kMaxRingingTime))
+        return is_end_forwarded(child, is_answer_prompt ? kForwardingWindow : kOutcomeWindow);
+      return is_answer_prompt && (key.is_generated || is_start_forwarded(child)) && is_end_forwarded(child);
     }
     if (is_end_forwarded(child)) return is_answer_forwarded || key.is_generated || is_start_forwarded(child);
     // The B2BUA can answer in place of the callee, as with voicemail.
@@ -49,8 +56,7 @@ class OutcomeComparison {
       return false;
     return has_sibling(child, parent_.children, [&](const Leg& sibling) {
       return is_followed_by(child.termination, get_start(sibling), kForwardingWindow) ||
-             is_followed_by(find_answer(sibling), child.termination, kOutcomeWindow) ||
-             (has_failed(child) && follows_invite(child));
+             is_followed_by(find_answer(sibling), child.termination, kOutcomeWindow);
     });
   }
 
@@ -90,10 +96,10 @@ class OutcomeComparison {
            });
   }
 
-  bool is_end_forwarded(const Leg& child) const {
+  bool is_end_forwarded(const Leg& child, Duration window = kOutcomeWindow) const {
     const auto is_forwarded_to = [&](const Leg& origin, const Leg& target) {
       return target.terminating_host == child.attempts.front().source_host &&
-             is_followed_by(origin.termination, target.termination, kOutcomeWindow);
+             is_followed_by(origin.termination, target.termination, window);
     };
     return is_forwarded_to(child, parent_) || is_forwarded_to(parent_, child);
   }
@@ -109,8 +115,9 @@ void record_termination(const TrackerState& state, Leg& leg, const SipEvent& eve
   using enum SipMethod;
   const SipMessage& message = event.message;
   const bool is_termination = message.is_request() ? message.method == kBye || message.method == kCancel
-                                                   : message.method == kInvite && message.status >= 300 &&
-                                                         message.status != 487 && leg.answered_at == 0;
+                                                   : message.method == kInvite &&
+                                                         is_rejection(message.status) && leg.answered_at == 0;
+  if (message.is_initial_invite() && leg.end != 0) leg.termination = {};
   if (!is_termination || leg.end != 0) return;
   leg.termination = {state.now, event.hop.copy_delay};
   leg.terminating_host = event.hop.source.host;

@@ -61,7 +61,8 @@ void defer_link(TrackerState& state, Leg& leg, const LinkKey& key, const std::ve
       if (children.size() == kMaxUnprovedChildCount) children.erase(children.begin());
       children.push_back(leg.id);
     }
-    publish_gap(state, *candidate, {state.now, state.now + 1}, kUnlinkedLegReason, kMessage, leg.id);
+    publish_gap(state, *candidate, {leg.start - leg.start_delay, state.now + 1}, kUnlinkedLegReason, kMessage,
+                leg.id);
     pb::Record& record = state.output.records.back();
     record.mutable_gap()->set_key(make_candidate_gap_key(state, leg));
     // By now, a call whose HEP copies are late may have the LegId.

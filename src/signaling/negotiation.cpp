@@ -169,7 +169,24 @@ void Negotiation::add_sip_message(const SipMessage& message, uint64_t transactio
   if (message.method != kInvite && message.method != kUpdate && message.method != kPrack) return;
   const bool can_offer = is_confirmed && message.is_request() &&
                          (message.method == kInvite || (message.method == kUpdate && !media.empty()));
-  if (!record_transaction(party, message, static_cast<uint32_t>(transaction), can_offer)) return;
+  const auto hash = static_cast<uint32_t>(transaction);
+  if (can_offer && message.sequence_number < party.sequence_number &&
+      std::ranges::count(party.transactions, hash) == 0 &&
+      (!party.is_transaction_complete || party.pending_invite_number != -1)) {
+    party.overlapping_transaction = hash;
+    party.overlapping_offer = std::move(media);
+    return;
+  }
+  if (hash == party.overlapping_transaction) {
+    if (message.status / 100 != 2) return;
+    party.overlapping_transaction = 0;
+    party.is_transaction_complete = true;
+    party.pending_invite_number = -1;
+    SipMessage request = message;
+    request.status = 0;
+    add_sip_message(request, transaction, requester, std::exchange(party.overlapping_offer, {}));
+  }
+  if (!record_transaction(party, message, hash, can_offer)) return;
   const bool is_later = message.sequence_number > party.sequence_number;
   if (is_later && (!media.empty() || message.method == kInvite)) {
     party.sequence_number = message.sequence_number;

@@ -38,11 +38,15 @@ struct Negotiation {
     // its CSeq.
     absl::InlinedVector<uint32_t, 4> transactions;
     uint8_t obsolete_transaction_count = 0;
+    // A request with a used CSeq that overlaps another transaction. It counts only if it is accepted.
+    uint32_t overlapping_transaction = 0;
+    std::vector<SdpMedia> overlapping_offer;
 
     void serialize(auto& archive) {
       archive(signaling, media, offered_media, sequence_number, is_transaction_complete, is_relay,
               ice_fragments, pending_invite_number, invite_answer_hash, media_before_invite,
-              is_transaction_rejected, rejected_offer, transactions, obsolete_transaction_count);
+              is_transaction_rejected, rejected_offer, transactions, obsolete_transaction_count,
+              overlapping_transaction, overlapping_offer);
     }
   };
 

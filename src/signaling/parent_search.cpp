@@ -31,8 +31,11 @@ bool may_hide_reallocation(const TrackerState& state, const Leg& child, const Le
     return leg && (get_number_suffix(leg->from_number) == get_number_suffix(child.from_number) ||
                    get_number_suffix(leg->to_number) == get_number_suffix(child.to_number));
   };
-  return child.start >= parent.relay_allocation_time + kRelayReplyWindow && !shares_number(parent.id) &&
-         std::ranges::none_of(parent.children, shares_number);
+  // The late HEP copy of an earlier call's INVITE can have the address too.
+  const bool precedes_parent = child.start_delay != 0 && child.start - child.start_delay + kOrderingMargin <
+                                                             parent.start - parent.start_delay;
+  return (precedes_parent || child.start >= parent.relay_allocation_time + kRelayReplyWindow) &&
+         !shares_number(parent.id) && std::ranges::none_of(parent.children, shares_number);
 }
 
 // True if `key` is the Call-ID of `leg`.
@@ -266,7 +269,8 @@ Leg* resolve_parent(const TrackerState& state, const Leg& child) {
   std::vector<Leg*> candidates;
   for (const LegId& id : child.parent_candidates.legs) {
     Leg* leg = candidates.emplace_back(state.legs.find_leg(id));
-    if (!leg || leg->start > child.start) return nullptr;
+    if (!leg || leg->start - leg->start_delay > child.start + (leg->is_started_by_copy ? kOrderingMargin : 0))
+      return nullptr;
   }
   if (candidates.empty() || !is_one_call(candidates)) return nullptr;
   Leg* latest = std::ranges::max(candidates, {}, &Leg::start);

@@ -65,7 +65,9 @@ class Tracker::Implementation : public MessageSink {
 
   void add_peer_item(const std::string& sender, const pb::SignalingItem& item) {
     if (!item.queries().empty()) return lookup_.answer_queries(state_.get_node_id(sender), item);
-    if (item.has_hep_copy()) return state_.unreadable.add_hep_copy(state_.get_node_id(sender), state_.now);
+    if (item.has_hep_copy())
+      return state_.unreadable.add_hep_copy(state_.get_node_id(sender), state_.now,
+                                            item.is_invite_of_receiver());
     if (!item.channel_keys().empty()) return channels_.add_remote_channels(item);
     if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
     evict_shed_legs(state_);
@@ -273,7 +275,7 @@ class Tracker::Implementation : public MessageSink {
       const size_t size = sip->header_size == 0 ? text.size() : sip->header_size + sip->body.size();
       if (is_hep_copy && !hop.is_tapped) {
         state_.unreadable.add_hep_copy(kThisNode, state_.now);
-        if (sip->is_request()) report_hep_copy(state_, hop);
+        if (sip->is_request()) report_hep_copy(state_, hop, sip->is_initial_invite());
       }
       const bool is_cut_off =
           hep && hep->is_from_stream && (sip->header_size == 0 || sip->content_length > sip->body.size());

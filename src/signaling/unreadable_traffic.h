@@ -22,15 +22,25 @@ class UnreadableTraffic {
     if (destination == kThisNode) peers_[source].received_time = time;
   }
   // Notes a HEP copy of one of the SIP messages of `node`.
-  void add_hep_copy(NodeId node, Timestamp time) { peers_[node].hep_expiry_time = time + kHour; }
+  void add_hep_copy(NodeId node, Timestamp time, bool is_own_invite = false) {
+    peers_[node].hep_expiry_time = time + kHour;
+    if (is_own_invite) peers_[node].invite_time = time;
+  }
 
   // A node that copies its SIP with HEP has no unreadable SIP.
   bool has_hep_copies(Timestamp time) const {
     const auto entry = peers_.find(kThisNode);
     return entry != peers_.end() && time < entry->second.hep_expiry_time;
   }
-  bool has_sent_sip_since(Timestamp time) const { return has_sip_since(&Peer::sent_time, time); }
-  bool has_received_sip_since(Timestamp time) const { return has_sip_since(&Peer::received_time, time); }
+  // A peer with copies tells whether the records sent to it held an INVITE.
+  bool has_sent_sip_since(Timestamp time) const {
+    return has_peer(time, [&](const Peer& peer) {
+      return peer.sent_time >= time && (peer.hep_expiry_time <= time || peer.invite_time >= time);
+    });
+  }
+  bool has_received_sip_since(Timestamp time) const {
+    return has_peer(time, [&](const Peer& peer) { return peer.received_time >= time; });
+  }
   bool has_gateway_control_since(Timestamp time) const { return gateway_control_time_ >= time; }
 
   void serialize(auto& archive) { archive(peers_, gateway_control_time_); }
@@ -40,12 +50,12 @@ class UnreadableTraffic {
     Timestamp sent_time = -kMaxTimestamp;
     Timestamp received_time = -kMaxTimestamp;
     Timestamp hep_expiry_time = -kMaxTimestamp;
+    Timestamp invite_time = -kMaxTimestamp;  // Of its latest copy of an INVITE from this node.
   };
 
-  bool has_sip_since(Timestamp Peer::* last_time, Timestamp time) const {
-    return !has_hep_copies(time) && std::ranges::any_of(peers_, [&](const auto& entry) {
-      return entry.second.*last_time >= time && entry.second.hep_expiry_time <= time;
-    });
+  bool has_peer(Timestamp time, const auto& predicate) const {
+    return !has_hep_copies(time) &&
+           std::ranges::any_of(peers_, [&](const auto& entry) { return predicate(entry.second); });
   }
 
   std::map<NodeId, Peer> peers_;  // kNoNode stands for all hosts outside the fabric.

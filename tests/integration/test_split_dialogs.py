@@ -99,3 +99,13 @@ def test_reinvite_with_a_used_cseq_moves_the_media(number: int, is_callee_transa
     capture.send_audio("a", 4.05, 10, *second_media)
     dialog.send_bye(10)
     capture.assert_dumps(tmp_path)
+
+
+@EXPECTED_FAILURE
+def test_parent_header_may_name_a_rejected_leg_of_the_sender(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for start, call_id, headers in (0, "first-1", ""), (0.1, "second-1", "X-CID: first-1\r\n"):
+        dialog = Dialog(capture, "a", SERVER, CALLEE, call_id, invite_headers=headers)
+        dialog.send_invite(start, MEDIA[2])
+        dialog.send_message(start + 0.05, "INVITE", 503)
+    capture.assert_dumps(tmp_path)

@@ -208,6 +208,19 @@ TEST_F(TransportTest, TlsRecordGivesNoGapIfTheOtherNodeHasHep) {
   EXPECT_THAT(get_gap_reasons("gateway", outgoing), IsEmpty());
 }
 
+TEST_F(TransportTest, B2buaWhoseTlsLegOnlyAnotherNodeReadsHasAGap) {
+  const Flow tls_hop = make_flow("198.18.1.2:41000", "198.18.1.1:5061");
+  const TestDialog received{make_flow("198.18.0.1:5060", "198.18.1.2:5060")};
+  const TestDialog sent{received.flow.get_reverse(), "c"};
+  send_invite(received);
+  for (const Flow& flow : {tls_hop, tls_hop.get_reverse()}) send_frame(flow, flow.build_tcp(0, kTlsRecord));
+  send_datagram(kCollectorHop, encode_hep(tls_hop, TestDialog{tls_hop, "b"}.format_invite()));
+  send_response(received, 200);
+  send_invite(sent);
+  for (const TestDialog& dialog : {received, sent})
+    EXPECT_THAT(get_gap_reasons("gateway", dialog), ElementsAre("encrypted")) << dialog.call_id;
+}
+
 class TopologyHidingTest : public TrackerFixture {
  protected:
   void allocate_relay_port() {
