@@ -7,8 +7,11 @@
 | One end of a hop has no packet of a stream | Only streams with records on both ends were compared | The call's other streams tell which node has an address. If it lacks a stream from that address, the outages of all sniffers are gaps. If it lacks one to that address, those of the address's other owners are |
 | RTCP is lost, and RTP is lost at another time | The RTP loss was taken for the time of the RTCP loss | The whole RTCP stream counts |
 | SIP inside a dialog, or relay control, is lost | Records do not count the messages of a hop | Open. It needs such counts from the sniffers |
-| A second failure destroys the stream's record | Nothing is left to compare | The outages of all sniffers during media without a stream record are gaps |
-| One end of the hop has an outage at another time of the call | Only nodes without any outage were compared | All are compared |
+| A second failure destroys the stream's record | Nothing is left to compare | The outages of the address's other owners during media without a stream record are gaps |
+| One end of the hop has an outage at another time of the call | Only nodes without any outage were compared | All are compared, with gaps on the address's other owners |
+
+The last two fixes first gave gaps on all sniffers. A rolling upgrade then gave 111 of 1,847 calls a gap on a node that never had their addresses,
+which `test_upgrade.py` forbids. The records of those calls equal the records after a short first move to that node, so that case remains open.
 
 **Test.** `ShortMoveTest`, and `ShortMoveKnownIssueTest` for the open case.
 

@@ -190,17 +190,22 @@ RangesByNode find_reported_takeovers(const Call& call, const CallEnd& end, const
 RangesByNode find_possible_takeovers(const Call& call, const CallEnd& end, const CoverageTable& coverage) {
   RangesByNode takeovers = find_reported_takeovers(call, end, coverage);
   const RangeSet outages = find_owner_outages(call, end, coverage);
-  RangeSet bypass_times = find_bypass_times(call, end, coverage);
+  const RangeSet bypass_times = find_bypass_times(call, end, coverage);
   if (outages.is_empty() && bypass_times.is_empty()) return takeovers;
   // find_bypass_times omits the nodes with an outage, which can hide a move at another time of the call.
+  RangeSet unverified_times;
   if (!outages.is_empty()) {
     const TimeRange window = {call.get_start(), end.time + kMediaTrailDuration};
-    bypass_times.add_ranges(find_hop_mismatches(call, call.get_nodes()).get_intersection(window));
-    bypass_times.add_ranges(find_uncounted_media(call, coverage).get_intersection(window));
+    unverified_times.add_ranges(find_hop_mismatches(call, call.get_nodes()).get_intersection(window));
+    unverified_times.add_ranges(find_uncounted_media(call, coverage).get_intersection(window));
   }
   for (const auto& [node, history] : coverage) {
     const CallCoverage node_coverage(coverage, node, kMaxTimestamp, call.get_shards());
-    takeovers[node].add_ranges(bypass_times.get_intersection(history.membership) -
+    RangeSet times = bypass_times;
+    // The outage itself explains `unverified_times`, so they count only for a node that shares an address.
+    if (!unverified_times.is_empty() && !find_alternative_nodes(call, node, end.time + kTailDuration).empty())
+      times.add_ranges(unverified_times);
+    takeovers[node].add_ranges(times.get_intersection(history.membership) -
                                node_coverage.get_captured_ranges());
     for (const TimeRange& outage : outages.get_ranges()) {
       const Timestamp earliest_move = std::max(call.get_start(), outage.start - kMaxReleaseDelay);

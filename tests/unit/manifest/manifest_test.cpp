@@ -446,6 +446,12 @@ class ShortMoveTest : public ManifestTest {
     return stream;
   }
 
+  void share_relay_address() {
+    pb::Record expectation = leg.make_expectation("proxy", "other", 7);
+    expectation.mutable_expectation()->add_alternative_nodes("relay");
+    records.insert(records.begin(), {leg.make_receipt("other", 7), expectation});
+  }
+
   bool has_gap_on_other() {
     const pb::Manifest manifest = build_single_manifest();
     return std::ranges::any_of(manifest.gaps(), [](const pb::ManifestGap& gap) {
@@ -466,10 +472,7 @@ TEST_F(ShortMoveTest, StreamThatItsSenderLacksEntirelyGivesGap) {
 TEST_F(ShortMoveTest, StreamThatItsReceiverLacksEntirelyGivesGapOnlyOnAnotherOwner) {
   add_stream("gateway", "gateway", "rtcp", 1);
   EXPECT_FALSE(has_gap_on_other());
-  records.push_back(leg.make_receipt("other", 7));
-  records.emplace_back(leg.make_expectation("proxy", "other", 7))
-      .mutable_expectation()
-      ->add_alternative_nodes("relay");
+  share_relay_address();
   EXPECT_TRUE(has_gap_on_other());
   add_stream("relay", "gateway", "rtcp", 1);
   EXPECT_FALSE(has_gap_on_other());
@@ -485,6 +488,8 @@ TEST_F(ShortMoveTest, LostRtcpGivesGapAlthoughRtpIsLostAtAnotherTime) {
 }
 
 TEST_F(ShortMoveTest, LossGivesGapIfASecondFailureDestroysTheStreamRecord) {
+  share_relay_address();
+  EXPECT_FALSE(has_gap_on_other());
   // The relay lacks a packet that the gateway has, and loses power before it publishes its count.
   records.pop_back();
   set_coverage("relay", {{-1000, 29}});
@@ -492,6 +497,7 @@ TEST_F(ShortMoveTest, LossGivesGapIfASecondFailureDestroysTheStreamRecord) {
 }
 
 TEST_F(ShortMoveTest, LossGivesGapAlthoughTheSenderHasAnOutageAtAnotherTime) {
+  share_relay_address();
   set_coverage("relay", {{-1000, 25}, {26, 20000}});
   EXPECT_FALSE(has_gap_on_other());
   records.back().mutable_stream()->set_packet_count(1349);
@@ -501,6 +507,12 @@ TEST_F(ShortMoveTest, LossGivesGapAlthoughTheSenderHasAnOutageAtAnotherTime) {
 
 // Each test expects the failure of a check of the right answer. README.md describes these known issues.
 using ShortMoveKnownIssueTest = ShortMoveTest;
+
+TEST_F(ShortMoveKnownIssueTest, MoveToANewOwnerGivesNoGapIfASecondFailureDestroysTheStreamRecord) {
+  records.pop_back();
+  set_coverage("relay", {{-1000, 29}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap_on_other()), "has_gap_on_other");
+}
 
 TEST_F(ShortMoveKnownIssueTest, LostSipInsideADialogGivesNoGap) {
   // The gateway received a message at second 15, and the proxy has none in that slice.
