@@ -66,7 +66,7 @@ Most fixes are described in the journal of their module, and have a plan in `tes
 ### Not solved
 
 The foreign packets and silent losses of the last three sweeps are fixed, each with a file in `bugs/`. Seeds 6000757, 6019100 and 7005734
-stopped failing without a diagnosis. So did seed 12, whose needless `ambiguous` gap is in none of 32 seeds of its plan.
+stopped failing without a diagnosis. Seed 12 shows [a needless gap](bugs/empty-range-gives-gap.md) with some timings.
 Any change of timing can make a seed miss its bug, so each of these has a unit test that expects the failure:
 
 | Violation | Seed | What is known |

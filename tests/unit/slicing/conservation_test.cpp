@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "slicing/slice_cutter.h"
@@ -69,6 +70,39 @@ TEST(Conservation, AlternatingOwnersWithOneLegIdGetOneTrackEach) {
   ASSERT_EQ(output.fragments.size(), 1);
   const auto& counts = output.fragments[0].record.fragment().track_packet_counts();
   EXPECT_EQ(std::vector<int>(counts.begin(), counts.end()), (std::vector{2, 1}));
+}
+
+// Expected to fail: a known issue in README.md.
+TEST(Conservation, AmbiguousRangeWithoutPacketsGivesNoGap) {
+  const LegId leg = {1, 1};
+  const Decision decision = decide_owner(
+      {.source = SourceKind::kSamePackets, .candidates = {{.facts = {Lineage::kOwner}, .call = {leg, leg}}}});
+  const Verdict owned = {decision.owner.value(), Evidence::kForwardedCopy};
+  Verdict ambiguous;
+  ambiguous.candidates = {leg};
+  SingleStream owners;
+  owners.stream.ranges.clear();
+  for (const auto& [time, verdict] : {std::pair(10, owned), {20, ambiguous}, {30, owned}}) {
+    owners.stream.ranges.push_back({.start = time,
+                                    .previous_packet_time = time - 1,
+                                    .state = StreamRange::State::kFinal,
+                                    .verdict = verdict});
+  }
+  BufferPool pool;
+  LogEncoder log(pool);
+  const uint32_t track = log.add_track({}, {}, owners.stream.id);
+  for (const Timestamp time : {10, 30}) log.append_verbatim(track, time, Bytes(60));
+
+  PacketLedger ledger;
+  SliceCutter cutter({.interfaces = {{"eth0"}}}, owners, ledger, pool);
+  cutter.add_slice(log.finish_slice(0));
+  cutter.cut_all_slices(kSliceDuration);
+
+  const SlicingOutput output = cutter.take_output();
+  ASSERT_EQ(output.fragments.size(), 1);
+  EXPECT_EQ(output.fragments[0].record.fragment().track_packet_counts(0), 2);
+  const auto gap_count = std::ranges::count_if(output.records, &pb::Record::has_gap);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gap_count, 0), "gap_count");
 }
 
 TEST(Conservation, ReportsSurplusOnceAndOnlyForClosedSlices) {
