@@ -117,6 +117,9 @@ std::map<const pb::MediaHop*, HopUse> assign_times(const Hops& hops, const fault
     for (const pb::MediaHop* other : hops) {
       if (is_fallback(hop, other)) uses[other].originals.insert(hop);
       if (is_preferred(hop, other)) covered_times[other].add_ranges(active_times);
+      if (are_mixer_inputs(*hop, *other))
+        covered_times[other].add_ranges((call.get_held_times(*other) & active_times) -
+                                        call.get_held_times(*hop));
       if (!conversation_hops.contains(hop) || conversation_hops.contains(other)) continue;
       // A losing fork is no substitute for a pause or a gap in the conversation.
       RangeSet times = get_gap_times(call.manifest, get_first_observation(*hop).node());

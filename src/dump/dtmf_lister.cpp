@@ -102,9 +102,12 @@ void DtmfLister::add_packet(const MergedPacket& packet) {
 // one.
 uint32_t DtmfLister::find_event_timestamp(uint64_t channel_id, const RtpHeader& header, ByteView payload) {
   constexpr uint8_t kEndBit = 0x80;
-  if ((payload[1] & kEndBit) == 0) return header.timestamp;
   EventEnd& end = event_ends_[channel_id];
   const uint32_t offset = header.timestamp - end.first_timestamp;
+  if ((payload[1] & kEndBit) == 0) {
+    if (static_cast<int32_t>(offset) > 0) end = {};  // The next event has started.
+    return header.timestamp;
+  }
   const uint32_t last_offset = end.last_timestamp - end.first_timestamp;
   if (load_be32(payload.data()) != end.payload || offset > last_offset + load_be16(&payload[2]) ||
       header.has_marker) {

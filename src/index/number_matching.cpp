@@ -23,9 +23,9 @@ std::string_view remove_leading_zeros(std::string_view number) {
 // Returns the size of the UTF-8 space, punctuation or symbol outside ASCII that `text` starts with, or 0.
 size_t get_punctuation_size(std::string_view text) {
   static constexpr std::pair<std::string_view, std::string_view> kRanges[] = {
-      {"\u0080", "\u00bf"}, {"\u061b", "\u061f"}, {"\u2000", "\u2bff"},
-      {"\u3000", "\u3004"}, {"\u3008", "\u3020"}, {"\u30fb", "\u30fc"},
-      {"\ufe00", "\ufe6f"}, {"\ufeff", "\uff0f"}, {"\U0001f300", "\U0001faff"}};
+      {"\u0080", "\u00bf"}, {"\u061b", "\u061f"},        {"\u2000", "\u2bff"}, {"\u3000", "\u3004"},
+      {"\u3008", "\u3020"}, {"\u30fb", "\u30fc"},        {"\ufe00", "\ufe6f"}, {"\ufeff", "\uff0f"},
+      {"\uff70", "\uff70"}, {"\U0001f300", "\U0001faff"}};
   for (const auto& [first, last] : kRanges) {
     const std::string_view character = text.substr(0, first.size());
     if (first <= character && character <= last) return character.size();
@@ -42,6 +42,14 @@ std::string normalize_number(std::string_view text) {
   size_t byte_count = 0;
   const std::string characters = absl::StrReplaceAll(number, {{"(0", has_country_code ? "" : "0"}});
   for (std::string_view rest = characters; !rest.empty() && byte_count < kMaxNumberLength;) {
+    constexpr std::string_view kFullWidthZero = "\uff10", kFullWidthNine = "\uff19";
+    if (const std::string_view digit = rest.substr(0, kFullWidthZero.size());
+        kFullWidthZero <= digit && digit <= kFullWidthNine) {
+      result += static_cast<char>('0' + digit.back() - kFullWidthZero.back());
+      ++byte_count;
+      rest.remove_prefix(digit.size());
+      continue;
+    }
     const size_t punctuation_size =
         absl::ascii_isascii(rest[0]) ? !absl::ascii_isalnum(rest[0]) : get_punctuation_size(rest);
     if (punctuation_size == 0) {
@@ -83,6 +91,9 @@ StatusOr<NumberQuery> parse_number_query(std::string_view text) {
   };
   // A stored number has no parameters, such as ";npdi".
   text = text.substr(0, text.find(';'));
+  // A pasted number can have a label, as in "Phone: +1 555 0100".
+  if (const size_t label_size = text.find(" +"); label_size < text.find_first_of("0123456789"))
+    text.remove_prefix(label_size + 1);
   if (parse_ip_prefix(text.substr(0, text.size() - text.ends_with('*'))).ok())
     return refuse("is an IP address: search for it as a peer");
   if (text.find('*') < text.size() - 1) {

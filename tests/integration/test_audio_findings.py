@@ -3,7 +3,7 @@
 import pytest
 from capture_files import encode_pcap
 from synthetic_call import PCMU_SECTION, SyntheticCall, encode_ip
-from test_split_cases import split_manifests
+from test_split_cases import EXPECTED_FAILURE, split_manifests
 
 OPUS_SECTION = "m=audio {{}} RTP/AVP {0}\r\na=rtpmap:{0} opus/48000/2"
 
@@ -49,6 +49,17 @@ def test_duplicates_do_not_lower_the_loss(delay_seconds, tmp_path):
     call.caller.send_rtp(0, 10, is_lost=lambda index: index % 5 == 2)
     call.packets += [(time + delay_seconds, packet) for time, packet in call.packets[first_index:]]
     assert call.split_capture(tmp_path)["media_path"][0]["received"]["loss_percent"] == 20
+
+
+@pytest.mark.parametrize("delay_seconds", [0.11, pytest.param(1.41, marks=EXPECTED_FAILURE)])
+def test_reordered_packets_are_no_loss(delay_seconds, tmp_path):
+    call = make_call_with_callee_audio(10)
+    first_index = len(call.packets)
+    call.caller.send_rtp(0, 10)
+    for index in range(first_index + 5, first_index + 400, 10):
+        time, packet = call.packets[index]
+        call.packets[index] = (time + delay_seconds, packet)
+    assert list_findings(call.split_capture(tmp_path)) == []
 
 
 def test_audio_that_starts_late_is_one_way(tmp_path):

@@ -112,6 +112,16 @@ TEST_F(DtmfCallTest, RepeatedEndPacketsWithNewTimestampsAreOneEvent) {
   EXPECT_THAT(list_events(), testing::ElementsAre("1 100", "1 100"));
 }
 
+TEST_F(DtmfCallTest, AdjacentEqualDigitsKeepTheirEndPackets) {
+  for (const uint32_t index : {50, 55, 60}) {
+    std::string packet = make_rtp_payload(0, index).substr(0, kRtpFixedHeaderSize);
+    packet[1] = 96;
+    call.send_packet(2, 3, index * 20 * kMillisecond, packet + "\x01\x0a\x01\x90");
+    call.send_packet(2, 3, (index + 2) * 20 * kMillisecond, packet + "\x01\x8a\x03\x20");
+  }
+  EXPECT_THAT(list_events(), testing::ElementsAre("1 100", "1 100", "1 100"));
+}
+
 TEST_F(DtmfCallTest, ListsAChallengedInfoOnce) {
   send_info(kSecond, 2, 5);
   send_info(kSecond + kMillisecond, 2, 5, "SIP/2.0 407 Proxy Authentication Required");

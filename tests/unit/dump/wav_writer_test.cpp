@@ -1,6 +1,7 @@
 #include "dump/wav_writer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <opus/opus.h>
 
 #include <complex>
@@ -221,6 +222,18 @@ TEST_P(WavBurstTest, BurstAfterAStallKeepsItsTimestamps) {
 
 INSTANTIATE_TEST_SUITE_P(, WavBurstTest, testing::Values(1, 10 * kMillisecond));
 
+// Expected to fail: a known issue in README.md.
+TEST_F(WavWriterTest, BurstAfterALongStallKeepsItsTimestamps) {
+  add_hop(1, 2, "caller_to_callee", 0, 20 * kSecond);
+  for (int index = 0; index < 1000; ++index) {
+    const Duration time = std::max(index * 20 * kMillisecond, index < 50 ? 0 : 15 * kSecond + index);
+    call.send_packet(1, 2, time, make_rtp_payload(1, index, 0x90), 0);
+  }
+  write_file(0);
+  const size_t sample_count = count_samples(15996, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sample_count, 160000), "sample_count");
+}
+
 TEST_F(WavWriterTest, PausesThatDoNotAdvanceTheTimestampStaySilent) {
   add_hop(1, 2, "caller_to_callee");
   for (int index = 0; index < 200; ++index)
@@ -276,6 +289,31 @@ TEST_P(WavOptionalSrtpTest, PlaysAStreamThatChangesBetweenRtpAndSrtp) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, WavOptionalSrtpTest, testing::Bool());
+
+TEST_F(WavWriterTest, MusicOfAHeldPartyIsNotMixedIntoItsSuccessor) {
+  call.manifest.clear_legs();
+  for (const uint8_t host : {2, 3, 4}) {
+    pb::ManifestLeg& leg = *call.manifest.add_legs();
+    leg.mutable_id()->set_call_id_hash(host);
+    if (host != 2) leg.mutable_parent()->set_call_id_hash(2);
+    pb::LegRecord& state = *leg.mutable_state();
+    state.set_answered_at(kCallStart);
+    state.set_end(kCallStart + 4 * kSecond);
+    state.add_attempts()->set_source(make_endpoint(host == 2 ? 1 : 2, 5060));
+    state.mutable_attempts(0)->set_destination(make_endpoint(host, 5060));
+    if (host == 3) *state.add_holds() = to_proto(TimeRange{kCallStart + kSecond, state.end()});
+  }
+  const pb::MediaHop& held_hop = send_stream(3, 2, 3, 0x20, 0, 4 * kSecond);
+  pb::StreamRecord& stream = *call.manifest.add_streams()->mutable_stream();
+  stream.mutable_sdp_leg()->set_call_id_hash(3);
+  stream.set_source(held_hop.source());
+  stream.set_destination(held_hop.destination());
+  *stream.mutable_range() = held_hop.range();
+  send_stream(4, 2, 4, 0x90, kSecond, 4 * kSecond);
+  write_file(0);
+  EXPECT_EQ(count_samples(-7932, 1), 8000);
+  EXPECT_EQ(count_samples(15996, 1), 24000);
+}
 
 TEST_F(WavWriterTest, PromptWithThePartysSsrcDoesNotReplaceIt) {
   send_stream(1, 2, 7, 0x90, 0, 4 * kSecond).set_codec("G722");

@@ -47,6 +47,13 @@ TEST(NumberMatching, FindsAStoredNumberWithAndWithoutItsSuffix) {
   EXPECT_FALSE(is_found("100", "100west"));
 }
 
+TEST(NumberMatching, AcceptsFullWidthDigitsAndALabelBeforeThePlusSign) {
+  EXPECT_TRUE(is_found("\uff15\uff15\uff15\uff70\uff10\uff11\uff19\uff12", "+15555550192"));
+  EXPECT_TRUE(is_found("\u0442\u0435\u043b. +15555550192", "+15555550192"));
+  EXPECT_TRUE(is_found("Phone: +1 555 555 0192", "+15555550192"));
+  EXPECT_FALSE(is_found("sales+5550192", "5550192"));
+}
+
 TEST(NumberMatching, ComparesLettersOutsideAscii) {
   EXPECT_FALSE(is_found("m\u00f6ller", "m\u00fcller"));
   EXPECT_FALSE(is_found("mc3bcller", "m\u00fcller"));
