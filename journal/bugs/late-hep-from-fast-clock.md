@@ -14,4 +14,6 @@ addresses.
 
 **Test.** `test_delay_that_a_fast_clock_hides_gives_gaps` and `test_earlier_copies_reveal_a_fast_clock` in test_split_late_hep.py.
 
-**Cost.** For 5 minutes after a fast clock is corrected, its copies count as late.
+**Cost.** At first a corrected clock counted as late for 5 minutes, which withheld media on reused ports, as the engine tester
+found. A copy with the right time now discards the lead (`test_corrected_clock_is_no_delay`), so a delay that equals the lead
+gives the gap.

@@ -12,6 +12,9 @@ class HepDelay {
   // copy that is captured before its timestamp shows by how much that host's clock is at least fast.
   Duration measure_delay(uint64_t sender_key, Timestamp send_time, Timestamp now) {
     clock_leads_.expire_values(now);
+    // The clock has been corrected.
+    if (std::abs(now - send_time) < kOrderingMargin && clock_leads_.find_value(sender_key))
+      clock_leads_.take_value(sender_key);
     const Duration* known_lead = clock_leads_.find_value(sender_key);
     const Duration delay = now - send_time + (known_lead ? *known_lead : 0);
     if (send_time > now && delay < kOrderingMargin)
@@ -39,7 +42,6 @@ class HepDelay {
   Duration max_delay_ = 0;
   Timestamp time_ = 0;
   Timestamp last_send_time_ = 0;
-  // Until its entry expires, a clock that was corrected looks like a delay.
   ExpiringMap<Duration> clock_leads_{5 * kMinute, 4096};
 };
 

@@ -102,6 +102,8 @@ class ParentSearch {
     std::vector<Leg*> candidates = state_.legs.get_link_index().find_legs(key_.key);
     std::erase_if(candidates, [&](const Leg* leg) { return !leg->is_active() || !may_be_parent(*leg); });
     if (candidates.empty() && hop_.copy_delay != 0) candidates = list_ended_candidates();
+    if (candidates.empty() && (key_.rule == kCallIdSuffix || key_.rule == kParentHeader))
+      return {.candidates = list_failed_first_legs()};
     if (candidates.empty()) return {};
     if (names_call_id(key_.rule)) eliminate_other_uses(candidates);
     Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
@@ -115,19 +117,41 @@ class ParentSearch {
   }
 
  private:
+  std::vector<Leg*> list_ended_legs() const {
+    std::vector<Leg*> legs = state_.legs.get_link_index().find_legs(key_.key);
+    std::ranges::copy(state_.legs.get_expired_link_index().find_legs(key_.key), std::back_inserter(legs));
+    std::erase_if(legs, std::mem_fn(&Leg::is_active));
+    return legs;
+  }
+
   // Returns the legs that were in progress when the late copy was sent. The delay can be a clock error, so a
   // value that may be a constant needs equal numbers.
   std::vector<Leg*> list_ended_candidates() const {
     const Timestamp send_time = state_.now - hop_.copy_delay;
     std::vector<Leg*> legs;
-    for (const LegIndex* index : {&state_.legs.get_link_index(), &state_.legs.get_expired_link_index()}) {
-      for (Leg* leg : index->find_legs(key_.key)) {
-        const TimeRange lifetime = {leg->start - leg->start_delay - kOrderingMargin, leg->last_send_time};
-        if (key_.rule <= kFromTag && lifetime.contains(send_time) && !leg->is_active() &&
-            may_be_parent(*leg) && (!is_shared_value(state_, key_, *leg) || has_same_numbers(child_, *leg)))
-          legs.push_back(leg);
-      }
+    for (Leg* leg : list_ended_legs()) {
+      const TimeRange lifetime = {leg->start - leg->start_delay - kOrderingMargin, leg->last_send_time};
+      if (key_.rule <= kFromTag && lifetime.contains(send_time) && !leg->is_active() && may_be_parent(*leg) &&
+          (!is_shared_value(state_, key_, *leg) || has_same_numbers(child_, *leg)))
+        legs.push_back(leg);
     }
+    return legs;
+  }
+
+  // A host that originates a call keeps naming its first leg after a failover. That leg is only a candidate,
+  // because the status and the findings of a call are those of its root.
+  std::vector<Leg*> list_failed_first_legs() const {
+    const auto is_active = [&](const LegId& id) {
+      const Leg* sibling = state_.legs.find_leg(id);
+      return sibling && sibling->is_active();
+    };
+    std::vector<Leg*> legs = list_ended_legs();
+    std::erase_if(legs, [&](const Leg* leg) {
+      const bool is_continued = child_.start < leg->end + kForwardingWindow ||
+                                std::ranges::any_of(leg->unproved_children, is_active);
+      return !is_continued || leg->answered_at != 0 || leg->ancestry.depth != 0 ||
+             !is_named(state_, key_, *leg) || !has_sent_invite(*leg) || has_received_invite(*leg, false);
+    });
     return legs;
   }
 
@@ -274,7 +298,10 @@ Leg* resolve_parent(const TrackerState& state, const Leg& child) {
   }
   if (candidates.empty() || !is_one_call(candidates)) return nullptr;
   Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
-  return is_unproved(state, child, *latest, child.parent_candidates.key) ? nullptr : latest;
+  const bool is_failed_first_leg = latest->is_originated && latest->answered_at == 0 && latest->end != 0 &&
+                                   latest->end <= child.start - child.start_delay;
+  return is_failed_first_leg || is_unproved(state, child, *latest, child.parent_candidates.key) ? nullptr
+                                                                                                : latest;
 }
 
 bool is_one_call(const std::vector<Leg*>& legs) {

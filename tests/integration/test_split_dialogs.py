@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
-from test_split_cases import EXPECTED_FAILURE
+from test_split_cases import EXPECTED_FAILURE, split_manifests
 
 MEDIA = (CALLER, 4000), (SERVER, 6000), (SERVER, 6002), (CALLEE, 4000)
 IDENTIFIERS = {
@@ -101,11 +101,26 @@ def test_reinvite_with_a_used_cseq_moves_the_media(number: int, is_callee_transa
     capture.assert_dumps(tmp_path)
 
 
-@EXPECTED_FAILURE
-def test_parent_header_may_name_a_rejected_leg_of_the_sender(tmp_path: Path) -> None:
+def make_originated_failover() -> LabelledCapture:
     capture = LabelledCapture()
-    for start, call_id, headers in (0, "first-1", ""), (0.1, "second-1", "X-CID: first-1\r\n"):
-        dialog = Dialog(capture, "a", SERVER, CALLEE, call_id, invite_headers=headers)
-        dialog.send_invite(start, MEDIA[2])
-        dialog.send_message(start + 0.05, "INVITE", 503)
-    capture.assert_dumps(tmp_path)
+    rejected = Dialog(capture, "a", SERVER, CALLEE, "first-1")
+    rejected.send_invite(0, (SERVER, 6004))
+    rejected.send_message(0.05, "INVITE", 503)
+    for start, media in (0.1, MEDIA[1::-1]), (3, MEDIA[2:]):
+        dialog = Dialog(capture, "a", SERVER, media[1][0], invite_headers="X-CID: first-1\r\n")
+        dialog.send_invite(start, media[0])
+        dialog.send_answer(start + 1, media[1])
+        capture.send_audio("a", start + 1.05, 50, *media)
+        dialog.send_bye(50)
+    return capture
+
+
+def test_legs_that_name_a_rejected_first_leg_have_gaps(tmp_path: Path) -> None:
+    make_originated_failover().write_case(tmp_path, allow_gaps=True)
+    manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
+    assert [{gap["reason"] for gap in manifest["gaps"]} for manifest in manifests] == [{"ambiguous"}] * 3
+
+
+@EXPECTED_FAILURE
+def test_legs_that_name_a_rejected_first_leg_are_one_call(tmp_path: Path) -> None:
+    make_originated_failover().assert_dumps(tmp_path)

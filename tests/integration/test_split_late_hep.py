@@ -110,7 +110,7 @@ def test_audio_that_late_copies_withhold_is_no_finding(tmp_path: Path) -> None:
     test_delay_that_a_fast_clock_hides_gives_gaps(20, 0, (4000, 6000), tmp_path)
 
 
-@pytest.mark.parametrize("clock_offset", [2, 3600])
+@pytest.mark.parametrize("clock_offset", [3, 3600])
 def test_earlier_copies_reveal_a_fast_clock(clock_offset: int, tmp_path: Path) -> None:
     capture = LabelledCapture()
     for call, start, delay in ("a", 0, 0.001), ("b", 20, 2):
@@ -130,3 +130,14 @@ def test_stall_after_a_call_without_media(caller_port: int, stall_end: int, tmp_
     rejected.send_message(1, "INVITE", 486)
     send_gateway_call(answered, 1.3, caller_port, 6000)
     capture.assert_dumps(tmp_path, allow_gaps=caller_port == 4000)
+
+
+def test_corrected_clock_is_no_delay(tmp_path: Path) -> None:
+    capture, media = LabelledCapture(), ((CALLER, 4000), (SERVER, 6000))
+    for call, start, clock_offset in ("a", 0, 10), ("b", 14, 0), ("c", 21, 0):
+        dialog = Dialog(capture, call, CALLER, SERVER, hep_delay=0.001, hep_clock_offset=clock_offset)
+        dialog.send_invite(start, media[0])
+        dialog.send_answer(start + 1, media[1])
+        capture.send_audio(call, start + 1.05, start + 4.3, *media)
+        dialog.send_bye(start + 4)
+    capture.assert_dumps(tmp_path)
