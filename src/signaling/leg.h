@@ -311,7 +311,7 @@ struct LegLinkEvidence {
   MessageTime termination;            // The latest CANCEL, rejection or BYE up to the end of the leg.
   HostId terminating_host = 0;        // Its sender.
   bool is_linked_by_outcome = false;  // See forwarded_outcome.h.
-  uint64_t sdp_origin_hash = 0;       // Of the "o=" line in the latest received initial INVITE.
+  uint64_t sdp_origin_hash = 0;       // Of the "o=" line in the first or latest received initial INVITE.
   bool has_constant_media = false;  // Another call has had the same pair of media addresses at the same time.
   bool has_shared_tags = false;     // Another leg has had both tags of one of its dialogs.
   bool is_recording_session = false;
