@@ -9,7 +9,7 @@ erased.
 **Fix.** It is another call if a BYE ended the previous one on every node, it starts over 37 s after that, and its node missed
 signaling in between. Without such a loss it is a late request of the old dialog. A tombstone keeps the time of that end.
 
-**Test.** `DeletionTest.CallWithAMissedInviteAfterAnEndedCallSurvivesItsDeletion`.
+**Test.** `DeletionTest.CallWithAMissedInviteAfterAnEndedCallSurvivesItsDeletion` and `MissedStartTest`.
 
 **Cost.** One field each in LegRecord and DeletionRecord. A late request of an ended dialog that follows a capture loss is listed
 as another call, even if the dialog's call was deleted.

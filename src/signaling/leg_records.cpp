@@ -54,6 +54,8 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   record.set_is_unacknowledged(leg.acknowledgement == Acknowledgement::kTimedOut);
   record.set_is_transit(leg.is_transit);
   record.set_is_start_missed(leg.is_start_missed);
+  if (leg.is_start_missed)
+    record.set_signaling_loss_end(std::max(state.signaling_loss_end, state.options.state_start));
   record.set_is_originated(leg.is_originated);
   record.set_is_from_relay(is_relay_node(leg));
   record.set_conversation_end(leg.conversation_end);
