@@ -9,6 +9,8 @@ erased.
 **Fix.** It is another call if a BYE ended the previous one on every node, it starts over 37 s after that, and its node missed
 signaling in between. Without such a loss it is a late request of the old dialog. A tombstone keeps the time of that end.
 
+An answer to an INVITE that late needs no loss, because no dialog that has ended can give one.
+
 **Test.** `DeletionTest.CallWithAMissedInviteAfterAnEndedCallSurvivesItsDeletion` and `MissedStartTest`.
 
 **Cost.** One field each in LegRecord and DeletionRecord. A late request of an ended dialog that follows a capture loss is listed

@@ -506,7 +506,7 @@ Timestamp CallLeg::find_dialog_end() const {
 
 bool follows_ended_dialog(const pb::LegRecord& state, Timestamp dialog_end) {
   return dialog_end != 0 && state.start() > dialog_end + kTailDuration &&
-         state.signaling_loss_end() > dialog_end;
+         (state.answered_at() != 0 || state.signaling_loss_end() > dialog_end);
 }
 
 bool is_alias(const CallLeg& leg, const CallLeg& original) {

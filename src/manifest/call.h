@@ -68,7 +68,8 @@ struct Call {
 bool is_alias(const CallLeg& leg, const CallLeg& original);
 
 // True if `state`, whose start was missed, is of another call than the dialog that ended at `dialog_end`: it
-// is too late for a retransmission, and its node missed signaling in between. False if `dialog_end` is 0.
+// is too late for a retransmission, and it has an answer or its node missed signaling in between. False if
+// `dialog_end` is 0.
 bool follows_ended_dialog(const pb::LegRecord& state, Timestamp dialog_end);
 
 // The time that decides which use of a LegId has `record`.

@@ -115,6 +115,15 @@ TEST_F(DeletionTest, CallWithAMissedInviteAfterAnEndedCallSurvivesItsDeletion) {
   }
 }
 
+TEST_F(DeletionTest, AnswerLongAfterTheByeOfADeletedCallIsAnotherCall) {
+  delete_call(find_call("call"));
+  const TestLeg next = make_leg("call");
+  pb::Record state = next.make_state("proxy", next.start, next.start + kSecond);
+  state.mutable_leg_state()->set_is_start_missed(true);
+  publish_records({state});
+  EXPECT_EQ(find_calls("call").value().size(), 1);
+}
+
 // README.md describes this known issue.
 TEST_F(DeletionTest, KnownIssueCallWithAMissedInviteIsErasedWithACallWithoutABye) {
   const TestLeg first = make_leg("no BYE");
