@@ -301,7 +301,9 @@ TEST_F(WavWriterTest, MusicOfAHeldPartyIsNotMixedIntoItsSuccessor) {
     state.set_end(kCallStart + 4 * kSecond);
     state.add_attempts()->set_source(make_endpoint(host == 2 ? 1 : 2, 5060));
     state.mutable_attempts(0)->set_destination(make_endpoint(host, 5060));
-    if (host == 3) *state.add_holds() = to_proto(TimeRange{kCallStart + kSecond, state.end()});
+    state.mutable_attempts(0)->set_start(kCallStart);
+    state.mutable_attempts(0)->set_final_status(200);
+    if (host == 3) *state.add_holds() = to_proto(TimeRange{kCallStart + kSecond / 2, state.end()});
   }
   const pb::MediaHop& held_hop = send_stream(3, 2, 3, 0x20, 0, 4 * kSecond);
   pb::StreamRecord& stream = *call.manifest.add_streams()->mutable_stream();
