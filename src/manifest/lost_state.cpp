@@ -56,12 +56,18 @@ Timestamp find_last_progress(const Call& call, const CallEnd& end, const Coverag
   const std::map<std::string, Timestamp> losses = find_state_losses(call, coverage);
   if (losses.empty()) return 0;
   Timestamp time = end.may_be_silent ? find_earliest_missed_bye(call, coverage) : 0;
-  for (const pb::Record* record : call.get_records(pb::Record::kReceipt)) {
+  const std::vector<const pb::Record*> receipts = call.get_records(pb::Record::kReceipt);
+  // If the media stopped while its nodes still knew the call, inherited media is that of the ports' next
+  // calls.
+  const auto has_lost_running_media = [&](const pb::Record* record) {
+    const auto loss = losses.find(record->node());
+    return loss != losses.end() && end.last_media >= loss->second - kMediaTrailDuration;
+  };
+  if (std::ranges::none_of(receipts, has_lost_running_media)) return time;
+  for (const pb::Record* record : receipts) {
     const auto loss = losses.find(record->node());
     const auto entry = media.find({record->node(), record->receipt().binding_key()});
-    if (loss == losses.end() || entry == media.end() ||
-        end.last_media < std::ranges::min(std::views::values(losses)) - kMediaTrailDuration)
-      continue;
+    if (loss == losses.end() || entry == media.end()) continue;
     if (!entry->second.get_intersection({loss->second, loss->second + 2 * kMaxRestartOutage}).is_empty())
       time = std::max(time, entry->second.get_ranges().back().end - kMediaTrailDuration);
   }

@@ -48,6 +48,12 @@ class ManifestTest : public testing::Test {
     }
   }
 
+  // The node loses its state.
+  void restart_node(const std::string& node, int second) {
+    set_coverage(node, {{-1000, second}, {second + 1, 500}});
+    coverage[node].entries.back().set_state_start(get_time(second + 1));
+  }
+
   // The call is answered at second 2.
   void add_answered_call(int last_media_second) {
     records.insert(records.end(), {leg.make_state("proxy"), leg.make_state("proxy", get_time(2)),
@@ -234,10 +240,6 @@ TEST_F(ManifestTest, HeldCallContinuesWithoutStateWhileSomeNodeWouldSeeItsBye) {
   add_answered_call(10);
   records.emplace_back(leg.make_state("proxy", get_time(2))).mutable_leg_state()->set_is_on_hold(true);
   records.back().set_time(get_time(11));
-  const auto restart_node = [&](const std::string& node, int second) {
-    set_coverage(node, {{-1000, second}, {second + 1, 500}});
-    coverage[node].entries.back().set_state_start(get_time(second + 1));
-  };
   const auto find_progress = [&] {
     const Call call = get_calls().at(0);
     return find_last_progress(call, find_call_end(call, coverage), coverage, {});
@@ -247,6 +249,19 @@ TEST_F(ManifestTest, HeldCallContinuesWithoutStateWhileSomeNodeWouldSeeItsBye) {
   EXPECT_EQ(find_progress(), get_time(500));
   restart_node("gateway", 20);
   EXPECT_EQ(find_progress(), get_time(20));
+}
+
+TEST_F(ManifestTest, InheritedMediaContinuesACallOnlyIfItsMediaRanUntilAMediaNodeLostItsState) {
+  add_answered_call(20);
+  const auto find_progress = [&](int restart_second) {
+    restart_node("relay", restart_second);
+    const Call call = get_calls().at(0);
+    const RangeSet times(TimeRange{get_time(restart_second + 1), get_time(100)});
+    return find_last_progress(call, find_call_end(call, coverage), coverage, {{{"relay", 7}, times}});
+  };
+  restart_node("proxy", 19);
+  EXPECT_EQ(find_progress(21), get_time(95));
+  EXPECT_EQ(find_progress(31), 0);
 }
 
 TEST_F(ManifestTest, HoldEndsWhenAnyNodeSeesItsEnd) {
