@@ -19,7 +19,6 @@ namespace {
 constexpr std::string_view kPartMagic = "CCIB0001";
 constexpr size_t kPartHeaderSize = 16;
 constexpr size_t kTargetPartSize = size_t{1} << 20;
-constexpr int kMaxSnapshotAttemptCount = 5;
 
 class PartWriter {
  public:

@@ -7,6 +7,9 @@
 // The backup file of docs/formats/index.md. Functions block.
 namespace callcap {
 
+// A running node can remove files while a backup opens them.
+inline constexpr int kMaxSnapshotAttemptCount = 5;
+
 // Writes the rows of the index in `data_directory`, whose node may be running, to `output_file`.
 Status back_up_index(const std::filesystem::path& data_directory, const std::filesystem::path& output_file);
 

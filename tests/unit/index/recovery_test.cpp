@@ -61,12 +61,15 @@ class RecoveryTest : public IndexFixture {
     for (const auto& [path, content] : get_node(node).get_disk().take_snapshot()) {
       if (path.starts_with("index/journal")) journal_files.emplace_back(as_text(content));
     }
+    // As in back_up_index: a compaction in another thread can remove the files that are being opened.
+    StatusOr<std::unique_ptr<KeyValueStore>> tables;
+    for (int attempt = 0; attempt < kMaxSnapshotAttemptCount && !tables.ok(); ++attempt)
+      tables = open_rocksdb_snapshot(get_tables(node));
     Bytes backup;
-    EXPECT_TRUE(
-        encode_backup(*open_rocksdb_snapshot(get_tables(node)).value(), journal_files, [&](ByteView bytes) {
-          backup.insert(backup.end(), bytes.begin(), bytes.end());
-          return absl::OkStatus();
-        }).ok());
+    EXPECT_TRUE(encode_backup(*tables.value(), journal_files, [&](ByteView bytes) {
+                  backup.insert(backup.end(), bytes.begin(), bytes.end());
+                  return absl::OkStatus();
+                }).ok());
     return backup;
   }
 
