@@ -7,6 +7,6 @@ node had published yet. Every node seemed to be down, and so to have possibly ta
 
 **Fix.** The search ends with the call's window, for which the seal waits.
 
-**Test.** `ManifestTest.UnpublishedTimeAfterTheWindowIsNoAddressMove`, and the plan `withheld_stream_outlasts_window`.
+**Test.** `ManifestTest.UnpublishedTimeAfterTheWindowIsNoAddressMove`, and the plan `known-failures/6015090.json`.
 
 **Cost.** None.

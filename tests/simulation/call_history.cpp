@@ -230,8 +230,9 @@ Task<Status> CallHistory::check_answer(Request request) {
   if (request.phase == Phase::kReplicasDestroyed && reports_short_index_loss(answer.status()))
     co_return check_not_found(request, "");
   if (!answer.ok()) co_return check_failure(request, "lookup_failure", answer.status());
-  if (const Status status = co_await identify_owners(request, answer->manifests); !status.ok())
-    co_return may_have_expired() ? absl::OkStatus() : check_failure(request, "fetch_failure", status);
+  if (const Status status = co_await identify_owners(request, answer->manifests);
+      !status.ok() && !may_have_expired())
+    co_return check_failure(request, "fetch_failure", status);
   const pb::Manifest* manifest = select_manifest(answer->manifests);
   is_pending_ = manifest && manifest->state() == pb::Manifest::NOT_YET_SEALED;
   if (request.phase == Phase::kRecovered) {
@@ -243,6 +244,7 @@ Task<Status> CallHistory::check_answer(Request request) {
   if (!manifest) co_return check_not_found(request, answer->not_found_json);
   report_.count_path(fmt::format("answer: {}", get_state_name(manifest->state())));
   if (deletion_ == Progress::kConfirmed) co_return make_violation("deleted_call_returned", manifest->id());
+  was_found_ = true;
   if (!first_found_time_ && !has_uncertain_owner(*manifest)) first_found_time_ = system_.get_time();
   // A leg that was sealed by itself stays sealed when late records link it to a shed call.
   const bool may_have_late_link = manifest->state() == pb::Manifest::SEALED && manifest->legs_size() > 1 &&
@@ -272,7 +274,8 @@ Status CallHistory::check_not_found(const Request& request, const std::string& a
     return absl::OkStatus();
   }
   report_.count_path("answer: not_found");
-  if (first_found_time_) return make_violation("no_longer_found", answer_json);
+  if (first_found_time_ || (was_found_ && !answer_json.empty()))
+    return make_violation("no_longer_found", answer_json);
   const bool is_final = request.phase != Phase::kFaults;
   if (!is_final && request.start >= range_.start + kMaxIndexLag && !is_affected(faults_.get_fault_windows()))
     return make_violation("late_indexing", answer_json);

@@ -87,6 +87,7 @@ class CallHistory {
   Progress deletion_ = Progress::kNone;
   Progress keeping_ = Progress::kNone;
   std::optional<Timestamp> first_found_time_;
+  bool was_found_ = false;           // Also in a manifest with an uncertain owner.
   Timestamp last_pending_time_ = 0;  // The start of the last lookup that answered "not yet sealed".
   bool is_pending_ = false;
   bool is_shed_ = false;

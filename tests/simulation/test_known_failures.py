@@ -35,3 +35,12 @@ def test_stale_sender_with_another_codec_enters_no_dump() -> None:
 @EXPECTED_FAILURE
 def test_stale_sender_with_another_codec_is_rarely_withheld() -> None:
     assert list_failures([run_plan(DIRECTORY / "8019823.json", 8019823)]) == []
+
+
+def test_withheld_stream_that_outlasts_its_call_gives_no_needless_gap() -> None:
+    assert run_plan(DIRECTORY / "6015090.json", 6015090)["violations"] == []
+
+
+@EXPECTED_FAILURE
+def test_stream_that_outlasts_its_call_is_rarely_withheld() -> None:
+    assert list_failures([run_plan(DIRECTORY / "6015090.json", 6015090)]) == []

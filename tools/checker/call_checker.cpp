@@ -299,9 +299,9 @@ class CallChecker {
       const auto previous = message_times.find(get_machine(expected_[index]));
       const bool is_out_of_order = !expected_[index].is_media && previous != message_times.end() &&
                                    expected_[index].time < previous->second;
-      return std::tuple(
-          time + tolerance + options_.max_lateness<packet.unix_time, time - tolerance> packet.unix_time,
-          is_out_of_order, time);
+      const bool is_too_early = time + tolerance + options_.max_lateness < packet.unix_time;
+      const bool is_too_late = time - tolerance > packet.unix_time;
+      return std::tuple(is_too_early, is_too_late, is_out_of_order, time);
     };
     int best = kNoObservation;
     for (int index = head; index != kNoObservation; index = next_equal[index]) {
