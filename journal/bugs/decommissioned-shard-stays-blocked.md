@@ -15,4 +15,4 @@ then have recreated every shard, and the old nodes would have deleted their rows
 and `ShardWaitsForReplicasThatStopAfterTheyAreDecommissioned`, and `ApiTest.DecommissionRecordsWhetherTheNodeIsDown`.
 
 **Cost.** A field in `NodeInfo`, and up to 5 s to decommission a node that does not answer. Three replicas that are only stopped when they
-are decommissioned lose their common shards too.
+are decommissioned lose their common shards [until they return](decommission-erases-intact-replicas.md).

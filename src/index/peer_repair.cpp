@@ -45,7 +45,7 @@ Task<std::invoke_result_t<Function>> PeerRepair::read_store(Function function) {
 }
 
 // A row moves from the peer's write buffer to its table and change log, so this order misses none.
-Task<Status> PeerRepair::run_round() {
+Task<Status> PeerRepair::run_round(ShardMask former_shards) {
   const Timestamp start_time = context_.loop.get_monotonic_time();
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   if (layout->map.epoch() == 0) co_return absl::AbortedError("the shard map is not known yet");
@@ -55,7 +55,9 @@ Task<Status> PeerRepair::run_round() {
   const ShardMask taken_shards = cursor_.shards() & ~peer_shards & ~replica_.get_current_shards();
   const ShardMask shards = layout->get_shards(context_.name) & (peer_shards | taken_shards);
   const ShardMask incoming_shards = layout->get_incoming_shards(context_.name) & peer_shards;
-  const ShardMask followed_shards = (shards | incoming_shards) & ~replica_.get_shards_being_removed();
+  const ShardMask recoverable_shards = former_shards & replica_.get_shards_with_losses();
+  const ShardMask followed_shards =
+      (shards | incoming_shards | recoverable_shards) & ~replica_.get_shards_being_removed();
   if (generation_ != replica_.get_generation() || !(scan_.shard & followed_shards)) scan_ = {};
   epoch_ = layout->map.epoch();
   generation_ = replica_.get_generation();

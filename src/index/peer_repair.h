@@ -13,7 +13,8 @@ class PeerRepair {
   // Reads the peer's change log from the saved cursor. A shard without a cursor is first compared in full,
   // over as many rounds as that takes. The first round after that, a start or a disconnection also compares
   // the peer's write buffer.
-  Task<Status> run_round();
+  // `former_shards` is that field of the peer's ReplicaState.
+  Task<Status> run_round(ShardMask former_shards);
   bool is_comparing_tables() const { return scan_.shard != 0; }
 
   // The incoming shards whose tables the replica has copied from the peer.

@@ -290,6 +290,8 @@ pb::ReplicaState Replica::make_state(uint64_t request_epoch) {
 pb::ReplicaState Replica::make_peer_state(uint64_t request_epoch) {
   pb::ReplicaState state = make_state(request_epoch);
   state.set_saved_retention_horizon(progress_.saved_retention_horizon());
+  state.set_unconfirmed_shards(assigned_shards_ & ~lossless_shards_);
+  state.set_former_shards(progress_.stored_shards() & ~assigned_shards_ & ~incoming_shards_);
   state.set_copying_shards(incoming_shards_ & ~copied_shards_);
   state.mutable_lost_nodes()->Assign(lost_nodes_.begin(), lost_nodes_.end());
   return state;
@@ -368,6 +370,7 @@ Task<Status> Replica::run_maintenance_step() {
         get_layout()->map.epoch() != 0 && progress.initialized_shards() == assigned_shards_;
     const TimeRange retained_times{get_retention_horizon(), kMaxTimestamp};
     RangeSet lost_times;
+    ShardMask lossless_shards = 0;
     const Timestamp now = context_.loop.get_monotonic_time();
     if (current_shards_ != assigned_shards_ || incoming_shards_ != 0) last_copy_time_ = now;
     const bool has_stored_copied_rows = now > last_copy_time_ + kMaxStoreDelay;
@@ -385,7 +388,12 @@ Task<Status> Replica::run_maintenance_step() {
           RETURN_IF_ERROR(rows_.trim_journal());
           // A keep record protects its row only once it is in the table.
           if (has_flushed || !progress.has_salvaged_rows()) return true;
-          ASSIGN_OR_RETURN(lost_times, rows_.read_lost_times(progress.initialized_shards()));
+          for (size_t shard = 0; shard < kShardCount; ++shard) {
+            const ShardMask shard_bit = get_shard_bit(shard) & progress.initialized_shards();
+            ASSIGN_OR_RETURN(const RangeSet times, rows_.read_lost_times(shard_bit));
+            lost_times.add_ranges(times);
+            if (times.get_intersection(retained_times).is_empty()) lossless_shards |= shard_bit;
+          }
           if (has_caught_up) {
             RETURN_IF_ERROR(lost_times.get_intersection(retained_times).is_empty()
                                 ? store_.remove_quarantined_data()
@@ -396,7 +404,11 @@ Task<Status> Replica::run_maintenance_step() {
           return rows_.remove_expired_data(context_.clock.get_time());
         }));
     disk_size_ = disk_size;
-    if (!has_more) lost_times_ = lost_times.get_intersection(retained_times);
+    if (!has_more) {
+      lost_times_ = lost_times.get_intersection(retained_times);
+      lossless_shards_ = lossless_shards;
+      shards_with_losses_ = progress.initialized_shards() & ~lossless_shards;
+    }
     shards_being_removed_ = 0;
     progress_.set_stored_shards(progress_.stored_shards() & ~removed_shards);
     std::ranges::move(rows_.take_erased_ranges(), std::back_inserter(erased_ranges_));

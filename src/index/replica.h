@@ -23,6 +23,7 @@ class Replica {
   void update_layout(const pb::ShardMap& map) { layouts_.update_layout(map); }
   ShardMask get_assigned_shards() const { return assigned_shards_; }
   ShardMask get_current_shards() const { return current_shards_; }
+  ShardMask get_shards_with_losses() const { return shards_with_losses_ & current_shards_; }
   void add_current_shards(ShardMask shards);
   // True until each shard that was current on this disk is current again.
   bool has_unverified_shards() const { return progress_.initialized_shards() & ~current_shards_; }
@@ -99,6 +100,9 @@ class Replica {
   Timestamp write_mark_ = 0;
   Timestamp unverified_mark_ = 0;
   RangeSet lost_times_;  // Of the assigned shards, within the retention.
+  // The initialized shards without and with such times.
+  ShardMask lossless_shards_ = 0;
+  ShardMask shards_with_losses_ = 0;
   // Monotonic times.
   Timestamp last_tick_time_ = 0;
   Timestamp last_copy_time_ = context_.loop.get_monotonic_time();  // When a shard was last being copied.

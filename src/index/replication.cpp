@@ -95,7 +95,7 @@ void Replication::adopt_retention_horizon() {
 
 Task<> Replication::repair_continuously(Peer& peer) {
   while (true) {
-    const bool is_repaired = peer.state && (co_await peer.repair.run_round()).ok();
+    const bool is_repaired = peer.state && (co_await peer.repair.run_round(peer.state->former_shards())).ok();
     if (is_repaired) {
       update_shard_states();
       if (peer.repair.is_comparing_tables()) continue;
@@ -306,6 +306,10 @@ void Replication::update_shard_states() {
   ShardMask fully_replicated = kAllShards;
   for (const auto& [node, shards] : layout->node_shards)
     fully_replicated &= ~shards | reports.reachable_nodes[node].current_shards;
+  // This node may have the only copy of the rows that the present replicas have lost.
+  for (const auto& [name, peer] : peers_) {
+    if (peer.state) fully_replicated &= ~peer.state->unconfirmed_shards();
+  }
   replica_.set_removable_shards(fully_replicated & ~replica_.get_assigned_shards());
 }
 

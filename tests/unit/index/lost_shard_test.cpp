@@ -64,6 +64,21 @@ TEST_F(LostShardTest, ShardWaitsForReplicasThatStopAfterTheyAreDecommissioned) {
   EXPECT_THAT(get_status("index4").alerts(), IsEmpty());
 }
 
+TEST_F(LostShardTest, RecreatedShardGetsTheRowsOfAFormerReplicaThatReturns) {
+  start_cluster();
+  store_calls("call");
+  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call0"))).ok());
+  cluster->run_for(kSecond);
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  decommission_nodes(replicas, /*is_down=*/true);
+  for (const char* name : {"index1", "index3"}) get_node(name).start_process();
+  cluster->run_for(kMinute);
+  for (const char* name : {"index1", "index3"}) get_node(name).lose_power();
+  for (int index = 1; index < kCallCount; ++index)
+    ASSERT_EQ(find_call("call" + std::to_string(index)).packet_count(), kCallPacketCount);
+  EXPECT_THAT(find_calls("call0").value(), IsEmpty());
+}
+
 TEST_F(LostShardTest, StandaloneNodeReportsAnOutdatedIndexDirectory) {
   start_cluster(1, {.is_standalone = true});
   store_calls("early");
