@@ -6,16 +6,13 @@
 |---|---|---|
 | One end of a hop has no packet of a stream | Only streams with records on both ends were compared | The call's other streams tell which node has an address. If it lacks a stream from that address, the outages of all sniffers are gaps. If it lacks one to that address, those of the address's other owners are |
 | RTCP is lost, and RTP is lost at another time | The RTP loss was taken for the time of the RTCP loss | The whole RTCP stream counts |
-| SIP inside a dialog, or relay control, is lost | Records did not count the messages of a hop | A fragment's record has the signaling bytes of each hop, and the two ends are compared as for a stream |
+| SIP inside a dialog, or relay control, is lost | Records do not count the messages of a hop | Open. It needs such counts from the sniffers |
 | A second failure destroys the stream's record | Nothing is left to compare | The outages of the address's other owners during media without a stream record are gaps |
 | One end of the hop has an outage at another time of the call | Only nodes without any outage were compared | All are compared, with gaps on the address's other owners |
 
 The last two fixes first gave gaps on all sniffers. A rolling upgrade then gave 111 of 1,847 calls a gap on a node that never had their addresses,
 which `test_upgrade.py` forbids. The records of those calls equal the records after a short first move to that node, so that case remains open.
 
-**Test.** `ShortMoveTest`, and `AbsentSignalingTest` with `HopBytes.BothEndsOfAHopCountItsSignaling`.
+**Test.** `ShortMoveTest`, and `ShortMoveKnownIssueTest` for the open case.
 
 **Cost.** A call with one of these mismatches can get a gap on a node that was down at the time and never carried it.
-A fragment's record grows by about 6 bytes for each direction of a hop with signaling in its slice.
-
-A message that no running sniffer saw, or whose hop has a NAT, still leaves nothing to compare. `ShortMoveKnownIssueTest` expects the open failures.

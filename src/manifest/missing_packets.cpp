@@ -4,7 +4,6 @@
 #include "base/range_algebra.h"
 #include "fragment/fragment.h"
 #include "records/conversions.h"
-#include "records/hop_key.h"
 
 namespace callcap {
 namespace {
@@ -82,30 +81,6 @@ class HopEnd {
   bool is_sender_ = false;
 };
 
-using BytesBySlice = std::map<int64_t, int64_t>;
-
-// By hop key and node. A recovered log or a keep can publish a fragment again. The largest copy counts.
-std::map<uint32_t, std::map<std::string, BytesBySlice>> count_hop_bytes(const Call& call) {
-  std::map<std::tuple<uint32_t, std::string_view, LegId, uint64_t, int64_t, uint32_t>, uint32_t> copies;
-  std::map<uint32_t, std::map<std::string, BytesBySlice>> counts;
-  for (const pb::Record* record : call.get_records(pb::Record::kFragment)) {
-    const pb::FragmentRecord& fragment = record->fragment();
-    const auto track_key =
-        std::ranges::find_if(fragment.track_keys(), [](uint32_t key) { return key % 2 != 0; });
-    if (track_key == fragment.track_keys().end()) continue;
-    for (int index = 0; index < std::min(fragment.hop_keys_size(), fragment.hop_byte_counts_size());
-         ++index) {
-      const uint32_t key = fragment.hop_keys(index);
-      const uint32_t byte_count = fragment.hop_byte_counts(index);
-      uint32_t& largest = copies[{key, record->node(), from_proto(record->leg()), fragment.incarnation(),
-                                  fragment.slice(), *track_key}];
-      if (byte_count > largest)
-        counts[key][record->node()][fragment.slice()] += byte_count - std::exchange(largest, byte_count);
-    }
-  }
-  return counts;
-}
-
 bool is_sip_hop(const CallLeg& leg, const std::string& node) {
   return std::ranges::any_of(leg.records, [&](const pb::Record* record) {
     return record->expectation().sees_sip() && record->expectation().expected_node() == node;
@@ -169,31 +144,6 @@ RangeSet find_absent_streams(const Call& call, const std::set<std::string>& node
   return times;
 }
 
-RangeSet find_absent_signaling(const Call& call, const std::set<std::string>& nodes, Direction direction) {
-  const auto counts = count_hop_bytes(call);
-  RangeSet times;
-  for (const auto& [key, owners] : counts) {
-    const auto peers = counts.find(get_peer_hop_key(key));
-    if (is_sender_hop_key(key) != (direction == Direction::kEgress) || peers == counts.end() ||
-        std::ranges::none_of(owners, [&](const auto& owner) { return nodes.contains(owner.first); }))
-      continue;
-    for (auto [peer, surplus] : peers->second) {
-      if (owners.contains(peer)) continue;
-      for (const auto& [owner, slices] : owners) {
-        for (const auto& [slice, byte_count] : slices) surplus[slice] -= byte_count;
-      }
-      // A message can be sent in one slice and received in the next, so the total decides.
-      int64_t total_surplus = 0;
-      for (const auto& [slice, byte_count] : surplus) total_surplus += byte_count;
-      for (const auto& [slice, byte_count] : surplus) {
-        if (total_surplus > 0 && byte_count > 0)
-          times.add_range(widen_range(get_slice_range(slice), kHopMargin));
-      }
-    }
-  }
-  return times;
-}
-
 RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& nodes) {
   using StreamKey = std::tuple<std::string_view, std::string_view, std::string_view, uint32_t>;
   std::map<StreamKey, std::map<std::string_view, HopEnd>> hops;
@@ -216,7 +166,6 @@ RangeSet find_hop_mismatches(const Call& call, const std::set<std::string>& node
     }
   }
   mismatches.add_ranges(find_absent_streams(call, nodes, Direction::kEgress));
-  mismatches.add_ranges(find_absent_signaling(call, nodes, Direction::kEgress));
   return mismatches;
 }
 

@@ -100,10 +100,6 @@ std::map<std::string, RangeSet> find_standby_windows(const Call& call, const Cal
       continue;
     }
     const Timestamp start = expectation.range().start();
-    const std::set<std::string> owners(expectation.alternative_nodes().begin(),
-                                       expectation.alternative_nodes().end());
-    ranges.add_ranges(
-        find_absent_signaling(call, owners, Direction::kIngress).get_intersection({start, window.end}));
     if (!expectation.sees_sip()) {
       ranges.add_ranges(find_silences(*media, {std::max(start, media_start), end.time}));
       ranges.add_ranges(find_missing_media(call, expectation).get_intersection({start, window.end}));

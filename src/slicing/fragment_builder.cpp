@@ -7,18 +7,6 @@
 namespace callcap {
 namespace {
 
-// A packet can pass several interfaces of a node, so the interface with the most bytes counts.
-void add_hop_bytes(const FragmentBuilder& builder, pb::FragmentRecord& fact) {
-  for (const FragmentBuilder::HopBytes& hop : builder.hop_bytes) {
-    const int index = std::ranges::find(fact.hop_keys(), hop.hop_key) - fact.hop_keys().begin();
-    if (index == fact.hop_keys_size()) {
-      fact.add_hop_keys(hop.hop_key);
-      fact.add_hop_byte_counts(0);
-    }
-    fact.set_hop_byte_counts(index, std::max(fact.hop_byte_counts(index), hop.byte_count));
-  }
-}
-
 pb::Record make_fragment_record(const FragmentOptions& options, int64_t slice,
                                 const FragmentBuilder& builder) {
   pb::Record record = make_record(builder.call.leg, options.node, 0);
@@ -40,7 +28,6 @@ pb::Record make_fragment_record(const FragmentOptions& options, int64_t slice,
   }
   record.set_time(get_slice_start(slice) + fact.first_packet_offset());
   fact.set_call_age_milliseconds(std::max<Duration>(0, record.time() - builder.call.time) / kMillisecond);
-  add_hop_bytes(builder, fact);
   for (const uint64_t key : builder.resolved_gap_keys) fact.add_resolved_gap_keys(key);
   for (const pb::FragmentRecord::PacketRun& run : builder.partial_runs) {
     if (std::ranges::count(fact.partial_track_keys(), run.track_key()) == 0)

@@ -73,13 +73,6 @@ struct FragmentBuilder {
   std::vector<uint64_t> resolved_gap_keys;
   PacketRuns partial_runs;
   std::vector<SrtpKey> srtp_keys;
-
-  struct HopBytes {
-    uint32_t hop_key = 0;
-    uint32_t interface_index = 0;
-    uint32_t byte_count = 0;
-  };
-  std::vector<HopBytes> hop_bytes;
 };
 
 // The fragments of one slice under construction, one per leg. References that may be to different calls

@@ -5,9 +5,7 @@
 #include <numeric>
 #include <set>
 
-#include "protocol/frame.h"
 #include "protocol/media_keys.h"
-#include "records/hop_key.h"
 #include "slicing/log_scatter.h"
 #include "slicing/track_keys.h"
 
@@ -77,33 +75,12 @@ void insert_packet(const CapturedPacket& packet, Track& track, FragmentBuilder& 
   track.packets.insert(std::ranges::upper_bound(track.packets, get_order(record), {}, get_order), record);
 }
 
-// Counts bytes, because segmentation offload gives the two ends of a TCP hop different packets.
-void count_hop_bytes(const FragmentOptions& options, const CapturedPacket& packet, FragmentBuilder& builder) {
-  constexpr size_t kMaxHopCount = 64;
-  DecodedPacket decoded;
-  if (packet.direction == Direction::kUnknown ||
-      decode_frame(options.interfaces[packet.interface_index].link_type, packet.frame, decoded) !=
-          DecodeResult::kDecoded)
-    return;
-  const uint32_t key = make_hop_key(decoded.source.address, decoded.destination.address,
-                                    packet.direction == Direction::kEgress);
-  auto hop = std::ranges::find_if(builder.hop_bytes, [&](const FragmentBuilder::HopBytes& entry) {
-    return entry.hop_key == key && entry.interface_index == packet.interface_index;
-  });
-  if (hop == builder.hop_bytes.end()) {
-    if (builder.hop_bytes.size() == kMaxHopCount) return;
-    hop = builder.hop_bytes.insert(hop, {key, packet.interface_index});
-  }
-  hop->byte_count += decoded.payload.size() + decoded.missing_size;
-}
-
 // Media tracks have even keys. Signaling tracks have odd keys, starting at `first_key`.
 void insert_signaling_packet(const FragmentOptions& options, const AssignedPacket& assigned,
                              uint32_t first_key, FragmentBuilder& builder) {
   const CapturedPacket& packet = assigned.packet;
   if (!options.store_fragment && !assigned.is_media)
     std::ranges::copy(find_srtp_keys(as_text(packet.frame)), std::back_inserter(builder.srtp_keys));
-  if (!assigned.is_media) count_hop_bytes(options, packet, builder);
   auto track = std::ranges::find_if(builder.tracks, [&](const Track& item) {
     return is_message_track(item) && item.is_signaling != assigned.is_media &&
            item.direction == packet.direction && item.comment == assigned.comment &&

@@ -529,8 +529,8 @@ TEST_F(ShortMoveKnownIssueTest, MoveToANewOwnerGivesNoGapIfASecondFailureDestroy
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap_on_other()), "has_gap_on_other");
 }
 
-TEST_F(ShortMoveKnownIssueTest, LostSipOnAHopWithANatGivesNoGap) {
-  // The gateway received a message at second 15, on a hop whose key no other node has.
+TEST_F(ShortMoveKnownIssueTest, LostSipInsideADialogGivesNoGap) {
+  // The gateway received a message at second 15, and the proxy has none in that slice.
   records.emplace_back(leg.make_fragment("gateway", get_time(15), 1))
       .mutable_fragment()
       ->clear_last_media_offset();
