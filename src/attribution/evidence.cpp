@@ -242,8 +242,6 @@ bool announces_other_port(const RangeContext& context, const BindingMatches& mat
       return binding.peer.address == socket.address && !binding.is_peer(socket);
     });
   };
-  // Without an SSRC, the sender is known by its port from a call whose bindings can have expired.
-  if (!context.key.has_ssrc() && context.find_previous_range() && has_only_other_ports(source)) return true;
   const bool outlasts_call = std::ranges::all_of(matches, [&](const BindingMatch& match) {
     return match.binding->range.end < context.run_end - kSecond;
   });

@@ -133,6 +133,24 @@ bool can_be_repeated_rtp(const RangeContext& context, const BindingMatches& matc
          !has_kept_time(context, first.first_prefix, first.start);
 }
 
+// STUN and DTLS precede a call's RTP, and the party of a port's next call can send them from the socket of
+// the previous one.
+void add_next_call_candidates(const RangeContext& context, const BindingMatches& matches,
+                              RangeSource& source) {
+  if ((context.key.kind != StreamKind::kStun && context.key.kind != StreamKind::kDtls) ||
+      source.kind != SourceKind::kSameSender || !source.ownership.is_attributed() ||
+      is_holder(matches, source.ownership))
+    return;
+  const CallReference previous = source.ownership.call;
+  for (const BindingMatch& match : matches) {
+    const bool is_later_call =
+        match.binding->range.start > previous.time && !match.binding->call.is_same_call(previous);
+    if (!match.is_current() && !is_later_call) continue;
+    if (source.ownership.is_attributed()) source.ownership.set_ambiguous();
+    source.ownership.add_candidate(match.binding->call.leg);
+  }
+}
+
 // A sender continues its SSRC, sequence number and timestamp when one address of its stream changes.
 RangeSource find_predecessor_source(const RangeContext& context) {
   RangeSource paused{.allows_takeover = true, .identifies_sender = true};
@@ -200,6 +218,7 @@ RangeSource find_sender_source(const RangeContext& context, const BindingMatches
   // A relay learns the public addresses of RTP and RTCP separately.
   if (!source.exists() && context.key.kind == StreamKind::kRtcp && context.stream.is_sent)
     source = find_related_source(context, matches, false);
+  add_next_call_candidates(context, matches, source);
   if (source.exists()) return source;
   const StreamRange* previous = context.find_previous_range();
   if (!previous) {
@@ -216,6 +235,7 @@ RangeSource find_sender_source(const RangeContext& context, const BindingMatches
                                : context.is_rtp() && has_kept_time(context, first.first_prefix, first.start)};
   source.add_range(SourceKind::kSameSender, Evidence::kContinuity, *previous);
   if (can_be_repeated_rtp(context, matches, source.ownership)) source.ownership.set_ambiguous();
+  add_next_call_candidates(context, matches, source);
   return source;
 }
 

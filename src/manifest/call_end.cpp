@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kMaxForwardingDelay = 400 * kMillisecond;
 // ICE's checks of a candidate pair end within a STUN transaction's timeout (RFC 8489).
 constexpr Duration kIceTimeout = 40 * kSecond;
+// RTP can take another valid path until ICE nominates one.
+constexpr Duration kMaxNominationDelay = 5 * kSecond;
 
 class CallEndFinder {
  public:
@@ -131,6 +133,15 @@ class CallEndFinder {
     return has_state;
   }
 
+  bool may_have_selected_direct_path(const pb::LegRecord& state) const {
+    const auto is_relayed = [&](const pb::Record* record) {
+      return record->stream().protocol() == "rtp" &&
+             record->stream().range().end() > state.last_sdp_time() + kMaxNominationDelay;
+    };
+    return state.has_direct_candidates() && last_media_ < state.last_sdp_time() + kIceTimeout &&
+           std::ranges::none_of(call_.get_records(pb::Record::kStream), is_relayed);
+  }
+
   // True if the media has moved to an address without an owner.
   bool is_media_elsewhere() const {
     const auto has_unknown_address = [this](const pb::Record* record) {
@@ -143,9 +154,8 @@ class CallEndFinder {
     for (const CallLeg& leg : call_.legs) {
       for (const pb::Record* record : leg.states) {
         const pb::LegRecord& state = record->leg_state();
-        const bool may_have_selected_direct_path =
-            state.has_direct_candidates() && last_media_ < state.last_sdp_time() + kIceTimeout;
-        has_direct_media |= state.end() == 0 && (state.has_direct_media() || may_have_selected_direct_path);
+        has_direct_media |=
+            state.end() == 0 && (state.has_direct_media() || may_have_selected_direct_path(state));
         // Release 0.3.0 sets no last_sdp_time. A node that only saw the answer does not know the media nodes.
         has_media_node |= !state.media_nodes().empty() ||
                           (state.answered_at() != 0 &&

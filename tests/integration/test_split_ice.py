@@ -28,7 +28,7 @@ def make_call(call_id, start, port=20000, caller_port=40000, caller_host=CALLER)
     {"caller_port": 40010},
     {"caller_host": "198.18.0.97"},
 ], ids=["other_port", "same_host", "other_host"])
-def test_retransmission_after_a_long_pause_stays_in_its_call(tmp_path, payload, times, is_sent, next_call):
+def test_retransmission_after_a_long_pause_enters_no_other_call(tmp_path, payload, times, is_sent, next_call):
     endpoints = [(CALLER, 40000), (GATEWAY, 20000)][::-1 if is_sent else 1]
     packets = [(time, encode_udp(*endpoints, payload[:-1] + bytes([int(time)]))) for time in times]
     signaling = make_call("a", 0) + make_call("b", 27, **next_call)
@@ -36,9 +36,10 @@ def test_retransmission_after_a_long_pause_stays_in_its_call(tmp_path, payload, 
     dumps = split_nodes(signaling + packets, {"gw1": GATEWAY}, tmp_path)
 
     assert dumps["b"].count_packets(packets) == dumps["a"].count_silent_losses("gw1", packets) == 0
-    # The next call's own socket can have sent the last packet to a port of its peer.
-    if not (is_sent and next_call == {"caller_port": 40010}):
-        assert dumps["a"].gaps == dumps["b"].gaps == []
+    # On the next call's port, the last packet can also begin that call's handshake.
+    has_reused_port = "port" not in next_call
+    assert dumps["a"].count_packets(packets) == len(packets) - has_reused_port
+    assert bool(dumps["a"].gaps) == bool(dumps["b"].gaps) == has_reused_port
 
 
 def describe_media(host, port):
@@ -68,7 +69,27 @@ def test_call_on_a_direct_path_has_no_media_timeout(tmp_path):
     assert split_ice_call(tmp_path, None)["end_reason"] != "media_timeout"
 
 
+def test_short_relayed_call_has_its_media_timeout(tmp_path):
+    assert split_ice_call(tmp_path, None, relayed_seconds=10)["end_reason"] == "media_timeout"
+
+
 @pytest.mark.parametrize("options", [{"callee_host": MEDIA_HOST}, {"relayed_seconds": 50}])
 def test_call_without_a_direct_path_has_its_findings_and_media_timeout(tmp_path, options):
     assert split_ice_call(tmp_path / "bye", 50, **options)["findings"] != []
     assert split_ice_call(tmp_path / "no_bye", None, **options)["end_reason"] == "media_timeout"
+
+
+@pytest.mark.parametrize("start", [16, 34])
+def test_handshake_from_the_previous_socket_enters_no_earlier_call(tmp_path, start):
+    """A NAT gives the second call, which has no RTP, the source port of the first."""
+    first = SyntheticCall(14, call_id="a", from_tag="a")
+    first.caller.send_datagram(0.1, CLIENT_HELLO)
+    first.caller.send_rtp(0.2, 14)
+    second = SyntheticCall(14, PCMU_SECTION + "\r\nc=IN IP4 198.19.0.7", PCMU_SECTION, "b", "b",
+                           caller_host="198.18.0.97")
+    handshake = [(start + 0.1, encode_udp((CALLER, 40000), (GATEWAY, 20000), CLIENT_HELLO[:-1] + b"b"))]
+    packets = first.packets + [(start + time, packet) for time, packet in second.packets] + handshake
+
+    dumps = split_nodes(packets, {"gw1": GATEWAY}, tmp_path)
+
+    assert dumps["a"].count_packets(handshake) == dumps["b"].count_silent_losses("gw1", handshake) == 0
