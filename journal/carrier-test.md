@@ -43,6 +43,10 @@ Each of these first looked like a fault of the product.
 Two mistakes went the other way, and called a call healthy that had lost audio. A window of 40 ms around each received timestamp hid the loss of
 every second packet after a transcoder. Another call's packets with the same constant timestamps hid it too.
 
+With seed 28103, the judge reported 82 foreign packets. They were the call's own announcement, which began 2 ms after its `play media` command.
+Its random first sequence number equalled that of another call's packet, so the judge took it for a transcoded copy. Just after that command, it now
+ignores inputs that the relay forwards unchanged. The recording is `announcement-with-equal-sequence-number`.
+
 ## Runs
 
 Every row has new seeds, except that 0.3.0's second row repeats seed 601. The mix grew during the first rows: redirects, RTCP BYE, STUN and
@@ -79,6 +83,7 @@ reordering from seed 301, and video from 701. The machine had 32 cores and a loa
 | 9b7ebf3 | 3301-3316 | 40,000 | 39,686 | 0 | 3 | 3 | 0.019% | 0 | 0 | 2,822 of 2,824 |
 | 6c9a030 | 3401-3416 | 40,000 | 39,668 | 0 | 0 | 1 | 0.023% | 0 | 1 | 2,793 of 2,794 |
 | 0a53d9d | 3501-3516 | 40,000 | 39,670 | 0 | 2 | 2 | 0.026% | 0 | 1 | 2,903 of 2,907 |
+| 88d9410 | 28101-28104 | 10,000 | 9,919 | 0 | 1* | 0 | 0.009% | 0 | 0 | 770 of 770 |
 
 A count with * includes mistakes of the judge. With seeds 1101 to 1103, an editing error kept the endpoints from logging their audio.
 With seeds 1401 to 1403, the endpoints lacked CPU, so the findings of about two thirds of those calls were not judged.

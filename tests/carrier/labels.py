@@ -17,6 +17,7 @@ from tests.carrier.topology import RELAY_SETS, RELAY_TIMEOUT_SECONDS
 
 NO_CALL, UNKNOWN_CALL = -1, -2
 POSITION_SIZE = 6
+MAX_ANNOUNCEMENT_DELAY_SECONDS = 0.1
 RECEIVER_REPORT = 201
 G729_ENCODER_DELAY = 80
 SIP_FROM_TAG = re.compile(rb"\n(?:From|f): [^\r]*;tag=(\w{12})")
@@ -119,6 +120,7 @@ class FileLabeler:
         self.offsets = collections.defaultdict(list)
         self.call_ids = collections.defaultdict(set)
         self.control_replies, self.shared_segments = [], {}
+        self.play_command_time = 0
 
     def label_file(self, pcap_file):
         calls_by_suffix, calls_by_ssrc, offsets = self.sent.calls_by_suffix, self.calls_by_ssrc, self.offsets
@@ -169,14 +171,14 @@ class FileLabeler:
         if protocol not in ("sip", "ng"):
             call = self.find_media_call(unix_time, frame[UDP_PAYLOAD_OFFSET:])
             if protocol == "rtp" and call == UNKNOWN_CALL:
-                call = self.find_transcoder_input(frame)
+                call = self.find_transcoder_input(unix_time, frame)
             self.recent_frames.append((frame, call))
             return call
         call = self.find_sip_call(frame) if protocol == "sip" else self.find_control_call(unix_time, frame)
         self.calls_by_datagram[frames.get_datagram_key(frame)] = call
         return call
 
-    def find_transcoder_input(self, frame):
+    def find_transcoder_input(self, unix_time, frame):
         """A stream's first packet has the sequence number of its input, even if its timestamp is new."""
         ssrc = frame[50:54]
         if ssrc in self.searched_ssrcs:
@@ -187,14 +189,25 @@ class FileLabeler:
             if (
                 other[44:46] == frame[44:46]
                 and frames.get_destination(other)[0] == frames.get_source(frame)[0]
+                and not self.is_chance_match(unix_time, other)
             ):
                 self.calls_by_ssrc[ssrc] = call
                 return call
         return UNKNOWN_CALL
 
+    def is_chance_match(self, unix_time, input_frame):
+        """True if an announcement is due, and the relay forwards the stream of `input_frame` unchanged."""
+        relay_host = frames.get_destination(input_frame)[0]
+        return unix_time < self.play_command_time + MAX_ANNOUNCEMENT_DELAY_SECONDS and any(
+            frame[50:54] == input_frame[50:54] and frames.get_source(frame)[0] == relay_host
+            for frame, _ in self.recent_frames
+        )
+
     def find_control_call(self, unix_time, frame):
         cookie, _, message = frame[UDP_PAYLOAD_OFFSET:].partition(b" ")
         relay_set = RELAY_SETS.get(frames.get_source(frame)[0])
+        if b"10:play media" in message:
+            self.play_command_time = unix_time
         if not relay_set:
             tag = NG_FROM_TAG.search(message)
             self.calls_by_cookie[cookie] = self.sent.calls_by_tag[tag[1]] if tag else NO_CALL

@@ -12,6 +12,7 @@ ARCHIVE_DIRECTORY = Path(__file__).parents[1] / "carrier/recordings"
 
 
 @pytest.mark.parametrize("name, expected_kinds", [
+    ("announcement-with-equal-sequence-number", set()),
     ("early-rtcp-to-offer-with-mux", set()),
     ("icmp-errors-after-short-call", set()),
     ("relay-forwards-foreign-stun", set()),
