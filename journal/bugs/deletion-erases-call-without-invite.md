@@ -13,8 +13,8 @@ An answer to an INVITE that late needs no loss, because no dialog that has ended
 
 **Test.** `DeletionTest.CallWithAMissedInviteAfterAnEndedCallSurvivesItsDeletion` and `MissedStartTest`.
 
-**Cost.** One field each in LegRecord and DeletionRecord. A late request of an ended dialog that follows a capture loss is listed
-as another call, even if the dialog's call was deleted.
+**Cost.** One field each in LegRecord and DeletionRecord. A late request of an ended dialog that followed a capture loss was listed
+as another call, until [the To tags were compared](late-request-revives-deleted-call.md).
 
 **Still open.** If the deleted call had no captured BYE at its deletion, the records of the two calls equal those of one call that
 continues. `DeletionTest.KnownIssueCallWithAMissedInviteIsErasedWithACallWithoutABye` expects that failure.

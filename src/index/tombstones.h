@@ -11,7 +11,7 @@ struct LegScope {
   Timestamp start = 0;
   std::optional<LegId> parent;
   bool is_start_missed = false;
-  Timestamp dialog_end = 0;
+  DialogEnd dialog_end;
 };
 
 // Returns the records that erase the call of `legs` up to `end`. Each names its leg's parent and children, so

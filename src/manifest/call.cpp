@@ -492,21 +492,23 @@ bool CallLeg::is_start_missed() const {
                              [](const pb::Record* record) { return record->leg_state().is_start_missed(); });
 }
 
-Timestamp CallLeg::find_dialog_end() const {
-  Timestamp end = 0;
+DialogEnd CallLeg::find_dialog_end() const {
+  DialogEnd end;
   bool has_bye = false;
   for (const pb::Record* record : states) {
     const pb::LegRecord& state = record->leg_state();
-    if (state.end() == 0) return 0;
-    end = std::max({end, state.end(), state.subscription_end()});
+    if (state.end() == 0) return {};
+    end.time = std::max({end.time, state.end(), state.subscription_end()});
+    end.tag_hashes.insert(state.dialog_tag_hashes().begin(), state.dialog_tag_hashes().end());
     has_bye |= state.answered_at() != 0 && state.end_reason() == "bye";
   }
-  return has_bye ? end : 0;
+  return has_bye ? end : DialogEnd();
 }
 
-bool follows_ended_dialog(const pb::LegRecord& state, Timestamp dialog_end) {
-  return dialog_end != 0 && state.start() > dialog_end + kTailDuration &&
-         (state.answered_at() != 0 || state.signaling_loss_end() > dialog_end);
+bool follows_ended_dialog(const pb::LegRecord& state, const DialogEnd& dialog_end) {
+  if (state.first_tag_hash() != 0 && dialog_end.tag_hashes.contains(state.first_tag_hash())) return false;
+  return dialog_end.time != 0 && state.start() > dialog_end.time + kTailDuration &&
+         (state.answered_at() != 0 || state.signaling_loss_end() > dialog_end.time);
 }
 
 bool is_alias(const CallLeg& leg, const CallLeg& original) {

@@ -11,6 +11,11 @@ namespace callcap {
 // A record can precede the start of its leg by the clock error between two nodes.
 inline constexpr Duration kScopeMargin = 100 * kMillisecond;
 
+struct DialogEnd {
+  Timestamp time = 0;
+  std::set<uint32_t> tag_hashes;  // See LegRecord.dialog_tag_hashes.
+};
+
 // One use of a LegId. A LegId that was reused gives several legs, with disjoint scopes.
 struct CallLeg {
   LegId id;
@@ -25,8 +30,8 @@ struct CallLeg {
   // True if no node saw the first INVITE.
   bool is_start_missed() const;
   // If a BYE ended the answered leg and no node still has it in progress, returns the end of the leg and its
-  // subscriptions. Otherwise returns 0.
-  Timestamp find_dialog_end() const;
+  // subscriptions. Otherwise the time is 0.
+  DialogEnd find_dialog_end() const;
 };
 
 // A tree of legs. It points into the records that it was assembled from.
@@ -69,8 +74,8 @@ bool is_alias(const CallLeg& leg, const CallLeg& original);
 
 // True if `state`, whose start was missed, is of another call than the dialog that ended at `dialog_end`: it
 // is too late for a retransmission, and it has an answer or its node missed signaling in between. False if
-// `dialog_end` is 0.
-bool follows_ended_dialog(const pb::LegRecord& state, Timestamp dialog_end);
+// `dialog_end.time` is 0, or if `state` starts inside a dialog with one of `dialog_end.tag_hashes`.
+bool follows_ended_dialog(const pb::LegRecord& state, const DialogEnd& dialog_end);
 
 // The time that decides which use of a LegId has `record`.
 Timestamp get_scope_time(const pb::Record& record);

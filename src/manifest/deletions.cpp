@@ -97,12 +97,13 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
   for (const pb::Record* record : records) {
     if (!record->has_deletion()) continue;
     const pb::DeletionRecord& deletion = record->deletion();
+    const auto& hashes = deletion.dialog_tag_hashes();
     tombstones_.emplace(from_proto(record->leg()),
                         Tombstone{{record->time(), deletion.end() + kMaxHiddenDuration},
                                   deletion.end(),
                                   deletion.is_root(),
                                   deletion.is_start_missed(),
-                                  deletion.dialog_end()});
+                                  {deletion.dialog_end(), {hashes.begin(), hashes.end()}}});
     for (const pb::DeletionRecord::LinkedLeg& leg : deletion.linked_legs()) {
       Timestamp& end = named_legs_[{from_proto(leg.id()), leg.start()}];
       end = std::max(end, leg.deletion_end());
@@ -110,10 +111,11 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
   }
   if (tombstones_.empty()) return;
   // The tombstones that extend a call's first one have its start, but not its dialog_end.
-  std::map<std::pair<LegId, Timestamp>, Timestamp> dialog_ends;
+  std::map<std::pair<LegId, Timestamp>, DialogEnd> dialog_ends;
   for (const auto& [leg, tombstone] : tombstones_) {
-    Timestamp& end = dialog_ends[{leg, tombstone.hidden_range.start}];
-    end = std::max(end, tombstone.dialog_end);
+    DialogEnd& end = dialog_ends[{leg, tombstone.hidden_range.start}];
+    end.time = std::max(end.time, tombstone.dialog_end.time);
+    end.tag_hashes.insert(tombstone.dialog_end.tag_hashes.begin(), tombstone.dialog_end.tag_hashes.end());
   }
   for (auto& [leg, tombstone] : tombstones_)
     tombstone.dialog_end = dialog_ends[{leg, tombstone.hidden_range.start}];

@@ -34,7 +34,7 @@ class Deletions {
     Timestamp erased_until = 0;
     bool is_root = false;
     bool is_start_missed = false;
-    Timestamp dialog_end = 0;
+    DialogEnd dialog_end;
   };
 
   const Tombstone* find_tombstone(const LegId& leg, Timestamp time) const;

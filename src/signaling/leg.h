@@ -417,6 +417,7 @@ struct Leg : LegParties,
   bool is_setup_divided = false;                    // See report_divided_setup.
   absl::InlinedVector<IpAddress, 3> sip_addresses;  // See add_sip_address. Only those of nodes.
   std::vector<PreviousCall> previous_calls;
+  uint32_t first_tag_hash = 0;     // As in LegRecord.
   Timestamp subscription_end = 0;  // See update_refer_subscription. 0 without a subscription.
 
   bool has_pending_attempt() const { return std::ranges::any_of(attempts, &Attempt::is_pending); }
@@ -442,7 +443,8 @@ struct Leg : LegParties,
             static_cast<LegBindings&>(*this), static_cast<LegPublication&>(*this),
             static_cast<LegCopyTimes&>(*this), static_cast<LegTableEntries&>(*this), id, start,
             last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
-            is_start_missed, is_setup_divided, sip_addresses, previous_calls, subscription_end);
+            is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
+            subscription_end);
   }
 };
 

@@ -56,6 +56,11 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   record.set_is_start_missed(leg.is_start_missed);
   if (leg.is_start_missed)
     record.set_signaling_loss_end(std::max(state.signaling_loss_end, state.options.state_start));
+  record.set_first_tag_hash(leg.first_tag_hash);
+  if (leg.end != 0) {
+    for (const Dialog& dialog : leg.dialogs)
+      record.add_dialog_tag_hashes(static_cast<uint32_t>(dialog.tag_hash));
+  }
   record.set_is_originated(leg.is_originated);
   record.set_is_from_relay(is_relay_node(leg));
   record.set_conversation_end(leg.conversation_end);

@@ -115,6 +115,32 @@ TEST_F(DeletionTest, CallWithAMissedInviteAfterAnEndedCallSurvivesItsDeletion) {
   }
 }
 
+TEST_F(DeletionTest, RequestAfterASignalingLossIsAnotherCallOnlyWithAnotherToTag) {
+  for (const bool is_deleted : {true, false}) {
+    for (const uint32_t tag_hash : {2, 3}) {
+      const std::string call_id = (is_deleted ? "deleted" : "retained") + std::to_string(tag_hash);
+      const TestLeg first = make_leg(call_id);
+      pb::Record state = first.make_state("proxy", first.start + kSecond, first.start + 2 * kSecond);
+      for (const uint32_t hash : {1, 2}) state.mutable_leg_state()->add_dialog_tag_hashes(hash);
+      publish_records({state});
+      cluster->run_for(kMinute);
+      if (is_deleted) {
+        delete_call(find_call(call_id));
+        // The erasure of a late record adds a second tombstone.
+        publish_records({make_leg(call_id).make_fragment("relay", cluster->get_time())});
+      }
+      const TestLeg next = make_leg(call_id);
+      state = next.make_state("proxy", next.start, next.start + kSecond);
+      state.mutable_leg_state()->set_is_start_missed(true);
+      state.mutable_leg_state()->set_signaling_loss_end(next.start - kSecond);
+      state.mutable_leg_state()->set_first_tag_hash(tag_hash);
+      publish_records({state});
+      cluster->run_for(2 * kMinute);
+      EXPECT_EQ(find_calls(call_id).value().size(), !is_deleted + (tag_hash == 3)) << call_id;
+    }
+  }
+}
+
 TEST_F(DeletionTest, AnswerLongAfterTheByeOfADeletedCallIsAnotherCall) {
   delete_call(find_call("call"));
   const TestLeg next = make_leg("call");

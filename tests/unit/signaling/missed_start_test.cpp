@@ -18,5 +18,18 @@ TEST_F(MissedStartTest, LegRecordHasTheEndOfTheLossThatHidItsInvite) {
   EXPECT_EQ(get_leg_state("proxy", incoming).signaling_loss_end(), loss_end);
 }
 
+TEST_F(MissedStartTest, LateRequestHasTheTagHashOfItsEndedDialog) {
+  offer_call();
+  answer_call();
+  send_request(incoming, "BYE");
+  send_response(incoming, 200, "", "BYE");
+  advance_time(kSecond);
+  const pb::LegRecord ended = get_leg_state("proxy", incoming);
+  ASSERT_EQ(ended.dialog_tag_hashes_size(), 1);
+  advance_time(10 * kMinute);
+  send_request(incoming, "BYE");
+  EXPECT_EQ(get_leg_state("proxy", incoming).first_tag_hash(), ended.dialog_tag_hashes(0));
+}
+
 }  // namespace
 }  // namespace callcap::test_packets
