@@ -23,6 +23,14 @@ bool is_rejection(uint16_t status) {
   return status >= 400 && status != 401 && status != 407 && status != 422 && status != 487;
 }
 
+// Returns the final response to the last INVITE of `leg`, if that is unanswered and has not been repeated.
+MessageTime find_last_failure(const Leg& leg) {
+  if (leg.answered_at != 0 || leg.attempts.empty() || leg.attempts.back().status < 300) return {};
+  return {leg.attempts.back().end, leg.attempts.back().end_delay};
+}
+
+bool is_redirected(const Leg& leg) { return !leg.attempts.empty() && leg.attempts.back().status / 100 == 3; }
+
 class OutcomeComparison {
  public:
   // `is_order_uncertain` is true if only one leg is known from HEP, whose delay counts from kOrderingMargin.
@@ -43,6 +51,9 @@ class OutcomeComparison {
       return is_answer_prompt && (key.is_generated || is_start_forwarded(child)) && is_end_forwarded(child);
     }
     if (is_end_forwarded(child)) return is_answer_forwarded || key.is_generated || is_start_forwarded(child);
+    if (is_redirected(child) && is_redirected(parent_) &&
+        is_followed_by(find_last_failure(child), find_last_failure(parent_), kOutcomeWindow))
+      return key.is_generated && is_start_forwarded(child);
     // The B2BUA can answer in place of the callee, as with voicemail.
     const bool is_answer_replaced =
         has_failed(child) && is_followed_by(child.termination, answer, kOutcomeWindow);
@@ -50,11 +61,18 @@ class OutcomeComparison {
   }
 
   // True if `child` is an unanswered attempt that a linked child accompanied or replaced.
-  bool is_fork_of_linked_child(const Leg& child) const {
+  bool is_fork_of_linked_child(const Leg& child, const LinkKey& key) const {
     // `callcap split` writes the dump of an ended leg after this time.
     if (child.answered_at != 0 || (child.end != 0 && child.end + kTransactionTimeout < state_.now))
       return false;
+    // A client that repeats its INVITE after a challenge or a redirection does so within kForwardingWindow.
+    const bool is_abandoned =
+        has_failed(child) || (child.end != 0 && child.end + kForwardingWindow < state_.now);
     return has_sibling(child, parent_.children, [&](const Leg& sibling) {
+      if (key.is_generated && is_abandoned && is_start_forwarded(child) &&
+          (std::abs(sibling.start - child.start) <= kOutcomeWindow ||
+           is_followed_by(find_last_failure(child), get_start(sibling), kForwardingWindow)))
+        return true;
       return is_followed_by(child.termination, get_start(sibling), kForwardingWindow) ||
              is_followed_by(find_answer(sibling), child.termination, kOutcomeWindow);
     });
@@ -127,7 +145,7 @@ bool has_forwarded_outcome(const TrackerState& state, const Leg& child, const Le
                            const LinkKey& key) {
   if (child.attempts.empty()) return false;
   const OutcomeComparison comparison(state, parent, child.is_started_by_copy != parent.is_started_by_copy);
-  return comparison.is_forwarded(child, key) || comparison.is_fork_of_linked_child(child);
+  return comparison.is_forwarded(child, key) || comparison.is_fork_of_linked_child(child, key);
 }
 
 }  // namespace callcap::signaling

@@ -52,6 +52,24 @@ def test_forwarded_outcome_links_legs_without_a_common_number(
     capture.assert_dumps(tmp_path)
 
 
+@pytest.mark.parametrize(("status", "second_start"),
+                         [(302, 0.012), (302, 1.01), (407, 0.012), (407, 1.01), (486, 0.012),
+                          pytest.param(0, 2, marks=EXPECTED_FAILURE)])
+@pytest.mark.parametrize("final_status", [302, 486])
+def test_abandoned_attempt_joins_the_call(status: int, second_start: float, final_status: int,
+                                          tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    incoming, first, second = (make_dialog(capture, "a", "icid", value) for value in (True, False, False))
+    incoming.send_invite(0, MEDIA[0])
+    first.send_message(0.01, "INVITE", media=(SERVER, 6004))
+    if status:
+        first.send_message(1, "INVITE", status)
+    second.send_invite(second_start, MEDIA[2])
+    second.send_message(4, "INVITE", final_status)
+    incoming.send_message(4.01, "INVITE", final_status)
+    capture.assert_dumps(tmp_path)
+
+
 @EXPECTED_FAILURE
 def test_from_tag_links_a_leg_that_follows_an_announcement(tmp_path: Path) -> None:
     test_forwarded_outcome_links_legs_without_a_common_number("tag", 2, "announcement", tmp_path)

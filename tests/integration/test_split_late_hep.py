@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture, format_sdp
-from test_split_cases import EXPECTED_FAILURE
+from test_split_cases import EXPECTED_FAILURE, split_manifests
 
 CALL_SECONDS = 5
 
@@ -110,7 +110,7 @@ def test_audio_that_late_copies_withhold_is_no_finding(tmp_path: Path) -> None:
     test_delay_that_a_fast_clock_hides_gives_gaps(20, 0, (4000, 6000), tmp_path)
 
 
-@pytest.mark.parametrize("clock_offset", [3, 3600])
+@pytest.mark.parametrize("clock_offset", [pytest.param(2, marks=EXPECTED_FAILURE), 3, 3600])
 def test_earlier_copies_reveal_a_fast_clock(clock_offset: int, tmp_path: Path) -> None:
     capture = LabelledCapture()
     for call, start, delay in ("a", 0, 0.001), ("b", 20, 2):
@@ -141,3 +141,22 @@ def test_corrected_clock_is_no_delay(tmp_path: Path) -> None:
         capture.send_audio(call, start + 1.05, start + 4.3, *media)
         dialog.send_bye(start + 4)
     capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("delay", [0.001, pytest.param(0.03, marks=EXPECTED_FAILURE)])
+def test_failover_before_a_late_copy_has_the_status_of_the_caller(delay: float, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    incoming = Dialog(capture, "a", CALLER, SERVER, "parent-1", hep_delay=delay)
+    incoming.send_invite(0, (CALLER, 4000))
+    names = {"call-id": incoming.call_id, "from-tag": incoming.from_tag}
+    capture.send_ng("a", 0.01, {"command": "offer", "sdp": format_sdp((CALLER, 4000))} | names, (RELAY, 6002))
+    for start, status in (0.02, 503), (1.03, 200):
+        outgoing = Dialog(capture, "a", SERVER, CALLEE, invite_headers="X-CID: parent-1\r\n")
+        outgoing.send_invite(start, (RELAY, 6002))
+        outgoing.send_message(start + 1, "INVITE", status)
+    incoming.send_answer(2.04, (RELAY, 6000))
+    incoming.send_bye(3)
+    outgoing.send_bye(3.01)
+    capture.write_case(tmp_path, allow_gaps=False)
+    manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
+    assert [manifest["final_status"] for manifest in manifests] == [200]

@@ -1,0 +1,16 @@
+# A redirected or busy attempt of a B2BUA was a separate call
+
+Found by the linking tester, a model.
+
+**Symptom.** Without a common number, an attempt that got a 302, an unanswered 407, or an early 486 in a ring group had its own dump.
+Both dumps had `ambiguous` gaps.
+
+**Cause.** The fix of challenge-merges-calls ignored these responses even if the INVITE was never repeated.
+
+**Fix.** With a generated identifier, an abandoned attempt joins the linked leg that began with it or replaced it. A forwarded 3xx is an outcome.
+
+**Test.** `test_abandoned_attempt_joins_the_call` in test_split_dialogs.py.
+
+**Open.** An attempt without any response stays separate if the next one begins later. That is the test's expected failure.
+
+**Cost.** An unrelated failed call is merged if it has the same constant and a number of a linked leg, and matches these times.
