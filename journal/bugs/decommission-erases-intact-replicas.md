@@ -7,9 +7,9 @@
 had recorded the loss of its rows.
 
 **Fix.** A former replica keeps a shard until its replicas confirm that it has no loss within the retention. Replicas with a loss repair
-from every former replica that still has the shard.
+from every former replica that still has the shard. A disk counts as lost only with `decommission --disk-lost`, not after a failed RPC.
 
-**Test.** `LostShardTest.RecreatedShardGetsTheRowsOfAFormerReplicaThatReturns`.
+**Test.** `LostShardTest.RecreatedShardGetsTheRowsOfAFormerReplicaThatReturns` and `ApiTest.DecommissionCountsADiskAsLostOnlyWithDiskLost`.
 
 **Cost.** Two fields in `ReplicaState`. A former replica deletes a shard up to 5 s later. It keeps one with a loss for up to a retention
 period, and `delete` does not reach that copy. The recovered calls keep the gap `index_rows_lost`, because nothing proves that the

@@ -108,16 +108,33 @@ ApiResult decommission_node(const ApiRequest& request) {
   if (backend.node.is_standalone)
     return absl::InvalidArgumentError(
         "a standalone node cannot be decommissioned: no node could take its data");
+  ASSIGN_OR_RETURN(const bool is_disk_lost, request.http.get_flag("disk_lost"));
   // The index can need this request to regain its quorum. It would never accept a decommissioned node's
   // entry.
-  RETURN_IF_ERROR(request.write_audit_entry("decommission", request.argument,
+  RETURN_IF_ERROR(request.write_audit_entry("decommission",
+                                            request.argument + (is_disk_lost ? " disk_lost=true" : ""),
                                             /*may_defer=*/!backend.node.is_decommissioned()));
   constexpr Duration kProbeTimeout = 5 * kSecond;
   const StatusOr<pb::NodeStatus> answer = backend.run_on_loop(
       [&] { return backend.node.peers.call_rpc(request.argument, kGetNodeStatus, {}, kProbeTimeout); });
-  const bool is_down = !answer.ok() && !absl::IsPermissionDenied(answer.status());
+  if (is_disk_lost && answer.ok())
+    return absl::InvalidArgumentError(
+        fmt::format("node {} still answers: decommission it without --disk-lost", request.argument));
   RETURN_IF_ERROR(backend.run_on_loop(
-      [&] { return backend.node.membership.decommission_node(request.argument, is_down); }));
+      [&] { return backend.node.membership.decommission_node(request.argument, is_disk_lost); }));
+  if (is_disk_lost) {
+    return make_confirmation(
+        fmt::format("node {} is decommissioned, and its disk counts as lost: an index shard whose replicas "
+                    "are all lost starts again empty",
+                    request.argument));
+  }
+  if (!answer.ok() && !absl::IsPermissionDenied(answer.status())) {
+    return make_confirmation(
+        fmt::format("node {} is decommissioned, but does not answer: its data is rebuilt from other nodes "
+                    "where possible. An index shard without a running replica waits until one returns; if "
+                    "the disk is permanently lost, repeat this command with --disk-lost",
+                    request.argument));
+  }
   return make_confirmation(fmt::format(
       "node {} is decommissioned: it gets no new data, and its data is being copied to other nodes",
       request.argument));

@@ -100,8 +100,13 @@ void add_decommission_command(CommandLine& command_line) {
   CLI::App& command =
       command_line.add_command("decommission", "Remove a node from service and move its data");
   command.add_option("NAME", *name, "The node's name")->required();
-  set_client_action(command_line, command, [name](const ApiClient& client) {
-    return send_modification(client, "POST", make_request_target({"v1", "nodes", *name, "decommission"}));
+  auto is_disk_lost = std::make_shared<bool>(false);
+  command.add_flag("--disk-lost", *is_disk_lost,
+                   "The node's disk is permanently lost: give up its index rows");
+  set_client_action(command_line, command, [name, is_disk_lost](const ApiClient& client) {
+    return send_modification(client, "POST",
+                             make_request_target({"v1", "nodes", *name, "decommission"},
+                                                 {{"disk_lost", fmt::to_string(*is_disk_lost)}}));
   });
 }
 

@@ -34,7 +34,7 @@ bool requires_api_revision(const std::string& target) {
   const std::vector<std::string> path = absl::StrSplit(path_and_query.first, '/', absl::SkipEmpty());
   if (path.size() == 4 && (path[3] == "dtmf" || path[3] == "withheld.pcapng")) return true;
   return std::ranges::any_of(std::array{"&number=", "&peer=", "&min_", "&max_", "&worst=true",
-                                        "&no_payload=true", "&provisional=true"},
+                                        "&no_payload=true", "&provisional=true", "&disk_lost=true"},
                              [query = '&' + path_and_query.second](const char* text) {
                                return query.find(text) != std::string::npos;
                              });

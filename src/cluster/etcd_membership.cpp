@@ -111,12 +111,12 @@ Task<Status> EtcdMembership::update_shard_map(pb::ShardMap shard_map) {
   co_return co_await put_value(kShardMapKey, shard_map.SerializeAsString());
 }
 
-Task<Status> EtcdMembership::decommission_node(std::string name, bool is_down) {
+Task<Status> EtcdMembership::decommission_node(std::string name, bool is_destroyed) {
   update_view();
   const pb::NodeInfo* node = view_->find_node(name);
   if (!node) co_return make_unknown_node_error(name);
   pb::NodeInfo decommissioned = make_decommissioned(*node, to_cluster_time(loop_.get_monotonic_time()));
-  decommissioned.set_is_destroyed(is_down);
+  decommissioned.set_is_destroyed(is_destroyed);
   co_return co_await put_value(kNodePrefix + name, decommissioned.SerializeAsString());
 }
 

@@ -12,12 +12,12 @@ Task<Status> LocalMembership::update_shard_map(pb::ShardMap shard_map) {
   co_return absl::OkStatus();
 }
 
-Task<Status> LocalMembership::decommission_node(std::string name, bool is_down) {
+Task<Status> LocalMembership::decommission_node(std::string name, bool is_destroyed) {
   const pb::NodeInfo* stored = view_->find_node(name);
   if (!stored) co_return make_unknown_node_error(name);
   pb::NodeInfo node = *stored;
   node.set_is_decommissioned(true);
-  node.set_is_destroyed(is_down);
+  node.set_is_destroyed(is_destroyed);
   node.clear_addresses();
   register_node(std::move(node));
   co_return absl::OkStatus();

@@ -19,9 +19,9 @@ class Membership {
   virtual void register_node(pb::NodeInfo node) = 0;
   // Stores `shard_map` if the stored epoch is shard_map.epoch() - 1. Otherwise returns Aborted.
   virtual Task<Status> update_shard_map(pb::ShardMap shard_map) = 0;
-  // Sets NodeInfo::is_decommissioned and ends the node's ownership of its addresses. `is_down` becomes
-  // NodeInfo::is_destroyed.
-  virtual Task<Status> decommission_node(std::string name, bool is_down = false) = 0;
+  // Sets NodeInfo::is_decommissioned and ends the node's ownership of its addresses. `is_destroyed` sets
+  // that field of NodeInfo.
+  virtual Task<Status> decommission_node(std::string name, bool is_destroyed = false) = 0;
   // False while the view cannot follow etcd.
   virtual bool is_view_current() const { return true; }
   // True only if this process made the first registration of its node.

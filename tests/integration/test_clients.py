@@ -324,5 +324,6 @@ def test_deleted_call_is_gone_even_if_it_was_kept(client):
 
 def test_decommissioned_node_is_marked_in_the_status(client):
     assert "gw9" in client.run_command("decommission", "gw9", exit_code=1)
+    assert "still answers" in client.run_command("decommission", "gw1", "--disk-lost", exit_code=1)
     client.run_command("decommission", "gw1")
     wait_until(lambda: "decommissioned" in client.run_command("status"), "gw1 is decommissioned")

@@ -19,11 +19,21 @@ TEST_F(ApiTest, ClientSendsNoModificationToADecommissionedNode) {
   EXPECT_EQ(client.send_request("POST", "/v1/nodes/api2/decommission").value().status, 200);
 }
 
-TEST_F(ApiTest, DecommissionRecordsWhetherTheNodeIsDown) {
-  for (const std::string name : {"api2", "api1"}) {
-    request_json("/v1/nodes/" + name + "/decommission", 200, "POST");
-    EXPECT_EQ(membership.get_view()->find_node(name)->is_destroyed(), name == "api2");
-  }
+TEST_F(ApiTest, DecommissionCountsADiskAsLostOnlyWithDiskLost) {
+  const std::string target = "/v1/nodes/api2/decommission";  // api2 is down.
+  EXPECT_THAT(send_request("POST", target).body, testing::HasSubstr("does not answer"));
+  EXPECT_TRUE(membership.get_view()->find_node("api2")->is_decommissioned());
+  EXPECT_FALSE(membership.get_view()->find_node("api2")->is_destroyed());
+  request_json(target + "?disk_lost=true", 200, "POST");
+  EXPECT_TRUE(membership.get_view()->find_node("api2")->is_destroyed());
+  EXPECT_THAT(request_json("/v1/audit").dump(), testing::HasSubstr("api2 disk_lost=true"));
+  request_json(target + "?disk_lost=false", 200, "POST");
+  EXPECT_FALSE(membership.get_view()->find_node("api2")->is_destroyed());
+}
+
+TEST_F(ApiTest, DecommissionRefusesDiskLostForANodeThatAnswers) {
+  request_json("/v1/nodes/api1/decommission?disk_lost=true", 400, "POST");
+  EXPECT_FALSE(membership.get_view()->find_node("api1")->is_decommissioned());
 }
 
 TEST_F(ApiTest, DecommissionWithoutAnIndexQuorumIsAuditedOnceTheIndexReturns) {
