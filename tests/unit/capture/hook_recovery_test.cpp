@@ -29,8 +29,10 @@ TEST_P(HookRecoveryTest, LackOfDescriptorsLeavesTheHookAttached) {
   rlimit original_limit{};
   getrlimit(RLIMIT_NOFILE, &original_limit);
   const rlimit no_descriptors{0, original_limit.rlim_max};
-  // UndefinedBehaviorSanitizer needs a pipe to check a dynamic type for the first time.
-  poll_with_verification();
+  // UndefinedBehaviorSanitizer needs a pipe to check a dynamic type for the first time. That includes the
+  // destruction of a check, which its thread can do after the poll has returned, but before the next check.
+  for (int attempt = 0, verified_count = 0; attempt < 60 && verified_count < 3; ++attempt)
+    verified_count = poll_with_verification().losses.empty() ? verified_count + 1 : 0;
   const uint64_t verified_ns = get_monotonic_time_ns();
   setrlimit(RLIMIT_NOFILE, &no_descriptors);
   const PolledPackets polled = poll_with_verification();
