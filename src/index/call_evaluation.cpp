@@ -126,6 +126,7 @@ pb::Record make_seal_record(const CallLeg& leg, const EvaluatedCall& call) {
   if (call.late_publication) {
     seal.set_published_node_count(call.late_publication->node_count);
     seal.set_published_at(call.late_publication->time);
+    if (!leg.parent) seal.set_revision(manifest.revision());
   }
   if (leg.parent) {
     *seal.mutable_parent() = to_proto(*leg.parent);
@@ -263,9 +264,15 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
         call, result.end, table, sealed_at != 0 ? sealed_at : coverage.time, coverage.time);
     if (result.late_publication) last_write_time = std::max(last_write_time, result.late_publication->time);
   }
-  add_row_loss_gap(legs,
-                   limit_to_past({call.get_start(), last_write_time + 1}, coverage.time + kMaxClockLead),
-                   call, arena);
+  // A late publication has the time of the lookup that noticed it, which can be long after its writes.
+  const auto is_unchanged = [&] {
+    return sealed_at != 0 && result.late_publication && !call.find_refusal() &&
+           is_published_revision(call, *result.late_publication,
+                                 build_manifest(call, result.end, table, sealed_at).revision());
+  };
+  const TimeRange write_times =
+      limit_to_past({call.get_start(), last_write_time + 1}, coverage.time + kMaxClockLead);
+  if (may_have_lost_rows(legs, write_times, call) && !is_unchanged()) add_row_loss_gap(call, arena);
   if (scope == ManifestScope::kFinalCalls && sealed_at == 0 && !result.is_newly_sealed &&
       !call.find_refusal()) {
     result.manifest.set_state(pb::Manifest::NOT_YET_SEALED);

@@ -26,7 +26,7 @@ std::optional<LatePublication> find_late_publication(const Call& call, const Cal
   return publication;
 }
 
-void add_row_loss_gap(const RowSet& legs, TimeRange write_times, Call& call, google::protobuf::Arena& arena) {
+bool may_have_lost_rows(const RowSet& legs, TimeRange write_times, const Call& call) {
   const auto has_loss = [&](const LegId& leg) {
     const auto row = legs.rows.find(make_leg_key(leg));
     return row != legs.rows.end() && !row->second.lost_times.get_intersection(write_times).is_empty();
@@ -34,9 +34,18 @@ void add_row_loss_gap(const RowSet& legs, TimeRange write_times, Call& call, goo
   const auto links_to_loss = [&](const pb::Record* record) {
     return may_join_legs(record->link()) && has_loss(from_proto(record->link().other()));
   };
-  if (std::ranges::none_of(call.legs, has_loss, &CallLeg::id) &&
-      std::ranges::none_of(call.get_records(pb::Record::kLink), links_to_loss))
-    return;
+  return std::ranges::any_of(call.legs, has_loss, &CallLeg::id) ||
+         std::ranges::any_of(call.get_records(pb::Record::kLink), links_to_loss);
+}
+
+bool is_published_revision(const Call& call, const LatePublication& publication, std::string_view revision) {
+  return std::ranges::any_of(call.get_records(pb::Record::kSeal), [&](const pb::Record* record) {
+    return record->seal().published_node_count() >= publication.node_count &&
+           record->seal().revision() == revision;
+  });
+}
+
+void add_row_loss_gap(Call& call, google::protobuf::Arena& arena) {
   pb::Record& record = *google::protobuf::Arena::CreateMessage<pb::Record>(&arena);
   record = make_record(call.get_root().id, *call.get_nodes().begin(), call.get_root().start);
   pb::GapRecord& gap = *record.mutable_gap();

@@ -18,9 +18,12 @@ std::optional<LatePublication> find_late_publication(const Call& call, const Cal
                                                      const CoverageTable& coverage, Timestamp sealed_at,
                                                      Timestamp now);
 
-// Adds a gap record to `call` if a row of it, or one that it links to, may have lost records that were
-// written during `write_times`.
-void add_row_loss_gap(const RowSet& legs, TimeRange write_times, Call& call, google::protobuf::Arena& arena);
+// True if a leg of `call`, or one that it links to, may lack records that were written during `write_times`.
+bool may_have_lost_rows(const RowSet& legs, TimeRange write_times, const Call& call);
+// True if a seal shows that the call had `revision` after `publication`, so that none of those records is
+// lost.
+bool is_published_revision(const Call& call, const LatePublication& publication, std::string_view revision);
+void add_row_loss_gap(Call& call, google::protobuf::Arena& arena);
 
 // For a lookup of `identifier` that found no call. Returns Unavailable if the index may have lost one.
 Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::string identifier);

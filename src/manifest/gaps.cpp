@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/range_algebra.h"
+#include "fragment/fragment.h"
 #include "manifest/gap_list.h"
 #include "manifest/hidden_traffic.h"
 #include "manifest/standby_nodes.h"
@@ -112,6 +113,31 @@ class GapFinder {
     }
   }
 
+  // True if `record` expects the receipt for a stream, and its receiver has attributed every packet that its
+  // sender sent to it.
+  bool has_received_stream(const pb::Record& record) const {
+    const pb::ExpectationRecord& expectation = record.expectation();
+    if (expectation.range().end() == 0) return false;
+    const std::vector<const pb::Record*> streams = call_.get_records(pb::Record::kStream);
+    bool has_stream = false;
+    for (const pb::Record* sent : streams) {
+      if (sent->node() != record.node() || sent->time() != record.time() ||
+          sent->stream().direction() != static_cast<uint32_t>(Direction::kEgress))
+        continue;
+      has_stream = std::ranges::any_of(streams, [&](const pb::Record* received) {
+        const pb::StreamRecord& stream = received->stream();
+        return received->node() == expectation.expected_node() &&
+               stream.source() == sent->stream().source() &&
+               stream.destination() == sent->stream().destination() &&
+               stream.ssrc() == sent->stream().ssrc() && stream.protocol() == sent->stream().protocol() &&
+               stream.packet_count() == sent->stream().packet_count() &&
+               from_proto(expectation.range()).contains(received->time());
+      });
+      if (!has_stream) return false;
+    }
+    return has_stream;
+  }
+
   void add_binding_gaps() {
     std::map<std::pair<std::string_view, uint32_t>, Timestamp> receipt_times;
     for (const pb::Record* record : call_.get_records(pb::Record::kReceipt)) {
@@ -130,7 +156,8 @@ class GapFinder {
     for (const pb::Record* record : call_.get_records(pb::Record::kExpectation)) {
       const pb::ExpectationRecord& expectation = record->expectation();
       const std::string& node = expectation.expected_node();
-      if (expectation.binding_key() == 0 || has_receipt(expectation)) continue;
+      if (expectation.binding_key() == 0 || has_receipt(expectation) || has_received_stream(*record))
+        continue;
       if (expectation.range().start() >= window_.end ||
           is_log_continued(record->node(), expectation.log_end()))
         continue;

@@ -332,6 +332,22 @@ TEST_F(RecoveryTest, CallThatWasSealedOnTheTimeoutHasAGapIfItsLaterRecordsMayBeL
   expect_complete_calls("call", 1);
 }
 
+TEST_F(RecoveryTest, CallThatWasSealedOnTheTimeoutHasNoGapIfALookupHasSeenItsLaterRecords) {
+  start_cluster();
+  cluster->set_node_isolated("relay", true);
+  publish_calls("call", 1);
+  cluster->run_for(2 * kMinute);
+  ASSERT_EQ(find_call("call0").state(), pb::Manifest::SEALED);
+  cluster->set_node_isolated("relay", false);
+  cluster->run_for(2 * kMinute);
+  expect_complete_calls("call", 1);
+  cluster->run_for(kSecond);
+
+  for (const char* node : {"index1", "index2"}) erase_disk(node);
+  cluster->run_for(2 * kMinute);
+  EXPECT_EQ(find_call("call0").gaps_size(), 0);
+}
+
 TEST_F(RecoveryTest, BackupRestoresAClusterThatLostAllIndexDisks) {
   store_calls(3);
   const Bytes backup = take_backup("index2");

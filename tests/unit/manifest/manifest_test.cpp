@@ -493,6 +493,16 @@ TEST_F(ShortMoveTest, StreamThatItsReceiverLacksEntirelyGivesGapOnlyOnAnotherOwn
   EXPECT_FALSE(has_gap_on_other());
 }
 
+TEST_F(ShortMoveTest, StreamWithoutAReceiptGivesGapOnlyIfItsReceiverLacksPackets) {
+  pb::Record expectation = leg.make_expectation("relay", "gateway", 9);
+  expectation.set_time(records.back().time());
+  *expectation.mutable_expectation()->mutable_range() = to_proto(TimeRange{expectation.time(), get_time(30)});
+  records.insert(records.begin(), expectation);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  records.back().mutable_stream()->set_packet_count(1401);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("gateway binding_not_delivered 0 67"));
+}
+
 TEST_F(ShortMoveTest, LostRtcpGivesGapAlthoughRtpIsLostAtAnotherTime) {
   add_stream("gateway", "relay", "rtp", 1400).set_ssrc(9);
   add_stream("relay", "relay", "rtp", 1399).set_ssrc(9);
