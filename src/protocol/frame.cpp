@@ -247,8 +247,15 @@ class FrameDecoder {
   Layer decode_mpls() {
     if (!has_bytes(5)) return Layer::kMalformed;
     if ((get_header()[2] & 1) == 0) return skip_header(4, Layer::kMpls);
-    const int version = get_header()[4] >> 4;
-    return skip_header(4, version == 4 || version == 6 ? Layer::kIp : Layer::kOther);
+    offset_ += 4;
+    const int version = get_header()[0] >> 4;
+    if (version != 4 && version != 6) return Layer::kOther;
+    // An Ethernet pseudowire needs no control word (RFC 4448), so its MAC address can start with an IP
+    // version.
+    const bool may_be_pseudowire =
+        version == 4 ? get_header()[0] != 0x45
+                     : has_bytes(14) && get_ether_type_layer(load_be16(get_header() + 12)) <= Layer::kIp;
+    return may_be_pseudowire ? skip_unknown_header(kMaxUnknownHeaderSize, Layer::kIp) : Layer::kIp;
   }
 
   Layer decode_pppoe() {

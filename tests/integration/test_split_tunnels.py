@@ -2,6 +2,7 @@
 
 import random
 import struct
+from pathlib import Path
 
 import pytest
 from capture_files import encode_pcap, read_pcap
@@ -102,6 +103,15 @@ def test_unrelated_tunnel_gives_complete_calls_no_gap(recording, tmp_path):
         key=lambda packet: packet.time))
     assert run_split(source, tmp_path).returncode == 0
     assert [dump.manifest["gaps"] for dump in read_dumps(tmp_path).values()] == [[]] * len(recording.call_ids)
+
+
+@pytest.mark.parametrize("prefix", [bytes(5), b"\x02", b"\x40", b"\x48", b"\x6c"])
+def test_call_in_a_pseudowire_is_in_the_dump(prefix: bytes, tmp_path: Path) -> None:
+    """`prefix` is the optional control word and the first byte of the inner destination address."""
+    header = b"\2" * 12 + struct.pack(">HI", 0x8847, 0x11140) + prefix
+    packets = [packet._replace(frame=header + packet.frame[1:]) for packet in read_case("rtp-over-tcp")]
+    [dump] = split_packets(packets, tmp_path)
+    assert (get_frames(dump.packets), dump.manifest["gaps"]) == (get_frames(packets[1:-1]), [])
 
 
 def test_turn_indications_are_in_a_gap(tmp_path):

@@ -20,6 +20,7 @@ enum {
   kMaxIpHeaderCount = 4,
   kIpv4MoreFragments = 0x2000,
   kIpv4FragmentOffset = 0x1fff,
+  kVnTagType = 0x8926,
   kGtpPort = 2152,
   kVxlanPort = 4789,
   kLinuxVxlanPort = 8472,
@@ -38,19 +39,31 @@ static __always_inline void set_ipv6_address(struct HookEndpoint* endpoint, cons
   *endpoint = (struct HookEndpoint){.address = {words[0], words[1], words[2], words[3]}};
 }
 
+// An Ethernet pseudowire needs no control word (RFC 4448), so its MAC address can start with an IP version.
+static __always_inline bool may_be_pseudowire(struct __sk_buff* skb, __u32 offset) {
+  __be16 word;
+  if (bpf_skb_load_bytes(skb, offset, &word, sizeof(word))) return false;
+  if (bpf_ntohs(word) >> 12 != 6) return bpf_ntohs(word) >> 8 != 0x45;
+  if (bpf_skb_load_bytes(skb, offset + 2 * ETH_ALEN, &word, sizeof(word))) return false;
+  const __u16 type = bpf_ntohs(word);
+  return type == ETH_P_IP || type == ETH_P_IPV6 || type == ETH_P_8021Q || type == ETH_P_8021AD ||
+         type == ETH_P_QINQ1 || type == kVnTagType || type == ETH_P_MPLS_UC || type == ETH_P_PPP_SES;
+}
+
 // The skip_* functions advance packet->offset to an IP header and return kEncapsulated, or return a verdict.
 static __always_inline int skip_mpls(struct __sk_buff* skb, struct Packet* packet) {
   enum { kBottomOfStack = 0x100 };
   for (int count = 0; count < kMaxMplsLabelCount; ++count) {
     __be32 label;
     if (!read_header(skb, packet, &label, sizeof(label))) return kSkip;
-    if (label & bpf_htonl(kBottomOfStack)) return kEncapsulated;
+    if (label & bpf_htonl(kBottomOfStack))
+      return may_be_pseudowire(skb, packet->offset) ? kUnmatchedRing : kEncapsulated;
   }
   return kSignalingRing;
 }
 
 __noinline int skip_ethernet(struct __sk_buff* skb, struct Packet* packet) {
-  enum { kPppoeAndPppSize = 8, kVnTagType = 0x8926 };
+  enum { kPppoeAndPppSize = 8 };
   if (!packet) return kSkip;
   packet->offset += 2 * ETH_ALEN;
   for (int vlan_count = 0; vlan_count <= kMaxVlanCount; ++vlan_count) {

@@ -289,6 +289,16 @@ TEST_F(ClassificationTest, SendsUnknownProtocolsToTheUnmatchedRing) {
   }
 }
 
+TEST_F(ClassificationTest, CopiesAPseudowireWhoseMacAddressStartsWithAnIpVersion) {
+  for (const char first_byte : {0x48, 0x6c}) {
+    std::string ethernet = make_udp_frame(5060, 5060, make_invite());
+    ethernet[0] = first_byte;
+    ethernet[6] = ethernet[9] = IPPROTO_IGMP;
+    EXPECT_EQ(classify_frame(make_ethernet(ETH_P_MPLS_UC, encode_be32(0x11140) + ethernet)),
+              "unmatched_ring");
+  }
+}
+
 TEST_F(ClassificationTest, CopiesATcpConnectionFromItsFirstMedia) {
   const std::string rtp_frame = encode_be16(172) + make_rtp(1);
   const std::string stun = encode_be32(0x00030000) + encode_be32(0x2112a442) + std::string(12, 't');
