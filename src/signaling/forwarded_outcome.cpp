@@ -141,6 +141,14 @@ void record_termination(const TrackerState& state, Leg& leg, const SipEvent& eve
   leg.terminating_host = event.hop.source.host;
 }
 
+bool has_outlived_parent(const TrackerState& state, const Leg& child, const Leg& parent) {
+  if (parent.end == 0) return false;
+  if (child.end == 0) return !child.is_started_by_copy && state.now >= parent.end + kForwardingWindow;
+  const Duration interval = child.end - parent.end;
+  return interval >= kForwardingWindow && std::abs(interval - child.termination.copy_delay +
+                                                   parent.termination.copy_delay) >= kForwardingWindow;
+}
+
 bool has_forwarded_outcome(const TrackerState& state, const Leg& child, const Leg& parent,
                            const LinkKey& key) {
   if (child.attempts.empty()) return false;

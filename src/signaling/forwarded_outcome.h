@@ -12,5 +12,7 @@ void record_termination(const TrackerState& state, Leg& leg, const SipEvent& eve
 // True if the later messages of `parent` and `child`, which share `key`, show that they are one call.
 bool has_forwarded_outcome(const TrackerState& state, const Leg& child, const Leg& parent,
                            const LinkKey& key);
+// True if `child` continued after the end of `parent`, which a B2BUA would have forwarded.
+bool has_outlived_parent(const TrackerState& state, const Leg& child, const Leg& parent);
 
 }  // namespace callcap::signaling

@@ -210,9 +210,10 @@ struct LinkKey {
   uint64_t key = 0;
   bool is_placeholder = false;  // The value does not look generated, as with "<null>" or "unknown".
   bool is_generated = false;    // The value has a long random part.
+  bool needs_outcome = false;   // Equal numbers do not prove the link; see forwarded_outcome.h.
 
   auto operator<=>(const LinkKey&) const = default;
-  void serialize(auto& archive) { archive(rule, key, is_placeholder, is_generated); }
+  void serialize(auto& archive) { archive(rule, key, is_placeholder, is_generated, needs_outcome); }
 };
 
 // The legs that `key` matched, if it proved none to be the parent.

@@ -98,7 +98,9 @@ class KeyExtractor {
     add_identifier(kFromTag, tag);
     // Session border controllers put "<their own identifier>-" before the tag.
     text::take_until(tag, '-');
-    if (!tag.empty()) keys_.parent_keys.push_back({kPrefixedFromTag, state_.make_key(kFromTag, tag)});
+    if (!tag.empty())
+      keys_.parent_keys.push_back(
+          {kPrefixedFromTag, state_.make_key(kFromTag, tag), is_placeholder(tag), is_generated(tag)});
   }
 
   void add_media_address() {

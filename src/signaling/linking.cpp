@@ -3,6 +3,7 @@
 #include "protocol/text.h"
 #include "records/links.h"
 #include "signaling/call_identity.h"
+#include "signaling/forwarded_outcome.h"
 #include "signaling/late_linking.h"
 #include "signaling/leg_records.h"
 #include "signaling/parent_search.h"
@@ -61,6 +62,7 @@ void defer_link(TrackerState& state, Leg& leg, const LinkKey& key, const std::ve
       if (children.size() == kMaxUnprovedChildCount) children.erase(children.begin());
       children.push_back(leg.id);
     }
+    if (candidate->admission == Admission::kShed) continue;
     publish_gap(state, *candidate, {leg.start - leg.start_delay, state.now + 1}, kUnlinkedLegReason, kMessage,
                 leg.id);
     pb::Record& record = state.output.records.back();
@@ -73,6 +75,8 @@ void defer_link(TrackerState& state, Leg& leg, const LinkKey& key, const std::ve
     leg.is_refusable = false;
   const Timestamp call_start = std::ranges::min(candidates, {}, &Leg::call_start)->call_start;
   publish_gap(state, leg, {call_start - kSecond, state.now + 1}, kUnlinkedLegReason, kMessage);
+  if (key.needs_outcome && leg.admission != Admission::kShed)
+    state.output.records.back().mutable_gap()->set_key(make_candidate_gap_key(state, leg));
 }
 
 // Gives a gap to a sent leg without a parent if another node had its source address while a parent could
@@ -116,6 +120,7 @@ void link_sent_leg(TrackerState& state, Leg& leg, const SipEvent& event, const I
     if (candidates.empty()) {
       candidates = std::move(match.candidates);
       candidate_key = key;
+      candidate_key.needs_outcome = match.needs_outcome;
     }
     if (!match.parent) continue;
     const std::span remaining_keys(&key, keys.parent_keys.data() + keys.parent_keys.size());
@@ -194,11 +199,54 @@ void report_unknown_dialog(TrackerState& state, const Leg& leg) {
               "the leg replaces a dialog that may have begun while this node missed signaling");
 }
 
+bool has_credentials(const SipMessage& message) {
+  std::string_view headers = message.headers;
+  while (const std::optional<SipHeader> header = take_sip_header(headers)) {
+    if (header->has_name("authorization") || header->has_name("proxy-authorization")) return true;
+  }
+  return false;
+}
+
+// True if the response to `attempt` asked its client for the INVITE in `event` (RFC 3261, section 8.1.3).
+bool is_requested_retry(const TrackerState& state, const Attempt& attempt, const SipEvent& event) {
+  const Hop& hop = event.hop;
+  const bool is_challenge = attempt.status == 401 || attempt.status == 407;
+  const bool is_requested = attempt.status / 100 == 3 || ((is_challenge || attempt.status == 422) &&
+                                                          attempt.destination_host == hop.destination.host);
+  if (!is_requested || attempt.source_host != hop.source.host) return false;
+  const Duration window =
+      is_challenge && has_credentials(event.message) ? kTransactionTimeout : kForwardingWindow;
+  return state.now - hop.copy_delay <= attempt.end - attempt.end_delay + window;
+}
+
+// Some clients keep the Call-ID in a retry, but not the From tag. The retry becomes the parent, because the
+// status and the findings of a call are those of its root.
+void link_retry(TrackerState& state, Leg& leg, const SipEvent& event) {
+  std::vector<Leg*> legs = state.legs.get_alias_index().find_legs(leg.id.call_id_hash);
+  std::erase_if(legs, [&](const Leg* other) {
+    const bool has_retry = !other->parents.empty() && other->parents[0].call_id_hash == leg.id.call_id_hash;
+    const auto last_attempt = std::ranges::find(other->attempts.rbegin(), other->attempts.rend(),
+                                                event.hop.source.host, &Attempt::source_host);
+    return other == &leg || has_retry || other->answered_at != 0 || !has_same_numbers(leg, *other) ||
+           last_attempt == other->attempts.rend() || !is_requested_retry(state, *last_attempt, event);
+  });
+  if (legs.size() != 1) return;
+  if (legs[0]->parents.empty()) {
+    link_legs(state, *legs[0], leg, get_rule_name(kCallId));
+    // A leg in Leg::children counts as the outgoing side of its parent.
+    std::erase(leg.children, legs[0]->id);
+    return;
+  }
+  Leg* parent = state.legs.find_leg(legs[0]->parents[0]);
+  if (parent && parent->start <= legs[0]->start) link_legs(state, leg, *parent, get_rule_name(kCallId));
+}
+
 void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
   // The call that it continues decides the admission, also if only another node knows that call.
   leg.is_refusable &= keys.replaced_dialog.empty();
   leg.is_recording_session = keys.is_recording_session;
   if (event.hop.is_sent_locally()) link_sent_leg(state, leg, event, keys);
+  link_retry(state, leg, event);
   if (event.hop.is_sent_locally() && leg.parents.empty()) await_late_parent(state, leg, keys);
   if (Leg* replaced = find_named_dialog(state, keys.replaced_dialog)) {
     // The to-tag is that of the party that receives the header (RFC 3891, section 3).
@@ -278,9 +326,21 @@ void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event)
 
 void retry_child_links(TrackerState& state, const Leg& parent);
 
+void discard_outlived_candidates(TrackerState& state, Leg& leg) {
+  const auto is_outlived = [&](const LegId& id) {
+    const Leg* candidate = state.legs.find_leg(id);
+    return candidate && state.signaling_loss_end < leg.start && has_outlived_parent(state, leg, *candidate);
+  };
+  if (!leg.parent_candidates.key.needs_outcome ||
+      !std::ranges::all_of(leg.parent_candidates.legs, is_outlived))
+    return;
+  withdraw_candidate_gaps(state, leg);
+  withdraw_gap(state, leg.id, leg.start, make_candidate_gap_key(state, leg));
+}
+
 void retry_link(TrackerState& state, Leg& leg) {
   Leg* parent = resolve_parent(state, leg);
-  if (!parent) return;
+  if (!parent) return discard_outlived_candidates(state, leg);
   const LinkKey key = std::exchange(leg.parent_candidates, {}).key;
   leg.is_linked_by_outcome = may_be_constant(state, leg, *parent, key);
   link_to_parent(state, leg, *parent, key.rule);

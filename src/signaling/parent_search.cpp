@@ -11,6 +11,8 @@ using enum LinkRule;
 
 bool names_call_id(LinkRule rule) { return rule <= kParentHeader; }
 
+bool is_from_tag(LinkRule rule) { return rule == kPrefixedFromTag || rule == kFromTag; }
+
 // True if a loss may hide both the end of `parent` and the INVITE of the next call with its Call-ID.
 bool may_hide_redial(const TrackerState& state, const Leg& child, const Leg& parent) {
   if (parent.answered_at == 0 && has_address_left(state, parent) && !has_same_numbers(child, parent))
@@ -102,6 +104,8 @@ class ParentSearch {
     std::vector<Leg*> candidates = state_.legs.get_link_index().find_legs(key_.key);
     std::erase_if(candidates, [&](const Leg* leg) { return !leg->is_active() || !may_be_parent(*leg); });
     if (candidates.empty() && hop_.copy_delay != 0) candidates = list_ended_candidates();
+    if (candidates.empty() && is_from_tag(key_.rule))
+      return {.candidates = list_answered_legs(), .needs_outcome = true};
     if (candidates.empty() && (key_.rule == kCallIdSuffix || key_.rule == kParentHeader))
       return {.candidates = list_failed_first_legs()};
     if (candidates.empty()) return {};
@@ -117,6 +121,18 @@ class ParentSearch {
   }
 
  private:
+  // A B2BUA can answer a call for an announcement before it calls the callee. A tag that several calls
+  // have is a constant.
+  std::vector<Leg*> list_answered_legs() const {
+    std::vector<Leg*> legs = state_.legs.get_link_index().find_legs(key_.key);
+    std::erase_if(legs, [&](const Leg* leg) {
+      return leg == &child_ || !leg->is_active() || leg->answered_at == 0 ||
+             !has_received_invite(*leg, false) || !is_corroborated(*leg);
+    });
+    if (!is_one_call(legs)) legs.clear();
+    return legs;
+  }
+
   std::vector<Leg*> list_ended_legs() const {
     std::vector<Leg*> legs = state_.legs.get_link_index().find_legs(key_.key);
     std::ranges::copy(state_.legs.get_expired_link_index().find_legs(key_.key), std::back_inserter(legs));
@@ -325,8 +341,8 @@ bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& par
     const Leg* sibling = state.legs.find_leg(id);
     return sibling && !sibling->is_linked_by_outcome && has_common_number(child, *sibling);
   };
-  return is_shared_value(state, key, parent) && !has_common_number(child, parent) &&
-         std::ranges::none_of(parent.children, shares_number);
+  return key.needs_outcome || (is_shared_value(state, key, parent) && !has_common_number(child, parent) &&
+                               std::ranges::none_of(parent.children, shares_number));
 }
 
 bool awaits_answer_of_caller(const Leg& leg) {

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
+from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
 from test_split_cases import EXPECTED_FAILURE, split_manifests
 
 MEDIA = (CALLER, 4000), (SERVER, 6000), (SERVER, 6002), (CALLEE, 4000)
@@ -70,17 +70,72 @@ def test_abandoned_attempt_joins_the_call(status: int, second_start: float, fina
     capture.assert_dumps(tmp_path)
 
 
-@EXPECTED_FAILURE
 def test_from_tag_links_a_leg_that_follows_an_announcement(tmp_path: Path) -> None:
-    test_forwarded_outcome_links_legs_without_a_common_number("tag", 2, "announcement", tmp_path)
-
-
-@EXPECTED_FAILURE
-def test_new_from_tag_after_a_challenge_continues_the_call(tmp_path: Path) -> None:
     capture = LabelledCapture()
-    for start, status in (0, 407), (0.1, 486):
-        dialog = Dialog(capture, "a", CALLER, SERVER, "one-id")
-        dialog.send_invite(start, MEDIA[0])
+    for is_incoming, start, end, media in (True, 0, 14.02, MEDIA[:2]), (False, 2.003, 14, MEDIA[2:]):
+        dialog = make_dialog(capture, "a", "tag", is_incoming)
+        dialog.send_invite(start, media[0])
+        dialog.send_answer(start + 0.005, media[1])
+        capture.send_audio("a", start + 0.05, 14, *media)
+        dialog.send_bye(end, is_from_callee=True)
+    capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("prefix", ["", "sbc1-"])
+@pytest.mark.parametrize(("end", "expected_reasons"),
+                         [(10.02, [set()]), (7, [{"ambiguous"}] * 2), (100, [set()] * 2)])
+def test_from_tag_of_an_answered_call_needs_a_forwarded_end(prefix: str, end: float, expected_reasons: list,
+                                                            tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    incoming = Dialog(capture, "a", CALLER, SERVER)
+    outgoing = Dialog(capture, "a", SERVER, CALLEE, from_tag=prefix + incoming.from_tag)
+    for dialog, start, stop, media in (incoming, 0, 10, MEDIA[:2]), (outgoing, 3, end, MEDIA[2:]):
+        dialog.send_invite(start, media[0])
+        dialog.send_answer(start + 1, media[1])
+        capture.send_audio("a", start + 1.05, stop, *media)
+        dialog.send_bye(stop)
+    capture.write_case(tmp_path, allow_gaps=True)
+    manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
+    assert [{gap["reason"] for gap in manifest["gaps"]} for manifest in manifests] == expected_reasons
+
+
+CREDENTIALS = 'Proxy-Authorization: Digest username="alice", nonce="1f2e3d4c"\r\n'
+
+
+@pytest.mark.parametrize("hosts", [(CALLER, SERVER), (SERVER, CALLEE), (SERVER, RELAY)])
+@pytest.mark.parametrize(("statuses", "pause", "headers"),
+                         [([407], 0.05, ""), ([401, 407], 20, CREDENTIALS), ([422, 302], 0.05, "")])
+@pytest.mark.parametrize("final_status", [200, 486])
+def test_new_from_tag_after_a_challenge_continues_the_call(
+        hosts: tuple[str, str], statuses: list[int], pause: float, headers: str, final_status: int,
+        tmp_path: Path) -> None:
+    capture, media = LabelledCapture(), [(host, 4000) for host in hosts]
+    for index, status in enumerate([*statuses, final_status]):
+        start = index * (pause + 0.05)
+        dialog = Dialog(capture, "a", *hosts, "one-id", invite_headers=headers if index else "")
+        dialog.send_invite(start, media[0])
+        if status == 200:
+            dialog.send_answer(start + 1, media[1])
+            capture.send_audio("a", start + 1.05, start + 50, *media)
+            dialog.send_bye(start + 50)
+        else:
+            dialog.send_message(start + 0.05, "INVITE", status)
+            dialog.send_message(start + 0.06, "ACK")
+    capture.assert_dumps(tmp_path)
+    [manifest] = split_manifests(tmp_path / "input", tmp_path / "second")
+    assert manifest["final_status"] == final_status
+
+
+@pytest.mark.parametrize(("status", "pause", "differences"), [
+    (486, 0.05, {}), (407, 2, {"invite_headers": ""}), (407, 35, {}), (407, 0.05, {"to_number": "2001"}),
+    (407, 0.05, {"caller": CALLEE})])
+def test_other_call_with_the_call_id_of_a_challenge_is_separate(status: int, pause: float, differences: dict,
+                                                                tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    fields = {"caller": CALLER, "callee": SERVER, "call_id": "one-id", "invite_headers": CREDENTIALS}
+    for dialog, start in (Dialog(capture, "a", **fields), 0), (Dialog(capture, "b", **fields | differences),
+                                                               0.05 + pause):
+        dialog.send_invite(start, (dialog.caller, 4000))
         dialog.send_message(start + 0.05, "INVITE", status)
     capture.assert_dumps(tmp_path)
 
