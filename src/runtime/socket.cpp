@@ -15,6 +15,11 @@ constexpr int kUnacknowledgedTimeoutMs = 6000;
 // Keeps the neighbor and firewall state of a rarely used connection valid, so its next request is not
 // delayed.
 constexpr int kKeepaliveIdleSeconds = 25;
+constexpr int kKeepaliveIntervalSeconds = 75;
+constexpr int kFrequentKeepaliveSeconds = 1;
+// TCP_RTO_MAX_MS, from Linux 6.15.
+constexpr int kMaxRetransmissionTimeoutOption = 44;
+constexpr int kMaxRetransmissionTimeoutMs = 1000;
 constexpr Duration kMinLongRoundTrip = 10 * kMillisecond;
 constexpr Duration kAcceptRetryDelay = 100 * kMillisecond;
 
@@ -46,7 +51,7 @@ void set_option(const FileDescriptor& socket, int level, int name, int value) {
 FileDescriptor configure_connection(FileDescriptor socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
+  set_frequent_keepalive(socket, false);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   return socket;
 }
@@ -107,6 +112,17 @@ StatusOr<FileDescriptor> open_discarding_udp_socket(const Endpoint& endpoint) {
 
 void set_receive_low_watermark(const FileDescriptor& socket, int size) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, size);
+}
+
+void set_frequent_keepalive(const FileDescriptor& socket, bool is_frequent) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL,
+             is_frequent ? kFrequentKeepaliveSeconds : kKeepaliveIntervalSeconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE,
+             is_frequent ? kFrequentKeepaliveSeconds : kKeepaliveIdleSeconds);
+}
+
+void limit_retransmission_timeout(const FileDescriptor& socket) {
+  set_option(socket, IPPROTO_TCP, kMaxRetransmissionTimeoutOption, kMaxRetransmissionTimeoutMs);
 }
 
 void adapt_congestion_control(const FileDescriptor& socket) {

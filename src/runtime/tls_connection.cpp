@@ -48,6 +48,7 @@ TlsConnection::TlsConnection(EpollLoop& loop, SSL_CTX& context, NetworkStatistic
       peer_name_(std::move(peer_name)),
       handshake_(std::in_place, context, side) {
   ++statistics_.open_connection_count;
+  limit_retransmission_timeout(socket_);
   CALLCAP_CHECK(handshake_->process_record({}, unsent_output_).ok());
   has_handshake_started_ = side == TlsSide::kClient;
 }
@@ -96,6 +97,14 @@ void TlsConnection::cancel_frame(uint64_t request_id) {
   const auto frame = std::ranges::find(outgoing_frames_, request_id, &OutgoingFrame::request_id);
   if (frame != outgoing_frames_.end() && frame->piece_index == 0 && frame->piece_offset == 0)
     outgoing_frames_.erase(frame);
+}
+
+void TlsConnection::add_overdue_response() {
+  if (overdue_response_count_++ == 0) set_frequent_keepalive(socket_, true);
+}
+
+void TlsConnection::remove_overdue_response() {
+  if (--overdue_response_count_ == 0) set_frequent_keepalive(socket_, false);
 }
 
 void TlsConnection::handle_events(uint32_t events) {

@@ -31,6 +31,9 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   Status send_frame(RpcFrame frame);
   // Removes a queued request unless its transmission has begun.
   void cancel_frame(uint64_t request_id);
+  // While any response is overdue, keepalive probes verify that the peer still has the connection.
+  void add_overdue_response();
+  void remove_overdue_response();
   // From now on, the start of an incoming frame does not wake the loop.
   void defer_input() { is_input_deferred_ = true; }
 
@@ -63,6 +66,7 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   std::optional<TlsHandshake> handshake_;
   EventLoop::TimerId handshake_timer_;
   bool has_handshake_started_ = false;
+  size_t overdue_response_count_ = 0;
 
   std::optional<TlsRecordCipher> receive_cipher_;
   Bytes partial_record_;

@@ -14,6 +14,7 @@ constexpr size_t kMaxSharedAttachmentSize = size_t{1} << 20;
 // Both ends stop using an idle connection well before either closes it, so closing fails no request.
 constexpr Duration kReuseTimeout = 20 * kMinute;
 constexpr Duration kCloseDelay = 5 * kMinute;
+constexpr Duration kOverdueDelay = 2 * kSecond;
 
 // The first frame of a connection. The body is the sender's listening endpoint, and the attachment the
 // channel.
@@ -113,14 +114,23 @@ class TlsNetwork : public Network {
     connection->pending_responses.emplace(request_id, response);
     ++statistics_.request_count;
 
-    StatusOr<Message> result = co_await wait_for_response(response, timeout);
+    if (!co_await response.wait_until_ready(std::min(timeout, kOverdueDelay)) && timeout > kOverdueDelay)
+      co_await wait_for_overdue_response(connection_id, response, timeout - kOverdueDelay);
     connection = find_connection(connection_id);
     if (connection && !response.is_ready()) {
       connection->pending_responses.erase(request_id);
       connection->stream->cancel_frame(request_id);
     }
     close_if_redundant(connection_id);
-    co_return result;
+    if (!response.is_ready()) co_return make_timeout_error(timeout);
+    co_return std::move(response.get_value());
+  }
+
+  Task<> wait_for_overdue_response(uint64_t connection_id, Response response, Duration timeout) {
+    if (Connection* connection = find_connection(connection_id)) connection->stream->add_overdue_response();
+    co_await response.wait_until_ready(timeout);
+    if (Connection* connection = find_connection(connection_id))
+      connection->stream->remove_overdue_response();
   }
 
   Connection* find_connection(uint64_t connection_id) {

@@ -1,6 +1,8 @@
 #include "runtime/tls_network.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <latch>
 #include <random>
@@ -8,6 +10,7 @@
 #include "cluster/credentials.h"
 #include "runtime/blocking_wait.h"
 #include "runtime/rpc_frame.h"
+#include "runtime/socket.h"
 #include "support/temporary_directory.h"
 
 namespace callcap {
@@ -218,6 +221,30 @@ TEST_F(TlsNetworkTest, ReconnectsAfterThePeerThatOpenedTheConnectionRestarts) {
   EXPECT_TRUE(absl::IsUnavailable(pending.get().status()));
   client.emplace(files, endpoint.port);
   EXPECT_TRUE(server.send_request(endpoint, "test.echo").get().ok());
+}
+
+// A connection in repair mode closes without a FIN or RST, as one does after TCP_USER_TIMEOUT.
+int enable_repair_mode(uint16_t local_port) {
+  int connection_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    const int mode = TCP_REPAIR_ON;
+    connection_count += get_local_port(descriptor) == local_port &&
+                        setsockopt(descriptor, IPPROTO_TCP, TCP_REPAIR, &mode, sizeof(mode)) == 0;
+  }
+  return connection_count;
+}
+
+TEST_F(TlsNetworkTest, FailsAPendingRequestIfThePeerDropsTheConnectionSilently) {
+  std::optional<TestProcess> server(files);
+  TestProcess client(files);
+  auto response = client.send_request(server->get_endpoint(), "test.hang", {}, 20 * kSecond);
+  ASSERT_TRUE(client.send_request(server->get_endpoint(), "test.echo").get().ok());
+  // A delayed ACK of the client would cause an RST.
+  ASSERT_EQ(response.wait_for(std::chrono::milliseconds(500)), std::future_status::timeout);
+  ASSERT_EQ(enable_repair_mode(server->get_endpoint().port), 1);
+  server.reset();
+  EXPECT_EQ(response.get().status(), absl::UnavailableError("Connection reset by peer"));
 }
 
 TEST_F(TlsNetworkTest, RejectsACertificateOfAnotherAuthorityInBothDirections) {
