@@ -310,12 +310,25 @@ class LegForest {
     if (link.relation() == pb::LinkRecord::CHILD) std::swap(edge.child, edge.parent);
     edge.is_only_alias = link.relation() == pb::LinkRecord::RELATED;
     if (edge.is_only_alias && legs_[index].start < legs_[*other].start) std::swap(edge.child, edge.parent);
-    // A B2BUA's node that missed the incoming INVITE takes its Call-ID for that of a mere relay session.
     const bool is_child_upstream = edge.evidence == "relay_session" &&
-                                   !has_received_invite(legs_[edge.parent], record.node()) &&
-                                   has_earlier_invite(legs_[edge.child], legs_[edge.parent]);
+                                   is_upstream_session(legs_[edge.child], legs_[edge.parent], record.node());
     if (is_child_upstream || is_later_alias(legs_[edge.parent], legs_[edge.child]))
       std::swap(edge.child, edge.parent);
+  }
+
+  // A B2BUA's `node` that missed the incoming INVITE, or has no HEP copy of it yet, takes its Call-ID for
+  // that of a mere relay `session` of the outgoing `leg`.
+  static bool is_upstream_session(const CallLeg& session, const CallLeg& leg, const std::string& node) {
+    if (has_received_invite(leg, node)) return false;
+    const auto has_invite = [&](const CallLeg& candidate, bool is_originated) {
+      return std::ranges::any_of(candidate.states, [&](const pb::Record* record) {
+        const pb::LegRecord& state = record->leg_state();
+        return record->node() == node && !state.is_start_missed() && !state.attempts().empty() &&
+               state.is_originated() == is_originated;
+      });
+    };
+    return has_earlier_invite(session, leg) ||
+           (has_invite(session, /*is_originated=*/false) && has_invite(leg, /*is_originated=*/true));
   }
 
   static bool has_received_invite(const CallLeg& leg, const std::string& node) {

@@ -143,15 +143,18 @@ def test_corrected_clock_is_no_delay(tmp_path: Path) -> None:
     capture.assert_dumps(tmp_path)
 
 
-@pytest.mark.parametrize("delay", [0.001, pytest.param(0.03, marks=EXPECTED_FAILURE)])
-def test_failover_before_a_late_copy_has_the_status_of_the_caller(delay: float, tmp_path: Path) -> None:
-    capture = LabelledCapture()
+@pytest.mark.parametrize(("delay", "has_header"), [
+    (0.001, True), (0.03, True), (1.5, True), (20, True), (0.001, False), (0.03, False),
+    pytest.param(1.5, False, marks=EXPECTED_FAILURE)])
+def test_failover_before_a_late_copy_has_the_status_of_the_caller(delay: float, has_header: bool,
+                                                                  tmp_path: Path) -> None:
+    capture, header = LabelledCapture(), "X-CID: parent-1\r\n" * has_header
     incoming = Dialog(capture, "a", CALLER, SERVER, "parent-1", hep_delay=delay)
     incoming.send_invite(0, (CALLER, 4000))
     names = {"call-id": incoming.call_id, "from-tag": incoming.from_tag}
     capture.send_ng("a", 0.01, {"command": "offer", "sdp": format_sdp((CALLER, 4000))} | names, (RELAY, 6002))
     for start, status in (0.02, 503), (1.03, 200):
-        outgoing = Dialog(capture, "a", SERVER, CALLEE, invite_headers="X-CID: parent-1\r\n")
+        outgoing = Dialog(capture, "a", SERVER, CALLEE, invite_headers=header)
         outgoing.send_invite(start, (RELAY, 6002))
         outgoing.send_message(start + 1, "INVITE", status)
     incoming.send_answer(2.04, (RELAY, 6000))
@@ -160,3 +163,4 @@ def test_failover_before_a_late_copy_has_the_status_of_the_caller(delay: float, 
     capture.write_case(tmp_path, allow_gaps=False)
     manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
     assert [manifest["final_status"] for manifest in manifests] == [200]
+    assert [leg["parent_call_id"] for leg in manifests[0]["legs"]] == [None, "parent-1", "parent-1"]
