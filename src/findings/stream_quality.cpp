@@ -31,9 +31,11 @@ uint64_t estimate_uncaptured_count(const pb::Manifest& manifest, const pb::Recor
   const pb::StreamRecord& stream = record.stream();
   const TimeRange range = from_proto(stream.range());
   RangeSet gaps = RangeSet(range) & get_gap_times(manifest, record.node());
-  // A record ends where its stream is withheld, so such a gap in its active times is another stream's.
+  // A record ends where its stream is withheld, so such a gap in its active times is another stream's. That
+  // stream can consist of this one's late packets.
   const auto may_hide_packets = [&](const pb::ManifestGap& gap) {
-    return gap.node() == record.node() && !has_reason(gap, GapReason::kAmbiguous);
+    return gap.node() == record.node() && (!has_reason(gap, GapReason::kAmbiguous) ||
+                                           std::ranges::count(gap.shared_ssrcs(), stream.ssrc()) != 0);
   };
   if (std::ranges::none_of(manifest.gaps(), may_hide_packets)) gaps.remove_ranges(get_active_times(stream));
   const Duration gap_duration = get_total_duration(gaps);

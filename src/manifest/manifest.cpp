@@ -11,6 +11,7 @@
 #include "manifest/merged_leg.h"
 #include "manifest/timeouts.h"
 #include "manifest/uncertain_tail.h"
+#include "manifest/withheld_packets.h"
 #include "records/conversions.h"
 #include "records/links.h"
 
@@ -293,6 +294,7 @@ pb::Manifest build_sealed_manifest(const Call& call, const CallEnd& end, const C
   manifest.set_end(end.time);
   manifest.set_end_reason(end.reason);
   for (pb::ManifestGap& gap : gaps) *manifest.add_gaps() = std::move(gap);
+  add_shared_ssrcs(call, manifest);
   add_streams(call, manifest);
   add_events(call, manifest);
   add_fragments(call, manifest);

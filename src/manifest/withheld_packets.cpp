@@ -71,4 +71,18 @@ std::vector<pb::WithheldRange> list_withheld_ranges(const Call& call) {
   return result;
 }
 
+void add_shared_ssrcs(const Call& call, pb::Manifest& manifest) {
+  if (manifest.gaps().empty()) return;
+  const std::set<uint64_t> resolved_keys = call.find_resolved_gap_keys();
+  for (const pb::Record* record : call.get_records(pb::Record::kGap)) {
+    const pb::GapRecord& withheld = record->gap();
+    if (!withheld.has_shared_ssrc() || resolved_keys.contains(withheld.key())) continue;
+    for (pb::ManifestGap& gap : *manifest.mutable_gaps()) {
+      if (gap.node() == record->node() && from_proto(gap.range()).overlaps(from_proto(withheld.range())) &&
+          std::ranges::count(gap.shared_ssrcs(), withheld.shared_ssrc()) == 0)
+        gap.add_shared_ssrcs(withheld.shared_ssrc());
+    }
+  }
+}
+
 }  // namespace callcap

@@ -19,4 +19,7 @@ pb::Record make_withheld_fragment(const pb::Record& withheld, const LegId& leg, 
 // Returns the stored packets that may be those of `call`.
 std::vector<pb::WithheldRange> list_withheld_ranges(const Call& call);
 
+// Sets `shared_ssrcs` in the gaps of `manifest`.
+void add_shared_ssrcs(const Call& call, pb::Manifest& manifest);
+
 }  // namespace callcap

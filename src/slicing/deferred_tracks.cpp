@@ -340,6 +340,7 @@ pb::GapRecord& DeferredTracks::add_gap(const DeferredTrack& deferred, const LegI
                               format_endpoint(key.destination), cause));
   gap.set_excludes_audio(key.kind != StreamKind::kRtp && key.kind != StreamKind::kUdp &&
                          key.kind != StreamKind::kTcp);
+  if (key.kind == StreamKind::kRtp && key.sequence_space != 0) gap.set_shared_ssrc(key.ssrc);
   gap.set_key(is_owner && has_own_gap_key(deferred) ? get_track_gap_key(deferred)
                                                     : get_slice_gap_key(deferred));
   if (options_.stores_withheld_packets)

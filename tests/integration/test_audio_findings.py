@@ -3,7 +3,7 @@
 import pytest
 from capture_files import encode_pcap
 from synthetic_call import PCMU_SECTION, SyntheticCall, encode_ip
-from test_split_cases import EXPECTED_FAILURE, split_manifests
+from test_split_cases import split_manifests
 
 OPUS_SECTION = "m=audio {{}} RTP/AVP {0}\r\na=rtpmap:{0} opus/48000/2"
 
@@ -51,7 +51,7 @@ def test_duplicates_do_not_lower_the_loss(delay_seconds, tmp_path):
     assert call.split_capture(tmp_path)["media_path"][0]["received"]["loss_percent"] == 20
 
 
-@pytest.mark.parametrize("delay_seconds", [0.11, pytest.param(1.41, marks=EXPECTED_FAILURE)])
+@pytest.mark.parametrize("delay_seconds", [0.11, 0.41, 1.41, 1.95])
 def test_reordered_packets_are_no_loss(delay_seconds, tmp_path):
     call = make_call_with_callee_audio(10)
     first_index = len(call.packets)
