@@ -1,11 +1,17 @@
-# A growing HEP delay erases the known lead of a fast clock
+# A growing HEP delay erased the known lead of a fast clock
 
-Found by the linking tester, a model. Open.
+Found by the linking tester, a model.
 
-**Symptom.** The sender's clock is 2 s fast, and its delay grows gradually to 2.5 s. A short call's media is in the dump of the port's
+**Symptom.** The sender's clock is 2 s fast, and its delay grows gradually to 2.5 s. A short call's media was in the dump of the port's
 previous call, without a gap.
 
-**Cause.** `HepDelay::measure_delay` lowers the lead with each copy that is under 0.1 s later than the last, and discards it when the delay
-equals it. The timestamps are those of a clock that is being corrected, for which a retained lead withholds media.
+**Cause.** `HepDelay::measure_delay` lowered the lead with each copy that was under 0.1 s later than the last, and discarded it when the delay
+equaled it.
 
-**Test.** Expected failures: the split case `growing-hep-delay-forgets-clock-lead`, and `test_earlier_copies_reveal_a_fast_clock` with an offset of 2 s.
+**Fix.** The lead shrinks by at most 1 ms a second, twice the kernel's slew limit for NTP. A copy with the right time discards it only if the previous
+one was punctual, as after a step of the clock.
+
+**Test.** The split case `growing-hep-delay-forgets-clock-lead`. 150 random variants of the tester's generator pass.
+
+**Cost.** A clock that is slewed faster counts as late for up to 5 minutes, which can withhold media on reused ports. A delay that jumps to exactly the lead
+still looks like a step, and gives gaps: `test_earlier_copies_reveal_a_fast_clock` with 2 s is an expected failure.

@@ -107,9 +107,10 @@ class GapFinder {
   void add_undecoded_traffic_gaps() {
     for (const pb::Record* record : call_.get_records(pb::Record::kEvent)) {
       if (!is_undecoded_traffic_event(*record) || !may_hide_packets(call_, *record)) continue;
-      gaps_.add_gap(
-          record->node(), {record->event().range().start(), window_.end}, record->event().kind(),
-          "part of the call may be in an encrypted or unknown tunnel; capture the tunnel's inner interface");
+      gaps_.add_gap(record->node(), {record->event().range().start(), window_.end}, record->event().kind(),
+                    is_turn_event(*record) ? "media of the call may be between a TURN client and its server"
+                                           : "part of the call may be in an encrypted or unknown tunnel; "
+                                             "capture the tunnel's inner interface");
     }
   }
 

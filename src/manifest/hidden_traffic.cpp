@@ -44,6 +44,8 @@ bool is_undecoded_traffic_event(const pb::Record& record) {
   return record.event().kind() == get_gap_reason_name(GapReason::kUndecodedTraffic);
 }
 
+bool is_turn_event(const pb::Record& event) { return !event.event().destination().empty(); }
+
 bool may_hide_packets(const Call& call, const pb::Record& event) {
   const IpAddress host = decode_endpoint(event.event().source()).address;
   NodeView view;
@@ -57,15 +59,18 @@ bool may_hide_packets(const Call& call, const pb::Record& event) {
       if (record->has_stream()) view.add_stream(record->stream(), host);
     }
   }
-  if (view.has_open_transaction || (call.is_answered() && view.senders.size() == 1)) return true;
-  if (event.event().source().empty()) return false;
-
   const bool forwards_sip = view.is_transit || (view.has_incoming_invite && view.has_outgoing_invite);
-  if (!view.carries_media) return !forwards_sip;
   // A relay both receives and sends the media of each party.
   const bool lacks_relayed_hop = (forwards_sip || !view.has_sip) && !view.senders_and_directions.empty() &&
                                  view.senders_and_directions.size() < 2 * view.senders.size();
-  return lacks_relayed_hop || (call.is_answered() && view.senders.empty());
+  const bool lacks_media = call.is_answered() && view.senders.empty();
+  if (is_turn_event(event)) {
+    const bool is_server = event.event().source() == event.event().destination();
+    return is_server ? lacks_relayed_hop : lacks_media && !forwards_sip;
+  }
+  if (view.has_open_transaction || (call.is_answered() && view.senders.size() == 1)) return true;
+  if (event.event().source().empty()) return false;
+  return view.carries_media ? lacks_relayed_hop || lacks_media : !forwards_sip;
 }
 
 }  // namespace callcap

@@ -1,5 +1,7 @@
 #include "protocol/sdp.h"
 
+#include <set>
+
 #include "base/hash.h"
 #include "protocol/text.h"
 
@@ -22,9 +24,14 @@ std::optional<IpAddress> parse_connection(std::string_view value) {
   return parse_ip_address(address);
 }
 
+struct CandidateHosts {
+  std::set<IpAddress> local;
+  std::set<IpAddress> relayed;
+};
+
 // Parses "<foundation> <component> <transport> <priority> <address> <port> ...". Returns false beyond the
 // limit.
-bool read_candidate(std::string_view value, SdpMedia& media) {
+bool read_candidate(std::string_view value, SdpMedia& media, CandidateHosts& hosts) {
   take_word(value);
   const bool is_rtcp = take_word(value) == "2";
   const bool is_tcp = starts_with_ignoring_case(take_word(value), "tcp");
@@ -32,6 +39,10 @@ bool read_candidate(std::string_view value, SdpMedia& media) {
   const std::optional<IpAddress> address = parse_ip_address(take_word(value));
   const uint16_t port = take_port(value);
   if (!address || port == 0) return true;
+  take_word(value);
+  const std::string_view type = take_word(value);
+  if (type == "relay") hosts.relayed.insert(*address);
+  if (type == "host") hosts.local.insert(*address);
   const Endpoint endpoint{*address, port};
   if (!is_rtcp) return media.add_candidate({endpoint, static_cast<uint16_t>(port + 1), is_tcp});
   // Component 1 precedes component 2, and candidates on one address have the same order in both.
@@ -114,6 +125,7 @@ bool SdpMedia::add_candidate(const IceCandidate& candidate) {
 SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
   SessionDescription description;
   SdpMedia session_defaults;
+  CandidateHosts hosts;
   std::array<uint16_t, kMaxSdpMediaCount> port_counts{};
   while (!text.empty()) {
     const std::string_view line = take_line(text);
@@ -121,7 +133,7 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
     std::string_view value = line.substr(2);
     SdpMedia& current = description.media.empty() ? session_defaults : description.media.back();
     if (line[0] == 'a' && (keeps_rtp_maps || !value.starts_with("rtpmap"))) apply_attribute(value, current);
-    if (line.starts_with("a=candidate:")) description.exceeds_limit |= !read_candidate(value, current);
+    if (line.starts_with("a=candidate:")) description.exceeds_limit |= !read_candidate(value, current, hosts);
     if (line[0] == 'c') {
       const std::optional<IpAddress> address = parse_connection(value);
       current.rtp.address = address.value_or(IpAddress{});
@@ -149,6 +161,9 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
     if (media.rtcp.port == 0) media.rtcp.port = media.rtp.port + 1;
     description.exceeds_limit |= !add_further_ports(media, port_counts[&media - description.media.data()]);
   }
+  std::ranges::set_difference(hosts.relayed, hosts.local, std::back_inserter(description.relayed_hosts));
+  if (description.relayed_hosts.size() > kMaxIceCandidateCount)
+    description.relayed_hosts.resize(kMaxIceCandidateCount);
   return description;
 }
 

@@ -12,14 +12,20 @@ class HepDelay {
   // copy that is captured before its timestamp shows by how much that host's clock is at least fast.
   Duration measure_delay(uint64_t sender_key, Timestamp send_time, Timestamp now) {
     clock_leads_.expire_values(now);
-    // The clock has been corrected.
-    if (std::abs(now - send_time) < kOrderingMargin && clock_leads_.find_value(sender_key))
+    ClockLead* known = clock_leads_.find_value(sender_key);
+    // The clock has been corrected, unless a delay that was already visible has reached the lead.
+    if (known && !known->is_late && std::abs(now - send_time) < kOrderingMargin) {
       clock_leads_.take_value(sender_key);
-    const Duration* known_lead = clock_leads_.find_value(sender_key);
-    const Duration delay = now - send_time + (known_lead ? *known_lead : 0);
+      known = nullptr;
+    }
+    const Duration lead =
+        known ? std::max<Duration>(known->lead - (now - known->time) / kMinTimePerDrift, 0) : 0;
+    const Duration delay = now - send_time + lead;
+    const bool is_late = TimeRange{kOrderingMargin, kMaxHepDelay}.contains(delay);
+    if (known) known->is_late = is_late;
     if (send_time > now && delay < kOrderingMargin)
-      clock_leads_.refresh_value(sender_key, now) = send_time - now;
-    return TimeRange{kOrderingMargin, kMaxHepDelay}.contains(delay) ? delay : 0;
+      clock_leads_.refresh_value(sender_key, now) = {std::max(lead, send_time - now), now};
+    return is_late ? delay : 0;
   }
   // `delay` is the Hop::copy_delay of a copy that was captured at `now`.
   void add_copy(Timestamp now, Duration delay) {
@@ -39,10 +45,21 @@ class HepDelay {
   void serialize(auto& archive) { archive(max_delay_, time_, last_send_time_, clock_leads_); }
 
  private:
+  // A lead that shrinks by more than 0.1% of the elapsed time counts as a growing delay.
+  static constexpr int kMinTimePerDrift = 1000;
+
+  struct ClockLead {
+    Duration lead = 0;
+    Timestamp time = 0;    // Of the copy that confirmed `lead`.
+    bool is_late = false;  // Of the sender's latest copy.
+
+    void serialize(auto& archive) { archive(lead, time, is_late); }
+  };
+
   Duration max_delay_ = 0;
   Timestamp time_ = 0;
   Timestamp last_send_time_ = 0;
-  ExpiringMap<Duration> clock_leads_{5 * kMinute, 4096};
+  ExpiringMap<ClockLead> clock_leads_{5 * kMinute, 4096};
 };
 
 }  // namespace callcap::signaling

@@ -150,7 +150,8 @@ struct OpenGap {
     kExpiredTransaction,
     kEncryptedAttempt,
     kGatewayControl,
-    kTurn
+    kTurn,
+    kMissingCopy
   };
 
   Kind kind = Kind::kLimitExceeded;
@@ -385,6 +386,22 @@ struct LegCopyTimes {
   void serialize(auto& archive) { archive(is_started_by_copy, start_delay, last_send_time); }
 };
 
+// See missing_copies.h. A key identifies a request or a final response that this node sent or received.
+struct CopyEvidence {
+  std::vector<uint32_t> captured_keys;           // The latest on encrypted hops.
+  std::vector<uint32_t> missing_keys;            // A message on the same hop implies them.
+  std::vector<uint32_t> missing_forwarded_keys;  // A message on the other side of this node implies them.
+  bool has_copy = false;                         // Of a message on an encrypted hop.
+  bool has_encrypted_answer = false;
+  bool has_sent_bye = false;
+  bool has_accepted_bye = false;
+
+  void serialize(auto& archive) {
+    archive(captured_keys, missing_keys, missing_forwarded_keys, has_copy, has_encrypted_answer, has_sent_bye,
+            has_accepted_bye);
+  }
+};
+
 // The entries of a leg in the indexes and queues of LegTable.
 struct LegTableEntries {
   std::vector<IndexEntry> link_keys;
@@ -420,6 +437,7 @@ struct Leg : LegParties,
   std::vector<PreviousCall> previous_calls;
   uint32_t first_tag_hash = 0;     // As in LegRecord.
   Timestamp subscription_end = 0;  // See update_refer_subscription. 0 without a subscription.
+  CopyEvidence copy_evidence;
 
   bool has_pending_attempt() const { return std::ranges::any_of(attempts, &Attempt::is_pending); }
   // kMaxTimestamp unless an answer awaits its ACK.
@@ -445,7 +463,7 @@ struct Leg : LegParties,
             static_cast<LegCopyTimes&>(*this), static_cast<LegTableEntries&>(*this), id, start,
             last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
             is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
-            subscription_end);
+            subscription_end, copy_evidence);
   }
 };
 

@@ -7,6 +7,7 @@
 #include "records/gap_reason.h"
 #include "records/links.h"
 #include "records/receipts.h"
+#include "signaling/missing_copies.h"
 
 namespace callcap::signaling {
 namespace {
@@ -144,6 +145,8 @@ GapDescription describe_gap(OpenGap::Kind kind) {
               "the SIP to the callee's side uses TLS or compression and has no HEP copy"};
     case OpenGap::Kind::kEncryptedAttempt:
       return {GapReason::kEncrypted, "an attempt to reach the callee uses TLS and has no HEP copy"};
+    case OpenGap::Kind::kMissingCopy:
+      return {GapReason::kEncrypted, "some SIP messages of a TLS hop have no HEP copy"};
     case OpenGap::Kind::kGatewayControl:
       return {GapReason::kUndecodedTraffic, "H.248 messages during the setup may control this call", true};
     case OpenGap::Kind::kLimitExceeded:
@@ -179,6 +182,7 @@ GapDescription describe_gap(OpenGap::Kind kind) {
 
 // True if the hop that seemed to be encrypted has appeared in plain text.
 bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind) {
+  if (kind == OpenGap::Kind::kMissingCopy) return !lacks_copies(leg);
   const auto has_child = [&](const auto& predicate) {
     return std::ranges::any_of(leg.children,
                                [&](const LegId& id) { return predicate(state.legs.find_leg(id)); });
@@ -203,7 +207,8 @@ bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind)
 
 void publish_open_gap(TrackerState& state, const Leg& leg, OpenGap& gap) {
   using enum OpenGap::Kind;
-  const bool can_be_disproved = gap.kind == kEncryptedIncomingHop || gap.kind == kEncryptedOutgoingHop;
+  const bool can_be_disproved =
+      gap.kind == kEncryptedIncomingHop || gap.kind == kEncryptedOutgoingHop || gap.kind == kMissingCopy;
   if (is_disproved(state, leg, gap.kind)) return;
   if (can_be_disproved && gap.key == 0)
     gap.key = state.make_key(state.options.node, leg.id, gap.kind, state.now);
@@ -289,6 +294,18 @@ void withdraw_disproved_gaps(TrackerState& state, Leg& leg) {
     if (gap.key != 0 && is_disproved(state, leg, gap.kind))
       withdraw_gap(state, leg.id, leg.start, std::exchange(gap.key, 0));
   }
+}
+
+void publish_turn_event(TrackerState& state, const Leg& leg, const std::string& node, const IpAddress& host,
+                        const IpAddress& server) {
+  if (leg.admission == Admission::kShed) return;
+  pb::Record& record = state.add_record(leg.id, leg.start);
+  record.set_node(node);
+  pb::EventRecord& event = *record.mutable_event();
+  event.set_kind(get_gap_reason_name(GapReason::kUndecodedTraffic));
+  *event.mutable_range() = to_proto(TimeRange{leg.start - leg.start_delay, leg.start + 1});
+  event.set_source(encode_endpoint({host}));
+  event.set_destination(encode_endpoint({server}));
 }
 
 void publish_event(TrackerState& state, const Leg& leg, const Hop& hop, std::string_view kind,

@@ -28,6 +28,8 @@ std::vector<LinkKey> extract_forwarding_keys(const TrackerState& state, const Si
 uint64_t make_relay_key(const TrackerState& state, const Endpoint& address);
 // The key of the leg whose callee made `offer`, which must have a media section.
 uint64_t make_offer_key(const TrackerState& state, const SessionDescription& offer);
+// The key of a sent leg that found no parent with `parent_key`.
+inline uint64_t make_orphan_key(uint64_t parent_key) { return ~parent_key; }
 // Only the last digits count, because hops rewrite prefixes.
 std::string_view get_number_suffix(std::string_view user);
 

@@ -101,9 +101,6 @@ void report_parent_on_previous_owner(TrackerState& state, const Leg& leg, const 
   }
 }
 
-// The key of a sent leg that found no parent with `parent_key`.
-uint64_t make_orphan_key(uint64_t parent_key) { return ~parent_key; }
-
 void await_late_parent(TrackerState& state, Leg& leg, const InviteKeys& keys) {
   for (const LinkKey& key : keys.parent_keys) {
     if (key.rule == kRelaySession || key.rule > kFromTag) continue;

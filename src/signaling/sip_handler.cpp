@@ -11,6 +11,7 @@
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
+#include "signaling/missing_copies.h"
 #include "signaling/previous_calls.h"
 #include "signaling/sip_address_moves.h"
 
@@ -111,12 +112,6 @@ void add_neighbors(TrackerState& state, Leg& leg, const Hop& hop) {
   }
 }
 
-// WebSocket counts as encrypted, because it may be compressed.
-bool is_encrypted_via(std::string_view via) {
-  return text::starts_with_ignoring_case(via, "SIP/2.0/TLS") ||
-         text::starts_with_ignoring_case(via, "SIP/2.0/WS");
-}
-
 bool is_encrypted_contact(std::string_view contact) {
   const std::string_view uri = get_sip_uri(contact);
   const std::string_view transport = find_sip_parameter(uri, "transport");
@@ -199,6 +194,33 @@ void detect_encrypted_hops(TrackerState& state, Leg& leg, const SipEvent& event)
     if (state.unreadable.has_sent_sip_since(leg.start) ||
         (has_second_side && is_setup_response_with_sdp(leg, event)))
       state.open_gap(leg, kEncryptedOutgoingHop, leg.start);
+  }
+}
+
+// `leg` reflects `event`.
+void check_copies(TrackerState& state, Leg& leg, const SipEvent& event) {
+  if (leg.admission == Admission::kShed) return;
+  record_copy_evidence(state, leg, event);
+  if (!lacks_copies(leg)) return;
+  state.open_gap(leg, OpenGap::Kind::kMissingCopy,
+                 leg.start - leg.start_delay - UnreadableTraffic::kReactionTime);
+  // The gap may have been withdrawn.
+  state.mark_changed(leg);
+}
+
+// TURN over TLS can look like HTTPS, so its server and its client may have media that they do not recognize.
+void check_relayed_candidates(TrackerState& state, const Leg& leg, const SipEvent& event) {
+  const SessionDescription fragment =
+      parse_sdp(event.message.method == SipMethod::kInfo ? find_ice_fragment(event.message) : "");
+  const HopEnd& sender = event.hop.source;
+  const bool is_own_sdp =
+      sender.node == kThisNode && !leg.is_transit && leg.parents.empty() && leg.children.empty();
+  for (const IpAddress& host : (fragment.media.empty() ? event.description : fragment).relayed_hosts) {
+    // A node can add a media relay's candidates with the same type.
+    if (const AddressOwner* owner =
+            sender.node == kNoNode ? state.topology->find_owner(host, state.now) : nullptr)
+      publish_turn_event(state, leg, owner->node, host, host);
+    if (is_own_sdp) publish_turn_event(state, leg, state.options.node, sender.endpoint.address, host);
   }
 }
 
@@ -338,7 +360,9 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   update_dialogs(state, leg, event);
   link_by_dialog(state, leg, event);
   if (leg.admission != Admission::kShed) detect_hidden_caller(state, leg, event);
-  if (hop.is_hep_copy) {
+  check_copies(state, leg, event);
+  check_relayed_candidates(state, leg, event);
+  if (hop.is_hep_copy || leg.copy_evidence.has_copy) {
     withdraw_disproved_gaps(state, leg);
     if (Leg* parent = leg.parents.empty() ? nullptr : state.legs.find_leg(leg.parents[0]))
       withdraw_disproved_gaps(state, *parent);

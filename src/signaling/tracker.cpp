@@ -23,6 +23,7 @@
 #include "signaling/previous_calls.h"
 #include "signaling/refer_subscription.h"
 #include "signaling/relay_handler.h"
+#include "signaling/remote_invites.h"
 #include "signaling/shared_gaps.h"
 #include "signaling/sip_address_moves.h"
 #include "signaling/sip_handler.h"
@@ -68,6 +69,7 @@ class Tracker::Implementation : public MessageSink {
     if (item.has_hep_copy())
       return state_.unreadable.add_hep_copy(state_.get_node_id(sender), state_.now,
                                             item.is_invite_of_receiver());
+    if (item.has_copied_leg()) return remote_invites_.add_peer_item(item);
     if (!item.channel_keys().empty()) return channels_.add_remote_channels(item);
     if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
     evict_shed_legs(state_);
@@ -134,7 +136,7 @@ class Tracker::Implementation : public MessageSink {
 
   void serialize(auto& archive) {
     archive(extractor_, relays_, gateways_, history_, shared_gaps_, channels_, undecoded_, sip_moves_,
-            lookup_, turn_);
+            lookup_, turn_, remote_invites_);
   }
 
  private:
@@ -288,6 +290,8 @@ class Tracker::Implementation : public MessageSink {
                          : nullptr;
           leg && leg->start == owner.leg_start)
         update_refer_subscription(state_, *leg, *sip);
+      if (const Leg* leg = sip->is_initial_invite() ? state_.legs.find_leg(owner.leg) : nullptr)
+        remote_invites_.add_invite(*leg, *sip, hop);
       if (is_hep_copy) turn_.match_leg(owner.leg);
       if (owner.kind != MessageOwner::Kind::kCall) report_missing_tags(*sip);
       return {size, owner};
@@ -366,6 +370,7 @@ class Tracker::Implementation : public MessageSink {
   ChannelHandler channels_{state_};
   CallLookup lookup_{state_, channels_};
   TurnMonitor turn_{state_};
+  RemoteInvites remote_invites_{state_};
   UndecodedTraffic undecoded_{state_};
   SipAddressMoves sip_moves_{state_};
   PacketHistory history_{state_.options.hash_key};

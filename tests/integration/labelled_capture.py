@@ -6,7 +6,7 @@ import random
 import socket
 import struct
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from capture_files import Packet, encode_pcap
@@ -62,7 +62,7 @@ class LabelledCapture:
         cookie, ends = self.make_token(), ((SERVER, 3000), (RELAY, 2223))
         result = {"result": "ok"} | ({"sdp": format_sdp(reply)} if reply else {})
         for delay, hop, fields in (0, ends, command), (0.001, ends[::-1], result):
-            body = "".join(f"{len(text)}:{text}" for field in fields.items() for text in field)
+            body = "".join(f"{len(text)}:{text}" for item in fields.items() for text in item)
             self.send_udp(call, time + delay, *hop, f"{cookie} d{body}e".encode())
 
     def write_case(self, directory: Path, allow_gaps: bool) -> None:
@@ -108,9 +108,12 @@ class Dialog:
     from_number: str = "12025550101"
     to_number: str = "442079460000"
     invite_headers: str = ""
+    offer_lines: str = field(default="", kw_only=True)  # Appended to the SDP of the initial INVITE.
     hep_delay: float | None = None
     hep_clock_offset: float = 0
     hep_stall: tuple[float, float] = (0, 0)  # The copies of this time are sent at its end.
+    omitted_messages: tuple[tuple[str, int], ...] = ()  # The methods and statuses that are not captured.
+    previous_hop: "Dialog | None" = None  # Its Via is in the caller's transactions.
 
     def __post_init__(self) -> None:
         self.branch = self.capture.make_token()
@@ -120,6 +123,8 @@ class Dialog:
 
     def send_message(self, time: float, method: str, status: int = 0, media: Endpoint | None = None,
                      number: int = 1, is_callee_transaction: bool = False) -> None:
+        if (method, status) in self.omitted_messages:
+            return
         is_initial = method in ("INVITE", "CANCEL") and (status, number, is_callee_transaction) == (0, 1, 0)
         parties = [f"<sip:{self.from_number}@example.com>;tag={self.from_tag}",
                    f"<sip:{self.to_number}@example.com>" + ("" if is_initial else f";tag={self.to_tag}")]
@@ -127,11 +132,15 @@ class Dialog:
         ends = [(self.caller, port), (self.callee, port)]
         if is_callee_transaction:
             parties, ends = parties[::-1], ends[::-1]
-        body = format_sdp(media) if media else ""
+        body = format_sdp(media) + self.offer_lines * is_initial if media else ""
         start_line = f"SIP/2.0 {status} Reason" if status else f"{method} sip:{self.to_number}@host SIP/2.0"
+        second_via = ""
+        if self.previous_hop and not is_callee_transaction:
+            previous_transport = "UDP" if self.previous_hop.hep_delay is None else "TLS"
+            second_via = f"Via: SIP/2.0/{previous_transport} {self.previous_hop.caller}\r\n"
         data = (f"{start_line}\r\n"
                 f"Via: SIP/2.0/{transport} {ends[0][0]};branch=z9hG4bK{self.branch}.{number}\r\n"
-                f"From: {parties[0]}\r\nTo: {parties[1]}\r\nCall-ID: {self.call_id}\r\n"
+                f"{second_via}From: {parties[0]}\r\nTo: {parties[1]}\r\nCall-ID: {self.call_id}\r\n"
                 f"CSeq: {number} {method}\r\n{self.invite_headers if is_initial else ''}"
                 f"Content-Type: application/sdp\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode()
         source, destination = ends[::-1] if status else ends

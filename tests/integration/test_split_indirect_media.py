@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 from capture_files import Packet, encode_pcap, read_pcapng
+from labelled_capture import CALLEE, RELAY, SERVER, Dialog, LabelledCapture
 from synthetic_call import PCMU_SECTION, START_SECONDS, SyntheticCall, encode_ip, encode_udp
 from test_split_cases import EXPECTED_FAILURE, parse_time_us, split_manifests
 
@@ -15,6 +16,7 @@ TimedPacket = tuple[float, bytes]
 
 CALLER, GATEWAY, MEDIA_HOST, TURN_HOST = "198.18.0.98", "198.18.0.2", "198.18.0.3", "198.18.3.77"
 TURN_SERVER = (TURN_HOST, 3478)
+RELAY_CANDIDATE = "a=candidate:1 1 UDP 1 {} 52000 typ relay\r\n"
 STUN_COOKIE = 0x2112A442
 ALLOCATE_REQUEST, ALLOCATE_SUCCESS = 0x003, 0x103
 
@@ -52,6 +54,12 @@ def split_nodes(packets: list[TimedPacket], hosts: dict[str, str], directory: Pa
     (directory / "input/topology.json").write_text(json.dumps({"nodes": nodes}))
     return {manifest["call_ids"][0]: Dump(manifest, directory)
             for manifest in split_manifests(directory / "input", directory)}
+
+
+def list_gaps(capture: LabelledCapture, directory: Path) -> list[tuple[str, str]]:
+    capture.write_case(directory, allow_gaps=True)
+    [manifest] = split_manifests(directory / "input", directory / "calls")
+    return [(gap["node"], gap["reason"]) for gap in manifest["gaps"]]
 
 
 def encode_stun(message_type: int, attributes: bytes = b"", transaction: int = 1) -> bytes:
@@ -134,6 +142,31 @@ def test_encrypted_turn_gives_a_gap_if_it_has_media(protocol: str, is_used: bool
         records.append((index / 50, tls if protocol == "tls" else dtls))
     dump = split_nodes(make_relayed_call("a", 20000, 52000) + records, {"gw1": GATEWAY}, tmp_path)["a"]
     assert dump.count_silent_losses("gw1", records) == (0 if is_used else len(records))
+
+
+@pytest.mark.parametrize("is_used", [True, False])
+def test_turn_server_without_its_client_side_has_a_gap(is_used: bool, tmp_path: Path) -> None:
+    """The client uses TLS on port 443, which is not captured."""
+    capture = LabelledCapture()
+    dialog = Dialog(capture, "a", CALLEE, SERVER, offer_lines=RELAY_CANDIDATE.format(RELAY))
+    dialog.send_invite(0, (CALLEE, 4000))
+    dialog.send_answer(1, (SERVER, 6000))
+    capture.send_audio("a", 1.1, 5, (RELAY, 52000) if is_used else (CALLEE, 4000), (SERVER, 6000))
+    capture.send_udp("", 0, (CALLEE, 9), (RELAY, 9), bytes(8))
+    dialog.send_bye(5)
+    assert list_gaps(capture, tmp_path) == [("relay", "undecoded_traffic")] * is_used
+
+
+@pytest.mark.parametrize("is_used", [True, False])
+def test_turn_client_without_media_has_a_gap(is_used: bool, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    dialog = Dialog(capture, "a", SERVER, CALLEE, offer_lines=RELAY_CANDIDATE.format(TURN_HOST))
+    dialog.send_invite(0, (SERVER, 6000))
+    dialog.send_answer(1, (CALLEE, 4000))
+    if not is_used:
+        capture.send_audio("a", 1.1, 5, (SERVER, 6000), (CALLEE, 4000))
+    dialog.send_bye(5)
+    assert list_gaps(capture, tmp_path) == [("server", "undecoded_traffic")] * is_used
 
 
 def test_missed_allocation_beside_a_captured_one_is_in_a_gap(tmp_path: Path) -> None:

@@ -1,0 +1,85 @@
+#include "signaling/missing_copies.h"
+
+#include "protocol/text.h"
+
+namespace callcap::signaling {
+namespace {
+
+using enum SipMethod;
+
+void add_key(std::vector<uint32_t>& keys, uint32_t key) {
+  if (std::ranges::count(keys, key) != 0) return;
+  if (keys.size() == kMaxMessageKeyCount) keys.erase(keys.begin());
+  keys.push_back(key);
+}
+
+}  // namespace
+
+bool is_encrypted_via(std::string_view via) {
+  return text::starts_with_ignoring_case(via, "SIP/2.0/TLS") ||
+         text::starts_with_ignoring_case(via, "SIP/2.0/WS");
+}
+
+void record_copy_evidence(const TrackerState& state, Leg& leg, const SipEvent& event) {
+  const SipMessage& message = event.message;
+  const Hop& hop = event.hop;
+  CopyEvidence& evidence = leg.copy_evidence;
+  const auto make_key = [&](SipMethod method, bool is_request, bool is_sent) {
+    return static_cast<uint32_t>(
+        state.make_key(event.requester, message.sequence_number, method, is_request, is_sent));
+  };
+  const auto expect_message = [&](std::vector<uint32_t>& missing_keys, uint32_t key) {
+    if (std::ranges::count(evidence.captured_keys, key) == 0) add_key(missing_keys, key);
+  };
+  const bool is_success = message.status / 100 == 2;
+  if (message.method == kBye && hop.source.node == kThisNode) {
+    evidence.has_sent_bye |= message.is_request();
+    evidence.has_accepted_bye |= is_success;
+  }
+  if (is_encrypted_via(message.second_via) && message.method != kCancel) {
+    if (message.is_request() && hop.source.node == kThisNode)
+      expect_message(evidence.missing_forwarded_keys,
+                     make_key(message.method, /*is_request=*/true, /*is_sent=*/false));
+    if (is_success && hop.destination.node == kThisNode)
+      expect_message(evidence.missing_forwarded_keys,
+                     make_key(message.method, /*is_request=*/false, /*is_sent=*/true));
+  }
+  if (!is_encrypted_via(message.top_via)) return;
+
+  for (const bool is_sent : {false, true}) {
+    if (message.status / 100 == 1 || !(is_sent ? hop.is_sent_locally() : hop.is_received_locally())) continue;
+    const uint32_t key = make_key(message.method, message.is_request(), is_sent);
+    add_key(evidence.captured_keys, key);
+    std::erase(evidence.missing_keys, key);
+    std::erase(evidence.missing_forwarded_keys, key);
+  }
+  if (!hop.is_hep_copy) return;
+  evidence.has_copy = true;
+  evidence.has_encrypted_answer |= message.method == kInvite && is_success && !hop.is_tapped;
+  const bool is_received = !hop.is_sent_locally();
+  if (!message.is_request()) {
+    expect_message(evidence.missing_keys, make_key(message.method, /*is_request=*/true, is_received));
+  } else if (message.method == kAck) {
+    expect_message(evidence.missing_keys, make_key(kInvite, /*is_request=*/false, is_received));
+  }
+}
+
+bool lacks_copies(const Leg& leg) {
+  const CopyEvidence& evidence = leg.copy_evidence;
+  if (!evidence.has_copy || leg.is_start_missed) return false;
+  if (!evidence.missing_keys.empty()) return true;
+  const auto has_sent_attempt = [&](uint16_t min_status, uint16_t max_status) {
+    return std::ranges::any_of(leg.attempts, [&](const Attempt& attempt) {
+      return attempt.source_host == kThisNode && attempt.status >= min_status && attempt.status <= max_status;
+    });
+  };
+  // A node that changes the Call-ID has the other side of a message in another leg.
+  if (!has_sent_attempt(0, UINT16_MAX) ||
+      std::ranges::count(leg.attempts, kThisNode, &Attempt::destination_host) == 0)
+    return false;
+  const bool lacks_answer = leg.answered_at != 0 && has_sent_attempt(0, 199) && !has_sent_attempt(200, 299);
+  const bool lacks_bye = evidence.has_encrypted_answer && evidence.has_accepted_bye && !evidence.has_sent_bye;
+  return lacks_answer || lacks_bye || !evidence.missing_forwarded_keys.empty();
+}
+
+}  // namespace callcap::signaling

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "signaling/sip_event.h"
+
+// Detects that HEP copies only some messages of an encrypted hop, from the messages that imply others.
+namespace callcap::signaling {
+
+// WebSocket counts as encrypted, because it may be compressed.
+bool is_encrypted_via(std::string_view via);
+
+void record_copy_evidence(const TrackerState& state, Leg& leg, const SipEvent& event);
+// The result can change to false when a late copy arrives.
+bool lacks_copies(const Leg& leg);
+
+}  // namespace callcap::signaling

@@ -1,0 +1,58 @@
+"""Runs `callcap split` on TLS hops whose HEP copies are incomplete, or reach only one of two nodes."""
+
+from pathlib import Path
+
+import pytest
+from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
+from test_split_cases import split_manifests
+
+DIALOG_MESSAGES = ("ACK", 0), ("BYE", 0), ("BYE", 200)
+
+
+def list_gap_reasons(capture: LabelledCapture, directory: Path) -> list[set[str]]:
+    capture.write_case(directory, allow_gaps=True)
+    return [{gap["reason"] for gap in manifest["gaps"]}
+            for manifest in split_manifests(directory / "input", directory / "calls")]
+
+
+def send_call(incoming: Dialog, outgoing: Dialog) -> None:
+    incoming.send_invite(0, (CALLER, 4000))
+    outgoing.send_invite(0.01, (CALLER, 4002))
+    outgoing.send_message(1, "INVITE", 200, (CALLEE, 4000))
+    incoming.send_answer(1.01, (CALLEE, 4002))
+    outgoing.send_message(1.04, "ACK")
+    for time, dialog, status in (5, incoming, 0), (5.01, outgoing, 0), (5.02, outgoing, 200):
+        dialog.send_message(time, "BYE", status, number=2)
+    incoming.send_message(5.03, "BYE", 200, number=2)
+
+
+@pytest.mark.parametrize("delay", [0.001, 3, 20])
+@pytest.mark.parametrize(("is_caller_encrypted", "omitted"), [
+    (True, ()), (True, DIALOG_MESSAGES), (True, (("INVITE", 0),)), (True, (("INVITE", 200),)),
+    *((True, (message,)) for message in DIALOG_MESSAGES),
+    (False, ()), (False, DIALOG_MESSAGES), (False, (("INVITE", 200),)), (False, (("BYE", 0),))], ids=str)
+def test_message_without_a_copy_gives_a_gap(is_caller_encrypted: bool, omitted: tuple, delay: float,
+                                            tmp_path: Path) -> None:
+    capture, names = LabelledCapture(), ("call-1", "caller-tag", "callee-tag")
+    incoming = Dialog(capture, "a", CALLER, SERVER, *names)
+    outgoing = Dialog(capture, "a", SERVER, CALLEE, *names, previous_hop=incoming)
+    encrypted = incoming if is_caller_encrypted else outgoing
+    encrypted.hep_delay, encrypted.omitted_messages = delay, omitted
+    send_call(incoming, outgoing)
+    [reasons] = list_gap_reasons(capture, tmp_path)
+    assert reasons & {"encrypted", "start_of_input"} if omitted else not reasons
+
+
+@pytest.mark.parametrize("delay", [0.001, 3])
+@pytest.mark.parametrize("hosts", [(SERVER, RELAY, CALLEE), (CALLER, RELAY, SERVER)])
+@pytest.mark.parametrize(("named_call_id", "expected_reasons"),
+                         [("parent-1", {"ambiguous"}), ("other-1", set())])
+def test_both_legs_of_a_b2bua_without_copies_have_gaps(named_call_id: str, expected_reasons: set[str],
+                                                       hosts: tuple, delay: float, tmp_path: Path) -> None:
+    """The B2BUA runs on RELAY, and only SERVER has copies of the TLS between them."""
+    capture = LabelledCapture()
+    incoming = Dialog(capture, "a", *hosts[:2], "parent-1")
+    outgoing = Dialog(capture, "a", *hosts[1:], invite_headers=f"X-CID: {named_call_id}\r\n")
+    (incoming if hosts[0] == SERVER else outgoing).hep_delay = delay
+    send_call(incoming, outgoing)
+    assert list_gap_reasons(capture, tmp_path) == [expected_reasons] * 2
