@@ -73,7 +73,8 @@ void defer_link(TrackerState& state, Leg& leg, const LinkKey& key, const std::ve
   // It probably joins an established call.
   if (candidates[0]->answered_at != 0 && awaits_late_copies(state, leg, *candidates[0], key))
     leg.is_refusable = false;
-  const Timestamp call_start = std::ranges::min(candidates, {}, &Leg::call_start)->call_start;
+  const Timestamp call_start =
+      std::min(leg.start, std::ranges::min(candidates, {}, &Leg::call_start)->call_start);
   publish_gap(state, leg, {call_start - kSecond, state.now + 1}, kUnlinkedLegReason, kMessage);
   if (key.needs_outcome && leg.admission != Admission::kShed)
     state.output.records.back().mutable_gap()->set_key(make_candidate_gap_key(state, leg));
@@ -174,7 +175,22 @@ void link_earlier_children(TrackerState& state, Leg& leg, const SipEvent& event)
         child->start + kMaxHepDelay < state.now)
       continue;
     const bool follows_invite = child->start > send_time - kOrderingMargin;
-    if (!follows_invite && (!child->parent_candidates.legs.empty() || !child->is_active())) continue;
+    // A fast clock hides the delay of the copy.
+    const auto is_strong_key = [&](const LinkKey& key) {
+      return state.legs.get_link_index().has_key(leg, key.key) &&
+             may_link_without_times(state, *child, leg, key);
+    };
+    if (!follows_invite && !child->parent_candidates.legs.empty()) continue;
+    if (!follows_invite && !child->is_active()) {
+      const auto key = std::ranges::find_if(child->unmatched_keys, is_strong_key);
+      // The parent of `child` is among its children if it adopted that leg as a relay session.
+      if (key == child->unmatched_keys.end() || !child->children.empty()) continue;
+      if (!is_only_use_of_call_id(state, leg, *key, child->start - kTransactionTimeout)) {
+        key->needs_outcome = true;
+        defer_link(state, *child, *key, {&leg});
+        continue;
+      }
+    }
     const Attempt& invite = child->attempts.front();
     const SipEvent sent{
         event.message,
@@ -328,7 +344,8 @@ void discard_outlived_candidates(TrackerState& state, Leg& leg) {
     const Leg* candidate = state.legs.find_leg(id);
     return candidate && state.signaling_loss_end < leg.start && has_outlived_parent(state, leg, *candidate);
   };
-  if (!leg.parent_candidates.key.needs_outcome ||
+  const LinkKey& key = leg.parent_candidates.key;
+  if (!key.needs_outcome || key.rule < kPrefixedFromTag ||
       !std::ranges::all_of(leg.parent_candidates.legs, is_outlived))
     return;
   withdraw_candidate_gaps(state, leg);

@@ -104,6 +104,14 @@ class ParentSearch {
     std::vector<Leg*> candidates = state_.legs.get_link_index().find_legs(key_.key);
     std::erase_if(candidates, [&](const Leg* leg) { return !leg->is_active() || !may_be_parent(*leg); });
     if (candidates.empty() && hop_.copy_delay != 0) candidates = list_ended_candidates();
+    if (candidates.empty() && hop_.is_hep_copy) {
+      if (std::vector<Leg*> legs = list_recently_ended_legs(); !legs.empty()) {
+        if (legs.size() == 1 && !legs[0]->is_started_by_copy &&
+            is_only_use_of_call_id(state_, *legs[0], key_, legs[0]->start))
+          return {legs[0]};
+        return {.candidates = std::move(legs), .needs_outcome = true};
+      }
+    }
     if (candidates.empty() && is_from_tag(key_.rule))
       return {.candidates = list_answered_legs(), .needs_outcome = true};
     if (candidates.empty() && (key_.rule == kCallIdSuffix || key_.rule == kParentHeader))
@@ -151,6 +159,16 @@ class ParentSearch {
           (!is_shared_value(state_, key_, *leg) || has_same_numbers(child_, *leg)))
         legs.push_back(leg);
     }
+    return legs;
+  }
+
+  // With a wrong clock, a copy can have been sent at any time in the last kMaxHepDelay.
+  std::vector<Leg*> list_recently_ended_legs() const {
+    std::vector<Leg*> legs = list_ended_legs();
+    std::erase_if(legs, [&](const Leg* leg) {
+      return leg == &child_ || leg->end + kMaxHepDelay < state_.now || !has_received_invite(*leg, false) ||
+             !may_link_without_times(state_, child_, *leg, key_);
+    });
     return legs;
   }
 
@@ -343,6 +361,18 @@ bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& par
   };
   return key.needs_outcome || (is_shared_value(state, key, parent) && !has_common_number(child, parent) &&
                                std::ranges::none_of(parent.children, shares_number));
+}
+
+bool may_link_without_times(const TrackerState& state, const Leg& child, const Leg& parent,
+                            const LinkKey& key) {
+  if (key.rule == kCallId || key.rule == kRelaySession || key.rule > kCiscoGuid) return false;
+  return is_named(state, key, parent) || (key.is_generated && has_same_numbers(child, parent));
+}
+
+bool is_only_use_of_call_id(const TrackerState& state, const Leg& parent, const LinkKey& key,
+                            Timestamp start) {
+  return is_named(state, key, parent) && parent.previous_calls.empty() && state.signaling_loss_end < start &&
+         state.legs.get_alias_index().count_legs(parent.id.call_id_hash) == 1;
 }
 
 bool awaits_answer_of_caller(const Leg& leg) {

@@ -29,6 +29,12 @@ bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& par
 // True if HEP copies may yet show that `parent` had ended, and that `key` of `child` names the next call with
 // its Call-ID.
 bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key);
+// True if `key` suggests a link although the times of a HEP copy contradict it.
+bool may_link_without_times(const TrackerState& state, const Leg& child, const Leg& parent,
+                            const LinkKey& key);
+// True if `key` names `parent`, and no other call has had that Call-ID on this node since `start`.
+bool is_only_use_of_call_id(const TrackerState& state, const Leg& parent, const LinkKey& key,
+                            Timestamp start);
 // True if the callee has made an offer in a response, and the caller has not answered it.
 bool awaits_answer_of_caller(const Leg& leg);
 // False if the relay may have given the leg's addresses to another call.

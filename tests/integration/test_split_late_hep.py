@@ -43,13 +43,16 @@ def test_late_copies_keep_calls_with_one_call_id_apart(delay: int, pause: int, h
     capture.assert_dumps(tmp_path)
 
 
+@pytest.mark.parametrize("clock_offset", [0, -4, 8, 20])
 @pytest.mark.parametrize("delays", [(20, None), (None, 20)])
-def test_call_that_ends_before_its_copies_arrive_is_linked(delays: tuple, tmp_path: Path) -> None:
+def test_call_that_ends_before_its_copies_arrive_is_linked(delays: tuple, clock_offset: int,
+                                                           tmp_path: Path) -> None:
     capture = LabelledCapture()
     incoming = Dialog(capture, "a", CALLER, SERVER, "parent-1", hep_delay=delays[0])
     outgoing = Dialog(capture, "a", SERVER, CALLEE, invite_headers="X-CID: parent-1\r\n", hep_delay=delays[1])
+    incoming.hep_clock_offset = outgoing.hep_clock_offset = clock_offset
     send_call(incoming, outgoing, 0, SERVER)
-    capture.assert_dumps(tmp_path)
+    capture.assert_dumps(tmp_path, allow_gaps=clock_offset != 0)
 
 
 @pytest.mark.parametrize(("delay", "clock_offset"),
