@@ -198,8 +198,10 @@ class FileLabeler:
     def is_chance_match(self, unix_time, input_frame):
         """True if an announcement is due, and the relay forwards the stream of `input_frame` unchanged."""
         relay_host = frames.get_destination(input_frame)[0]
+        # Many calls share CONSTANT_SSRC, so only an equal payload identifies a copy of such a stream.
+        key_range = slice(50, None if int.from_bytes(input_frame[50:54]) == CONSTANT_SSRC else 54)
         return unix_time < self.play_command_time + MAX_ANNOUNCEMENT_DELAY_SECONDS and any(
-            frame[50:54] == input_frame[50:54] and frames.get_source(frame)[0] == relay_host
+            frame[key_range] == input_frame[key_range] and frames.get_source(frame)[0] == relay_host
             for frame, _ in self.recent_frames
         )
 

@@ -4,16 +4,19 @@ import copy
 import datetime
 import json
 import shutil
+import struct
 from collections import Counter
 from types import SimpleNamespace
 
 import pytest
-from synthetic_call import SyntheticCall
+from synthetic_call import SyntheticCall, encode_udp
 
 from tests.carrier.capture_files import read_dumps
 from tests.carrier.findings import find_wrong_findings
 from tests.carrier.frames import get_protocol_name
 from tests.carrier.judge import CallJudge
+from tests.carrier.labels import FileLabeler, SentPackets
+from tests.carrier.media import CONSTANT_SSRC
 from tests.carrier.recording import Recording
 from tests.carrier.report import Report
 from tools.harness.processes import CALLCAP, REPOSITORY_ROOT, run_command
@@ -58,6 +61,19 @@ def test_exact_dumps_have_no_violation(calls):
 def test_packet_of_other_call_is_foreign(calls):
     calls.faulty.packets.append(calls.healthy.rtp_packet)
     assert calls.faulty.get_categories() == {"foreign_packet"}
+
+
+def test_transcoded_stream_is_labelled_while_another_call_with_its_ssrc_is_forwarded() -> None:
+    def make_rtp_frame(source: str, destination: str, ssrc: int, payload: bytes) -> bytes:
+        header = struct.pack("!BBHII", 0x80, 0, 0, 0, ssrc)
+        return bytes(14) + encode_udp((source, 20000), (destination, 20000), header + payload)
+
+    phone, relay, gateway = "198.18.0.1", "198.18.0.2", "198.18.0.3"
+    labeler = FileLabeler(SentPackets({}))
+    labeler.recent_frames.append((make_rtp_frame(relay, gateway, CONSTANT_SSRC, b"forwarded"), 1))
+    labeler.recent_frames.append((make_rtp_frame(phone, relay, CONSTANT_SSRC, b"input"), 2))
+    output_frame = make_rtp_frame(relay, gateway, 7, b"output")
+    assert labeler.find_call(labeler.play_command_time, output_frame) == 2
 
 
 def test_changed_byte_is_foreign_packet_and_silent_loss(calls):

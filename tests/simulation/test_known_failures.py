@@ -29,7 +29,7 @@ def test_call_in_progress_is_not_sealed_while_its_nodes_are_down() -> None:
 
 
 def test_stale_sender_with_another_codec_enters_no_dump() -> None:
-    assert run_plan(DIRECTORY / "8019823.json", 8019823)["violations"] == []
+    assert list_failures([run_plan(DIRECTORY / "8019823.json", 8019823)], max_withheld_share=0.011) == []
 
 
 @EXPECTED_FAILURE
@@ -38,7 +38,7 @@ def test_stale_sender_with_another_codec_is_rarely_withheld() -> None:
 
 
 def test_withheld_stream_that_outlasts_its_call_gives_no_needless_gap() -> None:
-    assert run_plan(DIRECTORY / "6015090.json", 6015090)["violations"] == []
+    assert list_failures([run_plan(DIRECTORY / "6015090.json", 6015090)], max_withheld_share=0.0012) == []
 
 
 @EXPECTED_FAILURE
