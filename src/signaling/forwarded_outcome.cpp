@@ -69,7 +69,7 @@ class OutcomeComparison {
     const bool is_abandoned =
         has_failed(child) || (child.end != 0 && child.end + kForwardingWindow < state_.now);
     return has_sibling(child, parent_.children, [&](const Leg& sibling) {
-      if (key.is_generated && is_abandoned && is_start_forwarded(child) &&
+      if (key.is_generated && is_abandoned &&
           (std::abs(sibling.start - child.start) <= kOutcomeWindow ||
            is_followed_by(find_last_failure(child), get_start(sibling), kForwardingWindow)))
         return true;

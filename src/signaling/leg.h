@@ -212,9 +212,12 @@ struct LinkKey {
   bool is_placeholder = false;  // The value does not look generated, as with "<null>" or "unknown".
   bool is_generated = false;    // The value has a long random part.
   bool needs_outcome = false;   // Equal numbers do not prove the link; see forwarded_outcome.h.
+  bool is_from_relay = false;   // The named Call-ID is that of the relay session with the leg's address.
 
   auto operator<=>(const LinkKey&) const = default;
-  void serialize(auto& archive) { archive(rule, key, is_placeholder, is_generated, needs_outcome); }
+  void serialize(auto& archive) {
+    archive(rule, key, is_placeholder, is_generated, needs_outcome, is_from_relay);
+  }
 };
 
 // The legs that `key` matched, if it proved none to be the parent.

@@ -40,8 +40,8 @@ uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::st
   return state.make_key("transfer", transferee, get_number_suffix(get_sip_user(target)));
 }
 
-void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, LinkRule rule) {
-  link_legs(state, leg, parent, get_rule_name(rule));
+void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, const LinkKey& key) {
+  link_legs(state, leg, parent, get_rule_name(key.is_from_relay ? kRelaySession : key.rule));
   if (!std::exchange(parent.is_transit, true)) state.mark_changed(parent);
   for (Leg* linked : {&leg, &parent}) withdraw_disproved_gaps(state, *linked);
 }
@@ -142,7 +142,7 @@ void link_sent_leg(TrackerState& state, Leg& leg, const SipEvent& event, const I
       state.admission.set_leg_counted(leg, false);
       leg.ancestry = {leg.id};
     }
-    return link_to_parent(state, leg, *match.parent, key.rule);
+    return link_to_parent(state, leg, *match.parent, key);
   }
   if (!leg.parent_candidates.legs.empty()) return;
   if (!candidates.empty() && leg.parents.empty() && !find_named_dialog(state, keys.replaced_dialog))
@@ -324,6 +324,20 @@ void revoke_received_addresses(TrackerState& state, const Leg& leg, const SipEve
   }
 }
 
+// `leg` has an address of `session`, which an earlier attempt has adopted. A late HEP copy may yet show that
+// the session's Call-ID is that of the parent of both.
+void await_session_invite(TrackerState& state, Leg& leg, const Leg& session, bool is_current) {
+  const Leg* first = session.parents.empty() ? nullptr : state.legs.find_leg(session.parents[0]);
+  if (!first || first == &leg || !leg.parents.empty() || !holds_relay_addresses(state, session)) return;
+  if (!is_current && get_number_suffix(first->from_number) != get_number_suffix(leg.from_number) &&
+      get_number_suffix(first->to_number) != get_number_suffix(leg.to_number))
+    return;
+  const LinkKey key{
+      .rule = kParentHeader, .key = state.make_key(kCallId, session.call_id), .is_from_relay = true};
+  if (!state.legs.get_link_index().has_key(leg, make_orphan_key(key.key)))
+    await_late_parent(state, leg, {.parent_keys = {key}});
+}
+
 // Adopts a control session that does not use the Call-ID, such as one of MGCP.
 void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event) {
   for (const SdpMedia& media : event.description.media) {
@@ -333,6 +347,8 @@ void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event)
       const bool is_current = holds_relay_addresses(state, *session) &&
                               session->last_signaling_time + kRelayReplyWindow > leg.start;
       if (!session->has_sip && is_current) link_legs(state, *session, leg, get_rule_name(kRelaySession));
+      if (!session->has_sip && event.message.is_initial_invite())
+        await_session_invite(state, leg, *session, is_current);
     }
   }
 }
@@ -357,7 +373,7 @@ void retry_link(TrackerState& state, Leg& leg) {
   if (!parent) return discard_outlived_candidates(state, leg);
   const LinkKey key = std::exchange(leg.parent_candidates, {}).key;
   leg.is_linked_by_outcome = may_be_constant(state, leg, *parent, key);
-  link_to_parent(state, leg, *parent, key.rule);
+  link_to_parent(state, leg, *parent, key);
   retry_child_links(state, *parent);
 }
 

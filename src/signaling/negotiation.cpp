@@ -48,6 +48,13 @@ uint64_t hash_addresses(const std::vector<SdpMedia>& media) {
   return hash;
 }
 
+// Has one bit for each section, which is SdpMedia::is_sendrecv.
+uint32_t get_direction_mask(const std::vector<SdpMedia>& media) {
+  uint32_t mask = 0;
+  for (const SdpMedia& section : media) mask = mask << 1 | section.is_sendrecv;
+  return mask;
+}
+
 // `media` is the SDP of a response to the pending INVITE of `requester`.
 void add_invite_answer(Negotiation& negotiation, DialogRole requester, std::vector<SdpMedia> media,
                        bool is_final) {
@@ -55,6 +62,14 @@ void add_invite_answer(Negotiation& negotiation, DialogRole requester, std::vect
   const DialogRole responder = get_opposite(requester);
   const uint64_t hash = hash_addresses(media);
   const bool is_repeated = std::exchange(negotiation.get_party(requester).invite_answer_hash, hash) == hash;
+  const uint32_t directions = get_direction_mask(media);
+  // A repetition does not suspend media that an UPDATE has activated.
+  if (std::exchange(negotiation.get_party(requester).invite_answer_directions, directions) == directions &&
+      is_repeated) {
+    const std::vector<SdpMedia>& current = negotiation.get_party(responder).media;
+    for (size_t index = 0; index < std::min(media.size(), current.size()); ++index)
+      media[index].is_sendrecv |= current[index].is_sendrecv;
+  }
   if (!is_repeated || hash == hash_addresses(negotiation.get_party(responder).media))
     return negotiation.add_answer(responder, std::move(media));
   // An UPDATE has replaced this answer. A party may ignore the repetition (RFC 6337) or return to it.

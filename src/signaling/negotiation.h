@@ -28,7 +28,8 @@ struct Negotiation {
     std::vector<SdpMedia> ice_fragments;  // Their candidates also apply to later SDP of the same ICE session.
     // The party's INVITE without a final response, during which PRACK and UPDATE can occur.
     int64_t pending_invite_number = -1;
-    uint64_t invite_answer_hash = 0;  // Of the media addresses in the latest response to that INVITE.
+    uint64_t invite_answer_hash = 0;        // Of the media addresses in the latest response to that INVITE.
+    uint32_t invite_answer_directions = 0;  // Of that response; see get_direction_mask.
     // Both parties' `media` before a provisional answer to that INVITE changed an established session.
     std::vector<std::vector<SdpMedia>> media_before_invite;
     // A retry on another route has the same CSeq (RFC 3263), so a rejected transaction may yet succeed.
@@ -46,7 +47,7 @@ struct Negotiation {
       archive(signaling, media, offered_media, sequence_number, is_transaction_complete, is_relay,
               ice_fragments, pending_invite_number, invite_answer_hash, media_before_invite,
               is_transaction_rejected, rejected_offer, transactions, obsolete_transaction_count,
-              overlapping_transaction, overlapping_offer);
+              overlapping_transaction, overlapping_offer, invite_answer_directions);
     }
   };
 

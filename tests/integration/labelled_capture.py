@@ -122,7 +122,7 @@ class Dialog:
         self.capture.call_ids[self.call].add(self.call_id)
 
     def send_message(self, time: float, method: str, status: int = 0, media: Endpoint | None = None,
-                     number: int = 1, is_callee_transaction: bool = False) -> None:
+                     number: int = 1, is_callee_transaction: bool = False, sdp_lines: str = "") -> None:
         if (method, status) in self.omitted_messages:
             return
         is_initial = method in ("INVITE", "CANCEL") and (status, number, is_callee_transaction) == (0, 1, 0)
@@ -132,7 +132,7 @@ class Dialog:
         ends = [(self.caller, port), (self.callee, port)]
         if is_callee_transaction:
             parties, ends = parties[::-1], ends[::-1]
-        body = format_sdp(media) + self.offer_lines * is_initial if media else ""
+        body = format_sdp(media) + sdp_lines if media else ""
         start_line = f"SIP/2.0 {status} Reason" if status else f"{method} sip:{self.to_number}@host SIP/2.0"
         second_via = ""
         if self.previous_hop and not is_callee_transaction:
@@ -152,7 +152,7 @@ class Dialog:
         self.capture.send_udp(self.call, time, source, destination, data)
 
     def send_invite(self, time: float, media: Endpoint) -> None:
-        self.send_message(time, "INVITE", media=media)
+        self.send_message(time, "INVITE", media=media, sdp_lines=self.offer_lines)
         self.send_message(time + 0.001, "INVITE", 100)
 
     def send_answer(self, time: float, media: Endpoint) -> None:

@@ -70,6 +70,39 @@ def test_abandoned_attempt_joins_the_call(status: int, second_start: float, fina
     capture.assert_dumps(tmp_path)
 
 
+@pytest.mark.parametrize(("status", "second_start"), [(302, 4.01), (407, 3.002), (486, 3.002)])
+def test_abandoned_attempt_after_a_menu_joins_the_call(status: int, second_start: float,
+                                                       tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    incoming, first, second = (make_dialog(capture, "a", "icid", value) for value in (True, False, False))
+    first.send_invite(3, (SERVER, 6004))
+    first.send_message(4, "INVITE", status)
+    for dialog, start, end, media in (incoming, 0, 9, MEDIA[:2]), (second, second_start, 9.02, MEDIA[2:]):
+        dialog.send_invite(start, media[0])
+        dialog.send_answer(start + 2, media[1])
+        capture.send_audio("a", start + 2.055, 9, *media)
+        dialog.send_bye(end)
+    capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("is_callee_update", [False, True])
+@pytest.mark.parametrize("direction", ["inactive", "sendonly"])
+def test_repeated_answer_does_not_restore_its_direction(direction: str, is_callee_update: bool,
+                                                        tmp_path: Path) -> None:
+    capture, lines = LabelledCapture(), f"a={direction}\r\n"
+    dialog = Dialog(capture, "a", CALLER, SERVER)
+    dialog.send_invite(0, MEDIA[0])
+    dialog.send_message(0.5, "INVITE", 183, MEDIA[1], sdp_lines=lines)
+    dialog.send_message(1, "UPDATE", 0, MEDIA[is_callee_update], 2, is_callee_update)
+    dialog.send_message(1.02, "UPDATE", 200, MEDIA[not is_callee_update], 2, is_callee_update)
+    dialog.send_message(2, "INVITE", 200, MEDIA[1], sdp_lines=lines)
+    dialog.send_message(2.02, "ACK")
+    dialog.send_bye(20)
+    capture.write_case(tmp_path, allow_gaps=False)
+    [manifest] = split_manifests(tmp_path / "input", tmp_path / "calls")
+    assert {finding["kind"] for finding in manifest["findings"]} == {"no_audio"}
+
+
 def test_from_tag_links_a_leg_that_follows_an_announcement(tmp_path: Path) -> None:
     capture = LabelledCapture()
     for is_incoming, start, end, media in (True, 0, 14.02, MEDIA[:2]), (False, 2.003, 14, MEDIA[2:]):

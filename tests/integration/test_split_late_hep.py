@@ -148,7 +148,7 @@ def test_corrected_clock_is_no_delay(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize(("delay", "has_header"), [
     (0.001, True), (0.03, True), (1.5, True), (20, True), (0.001, False), (0.03, False),
-    pytest.param(1.5, False, marks=EXPECTED_FAILURE)])
+    (1.5, False), (20, False)])
 def test_failover_before_a_late_copy_has_the_status_of_the_caller(delay: float, has_header: bool,
                                                                   tmp_path: Path) -> None:
     capture, header = LabelledCapture(), "X-CID: parent-1\r\n" * has_header
