@@ -22,6 +22,8 @@ RangeSet get_talk_times(const pb::Manifest& manifest) {
     if (record.stream().protocol() == "rtp")
       last_media_time = std::max(last_media_time, record.stream().range().end());
   }
+  // A sender can outlast a call whose end only another leg or a relay has seen.
+  if (manifest.end() != 0) last_media_time = std::min(last_media_time, manifest.end());
   RangeSet times;
   if (originator.answered_at() != 0)
     times.add_range({originator.answered_at(), get_conversation_end(originator, last_media_time)});
@@ -58,21 +60,16 @@ RangeSet get_gap_times(const pb::Manifest& manifest, std::string_view node) {
   return times;
 }
 
-RangeSet get_uncounted_times(const pb::Manifest& manifest, std::string_view node) {
-  constexpr int64_t kMaxUncountedPacketCount = 5;
-  const auto has_late_packets = [&](const pb::Record& record) {
-    return !record.fragment().resolved_gap_keys().empty() && includes_node(node, record.node());
-  };
-  if (std::ranges::none_of(manifest.fragments(), has_late_packets)) return {};
+int64_t count_media_packets(const pb::Manifest& manifest,
+                            const std::function<bool(const pb::Record&)>& is_included) {
   // By slice, node, leg, incarnation, track key and variant. A takeover can store a shorter version of a
   // track.
   std::map<std::tuple<int64_t, std::string_view, LegId, uint64_t, uint32_t, uint32_t>, uint32_t>
       packet_counts;
-  int64_t uncounted_count = 0;
-  std::vector<TimeRange> ranges;
+  int64_t total_count = 0;
   for (const pb::Record& record : manifest.fragments()) {
     const pb::FragmentRecord& fragment = record.fragment();
-    if (!includes_node(node, record.node())) continue;
+    if (!is_included(record)) continue;
     for (int index = 0; index < std::min(fragment.track_keys_size(), fragment.track_packet_counts_size());
          ++index) {
       if (fragment.track_keys(index) % 2 != 0) continue;
@@ -80,12 +77,28 @@ RangeSet get_uncounted_times(const pb::Manifest& manifest, std::string_view node
           packet_counts[{fragment.slice(), record.node(), from_proto(record.leg()), fragment.incarnation(),
                          fragment.track_keys(index), get_track_variant(fragment, index)}];
       count = std::max(count, fragment.track_packet_counts(index));
-      ranges.push_back(get_slice_range(fragment.slice()));
     }
     for (const pb::FragmentRecord::PacketRun& run : fragment.omitted_runs())
-      uncounted_count -= run.end_index() - run.start_index();
+      total_count -= run.end_index() - run.start_index();
   }
-  for (const auto& [track, count] : packet_counts) uncounted_count += count;
+  for (const auto& [track, count] : packet_counts) total_count += count;
+  return total_count;
+}
+
+RangeSet get_uncounted_times(const pb::Manifest& manifest, std::string_view node) {
+  constexpr int64_t kMaxUncountedPacketCount = 5;
+  const auto has_late_packets = [&](const pb::Record& record) {
+    return !record.fragment().resolved_gap_keys().empty() && includes_node(node, record.node());
+  };
+  if (std::ranges::none_of(manifest.fragments(), has_late_packets)) return {};
+  const auto is_of_node = [&](const pb::Record& record) { return includes_node(node, record.node()); };
+  int64_t uncounted_count = count_media_packets(manifest, is_of_node);
+  std::vector<TimeRange> ranges;
+  for (const pb::Record& record : manifest.fragments()) {
+    if (is_of_node(record) &&
+        std::ranges::any_of(record.fragment().track_keys(), [](uint32_t key) { return key % 2 == 0; }))
+      ranges.push_back(get_slice_range(record.fragment().slice()));
+  }
   for (const pb::Record& record : manifest.streams()) {
     if (includes_node(node, record.node()))
       uncounted_count -=

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/address.h"
 #include "base/range_algebra.h"
 #include "proto/manifest.pb.h"
@@ -39,5 +41,9 @@ bool is_handover(const pb::Record& left, const pb::Record& right);
 // True if `stream` is RTCP from the host of `sender` to the port of `receiver` or the next one. Both are the
 // encoded endpoints of RTP.
 bool is_rtcp_between(const pb::StreamRecord& stream, const std::string& sender, const std::string& receiver);
+
+// Counts the distinct packets in the media tracks of the fragments that satisfy `is_included`.
+int64_t count_media_packets(const pb::Manifest& manifest,
+                            const std::function<bool(const pb::Record&)>& is_included);
 
 }  // namespace callcap

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/hash.h"
+#include "findings/stream_records.h"
 #include "fragment/fragment.h"
 #include "records/conversions.h"
 #include "records/gap_reason.h"
@@ -72,24 +73,22 @@ std::map<int64_t, Content> list_reduced_slices(const pb::Manifest& manifest) {
 
 void remove_media_tracks(pb::Manifest& manifest, Content content) {
   const std::map<int64_t, Content> slices = list_reduced_slices(manifest);
-  uint64_t packet_count = manifest.packet_count();
+  const auto is_reduced = [&](const pb::Record& record) {
+    const auto slice = slices.find(record.fragment().slice());
+    return slice != slices.end() && slice->second >= content;
+  };
+  const uint64_t removed_count = count_media_packets(manifest, is_reduced);
+  manifest.set_packet_count(manifest.packet_count() - std::min(manifest.packet_count(), removed_count));
   for (pb::Record& record : *manifest.mutable_fragments()) {
+    if (!is_reduced(record)) continue;
     pb::FragmentRecord& fragment = *record.mutable_fragment();
-    const auto slice = slices.find(fragment.slice());
-    if (slice == slices.end() || slice->second < content) continue;
     for (int index = std::min(fragment.track_keys_size(), fragment.track_packet_counts_size());
          index-- > 0;) {
       if (fragment.track_keys(index) % 2 != 0) continue;
-      for (const pb::FragmentRecord::PacketRun& run : fragment.omitted_runs()) {
-        if (run.track_key() == fragment.track_keys(index))
-          packet_count += run.end_index() - run.start_index();
-      }
-      packet_count -= std::min<uint64_t>(packet_count, fragment.track_packet_counts(index));
       fragment.mutable_track_keys()->erase(fragment.track_keys().begin() + index);
       fragment.mutable_track_packet_counts()->erase(fragment.track_packet_counts().begin() + index);
     }
   }
-  manifest.set_packet_count(packet_count);
 }
 
 void report_expired_media(pb::Manifest& manifest) {

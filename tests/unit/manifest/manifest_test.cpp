@@ -11,6 +11,7 @@
 #include "manifest/lost_state.h"
 #include "manifest/manifest_id.h"
 #include "manifest/manifest_json.h"
+#include "manifest/media_expiry.h"
 #include "manifest/timeouts.h"
 #include "unit/manifest/test_records.h"
 
@@ -803,6 +804,24 @@ TEST_F(ManifestTest, RevisionFollowsTracksAndGapsButNotLocations) {
   EXPECT_EQ(longer.packet_count(), 1501u);
   set_coverage("relay", {{0, 40}});
   EXPECT_NE(build_single_manifest().revision(), longer.revision());
+}
+
+TEST_F(ManifestTest, TwoVersionsOfAnExpiredTrackAreSubtractedOnce) {
+  add_answered_call(30);
+  add_bye(30);
+  for (const uint32_t signaling_key : {101, 103}) {
+    pb::FragmentRecord& fragment =
+        *records.emplace_back(leg.make_fragment("relay", get_time(5))).mutable_fragment();
+    fragment.mutable_location()->set_content(pb::BlockLocation::SIGNALING);
+    fragment.add_track_keys(100);
+    fragment.add_track_packet_counts(signaling_key);
+    fragment.add_track_keys(signaling_key);
+    fragment.add_track_packet_counts(2);
+  }
+  pb::Manifest manifest = build_single_manifest();
+  ASSERT_EQ(manifest.packet_count(), 1500u + 103 + 4);
+  report_expired_media(manifest);
+  EXPECT_EQ(manifest.packet_count(), 1500u + 4);
 }
 
 TEST_F(ManifestTest, MediaTrackInTwoLegsCountsOnceUnlessItIsDivided) {
