@@ -1,5 +1,6 @@
 #include "findings/leg_roles.h"
 
+#include <ranges>
 #include <set>
 
 #include "findings/stream_records.h"
@@ -17,13 +18,35 @@ bool is_never_two_way(const pb::LegRecord& leg) {
          (leg.holds(0).end() == 0 || (leg.end() != 0 && leg.holds(0).end() >= leg.end() - kTolerance));
 }
 
-bool has_audio_from(const pb::Manifest& manifest, const pb::ManifestLeg& leg, pb::StreamRecord::Party party) {
-  return std::ranges::any_of(manifest.streams(), [&](const pb::Record& record) {
+// Returns the times at which `party` of `leg` sends streams of at least `min_packet_count` packets.
+RangeSet get_audio_times(const pb::Manifest& manifest, const pb::ManifestLeg& leg,
+                         pb::StreamRecord::Party party, uint64_t min_packet_count = 1) {
+  RangeSet times;
+  for (const pb::Record& record : manifest.streams()) {
     const pb::StreamRecord& stream = record.stream();
-    return stream.protocol() == "rtp" && stream.media_type().empty() && stream.packet_count() != 0 &&
-           (stream.sender() == party || stream.sender() == pb::StreamRecord::UNKNOWN) &&
-           find_stream_leg(manifest, record) == &leg;
-  });
+    if (stream.protocol() == "rtp" && stream.media_type().empty() &&
+        stream.packet_count() >= min_packet_count &&
+        (stream.sender() == party || stream.sender() == pb::StreamRecord::UNKNOWN) &&
+        find_stream_leg(manifest, record) == &leg)
+      times.add_ranges(get_active_times(stream));
+  }
+  return times;
+}
+
+bool has_audio_from(const pb::Manifest& manifest, const pb::ManifestLeg& leg, pb::StreamRecord::Party party) {
+  return !get_audio_times(manifest, leg, party).is_empty();
+}
+
+// True if `leg` receives most of its audio while `callee` has no other party.
+bool is_only_partner(const pb::Manifest& manifest, const pb::ManifestLeg& leg,
+                     const pb::ManifestLeg& callee) {
+  const RangeSet audio_times = get_audio_times(manifest, leg, pb::StreamRecord::CALLER);
+  RangeSet exclusive_times = audio_times;
+  for (const pb::ManifestLeg& other : manifest.legs()) {
+    if (&other != &leg && &other != &callee && !other.state().is_recording_session())
+      exclusive_times.remove_range(get_answered_range(other.state()));
+  }
+  return 2 * get_total_duration(exclusive_times) > get_total_duration(audio_times);
 }
 
 // True if `leg` only receives, while its B2BUA has another callee that talks and stays until `leg` ends.
@@ -52,7 +75,8 @@ bool is_listener_beside_callee(const pb::Manifest& manifest, const pb::ManifestL
                       get_address(other.state().attempts(0).source()) == host &&
                       other_range.end > range.end - kTolerance &&
                       get_total_duration(unheld_times.get_intersection(other_range)) > kTolerance &&
-                      has_audio_from(manifest, other, pb::StreamRecord::CALLEE);
+                      has_audio_from(manifest, other, pb::StreamRecord::CALLEE) &&
+                      !is_only_partner(manifest, leg, other);
              });
 }
 
@@ -111,14 +135,37 @@ bool is_recording_leg(const pb::Manifest& manifest, const pb::ManifestLeg& leg) 
 }
 
 bool is_music_leg(const pb::Manifest& manifest, const pb::ManifestLeg& leg) {
+  // Fewer packets can serve to open the path through a NAT.
+  constexpr uint64_t kMinAudioPacketCount = 6;
   const TimeRange range = get_answered_range(leg.state());
   const auto is_held_throughout = [&](const pb::ManifestLeg& other) {
     return !other.state().holds().empty() &&
-           get_total_duration(get_hold_times(other.state()).get_complement(range)) < kTolerance;
+           get_total_duration(get_hold_times(other.state()).get_complement(range)) < kTolerance &&
+           !is_recording_leg(manifest, other);
   };
   return std::ranges::any_of(manifest.legs(), is_held_throughout) &&
          has_audio_from(manifest, leg, pb::StreamRecord::CALLEE) &&
-         !has_audio_from(manifest, leg, pb::StreamRecord::CALLER);
+         get_audio_times(manifest, leg, pb::StreamRecord::CALLER, kMinAudioPacketCount).is_empty();
+}
+
+RangeSet find_unbridged_times(const pb::Manifest& manifest) {
+  std::set<std::string_view> parent_call_ids;
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    if (!leg.state().attempts().empty() && !leg.parent_call_id().empty() && leg.evidence() != "replaces" &&
+        !is_recording_leg(manifest, leg))
+      parent_call_ids.insert(leg.parent_call_id());
+  }
+  RangeSet unbridged_times;
+  RangeSet later_answered_times;
+  for (const pb::ManifestLeg& leg : std::views::reverse(manifest.legs())) {
+    if (is_recording_leg(manifest, leg)) continue;
+    const TimeRange range = get_answered_range(leg.state());
+    const bool is_last = &leg == &*manifest.legs().rbegin();
+    if (!is_last && parent_call_ids.contains(leg.state().call_id()))
+      unbridged_times.add_ranges(later_answered_times.get_complement(range));
+    later_answered_times.add_range(range);
+  }
+  return unbridged_times;
 }
 
 }  // namespace callcap

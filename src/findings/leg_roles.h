@@ -26,4 +26,8 @@ TimeRange get_answered_range(const pb::LegRecord& leg);
 // True if `leg` exists only during a hold, and its callee sends audio and gets none, whatever its SDP says.
 bool is_music_leg(const pb::Manifest& manifest, const pb::ManifestLeg& leg);
 
+// Returns the times at which a B2BUA has answered a leg and has no other to bridge it to, as in a menu or a
+// queue.
+RangeSet find_unbridged_times(const pb::Manifest& manifest);
+
 }  // namespace callcap

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 
 #include <optional>
-#include <ranges>
-#include <set>
 
 #include "base/address.h"
 #include "findings/leg_roles.h"
@@ -101,26 +99,30 @@ bool is_tapped_relay(const CallMedia& call, const pb::MediaHop& hop) {
   });
 }
 
-// Returns the times at which a B2BUA has answered a leg and has no other to bridge it to, as in a menu or a
-// queue.
-RangeSet find_unbridged_times(const pb::Manifest& manifest) {
-  std::set<std::string_view> parent_call_ids;
-  for (const pb::ManifestLeg& leg : manifest.legs()) {
-    if (!leg.state().attempts().empty() && !leg.parent_call_id().empty() && leg.evidence() != "replaces" &&
-        !is_recording_leg(manifest, leg))
-      parent_call_ids.insert(leg.parent_call_id());
-  }
-  RangeSet unbridged_times;
-  RangeSet later_answered_times;
-  for (const pb::ManifestLeg& leg : std::views::reverse(manifest.legs())) {
-    if (is_recording_leg(manifest, leg)) continue;
-    const TimeRange range = get_answered_range(leg.state());
-    const bool is_last = &leg == &*manifest.legs().rbegin();
-    if (!is_last && parent_call_ids.contains(leg.state().call_id()))
-      unbridged_times.add_ranges(later_answered_times.get_complement(range));
-    later_answered_times.add_range(range);
-  }
-  return unbridged_times;
+// Returns the times at which the B2BUA that receives `hop` plays its sender audio of its own, such as a
+// ringback tone, and so is that party's endpoint.
+RangeSet find_announcement_times(const CallMedia& call, const pb::MediaHop& hop) {
+  // Without a transfer or a queue, such audio is itself a fault.
+  const auto joins_in_mid_call = [&](const pb::ManifestLeg& leg) {
+    return leg.state().start() > call.manifest.legs(0).state().answered_at() &&
+           !is_recording_leg(call.manifest, leg);
+  };
+  if (std::ranges::none_of(call.manifest.legs(), joins_in_mid_call)) return {};
+  const std::string& node = hop.received().node();
+  const auto collect_output_times = [&](bool is_relayed) {
+    return call.collect_active_times([&](const pb::MediaHop& other) {
+      return other.sent().node() == node && is_reverse_hop(other, hop) &&
+             call.is_relayed(other) == is_relayed && std::ranges::count(call.hops, &other) != 0;
+    });
+  };
+  const RangeSet arrival_times = call.collect_active_times([&](const pb::MediaHop& other) {
+    return other.received().node() == node && other.direction() != hop.direction();
+  });
+  // The announcement can have the SSRC of the relayed stream.
+  const RangeSet relayed_times = collect_output_times(true);
+  RangeSet times = collect_output_times(false) - relayed_times;
+  times.add_ranges(relayed_times - fill_pauses(arrival_times, kMaxUncertainPause));
+  return times;
 }
 
 // True if, for most of `times`, the relay that receives `hop` has a party of this call to send it to.
@@ -169,7 +171,8 @@ std::optional<Outage> find_unforwarded_media(const CallMedia& call, const pb::Me
            (other.direction().empty() || other.direction() == hop.direction());
   });
   const RangeSet times = find_missing_times(call, hop, hop.received(), sending_times) -
-                         get_gap_times(call.manifest, node) - find_unbridged_times(call.manifest);
+                         get_gap_times(call.manifest, node) - find_unbridged_times(call.manifest) -
+                         find_announcement_times(call, hop);
   if (get_total_duration(times) < kMinOutageDuration) return std::nullopt;
   const uint64_t forwarded_count = count_forwarded_packets(call, hop, times);
   if (!is_confirmed_by_counts(call, hop.received(), times, forwarded_count)) return std::nullopt;

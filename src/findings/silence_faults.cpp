@@ -326,11 +326,23 @@ const pb::MediaHop* find_adjacent_hop(const CallMedia& call, std::string_view di
   return adjacent;
 }
 
+// Returns the times at which an answered party has nobody to talk to, because its B2BUA still calls the
+// other.
+RangeSet find_ringing_times(const pb::Manifest& manifest) {
+  RangeSet times;
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    const pb::LegRecord& state = leg.state();
+    if (state.final_status() != 0)
+      times.add_range({state.start(), state.answered_at() != 0 ? state.answered_at() : state.end()});
+  }
+  return times & find_unbridged_times(manifest);
+}
+
 // Finds a time within a talk period at which a party has stopped sending, or has not started.
 std::optional<Fault> find_stopped_party(const CallMedia& call, const char* direction) {
   // A party stops before its BYE, which may need several retransmissions.
   constexpr Duration kMinStopDuration = 4 * kSecond;
-  RangeSet silences = call.talk_times;
+  RangeSet silences = call.talk_times - find_ringing_times(call.manifest);
   for (const TimeRange& range : list_media_ranges(call, direction)) silences.remove_range(range);
   for (const TimeRange& silence : silences.get_ranges()) {
     const Duration duration = get_total_duration(get_observed_times(call, silence));
@@ -351,20 +363,32 @@ std::optional<Fault> find_stopped_party(const CallMedia& call, const char* direc
   return std::nullopt;
 }
 
+// Returns the time of the first RTCP from the receiver of `hop` on `node`, or kMaxTimestamp.
+Timestamp find_first_report_time(const CallMedia& call, const pb::MediaHop& hop, const std::string& node) {
+  Timestamp time = kMaxTimestamp;
+  for (const pb::Record& record : call.manifest.streams()) {
+    if (includes_node(node, record.node()) &&
+        is_rtcp_between(record.stream(), hop.destination(), hop.source()))
+      time = std::min(time, record.stream().range().start());
+  }
+  return time;
+}
+
 // SRTCP is unreadable, but a relay that passes it on in plaintext shows the reports on its input's ports.
-// A relay's own reports have other times than the receiver's.
+// A relay's own reports have other times than the receiver's, except for the BYE at the end of the call.
 HopRtcp summarize_receiver_rtcp(const CallMedia& call, const pb::MediaHop& hop) {
-  HopRtcp reports = summarize_rtcp(call, hop.destination(), hop.source());
+  constexpr Duration kMaxForwardingDelay = 20 * kMillisecond;
   for (const pb::MediaHop* input : call.hops) {
     if (!hop.is_encrypted() || input->is_encrypted() || input->ssrc() != hop.ssrc() ||
         !is_input_of(*input, hop))
       continue;
-    HopRtcp copies = summarize_rtcp(call, input->destination(), input->source());
-    if (std::abs(copies.range.start - reports.range.start) < kMaxPathDelay ||
-        std::abs(copies.range.end - reports.range.end) < kMaxPathDelay)
-      return copies;
+    const Timestamp report_time = find_first_report_time(call, hop, hop.sent().node());
+    const Timestamp copy_time = find_first_report_time(call, *input, hop.sent().node());
+    if (copy_time != kMaxTimestamp && report_time <= copy_time &&
+        copy_time - report_time < kMaxForwardingDelay)
+      return summarize_rtcp(call, input->destination(), input->source());
   }
-  return reports;
+  return summarize_rtcp(call, hop.destination(), hop.source());
 }
 
 // Finds audio that passes the last node, while its receiver's RTCP reports no new packet.

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/observation.h"
+#include "findings/leg_roles.h"
 #include "findings/media_path.h"
 #include "records/conversions.h"
 
@@ -1044,6 +1045,12 @@ TEST_F(FindingsTest, ReadsTheReportsOfAnSrtpReceiverWhereTheRelayHasDecryptedThe
   encrypted_reports.set_protocol("rtcp");
   encrypted_reports.mutable_rtcp();
   EXPECT_THAT(list_findings(), IsEmpty());
+  // Both send an RTCP BYE at the end of the call.
+  set_period({manifest.streams_size() - 1}, 2, 20);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  // A copy cannot precede its original.
+  set_period({manifest.streams_size() - 1}, 0.03, 20);
+  EXPECT_THAT(list_findings(), IsEmpty());
   set_period({manifest.streams_size() - 1}, 0, 20);
   EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay callee_to_caller"));
 }
@@ -1144,6 +1151,34 @@ TEST_F(LegRoleTest, SendrecvMusicServerDoesNotReplaceAHeldParty) {
   first_callee.clear_holds();
   set_leg_period(first_callee, 0, 4);
   EXPECT_THAT(list_findings(), Contains("media_not_forwarded relay caller_to_callee"));
+}
+
+TEST_F(LegRoleTest, MusicServerCanGetAFewPacketsThatOpenItsPath) {
+  set_leg_period(*add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060").mutable_state(), 4, 20);
+  *add_first_callee(4).add_holds() = make_range(4, 20);
+  set_period({kGatewayOutput, kFromGateway, kToCaller}, 4, 20);
+  drop_caller_audio_in_relay();
+  set_period({kToGateway, kAtGateway}, 4, 4.07);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(LegRoleTest, OneWayRecordingLegDoesNotMakeAPartyAMusicServer) {
+  const pb::ManifestLeg& callee = add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060");
+  add_recorder();
+  remove_streams({kFromCaller, kToGateway, kAtGateway});
+  EXPECT_FALSE(is_music_leg(manifest, callee));
+  *leg.add_holds() = make_range(0, 20);
+  EXPECT_TRUE(is_music_leg(manifest, callee));
+}
+
+TEST_F(FindingsTest, TalkTimeOfALegWithoutAnEndEndsWithTheCall) {
+  leg.set_end(0);
+  set_period({kFromCaller}, 0, 30);
+  get_stream(kFromCaller).set_forwarded_packet_count(1000);
+  manifest.set_end(make_range(0, 30).end());
+  EXPECT_THAT(list_findings(), Contains("media_not_forwarded relay caller_to_callee"));
+  manifest.set_end(make_range(0, 20).end());
+  EXPECT_THAT(list_findings(), IsEmpty());
 }
 
 // The callee consults the gateway for 30 s and leaves at second 0.
