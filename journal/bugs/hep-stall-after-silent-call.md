@@ -8,10 +8,10 @@ second call were in the first dump.
 **Cause.** Only streams with one of two suspicious patterns waited for late copies.
 
 **Fix.** Every stream on a binding from HEP waits until the copy of a message that was sent after its start has arrived, or for 30
-s. A node that gets the binding from another does not know that time, and waits if the stream's peer is in no SDP. There it
-remains open if both ports are reused.
+s. Each watermark carries that time, so a node that gets the binding from another applies the same rule. At first it waited only if the
+stream's peer was in no SDP, which failed if both ports were reused.
 
 **Test.** `test_stall_after_a_call_without_media` in test_split_late_hep.py.
 
-**Cost.** On a node with few calls, the first 30 s of such a call's media stay in memory, and a provisional dump has a gap for
+**Cost.** If the HEP sender has few calls, the first 30 s of such a call's media stay in memory, and a provisional dump has a gap for
 them.

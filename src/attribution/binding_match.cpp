@@ -323,12 +323,8 @@ bool may_follow_hep_stall(const RangeContext& context, const BindingMatch& match
   const MediaBinding& binding = *match.binding;
   if (!binding.hep.is_copy) return false;
   const TimeRange copy_times = {context.run_start, context.run_start + signaling::kMaxHepDelay};
-  // Only the node that reads the copies knows how far they have arrived. Another would have to delay every
-  // call.
   const Endpoint& remote = match.is_source ? context.key.destination : context.key.source;
-  const bool may_lack_copies = binding.sender.empty()
-                                   ? context.coverage.get_last_hep_time() < context.run_start
-                                   : !match.has_both_addresses() && !binding.is_nat_of_peer(remote.address);
+  const bool may_lack_copies = context.coverage.get_last_hep_time(binding) < context.run_start;
   if (may_lack_copies && !context.has_elapsed(std::min(copy_times.end, binding.range.end + kSecond)))
     return true;
   const bool stops_with_binding =

@@ -29,6 +29,7 @@ void EvidenceCoverage::add_update(const pb::PeerUpdate& update) {
   if (update.watermark() >= source.watermark) {
     source.watermark = update.watermark();
     source.is_periodic = update.is_periodic();
+    source.last_hep_time = update.last_hep_time();
   }
   if (can_change_earliest) update_earliest_watermark();
 }
@@ -75,6 +76,12 @@ Timestamp EvidenceCoverage::find_local_loss_start(const TimeRange& range) const 
     if (!intersect_ranges(loss, range).is_empty()) start = std::min(start, loss.start);
   }
   return start;
+}
+
+Timestamp EvidenceCoverage::get_last_hep_time(const MediaBinding& binding) const {
+  if (binding.sender.empty()) return last_hep_time_;
+  const auto entry = sources_.find(binding.sender);
+  return entry == sources_.end() ? 0 : entry->second.last_hep_time;
 }
 
 bool EvidenceCoverage::covers_binding(const MediaBinding& binding, const TimeRange& range) const {

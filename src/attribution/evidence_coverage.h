@@ -38,6 +38,8 @@ class EvidenceCoverage {
   // See Tracker::get_last_hep_time.
   void set_last_hep_time(Timestamp time) { last_hep_time_ = time; }
   Timestamp get_last_hep_time() const { return last_hep_time_; }
+  // Returns that time on the node that derived `binding`.
+  Timestamp get_last_hep_time(const MediaBinding& binding) const;
   Timestamp get_local_watermark() const { return local_watermark_; }
   // Removes the sources that have been silent for an hour, unless `is_member`.
   // The bindings of a removed source are never confirmed.
@@ -77,11 +79,14 @@ class EvidenceCoverage {
     bool is_periodic = false;
     pb::PeerUpdate::Role role = pb::PeerUpdate::UNDETERMINED;
     Timestamp request_time = 0;
+    Timestamp last_hep_time = 0;
 
     // If true, it can be the only source of a binding.
     bool may_forward_sip() const { return role != pb::PeerUpdate::MEDIA; }
     bool is_idle() const { return may_forward_sip() && !is_periodic; }
-    void serialize(auto& archive) { archive(watermark, holes, is_periodic, role, request_time); }
+    void serialize(auto& archive) {
+      archive(watermark, holes, is_periodic, role, request_time, last_hep_time);
+    }
   };
 
   void add_hole(Source& source, const TimeRange& range);

@@ -57,6 +57,7 @@ void WatermarkSender::flush_updates() {
     update.set_previous_watermark(watermark);
     watermark = std::min(state_.now, std::max(watermark, state_.coverage.get_local_watermark()));
     update.set_watermark(watermark);
+    update.set_last_hep_time(state_.coverage.get_last_hep_time());
     update.set_is_periodic(binding_times_.contains(node));
     for (const TimeRange& loss : state_.coverage.get_local_signaling_losses().get_ranges()) {
       // The time before this engine is in every update, because any node may hold an earlier engine's

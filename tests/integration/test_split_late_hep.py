@@ -89,8 +89,9 @@ def test_offer_before_the_copy_of_its_invite_starts_the_next_call(
     capture.assert_dumps(tmp_path)
 
 
-def send_gateway_call(dialog: Dialog, start: float, caller_port: int, gateway_port: int) -> None:
-    media = (CALLER, caller_port), (SERVER, gateway_port)
+def send_gateway_call(dialog: Dialog, start: float, caller_port: int, gateway_port: int,
+                      media_host: str = SERVER) -> None:
+    media = (CALLER, caller_port), (media_host, gateway_port)
     dialog.send_invite(start, media[0])
     dialog.send_answer(start + 0.2, media[1])
     dialog.capture.send_audio(dialog.call, start + 0.25, start + 8, *media)
@@ -124,15 +125,26 @@ def test_earlier_copies_reveal_a_fast_clock(clock_offset: int, tmp_path: Path) -
 
 @pytest.mark.parametrize("stall_end", [4, 25])
 @pytest.mark.parametrize("caller_port", [4000, 4002])
-def test_stall_after_a_call_without_media(caller_port: int, stall_end: int, tmp_path: Path) -> None:
+@pytest.mark.parametrize("media_host", [SERVER, RELAY])
+def test_stall_after_a_call_without_media(media_host: str, caller_port: int, stall_end: int,
+                                          tmp_path: Path) -> None:
     capture = LabelledCapture()
     rejected, answered = (Dialog(capture, call, CALLER, SERVER, hep_delay=0, hep_stall=(1, stall_end))
                           for call in "ab")
     rejected.send_invite(0, (CALLER, 4000))
-    rejected.send_message(0.2, "INVITE", 183, (SERVER, 6000))
+    rejected.send_message(0.2, "INVITE", 183, (media_host, 6000))
     rejected.send_message(1, "INVITE", 486)
-    send_gateway_call(answered, 1.3, caller_port, 6000)
+    send_gateway_call(answered, 1.3, caller_port, 6000, media_host)
     capture.assert_dumps(tmp_path, allow_gaps=caller_port == 4000)
+
+
+@pytest.mark.parametrize("media_host", [SERVER, pytest.param(RELAY, marks=EXPECTED_FAILURE)])
+def test_next_call_that_ends_with_the_copy_of_a_bye_keeps_its_media(media_host: str, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for call, start in ("a", 0), ("b", 12):
+        dialog = Dialog(capture, call, CALLER, SERVER, hep_delay=12)
+        send_gateway_call(dialog, start, 4000 + start, 6000, media_host)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
 
 
 def test_corrected_clock_is_no_delay(tmp_path: Path) -> None:
