@@ -103,13 +103,19 @@ bool is_reuse(RecordSpan states, const LegStart& next) {
     return record->node() == next.node && record->leg_state().start() == next.time;
   };
   if (states.empty() || std::ranges::any_of(states, has_same_start)) return false;
+  const auto has_only_dialog = [](const pb::Record* record) {
+    return record->leg_state().first_tag_hash() != 0 && record->leg_state().attempts().empty();
+  };
+  const auto is_on_same_node = [&](const pb::Record* record) { return record->node() == next.node; };
+  if (std::ranges::all_of(states, has_only_dialog) && std::ranges::any_of(states, is_on_same_node))
+    return true;
   bool is_open = false;
   bool is_final = false;
   Timestamp last_end = 0;
   for (const pb::Record* record : states) {
     const pb::LegRecord& state = record->leg_state();
     if (state.end() > next.time) return false;
-    const bool is_same_node = record->node() == next.node;
+    const bool is_same_node = is_on_same_node(record);
     if (state.answered_at() != 0 && (state.end() != 0 || is_same_node)) return true;
     if (state.end() != 0) {
       is_final |= is_same_node;
@@ -519,7 +525,7 @@ DialogEnd CallLeg::find_dialog_end() const {
 }
 
 bool follows_ended_dialog(const pb::LegRecord& state, const DialogEnd& dialog_end) {
-  if (state.first_tag_hash() != 0 && dialog_end.tag_hashes.contains(state.first_tag_hash())) return false;
+  if (dialog_end.has_tag(state.first_tag_hash())) return false;
   return dialog_end.time != 0 && state.start() > dialog_end.time + kTailDuration &&
          (state.answered_at() != 0 || state.signaling_loss_end() > dialog_end.time);
 }

@@ -14,6 +14,8 @@ inline constexpr Duration kScopeMargin = 100 * kMillisecond;
 struct DialogEnd {
   Timestamp time = 0;
   std::set<uint32_t> tag_hashes;  // See LegRecord.dialog_tag_hashes.
+
+  bool has_tag(uint32_t tag_hash) const { return tag_hash != 0 && tag_hashes.contains(tag_hash); }
 };
 
 // One use of a LegId. A LegId that was reused gives several legs, with disjoint scopes.

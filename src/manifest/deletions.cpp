@@ -13,7 +13,7 @@ constexpr Duration kMaxHiddenDuration = kDay;
 constexpr Duration kMaxRelayCommandDelay = kSecond;
 
 // A node that learns of a call late, or has lost its state, publishes no such record for it.
-bool starts_call(const pb::Record& record, Timestamp previous_end) {
+bool starts_call(const pb::Record& record, Timestamp previous_end, const DialogEnd& dialog_end) {
   if (record.has_leg_state()) return !record.leg_state().is_start_missed();
   if (record.has_shed()) {
     // A partition can delay a refusal of the deleted call itself.
@@ -22,6 +22,7 @@ bool starts_call(const pb::Record& record, Timestamp previous_end) {
     return !shed.from_number().empty() || !shed.to_number().empty();
   }
   const pb::ExpectationRecord& session = record.expectation();
+  if (dialog_end.has_tag(session.first_tag_hash())) return false;
   const bool has_offer = !session.lacks_offer() && session.lacks_offer_since() == 0;
   return !session.call_id().empty() && record.time() >= previous_end + (has_offer ? 0 : kTailDuration);
 }
@@ -124,7 +125,7 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
     for (auto [entry, last] = tombstones_.equal_range(from_proto(record->leg())); entry != last; ++entry) {
       TimeRange& range = entry->second.hidden_range;
       const Timestamp previous_end = entry->second.erased_until;
-      if (start >= range.start && (starts_call(*record, previous_end) ||
+      if (start >= range.start && (starts_call(*record, previous_end, entry->second.dialog_end) ||
                                    follows_ended_dialog(record->leg_state(), entry->second.dialog_end)))
         range.end = std::min(range.end, find_first_record_time(*record, previous_end) - kScopeMargin);
     }

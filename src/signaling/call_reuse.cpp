@@ -48,8 +48,16 @@ bool continues_answered_call(const TrackerState& state, const Leg& leg, const Ho
   });
 }
 
+// True if this node joined `leg` after its setup, and an INVITE on `hop` does not extend that call.
+bool follows_established_dialog(const TrackerState& state, const Leg& leg, const Hop& hop) {
+  return leg.has_sip && leg.first_tag_hash != 0 && leg.attempts.empty() &&
+         state.now - hop.copy_delay > leg.start &&
+         (leg.end != 0 || hop.source.host != leg.first_recipient_host);
+}
+
 bool starts_new_call(const TrackerState& state, const Leg& leg, const SipMessage& message, const Hop& hop) {
   if (continues_answered_call(state, leg, hop)) return false;
+  if (follows_established_dialog(state, leg, hop)) return true;
   const bool is_setup_over = leg.answered_at == 0
                                  ? may_follow_missed_outcome(state, leg, hop)
                                  : leg.end != 0 || state.now > leg.answered_at + kTransactionTimeout;

@@ -438,8 +438,9 @@ struct Leg : LegParties,
   bool is_setup_divided = false;                    // See report_divided_setup.
   absl::InlinedVector<IpAddress, 3> sip_addresses;  // See add_sip_address. Only those of nodes.
   std::vector<PreviousCall> previous_calls;
-  uint32_t first_tag_hash = 0;     // As in LegRecord.
-  Timestamp subscription_end = 0;  // See update_refer_subscription. 0 without a subscription.
+  HostId first_recipient_host = 0;  // Of the first SIP transaction.
+  uint32_t first_tag_hash = 0;      // As in LegRecord.
+  Timestamp subscription_end = 0;   // See update_refer_subscription. 0 without a subscription.
   CopyEvidence copy_evidence;
 
   bool has_pending_attempt() const { return std::ranges::any_of(attempts, &Attempt::is_pending); }
@@ -466,7 +467,7 @@ struct Leg : LegParties,
             static_cast<LegCopyTimes&>(*this), static_cast<LegTableEntries&>(*this), id, start,
             last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
             is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
-            subscription_end, copy_evidence);
+            first_recipient_host, subscription_end, copy_evidence);
   }
 };
 

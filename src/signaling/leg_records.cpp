@@ -115,6 +115,7 @@ void publish_expectations(TrackerState& state, Leg& leg) {
     if (!expectation.sees_sip || leg.has_sip) continue;
     fact.set_call_id(escape_invalid_utf8(leg.call_id));
     fact.set_is_from_relay(is_relay_node(leg));
+    fact.set_first_tag_hash(leg.first_tag_hash);
     fact.set_lacks_offer(leg.is_start_missed && state.signaling_loss_end + kEndedLegTimeout < leg.start);
     if (leg.is_start_missed && !fact.lacks_offer()) fact.set_lacks_offer_since(state.signaling_loss_end);
   }

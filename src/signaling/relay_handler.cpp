@@ -207,6 +207,8 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
   if (!other_tag.empty() && !is_caller_tag(other_tag)) {
     aliases.add_key(leg, state_.make_id(command.call_id, other_tag).tag_hash);
     transaction.fork.tag_hash = state_.make_token_key(other_tag);
+    if (leg.start == 0 && command.operation != RelayOperation::kAnswer)
+      leg.first_tag_hash = static_cast<uint32_t>(transaction.fork.tag_hash);
     // A new owner of the relay's address may know only this tag, and be unable to ask for the caller's.
     if (leg.has_sip && !is_caller_first && hop.destination.is_floating)
       publish_reversed_id(state_, leg, state_.make_id(command.call_id, other_tag));

@@ -43,6 +43,7 @@ void set_first_message(Leg& leg, const SipEvent& event) {
   leg.is_entry = !event.hop.source.is_other_node();
   leg.is_originated = event.hop.source.node == kThisNode;
   leg.is_start_missed = !event.message.is_initial_invite();
+  leg.first_recipient_host = (event.message.is_request() ? event.hop.destination : event.hop.source).host;
   leg.first_tag_hash = may_belong_to_setup(event.message) ? 0 : static_cast<uint32_t>(event.tag_hash);
 }
 

@@ -141,6 +141,29 @@ TEST_F(DeletionTest, RequestAfterASignalingLossIsAnotherCallOnlyWithAnotherToTag
   }
 }
 
+TEST_F(DeletionTest, LateRelayCommandIsAnotherCallOnlyWithAnotherToTag) {
+  for (const uint32_t tag_hash : {0, 1, 2}) {
+    const std::string call_id = "relayed" + std::to_string(tag_hash);
+    const TestLeg first = make_leg(call_id);
+    pb::Record record = first.make_state("proxy", first.start + kSecond, first.start + 2 * kSecond);
+    record.mutable_leg_state()->add_dialog_tag_hashes(1);
+    publish_records({record});
+    cluster->run_for(kMinute);
+    delete_call(find_call(call_id));
+    record.set_node("relay");
+    record.set_time(cluster->get_time());
+    pb::ExpectationRecord& session = *record.mutable_expectation();
+    session.set_expected_node("proxy");
+    session.mutable_range()->set_start(record.time());
+    session.set_sees_sip(true);
+    session.set_call_id(call_id);
+    session.set_first_tag_hash(tag_hash);
+    publish_records({record});
+    cluster->run_for(2 * kMinute);
+    EXPECT_EQ(find_calls(call_id).value().size(), tag_hash != 1) << call_id;
+  }
+}
+
 TEST_F(DeletionTest, AnswerLongAfterTheByeOfADeletedCallIsAnotherCall) {
   delete_call(find_call("call"));
   const TestLeg next = make_leg("call");
