@@ -20,13 +20,17 @@ constexpr RetentionOption kRetentionOptions[] = {
     {"--payload-retention", &pb::Retention::payloads, &pb::Retention::set_payloads},
 };
 
+bool holds_data(const pb::NodeInfo& node) {
+  return (node.is_store() || node.is_index()) && !node.is_decommissioned();
+}
+
 // Returns null if no node that holds data has registered its retention.
 const pb::NodeInfo* find_longest_retention(const ClusterView& view, const RetentionOption& option) {
   const pb::NodeInfo* longest_node = nullptr;
   Duration longest_value = 0;
   for (const pb::NodeInfo& node : view.get_nodes()) {
     const Duration value = (node.retention().*option.get_value)();
-    if ((node.is_store() || node.is_index()) && !node.is_decommissioned() && value > longest_value)
+    if (holds_data(node) && value > longest_value)
       std::tie(longest_node, longest_value) = std::pair(&node, value);
   }
   return longest_node;
@@ -79,6 +83,12 @@ pb::Retention get_cluster_retention(const ClusterView& view, const pb::Retention
       (retention.*option.set_value)((node->retention().*option.get_value)());
   }
   return retention;
+}
+
+bool is_longest_retention(Duration retention, const ClusterView& view) {
+  return std::ranges::none_of(view.get_nodes(), [&](const pb::NodeInfo& node) {
+    return holds_data(node) && (node.storage_format_version() == 0 || node.retention().calls() > retention);
+  });
 }
 
 void check_retention(const pb::NodeInfo& node, const ClusterView& view, pb::NodeStatus& status) {

@@ -31,6 +31,11 @@ Duration get_effective_retention(const NodeContext& context) {
   return context.clock.get_time() - horizon;
 }
 
+// Expiry is permanent, so it requires the retention of every node.
+bool can_expire_calls(const NodeContext& context) {
+  return is_longest_retention(context.retention, *context.membership.get_view());
+}
+
 }  // namespace
 
 Replica::Replica(NodeContext& context, KeyValueStore& store, Timestamp* resident_mark)
@@ -53,6 +58,7 @@ Task<> Replica::retry_until_success(std::function<Status()> job) {
 }
 
 Task<> Replica::open_replica() {
+  rows_.set_expiry_enabled(can_expire_calls(context_));
   co_await retry_until_success([this] { return rows_.open_store(context_.clock.get_time()); });
   // Taking writes during the replay leaves less to repair.
   register_rpc(context_.network, kWriteRows,
@@ -267,6 +273,7 @@ Timestamp Replica::get_retention_horizon() const {
 }
 
 void Replica::advance_retention_horizon(Timestamp horizon) {
+  if (!can_expire_calls(context_)) return;
   progress_.set_saved_retention_horizon(
       std::max(get_retention_horizon(), horizon <= context_.clock.get_time() ? horizon : 0));
 }
@@ -375,11 +382,13 @@ Task<Status> Replica::run_maintenance_step() {
     if (current_shards_ != assigned_shards_ || incoming_shards_ != 0) last_copy_time_ = now;
     const bool has_stored_copied_rows = now > last_copy_time_ + kMaxStoreDelay;
     const bool has_purged_all_ranges = erased_ranges_.empty();
+    const bool is_expiry_enabled = can_expire_calls(context_);
     uint64_t disk_size = 0;
     CO_ASSIGN_OR_RETURN(
         has_more, co_await run_in_worker(context_.loop, WorkerPool::kIndex, [&]() -> StatusOr<bool> {
           disk_size = store_.get_disk_size();
           rows_.set_retention(get_effective_retention(context_));
+          rows_.set_expiry_enabled(is_expiry_enabled);
           RETURN_IF_ERROR(rows_.save_progress(progress));
           if (has_purged_all_ranges) RETURN_IF_ERROR(rows_.confirm_purges());
           if (removed_shards != 0) RETURN_IF_ERROR(rows_.remove_shards(removed_shards));

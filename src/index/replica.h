@@ -40,7 +40,8 @@ class Replica {
   // Both determine the ReplicaState. `shards` are the incoming shards whose tables have been copied.
   void set_copied_shards(ShardMask shards) { copied_shards_ = shards; }
   void set_lost_nodes(std::vector<std::string> nodes) { lost_nodes_ = std::move(nodes); }
-  // Moves RepairProgress.saved_retention_horizon to the later of `horizon` and the node's own.
+  // Moves RepairProgress.saved_retention_horizon to the later of `horizon` and the node's own. Has no
+  // effect while another node may have a longer retention.
   void advance_retention_horizon(Timestamp horizon);
   // Returns the state with the fields that only other index nodes need.
   pb::ReplicaState make_peer_state(uint64_t request_epoch);

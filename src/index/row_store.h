@@ -38,6 +38,7 @@ class RowStore {
   // Maintenance. Each bool result is true if there may be more to do.
   StatusOr<bool> flush_due_rows(Timestamp now);
   void set_retention(Duration retention) { table_.set_retention(retention); }
+  void set_expiry_enabled(bool is_enabled) { table_.set_expiry_enabled(is_enabled); }
   StatusOr<bool> remove_expired_data(Timestamp now);
   Status remove_expired_coverage(Timestamp now) { return table_.remove_expired_coverage(now); }
   Status trim_journal();

@@ -384,7 +384,7 @@ void RowTable::set_marker(Marker marker, std::string_view row_key, bool is_set, 
 }
 
 Timestamp RowTable::get_expiry_horizon(Timestamp now) const {
-  return std::max<Timestamp>(0, now - retention_ - kExpiryDelay);
+  return is_expiry_enabled_ ? std::max<Timestamp>(0, now - retention_ - kExpiryDelay) : 0;
 }
 
 Timestamp RowTable::get_log_horizon(Timestamp now) const {

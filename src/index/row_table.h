@@ -22,6 +22,8 @@ class RowTable {
   // The difference between the present time and the retention horizon. Thread-safe.
   Duration get_retention() const { return retention_; }
   void set_retention(Duration retention) { retention_ = retention; }
+  // While `is_enabled` is false, the table keeps and accepts the rows that are past the retention.
+  void set_expiry_enabled(bool is_enabled) { is_expiry_enabled_ = is_enabled; }
 
   // Checks the format version. Returns the keys of the rows that were unsealed when they were last stored.
   StatusOr<std::vector<std::string>> open_table(Timestamp now);
@@ -69,6 +71,7 @@ class RowTable {
 
   KeyValueStore& store_;
   std::atomic<Duration> retention_;
+  bool is_expiry_enabled_ = true;
   absl::flat_hash_set<std::string> markers_;  // The keys of Table::kMarkers.
   std::vector<KeyRange> erased_ranges_;
   SearchKeySweep search_key_sweep_{store_, [this](const std::string& key) { return read_row(key); }};
