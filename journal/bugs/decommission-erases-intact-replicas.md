@@ -14,3 +14,5 @@ from every former replica that still has the shard. A disk counts as lost only w
 **Cost.** Two fields in `ReplicaState`. A former replica deletes a shard up to 5 s later. It keeps one with a loss for up to a retention
 period, and `delete` does not reach that copy. The recovered calls keep the gap `index_rows_lost`, because nothing proves that the
 returned disks are the latest.
+
+[A later fix](deleted-numbers-return-to-former-replica.md) replaced the retention period with a confirmed copy.

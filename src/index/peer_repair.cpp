@@ -64,14 +64,16 @@ Task<Status> PeerRepair::run_round(ShardMask former_shards) {
   cursor_.set_shards(cursor_.shards() & followed_shards);
   synchronized_shards_ = get_synchronized_shards() & shards;
   authoritative_shards_ = get_authoritative_shards();
+  recovered_shards_ = get_recovered_shards() & recoverable_shards;
 
   CO_RETURN_IF_ERROR(co_await compare_tables(followed_shards));
   const bool was_disconnected = start_time > last_round_time_ + kMaxRoundInterval;
   const ShardMask pending_shards =
       was_disconnected ? shards
                        : shards & cursor_.shards() & ~replica_.get_current_shards() & ~authoritative_shards_;
-  CO_ASSIGN_OR_RETURN(const auto buffered,
-                      co_await repair_source(pb::ListDigestsRequest::WRITE_BUFFER, pending_shards));
+  const ShardMask recovering_shards = recoverable_shards & cursor_.shards() & ~recovered_shards_;
+  CO_ASSIGN_OR_RETURN(const auto buffered, co_await repair_source(pb::ListDigestsRequest::WRITE_BUFFER,
+                                                                  pending_shards | recovering_shards));
   const StatusOr<pb::ListDigestsResponse> changes =
       co_await repair_source(pb::ListDigestsRequest::CHANGE_LOG, cursor_.shards() | scan_.shard);
   const Status& status = changes.status();
@@ -82,6 +84,7 @@ Task<Status> PeerRepair::run_round(ShardMask former_shards) {
   CO_RETURN_IF_ERROR(status);
 
   copied_shards_ = incoming_shards & cursor_.shards();
+  recovered_shards_ |= recovering_shards;
   synchronized_shards_ |= pending_shards;
   authoritative_shards_ |=
       pending_shards & (buffered.state().current_shards() | buffered.state().retired_shards());

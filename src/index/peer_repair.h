@@ -24,6 +24,9 @@ class PeerRepair {
   ShardMask get_synchronized_shards() const { return synchronized_shards_ & cursor_.shards(); }
   // Those of them for which the peer had itself caught up, or had until this replica replaced it.
   ShardMask get_authoritative_shards() const { return authoritative_shards_ & get_synchronized_shards(); }
+  // The shards with lost rows for which the replica has everything that the peer, a former replica, has.
+  ShardMask get_recovered_shards() const { return recovered_shards_ & cursor_.shards(); }
+  void clear_recovered_shards() { recovered_shards_ = 0; }
   // The peer's progress when its write buffer was last compared, and the monotonic start of that round.
   const pb::RepairProgress& get_peer_progress() const { return peer_progress_; }
   Timestamp get_peer_progress_time() const { return peer_progress_time_; }
@@ -58,6 +61,7 @@ class PeerRepair {
   ShardMask copied_shards_ = 0;
   ShardMask synchronized_shards_ = 0;
   ShardMask authoritative_shards_ = 0;
+  ShardMask recovered_shards_ = 0;
   pb::RepairProgress peer_progress_;
   Timestamp peer_progress_time_ = 0;
   Timestamp last_round_time_;

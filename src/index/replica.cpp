@@ -299,6 +299,7 @@ pb::ReplicaState Replica::make_peer_state(uint64_t request_epoch) {
   state.set_saved_retention_horizon(progress_.saved_retention_horizon());
   state.set_unconfirmed_shards(assigned_shards_ & ~lossless_shards_);
   state.set_former_shards(progress_.stored_shards() & ~assigned_shards_ & ~incoming_shards_);
+  state.mutable_recoveries()->Assign(recoveries_.begin(), recoveries_.end());
   state.set_copying_shards(incoming_shards_ & ~copied_shards_);
   state.mutable_lost_nodes()->Assign(lost_nodes_.begin(), lost_nodes_.end());
   return state;
@@ -367,6 +368,8 @@ Task<> Replica::maintain_store() {
 Task<Status> Replica::run_maintenance_step() {
   for (bool has_more = true; has_more;) {
     advance_retention_horizon(0);
+    // The journal, or a client with an old shard map, can write rows of a shard that was removed.
+    progress_.set_stored_shards(progress_.stored_shards() | rows_.get_written_shards());
     const pb::RepairProgress progress = progress_;
     const ShardMask removed_shards =
         progress.stored_shards() & removable_shards_ & ~assigned_shards_ & ~incoming_shards_;
@@ -401,7 +404,8 @@ Task<Status> Replica::run_maintenance_step() {
             const ShardMask shard_bit = get_shard_bit(shard) & progress.initialized_shards();
             ASSIGN_OR_RETURN(const RangeSet times, rows_.read_lost_times(shard_bit));
             lost_times.add_ranges(times);
-            if (times.get_intersection(retained_times).is_empty()) lossless_shards |= shard_bit;
+            // Kept calls, tokens and audit entries outlast the retention.
+            if (times.is_empty()) lossless_shards |= shard_bit;
           }
           if (has_caught_up) {
             RETURN_IF_ERROR(lost_times.get_intersection(retained_times).is_empty()

@@ -37,9 +37,10 @@ class Replica {
   void set_removable_shards(ShardMask shards) { removable_shards_ = shards; }
   // Rows of these shards can disappear, so repair must not compare them.
   ShardMask get_shards_being_removed() const { return shards_being_removed_; }
-  // Both determine the ReplicaState. `shards` are the incoming shards whose tables have been copied.
+  // These determine the ReplicaState. `shards` are the incoming shards whose tables have been copied.
   void set_copied_shards(ShardMask shards) { copied_shards_ = shards; }
   void set_lost_nodes(std::vector<std::string> nodes) { lost_nodes_ = std::move(nodes); }
+  void set_recoveries(std::vector<pb::RepairCursor> recoveries) { recoveries_ = std::move(recoveries); }
   // Moves RepairProgress.saved_retention_horizon to the later of `horizon` and the node's own. Has no
   // effect while another node may have a longer retention.
   void advance_retention_horizon(Timestamp horizon);
@@ -97,11 +98,12 @@ class Replica {
   ShardMask removable_shards_ = 0;
   ShardMask shards_being_removed_ = 0;
   std::vector<std::string> lost_nodes_;
+  std::vector<pb::RepairCursor> recoveries_;
   uint64_t generation_ = 0;
   Timestamp write_mark_ = 0;
   Timestamp unverified_mark_ = 0;
   RangeSet lost_times_;  // Of the assigned shards, within the retention.
-  // The initialized shards without and with such times.
+  // The initialized shards without and with lost times of any age.
   ShardMask lossless_shards_ = 0;
   ShardMask shards_with_losses_ = 0;
   // Monotonic times.

@@ -44,6 +44,7 @@ Task<> Replication::follow_peers() {
       context_.loop.spawn_task(repair_continuously(peer));
     }
     update_move_state();
+    update_recoveries();
     co_await update_shard_map();
     update_shard_states();
     co_await record_losses();
@@ -77,6 +78,9 @@ Task<> Replication::exchange_states(std::string name, Peer& peer) {
       peer.state = *std::move(state);
       peer.last_contact_time = context_.loop.get_monotonic_time();
       adopt_retention_horizon();
+    } else {
+      // The peer can return with another disk.
+      peer.repair.clear_recovered_shards();
     }
     co_await sleep_until_poll();
   }
@@ -152,6 +156,16 @@ void Replication::update_move_state() {
   const ShardMask own_shards = layout->get_shards(context_.name) | layout->get_incoming_shards(context_.name);
   moved_shards_ = (moved_shards_ | sources.get_quorum_shards()) & own_shards & ~replica_.get_current_shards();
   replica_.set_lost_nodes(std::move(lost_nodes));
+}
+
+void Replication::update_recoveries() {
+  std::vector<pb::RepairCursor> recoveries;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.repair.get_recovered_shards() == 0) continue;
+    recoveries.emplace_back().set_peer(name);
+    recoveries.back().set_shards(peer.repair.get_recovered_shards());
+  }
+  replica_.set_recoveries(std::move(recoveries));
 }
 
 Task<> Replication::verify_disk() {
@@ -308,7 +322,12 @@ void Replication::update_shard_states() {
     fully_replicated &= ~shards | reports.reachable_nodes[node].current_shards;
   // This node may have the only copy of the rows that the present replicas have lost.
   for (const auto& [name, peer] : peers_) {
-    if (peer.state) fully_replicated &= ~peer.state->unconfirmed_shards();
+    if (!peer.state) continue;
+    ShardMask needed_shards = peer.state->unconfirmed_shards();
+    for (const pb::RepairCursor& recovery : peer.state->recoveries()) {
+      if (recovery.peer() == context_.name) needed_shards &= ~recovery.shards();
+    }
+    fully_replicated &= ~needed_shards;
   }
   replica_.set_removable_shards(fully_replicated & ~replica_.get_assigned_shards());
 }
@@ -398,6 +417,17 @@ void Replication::report_status(pb::NodeStatus& status) const {
         status, "awaiting_repair",
         fmt::format("{} index shards have not yet moved to distinct failure domains or sites", count));
   }
+  ShardMask recovering_shards = 0;
+  for (const auto& [name, peer] : peers_) {
+    if (!peer.state) continue;
+    const ShardMask shards =
+        peer.state->former_shards() & replica_.get_shards_with_losses() & ~peer.repair.get_recovered_shards();
+    if (shards == 0) continue;
+    recovering_shards |= shards;
+    raise_alert(status, "awaiting_repair",
+                fmt::format("{} index shards have not yet been recovered from their former replica {}",
+                            std::popcount(shards), name));
+  }
   Duration lag = 0;
   for (const auto& [name, peer] : peers_) {
     if (!(layout->get_shards(name) & replica_.get_assigned_shards())) continue;
@@ -411,8 +441,9 @@ void Replication::report_status(pb::NodeStatus& status) const {
   }
   uint64_t repaired_row_count = 0;
   for (const auto& [name, peer] : peers_) repaired_row_count += peer.repair.get_repaired_row_count();
-  add_metric(status, "index_catching_up_shards", "Shards for which this replica does not yet count.",
-             pending_count);
+  add_metric(status, "index_catching_up_shards",
+             "Shards for which this replica does not yet count, or recovers rows from a former replica.",
+             pending_count + std::popcount(recovering_shards));
   add_metric(status, "index_incoming_shards", "Shards that this node copies before it becomes their replica.",
              std::popcount(layout->get_incoming_shards(context_.name)));
   add_metric(status, "index_repair_lag_seconds", "Longest time since this replica was compared with a peer.",

@@ -35,6 +35,7 @@ class Replication {
   bool is_destroyed(const std::string& name) const;
   void adopt_retention_horizon();
   void update_move_state();
+  void update_recoveries();
   Task<> verify_disk();
   bool has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const;
   // Returns the loss rows that a shard needs before it counts. Requires has_caught_up.

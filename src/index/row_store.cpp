@@ -112,10 +112,15 @@ void RowStore::apply_rows(std::span<const RowView> rows, Timestamp journal_file_
     const std::lock_guard lock(buffering_mutex_);
     unsealed_legs_.apply_rows(group, now);
     buffer_.add_rows(group, journal_file_id, now);
+    ShardMask shards = 0;
     for (const RowView& row : group) {
-      if (get_table(row.key) == Table::kCoverage)
+      if (get_table(row.key) == Table::kCoverage) {
         coverage_cache_.merge_row(make_row(std::string(row.key), std::string(row.values)));
+      } else {
+        shards |= get_row_shards(row.key);
+      }
     }
+    written_shards_ |= shards;
   }
 }
 
@@ -225,6 +230,7 @@ Status RowStore::remove_shards(ShardMask shards) {
     const std::lock_guard lock(buffering_mutex_);
     unsealed_legs_.remove_shards(shards);
     buffer_.remove_shards(shards);
+    written_shards_ &= ~shards;
   }
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     if (shards & get_shard_bit(shard)) RETURN_IF_ERROR(table_.remove_shard(shard));

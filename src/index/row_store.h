@@ -49,6 +49,8 @@ class RowStore {
   StatusOr<std::optional<RangeSet>> salvage_rows(Timestamp now);
   Status save_progress(pb::RepairProgress progress);
   Status remove_shards(ShardMask shards);
+  // The shards of the leg and catalog rows that were written or replayed, and not removed since.
+  ShardMask get_written_shards() const { return written_shards_; }
   std::vector<KeyRange> take_erased_ranges() { return table_.take_erased_ranges(); }
   Status confirm_purges() { return table_.confirm_purges(); }
 
@@ -86,6 +88,7 @@ class RowStore {
   // Repair skips the values that `buffer_` has, so `unsealed_legs_` must gain and lose a shard's rows with
   // it.
   std::mutex buffering_mutex_;
+  std::atomic<ShardMask> written_shards_ = 0;
   std::unique_ptr<SalvageReader> salvage_reader_;
   RangeSet corrupt_journal_times_;
   Timestamp replayed_write_mark_ = 0;

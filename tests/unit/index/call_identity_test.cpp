@@ -236,6 +236,24 @@ TEST_F(CallIdentityTest, FormerReplicaKeepsNoSearchKeys) {
     EXPECT_EQ(list_keys(node, "s").size(), 0u) << node;
 }
 
+TEST_F(CallIdentityTest, FormerReplicaRemovesTheRowsThatItsJournalRestores) {
+  constexpr int kCallCount = 20;
+  publish_calls("call", kCallCount);
+  add_index_node("index4");
+  cluster->run_for(30 * kSecond);
+  ASSERT_EQ(get_metric("index1", "index_shards"), 48);
+  get_node("index1").kill_process();
+  get_node("index1").start_process();
+  cluster->run_for(4 * kMinute);
+  std::map<std::string, std::set<std::string>> nodes_by_row;
+  for (const char* node : {"index1", "index2", "index3", "index4"}) {
+    for (const std::string& key : list_keys(node, make_table_prefix(Table::kLegs)))
+      nodes_by_row[key.substr(0, kLegKeySize)].insert(node);
+  }
+  ASSERT_THAT(nodes_by_row, testing::SizeIs(2 * kCallCount));
+  for (const auto& [key, nodes] : nodes_by_row) ASSERT_THAT(nodes, testing::SizeIs(3));
+}
+
 TEST(SharedRowTest, UnreplicatedRecordsAreWrittenBackOnce) {
   TestLeg leg{"call", 1000 * kDay};
   const std::string key = make_leg_key(leg.get_id());

@@ -1,8 +1,10 @@
+#include "index/row.h"
 #include "unit/index/index_fixture.h"
 
 namespace callcap {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Property;
@@ -17,11 +19,12 @@ class LostShardTest : public IndexFixture {
   }
 
   // Adds the spare index nodes index4 to index6.
-  void decommission_nodes(const std::vector<std::string>& names, bool is_down) {
+  void decommission_nodes(const std::vector<std::string>& names, bool is_down,
+                          Duration run_duration = 3 * kMinute) {
     for (const std::string& name : names)
       ASSERT_TRUE(run_task(cluster->get_membership().decommission_node(name, is_down)).ok());
     for (const char* name : {"index4", "index5", "index6"}) add_index_node(name);
-    cluster->run_for(3 * kMinute);
+    cluster->run_for(run_duration);
   }
 
   void expect_reported_loss(const std::string& node) {
@@ -77,6 +80,66 @@ TEST_F(LostShardTest, RecreatedShardGetsTheRowsOfAFormerReplicaThatReturns) {
   for (int index = 1; index < kCallCount; ++index)
     ASSERT_EQ(find_call("call" + std::to_string(index)).packet_count(), kCallPacketCount);
   EXPECT_THAT(find_calls("call0").value(), IsEmpty());
+}
+
+TEST_F(LostShardTest, FormerReplicaThatReturnsAfterTheRetentionRestoresKeptCalls) {
+  start_cluster(3, {.retention = 5 * kMinute});
+  store_calls("call");
+  for (int index = 0; index < kCallCount; ++index) {
+    const pb::Manifest call = find_call("call" + std::to_string(index));
+    ASSERT_TRUE(
+        run_task(get_client().keep_call(call, {call.fragments().begin(), call.fragments().end()})).ok());
+  }
+  cluster->run_for(20 * kSecond);
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  decommission_nodes(replicas, /*is_down=*/true);
+  cluster->run_for(5 * kMinute);
+  get_node("index1").start_process();
+  cluster->run_for(kMinute);
+  for (int index = 0; index < kCallCount; ++index)
+    ASSERT_EQ(find_call("call" + std::to_string(index)).packet_count(), kCallPacketCount);
+}
+
+TEST_F(LostShardTest, RecoveryFromAFormerReplicaIsReportedUntilItsUnsealedRowsAreCopied) {
+  start_cluster();
+  publish_calls("call", kCallCount);
+  cluster->run_for(15 * kSecond);
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  decommission_nodes(replicas, /*is_down=*/true, kMinute);
+  const auto count_pending_shards = [&] {
+    double shard_count = 0;
+    for (const char* name : {"index4", "index5", "index6"})
+      shard_count += get_metric(name, "index_catching_up_shards");
+    return shard_count;
+  };
+  ASSERT_EQ(count_pending_shards(), 0);
+  get_node("index1").start_process();
+  ASSERT_TRUE(
+      cluster->run_until([&] { return get_metric("index4", "index_catching_up_shards") > 0; }, 10 * kSecond));
+  EXPECT_THAT(get_status("index4").alerts(), Contains(Property(&pb::Alert::kind, "awaiting_repair")));
+  ASSERT_TRUE(cluster->run_until([&] { return count_pending_shards() == 0; }, 20 * kSecond));
+  get_node("index1").lose_power();
+  cluster->run_for(kMinute);
+  for (int index = 0; index < kCallCount; ++index)
+    ASSERT_EQ(find_call("call" + std::to_string(index)).packet_count(), kCallPacketCount);
+  EXPECT_THAT(get_status("index4").alerts(), ElementsAre(Property(&pb::Alert::kind, "index_rows_lost")));
+}
+
+TEST_F(LostShardTest, FormerReplicaRemovesItsRowsOnceAllReplicasHaveCopiedThem) {
+  start_cluster();
+  store_calls("call");
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  decommission_nodes(replicas, /*is_down=*/true);
+  get_node("index6").kill_process();
+  get_node("index1").start_process();
+  cluster->run_for(kMinute);
+  EXPECT_THAT(list_keys("index1", make_table_prefix(Table::kLegs)), testing::Not(IsEmpty()));
+  get_node("index6").start_process();
+  cluster->run_for(kMinute);
+  for (const Table table : {Table::kLegs, Table::kSearch})
+    EXPECT_EQ(list_keys("index1", make_table_prefix(table)).size(), 0u);
+  for (int index = 0; index < kCallCount; ++index)
+    ASSERT_EQ(find_call("call" + std::to_string(index)).packet_count(), kCallPacketCount);
 }
 
 TEST_F(LostShardTest, StandaloneNodeReportsAnOutdatedIndexDirectory) {
