@@ -18,8 +18,6 @@ namespace {
 
 // A new replica waits for an unreachable peer before it counts.
 constexpr Duration kCatchUpTimeout = 4500 * kMillisecond;
-// A lookup by Call-ID returns the calls of at most this many From tags.
-constexpr size_t kMaxTagCount = 200;
 constexpr size_t kScanRowCount = 2000;
 // A longer time from a node's registration to its first coverage is an outage.
 constexpr Duration kMaxFirstStartDuration = 30 * kSecond;

@@ -67,10 +67,11 @@ Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::st
   if (lost_times.is_empty()) co_return absl::OkStatus();
 
   const KeyRange range = make_prefix_range(id ? keys[0] : make_call_id_prefix(leg.call_id_hash));
-  rows = co_await quorum.read_range(range, get_leg_shard(leg), 1);
+  rows = co_await quorum.read_range(range, get_leg_shard(leg), kMaxTagCount);
   CO_RETURN_IF_ERROR(rows.failures.error);
-  if (!rows.rows.empty() && contains_fact(rows.rows.begin()->second.values, {pb::Record::kDeletion}))
-    co_return absl::OkStatus();
+  for (const auto& [key, row] : rows.rows) {
+    if (contains_fact(row.values, {pb::Record::kDeletion})) co_return absl::OkStatus();
+  }
   co_return absl::UnavailableError(fmt::format(
       "the index has no such call, but may have lost calls from between {} and {}; see the alert "
       "index_rows_lost",

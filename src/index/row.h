@@ -20,6 +20,8 @@ enum class Table : char {
 };
 
 inline constexpr size_t kLegKeySize = 17;
+// A lookup by Call-ID returns the calls of at most this many From tags.
+inline constexpr size_t kMaxTagCount = 200;
 // Reading a larger row is refused. A call of 24 hours on three nodes has about 6 MiB.
 inline constexpr size_t kMaxRowSize = size_t{16} << 20;
 

@@ -142,6 +142,28 @@ TEST_F(LostShardTest, FormerReplicaRemovesItsRowsOnceAllReplicasHaveCopiedThem) 
     ASSERT_EQ(find_call("call" + std::to_string(index)).packet_count(), kCallPacketCount);
 }
 
+TEST_F(LostShardTest, DeletedCallIsNotFoundIfItsTombstoneIsNotInTheFirstRowOfItsCallId) {
+  start_cluster();
+  cluster->run_for(kMinute);
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  decommission_nodes(replicas, /*is_down=*/true);
+  TestLeg deleted_leg = make_leg("call");
+  TestLeg other_leg = deleted_leg;
+  other_leg.from_tag = "other";
+  if (make_leg_key(deleted_leg.get_id()) < make_leg_key(other_leg.get_id()))
+    std::swap(deleted_leg, other_leg);
+  publish_call(deleted_leg);
+  // The other call has expired, but its row has not.
+  other_leg.start -= cluster->get_options().retention;
+  get_publisher("proxy").publish_record(
+      other_leg.make_state("proxy", other_leg.start + kSecond, cluster->get_time()));
+  cluster->run_for(kMinute);
+  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call"))).ok());
+  const StatusOr<std::vector<pb::Manifest>> calls = find_calls("call");
+  ASSERT_EQ(calls.status(), absl::OkStatus());
+  EXPECT_THAT(*calls, IsEmpty());
+}
+
 TEST_F(LostShardTest, StandaloneNodeReportsAnOutdatedIndexDirectory) {
   start_cluster(1, {.is_standalone = true});
   store_calls("early");
