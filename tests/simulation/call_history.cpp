@@ -100,10 +100,11 @@ bool CallHistory::is_partly_deleted(const pb::Manifest& manifest) const {
   return deletion_ == Progress::kRequested && has_gap(manifest, "deleted");
 }
 
-bool CallHistory::may_have_expired() const {
-  return keeping_ != Progress::kConfirmed &&
-         system_.get_time() > range_.start + system_.get_plan().retention - kSecond;
+bool CallHistory::is_past_retention() const {
+  return system_.get_time() > range_.start + system_.get_plan().retention - kSecond;
 }
+
+bool CallHistory::may_have_expired() const { return keeping_ != Progress::kConfirmed && is_past_retention(); }
 
 // Returns the time from which a node can capture and publish the silence after the call.
 Timestamp CallHistory::find_silence_time(int node_index) const {
@@ -227,7 +228,10 @@ const pb::Manifest* CallHistory::select_manifest(const std::vector<pb::Manifest>
 
 Task<Status> CallHistory::check_answer(Request request) {
   const StatusOr<LookupAnswer> answer = co_await request.client.look_up_call(call_ids_[0]);
-  if (request.phase == Phase::kReplicasDestroyed && reports_short_index_loss(answer.status()))
+  // Until the retention ends, the remaining replica has the rows of a call that was found, or its deletion.
+  const bool may_lack_rows = !was_found_ || is_past_retention();
+  if (request.phase == Phase::kReplicasDestroyed && may_lack_rows &&
+      reports_short_index_loss(answer.status()))
     co_return check_not_found(request, "");
   if (!answer.ok()) co_return check_failure(request, "lookup_failure", answer.status());
   if (const Status status = co_await identify_owners(request, answer->manifests);

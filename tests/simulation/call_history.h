@@ -63,6 +63,7 @@ class CallHistory {
   traffic::CheckOptions make_check_options(const std::vector<traffic::NodeWindow>& outages) const;
   bool is_affected(const std::vector<traffic::NodeWindow>& windows) const;
   bool is_partly_deleted(const pb::Manifest& manifest) const;
+  bool is_past_retention() const;
   bool may_have_expired() const;
   Timestamp find_silence_time(int node_index) const;
 
