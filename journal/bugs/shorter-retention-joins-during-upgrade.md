@@ -18,3 +18,4 @@ also covers the moment in which a node has seen a longer retention in the member
 **Open.** If every upgraded node has the shorter value, those nodes hide the older calls until it is corrected, and those with the store
 role delete their chunks, as a node of 0.3.0 with that value would. Keeping the chunks was considered and not built: in every ordinary
 upgrade, the holders of 0.3.0 would expire theirs alone, and the auditors would report those segments as degraded.
+`UpgradeKnownIssueTest.UpgradedStoresWithAShorterRetentionDeleteTheChunksOfRetainedCalls` expects this failure.
