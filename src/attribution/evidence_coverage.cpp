@@ -96,7 +96,7 @@ bool EvidenceCoverage::covers_binding(const MediaBinding& binding, const TimeRan
 }
 
 bool EvidenceCoverage::has_all_bindings(const TimeRange& range) const {
-  if (has_silent_source(range.end) || earliest_idle_watermark_ < range.end ||
+  if (has_silent_source(range.end) || has_silent_idle_source(range.end) ||
       local_signaling_losses_.overlaps(range))
     return false;
   return range.start >= last_hole_end_ || std::ranges::none_of(sources_, [&](const auto& entry) {

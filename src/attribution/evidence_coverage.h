@@ -56,6 +56,8 @@ class EvidenceCoverage {
     return std::min(earliest_watermark_, local_watermark_) < time ||
            (!backlog_.is_empty() && backlog_.start < time);
   }
+  // The same for the nodes that can forward SIP and send their watermarks only on request.
+  bool has_silent_idle_source(Timestamp time) const { return earliest_idle_watermark_ < time; }
   // True if no binding that started in `range` can be missing.
   bool has_all_bindings(const TimeRange& range) const;
 

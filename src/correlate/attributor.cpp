@@ -114,6 +114,10 @@ bool can_binding_arrive(const EngineState& state, const Stream& stream, const St
   const bool has_spare_memory = state.deferred_byte_count < state.options.memory_limit / 64;
   // A restarted engine can read its backlog before its peers deliver their bindings again.
   if (has_spare_memory && state.now < state.delayed_until + kSilenceTimeout + kAttributionDelay) return true;
+  // The evaluations of the range have requested this watermark.
+  if ((has_spare_memory || !range.verdict.candidates.empty()) && age < kMaxContestedTime &&
+      state.coverage.has_silent_idle_source(range.start + kTimeTolerance))
+    return true;
   if (has_spare_memory && age >= kSpeculativeAge)
     return is_new_owner(state, stream.get_local_endpoint().address);
   return age < (has_spare_memory ? kSpeculativeAge : kMaxProvisionalAge);

@@ -18,6 +18,10 @@ namespace {
 constexpr Duration kMaxIdleTickTime = 30 * kSecond;
 // Media without a binding may use this share of each limit.
 constexpr size_t kUnmatchedPercent = 75;
+// An admitted call's first packets can precede its bindings. Unmatched packets of a media protocol therefore
+// get this share of the memory in addition to the calls' peak, up to a total of kMaxUnmatchedLimitPercent.
+constexpr size_t kUnmatchedMediaPercent = 20;
+constexpr size_t kMaxUnmatchedLimitPercent = 95;
 // A node admits no new call while a table is this full.
 constexpr size_t kAdmissionPercent = 95;
 // Of the undecided packets in a checkpoint, which the mirror must acknowledge within one write timeout.
@@ -110,7 +114,7 @@ void EngineCore::add_observations(std::span<const Observation> observations, boo
 size_t EngineCore::add_block(std::span<const Observation> observations, bool enforces_limits) {
   std::array<uint32_t, MediaRecorder::kMaxBlockSize> slots;
   recorder_.predict_slots(observations, slots.data());
-  const bool checks_memory = enforces_limits && exceeds_memory(kUnmatchedPercent);
+  const bool checks_memory = enforces_limits && exceeds_memory(kUnmatchedPercent, StreamKind::kUdp);
   const uint64_t cache_version = state_.streams.get_cache_version();
   const Timestamp next_tick = get_next_tick(state_.now);
   size_t count = 0;
@@ -209,10 +213,22 @@ void EngineCore::log_packet(const Observation& observation) {
   log_.append_verbatim(track->second, state_.now, observation.frame);
 }
 
+bool EngineCore::exceeds_memory(size_t percent, StreamKind kind) const {
+  const size_t percent_size = state_.options.memory_limit / 100;
+  size_t limit = percent_size * percent;
+  if (percent == 100) return get_buffered_byte_count() > limit;
+  if (kind != StreamKind::kUdp) {
+    limit = std::clamp(matched_bytes_.get_peak_byte_count() + percent_size * kUnmatchedMediaPercent, limit,
+                       percent_size * kMaxUnmatchedLimitPercent);
+  }
+  return get_buffered_byte_count() + matched_bytes_.get_reserved_byte_count() > limit;
+}
+
 bool EngineCore::admit_media(const StreamKey& key) {
   const Stream* stream = state_.streams.find_stream(key);
   const auto exceeds_limits = [&](size_t percent) {
-    return exceeds_memory(percent) || log_.get_track_count() > log_format::kMaxTrackCount / 200 * percent ||
+    return exceeds_memory(percent, key.kind) ||
+           log_.get_track_count() > log_format::kMaxTrackCount / 200 * percent ||
            (!stream && !state_.streams.has_capacity(key, percent));
   };
   if (!exceeds_limits(kUnmatchedPercent)) return true;

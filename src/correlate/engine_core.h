@@ -66,10 +66,7 @@ class EngineCore {
   bool admit_media(const StreamKey& key);
   size_t get_buffered_byte_count() const { return log_.get_byte_count() + cutter_.get_byte_count(); }
   // Below 100 percent, the memory that the calls in progress will need counts as used.
-  bool exceeds_memory(size_t percent) const {
-    const size_t reserved_size = percent < 100 ? matched_bytes_.get_reserved_byte_count() : 0;
-    return get_buffered_byte_count() + reserved_size > state_.options.memory_limit / 100 * percent;
-  }
+  bool exceeds_memory(size_t percent, StreamKind kind) const;
   void apply_signaling_losses();
   void drain_tracker();
   void drain_cutter();

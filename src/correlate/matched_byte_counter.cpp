@@ -23,7 +23,7 @@ void MatchedByteCounter::remove_cut_slices(const SliceCutter& cutter) {
     return entry.first != get_slice(state_.now) && !cutter.has_slice(entry.first);
   });
   const size_t byte_count = get_byte_count();
-  reserved_byte_count_ = std::max({peak_byte_count_, previous_peak_byte_count_, byte_count}) - byte_count;
+  reserved_byte_count_ = std::max(get_peak_byte_count(), byte_count) - byte_count;
 }
 
 size_t MatchedByteCounter::get_byte_count() const {

@@ -18,6 +18,8 @@ class MatchedByteCounter {
   void count_tracks(std::span<const LogTrack> tracks);
   void remove_cut_slices(const SliceCutter& cutter);
   size_t get_byte_count() const;
+  // Returns the peak of get_byte_count() in the last two slices.
+  size_t get_peak_byte_count() const { return std::max(peak_byte_count_, previous_peak_byte_count_); }
   // Returns by how much get_byte_count() is below its recent peak, to which it returns before the next cut.
   size_t get_reserved_byte_count() const { return reserved_byte_count_; }
 

@@ -123,13 +123,24 @@ TEST(FailureTest, AttributionsOfAbsentStreamsAreBounded) {
   expect_exact_call(fabric, call);
 }
 
-TEST(FailureTest, LateBindingOfDiscardedMediaGivesGap) {
+TEST(FailureTest, FirstBindingOfAProxyRecoversMediaAfter90Seconds) {
   for (const double end : {20, 110}) {
     Fabric fabric;
     const Call call = make_carrier_call(1);
     fabric.get_node(kProxy).partition = get_range(0, 90);
     fabric.send_call(3, end, call, 10);
     fabric.run_until(130);
+    expect_exact_call(fabric, call);
+  }
+}
+
+TEST(FailureTest, LateBindingOfDiscardedMediaGivesGap) {
+  for (const double end : {20, 350}) {
+    Fabric fabric;
+    const Call call = make_carrier_call(1);
+    fabric.get_node(kProxy).partition = get_range(0, 330);
+    fabric.send_call(3, end, call, 10);
+    fabric.run_until(370);
     expect_call_with_gaps(fabric, call);
   }
 }
@@ -637,6 +648,26 @@ TEST(FailureTest, CallThatIsAdmittedWhileAFloodFillsTheMemoryHasNoGap) {
   const CallResult result = fabric.check_call(call);
   EXPECT_EQ(result.foreign_count + result.lost_count, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.withheld_count, 0), "withheld_count");
+}
+
+// Calls that were admitted while they rang can exceed the 60% at which admission stops.
+TEST(FailureTest, CallsBeyondTheAdmissionLimitLeaveMemoryForUnmatchedMedia) {
+  constexpr size_t kMemoryLimit = 2 << 20;
+  Fabric fabric(Fabric::Layout::kCluster, kMemoryLimit);
+  std::vector<Call> calls;
+  for (int index = 1; index <= 12; ++index)
+    fabric.send_call(0, 30, calls.emplace_back(make_call(index)), 10 * index);
+  // The media of the last call precedes its bindings.
+  fabric.get_node(kProxy).partition = {get_time(15), get_time(16)};
+  fabric.send_call(15, 30, calls.emplace_back(make_call(13)), 130);
+  uint64_t max_call_byte_count = 0;
+  fabric.run_until(15, [&](Timestamp) {
+    max_call_byte_count =
+        std::max(max_call_byte_count, fabric.get_node(kRelay).engine->get_statistics().call_byte_count);
+  });
+  EXPECT_NEAR(max_call_byte_count, 0.8 * kMemoryLimit, 0.05 * kMemoryLimit);
+  fabric.run_until(50);
+  for (const Call& call : calls) expect_exact_call(fabric, call);
 }
 
 TEST(FailureTest, FloodFromRandomSourcesTakesFewStreamsAndGivesNoGap) {

@@ -96,5 +96,39 @@ TEST(DelayedSetupTest, FailoverAndReinviteDuringAPartitionOfTheProxyLoseNothing)
   expect_exact_call(fabric, call);
 }
 
+// The parameter is the end of the partition, in seconds.
+class IdleProxyPartitionTest : public ::testing::TestWithParam<int> {
+ protected:
+  void expect_exact_call_after_partition() {
+    fabric.get_node(kProxy).partition = {get_time(5), get_time(GetParam())};
+    fabric.run_until(GetParam() + 40);
+    expect_exact_call(fabric, call);
+  }
+
+  Fabric fabric;
+  Call call = make_call(1);
+};
+
+INSTANTIATE_TEST_SUITE_P(, IdleProxyPartitionTest, ::testing::Values(30, 90, 280));
+
+// A gateway derives its own bindings, so it gets no periodic watermarks.
+TEST_P(IdleProxyPartitionTest, GatewayKeepsEarlyMediaFromAPortThatIsInNoSdp) {
+  fabric.send_call(0, 6, make_call(2), 20);
+  fabric.send_sip(7, call, SipStep::kInvite);
+  fabric.send_rtp(7.1, 10, get_callee_route(call), 12, call.id);
+  std::string rejection = make_sip_message(call.id, SipStep::kAnswer, {});
+  rejection.replace(rejection.find("200"), 3, "486");
+  const Endpoint proxy = make_endpoint(kProxy, 5060);
+  fabric.send_udp(10, {{{call.callee.address, 5060}, proxy}}, as_bytes(rejection), call.id);
+  fabric.send_udp(10.002, {{proxy, {call.caller.address, 5060}}}, as_bytes(rejection), call.id);
+  expect_exact_call_after_partition();
+}
+
+TEST_P(IdleProxyPartitionTest, RelayKeepsTheMediaOfItsFirstCall) {
+  call.callee.address = *parse_ip_address(kCarrier);
+  fabric.send_call(7, 12, call, 10);
+  expect_exact_call_after_partition();
+}
+
 }  // namespace
 }  // namespace callcap::testing
