@@ -64,6 +64,8 @@ MediaBinding make_media_binding(Binding binding) {
           .is_relay_port = binding.is_relay_port,
           .is_forwarded = binding.is_forwarded,
           .is_originated = binding.is_originated,
+          .is_sender_off_route = binding.is_sender_off_route,
+          .route_node = std::move(binding.route_node),
           .hep = binding.hep,
           .peer_party = binding.peer_role == DialogRole::kCaller ? Party::kCaller : Party::kCallee,
           .media_type = std::move(binding.media_type),

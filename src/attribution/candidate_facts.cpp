@@ -70,6 +70,23 @@ bool has_stream_from_other_host(const RangeContext& context, const MediaBinding&
   });
 }
 
+// True if the end of `match` can bypass its sender, and another node must exclude it: the sender of an equal
+// binding in `matches`, or MediaBinding::route_node.
+bool is_sender_bypassed(const RangeContext& context, const BindingMatch& match,
+                        const BindingMatches& matches) {
+  const MediaBinding& binding = *match.binding;
+  if (!binding.is_sender_off_route || binding.is_offer() ||
+      context.start <= binding.range.start + kMaxBriefDuration)
+    return false;
+  const auto is_on_route = [&](const BindingMatch& other) {
+    return !other.binding->is_sender_off_route && other.is_current() && other.address == match.address &&
+           other.binding->local == binding.local;
+  };
+  return std::ranges::any_of(matches, is_on_route) ||
+         (!binding.route_node.empty() && context.start > binding.range.start + kAnswerWindow &&
+          !context.coverage.covers_source(binding.route_node, {binding.range.start, context.start + 1}));
+}
+
 }  // namespace
 
 CandidateInspector::CandidateInspector(const RangeContext& context, const BindingMatches& matches)
@@ -142,7 +159,8 @@ Timing CandidateInspector::find_timing(bool follows_other_call) const {
     return Timing::kBeforeCall;
 
   const auto confirms_hold = [&](const BindingMatch& match) {
-    return match.is_current() && match.address == best_.address && is_hold_confirmed(match);
+    return match.is_current() && match.address == best_.address &&
+           !is_sender_bypassed(context_, match, matches_) && is_hold_confirmed(match);
   };
   // Signaling that ends a binding just as the stream stops shows that the call still existed.
   // A binding ends when the HEP copy of its BYE arrives, and a later call's stream can stop just then.

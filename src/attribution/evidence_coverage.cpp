@@ -95,6 +95,12 @@ bool EvidenceCoverage::covers_binding(const MediaBinding& binding, const TimeRan
   return !source.is_periodic && range.end <= binding.range.start + kEndpointBindingValidity;
 }
 
+bool EvidenceCoverage::covers_source(const std::string& node, const TimeRange& range) const {
+  const auto entry = sources_.find(node);
+  return entry != sources_.end() && entry->second.watermark >= range.end &&
+         !entry->second.holes.overlaps(range);
+}
+
 bool EvidenceCoverage::has_all_bindings(const TimeRange& range) const {
   if (has_silent_source(range.end) || has_silent_idle_source(range.end) ||
       local_signaling_losses_.overlaps(range))
@@ -110,6 +116,10 @@ void EvidenceCoverage::request_binding_watermark(const MediaBinding& binding, Ti
   if (entry != sources_.end() && !entry->second.is_periodic && !entry->second.holes.overlaps(range) &&
       !covers_binding(binding, range))
     requested_sources_.insert(binding.sender);
+  if (binding.route_node.empty()) return;
+  if (const auto route = sources_.find(binding.route_node);
+      route == sources_.end() || (!route->second.is_periodic && route->second.watermark < time))
+    requested_sources_.insert(binding.route_node);
 }
 
 std::set<std::string> EvidenceCoverage::take_watermark_requests(Timestamp now) {

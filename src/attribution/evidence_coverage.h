@@ -51,6 +51,8 @@ class EvidenceCoverage {
   bool lacks_media(const TimeRange& range) const { return media_silences_.overlaps(range); }
   // True if the sender of `binding` would have reported an end of the binding in `range`.
   bool covers_binding(const MediaBinding& binding, const TimeRange& range) const;
+  // True if `node` has captured all signaling in `range`, and has delivered its bindings.
+  bool covers_source(const std::string& node, const TimeRange& range) const;
   // True if some node that sends bindings here has not delivered those before `time`.
   bool has_silent_source(Timestamp time) const {
     return std::min(earliest_watermark_, local_watermark_) < time ||

@@ -9,6 +9,7 @@
 #include "index/row_losses.h"
 #include "index/search_terms.h"
 #include "manifest/deletions.h"
+#include "manifest/hidden_signaling.h"
 #include "manifest/kept_call.h"
 #include "manifest/manifest.h"
 #include "manifest/restored_records.h"
@@ -235,7 +236,8 @@ void adjust_open_end(const Call& call, const CoverageSnapshot& coverage, CallEnd
   postpone_seal(call, coverage, find_last_progress(call, end, table, media), end);
 }
 
-// Finds the end, and requires the coverage of all sniffers if any may have replaced a node of the call.
+// Finds the end, and requires the coverage of all sniffers if any may have replaced a node of the call, or
+// received a retry of its INVITE.
 CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEvaluation& evaluation) {
   const CoverageTable& table = coverage.timelines.get_table(get_timeline(call));
   CallEnd end = find_call_end(call, table);
@@ -249,6 +251,8 @@ CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEva
     const auto nodes = std::views::keys(table);
     require_coverage(call, {nodes.begin(), nodes.end()}, coverage, evaluation);
   }
+  if (const TimeRange window = find_failover_window(call); !window.is_empty())
+    require_coverage(call, list_sniffers(table, window), coverage, evaluation);
   return end;
 }
 

@@ -5,6 +5,7 @@
 #include "base/range_algebra.h"
 #include "fragment/fragment.h"
 #include "manifest/gap_list.h"
+#include "manifest/hidden_signaling.h"
 #include "manifest/hidden_traffic.h"
 #include "manifest/standby_nodes.h"
 #include "manifest/takeovers.h"
@@ -182,7 +183,7 @@ class GapFinder {
       const bool may_forward = may_forward_call(node);
       if (may_forward || may_hide_start(node) || is_originator_after_outage(node))
         add_outage_before_start(node);
-      if (may_forward || signaling_nodes.size() == 1) add_outage_during_call(node, may_forward);
+      add_outage_during_call(node, may_forward);
       if (!may_forward) add_missed_offer_gap(node);
     }
     // A relay gets the offer in a control message.
@@ -204,6 +205,17 @@ class GapFinder {
     if (end_.is_open) {
       add_call_gap({end_.time, end_.time + kMaxHiddenDuration}, /*may_hide_leg=*/false, GapReason::kEndMissed,
                    "the end of the call was not captured");
+    }
+  }
+
+  void add_failover_gaps() {
+    const TimeRange window = find_failover_window(call_);
+    for (const std::string& node : list_sniffers(table_, window)) {
+      const RangeSet missing = CallCoverage(table_, node, kMaxTimestamp, call_.get_shards())
+                                   .get_signaling_ranges()
+                                   .get_complement(intersect_ranges(window, table_.at(node).membership));
+      if (!missing.is_empty())
+        add_hidden_range(node, {missing.get_ranges().front().start, get_hidden_end(/*may_continue=*/true)});
     }
   }
 
@@ -434,12 +446,10 @@ class GapFinder {
       const bool is_truncated = outage_start == window_.start - kInactivityTimeout;
       const bool may_continue = !call_.is_answered() || end_.is_open || end_.reason == "no_response";
       has_hidden_start_gap_ = true;
-      add_hidden_range(node,
-                       {outage_start - (is_truncated ? kMaxHiddenDuration : kRingingTimeout),
-                        get_hidden_end(may_continue)},
-                       true);
+      add_hidden_range(node, {outage_start - (is_truncated ? kMaxHiddenDuration : kRingingTimeout),
+                              get_hidden_end(may_continue)});
     } else if (outages.get_ranges().back().end == window_.start && is_start_missing) {
-      add_hidden_range(node, outages.get_ranges().back(), true);
+      add_hidden_range(node, outages.get_ranges().back());
     }
   }
 
@@ -447,7 +457,9 @@ class GapFinder {
     const RangeSet& captured = nodes_.at(node).get_signaling_ranges();
     const bool is_answered = call_.is_answered();
     const Timestamp signaling_end = end_.time + (is_answered ? 1 : kRetryInterval);
-    const RangeSet missing = captured.get_complement({window_.start, signaling_end});
+    const TimeRange window = {window_.start, signaling_end};
+    const RangeSet missing = may_forward ? captured.get_complement(window)
+                                         : find_unobserved_dialog_times(call_, table_, node, window);
     if (missing.is_empty()) return;
     const Timestamp outage_start = missing.get_ranges().front().start;
     const Timestamp outage_end = missing.get_ranges().back().end;
@@ -455,9 +467,8 @@ class GapFinder {
     const bool may_hide_cause = !end_.is_observed() && outage_end > end_.time - kMediaTrailDuration;
     const bool may_continue = end_.is_open || may_hide_cause || (!is_answered && outage_end > end_.time);
     // The missed signaling may be what links a leg that started before the outage.
-    const bool may_hide_leg = may_forward && (!is_answered || outage_start <= call_.find_answer_time());
-    add_hidden_range(node, {may_hide_leg ? window_.start : outage_start, get_hidden_end(may_continue)},
-                     may_hide_leg);
+    const bool may_hide_link = may_forward && (!is_answered || outage_start <= call_.find_answer_time());
+    add_hidden_range(node, {may_hide_link ? window_.start : outage_start, get_hidden_end(may_continue)});
   }
 
   // A node that missed the offer cannot recognize the early media that it sends without SDP.
@@ -475,11 +486,11 @@ class GapFinder {
     return may_continue ? end_.time + kMaxHiddenDuration : window_.end;
   }
 
-  void add_hidden_range(const std::string& failed_node, TimeRange range, bool may_hide_leg) {
-    const std::string message =
-        fmt::format("{} missed signaling, which may hide {} of this call", failed_node,
-                    may_hide_leg ? "a whole leg or a media address" : "a media address");
-    add_call_gap(range, may_hide_leg, GapReason::kSignalingOutage, message);
+  // A missed SDP or INVITE can name any node.
+  void add_hidden_range(const std::string& failed_node, TimeRange range) {
+    const std::string message = fmt::format(
+        "{} missed signaling, which may hide a whole leg or a media address of this call", failed_node);
+    add_call_gap(range, /*may_hide_leg=*/true, GapReason::kSignalingOutage, message);
   }
 
   const Call& call_;
@@ -506,6 +517,7 @@ std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end
   finder.add_binding_gaps();
   finder.add_undecoded_traffic_gaps();
   finder.add_signaling_outage_gaps();
+  finder.add_failover_gaps();
   finder.add_relay_outage_gaps();
   finder.add_takeover_gaps();
   if (call.has_deleted_leg) {

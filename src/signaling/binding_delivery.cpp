@@ -120,6 +120,9 @@ void send_binding_start(TrackerState& state, const Leg& leg, const Binding& bind
   start.set_is_tcp(binding.is_tcp);
   start.set_is_start_missed(binding.is_start_missed);
   start.set_is_shared(binding.is_shared);
+  if (leg.is_off_route && leg.route_node != kNoNode && leg.route_node != delivery.node)
+    start.set_route_node(state.node_names[leg.route_node]);
+  start.set_is_sender_off_route(binding.is_sender_off_route);
   if (binding.hep.is_copy) start.set_hep_delay_milliseconds(binding.hep.delay_milliseconds);
   start.set_media_type(binding.media_type);
   start.set_rtp_maps(binding.rtp_maps);
@@ -158,6 +161,7 @@ Binding expand_binding(const Leg& leg, const SdpBinding& binding) {
           .peer_role = binding.peer_role,
           .is_encrypted = binding.is_encrypted,
           .is_tcp = binding.is_tcp,
+          .is_sender_off_route = leg.is_off_route,
           .hep = {binding.is_hep_copy, binding.hep_delay_milliseconds},
           .media_type = format.media_type,
           .rtp_maps = format.rtp_maps};
@@ -341,6 +345,8 @@ void apply_peer_binding(TrackerState& state, Leg& leg, const std::string& sender
       .is_encrypted = start.is_encrypted(),
       .is_tcp = start.is_tcp(),
       .is_shared = start.is_shared(),
+      .is_sender_off_route = start.is_sender_off_route(),
+      .route_node = start.route_node(),
       .hep = {start.has_hep_delay_milliseconds(), static_cast<uint16_t>(start.hep_delay_milliseconds())},
       .sender = sender,
       .media_type = start.media_type(),

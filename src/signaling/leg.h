@@ -434,6 +434,8 @@ struct Leg : LegParties,
   bool is_entry = false;  // Its SIP did not come from another node.
   bool is_originated = false;
   bool is_transit = false;
+  bool is_off_route = false;    // This node forwarded the INVITE without adding a Record-Route.
+  NodeId route_node = kNoNode;  // The adjacent node that last continued the setup, and has not rejected it.
   bool is_start_missed = false;
   bool is_setup_divided = false;                    // See report_divided_setup.
   absl::InlinedVector<IpAddress, 3> sip_addresses;  // See add_sip_address. Only those of nodes.
@@ -467,7 +469,7 @@ struct Leg : LegParties,
             static_cast<LegCopyTimes&>(*this), static_cast<LegTableEntries&>(*this), id, start,
             last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
             is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
-            first_recipient_host, subscription_end, copy_evidence);
+            first_recipient_host, subscription_end, is_off_route, route_node, copy_evidence);
   }
 };
 

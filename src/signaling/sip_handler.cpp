@@ -7,6 +7,7 @@
 #include "signaling/call_reuse.h"
 #include "signaling/control_session.h"
 #include "signaling/dialogs.h"
+#include "signaling/indirect_hops.h"
 #include "signaling/late_linking.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
@@ -225,21 +226,13 @@ void check_relayed_candidates(TrackerState& state, const Leg& leg, const SipEven
   }
 }
 
-// Parses the host at the start of "<host>[:<port>][;<parameters>]". Returns nothing for a host name.
-std::optional<IpAddress> parse_host_address(std::string_view input) {
-  return parse_ip_address(input.starts_with('[') ? input.substr(1, input.find(']') - 1)
-                                                 : input.substr(0, input.find_first_of(":;?")));
-}
-
 // True if a URI in a Contact or Record-Route header has the host `address`.
 bool has_route_address(const SipMessage& message, const IpAddress& address) {
   std::string_view headers = message.headers;
   while (const std::optional<SipHeader> header = take_sip_header(headers)) {
     if (!header->has_name("contact", 'm') && !header->has_name("record-route")) continue;
     for (std::string_view values = header->value; !values.empty();) {
-      std::string_view uri = get_sip_uri(text::take_until(values, ','));
-      text::take_until(uri, uri.find('@') == std::string_view::npos ? ':' : '@');
-      if (parse_host_address(uri) == address) return true;
+      if (parse_uri_address(text::take_until(values, ',')) == address) return true;
     }
   }
   return false;
@@ -351,6 +344,8 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   // Another node may be about to name the root, from which the priority follows.
   if (leg.is_entry && leg.parents.empty()) decide_admission(state, leg);
   add_neighbors(state, leg, hop);
+  expect_indirect_hops(state, leg, event);
+  update_route(state, leg, event);
   if (leg.admission != Admission::kShed) {
     detect_encrypted_hops(state, leg, event);
     check_own_media(state, leg, event);

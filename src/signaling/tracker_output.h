@@ -55,7 +55,9 @@ struct Binding {
   DialogRole peer_role = DialogRole::kCaller;
   bool is_encrypted = false;
   bool is_tcp = false;
-  bool is_shared = false;  // Other nodes own the address too, so the media may not pass this node.
+  bool is_shared = false;            // Other nodes own the address too, so the media may not pass this node.
+  bool is_sender_off_route = false;  // See Leg::is_off_route.
+  std::string route_node;            // See Leg::route_node.
   HepOrigin hep;
   std::string sender;      // The node that saw the signaling, or empty for this node.
   std::string media_type;  // Empty for audio.
@@ -64,7 +66,7 @@ struct Binding {
   void serialize(auto& archive) {
     archive(id, local, local_rtcp, peer, peer_rtcp, signaling_address, range, answer_time, is_relay_port,
             is_originated, is_start_missed, peer_role, is_encrypted, is_shared, media_type, rtp_maps, is_tcp,
-            identity, call_start, sender, hep);
+            identity, call_start, sender, hep, is_sender_off_route, route_node);
   }
 };
 

@@ -30,6 +30,69 @@ class MissingEvidenceTest : public ::testing::Test {
   Call next = make_call(2);
 };
 
+// The gateway has its media on the relay. The proxy forwards the setup of `first` without Record-Route, so
+// only the gateway sees its BYE and the call `next`. The parameter is the time between the calls, in seconds.
+class BypassedProxyTest : public MissingEvidenceTest, public ::testing::WithParamInterface<double> {
+ protected:
+  BypassedProxyTest() {
+    reuse_caller_port();
+    fabric.send_call(0, 3, make_call(3), 30);  // The gateway states that it only carries media.
+    send_message(3, first, SipStep::kInvite, {caller, proxy});
+    send_message(3.002, first, SipStep::kInvite, {proxy, gateway});
+    send_message(3.3, first, SipStep::kAnswer, {gateway, proxy});
+    send_message(3.302, first, SipStep::kAnswer, {proxy, caller});
+    send_dialog(3.31, 10, first, 10);
+    send_message(10 + GetParam(), next, SipStep::kInvite, {caller, gateway});
+    send_message(10.3 + GetParam(), next, SipStep::kAnswer, {gateway, caller});
+    send_dialog(10.31 + GetParam(), 25, next, 20);
+  }
+
+  void send_message(double time, const Call& call, SipStep step, const Hop& hop) {
+    std::string message = make_sip_message(call.id, step, is_request(step) ? call.caller : call.access);
+    if ((hop.source == proxy && hop.destination == gateway) ||
+        (hop.source == gateway && hop.destination == proxy))
+      message.insert(message.find("Via"), "Via: SIP/2.0/UDP proxy.example;branch=z9hG4bKproxy\r\n");
+    fabric.send_udp(time, {hop}, as_bytes(message), call.id);
+  }
+
+  void send_dialog(double start, double end, const Call& call, uint32_t ssrc) {
+    send_message(start, call, SipStep::kAck, {caller, gateway});
+    fabric.send_rtp(start + 0.01, end, {{call.caller, call.access}}, ssrc, call.id, -10.0 * ssrc);
+    fabric.send_rtp(start + 0.015, end, {{call.access, call.caller}}, ssrc + 1, call.id, -20.0 * ssrc);
+    fabric.send_udp(start + 5, get_rtcp_route({{call.caller, call.access}}), make_rtcp_packet(ssrc, 0),
+                    call.id);
+    send_message(end, call, SipStep::kBye, {caller, gateway});
+    send_message(end + 0.01, call, SipStep::kByeResponse, {gateway, caller});
+  }
+
+  const Endpoint caller = {first.caller.address, 5060};
+  const Endpoint proxy = make_endpoint(kProxy, 5060);
+  const Endpoint gateway = make_endpoint(kGateway, 5060);
+};
+
+TEST_P(BypassedProxyTest, CallsAreExactAfterAPartitionOfTheGateway) {
+  fabric.get_node(kGateway).partition = get_range(8, 30);
+  fabric.run_until(100);
+  expect_exact_call(fabric, first);
+  expect_exact_call(fabric, next);
+}
+
+TEST_P(BypassedProxyTest, CallsAreExactAfterAPartitionThatPrecedesBoth) {
+  fabric.get_node(kGateway).partition = get_range(2.5, 30);
+  fabric.run_until(100);
+  expect_exact_call(fabric, first);
+  expect_exact_call(fabric, next);
+}
+
+TEST_P(BypassedProxyTest, OutageOfTheGatewayGivesNoForeignPacket) {
+  fabric.get_node(kGateway).outage = get_range(8, 30);
+  fabric.run_until(100);
+  EXPECT_GT(fabric.check_call(first).captured_count, 600);
+  EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(ReuseDelays, BypassedProxyTest, ::testing::Values(0.2, 4));
+
 class TranscodedStaleSenderTest : public MissingEvidenceTest {
  protected:
   TranscodedStaleSenderTest() {

@@ -1481,14 +1481,14 @@ TEST_F(ManifestTest, ResolvedGapsAreVoid) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("relay ambiguous 2 4"));
 }
 
-TEST_F(ManifestTest, ProxyOutageAfterTheAnswerAffectsOnlyTheCallsNodes) {
+TEST_F(ManifestTest, ProxyOutageAfterTheAnswerMayHideMediaOrALegOnAnyNode) {
   add_answered_call(30);
   add_bye(30, {"gateway"});
   set_coverage("proxy", {{-1000, 10}});
   EXPECT_EQ(describe_end(), "bye 30");
   EXPECT_THAT(describe_gaps(build_single_manifest()),
               UnorderedElementsAre("proxy node_down 10 67", "relay signaling_outage 10 67",
-                                   "gateway signaling_outage 10 67"));
+                                   "gateway signaling_outage 10 67", "other signaling_outage 10 67"));
 }
 
 TEST_F(ManifestTest, GatewayOutageAffectsOnlyTheGateway) {
@@ -1496,6 +1496,78 @@ TEST_F(ManifestTest, GatewayOutageAffectsOnlyTheGateway) {
   add_bye(30, {"proxy"});
   set_coverage("gateway", {{-1000, 10}});
   EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("gateway node_down 10 67"));
+}
+
+TEST_F(ManifestTest, GatewayOutageMayHideAReinviteThatBypassesTheProxy) {
+  add_answered_call(30);
+  add_bye(30, {"gateway"});
+  records.push_back(leg.make_expectation("proxy", "gateway", 0));
+  set_coverage("gateway", {{-1000, 10}, {13, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()),
+              testing::IsSupersetOf({"gateway signaling_outage 10 67", "other signaling_outage 10 67"}));
+  add_bye(30, {"proxy"});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("gateway node_down 10 13"));
+}
+
+TEST_F(ManifestTest, NodeThatRejectedAnAttemptDoesNotObserveTheDialog) {
+  records = {leg.make_state("other", 0, get_time(1)), leg.make_state("gateway", get_time(2), get_time(30))};
+  set_coverage("gateway", {{-1000, 10}, {13, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay signaling_outage 10 67"));
+}
+
+TEST_F(ManifestTest, OutageOfANodeThatRejectedAnAttemptHidesNoReinvite) {
+  records = {leg.make_state("other", 0, get_time(1)), leg.make_state("gateway", get_time(2), get_time(30))};
+  set_coverage("other", {{-1000, 10}, {13, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("other node_down 10 13"));
+}
+
+TEST_F(ManifestTest, ReinviteBetweenTwoGatewaysIsHiddenOnlyWhileBothAreDown) {
+  records = {leg.make_expectation("other", "gateway", 0)};
+  add_bye(30, {"other", "gateway"});
+  set_coverage("gateway", {{-1000, 10}, {13, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("gateway node_down 10 13"));
+  set_coverage("other", {{-1000, 12}, {15, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay signaling_outage 12 67"));
+}
+
+class FailoverTest : public ManifestTest {
+ protected:
+  FailoverTest() { set_coverage("other", {{-1000, -5}, {20, 20000}}); }
+
+  pb::LegRecord& reject_call(uint32_t status) {
+    records = {leg.make_state("gateway", 0, get_time(1))};
+    records[0].mutable_leg_state()->set_final_status(status);
+    return *records[0].mutable_leg_state();
+  }
+};
+
+TEST_F(FailoverTest, OutageOfAnySnifferMayHideTheRetry) {
+  for (const uint32_t status : {302, 408, 500, 503}) {
+    reject_call(status);
+    EXPECT_THAT(describe_gaps(build_single_manifest()),
+                testing::IsSupersetOf({"other signaling_outage 1 86401", "relay signaling_outage 1 86401"}))
+        << status;
+  }
+}
+
+TEST_F(FailoverTest, CallWithoutAPossibleHiddenRetryHasNoGap) {
+  reject_call(486);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  reject_call(503).set_is_originated(true);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  reject_call(503);
+  coverage["other"].membership.start = get_time(20);
+  set_coverage("relay", {{-1000, 20}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+}
+
+// Each test expects the failure of a check of the right answer. README.md describes these known issues.
+using FailoverKnownIssueTest = FailoverTest;
+
+TEST_F(FailoverKnownIssueTest, RejectedAttemptBeforeTheFirstCapturedInviteGivesNoGap) {
+  // The node "other" answered 503 just before second 0.
+  add_bye(30, {"gateway"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(build_single_manifest().gaps_size(), 0), "gaps_size");
 }
 
 TEST_F(ManifestTest, ProxyOutageDuringSetupMayHideEarlierAndLaterLegsOnAnyNode) {

@@ -55,6 +55,33 @@ TEST_F(DialogTest, LateBindingHasReceiptOnlyFromAStateThatPrecedesIt) {
   for (const pb::Record& record : running.get_output().records) EXPECT_LE(record.time(), now);
 }
 
+struct RouteHeader {
+  int status = 0;  // 0 for the INVITE.
+  std::string line;
+
+  friend void PrintTo(const RouteHeader& header, std::ostream* output) { *output << header.status; }
+};
+
+class IndirectHopTest : public TrackerFixture, public testing::WithParamInterface<RouteHeader> {};
+
+TEST_P(IndirectHopTest, NodeBehindAnOutsideHostIsExpected) {
+  TestDialog dialog{GetParam().status == 0 ? kCallerHop : kCarrierHop};
+  if (GetParam().status != 0) send_invite(dialog);
+  dialog.headers = GetParam().line + "\r\n";
+  GetParam().status == 0 ? send_invite(dialog) : send_response(dialog, GetParam().status);
+  const std::vector<pb::Record> records = get_records("proxy", pb::Record::kExpectation);
+  ASSERT_EQ(records.size(), 1u);
+  EXPECT_EQ(records[0].expectation().expected_node(), "gateway");
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Headers, IndirectHopTest,
+    testing::Values(RouteHeader{0, "Via: SIP/2.0/UDP 198.18.1.2:5060;branch=z9hG4bKa"},
+                    RouteHeader{0, "v: SIP/2.0/UDP 198.18.0.7;branch=z9hG4bKa, SIP / 2.0 / TCP 198.18.1.2"},
+                    RouteHeader{200, "Record-Route: <sip:198.18.0.7;lr>, <sip:198.18.1.2;lr>"},
+                    RouteHeader{302, "Contact: <sip:15550101@198.18.1.2:5060>"}),
+    [](const auto& info) { return std::to_string(info.index); });
+
 TEST_F(DialogTest, EveryExpectedBindingHasReceipt) {
   offer_call();
   answer_call();

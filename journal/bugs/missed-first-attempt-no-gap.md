@@ -1,0 +1,14 @@
+# A rejected first attempt on a failed sniffer gives no gap (open)
+
+Found by the history tester, a model.
+
+**Symptom.** A gateway whose sniffer is down answers 503, and an outside caller repeats the INVITE to another node. The dump lacks the first attempt's
+3 messages, and has no gap.
+
+**Cause.** The second INVITE looks like a first one. No captured packet or record names the first gateway.
+
+**Attempt.** The rule for a missed retry cannot be mirrored, because it depends on the captured rejection. Without one, every call from outside that starts during
+any sniffer's outage would need a gap. The fault tests forbid gaps in calls that the failed node never carried. The CSeq does not select the calls either: its first
+value is arbitrary (RFC 3261), and a failover changes only the Via branch (RFC 3263).
+
+**Test.** `FailoverKnownIssueTest`, an expected failure.

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "manifest/call.h"
+
+namespace callcap {
+
+// Returns the part of `window` in which the SIP endpoint `node` can have exchanged messages of the call that
+// no node captured.
+RangeSet find_unobserved_dialog_times(const Call& call, const CoverageTable& coverage,
+                                      const std::string& node, TimeRange window);
+
+// Returns the time in which a caller outside the cluster can have repeated its rejected INVITE to any node.
+// It is empty unless the final status is a reason to try another server.
+TimeRange find_failover_window(const Call& call);
+
+// Returns the nodes that were sniffers in `window`.
+std::set<std::string> list_sniffers(const CoverageTable& coverage, TimeRange window);
+
+}  // namespace callcap

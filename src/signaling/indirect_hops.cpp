@@ -1,0 +1,81 @@
+#include "signaling/indirect_hops.h"
+
+#include "protocol/text.h"
+
+namespace callcap::signaling {
+namespace {
+
+std::optional<IpAddress> parse_via_address(std::string_view via) {
+  via = text::trim_space(remove_sip_parameters(via));
+  return parse_host_address(via.substr(via.find_last_of(" \t") + 1));
+}
+
+// True if `invite`, which this node sends, is forwarded and its first Record-Route is not this node's.
+bool is_forwarded_without_record_route(const TrackerState& state, const SipMessage& invite) {
+  if (invite.second_via.empty()) return false;
+  std::string_view headers = invite.headers;
+  while (std::optional<SipHeader> header = take_sip_header(headers)) {
+    if (!header->has_name("record-route")) continue;
+    const std::optional<IpAddress> address = parse_uri_address(take_sip_value(header->value));
+    if (!address || address == parse_via_address(invite.top_via)) return false;
+    const AddressOwner* owner = state.topology->find_owner(*address, state.now);
+    return !owner || owner->node != state.options.node;
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<IpAddress> parse_host_address(std::string_view input) {
+  return parse_ip_address(input.starts_with('[') ? input.substr(1, input.find(']') - 1)
+                                                 : input.substr(0, input.find_first_of(":;?")));
+}
+
+std::optional<IpAddress> parse_uri_address(std::string_view header_value) {
+  std::string_view uri = get_sip_uri(header_value);
+  text::take_until(uri, uri.find('@') == std::string_view::npos ? ':' : '@');
+  return parse_host_address(uri);
+}
+
+void update_route(const TrackerState& state, Leg& leg, const SipEvent& event) {
+  const SipMessage& message = event.message;
+  const HopEnd& source = event.hop.source;
+  if (message.method != SipMethod::kInvite || leg.answered_at != 0) return;
+  if (source.node == kThisNode && message.is_initial_invite())
+    leg.is_off_route = is_forwarded_without_record_route(state, message);
+  if (source.is_other_node() && message.status < 300) leg.route_node = source.node;
+  if (source.node == leg.route_node && message.status >= 300) leg.route_node = kNoNode;
+}
+
+void expect_indirect_hops(TrackerState& state, Leg& leg, const SipEvent& event) {
+  const SipMessage& message = event.message;
+  const bool is_redirection = message.status / 100 == 3 && event.hop.destination.node == kNoNode;
+  if (message.method != SipMethod::kInvite || message.status == 100 || leg.answered_at != 0 ||
+      leg.admission == Admission::kShed || (event.hop.source.node != kNoNode && !is_redirection))
+    return;
+  std::string_view headers = message.headers;
+  while (std::optional<SipHeader> header = take_sip_header(headers)) {
+    const bool is_via = message.is_request() && header->has_name("via", 'v');
+    const bool is_record_route = header->has_name("record-route");
+    if (!is_via && !is_record_route && !header->has_name("contact", 'm')) continue;
+    while (!header->value.empty()) {
+      const std::string_view value = take_sip_value(header->value);
+      const std::optional<IpAddress> address = is_via ? parse_via_address(value) : parse_uri_address(value);
+      if (!address) continue;
+      const Topology::Owners owners =
+          state.topology->list_owners(*address, {state.now, state.now + 1}, AddressOwner::Basis::kSendsMedia);
+      // A response repeats the Record-Route of this node and of its neighbors.
+      const auto is_known_hop = [&](const AddressOwner* owner) {
+        return owner->node == state.options.node ||
+               std::ranges::any_of(leg.expectations, [&](const Expectation& expectation) {
+                 return expectation.sees_sip && state.node_names[expectation.node] == owner->node;
+               });
+      };
+      if (std::ranges::any_of(owners, is_known_hop)) continue;
+      for (const AddressOwner* owner : owners)
+        state.add_expectation(leg, {.node = state.get_node_id(owner->node)}, owners);
+    }
+  }
+}
+
+}  // namespace callcap::signaling
