@@ -33,6 +33,17 @@ size_t get_punctuation_size(std::string_view text) {
   return 0;
 }
 
+// A pasted number can have a label or a host, as in "Phone: +1 555 0100" and "15550100@example.com".
+std::string_view remove_label_and_host(std::string_view text) {
+  for (const std::string_view label_end : {":", " +", "\t+", "\u00a0+"}) {
+    const size_t position = text.find(label_end);
+    if (position < text.find_first_of("0123456789"))
+      text.remove_prefix(position + label_end.size() - label_end.ends_with('+'));
+  }
+  const std::string_view user = text.substr(0, text.find('@'));
+  return user.find_first_not_of("0123456789+-.() ") == std::string_view::npos ? user : text;
+}
+
 }  // namespace
 
 std::string normalize_number(std::string_view text) {
@@ -91,11 +102,9 @@ StatusOr<NumberQuery> parse_number_query(std::string_view text) {
   };
   // A stored number has no parameters, such as ";npdi".
   text = text.substr(0, text.find(';'));
-  // A pasted number can have a label, as in "Phone: +1 555 0100".
-  if (const size_t label_size = text.find(" +"); label_size < text.find_first_of("0123456789"))
-    text.remove_prefix(label_size + 1);
   if (parse_ip_prefix(text.substr(0, text.size() - text.ends_with('*'))).ok())
     return refuse("is an IP address: search for it as a peer");
+  text = remove_label_and_host(text);
   if (text.find('*') < text.size() - 1) {
     return refuse(
         "has a * before its end. Omit it: 7 or more digits match the end of a number, and 97 matches *97");

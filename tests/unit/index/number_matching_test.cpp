@@ -54,6 +54,14 @@ TEST(NumberMatching, AcceptsFullWidthDigitsAndALabelBeforeThePlusSign) {
   EXPECT_FALSE(is_found("sales+5550192", "5550192"));
 }
 
+TEST(NumberMatching, IgnoresTheLabelAndTheHostOfAPastedNumber) {
+  for (const char* text : {"13125550007@example.test", "Phone:+13125550007", "Phone: (312) 555-0007",
+                           "Phone\t+13125550007", "Phone\u00a0+13125550007"})
+    EXPECT_TRUE(is_found(text, "+13125550007")) << text;
+  EXPECT_TRUE(is_found("alice@home", "alice%40home"));
+  EXPECT_FALSE(parse_number_query("fe::1").ok());
+}
+
 TEST(NumberMatching, ComparesLettersOutsideAscii) {
   EXPECT_FALSE(is_found("m\u00f6ller", "m\u00fcller"));
   EXPECT_FALSE(is_found("mc3bcller", "m\u00fcller"));
