@@ -234,6 +234,19 @@ TEST_F(WavWriterTest, BurstAfterALongStallKeepsItsTimestamps) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sample_count, 160000), "sample_count");
 }
 
+// Expected to fail: a known issue in README.md.
+TEST_F(WavWriterTest, BurstAtTheStartKeepsItsTimestamps) {
+  add_hop(1, 2, "caller_to_callee", 3 * kSecond, 10 * kSecond);
+  for (int index = 0; index < 500; ++index) {
+    const Duration time = std::max(index * 20 * kMillisecond, 3 * kSecond + index);
+    call.send_packet(1, 2, time, make_rtp_payload(1, index, 0x90), 0);
+  }
+  write_file(0);
+  const size_t sample_count = count_samples(15996, 0);
+  ASSERT_GT(sample_count, 50000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sample_count, 80000), "sample_count");
+}
+
 TEST_F(WavWriterTest, PausesThatDoNotAdvanceTheTimestampStaySilent) {
   add_hop(1, 2, "caller_to_callee");
   for (int index = 0; index < 200; ++index)
