@@ -12,6 +12,6 @@ session counted for 32 s after the node's start.
 without an earlier response to the caller reveals the caller's side. With `topos`, the caller's side still has no gap in those 32
 s, because a B2BUA whose incoming INVITE was missed sends the same.
 
-**Test.** `TopologyHidingTest`.
+**Test.** `TopologyHidingTest`, in which `CallerBehindRemovedViasHasNoGapAfterALoss` is the expected failure.
 
 **Cost.** None measured.

@@ -298,12 +298,13 @@ struct LegControl {
   bool has_relay_session = false;   // From an offer or answer command until the deletion of its last fork.
   bool is_relayed_locally = false;  // This node has received a relay command with SDP.
   bool has_outside_controller = false;  // No other node reports the leg of this control session.
+  bool has_own_relay_party = false;     // This node has given another relay a local port that is in no SIP.
   std::vector<std::string> published_relay_flags;
   std::vector<uint64_t> relay_address_keys;  // The link keys of the addresses that its session allocated.
 
   void serialize(auto& archive) {
     archive(relay_allocation_time, relay_sdp_time, has_relay_session, is_relayed_locally,
-            has_outside_controller, published_relay_flags, relay_address_keys);
+            has_outside_controller, published_relay_flags, relay_address_keys, has_own_relay_party);
   }
 };
 

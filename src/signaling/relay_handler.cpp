@@ -17,6 +17,22 @@ namespace {
 // The relay reports its own control, unless it is outside the fabric.
 bool reports_events(const Hop& hop) { return !hop.destination.is_other_node(); }
 
+// True if `media` has a port of this node that no SIP of the call of `leg` names.
+bool has_unannounced_port(const TrackerState& state, const Leg& leg, const std::vector<SdpMedia>& media) {
+  const auto is_unannounced = [&](const SdpMedia& section) {
+    const auto has_port = [&](const LegId& id) {
+      const Leg* other = state.legs.find_leg(id);
+      return other && std::ranges::any_of(other->derived_bindings, [&](const DerivedBinding& derived) {
+               return derived.binding.local == section.rtp;
+             });
+    };
+    const AddressOwner* owner = state.topology->find_owner(section.rtp.address, state.now);
+    return section.rtp.port != 0 && owner && owner->node == state.options.node && !has_port(leg.id) &&
+           std::ranges::none_of(leg.parents, has_port) && std::ranges::none_of(leg.children, has_port);
+  };
+  return std::ranges::any_of(media, is_unannounced);
+}
+
 }  // namespace
 
 std::optional<MessageOwner> RelayHandler::handle_datagram(const ControlDatagram& datagram, const Hop& hop) {
@@ -280,8 +296,11 @@ Negotiation* RelayHandler::update_subscription(Leg& leg, const Hop& hop, const T
 
 Negotiation* RelayHandler::update_side(Leg& leg, const Hop& hop, const Transaction& transaction,
                                        DialogRole facing, std::vector<SdpMedia> media) {
+  if (leg.has_sip && !hop.is_received_locally())
+    leg.has_own_relay_party |= has_unannounced_port(state_, leg, media);
   // The controller of another relay learns the same addresses from SIP.
-  const bool is_redundant = leg.has_sip && (leg.end != 0 || !hop.is_received_locally());
+  const bool is_redundant =
+      leg.has_sip && (leg.end != 0 || (!hop.is_received_locally() && !leg.has_own_relay_party));
   if (media.empty() || transaction.operation == RelayOperation::kOther ||
       transaction.operation == RelayOperation::kSubscribe || is_redundant)
     return nullptr;

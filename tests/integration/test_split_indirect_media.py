@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from capture_files import Packet, encode_pcap, read_pcapng
-from labelled_capture import CALLEE, RELAY, SERVER, Dialog, LabelledCapture
+from labelled_capture import CALLEE, RELAY, SERVER, Dialog, LabelledCapture, format_sdp
 from synthetic_call import PCMU_SECTION, START_SECONDS, SyntheticCall, encode_ip, encode_udp
 from test_split_cases import EXPECTED_FAILURE, parse_time_us, split_manifests
 
@@ -167,6 +167,23 @@ def test_turn_client_without_media_has_a_gap(is_used: bool, tmp_path: Path) -> N
         capture.send_audio("a", 1.1, 5, (SERVER, 6000), (CALLEE, 4000))
     dialog.send_bye(5)
     assert list_gaps(capture, tmp_path) == [("server", "undecoded_traffic")] * is_used
+
+
+def test_port_that_only_relay_control_names_is_in_the_dump(tmp_path: Path) -> None:
+    capture, path = LabelledCapture(), ((CALLEE, 4000), (RELAY, 6000), (RELAY, 6002), (SERVER, 5000))
+    dialog = Dialog(capture, "a", CALLEE, SERVER)
+    names = {"call-id": dialog.call_id, "from-tag": dialog.from_tag}
+    dialog.send_invite(0, path[0])
+    capture.send_ng("a", 0.01, {"command": "offer", "sdp": format_sdp(path[0])} | names, path[2])
+    names["to-tag"] = dialog.to_tag
+    capture.send_ng("a", 1, {"command": "answer", "sdp": format_sdp(path[3])} | names, path[1])
+    dialog.send_answer(1.01, path[1])
+    capture.send_audio("a", 1.1, 5, *path)
+    outgoing = Dialog(capture, "a", SERVER, CALLER, invite_headers=f"X-CID: {dialog.call_id}\r\n")
+    for status in 0, 486:
+        outgoing.send_message(4 + status / 1000, "INVITE", status)
+    dialog.send_bye(5)
+    capture.assert_dumps(tmp_path)
 
 
 def test_missed_allocation_beside_a_captured_one_is_in_a_gap(tmp_path: Path) -> None:

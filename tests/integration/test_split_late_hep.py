@@ -147,6 +147,15 @@ def test_next_call_that_ends_with_the_copy_of_a_bye_keeps_its_media(media_host: 
     capture.assert_dumps(tmp_path, allow_gaps=True)
 
 
+@EXPECTED_FAILURE
+def test_call_within_a_hidden_delay_keeps_its_media(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for call, start in ("a", 0), ("b", 12):
+        dialog = Dialog(capture, call, CALLER, SERVER, hep_delay=12, hep_clock_offset=12)
+        send_gateway_call(dialog, start, 4000, 6000)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
+
+
 def test_corrected_clock_is_no_delay(tmp_path: Path) -> None:
     capture, media = LabelledCapture(), ((CALLER, 4000), (SERVER, 6000))
     for call, start, clock_offset in ("a", 0, 10), ("b", 14, 0), ("c", 21, 0):

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
-from test_split_cases import split_manifests
+from test_split_cases import EXPECTED_FAILURE, split_manifests
 
 DIALOG_MESSAGES = ("ACK", 0), ("BYE", 0), ("BYE", 200)
 
@@ -56,3 +56,15 @@ def test_both_legs_of_a_b2bua_without_copies_have_gaps(named_call_id: str, expec
     (incoming if hosts[0] == SERVER else outgoing).hep_delay = delay
     send_call(incoming, outgoing)
     assert list_gap_reasons(capture, tmp_path) == [expected_reasons] * 2
+
+
+@EXPECTED_FAILURE
+def test_transaction_without_any_copy_gives_a_gap(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    dialog = Dialog(capture, "a", CALLER, SERVER, hep_delay=0, omitted_messages=(("INFO", 0), ("INFO", 200)))
+    dialog.send_invite(0, (CALLER, 4000))
+    dialog.send_answer(1, (SERVER, 6000))
+    for status in 0, 200:
+        dialog.send_message(2, "INFO", status, number=2)
+    dialog.send_bye(3)
+    assert list_gap_reasons(capture, tmp_path) == [{"encrypted"}]

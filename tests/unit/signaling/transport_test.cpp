@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <zlib.h>
 
 #include "unit/signaling/tracker_fixture.h"
@@ -251,6 +252,17 @@ TEST_F(TopologyHidingTest, AnswerThatIsNotForwardedRevealsTheCallerAfterALoss) {
   EXPECT_THAT(get_gap_reasons("proxy", masked), ElementsAre("encrypted"));
 }
 
+// An expected failure; see journal/bugs/topology-hiding-tls-no-gap.md.
+TEST_F(TopologyHidingTest, CallerBehindRemovedViasHasNoGapAfterALoss) {
+  lose_signaling();
+  allocate_relay_port();
+  send_invite(outgoing, format_sdp("198.18.1.9:30002"));
+  send_response(outgoing, 200, format_sdp("198.18.1.2:6000"));
+  send_request(outgoing, "ACK");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_gap_reasons("proxy", outgoing), ElementsAre("encrypted")),
+                          "encrypted");
+}
+
 TEST_F(TopologyHidingTest, RelaySessionRevealsTheCalleeAfterALoss) {
   lose_signaling();
   send_invite(incoming, format_sdp("198.18.0.1:4000"));
@@ -287,6 +299,22 @@ TEST_F(TransportTest, MrcpMessageWhoseQueriesAreLostIsInAGap) {
              channel.build_tcp(0, "MRCP/2.0 57 STOP 1\r\nChannel-Identifier: a@speechsynth\r\n\r\n"));
   advance_time(kMinute);
   EXPECT_THAT(get_gap_reasons("gateway", incoming), ElementsAre("late_binding"));
+}
+
+// An expected failure; see journal/bugs/report-queries-lost.md.
+TEST_F(TransportTest, HepReportWhoseQueriesAreLostHasNoGap) {
+  const Flow reports = make_flow("198.18.1.2:9060", "198.18.0.9:9060");
+  send_invite(incoming);
+  send_response(incoming, 200);
+  advance_time(5 * kSecond);
+  for (const bool is_partitioned : {false, true}) {
+    delays_peer_items = is_partitioned;
+    send_datagram(reports, encode_hep(kCarrierHop, "{}", incoming.call_id));
+    for (int second = 0; second < 60; ++second) advance_time(kSecond);
+    ASSERT_EQ(count_packets("gateway", incoming), 1u);
+  }
+  const size_t gap_count = get_gap_reasons("gateway", incoming).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gap_count, 1u), "gap_count");
 }
 
 TEST_F(TransportTest, IcmpQuoteThatMatchesSeveralCallsGivesEachAGap) {

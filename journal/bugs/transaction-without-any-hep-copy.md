@@ -1,0 +1,15 @@
+# A transaction over TLS of which HEP copies nothing has no gap
+
+Found by the signaling fixer, a model. Open.
+
+**Symptom.** A sender omits or drops the copies of a whole transaction, as while it reconnects. The dump lacks it without a gap, unless a proxy forwards
+it on a visible hop; see [partial-hep-no-gap](partial-hep-no-gap.md).
+
+**Two executions with equal captures.** A gateway sends copies of an INVITE, its 200, the ACK, the caller's BYE and its 200.
+
+1. The gateway also sends an INFO, and both its copies are dropped. The dump needs a gap.
+2. It sends none. The dump is complete, and must have no gap.
+
+TLS records cannot decide, because other calls and keep-alives share the connection. Nor can a skipped CSeq, which RFC 3261, section 12.2.2, allows.
+
+**Test.** `test_transaction_without_any_copy_gives_a_gap`, an expected failure.
