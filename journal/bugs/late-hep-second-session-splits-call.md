@@ -8,6 +8,9 @@ Found by the linking tester, a model.
 
 **Fix.** A parent counts too.
 
+The same happened to a B2BUA without an outgoing leg yet, so only a proxy's leg now ends with its session
+(`test_second_relay_session_of_a_b2bua_continues_its_call`).
+
 **Test.** The split case `late-hep-second-session-splits-call`.
 
 **Cost.** None measured.

@@ -8,6 +8,8 @@ Found by the signaling fixer, a model.
 
 **Fix.** A `relay` candidate in SDP is evidence too. The manifest has a gap if the candidate's owner has only one side of the media, or if the node
 that announced it has none. A first version gave that gap to rtpengine, which adds its own ports with this type, so the candidate must come from outside the cluster.
+The fixes tester, a model, then got it from an unused candidate on a media server, so media must use the candidate's port
+(`test_unused_turn_candidate_on_a_media_server_gives_no_gap`).
 
 **Test.** `test_turn_server_without_its_client_side_has_a_gap` and `test_turn_client_without_media_has_a_gap`.
 

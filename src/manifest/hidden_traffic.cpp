@@ -14,6 +14,8 @@ struct NodeView {
   bool has_incoming_invite = false;
   bool has_outgoing_invite = false;
   bool carries_media = false;
+  bool uses_event_port = false;  // A stream has the source of the event as one end.
+  bool has_relay_control = false;
   std::set<int> senders;
   std::set<std::pair<int, uint32_t>> senders_and_directions;
 
@@ -56,7 +58,12 @@ bool may_hide_packets(const Call& call, const pb::Record& event) {
     for (const pb::Record* record : leg.records) {
       if (record->node() != event.node()) continue;
       view.carries_media |= record->has_receipt();
-      if (record->has_stream()) view.add_stream(record->stream(), host);
+      view.has_relay_control |= record->leg_state().is_from_relay() || record->expectation().is_from_relay();
+      if (!record->has_stream()) continue;
+      const pb::StreamRecord& stream = record->stream();
+      view.add_stream(stream, host);
+      view.uses_event_port |= stream.protocol() != "stun" && (stream.source() == event.event().source() ||
+                                                              stream.destination() == event.event().source());
     }
   }
   const bool forwards_sip = view.is_transit || (view.has_incoming_invite && view.has_outgoing_invite);
@@ -66,7 +73,8 @@ bool may_hide_packets(const Call& call, const pb::Record& event) {
   const bool lacks_media = call.is_answered() && view.senders.empty();
   if (is_turn_event(event)) {
     const bool is_server = event.event().source() == event.event().destination();
-    return is_server ? lacks_relayed_hop : lacks_media && !forwards_sip;
+    return is_server ? lacks_relayed_hop && view.uses_event_port && !view.has_relay_control
+                     : lacks_media && !forwards_sip;
   }
   if (view.has_open_transaction || (call.is_answered() && view.senders.size() == 1)) return true;
   if (event.event().source().empty()) return false;

@@ -26,7 +26,7 @@ std::optional<IpAddress> parse_connection(std::string_view value) {
 
 struct CandidateHosts {
   std::set<IpAddress> local;
-  std::set<IpAddress> relayed;
+  std::set<Endpoint> relayed;
 };
 
 // Parses "<foundation> <component> <transport> <priority> <address> <port> ...". Returns false beyond the
@@ -41,7 +41,7 @@ bool read_candidate(std::string_view value, SdpMedia& media, CandidateHosts& hos
   if (!address || port == 0) return true;
   take_word(value);
   const std::string_view type = take_word(value);
-  if (type == "relay") hosts.relayed.insert(*address);
+  if (type == "relay") hosts.relayed.insert({*address, port});
   if (type == "host") hosts.local.insert(*address);
   const Endpoint endpoint{*address, port};
   if (!is_rtcp) return media.add_candidate({endpoint, static_cast<uint16_t>(port + 1), is_tcp});
@@ -161,9 +161,11 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
     if (media.rtcp.port == 0) media.rtcp.port = media.rtp.port + 1;
     description.exceeds_limit |= !add_further_ports(media, port_counts[&media - description.media.data()]);
   }
-  std::ranges::set_difference(hosts.relayed, hosts.local, std::back_inserter(description.relayed_hosts));
-  if (description.relayed_hosts.size() > kMaxIceCandidateCount)
-    description.relayed_hosts.resize(kMaxIceCandidateCount);
+  for (const Endpoint& relayed : hosts.relayed) {
+    if (!hosts.local.contains(relayed.address) &&
+        description.relayed_addresses.size() < kMaxIceCandidateCount)
+      description.relayed_addresses.push_back(relayed);
+  }
   return description;
 }
 

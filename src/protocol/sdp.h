@@ -55,9 +55,9 @@ struct SdpMedia {
 struct SessionDescription {
   std::string_view origin;  // The value of the "o=" line, in the parsed text.
   std::vector<SdpMedia> media;
-  std::vector<IpAddress> relayed_hosts;  // They have ICE candidates of the type "relay", and none of "host".
-  bool has_host_name = false;            // A "c=" line has no IP address.
-  bool exceeds_limit = false;            // Sections or ICE candidates beyond their limit were ignored.
+  std::vector<Endpoint> relayed_addresses;  // The "relay" candidates on hosts without a "host" candidate.
+  bool has_host_name = false;               // A "c=" line has no IP address.
+  bool exceeds_limit = false;               // Sections or ICE candidates beyond their limit were ignored.
 };
 
 // Skips the lines that it does not understand.

@@ -297,16 +297,16 @@ void withdraw_disproved_gaps(TrackerState& state, Leg& leg) {
   }
 }
 
-void publish_turn_event(TrackerState& state, const Leg& leg, const std::string& node, const IpAddress& host,
-                        const IpAddress& server) {
+void publish_turn_event(TrackerState& state, const Leg& leg, const std::string& node, const Endpoint& local,
+                        const Endpoint& relayed) {
   if (leg.admission == Admission::kShed) return;
   pb::Record& record = state.add_record(leg.id, leg.start);
   record.set_node(node);
   pb::EventRecord& event = *record.mutable_event();
   event.set_kind(get_gap_reason_name(GapReason::kUndecodedTraffic));
   *event.mutable_range() = to_proto(TimeRange{leg.start - leg.start_delay, leg.start + 1});
-  event.set_source(encode_endpoint({host}));
-  event.set_destination(encode_endpoint({server}));
+  event.set_source(encode_endpoint(local));
+  event.set_destination(encode_endpoint(relayed));
 }
 
 void publish_event(TrackerState& state, const Leg& leg, const Hop& hop, std::string_view kind,

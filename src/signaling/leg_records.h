@@ -22,10 +22,10 @@ void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, st
 void withdraw_gap(TrackerState& state, const LegId& leg, Timestamp time, uint64_t key);
 // Voids the published gaps of hops that seemed to be encrypted, and have since appeared in plain text.
 void withdraw_disproved_gaps(TrackerState& state, Leg& leg);
-// States that `node` may exchange media with a TURN server at `server`, or be that server if `host`, its own
-// address, is equal. The manifest has a gap only if the node lacks that part of the media.
-void publish_turn_event(TrackerState& state, const Leg& leg, const std::string& node, const IpAddress& host,
-                        const IpAddress& server);
+// States that `node` may exchange media with the TURN server of `relayed`, or be that server if `local`, its
+// own address, is equal. The manifest has a gap only if the node lacks that part of the media.
+void publish_turn_event(TrackerState& state, const Leg& leg, const std::string& node, const Endpoint& local,
+                        const Endpoint& relayed);
 void publish_event(TrackerState& state, const Leg& leg, const Hop& hop, std::string_view kind,
                    std::string_view message);
 

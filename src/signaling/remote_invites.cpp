@@ -14,6 +14,10 @@ bool is_identifier(const LinkKey& key) {
   return key.rule <= LinkRule::kFromTag && key.rule != LinkRule::kRelaySession && !key.is_placeholder;
 }
 
+uint64_t make_numbers_key(const TrackerState& state, const Leg& leg) {
+  return state.make_key(get_number_suffix(leg.from_number), get_number_suffix(leg.to_number));
+}
+
 }  // namespace
 
 void RemoteInvites::add_invite(const Leg& leg, const SipMessage& invite, const Hop& hop) {
@@ -30,6 +34,7 @@ void RemoteInvites::add_invite(const Leg& leg, const SipMessage& invite, const H
   pb::SignalingItem item;
   *item.mutable_copied_leg() = to_proto(leg.id);
   item.set_time(leg.start);
+  item.set_numbers_key(make_numbers_key(state_, leg));
   item.set_is_invite_of_receiver(is_received);
   item.set_is_media_running(true);  // As in broadcast_peer_item.
   for (const LinkKey& key : extract_invite_keys(state_, {invite, hop}).parent_keys) {
@@ -48,7 +53,12 @@ void RemoteInvites::add_peer_item(const pb::SignalingItem& item) {
     std::vector<Leg*> legs = state_.legs.get_link_index().find_legs(local_key);
     std::ranges::copy(state_.legs.get_expired_link_index().find_legs(local_key), std::back_inserter(legs));
     for (const Leg* leg : legs) {
-      if (is_sent || (leg->parents.empty() && leg->start + kMaxHepDelay >= invite.start))
+      if (!is_sent && (!leg->parents.empty() || leg->start + kMaxHepDelay < invite.start)) continue;
+      // A parent can have several children, but a value that several received legs have is a constant.
+      const bool lacks_other_side =
+          !is_sent || (legs.size() == 1 && leg->children.empty() && !leg->is_transit);
+      if (key == state_.make_key(LinkRule::kCallId, leg->call_id) ||
+          make_numbers_key(state_, *leg) == item.numbers_key() || lacks_other_side)
         publish_gaps(*leg, invite);
     }
   }

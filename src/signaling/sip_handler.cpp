@@ -217,12 +217,12 @@ void check_relayed_candidates(TrackerState& state, const Leg& leg, const SipEven
   const HopEnd& sender = event.hop.source;
   const bool is_own_sdp =
       sender.node == kThisNode && !leg.is_transit && leg.parents.empty() && leg.children.empty();
-  for (const IpAddress& host : (fragment.media.empty() ? event.description : fragment).relayed_hosts) {
+  for (const Endpoint& relayed : (fragment.media.empty() ? event.description : fragment).relayed_addresses) {
     // A node can add a media relay's candidates with the same type.
     if (const AddressOwner* owner =
-            sender.node == kNoNode ? state.topology->find_owner(host, state.now) : nullptr)
-      publish_turn_event(state, leg, owner->node, host, host);
-    if (is_own_sdp) publish_turn_event(state, leg, state.options.node, sender.endpoint.address, host);
+            sender.node == kNoNode ? state.topology->find_owner(relayed.address, state.now) : nullptr)
+      publish_turn_event(state, leg, owner->node, relayed, relayed);
+    if (is_own_sdp) publish_turn_event(state, leg, state.options.node, {sender.endpoint.address}, relayed);
   }
 }
 

@@ -113,6 +113,7 @@ class Dialog:
     hep_clock_offset: float = 0
     hep_stall: tuple[float, float] = (0, 0)  # The copies of this time are sent at its end.
     omitted_messages: tuple[tuple[str, int], ...] = ()  # The methods and statuses that are not captured.
+    cseq_offset: int = 0
     previous_hop: "Dialog | None" = None  # Its Via is in the caller's transactions.
 
     def __post_init__(self) -> None:
@@ -137,11 +138,12 @@ class Dialog:
         second_via = ""
         if self.previous_hop and not is_callee_transaction:
             previous_transport = "UDP" if self.previous_hop.hep_delay is None else "TLS"
-            second_via = f"Via: SIP/2.0/{previous_transport} {self.previous_hop.caller}\r\n"
+            second_via = (f"Via: SIP/2.0/{previous_transport} {self.previous_hop.caller};"
+                          f"branch=z9hG4bK{self.previous_hop.branch}.{number}\r\n")
         data = (f"{start_line}\r\n"
                 f"Via: SIP/2.0/{transport} {ends[0][0]};branch=z9hG4bK{self.branch}.{number}\r\n"
                 f"{second_via}From: {parties[0]}\r\nTo: {parties[1]}\r\nCall-ID: {self.call_id}\r\n"
-                f"CSeq: {number} {method}\r\n{self.invite_headers if is_initial else ''}"
+                f"CSeq: {number + self.cseq_offset} {method}\r\n{self.invite_headers if is_initial else ''}"
                 f"Content-Type: application/sdp\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode()
         source, destination = ends[::-1] if status else ends
         if self.hep_delay is not None:

@@ -157,6 +157,16 @@ def test_turn_server_without_its_client_side_has_a_gap(is_used: bool, tmp_path: 
     assert list_gaps(capture, tmp_path) == [("relay", "undecoded_traffic")] * is_used
 
 
+def test_unused_turn_candidate_on_a_media_server_gives_no_gap(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    dialog = Dialog(capture, "a", CALLEE, SERVER, offer_lines=RELAY_CANDIDATE.format(RELAY))
+    dialog.send_invite(0, (CALLEE, 4000))
+    dialog.send_answer(1, (RELAY, 6000))
+    capture.send_audio("a", 1.1, 5, (CALLEE, 4000), (RELAY, 6000))
+    dialog.send_bye(5)
+    assert list_gaps(capture, tmp_path) == []
+
+
 @pytest.mark.parametrize("is_used", [True, False])
 def test_turn_client_without_media_has_a_gap(is_used: bool, tmp_path: Path) -> None:
     capture = LabelledCapture()

@@ -89,6 +89,26 @@ def test_offer_before_the_copy_of_its_invite_starts_the_next_call(
     capture.assert_dumps(tmp_path)
 
 
+def test_second_relay_session_of_a_b2bua_continues_its_call(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    dialog = Dialog(capture, "a", CALLER, SERVER, hep_delay=0.5)
+    names = {"call-id": dialog.call_id, "from-tag": dialog.from_tag}
+    dialog.send_invite(0, (CALLER, 4000))
+    dialog.send_answer(1, (RELAY, 6000))
+    for start, port in (0.6, 6002), (4, 6012):
+        offer = {"command": "offer", "sdp": format_sdp((CALLER, 4000))}
+        capture.send_ng("a", start, offer | names, (RELAY, port))
+        capture.send_ng("a", start + 2, {"command": "delete"} | names)
+    dialog.send_message(5, "INVITE", 0, (RELAY, 6010), 2, is_callee_transaction=True)
+    dialog.send_message(5.02, "INVITE", 200, (CALLER, 4000), 2, is_callee_transaction=True)
+    outgoing = Dialog(capture, "a", SERVER, CALLEE, invite_headers=f"X-CID: {dialog.call_id}\r\n")
+    outgoing.send_invite(4.01, (RELAY, 6012))
+    outgoing.send_message(5.5, "INVITE", 486)
+    dialog.send_bye(5.9)
+    capture.write_case(tmp_path, allow_gaps=True)
+    assert len(split_manifests(tmp_path / "input", tmp_path / "calls")) == 1
+
+
 def send_gateway_call(dialog: Dialog, start: float, caller_port: int, gateway_port: int,
                       media_host: str = SERVER) -> None:
     media = (CALLER, caller_port), (media_host, gateway_port)

@@ -35,7 +35,7 @@ def test_message_without_a_copy_gives_a_gap(is_caller_encrypted: bool, omitted: 
                                             tmp_path: Path) -> None:
     capture, names = LabelledCapture(), ("call-1", "caller-tag", "callee-tag")
     incoming = Dialog(capture, "a", CALLER, SERVER, *names)
-    outgoing = Dialog(capture, "a", SERVER, CALLEE, *names, previous_hop=incoming)
+    outgoing = Dialog(capture, "a", SERVER, CALLEE, *names, previous_hop=incoming, cseq_offset=1)
     encrypted = incoming if is_caller_encrypted else outgoing
     encrypted.hep_delay, encrypted.omitted_messages = delay, omitted
     send_call(incoming, outgoing)
@@ -56,6 +56,29 @@ def test_both_legs_of_a_b2bua_without_copies_have_gaps(named_call_id: str, expec
     (incoming if hosts[0] == SERVER else outgoing).hep_delay = delay
     send_call(incoming, outgoing)
     assert list_gap_reasons(capture, tmp_path) == [expected_reasons] * 2
+
+
+@pytest.mark.parametrize("status", [0, 486])
+def test_local_answer_after_a_failed_attempt_gives_no_gap(status: int, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    incoming = Dialog(capture, "a", CALLER, SERVER, "call-1", "caller-tag", hep_delay=0)
+    outgoing = Dialog(capture, "a", SERVER, CALLEE, "call-1", "caller-tag")
+    incoming.send_invite(0, (CALLER, 4000))
+    outgoing.send_message(0.01, "INVITE")
+    outgoing.send_message(0.5, "INVITE", status)
+    incoming.send_answer(1, (SERVER, 6000))
+    incoming.send_bye(3)
+    assert list_gap_reasons(capture, tmp_path) == [set()]
+
+
+def test_constant_in_a_tls_leg_gives_forwarded_calls_no_gap(tmp_path: Path) -> None:
+    capture, header = LabelledCapture(), "X-CID: trunk-0042\r\n"
+    send_call(Dialog(capture, "a", CALLER, RELAY, "call-1", invite_headers=header),
+              Dialog(capture, "a", RELAY, CALLEE, "call-1-b2b_1", invite_headers=header))
+    other = Dialog(capture, "b", RELAY, SERVER, to_number="2001", invite_headers=header, hep_delay=0)
+    other.send_invite(2, (CALLER, 4010))
+    other.send_message(3, "INVITE", 486)
+    assert list_gap_reasons(capture, tmp_path) == [set(), set()]
 
 
 @EXPECTED_FAILURE
