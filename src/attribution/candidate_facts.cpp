@@ -165,6 +165,8 @@ Timing CandidateInspector::find_timing(bool follows_other_call) const {
   // Signaling that ends a binding just as the stream stops shows that the call still existed.
   // A binding ends when the HEP copy of its BYE arrives, and a later call's stream can stop just then.
   const bool ends_with_binding = context_.coverage.get_local_watermark() > context_.start &&
+                                 (!binding.hep.is_copy || binding.sender.empty() ||
+                                  context_.coverage.get_last_hep_time(binding) > context_.start) &&
                                  std::abs(context_.run_end - binding.range.end) <= kTimeTolerance &&
                                  binding.answer_time != 0 &&
                                  context_.has_elapsed(context_.run_end + kStopTimeout);

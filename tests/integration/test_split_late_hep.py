@@ -106,7 +106,8 @@ def test_second_relay_session_of_a_b2bua_continues_its_call(tmp_path: Path) -> N
     outgoing.send_message(5.5, "INVITE", 486)
     dialog.send_bye(5.9)
     capture.write_case(tmp_path, allow_gaps=True)
-    assert len(split_manifests(tmp_path / "input", tmp_path / "calls")) == 1
+    [manifest] = split_manifests(tmp_path / "input", tmp_path / "calls")
+    assert (manifest["end_reason"], manifest["gaps"]) == ("bye", [])
 
 
 def send_gateway_call(dialog: Dialog, start: float, caller_port: int, gateway_port: int,
@@ -158,7 +159,7 @@ def test_stall_after_a_call_without_media(media_host: str, caller_port: int, sta
     capture.assert_dumps(tmp_path, allow_gaps=caller_port == 4000)
 
 
-@pytest.mark.parametrize("media_host", [SERVER, pytest.param(RELAY, marks=EXPECTED_FAILURE)])
+@pytest.mark.parametrize("media_host", [SERVER, RELAY])
 def test_next_call_that_ends_with_the_copy_of_a_bye_keeps_its_media(media_host: str, tmp_path: Path) -> None:
     capture = LabelledCapture()
     for call, start in ("a", 0), ("b", 12):
