@@ -86,6 +86,20 @@ CallReference localize_call(CallReference call, const BindingMatches& matches) {
   return call;
 }
 
+// The gateway after a failover reports a later call start, like a reuse of the LegId. A proxy that has missed
+// nothing since the real start knows that the call has continued.
+Timestamp find_reuse_time(const EngineState& state, const MediaBinding& binding) {
+  const Timestamp time = state.bindings.find_reuse_time(binding.call);
+  const Timestamp latest_start = binding.call_start + kTimeTolerance;
+  if (time <= latest_start || binding.call_start == 0 || binding.sender.empty() || binding.hep.is_copy)
+    return time;
+  MediaBinding setup = binding;
+  setup.range = {binding.call_start, binding.range.start};
+  setup.call.time = latest_start;
+  return state.coverage.covers_binding(setup, setup.range) ? state.bindings.find_reuse_time(setup.call)
+                                                           : time;
+}
+
 // True if another node gives the packets of a range to their previous owner until it learns otherwise.
 bool is_verdict_urgent(const EngineState& state, const Stream& stream, size_t range_index) {
   return stream.is_sent && stream.ranges[range_index].previous_owner != LegId{} &&
@@ -170,7 +184,7 @@ void trace_binding(const EngineState& state, const MediaBinding& binding) {
 
 void Attributor::add_binding(MediaBinding binding) {
   trace_binding(state_, binding);
-  binding.call.reuse_time = state_.bindings.find_reuse_time(binding.call);
+  binding.call.reuse_time = find_reuse_time(state_, binding);
   const std::optional<MediaBinding> previous = state_.bindings.store_binding(binding, state_.now);
   const bool is_new = !previous;
   if (!is_new && (previous->call.root != binding.call.root || previous->is_shed != binding.is_shed)) {

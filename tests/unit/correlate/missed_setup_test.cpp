@@ -60,6 +60,14 @@ TEST_F(MissedSetupTest, StreamsFromTheOutageJoinTheirCallAfterAReinvite) {
   EXPECT_GT(fabric.check_call(hidden).captured_count, 4 * 20 * 50);
 }
 
+void send_attempt_response(Fabric& fabric, const Call& call, double time, const Hop& hop, const char* status,
+                           const Endpoint& media) {
+  std::string message = make_sip_message(call.id, SipStep::kAnswer, media);
+  message.replace(message.find("200"), 3, status);
+  message.insert(message.find("tag=", message.find("\nTo:")) + 4, "attempt");
+  fabric.send_udp(time, {hop}, as_bytes(message), call.id);
+}
+
 TEST(DelayedSetupTest, FailoverAndReinviteDuringAPartitionOfTheProxyLoseNothing) {
   Fabric fabric;
   const Call call = make_call(1);
@@ -71,20 +79,15 @@ TEST(DelayedSetupTest, FailoverAndReinviteDuringAPartitionOfTheProxyLoseNothing)
   Call moved = call;
   moved.caller.port += 2;
   moved.caller_public = moved.caller;
-  const auto send_response = [&](double time, const Hop& hop, const char* status, const Endpoint& media) {
-    std::string message = make_sip_message(call.id, SipStep::kAnswer, media);
-    message.replace(message.find("200"), 3, status);
-    message.insert(message.find("tag=", message.find("\nTo:")) + 4, "attempt");
-    fabric.send_udp(time, {hop}, as_bytes(message), call.id);
-  };
   const Hop core_hop = {{attempt.callee.address, 5060}, make_endpoint(kProxy, 5060)};
 
   fabric.send_call(0, 2, previous, 20);
   fabric.get_node(kProxy).partition = {get_time(2.7), get_time(13)};
   fabric.send_sip(3, attempt, SipStep::kInvite);
-  send_response(3.2, core_hop, "183", attempt.callee);
-  send_response(3.21, {core_hop.destination, {call.caller.address, 5060}}, "183", call.access);
-  send_response(3.9, core_hop, "503", {});
+  send_attempt_response(fabric, call, 3.2, core_hop, "183", attempt.callee);
+  send_attempt_response(fabric, call, 3.21, {core_hop.destination, {call.caller.address, 5060}}, "183",
+                        call.access);
+  send_attempt_response(fabric, call, 3.9, core_hop, "503", {});
   fabric.start_call(4, call);
   fabric.send_rtp(4.32, 8.4, get_callee_route(call), 11, call.id);
   fabric.send_rtp(5.2, 6.95, get_caller_route(call), 10, call.id);
@@ -93,6 +96,30 @@ TEST(DelayedSetupTest, FailoverAndReinviteDuringAPartitionOfTheProxyLoseNothing)
   fabric.send_rtp(6.96, 8.4, get_caller_route(moved), 10, call.id);
   fabric.end_call(8.4, call);
   fabric.run_until(80);
+  expect_exact_call(fabric, call);
+}
+
+// To the relay, the bindings of the two gateways alone look like two calls with one Call-ID.
+TEST(DelayedSetupTest, CallersEarlyMediaContinuesThroughAFailoverDuringAPartitionOfTheProxy) {
+  Fabric fabric;
+  const Call call = make_call(1);
+  Call attempt = call;
+  attempt.callee.address = *parse_ip_address(kOtherRelay);
+  const Hop core_hop = {{attempt.callee.address, 5060}, make_endpoint(kProxy, 5060)};
+
+  fabric.send_call(0, 2, make_call(2), 20);
+  fabric.get_node(kProxy).partition = {get_time(2.7), get_time(25)};
+  fabric.send_sip(3, attempt, SipStep::kInvite);
+  send_attempt_response(fabric, call, 3.2, core_hop, "183", attempt.callee);
+  send_attempt_response(fabric, call, 3.21, {core_hop.destination, {call.caller.address, 5060}}, "183",
+                        call.access);
+  send_attempt_response(fabric, call, 3.99, core_hop, "503", {});
+  fabric.start_call(4, call);
+  fabric.send_rtp(3.22, 4.31, get_caller_route(attempt), 10, call.id);
+  fabric.send_rtp(4.32, 9, get_caller_route(call), 10, call.id);
+  fabric.send_rtp(4.32, 9, get_callee_route(call), 11, call.id);
+  fabric.end_call(9, call);
+  fabric.run_until(100);
   expect_exact_call(fabric, call);
 }
 
