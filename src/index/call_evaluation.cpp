@@ -137,6 +137,13 @@ pb::Record make_seal_record(const CallLeg& leg, const EvaluatedCall& call) {
   return record;
 }
 
+size_t find_search_leg_index(const Call& call) {
+  const auto leg = std::ranges::find_if(call.legs, [](const CallLeg& item) {
+    return !item.states.empty() || std::ranges::any_of(item.records, &pb::Record::has_shed);
+  });
+  return leg == call.legs.end() ? 0 : leg - call.legs.begin();
+}
+
 // Returns, by row, the counterparts of the links between legs of `call` that are in only one of their rows.
 // With them, a lookup reaches all legs from any one.
 std::map<LegId, std::string> make_missing_links(const Call& call) {
@@ -432,6 +439,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     for (const CallLeg& leg : call.legs)
       result.legs.push_back(
           {leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_dialog_end()});
+    result.search_leg_index = find_search_leg_index(call);
     if (result.status.ok() && call.deletion_end != 0) {
       finish_deletion(call, coverage.complete_until, result);
     } else if (result.status.ok()) {

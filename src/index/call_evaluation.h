@@ -43,6 +43,8 @@ struct CoverageSnapshot {
 struct EvaluatedCall {
   Status status;  // If not OK, only `legs` is valid.
   std::vector<LegScope> legs;
+  // The leg whose start is the search position until the seal: the root, once a node has published its state.
+  size_t search_leg_index = 0;
   std::set<std::string> nodes;
   ShardMask shards = 0;
   TimeRange record_range = {0, kMaxTimestamp};  // From Call::find_record_range.

@@ -40,9 +40,10 @@ Task<StatusOr<std::map<std::string, CallSummary>>> resolve_positions(ManifestRea
   for (const EvaluatedCall& call : calls) {
     if (absl::IsResourceExhausted(call.status)) continue;
     CO_RETURN_IF_ERROR(call.status);
-    // Until the seal, a replica knows only the start of the root leg.
-    const Timestamp start = call.is_final() ? call.manifest.start() : call.manifest.legs(0).state().start();
-    const std::string position = encode_search_position({start, call.legs.front().id});
+    // Until the seal, a replica knows only the starts of single legs.
+    const size_t index = call.is_final() ? 0 : call.search_leg_index;
+    const Timestamp start = call.is_final() ? call.manifest.start() : call.legs[index].start;
+    const std::string position = encode_search_position({start, call.legs[index].id});
     if (std::binary_search(response.positions().begin(), response.positions().end(), position) &&
         matches_conditions(join_terms(make_search_entry(call.manifest)), conditions)) {
       summaries[position] = make_call_summary(call.manifest);

@@ -213,6 +213,21 @@ TEST_F(CallIdentityTest, SearchFindsACallInProgressByEachOfItsSipNodes) {
     EXPECT_THAT(search_call_ids({.node = node}), ElementsAre("call"));
 }
 
+TEST_F(CallIdentityTest, SearchFindsACallInProgressBeforeItsRootLegIsPublished) {
+  const TestLeg root = make_leg("call");
+  cluster->run_for(kSecond);
+  const TestLeg first = make_leg("first"), second = make_leg("second");
+  for (const TestLeg& child : {first, second}) {
+    publish_records({child.make_state("relay"), child.make_link(pb::LinkRecord::PARENT, root),
+                     root.make_link(pb::LinkRecord::CHILD, child)});
+  }
+  ASSERT_EQ(find_call("call").legs_size(), 3);
+  EXPECT_THAT(search_call_ids({}), ElementsAre("call"));
+  EXPECT_THAT(search_call_ids({.node = "relay"}), ElementsAre("call"));
+  publish_records({root.make_state("proxy")});
+  EXPECT_THAT(search_call_ids({}), ElementsAre("call"));
+}
+
 TEST_F(CallIdentityTest, ListedCallIdFindsACallIdThatIsNotUtf8) {
   pb::Record state = make_leg("50%25@b\xFCro").make_state("proxy");
   state.mutable_leg_state()->set_call_id("50%25@b%FCro");
