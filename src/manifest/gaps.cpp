@@ -456,7 +456,9 @@ class GapFinder {
   void add_outage_during_call(const std::string& node, bool may_forward) {
     const RangeSet& captured = nodes_.at(node).get_signaling_ranges();
     const bool is_answered = call_.is_answered();
-    const Timestamp signaling_end = end_.time + (is_answered ? 1 : kRetryInterval);
+    // An open end can be the last packet before the outage that prevented a media timeout.
+    const Duration dialog_margin = end_.is_open ? kMediaTimeout : 1;
+    const Timestamp signaling_end = end_.time + (is_answered ? dialog_margin : kRetryInterval);
     const TimeRange window = {window_.start, signaling_end};
     const RangeSet missing = may_forward ? captured.get_complement(window)
                                          : find_unobserved_dialog_times(call_, table_, node, window);

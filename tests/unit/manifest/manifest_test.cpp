@@ -1530,6 +1530,13 @@ TEST_F(ManifestTest, ReinviteBetweenTwoGatewaysIsHiddenOnlyWhileBothAreDown) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay signaling_outage 12 67"));
 }
 
+TEST_F(ManifestTest, OutageAfterTheLastCapturedPacketMayHideAReinvite) {
+  records = {leg.make_state("gateway", get_time(2)), leg.make_fragment("gateway", get_time(9))};
+  set_coverage("gateway", {{-1000, 10}, {35, 20000}});
+  EXPECT_EQ(describe_end(), "capture_lost 9");
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay signaling_outage 10 86409"));
+}
+
 class FailoverTest : public ManifestTest {
  protected:
   FailoverTest() { set_coverage("other", {{-1000, -5}, {20, 20000}}); }
