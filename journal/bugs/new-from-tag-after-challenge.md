@@ -10,6 +10,9 @@ Found by the connectors tester, a model.
 device with a constant Call-ID may be redialing, so only 0.5 s count. The retry is the parent, because a call has the status of its root.
 The challenged leg is not among its `children`, which would hide an `encrypted` gap of the outgoing side.
 
+The fixes tester, a model, found two faults of this fix. Findings took the challenged leg for a B2BUA's outgoing one (`RetriedInviteIsNoOutgoingLeg`).
+And a leg that was adopted as a relay session before its HEP copy was not linked (`test_retries_with_new_from_tags_are_one_call_at_a_b2bua`).
+
 **Test.** `test_new_from_tag_after_a_challenge_continues_the_call` and `test_other_call_with_the_call_id_of_a_challenge_is_separate`.
 
 **Cost.** One hash lookup for each new leg.

@@ -18,6 +18,12 @@ bool is_never_two_way(const pb::LegRecord& leg) {
          (leg.holds(0).end() == 0 || (leg.end() != 0 && leg.holds(0).end() >= leg.end() - kTolerance));
 }
 
+// True if the caller repeated the INVITE of `leg` with another From tag, as after a challenge.
+bool is_retried_leg(const pb::Manifest& manifest, const pb::ManifestLeg& leg) {
+  return leg.state().answered_at() == 0 && leg.parent_call_id() == leg.state().call_id() &&
+         leg.state().start() < manifest.legs(0).state().start();
+}
+
 // Returns the times at which `party` of `leg` sends streams of at least `min_packet_count` packets.
 RangeSet get_audio_times(const pb::Manifest& manifest, const pb::ManifestLeg& leg,
                          pb::StreamRecord::Party party, uint64_t min_packet_count = 1) {
@@ -60,6 +66,7 @@ bool is_listener_beside_callee(const pb::Manifest& manifest, const pb::ManifestL
   RangeSet unheld_times = RangeSet(range).get_intersection(get_answered_range(manifest.legs(0).state()));
   int incoming_leg_count = 0;
   for (const pb::ManifestLeg& other : manifest.legs()) {
+    if (is_retried_leg(manifest, other)) continue;
     unheld_times.remove_ranges(get_hold_times(other.state()));
     incoming_leg_count += std::ranges::any_of(other.state().attempts(), [&](const pb::Attempt& attempt) {
       return get_address(attempt.destination()) == host;
@@ -152,7 +159,7 @@ RangeSet find_unbridged_times(const pb::Manifest& manifest) {
   std::set<std::string_view> parent_call_ids;
   for (const pb::ManifestLeg& leg : manifest.legs()) {
     if (!leg.state().attempts().empty() && !leg.parent_call_id().empty() && leg.evidence() != "replaces" &&
-        !is_recording_leg(manifest, leg))
+        !is_retried_leg(manifest, leg) && !is_recording_leg(manifest, leg))
       parent_call_ids.insert(leg.parent_call_id());
   }
   RangeSet unbridged_times;

@@ -320,13 +320,14 @@ struct LegLinkEvidence {
   uint64_t sdp_origin_hash = 0;       // Of the "o=" line in the first or latest received initial INVITE.
   bool has_constant_media = false;  // Another call has had the same pair of media addresses at the same time.
   bool has_shared_tags = false;     // Another leg has had both tags of one of its dialogs.
+  bool has_retry = false;           // Its INVITE was repeated with another From tag.
   bool is_recording_session = false;
   uint8_t replaced_party = 0;  // As in pb::LegRecord.
 
   void serialize(auto& archive) {
     archive(parent_candidates, unproved_children, unmatched_keys, last_received, termination,
             terminating_host, is_linked_by_outcome, sdp_origin_hash, has_constant_media, has_shared_tags,
-            is_recording_session, replaced_party);
+            is_recording_session, replaced_party, has_retry);
   }
 };
 

@@ -237,13 +237,13 @@ bool is_requested_retry(const TrackerState& state, const Attempt& attempt, const
 void link_retry(TrackerState& state, Leg& leg, const SipEvent& event) {
   std::vector<Leg*> legs = state.legs.get_alias_index().find_legs(leg.id.call_id_hash);
   std::erase_if(legs, [&](const Leg* other) {
-    const bool has_retry = !other->parents.empty() && other->parents[0].call_id_hash == leg.id.call_id_hash;
     const auto last_attempt = std::ranges::find(other->attempts.rbegin(), other->attempts.rend(),
                                                 event.hop.source.host, &Attempt::source_host);
-    return other == &leg || has_retry || other->answered_at != 0 || !has_same_numbers(leg, *other) ||
+    return other == &leg || other->has_retry || other->answered_at != 0 || !has_same_numbers(leg, *other) ||
            last_attempt == other->attempts.rend() || !is_requested_retry(state, *last_attempt, event);
   });
   if (legs.size() != 1) return;
+  legs[0]->has_retry = true;
   if (legs[0]->parents.empty()) {
     link_legs(state, *legs[0], leg, get_rule_name(kCallId));
     // A leg in Leg::children counts as the outgoing side of its parent.
@@ -251,6 +251,10 @@ void link_retry(TrackerState& state, Leg& leg, const SipEvent& event) {
     return;
   }
   Leg* parent = state.legs.find_leg(legs[0]->parents[0]);
+  // Before its HEP copy arrived, the outgoing leg adopted it as a relay session. The index reverses that
+  // link.
+  if (parent && parent->is_originated && !legs[0]->is_originated && legs[0]->is_started_by_copy)
+    return publish_link(state, *legs[0], leg, pb::LinkRecord::PARENT, get_rule_name(kCallId));
   if (parent && parent->start <= legs[0]->start) link_legs(state, leg, *parent, get_rule_name(kCallId));
 }
 

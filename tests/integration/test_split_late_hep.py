@@ -110,6 +110,24 @@ def test_second_relay_session_of_a_b2bua_continues_its_call(tmp_path: Path) -> N
     assert (manifest["end_reason"], manifest["gaps"]) == ("bye", [])
 
 
+@pytest.mark.parametrize("delay", [0.001, 0.015, 0.4, 3])
+def test_retries_with_new_from_tags_are_one_call_at_a_b2bua(delay: float, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for start, port, status in (0, 6002, 401), (0.2, 6012, 407), (0.4, 6022, 486):
+        incoming = Dialog(capture, "a", CALLER, SERVER, "parent-1", hep_delay=delay)
+        outgoing = Dialog(capture, "a", SERVER, CALLEE, invite_headers="X-CID: parent-1\r\n")
+        names = {"call-id": incoming.call_id, "from-tag": incoming.from_tag}
+        incoming.send_invite(start, (CALLER, 4000))
+        offer = {"command": "offer", "sdp": format_sdp((CALLER, 4000))}
+        capture.send_ng("a", start + 0.005, offer | names, (RELAY, port))
+        outgoing.send_invite(start + 0.01, (RELAY, port))
+        outgoing.send_message(start + 0.1, "INVITE", status)
+        incoming.send_message(start + 0.11, "INVITE", status)
+    capture.write_case(tmp_path, allow_gaps=False)
+    [manifest] = split_manifests(tmp_path / "input", tmp_path / "calls")
+    assert (manifest["final_status"], manifest["gaps"]) == (486, [])
+
+
 def send_gateway_call(dialog: Dialog, start: float, caller_port: int, gateway_port: int,
                       media_host: str = SERVER) -> None:
     media = (CALLER, caller_port), (media_host, gateway_port)

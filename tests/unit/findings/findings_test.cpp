@@ -330,6 +330,22 @@ TEST_F(FindingsTest, RelayThatExchangesNoRtpWithTheCallerIsNotItsEndpoint) {
   EXPECT_EQ(manifest.findings(0).destination(), encode(kRelayAccess));
 }
 
+TEST_F(FindingsTest, RetriedInviteIsNoOutgoingLeg) {
+  drop_caller_audio_in_relay();
+  const auto expected_findings = list_findings();
+  ASSERT_THAT(expected_findings, Contains(HasSubstr("media_not_forwarded")));
+  leg.set_call_id("a");
+  pb::ManifestLeg& challenged = *manifest.add_legs();
+  challenged.mutable_id()->set_tag_hash(77);
+  *challenged.mutable_parent() = manifest.legs(0).id();
+  challenged.set_parent_call_id("a");
+  challenged.mutable_state()->set_call_id("a");
+  challenged.mutable_state()->set_start(leg.start() - 2);
+  challenged.mutable_state()->set_end(leg.start() - 1);
+  challenged.mutable_state()->add_attempts()->set_final_status(407);
+  EXPECT_EQ(list_findings(), expected_findings);
+}
+
 TEST_F(FindingsTest, RelayThatPlaysAnAnnouncementNeedNotForward) {
   manifest.mutable_legs(0)->add_relay_nodes("relay");
   drop_caller_audio_in_relay();
