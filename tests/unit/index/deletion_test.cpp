@@ -187,6 +187,39 @@ TEST_F(DeletionTest, KnownIssueCallWithAMissedInviteIsErasedWithACallWithoutABye
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1), "call_count");
 }
 
+// README.md describes these known issues.
+class RepeatedDialogKnownIssueTest : public DeletionTest {
+ protected:
+  static constexpr uint32_t kTagHash = 1;
+
+  // Deletes an ended call with kTagHash, and then publishes a leg with its LegId and without an INVITE.
+  size_t count_calls_after_missed_start(uint32_t first_tag_hash) {
+    const TestLeg first = make_leg("repeated");
+    pb::Record state = first.make_state("proxy", first.start + kSecond, first.start + 2 * kSecond);
+    state.mutable_leg_state()->add_dialog_tag_hashes(kTagHash);
+    publish_records({state});
+    delete_call(find_call(first.call_id));
+    const TestLeg next = make_leg(first.call_id);
+    state = next.make_state("proxy", 0, next.start + kSecond);
+    state.mutable_leg_state()->set_is_start_missed(true);
+    state.mutable_leg_state()->set_signaling_loss_end(next.start - kSecond);
+    state.mutable_leg_state()->set_first_tag_hash(first_tag_hash);
+    publish_records({state});
+    return find_calls(next.call_id).value().size();
+  }
+};
+
+TEST_F(RepeatedDialogKnownIssueTest, CallThatRepeatsBothTagsIsErasedWithThePreviousCall) {
+  const size_t call_count = count_calls_after_missed_start(kTagHash);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1), "call_count");
+}
+
+TEST_F(RepeatedDialogKnownIssueTest, LateAckOfADeletedCallIsListedAsACall) {
+  // A leg that starts with an ACK has no first_tag_hash.
+  const size_t call_count = count_calls_after_missed_start(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 0), "call_count");
+}
+
 class LateLegDeletionTest : public DeletionTest {
  protected:
   LateLegDeletionTest() {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "index/row.h"
 #include "unit/index/index_fixture.h"
 
@@ -175,6 +177,22 @@ TEST_F(LostShardTest, StandaloneNodeReportsAnOutdatedIndexDirectory) {
   cluster->run_for(kMinute);
   expect_reported_loss("index1");
   expect_complete_calls("early", kCallCount);
+}
+
+// README.md describes this known issue.
+TEST_F(LostShardTest, KnownIssueOutdatedIndexDirectoryOfAStandaloneNodeUndoesADeletion) {
+  start_cluster(1, {.is_standalone = true});
+  store_calls("call");
+  SimulatedDisk::Snapshot disk = get_node("index1").get_disk().take_snapshot();
+  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call0"))).ok());
+  cluster->run_for(kMinute);
+  ASSERT_THAT(find_calls("call0").value(), IsEmpty());
+  const std::string marks_path = "cluster/write-marks";
+  disk[marks_path] = get_node("index1").get_disk().take_snapshot().at(marks_path);
+  restart_with_disk("index1", disk);
+  cluster->run_for(kMinute);
+  const size_t call_count = find_calls("call0").value().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 0), "call_count");
 }
 
 }  // namespace
