@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "findings/faults.h"
+#include "findings/signaling_delay.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -76,6 +77,7 @@ void mark_broken_hops(const Fault& fault, pb::Manifest& manifest) {
 }  // namespace
 
 void add_findings(pb::Manifest& manifest) {
+  const SignalingDelayCorrection correction(manifest);
   manifest.clear_findings();
   manifest.clear_media_path();
   for (pb::MediaHop& hop : build_media_path(manifest)) *manifest.add_media_path() = std::move(hop);

@@ -40,6 +40,7 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   record.set_start_delay_milliseconds(leg.start_delay / kMillisecond);
   record.set_answered_at(leg.answered_at);
   record.set_end(leg.end);
+  if (leg.end != 0) record.set_end_delay_milliseconds(leg.termination.copy_delay / kMillisecond);
   if (leg.end != 0) record.set_end_reason(get_end_reason_name(leg.end_reason));
   if (leg.end != 0 || leg.answered_at != 0) record.set_final_status(leg.final_status);
   record.set_is_on_hold(leg.is_silence_expected);

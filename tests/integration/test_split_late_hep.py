@@ -148,7 +148,6 @@ def test_delay_that_a_fast_clock_hides_gives_gaps(delay: int, clock_offset: int,
     capture.assert_dumps(tmp_path, allow_gaps=True)
 
 
-@EXPECTED_FAILURE
 def test_audio_that_late_copies_withhold_is_no_finding(tmp_path: Path) -> None:
     test_delay_that_a_fast_clock_hides_gives_gaps(20, 0, (4000, 6000), tmp_path)
 
