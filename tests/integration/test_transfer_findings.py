@@ -7,7 +7,7 @@ import pytest
 from labelled_capture import SERVER, Dialog, Endpoint, LabelledCapture
 from synthetic_call import PACKET_SECONDS
 from test_audio_findings import list_findings
-from test_split_cases import split_manifests
+from test_split_cases import EXPECTED_FAILURE, split_manifests
 
 CALLER, CALLEE, TARGET = ((f"198.19.0.{number}", 4000 + 10 * number) for number in (1, 2, 3))
 
@@ -81,3 +81,26 @@ def test_silent_target_that_replaces_the_caller_is_no_recorder(tmp_path: Path) -
     call.incoming.send_bye(13.02)
     call.send_stream(13.05, 30, CALLEE, TARGET)
     assert call.end_call(tmp_path, 30, call.outgoing, target) == [("one_way_audio", "caller_to_callee")]
+
+
+@pytest.mark.parametrize("answer_time", [1, pytest.param(30, marks=EXPECTED_FAILURE)])
+def test_unforwarded_audio_is_found_after_music_with_the_same_ssrc(answer_time: int, tmp_path: Path) -> None:
+    capture, end = LabelledCapture(), answer_time + 20
+    incoming = Dialog(capture, "a", CALLER[0], SERVER, "root")
+    outgoing = Dialog(capture, "a", SERVER, CALLEE[0], invite_headers="X-CID: root\r\n")
+    incoming.send_invite(0, CALLER)
+    incoming.send_answer(0.1, get_server_endpoint(CALLER))
+    outgoing.send_invite(answer_time - 0.7, get_server_endpoint(CALLEE))
+    outgoing.send_answer(answer_time - 0.05, CALLEE)
+    for index in range(10, round(end / PACKET_SECONDS)):
+        time, header = index * PACKET_SECONDS, struct.pack("!BBHI", 0x80, 0, index, 160 * index)
+        payload = capture.random.randbytes(20)
+        capture.send_udp("a", time, CALLER, get_server_endpoint(CALLER), header + b"1111" + payload[::-1])
+        if time >= answer_time:
+            capture.send_udp("a", time, CALLEE, get_server_endpoint(CALLEE), header + b"2222" + payload)
+        capture.send_udp("a", time + 0.0005, get_server_endpoint(CALLER), CALLER, header + b"3333" + payload)
+    for dialog in incoming, outgoing:
+        dialog.send_bye(end)
+    capture.write_case(tmp_path, allow_gaps=False)
+    [manifest] = split_manifests(tmp_path / "input", tmp_path / "calls")
+    assert ("media_not_forwarded", "caller_to_callee") in list_findings(manifest)
