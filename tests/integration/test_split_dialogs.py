@@ -103,6 +103,11 @@ def test_repeated_answer_does_not_restore_its_direction(direction: str, is_calle
     assert {finding["kind"] for finding in manifest["findings"]} == {"no_audio"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-link-reorders-ties.md")
+def test_late_link_keeps_the_order_of_simultaneous_packets(tmp_path: Path) -> None:
+    test_forwarded_outcome_links_legs_without_a_common_number("tag", 2, "announcement", tmp_path)
+
+
 def test_from_tag_links_a_leg_that_follows_an_announcement(tmp_path: Path) -> None:
     capture = LabelledCapture()
     for is_incoming, start, end, media in (True, 0, 14.02, MEDIA[:2]), (False, 2.003, 14, MEDIA[2:]):
@@ -130,6 +135,15 @@ def test_from_tag_of_an_answered_call_needs_a_forwarded_end(prefix: str, end: fl
     capture.write_case(tmp_path, allow_gaps=True)
     manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
     assert [{gap["reason"] for gap in manifest["gaps"]} for manifest in manifests] == expected_reasons
+
+
+def test_new_from_tag_after_an_unacknowledged_challenge_continues_the_call(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for start, status in (0, 407), (0.1, 486):
+        dialog = Dialog(capture, "a", CALLER, SERVER, "one-id")
+        dialog.send_invite(start, MEDIA[0])
+        dialog.send_message(start + 0.05, "INVITE", status)
+    capture.assert_dumps(tmp_path)
 
 
 CREDENTIALS = 'Proxy-Authorization: Digest username="alice", nonce="1f2e3d4c"\r\n'
