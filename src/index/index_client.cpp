@@ -19,8 +19,6 @@ namespace {
 // A new replica waits for an unreachable peer before it counts.
 constexpr Duration kCatchUpTimeout = 4500 * kMillisecond;
 constexpr size_t kScanRowCount = 2000;
-// A longer time from a node's registration to its first coverage is an outage.
-constexpr Duration kMaxFirstStartDuration = 30 * kSecond;
 
 std::optional<CatalogEntry> parse_catalog_entry(const std::string& key, const MergedRow& row, Timestamp now) {
   if (row.values.empty()) return std::nullopt;
@@ -44,11 +42,8 @@ NodeCoverage summarize_coverage(const CoverageTable& table, const std::string& n
                        .covered_until = coverage.get_published_until(),
                        .sniffer_until = table.at(node).membership.end};
   if (summary.covered_until == 0) return summary;
-  const Timestamp registration_time = table.at(node).membership.start;
-  const Timestamp first_time = coverage.get_published_ranges().get_ranges().front().start;
   const Timestamp start =
-      std::max(retention_start,
-               first_time <= registration_time + kMaxFirstStartDuration ? first_time : registration_time);
+      std::max(retention_start, coverage.get_expected_range(table.at(node).membership).start);
   summary.outages = coverage.find_gaps(RangeSet({start, summary.covered_until}));
   std::ranges::sort(summary.outages, std::greater(),
                     [](const pb::ManifestGap& gap) { return gap.range().start(); });

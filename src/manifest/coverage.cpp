@@ -3,10 +3,14 @@
 #include <fmt/format.h>
 
 #include "base/range_algebra.h"
+#include "manifest/timeouts.h"
 #include "records/conversions.h"
 
 namespace callcap {
 namespace {
+
+// A longer time from a node's registration to its first coverage is an outage.
+constexpr Duration kMaxFirstStartDuration = 30 * kSecond;
 
 enum class PacketScope { kAll, kSignaling };
 
@@ -154,6 +158,13 @@ CallCoverage::CallCoverage(const CoverageTable& table, std::string_view node, Ti
     captured_.add_ranges(get_captured(entry, PacketScope::kAll));
     signaling_.add_ranges(get_captured(entry, PacketScope::kSignaling));
   }
+}
+
+TimeRange CallCoverage::get_expected_range(TimeRange membership) const {
+  if (published_.is_empty()) return membership;
+  const TimeRange published = get_enclosing_range(published_);
+  return {published.start <= membership.start + kMaxFirstStartDuration ? published.start : membership.start,
+          published.end >= membership.end - kMaxPublishLag ? published.end : membership.end};
 }
 
 std::optional<Duration> CallCoverage::get_clock_offset(Timestamp time) const {

@@ -67,6 +67,9 @@ class CallCoverage {
     return published_.is_empty() ? 0 : published_.get_ranges().back().end;
   }
   const RangeSet& get_published_ranges() const { return published_; }
+  // The time that the node would have published without an outage. It excludes the node's first start, and
+  // its publication lag at the end of `membership`.
+  TimeRange get_expected_range(TimeRange membership) const;
   pb::Coverage::SipRole get_sip_role() const { return sip_role_; }
   std::optional<Duration> get_clock_offset(Timestamp time) const;
   // The times at which the node knew no successor for an address that it had released. They are the losses

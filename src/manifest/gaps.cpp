@@ -211,9 +211,11 @@ class GapFinder {
   void add_failover_gaps() {
     const TimeRange window = find_failover_window(call_);
     for (const std::string& node : list_sniffers(table_, window)) {
-      const RangeSet missing = CallCoverage(table_, node, kMaxTimestamp, call_.get_shards())
-                                   .get_signaling_ranges()
-                                   .get_complement(intersect_ranges(window, table_.at(node).membership));
+      const CallCoverage coverage(table_, node, kMaxTimestamp, call_.get_shards());
+      const TimeRange membership = table_.at(node).membership;
+      const RangeSet missing = coverage.get_signaling_ranges()
+                                   .get_complement(intersect_ranges(window, membership))
+                                   .get_intersection(coverage.get_expected_range(membership));
       if (!missing.is_empty())
         add_hidden_range(node, {missing.get_ranges().front().start, get_hidden_end(/*may_continue=*/true)});
     }

@@ -4,6 +4,8 @@
 
 namespace callcap {
 
+// The coverage of a running node ends at most this long before the present.
+inline constexpr Duration kMaxPublishLag = 15 * kSecond;
 // Retransmissions can trail the end of a call by this long: 64 * T1 + T4 (RFC 3261).
 inline constexpr Duration kTailDuration = 37 * kSecond;
 // This long after its end, a call is sealed without the coverage that is still missing.

@@ -6,9 +6,6 @@
 namespace callcap {
 namespace {
 
-// The coverage of a running node ends at most this long before the present.
-constexpr Duration kMaxPublishLag = 15 * kSecond;
-
 // Returns the time up to which all nodes of `call` have published, unless one of them has stopped doing so.
 std::optional<Timestamp> find_publication_limit(const Call& call, const CoverageTable& coverage,
                                                 Timestamp past_time) {

@@ -1568,6 +1568,24 @@ TEST_F(FailoverTest, CallWithoutAPossibleHiddenRetryHasNoGap) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
 }
 
+TEST_F(FailoverTest, FirstStartOfASnifferIsAnOutageOnlyIfItIsSlow) {
+  reject_call(503);
+  set_coverage("other", {{8, 20000}});
+  coverage["other"].membership.start = get_time(5);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  coverage["other"].membership.start = get_time(-60);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other signaling_outage 1 86401"));
+}
+
+TEST_F(FailoverTest, DecommissionedSnifferGivesGapsOnlyIfItWasDown) {
+  reject_call(503);
+  set_coverage("other", {{-1000, 0}});
+  coverage["other"].membership.end = get_time(12);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  coverage["other"].membership.end = get_time(30);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay signaling_outage 1 86401"));
+}
+
 // Each test expects the failure of a check of the right answer. README.md describes these known issues.
 using FailoverKnownIssueTest = FailoverTest;
 
