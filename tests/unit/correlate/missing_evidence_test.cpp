@@ -1,5 +1,6 @@
 // Each test removes or delays one kind of evidence while a port passes from `first` to `next`.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/correlate/fabric.h"
@@ -30,21 +31,19 @@ class MissingEvidenceTest : public ::testing::Test {
   Call next = make_call(2);
 };
 
-// The gateway has its media on the relay. The proxy forwards the setup of `first` without Record-Route, so
-// only the gateway sees its BYE and the call `next`. The parameter is the time between the calls, in seconds.
-class BypassedProxyTest : public MissingEvidenceTest, public ::testing::WithParamInterface<double> {
+// The gateway has its media on the relay. Proxies add no Record-Route, so only the gateway sees a BYE.
+class DirectDialogTest : public MissingEvidenceTest {
  protected:
-  BypassedProxyTest() {
+  DirectDialogTest() {
     reuse_caller_port();
     fabric.send_call(0, 3, make_call(3), 30);  // The gateway states that it only carries media.
+  }
+
+  void send_proxied_setup() {
     send_message(3, first, SipStep::kInvite, {caller, proxy});
     send_message(3.002, first, SipStep::kInvite, {proxy, gateway});
     send_message(3.3, first, SipStep::kAnswer, {gateway, proxy});
     send_message(3.302, first, SipStep::kAnswer, {proxy, caller});
-    send_dialog(3.31, 10, first, 10);
-    send_message(10 + GetParam(), next, SipStep::kInvite, {caller, gateway});
-    send_message(10.3 + GetParam(), next, SipStep::kAnswer, {gateway, caller});
-    send_dialog(10.31 + GetParam(), 25, next, 20);
   }
 
   void send_message(double time, const Call& call, SipStep step, const Hop& hop) {
@@ -55,10 +54,14 @@ class BypassedProxyTest : public MissingEvidenceTest, public ::testing::WithPara
     fabric.send_udp(time, {hop}, as_bytes(message), call.id);
   }
 
-  void send_dialog(double start, double end, const Call& call, uint32_t ssrc) {
-    send_message(start, call, SipStep::kAck, {caller, gateway});
+  void send_audio(double start, double end, const Call& call, uint32_t ssrc) {
     fabric.send_rtp(start + 0.01, end, {{call.caller, call.access}}, ssrc, call.id, -10.0 * ssrc);
     fabric.send_rtp(start + 0.015, end, {{call.access, call.caller}}, ssrc + 1, call.id, -20.0 * ssrc);
+  }
+
+  void send_dialog(double start, double end, const Call& call, uint32_t ssrc) {
+    send_message(start, call, SipStep::kAck, {caller, gateway});
+    send_audio(start, end, call, ssrc);
     fabric.send_udp(start + 5, get_rtcp_route({{call.caller, call.access}}), make_rtcp_packet(ssrc, 0),
                     call.id);
     send_message(end, call, SipStep::kBye, {caller, gateway});
@@ -68,6 +71,71 @@ class BypassedProxyTest : public MissingEvidenceTest, public ::testing::WithPara
   const Endpoint caller = {first.caller.address, 5060};
   const Endpoint proxy = make_endpoint(kProxy, 5060);
   const Endpoint gateway = make_endpoint(kGateway, 5060);
+};
+
+TEST_F(DirectDialogTest, SsrcChangeAfterAGatewayOutageIsAttributed) {
+  send_proxied_setup();
+  send_message(3.31, first, SipStep::kAck, {caller, gateway});
+  send_audio(3.31, 20, first, 10);
+  send_audio(20.05, 30, first, 20);
+  send_message(32, first, SipStep::kBye, {caller, gateway});
+  fabric.get_node(kGateway).outage = get_range(8, 11);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+  EXPECT_EQ(fabric.check_call(first).withheld_count, 0);
+}
+
+TEST_F(DirectDialogTest, ByeAfterAGatewayOutageConfirmsAStreamThatFollowsAPause) {
+  send_proxied_setup();
+  send_message(3.31, first, SipStep::kAck, {caller, gateway});
+  send_audio(3.31, 15, first, 10);
+  send_audio(20, 30, first, 20);
+  send_message(30, first, SipStep::kBye, {caller, gateway});
+  send_message(30.01, first, SipStep::kByeResponse, {gateway, caller});
+  fabric.get_node(kGateway).outage = get_range(8, 11);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+  EXPECT_EQ(fabric.check_call(first).withheld_count, 0);
+}
+
+TEST_F(DirectDialogTest, StaleSenderDoesNotConfirmTheSsrcChangeOfAMissedCall) {
+  send_proxied_setup();
+  send_dialog(3.31, 9, first, 10);
+  fabric.send_rtp(9.02, 20, {{first.caller, first.access}}, 10, first.id, -100);
+  send_audio(10, 20, next, 20);
+  send_audio(20.05, 30, next, 40);
+  fabric.get_node(kGateway).outage = get_range(8, 11);
+  fabric.run_until(100);
+  EXPECT_GT(fabric.check_call(first).captured_count, 600);
+  EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
+}
+
+// Each test expects the failure of a check of the right answer. README.md describes these known issues.
+using DirectDialogKnownIssueTest = DirectDialogTest;
+
+TEST_F(DirectDialogKnownIssueTest, StreamBetweenPausesAfterAGatewayOutageIsWithheld) {
+  send_proxied_setup();
+  send_message(3.31, first, SipStep::kAck, {caller, gateway});
+  send_audio(3.31, 15, first, 10);
+  send_audio(20, 25, first, 20);
+  send_message(30, first, SipStep::kBye, {caller, gateway});
+  send_message(30.01, first, SipStep::kByeResponse, {gateway, caller});
+  fabric.get_node(kGateway).outage = get_range(8, 11);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.check_call(first).withheld_count, 0), "withheld_count");
+}
+
+// The call `next` bypasses the proxy. The parameter is the time between the calls, in seconds.
+class BypassedProxyTest : public DirectDialogTest, public ::testing::WithParamInterface<double> {
+ protected:
+  BypassedProxyTest() {
+    send_proxied_setup();
+    send_dialog(3.31, 10, first, 10);
+    send_message(10 + GetParam(), next, SipStep::kInvite, {caller, gateway});
+    send_message(10.3 + GetParam(), next, SipStep::kAnswer, {gateway, caller});
+    send_dialog(10.31 + GetParam(), 25, next, 20);
+  }
 };
 
 TEST_P(BypassedProxyTest, CallsAreExactAfterAPartitionOfTheGateway) {
