@@ -24,6 +24,13 @@ bool is_forwarded_without_record_route(const TrackerState& state, const SipMessa
   return true;
 }
 
+// Returns the other node that owns the address in the Contact of `message`, or kNoNode.
+NodeId find_contact_node(TrackerState& state, const SipMessage& message) {
+  const std::optional<IpAddress> address = parse_uri_address(message.contact);
+  const AddressOwner* owner = address ? state.topology->find_owner(*address, state.now) : nullptr;
+  return owner && owner->node != state.options.node ? state.get_node_id(owner->node) : kNoNode;
+}
+
 }  // namespace
 
 std::optional<IpAddress> parse_host_address(std::string_view input) {
@@ -37,14 +44,24 @@ std::optional<IpAddress> parse_uri_address(std::string_view header_value) {
   return parse_host_address(uri);
 }
 
-void update_route(const TrackerState& state, Leg& leg, const SipEvent& event) {
+void update_route(TrackerState& state, Leg& leg, const SipEvent& event) {
   const SipMessage& message = event.message;
   const HopEnd& source = event.hop.source;
   if (message.method != SipMethod::kInvite || leg.answered_at != 0) return;
   if (source.node == kThisNode && message.is_initial_invite())
     leg.is_off_route = is_forwarded_without_record_route(state, message);
-  if (source.is_other_node() && message.status < 300) leg.route_node = source.node;
-  if (source.node == leg.route_node && message.status >= 300) leg.route_node = kNoNode;
+  if (source.node == kThisNode) return;
+  if (message.status >= 300) {
+    if (source.node == leg.route_hop) leg.route_node = leg.caller_node;
+    return;
+  }
+  // An adjacent node can be off the route too, but the owner of a Contact cannot.
+  const NodeId contact_node = find_contact_node(state, message);
+  if (message.is_request()) leg.caller_node = contact_node;
+  const NodeId party_node = contact_node != kNoNode ? contact_node : leg.caller_node;
+  if (party_node == kNoNode && !source.is_other_node()) return;
+  leg.route_node = party_node != kNoNode ? party_node : source.node;
+  leg.route_hop = source.node;
 }
 
 void expect_indirect_hops(TrackerState& state, Leg& leg, const SipEvent& event) {

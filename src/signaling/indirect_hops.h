@@ -10,7 +10,7 @@ std::optional<IpAddress> parse_host_address(std::string_view input);
 std::optional<IpAddress> parse_uri_address(std::string_view header_value);
 
 // Sets Leg::is_off_route and Leg::route_node. `leg` does not yet reflect `event`.
-void update_route(const TrackerState& state, Leg& leg, const SipEvent& event);
+void update_route(TrackerState& state, Leg& leg, const SipEvent& event);
 
 // Expects packets of `leg` on the nodes that the headers of `event` name behind a host outside the cluster,
 // or as the target of a redirection. `leg` does not yet reflect `event`.

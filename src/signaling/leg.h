@@ -437,7 +437,9 @@ struct Leg : LegParties,
   bool is_originated = false;
   bool is_transit = false;
   bool is_off_route = false;    // This node forwarded the INVITE without adding a Record-Route.
-  NodeId route_node = kNoNode;  // The adjacent node that last continued the setup, and has not rejected it.
+  NodeId route_node = kNoNode;  // A party's node, or else the adjacent node that last continued the setup.
+  NodeId route_hop = kNoNode;   // The sender of the message that set `route_node`. Its rejection resets that.
+  NodeId caller_node = kNoNode;  // The owner of the INVITE's Contact.
   bool is_start_missed = false;
   bool is_setup_divided = false;                    // See report_divided_setup.
   absl::InlinedVector<IpAddress, 3> sip_addresses;  // See add_sip_address. Only those of nodes.
@@ -471,7 +473,8 @@ struct Leg : LegParties,
             static_cast<LegCopyTimes&>(*this), static_cast<LegTableEntries&>(*this), id, start,
             last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
             is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
-            first_recipient_host, subscription_end, is_off_route, route_node, copy_evidence);
+            first_recipient_host, subscription_end, is_off_route, route_node, route_hop, caller_node,
+            copy_evidence);
   }
 };
 

@@ -1,5 +1,6 @@
 // Each test removes or delays one kind of evidence while a port passes from `first` to `next`.
 
+#include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -160,6 +161,68 @@ TEST_P(BypassedProxyTest, OutageOfTheGatewayGivesNoForeignPacket) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ReuseDelays, BypassedProxyTest, ::testing::Values(0.2, 4));
+
+class MultiHopSetupTest : public DirectDialogTest {
+ protected:
+  // Sends the setup of `call` along `path`, its media, and an ACK and a BYE between the ends of `path`.
+  void send_call(double start, double end, const Call& call, const std::vector<Endpoint>& path,
+                 uint32_t ssrc) {
+    std::string vias;
+    const auto send_setup_message = [&](double time, SipStep step, const Endpoint& party, const Hop& hop) {
+      std::string message = make_sip_message(call.id, step, party == gateway ? call.access : call.caller);
+      message.insert(message.find("Via"),
+                     fmt::format("Contact: <sip:user@{}>\r\n{}",
+                                 has_contact_address ? format_endpoint(party) : "party.example", vias));
+      fabric.send_udp(time, {hop}, as_bytes(message), call.id);
+    };
+    for (size_t index = 1; index < path.size(); ++index) {
+      send_setup_message(start + 0.002 * index, SipStep::kInvite, path.front(),
+                         {path[index - 1], path[index]});
+      send_setup_message(start + 0.3 - 0.002 * index, SipStep::kAnswer, path.back(),
+                         {path[index], path[index - 1]});
+      vias.insert(0, fmt::format("Via: SIP/2.0/UDP proxy.example;branch=z9hG4bK{}\r\n", index));
+    }
+    send_message(start + 0.31, call, SipStep::kAck, {path.front(), path.back()});
+    send_audio(start + 0.31, end, call, ssrc);
+    send_message(end, call, SipStep::kBye, {path.front(), path.back()});
+    send_message(end + 0.01, call, SipStep::kByeResponse, {path.back(), path.front()});
+  }
+
+  void run_calls_with_partition(const std::vector<Endpoint>& path) {
+    send_call(3, 10, first, path, 10);
+    send_call(14, 25, next, {path.front(), path.back()}, 20);
+    fabric.get_node(kGateway).partition = get_range(2.5, 30);
+    fabric.run_until(100);
+  }
+
+  void expect_exact_calls_after_partition(const std::vector<Endpoint>& path) {
+    run_calls_with_partition(path);
+    expect_exact_call(fabric, first);
+    expect_exact_call(fabric, next);
+  }
+
+  bool has_contact_address = true;
+};
+
+TEST_F(MultiHopSetupTest, InboundCallThroughTwoProxiesIsExact) {
+  expect_exact_calls_after_partition({caller, proxy, make_endpoint(kOtherProxy, 5060), gateway});
+}
+
+TEST_F(MultiHopSetupTest, OutboundCallThroughTwoProxiesIsExact) {
+  expect_exact_calls_after_partition({gateway, proxy, make_endpoint(kOtherProxy, 5060), caller});
+}
+
+TEST_F(MultiHopSetupTest, CallThroughAProxyAndAnOutsideHostIsExact) {
+  expect_exact_calls_after_partition({caller, proxy, make_endpoint(kCarrier, 5060), gateway});
+}
+
+using MultiHopSetupKnownIssueTest = MultiHopSetupTest;
+
+TEST_F(MultiHopSetupKnownIssueTest, ContactWithAHostNameGivesForeignMedia) {
+  has_contact_address = false;
+  run_calls_with_partition({caller, proxy, make_endpoint(kOtherProxy, 5060), gateway});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.check_call(first).foreign_count, 0), "foreign_count");
+}
 
 class TranscodedStaleSenderTest : public MissingEvidenceTest {
  protected:
