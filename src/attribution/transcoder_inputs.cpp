@@ -208,6 +208,19 @@ bool is_unclaimed_original(const RangeContext& context, const StreamHistory& inp
          input.find_range(context.start).verdict.get_kind() == Ownership::Kind::kUnknown;
 }
 
+// True if only the payloads of `copy` equal those of an input of `call`, and its addresses show another call.
+// Announcements, music and test tools have the same payloads in many calls.
+bool is_coincidental_copy(const RangeContext& context, const StreamHistory& copy, const CallReference& call) {
+  const StreamRange& range = copy.find_range(context.start);
+  if (std::ranges::any_of(range.origins, &Origin::has_equal_header)) return false;
+  if (range.verdict.is_attributed()) return !range.verdict.is_attributed_to(call);
+  return std::ranges::any_of(
+      context.bindings.find_bindings(copy.key.source), [&](const MediaBinding* binding) {
+        return binding->range.contains(context.start) && binding->peer == copy.key.destination &&
+               !binding->call.is_same_call(call);
+      });
+}
+
 // A relay receives on the port from which it forwards the opposite direction, even if no SDP has that port.
 std::optional<Ownership> find_undisclosed_input(const RangeContext& context) {
   std::optional<Ownership> result;
@@ -221,7 +234,8 @@ std::optional<Ownership> find_undisclosed_input(const RangeContext& context) {
       const StreamHistory* copy = context.streams.find_history(id);
       if (!copy || copy->key.kind != StreamKind::kRtp || copy->last_time < context.start ||
           context.streams.count_streams(copy->key.source) > kMaxUnsharedCount ||
-          !context.bindings.list_call_bindings(verdict.get_call(), copy->key.source).empty())
+          !context.bindings.list_call_bindings(verdict.get_call(), copy->key.source).empty() ||
+          is_coincidental_copy(context, *copy, verdict.get_call()))
         continue;
       for (const StreamHistory* input : context.streams.list_streams(copy->key.source)) {
         if (input->key.destination != copy->key.source || is_unclaimed_original(context, *input) ||
