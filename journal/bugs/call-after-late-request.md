@@ -6,4 +6,4 @@
 - **Cause.** The sniffer had forgotten the first leg, so the request opened one without a start, and the INVITE joined that.
 - **Fix.** An initial INVITE restarts a leg that began inside a dialog, unless the host that received that request sends it before the leg's end.
 - **Test.** `test_split_late_requests.py`. The tester's live case now has 0 of 24 wrong, with and without a relay.
-- **Cost.** 8 bytes per leg. If a call's only SIP node missed its setup up to an early UPDATE or INFO, a retry after a rejection is a second dump.
+- **Cost.** 8 bytes per leg.

@@ -445,8 +445,9 @@ struct Leg : LegParties,
   absl::InlinedVector<IpAddress, 3> sip_addresses;  // See add_sip_address. Only those of nodes.
   std::vector<PreviousCall> previous_calls;
   HostId first_recipient_host = 0;  // Of the first SIP transaction.
-  uint32_t first_tag_hash = 0;      // As in LegRecord.
-  Timestamp subscription_end = 0;   // See update_refer_subscription. 0 without a subscription.
+  uint32_t first_sequence_number = 0;
+  uint32_t first_tag_hash = 0;     // As in LegRecord.
+  Timestamp subscription_end = 0;  // See update_refer_subscription. 0 without a subscription.
   CopyEvidence copy_evidence;
 
   bool has_pending_attempt() const { return std::ranges::any_of(attempts, &Attempt::is_pending); }
@@ -473,8 +474,8 @@ struct Leg : LegParties,
             static_cast<LegCopyTimes&>(*this), static_cast<LegTableEntries&>(*this), id, start,
             last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
             is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
-            first_recipient_host, subscription_end, is_off_route, route_node, route_hop, caller_node,
-            copy_evidence);
+            first_recipient_host, first_sequence_number, subscription_end, is_off_route, route_node,
+            route_hop, caller_node, copy_evidence);
   }
 };
 

@@ -45,6 +45,7 @@ void set_first_message(Leg& leg, const SipEvent& event) {
   leg.is_originated = event.hop.source.node == kThisNode;
   leg.is_start_missed = !event.message.is_initial_invite();
   leg.first_recipient_host = (event.message.is_request() ? event.hop.destination : event.hop.source).host;
+  leg.first_sequence_number = event.message.sequence_number;
   leg.first_tag_hash = may_belong_to_setup(event.message) ? 0 : static_cast<uint32_t>(event.tag_hash);
 }
 
@@ -54,6 +55,12 @@ bool is_overtaken_invite(const TrackerState& state, const Leg& leg, const SipEve
   return event.hop.is_hep_copy && leg.is_start_missed && event.message.is_initial_invite() &&
          state.now < leg.start + kForwardingWindow / 2 && leg.attempts.size() == 1 &&
          leg.attempts[0].transaction == get_transaction(state, event.message);
+}
+
+// True if `event` shows that the first request of `leg` was in an early dialog.
+bool continues_earlier_setup(const Leg& leg, const SipEvent& event) {
+  return event.requester == DialogRole::kCaller && may_belong_to_setup(event.message) &&
+         event.message.sequence_number < leg.first_sequence_number;
 }
 
 void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
@@ -332,6 +339,8 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   leg.last_send_time = std::max(leg.last_send_time, state.now - hop.copy_delay);
   if (hop.is_hep_copy) state.hep_delay.add_copy(state.now, hop.copy_delay);
   if (!leg.has_sip) start_sip(state, leg, event);
+  if (continues_earlier_setup(leg, event) && std::exchange(leg.first_tag_hash, 0) != 0)
+    state.mark_changed(leg);
   if (is_overtaken_invite(state, leg, event)) set_first_message(leg, event);
   if (!callee_tag.empty())
     state.legs.get_alias_index().add_key(leg, state.make_id(message.call_id, callee_tag).tag_hash);

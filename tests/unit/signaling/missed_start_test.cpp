@@ -31,5 +31,16 @@ TEST_F(MissedStartTest, LateRequestHasTheTagHashOfItsEndedDialog) {
   EXPECT_EQ(get_leg_state("proxy", incoming).first_tag_hash(), ended.dialog_tag_hashes(0));
 }
 
+TEST_F(MissedStartTest, RetryAfterARequestInAnEarlyDialogContinuesTheLeg) {
+  TestDialog later = incoming;
+  later.sequence_number = incoming.sequence_number + 1;
+  send_request(later, "UPDATE");
+  const Timestamp start = get_leg_state("proxy", incoming).start();
+  send_response(incoming, 503);
+  ++later.sequence_number;
+  send_datagram(later.flow, later.format_invite());
+  EXPECT_EQ(get_leg_state("proxy", incoming).start(), start);
+}
+
 }  // namespace
 }  // namespace callcap::test_packets
