@@ -1,4 +1,4 @@
-# After a gateway's short outage, later streams of its calls were withheld
+# After a gateway's short outage, later streams of its calls are withheld (open)
 
 Found by a tester of the fixes, a model. A regression of 81cf835.
 
@@ -7,9 +7,8 @@ All later audio was missing, inside gaps.
 
 **Cause.** The proxy's binding no longer confirmed the call, and the gateway's needs coverage without a hole since its start.
 
-**Fix.** The proxy's binding counts again if a node on the route covers the 3 s before the stream, and the call's media ran until its start.
-Earlier RTP on the flow that is not the call's prevents this, because the call's media can then be a stale sender's.
+**Attempt.** 09ffd75 counted the proxy's binding again if the call's media ran until the stream's start. Another tester, a model, showed that a stale sender
+then gave its call up to 200 packets of the port's next call. That is worse than the gap, so it was undone. The later BYE could release the stream, but a binding's
+end does not state whether a BYE or a timeout caused it.
 
-**Test.** `DirectDialogTest.SsrcChangeAfterAGatewayOutageIsAttributed`.
-
-**Cost.** One more pass over the address's streams while the gateway's coverage is incomplete.
+**Test.** `DirectDialogKnownIssueTest`, two expected failures.

@@ -70,47 +70,19 @@ bool has_stream_from_other_host(const RangeContext& context, const MediaBinding&
   });
 }
 
-// True if the call's RTP ran until the start of the range, and no other RTP preceded the range on its flow.
-// With such RTP, the call's can be a stale sender's.
-bool continues_call_media(const RangeContext& context, const MediaBinding& binding) {
-  const auto is_earlier_competitor = [&](const StreamHistory* other) {
-    return other != &context.stream && other->key.kind == StreamKind::kRtp &&
-           other->first_time < context.start - kMaxReactionTime &&
-           other->last_time > context.start - kMaxStaleTime &&
-           !other->find_range(context.start).verdict.is_attributed_to(binding.call);
-  };
-  return find_media_activity(context, binding).last_time > context.start - kMaxReactionTime &&
-         std::ranges::none_of(context.list_flow_streams(), is_earlier_competitor) &&
-         !has_sign_of_release(context, binding);
-}
-
 // True if the end of `match` can bypass its sender, and another node must exclude it: the sender of an equal
 // binding in `matches`, or MediaBinding::route_node.
 bool is_sender_bypassed(const RangeContext& context, const BindingMatch& match,
                         const BindingMatches& matches) {
   const MediaBinding& binding = *match.binding;
-  if (!binding.is_sender_off_route || binding.is_offer() ||
-      context.start <= binding.range.start + kMaxBriefDuration)
-    return false;
+  if (!binding.is_sender_off_route || context.start <= binding.range.start + kMaxBriefDuration) return false;
   const auto is_on_route = [&](const BindingMatch& other) {
     return !other.binding->is_sender_off_route && other.is_current() && other.address == match.address &&
            other.binding->local == binding.local;
   };
-  const TimeRange hold = {binding.range.start, context.start + 1};
-  const TimeRange answer_window = {context.start - kAnswerWindow, hold.end};
-  const bool has_equal_binding = std::ranges::any_of(matches, is_on_route);
-  if (answer_window.start <= hold.start) return has_equal_binding;
-  if (!has_equal_binding &&
-      (binding.route_node.empty() || context.coverage.covers_source(binding.route_node, hold)))
-    return false;
-  // After a hole in its coverage, a node on the route still excludes that the range follows another call's
-  // answer.
-  const auto covers_answer_window = [&](const BindingMatch& other) {
-    return is_on_route(other) && context.coverage.covers_binding(*other.binding, answer_window);
-  };
-  const bool is_covered = context.coverage.covers_source(binding.route_node, answer_window) ||
-                          std::ranges::any_of(matches, covers_answer_window);
-  return !is_covered || !continues_call_media(context, binding);
+  return std::ranges::any_of(matches, is_on_route) ||
+         (!binding.route_node.empty() && context.start > binding.range.start + kAnswerWindow &&
+          !context.coverage.covers_source(binding.route_node, {binding.range.start, context.start + 1}));
 }
 
 }  // namespace

@@ -393,7 +393,7 @@ class GapFinder {
 
   // How long before the first captured packet the call can have reached `node`.
   Duration get_lookback(const std::string& node) const {
-    if (may_hide_start(node)) return kInactivityTimeout;
+    if (may_hide_start(node)) return call_.is_start_missed() ? kInactivityTimeout : kRingingTimeout;
     // A forwarding node that seems to originate a call may have missed the incoming leg.
     return is_originator(node) ? kRingingTimeout : kRetryInterval;
   }
@@ -413,7 +413,10 @@ class GapFinder {
   }
 
   bool may_hide_start(const std::string& node) const {
-    return call_.is_start_missed() && !has_seen_invite(node);
+    // An INVITE that another node captured later is a retry.
+    const auto& states = call_.get_root().states;
+    const bool has_first_message = !states.empty() && states.front()->node() == node;
+    return (call_.is_start_missed() || has_first_message) && !has_seen_invite(node);
   }
 
   void add_outage_before_start(const std::string& node) {
@@ -426,7 +429,8 @@ class GapFinder {
         {window_.start - std::max(lookback, kRingingTimeout), start});
     const bool is_start_missing =
         !coverage.get_signaling_ranges().contains_range({window_.start, window_.start + 1});
-    const bool explains_missed_start = may_hide_start(node) && missing.get_ranges().size() == 1;
+    const bool explains_missed_start =
+        call_.is_start_missed() && may_hide_start(node) && missing.get_ranges().size() == 1;
     const TimeRange published = get_enclosing_range(coverage.get_published_ranges());
     // The coverage before a long outage is not in the table.
     const auto history = table_.find(node);

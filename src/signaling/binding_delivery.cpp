@@ -147,6 +147,8 @@ void end_delivery(TrackerState& state, Leg& leg, const SdpBinding& binding, cons
 
 Binding expand_binding(const Leg& leg, const SdpBinding& binding) {
   const MediaFormat& format = leg.media_formats.at(binding.format_index);
+  // A proxy sees the outcome of the INVITE, but not the ACK that answers an offer in a 2xx response.
+  const bool is_pending_offer = leg.answered_at == 0 && (binding.local.port == 0 || binding.peer.port == 0);
   return {.id = binding.id,
           .local = binding.local,
           .local_rtcp = binding.local_rtcp,
@@ -161,7 +163,7 @@ Binding expand_binding(const Leg& leg, const SdpBinding& binding) {
           .peer_role = binding.peer_role,
           .is_encrypted = binding.is_encrypted,
           .is_tcp = binding.is_tcp,
-          .is_sender_off_route = leg.is_off_route,
+          .is_sender_off_route = leg.is_off_route && !is_pending_offer,
           .hep = {binding.is_hep_copy, binding.hep_delay_milliseconds},
           .media_type = format.media_type,
           .rtp_maps = format.rtp_maps};

@@ -49,6 +49,13 @@ class DirectDialogTest : public MissingEvidenceTest {
 
   void send_message(double time, const Call& call, SipStep step, const Hop& hop) {
     std::string message = make_sip_message(call.id, step, is_request(step) ? call.caller : call.access);
+    if (!first_invite_has_offer && call.id == first.id &&
+        (step == SipStep::kInvite || step == SipStep::kAck)) {
+      // The INVITE and the ACK exchange their bodies.
+      const std::string other =
+          make_sip_message(call.id, step == SipStep::kAck ? SipStep::kInvite : SipStep::kAck, call.caller);
+      message = message.substr(0, message.find("Content-")) + other.substr(other.find("Content-"));
+    }
     if ((hop.source == proxy && hop.destination == gateway) ||
         (hop.source == gateway && hop.destination == proxy))
       message.insert(message.find("Via"), "Via: SIP/2.0/UDP proxy.example;branch=z9hG4bKproxy\r\n");
@@ -69,21 +76,23 @@ class DirectDialogTest : public MissingEvidenceTest {
     send_message(end + 0.01, call, SipStep::kByeResponse, {gateway, caller});
   }
 
+  bool first_invite_has_offer = true;
   const Endpoint caller = {first.caller.address, 5060};
   const Endpoint proxy = make_endpoint(kProxy, 5060);
   const Endpoint gateway = make_endpoint(kGateway, 5060);
 };
 
-TEST_F(DirectDialogTest, SsrcChangeAfterAGatewayOutageIsAttributed) {
+TEST_F(DirectDialogTest, OfferInAnAnswerDoesNotHoldThePortDuringAPartitionOfTheGateway) {
+  first_invite_has_offer = false;
   send_proxied_setup();
-  send_message(3.31, first, SipStep::kAck, {caller, gateway});
-  send_audio(3.31, 20, first, 10);
-  send_audio(20.05, 30, first, 20);
-  send_message(32, first, SipStep::kBye, {caller, gateway});
-  fabric.get_node(kGateway).outage = get_range(8, 11);
+  send_dialog(3.31, 10, first, 10);
+  send_message(14, next, SipStep::kInvite, {caller, gateway});
+  send_message(14.3, next, SipStep::kAnswer, {gateway, caller});
+  send_dialog(14.31, 25, next, 20);
+  fabric.get_node(kGateway).partition = get_range(2.5, 30);
   fabric.run_until(100);
   expect_no_foreign_packet_or_silent_loss(first);
-  EXPECT_EQ(fabric.check_call(first).withheld_count, 0);
+  expect_exact_call(fabric, next);
 }
 
 TEST_F(DirectDialogTest, ByeAfterAGatewayOutageConfirmsAStreamThatFollowsAPause) {
@@ -113,6 +122,18 @@ TEST_F(DirectDialogTest, StaleSenderDoesNotConfirmTheSsrcChangeOfAMissedCall) {
 
 // Each test expects the failure of a check of the right answer. README.md describes these known issues.
 using DirectDialogKnownIssueTest = DirectDialogTest;
+
+TEST_F(DirectDialogKnownIssueTest, SsrcChangeAfterAGatewayOutageIsWithheld) {
+  send_proxied_setup();
+  send_message(3.31, first, SipStep::kAck, {caller, gateway});
+  send_audio(3.31, 20, first, 10);
+  send_audio(20.05, 30, first, 20);
+  send_message(32, first, SipStep::kBye, {caller, gateway});
+  fabric.get_node(kGateway).outage = get_range(8, 11);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.check_call(first).withheld_count, 0), "withheld_count");
+}
 
 TEST_F(DirectDialogKnownIssueTest, StreamBetweenPausesAfterAGatewayOutageIsWithheld) {
   send_proxied_setup();

@@ -1491,6 +1491,16 @@ TEST_F(ManifestTest, ProxyOutageAfterTheAnswerMayHideMediaOrALegOnAnyNode) {
                                    "gateway signaling_outage 10 67", "other signaling_outage 10 67"));
 }
 
+TEST_F(ManifestTest, RetryToAnotherNodeKeepsTheGapOfAMissedInvite) {
+  records = {leg.make_state("proxy", get_time(2), get_time(30)),
+             TestLeg{leg.call_id, get_time(1)}.make_state("gateway", get_time(2), get_time(30))};
+  records[0].mutable_leg_state()->set_is_start_missed(true);
+  set_coverage("proxy", {{-1000, -12}, {-10, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), testing::Contains("proxy node_down -12 -10"));
+  set_coverage("proxy", {{-1000, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), testing::IsEmpty());
+}
+
 TEST_F(ManifestTest, GatewayOutageAffectsOnlyTheGateway) {
   add_answered_call(30);
   add_bye(30, {"proxy"});
