@@ -1,11 +1,15 @@
-# A silent gateway with a host name in its Contact can give foreign media (open)
+# A silent gateway with a host name in its Contact gave foreign media
 
 Found by a model while it fixed `foreign-media-behind-two-proxies.md`.
 
-**Symptom.** That bug remains if the gateway's Contact has no IP address of its node.
+**Symptom.** That bug remained if the gateway's Contact had no IP address of its node.
 
-**Cause.** The outer proxy cannot name the gateway, so the media node does not wait for its watermark.
+**Cause.** The outer proxy cannot name the gateway, so the media node did not wait for its watermark.
 
-**Attempt.** The fix looks up the Contact's address. A sniffer does not resolve host names.
+**Fix.** The media node needs the coverage of the nodes that any equal binding names. If each of those is off the route itself, as behind a host without a
+sniffer, it needs that of every sniffer that it knows (`attribution/dialog_route`).
 
-**Test.** `MultiHopSetupKnownIssueTest`, an expected failure.
+**Test.** `OffRouteVariantTest`.
+
+**Cost.** In the last case, a stream that starts over 0.5 s after its SDP causes a watermark request to each sniffer of the site, at most once per second,
+and is withheld while any of them is silent. A media node that sees the call's SIP or relay control needs neither.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "attribution/dialog_route.h"
 #include "protocol/payload_format.h"
 #include "signaling/leg_limits.h"
 
@@ -68,21 +69,6 @@ bool has_stream_from_other_host(const RangeContext& context, const MediaBinding&
            binding.is_local(other->key.destination) && !binding.is_peer_host(other->key.source.address) &&
            !other->find_range(context.start).verdict.is_attributed_to(binding.call);
   });
-}
-
-// True if the end of `match` can bypass its sender, and another node must exclude it: the sender of an equal
-// binding in `matches`, or MediaBinding::route_node.
-bool is_sender_bypassed(const RangeContext& context, const BindingMatch& match,
-                        const BindingMatches& matches) {
-  const MediaBinding& binding = *match.binding;
-  if (!binding.is_sender_off_route || context.start <= binding.range.start + kMaxBriefDuration) return false;
-  const auto is_on_route = [&](const BindingMatch& other) {
-    return !other.binding->is_sender_off_route && other.is_current() && other.address == match.address &&
-           other.binding->local == binding.local;
-  };
-  return std::ranges::any_of(matches, is_on_route) ||
-         (!binding.route_node.empty() && context.start > binding.range.start + kAnswerWindow &&
-          !context.coverage.covers_source(binding.route_node, {binding.range.start, context.start + 1}));
 }
 
 }  // namespace

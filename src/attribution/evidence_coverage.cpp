@@ -101,6 +101,11 @@ bool EvidenceCoverage::covers_source(const std::string& node, const TimeRange& r
          !entry->second.holes.overlaps(range);
 }
 
+bool EvidenceCoverage::covers_all_sources(const TimeRange& range) const {
+  return local_watermark_ >= range.end && !local_signaling_losses_.overlaps(range) &&
+         std::ranges::all_of(sources_, [&](const auto& entry) { return covers_source(entry.first, range); });
+}
+
 bool EvidenceCoverage::has_all_bindings(const TimeRange& range) const {
   if (has_silent_source(range.end) || has_silent_idle_source(range.end) ||
       local_signaling_losses_.overlaps(range))
@@ -123,9 +128,12 @@ void EvidenceCoverage::request_binding_watermark(const MediaBinding& binding, Ti
 }
 
 std::set<std::string> EvidenceCoverage::take_watermark_requests(Timestamp now) {
-  if (const Timestamp time = std::exchange(requested_time_, 0); earliest_idle_watermark_ < time) {
+  const Timestamp media_node_time = std::exchange(requested_media_node_time_, 0);
+  const Timestamp idle_time = std::max(std::exchange(requested_time_, 0), media_node_time);
+  if (earliest_idle_watermark_ < idle_time || media_node_time != 0) {
     for (auto& [name, source] : sources_) {
-      if (!source.is_idle() || source.watermark >= time || source.request_time + kMinRequestInterval > now)
+      const Timestamp time = source.may_forward_sip() ? idle_time : media_node_time;
+      if (source.is_periodic || source.watermark >= time || source.request_time + kMinRequestInterval > now)
         continue;
       // Delivery is reliable, so a request is repeated only in case the source has lost its state.
       if (source.watermark + kTimeTolerance < source.request_time &&

@@ -53,6 +53,8 @@ class EvidenceCoverage {
   bool covers_binding(const MediaBinding& binding, const TimeRange& range) const;
   // True if `node` has captured all signaling in `range`, and has delivered its bindings.
   bool covers_source(const std::string& node, const TimeRange& range) const;
+  // The same for this node and all sources, including those that have only carried media.
+  bool covers_all_sources(const TimeRange& range) const;
   // True if some node that sends bindings here has not delivered those before `time`.
   bool has_silent_source(Timestamp time) const {
     return std::min(earliest_watermark_, local_watermark_) < time ||
@@ -66,6 +68,10 @@ class EvidenceCoverage {
   // These state that an evaluation lacks coverage until `time`: of `binding`, or of all bindings.
   void request_binding_watermark(const MediaBinding& binding, Timestamp time);
   void request_all_watermarks(Timestamp time) { requested_time_ = std::max(requested_time_, time); }
+  // As request_all_watermarks, for covers_all_sources.
+  void request_media_node_watermarks(Timestamp time) {
+    requested_media_node_time_ = std::max(requested_media_node_time_, time);
+  }
   // Returns the sources to ask, because they send no watermark by themselves. Call it in the tick of the
   // requests.
   std::set<std::string> take_watermark_requests(Timestamp now);
@@ -108,6 +114,7 @@ class EvidenceCoverage {
   Timestamp last_hep_time_ = 0;
   std::set<std::string> requested_sources_;
   Timestamp requested_time_ = 0;
+  Timestamp requested_media_node_time_ = 0;
 };
 
 }  // namespace callcap

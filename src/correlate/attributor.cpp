@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "attribution/dialog_route.h"
 #include "attribution/evidence_text.h"
 #include "records/conversions.h"
 #include "signaling/leg_limits.h"
@@ -570,6 +571,7 @@ bool Attributor::update_range(Stream& stream, size_t range_index, Duration age) 
   if (!evaluation.verdict.is_attributed() && is_request_due) {
     for (const BindingMatch& match : evaluation.matches)
       state_.coverage.request_binding_watermark(*match.binding, range.start + 1);
+    if (has_unknown_route(evaluation.matches)) state_.coverage.request_media_node_watermarks(range.start + 1);
     // The sending node's verdict normally arrives by itself.
     if ((stream.key.kind != StreamKind::kUdp || !evaluation.matches.empty()) &&
         (!evaluation.awaits_upstream || age >= kRequestAge))

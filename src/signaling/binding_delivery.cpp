@@ -120,8 +120,7 @@ void send_binding_start(TrackerState& state, const Leg& leg, const Binding& bind
   start.set_is_tcp(binding.is_tcp);
   start.set_is_start_missed(binding.is_start_missed);
   start.set_is_shared(binding.is_shared);
-  if (leg.is_off_route && leg.route_node != kNoNode && leg.route_node != delivery.node)
-    start.set_route_node(state.node_names[leg.route_node]);
+  start.set_route_node(binding.route_node);
   start.set_is_sender_off_route(binding.is_sender_off_route);
   if (binding.hep.is_copy) start.set_hep_delay_milliseconds(binding.hep.delay_milliseconds);
   start.set_media_type(binding.media_type);
@@ -147,8 +146,9 @@ void end_delivery(TrackerState& state, Leg& leg, const SdpBinding& binding, cons
 
 Binding expand_binding(const Leg& leg, const SdpBinding& binding) {
   const MediaFormat& format = leg.media_formats.at(binding.format_index);
-  // A proxy sees the outcome of the INVITE, but not the ACK that answers an offer in a 2xx response.
-  const bool is_pending_offer = leg.answered_at == 0 && (binding.local.port == 0 || binding.peer.port == 0);
+  // A proxy sees the answer to an offer in the INVITE, but not the PRACK or ACK that answers a later offer.
+  const Endpoint& callee = binding.peer_role == DialogRole::kCallee ? binding.peer : binding.local;
+  const bool is_pending_offer = leg.answered_at == 0 && callee.port == 0;
   return {.id = binding.id,
           .local = binding.local,
           .local_rtcp = binding.local_rtcp,
@@ -173,6 +173,8 @@ Binding expand_binding(const Leg& leg, const SdpBinding& binding) {
 void start_delivery(TrackerState& state, Leg& leg, DerivedBinding& derived, Binding binding, NodeId node) {
   Delivery& delivery = derived.deliveries.emplace_back(Delivery{node});
   binding.range.end = kMaxTimestamp;
+  if (leg.is_off_route && leg.route_node != kNoNode && leg.route_node != node)
+    binding.route_node = state.node_names[leg.route_node];
   if (node == kThisNode) {
     if (binding.is_shared) acquire_shared_endpoint(state, leg, binding.local);
     start_local_binding(state, leg, std::move(binding));
@@ -360,6 +362,19 @@ void apply_peer_binding(TrackerState& state, Leg& leg, const std::string& sender
     state.add_expectation(leg, {kThisNode, get_binding_key(state, binding), false, item.time()});
   expect_successors(state, leg, binding);
   start_local_binding(state, leg, std::move(binding));
+}
+
+void end_bypassed_bindings(TrackerState& state, Leg& leg) {
+  if (!leg.is_start_missed || leg.end == 0 || leg.end_reason != EndReason::kBye) return;
+  const auto is_bypassed = [&](const Binding& binding) {
+    return binding.is_sender_off_route && binding.range.start + kOrderingMargin < leg.start;
+  };
+  Timestamp answer_time = leg.answered_at;
+  for (const Binding& binding : leg.local_bindings) {
+    if (leg.answered_at == 0 && is_bypassed(binding))
+      answer_time = std::max(answer_time, binding.range.start);
+  }
+  end_local_bindings(state, leg, leg.end, is_bypassed, answer_time);
 }
 
 void abandon_bindings(TrackerState& state, Leg& leg) {

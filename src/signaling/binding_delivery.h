@@ -29,6 +29,9 @@ void deliver_ended_bindings(TrackerState& state, Leg& leg);
 void apply_peer_binding(TrackerState& state, Leg& leg, const std::string& sender,
                         const pb::SignalingItem& item);
 
+// If this node missed the setup of `leg` and has seen its BYE, ends the bindings whose senders cannot see it.
+void end_bypassed_bindings(TrackerState& state, Leg& leg);
+
 // Ends the leg's bindings on this node only. Other nodes keep theirs while they see media.
 void abandon_bindings(TrackerState& state, Leg& leg);
 

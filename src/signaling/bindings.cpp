@@ -186,10 +186,13 @@ class BindingUpdate {
                        .peer_role = peer_role,
                        .is_encrypted = local.media->is_encrypted || has_keys,
                        .is_tcp = local.is_tcp};
-    const uint64_t address_hash =
+    uint64_t address_hash =
         state_.make_key(std::array{binding.local, binding.local_rtcp, binding.peer, binding.peer_rtcp,
                                    Endpoint{binding.signaling_address}},
                         local.media->type, local.is_tcp);
+    // An offer that outlasts the setup is replaced by one with Binding::is_sender_off_route.
+    if (leg_.is_off_route && leg_.answered_at != 0 && (local.rtp.port == 0 || peer.rtp.port == 0))
+      address_hash = ~address_hash;
     if (keep_binding(address_hash)) return;
     if (leg_.derived_bindings.size() >= kMaxDerivedBindingCount)
       return state_.open_gap(leg_, OpenGap::Kind::kLimitExceeded, state_.now);

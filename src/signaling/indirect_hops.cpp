@@ -10,18 +10,34 @@ std::optional<IpAddress> parse_via_address(std::string_view via) {
   return parse_host_address(via.substr(via.find_last_of(" \t") + 1));
 }
 
-// True if `invite`, which this node sends, is forwarded and its first Record-Route is not this node's.
-bool is_forwarded_without_record_route(const TrackerState& state, const SipMessage& invite) {
-  if (invite.second_via.empty()) return false;
-  std::string_view headers = invite.headers;
+// Returns the first Record-Route value of `message`, or an empty string.
+std::string_view find_top_record_route(const SipMessage& message) {
+  std::string_view headers = message.headers;
   while (std::optional<SipHeader> header = take_sip_header(headers)) {
-    if (!header->has_name("record-route")) continue;
-    const std::optional<IpAddress> address = parse_uri_address(take_sip_value(header->value));
-    if (!address || address == parse_via_address(invite.top_via)) return false;
-    const AddressOwner* owner = state.topology->find_owner(*address, state.now);
-    return !owner || owner->node != state.options.node;
+    if (header->has_name("record-route")) return take_sip_value(header->value);
   }
-  return true;
+  return {};
+}
+
+uint64_t hash_route_set(const TrackerState& state, const SipMessage& message) {
+  uint64_t hash = 0;
+  std::string_view headers = message.headers;
+  while (std::optional<SipHeader> header = take_sip_header(headers)) {
+    while (header->has_name("record-route") && !header->value.empty())
+      hash = state.make_key(hash, take_sip_value(header->value));
+  }
+  return hash;
+}
+
+// True if `invite`, which this node sends, is forwarded and its first Record-Route is not this node's.
+bool is_forwarded_without_record_route(const TrackerState& state, const Leg& leg, const SipMessage& invite) {
+  if (invite.second_via.empty()) return false;
+  const std::string_view route = find_top_record_route(invite);
+  if (route.empty() || hash_route_set(state, invite) == leg.received_route_hash) return true;
+  const std::optional<IpAddress> address = parse_uri_address(route);
+  if (!address || address == parse_via_address(invite.top_via)) return false;
+  const AddressOwner* owner = state.topology->find_owner(*address, state.now);
+  return !owner || owner->node != state.options.node;
 }
 
 // Returns the other node that owns the address in the Contact of `message`, or kNoNode.
@@ -49,8 +65,13 @@ void update_route(TrackerState& state, Leg& leg, const SipEvent& event) {
   const HopEnd& source = event.hop.source;
   if (message.method != SipMethod::kInvite || leg.answered_at != 0) return;
   if (source.node == kThisNode && message.is_initial_invite())
-    leg.is_off_route = is_forwarded_without_record_route(state, message);
+    leg.is_off_route = is_forwarded_without_record_route(state, leg, message);
   if (source.node == kThisNode) return;
+  if (message.is_initial_invite()) leg.received_route_hash = hash_route_set(state, message);
+  // A response repeats the route set of an INVITE that this node missed.
+  if (leg.is_start_missed && leg.dialogs.empty() && event.hop.destination.node == kThisNode &&
+      message.status > 100 && message.status < 300 && !message.second_via.empty())
+    leg.is_off_route = find_top_record_route(message).empty();
   if (message.status >= 300) {
     if (source.node == leg.route_hop) leg.route_node = leg.caller_node;
     return;
@@ -59,7 +80,12 @@ void update_route(TrackerState& state, Leg& leg, const SipEvent& event) {
   const NodeId contact_node = find_contact_node(state, message);
   if (message.is_request()) leg.caller_node = contact_node;
   const NodeId party_node = contact_node != kNoNode ? contact_node : leg.caller_node;
-  if (party_node == kNoNode && !source.is_other_node()) return;
+  if (party_node == kNoNode && !source.is_other_node()) {
+    // The node of another fork is not on the route of this one.
+    if (std::ranges::count(leg.attempts, HostId{leg.route_node}, &Attempt::source_host) == 0)
+      leg.route_node = kNoNode;
+    return;
+  }
   leg.route_node = party_node != kNoNode ? party_node : source.node;
   leg.route_hop = source.node;
 }

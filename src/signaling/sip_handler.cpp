@@ -2,6 +2,7 @@
 
 #include "protocol/stream_flow.h"
 #include "protocol/text.h"
+#include "signaling/binding_delivery.h"
 #include "signaling/bindings.h"
 #include "signaling/call_identity.h"
 #include "signaling/call_reuse.h"
@@ -385,6 +386,7 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   check_description(state, leg, event.early_session);
   if (may_change_media(event) || leg.negotiations.size() != negotiation_count)
     update_bindings(state, leg, {hop.is_hep_copy, static_cast<uint16_t>(hop.copy_delay / kMillisecond)});
+  end_bypassed_bindings(state, leg);
   commit_leg(state, leg);
 }
 

@@ -192,8 +192,7 @@ class MultiHopSetupTest : public DirectDialogTest {
     const auto send_setup_message = [&](double time, SipStep step, const Endpoint& party, const Hop& hop) {
       std::string message = make_sip_message(call.id, step, party == gateway ? call.access : call.caller);
       message.insert(message.find("Via"),
-                     fmt::format("Contact: <sip:user@{}>\r\n{}",
-                                 has_contact_address ? format_endpoint(party) : "party.example", vias));
+                     fmt::format("Contact: <sip:user@{}>\r\n{}", format_endpoint(party), vias));
       fabric.send_udp(time, {hop}, as_bytes(message), call.id);
     };
     for (size_t index = 1; index < path.size(); ++index) {
@@ -209,20 +208,14 @@ class MultiHopSetupTest : public DirectDialogTest {
     send_message(end + 0.01, call, SipStep::kByeResponse, {path.back(), path.front()});
   }
 
-  void run_calls_with_partition(const std::vector<Endpoint>& path) {
+  void expect_exact_calls_after_partition(const std::vector<Endpoint>& path) {
     send_call(3, 10, first, path, 10);
     send_call(14, 25, next, {path.front(), path.back()}, 20);
     fabric.get_node(kGateway).partition = get_range(2.5, 30);
     fabric.run_until(100);
-  }
-
-  void expect_exact_calls_after_partition(const std::vector<Endpoint>& path) {
-    run_calls_with_partition(path);
     expect_exact_call(fabric, first);
     expect_exact_call(fabric, next);
   }
-
-  bool has_contact_address = true;
 };
 
 TEST_F(MultiHopSetupTest, InboundCallThroughTwoProxiesIsExact) {
@@ -235,14 +228,6 @@ TEST_F(MultiHopSetupTest, OutboundCallThroughTwoProxiesIsExact) {
 
 TEST_F(MultiHopSetupTest, CallThroughAProxyAndAnOutsideHostIsExact) {
   expect_exact_calls_after_partition({caller, proxy, make_endpoint(kCarrier, 5060), gateway});
-}
-
-using MultiHopSetupKnownIssueTest = MultiHopSetupTest;
-
-TEST_F(MultiHopSetupKnownIssueTest, ContactWithAHostNameGivesForeignMedia) {
-  has_contact_address = false;
-  run_calls_with_partition({caller, proxy, make_endpoint(kOtherProxy, 5060), gateway});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.check_call(first).foreign_count, 0), "foreign_count");
 }
 
 class TranscodedStaleSenderTest : public MissingEvidenceTest {
