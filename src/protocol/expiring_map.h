@@ -20,6 +20,8 @@ class ExpiringMap {
     return position == index_.end() ? nullptr : &position->second->value;
   }
 
+  const Value* find_value(uint64_t key) const { return const_cast<ExpiringMap*>(this)->find_value(key); }
+
   size_t size() const { return entries_.size(); }
   void visit_values(const auto& visitor) {
     for (Entry& entry : entries_) visitor(entry.value);

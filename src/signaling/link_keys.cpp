@@ -185,6 +185,10 @@ uint64_t make_offer_key(const TrackerState& state, const SessionDescription& off
   return state.make_key(kForwardedOffer, offer.media.front().rtp, offer.origin);
 }
 
+uint64_t make_numbers_key(const TrackerState& state, const Leg& leg) {
+  return state.make_key(get_number_suffix(leg.from_number), get_number_suffix(leg.to_number));
+}
+
 std::string_view get_number_suffix(std::string_view user) {
   constexpr size_t kSuffixSize = 7;
   return user.substr(user.size() - std::min(user.size(), kSuffixSize));

@@ -30,6 +30,8 @@ uint64_t make_relay_key(const TrackerState& state, const Endpoint& address);
 uint64_t make_offer_key(const TrackerState& state, const SessionDescription& offer);
 // The key of a sent leg that found no parent with `parent_key`.
 inline uint64_t make_orphan_key(uint64_t parent_key) { return ~parent_key; }
+// Equal for legs with the same caller and callee.
+uint64_t make_numbers_key(const TrackerState& state, const Leg& leg);
 // Only the last digits count, because hops rewrite prefixes.
 std::string_view get_number_suffix(std::string_view user);
 

@@ -45,12 +45,6 @@ bool is_named(const TrackerState& state, const LinkKey& key, const Leg& leg) {
   return key.key == state.make_key(kCallId, leg.call_id);
 }
 
-// True if `key` is a value that `parent` and its child merely have in common, so that it may be a constant.
-bool is_shared_value(const TrackerState& state, const LinkKey& key, const Leg& parent) {
-  return key.rule == kCallId || key.rule == kFromTag || (key.rule >= kIcid && key.rule <= kCiscoGuid) ||
-         (key.rule == kParentHeader && !is_named(state, key, parent));
-}
-
 bool is_withheld_number(std::string_view number) {
   constexpr std::array kPlaceholders = {"", "anonymous", "private", "restricted", "unavailable", "unknown"};
   return std::ranges::any_of(kPlaceholders, [&](std::string_view placeholder) {
@@ -58,8 +52,8 @@ bool is_withheld_number(std::string_view number) {
   });
 }
 
-// True if the legs have the same caller or the same callee, in any header.
-bool has_common_number(const Leg& left, const Leg& right) {
+// Returns how many of the caller and the callee are the same in both legs, in any header.
+int count_common_numbers(const Leg& left, const Leg& right) {
   const auto has_common_value = [&](std::string Leg::* number,
                                     std::vector<std::string> Leg::* other_numbers) {
     const auto is_in_right = [&](std::string_view value) {
@@ -71,8 +65,24 @@ bool has_common_number(const Leg& left, const Leg& right) {
     };
     return is_in_right(left.*number) || std::ranges::any_of(left.*other_numbers, is_in_right);
   };
-  return has_common_value(&Leg::from_number, &Leg::other_from_numbers) ||
+  return has_common_value(&Leg::from_number, &Leg::other_from_numbers) +
          has_common_value(&Leg::to_number, &Leg::other_to_numbers);
+}
+
+bool has_common_number(const Leg& left, const Leg& right) { return count_common_numbers(left, right) != 0; }
+
+// True if an earlier call than that of `parent` had the shared value `key`. A redial can repeat the value
+// together with the numbers.
+bool is_known_constant(const TrackerState& state, const Leg& parent, const LinkKey& key) {
+  const LinkValueHistory::FirstUse* use = state.link_values.find_first_use(key.key);
+  if (!use || !is_shared_value(state, key, parent)) return false;
+  const Leg* first = state.legs.find_leg(use->leg);
+  if (first && first->start <= use->time && first->ancestry.root == parent.ancestry.root) return false;
+  // The children of `parent` can precede the HEP copy of its INVITE.
+  const Duration margin = use->numbers_key == make_numbers_key(state, parent) ? kMaxRingingTime
+                          : parent.is_started_by_copy                         ? kMaxHepDelay
+                                                                              : kOrderingMargin;
+  return use->time + margin < parent.call_start;
 }
 
 // True if `child` began right after an INVITE of `parent`, or right after another child's failure.
@@ -88,9 +98,11 @@ bool follows_immediately(const TrackerState& state, const Leg& child, const Leg&
 
 // True if another call than `parent` may have given `key` to `child`.
 bool is_unproved(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
-  if ((may_be_constant(state, child, parent, key) && !has_forwarded_outcome(state, child, parent, key)) ||
-      awaits_late_copies(state, child, parent, key))
+  if (may_be_constant(state, child, parent, key) &&
+      (!has_forwarded_outcome(state, child, parent, key) ||
+       (is_known_constant(state, parent, key) && !has_common_number(child, parent))))
     return true;
+  if (awaits_late_copies(state, child, parent, key)) return true;
   if (names_call_id(key.rule)) return may_hide_redial(state, child, parent);
   return key.rule == kRelaySession && may_hide_reallocation(state, child, parent);
 }
@@ -338,6 +350,11 @@ Leg* resolve_parent(const TrackerState& state, const Leg& child) {
                                                                                                 : latest;
 }
 
+bool is_shared_value(const TrackerState& state, const LinkKey& key, const Leg& parent) {
+  return key.rule == kCallId || key.rule == kFromTag || (key.rule >= kIcid && key.rule <= kCiscoGuid) ||
+         (key.rule == kParentHeader && !is_named(state, key, parent));
+}
+
 bool is_one_call(const std::vector<Leg*>& legs) {
   return std::ranges::all_of(legs,
                              [&](const Leg* leg) { return leg->ancestry.root == legs[0]->ancestry.root; });
@@ -353,14 +370,18 @@ bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& 
 }
 
 bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
+  if (key.needs_outcome || !is_shared_value(state, key, parent)) return key.needs_outcome;
+  const bool is_unique = state.link_values.has_other_link(key) && !is_known_constant(state, parent, key);
+  const auto has_enough_numbers = [&](const Leg& leg) {
+    return count_common_numbers(child, leg) >= (is_unique || has_same_numbers(child, leg) ? 1 : 2);
+  };
   // A child that its outcome linked can have a constant, and then shares its numbers with other calls'
   // children.
   const auto shares_number = [&](const LegId& id) {
     const Leg* sibling = state.legs.find_leg(id);
-    return sibling && !sibling->is_linked_by_outcome && has_common_number(child, *sibling);
+    return sibling && !sibling->is_linked_by_outcome && has_enough_numbers(*sibling);
   };
-  return key.needs_outcome || (is_shared_value(state, key, parent) && !has_common_number(child, parent) &&
-                               std::ranges::none_of(parent.children, shares_number));
+  return !has_enough_numbers(parent) && std::ranges::none_of(parent.children, shares_number);
 }
 
 bool may_link_without_times(const TrackerState& state, const Leg& child, const Leg& parent,

@@ -23,8 +23,10 @@ Leg* find_better_parent(const TrackerState& state, const Leg& child, const Leg& 
 // Returns the parent that later evidence has proved among Leg::parent_candidates, or null.
 Leg* resolve_parent(const TrackerState& state, const Leg& child);
 
+// True if `key` is a value that `parent` and its child merely have in common, so that it may be a constant.
+bool is_shared_value(const TrackerState& state, const LinkKey& key, const Leg& parent);
 bool is_one_call(const std::vector<Leg*>& legs);
-// True if nothing but `key` connects the INVITEs of the legs, and unrelated calls could share it.
+// True if unrelated calls could share `key` and the numbers that the INVITEs of the legs have in common.
 bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key);
 // True if HEP copies may yet show that `parent` had ended, and that `key` of `child` names the next call with
 // its Call-ID.

@@ -14,10 +14,6 @@ bool is_identifier(const LinkKey& key) {
   return key.rule <= LinkRule::kFromTag && key.rule != LinkRule::kRelaySession && !key.is_placeholder;
 }
 
-uint64_t make_numbers_key(const TrackerState& state, const Leg& leg) {
-  return state.make_key(get_number_suffix(leg.from_number), get_number_suffix(leg.to_number));
-}
-
 }  // namespace
 
 void RemoteInvites::add_invite(const Leg& leg, const SipMessage& invite, const Hop& hop) {

@@ -9,6 +9,7 @@
 #include "signaling/hep_delay.h"
 #include "signaling/leg_limits.h"
 #include "signaling/leg_table.h"
+#include "signaling/link_value_history.h"
 #include "signaling/tracker.h"
 #include "signaling/unreadable_traffic.h"
 
@@ -59,6 +60,7 @@ struct TrackerState {
   TimeRange reported_loss;            // The latest range of add_loss.
   UnreadableTraffic unreadable;
   HepDelay hep_delay;
+  LinkValueHistory link_values;
   TrackerStatistics statistics;
   TrackerOutput output;
 

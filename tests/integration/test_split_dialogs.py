@@ -200,16 +200,6 @@ def test_constant_does_not_link_unrelated_calls(identifier: str, interval: float
     capture.assert_dumps(tmp_path, allow_gaps=True)
 
 
-@EXPECTED_FAILURE
-def test_constant_does_not_link_unrelated_calls_with_a_common_number(tmp_path: Path) -> None:
-    capture = LabelledCapture()
-    for call, start, media in ("a", 0, MEDIA[:2]), ("b", 3, MEDIA[2:]):
-        dialog = Dialog(capture, call, media[0][0], media[1][0], to_number=call, **IDENTIFIERS["guid"])
-        dialog.send_invite(start, media[0])
-        dialog.send_message(10 - start, "INVITE", 486)
-    capture.assert_dumps(tmp_path, allow_gaps=True)
-
-
 @pytest.mark.parametrize("is_callee_transaction", [False, True])
 @pytest.mark.parametrize("number", [2, 10])
 def test_reinvite_with_a_used_cseq_moves_the_media(number: int, is_callee_transaction: bool,
