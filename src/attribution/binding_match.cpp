@@ -24,8 +24,10 @@ std::optional<Phase> find_phase(const RangeContext& context, const MediaBinding&
   }
   if (context.start >= binding.range.start) return Phase::kActive;
   // With silence suppression, RTP can pause for any time before its SDP.
+  // A fast clock can hide that the HEP copy of that SDP is late.
+  const bool may_follow_sdp = binding.hep.is_copy && binding.has_local() && address == AddressMatch::kHost;
   const bool reaches_binding = context.run_end + kEarlyMediaTime >= binding.range.start ||
-                               (context.is_rtp() && address == AddressMatch::kBoth);
+                               (context.is_rtp() && (address == AddressMatch::kBoth || may_follow_sdp));
   if (!reaches_binding) return std::nullopt;
   const Timestamp call_start = context.bindings.find_call_start(binding);
   // A stream that arrives with its address can be much older, so no clock error explains its lead.
@@ -137,6 +139,10 @@ bool disproves_hep_delay(const RangeContext& context, const BindingMatch& older,
            TimeRange{binding.range.start - kTimeTolerance, start - kTimeTolerance}.contains(
                other->first_time);
   };
+  const Timestamp newer_start = newer.binding->range.start;
+  // If the range also starts at the send time of `newer`, either can be a coincidence.
+  if (TimeRange{newer_start - kTimeTolerance, newer_start + kSecond}.contains(context.run_start))
+    return false;
   return newer.binding->hep.get_delay() != 0 && older.has_both_addresses() && is_later_call(older, newer) &&
          context.run_end < newer.binding->range.start + newer.binding->hep.get_delay() &&
          TimeRange{start - kTimeTolerance, start + kSecond}.contains(context.run_start) &&

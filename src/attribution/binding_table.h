@@ -70,6 +70,9 @@ struct MediaBinding {
   }
   bool is_local(const Endpoint& endpoint) const { return endpoint == local || endpoint == local_rtcp; }
   bool is_peer(const Endpoint& endpoint) const { return endpoint == peer || endpoint == peer_rtcp; }
+  bool is_party(const Endpoint& endpoint) const {
+    return is_peer(endpoint) || is_nat_of_peer(endpoint.address);
+  }
   bool has_address(const Endpoint& endpoint) const { return is_local(endpoint) || is_peer(endpoint); }
 
   void serialize(auto& archive) {

@@ -478,6 +478,8 @@ bool CandidateInspector::precedes_answer(bool has_stopped) const {
   if (key_.kind == StreamKind::kRtcp ||
       context_.start - context_.range.previous_packet_time > get_packet_interval() + kTimeTolerance)
     return false;
+  // The answer can have preceded its HEP copy.
+  if (get_binding().hep.is_copy && context_.coverage.may_hide_hep_delay(context_.start)) return false;
   // A node that missed the start of a call takes the answer for an offer.
   const auto is_unanswered = [&](const MediaBinding& binding) {
     return binding.is_offer() && binding.call_start != 0 &&

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "attribution/candidate_facts.h"
+#include "attribution/hep_timing.h"
 #include "attribution/recording_index.h"
 #include "attribution/transcoder_inputs.h"
 
@@ -365,6 +366,10 @@ bool depends_on_hep_clock(const RangeContext& context, const BindingMatches& mat
   });
 }
 
+void discard_timing(RangeEvidence& evidence) {
+  for (Candidate& candidate : evidence.candidates) candidate.facts.timing = Timing::kUnknown;
+}
+
 RangeEvidence collect_evidence(const RangeContext& context, const RangeSource& source,
                                Evaluation& evaluation) {
   RangeEvidence evidence{.source = source.kind,
@@ -372,9 +377,7 @@ RangeEvidence collect_evidence(const RangeContext& context, const RangeSource& s
   const auto groups = group_by_call(evaluation.matches);
   for (const BindingMatches& matches : groups)
     evidence.candidates.push_back(inspect_candidate(context, source, matches, groups.size(), evaluation));
-  if (depends_on_hep_clock(context, evaluation.matches)) {
-    for (Candidate& candidate : evidence.candidates) candidate.facts.timing = Timing::kUnknown;
-  }
+  if (depends_on_hep_clock(context, evaluation.matches)) discard_timing(evidence);
   add_source_candidates(source.ownership, evaluation.matches, evidence);
   return evidence;
 }
@@ -409,7 +412,12 @@ Evaluation weigh_evidence(const RangeContext& context) {
   Evaluation evaluation{.matches = match_bindings(context)};
   const RangeSource source = find_source(context, evaluation);
   evaluation.evidence = collect_evidence(context, source, evaluation);
-  const Decision decision = decide_owner(evaluation.evidence);
+  Decision decision = decide_owner(evaluation.evidence);
+  if (decision.owner && decision.owner->get_candidate().facts.lineage != Lineage::kOwner &&
+      has_doubtful_hep_times(context, evaluation.matches, decision.owner->get_candidate().call)) {
+    discard_timing(evaluation.evidence);
+    decision = decide_owner(evaluation.evidence);
+  }
   if (decision.owner) {
     evaluation.verdict = {*decision.owner,
                           name_evidence(decision.owner->get_candidate().facts, source, context)};

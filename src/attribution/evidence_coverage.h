@@ -40,6 +40,11 @@ class EvidenceCoverage {
   Timestamp get_last_hep_time() const { return last_hep_time_; }
   // Returns that time on the node that derived `binding`.
   Timestamp get_last_hep_time(const MediaBinding& binding) const;
+  // Media preceded the HEP copy of its call's INVITE at `time`, so copies may be later than they seem.
+  void add_hidden_hep_delay(Timestamp time) { hidden_hep_delay_time_ = time; }
+  bool may_hide_hep_delay(Timestamp time) const {
+    return hidden_hep_delay_time_ != 0 && time < hidden_hep_delay_time_ + kMinute;
+  }
   Timestamp get_local_watermark() const { return local_watermark_; }
   // Removes the sources that have been silent for an hour, unless `is_member`.
   // The bindings of a removed source are never confirmed.
@@ -78,7 +83,8 @@ class EvidenceCoverage {
 
   void serialize(auto& archive) {
     archive(sources_, local_signaling_losses_, local_media_losses_, media_silences_, backlog_,
-            earliest_watermark_, earliest_idle_watermark_, last_hole_end_, local_watermark_, last_hep_time_);
+            earliest_watermark_, earliest_idle_watermark_, last_hole_end_, local_watermark_, last_hep_time_,
+            hidden_hep_delay_time_);
   }
 
  private:
@@ -112,6 +118,7 @@ class EvidenceCoverage {
   Timestamp last_hole_end_ = 0;
   Timestamp local_watermark_ = kMaxTimestamp;
   Timestamp last_hep_time_ = 0;
+  Timestamp hidden_hep_delay_time_ = 0;
   std::set<std::string> requested_sources_;
   Timestamp requested_time_ = 0;
   Timestamp requested_media_node_time_ = 0;

@@ -236,12 +236,14 @@ void Attributor::report_media_before_copy(const MediaBinding& binding) {
                             binding.call_start - kTimeTolerance};
   if (window.is_empty()) return;
   const auto has_no_call = [](const Discard& discard) { return discard.known_call == LegId{}; };
-  TimeRange range = intersect_ranges(discards_.find_overlap(binding.local, window, has_no_call),
-                                     discards_.find_overlap(binding.peer, window, has_no_call));
+  TimeRange range = discards_.find_overlap(binding.local, window, has_no_call);
+  // The port of a party behind a NAT is in no SDP.
+  if (!binding.is_nat_of_peer(binding.signaling_address) || binding.signaling_address.is_unspecified())
+    range = intersect_ranges(range, discards_.find_overlap(binding.peer, window, has_no_call));
   for (const uint32_t slot : find_affected_slots(make_change(binding, binding.local))) {
     const Stream& stream = state_.streams.get_slot(slot);
     if (stream.key.kind != StreamKind::kRtp ||
-        (!binding.is_peer(stream.key.source) && !binding.is_peer(stream.key.destination)))
+        (!binding.is_party(stream.key.source) && !binding.is_party(stream.key.destination)))
       continue;
     for (size_t index = 0; index < stream.ranges.size(); ++index) {
       if (stream.ranges[index].verdict.is_attributed() || !window.contains(stream.get_run_start(index)))
@@ -252,6 +254,7 @@ void Attributor::report_media_before_copy(const MediaBinding& binding) {
     }
   }
   if (range.is_empty()) return;
+  state_.coverage.add_hidden_hep_delay(state_.now);
   // A sender that is older than its call is attributed only from shortly after the answer.
   state_.add_gap(binding.call.leg, {range.start, binding.range.start + kSecond}, "ambiguous",
                  "Packets on " + format_endpoint(binding.local) + " preceded the HEP copy of their SDP");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "signaling/leg_limits.h"
 #include "slicing/prefetch.h"
 
 namespace callcap {
@@ -70,8 +71,9 @@ void StreamSweeper::expire_evidence() {
 
 // A later evaluation without the binding could give a range to a competing call.
 bool StreamSweeper::is_binding_needed(const MediaBinding& binding) const {
-  const TimeRange window = {binding.call_start - kTimeTolerance,
-                            binding.range.end + BindingTable::kRetention};
+  const TimeRange window = {
+      binding.call_start - (binding.hep.is_copy ? signaling::kMaxHepDelay : kTimeTolerance),
+      binding.range.end + BindingTable::kRetention};
   const auto is_affected = [&](uint32_t index) {
     return std::ranges::any_of(state_.streams.get_slot(index).ranges, [&](const StreamRange& range) {
       return !range.verdict.is_attributed() && window.contains(range.start);

@@ -20,7 +20,7 @@ class HepDelay {
     }
     const Duration lead =
         known ? std::max<Duration>(known->lead - (now - known->time) / kMinTimePerDrift, 0) : 0;
-    const Duration delay = now - send_time + lead;
+    const Duration delay = remove_clock_lag(sender_key, now - send_time + lead, now);
     const bool is_late = TimeRange{kOrderingMargin, kMaxHepDelay}.contains(delay);
     if (known) known->is_late = is_late;
     if (send_time > now && delay < kOrderingMargin)
@@ -42,7 +42,7 @@ class HepDelay {
     return is_late ? now - max_delay_ - kOrderingMargin : kMaxTimestamp;
   }
 
-  void serialize(auto& archive) { archive(max_delay_, time_, last_send_time_, clock_leads_); }
+  void serialize(auto& archive) { archive(max_delay_, time_, last_send_time_, clock_leads_, min_delays_); }
 
  private:
   // A lead that shrinks by more than 0.1% of the elapsed time counts as a growing delay.
@@ -56,10 +56,21 @@ class HepDelay {
     void serialize(auto& archive) { archive(lead, time, is_late); }
   };
 
+  // A `delay` beyond kMaxHepDelay includes the lag of a slow clock. Its excess over the sender's smallest
+  // recent one is real.
+  Duration remove_clock_lag(uint64_t sender_key, Duration delay, Timestamp now) {
+    min_delays_.expire_values(now);
+    const Duration* known = min_delays_.find_value(sender_key);
+    const Duration min_delay = known && delay - *known < kMaxHepDelay ? std::min(*known, delay) : delay;
+    if (delay < min_delay + kOrderingMargin) min_delays_.refresh_value(sender_key, now) = min_delay;
+    return delay < kMaxHepDelay ? delay : delay - min_delay;
+  }
+
   Duration max_delay_ = 0;
   Timestamp time_ = 0;
   Timestamp last_send_time_ = 0;
   ExpiringMap<ClockLead> clock_leads_{5 * kMinute, 4096};
+  ExpiringMap<Duration> min_delays_{5 * kMinute, 4096};
 };
 
 }  // namespace callcap::signaling

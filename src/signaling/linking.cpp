@@ -349,6 +349,8 @@ void await_session_invite(TrackerState& state, Leg& leg, const Leg& session, boo
 
 // Adopts a control session that does not use the Call-ID, such as one of MGCP.
 void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event) {
+  // The addresses in a late copy are from the leg's own session, and another call may have them by now.
+  if (event.hop.is_hep_copy && leg.relay_sdp_time != 0) return;
   for (const SdpMedia& media : event.description.media) {
     const uint64_t key = make_relay_key(state, media.rtp);
     if (state.legs.get_link_index().has_key(leg, key)) continue;

@@ -149,8 +149,8 @@ class Dialog:
         if self.hep_delay is not None:
             data = encode_hep(source, destination, data, time + self.hep_clock_offset)
             time, source, destination = time + self.hep_delay, (SERVER, 9999), (COLLECTOR, 9060)
-            if self.hep_stall[0] <= time < self.hep_stall[1]:
-                time = self.hep_stall[1] + time / 1000
+            if self.hep_stall[0] < self.hep_stall[1] and self.hep_stall[0] <= time:
+                time = max(time, self.hep_stall[1] + time / 1000)
         self.capture.send_udp(self.call, time, source, destination, data)
 
     def send_invite(self, time: float, media: Endpoint) -> None:

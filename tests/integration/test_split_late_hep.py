@@ -185,7 +185,6 @@ def test_next_call_that_ends_with_the_copy_of_a_bye_keeps_its_media(media_host: 
     capture.assert_dumps(tmp_path, allow_gaps=True)
 
 
-@EXPECTED_FAILURE
 def test_call_within_a_hidden_delay_keeps_its_media(tmp_path: Path) -> None:
     capture = LabelledCapture()
     for call, start in ("a", 0), ("b", 12):

@@ -1,0 +1,137 @@
+"""Runs `callcap split` on random calls that reuse ports while HEP copies are late and their clock is wrong.
+
+A dump may have gaps, but no packet of another call, and every missing packet must be in a gap.
+"""
+
+import json
+import random
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture, format_sdp
+from test_split_cases import LabelledInput, merge_expected_calls, split_manifests
+
+MAX_HEP_DELAY = 29
+PRIVATE_HOST = "10.0.0.2"
+
+
+@dataclass
+class CallPlan:
+    name: str
+    start: float
+    answer: float  # Of a rejected call, the time of its 183.
+    end: float
+    is_answered: bool
+    has_audio: bool
+    caller_port: int
+    local_port: int
+    is_plain: bool  # Its SIP needs no HEP copies.
+    is_behind_nat: bool
+    audio_overrun: float  # From its end to that of its audio.
+
+
+@dataclass
+class Scenario:
+    role: str  # Of SERVER.
+    delay: float
+    clock_offset: float
+    stall: tuple[float, float]
+    has_constant_ids: bool
+    is_busy: bool  # Other calls send a copy every second.
+    calls: list[CallPlan]
+
+    def get_hep_fields(self) -> dict:
+        return {"hep_delay": self.delay, "hep_clock_offset": self.clock_offset, "hep_stall": self.stall}
+
+
+def make_scenario(seed: int) -> Scenario:
+    generator = random.Random(seed)
+    role = generator.choice(["gateway", "gateway", "remote_media", "proxy", "tls_proxy", "b2bua"])
+    delay = generator.choice([0.001, generator.uniform(0.1, 3), generator.uniform(3, 25)])
+    clock_offset = generator.choice([0, 0, delay, generator.uniform(-3, 3), generator.uniform(-25, 25)])
+    calls, start = [], 0.0
+    for name in "abcd"[:generator.randint(2, 4)]:
+        answer = start + generator.choice([0.2, generator.uniform(0.3, 4)])
+        end = answer + generator.uniform(1, 8)
+        calls.append(CallPlan(name, start, answer, end, is_answered=generator.random() < 0.8,
+                              has_audio=generator.random() < 0.85,
+                              caller_port=generator.choice([4000, 4000, 4010]),
+                              local_port=generator.choice([6000, 6000, 6000, 6010]),
+                              is_plain=generator.random() < 0.1, is_behind_nat=generator.random() < 0.1,
+                              audio_overrun=generator.choice([-0.01, -0.01, generator.uniform(-0.8, 0.4)])))
+        start = end + generator.choice([generator.uniform(0.5, 3), generator.uniform(3, 15)])
+    stall_start = generator.uniform(0, start) + delay
+    stall_duration = generator.choice([0, generator.uniform(0, MAX_HEP_DELAY - delay)])
+    return Scenario(role, delay, clock_offset, (stall_start, stall_start + stall_duration),
+                    has_constant_ids=generator.random() < 0.2, is_busy=generator.random() < 0.5, calls=calls)
+
+
+def send_call(capture: LabelledCapture, scenario: Scenario, plan: CallPlan) -> None:
+    role, name = scenario.role, plan.name
+    hep = {} if plan.is_plain else scenario.get_hep_fields()
+    ids = ("constant-id", "constant-tag") if scenario.has_constant_ids else ()
+    incoming = Dialog(capture, name, CALLER, SERVER, *ids, **hep)
+    media_host = SERVER if role in ("gateway", "b2bua") else RELAY
+    caller_host = PRIVATE_HOST if plan.is_behind_nat else CALLER
+    media = [(caller_host, plan.caller_port), (media_host, plan.local_port)]
+    dialogs = [incoming]
+    if role == "b2bua":
+        dialogs.append(Dialog(capture, name, SERVER, CALLEE, invite_headers=f"X-CID: {incoming.call_id}\r\n"))
+    elif role.endswith("proxy"):
+        dialogs.append(Dialog(capture, name, SERVER, CALLEE, incoming.call_id, incoming.from_tag,
+                              incoming.to_tag, **hep if role == "tls_proxy" else {}))
+    if len(dialogs) == 2:
+        media += [(media_host, plan.local_port + 2), (CALLEE, plan.caller_port)]
+    for index, dialog in enumerate(dialogs):
+        delay = 0.01 * index
+        dialog.send_invite(plan.start + delay, media[2 * index])
+        if plan.is_answered:
+            dialog.send_answer(plan.answer - delay, media[2 * index + 1])
+            dialog.send_bye(plan.end + delay)
+        else:
+            dialog.send_message(plan.answer - delay, "INVITE", 183, media[2 * index + 1])
+            dialog.send_message(plan.end - delay, "INVITE", 486)
+    if role.endswith("proxy"):
+        names = {"call-id": incoming.call_id, "from-tag": incoming.from_tag}
+        offer = {"command": "offer", "sdp": format_sdp(media[0])}
+        answer = {"command": "answer", "sdp": format_sdp(media[3]), "to-tag": incoming.to_tag}
+        capture.send_ng(name, plan.start + 0.005, offer | names, media[2])
+        capture.send_ng(name, plan.answer - 0.005, answer | names, media[1])
+        capture.send_ng(name, plan.end + 0.005, {"command": "delete"} | names)
+    if plan.has_audio:
+        media[0] = CALLER, plan.caller_port + 1000 * plan.is_behind_nat
+        capture.send_audio(name, plan.answer + 0.05, plan.end + plan.audio_overrun, *media)
+
+
+def list_violations(seed: int, directory: Path) -> list[str]:
+    capture, scenario = LabelledCapture(), make_scenario(seed)
+    for plan in scenario.calls:
+        send_call(capture, scenario, plan)
+    if scenario.is_busy:
+        dialog = Dialog(capture, "other", CALLEE, SERVER, **scenario.get_hep_fields())
+        dialog.send_message(-1, "INVITE")
+        for second in range(round(scenario.calls[-1].end) + 1):
+            dialog.send_message(second, "INVITE", 180)
+        dialog.send_message(scenario.calls[-1].end + 1, "INVITE", 486)
+    capture.write_case(directory, allow_gaps=True)
+    calls = [merge_expected_calls([entry])
+             for entry in json.loads((directory / "expected.json").read_text())["calls"]]
+    labelled_input, violations, found_names = LabelledInput(directory), [], set()
+    for manifest in split_manifests(labelled_input.path, directory / "calls"):
+        frame_ids = set(labelled_input.label_dump(manifest, directory / "calls").frame_ids)
+        owners = [call for call in calls if call.packets & frame_ids]
+        found_names |= {call.name for call in owners}
+        if len(owners) > 1:
+            violations.append(f"one dump has packets of the calls {[call.name for call in owners]}")
+        elif owners:
+            lost_ids = [frame_id for frame_id in owners[0].packets - frame_ids
+                        if not labelled_input.is_inside_gap(frame_id, manifest["gaps"])]
+            if lost_ids:
+                violations.append(f"call {owners[0].name} lacks {len(lost_ids)} packets outside its gaps")
+    return violations + [f"call {call.name} has no dump" for call in calls if call.name not in found_names]
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4, 119, 121, 130, 694, 947, 1223, 1461, 1671, 2447, 2707, 3896])
+def test_random_calls_have_no_foreign_packet_and_no_silent_loss(seed: int, tmp_path: Path) -> None:
+    assert not list_violations(seed, tmp_path), make_scenario(seed)
