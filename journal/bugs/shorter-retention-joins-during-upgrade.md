@@ -15,7 +15,14 @@ also covers the moment in which a node has seen a longer retention in the member
 
 **Cost.** The index of an upgraded node grows until the last store or index node is upgraded or decommissioned.
 
-**Open.** If every upgraded node has the shorter value, those nodes hide the older calls until it is corrected, and those with the store
-role delete their chunks, as a node of 0.3.0 with that value would. Keeping the chunks was considered and not built: in every ordinary
-upgrade, the holders of 0.3.0 would expire theirs alone, and the auditors would report those segments as degraded.
-`UpgradeKnownIssueTest.UpgradedStoresWithAShorterRetentionDeleteTheChunksOfRetainedCalls` expects this failure.
+**Chunks.** If every upgraded node had the shorter value, those with the store role still deleted their chunks for good. A developer, a model,
+found that by reading.
+
+Keeping all chunks until the upgrade ends fails in the ordinary case: the holders of 0.3.0 expire theirs alone, and their auditors report those
+segments as degraded, so the cluster is never healthy. A missing chunk on such a holder is no evidence either, because a new disk looks the same.
+An upgraded holder therefore asks the store nodes of 0.3.0. They have no request for that, but they refuse the rebuild of an expired segment with
+an error of its own, before they check their free space. The holder requests the rebuild of a segment that fits on no disk, and removes its chunks
+only if one node answers "expired" and none answers "disk full". `UpgradeRetentionTest` shows it.
+
+**Cost.** One request to each store node of 0.3.0 per removal round. If none answers, or only index nodes run 0.3.0, upgraded holders keep their
+chunks, even on a full disk, and raise `expiry_delayed`. Upgraded index nodes still apply their configured retention to lookups, which destroys nothing.

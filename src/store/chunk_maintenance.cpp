@@ -4,6 +4,7 @@
 
 #include "store/chunk_copies.h"
 #include "store/entry_rebuilder.h"
+#include "store/expiry_limit.h"
 #include "store/retention_tiers.h"
 #include "store/schedule.h"
 #include "store/segment_auditor.h"
@@ -67,15 +68,6 @@ Task<> scrub_chunks(NodeContext& context, ChunkStore& chunks) {
   }
 }
 
-// Returns the retention start up to which no index replica can show a call again after a raised retention. A
-// disk that is nearly full does not wait for that, because it may be the cause of an index outage.
-Task<Timestamp> find_expiry_limit(Catalog& catalog, const ChunkStore& chunks) {
-  if (chunks.is_nearly_full()) co_return kMaxTimestamp;
-  const StatusOr<Timestamp> horizon = co_await catalog.read_retention_horizon();
-  // The replicas of release 0.3.0 report none.
-  co_return horizon.ok() && *horizon == 0 ? kMaxTimestamp : horizon.value_or(0);
-}
-
 Task<> remove_expired_chunks(NodeContext& context, Catalog& catalog, ChunkStore& chunks) {
   const auto is_expired = [&](const ChunkStore::Chunk& chunk) {
     return is_retention_over(context, chunk.name.retention_start, chunk.name.retention_limit);
@@ -84,9 +76,12 @@ Task<> remove_expired_chunks(NodeContext& context, Catalog& catalog, ChunkStore&
     co_await sleep_for(context.loop, get_segment_duration(get_payload_retention(context)) / 4);
     const std::vector<SharedChunk> expired_chunks = select_chunks(chunks, is_expired);
     if (expired_chunks.empty()) continue;
-    Timestamp limit = kMaxTimestamp;
-    // The index refuses the request of a decommissioned node.
-    if (!context.is_decommissioned()) limit = co_await find_expiry_limit(catalog, chunks);
+    Timestamp newest_start = 0;
+    for (const SharedChunk& chunk : expired_chunks) {
+      if (is_retention_over(context, chunk->name.retention_start, /*retention_limit=*/0))
+        newest_start = std::max(newest_start, chunk->name.retention_start);
+    }
+    const Timestamp limit = co_await find_expiry_limit(context, catalog, chunks, newest_start);
     for (const SharedChunk& chunk : expired_chunks) {
       const auto& [id, retention_start, retention_limit] = chunk->name;
       const bool is_past_own_limit =

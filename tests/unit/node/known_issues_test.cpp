@@ -19,26 +19,5 @@ TEST_F(NodeKnownIssueTest, SpaceOfAnInterruptedKeepIsNeverFreed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunk_count, 0), "chunk_count");
 }
 
-class UpgradeKnownIssueTest : public NodeFixture {};
-
-TEST_F(UpgradeKnownIssueTest, UpgradedStoresWithAShorterRetentionDeleteTheChunksOfRetainedCalls) {
-  start_cluster({.retention = 20 * kMinute});
-  send_call("call");
-  cluster->run_for(kMinute);
-  expect_complete_call("call");
-  add_node("store", "store");
-  pb::NodeInfo previous_release = get_node("store").get_info();
-  previous_release.clear_storage_format_version();
-  cluster->get_membership().register_node(previous_release);
-  const pb::BlockLocation location = find_calls("call").at(0).fragments(0).fragment().location();
-  const auto is_readable = [&] {
-    return get_node("index3").run_task(get_roles("index3").get_store_client().read_block(location)).ok();
-  };
-  ASSERT_TRUE(is_readable());
-  for (const char* name : {"index1", "index2", "index3"}) get_node(name).get_context().retention = kMinute;
-  cluster->run_for(10 * kMinute);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable()), "is_readable");
-}
-
 }  // namespace
 }  // namespace callcap::testing
