@@ -5,11 +5,10 @@
 **Why the index cannot decide.** Suppose that one failure domain has a call's proxy and relay, and is cut off at time t. In one run the
 call ends at t + 1 s, and in another it continues. The other nodes receive the same messages in both. At t + 61 s, the first run requires
 `sealed`, and the second `not_yet_sealed`. The index answers `sealed`, with `end_reason` `capture_lost` and gaps, because the
-other choice withholds the captured part of every such call for as long as the outage lasts. When the nodes return, the call gets new
-revisions but stays `sealed`, because a sealed call never reopens.
+other choice withholds the captured part of every such call for as long as the outage lasts.
 
-The same argument applies to two late answers. A held call that ends without a BYE sends what a call that stays on hold sends, so it is
-sealed after 4 hours. A call is `not_found` until its first record arrives, and that answer lists the times that no node has published.
+The same argument applies to two late answers. A [silent held call](held-call-without-bye.md) that ends without a BYE sends what a call that stays on hold
+sends, so it is sealed after 4 hours. A call is `not_found` until its first record arrives, and that answer lists the times that no node has published.
 
 ## Review by a model that did not write this argument
 
@@ -19,7 +18,7 @@ cover three cases in which the system does know:
 | Case | Result |
 |---|---|
 | A new call whose sniffer is reachable | [Fixed](new-call-not-found.md). The argument confused what the index knows with what the cluster knows |
-| The nodes return, and their records show that the call continues | Open, by choice. `not_yet_sealed` would be true, but it would withdraw a dump that was confirmed as sealed, which release 0.3.0 promises never to do, and the history checks report that as a violation. Each revision has the packets so far, and a gap for the rest |
+| The nodes return, and their records show that the call continues | [Fixed](call-in-progress-stays-sealed.md), unless a client has seen the seal. `not_yet_sealed` would then be true, but it would withdraw a confirmed dump. Each revision has the packets so far, and a gap for the rest |
 | The sniffers are reachable, but publish no coverage for 55 s because nothing can be stored | [Fixed](stalled-storage-seals-calls.md) |
 
-**Test.** `IndexKnownIssueTest` expects the failure of the two undecidable cases, and of the call that stays sealed.
+**Test.** `IndexKnownIssueTest` expects the failure of the two undecidable cases, and of the call that stays sealed after a lookup.

@@ -8,6 +8,7 @@
 #include "fragment/fragment.h"
 #include "index/row_losses.h"
 #include "index/search_terms.h"
+#include "index/tentative_seals.h"
 #include "manifest/deletions.h"
 #include "manifest/hidden_signaling.h"
 #include "manifest/kept_call.h"
@@ -100,14 +101,21 @@ std::set<std::string> list_coverage_keys(const Call& call, const std::set<std::s
   return keys;
 }
 
+bool is_past_seal_timeout(const Call& call, const CallEnd& end, const CoverageSnapshot& coverage) {
+  return get_evaluation_time(call, coverage.time) >= end.earliest_time + kSealTimeout;
+}
+
+bool is_window_published(const Call& call, const CallEnd& end, const CoverageTable& table) {
+  return is_published_until(table, call.get_nodes(), call.get_shards(), end.time + kTailDuration);
+}
+
 bool is_ready_to_seal(const Call& call, const CallEnd& end, const CoverageSnapshot& coverage,
                       const CoverageTable& table) {
   if (call.find_refusal()) return false;
   // Coverage that is missing on unsettled replicas may be missing only because the index was down.
-  if (get_evaluation_time(call, coverage.time) >= end.earliest_time + kSealTimeout &&
-      !(call.get_shards() & ~coverage.rows.settled_shards))
+  if (is_past_seal_timeout(call, end, coverage) && !(call.get_shards() & ~coverage.rows.settled_shards))
     return true;
-  return is_published_until(table, call.get_nodes(), call.get_shards(), end.time + kTailDuration);
+  return is_window_published(call, end, table);
 }
 
 pb::Record make_seal_record(const CallLeg& leg, const EvaluatedCall& call) {
@@ -124,6 +132,7 @@ pb::Record make_seal_record(const CallLeg& leg, const EvaluatedCall& call) {
   seal.set_last_start_offset(last_start - record.time());
   seal.set_is_shed(manifest.state() == pb::Manifest::NOT_CAPTURED);
   seal.set_awaits_keep(call.awaits_keep());
+  seal.set_is_tentative(call.is_seal_tentative);
   if (call.late_publication) {
     seal.set_published_node_count(call.late_publication->node_count);
     seal.set_published_at(call.late_publication->time);
@@ -263,6 +272,21 @@ CallEnd evaluate_end(const Call& call, const CoverageSnapshot& coverage, CallEva
   return end;
 }
 
+// Withdraws the seals of `call` if all are tentative, and it would not be due without them.
+void withdraw_early_seals(Call& call, const CoverageSnapshot& coverage, CallEvaluation& evaluation,
+                          EvaluatedCall& result) {
+  if (find_seal_time(call) == 0 || has_permanent_seal(call)) return;
+  Call unsealed_call = call;
+  const std::vector<const pb::Record*> seals = take_tentative_seals(unsealed_call);
+  const CallEnd end = evaluate_end(unsealed_call, coverage, evaluation);
+  if (evaluation.needs_coverage || is_past_seal_timeout(call, end, coverage) ||
+      is_window_published(call, end, coverage.timelines.get_table(get_timeline(call))))
+    return;
+  for (const pb::Record* seal : seals)
+    result.required_writes.push_back(make_record_row(make_withdrawal(*seal)));
+  call = std::move(unsealed_call);
+}
+
 void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot& coverage,
                          ManifestScope scope, RowValueCache& cache, google::protobuf::Arena& arena,
                          EvaluatedCall& result) {
@@ -293,6 +317,9 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
     for (pb::WithheldRange& range : list_withheld_ranges(call))
       *result.manifest.add_withheld_ranges() = std::move(range);
     result.has_unkept_leg |= lacks_kept_search_entry(call, result.manifest);
+    result.is_seal_tentative = scope == ManifestScope::kFinalCalls &&
+                               result.manifest.state() == pb::Manifest::SEALED && !has_permanent_seal(call) &&
+                               may_continue(call, result.end, result.manifest);
   }
   add_required_writes(legs, call, cache, result);
 }
@@ -433,6 +460,8 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
         find_retention_start(call) < std::max(retention_horizon, find_restored_horizon(call));
     const bool is_kept = !call.get_records(pb::Record::kKeep).empty();
     if ((is_expired && !is_kept) || result.nodes.empty() || !has_call_evidence(call)) continue;
+    result.has_seal_record = !call.get_records(pb::Record::kSeal).empty();
+    remove_withdrawn_seals(call);
     if (is_kept) list_unkept_records(call, result);
     if (is_expired) expire_unkept_fragments(call, arena);
     expire_restored_fragments(call, arena);
@@ -448,13 +477,12 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       const bool lacks_kept_coverage = is_expired && (result.shards & ~coverage.shards);
       evaluation.needs_coverage |= !(result.shards & coverage.shards) || lacks_kept_coverage;
       evaluation.coverage_shards |= result.shards;
+      if (!evaluation.needs_coverage) withdraw_early_seals(call, coverage, evaluation, result);
       if (!evaluation.needs_coverage) result.end = evaluate_end(call, coverage, evaluation);
       if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, scope, cache, arena, result);
       // A seal on the timeout needs the state of the replicas of all the call's shards.
-      evaluation.needs_coverage |=
-          !result.is_final() &&
-          get_evaluation_time(call, coverage.time) >= result.end.earliest_time + kSealTimeout &&
-          (result.shards & ~coverage.requested_shards);
+      evaluation.needs_coverage |= !result.is_final() && is_past_seal_timeout(call, result.end, coverage) &&
+                                   (result.shards & ~coverage.requested_shards);
     }
     evaluation.calls.push_back(std::move(result));
   }

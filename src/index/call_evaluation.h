@@ -52,6 +52,8 @@ struct EvaluatedCall {
   CallEnd end;
   pb::Manifest manifest;
   bool is_newly_sealed = false;
+  bool is_seal_tentative = false;
+  bool has_seal_record = false;  // Withdrawn ones count, because their search entries remain.
   std::optional<LatePublication> late_publication;
   // Seal records and unreplicated records. They must be on a quorum before `manifest` is given to a client.
   std::vector<pb::Row> required_writes;
@@ -78,7 +80,7 @@ struct CallEvaluation {
 };
 
 // With kFinalCalls, the manifest of a call that is not yet sealed has only its state, and a deleted call that
-// awaits erasure is a result too.
+// awaits erasure is a result too. Its results must not reach a client, because their seals can be tentative.
 enum class ManifestScope : uint8_t { kAllCalls, kFinalCalls };
 
 // `legs` has a row, possibly empty, for each leg that was read.

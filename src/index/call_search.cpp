@@ -41,8 +41,9 @@ Task<StatusOr<std::map<std::string, CallSummary>>> resolve_positions(ManifestRea
     if (absl::IsResourceExhausted(call.status)) continue;
     CO_RETURN_IF_ERROR(call.status);
     // Until the seal, a replica knows only the starts of single legs.
-    const size_t index = call.is_final() ? 0 : call.search_leg_index;
-    const Timestamp start = call.is_final() ? call.manifest.start() : call.legs[index].start;
+    const bool has_search_entry = call.is_final() || call.has_seal_record;
+    const size_t index = has_search_entry ? 0 : call.search_leg_index;
+    const Timestamp start = has_search_entry ? call.manifest.start() : call.legs[index].start;
     const std::string position = encode_search_position({start, call.legs[index].id});
     if (std::binary_search(response.positions().begin(), response.positions().end(), position) &&
         matches_conditions(join_terms(make_search_entry(call.manifest)), conditions)) {

@@ -75,6 +75,8 @@ void UnsealedLegs::track_kept_leg(const LegId& id, Timestamp record_time, Timest
 
 TimeRange UnsealedLegs::add_seal(const LegId& id, const pb::Record& record, Timestamp now) {
   if (record.seal().awaits_keep()) track_kept_leg(id, record.time(), now);
+  if (Leg* const leg = record.seal().is_withdrawn() ? track_leg(id, record.time(), now) : nullptr)
+    leg->has_withdrawn_seal = true;
   const pb::SearchEntry& entry = record.seal().search_entry();
   if (entry.call_start() != 0) unstored_terms_[{entry.call_start(), id}] += join_terms(entry);
   return {record.time(), record.time() + record.seal().last_start_offset() + 1};
@@ -88,7 +90,8 @@ void UnsealedLegs::remove_starts(const LegId& id, const RangeSet& finished) {
                 [&](const Start& start) { return finished.contains_range({start.time, start.time + 1}); });
   // A relay session after the end can be another call with this LegId, which has no start of its own.
   const bool may_be_reused = leg.last_end != 0 && leg.last_session_time > leg.last_end + kSecond;
-  if (leg.starts.empty() && !may_be_reused && !leg.may_await_keep && !leg.may_await_erasure)
+  if (leg.starts.empty() && !may_be_reused && !leg.may_await_keep && !leg.may_await_erasure &&
+      !leg.has_withdrawn_seal)
     legs_.erase(entry);
 }
 

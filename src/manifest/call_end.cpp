@@ -1,6 +1,7 @@
 #include "manifest/call_end.h"
 
 #include "fragment/fragment.h"
+#include "manifest/held_media.h"
 #include "manifest/standby_nodes.h"
 #include "manifest/timeouts.h"
 #include "records/links.h"
@@ -422,7 +423,9 @@ class CallEndFinder {
     // The node may have missed the answer. Only a node that forwards signaling can hide a hold.
     const bool expects_media = (has_dialog(state) || call_.is_answered() || is_outdated(record)) &&
                                !is_on_hold() && !is_only_dialog_observed_;
-    if (expects_media && (observed_until > last_activity || (!state.is_transit() && has_transit_node_)) &&
+    const bool expects_reports = is_on_hold() && !is_only_dialog_observed_ && ends_with_periodic_rtcp(call_);
+    if ((expects_media || expects_reports) &&
+        (observed_until > last_activity || (!state.is_transit() && has_transit_node_)) &&
         is_silent_after(last_activity)) {
       return {last_activity, "media_timeout"};
     }

@@ -28,7 +28,7 @@ TEST_F(IndexKnownIssueTest, CallInProgressIsSealedWhileAllItsNodesAreUnreachable
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(manifest.state(), pb::Manifest::NOT_YET_SEALED), "NOT_YET_SEALED");
 }
 
-TEST_F(IndexKnownIssueTest, HeldCallThatEndsWithoutAByeIsNotSealedWithinAMinute) {
+TEST_F(IndexKnownIssueTest, SilentHeldCallThatEndsWithoutAByeIsNotSealedWithinAMinute) {
   const TestLeg leg = make_leg("call");
   pb::Record state = leg.make_state("proxy", leg.start + kSecond);
   state.mutable_leg_state()->set_is_on_hold(true);
@@ -38,7 +38,7 @@ TEST_F(IndexKnownIssueTest, HeldCallThatEndsWithoutAByeIsNotSealedWithinAMinute)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(manifest.state(), pb::Manifest::SEALED), "SEALED");
 }
 
-TEST_F(IndexKnownIssueTest, CallStaysSealedAfterItsNodesShowThatItIsInProgress) {
+TEST_F(IndexKnownIssueTest, CallThatALookupReportedAsSealedStaysSealedWhileItIsInProgress) {
   const TestLeg leg = make_leg("call");
   publish_records(
       {leg.make_state("proxy", leg.start + kSecond), leg.make_fragment("relay", cluster->get_time())});
@@ -49,6 +49,7 @@ TEST_F(IndexKnownIssueTest, CallStaysSealedAfterItsNodesShowThatItIsInProgress) 
       publish_records({leg.make_fragment("relay", cluster->get_time())});
       cluster->run_for(kSliceDuration);
     }
+    if (is_isolated) ASSERT_EQ(find_call("call").state(), pb::Manifest::SEALED);
   }
   const pb::Manifest manifest = find_call("call");
   EXPECT_EQ(manifest.fragments_size(), 49);
