@@ -50,15 +50,11 @@ void LogScatter::add_tracks() {
   if (block_size_ == block_.size()) scatter_block();
 }
 
-// The rank is the packet's order among all observations with its time, or 0 wherever that gives the same
-// order within its call, because zeros compress best.
-inline uint16_t LogScatter::take_tie_rank(Timestamp time, const Target& target) {
-  if (target.role != Role::kFirstLeg) unranked_time_ = time;
-  const uint32_t previous_builder_index = std::exchange(builder_index_, target.builder_index);
+// The rank is the packet's order among all observations with its time, because a later link can join any two
+// calls.
+inline uint16_t LogScatter::take_tie_rank(Timestamp time) {
   if (std::exchange(time_, time) != time) return node_rank_ = 0;
-  node_rank_ += node_rank_ < UINT16_MAX;
-  tie_times_[previous_builder_index] = time;
-  return tie_times_[target.builder_index] == time || unranked_time_ == time ? node_rank_ : 0;
+  return node_rank_ += node_rank_ < UINT16_MAX;
 }
 
 // The tag of a payload holds the builder that has it and its offset there.
@@ -85,7 +81,7 @@ void LogScatter::scatter_block() {
   const Timestamp slice_start = get_slice_start(log_.slice);
   for (const LoggedPacket& packet : packets) {
     Target& target = targets_[packet.track];
-    const uint16_t tie_rank = take_tie_rank(packet.time, target);
+    const uint16_t tie_rank = take_tie_rank(packet.time);
     if (target.builder_index == 0) continue;
     PacketRecord record = packet.make_record();
     record.time_offset = packet.time - slice_start;
@@ -102,7 +98,6 @@ void LogScatter::scatter_log() {
       target.next_record = builders_[target.builder_index]->layout.records[target.track_index].data();
   }
   payloads_.resize(builders_.size());
-  tie_times_.resize(builders_.size(), -1);
   for (size_t index = 1; index < builders_.size(); ++index)
     payloads_[index] = std::move(builders_[index]->payloads);
 

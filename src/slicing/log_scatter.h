@@ -16,8 +16,7 @@ Track make_track(std::span<const CaptureInterface> interfaces, uint32_t key,
 class LogScatter {
  public:
   enum class Role : uint8_t {
-    kFirstLeg,  // The builder is the first fragment of its call in this slice.
-    kOtherLeg,
+    kFragment,
     kDeferred,  // The builder is no fragment, and gets its records in Track::packets.
   };
 
@@ -49,7 +48,7 @@ class LogScatter {
   void add_control(log_format::ControlType /*type*/, ByteView /*body*/) {}
 
   void scatter_block();
-  uint16_t take_tie_rank(Timestamp time, const Target& target);
+  uint16_t take_tie_rank(Timestamp time);
   uint32_t store_payload(const LoggedPacket& packet, uint32_t builder_index);
 
   LogSlice log_;
@@ -60,7 +59,6 @@ class LogScatter {
   // By builder index. The builders' payload buffers are moved here, because a dense array stays in the cache.
   std::vector<FragmentBuilder*> builders_ = {nullptr};
   std::vector<PayloadBuffer> payloads_;
-  std::vector<Timestamp> tie_times_;  // Of the builder's last packet that was followed by one with its time.
 
   LogDecoder decoder_;
   std::array<LoggedPacket, LogDecoder::kTagLifetime> block_;
@@ -70,9 +68,6 @@ class LogScatter {
   // The compiler would read 16 bits with a wider load, which waits for all earlier stores and their cache
   // misses.
   uint32_t node_rank_ = 0;
-  uint32_t builder_index_ = 0;
-  // The time of the last packet that can join a call without passing through the call's builder.
-  Timestamp unranked_time_ = -1;
 };
 
 }  // namespace callcap

@@ -204,14 +204,12 @@ class SliceCutter::Cut {
       return;
     }
     const CallReference& call = summary.sole_owner->get_call();
-    const bool is_first_leg = first_legs_by_root_.try_emplace(call.root, call.leg).first->second == call.leg;
     FragmentBuilder& builder = fragments_.get_builder(call);
     // A copy of the log that ends before the verdict gives a gap.
     if (summary.has_later_verdict)
       builder.resolved_gap_keys.push_back(
           cutter_.deferred_.get_slice_gap_key(*stream, get_slice(range_.start)));
-    scatter_.set_builder(index, key, builder,
-                         is_first_leg ? LogScatter::Role::kFirstLeg : LogScatter::Role::kOtherLeg);
+    scatter_.set_builder(index, key, builder, LogScatter::Role::kFragment);
   }
 
   void plan_signaling(BufferedSlice& input) {
@@ -262,7 +260,6 @@ class SliceCutter::Cut {
   std::vector<SignalingTarget> signaling_;
   FragmentSet fragments_;
   std::deque<std::pair<StreamId, FragmentBuilder>> deferred_builders_;
-  absl::flat_hash_map<LegId, LegId> first_legs_by_root_;
   std::future<std::vector<EmittedFragment>>
       built_fragments_;  // Last, because its destructor joins the thread.
 };

@@ -103,7 +103,6 @@ def test_repeated_answer_does_not_restore_its_direction(direction: str, is_calle
     assert {finding["kind"] for finding in manifest["findings"]} == {"no_audio"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-link-reorders-ties.md")
 def test_late_link_keeps_the_order_of_simultaneous_packets(tmp_path: Path) -> None:
     test_forwarded_outcome_links_legs_without_a_common_number("tag", 2, "announcement", tmp_path)
 
