@@ -25,19 +25,21 @@ constexpr Duration kSlowReadDuration = 5 * kSecond;
 class Download {
  public:
   // Returns once the request is in the audit log and the first slice is read, so that most failures are
-  // reported with a status and a message.
+  // reported with a status and a message. `writer_size` is the memory that the consumer of the slices needs.
   static StatusOr<std::shared_ptr<Download>> start_download(const ApiRequest& request,
                                                             std::string_view action, pb::Manifest manifest,
-                                                            bool signaling_only) {
+                                                            bool signaling_only, size_t writer_size = 0) {
     CallReader reader(request.backend.node.loop, request.backend.store, manifest, signaling_only);
-    if (!request.backend.download_budget.try_reserve(reader.get_memory_estimate())) {
+    const size_t reserved_size = reader.get_memory_estimate() + writer_size;
+    if (!request.backend.download_budget.try_reserve(reserved_size)) {
       return absl::UnavailableError(
           fmt::format("node {} is at its limit of concurrent fetches: retry, or use another node",
                       request.backend.node.name));
     }
     const EventLoop& loop = request.backend.node.loop;
     const Timestamp lookup_end = loop.get_monotonic_time();
-    std::shared_ptr<Download> download(new Download(request.backend, std::move(manifest), std::move(reader)));
+    std::shared_ptr<Download> download(
+        new Download(request.backend, std::move(manifest), std::move(reader), reserved_size));
     RETURN_IF_ERROR(request.write_audit_entry(action, download->manifest_.id()));
     const Timestamp audit_end = loop.get_monotonic_time();
     download->advance_batch();
@@ -54,7 +56,7 @@ class Download {
 
   ~Download() {
     if (next_batch_.valid()) next_batch_.wait();
-    backend_.download_budget.release_reservation(reader_.get_memory_estimate());
+    backend_.download_budget.release_reservation(reserved_size_);
     ++backend_.counters.download_count;
     if (read_duration_ > kSlowReadDuration) ++backend_.counters.slow_download_count;
   }
@@ -76,8 +78,11 @@ class Download {
   }
 
  private:
-  Download(ApiBackend& backend, pb::Manifest manifest, CallReader reader)
-      : backend_(backend), manifest_(std::move(manifest)), reader_(std::move(reader)) {
+  Download(ApiBackend& backend, pb::Manifest manifest, CallReader reader, size_t reserved_size)
+      : backend_(backend),
+        manifest_(std::move(manifest)),
+        reader_(std::move(reader)),
+        reserved_size_(reserved_size) {
     request_next_batch();
   }
 
@@ -103,6 +108,7 @@ class Download {
   ApiBackend& backend_;
   pb::Manifest manifest_;
   CallReader reader_;
+  const size_t reserved_size_;
   CallReader::SliceBatch batch_;
   std::future<CallReader::SliceBatch> next_batch_;
   Duration read_duration_ = 0;
@@ -244,8 +250,9 @@ ApiResult download_audio(const ApiRequest& request, pb::Manifest manifest) {
         fmt::format("{} {} {}", format_endpoint(decode_endpoint(hop.source())),
                     format_endpoint(decode_endpoint(hop.destination())), hop.ssrc());
   }
+  const size_t writer_size = WavWriter::estimate_memory(manifest, selection);
   ASSIGN_OR_RETURN(auto download, Download::start_download(request, "fetch_audio", std::move(manifest),
-                                                           /*signaling_only=*/false));
+                                                           /*signaling_only=*/false, writer_size));
   response.write_body = [download, selection](const HttpResponse::Sink& sink) {
     WavWriter writer(download->get_manifest(), selection, sink);
     RETURN_IF_ERROR(download->feed_slices(writer));

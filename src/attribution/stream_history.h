@@ -113,7 +113,7 @@ struct MediaDescriptor {
   bool is_encrypted = false;
   bool is_signaled = false;        // The call's binding has both addresses.
   bool is_source = false;          // The binding's local address is the stream's source.
-  Party sender = Party::kUnknown;  // Known if `is_signaled`.
+  Party sender = Party::kUnknown;  // Known if `is_signaled`, or if the port has only one party.
   LegId leg;                       // `sender` is a role in this leg.
 
   void serialize(auto& archive) {

@@ -12,7 +12,24 @@ constexpr Duration kEventIdleTimeout = 2 * kSecond;
 constexpr size_t kMaxEventCount = 4096;
 constexpr std::string_view kWrongLatch = "wrong_latch";
 
-void set_descriptor(Stream& stream, StreamRange& range, const BindingMatch& match) {
+Party get_bound_sender(const BindingMatch& match) {
+  return (match.binding->peer_party == Party::kCaller) != match.is_source ? Party::kCaller : Party::kCallee;
+}
+
+// True if the local address of `stream` serves only the leg and party of `match` in its call. That identifies
+// a party behind NAT.
+bool is_only_party(const Stream& stream, const StreamRange& range, const BindingMatch& match,
+                   const BindingMatches& matches) {
+  return stream.is_sent != stream.is_received && std::ranges::all_of(matches, [&](const BindingMatch& other) {
+           return !range.verdict.is_attributed_to(other.get_call()) ||
+                  (other.binding->call.leg == match.binding->call.leg && other.is_source == stream.is_sent &&
+                   other.binding->peer_party == match.binding->peer_party &&
+                   other.binding->peer_party != Party::kUnknown);
+         });
+}
+
+void set_descriptor(Stream& stream, StreamRange& range, const BindingMatch& match,
+                    const BindingMatches& matches) {
   const MediaBinding& binding = *match.binding;
   range.descriptor.media_type = binding.media_type;
   range.descriptor.is_encrypted = binding.is_encrypted;
@@ -22,9 +39,9 @@ void set_descriptor(Stream& stream, StreamRange& range, const BindingMatch& matc
   }
   range.descriptor.is_source = match.is_source;
   range.descriptor.leg = binding.call.leg;
-  if (range.descriptor.is_signaled)
-    range.descriptor.sender =
-        (binding.peer_party == Party::kCaller) != match.is_source ? Party::kCaller : Party::kCallee;
+  range.descriptor.sender = range.descriptor.is_signaled || is_only_party(stream, range, match, matches)
+                                ? get_bound_sender(match)
+                                : Party::kUnknown;
   if (stream.key.kind != StreamKind::kRtp) return;
   range.descriptor.rtp_maps = binding.rtp_maps;
   const PayloadFormat format =
@@ -62,7 +79,7 @@ void StreamReporter::add_verdict(Stream& stream, size_t range_index, BindingMatc
   StreamRange& range = stream.ranges[range_index];
   const Verdict& verdict = range.verdict;
   const BindingMatch* own_match = find_own_match(range, matches);
-  if (own_match) set_descriptor(stream, range, *own_match);
+  if (own_match) set_descriptor(stream, range, *own_match, matches);
   // The record at the end of the range follows the coverage of its packets.
   if (verdict.is_captured() && stream.key.kind != StreamKind::kIcmp)
     report_unsignaled_receiver(stream, range_index);
@@ -203,9 +220,13 @@ void StreamReporter::report_range(const Stream& stream, size_t range_index) {
     record.mutable_icmp_times()->Add(stream.icmp_times.begin(), stream.icmp_times.end());
   record.set_evidence(std::string(get_evidence_name(range.verdict.evidence)));
   // An echo is a copy of the other party's packet, so the signaled addresses take precedence.
-  record.set_sender(static_cast<pb::StreamRecord::Party>(
-      range.descriptor.is_signaled ? range.descriptor.sender : range.verdict.sender));
-  if (range.descriptor.is_signaled && range.descriptor.leg != range.verdict.get_call().leg)
+  // Within one leg, the origin of an unsignaled stream is better evidence than the port at which it arrives.
+  const bool has_party = range.descriptor.sender != Party::kUnknown;
+  const bool has_other_leg = range.descriptor.leg != range.verdict.get_call().leg;
+  const bool uses_binding = has_party && (range.descriptor.is_signaled || has_other_leg || stream.is_sent);
+  record.set_sender(
+      static_cast<pb::StreamRecord::Party>(uses_binding ? range.descriptor.sender : range.verdict.sender));
+  if (has_party && (has_other_leg || !range.descriptor.is_signaled))
     *record.mutable_sdp_leg() = to_proto(range.descriptor.leg);
   record.set_is_encrypted(range.descriptor.is_encrypted);
   record.set_media_type(range.descriptor.media_type);

@@ -7,6 +7,8 @@
 #include <span>
 
 #include "dump/audio_decoder.h"
+#include "dump/hop_finder.h"
+#include "findings/consultations.h"
 #include "findings/faults.h"
 #include "findings/media_path.h"
 #include "records/conversions.h"
@@ -152,7 +154,20 @@ std::vector<size_t> assign_channels(const pb::Manifest& manifest) {
   return channels;
 }
 
-std::vector<SelectedHop> select_default_hops(const pb::Manifest& manifest) {
+std::vector<int> list_copy_indexes(const faults::CallMedia& call, const pb::MediaHop& hop) {
+  const HopSet conversation_hops(call.hops.begin(), call.hops.end());
+  std::vector<int> indexes;
+  for (int index = 0; index < call.manifest.media_path_size(); ++index) {
+    const pb::MediaHop& other = call.manifest.media_path(index);
+    if (is_playable(other) && other.direction() == hop.direction() &&
+        conversation_hops.contains(&other) == conversation_hops.contains(&hop) &&
+        (!hop.direction().empty() || other.ssrc() == hop.ssrc()))
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
+std::vector<SelectedHop> select_conversation_hops(const pb::Manifest& manifest) {
   const std::vector<size_t> channels = assign_channels(manifest);
   std::array<Hops, 2> hops_by_channel;
   for (int index = 0; index < manifest.media_path_size(); ++index) {
@@ -169,11 +184,47 @@ std::vector<SelectedHop> select_default_hops(const pb::Manifest& manifest) {
     const auto& [times, originals] = uses[&hop];
     if (times.is_empty()) continue;
     selected.push_back({index, hop.has_sent(), times, channels[index]});
+    selected.back().copy_indexes = list_copy_indexes(call, hop);
     for (int other = 0; other < manifest.media_path_size(); ++other) {
       if (originals.contains(&manifest.media_path(other))) selected.back().original_indexes.push_back(other);
     }
   }
   assign_layers(manifest, selected);
+  return selected;
+}
+
+// Converts `indexes` in the media path of `consultation` to indexes in that of its call, `manifest`.
+std::vector<int> convert_hop_indexes(const pb::Manifest& manifest, const Consultation& consultation,
+                                     const std::vector<int>& indexes) {
+  std::vector<int> result;
+  for (const int index : indexes) {
+    const auto& hops = manifest.media_path();
+    const auto hop =
+        std::ranges::find(hops, get_hop_key(consultation.manifest.media_path(index)), get_hop_key);
+    if (hop != hops.end()) result.push_back(static_cast<int>(hop - hops.begin()));
+  }
+  return result;
+}
+
+std::vector<SelectedHop> select_default_hops(const pb::Manifest& manifest) {
+  std::vector<SelectedHop> selected = select_conversation_hops(manifest);
+  const RangeSet talk_times = get_talk_times(manifest);
+  for (const Consultation& consultation : list_consultations(manifest)) {
+    // Another B2BUA of the call can have a conversation at the same time.
+    const RangeSet times = consultation.times - talk_times;
+    if (times.is_empty()) continue;
+    for (SelectedHop& hop : selected) hop.times.remove_ranges(times);
+    for (SelectedHop& hop : select_conversation_hops(consultation.manifest)) {
+      const std::vector<int> indexes = convert_hop_indexes(manifest, consultation, {hop.index});
+      if (indexes.empty()) continue;
+      hop.index = indexes[0];
+      hop.times = hop.times & times;
+      hop.original_indexes = convert_hop_indexes(manifest, consultation, hop.original_indexes);
+      hop.copy_indexes = convert_hop_indexes(manifest, consultation, hop.copy_indexes);
+      selected.push_back(std::move(hop));
+    }
+  }
+  std::erase_if(selected, [](const SelectedHop& hop) { return hop.times.is_empty(); });
   return selected;
 }
 
@@ -210,6 +261,7 @@ StatusOr<AudioSelection> select_audio_hops(const pb::Manifest& manifest, uint32_
     const pb::MediaHop& hop = manifest.media_path(index);
     // A hop that lost everything can only be heard where it was sent.
     selection = {{{index, hop.has_sent() && hop.received().packet_count() == 0, RangeSet(kAllTimes)}}, 1};
+    selection.hops[0].copy_indexes = list_copy_indexes(faults::CallMedia(manifest), hop);
     for (std::string& codec : list_unplayable_codecs(hop)) selection.omitted_codecs.insert(std::move(codec));
   }
   if (selection.hops.empty()) {

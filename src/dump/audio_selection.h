@@ -17,6 +17,8 @@ struct SelectedHop {
       0;  // The layers of a channel are mixed. Within a layer, a later packet replaces an earlier one.
   // The encrypted hops before this one. It is used only while none of them can be decrypted.
   std::vector<int> original_indexes;
+  // The hops of the same party, whose other nodes replace this one during its gaps.
+  std::vector<int> copy_indexes;
 };
 
 struct AudioSelection {

@@ -1,7 +1,7 @@
 #include "dump/wav_writer.h"
 
 #include "dump/packet_view.h"
-#include "findings/faults.h"
+#include "findings/media_path.h"
 #include "fragment/byte_stream.h"
 #include "protocol/payload_format.h"
 #include "protocol/text.h"
@@ -20,8 +20,17 @@ constexpr Duration kMaxFileDuration = kDay;  // The format's sizes have 32 bits.
 
 // A packet waits this many samples for reordered predecessors.
 constexpr int64_t kReorderingDelay = kSampleRate / 5;
-// The longest stall of a sender that its next packets can make up for, and the time that they have for it.
-constexpr int64_t kMaxStall = int64_t{10} * kSampleRate;
+// Audio can move for this many samples after its position, which bounds a sender's stall and its burst.
+constexpr int64_t kMaxDelay = int64_t{300} * kSampleRate;
+// A burst is over once its sender has not reduced its delay for this many samples.
+constexpr int64_t kBurstTimeout = int64_t{10} * kSampleRate;
+// With many simultaneous parties, this bound applies before kMaxDelay.
+constexpr size_t kMaxHeldSize = size_t{24} << 20;
+
+size_t get_held_size(size_t sample_count) {
+  constexpr size_t kPacketOverhead = 64;
+  return sample_count * sizeof(int16_t) + kPacketOverhead;
+}
 
 }  // namespace
 
@@ -31,7 +40,7 @@ WavWriter::WavWriter(const pb::Manifest& manifest, const AudioSelection& selecti
       hop_finder_(manifest),
       channel_count_(selection.channel_count),
       lane_count_(channel_count_) {
-  for (const auto& [index, is_sent, times, channel, layer, original_indexes] : selection.hops) {
+  for (const auto& [index, is_sent, times, channel, layer, original_indexes, copy_indexes] : selection.hops) {
     std::vector<RtpStreamKey> original_keys(original_indexes.size());
     std::ranges::transform(original_indexes, original_keys.begin(),
                            [&](int other) { return get_hop_key(manifest.media_path(other)); });
@@ -39,17 +48,13 @@ WavWriter::WavWriter(const pb::Manifest& manifest, const AudioSelection& selecti
                std::move(original_keys));
     lane_count_ = std::max(lane_count_, (layer + 1) * channel_count_);
   }
-  const faults::CallMedia call(manifest);
-  const std::set<const pb::MediaHop*> conversation_hops(call.hops.begin(), call.hops.end());
-  for (const auto& [index, is_sent, times, channel, layer, original_indexes] : selection.hops) {
+  for (const auto& [index, is_sent, times, channel, layer, original_indexes, copy_indexes] : selection.hops) {
     const size_t lane = layer * channel_count_ + channel;
     const pb::MediaHop& hop = manifest.media_path(index);
     const std::string& node = (is_sent ? hop.sent() : hop.received()).node();
     const RangeSet gaps = get_gap_times(manifest, node) & times;
-    for (const pb::MediaHop& other : manifest.media_path()) {
-      if (!is_playable(other) || other.direction() != hop.direction()) continue;
-      if (conversation_hops.contains(&other) != conversation_hops.contains(&hop)) continue;
-      if (hop.direction().empty() && other.ssrc() != hop.ssrc()) continue;
+    for (const int copy_index : copy_indexes) {
+      const pb::MediaHop& other = manifest.media_path(copy_index);
       if (other.has_sent() && other.sent().node() != node) add_source(other, /*is_sent=*/true, gaps, lane);
       if (other.has_received() && other.received().node() != node)
         add_source(other, /*is_sent=*/false, gaps, lane);
@@ -68,6 +73,18 @@ void WavWriter::add_source(const pb::MediaHop& hop, bool is_sent, const RangeSet
                       std::move(original_keys)});
 }
 
+size_t WavWriter::estimate_memory(const pb::Manifest& manifest, const AudioSelection& selection) {
+  constexpr Duration kPacketTime = 20 * kMillisecond;
+  size_t size = 0;
+  for (const SelectedHop& hop : selection.hops) {
+    const Duration duration =
+        get_total_duration(hop.times.get_intersection(from_proto(manifest.media_path(hop.index).range())));
+    size += std::min(duration, kMaxDelay * kSampleDuration) / kPacketTime *
+            get_held_size(kPacketTime / kSampleDuration);
+  }
+  return std::min(size, kMaxHeldSize);
+}
+
 Status WavWriter::add_slice(std::vector<Fragment> fragments) {
   RETURN_IF_ERROR(merger_.add_slice(std::move(fragments)));
   return sink_status_;
@@ -76,7 +93,7 @@ Status WavWriter::add_slice(std::vector<Fragment> fragments) {
 Status WavWriter::finish_audio() {
   RETURN_IF_ERROR(merger_.finish_merge());
   decode_packets_before(INT64_MAX);
-  if (!is_header_written_) {
+  if (!has_packet_) {
     return absl::InvalidArgumentError(std::ranges::any_of(sources_, &Source::is_encrypted)
                                           ? "no key in the call's SDP decrypts its SRTP"
                                           : "the dump has no packet of the selected audio");
@@ -101,11 +118,13 @@ void WavWriter::add_packet(const MergedPacket& packet) {
   std::optional<Bytes> rtp_packet = context_.read_rtp_packet(*view, source->is_encrypted);
   if (!rtp_packet) return;
   if (source->is_encrypted) decryption_times_[key] = packet.time;
-  if (!std::exchange(is_header_written_, true)) write_header();
+  has_packet_ = true;
   const int64_t arrival_position = (packet.time - range_.start) / kSampleDuration;
   decode_packets_before(arrival_position - kReorderingDelay);
-  const int64_t final_position = arrival_position - kReorderingDelay - kMaxDrift - 2 * kMaxStall;
+  const int64_t final_position = arrival_position - kReorderingDelay - kMaxDrift - kMaxDelay;
   if (final_position >= written_position_ + kSampleRate) write_until(final_position);
+  while (held_size_ > kMaxHeldSize && written_position_ < end_position_)
+    write_until(written_position_ + kSampleRate);
   source->last_index = extend_sequence_number(*view->rtp_header, source->last_index);
   source->pending_packets.try_emplace(source->last_index,
                                       PendingPacket{arrival_position, *std::move(rtp_packet)});
@@ -118,7 +137,6 @@ void WavWriter::decode_packets_before(int64_t arrival_position) {
     const auto is_due = [&](const auto& entry) { return entry.second.arrival_position < arrival_position; };
     while (packets.size() > kMaxPendingPacketCount || std::ranges::any_of(packets, is_due))
       add_samples(source, packets.extract(packets.begin()).mapped());
-    position_late_audio(source, arrival_position);
   }
 }
 
@@ -142,51 +160,92 @@ void WavWriter::add_samples(Source& source, const PendingPacket& packet) {
   const RtpHeader header = parse_rtp_header(packet.bytes);
   const ByteView payload = get_rtp_payload(packet.bytes);
   AudioDecoder* decoder = find_decoder(source, header.payload_type);
-  if (!decoder ||
+  if (!decoder || written_position_ == end_position_ ||
       (payload.size() == kEventSize && context_.has_payload_type(header.payload_type, "telephone-event")))
     return;
-  int64_t position =
-      source.last_position.value_or(0) +
-      static_cast<int32_t>(header.timestamp - source.last_rtp_timestamp) / decoder->get_ticks_per_sample();
-  // Some senders never advance their timestamp.
-  if (header.timestamp == source.last_rtp_timestamp && header.sequence_number != source.last_sequence_number)
-    position = source.next_position;
-  const int64_t delay = packet.arrival_position - position;
-  if (!source.last_position || delay < -kMaxDrift ||
-      delay > (position < *source.last_position ? kMaxDrift : kMaxStall)) {
-    position_late_audio(source, INT64_MAX);
-    position = packet.arrival_position;
+  if (source.runs.empty()) {
+    start_run(source, packet.arrival_position, std::nullopt);
+  } else {
+    AudioRun& run = source.runs.back();
+    int64_t offset = run.last_offset + static_cast<int32_t>(header.timestamp - source.last_rtp_timestamp) /
+                                           decoder->get_ticks_per_sample();
+    // Some senders never advance their timestamp.
+    if (header.timestamp == source.last_rtp_timestamp &&
+        header.sequence_number != source.last_sequence_number)
+      offset = run.next_offset;
+    move_run(source, offset, packet.arrival_position);
+    const int64_t delay = packet.arrival_position - run.start - offset;
+    if (std::abs(delay) <= kMaxDrift) {
+      run.last_offset = offset;
+    } else {
+      const bool is_late = delay > 0 && offset >= run.last_offset;
+      start_run(source, packet.arrival_position, is_late ? std::optional(run.start + offset) : std::nullopt);
+    }
   }
-  source.last_position = position;
+  source.last_arrival_position = packet.arrival_position;
   source.last_sequence_number = header.sequence_number;
   source.last_rtp_timestamp = header.timestamp;
-  source.late_audio.push_back({position, packet.arrival_position, decoder->decode_payload(payload)});
-  source.next_position = position + std::ssize(source.late_audio.back().samples);
-  position_late_audio(source, packet.arrival_position);
+  AudioRun& run = source.runs.back();
+  run.packets.push_back({run.last_offset, decoder->decode_payload(payload)});
+  run.next_offset = run.last_offset + std::ssize(run.packets.back().samples);
+  held_size_ += get_held_size(run.packets.back().samples.size());
 }
 
-// Late audio keeps the position of its timestamps if its sender catches up within kMaxStall. Otherwise the
-// timestamps have omitted a pause.
-void WavWriter::position_late_audio(Source& source, int64_t arrival_position) {
-  for (auto& queue = source.late_audio; !queue.empty(); queue.pop_front()) {
-    if (std::min(queue.front().get_delay(), queue.back().get_delay()) > kMaxDrift) {
-      constexpr size_t kMaxLatePacketCount = 2048;
-      if (queue.front().arrival_position + kMaxStall > arrival_position && queue.size() < kMaxLatePacketCount)
-        return;
-      const int64_t pause = std::ranges::min_element(queue, {}, &DecodedAudio::get_delay)->get_delay();
-      for (DecodedAudio& audio : queue) audio.position += pause;
-      source.last_position = queue.back().position;
-      source.next_position += pause;
+// A packet at `offset` that arrives before its position shows that the earlier packets of its run were late,
+// unless its timestamp has jumped.
+void WavWriter::move_run(Source& source, int64_t offset, int64_t arrival_position) const {
+  AudioRun& run = source.runs.back();
+  const int64_t start = arrival_position - offset;
+  const bool is_continuous =
+      offset - run.next_offset <= kMaxDrift ||
+      2 * (arrival_position - source.last_arrival_position) < run.next_offset - run.last_offset;
+  const bool is_burst = arrival_position < run.burst_end || (is_continuous && run.start - start > kMaxDrift);
+  const int64_t min_start = is_header_written_ ? std::max(run.min_start, written_position_) : run.min_start;
+  if (!is_burst || start >= run.start || min_start >= run.start || start < min_start - kMaxDrift) return;
+  run.start = start < min_start + kMaxDrift ? min_start : start;
+  run.burst_end = arrival_position + kBurstTimeout;
+}
+
+// `timestamp_position` is set for a late packet. Either its sender has stalled and catches up, or its
+// timestamp has omitted a pause. Any other run can move back as far as its lane is empty.
+void WavWriter::start_run(Source& source, int64_t arrival_position,
+                          std::optional<int64_t> timestamp_position) {
+  AudioRun run{.start = arrival_position, .min_start = arrival_position - kMaxDelay};
+  if (timestamp_position) {
+    run.min_start = std::max(run.min_start, *timestamp_position);
+    run.burst_end = arrival_position + kBurstTimeout;
+  } else {
+    for (const Source& other : sources_) {
+      if (other.lane == source.lane && !other.runs.empty())
+        run.min_start = std::max(run.min_start, other.runs.back().start + other.runs.back().next_offset);
     }
-    int64_t position = queue.front().position;
-    for (const int16_t sample : queue.front().samples) {
-      if (written_position_ <= position && position < end_position_) {
-        const size_t index = (position - written_position_) * lane_count_ + source.lane;
-        if (index >= samples_.size()) samples_.resize(index + kSampleRate);
-        samples_[index] = sample;
+  }
+  source.runs.push_back(std::move(run));
+}
+
+// Copies the packets that start before `position` to samples_, in the order of their positions.
+void WavWriter::release_audio_before(int64_t position) {
+  std::multimap<int64_t, std::pair<size_t, std::vector<int16_t>>> released_packets;
+  for (Source& source : sources_) {
+    for (auto& runs = source.runs; !runs.empty(); runs.pop_front()) {
+      AudioRun& run = runs.front();
+      for (; !run.packets.empty() && run.start + run.packets.front().offset < position;
+           run.packets.pop_front()) {
+        auto& [offset, samples] = run.packets.front();
+        held_size_ -= get_held_size(samples.size());
+        released_packets.emplace(run.start + offset, std::pair(source.lane, std::move(samples)));
+        run.min_start = run.start;
       }
-      ++position;
+      if (!run.packets.empty() || runs.size() == 1) break;
     }
+  }
+  for (const auto& [start, audio] : released_packets) {
+    const auto& [lane, samples] = audio;
+    const int64_t end = std::min(start + std::ssize(samples), end_position_);
+    if (end <= written_position_) continue;
+    samples_.resize(std::max(samples_.size(), (end - written_position_) * lane_count_));
+    for (int64_t index = std::max(start, written_position_); index < end; ++index)
+      samples_[(index - written_position_) * lane_count_ + lane] = samples[index - start];
   }
 }
 
@@ -194,8 +253,11 @@ void WavWriter::write_header() {
   constexpr uint32_t kFormatSize = 16;
   constexpr uint32_t kRemainingHeaderSize = 36;
   constexpr uint16_t kLinearPcm = 1;
+  for (const Source& source : sources_) {
+    if (!source.runs.empty()) written_position_ = std::min(written_position_, source.runs.front().start);
+  }
   const auto frame_size = static_cast<uint16_t>(channel_count_ * sizeof(int16_t));
-  const auto data_size = static_cast<uint32_t>(end_position_ * frame_size);
+  const auto data_size = static_cast<uint32_t>((end_position_ - written_position_) * frame_size);
   Bytes header;
   ByteWriter writer(header);
   writer.write_bytes(as_bytes("RIFF"));
@@ -211,9 +273,13 @@ void WavWriter::write_header() {
 }
 
 void WavWriter::write_until(int64_t position) {
+  // Two packets of a source can each be kMaxDrift from their arrival, and be reordered.
+  constexpr int64_t kMaxDisorder = 2 * kMaxDrift + kReorderingDelay;
+  if (!std::exchange(is_header_written_, true)) write_header();
   position = std::min(position, end_position_);
   while (written_position_ < position) {
     const int64_t frame_count = std::min<int64_t>(position - written_position_, kSampleRate);
+    release_audio_before(written_position_ + frame_count + kMaxDisorder);
     const size_t sample_count = frame_count * lane_count_;
     samples_.resize(std::max(samples_.size(), sample_count));
     std::vector<int16_t> mixed(frame_count * channel_count_);

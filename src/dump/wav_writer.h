@@ -12,12 +12,15 @@
 
 namespace callcap {
 
-// Decodes hops to a 16-bit, 8 kHz WAV file with about 20 s of it in memory. During a node's gaps, the audio
-// comes from other nodes' copies. Packets that are still missing become silence.
+// Decodes hops to a 16-bit, 8 kHz WAV file with up to 5 minutes of it in memory. During a node's gaps, the
+// audio comes from other nodes' copies. Packets that are still missing become silence.
 class WavWriter {
  public:
   // `manifest` must outlive the writer.
   WavWriter(const pb::Manifest& manifest, const AudioSelection& selection, DumpWriter::Sink sink);
+
+  // The peak size of the audio that the writer holds.
+  static size_t estimate_memory(const pb::Manifest& manifest, const AudioSelection& selection);
 
   // Takes the same input as DumpWriter::add_slice.
   Status add_slice(std::vector<Fragment> fragments);
@@ -29,13 +32,19 @@ class WavWriter {
     int64_t arrival_position = 0;
     Bytes bytes;
   };
-  // Positions are in samples since the start of the file.
   struct DecodedAudio {
-    int64_t position = 0;  // According to the RTP timestamp.
-    int64_t arrival_position = 0;
+    int64_t offset = 0;  // From the start of its run, according to the RTP timestamp.
     std::vector<int16_t> samples;
-
-    int64_t get_delay() const { return arrival_position - position; }
+  };
+  // Packets whose RTP timestamps fit their arrival times. The first one starts at its arrival, and a burst
+  // moves them all back. Positions are in samples since range_.start.
+  struct AudioRun {
+    int64_t start = 0;
+    int64_t min_start = 0;
+    int64_t burst_end = INT64_MIN;  // Until this arrival position, any early packet moves the run.
+    int64_t last_offset = 0;
+    int64_t next_offset = 0;  // After the last packet's samples.
+    std::deque<DecodedAudio> packets;
   };
   struct Source {
     std::string_view node;
@@ -45,9 +54,8 @@ class WavWriter {
     RangeSet times;     // Packets outside are ignored.
     bool is_encrypted = false;
     std::vector<RtpStreamKey> original_keys;  // As SelectedHop::original_indexes.
-    std::deque<DecodedAudio> late_audio;      // It awaits the end of a burst.
-    std::optional<int64_t> last_position;
-    int64_t next_position = 0;  // After the last packet's samples.
+    std::deque<AudioRun> runs;  // The audio that is not in samples_ yet. The last run is never removed.
+    int64_t last_arrival_position = 0;
     uint16_t last_sequence_number = 0;
     uint32_t last_rtp_timestamp = 0;
     uint32_t last_index = INT32_MAX;
@@ -61,7 +69,9 @@ class WavWriter {
   void decode_packets_before(int64_t arrival_position);
   AudioDecoder* find_decoder(Source& source, uint8_t payload_type) const;
   void add_samples(Source& source, const PendingPacket& packet);
-  void position_late_audio(Source& source, int64_t arrival_position);
+  void move_run(Source& source, int64_t offset, int64_t arrival_position) const;
+  void start_run(Source& source, int64_t arrival_position, std::optional<int64_t> timestamp_position);
+  void release_audio_before(int64_t position);
   void write_header();
   void write_until(int64_t position);
 
@@ -75,9 +85,11 @@ class WavWriter {
   size_t channel_count_;
   size_t lane_count_;  // A lane is one layer of one channel.
   TimeRange range_;
+  bool has_packet_ = false;
   bool is_header_written_ = false;
+  size_t held_size_ = 0;  // Of all runs, in bytes.
   int64_t end_position_ = 0;
-  int64_t written_position_ = 0;
+  int64_t written_position_ = 0;  // Negative if a burst starts the file.
   std::vector<int16_t> samples_;  // Interleaved lanes, from written_position_ on.
 };
 

@@ -78,5 +78,7 @@ void find_address_faults(const CallMedia& call, std::vector<Fault>& faults);
 void find_loss_faults(const CallMedia& call, std::vector<Fault>& faults);
 // The finding has no kind, because it is reported only as the cause of missing audio.
 std::optional<Fault> find_silence_fault(const CallMedia& call, const char* direction);
+// As find_silence_fault, but only if the sender's RTP is missing.
+std::optional<Fault> find_missing_sender(const CallMedia& call, const char* direction);
 
 }  // namespace callcap::faults

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "findings/consultations.h"
 #include "findings/faults.h"
 #include "findings/signaling_delay.h"
 #include "records/conversions.h"
@@ -74,6 +75,51 @@ void mark_broken_hops(const Fault& fault, pb::Manifest& manifest) {
   }
 }
 
+auto get_kind_rank(const pb::Finding& finding) { return std::ranges::find(kFindingKinds, finding.kind()); }
+
+// Returns the findings of `call`, and marks their hops in `manifest`.
+std::vector<pb::Finding> analyze_conversation(const CallMedia& call, pb::Manifest& manifest) {
+  std::vector<Fault> faults;
+  find_event_faults(call, faults);
+  find_address_faults(call, faults);
+  find_loss_faults(call, faults);
+  std::ranges::stable_sort(faults, {}, [](const Fault& fault) { return get_kind_rank(fault.finding); });
+
+  std::vector<pb::Finding> findings;
+  const std::optional<Fault> causes[] = {find_cause(call, faults, kCallerToCallee),
+                                         find_cause(call, faults, kCalleeToCaller)};
+  for (const std::optional<Fault>& cause : causes) {
+    if (cause)
+      findings.push_back(make_symptom(call, causes[0] && causes[1] ? "no_audio" : "one_way_audio", *cause));
+  }
+  for (const Fault& fault : faults) findings.push_back(fault.finding);
+  for (const std::optional<Fault>& cause : causes) {
+    if (cause && cause->finding.kind().empty()) faults.push_back(*cause);
+  }
+  for (const Fault& fault : faults) {
+    if (call.is_sustained(fault.lost_audio)) mark_broken_hops(fault, manifest);
+  }
+  return findings;
+}
+
+// As analyze_conversation.
+std::vector<pb::Finding> analyze_consultation(const Consultation& consultation, pb::Manifest& manifest) {
+  CallMedia call(consultation.manifest);
+  const RangeSet talk_times = call.talk_times;
+  const auto select_times = [&](const RangeSet& times) {
+    call.talk_times = talk_times & times;
+    return get_total_duration(call.talk_times) >= kMinConversationDuration;
+  };
+  std::vector<pb::Finding> findings;
+  if (select_times(consultation.times)) findings = analyze_conversation(call, manifest);
+  if (!select_times(consultation.handover_times)) return findings;
+  if (const std::optional<Fault> cause = find_missing_sender(call, consultation.remaining_direction)) {
+    findings.push_back(make_symptom(call, "one_way_audio", *cause));
+    mark_broken_hops(*cause, manifest);
+  }
+  return findings;
+}
+
 }  // namespace
 
 void add_findings(pb::Manifest& manifest) {
@@ -82,28 +128,20 @@ void add_findings(pb::Manifest& manifest) {
   manifest.clear_media_path();
   for (pb::MediaHop& hop : build_media_path(manifest)) *manifest.add_media_path() = std::move(hop);
 
-  const CallMedia call(manifest);
-  std::vector<Fault> faults;
-  find_event_faults(call, faults);
-  find_address_faults(call, faults);
-  find_loss_faults(call, faults);
-  std::ranges::stable_sort(
-      faults, {}, [](const Fault& fault) { return std::ranges::find(kFindingKinds, fault.finding.kind()); });
-
-  const std::optional<Fault> causes[] = {find_cause(call, faults, kCallerToCallee),
-                                         find_cause(call, faults, kCalleeToCaller)};
-  for (const std::optional<Fault>& cause : causes) {
-    if (cause)
-      *manifest.add_findings() =
-          make_symptom(call, causes[0] && causes[1] ? "no_audio" : "one_way_audio", *cause);
+  std::vector<pb::Finding> findings = analyze_conversation(CallMedia(manifest), manifest);
+  for (const Consultation& consultation : list_consultations(manifest)) {
+    for (pb::Finding& finding : analyze_consultation(consultation, manifest)) {
+      const auto is_same = [&](const pb::Finding& other) {
+        return other.kind() == finding.kind() && other.node() == finding.node() &&
+               other.source() == finding.source() && other.destination() == finding.destination() &&
+               (!finding.source().empty() || other.direction() == finding.direction());
+      };
+      finding.set_message(finding.message() + ", during a consultation");
+      if (std::ranges::none_of(findings, is_same)) findings.push_back(std::move(finding));
+    }
   }
-  for (const Fault& fault : faults) *manifest.add_findings() = fault.finding;
-  for (const std::optional<Fault>& cause : causes) {
-    if (cause && cause->finding.kind().empty()) faults.push_back(*cause);
-  }
-  for (const Fault& fault : faults) {
-    if (call.is_sustained(fault.lost_audio)) mark_broken_hops(fault, manifest);
-  }
+  std::ranges::stable_sort(findings, {}, get_kind_rank);
+  for (pb::Finding& finding : findings) *manifest.add_findings() = std::move(finding);
 }
 
 }  // namespace callcap

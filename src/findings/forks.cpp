@@ -1,6 +1,7 @@
 #include "findings/forks.h"
 
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "findings/leg_graph.h"
@@ -35,6 +36,17 @@ bool is_origin(const CallMedia& call, const pb::MediaHop& hop) {
   return !hop.received().is_tapped() && !call.is_relayed(hop);
 }
 
+// True if `hop` is a stream of an answered leg other than the first.
+bool is_of_answered_child_leg(const pb::Manifest& manifest, const pb::MediaHop& hop) {
+  return std::ranges::any_of(manifest.streams(), [&](const pb::Record& record) {
+    if (record.stream().source() != hop.source() || record.stream().destination() != hop.destination())
+      return false;
+    const pb::ManifestLeg* leg = find_stream_leg(manifest, record);
+    return leg && leg != &manifest.legs(0) &&
+           get_answered_range(leg->state()).contains(std::midpoint(hop.range().start(), hop.range().end()));
+  });
+}
+
 // True if the sender of `hop` gets no audio, while another sender of its direction does.
 bool is_abandoned_stream(const CallMedia& call, const pb::MediaHop& hop) {
   const auto get_answered_times = [&](const pb::MediaHop& candidate) {
@@ -54,7 +66,10 @@ bool is_abandoned_stream(const CallMedia& call, const pb::MediaHop& hop) {
   if (times.is_empty() || may_be_transcoded || !is_origin(call, hop) || !get_answered_times(hop).is_empty())
     return false;
   RangeSet replaced_times;
+  const bool is_answered_party = hop.has_received() && is_of_answered_child_leg(call.manifest, hop);
   for (const pb::MediaHop* other : call.hops) {
+    // A B2BUA's output is no fork of a party that it has called, although it can be mostly its own music.
+    if (is_answered_party && other->sent().node() == hop.received().node()) continue;
     if (other->direction() == hop.direction() && other->ssrc() != hop.ssrc() &&
         other->range().end() > get_enclosing_range(times).start && is_origin(call, *other) &&
         !is_unacknowledged_fork(call.manifest, other->source()))

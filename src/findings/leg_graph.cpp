@@ -1,5 +1,7 @@
 #include "findings/leg_graph.h"
 
+#include <set>
+
 #include "base/observation.h"
 #include "findings/leg_roles.h"
 #include "findings/stream_records.h"
@@ -8,6 +10,9 @@
 
 namespace callcap {
 namespace {
+
+// A shorter overlap of two legs can be a change of party.
+constexpr Duration kMinBridgeDuration = 2 * kSecond;
 
 bool has_invite(const pb::LegRecord& leg) { return !leg.attempts().empty() && !leg.is_start_missed(); }
 
@@ -127,7 +132,6 @@ bool LegGraph::is_bridged_to_own_side(const Edge& edge) const {
     }
   }
   // The target of an attended transfer takes its side in the transferred call, however long the consultation.
-  constexpr Duration kMinBridgeDuration = 2 * kSecond;
   const RangeSet only_own_times = own_side_times - other_side_times;
   const RangeSet only_other_times = other_side_times - own_side_times;
   if (std::min(get_total_duration(only_own_times), get_total_duration(only_other_times)) > kMinBridgeDuration)
@@ -183,6 +187,66 @@ std::vector<Timestamp> LegGraph::list_disconnection_times() const {
     for (const TimeRange& range : edge.active_times.get_ranges()) times.push_back(range.end);
   }
   return times;
+}
+
+// Returns the pair without its times.
+LegGraph::SameSidePair LegGraph::make_same_side_pair(size_t vertex, const Edge& first,
+                                                     const Edge& second) const {
+  SameSidePair pair{.remaining_leg =
+                        first.get_active_end() > second.get_active_end() ? first.leg : second.leg};
+  std::set<size_t> vertexes = {first.caller, first.callee, second.caller, second.callee};
+  vertexes.erase(vertex);
+  const auto is_included = [&](const Edge& edge) {
+    return vertexes.contains(edge.caller) || vertexes.contains(edge.callee);
+  };
+  for (size_t previous_count = 0; std::exchange(previous_count, vertexes.size()) != vertexes.size();) {
+    for (const Edge& edge : edges_) {
+      if (edge.caller != vertex && edge.callee != vertex && is_included(edge))
+        vertexes.insert({edge.caller, edge.callee});
+    }
+  }
+  for (const Edge& edge : edges_) {
+    if (is_included(edge)) pair.legs.push_back(edge.leg);
+  }
+  return pair;
+}
+
+void LegGraph::add_same_side_pairs(size_t vertex, bool is_callee_side,
+                                   std::vector<SameSidePair>& pairs) const {
+  std::vector<const Edge*> edges;
+  // The times at which at least 1, 2 and 3 of `edges` are active.
+  RangeSet single_times, double_times, triple_times, other_side_times;
+  for (const Edge& edge : edges_) {
+    if ((is_callee_side ? edge.get_head() : edge.get_tail()) == vertex)
+      other_side_times.add_ranges(edge.unheld_times);
+    if ((is_callee_side ? edge.get_tail() : edge.get_head()) != vertex) continue;
+    edges.push_back(&edge);
+    triple_times.add_ranges(double_times & edge.active_times);
+    double_times.add_ranges(single_times & edge.active_times);
+    single_times.add_ranges(edge.active_times);
+  }
+  double_times.remove_ranges(triple_times);
+  std::erase_if(edges, [&](const Edge* edge) { return (edge->active_times & double_times).is_empty(); });
+  for (auto first = edges.begin(); first != edges.end(); ++first) {
+    for (auto second = first + 1; second != edges.end(); ++second) {
+      const RangeSet times = (*first)->active_times & (*second)->active_times & double_times;
+      if (get_total_duration(times) <= kMinBridgeDuration) continue;
+      SameSidePair& pair = pairs.emplace_back(make_same_side_pair(vertex, **first, **second));
+      pair.is_callee_side = is_callee_side;
+      if (get_total_duration(times - other_side_times) > kMinBridgeDuration)
+        pair.times = times - other_side_times;
+      if (std::abs((*first)->get_active_end() - (*second)->get_active_end()) > kMinBridgeDuration)
+        pair.handover_times = times & other_side_times;
+    }
+  }
+}
+
+std::vector<LegGraph::SameSidePair> LegGraph::list_same_side_pairs() const {
+  std::vector<SameSidePair> pairs;
+  for (size_t vertex = 0; vertex <= edges_.size() && !has_unknown_bridge_; ++vertex) {
+    for (const bool is_callee_side : {false, true}) add_same_side_pairs(vertex, is_callee_side, pairs);
+  }
+  return pairs;
 }
 
 }  // namespace callcap

@@ -12,6 +12,15 @@ namespace callcap {
 // that it bridges. Each edge is directed from the side of the call's caller to the side of its callee.
 class LegGraph {
  public:
+  // Two parties on one side of a B2BUA, and no third one.
+  struct SameSidePair {
+    RangeSet times;                            // The other side is on hold or has left.
+    RangeSet handover_times;                   // It is not, and one of the two then replaces the other.
+    std::vector<const pb::ManifestLeg*> legs;  // From the B2BUA to both. A parent precedes its children.
+    const pb::ManifestLeg* remaining_leg = nullptr;  // The B2BUA's leg to the party that leaves last.
+    bool is_callee_side = false;
+  };
+
   // `manifest` must outlive the graph.
   explicit LegGraph(const pb::Manifest& manifest);
 
@@ -24,6 +33,7 @@ class LegGraph {
   RangeSet find_connected_times() const;
   // Returns the times at which a leg ends or is put on hold.
   std::vector<Timestamp> list_disconnection_times() const;
+  std::vector<SameSidePair> list_same_side_pairs() const;
 
  private:
   struct Edge {
@@ -34,6 +44,7 @@ class LegGraph {
     RangeSet unheld_times;
     RangeSet active_times;  // The part of `unheld_times` after the answer. Empty if no node saw the INVITE.
 
+    Timestamp get_active_end() const { return get_enclosing_range(active_times).end; }
     size_t get_tail() const { return is_reversed ? callee : caller; }
     size_t get_head() const { return is_reversed ? caller : callee; }
   };
@@ -41,6 +52,8 @@ class LegGraph {
   const Edge* find_parent(const pb::ManifestLeg& leg) const;
   void attach_edge(const Edge& parent, Edge& edge);
   bool is_bridged_to_own_side(const Edge& edge) const;
+  SameSidePair make_same_side_pair(size_t vertex, const Edge& first, const Edge& second) const;
+  void add_same_side_pairs(size_t vertex, bool is_callee_side, std::vector<SameSidePair>& pairs) const;
   const RangeSet& find_times_to_callee(size_t vertex, std::vector<std::optional<RangeSet>>& cache) const;
 
   const pb::Manifest& manifest_;

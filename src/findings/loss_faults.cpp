@@ -19,6 +19,30 @@ constexpr int64_t kMinSparseLostCount = 2;
 // A pause of about 2 s can be listed in the records of only one capture point.
 constexpr Duration kMaxUncertainPause = 3 * kSecond;
 
+// `output` leaves the node that receives `hop`, and most of it can be that node's own audio, as after a
+// queue. Returns the times at which it carries another party's audio instead.
+RangeSet find_bridged_times(const CallMedia& call, const pb::MediaHop& hop, const pb::MediaHop& output) {
+  RangeSet times;
+  for (const pb::MediaHop* input : call.hops) {
+    const pb::HopObservation& received = input->received();
+    if (received.node() != output.sent().node() || input->direction() != output.direction() ||
+        input->destination() == hop.destination())
+      continue;
+    const bool is_copied =
+        2 * std::min(received.forwarded_packet_count(), output.sent().forwarded_packet_count()) >
+        received.packet_count();
+    // A transcoder makes no copies. A party that never gets a packet gets no prompt either.
+    const bool is_converted =
+        (input->codec() != output.codec() || input->is_encrypted() != output.is_encrypted()) &&
+        call.manifest.legs_size() > 1 && std::ranges::none_of(call.hops, [&](const pb::MediaHop* other) {
+          return is_reverse_hop(*other, *input);
+        });
+    if (is_copied || is_converted) times.add_ranges(get_active_times(received));
+  }
+  return fill_pauses(times, kMaxUncertainPause) & get_active_times(output.sent()) &
+         call.get_hop_talk_times(output);
+}
+
 // True if the node that received `hop` should pass it on, unlike a gateway.
 bool is_received_by_relay(const CallMedia& call, const pb::MediaHop& hop) {
   const std::string& node = hop.received().node();
@@ -35,6 +59,9 @@ bool is_received_by_relay(const CallMedia& call, const pb::MediaHop& hop) {
       const RangeSet times = get_active_times(other->sent());
       output_duration += get_total_duration(times);
       output_times.add_ranges(times);
+      if (!call.is_relayed(*other) &&
+          call.is_sustained(get_total_duration(find_bridged_times(call, hop, *other))))
+        return true;
       if (call.is_relayed(*other)) relayed_duration += get_total_duration(times & arrival_times);
     }
     if (other->received().node() != node) continue;
@@ -99,15 +126,28 @@ bool is_tapped_relay(const CallMedia& call, const pb::MediaHop& hop) {
   });
 }
 
+bool joins_in_mid_call(const CallMedia& call, const pb::ManifestLeg& leg) {
+  return leg.state().start() > call.manifest.legs(0).state().answered_at() &&
+         !is_recording_leg(call.manifest, leg);
+}
+
+// Returns the times at which a B2BUA calls a further party, and may have disconnected the others for that.
+RangeSet find_transfer_times(const CallMedia& call) {
+  RangeSet times;
+  for (const pb::ManifestLeg& leg : call.manifest.legs()) {
+    const pb::LegRecord& state = leg.state();
+    if (state.final_status() != 0 && joins_in_mid_call(call, leg))
+      times.add_range({state.start(), state.answered_at() != 0 ? state.answered_at() : state.end()});
+  }
+  return times;
+}
+
 // Returns the times at which the B2BUA that receives `hop` plays its sender audio of its own, such as a
 // ringback tone, and so is that party's endpoint.
 RangeSet find_announcement_times(const CallMedia& call, const pb::MediaHop& hop) {
   // Without a transfer or a queue, such audio is itself a fault.
-  const auto joins_in_mid_call = [&](const pb::ManifestLeg& leg) {
-    return leg.state().start() > call.manifest.legs(0).state().answered_at() &&
-           !is_recording_leg(call.manifest, leg);
-  };
-  if (std::ranges::none_of(call.manifest.legs(), joins_in_mid_call)) return {};
+  if (std::ranges::none_of(call.manifest.legs(), std::bind_front(joins_in_mid_call, std::cref(call))))
+    return {};
   const std::string& node = hop.received().node();
   const auto collect_output_times = [&](bool is_relayed) {
     return call.collect_active_times([&](const pb::MediaHop& other) {
@@ -121,6 +161,10 @@ RangeSet find_announcement_times(const CallMedia& call, const pb::MediaHop& hop)
   // The announcement can have the SSRC of the relayed stream.
   const RangeSet relayed_times = collect_output_times(true);
   RangeSet times = collect_output_times(false) - relayed_times;
+  for (const pb::MediaHop* output : call.hops) {
+    if (output->sent().node() == node && is_reverse_hop(*output, hop))
+      times.remove_ranges(find_bridged_times(call, hop, *output));
+  }
   times.add_ranges(relayed_times - fill_pauses(arrival_times, kMaxUncertainPause));
   return times;
 }
@@ -172,7 +216,7 @@ std::optional<Outage> find_unforwarded_media(const CallMedia& call, const pb::Me
   });
   const RangeSet times = find_missing_times(call, hop, hop.received(), sending_times) -
                          get_gap_times(call.manifest, node) - find_unbridged_times(call.manifest) -
-                         find_announcement_times(call, hop);
+                         find_announcement_times(call, hop) - find_transfer_times(call);
   if (get_total_duration(times) < kMinOutageDuration) return std::nullopt;
   const uint64_t forwarded_count = count_forwarded_packets(call, hop, times);
   if (!is_confirmed_by_counts(call, hop.received(), times, forwarded_count)) return std::nullopt;

@@ -426,11 +426,14 @@ std::optional<Fault> find_unreceived_audio(const CallMedia& call, const char* di
 
 }  // namespace
 
+std::optional<Fault> find_missing_sender(const CallMedia& call, const char* direction) {
+  const std::optional<Fault> fault = find_silent_party(call, direction);
+  return fault ? fault : find_stopped_party(call, direction);
+}
+
 std::optional<Fault> find_silence_fault(const CallMedia& call, const char* direction) {
-  for (const auto rule : {find_silent_party, find_stopped_party, find_unreceived_audio}) {
-    if (std::optional<Fault> fault = rule(call, direction)) return fault;
-  }
-  return std::nullopt;
+  const std::optional<Fault> fault = find_missing_sender(call, direction);
+  return fault ? fault : find_unreceived_audio(call, direction);
 }
 
 }  // namespace callcap::faults

@@ -176,6 +176,17 @@ bool is_unproven_foreign_stream(const pb::Record& record, const pb::Manifest& ma
          std::ranges::any_of(manifest.streams(), is_same_stream);
 }
 
+// For the same reason, the sender that a node reports a wrong latch onto can be a party of this call.
+bool is_latch_onto_own_sender(const pb::Record& record, const pb::Manifest& manifest) {
+  const pb::EventRecord& event = record.event();
+  return std::ranges::any_of(manifest.streams(), [&](const pb::Record& own) {
+    const pb::StreamRecord& stream = own.stream();
+    return own.node() == record.node() && stream.protocol() == "rtp" &&
+           stream.source() == event.destination() && stream.destination() == event.source() &&
+           from_proto(stream.range()).overlaps(from_proto(event.range()));
+  });
+}
+
 // Needs the end, gaps and streams of `manifest`.
 void add_events(const Call& call, pb::Manifest& manifest) {
   // After an outage during the setup, what a node takes for another call can be an unlinked leg of this one.
@@ -189,7 +200,8 @@ void add_events(const Call& call, pb::Manifest& manifest) {
     if (kind.starts_with("foreign_stream") &&
         (may_lack_leg || is_unproven_foreign_stream(*record, manifest, signaled_end)))
       continue;
-    if (kind != "wrong_latch" || !may_lack_leg) *manifest.add_events() = *record;
+    if (kind == "wrong_latch" && (may_lack_leg || is_latch_onto_own_sender(*record, manifest))) continue;
+    *manifest.add_events() = *record;
   }
 }
 

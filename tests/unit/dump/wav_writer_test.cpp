@@ -1,13 +1,13 @@
 #include "dump/wav_writer.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <opus/opus.h>
 
 #include <complex>
 #include <numbers>
 
 #include "base/address.h"
+#include "findings/findings.h"
 #include "traffic/speech_codecs.h"
 #include "traffic/srtp_sender.h"
 #include "unit/dump/test_call.h"
@@ -222,29 +222,63 @@ TEST_P(WavBurstTest, BurstAfterAStallKeepsItsTimestamps) {
 
 INSTANTIATE_TEST_SUITE_P(, WavBurstTest, testing::Values(1, 10 * kMillisecond));
 
-// Expected to fail: a known issue in README.md.
-TEST_F(WavWriterTest, BurstAfterALongStallKeepsItsTimestamps) {
-  add_hop(1, 2, "caller_to_callee", 0, 20 * kSecond);
-  for (int index = 0; index < 1000; ++index) {
-    const Duration time = std::max(index * 20 * kMillisecond, index < 50 ? 0 : 15 * kSecond + index);
-    call.send_packet(1, 2, time, make_rtp_payload(1, index, 0x90), 0);
+struct SenderStall {
+  int first_index = 0;  // Of the first packet that is delayed.
+  int packet_count = 0;
+  Duration burst_interval = 0;
+  int pause_period = INT32_MAX;  // In packets. Silence suppression omits every second such period.
+};
+
+class WavStallTest : public WavWriterTest,
+                     public testing::WithParamInterface<std::tuple<SenderStall, /*has_callee=*/bool>> {};
+
+TEST_P(WavStallTest, BurstKeepsItsTimestamps) {
+  const auto& [stall, has_callee] = GetParam();
+  const int end_index = stall.first_index + 2 * stall.packet_count + 100;
+  const auto is_sent = [&](int index) { return index / stall.pause_period % 2 == 0; };
+  const auto get_time = [&](int index) {
+    const Duration time = index * 20 * kMillisecond;
+    if (index < stall.first_index) return time;
+    return std::max(time, (stall.first_index + stall.packet_count) * 20 * kMillisecond +
+                              (index - stall.first_index) * stall.burst_interval);
+  };
+  add_hop(1, 2, "caller_to_callee", get_time(0), get_time(end_index));
+  if (has_callee) send_stream(3, 2, 8, 0x80, 0, get_time(end_index));
+  for (int index = 0; index < end_index; ++index) {
+    if (is_sent(index)) call.send_packet(1, 2, get_time(index), make_rtp_payload(1, index, 0x90), 0);
   }
   write_file(0);
-  const size_t sample_count = count_samples(15996, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sample_count, 160000), "sample_count");
+  for (int index = 0; index < end_index; ++index) {
+    ASSERT_EQ(get_sample(index), is_sent(index) ? 15996 : 0) << index;
+    ASSERT_EQ(get_sample(index, 1), has_callee ? 32124 : 0) << index;
+  }
 }
 
-// Expected to fail: a known issue in README.md.
-TEST_F(WavWriterTest, BurstAtTheStartKeepsItsTimestamps) {
-  add_hop(1, 2, "caller_to_callee", 3 * kSecond, 10 * kSecond);
-  for (int index = 0; index < 500; ++index) {
-    const Duration time = std::max(index * 20 * kMillisecond, 3 * kSecond + index);
-    call.send_packet(1, 2, time, make_rtp_payload(1, index, 0x90), 0);
-  }
+INSTANTIATE_TEST_SUITE_P(, WavStallTest,
+                         testing::Combine(testing::Values(SenderStall{0, 150, 1},
+                                                          SenderStall{0, 150, 10 * kMillisecond},
+                                                          SenderStall{0, 400, 1, 60}, SenderStall{50, 700, 1},
+                                                          SenderStall{50, 700, 10 * kMillisecond, 60},
+                                                          SenderStall{16000, 3000, 1}),
+                                          testing::Bool()));
+
+TEST_F(WavWriterTest, TimestampJumpIsNoBurst) {
+  add_hop(1, 2, "caller_to_callee", 0, 2 * kSecond);
+  for (int index = 0; index < 100; ++index)
+    call.send_packet(1, 2, index * 20 * kMillisecond, make_rtp_payload(1, index + index / 50 * 500, 0x90), 0);
   write_file(0);
-  const size_t sample_count = count_samples(15996, 0);
-  ASSERT_GT(sample_count, 50000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sample_count, 80000), "sample_count");
+  for (int period = 0; period < 100; ++period) ASSERT_EQ(get_sample(period), 15996) << period;
+}
+
+TEST_F(WavWriterTest, BurstOfANewStreamDoesNotReplaceThePreviousOne) {
+  send_stream(3, 2, 7, 0x80, 0, 2 * kSecond);
+  send_stream(1, 2, 1, 0x90, 3 * kSecond, 3 * kSecond + 1);
+  *call.manifest.mutable_media_path(1)->mutable_range() =
+      to_proto(TimeRange{kCallStart + 3 * kSecond, kCallStart + 4 * kSecond});
+  for (int index = 1; index < 200; ++index)
+    call.send_packet(1, 2, 3 * kSecond + index, make_rtp_payload(1, 150 + index, 0x90), 0);
+  write_file(0);
+  EXPECT_EQ(count_samples(32124, 1), 16000);
 }
 
 TEST_F(WavWriterTest, PausesThatDoNotAdvanceTheTimestampStaySilent) {
@@ -328,6 +362,47 @@ TEST_F(WavWriterTest, MusicOfAHeldPartyIsNotMixedIntoItsSuccessor) {
   write_file(0);
   EXPECT_EQ(count_samples(-7932, 1), 8000);
   EXPECT_EQ(count_samples(15996, 1), 24000);
+}
+
+// Host 1 calls host 3 through the B2BUA on host 2. Host 3 consults host 4 from second 1 to second 5.
+TEST_F(WavWriterTest, TransferorTakesTheHeldPartysChannelDuringAConsultation) {
+  call.manifest.clear_legs();
+  for (const auto& [host, start, end] : {std::tuple(1, 0, 9), std::tuple(3, 0, 5), std::tuple(4, 1, 9)}) {
+    pb::ManifestLeg& leg = *call.manifest.add_legs();
+    leg.mutable_id()->set_call_id_hash(host);
+    if (host != 1) leg.mutable_parent()->set_call_id_hash(1);
+    pb::LegRecord& state = *leg.mutable_state();
+    state.set_start(kCallStart + start * kSecond);
+    state.set_answered_at(state.start());
+    state.set_end(kCallStart + end * kSecond);
+    pb::Attempt& attempt = *state.add_attempts();
+    attempt.set_source(make_endpoint(host == 1 ? 1 : 2, 5060));
+    attempt.set_destination(make_endpoint(host == 1 ? 2 : host, 5060));
+    attempt.set_start(state.start());
+    attempt.set_final_status(200);
+    if (host == 1) *state.add_holds() = to_proto(TimeRange{kCallStart + kSecond, kCallStart + 5 * kSecond});
+    const uint8_t code = host == 1 ? 0x80 : host == 3 ? 0x90 : 0x20;
+    const pb::MediaHop& hop = send_stream(host, 2, host, code, start * kSecond, end * kSecond);
+    pb::Record& record = *call.manifest.add_streams();
+    record.set_node("node2");
+    *record.mutable_leg() = leg.id();
+    pb::StreamRecord& stream = *record.mutable_stream();
+    stream.set_protocol("rtp");
+    stream.set_codec("PCMU");
+    stream.set_direction(static_cast<uint32_t>(Direction::kIngress));
+    stream.set_sender(host == 1 ? pb::StreamRecord::CALLER : pb::StreamRecord::CALLEE);
+    stream.set_source(hop.source());
+    stream.set_destination(hop.destination());
+    stream.set_ssrc(host);
+    stream.set_packet_count((end - start) * 50);
+    *stream.mutable_range() = hop.range();
+  }
+  add_findings(call.manifest);
+  write_file(0);
+  for (size_t period = 0; period < 450; ++period) {
+    ASSERT_EQ(get_sample(period, 0), period >= 50 && period < 250 ? 15996 : 32124) << period;
+    ASSERT_EQ(get_sample(period, 1), period >= 50 ? -7932 : 15996) << period;
+  }
 }
 
 TEST_F(WavWriterTest, PromptWithThePartysSsrcDoesNotReplaceIt) {

@@ -1,7 +1,6 @@
 #include "findings/findings.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/address.h"
 #include "base/observation.h"
@@ -1216,15 +1215,13 @@ TEST_F(ConsultationTest, TargetIsTheCalleeOfAShorterTransferredCall) {
   EXPECT_THAT(list_findings(), ElementsAre("one_way_audio gw callee_to_caller"));
 }
 
-// Expected to fail: a known issue in README.md.
 TEST_F(ConsultationTest, ReportsATargetThatIsSilentOnlyDuringTheConsultation) {
   add_stream("relay", Direction::kIngress, "198.18.1.4:6000", "198.18.1.2:30004", pb::StreamRecord::CALLEE,
              -31, 0)
       .set_ssrc(4);
   set_leg(manifest.streams_size() - 1, 2);
   set_period({kToGateway, kAtGateway}, -30, 20);
-  const std::vector<std::string> findings = list_findings();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(findings, Contains(HasSubstr("one_way_audio"))), "one_way_audio");
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio gw callee_to_caller"));
 }
 
 }  // namespace

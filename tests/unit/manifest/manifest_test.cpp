@@ -1264,6 +1264,8 @@ TEST_F(ManifestTest, ForeignStreamHasPacketsOfAnotherCallDuringThisOne) {
   audio.set_protocol("rtp");
   audio.set_packet_count(1400);
   audio.set_sender(pb::StreamRecord::CALLER);
+  audio.set_source(*event.mutable_source() = encode_endpoint(*parse_endpoint("198.18.0.1:5000")));
+  audio.set_destination(*event.mutable_destination() = encode_endpoint(*parse_endpoint("198.18.0.2:6000")));
   for (const char* kind : {"foreign_stream", "foreign_stream_forwarded", "wrong_latch"}) {
     event.set_kind(kind);
     set_coverage("proxy", {{-1000, 10}, {12, 1000}});
