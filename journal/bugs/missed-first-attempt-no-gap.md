@@ -11,4 +11,8 @@ Found by the history tester, a model.
 any sniffer's outage would need a gap. The fault tests forbid gaps in calls that the failed node never carried. The CSeq does not select the calls either: its first
 value is arbitrary (RFC 3261), and a failover changes only the Via branch (RFC 3263).
 
+**Two executions with equal captures.** The sniffer of gw1 is down. In one, the caller sends an INVITE to gw1, gets 503, and sends the INVITE to gw2. In the other, it
+sends the same bytes to gw2 at the same time, as its first attempt. Only the first needs a gap. One answer fits both: a gap on gw1 in every call from outside. With one of 400
+sniffers down, no such call would then be complete, and a gap would no longer tell which calls lost packets.
+
 **Test.** `FailoverKnownIssueTest`, an expected failure.

@@ -7,7 +7,7 @@ Found by the history tester, a model.
 
 **Cause.** The index read only the coverage of the nodes that the call's records named.
 
-**Fix.** If an unanswered call from outside the cluster ends with 3xx, 408 or 5xx, the index reads the coverage of all sniffers. An outage in the next
+**Fix.** If an unanswered call from outside the cluster ends with a status from 300 to 599, except 486 and 487, the index reads the coverage of all sniffers. An outage in the next
 15 s gives gaps on all of them. The limit is what running nodes have published when the call is sealed, so no seal waits longer. The owner of a
 redirection's Contact address also becomes a node of the call.
 
@@ -15,4 +15,5 @@ redirection's Contact address also becomes a node of the call.
 
 **Cost.** A lookup of such a call reads a coverage row for each sniffer. While any sniffer is down, all such calls have gaps, although few have a retry.
 
-**Still open.** A retry after another status, or over 15 s later, gives no gap. See also `missed-first-attempt-no-gap.md`.
+**Still open.** A retry after another status, or over 15 s later, gives no gap. The captures equal those of the same call without a retry, which the fault tests
+require to have no gap: their busy and cancelled calls end while other sniffers are down. See also `missed-first-attempt-no-gap.md`.

@@ -181,7 +181,7 @@ class GapFinder {
     const std::set<std::string> signaling_nodes = find_signaling_nodes();
     for (const std::string& node : signaling_nodes) {
       const bool may_forward = may_forward_call(node);
-      if (may_forward || may_hide_start(node) || is_originator_after_outage(node))
+      if (may_forward || has_first_message(node) || may_hide_start(node) || is_originator_after_outage(node))
         add_outage_before_start(node);
       add_outage_during_call(node, may_forward);
       if (!may_forward) add_missed_offer_gap(node);
@@ -405,18 +405,35 @@ class GapFinder {
     return std::ranges::any_of(std::span(call_.legs).first(is_on_root ? 1 : call_.legs.size()),
                                [&](const CallLeg& leg) {
                                  const auto has_invite = [&](const pb::Record* record) {
-                                   return record->node() == node && !record->leg_state().is_start_missed();
+                                   return record->node() == node && !record->leg_state().is_start_missed() &&
+                                          !record->leg_state().has_missed_invite();
                                  };
                                  return std::ranges::any_of(leg.states, has_invite) &&
                                         &call_.find_dialog_root(leg) == &call_.get_root();
                                });
   }
 
-  bool may_hide_start(const std::string& node) const {
-    // An INVITE that another node captured later is a retry.
+  bool has_first_message(const std::string& node) const {
     const auto& states = call_.get_root().states;
-    const bool has_first_message = !states.empty() && states.front()->node() == node;
-    return (call_.is_start_missed() || has_first_message) && !has_seen_invite(node);
+    return !states.empty() && states.front()->node() == node;
+  }
+
+  // True if `node` has missed an INVITE of the root leg that no other node can have sent or received.
+  bool has_missed_outside_invite(const std::string& node) const {
+    const CallLeg& root = call_.get_root();
+    const auto is_adjacent = [&](const pb::Record* record) { return expects_sip_on(*record, node); };
+    return std::ranges::any_of(root.states, [&](const pb::Record* record) {
+      const pb::LegRecord& state = record->leg_state();
+      return record->node() == node &&
+             (state.has_missed_invite() ||
+              (state.is_start_missed() && std::ranges::none_of(root.records, is_adjacent)));
+    });
+  }
+
+  // An INVITE that was captured later can be a retry or another fork.
+  bool may_hide_start(const std::string& node) const {
+    return (call_.is_start_missed() || has_first_message(node) || has_missed_outside_invite(node)) &&
+           !has_seen_invite(node);
   }
 
   void add_outage_before_start(const std::string& node) {

@@ -8,10 +8,6 @@ namespace {
 // Every running sniffer has published this much after a call's end when the call is sealed.
 constexpr Duration kMaxFailoverDelay = 15 * kSecond;
 
-bool expects_sip_on(const pb::Record& record, const std::string& node) {
-  return record.expectation().sees_sip() && record.expectation().expected_node() == node;
-}
-
 bool are_adjacent_hops(const CallLeg& leg, const std::string& left, const std::string& right) {
   return std::ranges::any_of(leg.records, [&](const pb::Record* record) {
     return (record->node() == left && expects_sip_on(*record, right)) ||
@@ -30,10 +26,16 @@ Timestamp find_route_end(const CallLeg& leg, const pb::Record& record, const std
   return is_adjacent ? kMaxTimestamp : state.end();
 }
 
-// A redirection, a timeout or a server failure (RFC 3261, section 8.1.3; RFC 3263, section 4.3).
-bool is_failover_status(uint32_t status) { return status / 100 == 3 || status == 408 || status / 100 == 5; }
+// Any failure that is not the decision of a party: 486 and 6xx are the callee's, and 487 is the caller's.
+bool is_failover_status(uint32_t status) {
+  return status >= 300 && status < 600 && status != 486 && status != 487;
+}
 
 }  // namespace
+
+bool expects_sip_on(const pb::Record& record, const std::string& node) {
+  return record.expectation().sees_sip() && record.expectation().expected_node() == node;
+}
 
 RangeSet find_unobserved_dialog_times(const Call& call, const CoverageTable& coverage,
                                       const std::string& node, TimeRange window) {

@@ -103,7 +103,9 @@ void expect_indirect_hops(TrackerState& state, Leg& leg, const SipEvent& event) 
     if (!is_via && !is_record_route && !header->has_name("contact", 'm')) continue;
     while (!header->value.empty()) {
       const std::string_view value = take_sip_value(header->value);
-      const std::optional<IpAddress> address = is_via ? parse_via_address(value) : parse_uri_address(value);
+      std::optional<IpAddress> address = is_via ? parse_via_address(value) : parse_uri_address(value);
+      // The next hop adds the source address to a Via with a host name (RFC 3261, section 18.2.1).
+      if (is_via && !address) address = parse_ip_address(find_sip_parameter(value, "received"));
       if (!address) continue;
       const Topology::Owners owners =
           state.topology->list_owners(*address, {state.now, state.now + 1}, AddressOwner::Basis::kSendsMedia);

@@ -442,6 +442,7 @@ struct Leg : LegParties,
   NodeId caller_node = kNoNode;      // The owner of the INVITE's Contact.
   uint64_t received_route_hash = 0;  // Of the Record-Route values in the latest received initial INVITE.
   bool is_start_missed = false;
+  bool has_missed_invite = false;                   // As in pb::LegRecord.
   bool is_setup_divided = false;                    // See report_divided_setup.
   absl::InlinedVector<IpAddress, 3> sip_addresses;  // See add_sip_address. Only those of nodes.
   std::vector<PreviousCall> previous_calls;
@@ -476,7 +477,7 @@ struct Leg : LegParties,
             last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
             is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
             first_recipient_host, first_sequence_number, subscription_end, is_off_route, route_node,
-            route_hop, caller_node, copy_evidence, received_route_hash);
+            route_hop, caller_node, copy_evidence, received_route_hash, has_missed_invite);
   }
 };
 

@@ -54,6 +54,7 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   for (const std::string& number : leg.other_to_numbers)
     record.add_other_to_numbers(escape_invalid_utf8(number));
   record.set_is_unacknowledged(leg.acknowledgement == Acknowledgement::kTimedOut);
+  record.set_has_missed_invite(leg.has_missed_invite);
   record.set_is_transit(leg.is_transit);
   record.set_is_start_missed(leg.is_start_missed);
   if (leg.is_start_missed)

@@ -122,6 +122,26 @@ void add_neighbors(TrackerState& state, Leg& leg, const Hop& hop) {
   }
 }
 
+// Sets Leg::has_missed_invite. `leg` does not yet reflect `event`.
+void detect_missed_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
+  const SipMessage& message = event.message;
+  const bool follows_invite =
+      message.method == SipMethod::kCancel || (message.method == SipMethod::kInvite && !message.is_request());
+  if (!follows_invite || leg.has_missed_invite || event.requester != DialogRole::kCaller ||
+      (event.hop.source.node != kNoNode && event.hop.destination.node != kNoNode))
+    return;
+  const uint64_t transaction = get_transaction(state, message);
+  // A re-INVITE has a higher CSeq than every initial one.
+  const auto is_not_earlier = [&](const Attempt& attempt) {
+    return attempt.sequence_number >= message.sequence_number;
+  };
+  if (std::ranges::count(leg.attempts, transaction, &Attempt::transaction) != 0 ||
+      !(leg.dialogs.empty() || std::ranges::any_of(leg.attempts, is_not_earlier)))
+    return;
+  leg.has_missed_invite = true;
+  state.mark_changed(leg);
+}
+
 bool is_encrypted_contact(std::string_view contact) {
   const std::string_view uri = get_sip_uri(contact);
   const std::string_view transport = find_sip_parameter(uri, "transport");
@@ -356,6 +376,7 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   add_neighbors(state, leg, hop);
   expect_indirect_hops(state, leg, event);
   update_route(state, leg, event);
+  detect_missed_invite(state, leg, event);
   if (leg.admission != Admission::kShed) {
     detect_encrypted_hops(state, leg, event);
     check_own_media(state, leg, event);

@@ -1503,6 +1503,29 @@ TEST_F(ManifestTest, RetryToAnotherNodeKeepsTheGapOfAMissedInvite) {
   EXPECT_THAT(describe_gaps(build_single_manifest()), testing::IsEmpty());
 }
 
+TEST_F(ManifestTest, ForkToAnotherNodeKeepsTheGapOfAMissedInvite) {
+  records = {TestLeg{leg.call_id, get_time(2)}.make_state("other", 0, get_time(3)),
+             leg.make_state("gateway", get_time(2), get_time(30))};
+  records[0].mutable_leg_state()->set_is_start_missed(true);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  set_coverage("other", {{-1000, -12}, {-10, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("other node_down -12 -10"));
+}
+
+TEST_F(ManifestTest, ForkOnTheSameNodeKeepsTheGapOfAMissedInvite) {
+  records = {leg.make_state("gateway", get_time(2), get_time(30))};
+  set_coverage("gateway", {{-1000, -52}, {-50, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  records[0].mutable_leg_state()->set_has_missed_invite(true);
+  EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("gateway node_down -52 -50"));
+}
+
+TEST_F(ManifestTest, OutageJustBeforeTheFirstInviteMayHideAnAttemptOnThatNode) {
+  records = {leg.make_state("gateway", get_time(2), get_time(30))};
+  set_coverage("gateway", {{-1000, -5}, {-1, 20000}});
+  EXPECT_THAT(describe_gaps(build_single_manifest()), ElementsAre("gateway node_down -5 -1"));
+}
+
 TEST_F(ManifestTest, GatewayOutageAffectsOnlyTheGateway) {
   add_answered_call(30);
   add_bye(30, {"proxy"});
@@ -1561,7 +1584,7 @@ class FailoverTest : public ManifestTest {
 };
 
 TEST_F(FailoverTest, OutageOfAnySnifferMayHideTheRetry) {
-  for (const uint32_t status : {302, 408, 500, 503}) {
+  for (const uint32_t status : {302, 403, 404, 407, 408, 480, 488, 500, 503}) {
     reject_call(status);
     EXPECT_THAT(describe_gaps(build_single_manifest()),
                 testing::IsSupersetOf({"other signaling_outage 1 86401", "relay signaling_outage 1 86401"}))
@@ -1570,8 +1593,10 @@ TEST_F(FailoverTest, OutageOfAnySnifferMayHideTheRetry) {
 }
 
 TEST_F(FailoverTest, CallWithoutAPossibleHiddenRetryHasNoGap) {
-  reject_call(486);
-  EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
+  for (const uint32_t status : {486, 487, 603}) {
+    reject_call(status);
+    EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty()) << status;
+  }
   reject_call(503).set_is_originated(true);
   EXPECT_THAT(describe_gaps(build_single_manifest()), IsEmpty());
   reject_call(503);

@@ -78,6 +78,7 @@ INSTANTIATE_TEST_SUITE_P(
     Headers, IndirectHopTest,
     testing::Values(RouteHeader{0, "Via: SIP/2.0/UDP 198.18.1.2:5060;branch=z9hG4bKa"},
                     RouteHeader{0, "v: SIP/2.0/UDP 198.18.0.7;branch=z9hG4bKa, SIP / 2.0 / TCP 198.18.1.2"},
+                    RouteHeader{0, "Via: SIP/2.0/UDP gateway.example;branch=z9hG4bKa;received=198.18.1.2"},
                     RouteHeader{200, "Record-Route: <sip:198.18.0.7;lr>, <sip:198.18.1.2;lr>"},
                     RouteHeader{302, "Contact: <sip:15550101@198.18.1.2:5060>"}),
     [](const auto& info) { return std::to_string(info.index); });

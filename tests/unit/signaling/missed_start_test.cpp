@@ -18,6 +18,19 @@ TEST_F(MissedStartTest, LegRecordHasTheEndOfTheLossThatHidItsInvite) {
   EXPECT_EQ(get_leg_state("proxy", incoming).signaling_loss_end(), loss_end);
 }
 
+TEST_F(MissedStartTest, ResponseOfAnotherForkShowsItsMissedInvite) {
+  offer_call();
+  answer_call();
+  TestDialog reinvite = incoming;
+  ++reinvite.sequence_number;
+  send_response(reinvite, 200);
+  EXPECT_FALSE(get_leg_state("proxy", incoming).has_missed_invite());
+  std::string response = TestDialog{.flow = kCarrierHop, .to_tag = "fork"}.format_message("INVITE", 487);
+  response.insert(response.find("z9hG4bK") + 7, "fork");
+  send_datagram(kCarrierHop.get_reverse(), response);
+  EXPECT_TRUE(get_leg_state("proxy", incoming).has_missed_invite());
+}
+
 TEST_F(MissedStartTest, LateRequestHasTheTagHashOfItsEndedDialog) {
   offer_call();
   answer_call();
