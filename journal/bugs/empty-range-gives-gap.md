@@ -5,6 +5,7 @@
 **Cause.** Two bindings divided a stream at times 1.1 ms apart, between two of its packets. That range stayed ambiguous, so the gap
 of its slice was not voided, although every packet got its owner.
 
-**Not attempted.** All tracks of a stream and slice share that gap's key, so one track cannot tell that the range is empty.
+**Not attempted.** All tracks of a stream and slice share that gap's key, so one track cannot tell that the range is empty. Nor can the
+stream: it has no packet times, so a division sets `previous_packet_time` to just before itself.
 
 **Test.** `Conservation.AmbiguousRangeWithoutPacketsGivesNoGap` is the expected failure.

@@ -1,4 +1,4 @@
-# After a gateway's short outage, later streams of its calls are withheld (open)
+# After a gateway's short outage, later streams of its calls were withheld
 
 Found by a tester of the fixes, a model. A regression of 81cf835.
 
@@ -8,7 +8,14 @@ All later audio was missing, inside gaps.
 **Cause.** The proxy's binding no longer confirmed the call, and the gateway's needs coverage without a hole since its start.
 
 **Attempt.** 09ffd75 counted the proxy's binding again if the call's media ran until the stream's start. Another tester, a model, showed that a stale sender
-then gave its call up to 200 packets of the port's next call. That is worse than the gap, so it was undone. The later BYE could release the stream, but a binding's
-end does not state whether a BYE or a timeout caused it.
+then gave its call up to 200 packets of the port's next call. That is worse than the gap, so it was undone.
 
-**Test.** `DirectDialogKnownIssueTest`, two expected failures.
+**Fix.** The end of a binding states whether a message caused it. That end confirms an earlier stream if the call's RTP ran in both directions after the hole,
+the coverage is complete from then until the end, and no other RTP preceded the stream. The end must follow the hole by 5 s, or it can be a retransmitted BYE.
+
+**Test.** The `ByeConfirms...` tests of `DirectDialogTest`, and the two that follow them for a stale sender and a retransmitted BYE.
+
+**Cost.** A field in peer updates and checkpoints. The stream joins its call only at the BYE.
+
+**Still open.** With RTP in one direction or none after the outage, the stream stays withheld. The captures equal those in which the outage hid a re-INVITE that
+moved the call, and the setup of the next call on its addresses.

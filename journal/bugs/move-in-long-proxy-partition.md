@@ -13,4 +13,4 @@ new owner of an address keeps unbound media for its first 5 minutes with it.
 
 **Cost.** An isolated proxy fills up to half of its leg table with ended calls.
 
-**Not covered.** Partitions of over 5 minutes, the early media of unanswered calls, and a partition of the new owner alone. They give gaps.
+**Not covered.** Partitions of over 5 minutes, the early media of unanswered calls, and [a failed owner whose successor is cut off](move-to-partitioned-owner.md). They give gaps.

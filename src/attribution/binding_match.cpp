@@ -266,8 +266,8 @@ bool is_superseded(const RangeContext& context, const BindingMatch& older, const
           context.run_end > reuse_time + (starts_in_setup ? -kTimeTolerance : kTimeTolerance));
 }
 
-// Returns the time of the last packet of `stream` that shows `call`, its owner at `time`, to be in progress.
-// Packets after an interruption can be those of the next call until they have their own verdict.
+}  // namespace
+
 Timestamp find_last_call_time(const StreamHistory& stream, Timestamp time, const CallReference& call) {
   for (const StreamRange& range : std::span(stream.ranges).subspan(stream.find_range_index(time) + 1)) {
     if (range.start > range.previous_packet_time + kTimeTolerance && !range.verdict.is_attributed_to(call))
@@ -275,8 +275,6 @@ Timestamp find_last_call_time(const StreamHistory& stream, Timestamp time, const
   }
   return stream.last_time;
 }
-
-}  // namespace
 
 BindingMatches match_bindings(const RangeContext& context) {
   BindingMatches all;

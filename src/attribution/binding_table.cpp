@@ -66,6 +66,7 @@ MediaBinding make_media_binding(Binding binding) {
           .is_originated = binding.is_originated,
           .is_sender_off_route = binding.is_sender_off_route,
           .route_node = std::move(binding.route_node),
+          .is_ended_by_message = binding.is_ended_by_message,
           .hep = binding.hep,
           .peer_party = binding.peer_role == DialogRole::kCaller ? Party::kCaller : Party::kCallee,
           .media_type = std::move(binding.media_type),

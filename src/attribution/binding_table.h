@@ -44,6 +44,7 @@ struct MediaBinding {
   bool is_originated = false;        // This node sent the leg's first INVITE.
   bool is_sender_off_route = false;  // The BYE and re-INVITEs can bypass `sender`.
   std::string route_node;            // If not empty, they reach this node instead.
+  bool is_ended_by_message = false;  // See Binding.
   HepOrigin hep;
   Party peer_party = Party::kUnknown;
   std::string media_type;  // Empty for audio.
@@ -78,7 +79,8 @@ struct MediaBinding {
   void serialize(auto& archive) {
     archive(id, call, local, local_rtcp, peer, peer_rtcp, signaling_address, range, call_start, answer_time,
             expired_media_time, is_tcp, is_relay_port, is_forwarded, is_originated, sender, is_shed,
-            is_encrypted, peer_party, media_type, rtp_maps, hep, is_sender_off_route, route_node);
+            is_encrypted, peer_party, media_type, rtp_maps, hep, is_sender_off_route, route_node,
+            is_ended_by_message);
   }
 };
 

@@ -20,6 +20,8 @@ constexpr Duration kStopTimeout = 1500 * kMillisecond;
 constexpr Duration kMaxBriefDuration = 500 * kMillisecond;
 // Media does not precede its SDP by more than this, and a call does not start its media later than this.
 constexpr Duration kMaxSetupTime = 30 * kSecond;
+// Timer T2 of RFC 3261.
+constexpr Duration kMaxRetransmissionInterval = 4 * kSecond;
 
 auto get_rank(const BindingMatch& match) {
   const bool is_open = match.phase != Phase::kEnded && !(match.is_superseded && match.binding->is_offer());
@@ -69,6 +71,35 @@ bool has_stream_from_other_host(const RangeContext& context, const MediaBinding&
            binding.is_local(other->key.destination) && !binding.is_peer_host(other->key.source.address) &&
            !other->find_range(context.start).verdict.is_attributed_to(binding.call);
   });
+}
+
+// True if the call held the addresses of `match` after a hole in its coverage, and until a message ended the
+// binding after the start of the range. A stale sender explains one direction of the call's RTP, but not
+// both.
+bool is_hold_confirmed_by_end(const RangeContext& context, const BindingMatch& match) {
+  const MediaBinding& binding = *match.binding;
+  if (!binding.is_ended_by_message || binding.hep.is_copy || match.phase != Phase::kActive ||
+      !match.has_both_addresses() || has_sign_of_release(context, binding))
+    return false;
+  Timestamp last_sent_time = 0;
+  Timestamp last_received_time = 0;
+  for (const StreamHistory* other : list_binding_streams(context.streams, binding)) {
+    if (other == &context.stream || other->key.kind != StreamKind::kRtp ||
+        other->last_time < binding.range.start + kTimeTolerance)
+      continue;
+    const bool is_sent = binding.is_local(other->key.source);
+    if (other->find_range(context.start).verdict.is_attributed_to(binding.call)) {
+      if (!binding.is_peer(is_sent ? other->key.destination : other->key.source)) continue;
+      Timestamp& time = is_sent ? last_sent_time : last_received_time;
+      time = std::max(time, find_last_call_time(*other, context.start, binding.call));
+    } else if (other->first_time < context.start - kMaxReactionTime) {
+      return false;
+    }
+  }
+  const Timestamp start = std::min(
+      {last_sent_time, last_received_time, context.start, binding.range.end - kMaxRetransmissionInterval});
+  return start > binding.range.start &&
+         context.coverage.covers_binding(binding, {start - kMaxReactionTime, binding.range.end});
 }
 
 }  // namespace
@@ -227,6 +258,7 @@ bool CandidateInspector::is_hold_confirmed(const BindingMatch& match) const {
 
   const MediaActivity activity = find_media_activity(context_, binding);
   if (!is_covered) {
+    if (is_hold_confirmed_by_end(context_, match)) return true;
     // The running media can be a stale sender's.
     const auto is_of_other_call = [&](const StreamHistory* other) {
       return other != &context_.stream && other->key.kind == StreamKind::kRtp && other->last_time > start &&

@@ -21,13 +21,20 @@ uint32_t get_binding_key(const TrackerState& state, const auto& binding) {
   return make_binding_key(binding.local, state.options.hash_key);
 }
 
-void end_local_bindings(TrackerState& state, Leg& leg, Timestamp time, const auto& predicate,
-                        Timestamp answer_time = 0) {
+// The fields of a Binding that are known at its end.
+struct BindingEnd {
+  Timestamp time = 0;
+  Timestamp answer_time = 0;
+  bool is_ended_by_message = false;
+};
+
+void end_local_bindings(TrackerState& state, Leg& leg, const BindingEnd& end, const auto& predicate) {
   std::erase_if(leg.local_bindings, [&](const Binding& binding) {
     if (!predicate(binding)) return false;
     Binding& ended = state.output.bindings.emplace_back(binding);
-    ended.range.end = std::max(time, binding.range.start + 1);
-    ended.answer_time = answer_time;
+    ended.range.end = std::max(end.time, binding.range.start + 1);
+    ended.answer_time = end.answer_time;
+    ended.is_ended_by_message = end.is_ended_by_message;
     ended.is_forwarded = leg.is_transit || !leg.parents.empty() || !leg.children.empty();
     if (!binding.sender.empty() && leg.ended_binding_ids.size() < kMaxBindingCount)
       leg.ended_binding_ids.push_back(binding.id);
@@ -38,16 +45,15 @@ void end_local_bindings(TrackerState& state, Leg& leg, Timestamp time, const aut
 }
 
 // What SIP ends also ends for other senders, which may have missed the message or be outside its route.
-void end_local_binding(TrackerState& state, Leg& leg, uint64_t id, Timestamp time, Timestamp answer_time,
-                       bool is_from_sip) {
+void end_local_binding(TrackerState& state, Leg& leg, uint64_t id, const BindingEnd& end, bool is_from_sip) {
   const auto position = std::ranges::find(leg.local_bindings, id, &Binding::id);
   if (position == leg.local_bindings.end()) return;
   const auto is_ended = [&, ended = *position](const Binding& other) {
     return other.id == id || (is_from_sip && ended.peer.port != 0 && other.sender != ended.sender &&
                               other.local == ended.local && other.peer == ended.peer &&
-                              other.range.start + kOrderingMargin < time);
+                              other.range.start + kOrderingMargin < end.time);
   };
-  end_local_bindings(state, leg, time, is_ended, answer_time);
+  end_local_bindings(state, leg, end, is_ended);
 }
 
 // True if `leg` uses a shared address on this node, so that `other` uses it on another of its owners.
@@ -75,7 +81,7 @@ bool acquire_shared_endpoint(TrackerState& state, const Leg& leg, const Endpoint
   }
   for (Leg* other : others) {
     if (!displaces_leg(state, leg, *other, endpoint.address)) continue;
-    end_local_bindings(state, *other, other->last_media_time == 0 ? 0 : state.now,
+    end_local_bindings(state, *other, {other->last_media_time == 0 ? 0 : state.now},
                        [&](const Binding& binding) { return binding.local == endpoint; });
   }
   return true;
@@ -137,10 +143,13 @@ void release_watermarks(TrackerState& state, const Delivery& delivery) {
 void end_delivery(TrackerState& state, Leg& leg, const SdpBinding& binding, const Delivery& delivery) {
   release_watermarks(state, delivery);
   if (delivery.node == kThisNode)
-    return end_local_binding(state, leg, binding.id, binding.range.end, binding.answer_time, leg.has_sip);
+    return end_local_binding(state, leg, binding.id,
+                             {binding.range.end, binding.answer_time, binding.is_ended_by_message},
+                             leg.has_sip);
   pb::SignalingItem item = make_binding_item(state, leg, binding.range.end);
   item.set_ended_binding_id(binding.id);
   item.set_answer_time(binding.answer_time);
+  item.set_is_ended_by_message(binding.is_ended_by_message);
   send_peer_item(state, delivery.node, item, delivery.has_watermarks);
 }
 
@@ -294,6 +303,7 @@ void end_binding(TrackerState& state, Leg& leg, DerivedBinding derived) {
   derived.binding.range.end = state.now;
   // A relay cannot tell the SDP of a provisional response from that of the answer.
   if (leg.has_sip) derived.binding.answer_time = leg.answered_at;
+  derived.binding.is_ended_by_message = leg.has_sip && leg.last_signaling_time == state.now;
   for (const Delivery& delivery : derived.deliveries) end_delivery(state, leg, derived.binding, delivery);
   // A binding that replaces this one covers its media, and an address that is new gets its owner early in the
   // call.
@@ -315,6 +325,9 @@ Timestamp get_retention_end(const TrackerState& state, const Leg& leg, const Der
   // An unanswered leg that stayed longer would take the next call with its identifiers for a further attempt.
   if (leg.answered_at == 0 || state.get_leg_table_use().get_utilization() > 0.5)
     return end + kEndedBindingRetention;
+  // The new owner of a released address may be cut off.
+  if (std::ranges::count(leg.gaps, OpenGap::Kind::kReleasedAddress, &OpenGap::kind) != 0)
+    return end + kMaxEndedBindingRetention;
   // An isolated node cannot learn of a new owner.
   return std::min(std::max(end, state.last_isolation_time) + kEndedBindingRetention,
                   end + kMaxEndedBindingRetention);
@@ -333,7 +346,8 @@ void deliver_ended_bindings(TrackerState& state, Leg& leg) {
 void apply_peer_binding(TrackerState& state, Leg& leg, const std::string& sender,
                         const pb::SignalingItem& item) {
   if (item.has_ended_binding_id())
-    end_local_binding(state, leg, item.ended_binding_id(), item.time(), item.answer_time(), true);
+    end_local_binding(state, leg, item.ended_binding_id(),
+                      {item.time(), item.answer_time(), item.is_ended_by_message()}, true);
   const pb::SignalingItem::BindingStart& start = item.binding_start();
   if (!item.has_binding_start() || std::ranges::count(leg.ended_binding_ids, start.id()) != 0) return;
   Binding binding{
@@ -374,14 +388,14 @@ void end_bypassed_bindings(TrackerState& state, Leg& leg) {
     if (leg.answered_at == 0 && is_bypassed(binding))
       answer_time = std::max(answer_time, binding.range.start);
   }
-  end_local_bindings(state, leg, leg.end, is_bypassed, answer_time);
+  end_local_bindings(state, leg, {leg.end, answer_time, /*is_ended_by_message=*/true}, is_bypassed);
 }
 
 void abandon_bindings(TrackerState& state, Leg& leg) {
   for (const DerivedBinding& derived : std::exchange(leg.derived_bindings, {})) {
     for (const Delivery& delivery : derived.deliveries) release_watermarks(state, delivery);
   }
-  end_local_bindings(state, leg, state.now, [](const Binding&) { return true; });
+  end_local_bindings(state, leg, {state.now}, [](const Binding&) { return true; });
 }
 
 void index_restored_bindings(TrackerState& state, const Leg& leg) {

@@ -90,7 +90,8 @@ struct SdpBinding {
   uint16_t format_index = 0;            // In Leg::media_formats.
   uint16_t hep_delay_milliseconds = 0;  // See HepOrigin.
   bool is_hep_copy = false;
-  std::array<uint8_t, 5> padding = {};
+  bool is_ended_by_message = false;
+  std::array<uint8_t, 4> padding = {};
   bool is_relay_port = false;
   bool is_originated = false;
   bool is_start_missed = false;

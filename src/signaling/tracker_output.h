@@ -58,6 +58,8 @@ struct Binding {
   bool is_shared = false;            // Other nodes own the address too, so the media may not pass this node.
   bool is_sender_off_route = false;  // See Leg::is_off_route.
   std::string route_node;            // See Leg::route_node.
+  // A SIP message of the leg ended it, and no timeout. Set only in the output of an ended binding.
+  bool is_ended_by_message = false;
   HepOrigin hep;
   std::string sender;      // The node that saw the signaling, or empty for this node.
   std::string media_type;  // Empty for audio.

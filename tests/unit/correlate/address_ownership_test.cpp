@@ -82,6 +82,39 @@ TEST(AddressOwnership, NewOwnerKeepsItsMediaDuringALongPartitionOfTheProxy) {
   EXPECT_EQ(result.withheld_count + result.lost_count, 0);
 }
 
+// The call ends 70 s before the proxy learns of the new owner.
+CallResult move_address_to_partitioned_node(bool is_release_registered) {
+  Fabric fabric;
+  Call call = make_call(1);
+  call.callee.address = *parse_ip_address(kCarrier);
+  fabric.get_node(kOtherRelay).partition = {get_time(5), get_time(100)};
+  fabric.start_call(1, call);
+  send_media(fabric, 1.32, 10, call, 100);
+  fabric.locate_address(kRelay, kOtherRelay);
+  send_media(fabric, 10, 30, call, 100);
+  fabric.end_call(30, call);
+  fabric.run_until(12);
+  if (is_release_registered) {
+    register_owners(fabric, kRelay, {make_owner(kRelay, kRelay, {0, get_time(9)})},
+                    std::array{kProxy, kOtherProxy, kRelay, kGateway});
+  }
+  fabric.run_until(155);
+  return fabric.check_call(call);
+}
+
+TEST(AddressOwnership, PartitionedNewOwnerKeepsTheMediaOfAReleasedAddress) {
+  const CallResult result = move_address_to_partitioned_node(/*is_release_registered=*/true);
+  EXPECT_EQ(result.foreign_count, 0);
+  EXPECT_EQ(result.withheld_count + result.lost_count, 0);
+}
+
+// Expected to fail: a known issue in README.md.
+TEST(AddressOwnership, PartitionedNewOwnerKeepsTheMediaOfAFailedOwner) {
+  const CallResult result = move_address_to_partitioned_node(/*is_release_registered=*/false);
+  EXPECT_EQ(result.foreign_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.withheld_count + result.lost_count, 0), "withheld_count");
+}
+
 TEST(AddressOwnership, RetainedBindingsOfAnIsolatedProxySeparateCallsWithTheSamePorts) {
   Fabric fabric;
   for (const std::string_view node : {kProxy, kOtherRelay})

@@ -1,7 +1,6 @@
 // Each test removes or delays one kind of evidence while a port passes from `first` to `next`.
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/correlate/fabric.h"
@@ -120,10 +119,7 @@ TEST_F(DirectDialogTest, StaleSenderDoesNotConfirmTheSsrcChangeOfAMissedCall) {
   EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
 }
 
-// Each test expects the failure of a check of the right answer. README.md describes these known issues.
-using DirectDialogKnownIssueTest = DirectDialogTest;
-
-TEST_F(DirectDialogKnownIssueTest, SsrcChangeAfterAGatewayOutageIsWithheld) {
+TEST_F(DirectDialogTest, ByeConfirmsAnSsrcChangeAfterAGatewayOutage) {
   send_proxied_setup();
   send_message(3.31, first, SipStep::kAck, {caller, gateway});
   send_audio(3.31, 20, first, 10);
@@ -132,10 +128,10 @@ TEST_F(DirectDialogKnownIssueTest, SsrcChangeAfterAGatewayOutageIsWithheld) {
   fabric.get_node(kGateway).outage = get_range(8, 11);
   fabric.run_until(100);
   expect_no_foreign_packet_or_silent_loss(first);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.check_call(first).withheld_count, 0), "withheld_count");
+  EXPECT_EQ(fabric.check_call(first).withheld_count, 0);
 }
 
-TEST_F(DirectDialogKnownIssueTest, StreamBetweenPausesAfterAGatewayOutageIsWithheld) {
+TEST_F(DirectDialogTest, ByeConfirmsAStreamBetweenPausesAfterAGatewayOutage) {
   send_proxied_setup();
   send_message(3.31, first, SipStep::kAck, {caller, gateway});
   send_audio(3.31, 15, first, 10);
@@ -145,7 +141,32 @@ TEST_F(DirectDialogKnownIssueTest, StreamBetweenPausesAfterAGatewayOutageIsWithh
   fabric.get_node(kGateway).outage = get_range(8, 11);
   fabric.run_until(100);
   expect_no_foreign_packet_or_silent_loss(first);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.check_call(first).withheld_count, 0), "withheld_count");
+  EXPECT_EQ(fabric.check_call(first).withheld_count, 0);
+}
+
+// The outage hides the setup of `next`, and a re-INVITE that moves `first` to other ports.
+TEST_F(DirectDialogTest, ByeDoesNotConfirmAStreamThatFollowsAStaleSender) {
+  send_proxied_setup();
+  send_audio(3.31, 9, first, 10);
+  fabric.send_rtp(9.02, 18, {{first.caller, first.access}}, 10, first.id, -100);
+  send_audio(18.05, 25, next, 20);
+  send_message(30, first, SipStep::kBye, {caller, gateway});
+  fabric.get_node(kGateway).outage = get_range(8, 11);
+  fabric.run_until(100);
+  EXPECT_GT(fabric.check_call(first).captured_count, 600);
+  EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
+}
+
+// The outage hides the setup of `next`, and the first BYE of `first`, both of whose senders continue.
+TEST_F(DirectDialogTest, RetransmittedByeDoesNotConfirmAStream) {
+  send_proxied_setup();
+  send_audio(3.31, 12.5, first, 10);
+  send_audio(12.55, 25, next, 20);
+  send_message(14.5, first, SipStep::kBye, {caller, gateway});
+  fabric.get_node(kGateway).outage = get_range(6, 11);
+  fabric.run_until(100);
+  EXPECT_GT(fabric.check_call(first).captured_count, 600);
+  EXPECT_EQ(fabric.check_call(first).foreign_count, 0);
 }
 
 // The call `next` bypasses the proxy. The parameter is the time between the calls, in seconds.
