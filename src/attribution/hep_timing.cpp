@@ -70,6 +70,8 @@ BindingList list_rival_bindings(const RangeContext& context, const BindingMatch&
 
 bool has_doubtful_hep_times(const RangeContext& context, const BindingMatches& matches,
                             const CallReference& owner) {
+  // The index would give the range to the previous call with the LegId, whose copies were still arriving.
+  if (context.start < owner.reuse_time && owner.time < owner.reuse_time) return true;
   const auto get_rank = [&](const BindingMatch& match) {
     return std::tuple(owner.is_same_call(match.get_call()), match.is_current(), match.address,
                       !match.binding->hep.is_copy);
@@ -85,6 +87,7 @@ bool has_doubtful_hep_times(const RangeContext& context, const BindingMatches& m
       context.run_end > context.run_start + kMaxStopError)
     return !has_all_copies || !list_rival_bindings(context, *best).empty();
   if (!binding.hep.is_copy) return false;
+  if (context.start < binding.call_start - kTimeTolerance) return true;
   const Endpoint& remote = best->is_source ? context.key.destination : context.key.source;
   const bool has_other_sender = !binding.is_offer() && !binding.is_party(remote);
   const bool is_delay_hidden = has_media_before_call(context, binding);

@@ -256,9 +256,11 @@ void Attributor::report_media_before_copy(const MediaBinding& binding) {
   if (range.is_empty()) return;
   state_.coverage.add_hidden_hep_delay(state_.now);
   // A sender that is older than its call is attributed only from shortly after the answer.
-  state_.add_gap(binding.call.leg, {range.start, binding.range.start + kSecond}, "ambiguous",
+  const Timestamp time = std::max(binding.range.start, binding.call_start);
+  // The previous call with the LegId gets the gap of a slice that begins in its time.
+  state_.add_gap(binding.call.leg, {range.start, time + kSecond + kSliceDuration}, "ambiguous",
                  "Packets on " + format_endpoint(binding.local) + " preceded the HEP copy of their SDP");
-  state_.output.records.back().set_time(binding.range.start);
+  state_.output.records.back().set_time(time);
 }
 
 Attributor::BindingChange Attributor::make_change(const MediaBinding& binding, const Endpoint& endpoint) {

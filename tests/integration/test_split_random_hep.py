@@ -5,7 +5,7 @@ A dump may have gaps, but no packet of another call, and every missing packet mu
 
 import json
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import pytest
@@ -63,8 +63,11 @@ def make_scenario(seed: int) -> Scenario:
         start = end + generator.choice([generator.uniform(0.5, 3), generator.uniform(3, 15)])
     stall_start = generator.uniform(0, start) + delay
     stall_duration = generator.choice([0, generator.uniform(0, MAX_HEP_DELAY - delay)])
+    has_constant_ids = generator.random() < 0.2
+    if has_constant_ids:  # An INVITE with the identifiers of a rejected one would be its retry.
+        calls = [replace(call, is_answered=True, is_plain=False) for call in calls]
     return Scenario(role, delay, clock_offset, (stall_start, stall_start + stall_duration),
-                    has_constant_ids=generator.random() < 0.2, is_busy=generator.random() < 0.5, calls=calls)
+                    has_constant_ids, is_busy=generator.random() < 0.5, calls=calls)
 
 
 def send_call(capture: LabelledCapture, scenario: Scenario, plan: CallPlan) -> None:
@@ -80,7 +83,7 @@ def send_call(capture: LabelledCapture, scenario: Scenario, plan: CallPlan) -> N
         dialogs.append(Dialog(capture, name, SERVER, CALLEE, invite_headers=f"X-CID: {incoming.call_id}\r\n"))
     elif role.endswith("proxy"):
         dialogs.append(Dialog(capture, name, SERVER, CALLEE, incoming.call_id, incoming.from_tag,
-                              incoming.to_tag, **hep if role == "tls_proxy" else {}))
+                              incoming.to_tag, previous_hop=incoming, **hep if role == "tls_proxy" else {}))
     if len(dialogs) == 2:
         media += [(media_host, plan.local_port + 2), (CALLEE, plan.caller_port)]
     for index, dialog in enumerate(dialogs):
