@@ -1,10 +1,12 @@
 #include "signaling/linking.h"
 
 #include "protocol/text.h"
+#include "records/conversions.h"
 #include "records/links.h"
 #include "signaling/call_identity.h"
 #include "signaling/forwarded_outcome.h"
 #include "signaling/late_linking.h"
+#include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/parent_search.h"
 #include "signaling/previous_calls.h"
@@ -19,8 +21,8 @@ void relate_legs(TrackerState& state, const Leg& leg, const Leg& other, std::str
     publish_link(state, leg, other, pb::LinkRecord::RELATED, evidence);
 }
 
-// Finds the leg of "<Call-ID>;from-tag=...;to-tag=...", if that dialog is in progress.
-Leg* find_named_dialog(const TrackerState& state, std::string_view value) {
+// Finds the leg of "<Call-ID>;from-tag=...;to-tag=...", if that dialog is in progress or its leg was at `time`.
+Leg* find_named_dialog(const TrackerState& state, std::string_view value, Timestamp time = kMaxTimestamp) {
   if (value.empty()) return nullptr;
   // Target-Dialog has other names for the tags.
   const std::string_view from_tag =
@@ -28,9 +30,9 @@ Leg* find_named_dialog(const TrackerState& state, std::string_view value) {
   const std::string_view to_tag =
       std::max(find_sip_parameter(value, "to-tag"), find_sip_parameter(value, "remote-tag"));
   Leg* leg = state.find_dialog_leg(remove_sip_parameters(value), from_tag, to_tag);
-  if (!leg || !leg->has_sip || !leg->is_active()) return nullptr;
+  if (!leg || !leg->has_sip || (!leg->is_active() && leg->end <= time)) return nullptr;
   const auto is_named = [&](const Dialog& dialog) {
-    return !dialog.is_terminated && (dialog.tag_hash == state.make_token_key(from_tag) ||
+    return (!dialog.is_terminated || !leg->is_active()) && (dialog.tag_hash == state.make_token_key(from_tag) ||
                                      dialog.tag_hash == state.make_token_key(to_tag));
   };
   return leg->dialogs.empty() || std::ranges::any_of(leg->dialogs, is_named) ? leg : nullptr;
@@ -213,6 +215,22 @@ void report_unknown_dialog(TrackerState& state, const Leg& leg) {
               "the leg replaces a dialog that may have begun while this node missed signaling");
 }
 
+// The to-tag is that of the party that receives the header (RFC 3891, section 3).
+uint8_t get_replaced_party(const Leg& replaced, std::string_view dialog) {
+  return text::equals_ignoring_case(find_sip_parameter(dialog, "to-tag"), text::make_lower_case(replaced.from_tag))
+             ? pb::StreamRecord::CALLEE
+             : pb::StreamRecord::CALLER;
+}
+
+// The replaced dialog can pass other nodes than `leg`, as behind proxies that share the load.
+void announce_replacing_leg(TrackerState& state, const Leg& leg, std::string_view dialog, Timestamp send_time) {
+  pb::SignalingItem item = make_peer_item(state, leg);
+  item.set_allocated_replacing_leg(item.release_leg());
+  item.set_replaced_dialog(std::string(dialog.substr(0, 2 * kMaxCallIdSize)));
+  item.set_replacement_time(send_time);
+  broadcast_peer_item(state, std::move(item));
+}
+
 bool has_credentials(const SipMessage& message) {
   std::string_view headers = message.headers;
   while (const std::optional<SipHeader> header = take_sip_header(headers)) {
@@ -270,12 +288,9 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
   if (event.hop.is_sent_locally()) link_sent_leg(state, leg, event, keys);
   link_retry(state, leg, event);
   if (event.hop.is_sent_locally() && leg.parents.empty()) await_late_parent(state, leg, keys);
-  if (Leg* replaced = find_named_dialog(state, keys.replaced_dialog)) {
-    // The to-tag is that of the party that receives the header (RFC 3891, section 3).
-    leg.replaced_party = text::equals_ignoring_case(find_sip_parameter(keys.replaced_dialog, "to-tag"),
-                                                    text::make_lower_case(replaced->from_tag))
-                             ? pb::StreamRecord::CALLEE
-                             : pb::StreamRecord::CALLER;
+  const Timestamp send_time = state.now - event.hop.copy_delay;
+  if (Leg* replaced = find_named_dialog(state, keys.replaced_dialog, send_time)) {
+    leg.replaced_party = get_replaced_party(*replaced, keys.replaced_dialog);
     // A later hop can report the link before this node reads the INVITE, and then fail to publish it.
     if (leg.parents.empty() && leg.ancestry.depth > 0 && leg.ancestry.root == replaced->ancestry.root)
       publish_link(state, leg, *replaced, pb::LinkRecord::PARENT, kReplacesEvidence);
@@ -283,6 +298,7 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
     relate_legs(state, leg, *replaced, kReplacesEvidence);
   } else if (!keys.replaced_dialog.empty()) {
     report_unknown_dialog(state, leg);
+    if (leg.ancestry.depth == 0) announce_replacing_leg(state, leg, keys.replaced_dialog, send_time);
   }
   if (const Leg* joined = find_named_dialog(state, keys.related_dialog))
     relate_legs(state, leg, *joined, "conference");
@@ -440,6 +456,22 @@ void link_by_binding(TrackerState& state, Leg& leg, const Binding& binding) {
   if (others.size() != 1 || others[0]->id.call_id_hash == leg.id.call_id_hash) return;
   const bool is_child = is_session == (binding.peer_role == DialogRole::kCaller);
   link_legs(state, is_child ? leg : *others[0], is_child ? *others[0] : leg, get_rule_name(kRelaySession));
+}
+
+void link_replacing_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item) {
+  Leg* replaced = find_named_dialog(state, item.replaced_dialog(), item.replacement_time() - kOrderingMargin);
+  const LegId id = from_proto(item.replacing_leg());
+  // A later call can have the LegId of the dialog.
+  if (!replaced || replaced->call_start > item.time() || replaced->id == id) return;
+  Leg* leg = state.open_leg(id);
+  if (!leg || leg->has_sip) return;
+  leg->last_signaling_time = state.now;
+  apply_peer_identity(state, *leg, sender, item);
+  link_legs(state, *leg, *replaced, kReplacesEvidence);
+  pb::SignalingItem reply = make_peer_item(state, *leg);
+  reply.set_replaced_party(get_replaced_party(*replaced, item.replaced_dialog()));
+  send_peer_item(state, sender, reply);
+  commit_leg(state, *leg);
 }
 
 void retry_links(TrackerState& state, Leg& leg) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proto/signaling.pb.h"
 #include "signaling/sip_event.h"
 
 // The rules of docs/correlation.md that join legs into calls.
@@ -12,6 +13,8 @@ void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view ev
 void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event);
 // Handles a new binding on this node before it is added to `leg`.
 void link_by_binding(TrackerState& state, Leg& leg, const Binding& binding);
+// Handles an item with a `replacing_leg`, which it links if this node knows the replaced dialog.
+void link_replacing_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item);
 // Links `leg` and its Leg::unproved_children if evidence has arrived that selects one of their candidates.
 void retry_links(TrackerState& state, Leg& leg);
 // Handles any message after it is applied to the dialogs of `leg`.

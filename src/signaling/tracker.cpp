@@ -73,6 +73,7 @@ class Tracker::Implementation : public MessageSink {
     if (!item.channel_keys().empty()) return channels_.add_remote_channels(item);
     if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
     evict_shed_legs(state_);
+    if (item.has_replacing_leg()) return link_replacing_leg(state_, state_.get_node_id(sender), item);
     const LegId id = from_proto(item.leg());
     Leg* reversed =
         item.has_reversed_leg() ? find_reversed_leg(id, from_proto(item.reversed_leg())) : nullptr;
@@ -100,6 +101,10 @@ class Tracker::Implementation : public MessageSink {
     if (item.has_binding_start()) check_unreadable_control(state_, *leg);
     if (item.is_media_running()) record_media_activity(state_, *leg, sender_id);
     if (item.has_media_state()) apply_media_state(state_, *leg, item.media_state(), sender_id);
+    if (pb::StreamRecord::Party_IsValid(item.replaced_party()) && item.replaced_party() != 0) {
+      leg->replaced_party = item.replaced_party();
+      state_.mark_changed(*leg);
+    }
     if (item.has_answered_query()) lookup_.add_reply(*leg, item);
     commit_leg(state_, *leg);
   }
@@ -416,6 +421,7 @@ void Tracker::add_peer_item(const std::string& sender, std::string_view item) {
   pb::SignalingItem parsed;
   if (!parsed.ParseFromArray(item.data(), static_cast<int>(item.size()))) return;
   const bool has_valid_times = TimeRange{0, kMaxTimestamp}.contains(parsed.time()) &&
+                               TimeRange{0, kMaxTimestamp}.contains(parsed.replacement_time()) &&
                                TimeRange{-kMaxTimestamp, kMaxTimestamp}.contains(parsed.call_age());
   if (has_valid_times) implementation_->add_peer_item(sender, parsed);
 }

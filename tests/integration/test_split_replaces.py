@@ -1,0 +1,35 @@
+"""Runs `callcap split` on an INVITE with Replaces that passes another node than the dialog that it names."""
+
+from pathlib import Path
+
+import pytest
+from labelled_capture import CALLEE, RELAY, SERVER, Dialog, LabelledCapture
+
+
+def send_transfer(capture: LabelledCapture, call: str, host: str, start: float, tags: tuple[str, str],
+                  hep_delay: float | None = None) -> None:
+    first = Dialog(capture, "a", RELAY, CALLEE, "first-1", "caller-tag", "callee-tag")
+    header = f"Replaces: first-1;from-tag={tags[0]};to-tag={tags[1]}\r\n"
+    second = Dialog(capture, call, host, CALLEE, invite_headers=header, hep_delay=hep_delay)
+    for dialog, time, port in (first, 0, 4000), (second, start, 4002):
+        dialog.send_invite(time, (dialog.caller, port))
+        dialog.send_answer(time + 0.01, (CALLEE, port))
+        capture.send_audio(dialog.call, time + 0.05, time + 5, (dialog.caller, port), (CALLEE, port))
+        dialog.send_bye(time + 5, is_from_callee=True)
+
+
+@pytest.mark.parametrize("hep_delay", [None, 2])
+@pytest.mark.parametrize("start", [3, 4.98])
+@pytest.mark.parametrize("tags", [("caller-tag", "callee-tag"), ("callee-tag", "caller-tag")])
+def test_replacing_leg_on_another_node_joins_the_call(tags: tuple[str, str], start: float,
+                                                      hep_delay: float | None, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_transfer(capture, "a", SERVER, start, tags, hep_delay)
+    capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize(("start", "to_tag"), [(3, "other-tag"), (6, "callee-tag")])
+def test_leg_that_names_no_dialog_in_progress_is_separate(start: float, to_tag: str, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_transfer(capture, "b", SERVER, start, ("caller-tag", to_tag))
+    capture.assert_dumps(tmp_path)
