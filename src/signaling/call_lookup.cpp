@@ -25,6 +25,14 @@ TimeRange get_packet_range(Timestamp start) {
   return {start - StreamFlow::kSegmentTimeout - kSecond, start + kStepDuration};
 }
 
+pb::SignalingItem::Query make_query(const LookupKeys& keys, Timestamp start) {
+  pb::SignalingItem::Query query;
+  query.set_first_key(keys.first);
+  query.set_second_key(keys.second);
+  query.set_start(start);
+  return query;
+}
+
 }  // namespace
 
 MessageOwner CallLookup::add_message(const LookupKeys& keys, bool is_complete, bool is_media) {
@@ -78,14 +86,34 @@ std::vector<Leg*> CallLookup::find_legs(const LookupKeys& keys) {
 }
 
 void CallLookup::answer_queries(NodeId sender, const pb::SignalingItem& item) {
+  state_.removed_legs.add_query();
   for (const pb::SignalingItem::Query& query : item.queries()) {
-    for (Leg* leg : find_legs({query.first_key(), query.second_key()})) {
-      add_leg_peer(state_, *leg, sender, true);
-      pb::SignalingItem reply = make_peer_item(state_, *leg);
-      *reply.mutable_answered_query() = query;
-      send_peer_item(state_, sender, reply);
+    if (!TimeRange{0, kMaxTimestamp}.contains(query.start())) continue;
+    const LookupId id = {query.start(), {query.first_key(), query.second_key()}};
+    if (id.start <= state_.now) {
+      answer_query(sender, id);
+    } else if (early_queries_.size() < kMaxLookupCount) {
+      std::vector<NodeId>& senders = early_queries_[id];
+      if (std::ranges::count(senders, sender) == 0) senders.push_back(sender);
+    } else {
+      state_.add_loss(get_packet_range(id.start));
     }
   }
+}
+
+void CallLookup::answer_query(NodeId sender, const LookupId& id) {
+  for (Leg* leg : find_legs(id.keys)) {
+    add_leg_peer(state_, *leg, sender, true);
+    pb::SignalingItem reply = make_peer_item(state_, *leg);
+    *reply.mutable_answered_query() = make_query(id.keys, id.start);
+    send_peer_item(state_, sender, reply);
+  }
+  const RemovedLegs::Entry* removed = state_.removed_legs.find_leg(id.keys.first);
+  const bool has_lookup_ended = id.start + kQueryDelays.back() + kReplyTimeout < state_.now;
+  if (!removed || !has_lookup_ended || !removed->lifetime.overlaps({id.start, id.start + kStepDuration}))
+    return;
+  report_discarded_packets({.id = removed->id, .start = removed->lifetime.start}, id.start);
+  state_.output.records.back().set_node(state_.node_names[sender]);
 }
 
 void CallLookup::add_reply(const Leg& leg, const pb::SignalingItem& item) {
@@ -105,6 +133,10 @@ void CallLookup::report_discarded_packets(const Leg& leg, Timestamp start) {
 }
 
 void CallLookup::advance_time(Timestamp time) {
+  while (!early_queries_.empty() && early_queries_.begin()->first.start + kStepDuration <= time) {
+    const auto query = early_queries_.extract(early_queries_.begin());
+    for (const NodeId sender : query.mapped()) answer_query(sender, query.key());
+  }
   pb::SignalingItem item;
   for (; !lookups_.empty() && next_step_time_ <= time; next_step_time_ += kStepDuration)
     run_step(next_step_time_, item);
@@ -120,10 +152,7 @@ void CallLookup::run_step(Timestamp time, pb::SignalingItem& item) {
   };
   for (const Duration delay : kQueryDelays) {
     visit_lookups(time - delay, [&](const LookupId& id, const Lookup& /*lookup*/) {
-      pb::SignalingItem::Query& query = *item.add_queries();
-      query.set_first_key(id.keys.first);
-      query.set_second_key(id.keys.second);
-      query.set_start(id.start);
+      *item.add_queries() = make_query(id.keys, id.start);
     });
     visit_lookups(time - delay - kReplyTimeout, std::bind_front(&CallLookup::resolve_lookup, this));
   }

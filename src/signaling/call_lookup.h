@@ -28,7 +28,7 @@ class CallLookup {
   // Sends the queries and ends the lookups that are due at `time`, or all with kMaxTimestamp.
   void advance_time(Timestamp time);
 
-  void serialize(auto& archive) { archive(lookups_, held_size_, next_step_time_); }
+  void serialize(auto& archive) { archive(lookups_, held_size_, next_step_time_, early_queries_); }
 
  private:
   struct HeldPacket {
@@ -61,6 +61,7 @@ class CallLookup {
   std::vector<HeldPacket> take_packets(Lookup& lookup);
   // Returns the legs with SIP on this node that have one of `keys`.
   std::vector<Leg*> find_legs(const LookupKeys& keys);
+  void answer_query(NodeId sender, const LookupId& id);
   void run_step(Timestamp time, pb::SignalingItem& item);
   // Does nothing if no leg is known yet.
   void resolve_lookup(const LookupId& id, Lookup& lookup);
@@ -71,6 +72,8 @@ class CallLookup {
   std::map<LookupId, Lookup> lookups_;
   size_t held_size_ = 0;
   Timestamp next_step_time_ = 0;
+  // With their senders. They are ahead of this node's time, as while it reads a backlog.
+  std::map<LookupId, std::vector<NodeId>> early_queries_;
 };
 
 }  // namespace callcap::signaling

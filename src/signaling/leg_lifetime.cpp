@@ -70,6 +70,7 @@ void remove_leg(TrackerState& state, Leg& leg, bool has_ended) {
   flush_leg(state, leg);
   abandon_bindings(state, leg);
   state.admission.set_leg_counted(leg, false);
+  if (leg.has_sip && leg.admission != Admission::kShed) state.removed_legs.add_leg(leg, state.now);
   state.legs.erase_leg(leg.id);
 }
 

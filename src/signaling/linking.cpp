@@ -21,7 +21,8 @@ void relate_legs(TrackerState& state, const Leg& leg, const Leg& other, std::str
     publish_link(state, leg, other, pb::LinkRecord::RELATED, evidence);
 }
 
-// Finds the leg of "<Call-ID>;from-tag=...;to-tag=...", if that dialog is in progress or its leg was at `time`.
+// Finds the leg of "<Call-ID>;from-tag=...;to-tag=...", if that dialog is in progress or its leg was at
+// `time`.
 Leg* find_named_dialog(const TrackerState& state, std::string_view value, Timestamp time = kMaxTimestamp) {
   if (value.empty()) return nullptr;
   // Target-Dialog has other names for the tags.
@@ -32,8 +33,9 @@ Leg* find_named_dialog(const TrackerState& state, std::string_view value, Timest
   Leg* leg = state.find_dialog_leg(remove_sip_parameters(value), from_tag, to_tag);
   if (!leg || !leg->has_sip || (!leg->is_active() && leg->end <= time)) return nullptr;
   const auto is_named = [&](const Dialog& dialog) {
-    return (!dialog.is_terminated || !leg->is_active()) && (dialog.tag_hash == state.make_token_key(from_tag) ||
-                                     dialog.tag_hash == state.make_token_key(to_tag));
+    return (!dialog.is_terminated || !leg->is_active()) &&
+           (dialog.tag_hash == state.make_token_key(from_tag) ||
+            dialog.tag_hash == state.make_token_key(to_tag));
   };
   return leg->dialogs.empty() || std::ranges::any_of(leg->dialogs, is_named) ? leg : nullptr;
 }
@@ -217,13 +219,15 @@ void report_unknown_dialog(TrackerState& state, const Leg& leg) {
 
 // The to-tag is that of the party that receives the header (RFC 3891, section 3).
 uint8_t get_replaced_party(const Leg& replaced, std::string_view dialog) {
-  return text::equals_ignoring_case(find_sip_parameter(dialog, "to-tag"), text::make_lower_case(replaced.from_tag))
+  return text::equals_ignoring_case(find_sip_parameter(dialog, "to-tag"),
+                                    text::make_lower_case(replaced.from_tag))
              ? pb::StreamRecord::CALLEE
              : pb::StreamRecord::CALLER;
 }
 
 // The replaced dialog can pass other nodes than `leg`, as behind proxies that share the load.
-void announce_replacing_leg(TrackerState& state, const Leg& leg, std::string_view dialog, Timestamp send_time) {
+void announce_replacing_leg(TrackerState& state, const Leg& leg, std::string_view dialog,
+                            Timestamp send_time) {
   pb::SignalingItem item = make_peer_item(state, leg);
   item.set_allocated_replacing_leg(item.release_leg());
   item.set_replaced_dialog(std::string(dialog.substr(0, 2 * kMaxCallIdSize)));

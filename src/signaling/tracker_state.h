@@ -10,6 +10,7 @@
 #include "signaling/leg_limits.h"
 #include "signaling/leg_table.h"
 #include "signaling/link_value_history.h"
+#include "signaling/removed_legs.h"
 #include "signaling/tracker.h"
 #include "signaling/unreadable_traffic.h"
 
@@ -61,6 +62,7 @@ struct TrackerState {
   UnreadableTraffic unreadable;
   HepDelay hep_delay;
   LinkValueHistory link_values;
+  RemovedLegs removed_legs;
   TrackerStatistics statistics;
   TrackerOutput output;
 

@@ -71,7 +71,9 @@ void TurnMonitor::add_peer_item(NodeId sender, const pb::SignalingItem& item) {
 void TurnMonitor::add_traffic(const Key& key, Timestamp time) {
   if (traffic_.empty()) next_report_time_ = state_.now + kReportInterval;
   if (traffic_.size() < kMaxTrafficCount || traffic_.contains(key)) {
-    traffic_.try_emplace(key, Traffic{{time}}).first->second.range.end = state_.now + 1;
+    // `time` is ahead of this node's while it reads a backlog.
+    TimeRange& range = traffic_.try_emplace(key, Traffic{{time}}).first->second.range;
+    range.end = std::max({range.end, state_.now + 1, time + 1});
   } else {
     state_.add_loss({state_.now, state_.now + 1});
   }

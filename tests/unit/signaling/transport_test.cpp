@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 #include <zlib.h>
 
+#include "proto/signaling.pb.h"
 #include "unit/signaling/tracker_fixture.h"
 
 namespace callcap::test_packets {
@@ -298,6 +299,35 @@ TEST_F(TransportTest, MrcpMessageWhoseQueriesAreLostIsInAGap) {
   send_frame(channel,
              channel.build_tcp(0, "MRCP/2.0 57 STOP 1\r\nChannel-Identifier: a@speechsynth\r\n\r\n"));
   advance_time(kMinute);
+  EXPECT_THAT(get_gap_reasons("gateway", incoming), ElementsAre("late_binding"));
+}
+
+TEST_F(TransportTest, HepReportWhoseQueriesArriveAfterItsCallWasRemovedIsInAGap) {
+  delays_peer_items = true;
+  send_invite(incoming);
+  send_response(incoming, 200);
+  advance_time(5 * kSecond);
+  send_datagram(make_flow("198.18.1.2:9060", "198.18.0.9:9060"),
+                encode_hep(kCarrierHop, "{}", incoming.call_id));
+  send_request(incoming, "BYE");
+  for (int second = 0; second < 120; ++second) advance_time(kSecond);
+  delays_peer_items = false;
+  const std::vector<pb::Record> gaps = get_records("proxy", pb::Record::kGap);
+  ASSERT_FALSE(gaps.empty());
+  EXPECT_EQ(gaps[0].node(), "gateway");
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("late_binding"));
+}
+
+TEST_F(TransportTest, HepReportWhoseSipIsInABacklogIsInAGap) {
+  pb::SignalingItem item;
+  pb::SignalingItem::Query& query = *item.add_queries();
+  query.set_first_key(incoming.get_leg().call_id_hash);
+  query.set_start(now + 5 * kSecond);
+  nodes.at("proxy").tracker->add_peer_item("gateway", item.SerializeAsString());
+  nodes.at("gateway").tracker->advance_time(now + kMinute);
+  send_invite(incoming);
+  send_response(incoming, 200);
+  advance_time(6 * kSecond);
   EXPECT_THAT(get_gap_reasons("gateway", incoming), ElementsAre("late_binding"));
 }
 
