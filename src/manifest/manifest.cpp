@@ -358,7 +358,15 @@ std::vector<pb::Manifest> build_input_manifests(std::span<const pb::Record> reco
   pointers.reserve(records.size());
   for (const pb::Record& record : records) pointers.push_back(&record);
   std::vector<pb::Manifest> manifests;
-  for (const Call& call : assemble_calls(std::move(pointers))) {
+  for (Call& call : assemble_calls(std::move(pointers))) {
+    // A call that was shed for the reuse of its LegId can have fragments with the next call's packets.
+    if (call.find_refusal()) {
+      for (CallLeg& leg : call.legs) {
+        std::erase_if(leg.records, [](const pb::Record* record) {
+          return record->has_fragment() || record->has_stream();
+        });
+      }
+    }
     CallEnd end = find_call_end(call, coverage);
     if (end.is_open) end.reason = "end_of_input";
     end.time = std::min(end.time, input_range.end);

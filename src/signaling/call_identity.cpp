@@ -314,13 +314,16 @@ void decide_admission(TrackerState& state, Leg& leg) {
   const Leg* root = leg.ancestry.depth == 0 ? &leg : state.legs.find_leg(leg.ancestry.root);
   if (root && root->admission == Admission::kShed)
     return shed_leg(state, leg, root->refusing_node, root->refusal_reason, kNoNode);
-  if (exceeds_previous_call_limit(state, leg))
-    return shed_leg(state, leg, kThisNode, "call_id_reuse", kNoNode);
+  if (exceeds_previous_call_limit(state, leg)) return shed_reused_leg(state, leg);
   if (const std::optional<std::string> reason =
           state.admission.decide_refusal(leg, state.get_leg_table_use()))
     return shed_leg(state, leg, kThisNode, *reason, kNoNode);
   leg.admission = Admission::kAdmitted;
   update_leg_count(state, leg);
+}
+
+void shed_reused_leg(TrackerState& state, Leg& leg) {
+  shed_leg(state, leg, kThisNode, "call_id_reuse", kNoNode);
 }
 
 void update_leg_count(TrackerState& state, Leg& leg) {

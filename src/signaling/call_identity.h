@@ -41,6 +41,8 @@ void apply_media_state(TrackerState& state, Leg& first, const pb::SignalingItem:
 bool defer_admission(TrackerState& state, Leg& leg);
 // Admits or sheds `leg`, unless that is already decided.
 void decide_admission(TrackerState& state, Leg& leg);
+// Sheds `leg`, whose packets cannot be separated from those of another call with its LegId.
+void shed_reused_leg(TrackerState& state, Leg& leg);
 // Counts `leg` toward the call limit while it causes load.
 void update_leg_count(TrackerState& state, Leg& leg);
 // Call it whenever TrackerState::now has advanced from `previous_time`.

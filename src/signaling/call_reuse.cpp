@@ -76,11 +76,15 @@ bool is_superseded(const Leg& leg, Timestamp call_start) {
 bool precedes_copy_of_next_invite(const TrackerState& state, const Leg& leg) {
   // A B2BUA can also open another session for a caller that stays. If the outgoing INVITE preceded the copy
   // of the caller's, the outgoing leg is the parent.
-  const bool awaits_copy_of_bye = leg.relay_sdp_time != 0 && !leg.has_relay_session && leg.children.empty() &&
-                                  leg.parents.empty() && leg.is_transit && leg.is_started_by_copy &&
-                                  state.hep_delay.get_watermark(state.now) != kMaxTimestamp;
+  const bool awaits_copy_of_bye =
+      leg.relay_sdp_time != 0 && !leg.has_relay_session && leg.children.empty() && leg.parents.empty() &&
+      leg.is_transit && leg.is_started_by_copy &&
+      (state.hep_delay.get_watermark(state.now) != kMaxTimestamp ||
+       state.hep_delay.get_last_send_time() + kOrderingMargin < leg.last_signaling_time);
+  const bool has_encrypted_caller =
+      std::ranges::count(leg.gaps, OpenGap::Kind::kEncryptedIncomingHop, &OpenGap::kind) != 0;
   return leg.has_sip && leg.answered_at != 0 &&
-         (leg.is_started_by_copy || state.unreadable.has_hep_copies(state.now)) &&
+         (leg.is_started_by_copy || has_encrypted_caller || state.unreadable.has_hep_copies(state.now)) &&
          (leg.end != 0 || awaits_copy_of_bye);
 }
 

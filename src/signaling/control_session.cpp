@@ -37,6 +37,9 @@ void check_unreadable_control(TrackerState& state, Leg& leg) {
 }
 
 void add_control_command(TrackerState& state, Leg& leg, const Hop& hop, std::string_view call_id) {
+  // The relay would otherwise learn of the next call only with the HEP copy of its INVITE.
+  const bool starts_next_call =
+      leg.start == 0 && !leg.previous_calls.empty() && !leg.previous_calls.back().lacks_sip;
   if (leg.start == 0) {
     leg.start = state.now;
     leg.call_start = std::min(leg.call_start, leg.start);
@@ -52,6 +55,7 @@ void add_control_command(TrackerState& state, Leg& leg, const Hop& hop, std::str
     for (const AddressOwner* owner : end->remote_owners) {
       const NodeId node = state.get_node_id(owner->node);
       add_leg_peer(state, leg, node);
+      if (starts_next_call) send_peer_item(state, node, make_peer_item(state, leg));
       state.add_expectation(leg, {.node = node, .sees_sip = end == &hop.source}, end->remote_owners);
     }
   }

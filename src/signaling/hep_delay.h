@@ -36,6 +36,8 @@ class HepDelay {
   }
   // Returns the time of the message in the latest copy. A stall can hide later ones.
   Timestamp get_last_send_time() const { return last_send_time_; }
+  // Returns the smallest recent delay of the sender in the latest measure_delay. It can be a clock error.
+  Duration get_min_delay() const { return last_min_delay_; }
   // Returns the time before which the copies of all messages have arrived, or kMaxTimestamp if none is late.
   Timestamp get_watermark(Timestamp now) const {
     const bool is_late = max_delay_ != 0 && now < time_ + kAnsweredLegTimeout;
@@ -61,11 +63,14 @@ class HepDelay {
   Duration remove_clock_lag(uint64_t sender_key, Duration delay, Timestamp now) {
     min_delays_.expire_values(now);
     const Duration* known = min_delays_.find_value(sender_key);
-    const Duration min_delay = known && delay - *known < kMaxHepDelay ? std::min(*known, delay) : delay;
+    const Duration min_delay =
+        std::max<Duration>(known && delay - *known < kMaxHepDelay ? std::min(*known, delay) : delay, 0);
     if (delay < min_delay + kOrderingMargin) min_delays_.refresh_value(sender_key, now) = min_delay;
+    last_min_delay_ = min_delay;
     return delay < kMaxHepDelay ? delay : delay - min_delay;
   }
 
+  Duration last_min_delay_ = 0;  // Valid only while a copy is handled.
   Duration max_delay_ = 0;
   Timestamp time_ = 0;
   Timestamp last_send_time_ = 0;

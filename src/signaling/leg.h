@@ -187,8 +187,15 @@ struct PreviousCall {
   std::vector<uint64_t> keys;
   bool is_merged = false;  // It stands for several shed calls, and has the keys of only the last.
   Timestamp last_signaling_time = 0;
+  // For LateCopies.
+  bool lacks_sip = false;
+  std::vector<uint32_t> missing_forwarded_keys;  // As in CopyEvidence.
+  uint64_t incoming_gap_key = 0;                 // Of its OpenGap::Kind::kEncryptedIncomingHop, or 0.
 
-  void serialize(auto& archive) { archive(identity, range, keys, is_merged, last_signaling_time); }
+  void serialize(auto& archive) {
+    archive(identity, range, keys, is_merged, last_signaling_time, lacks_sip, missing_forwarded_keys,
+            incoming_gap_key);
+  }
 };
 
 // In order of precedence.

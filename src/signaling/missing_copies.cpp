@@ -13,7 +13,21 @@ void add_key(std::vector<uint32_t>& keys, uint32_t key) {
   keys.push_back(key);
 }
 
+// A proxy can change the CSeq, but keeps the Via of the previous hop.
+uint32_t make_message_key(const TrackerState& state, std::string_view via, SipMethod method, bool is_request,
+                          bool is_sent) {
+  return static_cast<uint32_t>(
+      state.make_key(find_sip_parameter(via, "branch"), method, is_request, is_sent));
+}
+
 }  // namespace
+
+bool has_forwarded_invite(const TrackerState& state, std::span<const uint32_t> missing_forwarded_keys,
+                          const SipMessage& invite) {
+  return std::ranges::count(
+             missing_forwarded_keys,
+             make_message_key(state, invite.top_via, kInvite, /*is_request=*/true, /*is_sent=*/false)) != 0;
+}
 
 bool is_encrypted_via(std::string_view via) {
   return text::starts_with_ignoring_case(via, "SIP/2.0/TLS") ||
@@ -24,10 +38,8 @@ void record_copy_evidence(const TrackerState& state, Leg& leg, const SipEvent& e
   const SipMessage& message = event.message;
   const Hop& hop = event.hop;
   CopyEvidence& evidence = leg.copy_evidence;
-  // A proxy can change the CSeq, but keeps the Via of the previous hop.
   const auto make_key = [&](std::string_view via, bool is_request, bool is_sent) {
-    return static_cast<uint32_t>(
-        state.make_key(find_sip_parameter(via, "branch"), message.method, is_request, is_sent));
+    return make_message_key(state, via, message.method, is_request, is_sent);
   };
   // The ACK of a 2xx has a branch of its own.
   const auto make_invite_response_key = [&](bool is_sent) {

@@ -9,6 +9,9 @@ namespace callcap::signaling {
 bool is_encrypted_via(std::string_view via);
 
 void record_copy_evidence(const TrackerState& state, Leg& leg, const SipEvent& event);
+// True if those keys of a CopyEvidence show that this node has forwarded `invite`, which it received.
+bool has_forwarded_invite(const TrackerState& state, std::span<const uint32_t> missing_forwarded_keys,
+                          const SipMessage& invite);
 // The result can change to false when a late copy arrives.
 bool lacks_copies(const Leg& leg);
 

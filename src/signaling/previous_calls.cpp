@@ -22,6 +22,11 @@ void add_previous_call(const TrackerState& state, Leg& leg) {
     calls.erase(calls.begin());
   PreviousCall call{leg.get_packet_identity(), {leg.start, state.now}};
   call.last_signaling_time = leg.last_signaling_time;
+  call.lacks_sip = !leg.has_sip;
+  call.missing_forwarded_keys = leg.copy_evidence.missing_forwarded_keys;
+  for (const OpenGap& gap : leg.gaps) {
+    if (gap.kind == OpenGap::Kind::kEncryptedIncomingHop) call.incoming_gap_key = gap.key;
+  }
   for (const Attempt& attempt : leg.attempts) call.keys.push_back(attempt.transaction);
   for (const Dialog& dialog : leg.dialogs) call.keys.push_back(dialog.tag_hash);
   if (calls.size() > kMaxRecentCallCount) {

@@ -5,7 +5,8 @@
 
 namespace callcap::signaling {
 
-// The legs that a node has removed in the last hour, for which a partition can still deliver a CallLookup's query.
+// The legs that a node has removed in the last hour, for which a partition can still deliver a CallLookup's
+// query.
 class RemovedLegs {
  public:
   struct Entry {

@@ -266,13 +266,28 @@ bool has_route_address(const SipMessage& message, const IpAddress& address) {
   return false;
 }
 
-bool has_media_address(const Leg& leg, const IpAddress& address) {
+bool has_media_address(const Negotiation::Party& party, const IpAddress& address) {
   const auto has_address = [&](const SdpMedia& media) { return media.rtp.address == address; };
+  return std::ranges::any_of(party.media, has_address) ||
+         std::ranges::any_of(party.offered_media, has_address);
+}
+
+bool has_media_address(const Leg& leg, const IpAddress& address) {
   return std::ranges::any_of(leg.negotiations, [&](const Negotiation& negotiation) {
     return std::ranges::any_of(negotiation.parties, [&](const Negotiation::Party& party) {
-      return std::ranges::any_of(party.media, has_address) ||
-             std::ranges::any_of(party.offered_media, has_address);
+      return has_media_address(party, address);
     });
+  });
+}
+
+// True if another host has announced `address` in the SIP of `leg`.
+bool has_received_address(const TrackerState& state, const Leg& leg, const IpAddress& address) {
+  const auto is_other_host = [&](const Negotiation::Party& party) {
+    return has_media_address(party, address) && !party.signaling.address.is_host_scoped() &&
+           !has_owned_address(*state.topology, state.options.node, party.signaling.address);
+  };
+  return std::ranges::any_of(leg.negotiations, [&](const Negotiation& negotiation) {
+    return !negotiation.is_control && std::ranges::any_of(negotiation.parties, is_other_host);
   });
 }
 
@@ -292,6 +307,10 @@ void check_own_media(TrackerState& state, Leg& leg, const SipEvent& event) {
              !has_media_address(leg, address) && std::ranges::none_of(leg.children, is_from_child) &&
              !is_response_from_encrypted_hop(message) && has_route_address(message, address);
     }
+    // siptrace can send a collector a duplicate of each received request.
+    if (has_received_address(state, leg, address) ||
+        (is_encrypted_via(message.top_via) && !event.hop.is_hep_copy))
+      return false;
     std::string_view sent_by = remove_sip_parameters(message.top_via);
     text::take_word(sent_by);
     return parse_host_address(sent_by) == address;

@@ -15,6 +15,7 @@
 #include "signaling/channel_handler.h"
 #include "signaling/control_session.h"
 #include "signaling/dialog_tags.h"
+#include "signaling/late_copies.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
@@ -141,7 +142,7 @@ class Tracker::Implementation : public MessageSink {
 
   void serialize(auto& archive) {
     archive(extractor_, relays_, gateways_, history_, shared_gaps_, channels_, undecoded_, sip_moves_,
-            lookup_, turn_, remote_invites_);
+            lookup_, turn_, remote_invites_, late_copies_);
   }
 
  private:
@@ -287,16 +288,19 @@ class Tracker::Implementation : public MessageSink {
       const bool is_cut_off =
           hep && hep->is_from_stream && (sip->header_size == 0 || sip->content_length > sip->body.size());
       const bool is_complete = (message.is_complete && !is_cut_off) || size < text.size();
-      const MessageOwner owner =
-          handle_sip_message(state_, normalize_dialog_tags(state_, *sip), hop, is_complete);
+      const auto& normalized = normalize_dialog_tags(state_, *sip);
+      if (is_hep_copy && sip->is_initial_invite()) late_copies_.prepare_invite(normalized, hop);
+      const MessageOwner owner = handle_sip_message(state_, normalized, hop, is_complete);
       if (owner.kind == MessageOwner::Kind::kCall) channels_.add_channels(owner.leg, sip->body);
       if (Leg* leg = sip->method == SipMethod::kRefer || sip->method == SipMethod::kOther
                          ? state_.legs.find_leg(owner.leg)
                          : nullptr;
           leg && leg->start == owner.leg_start)
         update_refer_subscription(state_, *leg, *sip);
-      if (const Leg* leg = sip->is_initial_invite() ? state_.legs.find_leg(owner.leg) : nullptr)
+      if (Leg* leg = sip->is_initial_invite() ? state_.legs.find_leg(owner.leg) : nullptr) {
+        if (is_hep_copy) late_copies_.finish_invite(*leg);
         remote_invites_.add_invite(*leg, *sip, hop);
+      }
       if (is_hep_copy) turn_.match_leg(owner.leg);
       if (owner.kind != MessageOwner::Kind::kCall) report_missing_tags(*sip);
       return {size, owner};
@@ -376,6 +380,7 @@ class Tracker::Implementation : public MessageSink {
   CallLookup lookup_{state_, channels_};
   TurnMonitor turn_{state_};
   RemoteInvites remote_invites_{state_};
+  LateCopies late_copies_{state_};
   UndecodedTraffic undecoded_{state_};
   SipAddressMoves sip_moves_{state_};
   PacketHistory history_{state_.options.hash_key};

@@ -6,13 +6,17 @@
 #include "dump/dump_writer.h"
 #include "manifest/manifest.h"
 #include "manifest/manifest_json.h"
+#include "records/gap_reason.h"
 #include "split/aligned_writer.h"
 
 namespace callcap {
 
 Status CallWriter::write_group(const CallGroup& group, const CoverageTable& coverage, TimeRange input_range) {
   for (pb::Manifest& manifest : build_input_manifests(group.records, coverage, input_range)) {
-    if (manifest.packet_count() > 0 && is_selected(manifest)) RETURN_IF_ERROR(write_call(manifest, group));
+    const bool is_shed = std::ranges::count(manifest.gaps(), get_gap_reason_name(GapReason::kShed),
+                                            &pb::ManifestGap::reason) != 0;
+    if ((manifest.packet_count() > 0 || is_shed) && is_selected(manifest))
+      RETURN_IF_ERROR(write_call(manifest, group));
   }
   for (const auto& [slice, fragment] : group.fragments) spill_file_.free_fragment(fragment);
   return absl::OkStatus();

@@ -75,18 +75,54 @@ def test_leg_that_follows_an_announcement_is_linked(delay: float, clock_offset: 
     capture.assert_dumps(tmp_path)
 
 
-@pytest.mark.parametrize("has_plain_hop", [True, False])
-@pytest.mark.parametrize(("delay", "pause"),
-                         [(0.05, 1), (2, 1), (20, 25), pytest.param(20, 1, marks=EXPECTED_FAILURE)])
-def test_offer_before_the_copy_of_its_invite_starts_the_next_call(
-        delay: float, pause: int, has_plain_hop: bool, tmp_path: Path) -> None:
+def make_proxied_calls(delay: float, pause: float, has_plain_hop: bool) -> LabelledCapture:
     capture = LabelledCapture()
     for call, start in ("a", 0), ("b", CALL_SECONDS + pause):
         names = "constant-id", "constant-tag", capture.make_token()
         incoming = Dialog(capture, call, CALLER, SERVER, *names, hep_delay=delay)
         outgoing = Dialog(capture, call, SERVER, CALLEE, *names, hep_delay=None if has_plain_hop else delay)
         send_call(incoming, outgoing, start, RELAY)
-    capture.assert_dumps(tmp_path)
+    return capture
+
+
+@pytest.mark.parametrize("has_plain_hop", [True, False])
+@pytest.mark.parametrize(("delay", "pause"), [(0.05, 1), (2, 1), (20, 25), (20, 1)])
+def test_offer_before_the_copy_of_its_invite_starts_the_next_call(
+        delay: float, pause: int, has_plain_hop: bool, tmp_path: Path,
+        request: pytest.FixtureRequest) -> None:
+    if not has_plain_hop and delay > CALL_SECONDS + pause:
+        request.applymarker(EXPECTED_FAILURE)
+    make_proxied_calls(delay, pause, has_plain_hop).assert_dumps(tmp_path)
+
+
+def test_calls_whose_relay_sessions_precede_all_their_copies_are_shed(tmp_path: Path) -> None:
+    make_proxied_calls(20, 1, has_plain_hop=False).write_case(tmp_path, allow_gaps=True)
+    manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
+    assert [(manifest["packet_count"], "shed" in {gap["reason"] for gap in manifest["gaps"]})
+            for manifest in manifests] == [(0, True)] * 2
+
+
+@pytest.mark.parametrize("media_host", [SERVER, RELAY])
+@pytest.mark.parametrize("second_port", [6000, 6010])
+def test_media_before_the_copies_of_the_previous_call_is_not_in_its_dump(second_port: int, media_host: str,
+                                                                         tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for call, start, port in ("a", 0, 6000), ("b", 9, second_port):
+        dialog = Dialog(capture, call, CALLER, SERVER, "constant-id", "constant-tag", hep_delay=20)
+        send_gateway_call(dialog, start, 4000, port, media_host)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
+
+
+@pytest.mark.parametrize("is_caller_encrypted", [True, False])
+def test_proxied_call_that_ends_within_a_hidden_delay_is_one_call(is_caller_encrypted: bool,
+                                                                  tmp_path: Path) -> None:
+    capture, names = LabelledCapture(), ("call-1", "caller-tag", "callee-tag")
+    incoming = Dialog(capture, "a", CALLER, SERVER, *names)
+    outgoing = Dialog(capture, "a", SERVER, CALLEE, *names, previous_hop=incoming)
+    encrypted = incoming if is_caller_encrypted else outgoing
+    encrypted.hep_delay = encrypted.hep_clock_offset = 10
+    send_call(incoming, outgoing, 0, RELAY)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
 
 
 def test_second_relay_session_of_a_b2bua_continues_its_call(tmp_path: Path) -> None:
