@@ -47,6 +47,7 @@ constexpr uint16_t kVxlanPort = 4789;
 constexpr uint16_t kLinuxVxlanPort = 8472;
 constexpr uint16_t kGtpUserPort = 2152;
 constexpr uint16_t kGenevePort = 6081;
+constexpr uint16_t kMplsInUdpPort = 6635;
 constexpr uint16_t kTzspPort = 37008;
 constexpr uint16_t kBridgedEthernetType = 0x6558;
 constexpr size_t kMaxUnknownHeaderSize = 192;
@@ -395,14 +396,22 @@ class FrameDecoder {
       return skip_header(8, Layer::kEthernet);
     }
     if (packet_.has_port(kEspInUdpPort)) return Layer::kEsp;
+    // A label can have any first bytes, so only the IP packet after it identifies the tunnel.
+    if (port == kMplsInUdpPort) return skip_unknown_header(kMaxUnknownUdpHeaderSize, Layer::kDone);
     if (header[0] >> 6 == 2) return Layer::kDone;
-    if (port == kGtpUserPort && header[0] >> 4 == 3 && header[1] == 0xff) return Layer::kGtp;
+    if (port == kGtpUserPort && has_gtp_header()) return Layer::kGtp;
     if (port == kGenevePort && has_geneve_header()) return Layer::kGeneve;
     // Version 1, a received or transmitted packet, and Ethernet.
     if (port == kTzspPort && (load_be32(header) & ~0x10000u) == 0x01000001) return Layer::kTzsp;
     const bool is_text =
         std::all_of(header, header + 4, [](uint8_t byte) { return byte >= ' ' && byte <= '~'; });
     return is_text ? Layer::kDone : skip_unknown_header(kMaxUnknownUdpHeaderSize, Layer::kDone);
+  }
+
+  // The first two bytes are also sequence numbers of UDPTL, whose next two exceed the UDP length.
+  bool has_gtp_header() const {
+    const uint8_t* header = get_header();
+    return header[0] >> 4 == 3 && header[1] == 0xff && load_be16(header + 2) < load_be16(header - 4);
   }
 
   bool has_geneve_header() const {

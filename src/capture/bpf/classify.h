@@ -27,6 +27,7 @@ enum {
   kVxlanFlags = 0x08,
   kVxlanGroupPolicyFlag = 0x80,
   kGenevePort = 6081,
+  kMplsInUdpPort = 6635,
   kTzspPort = 37008,
 };
 
@@ -207,10 +208,11 @@ __noinline int classify_udp(struct __sk_buff* skb, struct Packet* packet) {
     // These ports are also in the media range of some gateways.
     if (skip_ethernet(skb, packet) == kEncapsulated) return kEncapsulated;
   }
-  if (port == kGtpPort && (chunk.bytes[0] & 0xf0) == kGtpVersion1 && chunk.bytes[1] == kGtpUserData) {
+  const __u32 first_word = bpf_ntohl(chunk.words[0]);
+  if (port == kGtpPort && (chunk.bytes[0] & 0xf0) == kGtpVersion1 && chunk.bytes[1] == kGtpUserData &&
+      (first_word & 0xffff) < bpf_ntohs(udp.len)) {
     return skip_gtp(skb, packet, chunk.bytes[0]);
   }
-  const __u32 first_word = bpf_ntohl(chunk.words[0]);
   // Version 0, with zeros in the reserved fields.
   if (port == kGenevePort && (first_word & 0xc03f0000) == 0 && chunk.bytes[7] == 0) {
     const __u16 type = first_word;

@@ -196,6 +196,40 @@ static __always_inline bool ends_with_text(struct __sk_buff* skb, const struct P
   return is_short_text(chunk, 8);
 }
 
+// True if `chunk` has 20 consecutive bytes that can be ASCII text, plain or under the four-byte mask of a
+// WebSocket frame. The zeros after a short payload count as text, and other binary fill does not.
+__noinline int has_maskable_text(const struct Chunk* chunk) {
+  if (!chunk) return false;
+  for (__u32 index = 0; index + 4 < kChunkSize / 4; ++index) {
+    const __u32* words = &chunk->words[index];
+    const __u32 differences =
+        (words[0] ^ words[1]) | (words[0] ^ words[2]) | (words[0] ^ words[3]) | (words[0] ^ words[4]);
+    if (((differences != 0 ? differences : words[0]) & 0x80808080) == 0) return true;
+  }
+  return false;
+}
+
+// The segment that identifies a connection's first message can follow other parts of it, if it is cut or
+// reordered. Returns true for text in the first kProbeBudget bytes, unless the connection is TLS or HTTP.
+// `chunk` has the start of the payload.
+__noinline int may_be_in_first_message(const struct Chunk* chunk, __u32 payload_size,
+                                       struct FlowProbe* probe) {
+  if (!chunk || !probe) return false;
+  const __u32 first_word = bpf_ntohl(chunk->words[0]);
+  const bool is_response = first_word == TEXT4('H', 'T', 'T', 'P');
+  // The content types 20 to 23, and the versions 3.0 to 3.3.
+  const bool is_tls_record = (first_word & 0xfcfffc00) == TEXT4(20, 3, 0, 0);
+  if (is_response || is_tls_record || first_word == TEXT4('G', 'E', 'T', ' ') ||
+      first_word == TEXT4('P', 'O', 'S', 'T') || first_word == TEXT4('P', 'U', 'T', ' ')) {
+    const bool is_upgrade = is_response && chunk->words[2] == bpf_htonl(TEXT4(' ', '1', '0', '1'));
+    probe->initial_size = is_upgrade ? 0 : kProbeBudget;
+    return false;
+  }
+  if (probe->initial_size >= kProbeBudget) return false;
+  probe->initial_size += payload_size;
+  return has_maskable_text(chunk);
+}
+
 // Scans the segment if the connection has budget left, and records in `probe` if any of it was not scanned.
 static __always_inline bool probe_segment(struct __sk_buff* skb, const struct Packet* packet,
                                           struct FlowProbe* probe, __u64 time_ns) {
@@ -248,6 +282,7 @@ __noinline int classify_unknown_connection(struct __sk_buff* skb, const struct P
       !probe_segment(skb, packet, probe, time_ns)) {
     if (is_unreadable_signaling(packet, &chunk)) return kUnmatchedRing;
     if (is_short_text(&chunk, packet->end - packet->offset)) return kSignalingRing;
+    if (may_be_in_first_message(&chunk, packet->end - packet->offset, probe)) return kUnmatchedRing;
     const bool may_hide_message = probe->last_unscanned_ns == time_ns && time_ns < join_end_ns;
     return may_hide_message && ends_with_text(skb, packet, &chunk) ? kUnmatchedRing : kSkip;
   }
@@ -256,7 +291,7 @@ __noinline int classify_unknown_connection(struct __sk_buff* skb, const struct P
   // SIP.
   if (probe->last_unscanned_ns != 0 && probe->last_unscanned_ns < join_end_ns)
     count_drop(state, kSignalingRing, probe->last_unscanned_ns);
-  probe->last_unscanned_ns = 0;
+  probe->last_unscanned_ns = probe->initial_size = 0;
   const __u32 unconfirmed_size = 0;
   bpf_map_update_elem(&signaling_flows, &flow_hash, &unconfirmed_size, BPF_ANY);
   return kSignalingRing;

@@ -44,9 +44,10 @@ static __always_inline const __u8* parse_plain_rtp(struct __sk_buff* skb, struct
   return payload;
 }
 
-static __always_inline bool may_be_vxlan(const __u8* payload) {
-  // A VXLAN header with a group policy starts like RTP.
-  return payload[0] == (kVxlanFlags | kVxlanGroupPolicyFlag);
+// A VXLAN header with a group policy starts like RTP, and an MPLS label can. `payload` follows a UDP header.
+static __always_inline bool may_be_tunnel(const __u8* payload) {
+  return payload[0] == (kVxlanFlags | kVxlanGroupPolicyFlag) ||
+         ((const struct udphdr*)payload - 1)->dest == bpf_htons(kMplsInUdpPort);
 }
 
 // The filter entry is usually a cache miss, and only protects the space of captured calls. Unmatched RTP may
@@ -64,7 +65,7 @@ static __always_inline bool is_plain_rtp_for_shard(struct __sk_buff* skb, __u32 
   struct HookEndpoint remote;
   const __u8* payload = parse_plain_rtp(skb, &local, &remote);
   if (!state || !payload) return false;
-  if (can_skip_filter(&state->media_shards[shard_index % kMediaShardCount]) && !may_be_vxlan(payload))
+  if (can_skip_filter(&state->media_shards[shard_index % kMediaShardCount]) && !may_be_tunnel(payload))
     return true;
   return get_filter_flags(state, &local) == kCaptureFlag;
 }
@@ -77,7 +78,7 @@ __noinline int match_plain_rtp(struct __sk_buff* skb) {
   const __u8* payload = parse_plain_rtp(skb, &local, &remote);
   if (!state || !payload) return kUnmatchedRing;
   const int verdict = match_filters(state, &local, &remote, payload);
-  if (verdict != kUnmatchedRing || may_be_vxlan(payload)) return verdict;
+  if (verdict != kUnmatchedRing || may_be_tunnel(payload)) return verdict;
   return is_unmirrored(state, &local) && is_unmirrored(state, &remote) ? kSkip : kUnmatchedRing;
 }
 

@@ -57,6 +57,7 @@ struct FlowProbe {
   __u64 window_start_ns;
   __u64 last_unscanned_ns;  // The time of the last segment that was skipped without a full scan, or zero.
   __u32 scanned_size;       // Since window_start_ns.
+  __u32 initial_size;       // Of all payload so far, up to kProbeBudget. See may_be_in_first_message.
 };
 
 struct {

@@ -168,7 +168,7 @@ TEST_F(ClassificationTest, RecognizesOtherStreamTransports) {
     EXPECT_EQ(classify_frame(make_tcp_frame(++port, 8080, payload)), "signaling_ring");
   }
   const std::string sctp_headers = encode_be16(2905) + encode_be16(2906) + std::string(24, 0);
-  EXPECT_EQ(classify_frame(make_ipv4_frame(IPPROTO_SCTP, sctp_headers + "\1\1\1\1")), "none");
+  EXPECT_EQ(classify_frame(make_ipv4_frame(IPPROTO_SCTP, sctp_headers + "\1\1\1\1")), "unmatched_ring");
   EXPECT_EQ(classify_frame(make_ipv4_frame(IPPROTO_SCTP, sctp_headers + make_invite())), "signaling_ring");
 }
 
@@ -181,6 +181,28 @@ TEST_F(ClassificationTest, ReportsALossIfAnUnscannedConnectionCarriesSignaling) 
   const PolledPackets signaling = poll_source();
   EXPECT_EQ(signaling.frames.size(), 1u);
   EXPECT_THAT(signaling.get_loss_scopes(), testing::ElementsAre(CaptureLoss::Scope::kSignaling));
+}
+
+TEST_F(ClassificationTest, CopiesOnlyTheInitialTextOfAnUnknownConnection) {
+  const std::string text(1000, 'a');
+  for (int count = 0; count < 16; ++count) send_frame(make_tcp_frame(41000, 42000, text));
+  EXPECT_EQ(poll_source().frames.size(), 16u);
+  EXPECT_EQ(classify_segment(text), "unmatched_ring");
+  // The last bytes are not text, which would be copied after an attachment.
+  EXPECT_EQ(classify_segment(text + '\xff'), "none");
+
+  const auto classify_http = [&](const std::string& payload) {
+    return classify_frame(make_tcp_frame(41001, 8080, payload));
+  };
+  EXPECT_EQ(classify_http("GET / HTTP/1.1\r\n\r\n"), "none");
+  EXPECT_EQ(classify_http(text), "none");
+  EXPECT_EQ(classify_http("HTTP/1.1 101 Switching Protocols\r\n\r\n"), "none");
+  EXPECT_EQ(classify_http(text), "unmatched_ring");
+}
+
+TEST_F(ClassificationTest, MplsLabelThatResemblesRtpGoesToTheUnmatchedRing) {
+  const std::string inner = make_udp_frame(5060, 5060, make_invite()).substr(14);
+  EXPECT_EQ(classify_frame(make_udp_frame(41000, 6635, encode_be32(0x80010140) + inner)), "unmatched_ring");
 }
 
 TEST_F(ClassificationTest, StopsCopyingABulkTransferThatQuotedSip) {
@@ -328,7 +350,8 @@ TEST_F(ClassificationTest, RecognizesRelayControlOverHttpAndWebSocket) {
            mask_frame(R"({"command":"offer"})")}) {
     EXPECT_EQ(classify_frame(make_tcp_frame(++port, 8080, payload)), "signaling_ring") << payload;
   }
-  EXPECT_EQ(classify_frame(make_tcp_frame(++port, 8080, mask_frame(R"({"event":"other"})"))), "none");
+  EXPECT_EQ(classify_frame(make_tcp_frame(++port, 8080, mask_frame(R"({"event":"other"})"))),
+            "unmatched_ring");
 }
 
 TEST_F(ClassificationTest, SendsUnreadableSignalingToTheUnmatchedRing) {

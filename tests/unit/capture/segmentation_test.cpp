@@ -68,6 +68,26 @@ TEST_F(SegmentationTest, WebSocketPayloadAfterAPartOfItsHeaderIsCopied) {
   }
 }
 
+TEST_F(SegmentationTest, FirstMessageIsCopiedWithAnyCutAndOrder) {
+  const std::string invite = make_invite();
+  std::string masked = invite;
+  for (size_t index = 0; index < masked.size(); ++index) masked[index] ^= "\x9a\x31\xc7\x58"[index % 4];
+  const std::string websocket_frame = "\x81\xfe" + encode_be16(masked.size()) + "\x9a\x31\xc7\x58" + masked;
+  uint16_t port = 41000;
+  for (const std::string& message : {invite, websocket_frame}) {
+    std::vector<std::string> sent;
+    for (size_t size = 1; size < message.size(); ++size) {
+      const std::array parts = {message.substr(0, size), message.substr(size)};
+      for (const size_t first_index : {0, 1}) {
+        ++port;
+        for (const size_t index : {first_index, 1 - first_index})
+          send_frame(sent.emplace_back(make_tcp_frame(port, 5080, parts[index])));
+      }
+    }
+    EXPECT_EQ(poll_source().frames.size(), sent.size());
+  }
+}
+
 TEST_F(SegmentationTest, WebSocketMessageAfterAPongIsCopied) {
   std::string payload = make_invite();
   payload.resize(300, 'x');

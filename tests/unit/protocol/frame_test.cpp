@@ -5,6 +5,7 @@
 
 #include "base/observation.h"
 #include "protocol/tunnel_heuristics.h"
+#include "protocol/unreadable_signaling.h"
 #include "unit/protocol/test_packets.h"
 
 namespace callcap::test_packets {
@@ -168,6 +169,32 @@ TEST(FrameTest, RtpOnTunnelPortIsNotDecapsulated) {
                                   "198.18.0.2:37008", "198.18.0.2:4500"}) {
     const std::string frame = make_flow("198.18.0.1:1", destination).build_udp(std::string(172, '\x80'));
     EXPECT_EQ(decode_valid_frame(kLinkTypeRawIp, as_bytes(frame)).payload.size(), 172u);
+  }
+}
+
+TEST(FrameTest, MplsInUdpIsDecodedWithAnyLabel) {
+  const Flow tunnel = make_flow("198.19.0.1:1", "198.19.0.2:6635");
+  // An ordinary label, one that starts like RTP, and one of printable bytes.
+  for (const uint32_t label : {100, 0x80010, 0x49304}) {
+    const std::string frame =
+        tunnel.build_udp(encode_integer(label << 12 | 0x140, 4) + Flow().build_udp("data"));
+    EXPECT_EQ(as_text(decode_valid_frame(kLinkTypeRawIp, as_bytes(frame)).payload), "data") << label;
+  }
+}
+
+TEST(FrameTest, UdptlOnAReservedPortStaysMediaWithAnySequenceNumber) {
+  for (const int port : {1194, 2152, 2944, 2945, 4500, 4789, 6081, 6635, 8472, 37008}) {
+    const Flow flow = make_flow("198.18.0.1:1", "198.18.0.2:" + std::to_string(port));
+    size_t lost_count = 0;
+    for (uint32_t number = 0; number <= UINT16_MAX; ++number) {
+      const std::string payload =
+          encode_integer(number << 16 | 0x2ec0, 4) + std::string(45, 'x') + '\0' + '\0';
+      const std::string frame = flow.build_udp(payload);
+      DecodedPacket packet;
+      lost_count += decode_frame(kLinkTypeRawIp, as_bytes(frame), packet) != DecodeResult::kDecoded ||
+                    as_text(packet.payload) != payload || identify_unreadable_signaling(packet);
+    }
+    EXPECT_EQ(lost_count, 0u) << port;
   }
 }
 
