@@ -33,15 +33,21 @@ size_t get_punctuation_size(std::string_view text) {
   return 0;
 }
 
+// Returns `text` up to an "@" that a domain name or an IP address follows.
+std::string_view remove_domain(std::string_view text) {
+  const size_t offset = text.rfind('@');
+  return text.find_first_of(".[", offset) == std::string_view::npos ? text : text.substr(0, offset);
+}
+
 // A pasted number can have a label or a host, as in "Phone: +1 555 0100" and "15550100@example.com".
 std::string_view remove_label_and_host(std::string_view text) {
   for (const std::string_view label_end : {":", " +", "\t+", "\u00a0+"}) {
     const size_t position = text.find(label_end);
-    if (position < text.find_first_of("0123456789"))
+    if (position < text.find_first_of("0123456789@"))
       text.remove_prefix(position + label_end.size() - label_end.ends_with('+'));
   }
   const std::string_view user = text.substr(0, text.find('@'));
-  return user.find_first_not_of("0123456789+-.() ") == std::string_view::npos ? user : text;
+  return user.find_first_not_of("0123456789+-.() ") == std::string_view::npos ? user : remove_domain(text);
 }
 
 }  // namespace
@@ -75,7 +81,7 @@ std::string normalize_number(std::string_view text) {
 
 std::string remove_number_suffix(std::string_view text) {
   std::string number = decode_percent(text);
-  number.resize(std::min(number.find(';'), number.size()));
+  number.resize(remove_domain(std::string_view(number).substr(0, number.find(';'))).size());
   if (number.find_first_not_of("0123456789+-.() *#pPwW,") == std::string::npos)
     number.resize(std::min(number.find_first_of("pPwW,"), number.size()));
   return number;

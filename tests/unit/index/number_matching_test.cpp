@@ -62,6 +62,15 @@ TEST(NumberMatching, IgnoresTheLabelAndTheHostOfAPastedNumber) {
   EXPECT_FALSE(parse_number_query("fe::1").ok());
 }
 
+TEST(NumberMatching, IgnoresTheDomainOfAUserName) {
+  for (const char* text : {"alice.smith@example.test", "alice.smith@198.18.0.1:5060",
+                           "alice.smith@[2001:db8::1]", "To: alice.smith@example.test;transport=tcp"})
+    EXPECT_TRUE(is_found(text, "alice.smith")) << text;
+  EXPECT_FALSE(is_found("alice.smith@example.test", "alice"));
+  EXPECT_EQ(remove_number_suffix("alice.smith%40example.test"), "alice.smith");
+  EXPECT_TRUE(is_found("alice%40example.test", "alice%40example.test"));
+}
+
 TEST(NumberMatching, ComparesLettersOutsideAscii) {
   EXPECT_FALSE(is_found("m\u00f6ller", "m\u00fcller"));
   EXPECT_FALSE(is_found("mc3bcller", "m\u00fcller"));
