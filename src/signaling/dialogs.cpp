@@ -2,16 +2,12 @@
 
 #include "protocol/media_keys.h"
 #include "signaling/sip_address_moves.h"
+#include "signaling/spiral.h"
 
 namespace callcap::signaling {
 namespace {
 
 using enum SipMethod;
-
-// A stateless hop or a NAT keeps the Via branch, so the addresses count too.
-uint64_t get_origin(const Attempt& attempt) {
-  return hash_values(attempt.transaction, attempt.source.address, attempt.destination);
-}
 
 bool has_record_route(const SipMessage& message) {
   std::string_view headers = message.headers;
@@ -338,7 +334,7 @@ class DialogUpdate {
       if (score > best_score) best = &negotiation;
       best_score = std::max(best_score, score);
     }
-    return best;
+    return best ? &select_spiral_pass(leg_, *best, event_, transaction_) : nullptr;
   }
 
   // Each fork starts from the offer in the INVITE.
@@ -382,6 +378,11 @@ class DialogUpdate {
 };
 
 }  // namespace
+
+uint64_t get_origin(const Attempt& attempt) {
+  // A stateless hop or a NAT keeps the Via branch, so the addresses count too.
+  return hash_values(attempt.transaction, attempt.source.address, attempt.destination);
+}
 
 uint64_t get_transaction(const TrackerState& state, const SipMessage& message) {
   return state.make_key(find_sip_parameter(message.top_via, "branch"), message.sequence_number);

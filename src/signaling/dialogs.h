@@ -5,6 +5,8 @@
 // The attempts, dialogs, holds and end of a leg.
 namespace callcap::signaling {
 
+// Returns the Negotiation::origin of the dialogs that `attempt` starts.
+uint64_t get_origin(const Attempt& attempt);
 // See Attempt::transaction.
 uint64_t get_transaction(const TrackerState& state, const SipMessage& message);
 // Covers the users in the From and To headers.

@@ -178,8 +178,10 @@ void Negotiation::add_sip_message(const SipMessage& message, uint64_t transactio
   using enum SipMethod;
   Party& party = get_party(requester);
   if (message.method == kAck) {
-    if (message.sequence_number >= party.sequence_number) add_answer(requester, std::move(media));
-    return;
+    if (message.sequence_number < party.sequence_number || media.empty()) return;
+    party.ack_number = message.sequence_number;
+    party.ack_transaction = static_cast<uint32_t>(transaction);
+    return add_answer(requester, std::move(media));
   }
   if (message.method != kInvite && message.method != kUpdate && message.method != kPrack) return;
   const bool can_offer = is_confirmed && message.is_request() &&

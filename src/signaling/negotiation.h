@@ -42,12 +42,16 @@ struct Negotiation {
     // A request with a used CSeq that overlaps another transaction. It counts only if it is accepted.
     uint32_t overlapping_transaction = 0;
     std::vector<SdpMedia> overlapping_offer;
+    // The CSeq number and the transaction hash of the party's latest ACK with SDP.
+    int64_t ack_number = -1;
+    uint32_t ack_transaction = 0;
 
     void serialize(auto& archive) {
       archive(signaling, media, offered_media, sequence_number, is_transaction_complete, is_relay,
               ice_fragments, pending_invite_number, invite_answer_hash, media_before_invite,
               is_transaction_rejected, rejected_offer, transactions, obsolete_transaction_count,
-              overlapping_transaction, overlapping_offer, invite_answer_directions);
+              overlapping_transaction, overlapping_offer, invite_answer_directions, ack_number,
+              ack_transaction);
     }
   };
 

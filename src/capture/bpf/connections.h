@@ -204,7 +204,8 @@ __noinline int has_maskable_text(const struct Chunk* chunk) {
     const __u32* words = &chunk->words[index];
     const __u32 differences =
         (words[0] ^ words[1]) | (words[0] ^ words[2]) | (words[0] ^ words[3]) | (words[0] ^ words[4]);
-    if (((differences != 0 ? differences : words[0]) & 0x80808080) == 0) return true;
+    const bool is_fill = differences == 0 && words[0] >> 8 == (words[0] & 0xffffff);
+    if (((is_fill ? words[0] : differences) & 0x80808080) == 0) return true;
   }
   return false;
 }

@@ -1,0 +1,56 @@
+"""Runs `callcap split` on media whose addresses need more than the plain offer and answer of one hop."""
+
+import struct
+from pathlib import Path
+
+import pytest
+from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
+
+REPORT = struct.pack("!BBHI", 0x80, 201, 1, 0x1234)
+
+
+@pytest.mark.parametrize("attribute", ["a=rtcp-mux", "a=rtcp:6051", "a=rtcp:9 IN IP4 0.0.0.0"])
+@pytest.mark.parametrize("is_received", [True, False])
+@pytest.mark.parametrize("remote_port", [4001, 50123])
+def test_rtcp_with_its_own_ssrc_on_the_default_port(attribute: str, is_received: bool, remote_port: int,
+                                                    tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for start, call in (0, "a"), (30, "b"):
+        dialog = Dialog(capture, call, CALLER, SERVER, offer_lines="a=rtcp-mux\r\n")
+        dialog.send_invite(start, (CALLER, 4000))
+        dialog.send_message(start + 1, "INVITE", 200, (SERVER, 6000), sdp_lines=f"{attribute}\r\n")
+        dialog.send_message(start + 1.02, "ACK")
+        capture.send_audio(call, start + 1.1, start + 12, (CALLER, 4000), (SERVER, 6000))
+        ends = (CALLER, remote_port), (SERVER, 6001)
+        for time in 3, 8:
+            capture.send_udp(call, start + time, *ends[::1 if is_received else -1], REPORT[:-1] + call.encode())
+        dialog.send_bye(start + 12)
+    capture.assert_dumps(tmp_path, allow_gaps=remote_port != 4001)
+
+
+@pytest.mark.parametrize("is_from_callee", [False, True])
+@pytest.mark.parametrize("form", ["offer", "late_offer", "update", "retransmission"])
+def test_spiral_between_two_hosts_moves_its_ports(form: str, is_from_callee: bool, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    hops = [Dialog(capture, "a", *hosts, call_id="spiral", from_tag="from", to_tag="to")
+            for hosts in [(CALLER, SERVER), (SERVER, CALLER)] * 2]
+    hosts = CALLER, SERVER, SERVER, CALLER, CALLER, SERVER, SERVER, CALLEE
+    first, second = ([(host, port + 2 * index) for index, host in enumerate(hosts)] for port in (4000, 5000))
+    for index, hop in enumerate(hops):
+        hop.send_invite(index / 100, first[2 * index])
+        hop.send_message(1 - index / 100, "INVITE", 200, first[2 * index + 1])
+        hop.send_message(1.02 + index / 100, "ACK")
+        hop.send_bye(10.1 + index / 100)
+    capture.send_audio("a", 1.1, 5, *first)
+    step, method = -1 if is_from_callee else 1, "UPDATE" if form == "update" else "INVITE"
+    options = {"number": 2, "is_callee_transaction": is_from_callee}
+    for index, hop in enumerate(hops[::step]):
+        offer, answer = second[::step][2 * index:2 * index + 2]
+        for time in (5, 5.005, 5.045) if form == "retransmission" else (5,):
+            hop.send_message(time + index / 100, method, 0, None if form == "late_offer" else offer, **options)
+        hop.send_message(5.1 - index / 100, method, 200, answer, **options)
+        if method == "INVITE":
+            hop.branch += "ack"
+            hop.send_message(5.11 + index / 100, "ACK", 0, offer if form == "late_offer" else None, **options)
+    capture.send_audio("a", 5.2, 10, *second)
+    capture.assert_dumps(tmp_path)
