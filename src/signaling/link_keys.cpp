@@ -30,20 +30,6 @@ bool is_placeholder(std::string_view value) {
          (value.size() <= kMaxWordSize && value.find_first_of("123456789") == std::string_view::npos);
 }
 
-// True if `value` has a run of 8 letters and digits that includes a digit, unlike a name such as
-// "trunk-0042".
-bool is_generated(std::string_view value) {
-  constexpr size_t kMinRunSize = 8;
-  size_t run_size = 0;
-  bool has_digit = false;
-  for (const char character : value) {
-    run_size = absl::ascii_isalnum(character) ? run_size + 1 : 0;
-    has_digit = run_size != 0 && (has_digit || absl::ascii_isdigit(character));
-    if (has_digit && run_size >= kMinRunSize) return true;
-  }
-  return false;
-}
-
 class KeyExtractor {
  public:
   KeyExtractor(const TrackerState& state, const SipEvent& event) : state_(state), event_(event) {}
@@ -152,6 +138,18 @@ class KeyExtractor {
 };
 
 }  // namespace
+
+bool is_generated(std::string_view value) {
+  constexpr size_t kMinRunSize = 8;
+  size_t run_size = 0;
+  bool has_digit = false;
+  for (const char character : value) {
+    run_size = absl::ascii_isalnum(character) ? run_size + 1 : 0;
+    has_digit = run_size != 0 && (has_digit || absl::ascii_isdigit(character));
+    if (has_digit && run_size >= kMinRunSize) return true;
+  }
+  return false;
+}
 
 std::string_view get_rule_name(LinkRule rule) {
   static constexpr std::string_view kNames[] = {

@@ -8,6 +8,10 @@ namespace callcap::signaling {
 // Shorter identifiers can be equal by chance.
 inline constexpr size_t kMinIdentifierSize = 6;
 
+// True if `value` has a run of 8 letters and digits that includes a digit, unlike a name such as
+// "trunk-0042".
+bool is_generated(std::string_view value);
+
 // The `evidence` of the LinkRecord.
 std::string_view get_rule_name(LinkRule rule);
 

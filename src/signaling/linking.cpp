@@ -8,6 +8,7 @@
 #include "signaling/late_linking.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
+#include "signaling/outside_b2bua.h"
 #include "signaling/parent_search.h"
 #include "signaling/previous_calls.h"
 
@@ -304,6 +305,7 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
     report_unknown_dialog(state, leg);
     if (leg.ancestry.depth == 0) announce_replacing_leg(state, leg, keys.replaced_dialog, send_time);
   }
+  if (keys.replaced_dialog.empty()) link_returned_leg(state, leg, event, keys);
   if (const Leg* joined = find_named_dialog(state, keys.related_dialog))
     relate_legs(state, leg, *joined, "conference");
   for (const Leg* referrer : state.legs.get_link_index().find_legs(

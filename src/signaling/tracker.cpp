@@ -20,6 +20,7 @@
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
 #include "signaling/mgcp_handler.h"
+#include "signaling/outside_b2bua.h"
 #include "signaling/packet_history.h"
 #include "signaling/previous_calls.h"
 #include "signaling/refer_subscription.h"
@@ -74,6 +75,7 @@ class Tracker::Implementation : public MessageSink {
     if (!item.channel_keys().empty()) return channels_.add_remote_channels(item);
     if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
     evict_shed_legs(state_);
+    if (item.has_returned_invite()) return link_remote_returned_leg(state_, state_.get_node_id(sender), item);
     if (item.has_replacing_leg()) return link_replacing_leg(state_, state_.get_node_id(sender), item);
     const LegId id = from_proto(item.leg());
     Leg* reversed =

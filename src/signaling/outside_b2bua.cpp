@@ -1,0 +1,125 @@
+#include "signaling/outside_b2bua.h"
+
+#include "records/conversions.h"
+#include "records/links.h"
+#include "signaling/call_identity.h"
+#include "signaling/leg_lifetime.h"
+#include "signaling/leg_records.h"
+#include "signaling/linking.h"
+#include "signaling/parent_search.h"
+
+namespace callcap::signaling {
+namespace {
+
+// A Call-ID can be a constant, so the host and the numbers must confirm it. Stronger values come later.
+enum class ParentEvidence : uint8_t { kNone, kHost, kHostAndNumber, kBothNumbers };
+
+struct ParentCandidates {
+  ParentEvidence evidence = ParentEvidence::kNone;
+  std::vector<Leg*> legs;
+};
+
+ParentEvidence find_evidence(const TrackerState& state, const Leg& parent, const pb::ReturnedInvite& invite) {
+  using enum ParentEvidence;
+  const IpAddress source = decode_endpoint(invite.source()).address;
+  bool has_left_cluster = false, has_reached_source = false;
+  for (const Attempt& attempt : parent.attempts) {
+    const bool was_pending = attempt.is_pending() || attempt.end + kOrderingMargin > invite.send_time();
+    if (attempt.source_host != kThisNode || attempt.start > invite.send_time() + kMaxHepDelay ||
+        state.topology->find_owner(attempt.destination.address, attempt.start) ||
+        !(was_pending || (attempt.status / 100 == 2 && parent.is_active())))
+      continue;
+    has_left_cluster = true;
+    has_reached_source |= attempt.destination.address == source;
+  }
+  const bool has_same_caller = get_number_suffix(parent.from_number) == invite.from_suffix();
+  const bool has_same_callee = get_number_suffix(parent.to_number) == invite.to_suffix();
+  if (has_left_cluster && has_same_caller && has_same_callee) return kBothNumbers;
+  if (!has_reached_source) return kNone;
+  // A word such as "anonymous" is no number.
+  const bool has_common_number =
+      has_same_callee ||
+      (has_same_caller && invite.from_suffix().find_first_of("123456789") != std::string::npos);
+  const bool is_unique = is_generated(parent.call_id) && parent.previous_calls.empty() &&
+                         state.legs.get_alias_index().count_legs(parent.id.call_id_hash) == 1;
+  return has_common_number && is_unique ? kHostAndNumber : kHost;
+}
+
+// Returns the legs with the strongest evidence.
+ParentCandidates find_candidates(const TrackerState& state, const pb::ReturnedInvite& invite) {
+  ParentCandidates candidates;
+  for (const uint64_t key : invite.call_id_keys()) {
+    for (Leg* leg : state.legs.get_link_index().find_legs(key)) {
+      if (leg->id == from_proto(invite.leg()) || state.make_key(LinkRule::kCallId, leg->call_id) != key)
+        continue;
+      const ParentEvidence evidence = find_evidence(state, *leg, invite);
+      if (evidence > candidates.evidence) candidates = {evidence};
+      if (evidence == candidates.evidence && evidence != ParentEvidence::kNone)
+        candidates.legs.push_back(leg);
+    }
+  }
+  return candidates;
+}
+
+// The gaps are void in the call that `leg` joins later.
+void apply_candidates(TrackerState& state, Leg& leg, const ParentCandidates& candidates,
+                      Timestamp send_time) {
+  if (candidates.evidence > ParentEvidence::kHost && is_one_call(candidates.legs)) {
+    Leg& parent = *candidates.legs.front();
+    link_legs(state, leg, parent, get_rule_name(LinkRule::kParentHeader));
+    if (!std::exchange(parent.is_transit, true)) state.mark_changed(parent);
+    return commit_leg(state, parent);
+  }
+  constexpr std::string_view kMessage =
+      "a leg from outside the cluster names a Call-ID, but its numbers do not prove which call is its parent";
+  for (Leg* candidate : candidates.legs) {
+    if (candidate->admission != Admission::kShed)
+      publish_gap(state, *candidate, {send_time - kSecond, state.now + 1}, kUnlinkedLegReason, kMessage,
+                  leg.id);
+  }
+  publish_gap(state, leg, {send_time - kSecond, state.now + 1}, kUnlinkedLegReason, kMessage);
+}
+
+}  // namespace
+
+void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
+  if (event.hop.is_sent_locally() || event.hop.source.node != kNoNode || leg.ancestry.depth > 0) return;
+  pb::ReturnedInvite invite;
+  for (const LinkKey& key : keys.parent_keys) {
+    if ((key.rule == LinkRule::kCallIdSuffix || key.rule == LinkRule::kParentHeader) && !key.is_placeholder &&
+        key.key != state.make_key(LinkRule::kCallId, leg.call_id))
+      invite.add_call_id_keys(key.key);
+  }
+  if (invite.call_id_keys().empty()) return;
+  *invite.mutable_leg() = to_proto(leg.id);
+  invite.set_source(encode_endpoint(event.hop.source.endpoint));
+  invite.set_from_suffix(std::string(get_number_suffix(leg.from_number)));
+  invite.set_to_suffix(std::string(get_number_suffix(leg.to_number)));
+  invite.set_send_time(state.now - event.hop.copy_delay);
+  if (const ParentCandidates candidates = find_candidates(state, invite); !candidates.legs.empty())
+    apply_candidates(state, leg, candidates, invite.send_time());
+  if (leg.ancestry.depth > 0) return;
+  pb::SignalingItem item = make_peer_item(state, leg);
+  item.clear_leg();
+  *item.mutable_returned_invite() = std::move(invite);
+  broadcast_peer_item(state, std::move(item));
+}
+
+void link_remote_returned_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item) {
+  const pb::ReturnedInvite& invite = item.returned_invite();
+  if (!TimeRange{0, kMaxTimestamp - kMaxHepDelay}.contains(invite.send_time())) return;
+  ParentCandidates candidates = find_candidates(state, invite);
+  // A later call can have the Call-ID.
+  std::erase_if(candidates.legs,
+                [&](const Leg* leg) { return leg->call_start > item.time() + kOrderingMargin; });
+  if (candidates.legs.empty()) return;
+  Leg* leg = state.open_leg(from_proto(invite.leg()));
+  if (!leg) return;
+  if (!leg->has_sip) leg->last_signaling_time = state.now;
+  apply_peer_identity(state, *leg, sender, item);
+  apply_candidates(state, *leg, candidates, invite.send_time());
+  send_peer_item(state, sender, make_peer_item(state, *leg));
+  commit_leg(state, *leg);
+}
+
+}  // namespace callcap::signaling

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "proto/signaling.pb.h"
+#include "signaling/link_keys.h"
+
+// A B2BUA without a sniffer can return a call to any node, in a leg that names the Call-ID of its parent.
+namespace callcap::signaling {
+
+// Handles the first INVITE of `leg`. Asks all other nodes if this one does not have the parent.
+void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys);
+
+// Handles an item with a `returned_invite`.
+void link_remote_returned_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item);
+
+}  // namespace callcap::signaling
