@@ -15,6 +15,14 @@ constexpr size_t kTypicalRtpMapsSize = 63;
 
 uint16_t take_port(std::string_view& value) { return parse_number<uint16_t>(take_word(value)).value_or(0); }
 
+// Some senders end lines with a carriage return alone.
+std::string_view take_sdp_line(std::string_view& text) {
+  const auto end = std::ranges::find_if(text, [](char byte) { return byte == '\r' || byte == '\n'; });
+  const std::string_view line(text.begin(), end);
+  text.remove_prefix(std::min(line.size() + 1, text.size()));
+  return trim_space(line);
+}
+
 // Parses "IN IP4 <address>[/<TTL>]".
 std::optional<IpAddress> parse_connection(std::string_view value) {
   take_word(value);
@@ -125,10 +133,11 @@ bool SdpMedia::add_candidate(const IceCandidate& candidate) {
 SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
   SessionDescription description;
   SdpMedia session_defaults;
+  uint32_t connection_mask = 0;  // Has a bit for the "c=" line of the session, and then of each section.
   CandidateHosts hosts;
   std::array<uint16_t, kMaxSdpMediaCount> port_counts{};
   while (!text.empty()) {
-    const std::string_view line = take_line(text);
+    const std::string_view line = take_sdp_line(text);
     if (line.size() < 2 || line[1] != '=') continue;
     std::string_view value = line.substr(2);
     SdpMedia& current = description.media.empty() ? session_defaults : description.media.back();
@@ -138,6 +147,7 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
       const std::optional<IpAddress> address = parse_connection(value);
       current.rtp.address = address.value_or(IpAddress{});
       description.has_host_name |= !address;
+      connection_mask |= 1U << description.media.size();
     }
     if (line[0] == 'o') description.origin = value;
     if (line[0] != 'm') continue;
@@ -165,6 +175,11 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
     if (!hosts.local.contains(relayed.address) &&
         description.relayed_addresses.size() < kMaxIceCandidateCount)
       description.relayed_addresses.push_back(relayed);
+  }
+  for (size_t index = 0; index < description.media.size(); ++index) {
+    const SdpMedia& media = description.media[index];
+    description.lacks_address |= (connection_mask & (1 | 2U << index)) == 0 && media.rtp.port != 0 &&
+                                 media.ice_session_hash == 0 && media.transport != MediaTransport::kChannel;
   }
   return description;
 }

@@ -57,6 +57,7 @@ struct SessionDescription {
   std::vector<SdpMedia> media;
   std::vector<Endpoint> relayed_addresses;  // The "relay" candidates on hosts without a "host" candidate.
   bool has_host_name = false;               // A "c=" line has no IP address.
+  bool lacks_address = false;               // An enabled section has neither a "c=" line nor ICE.
   bool exceeds_limit = false;               // Sections or ICE candidates beyond their limit were ignored.
 };
 

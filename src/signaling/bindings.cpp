@@ -239,7 +239,8 @@ void update_bindings(TrackerState& state, Leg& leg, const HepOrigin& hep) {
 }
 
 void check_description(TrackerState& state, Leg& leg, const SessionDescription& description) {
-  if (description.has_host_name) state.open_gap(leg, OpenGap::Kind::kUnreadableSdp, state.now);
+  if (description.has_host_name || description.lacks_address)
+    state.open_gap(leg, OpenGap::Kind::kUnreadableSdp, state.now);
   if (description.exceeds_limit) state.open_gap(leg, OpenGap::Kind::kLimitExceeded, state.now);
 }
 

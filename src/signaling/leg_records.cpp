@@ -158,7 +158,7 @@ GapDescription describe_gap(OpenGap::Kind kind) {
       return {GapReason::kLimitExceeded, "too many control commands await a reply"};
     case OpenGap::Kind::kUnreadableSdp:
       return {GapReason::kUnreadableSdp,
-              "an SDP body is truncated, compressed, one of several or has a host name for its address, "
+              "an SDP body is truncated, compressed, one of several or has no IP address, "
               "which may hide media",
               true};
     case OpenGap::Kind::kUnknownAddress:

@@ -14,7 +14,7 @@ namespace {
 // A Call-ID can be a constant, so the host and the numbers must confirm it. Stronger values come later.
 enum class ParentEvidence : uint8_t { kNone, kHost, kHostAndNumber, kBothNumbers };
 
-struct ParentCandidates {
+struct NamedLegs {
   ParentEvidence evidence = ParentEvidence::kNone;
   std::vector<Leg*> legs;
 };
@@ -46,8 +46,8 @@ ParentEvidence find_evidence(const TrackerState& state, const Leg& parent, const
 }
 
 // Returns the legs with the strongest evidence.
-ParentCandidates find_candidates(const TrackerState& state, const pb::ReturnedInvite& invite) {
-  ParentCandidates candidates;
+NamedLegs find_candidates(const TrackerState& state, const pb::ReturnedInvite& invite) {
+  NamedLegs candidates;
   for (const uint64_t key : invite.call_id_keys()) {
     for (Leg* leg : state.legs.get_link_index().find_legs(key)) {
       if (leg->id == from_proto(invite.leg()) || state.make_key(LinkRule::kCallId, leg->call_id) != key)
@@ -62,8 +62,7 @@ ParentCandidates find_candidates(const TrackerState& state, const pb::ReturnedIn
 }
 
 // The gaps are void in the call that `leg` joins later.
-void apply_candidates(TrackerState& state, Leg& leg, const ParentCandidates& candidates,
-                      Timestamp send_time) {
+void apply_candidates(TrackerState& state, Leg& leg, const NamedLegs& candidates, Timestamp send_time) {
   if (candidates.evidence > ParentEvidence::kHost && is_one_call(candidates.legs)) {
     Leg& parent = *candidates.legs.front();
     link_legs(state, leg, parent, get_rule_name(LinkRule::kParentHeader));
@@ -96,7 +95,7 @@ void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, con
   invite.set_from_suffix(std::string(get_number_suffix(leg.from_number)));
   invite.set_to_suffix(std::string(get_number_suffix(leg.to_number)));
   invite.set_send_time(state.now - event.hop.copy_delay);
-  if (const ParentCandidates candidates = find_candidates(state, invite); !candidates.legs.empty())
+  if (const NamedLegs candidates = find_candidates(state, invite); !candidates.legs.empty())
     apply_candidates(state, leg, candidates, invite.send_time());
   if (leg.ancestry.depth > 0) return;
   pb::SignalingItem item = make_peer_item(state, leg);
@@ -108,7 +107,7 @@ void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, con
 void link_remote_returned_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item) {
   const pb::ReturnedInvite& invite = item.returned_invite();
   if (!TimeRange{0, kMaxTimestamp - kMaxHepDelay}.contains(invite.send_time())) return;
-  ParentCandidates candidates = find_candidates(state, invite);
+  NamedLegs candidates = find_candidates(state, invite);
   // A later call can have the Call-ID.
   std::erase_if(candidates.legs,
                 [&](const Leg* leg) { return leg->call_start > item.time() + kOrderingMargin; });

@@ -3,10 +3,13 @@
 import struct
 from pathlib import Path
 
+import labelled_capture
 import pytest
 from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
 
-REPORT = struct.pack("!BBHI", 0x80, 201, 1, 0x1234)
+
+def encode_receiver_report(ssrc: int, time: float) -> bytes:
+    return struct.pack("!BBH7I", 0x81, 201, 7, ssrc, 1, 0, round(time * 50), 0, 0, 0)
 
 
 @pytest.mark.parametrize("attribute", ["a=rtcp-mux", "a=rtcp:6051", "a=rtcp:9 IN IP4 0.0.0.0"])
@@ -23,9 +26,25 @@ def test_rtcp_with_its_own_ssrc_on_the_default_port(attribute: str, is_received:
         capture.send_audio(call, start + 1.1, start + 12, (CALLER, 4000), (SERVER, 6000))
         ends = (CALLER, remote_port), (SERVER, 6001)
         for time in 3, 8:
-            capture.send_udp(call, start + time, *ends[::1 if is_received else -1], REPORT[:-1] + call.encode())
+            report = encode_receiver_report(ord(call), time)
+            capture.send_udp(call, start + time, *ends[::1 if is_received else -1], report)
         dialog.send_bye(start + 12)
     capture.assert_dumps(tmp_path, allow_gaps=remote_port != 4001)
+
+
+@pytest.mark.parametrize(("old_text", "new_text", "has_gap"), [("\r\n", "\r", False), ("\r\n", "\n", False),
+                                                               ("\r\nc=", "\rc=", False), ("\nc=", "\ni=", True)])
+def test_malformed_sdp(old_text: str, new_text: str, has_gap: bool, tmp_path: Path,
+                       monkeypatch: pytest.MonkeyPatch) -> None:
+    format_sdp = labelled_capture.format_sdp
+    monkeypatch.setattr(labelled_capture, "format_sdp", lambda media: format_sdp(media).replace(old_text, new_text))
+    capture = LabelledCapture()
+    dialog = Dialog(capture, "a", CALLER, SERVER)
+    dialog.send_invite(0, (CALLER, 4000))
+    dialog.send_answer(1, (SERVER, 6000))
+    capture.send_audio("a", 1.1, 5, (CALLER, 4000), (SERVER, 6000))
+    dialog.send_bye(5)
+    capture.assert_dumps(tmp_path, allow_gaps=has_gap)
 
 
 @pytest.mark.parametrize("is_from_callee", [False, True])
