@@ -32,12 +32,13 @@ def test_rtcp_with_its_own_ssrc_on_the_default_port(attribute: str, is_received:
     capture.assert_dumps(tmp_path, allow_gaps=remote_port != 4001)
 
 
-@pytest.mark.parametrize(("old_text", "new_text", "has_gap"), [("\r\n", "\r", False), ("\r\n", "\n", False),
-                                                               ("\r\nc=", "\rc=", False), ("\nc=", "\ni=", True)])
+@pytest.mark.parametrize(("old_text", "new_text", "has_gap"), [
+    ("\r\n", "\r", False), ("\r\n", "\n", False), ("\r\nc=", "\rc=", False), ("\nc=", "\ni=", True)])
 def test_malformed_sdp(old_text: str, new_text: str, has_gap: bool, tmp_path: Path,
                        monkeypatch: pytest.MonkeyPatch) -> None:
     format_sdp = labelled_capture.format_sdp
-    monkeypatch.setattr(labelled_capture, "format_sdp", lambda media: format_sdp(media).replace(old_text, new_text))
+    monkeypatch.setattr(labelled_capture, "format_sdp",
+                        lambda media: format_sdp(media).replace(old_text, new_text))
     capture = LabelledCapture()
     dialog = Dialog(capture, "a", CALLER, SERVER)
     dialog.send_invite(0, (CALLER, 4000))
@@ -66,7 +67,8 @@ def test_spiral_between_two_hosts_moves_its_ports(form: str, is_from_callee: boo
     for index, hop in enumerate(hops[::step]):
         offer, answer = second[::step][2 * index:2 * index + 2]
         for time in (5, 5.005, 5.045) if form == "retransmission" else (5,):
-            hop.send_message(time + index / 100, method, 0, None if form == "late_offer" else offer, **options)
+            media = None if form == "late_offer" else offer
+            hop.send_message(time + index / 100, method, 0, media, **options)
         hop.send_message(5.1 - index / 100, method, 200, answer, **options)
         if method == "INVITE":
             hop.branch += "ack"

@@ -13,16 +13,18 @@ OTHER_NUMBERS = {"from_number": "13035550199", "to_number": "2001"}
 def send_dialog(dialog: Dialog, start: float, answer_time: float, port: int) -> None:
     dialog.send_invite(start, (dialog.caller, port))
     dialog.send_answer(answer_time, (dialog.callee, port))
-    dialog.capture.send_audio(dialog.call, answer_time + 0.1, start + 6, (dialog.caller, port), (dialog.callee, port))
+    endpoints = (dialog.caller, port), (dialog.callee, port)
+    dialog.capture.send_audio(dialog.call, answer_time + 0.1, start + 6, *endpoints)
     dialog.send_bye(start + 6)
 
 
 @pytest.mark.parametrize("node", [SERVER, RELAY])
 @pytest.mark.parametrize("first_answer_time", [0.02, 1.05])
 @pytest.mark.parametrize(("host", "numbers"), [(B2BUA, {}), (B2BUA, {"to_number": "2001"}), (CALLER, {})])
-@pytest.mark.parametrize("link", [{"invite_headers": "X-CID: a81f03c2d9e4\r\n"}, {"call_id": "a81f03c2d9e4-b2b_1"}])
-def test_returned_leg_joins_the_call(link: dict, host: str, numbers: dict, first_answer_time: float, node: str,
-                                     tmp_path: Path) -> None:
+@pytest.mark.parametrize("link",
+                         [{"invite_headers": "X-CID: a81f03c2d9e4\r\n"}, {"call_id": "a81f03c2d9e4-b2b_1"}])
+def test_returned_leg_joins_the_call(link: dict, host: str, numbers: dict, first_answer_time: float,
+                                     node: str, tmp_path: Path) -> None:
     capture = LabelledCapture()
     send_dialog(Dialog(capture, "a", SERVER, B2BUA, "a81f03c2d9e4"), 0, first_answer_time, 4000)
     send_dialog(Dialog(capture, "a", host, node, **link, **numbers), 0.1, 1, 4002)
@@ -30,8 +32,8 @@ def test_returned_leg_joins_the_call(link: dict, host: str, numbers: dict, first
 
 
 @pytest.mark.parametrize("node", [SERVER, RELAY])
-@pytest.mark.parametrize(("host", "start", "numbers", "has_gaps"),
-                         [(B2BUA, 0.1, OTHER_NUMBERS, True), (CALLER, 0.1, OTHER_NUMBERS, False), (B2BUA, 7, {}, False)])
+@pytest.mark.parametrize(("host", "start", "numbers", "has_gaps"), [
+    (B2BUA, 0.1, OTHER_NUMBERS, True), (CALLER, 0.1, OTHER_NUMBERS, False), (B2BUA, 7, {}, False)])
 def test_unconfirmed_call_id_links_nothing(host: str, start: float, numbers: dict, has_gaps: bool, node: str,
                                            tmp_path: Path) -> None:
     capture = LabelledCapture()
@@ -47,7 +49,8 @@ def test_unconfirmed_call_id_links_nothing(host: str, start: float, numbers: dic
 def test_numbers_select_among_calls_with_one_call_id(node: str, tmp_path: Path) -> None:
     capture = LabelledCapture()
     for index, (call, numbers) in enumerate([("a", {}), ("b", {"to_number": "2001"})]):
-        send_dialog(Dialog(capture, call, SERVER, B2BUA, "a81f03c2d9e4", **numbers), index / 100, 1.05, 4000 + 4 * index)
+        parent = Dialog(capture, call, SERVER, B2BUA, "a81f03c2d9e4", **numbers)
+        send_dialog(parent, index / 100, 1.05, 4000 + 4 * index)
         send_dialog(Dialog(capture, call, B2BUA, node, invite_headers="X-CID: a81f03c2d9e4\r\n", **numbers),
                     0.1 + index / 100, 1, 4002 + 4 * index)
     capture.assert_dumps(tmp_path)
