@@ -15,5 +15,9 @@ The first version compared the list with a block count from the writer. A writer
 **Cost.** One segment for each separate `keep`, in place of one per node and 10 minutes, and a new kind of catalog entry. A permanent segment is
 never wide, because the padding of a wide stripe can be as large as a block.
 
-**Still open.** The space stays if a failed `keep` left blocks that no record names (`NodeKnownIssueTest`), or if the deleting node failed directly
-after the tombstones.
+**Blocks without a record.** A `keep` that failed halfway left its copies, and so did the second of two concurrent ones. The first now lists them as deleted,
+and a deletion lists the blocks of all its call's records.
+
+**Still open.** The space stays if a crash or an index outage interrupts a `keep` between its blocks and its records (`NodeKnownIssueTest`), or a deletion
+directly after its tombstones. Only the absence of a record shows that such a block is unused, and lost index rows look the same. An owner in each segment's
+entry would be positive evidence of a deletion, but late records can divide a kept call into several that share its blocks, so one tombstone would not prove that no call needs them.

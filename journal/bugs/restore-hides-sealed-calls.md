@@ -11,4 +11,4 @@ In such a call, each expired fragment that only the backup had is a gap.
 
 **Tests.** `RaisedRetentionTest.RestoreHidesNoCallOfAnotherStandaloneNode` and `RestoreHidesNoCallThatHadExpiredOnlyOnTheBackupsReplica`.
 
-**Cost.** After a total loss, a raised retention and a restore, `not_found` reports the horizon of the new retention. A restore no longer waits 10 s.
+**Cost.** `not_found` [needed a horizon of its own](restore-overstates-retention.md). A restore no longer waits 10 s.

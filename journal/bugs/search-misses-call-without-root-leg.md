@@ -9,4 +9,4 @@ as the proxy's sniffer was away.
 
 **Test.** `CallIdentityTest.SearchFindsACallInProgressBeforeItsRootLegIsPublished`.
 
-**Cost.** The position changes when the root is published, so a search whose pages span that moment can list the call twice.
+**Cost.** The position changes when the root is published, which made a [paged search list the call twice](paged-search-lists-call-twice.md).

@@ -4,6 +4,7 @@
 
 #include "api/audit_log.h"
 #include "api/handlers.h"
+#include "cluster/deleted_blocks.h"
 #include "index/call_keeper.h"
 
 namespace callcap {
@@ -28,8 +29,14 @@ Task<Status> copy_and_keep_call(EventLoop& loop, IndexClient& index, StoreClient
                                 pb::Manifest manifest) {
   std::vector<pb::Record> records(manifest.fragments().begin(), manifest.fragments().end());
   std::erase_if(records, [](const pb::Record& record) { return record.fragment().is_kept(); });
-  CO_RETURN_IF_ERROR(co_await copy_blocks(loop, records, std::bind_front(&StoreClient::keep_block, &store)));
-  co_return co_await index.keep_call(manifest, std::move(records));
+  const Status status =
+      co_await copy_blocks(loop, records, std::bind_front(&StoreClient::keep_block, &store));
+  if (status.ok()) co_return co_await index.keep_call(manifest, std::move(records));
+  // No record will refer to the copies that succeeded.
+  BlockLocations blocks;
+  for (const pb::Record& record : records) add_kept_block(record.fragment(), blocks);
+  (co_await put_deleted_blocks(index, std::move(blocks))).IgnoreError();
+  co_return status;
 }
 
 ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest) {

@@ -10,7 +10,6 @@
 namespace callcap {
 namespace {
 
-constexpr char kKeyPrefix[] = "token/";
 constexpr char kAdminName[] = "admin";
 constexpr size_t kMaxNameSize = 64;
 constexpr size_t kScanPageSize = 500;
@@ -49,7 +48,7 @@ Task<StatusOr<pb::Token>> TokenStore::authenticate_secret(std::string secret) {
     token.set_scope(pb::Token::ADMIN);
     co_return token;
   }
-  const StatusOr<CatalogEntry> entry = co_await catalog_.get_entry(kKeyPrefix + hash);
+  const StatusOr<CatalogEntry> entry = co_await catalog_.get_entry(kTokenKeyPrefix + hash);
   if (!entry.ok() && !absl::IsNotFound(entry.status()))
     co_return add_context(entry.status(), "cannot verify the token");
   if (!entry.ok() || !token.ParseFromString(entry->value) || token.revoked_at() != 0) {
@@ -79,7 +78,7 @@ Task<StatusOr<std::string>> TokenStore::create_token(pb::Token token) {
         fmt::format("a token named \"{}\" exists: choose another name", token.name()));
   }
   const std::string secret = generate_token();
-  const std::string key = kKeyPrefix + hash_token(secret);
+  const std::string key = kTokenKeyPrefix + hash_token(secret);
   CO_RETURN_IF_ERROR(co_await catalog_.put_entry({key, kCreatedVersion, token.SerializeAsString()}));
   // Of two concurrent creations, at least one reads the other here.
   CO_ASSIGN_OR_RETURN(const std::vector<StoredToken> current, co_await load_tokens());
@@ -120,7 +119,7 @@ Task<StatusOr<std::vector<TokenStore::StoredToken>>> TokenStore::load_tokens() {
   while (true) {
     const std::string last_key = tokens.empty() ? "" : tokens.back().key;
     CO_ASSIGN_OR_RETURN(const auto entries,
-                        co_await catalog_.scan_entries(kKeyPrefix, last_key, kScanPageSize));
+                        co_await catalog_.scan_entries(kTokenKeyPrefix, last_key, kScanPageSize));
     for (const CatalogEntry& entry : entries) {
       tokens.push_back({entry.key, {}});
       if (!tokens.back().token.ParseFromString(entry.value))

@@ -9,6 +9,10 @@
 
 namespace callcap {
 
+inline constexpr char kTokenKeyPrefix[] = "token/";
+// A keep marker has no value. Its key names a Call-ID of a kept call, and store nodes preserve it.
+inline constexpr char kKeepMarkerKeyPrefix[] = "kept/";
+
 // Of two entries with one key, the one with the greater (version, value) wins.
 struct CatalogEntry {
   std::string key;

@@ -11,6 +11,11 @@ constexpr size_t kPageSize = 512;
 
 }  // namespace
 
+void add_kept_block(const pb::FragmentRecord& fragment, BlockLocations& blocks) {
+  if (fragment.is_kept() && fragment.location().size() > 0)
+    blocks.emplace(get_block_id(fragment.location()), fragment.location());
+}
+
 Task<Status> put_deleted_blocks(Catalog& catalog, BlockLocations blocks) {
   std::map<uint64_t, pb::DeletedBlocks> values;
   for (auto& [id, location] : blocks) {

@@ -18,6 +18,9 @@ struct DeletedBlocks {
   std::vector<std::string> keys;  // Of the entries that list them.
 };
 
+// Adds the block of `fragment` to `blocks` if it is permanent.
+void add_kept_block(const pb::FragmentRecord& fragment, BlockLocations& blocks);
+
 // Requires that no call refers to any of `blocks`.
 Task<Status> put_deleted_blocks(Catalog& catalog, BlockLocations blocks);
 // Returns the blocks by segment ID.

@@ -188,7 +188,13 @@ void EtcdMembership::update_view() {
   for (const std::string& key : std::exchange(changed_keys_, {})) {
     const EtcdEntry& entry = entries_[key];
     if (pb::ShardMap shard_map; key == kShardMapKey && shard_map.ParseFromString(entry.value)) {
-      if (shard_map.epoch() >= state.shard_map().epoch()) *state.mutable_shard_map() = std::move(shard_map);
+      const bool is_new_index =
+          state.shard_map().epoch() != 0 && shard_map.created_at() > state.shard_map().created_at();
+      // An index node may have the rows that its own map describes, and writes that map back.
+      if (shard_map.epoch() < state.shard_map().epoch() && (!is_new_index || local_node_.is_index()))
+        continue;
+      if (is_new_index) local_node_.set_index_restart_time(shard_map.created_at());
+      *state.mutable_shard_map() = std::move(shard_map);
     } else if (pb::NodeInfo node;
                key.starts_with(kNodePrefix) && entry.revision != 0 && node.ParseFromString(entry.value)) {
       pb::NodeInfo& known = nodes[node.name()];

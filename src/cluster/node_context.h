@@ -33,6 +33,7 @@ struct NodeContext {
   struct WriteMarks {
     Timestamp mark = 0;
     Timestamp unverified_mark = 0;
+    Timestamp previous_mark = 0;
 
     bool operator==(const WriteMarks&) const = default;
   };

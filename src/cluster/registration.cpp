@@ -15,6 +15,7 @@ constexpr Duration kAddressHistoryDuration = 7 * kDay;
 // Returns `current` with the counters of `stored`, advanced by what has changed.
 pb::NodeInfo count_changes(const pb::NodeInfo& stored, pb::NodeInfo current) {
   current.set_machine_generation(stored.machine_generation() + !is_same_machine(stored, current));
+  current.set_index_restart_time(std::max(stored.index_restart_time(), current.index_restart_time()));
   current.set_version(stored.version());
   if (current.SerializeAsString() != stored.SerializeAsString()) current.set_version(stored.version() + 1);
   return current;

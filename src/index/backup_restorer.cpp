@@ -108,6 +108,7 @@ Task<Status> BackupRestorer::restore_file(std::string path) {
     for (const TimeRange& times : lost_times.get_ranges()) {
       if (times.end > backup_time) backup_time = std::min(backup_time, times.start);
     }
+    if (has_later_horizon) restorations.push_back(make_restored_horizon_row(shard, horizon));
     if (backup_time != 0) restorations.push_back(make_restoration_row(shard, backup_time, start_time));
   }
   co_await write_rows(std::move(restorations));

@@ -122,7 +122,10 @@ pb::Record make_seal_record(const CallLeg& leg, const EvaluatedCall& call) {
   const pb::Manifest& manifest = call.manifest;
   pb::Record record = make_record(leg.id, "", leg.start);
   Timestamp last_start = leg.start;
+  std::string first_revision;
   for (const pb::Record* other : leg.records) {
+    if (other->seal().sealed_at() == manifest.sealed_at() && other->seal().published_at() == 0)
+      first_revision = std::max(first_revision, other->seal().revision());
     if (!other->has_leg_state() && !other->has_shed()) continue;
     record.set_time(std::min(record.time(), get_scope_time(*other)));
     last_start = std::max(last_start, get_scope_time(*other));
@@ -136,8 +139,9 @@ pb::Record make_seal_record(const CallLeg& leg, const EvaluatedCall& call) {
   if (call.late_publication) {
     seal.set_published_node_count(call.late_publication->node_count);
     seal.set_published_at(call.late_publication->time);
-    if (!leg.parent) seal.set_revision(manifest.revision());
   }
+  if (!leg.parent)
+    seal.set_revision(call.late_publication || call.is_newly_sealed ? manifest.revision() : first_revision);
   if (leg.parent) {
     *seal.mutable_parent() = to_proto(*leg.parent);
   } else {
@@ -299,10 +303,10 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
         call, result.end, table, sealed_at != 0 ? sealed_at : coverage.time, coverage.time);
     if (result.late_publication) last_write_time = std::max(last_write_time, result.late_publication->time);
   }
-  // A late publication has the time of the lookup that noticed it, which can be long after its writes.
+  // A seal or a late publication has the time of the read that noticed it, which follows its writes.
   const auto is_unchanged = [&] {
-    return sealed_at != 0 && result.late_publication && !call.find_refusal() &&
-           is_published_revision(call, *result.late_publication,
+    return sealed_at != 0 && !call.find_refusal() &&
+           is_published_revision(call, result.late_publication,
                                  build_manifest(call, result.end, table, sealed_at).revision());
   };
   const TimeRange write_times =
@@ -462,6 +466,8 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     if ((is_expired && !is_kept) || result.nodes.empty() || !has_call_evidence(call)) continue;
     result.has_seal_record = !call.get_records(pb::Record::kSeal).empty();
     remove_withdrawn_seals(call);
+    for (const pb::Record* record : call.get_records(pb::Record::kFragment))
+      add_kept_block(record->fragment(), result.kept_blocks);
     if (is_kept) list_unkept_records(call, result);
     if (is_expired) expire_unkept_fragments(call, arena);
     expire_restored_fragments(call, arena);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/deleted_blocks.h"
 #include "index/loss_answers.h"
 #include "index/quorum_client.h"
 #include "index/tombstones.h"
@@ -63,6 +64,7 @@ struct EvaluatedCall {
   // It has hidden records from after CoverageSnapshot::complete_until. They may belong to a later call with a
   // deleted LegId, whose INVITE is not indexed yet.
   bool awaits_erasure = false;
+  BlockLocations kept_blocks;  // Includes the duplicates that concurrent keeps wrote.
   // What a kept call has received since it was kept.
   std::vector<pb::Record> unkept_fragments;
   bool has_unkept_leg = false;  // Also if no KeepRecord has the present search entry.

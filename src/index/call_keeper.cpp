@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "index/loss_answers.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
 #include "records/block_id.h"
@@ -55,14 +56,17 @@ Task<Status> copy_blocks(EventLoop& loop, std::vector<pb::Record>& fragments, Bl
   co_return failure.ok() ? absence : failure;
 }
 
-std::vector<pb::Record> make_keep_records(const pb::Manifest& manifest) {
+Task<Status> write_keep_records(QuorumClient& quorum, const pb::Manifest& manifest) {
+  std::vector<pb::Row> markers;
   std::vector<pb::Record> records;
   for (const pb::ManifestLeg& leg : manifest.legs()) {
+    markers.push_back(make_catalog_row({.key = make_keep_marker_key(from_proto(leg.id())), .version = 1}));
     pb::KeepRecord& keep =
         *records.emplace_back(make_record(from_proto(leg.id()), "", leg.state().start())).mutable_keep();
     if (records.size() == 1) *keep.mutable_search_entry() = make_search_entry(manifest);
   }
-  return records;
+  CO_RETURN_IF_ERROR((co_await quorum.write_rows(std::move(markers))).error);
+  co_return co_await quorum.write_records(std::move(records));
 }
 
 void CallKeeper::start_keeping(const LegId& leg, const LegId& root, bool is_primary) {
@@ -89,8 +93,7 @@ Task<Status> CallKeeper::keep_late_records(LegId leg) {
   for (EvaluatedCall& call : calls) {
     status.Update(call.status);
     if (!call.awaits_keep()) continue;
-    if (call.has_unkept_leg)
-      CO_RETURN_IF_ERROR(co_await quorum_.write_records(make_keep_records(call.manifest)));
+    if (call.has_unkept_leg) CO_RETURN_IF_ERROR(co_await write_keep_records(quorum_, call.manifest));
     const Status copy_status = co_await copy_blocks(context_.loop, call.unkept_fragments,
                                                     std::bind_front(&CallKeeper::request_copy, this));
     // A block that has expired stays a gap.

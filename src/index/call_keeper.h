@@ -12,8 +12,8 @@ using BlockCopier = std::function<Task<StatusOr<pb::BlockLocation>>(pb::BlockLoc
 // the records whose block was not copied, and returns one of their errors, NotFound only if all are.
 Task<Status> copy_blocks(EventLoop& loop, std::vector<pb::Record>& fragments, BlockCopier copy_block);
 
-// Returns a KeepRecord for each leg of `manifest`.
-std::vector<pb::Record> make_keep_records(const pb::Manifest& manifest);
+// Writes a keep marker and then a KeepRecord for each leg of `manifest`.
+Task<Status> write_keep_records(QuorumClient& quorum, const pb::Manifest& manifest);
 
 // Exempts from retention the fragments and legs that reach a call after it was kept. Used on the event loop
 // only.

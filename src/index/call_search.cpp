@@ -12,31 +12,70 @@ constexpr size_t kMaxPageSize = 1000;
 // No further request is started for a page after this long.
 constexpr Duration kPageTimeout = kSecond;
 
-StatusOr<pb::SearchRequest> make_first_request(const SearchQuery& query, int quality_class) {
+// Bounds the size of a page token.
+constexpr size_t kMaxProvisionalPositionCount = 64;
+
+// A page token is the next position, followed by the positions at which earlier pages listed a call whose
+// root leg was not yet published. The root's position can be on a later page.
+struct PageToken {
+  std::string next_position;
+  std::vector<std::string> provisional_positions;
+};
+
+struct ResolvedCall {
+  CallSummary summary;
+  bool is_position_provisional = false;
+};
+
+StatusOr<PageToken> parse_page_token(const std::string& text) {
+  const std::string bytes = absl::HexStringToBytes(text);
+  if (bytes.size() % kSearchPositionSize != 0 || absl::BytesToHexString(bytes) != text)
+    return absl::InvalidArgumentError(fmt::format("page token \"{}\" is not from a search result", text));
+  PageToken token{.next_position = bytes.substr(0, kSearchPositionSize)};
+  for (size_t offset = kSearchPositionSize; offset < bytes.size(); offset += kSearchPositionSize)
+    token.provisional_positions.push_back(bytes.substr(offset, kSearchPositionSize));
+  return token;
+}
+
+std::string format_page_token(const PageToken& token) {
+  if (token.next_position.empty()) return "";
+  const std::span positions(token.provisional_positions);
+  std::string bytes = token.next_position;
+  for (const std::string& position : positions.last(std::min(positions.size(), kMaxProvisionalPositionCount)))
+    bytes += position;
+  return absl::BytesToHexString(bytes);
+}
+
+bool was_listed(const EvaluatedCall& call, const PageToken& token) {
+  return std::ranges::any_of(token.provisional_positions, [&](const std::string& position) {
+    const ManifestId listed = decode_search_position(position);
+    return std::ranges::any_of(call.legs, [&](const LegScope& leg) {
+      return leg.id == listed.leg && leg.scope.contains(listed.start);
+    });
+  });
+}
+
+StatusOr<pb::SearchRequest> make_first_request(const SearchQuery& query, int quality_class,
+                                               const PageToken& token) {
   pb::SearchRequest request;
   ASSIGN_OR_RETURN(*request.mutable_conditions(), make_search_conditions(query, quality_class));
   request.set_min_call_start(query.start_range.start);
   request.set_first_position(get_first_position_before(query.start_range.end));
   request.set_limit(std::clamp<size_t>(query.page_size, 1, kMaxPageSize));
-  if (query.page_token.empty()) return request;
-  const std::string position = absl::HexStringToBytes(query.page_token);
-  if (position.size() != kSearchPositionSize || absl::BytesToHexString(position) != query.page_token) {
-    return absl::InvalidArgumentError(
-        fmt::format("page token \"{}\" is not from a search result", query.page_token));
-  }
-  request.set_first_position(std::max(request.first_position(), position));
+  request.set_first_position(std::max(request.first_position(), token.next_position));
   return request;
 }
 
 // Drops the positions of child legs, and of calls that were deleted, expired or revised.
-Task<StatusOr<std::map<std::string, CallSummary>>> resolve_positions(ManifestReader& reader,
-                                                                     const pb::SearchResponse& response,
-                                                                     const SearchConditions& conditions) {
+Task<StatusOr<std::map<std::string, ResolvedCall>>> resolve_positions(ManifestReader& reader,
+                                                                      const pb::SearchResponse& response,
+                                                                      const SearchConditions& conditions,
+                                                                      const PageToken& token) {
   std::vector<LegId> legs;
   for (const std::string& position : response.positions())
     legs.push_back(decode_search_position(position).leg);
   CO_ASSIGN_OR_RETURN(const std::vector<EvaluatedCall> calls, co_await reader.read_calls(std::move(legs)));
-  std::map<std::string, CallSummary> summaries;
+  std::map<std::string, ResolvedCall> summaries;
   for (const EvaluatedCall& call : calls) {
     if (absl::IsResourceExhausted(call.status)) continue;
     CO_RETURN_IF_ERROR(call.status);
@@ -46,9 +85,10 @@ Task<StatusOr<std::map<std::string, CallSummary>>> resolve_positions(ManifestRea
     const Timestamp start = has_search_entry ? call.manifest.start() : call.legs[index].start;
     const std::string position = encode_search_position({start, call.legs[index].id});
     if (std::binary_search(response.positions().begin(), response.positions().end(), position) &&
-        matches_conditions(join_terms(make_search_entry(call.manifest)), conditions)) {
-      summaries[position] = make_call_summary(call.manifest);
-      summaries[position].start = start;
+        matches_conditions(join_terms(make_search_entry(call.manifest)), conditions) &&
+        !was_listed(call, token)) {
+      summaries[position] = {make_call_summary(call.manifest), call.search_leg_index != 0};
+      summaries[position].summary.start = start;
     }
   }
   co_return summaries;
@@ -56,23 +96,27 @@ Task<StatusOr<std::map<std::string, CallSummary>>> resolve_positions(ManifestRea
 
 Task<StatusOr<SearchPage>> find_newest_calls(EventLoop& loop, QuorumClient& quorum, ManifestReader& reader,
                                              const SearchQuery& query, int quality_class) {
-  CO_ASSIGN_OR_RETURN(pb::SearchRequest request, make_first_request(query, quality_class));
+  CO_ASSIGN_OR_RETURN(PageToken token, parse_page_token(query.page_token));
+  CO_ASSIGN_OR_RETURN(pb::SearchRequest request, make_first_request(query, quality_class, token));
   const Timestamp deadline = loop.get_monotonic_time() + kPageTimeout;
   SearchPage page;
   do {
     CO_ASSIGN_OR_RETURN(const pb::SearchResponse response, co_await quorum.search_calls(request));
-    CO_ASSIGN_OR_RETURN(auto summaries, co_await resolve_positions(reader, response, request.conditions()));
+    CO_ASSIGN_OR_RETURN(auto summaries,
+                        co_await resolve_positions(reader, response, request.conditions(), token));
     request.set_first_position(response.next_position());
-    for (auto& [position, summary] : summaries) {
+    for (auto& [position, call] : summaries) {
       if (page.calls.size() == request.limit()) {
         request.set_first_position(position);
         break;
       }
-      page.calls.push_back(std::move(summary));
+      if (call.is_position_provisional) token.provisional_positions.push_back(position);
+      page.calls.push_back(std::move(call.summary));
     }
   } while (!request.first_position().empty() && page.calls.size() < request.limit() &&
            loop.get_monotonic_time() < deadline);
-  page.next_page_token = absl::BytesToHexString(request.first_position());
+  token.next_position = request.first_position();
+  page.next_page_token = format_page_token(token);
   co_return page;
 }
 

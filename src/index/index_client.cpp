@@ -8,6 +8,7 @@
 #include "index/call_keeper.h"
 #include "index/call_search.h"
 #include "index/loss_answers.h"
+#include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
 #include "manifest/withheld_packets.h"
@@ -65,12 +66,7 @@ bool has_call_id(const pb::Manifest& manifest, const std::string& call_id) {
 
 BlockLocations list_kept_blocks(const std::vector<EvaluatedCall>& calls) {
   BlockLocations blocks;
-  for (const EvaluatedCall& call : calls) {
-    for (const pb::Record& record : call.manifest.fragments()) {
-      if (record.fragment().is_kept() && record.fragment().location().size() > 0)
-        blocks.emplace(get_block_id(record.fragment().location()), record.fragment().location());
-    }
-  }
+  for (const EvaluatedCall& call : calls) blocks.insert(call.kept_blocks.begin(), call.kept_blocks.end());
   return blocks;
 }
 
@@ -137,6 +133,7 @@ class QuorumIndexClient : public IndexClient {
       range.start = page.next_key;
       retention_start = std::max(retention_start, page.retention_horizon);
     }
+    CO_ASSIGN_OR_RETURN(const Timestamp backup_horizon, co_await read_backup_horizon());
     const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
     co_return co_await run_in_worker(context_.loop, WorkerPool::kQuery, [&] {
       const uint32_t timeline = context_.clock.get_timeline();
@@ -147,7 +144,7 @@ class QuorumIndexClient : public IndexClient {
       std::vector<NodeCoverage> summaries;
       for (const auto& [node, history] : table) {
         summaries.push_back(summarize_coverage(table, node, std::max(start, retention_start)));
-        summaries.back().retention_horizon = retention_start;
+        summaries.back().retention_horizon = std::max(retention_start, backup_horizon);
       }
       return summaries;
     });
@@ -156,7 +153,7 @@ class QuorumIndexClient : public IndexClient {
   Task<Status> keep_call(pb::Manifest manifest, std::vector<pb::Record> kept_fragments) override {
     for (pb::Record& record : kept_fragments) record.mutable_fragment()->set_is_kept(true);
     CO_RETURN_IF_ERROR(co_await quorum_.write_records(std::move(kept_fragments)));
-    co_return co_await quorum_.write_records(make_keep_records(manifest));
+    co_return co_await write_keep_records(quorum_, manifest);
   }
 
   Task<Status> delete_call(pb::Manifest manifest) override {
@@ -183,12 +180,7 @@ class QuorumIndexClient : public IndexClient {
   }
 
   Task<Status> put_entry(CatalogEntry entry) override {
-    pb::CatalogValue value;
-    value.set_version(entry.version);
-    value.set_value(std::move(entry.value));
-    value.set_expires_at(entry.expires_at);
-    std::vector<pb::Row> rows = {make_row(make_catalog_key(entry.key), "")};
-    append_value(*rows.front().mutable_values(), value.SerializeAsString());
+    std::vector<pb::Row> rows = {make_catalog_row(std::move(entry))};
     co_return (co_await quorum_.write_rows(std::move(rows))).error;
   }
 
@@ -225,6 +217,15 @@ class QuorumIndexClient : public IndexClient {
   }
 
  private:
+  // A restore writes it to every shard.
+  Task<StatusOr<Timestamp>> read_backup_horizon() {
+    const ShardMask shard_bit = quorum_.choose_available_shard();
+    const std::string key = make_loss_key(std::countr_zero(shard_bit));
+    RowSet rows = co_await quorum_.read_range(make_prefix_range(key), shard_bit, 1);
+    CO_RETURN_IF_ERROR(rows.failures.error);
+    co_return find_backup_horizon(rows.rows[key].values, context_.clock.get_time());
+  }
+
   Task<Status> release_kept_blocks(const std::vector<EvaluatedCall>& deleted_calls) {
     BlockLocations blocks = list_kept_blocks(deleted_calls);
     if (blocks.empty()) co_return absl::OkStatus();

@@ -18,17 +18,6 @@ constexpr size_t kMaxFrameHeaderSize = 14;
 constexpr uint32_t kChecksumSeed = 1;
 constexpr const char* kEndPath = "index/acknowledged_end";
 
-std::string get_path(Timestamp file_id) { return fmt::format("{}/{:020}", Journal::kDirectory, file_id); }
-
-StatusOr<std::vector<Timestamp>> list_file_ids(Disk& disk) {
-  ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list_files(Journal::kDirectory));
-  std::vector<Timestamp> file_ids;
-  for (const std::string& name : names) {
-    if (Timestamp file_id = 0; absl::SimpleAtoi(name, &file_id)) file_ids.push_back(file_id);
-  }
-  return file_ids;
-}
-
 bool is_header(std::string_view batch) {
   constexpr char kPreviousFileIdTag = 0x18;
   return batch.starts_with(kPreviousFileIdTag);
@@ -79,8 +68,21 @@ size_t read_frames(ByteView frames, const std::function<void(std::string_view, b
   return intact_size;
 }
 
+std::string Journal::get_path(Timestamp file_id) const {
+  return fmt::format("{}/{:020}", directory_, file_id);
+}
+
+StatusOr<std::vector<Timestamp>> Journal::list_file_ids() const {
+  ASSIGN_OR_RETURN(const std::vector<std::string> names, disk_.list_files(directory_));
+  std::vector<Timestamp> file_ids;
+  for (const std::string& name : names) {
+    if (Timestamp file_id = 0; absl::SimpleAtoi(name, &file_id)) file_ids.push_back(file_id);
+  }
+  return file_ids;
+}
+
 Status Journal::open_journal() {
-  ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids(disk_));
+  ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids());
   if (!file_ids.empty()) file_id_ = file_ids.back();
   if (!records_end_) return absl::OkStatus();
   ASSIGN_OR_RETURN(const End end, read_end());
@@ -115,7 +117,7 @@ Status Journal::write_end() {
 StatusOr<Journal::Damage> Journal::replay_files(Timestamp first_required_id, Timestamp last_file_id,
                                                 End known_end, const BatchHandler& handler) {
   Damage damage;
-  ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids(disk_));
+  ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids());
   const auto add_corruption = [&](Timestamp first_id, Timestamp last_id) {
     damage.corrupt_times.add_range({first_id, last_id + kMaxFileAge});
     damage.first_file_id = std::min(damage.first_file_id, first_id);
@@ -186,7 +188,7 @@ Journal::End Journal::get_durable_end() const {
 }
 
 Status Journal::remove_files_before(Timestamp file_id) {
-  ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids(disk_));
+  ASSIGN_OR_RETURN(const std::vector<Timestamp> file_ids, list_file_ids());
   for (const Timestamp existing_id : file_ids) {
     if (existing_id < file_id) RETURN_IF_ERROR(disk_.remove_file(get_path(existing_id)));
   }

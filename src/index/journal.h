@@ -34,7 +34,8 @@ class Journal {
 
   // With `records_end`, each append also syncs the journal's end to another file, which reveals damage to the
   // newest batches. A replica with peers does not need that second sync.
-  explicit Journal(Disk& disk, bool records_end = false) : disk_(disk), records_end_(records_end) {}
+  explicit Journal(Disk& disk, bool records_end = false, const char* directory = kDirectory)
+      : disk_(disk), records_end_(records_end), directory_(directory) {}
 
   // Call it first. Later batches go to new files.
   Status open_journal();
@@ -51,12 +52,15 @@ class Journal {
   Status remove_files_before(Timestamp file_id);
 
  private:
+  std::string get_path(Timestamp file_id) const;
+  StatusOr<std::vector<Timestamp>> list_file_ids() const;
   // Returns file_id 0 if no end is recorded, or if the record is torn.
   StatusOr<End> read_end();
   Status write_end();
 
   Disk& disk_;
   const bool records_end_;
+  const char* const directory_;
   End opened_end_;  // As recorded before open_journal.
   std::shared_ptr<File> end_file_;
   std::shared_ptr<File> file_;

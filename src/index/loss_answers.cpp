@@ -38,10 +38,13 @@ bool may_have_lost_rows(const RowSet& legs, TimeRange write_times, const Call& c
          std::ranges::any_of(call.get_records(pb::Record::kLink), links_to_loss);
 }
 
-bool is_published_revision(const Call& call, const LatePublication& publication, std::string_view revision) {
+bool is_published_revision(const Call& call, const std::optional<LatePublication>& publication,
+                           std::string_view revision) {
   return std::ranges::any_of(call.get_records(pb::Record::kSeal), [&](const pb::Record* record) {
-    return record->seal().published_node_count() >= publication.node_count &&
-           record->seal().revision() == revision;
+    const pb::SealRecord& seal = record->seal();
+    return seal.revision() == revision &&
+           (publication ? seal.published_at() != 0 && seal.published_node_count() >= publication->node_count
+                        : seal.published_at() == 0);
   });
 }
 
@@ -56,6 +59,10 @@ void add_row_loss_gap(Call& call, google::protobuf::Arena& arena) {
   call.legs.front().records.push_back(&record);
 }
 
+std::string make_keep_marker_key(const LegId& leg) {
+  return fmt::format("{}{:016x}", kKeepMarkerKeyPrefix, leg.call_id_hash);
+}
+
 Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::string identifier) {
   const std::optional<ManifestId> id = parse_manifest_id(identifier);
   const LegId leg = id ? id->leg : LegId{hash_call_id(identifier, context.hash_key)};
@@ -63,8 +70,15 @@ Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::st
   RowSet rows = co_await quorum.read_keys(keys);
   CO_RETURN_IF_ERROR(rows.failures.error);
   const Timestamp horizon = std::max(context.get_retention_horizon(), rows.retention_horizon);
-  const RangeSet lost_times = rows.rows[keys[0]].lost_times.get_intersection({horizon, kMaxTimestamp});
+  const RangeSet lost_times = rows.rows[keys[0]].lost_times;
   if (lost_times.is_empty()) co_return absl::OkStatus();
+  const RangeSet retained_times = lost_times.get_intersection({horizon, kMaxTimestamp});
+  if (retained_times.is_empty()) {
+    const std::vector<std::string> marker_keys = {make_catalog_key(make_keep_marker_key(leg))};
+    rows = co_await quorum.read_keys(marker_keys);
+    CO_RETURN_IF_ERROR(rows.failures.error);
+    if (rows.rows[marker_keys[0]].values.empty()) co_return absl::OkStatus();
+  }
 
   const KeyRange range = make_prefix_range(id ? keys[0] : make_call_id_prefix(leg.call_id_hash));
   rows = co_await quorum.read_range(range, get_leg_shard(leg), kMaxTagCount);
@@ -72,10 +86,17 @@ Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::st
   for (const auto& [key, row] : rows.rows) {
     if (contains_fact(row.values, {pb::Record::kDeletion})) co_return absl::OkStatus();
   }
-  co_return absl::UnavailableError(fmt::format(
-      "the index has no such call, but may have lost calls from between {} and {}; see the alert "
-      "index_rows_lost",
-      format_time(lost_times.get_ranges().front().start), format_time(lost_times.get_ranges().back().end)));
+  if (retained_times.is_empty()) {
+    co_return absl::UnavailableError(fmt::format(
+        "a call with this Call-ID was kept, but the index has lost rows from before {}; restore a "
+        "backup of the index",
+        format_time(lost_times.get_ranges().back().end)));
+  }
+  co_return absl::UnavailableError(
+      fmt::format("the index has no such call, but may have lost calls from between {} and {}; see the alert "
+                  "index_rows_lost",
+                  format_time(retained_times.get_ranges().front().start),
+                  format_time(retained_times.get_ranges().back().end)));
 }
 
 }  // namespace callcap

@@ -20,10 +20,15 @@ std::optional<LatePublication> find_late_publication(const Call& call, const Cal
 
 // True if a leg of `call`, or one that it links to, may lack records that were written during `write_times`.
 bool may_have_lost_rows(const RowSet& legs, TimeRange write_times, const Call& call);
-// True if a seal shows that the call had `revision` after `publication`, so that none of those records is
-// lost.
-bool is_published_revision(const Call& call, const LatePublication& publication, std::string_view revision);
+// True if a seal shows that the call had `revision` after `publication`, or without one when it was sealed
+// with all its coverage. None of those records is then lost.
+bool is_published_revision(const Call& call, const std::optional<LatePublication>& publication,
+                           std::string_view revision);
 void add_row_loss_gap(Call& call, google::protobuf::Arena& arena);
+
+// The catalog key that shows, also after the loss of its rows, that a call with the Call-ID of `leg` was
+// kept.
+std::string make_keep_marker_key(const LegId& leg);
 
 // For a lookup of `identifier` that found no call. Returns Unavailable if the index may have lost one.
 Task<Status> confirm_absence(NodeContext& context, QuorumClient& quorum, std::string identifier);

@@ -92,6 +92,7 @@ Task<Status> PeerRepair::run_round(ShardMask former_shards) {
   if (pending_shards != 0) {
     peer_progress_ = buffered.progress();
     if (!buffered.has_progress()) peer_progress_.set_initialized_shards(kAllShards);
+    peer_write_mark_ = buffered.state().write_mark();
     peer_progress_time_ = start_time;
   }
   advance_complete_times(*changes);

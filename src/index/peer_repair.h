@@ -27,8 +27,9 @@ class PeerRepair {
   // The shards with lost rows for which the replica has everything that the peer, a former replica, has.
   ShardMask get_recovered_shards() const { return recovered_shards_ & cursor_.shards(); }
   void clear_recovered_shards() { recovered_shards_ = 0; }
-  // The peer's progress when its write buffer was last compared, and the monotonic start of that round.
+  // The peer's state when its write buffer was last compared, and the monotonic start of that round.
   const pb::RepairProgress& get_peer_progress() const { return peer_progress_; }
+  Timestamp get_peer_write_mark() const { return peer_write_mark_; }
   Timestamp get_peer_progress_time() const { return peer_progress_time_; }
   // The monotonic time at which the last successful round ended.
   Timestamp get_last_round_time() const { return last_round_time_; }
@@ -63,6 +64,7 @@ class PeerRepair {
   ShardMask authoritative_shards_ = 0;
   ShardMask recovered_shards_ = 0;
   pb::RepairProgress peer_progress_;
+  Timestamp peer_write_mark_ = 0;
   Timestamp peer_progress_time_ = 0;
   Timestamp last_round_time_;
   size_t window_row_count_ = 256;  // The rows that are requested at once.

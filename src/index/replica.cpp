@@ -74,6 +74,15 @@ Task<> Replica::open_replica() {
   write_mark_ = rows_.get_replayed_write_mark();
   matches_resident_mark_ = resident_mark_ && *resident_mark_ != 0 && *resident_mark_ <= write_mark_;
   unverified_mark_ = std::max(write_mark_ + 1, context_.clock.get_time());
+  // The first shard map has only nodes that answer requests, so tables that were created later replace
+  // others.
+  if (get_layout()->map.epoch() == 0 && progress_.initialized_shards() == 0) {
+    progress_.set_precedes_shard_map(true);
+    co_await retry_until_success([this, progress = progress_] {
+      const Status status = rows_.save_progress(progress);
+      return status.ok() ? store_.sync_data() : status;
+    });
+  }
   check_corruption(co_await run_salvage_step());
   co_await record_journal_losses();
   register_query_handlers();
@@ -263,6 +272,7 @@ void Replica::add_current_shards(ShardMask shards) {
   last_copy_time_ = context_.loop.get_monotonic_time();
   current_shards_ |= shards & assigned_shards_;
   progress_.set_initialized_shards(progress_.initialized_shards() | current_shards_);
+  if (current_shards_ == assigned_shards_) progress_.set_precedes_shard_map(false);
 }
 
 // A saved horizon in the future is from before a step back of cluster time.
@@ -331,6 +341,7 @@ Task<> Replica::commit_batches() {
     std::vector<std::string> batches = std::exchange(queued_batches_, {});
     pb::RowBatch mark;
     mark.set_write_mark(get_next_write_mark());
+    mark.set_retention_horizon(progress_.saved_retention_horizon());
     if (mark.write_mark() != 0) batches.push_back(mark.SerializeAsString());
     const Future<Status> commit = std::exchange(next_commit_, Future<Status>(context_.loop));
     written_byte_count_ += std::exchange(queued_size_, 0);

@@ -47,6 +47,8 @@ Task<> Replication::follow_peers() {
     update_recoveries();
     co_await update_shard_map();
     update_shard_states();
+    co_await check_rollbacks();
+    co_await record_previous_index_loss();
     co_await record_losses();
     co_await sleep_until_poll();
   }
@@ -217,21 +219,75 @@ bool Replication::has_caught_up(size_t shard, const pb::ShardReplicas& replicas)
   return is_disk_latest(unreachable_nodes.front());
 }
 
+// The local replica is first.
+std::vector<ReplicaDisk> Replication::list_disks(size_t shard) const {
+  const ShardMask shard_bit = get_shard_bit(shard);
+  const Timestamp now = context_.clock.get_time();
+  std::vector<ReplicaDisk> disks = {
+      {context_.name, replica_.get_progress(), false, replica_.get_write_mark(), now}};
+  for (const auto layout = replica_.get_layout();
+       const std::string& name : layout->map.shards(shard).nodes()) {
+    if (name == context_.name) continue;
+    const PeerRepair& repair = peers_.at(name).repair;
+    ReplicaDisk& disk = disks.emplace_back(ReplicaDisk{name});
+    if (!(repair.get_synchronized_shards() & shard_bit)) continue;
+    disk.progress = repair.get_peer_progress();
+    disk.is_authoritative = repair.get_authoritative_shards() & shard_bit;
+    if (disk.is_authoritative) disk.progress.set_initialized_shards(shard_bit);
+    disk.write_mark = repair.get_peer_write_mark();
+    disk.observed_at = now - (context_.loop.get_monotonic_time() - repair.get_peer_progress_time());
+  }
+  return disks;
+}
+
+// Beside a peer that may return, this replica counts only with proof that its own disk is the latest.
+bool Replication::needs_rollback_check(size_t shard) const {
+  const std::vector<ReplicaDisk> disks = list_disks(shard);
+  const auto may_return = [this](const ReplicaDisk& disk) {
+    return disk.observed_at == 0 && !is_decommissioned(disk.node);
+  };
+  return !(checked_shards_ & get_shard_bit(shard)) && std::ranges::none_of(disks, may_return) &&
+         may_hide_rollback(shard, disks);
+}
+
+Task<> Replication::check_rollbacks() {
+  const ShardMask shards = unchecked_shards_;
+  if (shards == 0) co_return;
+  std::map<size_t, std::vector<ReplicaDisk>> disks;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    if (shards & get_shard_bit(shard)) disks[shard] = list_disks(shard);
+  }
+  auto check = std::make_unique<RollbackCheck>(context_, replica_, std::move(disks));
+  if (!(co_await check->run_round()).ok()) co_return;
+  context_.loop.spawn_task(complete_rollback_check(context_.loop, std::move(check)));
+  checked_shards_ |= shards;
+  update_shard_states();
+}
+
+// If etcd was lost too, only the nodes that had cached the previous shard map know of an earlier index.
+Task<> Replication::record_previous_index_loss() {
+  const Timestamp created_at = replica_.get_layout()->map.created_at();
+  const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
+  if (created_at == recorded_index_restart_time_ || created_at == 0 ||
+      std::ranges::count(view->get_nodes(), created_at, &pb::NodeInfo::index_restart_time) == 0)
+    co_return;
+  pb::RowBatch batch;
+  for (size_t shard = 0; shard < kShardCount; ++shard) {
+    if (replica_.get_assigned_shards() & get_shard_bit(shard))
+      *batch.add_rows() = make_loss_row(shard, RangeSet(get_shard_positions(shard)), {0, created_at});
+  }
+  const std::vector<std::string> batches = {batch.SerializeAsString()};
+  if ((co_await replica_.write_batches(batches)).ok()) recorded_index_restart_time_ = created_at;
+}
+
 std::vector<pb::Row> Replication::find_losses(size_t shard) const {
   const ShardMask shard_bit = get_shard_bit(shard);
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
-  std::vector<pb::RepairProgress> replicas = {replica_.get_progress()};
+  std::vector<pb::RepairProgress> replicas;
   size_t dead_peer_count = 0;
-  for (const std::string& name : layout->map.shards(shard).nodes()) {
-    if (name == context_.name) continue;
-    const PeerRepair& repair = peers_.at(name).repair;
-    pb::RepairProgress& progress = replicas.emplace_back();
-    if (repair.get_synchronized_shards() & shard_bit) {
-      progress = repair.get_peer_progress();
-    } else {
-      ++dead_peer_count;
-    }
-    if (repair.get_authoritative_shards() & shard_bit) progress.set_initialized_shards(shard_bit);
+  for (ReplicaDisk& disk : list_disks(shard)) {
+    replicas.push_back(std::move(disk.progress));
+    dead_peer_count += disk.observed_at == 0;
   }
   const Timestamp now = context_.clock.get_time();
   const RangeSet all_positions(get_shard_positions(shard));
@@ -240,8 +296,8 @@ std::vector<pb::Row> Replication::find_losses(size_t shard) const {
     return {make_loss_row(shard, all_positions, {0, now})};
   // No witness refutes the disk of a node that got the shard by a move.
   const bool may_replace_dead_node = dead_peer_count > 0 && layout->map.epoch() > 1;
-  const bool is_new_shard = has_queried_witnesses_ && !verification_->is_refuted() &&
-                            !may_replace_dead_node &&
+  const bool is_new_shard = replicas[0].precedes_shard_map() && has_queried_witnesses_ &&
+                            !verification_->is_refuted() && !may_replace_dead_node &&
                             std::ranges::none_of(replicas, [&](const pb::RepairProgress& progress) {
                               return (progress.initialized_shards() | progress.copied_shards()) & shard_bit;
                             });
@@ -304,12 +360,16 @@ bool Replication::is_disk_latest(const std::string& unreachable_node) const {
 void Replication::update_shard_states() {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   const std::map<size_t, Timestamp> detection_times = std::exchange(loss_detection_times_, {});
+  unchecked_shards_ = 0;
+  checked_shards_ &= replica_.get_assigned_shards() & ~replica_.get_current_shards();
   if (layout->map.epoch() == 0 || replica_.is_salvaging()) return;
   for (size_t shard = 0; shard < kShardCount; ++shard) {
     const ShardMask pending =
         get_shard_bit(shard) & replica_.get_assigned_shards() & ~replica_.get_current_shards();
     if (pending == 0 || !has_caught_up(shard, layout->map.shards(shard))) continue;
-    if (find_losses(shard).empty()) {
+    if (needs_rollback_check(shard)) {
+      unchecked_shards_ |= pending;
+    } else if (find_losses(shard).empty()) {
       replica_.add_current_shards(pending);
     } else {
       loss_detection_times_[shard] =
@@ -345,8 +405,9 @@ Task<> Replication::update_shard_map() {
   if (layout->map.epoch() == 0 && std::ranges::any_of(peers_, is_first_answer_due)) co_return;
   const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
   if (std::tie(layout, view, reports) == inputs_without_moves_) co_return;
-  const std::optional<pb::ShardMap> map =
+  std::optional<pb::ShardMap> map =
       plan_shard_map(*layout, *view, reports, context_.is_standalone ? 1 : kReplicaCount);
+  if (map && layout->map.epoch() == 0) map->set_created_at(context_.clock.get_time());
   if (!map) inputs_without_moves_ = {layout, view, reports};
   if (!map || !(co_await context_.membership.update_shard_map(*map)).ok()) co_return;
   replica_.update_layout(*map);

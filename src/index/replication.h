@@ -1,6 +1,7 @@
 #pragma once
 
 #include "index/peer_repair.h"
+#include "index/rollback_check.h"
 #include "index/shard_planner.h"
 #include "index/write_marks.h"
 
@@ -38,9 +39,15 @@ class Replication {
   void update_recoveries();
   Task<> verify_disk();
   bool has_caught_up(size_t shard, const pb::ShardReplicas& replicas) const;
-  // Returns the loss rows that a shard needs before it counts. Requires has_caught_up.
+  // These three require has_caught_up.
+  std::vector<ReplicaDisk> list_disks(size_t shard) const;
+  bool needs_rollback_check(size_t shard) const;
+  // Returns the loss rows that a shard needs before it counts.
   std::vector<pb::Row> find_losses(size_t shard) const;
   bool is_loss_confirmed(size_t shard, Timestamp detection_time) const;
+  // Must directly follow update_shard_states.
+  Task<> check_rollbacks();
+  Task<> record_previous_index_loss();
   Task<> record_losses();
   bool has_copied_from_predecessor(ShardMask shard) const;
   bool is_disk_latest(const std::string& unreachable_node) const;
@@ -55,6 +62,11 @@ class Replication {
   // The shards that have caught up except for record_losses, with the monotonic time since when.
   std::map<size_t, Timestamp> loss_detection_times_;
   bool has_queried_witnesses_ = false;
+  // Of the shards that have otherwise caught up, those that await check_rollbacks and those that have passed
+  // it.
+  ShardMask unchecked_shards_ = 0;
+  ShardMask checked_shards_ = 0;
+  Timestamp recorded_index_restart_time_ = 0;
   ShardMask moved_shards_ = 0;  // Not yet current, but copied from both other replicas during a move.
   // The latest inputs for which plan_shard_map returned nothing.
   std::tuple<std::shared_ptr<const ShardLayout>, std::shared_ptr<const ClusterView>, ReplicaReports>

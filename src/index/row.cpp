@@ -214,6 +214,16 @@ pb::Row make_row(std::string key, std::string values) {
   return row;
 }
 
+pb::Row make_catalog_row(CatalogEntry entry) {
+  pb::CatalogValue value;
+  value.set_version(entry.version);
+  value.set_value(std::move(entry.value));
+  value.set_expires_at(entry.expires_at);
+  pb::Row row = make_row(make_catalog_key(entry.key), "");
+  append_value(*row.mutable_values(), value.SerializeAsString());
+  return row;
+}
+
 pb::Row make_record_row(pb::Record record) {
   pb::Row row = make_row(make_leg_key(from_proto(record.leg())), "");
   append_record(*row.mutable_values(), std::move(record));

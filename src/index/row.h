@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/catalog.h"
 #include "index/key_value_store.h"
 #include "manifest/coverage.h"
 #include "proto/index.pb.h"
@@ -67,6 +68,7 @@ struct RowView {
 void append_batch_rows(std::vector<RowView>& rows, std::string_view batch);
 
 pb::Row make_row(std::string key, std::string values);
+pb::Row make_catalog_row(CatalogEntry entry);
 pb::Row make_record_row(pb::Record record);
 
 // The fields of a serialized Record that can be read without parsing its fact.

@@ -67,6 +67,21 @@ pb::Row make_restoration_row(size_t shard, Timestamp backup_time, Timestamp now)
   return make_entry_row(shard, std::move(entry));
 }
 
+pb::Row make_restored_horizon_row(size_t shard, Timestamp horizon) {
+  pb::RowLoss entry;
+  entry.set_restored_horizon(horizon);
+  return make_entry_row(shard, std::move(entry));
+}
+
+Timestamp find_backup_horizon(std::string_view values, Timestamp now) {
+  Timestamp latest_horizon = 0;
+  for (const std::string_view value : split_values(values)) {
+    const Timestamp horizon = parse_message<pb::RowLoss>(value).restored_horizon();
+    if (horizon <= now) latest_horizon = std::max(latest_horizon, horizon);
+  }
+  return latest_horizon;
+}
+
 RangeSet find_lost_times(std::string_view values, TimeRange positions) {
   std::vector<pb::RowLoss> entries;
   for (const std::string_view value : split_values(values))
@@ -115,6 +130,28 @@ std::vector<pb::Row> find_shard_losses(size_t shard, std::span<const pb::RepairP
     // It is 0 in a new cluster, whose replicas are empty without a loss.
     const Timestamp complete_time = get_complete_time(survivor, shard);
     if (complete_time != 0 && !positions.is_empty())
+      rows.push_back(make_loss_row(shard, positions, limit_to_past({complete_time, now}, now)));
+  }
+  return rows;
+}
+
+std::vector<pb::Row> find_rollback_losses(size_t shard, std::span<const pb::RepairProgress> replicas,
+                                          const std::set<size_t>& outdated_indexes, Timestamp now) {
+  const TimeRange shard_positions = get_shard_positions(shard);
+  std::vector<pb::Row> rows;
+  for (size_t survivor = 0; survivor < replicas.size(); ++survivor) {
+    if (outdated_indexes.size() == outdated_indexes.count(survivor)) continue;
+    RangeSet positions(shard_positions);
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      if (index != survivor && !outdated_indexes.contains(index))
+        positions.remove_ranges(
+            get_damaged_positions(replicas[index], shard).get_complement(shard_positions));
+    }
+    // An empty replica vouches for nothing, so the rows of the other survivors bound the loss.
+    const Timestamp complete_time = get_complete_time(replicas[survivor], shard);
+    const bool is_empty =
+        complete_time == 0 && !(replicas[survivor].initialized_shards() & get_shard_bit(shard));
+    if (!is_empty && !positions.is_empty())
       rows.push_back(make_loss_row(shard, positions, limit_to_past({complete_time, now}, now)));
   }
   return rows;

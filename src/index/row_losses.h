@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "index/row.h"
@@ -21,6 +22,10 @@ std::string make_loss_key(size_t shard);
 pb::Row make_loss_row(size_t shard, const RangeSet& positions, TimeRange times);
 // States that `shard` has regained, at `now`, all that it had at `backup_time`.
 pb::Row make_restoration_row(size_t shard, Timestamp backup_time, Timestamp now);
+// States that a backup was restored from which the calls before `horizon` had expired.
+pb::Row make_restored_horizon_row(size_t shard, Timestamp horizon);
+// Returns the latest such horizon up to `now` in the `values` of a loss row, or 0.
+Timestamp find_backup_horizon(std::string_view values, Timestamp now);
 // Returns the times whose records a leg in `positions` may lack. `values` are those of a loss row.
 RangeSet find_lost_times(std::string_view values, TimeRange positions);
 
@@ -37,5 +42,8 @@ Timestamp get_complete_time(const pb::RepairProgress& progress, size_t shard);
 // progress of a replica without a disk is empty.
 std::vector<pb::Row> find_shard_losses(size_t shard, std::span<const pb::RepairProgress> replicas,
                                        Timestamp now);
+// Returns the further loss rows if the replicas at `outdated_indexes` are on earlier copies of their disks.
+std::vector<pb::Row> find_rollback_losses(size_t shard, std::span<const pb::RepairProgress> replicas,
+                                          const std::set<size_t>& outdated_indexes, Timestamp now);
 
 }  // namespace callcap

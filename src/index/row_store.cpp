@@ -58,6 +58,7 @@ Status RowStore::open_store(Timestamp now) {
   }
   // Clears the markers of rows that have expired or were sealed meanwhile.
   RETURN_IF_ERROR(store_rows(empty_rows, now));
+  if (deletion_log_) RETURN_IF_ERROR(deletion_log_->open_log());
   RETURN_IF_ERROR(journal_.open_journal());
   last_replayed_file_id_ = journal_.get_active_file_id();
   return absl::OkStatus();
@@ -76,11 +77,17 @@ StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
                               std::vector<RowView> rows;
                               append_batch_rows(rows, batch);
                               apply_rows(rows, file_id, std::min(file_id, now));
-                              if (const Timestamp mark =
-                                      rows.empty() ? parse_message<pb::RowBatch>(batch).write_mark() : 0)
-                                replayed_write_mark_ = follows_damage ? kLostWritesMark : mark;
+                              const auto mark = parse_message<pb::RowBatch>(rows.empty() ? batch : "");
+                              if (mark.write_mark() == 0) return;
+                              replayed_write_mark_ = follows_damage ? kLostWritesMark : mark.write_mark();
+                              progress.set_saved_retention_horizon(
+                                  std::max(progress.saved_retention_horizon(), mark.retention_horizon()));
                             }));
   corrupt_journal_times_.add_ranges(damage.corrupt_times);
+  if (deletion_log_) {
+    RETURN_IF_ERROR(deletion_log_->replay_rows(
+        [&](std::span<const RowView> rows) { apply_rows(rows, last_replayed_file_id_, now); }));
+  }
 
   for (pb::RepairCursor& cursor : *progress.mutable_cursors()) {
     cursor.set_log_position(std::min(cursor.log_position(), damage.first_file_id - kMinute));
@@ -96,9 +103,10 @@ Status RowStore::write_batches(const std::vector<std::string>& batches, Timestam
     return absl::ResourceExhaustedError(
         fmt::format("the index write buffer exceeds {} bytes", kMaxBufferedSize));
   }
-  ASSIGN_OR_RETURN(const Timestamp file_id, journal_.append_batches(batches, now));
   std::vector<RowView> rows;
   for (const std::string& batch : batches) append_batch_rows(rows, batch);
+  if (deletion_log_) RETURN_IF_ERROR(deletion_log_->append_rows(rows, now));
+  ASSIGN_OR_RETURN(const Timestamp file_id, journal_.append_batches(batches, now));
   apply_rows(rows, file_id, now);
   return absl::OkStatus();
 }

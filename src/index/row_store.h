@@ -1,5 +1,6 @@
 #pragma once
 
+#include "index/deletion_log.h"
 #include "index/journal.h"
 #include "index/row_cache.h"
 #include "index/row_table.h"
@@ -20,7 +21,9 @@ StatusOr<pb::RepairProgress> read_progress(KeyValueStore& store);
 class RowStore {
  public:
   RowStore(Disk& disk, KeyValueStore& store, Duration retention, bool is_standalone = false)
-      : store_(store), journal_(disk, is_standalone), table_(store, retention) {}
+      : store_(store), journal_(disk, is_standalone), table_(store, retention) {
+    if (is_standalone) deletion_log_.emplace(disk);
+  }
 
   // Enables writing.
   Status open_store(Timestamp now);
@@ -81,6 +84,7 @@ class RowStore {
   KeyValueStore& store_;
 
   Journal journal_;
+  std::optional<DeletionLog> deletion_log_;
   WriteBuffer buffer_;
   RowTable table_;
   mutable RowCache coverage_cache_;

@@ -3,7 +3,13 @@
 namespace callcap {
 
 std::shared_ptr<const ShardLayout> ShardLayoutCache::get_layout() {
-  update_layout(membership_.get_view()->get_shard_map());
+  const std::shared_ptr<const ClusterView> view = membership_.get_view();
+  const pb::ShardMap& map = view->get_shard_map();
+  // The epochs of a new index start at 1 again.
+  if (std::exchange(view_map_created_at_, map.created_at()) != map.created_at() &&
+      map.created_at() > layout_->map.created_at())
+    layout_ = std::make_shared<ShardLayout>();
+  update_layout(map);
   return layout_;
 }
 

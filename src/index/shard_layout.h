@@ -58,6 +58,7 @@ class ShardLayoutCache {
 
  private:
   const Membership& membership_;
+  Timestamp view_map_created_at_ = 0;
   std::shared_ptr<const ShardLayout> layout_ = std::make_shared<ShardLayout>();
 };
 

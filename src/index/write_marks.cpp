@@ -13,12 +13,16 @@ constexpr uint32_t kMarksFormatVersion = 1;
 constexpr Duration kSaveInterval = 5 * kSecond;
 // A witness that lags more than its saving and a publisher's interval explain was not observing the replica.
 constexpr Duration kMaxWitnessLag = kSaveInterval + 7 * kSecond;
+// A sniffer receives a new mark more often, unless it or the replica is down.
+constexpr Duration kMaxMarkInterval = 7 * kSecond;
 constexpr Duration kWitnessTimeout = 3 * kSecond;
 // After this time without an answer, a further witness is asked too.
 constexpr Duration kHedgeDelay = 50 * kMillisecond;
 
 // Of the unverified marks after the verified one, only the earliest matters.
 void merge_marks(NodeContext::WriteMarks& known, Timestamp mark, Timestamp unverified_mark) {
+  if (std::abs(mark - known.mark) > kMaxMarkInterval)
+    known.previous_mark = std::max(known.previous_mark, std::min(mark, known.mark));
   known.mark = std::max(known.mark, mark);
   if (known.unverified_mark <= known.mark) known.unverified_mark = 0;
   if (unverified_mark > known.mark && (known.unverified_mark == 0 || unverified_mark < known.unverified_mark))
@@ -109,7 +113,10 @@ Task<> serve_write_marks(NodeContext& context) {
   merge_message(context, parse_message<pb::WriteMarks>(content.ok() ? as_text(content->get_view()) : ""));
   MarkFile file(context);
   register_rpc(context.network, kGetWriteMarks, [&](pb::Empty /*request*/) -> Task<StatusOr<pb::WriteMarks>> {
-    co_return make_message(context);
+    pb::WriteMarks message = make_message(context);
+    for (const auto& [replica, marks] : context.replica_write_marks)
+      (*message.mutable_previous_marks())[replica] = marks.previous_mark;
+    co_return message;
   });
   register_rpc(context.network, kStoreWriteMarks, [&](pb::WriteMarks marks) -> Task<StatusOr<pb::Empty>> {
     merge_message(context, std::move(marks));
@@ -120,6 +127,15 @@ Task<> serve_write_marks(NodeContext& context) {
     co_await sleep_for(context.loop, kSaveInterval);
     (co_await file.save_marks()).IgnoreError();
   }
+}
+
+Task<std::vector<StatusOr<pb::WriteMarks>>> read_write_marks(NodeContext& context,
+                                                             const std::vector<std::string>& witnesses) {
+  std::vector<Task<StatusOr<pb::WriteMarks>>> requests;
+  requests.reserve(witnesses.size());
+  for (const std::string& node : witnesses)
+    requests.push_back(context.peers.call_rpc(node, kGetWriteMarks, {}, kSecond));
+  co_return co_await wait_for_all(context.loop, std::move(requests));
 }
 
 bool requires_witnesses(const ClusterView& view) {
@@ -161,11 +177,7 @@ std::vector<std::string> DiskVerification::list_missing_witnesses() const {
 
 Task<> DiskVerification::query_witnesses() {
   const std::vector<std::string> witnesses = list_missing_witnesses();
-  std::vector<Task<StatusOr<pb::WriteMarks>>> requests;
-  requests.reserve(witnesses.size());
-  for (const std::string& node : witnesses)
-    requests.push_back(context_.peers.call_rpc(node, kGetWriteMarks, {}, kSecond));
-  auto responses = co_await wait_for_all(context_.loop, std::move(requests));
+  auto responses = co_await read_write_marks(context_, witnesses);
   for (size_t index = 0; index < witnesses.size(); ++index) {
     if (!responses[index].ok()) continue;
     answered_witnesses_.insert(witnesses[index]);

@@ -16,6 +16,10 @@ void record_write_mark(NodeContext& context, const std::string& replica, const p
 // Keeps the recorded marks on disk, and serves them. Never returns.
 Task<> serve_write_marks(NodeContext& context);
 
+// Returns the answer of each of `witnesses`.
+Task<std::vector<StatusOr<pb::WriteMarks>>> read_write_marks(NodeContext& context,
+                                                             const std::vector<std::string>& witnesses);
+
 // True if all nodes can be witnesses, and three remain after the loss of any failure domain. A write that
 // only two replicas have acknowledged then needs store_write_marks.
 bool requires_witnesses(const ClusterView& view);

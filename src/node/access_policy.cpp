@@ -66,12 +66,13 @@ RoleMask get_roles(const pb::NodeInfo& node) {
          (node.is_index() ? kIndex : 0) | (node.lacks_api() ? 0 : kApi);
 }
 
-// A store node publishes the logs that it mirrors, and the placement of segments.
+// A store node publishes the logs that it mirrors, the placement of segments and lost keep markers.
 bool may_write_row(const RowView& row, std::string_view sender, RoleMask roles) {
   const bool is_store = roles & kStore;
   if (get_table(row.key) == Table::kCatalog)
     return is_store &&
-           (is_segment_key(row.key) || row.key.starts_with(make_catalog_key(kDeletedBlocksKeyPrefix)));
+           (is_segment_key(row.key) || row.key.starts_with(make_catalog_key(kDeletedBlocksKeyPrefix)) ||
+            row.key.starts_with(make_catalog_key(kKeepMarkerKeyPrefix)));
   const auto may_describe = [&](std::string_view node) { return is_store || node == sender; };
   return std::ranges::all_of(split_values(row.values), [&](std::string_view value) {
     if (get_table(row.key) == Table::kCoverage)

@@ -5,6 +5,7 @@
 #include "store/chunk_copies.h"
 #include "store/entry_rebuilder.h"
 #include "store/expiry_limit.h"
+#include "store/keep_markers.h"
 #include "store/retention_tiers.h"
 #include "store/schedule.h"
 #include "store/segment_auditor.h"
@@ -148,6 +149,7 @@ void start_chunk_maintenance(NodeContext& context, Catalog& catalog, ChunkStore&
   context.loop.spawn_task(scrub_chunks(context, chunks));
   context.loop.spawn_task(remove_expired_chunks(context, catalog, chunks));
   context.loop.spawn_task(remove_orphan_chunks(context, catalog, chunks));
+  context.loop.spawn_task(preserve_keep_markers(context, catalog, chunks));
 }
 
 }  // namespace callcap

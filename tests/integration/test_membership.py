@@ -269,3 +269,25 @@ def test_node_on_an_empty_disk_starts_without_etcd(machines):
     machines.stop_process("relay")
     shutil.rmtree(machines.get_data_directory("relay"))
     machines.start_ready_node("relay", **machines.sniffer_options)
+
+
+def test_surviving_node_follows_a_new_index_and_reveals_the_loss_of_the_previous_one(machines):
+    def look_up_call():
+        return machines.run_client("show", "unknown", machine="relay", exit_codes=range(10))
+
+    # The fourth index node raises the epoch of the shard map, and is not in the new one.
+    machines.start_ready_node("relay")
+    machines.start_ready_node("spare", roles="index")
+    wait_until(lambda: "epoch 3" in machines.host.read_log("index1"), "spare has shards")
+    assert look_up_call().returncode == 4
+    machines.stop_process("relay")
+    for machine in "etcd", "spare", *INDEX_NODES:
+        machines.stop_process(machine)
+        shutil.rmtree(machines.get_data_directory(machine))
+    machines.start_etcd()
+    for machine in INDEX_NODES:
+        machines.start_node(machine, roles="index,store")
+    for machine in INDEX_NODES:
+        machines.wait_until_ready(machine)
+    machines.start_ready_node("relay")
+    wait_until(lambda: "may have lost calls" in look_up_call().stderr, "relay reports the loss")

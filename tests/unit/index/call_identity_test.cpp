@@ -228,6 +228,40 @@ TEST_F(CallIdentityTest, SearchFindsACallInProgressBeforeItsRootLegIsPublished) 
   EXPECT_THAT(search_call_ids({}), ElementsAre("call"));
 }
 
+TEST_F(CallIdentityTest, PagedSearchListsACallOnceIfItsRootLegIsPublishedBetweenThePages) {
+  const TestLeg root = make_leg("call");
+  for (const char* call_id : {"older", "newer"}) {
+    cluster->run_for(kSecond);
+    publish_records({make_leg(call_id).make_state("proxy")});
+  }
+  const TestLeg child = make_leg("child");
+  publish_records({child.make_state("relay"), child.make_link(pb::LinkRecord::PARENT, root),
+                   root.make_link(pb::LinkRecord::CHILD, child)});
+  const SearchPage page = run_task(get_client().search_calls({.page_size = 1})).value();
+  ASSERT_EQ(page.calls.at(0).id, find_call("call").id());
+  publish_records({root.make_state("proxy")});
+  EXPECT_THAT(search_call_ids({.page_size = 1, .page_token = page.next_page_token}),
+              ElementsAre("newer", "older"));
+  EXPECT_THAT(search_call_ids({.page_size = 1}), ElementsAre("newer", "older", "call"));
+}
+
+using SavedHorizonTest = IndexFixture;
+
+TEST_F(SavedHorizonTest, LongerRetentionAfterAPowerLossBringsBackNoExpiredCall) {
+  start_cluster(1, {.is_standalone = true, .retention = 100 * kSecond});
+  publish_calls("call", 1);
+  cluster->run_for(70 * kSecond);
+  // The buffered row of a call in progress delays the sync of the tables.
+  get_publisher("proxy").publish_record(make_leg("open").make_state("proxy"));
+  cluster->run_for(50 * kSecond);
+  ASSERT_THAT(find_calls("call0").value(), IsEmpty());
+  get_node("index1").lose_power();
+  get_node("index1").start_process();
+  for (const char* name : {"index1", "client"}) get_node(name).get_context().retention = kDay;
+  wait_until_ready("index1");
+  EXPECT_THAT(find_calls("call0").value(), IsEmpty());
+}
+
 TEST_F(CallIdentityTest, ListedCallIdFindsACallIdThatIsNotUtf8) {
   pb::Record state = make_leg("50%25@b\xFCro").make_state("proxy");
   state.mutable_leg_state()->set_call_id("50%25@b%FCro");

@@ -58,19 +58,15 @@ TEST_F(IndexKnownIssueTest, CallThatALookupReportedAsSealedStaysSealedWhileItIsI
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(manifest.state(), pb::Manifest::NOT_YET_SEALED), "NOT_YET_SEALED");
 }
 
-TEST_F(IndexKnownIssueTest, NewlySealedCallGainsAGapIfTwoOfItsReplicasLoseTheirDisks) {
+TEST_F(IndexKnownIssueTest, UnsealedCallGainsAGapIfTwoOfItsReplicasLoseTheirDisks) {
   cluster->run_for(kMinute);
   publish_call(make_leg("call"));
   cluster->run_for(30 * kSecond);
-  for (int second = 0; second < 30 && find_call("call").state() != pb::Manifest::SEALED; ++second)
-    cluster->run_for(kSecond);
-  const pb::Manifest first = find_call("call");
-  ASSERT_EQ(first.state(), pb::Manifest::SEALED);
   for (const char* node : {"index1", "index2"}) restart_with_disk(node, {});
   cluster->run_for(2 * kMinute);
-  const pb::Manifest second = find_call("call");
-  EXPECT_EQ(second.packet_count(), first.packet_count());
-  const auto loss_gap_count = std::ranges::count(second.gaps(), "index_rows_lost", &pb::ManifestGap::reason);
+  const pb::Manifest call = find_call("call");
+  EXPECT_EQ(call.packet_count(), kCallPacketCount);
+  const auto loss_gap_count = std::ranges::count(call.gaps(), "index_rows_lost", &pb::ManifestGap::reason);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loss_gap_count, 0), "loss_gap_count");
 }
 

@@ -179,20 +179,169 @@ TEST_F(LostShardTest, StandaloneNodeReportsAnOutdatedIndexDirectory) {
   expect_complete_calls("early", kCallCount);
 }
 
-// README.md describes this known issue.
-TEST_F(LostShardTest, KnownIssueOutdatedIndexDirectoryOfAStandaloneNodeUndoesADeletion) {
+TEST_F(LostShardTest, OutdatedIndexDirectoryOfAStandaloneNodeUndoesNoDeletionOrRevocation) {
   start_cluster(1, {.is_standalone = true});
+  ASSERT_TRUE(run_task(get_client().put_entry({"token/hash", 1, "valid"})).ok());
   store_calls("call");
-  SimulatedDisk::Snapshot disk = get_node("index1").get_disk().take_snapshot();
+  const SimulatedDisk::Snapshot old_disk = get_node("index1").get_disk().take_snapshot();
   ASSERT_TRUE(run_task(get_client().delete_call(find_call("call0"))).ok());
+  ASSERT_TRUE(run_task(get_client().put_entry({"token/hash", 2, "revoked"})).ok());
+  // The second time, the index has already been repaired once.
+  for (int round = 0; round < 2; ++round) {
+    SimulatedDisk::Snapshot disk = old_disk;
+    for (const auto& [path, content] : get_node("index1").get_disk().take_snapshot()) {
+      if (path.starts_with("cluster/") || path.starts_with("deletions/")) disk[path] = content;
+    }
+    restart_with_disk("index1", disk);
+    wait_until_ready("index1");
+    for (const char* call_id : {"call0", "call0-b2b"}) EXPECT_THAT(find_calls(call_id).value(), IsEmpty());
+    EXPECT_EQ(run_task(get_client().get_entry("token/hash")).value().value, "revoked");
+    EXPECT_EQ(find_call("call1").packet_count(), kCallPacketCount);
+    cluster->run_for(kMinute);
+  }
+}
+
+// The parameter is true if the other nodes are down while the index nodes start.
+class ReplacedDiskTest : public LostShardTest, public testing::WithParamInterface<bool> {
+ protected:
+  ReplacedDiskTest() {
+    start_cluster();
+    store_calls("early");
+    for (const std::string& name : replicas) old_disks[name] = get_node(name).get_disk().take_snapshot();
+    store_calls("lost");
+  }
+
+  void restart_replicas(std::map<std::string, SimulatedDisk::Snapshot> disks) {
+    const std::vector<std::string> witnesses =
+        GetParam() ? std::vector<std::string>{"proxy", "relay", "client"} : std::vector<std::string>();
+    for (const std::string& name : witnesses) get_node(name).lose_power();
+    for (const std::string& name : replicas) get_node(name).lose_power();
+    cluster->run_for(10 * kSecond);
+    for (const std::string& name : replicas) restart_with_disk(name, disks[name]);
+    cluster->run_for(20 * kSecond);
+    for (const std::string& name : witnesses) get_node(name).start_process();
+    cluster->run_for(20 * kSecond);
+  }
+
+  SimulatedDisk::Snapshot get_disk(const std::string& name) {
+    return get_node(name).get_disk().take_snapshot();
+  }
+
+  std::map<std::string, SimulatedDisk::Snapshot> old_disks;
+};
+
+INSTANTIATE_TEST_SUITE_P(StartOrders, ReplacedDiskTest, testing::Bool());
+
+TEST_P(ReplacedDiskTest, ThreeEmptyDisksAreALoss) {
+  restart_replicas({});
+  expect_reported_loss("index1");
+}
+
+TEST_P(ReplacedDiskTest, ThreeOldDisksAreALoss) {
+  restart_replicas(old_disks);
+  expect_reported_loss("index1");
+  expect_complete_calls("early", kCallCount);
+}
+
+TEST_P(ReplacedDiskTest, TwoOldDisksAndAnEmptyOneAreALoss) {
+  old_disks.erase("index2");
+  restart_replicas(old_disks);
+  expect_reported_loss("index1");
+  expect_complete_calls("early", kCallCount);
+}
+
+TEST_P(ReplacedDiskTest, OldAndEmptyDiskAreALossOfWhatTheThirdReplicaMissed) {
+  // The third disk is the latest one of a replica that was down for the later calls.
+  get_node("index3").lose_power();
   cluster->run_for(kMinute);
-  ASSERT_THAT(find_calls("call0").value(), IsEmpty());
-  const std::string marks_path = "cluster/write-marks";
-  disk[marks_path] = get_node("index1").get_disk().take_snapshot().at(marks_path);
-  restart_with_disk("index1", disk);
+  publish_calls("missed", 1);
   cluster->run_for(kMinute);
+  restart_replicas({{"index2", old_disks["index2"]}, {"index3", get_disk("index3")}});
+  EXPECT_TRUE(absl::IsUnavailable(find_calls("missed0").status()));
+  expect_complete_calls("lost", kCallCount);
+}
+
+TEST_P(ReplacedDiskTest, OneOldDiskIsNoLoss) {
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  restart_replicas(
+      {{"index1", get_disk("index1")}, {"index2", old_disks["index2"]}, {"index3", get_disk("index3")}});
+  for (const std::string& name : replicas) EXPECT_THAT(get_status(name).alerts(), IsEmpty());
+  expect_complete_calls("lost", kCallCount);
+}
+
+// README.md describes this known issue.
+TEST_F(LostShardTest, KnownIssueOldDisksOfAllReplicasUndoADeletion) {
+  start_cluster();
+  store_calls("call");
+  std::map<std::string, SimulatedDisk::Snapshot> disks;
+  for (const std::string& name : replicas) disks[name] = get_node(name).get_disk().take_snapshot();
+  ASSERT_TRUE(run_task(get_client().delete_call(find_call("call0"))).ok());
+  for (const std::string& name : replicas) restart_with_disk(name, disks[name]);
+  cluster->run_for(10 * kSecond);
   const size_t call_count = find_calls("call0").value().size();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 0), "call_count");
+}
+
+// README.md describes this known issue.
+TEST_F(LostShardTest, KnownIssueOldDisksAreNotReportedAfterASecondRestartWithoutWitnesses) {
+  start_cluster();
+  std::map<std::string, SimulatedDisk::Snapshot> disks;
+  for (const std::string& name : replicas) disks[name] = get_node(name).get_disk().take_snapshot();
+  store_calls("lost");
+  for (const auto& [name, node] : cluster->get_nodes()) node->lose_power();
+  cluster->run_for(10 * kSecond);
+  for (const std::string& name : replicas) restart_with_disk(name, disks[name]);
+  cluster->run_for(20 * kSecond);
+  // Any write advances the marks beyond those that the witnesses have.
+  SimulatedNode& writer = get_node("index1");
+  ASSERT_TRUE(writer.run_task(make_index_client(writer.get_context())->put_entry({"entry", 1})).ok());
+  cluster->run_for(kSecond);
+  for (const std::string& name : replicas) get_node(name).kill_process();
+  for (const auto& [name, node] : cluster->get_nodes()) node->start_process();
+  cluster->run_for(20 * kSecond);
+  const bool is_unavailable = absl::IsUnavailable(find_calls("lost0").status());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unavailable), "is_unavailable");
+}
+
+TEST_F(LostShardTest, NewClusterReportsNoLossIfAReplicaRestartsBeforeItHasCaughtUp) {
+  cluster = std::make_unique<SimulatedCluster>(SimulationOptions());
+  for (const std::string& name : replicas) add_index_node(name);
+  const auto has_shard_map = [&] {
+    return cluster->get_membership().get_view()->get_shard_map().epoch() > 0;
+  };
+  ASSERT_TRUE(cluster->run_until(has_shard_map, kMinute));
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  for (const std::string& name : replicas) get_node(name).start_process();
+  cluster->run_for(kMinute);
+  for (const std::string& name : replicas) {
+    EXPECT_THAT(list_keys(name, make_table_prefix(Table::kLegs)), IsEmpty());
+    EXPECT_TRUE(get_status(name).is_ready());
+  }
+}
+
+TEST_F(LostShardTest, NodeThatKnewAnEarlierShardMapRevealsTheLoss) {
+  start_cluster();
+  ASSERT_THAT(find_calls("lost0").value(), IsEmpty());
+  pb::NodeInfo info = get_node("client").get_info();
+  info.set_index_restart_time(cluster->get_membership().get_view()->get_shard_map().created_at());
+  cluster->get_membership().register_node(info);
+  cluster->run_for(10 * kSecond);
+  expect_reported_loss("index1");
+}
+
+TEST_F(LostShardTest, CallThatWasJustSealedGainsNoGapIfTwoOfItsReplicasLoseTheirDisks) {
+  start_cluster();
+  cluster->run_for(kMinute);
+  publish_call(make_leg("call"));
+  cluster->run_for(30 * kSecond);
+  for (int second = 0; second < 30 && find_call("call").state() != pb::Manifest::SEALED; ++second)
+    cluster->run_for(kSecond);
+  const pb::Manifest first = find_call("call");
+  ASSERT_EQ(first.state(), pb::Manifest::SEALED);
+  for (const char* node : {"index1", "index2"}) restart_with_disk(node, {});
+  cluster->run_for(2 * kMinute);
+  ASSERT_TRUE(absl::IsUnavailable(find_calls("unknown").status()));
+  EXPECT_EQ(find_call("call").revision(), first.revision());
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "base/files.h"
 #include "index/backup.h"
 #include "index/row_store.h"
@@ -395,15 +393,14 @@ TEST_F(RaisedRetentionTest, RestoreBringsBackNoExpiredCall) {
   EXPECT_THAT(search_call_ids({}), testing::ElementsAre("new0"));
 }
 
-// README.md describes this known issue.
-TEST_F(RaisedRetentionTest, KnownIssueHorizonAfterARestorePrecedesAnExpiredCall) {
+TEST_F(RaisedRetentionTest, HorizonAfterARestoreIsThatOfTheBackup) {
   const Bytes backup = back_up_expired_call(3);
   const Timestamp previous_horizon = run_task(get_client().get_coverage())->at(0).retention_horizon;
   for (const char* node : {"index1", "index2", "index3"}) erase_disk(node);
   cluster->run_for(20 * kSecond);
   restore_backup("index1", backup);
   const Timestamp horizon = run_task(get_client().get_coverage())->at(0).retention_horizon;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(horizon, previous_horizon - kMinute), "horizon");
+  EXPECT_GE(horizon, previous_horizon - kMinute);
 }
 
 TEST_F(RaisedRetentionTest, StandaloneBackupBringsNoExpiredCallIntoAClusterAndHidesNoneOfItsCalls) {

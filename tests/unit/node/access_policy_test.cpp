@@ -52,6 +52,7 @@ TEST_F(AccessPolicyTest, NodePublishesOnlyWhatItsNameAndRolesAllow) {
         {make_record_row(make_record({}, "relay", 1)), false, true},
         {make_record_row(deletion), false, false},
         {make_row(make_catalog_key("segment/1"), ""), false, true},
+        {make_row(make_catalog_key("kept/1"), ""), false, true},
         {make_row(make_catalog_key("token/1"), ""), false, false}}) {
     EXPECT_EQ(may_write("gateway", row), may_sniffer_write) << row.DebugString();
     EXPECT_EQ(may_write("store", row), may_store_write) << row.DebugString();

@@ -9,7 +9,7 @@ namespace {
 
 using NodeKnownIssueTest = KeptCallFixture;
 
-TEST_F(NodeKnownIssueTest, SpaceOfAnInterruptedKeepIsNeverFreed) {
+TEST_F(NodeKnownIssueTest, SpaceOfAKeepWhoseNodeCrashedIsNeverFreed) {
   StoreClient& store = get_roles(get_api_node()).get_store_client();
   const pb::BlockLocation location = find_calls("first").at(0).fragments(0).fragment().location();
   ASSERT_TRUE(get_node(get_api_node()).run_task(store.keep_block(location)).ok());
