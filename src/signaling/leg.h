@@ -331,11 +331,12 @@ struct LegLinkEvidence {
   bool has_retry = false;           // Its INVITE was repeated with another From tag.
   bool is_recording_session = false;
   uint8_t replaced_party = 0;  // As in pb::LegRecord.
+  uint64_t failed_leg_key = 0;  // The LinkKey::key that names the failed first leg whose call it has continued.
 
   void serialize(auto& archive) {
     archive(parent_candidates, unproved_children, unmatched_keys, last_received, termination,
             terminating_host, is_linked_by_outcome, sdp_origin_hash, has_constant_media, has_shared_tags,
-            is_recording_session, replaced_party, has_retry);
+            is_recording_session, replaced_party, has_retry, failed_leg_key);
   }
 };
 

@@ -116,11 +116,23 @@ void await_late_parent(TrackerState& state, Leg& leg, const InviteKeys& keys) {
   }
 }
 
+// `leg` becomes the root, because the status and the findings of a call are those of its root.
+void link_failed_leg(TrackerState& state, Leg& failed, Leg& leg, LinkRule rule) {
+  link_legs(state, failed, leg, get_rule_name(rule));
+  // A leg in Leg::children counts as the outgoing side of its parent.
+  std::erase(leg.children, failed.id);
+}
+
 void link_sent_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
   std::vector<Leg*> candidates;
   LinkKey candidate_key;
   for (const LinkKey& key : keys.parent_keys) {
     ParentMatch match = match_parent(state, leg, key, event);
+    if (match.failed_first_leg) {
+      leg.failed_leg_key = key.key;
+      state.legs.get_link_index().add_key(leg, key.key);
+      return link_failed_leg(state, *match.failed_first_leg, leg, key.rule);
+    }
     if (candidates.empty()) {
       candidates = std::move(match.candidates);
       candidate_key = key;
@@ -256,8 +268,7 @@ bool is_requested_retry(const TrackerState& state, const Attempt& attempt, const
   return state.now - hop.copy_delay <= attempt.end - attempt.end_delay + window;
 }
 
-// Some clients keep the Call-ID in a retry, but not the From tag. The retry becomes the parent, because the
-// status and the findings of a call are those of its root.
+// Some clients keep the Call-ID in a retry, but not the From tag.
 void link_retry(TrackerState& state, Leg& leg, const SipEvent& event) {
   std::vector<Leg*> legs = state.legs.get_alias_index().find_legs(leg.id.call_id_hash);
   std::erase_if(legs, [&](const Leg* other) {
@@ -268,12 +279,7 @@ void link_retry(TrackerState& state, Leg& leg, const SipEvent& event) {
   });
   if (legs.size() != 1) return;
   legs[0]->has_retry = true;
-  if (legs[0]->parents.empty()) {
-    link_legs(state, *legs[0], leg, get_rule_name(kCallId));
-    // A leg in Leg::children counts as the outgoing side of its parent.
-    std::erase(leg.children, legs[0]->id);
-    return;
-  }
+  if (legs[0]->parents.empty()) return link_failed_leg(state, *legs[0], leg, kCallId);
   Leg* parent = state.legs.find_leg(legs[0]->parents[0]);
   // Before its HEP copy arrived, the outgoing leg adopted it as a relay session. The index reverses that
   // link.

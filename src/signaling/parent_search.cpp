@@ -40,9 +40,9 @@ bool may_hide_reallocation(const TrackerState& state, const Leg& child, const Le
          !shares_number(parent.id) && std::ranges::none_of(parent.children, shares_number);
 }
 
-// True if `key` is the Call-ID of `leg`.
+// True if `key` is the Call-ID of `leg`, or of the failed first leg of its call.
 bool is_named(const TrackerState& state, const LinkKey& key, const Leg& leg) {
-  return key.key == state.make_key(kCallId, leg.call_id);
+  return key.key == state.make_key(kCallId, leg.call_id) || key.key == leg.failed_leg_key;
 }
 
 bool is_withheld_number(std::string_view number) {
@@ -126,8 +126,12 @@ class ParentSearch {
     }
     if (candidates.empty() && is_from_tag(key_.rule))
       return {.candidates = list_answered_legs(), .needs_outcome = true};
-    if (candidates.empty() && (key_.rule == kCallIdSuffix || key_.rule == kParentHeader))
-      return {.candidates = list_failed_first_legs()};
+    if (candidates.empty() && (key_.rule == kCallIdSuffix || key_.rule == kParentHeader)) {
+      std::vector<Leg*> legs = list_failed_first_legs();
+      if (legs.size() == 1 && is_only_use_of_call_id(state_, *legs[0], key_, legs[0]->start))
+        return {.failed_first_leg = legs[0]};
+      return {.candidates = std::move(legs)};
+    }
     if (candidates.empty()) return {};
     if (names_call_id(key_.rule)) eliminate_other_uses(candidates);
     Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
@@ -184,8 +188,7 @@ class ParentSearch {
     return legs;
   }
 
-  // A host that originates a call keeps naming its first leg after a failover. That leg is only a candidate,
-  // because the status and the findings of a call are those of its root.
+  // A host that originates a call keeps naming its first leg after a failover.
   std::vector<Leg*> list_failed_first_legs() const {
     const auto is_active = [&](const LegId& id) {
       const Leg* sibling = state_.legs.find_leg(id);

@@ -11,6 +11,7 @@ struct ParentMatch {
   // Without `parent`, the legs of which the sender of the INVITE continues one, if that is known.
   std::vector<Leg*> candidates;
   bool needs_outcome = false;  // For the LinkKey of `candidates`.
+  Leg* failed_first_leg = nullptr;  // Without `parent`, the root of the call that the leg continues.
 };
 
 // `key` is from the INVITE in `event`.

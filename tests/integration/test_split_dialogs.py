@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
-from test_split_cases import EXPECTED_FAILURE, split_manifests
+from test_split_cases import split_manifests
 
 MEDIA = (CALLER, 4000), (SERVER, 6000), (SERVER, 6002), (CALLEE, 4000)
 IDENTIFIERS = {
@@ -53,8 +53,7 @@ def test_forwarded_outcome_links_legs_without_a_common_number(
 
 
 @pytest.mark.parametrize(("status", "second_start"),
-                         [(302, 0.012), (302, 1.01), (407, 0.012), (407, 1.01), (486, 0.012),
-                          pytest.param(0, 2, marks=EXPECTED_FAILURE)])
+                         [(302, 0.012), (302, 1.01), (407, 0.012), (407, 1.01), (486, 0.012), (0, 2)])
 @pytest.mark.parametrize("final_status", [302, 486])
 def test_abandoned_attempt_joins_the_call(status: int, second_start: float, final_status: int,
                                           tmp_path: Path) -> None:
@@ -220,26 +219,22 @@ def test_reinvite_with_a_used_cseq_moves_the_media(number: int, is_callee_transa
     capture.assert_dumps(tmp_path)
 
 
-def make_originated_failover() -> LabelledCapture:
-    capture = LabelledCapture()
-    rejected = Dialog(capture, "a", SERVER, CALLEE, "first-1")
-    rejected.send_invite(0, (SERVER, 6004))
-    rejected.send_message(0.05, "INVITE", 503)
-    for start, media in (0.1, MEDIA[1::-1]), (3, MEDIA[2:]):
-        dialog = Dialog(capture, "a", SERVER, media[1][0], invite_headers="X-CID: first-1\r\n")
+@pytest.mark.parametrize("rejected_count", [1, 3])
+@pytest.mark.parametrize("last_start", [3, 45])
+def test_legs_that_name_a_rejected_first_leg_are_one_call(rejected_count: int, last_start: int,
+                                                          tmp_path: Path) -> None:
+    capture, header = LabelledCapture(), "X-CID: first-1\r\n"
+    for index in range(rejected_count):
+        fields = {"invite_headers": header} if index else {"call_id": "first-1"}
+        rejected = Dialog(capture, "a", SERVER, CALLEE, **fields)
+        rejected.send_invite(0.1 * index, (SERVER, 6004))
+        rejected.send_message(0.1 * index + 0.05, "INVITE", 503)
+    for start, media in (0.1 * rejected_count, MEDIA[1::-1]), (last_start + 0.003, MEDIA[2:]):
+        dialog = Dialog(capture, "a", SERVER, media[1][0], invite_headers=header)
         dialog.send_invite(start, media[0])
         dialog.send_answer(start + 1, media[1])
         capture.send_audio("a", start + 1.05, 50, *media)
         dialog.send_bye(50)
-    return capture
-
-
-def test_legs_that_name_a_rejected_first_leg_have_gaps(tmp_path: Path) -> None:
-    make_originated_failover().write_case(tmp_path, allow_gaps=True)
-    manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
-    assert [{gap["reason"] for gap in manifest["gaps"]} for manifest in manifests] == [{"ambiguous"}] * 3
-
-
-@EXPECTED_FAILURE
-def test_legs_that_name_a_rejected_first_leg_are_one_call(tmp_path: Path) -> None:
-    make_originated_failover().assert_dumps(tmp_path)
+    capture.assert_dumps(tmp_path)
+    [manifest] = split_manifests(tmp_path / "input", tmp_path / "second")
+    assert manifest["final_status"] == 200
