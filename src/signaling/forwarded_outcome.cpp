@@ -68,10 +68,12 @@ class OutcomeComparison {
     // A client that repeats its INVITE after a challenge or a redirection does so within kForwardingWindow.
     const bool is_abandoned =
         has_failed(child) || (child.end != 0 && child.end + kForwardingWindow < state_.now);
-    const bool lacks_response = std::ranges::all_of(child.attempts, [](const Attempt& attempt) { return attempt.status == 0; });
+    const bool lacks_response =
+        std::ranges::all_of(child.attempts, [](const Attempt& attempt) { return attempt.status == 0; });
     return has_sibling(child, parent_.children, [&](const Leg& sibling) {
       // A B2BUA gives up a host that does not respond, and sends the same numbers to the next.
-      if (key.is_generated && lacks_response && follows_invite(child) && sibling.start > child.start + kForwardingWindow &&
+      if (key.is_generated && lacks_response && follows_invite(child) &&
+          sibling.start > child.start + kForwardingWindow &&
           make_numbers_key(state_, sibling) == make_numbers_key(state_, child))
         return true;
       if (key.is_generated && is_abandoned &&

@@ -331,7 +331,8 @@ struct LegLinkEvidence {
   bool has_retry = false;           // Its INVITE was repeated with another From tag.
   bool is_recording_session = false;
   uint8_t replaced_party = 0;  // As in pb::LegRecord.
-  uint64_t failed_leg_key = 0;  // The LinkKey::key that names the failed first leg whose call it has continued.
+  uint64_t failed_leg_key =
+      0;  // The LinkKey::key that names the failed first leg whose call it has continued.
 
   void serialize(auto& archive) {
     archive(parent_candidates, unproved_children, unmatched_keys, last_received, termination,

@@ -17,6 +17,9 @@ namespace {
 
 using enum LinkRule;
 
+constexpr std::string_view kUnprovedParentMessage =
+    "a leg is not linked, because the evidence does not prove which call is its parent";
+
 void relate_legs(TrackerState& state, const Leg& leg, const Leg& other, std::string_view evidence) {
   if (leg.ancestry.root != other.ancestry.root)
     publish_link(state, leg, other, pb::LinkRecord::RELATED, evidence);
@@ -56,10 +59,18 @@ uint64_t make_candidate_gap_key(const TrackerState& state, const Leg& child) {
   return state.make_key(state.options.node, child.id, child.start);
 }
 
+void publish_candidate_gap(TrackerState& state, const Leg& candidate, const Leg& child) {
+  if (candidate.admission == Admission::kShed) return;
+  publish_gap(state, candidate, {child.start - child.start_delay, state.now + 1}, kUnlinkedLegReason,
+              kUnprovedParentMessage, child.id);
+  pb::Record& record = state.output.records.back();
+  record.mutable_gap()->set_key(make_candidate_gap_key(state, child));
+  // By now, a call whose HEP copies are late may have the LegId.
+  if (candidate.is_started_by_copy) record.set_time(candidate.start);
+}
+
 // The gaps are void in the call that the leg joins later.
 void defer_link(TrackerState& state, Leg& leg, const LinkKey& key, const std::vector<Leg*>& candidates) {
-  constexpr std::string_view kMessage =
-      "a leg is not linked, because the evidence does not prove which call is its parent";
   leg.parent_candidates.key = key;
   for (Leg* candidate : candidates) {
     leg.parent_candidates.legs.push_back(candidate->id);
@@ -68,20 +79,14 @@ void defer_link(TrackerState& state, Leg& leg, const LinkKey& key, const std::ve
       if (children.size() == kMaxUnprovedChildCount) children.erase(children.begin());
       children.push_back(leg.id);
     }
-    if (candidate->admission == Admission::kShed) continue;
-    publish_gap(state, *candidate, {leg.start - leg.start_delay, state.now + 1}, kUnlinkedLegReason, kMessage,
-                leg.id);
-    pb::Record& record = state.output.records.back();
-    record.mutable_gap()->set_key(make_candidate_gap_key(state, leg));
-    // By now, a call whose HEP copies are late may have the LegId.
-    if (candidate->is_started_by_copy) record.set_time(candidate->start);
+    publish_candidate_gap(state, *candidate, leg);
   }
   // It probably joins an established call.
   if (candidates[0]->answered_at != 0 && awaits_late_copies(state, leg, *candidates[0], key))
     leg.is_refusable = false;
   const Timestamp call_start =
       std::min(leg.start, std::ranges::min(candidates, {}, &Leg::call_start)->call_start);
-  publish_gap(state, leg, {call_start - kSecond, state.now + 1}, kUnlinkedLegReason, kMessage);
+  publish_gap(state, leg, {call_start - kSecond, state.now + 1}, kUnlinkedLegReason, kUnprovedParentMessage);
   if (key.needs_outcome && leg.admission != Admission::kShed)
     state.output.records.back().mutable_gap()->set_key(make_candidate_gap_key(state, leg));
 }
@@ -198,6 +203,9 @@ void link_earlier_children(TrackerState& state, Leg& leg, const SipEvent& event)
       return state.legs.get_link_index().has_key(leg, key.key) &&
              may_link_without_times(state, *child, leg, key);
     };
+    // The child's gap is in the previous call with the LegId, and a wrong clock can keep it from this one.
+    if (std::ranges::count(child->parent_candidates.legs, leg.id) != 0 && !leg.previous_calls.empty())
+      publish_candidate_gap(state, leg, *child);
     if (!follows_invite && !child->parent_candidates.legs.empty()) continue;
     if (!follows_invite && !child->is_active()) {
       const auto key = std::ranges::find_if(child->unmatched_keys, is_strong_key);

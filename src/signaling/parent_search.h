@@ -10,7 +10,7 @@ struct ParentMatch {
   Leg* parent = nullptr;  // Null unless it is proved.
   // Without `parent`, the legs of which the sender of the INVITE continues one, if that is known.
   std::vector<Leg*> candidates;
-  bool needs_outcome = false;  // For the LinkKey of `candidates`.
+  bool needs_outcome = false;       // For the LinkKey of `candidates`.
   Leg* failed_first_leg = nullptr;  // Without `parent`, the root of the call that the leg continues.
 };
 
