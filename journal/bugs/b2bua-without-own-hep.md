@@ -13,6 +13,6 @@ lost update would then leave it with a dialog that never ends.
 The fixes tester, a model, found that a constant header spread the gap to all calls. A received leg that shares the value with others, or has an outgoing
 side, now needs both numbers too (`test_constant_in_a_tls_leg_gives_forwarded_calls_no_gap`).
 
-**Test.** `test_both_legs_of_a_b2bua_without_copies_have_gaps`.
+**Test.** `test_both_legs_of_a_b2bua_without_copies_have_gaps`. `test_legs_of_a_b2bua_without_copies_are_one_call` is an expected failure.
 
 **Cost.** One peer item for each copied INVITE over TLS between two nodes.

@@ -2,14 +2,12 @@
 
 Found by the clients fixer, a model.
 
-**Symptom.** A click-to-dial server's first INVITE gets 503, and its next legs have that Call-ID in `X-CID`. Each had its own
-dump, with no gap.
+**Symptom.** A click-to-dial server's first INVITE gets 503, and its next legs have that Call-ID in `X-CID`. Each had its own dump.
 
-**Cause.** Only a leg in progress could be a parent.
+**Cause.** Only a leg in progress could be a parent. Making the failed leg the parent gave the answered call the status 503, and was undone.
 
-**Fix.** Partial: all those legs now have gaps. Linking them gave the complete dump, but the answered call then had the status
-503, because the manifest, search and findings read the root leg. That attempt was undone.
+**Fix.** The next leg becomes the parent of the failed one, and answers to its Call-ID from then on. If that Call-ID has had another use, the legs stay separate with gaps.
 
-**Test.** `test_legs_that_name_a_rejected_first_leg_have_gaps` in test_split_dialogs.py, and the expected failure after it.
+**Test.** `test_legs_that_name_a_rejected_first_leg_are_one_call` in test_split_dialogs.py.
 
-**Cost.** None measured.
+**Cost.** 8 bytes for each leg.

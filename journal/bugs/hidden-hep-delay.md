@@ -1,16 +1,31 @@
-# A HEP delay that a fast clock hides from the start gives media to the previous call
+# Late HEP copies with a wrong clock gave media to another call on its ports
 
-Found by the engine tester's random calls, a model's. Open.
+Found by the engine tester's random calls, and then by those of the HEP fixer, both models. Open for coincidences.
 
-**Symptom.** No copy of a sender was on time in the last 5 minutes, and its clock is fast by at least the delay. A call that is shorter than the delay
-can have its media in the dump of the port's previous call.
+**Symptom.** A call that is shorter than the delay had its media in the dump of the port's previous or next call, or lacked it without a gap. In
+test_split_random_hep.py, whose calls reuse ports within seconds, 71 of 809 scenarios failed, 7 of them with a right clock.
 
-**Two executions with equal captures.** Copies of call A arrive from 12 to 20 s, and of B from 24 to 32 s, each with the time of its arrival. Both calls
-have the same ports, which carry RTP from 12 to 20 s.
+**Causes.**
 
-1. The clock is right and the copies are punctual. The RTP is A's, and B is silent.
+- The wait for stalled copies ended 1 s after the binding did, although the next call's copy could follow.
+- Media before the copy of its call's INVITE proves a hidden delay, but later streams were judged by the same times.
+- A party behind a NAT got no gap for such media, and a stream could be eliminated by an answer time that was that of its copy.
+- A delay plus a slow clock of over 30 s counted as no delay.
+- A late copy adopted the relay session of the port's next call.
+- With a hidden delay, the copy of a short proxied call's INVITE started a second call.
+
+**Fix.** `has_doubtful_hep_times` reviews every owner that only HEP times select. Unless the stream starts and stops with the binding, it waits for the 30 s in
+which a rival's copy can arrive, and stays withheld if the rival fits it too. `LateCopies` matches a proxy's INVITEs by Via branch.
+
+**What remains.** With a wrong clock, 7 of 2,813 scenarios still failed, and 10 of 295 in which all calls have one Call-ID and From tag. None failed with a right
+clock. Two executions with equal captures: the copies of A arrive from 12 to 20 s and those of B from 24 to 32 s, each with the time of its arrival. Their ports carry RTP
+from 12 to 20 s only.
+
+1. The copies are punctual. The RTP is A's, and B is silent.
 2. The clock is 12 s fast and the copies are 12 s late. A is silent, and the RTP is B's.
 
-**Why it does not fail closed.** That would withhold the media of every call from HEP whose ports are reused within 30 s.
+Failing closed here would hold all media from HEP for 30 s, and withhold it wherever ports are reused in that time.
 
-**Test.** `test_call_within_a_hidden_delay_keeps_its_media`, an expected failure.
+**Test.** test_split_random_hep.py, whose seeds failed without the fix. Its expected failures show the remainder.
+
+**Cost.** Doubtful streams stay in memory for 30 s, and ended bindings from HEP longer. In the random calls, about 14% more calls have a gap.

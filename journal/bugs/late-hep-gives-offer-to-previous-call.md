@@ -7,11 +7,9 @@ reply were in the first dump. With copies 2 s late, so was its audio.
 
 **Cause.** Only an INVITE started the next call on a node with SIP.
 
-**Fix.** So does an offer without a callee tag after the end of an answered call, or of its relay session. It remains open if the
-second call starts before the copy of the first call's INVITE arrives: all SIP of both then follows both sessions, and the index
-orders records by capture time.
+**Fix.** So does an offer without a callee tag after the end of an answered call, or of its relay session.
+[late-hep-reused-call-id](late-hep-reused-call-id.md) covers a second call that starts before the copy of the first call's INVITE.
 
-**Test.** `test_offer_before_the_copy_of_its_invite_starts_the_next_call` in test_split_late_hep.py. Its last case is the expected
-failure.
+**Test.** `test_offer_before_the_copy_of_its_invite_starts_the_next_call` in test_split_late_hep.py.
 
 **Cost.** None measured.

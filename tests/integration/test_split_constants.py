@@ -74,3 +74,11 @@ def test_constant_links_legs_with_a_common_number_and_a_forwarded_end(identifier
         send_rejected_leg(capture, call, INCOMING, start, start + 1.01, **fields)
         send_rejected_leg(capture, call, OUTGOING, start + 0.01, start + 1, to_number="2001", **fields)
     capture.assert_dumps(tmp_path)
+
+
+@EXPECTED_FAILURE
+def test_first_unique_value_links_legs_with_one_number_and_no_forwarded_outcome(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_rejected_leg(capture, "a", INCOMING, 0, 10, **IDENTIFIERS["icid"])
+    send_rejected_leg(capture, "a", OUTGOING, 3, 7, to_number="2001", **IDENTIFIERS["icid"])
+    capture.assert_dumps(tmp_path)

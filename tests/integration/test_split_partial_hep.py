@@ -58,6 +58,14 @@ def test_both_legs_of_a_b2bua_without_copies_have_gaps(named_call_id: str, expec
     assert list_gap_reasons(capture, tmp_path) == [expected_reasons] * 2
 
 
+@EXPECTED_FAILURE
+def test_legs_of_a_b2bua_without_copies_are_one_call(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_call(Dialog(capture, "a", SERVER, RELAY, "parent-1", hep_delay=0.001),
+              Dialog(capture, "a", RELAY, CALLEE, invite_headers="X-CID: parent-1\r\n"))
+    assert len(list_gap_reasons(capture, tmp_path)) == 1
+
+
 @pytest.mark.parametrize("status", [0, 486])
 def test_local_answer_after_a_failed_attempt_gives_no_gap(status: int, tmp_path: Path) -> None:
     capture = LabelledCapture()

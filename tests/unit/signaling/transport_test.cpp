@@ -2,6 +2,7 @@
 #include <zlib.h>
 
 #include "proto/signaling.pb.h"
+#include "records/conversions.h"
 #include "unit/signaling/tracker_fixture.h"
 
 namespace callcap::test_packets {
@@ -329,6 +330,33 @@ TEST_F(TransportTest, HepReportWhoseSipIsInABacklogIsInAGap) {
   send_response(incoming, 200);
   advance_time(6 * kSecond);
   EXPECT_THAT(get_gap_reasons("gateway", incoming), ElementsAre("late_binding"));
+}
+
+std::string format_turn_item(Timestamp time) {
+  pb::SignalingItem item;
+  item.set_time(time);
+  item.add_relayed_addresses(encode_endpoint(make_flow("198.18.0.1:4000", "198.18.0.9:1").source));
+  return item.SerializeAsString();
+}
+
+TEST_F(TransportTest, TurnDataWhoseSipIsInABacklogIsInAGap) {
+  nodes.at("proxy").tracker->add_peer_item("gateway", format_turn_item(now + kMinute));
+  for (int second = 0; second < 58; ++second) advance_time(kSecond);
+  send_invite(incoming, format_sdp("198.18.0.1:4000"));
+  for (int second = 0; second < 4; ++second) advance_time(kSecond);
+  EXPECT_THAT(get_gap_reasons("proxy", incoming), ElementsAre("undecoded_traffic"));
+}
+
+// An expected failure; see journal/bugs/report-queries-lost.md.
+TEST_F(TransportTest, TurnDataThatIsReportedAfterItsCallWasRemovedHasNoGap) {
+  send_invite(incoming, format_sdp("198.18.0.1:4000"));
+  const std::string item = format_turn_item(now);
+  send_response(incoming, 486);
+  for (int second = 0; second < 120; ++second) advance_time(kSecond);
+  nodes.at("proxy").tracker->add_peer_item("gateway", item);
+  advance_time(3 * kSecond);
+  const size_t gap_count = get_gap_reasons("proxy", incoming).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gap_count, 1u), "gap_count");
 }
 
 // An expected failure; see journal/bugs/report-queries-lost.md.
