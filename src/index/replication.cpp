@@ -357,6 +357,20 @@ bool Replication::is_disk_latest(const std::string& unreachable_node) const {
   return verification_->is_confirmed() && requires_witnesses(*context_.membership.get_view());
 }
 
+// A replica that has caught up has every write from before its comparisons. The time is synced with
+// RepairProgress.initialized_shards, long before a later one is.
+void Replication::initialize_complete_time(size_t shard) {
+  pb::RepairProgress& progress = replica_.get_progress();
+  if (context_.is_standalone || progress.precedes_shard_map() || get_complete_time(progress, shard) != 0)
+    return;
+  Timestamp time = kMaxTimestamp;
+  for (const ReplicaDisk& disk : list_disks(shard)) {
+    if (disk.observed_at != 0) time = std::min(time, disk.observed_at);
+  }
+  progress.mutable_complete_times()->Resize(kShardCount, 0);
+  progress.set_complete_times(shard, time - kIndexRpcTimeout);
+}
+
 void Replication::update_shard_states() {
   const std::shared_ptr<const ShardLayout> layout = replica_.get_layout();
   const std::map<size_t, Timestamp> detection_times = std::exchange(loss_detection_times_, {});
@@ -370,6 +384,7 @@ void Replication::update_shard_states() {
     if (needs_rollback_check(shard)) {
       unchecked_shards_ |= pending;
     } else if (find_losses(shard).empty()) {
+      initialize_complete_time(shard);
       replica_.add_current_shards(pending);
     } else {
       loss_detection_times_[shard] =

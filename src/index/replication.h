@@ -52,6 +52,7 @@ class Replication {
   bool has_copied_from_predecessor(ShardMask shard) const;
   bool is_disk_latest(const std::string& unreachable_node) const;
   std::string describe_catch_up(int shard_count) const;
+  void initialize_complete_time(size_t shard);
   void update_shard_states();
   Task<> update_shard_map();
 

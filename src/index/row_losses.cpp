@@ -127,9 +127,15 @@ std::vector<pb::Row> find_shard_losses(size_t shard, std::span<const pb::RepairP
     rows.push_back(make_loss_row(shard, positions, {0, now}));
   for (const pb::RepairProgress& survivor : replicas) {
     const RangeSet positions = intersect_damage(&survivor);
-    // It is 0 in a new cluster, whose replicas are empty without a loss.
     const Timestamp complete_time = get_complete_time(survivor, shard);
-    if (complete_time != 0 && !positions.is_empty())
+    // The other replicas of a new cluster are empty without a loss, and a standalone node has none.
+    const bool may_lack_rows =
+        complete_time != 0 ||
+        (replicas.size() > 1 && (survivor.initialized_shards() & get_shard_bit(shard)) &&
+         std::ranges::none_of(replicas, [&](const pb::RepairProgress& other) {
+           return &other != &survivor && other.precedes_shard_map();
+         }));
+    if (may_lack_rows && !positions.is_empty())
       rows.push_back(make_loss_row(shard, positions, limit_to_past({complete_time, now}, now)));
   }
   return rows;

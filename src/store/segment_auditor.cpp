@@ -620,8 +620,11 @@ std::vector<std::string> SegmentAuditor::choose_repair_nodes(const AuditedSegmen
   add_nodes_sharing_domain_with(0, pool);
   if (is_active && is_intact) return nodes;
   // With two parity chunks, a segment survives the loss of a failure domain that holds two of its chunks.
-  const bool has_only_failed_disk = report && report->has_read_error() && nodes == std::vector{holder};
-  if ((nodes.empty() || has_only_failed_disk) && segment.data_chunk_count() > 1)
+  const auto may_refuse = [&](const std::string& name) {
+    const pb::NodeInfo* node = view_->find_node(name);
+    return (name == holder && report && report->has_read_error()) || (node && is_nearly_full(*node));
+  };
+  if (std::ranges::all_of(nodes, may_refuse) && segment.data_chunk_count() > 1)
     add_nodes_sharing_domain_with(1, pool);
   // A segment that is too wide for that gets copies of the excess chunks afterwards.
   if (pool.get_domain_count() > 1 &&

@@ -1,6 +1,6 @@
 #include <gtest/gtest-spi.h>
 
-#include "index/row.h"
+#include "index/row_losses.h"
 #include "unit/index/index_fixture.h"
 
 namespace callcap {
@@ -124,7 +124,15 @@ TEST_F(LostShardTest, RecoveryFromAFormerReplicaIsReportedUntilItsUnsealedRowsAr
   cluster->run_for(kMinute);
   for (int index = 0; index < kCallCount; ++index)
     ASSERT_EQ(find_call("call" + std::to_string(index)).packet_count(), kCallPacketCount);
-  EXPECT_THAT(get_status("index4").alerts(), ElementsAre(Property(&pb::Alert::kind, "index_rows_lost")));
+  // The index was down at the calls' deadline, and any replica can have sealed them.
+  for (const char* name : {"index4", "index5", "index6"}) {
+    std::set<std::string> expected_kinds = {"index_rows_lost"};
+    if (get_metric(name, "index_late_seals_total") > 0) expected_kinds.insert("late_seals");
+    std::set<std::string> kinds;
+    for (const pb::NodeStatus status = get_status(name); const pb::Alert& alert : status.alerts())
+      kinds.insert(alert.kind());
+    EXPECT_EQ(kinds, expected_kinds) << name;
+  }
 }
 
 TEST_F(LostShardTest, FormerReplicaRemovesItsRowsOnceAllReplicasHaveCopiedThem) {
@@ -301,6 +309,29 @@ TEST_F(LostShardTest, KnownIssueOldDisksAreNotReportedAfterASecondRestartWithout
   cluster->run_for(20 * kSecond);
   const bool is_unavailable = absl::IsUnavailable(find_calls("lost0").status());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unavailable), "is_unavailable");
+}
+
+TEST_F(LostShardTest, TwoEmptyDisksAreALossIfTheThirdReplicaFailedDirectlyAfterItsReplacement) {
+  start_cluster();
+  store_calls("early");
+  restart_with_disk("index2", {});
+  wait_until_ready("index2");
+  cluster->run_for(2 * kSecond);
+  get_node("index2").lose_power();
+  store_calls("lost");
+  for (const char* name : {"index1", "index3"}) restart_with_disk(name, {});
+  get_node("index2").start_process();
+  cluster->run_for(kMinute);
+  expect_reported_loss("index1");
+  expect_complete_calls("early", kCallCount);
+}
+
+TEST_F(LostShardTest, TwoEmptyDisksAreALossIfTheThirdReplicaHasNoCompleteTime) {
+  std::vector<pb::RepairProgress> progress(3);
+  progress[0].set_initialized_shards(kAllShards);
+  EXPECT_EQ(find_shard_losses(0, progress, kDay).size(), 1u);
+  for (const size_t index : {1, 2}) progress[index].set_precedes_shard_map(true);
+  EXPECT_THAT(find_shard_losses(0, progress, kDay), IsEmpty());
 }
 
 TEST_F(LostShardTest, NewClusterReportsNoLossIfAReplicaRestartsBeforeItHasCaughtUp) {

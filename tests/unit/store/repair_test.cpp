@@ -269,6 +269,24 @@ TEST(StoreRepairTest, RepairsChunkSoonAfterFailedRead) {
   EXPECT_TRUE(cluster.are_all_readable());
 }
 
+TEST(StoreRepairTest, DamagedChunkOnAFullDiskIsRebuiltInAnotherDomainWithoutASpare) {
+  StoreCluster cluster(5, {.retention = kRetention});
+  cluster.write_slices(2, 1);
+  cluster.run_for(3 * kMinute);
+  const pb::Segment segment = cluster.get_segments().at(0);
+  SimulatedNode& holder = cluster.get_node(segment.holders(0));
+  holder.get_disk().set_capacity(holder.get_disk().get_used_size());
+  pb::NodeInfo info = holder.get_info();
+  info.set_disk_total_bytes(holder.get_disk().get_used_size());
+  info.set_free_disk_sixteenths(0);
+  cluster.get_membership().register_node(info);
+  cluster.run_for(10 * kSecond);
+  holder.get_disk().flip_bit(get_chunk_path(get_chunk_name(segment, 0)), 8 * kPieceHeaderSize);
+  ASSERT_TRUE(cluster.are_all_readable());
+  cluster.run_for(kRepairDuration);
+  EXPECT_TRUE(is_fully_redundant(cluster, /*max_chunks_per_node=*/2));
+}
+
 TEST(StoreRepairTest, FindsAndRepairsFlippedBits) {
   for (const bool is_read_first : {false, true}) {
     StoreCluster cluster(12, {.retention = kRetention});
