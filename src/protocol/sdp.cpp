@@ -71,6 +71,39 @@ bool read_candidate(std::string_view value, SdpMedia& media, CandidateHosts& hos
   return true;
 }
 
+// Parses the value of "a=altc", which is "<number> <address type> <address> <port>[/<RTCP port>]" (RFC 6947).
+std::optional<IceCandidate> parse_alternative_endpoint(std::string_view value) {
+  take_word(value);
+  take_word(value);
+  const std::optional<IpAddress> address = parse_ip_address(take_word(value));
+  const uint16_t port = parse_number<uint16_t>(trim_space(take_until(value, '/'))).value_or(0);
+  const uint16_t rtcp_port = take_port(value);
+  if (!address || port == 0) return std::nullopt;
+  return IceCandidate{{*address, port}, rtcp_port != 0 ? rtcp_port : static_cast<uint16_t>(port + 1)};
+}
+
+// Adds the address of the attribute `line` to `alternatives`, if it offers one besides that of the "c=" line.
+// "a=ccap" (RFC 7006) has no port.
+void read_alternative(std::string_view line, std::vector<IceCandidate>& alternatives) {
+  const std::string_view name = take_until(line, ':');
+  std::optional<IceCandidate> alternative;
+  if (name == "altc") alternative = parse_alternative_endpoint(line);
+  if (name == "ccap") {
+    take_word(line);
+    if (const std::optional<IpAddress> address = parse_connection(line)) alternative = {.rtp = {*address}};
+  }
+  if (alternative && alternatives.size() <= kMaxIceCandidateCount) alternatives.push_back(*alternative);
+}
+
+// Returns false beyond the limit.
+bool add_alternatives(SdpMedia& media, const std::vector<IceCandidate>& alternatives) {
+  return std::ranges::all_of(alternatives, [&](IceCandidate alternative) {
+    if (alternative.rtp.port == 0) alternative = {{alternative.rtp.address, media.rtp.port}, media.rtcp.port};
+    alternative.is_tcp = media.transport != MediaTransport::kUdp;
+    return media.rtp.port == 0 || media.add_candidate(alternative);
+  });
+}
+
 MediaTransport parse_transport(std::string_view protocol) {
   if (starts_with_ignoring_case(protocol, "TCP/RTP/") || starts_with_ignoring_case(protocol, "TCP/DTLS/RTP/"))
     return MediaTransport::kRtpOverTcp;
@@ -136,6 +169,8 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
   uint32_t connection_mask = 0;  // Has a bit for the "c=" line of the session, and then of each section.
   CandidateHosts hosts;
   std::array<uint16_t, kMaxSdpMediaCount> port_counts{};
+  // Those of the session, and then those of each section.
+  std::array<std::vector<IceCandidate>, 1 + kMaxSdpMediaCount> alternatives;
   while (!text.empty()) {
     const std::string_view line = take_sdp_line(text);
     if (line.size() < 2 || line[1] != '=') continue;
@@ -143,6 +178,8 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
     SdpMedia& current = description.media.empty() ? session_defaults : description.media.back();
     if (line[0] == 'a' && (keeps_rtp_maps || !value.starts_with("rtpmap"))) apply_attribute(value, current);
     if (line.starts_with("a=candidate:")) description.exceeds_limit |= !read_candidate(value, current, hosts);
+    if (line.starts_with("a=altc:") || line.starts_with("a=ccap:"))
+      read_alternative(value, alternatives[description.media.size()]);
     if (line[0] == 'c') {
       const std::optional<IpAddress> address = parse_connection(value);
       current.rtp.address = address.value_or(IpAddress{});
@@ -169,7 +206,10 @@ SessionDescription parse_sdp(std::string_view text, bool keeps_rtp_maps) {
   for (SdpMedia& media : description.media) {
     if (media.rtcp.address.is_unspecified()) media.rtcp.address = media.rtp.address;
     if (media.rtcp.port == 0) media.rtcp.port = media.rtp.port + 1;
-    description.exceeds_limit |= !add_further_ports(media, port_counts[&media - description.media.data()]);
+    const size_t index = &media - description.media.data();
+    description.exceeds_limit |= !add_further_ports(media, port_counts[index]) ||
+                                 !add_alternatives(media, alternatives[0]) ||
+                                 !add_alternatives(media, alternatives[1 + index]);
   }
   for (const Endpoint& relayed : hosts.relayed) {
     if (!hosts.local.contains(relayed.address) &&

@@ -37,7 +37,7 @@ struct SdpMedia {
   bool has_crypto_attribute = false;
   std::string type;      // "video", "image" and so on. Empty for audio.
   std::string rtp_maps;  // The values of the "a=rtpmap" lines, each followed by a line feed. At most 1 KiB.
-  std::vector<IceCandidate> candidates;  // Those with an IP address other than `rtp`, and further ports.
+  std::vector<IceCandidate> candidates;  // Those with an IP address other than `rtp`, and further addresses.
   MediaTransport transport = MediaTransport::kUdp;
   // Hashes of "a=mid" and "a=ice-ufrag", or 0 without the attribute.
   uint32_t id_hash = 0;

@@ -89,6 +89,13 @@ bool take_headers(std::string_view& input, SipMessage& message) {
   return is_complete;
 }
 
+// Returns the offset of `delimiter` in `line`, or kNotFound. Some gateways omit the line break between a
+// binary part and the next delimiter.
+size_t find_boundary(std::string_view line, std::string_view delimiter) {
+  if (line.starts_with(delimiter)) return 0;
+  return delimiter != "--" && line.ends_with(delimiter) ? line.size() - delimiter.size() : kNotFound;
+}
+
 // `part` is a message or one part of a multipart body.
 void collect_sdp_bodies(const SipMessage& part, int depth, SdpBodies& bodies) {
   std::string_view body = part.body;
@@ -105,16 +112,19 @@ void collect_sdp_bodies(const SipMessage& part, int depth, SdpBodies& bodies) {
     bodies.has_unread_part |= sdp.data() != body.data();
     return;
   }
+  bodies.has_unread_part |= has_type("application/pkcs7-mime") || has_type("application/x-pkcs7-mime") ||
+                            has_type("message/external-body");
   if (!has_type("multipart/")) return;
   const std::string delimiter = std::string("--").append(find_sip_parameter(part.content_type, "boundary"));
   const char* part_start = nullptr;
   bool has_parts = false;
   while (!body.empty() && depth < kMaxMultipartDepth) {
-    const char* line_start = body.data();
-    const bool is_delimiter = take_line(body).starts_with(delimiter);
+    const std::string_view line = take_line(body);
+    const size_t offset = find_boundary(line, delimiter);
+    const bool is_delimiter = offset != kNotFound;
     if (!is_delimiter && !body.empty()) continue;
     if (const char* start = std::exchange(part_start, body.data())) {
-      SipMessage inner{.body = {start, is_delimiter ? line_start : body.data()}};
+      SipMessage inner{.body = {start, is_delimiter ? line.data() + offset : body.data()}};
       take_headers(inner.body, inner);
       collect_sdp_bodies(inner, depth + 1, bodies);
       has_parts = true;

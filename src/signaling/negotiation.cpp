@@ -19,6 +19,23 @@ void keep_held_addresses(const std::vector<SdpMedia>& previous, std::vector<SdpM
   }
 }
 
+// Parties match sections by type, also if a description reorders or omits some, against RFC 3264. Moves each
+// enabled section of `media` to the index of its counterpart in the latest description of `peer`.
+void align_sections(const Negotiation::Party& peer, std::vector<SdpMedia>& media) {
+  const std::vector<SdpMedia>& reference = peer.offered_media.empty() ? peer.media : peer.offered_media;
+  const auto is_pair = [&](size_t index, size_t reference_index) {
+    return index < media.size() && reference_index < reference.size() && media[index].rtp.port != 0 &&
+           reference[reference_index].rtp.port != 0 && media[index].type == reference[reference_index].type;
+  };
+  for (size_t target = 0; target < reference.size(); ++target) {
+    for (size_t index = 0; index < media.size() && !is_pair(target, target); ++index) {
+      if (!is_pair(index, target) || is_pair(index, index)) continue;
+      media.resize(std::max(media.size(), target + 1));
+      std::swap(media[index], media[target]);
+    }
+  }
+}
+
 // A value of 0 is unknown.
 bool may_be_equal(uint32_t left_hash, uint32_t right_hash) {
   return left_hash == 0 || right_hash == 0 || left_hash == right_hash;
@@ -60,6 +77,7 @@ void add_invite_answer(Negotiation& negotiation, DialogRole requester, std::vect
                        bool is_final) {
   if (media.empty()) return;
   const DialogRole responder = get_opposite(requester);
+  align_sections(negotiation.get_party(requester), media);
   const uint64_t hash = hash_addresses(media);
   const bool is_repeated = std::exchange(negotiation.get_party(requester).invite_answer_hash, hash) == hash;
   const uint32_t directions = get_direction_mask(media);
@@ -143,6 +161,7 @@ void accept_offer(Negotiation::Party& offerer) {
 
 void Negotiation::add_offer(DialogRole sender, std::vector<SdpMedia> media) {
   Party& party = get_party(sender);
+  align_sections(get_party(get_opposite(sender)), media);
   keep_held_addresses(party.media, media);
   apply_ice_fragments(party.ice_fragments, media);
   party.offered_media = std::move(media);
