@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "attribution/shared_port.h"
 #include "signaling/leg_limits.h"
 
 namespace callcap {
@@ -74,11 +75,12 @@ bool can_complete_pair(const RangeContext& context, const BindingMatch& match) {
          context.run_end - kMaxStaleTime < match.binding->range.end;
 }
 
-// True if the peer of `binding` can have learned the destination of a received range from the call's media.
+// True if the peer of `binding` can have learned the destination of a received range from the call's media,
+// or from an unknown form of signaling just before that media.
 bool can_be_latched(const RangeContext& context, const MediaBinding& binding) {
   return std::ranges::any_of(context.list_flow_streams(), [&](const StreamHistory* other) {
     if (other->key.kind == StreamKind::kIcmp || other->key.source != context.key.destination ||
-        other->key.destination != context.key.source || other->first_time > context.start)
+        other->key.destination != context.key.source || other->first_time > context.start + kEarlyMediaTime)
       return false;
     return std::ranges::any_of(other->find_range(context.start).verdict.get_affected_legs(),
                                [&](const LegId& leg) { return binding.call.has_leg(leg); });
@@ -229,7 +231,9 @@ bool is_abandoned(const RangeContext& context, const BindingMatch& older, const 
       std::ranges::any_of(context.bindings.list_call_bindings(binding.call), has_running_media))
     return false;
   const MediaActivity activity = find_media_activity(context, binding);
-  const bool is_first_media = activity.last_time == 0 && context.start < binding.range.start + kAnswerWindow;
+  const bool is_first_media =
+      activity.last_time == 0 &&
+      (context.start < binding.range.start + kAnswerWindow || starts_with_binding(context, binding));
   // Senders with equal addresses and SSRC appear as one stream with frequent discontinuities.
   const bool is_interleaved =
       context.run_end < std::min(context.stream.last_time, context.start + kTimeTolerance);
@@ -290,7 +294,9 @@ BindingMatches match_bindings(const RangeContext& context) {
   for (BindingMatch& older : matches) {
     older.is_superseded = older.is_reassigned = is_released_by_relay(context, matches, older);
     for (const BindingMatch& newer : matches) {
-      if (!is_superseded(context, older, newer)) continue;
+      if (!is_superseded(context, older, newer) ||
+          (!is_reassignment(older, newer) && is_port_shared(context, *older.binding)))
+        continue;
       older.is_superseded = true;
       older.is_reassigned |= is_reassignment(older, newer);
     }

@@ -5,6 +5,7 @@
 #include "attribution/candidate_facts.h"
 #include "attribution/hep_timing.h"
 #include "attribution/recording_index.h"
+#include "attribution/shared_port.h"
 #include "attribution/transcoder_inputs.h"
 
 namespace callcap {
@@ -327,6 +328,7 @@ Candidate inspect_candidate(const RangeContext& context, const RangeSource& sour
     return candidate;
   }
   facts.exclusivity = inspector.find_exclusivity(facts.timing);
+  if (call_count > 1) facts.exclusivity = revise_exclusivity(context, matches, evaluation.matches, facts);
   if (facts.exclusivity != Exclusivity::kOnlyStream) return candidate;
   if (source.exists() && facts.address >= AddressMatch::kHost && inspector.can_be_forwarded_stale_sender())
     facts.exclusivity = Exclusivity::kUnknown;

@@ -171,9 +171,17 @@ bool can_be_repeated_rtp(const RangeContext& context, const BindingMatches& matc
 void add_next_call_candidates(const RangeContext& context, const BindingMatches& matches,
                               RangeSource& source) {
   if ((context.key.kind != StreamKind::kStun && context.key.kind != StreamKind::kDtls) ||
-      source.kind != SourceKind::kSameSender || !source.ownership.is_attributed() ||
-      is_holder(matches, source.ownership))
+      source.kind != SourceKind::kSameSender)
     return;
+  // The party of a call that has just ended closes its session.
+  for (const BindingMatch& match : matches) {
+    if (source.evidence != Evidence::kRelatedStream || is_holder(matches, match.get_call()) ||
+        !TimeRange{context.start - kSecond, context.start + 1}.contains(match.binding->range.end))
+      continue;
+    source.allows_takeover = false;
+    if (!source.ownership.is_attributed()) source.ownership.add_candidate(match.binding->call.leg);
+  }
+  if (!source.ownership.is_attributed() || is_holder(matches, source.ownership)) return;
   const CallReference previous = source.ownership.call;
   for (const BindingMatch& match : matches) {
     const bool is_later_call =
@@ -182,6 +190,27 @@ void add_next_call_candidates(const RangeContext& context, const BindingMatches&
     if (source.ownership.is_attributed()) source.ownership.set_ambiguous();
     source.ownership.add_candidate(match.binding->call.leg);
   }
+}
+
+// STUN or DTLS between the end of one call and the first message of the next can be the former's last packet,
+// or the latter's first if the clocks differ.
+RangeSource find_source_between_calls(const RangeContext& context, const BindingMatches& matches) {
+  RangeSource source;
+  if (context.key.kind != StreamKind::kStun && context.key.kind != StreamKind::kDtls) return source;
+  for (const BindingMatch& later : matches) {
+    const Timestamp call_start = context.bindings.find_call_start(*later.binding);
+    if (later.address < AddressMatch::kOffer || context.start >= call_start) continue;
+    const TimeRange end_times = {context.start - kSecond, call_start + kTimeTolerance};
+    for (const BindingMatch& earlier : matches) {
+      if (earlier.has_same_call(later) || !earlier.has_local_address() ||
+          !end_times.contains(earlier.binding->range.end))
+        continue;
+      source.kind = SourceKind::kUnknown;
+      for (const BindingMatch* match : {&earlier, &later})
+        source.ownership.add_candidate(match->binding->call.leg);
+    }
+  }
+  return source;
 }
 
 // A sender continues its SSRC, sequence number and timestamp when one address of its stream changes.
@@ -245,6 +274,7 @@ RangeSource find_replaced_source(const RangeContext& context, const BindingMatch
 
 RangeSource find_sender_source(const RangeContext& context, const BindingMatches& matches) {
   const bool has_ssrc = context.key.has_ssrc();
+  if (RangeSource source = find_source_between_calls(context, matches); source.exists()) return source;
   // Without an SSRC, packets have only their addresses in common with earlier ones.
   if (!has_ssrc && has_current_pair(matches)) return {};
   RangeSource source = context.is_rtp() ? RangeSource{} : find_related_source(context, matches, true);

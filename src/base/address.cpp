@@ -12,6 +12,12 @@ bool IpAddress::is_host_scoped() const {
   return *this == from_ipv6(in6addr_loopback.s6_addr) || (load_be16(bytes.data()) & 0xffc0) == 0xfe80;
 }
 
+bool IpAddress::is_private() const {
+  if (!is_ipv4()) return (bytes[0] & 0xfe) == 0xfc;
+  const uint16_t prefix = load_be16(&bytes[12]);
+  return prefix >> 8 == 10 || (prefix & 0xfff0) == 0xac10 || prefix == 0xc0a8 || (prefix & 0xffc0) == 0x6440;
+}
+
 std::optional<IpAddress> parse_ip_address(std::string_view text) {
   char terminated[INET6_ADDRSTRLEN] = {};
   if (text.size() >= sizeof(terminated) || text.find('\0') != std::string_view::npos) return std::nullopt;

@@ -29,6 +29,8 @@ struct IpAddress {
   bool is_multicast() const { return is_ipv4() ? bytes[12] >> 4 == 0xe : bytes[0] == 0xff; }
   // True for loopback and IPv6 link-local addresses, which do not identify a node in the cluster.
   bool is_host_scoped() const;
+  // RFC 1918, RFC 6598 and RFC 4193.
+  bool is_private() const;
 
   auto operator<=>(const IpAddress&) const = default;
   template <typename State>

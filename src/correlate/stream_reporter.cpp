@@ -89,8 +89,10 @@ void StreamReporter::add_verdict(Stream& stream, size_t range_index, BindingMatc
       holds_address(verdict.get_call(), stream.key) && is_sent_to_foreign_sender(stream, range)) {
     start_event(kWrongLatch, stream, range, verdict.get_call());
   }
+  // On a shared port, a stream can get its owner only after it has stopped with that call.
+  const Timestamp hold_time = std::min(state_.now, stream.get_run_end(range_index) - kTimeTolerance);
   const bool is_owner_current = std::ranges::any_of(matches, [&](const BindingMatch& match) {
-    return match.is_current() && match.binding->range.end > state_.now &&
+    return match.is_current() && match.binding->range.end > hold_time &&
            verdict.is_attributed_to(match.get_call());
   });
   if (is_owner_current || (!verdict.is_attributed() && verdict.get_kind() != Verdict::Kind::kForeign)) return;

@@ -18,13 +18,6 @@ namespace {
 constexpr Duration kMaxTransientDuration = 3500 * kMillisecond;
 constexpr Duration kMaxTeardownDelay = 500 * kMillisecond;
 
-// RFC 1918, RFC 6598 and RFC 4193.
-bool is_private(const IpAddress& address) {
-  if (!address.is_ipv4()) return (address.bytes[0] & 0xfe) == 0xfc;
-  const uint16_t prefix = load_be16(&address.bytes[12]);
-  return prefix >> 8 == 10 || (prefix & 0xfff0) == 0xac10 || prefix == 0xc0a8 || (prefix & 0xffc0) == 0x6440;
-}
-
 bool is_signaling_address(const pb::Manifest& manifest, const IpAddress& address) {
   for (const pb::ManifestLeg& leg : manifest.legs()) {
     for (const pb::Attempt& attempt : leg.state().attempts()) {
@@ -132,7 +125,7 @@ bool is_behind_nat(const CallMedia& call, const pb::MediaHop& hop, const pb::Med
   const bool is_received =
       rtcp.report_block_count() > 1 && (rtcp.reported_ssrc() == hop.ssrc() || rtcp.reported_ssrc() == 0);
   if (announced == actual || is_received) return false;
-  return (is_private(announced) && !is_private(actual)) || reports_no_reception(hop) ||
+  return (announced.is_private() && !actual.is_private()) || reports_no_reception(hop) ||
          call.is_sustained(get_total_duration(get_unreachable_times(call, hop))) ||
          (is_signaling_address(call.manifest, actual) && !is_signaling_address(call.manifest, announced));
 }

@@ -1,0 +1,86 @@
+"""Runs `callcap split` on a server with one media port for all calls, whose parties are behind one NAT."""
+
+import json
+import os
+import random
+
+import pytest
+from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
+from test_split_cases import EXPECTED_FAILURE, assert_dumps_match_labels
+
+SERVER_MEDIA = SERVER, 30000
+CLOSE_NOTIFY = b"\x15\xfe\xfd" + bytes(8) + b"\0\2\1\0"
+
+
+def add_call(capture, call, times, is_inbound, announced, actual, signaling_host=CALLER, has_audio=True):
+    """The party announces the address `announced`, and uses `actual`."""
+    start, answer, end = times
+    dialog = Dialog(capture, call, *(signaling_host, SERVER)[::1 if is_inbound else -1], to_number=call)
+    dialog.send_invite(start, announced if is_inbound else SERVER_MEDIA)
+    dialog.send_answer(answer, SERVER_MEDIA if is_inbound else announced)
+    if has_audio:
+        capture.send_audio(call, answer + 0.1, end, actual, SERVER_MEDIA)
+    dialog.send_bye(end + 0.005)
+
+
+def make_two_calls(announced_host, signaling_host, second_end):
+    """Call b is answered while call a rings."""
+    capture = LabelledCapture()
+    add_call(capture, "a", (0, 8, 15), False, (announced_host, 5000), (CALLER, 41000))
+    add_call(capture, "b", (2, 3, second_end), True, (announced_host, 5002), (CALLER, 42000), signaling_host)
+    return capture
+
+
+@pytest.mark.parametrize("announced_host", ["192.168.1.2", CALLER])
+@pytest.mark.parametrize("signaling_host", [CALLER, CALLEE])
+@pytest.mark.parametrize("second_end", [6, 12])
+def test_call_that_is_answered_later_gets_no_foreign_stream(
+    tmp_path, announced_host, signaling_host, second_end
+):
+    make_two_calls(announced_host, signaling_host, second_end).assert_dumps(tmp_path, allow_gaps=True)
+
+
+@pytest.mark.parametrize("announced_host", ["192.168.1.2", CALLER])
+def test_streams_that_start_and_stop_with_their_calls_are_complete(tmp_path, announced_host):
+    make_two_calls(announced_host, CALLER, 12).assert_dumps(tmp_path)
+
+
+@EXPECTED_FAILURE
+def test_stream_from_a_host_in_no_message_of_its_call_is_complete(tmp_path):
+    make_two_calls("192.168.1.2", CALLEE, 6).assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("CALLCAP_SEED_COUNT", 12))))
+def test_random_overlapping_calls_exchange_no_packets(tmp_path, seed):
+    capture, generator, start = LabelledCapture(), random.Random(seed), 0
+    silent_calls = set()
+    for index, call in enumerate("abcdefgh"):
+        start += generator.choice([0.2, 1, 3])
+        answer = start + generator.choice([0.1, 1, 4])
+        end = answer + generator.choice([1, 3, 8])
+        actual = CALLER, 41000 + 2 * index
+        announced = generator.choice([actual, (CALLER, 60000 + 2 * index), (f"192.168.1.{2 + index}", 5000)])
+        has_audio = generator.random() < 0.8
+        add_call(capture, call, (start, answer, end), generator.random() < 0.6, announced, actual,
+                 generator.choice([CALLER, CALLEE]), has_audio)
+        if has_audio:
+            capture.send_udp(call, end + 0.02, actual, SERVER_MEDIA, CLOSE_NOTIFY + call.encode())
+        else:
+            silent_calls.add(call)
+    capture.write_case(tmp_path, allow_gaps=True)
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    for call in expected["calls"]:
+        call["optional_findings"] = ["no_audio"] * (call["name"] in silent_calls)
+    (tmp_path / "expected.json").write_text(json.dumps(expected))
+
+    assert_dumps_match_labels(tmp_path, tmp_path / "calls")
+
+
+@pytest.mark.parametrize("announced", [(CALLER, 41000), (CALLER, 60000), ("192.168.1.2", 5000)])
+@pytest.mark.parametrize("is_inbound", [False, True])
+def test_last_dtls_packet_does_not_enter_the_next_call_on_its_addresses(tmp_path, announced, is_inbound):
+    capture, actual = LabelledCapture(), (CALLER, 41000)
+    add_call(capture, "a", (0, 1, 5), True, announced, actual)
+    capture.send_udp("a", 5.02, actual, SERVER_MEDIA, CLOSE_NOTIFY)
+    add_call(capture, "b", (5.1, 5.2, 9), is_inbound, announced, actual)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
