@@ -50,6 +50,14 @@ def test_stream_from_a_host_in_no_message_of_its_call_is_complete(tmp_path):
     make_two_calls("192.168.1.2", CALLEE, 6).assert_dumps(tmp_path)
 
 
+@EXPECTED_FAILURE
+def test_last_packets_of_a_call_are_no_foreign_stream_of_the_next(tmp_path):
+    capture = LabelledCapture()
+    add_call(capture, "a", (0, 0.1, 3.1), False, (CALLER, 60000), (CALLER, 41000))
+    add_call(capture, "b", (3, 4, 7), False, (CALLER, 60002), (CALLER, 41002))
+    capture.assert_dumps(tmp_path)
+
+
 @pytest.mark.parametrize("seed", range(int(os.environ.get("CALLCAP_SEED_COUNT", 12))))
 def test_random_overlapping_calls_exchange_no_packets(tmp_path, seed):
     capture, generator, start = LabelledCapture(), random.Random(seed), 0
