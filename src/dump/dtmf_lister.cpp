@@ -15,6 +15,8 @@ namespace {
 using namespace text;
 
 constexpr std::string_view kDigits = "0123456789*#ABCD";  // By event code.
+constexpr size_t kEventSize = 4;
+constexpr uint8_t kEndBit = 0x80;
 constexpr size_t kMaxEventCopyCount = 100'000;
 // A copy on another hop begins within this time of the original's end.
 constexpr Duration kMaxForwardingDelay = 200 * kMillisecond;
@@ -35,6 +37,58 @@ char parse_signal(std::string_view value) {
     if (code == index || equals_ignoring_case(value, kDigits.substr(index, 1))) return kDigits[index];
   }
   return 0;
+}
+
+// Returns the header and payload of each block of a redundant payload (RFC 2198), or none if it is malformed.
+std::vector<std::pair<RtpHeader, ByteView>> list_redundant_blocks(const RtpHeader& header, ByteView payload) {
+  constexpr size_t kBlockHeaderSize = 4;
+  constexpr uint8_t kFollowsBit = 0x80;
+  size_t header_size = 0;
+  while (header_size < payload.size() && (payload[header_size] & kFollowsBit) != 0)
+    header_size += kBlockHeaderSize;
+  if (header_size >= payload.size()) return {};
+  std::vector<std::pair<RtpHeader, ByteView>> blocks;
+  ByteView data = payload.subspan(header_size + 1);
+  for (size_t offset = 0; offset <= header_size; offset += kBlockHeaderSize) {
+    RtpHeader block_header = header;
+    block_header.payload_type = payload[offset] & ~kFollowsBit;
+    size_t size = data.size();
+    if (offset < header_size) {
+      const uint32_t word = load_be32(&payload[offset]);
+      block_header.timestamp -= word >> 10 & 0x3fff;
+      block_header.has_marker = false;
+      size = word & 0x3ff;
+      if (size > data.size()) return {};
+    }
+    blocks.emplace_back(block_header, data.first(size));
+    data = data.subspan(size);
+  }
+  return blocks;
+}
+
+// Sets `digit`, which is 0 if `request` has none, and `duration_ms` if `request` has one.
+void parse_info_body(const SipMessage& request, char& digit, uint32_t& duration_ms) {
+  const auto has_type = [&](std::string_view type) {
+    return starts_with_ignoring_case(request.content_type, type);
+  };
+  // Other methods report the start and the end of one event separately.
+  if (has_type("audio/telephone-event") && request.method == SipMethod::kInfo) {
+    const ByteView body = as_bytes(request.body);
+    if (body.size() < kEventSize || body[0] >= kDigits.size()) return;
+    digit = kDigits[body[0]];
+    duration_ms = load_be16(&body[2]) / get_ticks_per_millisecond(0, "");
+    return;
+  }
+  const bool is_nortel = has_type("application/vnd.nortelnetworks.digits");
+  if (!is_nortel && !has_type("application/dtmf")) return;
+  digit = parse_signal(trim_space(request.body));
+  for (std::string_view body = request.body; !body.empty();) {
+    std::string_view value = take_line(body);
+    const std::string_view name = trim_space(take_until(value, '='));
+    if (equals_ignoring_case(name, is_nortel ? "d" : "signal")) digit = parse_signal(trim_space(value));
+    if (equals_ignoring_case(name, "duration"))
+      duration_ms = parse_number<uint16_t>(trim_space(value)).value_or(0);
+  }
 }
 
 bool is_sent_by_caller(const pb::Manifest& manifest, const SipMessage& request) {
@@ -75,12 +129,12 @@ StatusOr<nlohmann::ordered_json> DtmfLister::finish_list() {
 }
 
 void DtmfLister::add_packet(const MergedPacket& packet) {
-  constexpr size_t kEventSize = 4;
   if (packet.track.is_signaling) return context_.add_signaling_packet(packet);
   const std::optional<PacketView> view = view_packet(packet.fragment, packet.track, packet.record);
   if (!view || !view->rtp_header) return;
   const RtpHeader header = parse_rtp_header(*view->rtp_header);
-  if (!context_.has_payload_type(header.payload_type, "telephone-event")) return;
+  const bool is_redundant = context_.has_payload_type(header.payload_type, "red");
+  if (!is_redundant && !context_.has_payload_type(header.payload_type, "telephone-event")) return;
   const auto& hops = manifest_.media_path();
   const RtpStreamKey key = hop_finder_.find_hop_key(packet, *view);
   const auto hop = std::find_if(hops.begin(), hops.end(), [&](const pb::MediaHop& candidate) {
@@ -88,20 +142,85 @@ void DtmfLister::add_packet(const MergedPacket& packet) {
   });
   const std::optional<Bytes> rtp =
       hop == hops.end() ? std::nullopt : context_.read_rtp_packet(*view, hop->is_encrypted());
-  const ByteView payload = rtp ? get_rtp_payload(*rtp) : ByteView();
-  if (payload.size() != kEventSize || payload[0] >= kDigits.size()) return;
+  if (!rtp) return;
+  const ByteView payload = get_rtp_payload(*rtp);
   const auto channel_id = static_cast<uint64_t>(hop - hops.begin());
-  add_event({packet.time, hop->direction(), "rtp", kDigits[payload[0]],
-             load_be16(&payload[2]) /
-                 get_ticks_per_millisecond(context_.get_event_clock_rate(header.payload_type), hop->codec()),
-             channel_id},
-            uint64_t{find_event_timestamp(channel_id, header, payload)} << 8 | payload[0]);
+  // Legs can give one payload type to different formats.
+  const bool may_be_audio = !is_event_codec(hop->codec()) && !equals_ignoring_case(hop->codec(), "red") &&
+                            context_.has_payload_type(header.payload_type, make_lower_case(hop->codec()));
+  if (payload.size() == kEventSize || (!is_redundant && !may_be_audio))
+    return add_rtp_events(packet.time, *hop, channel_id, header, payload);
+  if (may_be_audio) return;
+  for (const auto& [block_header, block] : list_redundant_blocks(header, payload))
+    add_rtp_events(packet.time, *hop, channel_id, block_header, block);
+}
+
+// A payload can have consecutive events (RFC 4733, 2.5.1.5), and some senders append zeros.
+void DtmfLister::add_rtp_events(Timestamp time, const pb::MediaHop& hop, uint64_t channel_id,
+                                RtpHeader header, ByteView payload) {
+  if (!context_.has_payload_type(header.payload_type, "telephone-event")) return;
+  while (payload.size() > kEventSize && payload.back() == 0 &&
+         (payload.size() % kEventSize != 0 || load_be32(payload.last(kEventSize).data()) == 0))
+    payload = payload.first(payload.size() - (payload.size() % kEventSize != 0 ? 1 : kEventSize));
+  if (payload.size() % kEventSize != 0) return;
+  for (size_t offset = kEventSize; offset < payload.size(); offset += kEventSize) {
+    if ((payload[offset - kEventSize + 1] & kEndBit) == 0) return;
+  }
+  const uint32_t ticks_per_millisecond =
+      get_ticks_per_millisecond(context_.get_event_clock_rate(header.payload_type), hop.codec());
+  for (; !payload.empty(); payload = payload.subspan(kEventSize)) {
+    const uint16_t duration = load_be16(&payload[2]);
+    if (payload[0] < kDigits.size()) {
+      const EventStart start = find_event_start(channel_id, header, payload);
+      RtpHeader first_header = header;
+      first_header.timestamp = start.timestamp;
+      add_event({time, hop.direction(), "rtp", kDigits[payload[0]],
+                 (start.earlier_duration + duration) / ticks_per_millisecond, channel_id},
+                uint64_t{find_event_timestamp(channel_id, first_header, payload)} << 8 | payload[0]);
+    }
+    header.timestamp += duration;
+  }
+}
+
+// An event that has not ended continues with a new timestamp in its next segment (RFC 4733, 2.5.1.3). Some
+// senders also advance the timestamp in each packet.
+DtmfLister::EventStart DtmfLister::find_event_start(uint64_t channel_id, const RtpHeader& header,
+                                                    ByteView payload) {
+  // The last packets of a segment can be lost.
+  constexpr uint16_t kMinSegmentDuration = 0xe000;
+  const uint8_t code = payload[0];
+  const uint16_t duration = load_be16(&payload[2]);
+  if (event_starts_.size() == kMaxEventCopyCount) event_starts_.clear();
+  const auto [entry, is_new] =
+      event_starts_.try_emplace({channel_id, header.timestamp, code}, EventStart{header.timestamp});
+  const auto open = open_events_.find(channel_id);
+  if (open != open_events_.end()) {
+    const OpenEvent& previous = open->second;
+    const uint32_t offset = header.timestamp - previous.timestamp;
+    if (!is_new && offset != 0) return entry->second;
+    const auto start = event_starts_.find({channel_id, previous.timestamp, code});
+    if (is_new && !header.has_marker && previous.code == code && start != event_starts_.end()) {
+      if (previous.duration >= kMinSegmentDuration && duration < previous.duration &&
+          offset <= UINT16_MAX + 1) {
+        entry->second = {start->second.timestamp, start->second.earlier_duration + offset};
+      } else if (duration >= previous.duration && offset <= duration) {
+        entry->second = start->second;
+      }
+    }
+  } else if (!is_new) {
+    return entry->second;
+  }
+  if ((payload[1] & kEndBit) != 0) {
+    open_events_.erase(channel_id);
+  } else {
+    open_events_[channel_id] = {code, header.timestamp, duration};
+  }
+  return entry->second;
 }
 
 // A transcoder can advance the timestamp of each repeated end packet. No event starts during the previous
 // one.
 uint32_t DtmfLister::find_event_timestamp(uint64_t channel_id, const RtpHeader& header, ByteView payload) {
-  constexpr uint8_t kEndBit = 0x80;
   EventEnd& end = event_ends_[channel_id];
   const uint32_t offset = header.timestamp - end.first_timestamp;
   if ((payload[1] & kEndBit) == 0) {
@@ -124,19 +243,12 @@ void DtmfLister::add_message(Timestamp time, std::string_view text) {
   const uint64_t channel_id = hash_values(0, message->call_id, message->from_tag);
   if (message->status == 401 || message->status == 407)
     return add_challenge(channel_id, message->sequence_number);
-  if (!message->is_request() || !starts_with_ignoring_case(message->content_type, "application/dtmf")) return;
-  const bool is_from_caller = is_sent_by_caller(manifest_, *message);
-  Event event{time,       is_from_caller ? kCallerToCallee : kCalleeToCaller,
-              "sip_info", parse_signal(trim_space(message->body)),
-              0,          channel_id};
-  for (std::string_view body = message->body; !body.empty();) {
-    std::string_view value = take_line(body);
-    const std::string_view name = trim_space(take_until(value, '='));
-    if (equals_ignoring_case(name, "signal")) event.digit = parse_signal(trim_space(value));
-    if (equals_ignoring_case(name, "duration"))
-      event.duration_ms = parse_number<uint16_t>(trim_space(value)).value_or(0);
-  }
-  if (event.digit != 0) add_event(event, message->sequence_number);
+  if (!message->is_request()) return;
+  Event event{.time = time, .transport = "sip_info", .channel = channel_id};
+  parse_info_body(*message, event.digit, event.duration_ms);
+  if (event.digit == 0) return;
+  event.direction = is_sent_by_caller(manifest_, *message) ? kCallerToCallee : kCalleeToCaller;
+  add_event(event, message->sequence_number);
 }
 
 void DtmfLister::add_event(const Event& event, uint64_t event_id) {

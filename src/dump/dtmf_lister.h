@@ -43,7 +43,23 @@ class DtmfLister {
     uint32_t last_timestamp = 0;
   };
 
+  // The latest packet of a hop, if it has no end bit.
+  struct OpenEvent {
+    uint8_t code = 0;
+    uint32_t timestamp = 0;
+    uint16_t duration = 0;
+  };
+
+  // The event to which the packets with a later timestamp than its own belong.
+  struct EventStart {
+    uint32_t timestamp = 0;
+    uint32_t earlier_duration = 0;  // Of the previous segments.
+  };
+
   void add_packet(const MergedPacket& packet);
+  void add_rtp_events(Timestamp time, const pb::MediaHop& hop, uint64_t channel_id, RtpHeader header,
+                      ByteView payload);
+  EventStart find_event_start(uint64_t channel_id, const RtpHeader& header, ByteView payload);
   uint32_t find_event_timestamp(uint64_t channel_id, const RtpHeader& header, ByteView payload);
   void add_message(Timestamp time, std::string_view text);
   // The packets of one event on one channel have the same `event_id`.
@@ -60,6 +76,9 @@ class DtmfLister {
   std::map<uint64_t, Channel> channels_;
   std::map<std::pair<uint64_t, uint64_t>, size_t> event_indexes_;  // By channel and event_id.
   std::map<uint64_t, EventEnd> event_ends_;                        // By channel.
+  std::map<uint64_t, OpenEvent> open_events_;                      // By channel.
+  std::map<std::tuple<uint64_t, uint32_t, uint8_t>, EventStart>
+      event_starts_;  // By channel, timestamp and code.
   bool is_truncated_ = false;
 };
 

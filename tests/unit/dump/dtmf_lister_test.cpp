@@ -58,7 +58,8 @@ class DtmfCallTest : public testing::Test {
  protected:
   DtmfCallTest() {
     call.manifest.mutable_legs(0)->mutable_state()->set_from_tag("caller");
-    call.send_packet(1, 2, 0, "INVITE sip:a SIP/2.0\r\n\r\na=rtpmap:96 telephone-event/8000\r\n");
+    call.send_packet(
+        1, 2, 0, "INVITE sip:a SIP/2.0\r\n\r\na=rtpmap:96 telephone-event/8000\r\na=rtpmap:97 red/8000\r\n");
     hop.set_direction("caller_to_callee");
     hop.set_source(make_endpoint(2));
     hop.set_destination(make_endpoint(3));
@@ -77,6 +78,19 @@ class DtmfCallTest : public testing::Test {
     std::string packet = make_rtp_payload(0, time / kMillisecond).substr(0, kRtpFixedHeaderSize);
     packet[1] = 96;
     call.send_packet(2, 3, time, packet + std::string{digit, 0, 3, 32});
+  }
+
+  static std::string encode_event(char digit, bool is_end, uint16_t duration) {
+    return {digit, static_cast<char>(is_end ? 0x8a : 0x0a), static_cast<char>(duration >> 8),
+            static_cast<char>(duration)};
+  }
+
+  // Both indexes are in periods of 20 ms.
+  void send_payload(int time_index, int timestamp_index, const std::string& payload,
+                    uint8_t payload_type = 96) {
+    std::string packet = make_rtp_payload(0, timestamp_index).substr(0, kRtpFixedHeaderSize);
+    packet[1] = static_cast<char>(payload_type);
+    call.send_packet(2, 3, time_index * 20 * kMillisecond, packet + payload);
   }
 
   std::vector<std::string> list_events() {
@@ -120,6 +134,58 @@ TEST_F(DtmfCallTest, AdjacentEqualDigitsKeepTheirEndPackets) {
     call.send_packet(2, 3, (index + 2) * 20 * kMillisecond, packet + "\x01\x8a\x03\x20");
   }
   EXPECT_THAT(list_events(), testing::ElementsAre("1 100", "1 100", "1 100"));
+}
+
+TEST_F(DtmfCallTest, SegmentsOfALongEventAreOneDigit) {
+  for (int index = 0; index < 900; ++index)
+    send_payload(50 + index, 50 + index / 409 * 409, encode_event(11, index == 899, 160 * (index % 409 + 1)));
+  send_payload(960, 960, encode_event(11, true, 800));
+  EXPECT_THAT(list_events(), testing::ElementsAre("# 18000", "# 100"));
+}
+
+TEST_F(DtmfCallTest, TimestampThatAdvancesInEachPacketGivesOneDigit) {
+  for (const int start : {50, 60}) {
+    for (int index = 0; index < 7; ++index)
+      send_payload(start + index, start + index, encode_event(1, index >= 4, 160 * std::min(index + 1, 5)));
+  }
+  EXPECT_THAT(list_events(), testing::ElementsAre("1 100", "1 100"));
+}
+
+TEST_F(DtmfCallTest, EqualDigitsWithoutMarkerAndEndStaySeparate) {
+  for (const int start : {50, 57}) {
+    for (int index = 0; index < 5; ++index)
+      send_payload(start + index, start, encode_event(1, false, 160 * (index + 1)));
+  }
+  EXPECT_THAT(list_events(), testing::ElementsAre("1 100", "1 100"));
+}
+
+TEST_F(DtmfCallTest, ReadsRedundantPackedAndPaddedEvents) {
+  send_payload(50, 50, '\x60' + encode_event(1, true, 800), 97);
+  // The redundant blocks repeat the first event, and have one whose own packets were lost.
+  const std::string block_headers("\xe0\x32\x00\x04\xe0\x19\x00\x04\x60", 9);
+  send_payload(
+      70, 70,
+      block_headers + encode_event(1, true, 800) + encode_event(2, true, 800) + encode_event(3, true, 800),
+      97);
+  send_payload(75, 75, block_headers + encode_event(9, true, 800), 97);
+  send_payload(90, 80, encode_event(4, true, 800) + encode_event(5, true, 1024));
+  send_payload(100, 100, encode_event(6, true, 1024) + std::string(18, 0));
+  EXPECT_THAT(list_events(), testing::ElementsAre("1 100", "2 100", "3 100", "4 100", "5 128", "6 128"));
+}
+
+TEST_F(DtmfCallTest, ReadsTheOtherBodyTypesOfInfo) {
+  int sequence_number = 0;
+  for (const auto& [type, body] :
+       {std::pair<std::string, std::string>("audio/telephone-event", encode_event(11, true, 800)),
+        {"application/vnd.nortelnetworks.digits", "p=Digit-Collection\r\ny=Digits\r\nd=7\r\n"}}) {
+    ++sequence_number;
+    call.send_packet(
+        1, 2, sequence_number * kSecond,
+        fmt::format("INFO sip:a SIP/2.0\r\ni: a@example.com\r\nf: <sip:b>;tag=caller\r\nCSeq: {} INFO\r\n"
+                    "Content-Type: {}\r\n\r\n{}",
+                    sequence_number, type, body));
+  }
+  EXPECT_THAT(list_events(), testing::ElementsAre("# 100", "7 0"));
 }
 
 TEST_F(DtmfCallTest, ListsAChallengedInfoOnce) {
