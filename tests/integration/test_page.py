@@ -37,11 +37,43 @@ def send_srtp(party):
         party.send_datagram(index * 0.02, session.protect(header + payload))
 
 
+def make_outgoing_attempt(call_id, host, time, status, **options):
+    """Returns an INVITE from the gateway to `host`, with one response."""
+    call = SyntheticCall(None, call_id=call_id, caller_host="198.18.0.2", gateway_host=host, **options)
+    call.packets.clear()
+    call.caller.send_sip(time, "INVITE sip:b@example.com SIP/2.0", "1 INVITE")
+    call.callee.send_sip(time + 0.05, f"SIP/2.0 {status} Reason", "1 INVITE")
+    return call
+
+
+def list_special_calls():
+    rejected = SyntheticCall(None, call_id="failover", from_tag="failover", port=21006)
+    del rejected.packets[1:]
+    rejected.callee.send_sip(0.2, "SIP/2.0 503 Reason", "1 INVITE")
+    calls = [
+        rejected,
+        make_outgoing_attempt("failover-2", "198.18.0.51", -0.1, 180, invite_headers="X-CID: failover\r\n"),
+        make_outgoing_attempt("forked", "198.18.0.50", -0.2, 486),
+        make_outgoing_attempt("forked", "198.18.0.51", -0.199, 486),
+        SyntheticCall(0.8, call_id="transferred", port=21000),
+    ]
+    replaces = "Replaces: transferred;from-tag=caller-tag;to-tag=to-caller-tag\r\n"
+    target = SyntheticCall(None, call_id="target", from_tag="target", port=21002, invite_headers=replaces)
+    target.packets = [(time + 0.7, packet) for time, packet in target.packets]
+    callee_only = SyntheticCall(1, call_id="callee-only", port=21004)
+    callee_only.callee.ssrc = 1000
+    callee_only.callee.send_rtp(0, 1)
+    overridden = make_outgoing_attempt("overridden", "198.18.0.50", -0.2, 486)
+    overridden.packets = [(time, packet.replace(b"+120", "\u202e0".encode()))
+                          for time, packet in overridden.packets]
+    return [*calls, target, callee_only, overridden]
+
+
 def list_frames():
     calls = [("srtp", SRTP_SECTION, 0), ("gsm", "m=audio {} RTP/AVP 3", 3), ("running", PCMU_SECTION, 0)]
     calls += [("dtls", "m=audio {} UDP/TLS/RTP/SAVP 0", 0)]
     calls += [("reused", PCMU_SECTION, 0)] * PAGE_SIZE
-    frames = []
+    frames = [frame for call in list_special_calls() for frame in call.list_frames()]
     for index, (call_id, section, payload_type) in enumerate(calls):
         duration = None if call_id == "running" else 1
         call = SyntheticCall(
@@ -114,6 +146,20 @@ def test_call_in_progress_has_a_provisional_dump(cluster, browser, tmp_path):
     browser.wait_for_element(".ladder-row", "INVITE")
     browser.wait_for_element("button", "Download pcapng").click()
     WebDriverWait(browser, 30).until(lambda _: list(tmp_path.glob("*.provisional.pcapng")))
+
+
+def test_call_in_progress_has_no_outcome_of_an_ended_leg(cluster, browser):
+    def get_first_leg(call_id):
+        legs = json.loads(cluster.get_resource("index1", f"/v1/calls/{call_id}").body).get("legs", [])
+        return legs[0] if len(legs) == 2 else {}
+
+    wait_until(lambda: get_first_leg("failover").get("final_status") == 503, "the first leg has failed")
+    wait_until(lambda: get_first_leg("transferred").get("end_reason") == "bye", "the first leg has ended")
+    browser.sign_in(f"{cluster.description['urls'][0]}/#/calls/failover", cluster.token)
+    assert "final status" not in browser.wait_for_element(".facts", "failover").text.lower()
+    browser.wait_for_element(".notice", "not yet sealed")
+    browser.wait_for_element("[name=call_id]").send_keys("transferred\n")
+    assert "bye" not in browser.wait_for_element(".facts", "transferred").text
 
 
 def test_health_page_keeps_the_selection_and_reports_a_hung_node(cluster, browser):
@@ -190,6 +236,34 @@ def test_srtp_with_keys_gives_audio_and_digits(cluster, browser, tmp_path):
     cluster.run_client("audio", "srtp", "-o", tmp_path / "call.wav")
     with wave.open(str(tmp_path / "call.wav")) as audio:
         assert audio.readframes(audio.getnframes()).count(struct.pack("<h", 32124)) == 2 * 20 * 160
+
+
+def test_lone_callee_is_on_the_channel_that_the_player_names(cluster, browser, tmp_path):
+    open_sealed_call(cluster, browser, "callee-only")
+    browser.wait_for_element("button", "Play audio").click()
+    browser.wait_for_element(".player", "caller left, callee right")
+    browser.wait_for_element(".player a", "Save WAV").click()
+    [path] = WebDriverWait(browser, 30).until(
+        lambda _: [path for path in tmp_path.glob("*.wav") if path.stat().st_size])
+    with wave.open(str(path)) as audio:
+        assert audio.getnchannels() == 2
+        samples = memoryview(audio.readframes(audio.getnframes())).cast("h")
+    assert not any(samples[0::2]) and any(samples[1::2])
+
+
+def test_equal_invites_to_two_gateways_have_an_arrow_each(cluster, browser):
+    open_sealed_call(cluster, browser, "forked")
+    hops = []
+    for row in browser.select_elements(".ladder-row[title='INVITE']"):
+        row.click()
+        hops.append(browser.wait_for_element(".message .muted").text.split(" · ")[0])
+    assert hops == [f"198.18.0.2:5060 → 198.18.0.{host}:5060" for host in (50, 51)]
+
+
+def test_direction_override_in_a_packet_is_escaped(cluster, browser):
+    open_sealed_call(cluster, browser, "overridden")
+    assert "\\u{202e}0" in browser.wait_for_element("h1").text
+    assert "\u202e" not in browser.execute_script("return document.body.textContent")
 
 
 def test_unplayable_audio_has_a_reason(cluster, browser):
