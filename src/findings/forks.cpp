@@ -66,10 +66,13 @@ bool is_abandoned_stream(const CallMedia& call, const pb::MediaHop& hop) {
   if (times.is_empty() || may_be_transcoded || !is_origin(call, hop) || !get_answered_times(hop).is_empty())
     return false;
   RangeSet replaced_times;
-  const bool is_answered_party = hop.has_received() && is_of_answered_child_leg(call.manifest, hop);
+  const bool is_answered_party = is_of_answered_child_leg(call.manifest, hop);
   for (const pb::MediaHop* other : call.hops) {
     // A B2BUA's output is no fork of a party that it has called, although it can be mostly its own music.
-    if (is_answered_party && other->sent().node() == hop.received().node()) continue;
+    // Neither is an announcement that follows the party.
+    if (hop.has_received() && other->sent().node() == hop.received().node() &&
+        (is_answered_party || other->range().start() > hop.range().end() - kMaxPathDelay))
+      continue;
     if (other->direction() == hop.direction() && other->ssrc() != hop.ssrc() &&
         other->range().end() > get_enclosing_range(times).start && is_origin(call, *other) &&
         !is_unacknowledged_fork(call.manifest, other->source()))

@@ -1,5 +1,6 @@
 #include "findings/leg_roles.h"
 
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -87,6 +88,28 @@ bool is_listener_beside_callee(const pb::Manifest& manifest, const pb::ManifestL
              });
 }
 
+// A B2BUA that keeps the Call-ID and From tag has both of its sides in `leg`. Returns the times at which a
+// host has answered an attempt, and its own answered attempts have not begun or have ended.
+RangeSet find_unbridged_attempt_times(const pb::LegRecord& leg) {
+  // By host.
+  std::map<IpAddress, RangeSet> incoming_times, outgoing_times;
+  for (const pb::Attempt& attempt : leg.attempts()) {
+    if (attempt.final_status() / 100 != 2) continue;
+    const TimeRange range = {attempt.end(), attempt.bye_time() != 0 ? attempt.bye_time() : kMaxTimestamp};
+    incoming_times[get_address(attempt.destination())].add_range(range);
+    outgoing_times[get_address(attempt.source())].add_range(range);
+  }
+  RangeSet times;
+  for (const auto& [host, answered_times] : outgoing_times) {
+    const RangeSet unbridged_times =
+        (incoming_times[host] - answered_times).get_intersection(get_answered_range(leg));
+    for (const TimeRange& range : unbridged_times.get_ranges()) {
+      if (range.end - range.start > kTolerance) times.add_range(range);
+    }
+  }
+  return times;
+}
+
 }  // namespace
 
 const pb::ManifestLeg* find_stream_leg(const pb::Manifest& manifest, const pb::Record& record) {
@@ -166,6 +189,7 @@ RangeSet find_unbridged_times(const pb::Manifest& manifest) {
   RangeSet later_answered_times;
   for (const pb::ManifestLeg& leg : std::views::reverse(manifest.legs())) {
     if (is_recording_leg(manifest, leg)) continue;
+    unbridged_times.add_ranges(find_unbridged_attempt_times(leg.state()));
     const TimeRange range = get_answered_range(leg.state());
     const bool is_last = &leg == &*manifest.legs().rbegin();
     if (!is_last && parent_call_ids.contains(leg.state().call_id()))

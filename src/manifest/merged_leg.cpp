@@ -11,7 +11,8 @@ void merge_attempts(const CallLeg& leg, pb::LegRecord& merged) {
   using AttemptsByHop =
       std::map<std::pair<std::string_view, std::string_view>, std::vector<const pb::Attempt*>>;
   const auto get_completeness = [](const std::vector<const pb::Attempt*>& attempts) {
-    return std::pair(attempts.size(), !attempts.empty() && attempts.back()->end() != 0);
+    return std::tuple(attempts.size(), !attempts.empty() && attempts.back()->end() != 0,
+                      !attempts.empty() && attempts.back()->bye_time() != 0);
   };
   AttemptsByHop selected;
   for (const pb::Record* record : leg.states) {

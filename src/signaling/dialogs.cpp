@@ -90,6 +90,7 @@ class DialogUpdate {
       if (!attempt) attempt = start_attempt();
       if (attempt) apply_response(*attempt);
     } else if (message_.method == kBye) {
+      record_bye_time();
       terminate_dialog();
       if (Dialog* dialog = find_dialog(); dialog && message_.status >= 200)
         dialog->is_bye_rejected = is_bye_rejection(message_.status);
@@ -124,6 +125,18 @@ class DialogUpdate {
   bool is_within_limit(size_t count, size_t limit) {
     if (count >= limit) state_.open_gap(leg_, OpenGap::Kind::kLimitExceeded, state_.now);
     return count < limit;
+  }
+
+  // A B2BUA that keeps the Call-ID and From tag can end one side of its leg long before the other.
+  void record_bye_time() {
+    for (Attempt& attempt : leg_.attempts) {
+      if (attempt.answer_tag_hash != event_.tag_hash || attempt.bye_time != 0 || !message_.is_request() ||
+          std::minmax(attempt.source_host, attempt.destination_host) !=
+              std::minmax(hop_.source.host, hop_.destination.host))
+        continue;
+      attempt.bye_time = state_.now;
+      state_.mark_changed(leg_);
+    }
   }
 
   Attempt* start_attempt() {

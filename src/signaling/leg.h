@@ -36,6 +36,7 @@ struct Attempt {
   uint64_t answer_tag_hash = 0;          // Of the To tag in the first 2xx.
   std::vector<SdpMedia> repeated_offer;  // If `is_repeated`.
   Duration end_delay = 0;                // The Hop::copy_delay of the final response.
+  Timestamp bye_time = 0;                // Of the first BYE between its hosts in the dialog of its answer.
 
   bool is_pending() const { return end == 0; }
   // True if it was pending when a HEP copy that was captured at `now`, `copy_delay` late, was sent.
@@ -45,7 +46,7 @@ struct Attempt {
   void serialize(auto& archive) {
     archive(transaction, source, destination, source_host, destination_host, start, end, deadline, status,
             has_request, is_repeated, sequence_number, numbers_hash, rejection_tag_hash, answer_tag_hash,
-            repeated_offer, end_delay);
+            repeated_offer, end_delay, bye_time);
   }
 };
 

@@ -74,6 +74,7 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
     entry.set_start(attempt.start);
     entry.set_end(attempt.end);
     if (attempt.status >= 200) entry.set_final_status(attempt.status);
+    if (leg.end == 0 || attempt.bye_time < leg.end) entry.set_bye_time(attempt.bye_time);
     if (is_unacknowledged_fork(leg, attempt)) record.add_unacknowledged_forks(entry.destination());
   }
   for (const TimeRange& hold : leg.holds) *record.add_holds() = to_proto(hold);
@@ -258,7 +259,10 @@ void publish_leg(TrackerState& state, Leg& leg) {
 
 void publish_link(TrackerState& state, const Leg& leg, const Leg& other, pb::LinkRecord::Relation relation,
                   std::string_view evidence) {
-  if (leg.admission == Admission::kShed || other.admission == Admission::kShed) return;
+  // The legs of a shed call are one call too. A leg that is shed alone stays out of its parent's call.
+  const bool is_shed = leg.admission == Admission::kShed;
+  if (is_shed != (other.admission == Admission::kShed) || (is_shed && relation != pb::LinkRecord::PARENT))
+    return;
   const auto add_link = [&](const Leg& row, const Leg& target, pb::LinkRecord::Relation target_relation) {
     pb::LinkRecord& link = *state.add_record(row.id, state.now).mutable_link();
     link.set_relation(target_relation);

@@ -201,3 +201,22 @@ def test_click_to_dial_parties_behind_nat_have_their_sides(is_first_silent: bool
     call.send_stream(4, 30, *((TARGET, CALLEE) if is_first_silent else (CALLEE, TARGET)))
     assert call.end_call(tmp_path, 30, first, second) == [
         ("one_way_audio", "callee_to_caller" if is_first_silent else "caller_to_callee")]
+
+
+@pytest.mark.parametrize("is_forwarded", [True, False])
+@pytest.mark.parametrize("announcement", ["before", "after"])
+def test_announcement_of_a_b2bua_that_keeps_the_call_id(announcement: str, is_forwarded: bool,
+                                                        tmp_path: Path) -> None:
+    call, start = B2buaCall(), 10 if announcement == "before" else 1
+    incoming = Dialog(call.capture, "a", CALLER[0], SERVER)
+    outgoing = Dialog(call.capture, "a", SERVER, CALLEE[0], incoming.call_id, incoming.from_tag)
+    incoming.send_invite(0, CALLER)
+    incoming.send_answer(1.01, get_server_endpoint(CALLER))
+    outgoing.send_invite(start - 0.9, get_server_endpoint(CALLEE))
+    outgoing.send_answer(start, CALLEE)
+    call.send_stream(start + 0.1, start + 10, CALLER, CALLEE if is_forwarded else None)
+    call.send_stream(start + 0.1, start + 10, CALLEE, CALLER)
+    outgoing.send_bye(start + 10.02, is_from_callee=True)
+    call.connect_parties(*((1.1, 10) if announcement == "before" else (11.1, 20)), CALLER, None)
+    expected_kinds = [] if is_forwarded else ["one_way_audio", "media_not_forwarded"]
+    assert call.end_call(tmp_path, 20.03, incoming) == [(kind, "caller_to_callee") for kind in expected_kinds]

@@ -38,6 +38,18 @@ TEST_P(RefusalTest, ShedsEveryLegOnEveryNode) {
   EXPECT_THAT(nodes["gateway"].packets, IsEmpty());
 }
 
+TEST_P(RefusalTest, LinksALegThatJoinsAShedCall) {
+  nodes[GetParam()].tracker->set_admission(0, 100, "cpu");
+  outgoing = {kGatewayHop, "a-b2b_1"};
+  offer_call();
+  outgoing = {kGatewayHop, "a-b2b_2"};
+  send_invite(outgoing, format_sdp("198.18.1.9:30002"));
+  std::set<std::string> linked_call_ids;
+  for (const pb::Record& record : get_records("proxy", pb::Record::kLink))
+    linked_call_ids.insert(record.link().other_call_id());
+  EXPECT_THAT(linked_call_ids, ElementsAre("a", "a-b2b_1", "a-b2b_2"));
+}
+
 TEST_P(RefusalTest, RefusalNamesTheNodeAndTimeOfTheInvite) {
   nodes[GetParam()].tracker->set_admission(0, 100, "cpu");
   const Timestamp start_time = now;
