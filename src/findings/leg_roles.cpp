@@ -1,6 +1,5 @@
 #include "findings/leg_roles.h"
 
-#include <map>
 #include <ranges>
 #include <set>
 
@@ -88,24 +87,27 @@ bool is_listener_beside_callee(const pb::Manifest& manifest, const pb::ManifestL
              });
 }
 
-// A B2BUA that keeps the Call-ID and From tag has both of its sides in `leg`. Returns the times at which a
-// host has answered an attempt, and its own answered attempts have not begun or have ended.
+// A B2BUA that keeps the Call-ID and From tag has both of its sides in `leg`. Returns the times at which the
+// first hop is answered, and the answered attempts to hosts that do not pass the call on have not begun or
+// have ended.
 RangeSet find_unbridged_attempt_times(const pb::LegRecord& leg) {
-  // By host.
-  std::map<IpAddress, RangeSet> incoming_times, outgoing_times;
+  std::set<IpAddress> senders;
+  for (const pb::Attempt& attempt : leg.attempts()) senders.insert(get_address(attempt.source()));
+  RangeSet caller_times, callee_times;
   for (const pb::Attempt& attempt : leg.attempts()) {
     if (attempt.final_status() / 100 != 2) continue;
     const TimeRange range = {attempt.end(), attempt.bye_time() != 0 ? attempt.bye_time() : kMaxTimestamp};
-    incoming_times[get_address(attempt.destination())].add_range(range);
-    outgoing_times[get_address(attempt.source())].add_range(range);
-  }
-  RangeSet times;
-  for (const auto& [host, answered_times] : outgoing_times) {
-    const RangeSet unbridged_times =
-        (incoming_times[host] - answered_times).get_intersection(get_answered_range(leg));
-    for (const TimeRange& range : unbridged_times.get_ranges()) {
-      if (range.end - range.start > kTolerance) times.add_range(range);
+    if (get_address(attempt.source()) == get_address(leg.attempts(0).source())) {
+      caller_times.add_range(range);
+    } else if (!senders.contains(get_address(attempt.destination()))) {
+      callee_times.add_range(range);
     }
+  }
+  if (callee_times.is_empty()) return {};
+  const RangeSet unbridged_times = (caller_times - callee_times).get_intersection(get_answered_range(leg));
+  RangeSet times;
+  for (const TimeRange& range : unbridged_times.get_ranges()) {
+    if (range.end - range.start > kTolerance) times.add_range(range);
   }
   return times;
 }

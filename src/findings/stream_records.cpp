@@ -9,8 +9,33 @@
 #include "fragment/fragment.h"
 #include "protocol/payload_format.h"
 #include "records/conversions.h"
+#include "records/gap_reason.h"
 
 namespace callcap {
+namespace {
+
+// A signaling outage can hide the BYE of the first leg, or all but a retransmission of it, while a sender
+// outlasts the call. Returns the time from which the call may be over, or kMaxTimestamp. `connected_range`
+// encloses LegGraph::find_connected_times, and is empty for a single leg.
+Timestamp find_earliest_end(const pb::Manifest& manifest, TimeRange connected_range) {
+  const pb::LegRecord& originator = manifest.legs(0).state();
+  const bool has_ended_callee = std::ranges::any_of(manifest.legs(), [&](const pb::ManifestLeg& leg) {
+    return !connected_range.is_empty() && get_answered_range(leg.state()).end == connected_range.end;
+  });
+  Timestamp end = manifest.end() != 0 ? manifest.end() : kMaxTimestamp;
+  if (originator.end() == 0 && has_ended_callee) return std::min(end, connected_range.end);
+  for (const pb::ManifestGap& gap : manifest.gaps()) {
+    if (!has_reason(gap, GapReason::kSignalingOutage)) continue;
+    if (has_ended_callee && from_proto(gap.range()).contains(connected_range.end))
+      end = std::min(end, connected_range.end);
+    if (originator.end() == 0 &&
+        gap.range().start() > std::max(originator.answered_at(), originator.last_sdp_time()))
+      end = std::min(end, gap.range().start());
+  }
+  return end;
+}
+
+}  // namespace
 
 bool is_event_codec(std::string_view codec) { return PayloadFormat{codec}.is_event(); }
 
@@ -30,11 +55,12 @@ RangeSet get_talk_times(const pb::Manifest& manifest) {
   for (const pb::ManifestLeg& leg : manifest.legs()) {
     if (!is_recording_leg(manifest, leg)) times.remove_ranges(get_hold_times(leg.state()));
   }
-  if (manifest.legs_size() == 1) return times;
+  if (manifest.legs_size() == 1) return times.get_intersection({0, find_earliest_end(manifest, {})});
   const LegGraph graph(manifest);
   const RangeSet connected_times =
       graph.find_connected_times().get_intersection({0, std::max(originator.end(), last_media_time)});
   times.add_ranges(connected_times);
+  times = times.get_intersection({0, find_earliest_end(manifest, get_enclosing_range(connected_times))});
   for (const Timestamp time : graph.list_disconnection_times()) {
     if (connected_times.contains_range({time - kSecond, time + kSecond}))
       times.remove_range({time, time + 1});

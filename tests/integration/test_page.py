@@ -37,24 +37,25 @@ def send_srtp(party):
         party.send_datagram(index * 0.02, session.protect(header + payload))
 
 
-def make_outgoing_attempt(call_id, host, time, status, **options):
-    """Returns an INVITE from the gateway to `host`, with one response."""
-    call = SyntheticCall(None, call_id=call_id, caller_host="198.18.0.2", gateway_host=host, **options)
+def make_outgoing_attempt(call_id, host, time):
+    """Returns an INVITE from the gateway, which `host` rejects."""
+    call = SyntheticCall(None, call_id=call_id, caller_host="198.18.0.2", gateway_host=host)
     call.packets.clear()
     call.caller.send_sip(time, "INVITE sip:b@example.com SIP/2.0", "1 INVITE")
-    call.callee.send_sip(time + 0.05, f"SIP/2.0 {status} Reason", "1 INVITE")
+    call.callee.send_sip(time + 0.05, "SIP/2.0 486 Reason", "1 INVITE")
     return call
 
 
 def list_special_calls():
-    rejected = SyntheticCall(None, call_id="failover", from_tag="failover", port=21006)
-    del rejected.packets[1:]
-    rejected.callee.send_sip(0.2, "SIP/2.0 503 Reason", "1 INVITE")
+    failover = SyntheticCall(None, call_id="failover", from_tag="failover", port=21006)
+    del failover.packets[1:]
+    failover.callee.send_sip(-0.1, "SIP/2.0 503 Reason", "1 INVITE")
+    failover.packets.append((0, failover.packets[0][1].replace(b"z9hG4bK1", b"z9hG4bK2")))
+    failover.packets.append((0.1, failover.packets[1][1].replace(b"bK1", b"bK2").replace(b" 503 ", b" 180 ")))
     calls = [
-        rejected,
-        make_outgoing_attempt("failover-2", "198.18.0.51", -0.1, 180, invite_headers="X-CID: failover\r\n"),
-        make_outgoing_attempt("forked", "198.18.0.50", -0.2, 486),
-        make_outgoing_attempt("forked", "198.18.0.51", -0.199, 486),
+        failover,
+        make_outgoing_attempt("forked", "198.18.0.50", -0.2),
+        make_outgoing_attempt("forked", "198.18.0.51", -0.199),
         SyntheticCall(0.8, call_id="transferred", port=21000),
     ]
     replaces = "Replaces: transferred;from-tag=caller-tag;to-tag=to-caller-tag\r\n"
@@ -63,7 +64,7 @@ def list_special_calls():
     callee_only = SyntheticCall(1, call_id="callee-only", port=21004)
     callee_only.callee.ssrc = 1000
     callee_only.callee.send_rtp(0, 1)
-    overridden = make_outgoing_attempt("overridden", "198.18.0.50", -0.2, 486)
+    overridden = make_outgoing_attempt("overridden", "198.18.0.50", -0.2)
     overridden.packets = [(time, packet.replace(b"+120", "\u202e0".encode()))
                           for time, packet in overridden.packets]
     return [*calls, target, callee_only, overridden]
@@ -149,12 +150,13 @@ def test_call_in_progress_has_a_provisional_dump(cluster, browser, tmp_path):
 
 
 def test_call_in_progress_has_no_outcome_of_an_ended_leg(cluster, browser):
-    def get_first_leg(call_id):
-        legs = json.loads(cluster.get_resource("index1", f"/v1/calls/{call_id}").body).get("legs", [])
-        return legs[0] if len(legs) == 2 else {}
+    def list_legs(call_id):
+        return json.loads(cluster.get_resource("index1", f"/v1/calls/{call_id}").body).get("legs", [])
 
-    wait_until(lambda: get_first_leg("failover").get("final_status") == 503, "the first leg has failed")
-    wait_until(lambda: get_first_leg("transferred").get("end_reason") == "bye", "the first leg has ended")
+    wait_until(lambda: [attempt["final_status"] for leg in list_legs("failover")
+                        for attempt in leg["attempts"]] == [503, 0], "the second attempt rings")
+    wait_until(lambda: [leg["end_reason"] for leg in list_legs("transferred")] == ["bye", ""],
+               "the first leg is replaced")
     browser.sign_in(f"{cluster.description['urls'][0]}/#/calls/failover", cluster.token)
     assert "final status" not in browser.wait_for_element(".facts", "failover").text.lower()
     browser.wait_for_element(".notice", "not yet sealed")

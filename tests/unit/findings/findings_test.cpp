@@ -1196,6 +1196,48 @@ TEST_F(FindingsTest, TalkTimeOfALegWithoutAnEndEndsWithTheCall) {
   EXPECT_THAT(list_findings(), IsEmpty());
 }
 
+// The caller sends for 10 s after the BYE.
+class MissedByeTest : public LegRoleTest {
+ protected:
+  MissedByeTest() {
+    set_period({kFromCaller}, 0, 30);
+    get_stream(kFromCaller).set_forwarded_packet_count(1000);
+    set_end(0, 30);
+  }
+
+  void set_end(double first_leg_end, double call_end) {
+    leg.set_end(first_leg_end == 0 ? 0 : make_range(0, first_leg_end).end());
+    manifest.set_end(make_range(0, call_end).end());
+  }
+
+  void add_signaling_outage() {
+    add_gap("proxy", 18, 28);
+    manifest.mutable_gaps(0)->set_reason("signaling_outage");
+  }
+};
+
+TEST_F(MissedByeTest, TalkTimeEndsWithTheCalleesLeg) {
+  set_leg_period(*add_leg("root", "198.18.1.2:5060", "198.18.1.3:5060").mutable_state(), 0, 20);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  set_end(30, 30);
+  EXPECT_THAT(list_findings(), testing::Not(IsEmpty()));
+  add_signaling_outage();
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+TEST_F(MissedByeTest, TalkTimeEndsWithAnOutageThatCanHideEveryBye) {
+  EXPECT_THAT(list_findings(), testing::Not(IsEmpty()));
+  add_signaling_outage();
+  EXPECT_THAT(list_findings(), IsEmpty());
+  set_end(30, 30);
+  EXPECT_THAT(list_findings(), testing::Not(IsEmpty()));
+}
+
+TEST_F(MissedByeTest, TalkTimeEndsWithTheCallBeforeARetransmittedBye) {
+  set_end(30, 20);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
 // The callee consults the gateway for 30 s and leaves at second 0.
 class ConsultationTest : public LegRoleTest {
  protected:
