@@ -17,6 +17,9 @@ test_split_random_hep.py, whose calls reuse ports within seconds, 71 of 809 scen
 **Fix.** `has_doubtful_hep_times` reviews every owner that only HEP times select. Unless the stream starts and stops with the binding, it waits for the 30 s in
 which a rival's copy can arrive, and stays withheld if the rival fits it too. `LateCopies` matches a proxy's INVITEs by Via branch.
 
+A first version also waited without any sign of a delay. The linking tester, a model, found that the next call then took the waiting stream for media before
+its copy, which gave false gaps with punctual copies (`test_port_reuse_with_punctual_copies_gives_no_gap`). Only media outside every other call is now such a sign.
+
 **What remains.** With a wrong clock, 7 of 2,813 scenarios still failed, and 10 of 295 in which all calls have one Call-ID and From tag. None failed with a right
 clock. Two executions with equal captures: the copies of A arrive from 12 to 20 s and those of B from 24 to 32 s, each with the time of its arrival. Their ports carry RTP
 from 12 to 20 s only.

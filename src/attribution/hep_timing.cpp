@@ -43,8 +43,10 @@ bool has_media_before_call(const RangeContext& context, const MediaBinding& bind
     const Verdict& verdict = other->ranges.front().verdict;
     return other->key.kind == StreamKind::kRtp && times.contains(other->first_time) &&
            binding.is_party(remote) && !verdict.is_attributed() &&
-           (verdict.candidates.empty() || binding.hep.get_delay() != 0 ||
-            may_last_with_binding(context, {other->first_time, other->last_time}, binding));
+           (is_outside_other_calls(context.bindings, binding, other->first_time) ||
+            binding.hep.get_delay() != 0 ||
+            (context.coverage.may_hide_hep_delay(other->first_time) &&
+             may_last_with_binding(context, {other->first_time, other->last_time}, binding)));
   });
 }
 
@@ -68,6 +70,15 @@ BindingList list_rival_bindings(const RangeContext& context, const BindingMatch&
 
 }  // namespace
 
+bool is_outside_other_calls(const BindingTable& bindings, const MediaBinding& binding, Timestamp time) {
+  const auto others = bindings.find_bindings(binding.local);
+  return others.size() <= kMaxUnsharedCount && std::ranges::none_of(others, [&](const MediaBinding* other) {
+           const bool is_other_call = !other->call.is_same_call(binding.call);
+           return is_other_call && other->call_start - kTimeTolerance <= time &&
+                  time - kAnswerWindow < other->range.end;
+         });
+}
+
 bool has_doubtful_hep_times(const RangeContext& context, const BindingMatches& matches,
                             const CallReference& owner) {
   // The index would give the range to the previous call with the LegId, whose copies were still arriving.
@@ -81,11 +92,14 @@ bool has_doubtful_hep_times(const RangeContext& context, const BindingMatches& m
   const MediaBinding& binding = *best->binding;
   const Timestamp last_hep_time = context.coverage.get_last_hep_time(binding);
   const bool has_all_copies = context.has_elapsed(context.run_start + kMaxHepDelay + kTimeTolerance);
+  const bool may_hide_delay = context.coverage.may_hide_hep_delay(context.run_start);
+  const bool may_lack_copies = may_hide_delay || last_hep_time < context.run_start;
+  const bool is_late = may_hide_delay || binding.hep.get_delay() != 0;
   // RTP that starts after the end of a call, with or without HEP, can be that of a call whose copies are
   // late.
   if (best->phase == BindingMatch::Phase::kEnded && last_hep_time != 0 && context.is_rtp() &&
       context.run_end > context.run_start + kMaxStopError)
-    return !has_all_copies || !list_rival_bindings(context, *best).empty();
+    return (may_lack_copies && !has_all_copies) || !list_rival_bindings(context, *best).empty();
   if (!binding.hep.is_copy) return false;
   if (context.start < binding.call_start - kTimeTolerance) return true;
   const Endpoint& remote = best->is_source ? context.key.destination : context.key.source;
@@ -96,14 +110,13 @@ bool has_doubtful_hep_times(const RangeContext& context, const BindingMatches& m
        lasts_with_binding(context, binding, binding.hep.get_delay())))
     return false;
 
-  const bool may_lack_copies = is_delay_hidden || last_hep_time < context.run_start ||
-                               context.coverage.may_hide_hep_delay(context.run_start);
-  const bool is_mismatch = context.is_rtp() && (has_other_sender || binding.range.end != kMaxTimestamp);
-  if ((may_lack_copies || is_mismatch) && !has_all_copies) return true;
+  const bool is_mismatch =
+      context.is_rtp() && (has_other_sender || (binding.range.end != kMaxTimestamp && is_late));
+  if ((may_lack_copies || is_delay_hidden || is_mismatch) && !has_all_copies) return true;
   return std::ranges::any_of(list_rival_bindings(context, *best), [&](const MediaBinding* rival) {
     return is_delay_hidden || binding.hep.get_delay() != 0 || rival->hep.get_delay() != 0 ||
            (has_other_sender && rival->is_party(remote)) ||
-           may_last_with_binding(context, {context.run_start, context.run_end}, *rival);
+           (may_hide_delay && may_last_with_binding(context, {context.run_start, context.run_end}, *rival));
   });
 }
 

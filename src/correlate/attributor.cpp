@@ -6,6 +6,7 @@
 
 #include "attribution/dialog_route.h"
 #include "attribution/evidence_text.h"
+#include "attribution/hep_timing.h"
 #include "records/conversions.h"
 #include "signaling/leg_limits.h"
 
@@ -240,13 +241,23 @@ void Attributor::report_media_before_copy(const MediaBinding& binding) {
   // The port of a party behind a NAT is in no SDP.
   if (!binding.is_nat_of_peer(binding.signaling_address) || binding.signaling_address.is_unspecified())
     range = intersect_ranges(range, discards_.find_overlap(binding.peer, window, has_no_call));
+  bool has_no_other_call = !range.is_empty();
   for (const uint32_t slot : find_affected_slots(make_change(binding, binding.local))) {
     const Stream& stream = state_.streams.get_slot(slot);
     if (stream.key.kind != StreamKind::kRtp ||
         (!binding.is_party(stream.key.source) && !binding.is_party(stream.key.destination)))
       continue;
     for (size_t index = 0; index < stream.ranges.size(); ++index) {
-      if (stream.ranges[index].verdict.is_attributed() || !window.contains(stream.get_run_start(index)))
+      if (!window.contains(stream.get_run_start(index))) continue;
+      const Verdict& verdict = stream.ranges[index].verdict;
+      // Only the other leg of a B2BUA has named the call of such media.
+      if (verdict.evidence == Evidence::kForwardedOriginal) state_.coverage.add_hidden_hep_delay(state_.now);
+      if (verdict.is_attributed()) continue;
+      const bool is_outside = is_outside_other_calls(state_.bindings, binding, stream.get_run_start(index));
+      has_no_other_call |= is_outside;
+      // Without a sign of a delay, media of an earlier call from the same NAT is that call's.
+      if (!is_outside && !binding.is_peer(stream.key.source) && !binding.is_peer(stream.key.destination) &&
+          binding.hep.get_delay() == 0 && !state_.coverage.may_hide_hep_delay(state_.now))
         continue;
       range.start =
           range.is_empty() ? stream.ranges[index].start : std::min(range.start, stream.ranges[index].start);
@@ -254,7 +265,7 @@ void Attributor::report_media_before_copy(const MediaBinding& binding) {
     }
   }
   if (range.is_empty()) return;
-  state_.coverage.add_hidden_hep_delay(state_.now);
+  if (has_no_other_call) state_.coverage.add_hidden_hep_delay(state_.now);
   // A sender that is older than its call is attributed only from shortly after the answer.
   const Timestamp time = std::max(binding.range.start, binding.call_start);
   // The previous call with the LegId gets the gap of a slice that begins in its time.

@@ -60,6 +60,12 @@ class OutcomeComparison {
     return (is_answer_forwarded || is_answer_replaced) && is_start_forwarded(child);
   }
 
+  bool is_wholly_forwarded(const Leg& child) const {
+    return is_start_forwarded(child) &&
+           is_followed_by(find_answer(child), find_answer(parent_), kOutcomeWindow) &&
+           is_end_forwarded(child);
+  }
+
   // True if `child` is an unanswered attempt that a linked child accompanied or replaced.
   bool is_fork_of_linked_child(const Leg& child, const LinkKey& key) const {
     // `callcap split` writes the dump of an ended leg after this time.
@@ -154,6 +160,12 @@ bool has_outlived_parent(const TrackerState& state, const Leg& child, const Leg&
   const Duration interval = child.end - parent.end;
   return interval >= kForwardingWindow && std::abs(interval - child.termination.copy_delay +
                                                    parent.termination.copy_delay) >= kForwardingWindow;
+}
+
+bool is_wholly_forwarded(const TrackerState& state, const Leg& child, const Leg& parent) {
+  return !child.attempts.empty() &&
+         OutcomeComparison(state, parent, child.is_started_by_copy != parent.is_started_by_copy)
+             .is_wholly_forwarded(child);
 }
 
 bool has_forwarded_outcome(const TrackerState& state, const Leg& child, const Leg& parent,

@@ -12,6 +12,8 @@ void record_termination(const TrackerState& state, Leg& leg, const SipEvent& eve
 // True if the later messages of `parent` and `child`, which share `key`, show that they are one call.
 bool has_forwarded_outcome(const TrackerState& state, const Leg& child, const Leg& parent,
                            const LinkKey& key);
+// True if the start, the answer and the end are all forwarded.
+bool is_wholly_forwarded(const TrackerState& state, const Leg& child, const Leg& parent);
 // True if `child` continued after the end of `parent`, which a B2BUA would have forwarded.
 bool has_outlived_parent(const TrackerState& state, const Leg& child, const Leg& parent);
 

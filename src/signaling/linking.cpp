@@ -50,7 +50,6 @@ uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::st
 
 void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, const LinkKey& key) {
   link_legs(state, leg, parent, get_rule_name(key.is_from_relay ? kRelaySession : key.rule));
-  if (is_shared_value(state, key, parent)) state.link_values.add_link(key);
   if (!std::exchange(parent.is_transit, true)) state.mark_changed(parent);
   for (Leg* linked : {&leg, &parent}) withdraw_disproved_gaps(state, *linked);
 }
@@ -302,7 +301,7 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
   leg.is_recording_session = keys.is_recording_session;
   for (const LinkKey& key : keys.parent_keys) {
     if (key.rule == kParentHeader || key.rule == kFromTag || (key.rule >= kIcid && key.rule <= kCiscoGuid))
-      state.link_values.add_use(key.key, {leg.id, state.now, make_numbers_key(state, leg)});
+      state.link_values.add_use(key, {leg.id, state.now, state.make_key(get_number_suffix(leg.from_number))});
   }
   if (event.hop.is_sent_locally()) link_sent_leg(state, leg, event, keys);
   link_retry(state, leg, event);

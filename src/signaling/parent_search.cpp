@@ -72,16 +72,17 @@ int count_common_numbers(const Leg& left, const Leg& right) {
 bool has_common_number(const Leg& left, const Leg& right) { return count_common_numbers(left, right) != 0; }
 
 // True if an earlier call than that of `parent` had the shared value `key`. A redial can repeat the value
-// together with the numbers.
+// with the same caller.
 bool is_known_constant(const TrackerState& state, const Leg& parent, const LinkKey& key) {
   const LinkValueHistory::FirstUse* use = state.link_values.find_first_use(key.key);
   if (!use || !is_shared_value(state, key, parent)) return false;
   const Leg* first = state.legs.find_leg(use->leg);
   if (first && first->start <= use->time && first->ancestry.root == parent.ancestry.root) return false;
   // The children of `parent` can precede the HEP copy of its INVITE.
-  const Duration margin = use->numbers_key == make_numbers_key(state, parent) ? kMaxRingingTime
-                          : parent.is_started_by_copy                         ? kMaxHepDelay
-                                                                              : kOrderingMargin;
+  const Duration margin = use->caller_key == state.make_key(get_number_suffix(parent.from_number))
+                              ? kMaxRingingTime
+                          : parent.is_started_by_copy ? kMaxHepDelay
+                                                      : kOrderingMargin;
   return use->time + margin < parent.call_start;
 }
 
@@ -100,7 +101,8 @@ bool follows_immediately(const TrackerState& state, const Leg& child, const Leg&
 bool is_unproved(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
   if (may_be_constant(state, child, parent, key) &&
       (!has_forwarded_outcome(state, child, parent, key) ||
-       (is_known_constant(state, parent, key) && !has_common_number(child, parent))))
+       (is_known_constant(state, parent, key) && !has_common_number(child, parent) &&
+        !is_wholly_forwarded(state, child, parent))))
     return true;
   if (awaits_late_copies(state, child, parent, key)) return true;
   if (names_call_id(key.rule)) return may_hide_redial(state, child, parent);
@@ -374,7 +376,11 @@ bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& 
 
 bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
   if (key.needs_outcome || !is_shared_value(state, key, parent)) return key.needs_outcome;
-  const bool is_unique = state.link_values.has_other_link(key) && !is_known_constant(state, parent, key);
+  // Devices with a constant icid or Session-ID violate its specification, and are rare.
+  const bool looks_unique = state.link_values.has_other_value(key) ||
+                            (key.is_generated && (key.rule == kIcid || key.rule == kSessionId ||
+                                                  follows_immediately(state, child, parent)));
+  const bool is_unique = looks_unique && !is_known_constant(state, parent, key);
   const auto has_enough_numbers = [&](const Leg& leg) {
     return count_common_numbers(child, leg) >= (is_unique || has_same_numbers(child, leg) ? 1 : 2);
   };

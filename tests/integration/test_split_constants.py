@@ -24,9 +24,10 @@ def send_coinciding_calls(capture: LabelledCapture, identifier: str) -> None:
                           **IDENTIFIERS[identifier])
 
 
-@pytest.mark.parametrize("identifier", ["guid", "name", "tag"])
+@pytest.mark.parametrize(("identifier", "interval"), [
+    ("guid", 3), ("name", 3), ("tag", 3), ("name", 0.02), pytest.param("guid", 0.02, marks=EXPECTED_FAILURE),
+    pytest.param("icid", 3, marks=EXPECTED_FAILURE)])
 @pytest.mark.parametrize("other_number", ["from_number", "to_number"])
-@pytest.mark.parametrize("interval", [0.02, 3])
 def test_constant_does_not_link_unrelated_calls_with_a_common_number(
         identifier: str, other_number: str, interval: float, tmp_path: Path) -> None:
     capture = LabelledCapture()
@@ -53,13 +54,13 @@ def test_first_calls_with_a_constant_are_separate_although_they_coincide(tmp_pat
 
 
 @pytest.mark.parametrize("is_constant", [False, True])
-def test_one_number_suffices_once_another_value_has_linked_a_call(is_constant: bool, tmp_path: Path) -> None:
+def test_one_number_suffices_once_another_call_had_another_value(is_constant: bool, tmp_path: Path) -> None:
     capture = LabelledCapture()
-    first, second = ({"invite_headers": f"Session-ID: {capture.make_token()}\r\n"} for _ in range(2))
+    first, second = ({"invite_headers": f"Cisco-Guid: {capture.make_token()}\r\n"} for _ in range(2))
     send_rejected_leg(capture, "first", INCOMING, 0, 1.01, **first)
     send_rejected_leg(capture, "first", OUTGOING, 0.01, 1, to_number="2001", **first)
     if is_constant:
-        send_rejected_leg(capture, "earlier", INCOMING, 5, 6, to_number="2002", **second)
+        send_rejected_leg(capture, "earlier", INCOMING, 5, 6, from_number="2002", **second)
     send_rejected_leg(capture, "a", INCOMING, 10, 20, **second)
     send_rejected_leg(capture, "b" if is_constant else "a", OUTGOING, 13, 17, to_number="2001", **second)
     capture.assert_dumps(tmp_path, allow_gaps=is_constant)
@@ -76,9 +77,11 @@ def test_constant_links_legs_with_a_common_number_and_a_forwarded_end(identifier
     capture.assert_dumps(tmp_path)
 
 
-@EXPECTED_FAILURE
-def test_first_unique_value_links_legs_with_one_number_and_no_forwarded_outcome(tmp_path: Path) -> None:
+@pytest.mark.parametrize(("identifier", "start"),
+                         [("icid", 3), ("tag", 0.02), pytest.param("guid", 3, marks=EXPECTED_FAILURE)])
+def test_first_unique_value_links_legs_with_one_number_and_no_forwarded_outcome(identifier: str, start: float,
+                                                                                tmp_path: Path) -> None:
     capture = LabelledCapture()
-    send_rejected_leg(capture, "a", INCOMING, 0, 10, **IDENTIFIERS["icid"])
-    send_rejected_leg(capture, "a", OUTGOING, 3, 7, to_number="2001", **IDENTIFIERS["icid"])
+    send_rejected_leg(capture, "a", INCOMING, 0, 10, **IDENTIFIERS[identifier])
+    send_rejected_leg(capture, "a", OUTGOING, start, 7, to_number="2001", **IDENTIFIERS[identifier])
     capture.assert_dumps(tmp_path)

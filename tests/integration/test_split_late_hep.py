@@ -261,3 +261,17 @@ def test_failover_before_a_late_copy_has_the_status_of_the_caller(delay: float, 
     manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
     assert [manifest["final_status"] for manifest in manifests] == [200]
     assert [leg["parent_call_id"] for leg in manifests[0]["legs"]] == [None, "parent-1", "parent-1"]
+
+
+@pytest.mark.parametrize("audio_end", [3.5, 5.7])
+@pytest.mark.parametrize("sdp_host", [CALLER, "10.0.0.2"])
+def test_port_reuse_with_punctual_copies_gives_no_gap(sdp_host: str, audio_end: float,
+                                                      tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for call, start in ("a", 0), ("b", 9), ("c", 18):
+        dialog = Dialog(capture, call, CALLER, SERVER, hep_delay=0.001)
+        dialog.send_invite(start, (sdp_host, 4000))
+        dialog.send_answer(start + 1, (SERVER, 6000))
+        capture.send_audio(call, start + 1.05, start + audio_end, (CALLER, 4000), (SERVER, 6000))
+        dialog.send_bye(start + 5)
+    capture.assert_dumps(tmp_path)
