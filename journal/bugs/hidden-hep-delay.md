@@ -20,7 +20,7 @@ which a rival's copy can arrive, and stays withheld if the rival fits it too. `L
 A first version also waited without any sign of a delay. The linking tester, a model, found that the next call then took the waiting stream for media before
 its copy, which gave false gaps with punctual copies (`test_port_reuse_with_punctual_copies_gives_no_gap`). Only media outside every other call is now such a sign.
 
-**What remains.** With a wrong clock, 7 of 2,813 scenarios still failed, and 10 of 295 in which all calls have one Call-ID and From tag. None failed with a right
+**What remains.** With a wrong clock, 9 of 2,021 scenarios still fail, and about 3% of those in which all calls have one Call-ID and From tag. None failed with a right
 clock. Two executions with equal captures: the copies of A arrive from 12 to 20 s and those of B from 24 to 32 s, each with the time of its arrival. Their ports carry RTP
 from 12 to 20 s only.
 
@@ -31,4 +31,4 @@ Failing closed here would hold all media from HEP for 30 s, and withhold it wher
 
 **Test.** test_split_random_hep.py, whose seeds failed without the fix. Its expected failures show the remainder.
 
-**Cost.** Doubtful streams stay in memory for 30 s, and ended bindings from HEP longer. In the random calls, about 14% more calls have a gap.
+**Cost.** Doubtful streams stay in memory for 30 s, and ended bindings from HEP longer. More calls with late copies on reused ports have gaps.
