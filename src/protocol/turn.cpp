@@ -6,7 +6,6 @@ namespace callcap {
 namespace {
 
 constexpr size_t kStunHeaderSize = 20;
-constexpr uint16_t kSecureTurnPort = 5349;
 
 enum MessageType : uint16_t { kSendIndication = 0x0016, kDataIndication = 0x0017 };
 // A message type is its method plus its class, which is 0 for a request.

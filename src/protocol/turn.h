@@ -8,6 +8,8 @@
 // TURN (RFC 8656), as seen between a client and its server.
 namespace callcap {
 
+inline constexpr uint16_t kSecureTurnPort = 5349;
+
 // Returns the media packet in a ChannelData message, Send indication or Data indication, or else `payload`.
 ByteView unwrap_turn_media(ByteView payload);
 

@@ -119,6 +119,11 @@ void TurnMonitor::match_address(Leg& leg, const Endpoint& address, Timestamp end
       const auto has_client = [&](const auto& binding) {
         return binding.local == key.client || binding.local_rtcp == key.client;
       };
+      // A party can use the port of TURN over DTLS for its own DTLS.
+      const auto has_both_ends = [&](const Binding& binding) {
+        return has_client(binding) && binding.peer == Endpoint{relayed.address, kSecureTurnPort};
+      };
+      traffic.has_leg |= key.node == kThisNode && std::ranges::any_of(leg.local_bindings, has_both_ends);
       const auto had_client = [&](const DerivedBinding& ended) {
         return has_client(ended.binding) &&
                std::ranges::count(ended.deliveries, kThisNode, &Delivery::node) != 0;

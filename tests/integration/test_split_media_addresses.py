@@ -5,7 +5,7 @@ from pathlib import Path
 
 import labelled_capture
 import pytest
-from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
+from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
 
 
 def encode_receiver_report(ssrc: int, time: float) -> bytes:
@@ -46,6 +46,19 @@ def test_malformed_sdp(old_text: str, new_text: str, has_gap: bool, tmp_path: Pa
     capture.send_audio("a", 1.1, 5, (CALLER, 4000), (SERVER, 6000))
     dialog.send_bye(5)
     capture.assert_dumps(tmp_path, allow_gaps=has_gap)
+
+
+def test_dtls_of_a_party_on_the_turn_port_gives_no_gap(tmp_path: Path) -> None:
+    capture, endpoints = LabelledCapture(), ((CALLER, 5349), (RELAY, 6000))
+    dialog = Dialog(capture, "a", CALLER, SERVER)
+    dialog.send_invite(0, endpoints[0])
+    dialog.send_answer(1, endpoints[1])
+    capture.send_audio("a", 1.1, 10, *endpoints)
+    for index in range(100):
+        record = b"\x17\xfe\xfd" + struct.pack("!QH", index, 100) + capture.random.randbytes(100)
+        capture.send_udp("a", 2 + index / 50, *endpoints, record)
+    dialog.send_bye(10)
+    capture.assert_dumps(tmp_path)
 
 
 @pytest.mark.parametrize("is_from_callee", [False, True])

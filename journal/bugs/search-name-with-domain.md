@@ -1,0 +1,11 @@
+# Search missed a user name that was given with its domain
+
+**Found by** the connectors tester, a model. `--to alice.smith@example.test` found nothing without `sip:`.
+
+**Cause.** A host was removed only after digits.
+
+**Fix.** A domain name or an IP address is removed after any user. A stored user that itself contains `%40` and a domain is also indexed without them.
+
+**Test.** `NumberMatching.IgnoresTheDomainOfAUserName`.
+
+**Cost.** In calls that were sealed earlier, such a user must be written with `%40`.
