@@ -303,14 +303,16 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
         call, result.end, table, sealed_at != 0 ? sealed_at : coverage.time, coverage.time);
     if (result.late_publication) last_write_time = std::max(last_write_time, result.late_publication->time);
   }
-  // A seal or a late publication has the time of the read that noticed it, which follows its writes.
-  const auto is_unchanged = [&] {
-    return sealed_at != 0 && !call.find_refusal() &&
-           is_published_revision(call, result.late_publication,
-                                 build_manifest(call, result.end, table, sealed_at).revision());
-  };
   const TimeRange write_times =
       limit_to_past({call.get_start(), last_write_time + 1}, coverage.time + kMaxClockLead);
+  // A seal or a late publication has the time of the read that noticed it, which follows its writes. That
+  // read can also follow a loss that was recorded late.
+  const auto is_unchanged = [&] {
+    if (sealed_at == 0 || call.find_refusal()) return false;
+    const std::string revision = build_manifest(call, result.end, table, sealed_at).revision();
+    return !may_have_lost_rows(legs, write_times, call,
+                               find_revision_time(call, result.late_publication, revision));
+  };
   if (may_have_lost_rows(legs, write_times, call) && !is_unchanged()) add_row_loss_gap(call, arena);
   if (scope == ManifestScope::kFinalCalls && sealed_at == 0 && !result.is_newly_sealed &&
       !call.find_refusal()) {

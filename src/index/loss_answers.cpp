@@ -26,10 +26,13 @@ std::optional<LatePublication> find_late_publication(const Call& call, const Cal
   return publication;
 }
 
-bool may_have_lost_rows(const RowSet& legs, TimeRange write_times, const Call& call) {
+bool may_have_lost_rows(const RowSet& legs, TimeRange write_times, const Call& call, Timestamp max_loss_end) {
   const auto has_loss = [&](const LegId& leg) {
     const auto row = legs.rows.find(make_leg_key(leg));
-    return row != legs.rows.end() && !row->second.lost_times.get_intersection(write_times).is_empty();
+    return row != legs.rows.end() &&
+           std::ranges::any_of(row->second.lost_times.get_ranges(), [&](TimeRange times) {
+             return times.end <= max_loss_end && times.overlaps(write_times);
+           });
   };
   const auto links_to_loss = [&](const pb::Record* record) {
     return may_join_legs(record->link()) && has_loss(from_proto(record->link().other()));
@@ -38,14 +41,18 @@ bool may_have_lost_rows(const RowSet& legs, TimeRange write_times, const Call& c
          std::ranges::any_of(call.get_records(pb::Record::kLink), links_to_loss);
 }
 
-bool is_published_revision(const Call& call, const std::optional<LatePublication>& publication,
-                           std::string_view revision) {
-  return std::ranges::any_of(call.get_records(pb::Record::kSeal), [&](const pb::Record* record) {
+Timestamp find_revision_time(const Call& call, const std::optional<LatePublication>& publication,
+                             std::string_view revision) {
+  Timestamp time = kMaxTimestamp;
+  for (const pb::Record* record : call.get_records(pb::Record::kSeal)) {
     const pb::SealRecord& seal = record->seal();
-    return seal.revision() == revision &&
-           (publication ? seal.published_at() != 0 && seal.published_node_count() >= publication->node_count
-                        : seal.published_at() == 0);
-  });
+    const bool is_complete =
+        publication ? seal.published_at() != 0 && seal.published_node_count() >= publication->node_count
+                    : seal.published_at() == 0;
+    if (is_complete && seal.revision() == revision)
+      time = std::min(time, std::max(seal.sealed_at(), seal.published_at()));
+  }
+  return time;
 }
 
 void add_row_loss_gap(Call& call, google::protobuf::Arena& arena) {

@@ -19,11 +19,14 @@ std::optional<LatePublication> find_late_publication(const Call& call, const Cal
                                                      Timestamp now);
 
 // True if a leg of `call`, or one that it links to, may lack records that were written during `write_times`.
-bool may_have_lost_rows(const RowSet& legs, TimeRange write_times, const Call& call);
-// True if a seal shows that the call had `revision` after `publication`, or without one when it was sealed
-// with all its coverage. None of those records is then lost.
-bool is_published_revision(const Call& call, const std::optional<LatePublication>& publication,
-                           std::string_view revision);
+// Only the losses that ended by `max_loss_end` count.
+bool may_have_lost_rows(const RowSet& legs, TimeRange write_times, const Call& call,
+                        Timestamp max_loss_end = kMaxTimestamp);
+// Returns the time of the first seal that shows that the call had `revision` after `publication`, or without
+// one when it was sealed with all its coverage. No later loss has then affected it. kMaxTimestamp if there is
+// none.
+Timestamp find_revision_time(const Call& call, const std::optional<LatePublication>& publication,
+                             std::string_view revision);
 void add_row_loss_gap(Call& call, google::protobuf::Arena& arena);
 
 // The catalog key that shows, also after the loss of its rows, that a call with the Call-ID of `leg` was

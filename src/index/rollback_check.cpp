@@ -53,8 +53,10 @@ Task<Status> RollbackCheck::run_round() {
     std::set<size_t> outdated_indexes;
     for (const ReplicaDisk& disk : disks) {
       const std::set<Timestamp>& marks = witnessed_marks_[disk.node];
-      const auto later_mark = marks.upper_bound(disk.write_mark);
-      if (may_be_outdated(shard, disk) && later_mark != marks.end() &&
+      // A torn append invalidates `write_mark`, and a journal without a mark proves nothing.
+      const Timestamp disk_mark = std::max(disk.write_mark, disk.progress.replayed_write_mark());
+      const auto later_mark = marks.upper_bound(disk_mark);
+      if (may_be_outdated(shard, disk) && disk_mark > 0 && later_mark != marks.end() &&
           *later_mark < disk.observed_at - kMaxClockError)
         outdated_indexes.insert(replicas.size());
       replicas.push_back(disk.progress);

@@ -69,6 +69,7 @@ StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
   Timestamp first_required_id = 0;
   if (!absl::SimpleAtoi(start.value_or(""), &first_required_id)) first_required_id = kMaxTimestamp;
   ASSIGN_OR_RETURN(pb::RepairProgress progress, read_progress(store_));
+  progress.clear_replayed_write_mark();
   const Journal::End known_end{progress.journal_file_id(), progress.journal_file_size()};
   ASSIGN_OR_RETURN(
       const Journal::Damage damage,
@@ -80,6 +81,8 @@ StatusOr<pb::RepairProgress> RowStore::replay_journal(Timestamp now) {
                               const auto mark = parse_message<pb::RowBatch>(rows.empty() ? batch : "");
                               if (mark.write_mark() == 0) return;
                               replayed_write_mark_ = follows_damage ? kLostWritesMark : mark.write_mark();
+                              progress.set_replayed_write_mark(
+                                  std::max(progress.replayed_write_mark(), mark.write_mark()));
                               progress.set_saved_retention_horizon(
                                   std::max(progress.saved_retention_horizon(), mark.retention_horizon()));
                             }));

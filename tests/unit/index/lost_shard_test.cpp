@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "index/row_losses.h"
+#include "index/rpc_methods.h"
 #include "unit/index/index_fixture.h"
 
 namespace callcap {
@@ -332,6 +333,42 @@ TEST_F(LostShardTest, TwoEmptyDisksAreALossIfTheThirdReplicaHasNoCompleteTime) {
   EXPECT_EQ(find_shard_losses(0, progress, kDay).size(), 1u);
   for (const size_t index : {1, 2}) progress[index].set_precedes_shard_map(true);
   EXPECT_THAT(find_shard_losses(0, progress, kDay), IsEmpty());
+}
+
+TEST_F(LostShardTest, TornJournalFilesOfAllReplicasAreNoLoss) {
+  start_cluster();
+  // The row of a call in progress keeps the journal files.
+  get_publisher("proxy").publish_record(make_leg("call").make_state("proxy"));
+  cluster->run_for(5 * kSecond);
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  // The second restart replays marks that follow the torn append.
+  for (const std::string& name : replicas) {
+    SimulatedDisk::Snapshot disk = get_node(name).get_disk().take_snapshot();
+    std::prev(disk.lower_bound("index/journal0"))->second.push_back(1);
+    restart_with_disk(name, disk);
+  }
+  cluster->run_for(8 * kSecond);
+  for (const std::string& name : replicas) get_node(name).lose_power();
+  cluster->run_for(5 * kSecond);
+  for (const std::string& name : replicas) get_node(name).start_process();
+  cluster->run_for(20 * kSecond);
+  for (const std::string& name : replicas) EXPECT_THAT(get_status(name).alerts(), IsEmpty());
+  EXPECT_EQ(find_calls("unknown").status(), absl::OkStatus());
+}
+
+TEST_F(LostShardTest, SealAfterALossThatIsRecordedLateHidesNoGap) {
+  start_cluster();
+  publish_calls("call", 1);
+  const Timestamp loss_end = cluster->get_time() + kSecond;
+  cluster->run_for(kMinute);
+  expect_complete_calls("call", 1);
+  pb::RowBatch batch;
+  for (size_t shard = 0; shard < kShardCount; ++shard)
+    *batch.add_rows() = make_loss_row(shard, RangeSet(get_shard_positions(shard)), {0, loss_end});
+  pb::WriteRowsRequest request;
+  request.add_batches(batch.SerializeAsString());
+  for (const std::string& name : replicas) call_replica(name, kWriteRows, request);
+  EXPECT_THAT(find_call("call0").gaps(), Contains(Property(&pb::ManifestGap::reason, "index_rows_lost")));
 }
 
 TEST_F(LostShardTest, NewClusterReportsNoLossIfAReplicaRestartsBeforeItHasCaughtUp) {
