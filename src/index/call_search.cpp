@@ -66,10 +66,24 @@ StatusOr<pb::SearchRequest> make_first_request(const SearchQuery& query, int qua
   return request;
 }
 
+// Returns the positions at which `call` can be listed, the best first. Until the seal, a replica knows only
+// the starts of single legs. A node that missed the INVITE takes a later message for the start of its leg.
+std::vector<ManifestId> list_call_positions(const EvaluatedCall& call) {
+  if (call.is_final() || call.has_seal_record) return {{call.manifest.start(), call.legs[0].id}};
+  const LegScope& first_leg = call.legs[call.search_leg_index];
+  std::vector<ManifestId> positions = {{first_leg.start, first_leg.id}};
+  for (const LegScope& leg : call.legs) {
+    if (first_leg.is_start_missed && leg.start < first_leg.start) positions.push_back({leg.start, leg.id});
+  }
+  std::ranges::stable_sort(positions, {}, &ManifestId::start);
+  return positions;
+}
+
 // Drops the positions of child legs, and of calls that were deleted, expired or revised.
 Task<StatusOr<std::map<std::string, ResolvedCall>>> resolve_positions(ManifestReader& reader,
                                                                       const pb::SearchResponse& response,
                                                                       const SearchConditions& conditions,
+                                                                      TimeRange start_range,
                                                                       const PageToken& token) {
   std::vector<LegId> legs;
   for (const std::string& position : response.positions())
@@ -79,17 +93,19 @@ Task<StatusOr<std::map<std::string, ResolvedCall>>> resolve_positions(ManifestRe
   for (const EvaluatedCall& call : calls) {
     if (absl::IsResourceExhausted(call.status)) continue;
     CO_RETURN_IF_ERROR(call.status);
-    // Until the seal, a replica knows only the starts of single legs.
-    const bool has_search_entry = call.is_final() || call.has_seal_record;
-    const size_t index = has_search_entry ? 0 : call.search_leg_index;
-    const Timestamp start = has_search_entry ? call.manifest.start() : call.legs[index].start;
-    const std::string position = encode_search_position({start, call.legs[index].id});
-    if (std::binary_search(response.positions().begin(), response.positions().end(), position) &&
-        matches_conditions(join_terms(make_search_entry(call.manifest)), conditions) &&
-        !was_listed(call, token)) {
-      summaries[position] = {make_call_summary(call.manifest), call.search_leg_index != 0};
-      summaries[position].summary.start = start;
-    }
+    const std::vector<ManifestId> positions = list_call_positions(call);
+    const auto listed = std::ranges::find_if(positions, [&](const ManifestId& id) {
+      return std::binary_search(response.positions().begin(), response.positions().end(),
+                                encode_search_position(id));
+    });
+    if (listed == positions.end() || was_listed(call, token) ||
+        !matches_conditions(join_terms(make_search_entry(call.manifest)), conditions))
+      continue;
+    const Timestamp start = positions.size() > 1 ? call.manifest.start() : listed->start;
+    if (listed != positions.begin() && !start_range.contains(start)) continue;
+    ResolvedCall& resolved = summaries[encode_search_position(*listed)];
+    resolved = {make_call_summary(call.manifest), call.search_leg_index != 0 || positions.size() > 1};
+    resolved.summary.start = start;
   }
   co_return summaries;
 }
@@ -102,8 +118,8 @@ Task<StatusOr<SearchPage>> find_newest_calls(EventLoop& loop, QuorumClient& quor
   SearchPage page;
   do {
     CO_ASSIGN_OR_RETURN(const pb::SearchResponse response, co_await quorum.search_calls(request));
-    CO_ASSIGN_OR_RETURN(auto summaries,
-                        co_await resolve_positions(reader, response, request.conditions(), token));
+    CO_ASSIGN_OR_RETURN(auto summaries, co_await resolve_positions(reader, response, request.conditions(),
+                                                                   query.start_range, token));
     request.set_first_position(response.next_position());
     for (auto& [position, call] : summaries) {
       if (page.calls.size() == request.limit()) {

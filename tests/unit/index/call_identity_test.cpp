@@ -262,6 +262,25 @@ TEST_F(SavedHorizonTest, LongerRetentionAfterAPowerLossBringsBackNoExpiredCall) 
   EXPECT_THAT(find_calls("call0").value(), IsEmpty());
 }
 
+TEST_F(CallIdentityTest, SearchFindsACallInProgressByItsStartIfItsRootLegBeginsWithALaterMessage) {
+  const TestLeg child = make_leg("child");
+  publish_records({child.make_state("relay")});
+  cluster->run_for(20 * kSecond);
+  const TestLeg root = make_leg("call");
+  pb::Record state = root.make_state("proxy");
+  state.mutable_leg_state()->set_is_start_missed(true);
+  pb::Record link = child.make_link(pb::LinkRecord::PARENT, root);
+  link.set_time(root.start);
+  publish_records({state, link, root.make_link(pb::LinkRecord::CHILD, child)});
+  ASSERT_LT(find_call("call").start(), child.start + kSecond);
+  EXPECT_THAT(search_call_ids({.start_range = {child.start - kSecond, child.start + kSecond}}),
+              ElementsAre("call"));
+  EXPECT_THAT(search_call_ids({.start_range = {root.start - kSecond, root.start + kSecond}}), IsEmpty());
+  EXPECT_THAT(search_call_ids({}), ElementsAre("call"));
+  EXPECT_THAT(search_call_ids({.page_size = 1}), ElementsAre("call"));
+  EXPECT_THAT(search_call_ids({.node = "proxy"}), ElementsAre("call"));
+}
+
 TEST_F(CallIdentityTest, ListedCallIdFindsACallIdThatIsNotUtf8) {
   pb::Record state = make_leg("50%25@b\xFCro").make_state("proxy");
   state.mutable_leg_state()->set_call_id("50%25@b%FCro");
