@@ -17,7 +17,8 @@ which is rejected at 5 s, and rejects the first at 5.02 s.
 1. The host is a B2BUA that rewrites both numbers. The call needs one dump.
 2. The host is a gateway with a constant, and the calls coincide. They need two dumps.
 
-**Test.** test_split_constants.py. Its expected failures are the first pairs that still merge, and the cost.
+**Test.** test_split_constants.py. Its expected failures are the first pairs that still merge, a pair after an earlier call of the same caller,
+which counts as an attempt, and the cost.
 
 **Cost.** With the first Cisco-Guid, header value or From tag of a node, a late leg with one rewritten number is linked at its answer or end, and stays separate with
 gaps if neither is forwarded. The history takes up to 2 MB.

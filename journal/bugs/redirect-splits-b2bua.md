@@ -11,6 +11,4 @@ Both dumps had `ambiguous` gaps.
 
 **Test.** `test_abandoned_attempt_joins_the_call` in test_split_dialogs.py.
 
-**Open.** An attempt without any response stays separate if the next one begins later. That is the test's expected failure.
-
 **Cost.** An unrelated failed call is merged if it has the same constant and a number of a linked leg, and matches these times.

@@ -53,14 +53,18 @@ def test_first_calls_with_a_constant_are_separate_although_they_coincide(tmp_pat
     capture.assert_dumps(tmp_path, allow_gaps=True)
 
 
-@pytest.mark.parametrize("is_constant", [False, True])
-def test_one_number_suffices_once_another_call_had_another_value(is_constant: bool, tmp_path: Path) -> None:
+@pytest.mark.parametrize(("is_constant", "header", "field"), [
+    (False, "Session-ID", "to_number"), pytest.param(True, "Session-ID", "to_number", marks=EXPECTED_FAILURE),
+    (False, "Cisco-Guid", "from_number"), (True, "Cisco-Guid", "from_number"),
+])
+def test_one_number_suffices_once_another_call_had_another_value(is_constant: bool, header: str, field: str,
+                                                                 tmp_path: Path) -> None:
     capture = LabelledCapture()
-    first, second = ({"invite_headers": f"Cisco-Guid: {capture.make_token()}\r\n"} for _ in range(2))
+    first, second = ({"invite_headers": f"{header}: {capture.make_token()}\r\n"} for _ in range(2))
     send_rejected_leg(capture, "first", INCOMING, 0, 1.01, **first)
     send_rejected_leg(capture, "first", OUTGOING, 0.01, 1, to_number="2001", **first)
     if is_constant:
-        send_rejected_leg(capture, "earlier", INCOMING, 5, 6, from_number="2002", **second)
+        send_rejected_leg(capture, "earlier", INCOMING, 5, 6, **{field: "2002"}, **second)
     send_rejected_leg(capture, "a", INCOMING, 10, 20, **second)
     send_rejected_leg(capture, "b" if is_constant else "a", OUTGOING, 13, 17, to_number="2001", **second)
     capture.assert_dumps(tmp_path, allow_gaps=is_constant)

@@ -120,11 +120,10 @@ def list_violations(seed: int, directory: Path) -> list[str]:
     capture.write_case(directory, allow_gaps=True)
     calls = [merge_expected_calls([entry])
              for entry in json.loads((directory / "expected.json").read_text())["calls"]]
-    labelled_input, violations, found_names, has_shed_call = LabelledInput(directory), [], set(), False
+    labelled_input, violations, found_names = LabelledInput(directory), [], set()
     for manifest in split_manifests(labelled_input.path, directory / "calls"):
         frame_ids = set(labelled_input.label_dump(manifest, directory / "calls").frame_ids)
         owners = [call for call in calls if call.packets & frame_ids]
-        has_shed_call |= any(gap["reason"] == "shed" for gap in manifest["gaps"])
         found_names |= {call.name for call in owners}
         if len(owners) > 1:
             violations.append(f"one dump has packets of the calls {[call.name for call in owners]}")
@@ -133,15 +132,22 @@ def list_violations(seed: int, directory: Path) -> list[str]:
                         if not labelled_input.is_inside_gap(frame_id, manifest["gaps"])]
             if lost_ids:
                 violations.append(f"call {owners[0].name} lacks {len(lost_ids)} packets outside its gaps")
-    if has_shed_call and scenario.has_constant_ids:
-        return violations
     return violations + [f"call {call.name} has no dump" for call in calls if call.name not in found_names]
 
 
-@pytest.mark.parametrize("seed", [37, 64, 119, 121, 171, 243, 457, 500, 694, 947, 1223, 1228, 1461, 1671,
-                                  2447, 2707, 3896])
+@pytest.mark.parametrize("seed", [1, 2, 3, 4, 64, 119, 121, 130, 171, 243, 457, 500, 694, 947, 1223, 1228,
+                                  1461, 1671, 2447, 2707, 3896])
 def test_random_calls_have_no_foreign_packet_and_no_silent_loss(seed: int, tmp_path: Path) -> None:
     assert not list_violations(seed, tmp_path), make_scenario(seed)
+
+
+def test_calls_that_are_shed_for_a_reused_call_id_have_no_other_violation(tmp_path: Path) -> None:
+    assert all(violation.endswith("has no dump") for violation in list_violations(37, tmp_path))
+
+
+@EXPECTED_FAILURE
+def test_calls_with_one_call_id_on_a_tls_proxy_have_dumps(tmp_path: Path) -> None:
+    assert not list_violations(37, tmp_path)
 
 
 @EXPECTED_FAILURE

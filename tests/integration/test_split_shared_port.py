@@ -51,6 +51,14 @@ def test_stream_from_a_host_in_no_message_of_its_call_is_complete(tmp_path):
 
 
 @EXPECTED_FAILURE
+def test_streams_of_simultaneous_calls_from_one_host_are_complete(tmp_path):
+    capture = LabelledCapture()
+    for index, call in enumerate("ab"):
+        add_call(capture, call, (0, 1, 6), True, (CALLER, 60000 + 2 * index), (CALLER, 41000 + 2 * index))
+    capture.assert_dumps(tmp_path)
+
+
+@EXPECTED_FAILURE
 def test_last_packets_of_a_call_are_no_foreign_stream_of_the_next(tmp_path):
     capture = LabelledCapture()
     add_call(capture, "a", (0, 0.1, 3.1), False, (CALLER, 60000), (CALLER, 41000))

@@ -200,6 +200,13 @@ TEST_F(ClassificationTest, CopiesOnlyTheInitialTextOfAnUnknownConnection) {
   EXPECT_EQ(classify_http(text), "unmatched_ring");
 }
 
+TEST_F(ClassificationTest, CopiesOnlyTheStartOfAnUnknownSctpAssociation) {
+  const std::string sctp_headers = encode_be16(2905) + encode_be16(2906) + std::string(24, 0);
+  const std::string frame = make_ipv4_frame(IPPROTO_SCTP, sctp_headers + std::string(1000, 1));
+  for (int count = 0; count < 100; ++count) classify_frame(frame);
+  EXPECT_EQ(classify_frame(frame), "none");
+}
+
 TEST_F(ClassificationTest, MplsLabelThatResemblesRtpGoesToTheUnmatchedRing) {
   const std::string inner = make_udp_frame(5060, 5060, make_invite()).substr(14);
   EXPECT_EQ(classify_frame(make_udp_frame(41000, 6635, encode_be32(0x80010140) + inner)), "unmatched_ring");
@@ -350,8 +357,10 @@ TEST_F(ClassificationTest, RecognizesRelayControlOverHttpAndWebSocket) {
            mask_frame(R"({"command":"offer"})")}) {
     EXPECT_EQ(classify_frame(make_tcp_frame(++port, 8080, payload)), "signaling_ring") << payload;
   }
-  EXPECT_EQ(classify_frame(make_tcp_frame(++port, 8080, mask_frame(R"({"event":"other"})"))),
-            "unmatched_ring");
+  const std::string other_frame = make_tcp_frame(++port, 8080, mask_frame(R"({"event":"other"})"));
+  EXPECT_EQ(classify_frame(other_frame), "unmatched_ring");
+  for (int count = 0; count < 1000; ++count) classify_frame(other_frame);
+  EXPECT_EQ(classify_frame(other_frame), "none");
 }
 
 TEST_F(ClassificationTest, SendsUnreadableSignalingToTheUnmatchedRing) {
