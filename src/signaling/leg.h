@@ -418,6 +418,15 @@ struct CopyEvidence {
   }
 };
 
+// See pb::LegRecord::DialogMessages.
+struct DialogMessages {
+  std::vector<uint32_t> sent_keys;
+  std::vector<uint32_t> received_keys;
+  bool is_complete = false;
+
+  void serialize(auto& archive) { archive(sent_keys, received_keys, is_complete); }
+};
+
 // The entries of a leg in the indexes and queues of LegTable.
 struct LegTableEntries {
   std::vector<IndexEntry> link_keys;
@@ -462,6 +471,7 @@ struct Leg : LegParties,
   uint32_t first_tag_hash = 0;     // As in LegRecord.
   Timestamp subscription_end = 0;  // See update_refer_subscription. 0 without a subscription.
   CopyEvidence copy_evidence;
+  DialogMessages dialog_messages;
 
   bool has_pending_attempt() const { return std::ranges::any_of(attempts, &Attempt::is_pending); }
   // kMaxTimestamp unless an answer awaits its ACK.
@@ -488,7 +498,7 @@ struct Leg : LegParties,
             last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
             is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
             first_recipient_host, first_sequence_number, subscription_end, is_off_route, route_node,
-            route_hop, caller_node, copy_evidence, received_route_hash, has_missed_invite);
+            route_hop, caller_node, copy_evidence, received_route_hash, has_missed_invite, dialog_messages);
   }
 };
 

@@ -64,6 +64,11 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
     for (const Dialog& dialog : leg.dialogs)
       record.add_dialog_tag_hashes(static_cast<uint32_t>(dialog.tag_hash));
   }
+  if (const DialogMessages& messages = leg.dialog_messages; leg.end != 0 && messages.is_complete) {
+    pb::LegRecord::DialogMessages& lists = *record.mutable_dialog_messages();
+    lists.mutable_sent_keys()->Add(messages.sent_keys.begin(), messages.sent_keys.end());
+    lists.mutable_received_keys()->Add(messages.received_keys.begin(), messages.received_keys.end());
+  }
   record.set_is_originated(leg.is_originated);
   record.set_is_from_relay(is_relay_node(leg));
   record.set_conversation_end(leg.conversation_end);

@@ -531,6 +531,21 @@ TEST_F(ShortMoveTest, LossGivesGapAlthoughTheSenderHasAnOutageAtAnotherTime) {
   EXPECT_TRUE(has_gap_on_other());
 }
 
+TEST_F(ShortMoveTest, MessageInADialogThatNoNodeSentGivesGap) {
+  const auto get_messages = [&](const std::string& node) {
+    const auto has_end = [&](const pb::Record& record) {
+      return record.node() == node && record.leg_state().end() != 0;
+    };
+    return std::ranges::find_if(records, has_end)->mutable_leg_state()->mutable_dialog_messages();
+  };
+  get_messages("gateway")->add_received_keys(7);
+  EXPECT_FALSE(has_gap_on_other()) << "the proxy has no lists, as on an earlier release";
+  get_messages("proxy")->add_sent_keys(8);
+  EXPECT_TRUE(has_gap_on_other());
+  get_messages("proxy")->add_sent_keys(7);
+  EXPECT_FALSE(has_gap_on_other());
+}
+
 // Each test expects the failure of a check of the right answer. README.md describes these known issues.
 using ShortMoveKnownIssueTest = ShortMoveTest;
 
@@ -540,9 +555,9 @@ TEST_F(ShortMoveKnownIssueTest, MoveToANewOwnerGivesNoGapIfASecondFailureDestroy
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap_on_other()), "has_gap_on_other");
 }
 
-TEST_F(ShortMoveKnownIssueTest, LostSipInsideADialogGivesNoGap) {
-  // The gateway received a message at second 15, and the proxy has none in that slice.
-  records.emplace_back(leg.make_fragment("gateway", get_time(15), 1))
+TEST_F(ShortMoveKnownIssueTest, LostRelayControlGivesNoGap) {
+  // The relay received a command at second 15, and the proxy has no packet in that slice.
+  records.emplace_back(leg.make_fragment("relay", get_time(15), 1))
       .mutable_fragment()
       ->clear_last_media_offset();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gap_on_other()), "has_gap_on_other");
@@ -1655,6 +1670,16 @@ TEST_F(ManifestTest, ShedCallIsNotCapturedUnlessAlreadySealed) {
   EXPECT_EQ(build_manifests(0).at(0).state(), pb::Manifest::NOT_CAPTURED);
   EXPECT_EQ(build_manifests(0).at(0).shed().node(), "relay");
   EXPECT_THAT(describe_gaps(build_single_manifest()), Contains("relay shed -300 67"));
+}
+
+// Expected to fail: a known issue in README.md.
+TEST_F(ManifestTest, LateRefusalGivesNoGapOnANodeThatCapturedTheCall) {
+  add_answered_call(30);
+  add_bye(30);
+  records.push_back(leg.make_shed("relay"));
+  const std::vector<std::string> gaps = describe_gaps(build_single_manifest());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(gaps, testing::Not(Contains(testing::StartsWith("proxy")))),
+                          "proxy shed");
 }
 
 TEST_F(ManifestTest, EndOfASealedCallWithALateRefusalDoesNotFollowTheCoverage) {
