@@ -18,4 +18,4 @@ the coverage is complete from then until the end, and no other RTP preceded the 
 **Cost.** A field in peer updates and checkpoints. The stream joins its call only at the BYE.
 
 **Still open.** With RTP in one direction or none after the outage, the stream stays withheld. The captures equal those in which the outage hid a re-INVITE that
-moved the call, and the setup of the next call on its addresses.
+moved the call, and the setup of the next call on its addresses. `ByeConfirmsAStreamWithoutEarlierMediaAfterAGatewayOutage` is the expected failure.

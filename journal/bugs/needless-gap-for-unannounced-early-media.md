@@ -8,3 +8,4 @@
 - **Fix.** A receiver's stream record with all the sender's packets counts as the receipt.
 - **Test.** That seed, and `ShortMoveTest.StreamWithoutAReceiptGivesGapOnlyIfItsReceiverLacksPackets`.
 - **Cost.** None.
+- **Still open.** If the network also loses a packet of that stream, the counts differ and the gap remains, as the second half of that test shows.

@@ -1,6 +1,7 @@
 // Each test removes or delays one kind of evidence while a port passes from `first` to `next`.
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/correlate/fabric.h"
@@ -142,6 +143,18 @@ TEST_F(DirectDialogTest, ByeConfirmsAStreamBetweenPausesAfterAGatewayOutage) {
   fabric.run_until(100);
   expect_no_foreign_packet_or_silent_loss(first);
   EXPECT_EQ(fabric.check_call(first).withheld_count, 0);
+}
+
+// Expected to fail: a known issue in README.md.
+TEST_F(DirectDialogTest, ByeConfirmsAStreamWithoutEarlierMediaAfterAGatewayOutage) {
+  send_proxied_setup();
+  send_audio(3.31, 9, first, 10);
+  send_audio(20, 25, first, 20);
+  send_message(30, first, SipStep::kBye, {caller, gateway});
+  fabric.get_node(kGateway).outage = get_range(8, 11);
+  fabric.run_until(100);
+  expect_no_foreign_packet_or_silent_loss(first);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fabric.check_call(first).withheld_count, 0), "withheld_count");
 }
 
 // The outage hides the setup of `next`, and a re-INVITE that moves `first` to other ports.
