@@ -7,6 +7,9 @@
 **Fix.** The node that receives such an INVITE from outside searches for the named Call-ID among the calls that it sent outside, and otherwise asks all
 nodes. A Call-ID can be a constant, so the numbers must confirm it, or both legs get a gap.
 
+The linking tester, a model, found that a pause of either sniffer still split the call. A node now keeps the item until it has read its own packets up
+to that time, and accepts a parent that has ended since.
+
 **Test.** `test_split_outside_b2bua.py`.
 
 **Cost.** One item to every node for each INVITE from outside that names a Call-ID which its receiver lacks. If a carrier puts `X-CID` in every call,

@@ -5,9 +5,13 @@ without a gap.
 
 **Cause.** No binding had the port, and only an equal SSRC related received RTCP to RTP.
 
-**Fix.** The report belongs to the RTP one port below at both ends, if that call announced another RTCP address and no other call matches. If only the
-local port is adjacent, the report is withheld with a gap. Binding the default port as well would take it from a server that gives it to the next call.
+**Fix.** The report is withheld, and the call on the port below gets a gap if it announced another RTCP address. Binding the default port as well would
+take it from a server that gives it to the next call.
 
-**Test.** `test_rtcp_with_its_own_ssrc_on_the_default_port`.
+**Still open.** The dump lacks these reports. A first fix attributed them if the ports were adjacent at both ends. The linking tester, a model, showed that
+this took the early RTCP of a second call with `a=rtcp-mux` on the next ports, whose answer had not named them yet.
 
-**Cost.** None known.
+**Test.** `test_rtcp_with_its_own_ssrc_on_the_default_port`, whose cases without a gap are expected failures, and
+`test_early_rtcp_stays_out_of_the_call_on_the_ports_below`.
+
+**Cost.** Such early RTCP gives the call on the ports below a needless gap.

@@ -85,8 +85,8 @@ RangeSource find_related_source(const RangeContext& context, const BindingMatche
 }
 
 // Some parties use the default RTCP port despite "a=rtcp" or "a=rtcp-mux", with any SSRC. The RTP on the port
-// below gives the owner if the remote ports are adjacent too and no other call matches, or else a candidate.
-RangeSource find_default_port_source(const RangeContext& context, const BindingMatches& matches) {
+// below gives only a candidate, because the report can be of a call whose SDP has not named the port yet.
+RangeSource find_default_port_source(const RangeContext& context) {
   RangeSource source;
   const Endpoint& local = context.stream.get_local_endpoint();
   const Endpoint& remote = context.stream.get_remote_endpoint();
@@ -95,7 +95,6 @@ RangeSource find_default_port_source(const RangeContext& context, const BindingM
   const auto has_other_rtcp_address = [&](const MediaBinding* binding) {
     return binding->local == rtp_local && binding->local_rtcp != local;
   };
-  bool is_exact = true;
   for (const StreamHistory* rtp : context.streams.list_streams(rtp_local)) {
     if (rtp->key.kind != StreamKind::kRtp || rtp->get_local_endpoint() != rtp_local ||
         rtp->get_remote_endpoint().address != remote.address ||
@@ -107,12 +106,8 @@ RangeSource find_default_port_source(const RangeContext& context, const BindingM
     if (std::ranges::none_of(context.bindings.list_call_bindings(call, rtp_local), has_other_rtcp_address))
       continue;
     source.add_range(SourceKind::kSamePackets, Evidence::kRelatedStream, range);
-    is_exact &= rtp->get_remote_endpoint().port + 1 == remote.port &&
-                std::ranges::all_of(matches, [&](const BindingMatch& match) {
-                  return match.binding->call.is_same_call(call);
-                });
   }
-  if (!is_exact && source.ownership.is_attributed()) source.ownership.set_ambiguous();
+  if (source.ownership.is_attributed()) source.ownership.set_ambiguous();
   return source;
 }
 
@@ -123,7 +118,7 @@ RangeSource find_adjacent_source(const RangeContext& context, const BindingMatch
     return match.is_current() && match.has_local_address();
   };
   if (context.key.kind != StreamKind::kRtcp || std::ranges::any_of(matches, holds_port)) return source;
-  if (source = find_default_port_source(context, matches); source.exists()) return source;
+  if (source = find_default_port_source(context); source.exists()) return source;
   StreamKey key = context.key;
   key.source.port &= ~1U;
   if (!context.stream.is_sent || context.streams.count_streams(key.source) > kMaxUnsharedCount) return source;

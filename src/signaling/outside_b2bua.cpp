@@ -27,7 +27,8 @@ ParentEvidence find_evidence(const TrackerState& state, const Leg& parent, const
     const bool was_pending = attempt.is_pending() || attempt.end + kOrderingMargin > invite.send_time();
     if (attempt.source_host != kThisNode || attempt.start > invite.send_time() + kMaxHepDelay ||
         state.topology->find_owner(attempt.destination.address, attempt.start) ||
-        !(was_pending || (attempt.status / 100 == 2 && parent.is_active())))
+        !(was_pending ||
+          (attempt.status / 100 == 2 && (parent.is_active() || parent.end > invite.send_time()))))
       continue;
     has_left_cluster = true;
     has_reached_source |= attempt.destination.address == source;
@@ -49,7 +50,9 @@ ParentEvidence find_evidence(const TrackerState& state, const Leg& parent, const
 NamedLegs find_candidates(const TrackerState& state, const pb::ReturnedInvite& invite) {
   NamedLegs candidates;
   for (const uint64_t key : invite.call_id_keys()) {
-    for (Leg* leg : state.legs.get_link_index().find_legs(key)) {
+    std::vector<Leg*> legs = state.legs.get_link_index().find_legs(key);
+    std::ranges::copy(state.legs.get_expired_link_index().find_legs(key), std::back_inserter(legs));
+    for (Leg* leg : legs) {
       if (leg->id == from_proto(invite.leg()) || state.make_key(LinkRule::kCallId, leg->call_id) != key)
         continue;
       const ParentEvidence evidence = find_evidence(state, *leg, invite);

@@ -75,7 +75,7 @@ class Tracker::Implementation : public MessageSink {
     if (!item.channel_keys().empty()) return channels_.add_remote_channels(item);
     if (!item.relayed_addresses().empty()) return turn_.add_peer_item(state_.get_node_id(sender), item);
     evict_shed_legs(state_);
-    if (item.has_returned_invite()) return link_remote_returned_leg(state_, state_.get_node_id(sender), item);
+    if (item.has_returned_invite()) return add_returned_invite(state_.get_node_id(sender), item);
     if (item.has_replacing_leg()) return link_replacing_leg(state_, state_.get_node_id(sender), item);
     const LegId id = from_proto(item.leg());
     Leg* reversed =
@@ -118,6 +118,7 @@ class Tracker::Implementation : public MessageSink {
     relays_.report_missing_replies(time - kSecond);
     extractor_.expire_packets(time);
     lookup_.advance_time(time);
+    link_early_invites();
     turn_.report_traffic(time);
     shared_gaps_.publish_gaps(time - kSecond);
     undecoded_.publish_events(time);
@@ -126,6 +127,7 @@ class Tracker::Implementation : public MessageSink {
   void finish_input() {
     extractor_.expire_packets(kMaxTimestamp);
     lookup_.advance_time(kMaxTimestamp);
+    link_early_invites();
     turn_.report_traffic(kMaxTimestamp);
     sip_moves_.apply_due_moves(kMaxTimestamp);
     shared_gaps_.publish_gaps(kMaxTimestamp);
@@ -144,10 +146,35 @@ class Tracker::Implementation : public MessageSink {
 
   void serialize(auto& archive) {
     archive(extractor_, relays_, gateways_, history_, shared_gaps_, channels_, undecoded_, sip_moves_,
-            lookup_, turn_, remote_invites_, late_copies_);
+            lookup_, turn_, remote_invites_, late_copies_, early_invites_);
   }
 
  private:
+  struct EarlyInvite {
+    NodeId sender = kNoNode;
+    std::string item;
+
+    void serialize(auto& archive) { archive(sender, item); }
+  };
+
+  // A node that reads a backlog gets the item before the INVITE of the parent.
+  void add_returned_invite(NodeId sender, const pb::SignalingItem& item) {
+    constexpr size_t kMaxEarlyInviteCount = 100'000;
+    if (item.time() <= state_.now) return link_remote_returned_leg(state_, sender, item);
+    if (early_invites_.size() >= kMaxEarlyInviteCount) return state_.add_loss({item.time(), item.time() + 1});
+    early_invites_[item.time()].push_back({sender, item.SerializeAsString()});
+  }
+
+  void link_early_invites() {
+    while (!early_invites_.empty() && early_invites_.begin()->first <= state_.now) {
+      const auto entry = early_invites_.extract(early_invites_.begin());
+      for (const EarlyInvite& invite : entry.mapped()) {
+        if (pb::SignalingItem item; item.ParseFromString(invite.item))
+          link_remote_returned_leg(state_, invite.sender, item);
+      }
+    }
+  }
+
   // A sender that knows only the tag in `id` derives `reversed_id` from an empty tag.
   Leg* find_reversed_leg(const LegId& id, const LegId& reversed_id) {
     if (Leg* leg = state_.legs.find_leg(reversed_id)) return leg;
@@ -382,6 +409,7 @@ class Tracker::Implementation : public MessageSink {
   CallLookup lookup_{state_, channels_};
   TurnMonitor turn_{state_};
   RemoteInvites remote_invites_{state_};
+  std::map<Timestamp, std::vector<EarlyInvite>> early_invites_;  // By the time of the item.
   LateCopies late_copies_{state_};
   UndecodedTraffic undecoded_{state_};
   SipAddressMoves sip_moves_{state_};

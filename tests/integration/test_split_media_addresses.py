@@ -6,6 +6,7 @@ from pathlib import Path
 import labelled_capture
 import pytest
 from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture
+from test_split_cases import EXPECTED_FAILURE
 
 
 def encode_receiver_report(ssrc: int, time: float) -> bytes:
@@ -14,9 +15,10 @@ def encode_receiver_report(ssrc: int, time: float) -> bytes:
 
 @pytest.mark.parametrize("attribute", ["a=rtcp-mux", "a=rtcp:6051", "a=rtcp:9 IN IP4 0.0.0.0"])
 @pytest.mark.parametrize("is_received", [True, False])
-@pytest.mark.parametrize("remote_port", [4001, 50123])
+@pytest.mark.parametrize(("remote_port", "allow_gaps"),
+                         [(4001, True), (50123, True), pytest.param(4001, False, marks=EXPECTED_FAILURE)])
 def test_rtcp_with_its_own_ssrc_on_the_default_port(attribute: str, is_received: bool, remote_port: int,
-                                                    tmp_path: Path) -> None:
+                                                    allow_gaps: bool, tmp_path: Path) -> None:
     capture = LabelledCapture()
     for start, call in (0, "a"), (30, "b"):
         dialog = Dialog(capture, call, CALLER, SERVER, offer_lines="a=rtcp-mux\r\n")
@@ -29,7 +31,22 @@ def test_rtcp_with_its_own_ssrc_on_the_default_port(attribute: str, is_received:
             report = encode_receiver_report(ord(call), time)
             capture.send_udp(call, start + time, *ends[::1 if is_received else -1], report)
         dialog.send_bye(start + 12)
-    capture.assert_dumps(tmp_path, allow_gaps=remote_port != 4001)
+    capture.assert_dumps(tmp_path, allow_gaps)
+
+
+def test_early_rtcp_stays_out_of_the_call_on_the_ports_below(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for call, offset, start, answer_time in ("a", 0, 0, 1), ("b", 1, 2, 8):
+        endpoints = (CALLER, 4000 + offset), (SERVER, 6000 + offset)
+        dialog = Dialog(capture, call, CALLER, SERVER, offer_lines="a=rtcp-mux\r\n")
+        dialog.send_invite(start, endpoints[0])
+        dialog.send_message(answer_time, "INVITE", 200, endpoints[1], sdp_lines="a=rtcp-mux\r\n")
+        dialog.send_message(answer_time + 0.02, "ACK")
+        capture.send_audio(call, answer_time + 0.1, 14, *endpoints)
+        dialog.send_bye(14)
+    for time in 3, 4:
+        capture.send_udp("", time, *endpoints, encode_receiver_report(0x1234, time))
+    capture.assert_dumps(tmp_path, allow_gaps=True)
 
 
 @pytest.mark.parametrize(("old_text", "new_text", "has_gap"), [
