@@ -54,3 +54,13 @@ def test_numbers_select_among_calls_with_one_call_id(node: str, tmp_path: Path) 
         send_dialog(Dialog(capture, call, B2BUA, node, invite_headers="X-CID: a81f03c2d9e4\r\n", **numbers),
                     0.1 + index / 100, 1, 4002 + 4 * index)
     capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize("node", [SERVER, RELAY])
+def test_returned_leg_that_is_read_after_the_end_of_its_parent(node: str, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_dialog(Dialog(capture, "a", node, B2BUA, "a81f03c2d9e4"), 0, 1, 4000)
+    child = Dialog(capture, "a", B2BUA, SERVER, invite_headers="X-CID: a81f03c2d9e4\r\n", hep_delay=3)
+    child.send_invite(4, (B2BUA, 4002))
+    child.send_message(5, "INVITE", 486)
+    capture.assert_dumps(tmp_path)
