@@ -343,12 +343,19 @@ Timestamp find_retention_start(const Call& call) {
   return start;
 }
 
+// True if a relay reports a new owner of a session's control address, after the session's last command.
+bool is_moved_session(const pb::Record& record) {
+  const pb::ExpectationRecord& expectation = record.expectation();
+  return !expectation.call_id().empty() && expectation.range().start() > record.time() + kSecond;
+}
+
 // False for what nodes still publish about an expired call: gaps, events, SIP that changes no state, and the
 // new owners of its addresses.
 bool has_call_evidence(const Call& call) {
   return call.legs.size() > 1 || std::ranges::any_of(call.get_root().records, [](const pb::Record* record) {
            if (record->has_fragment()) return record->fragment().has_last_media_offset();
-           if (record->has_expectation()) return record->expectation().sees_sip();
+           if (record->has_expectation())
+             return record->expectation().sees_sip() && !is_moved_session(*record);
            return !record->has_gap() && !record->has_event();
          });
 }

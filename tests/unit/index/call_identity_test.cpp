@@ -245,6 +245,21 @@ TEST_F(CallIdentityTest, PagedSearchListsACallOnceIfItsRootLegIsPublishedBetween
   EXPECT_THAT(search_call_ids({.page_size = 1}), ElementsAre("newer", "older", "call"));
 }
 
+TEST_F(CallIdentityTest, NewOwnerOfARelaySessionsControlAddressIsNoCallAfterADeletion) {
+  const TestLeg leg = make_leg("moved");
+  const Timestamp end = cluster->get_time();
+  publish_records({leg.make_state("proxy", leg.start + kSecond, end)});
+  cluster->run_for(kMinute);
+  ASSERT_TRUE(run_task(get_client().delete_call(find_call("moved"))).ok());
+  pb::Record record = leg.make_expectation("relay", "proxy", 0);
+  record.set_time(end + kMillisecond);
+  record.mutable_expectation()->set_call_id("moved");
+  record.mutable_expectation()->mutable_range()->set_start(cluster->get_time());
+  publish_records({record});
+  cluster->run_for(kMinute);
+  EXPECT_THAT(find_calls("moved").value(), IsEmpty());
+}
+
 using SavedHorizonTest = IndexFixture;
 
 TEST_F(SavedHorizonTest, LongerRetentionAfterAPowerLossBringsBackNoExpiredCall) {

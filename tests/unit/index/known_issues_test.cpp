@@ -38,6 +38,21 @@ TEST_F(IndexKnownIssueTest, SilentHeldCallThatEndsWithoutAByeIsNotSealedWithinAM
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(manifest.state(), pb::Manifest::SEALED), "SEALED");
 }
 
+TEST_F(IndexKnownIssueTest, HeldCallIsSealedAfterAShortOutageOfItsOnlySignalingNode) {
+  const TestLeg leg = make_leg("call");
+  pb::Record state = leg.make_state("proxy", leg.start + kSecond);
+  state.mutable_leg_state()->set_is_on_hold(true);
+  publish_records({state});
+  cluster->run_for(20 * kSecond);
+  get_node("proxy").lose_power();
+  cluster->run_for(5 * kSecond);
+  get_node("proxy").start_process();
+  cluster->run_for(kMinute);
+  const pb::Manifest manifest = find_call("call");
+  EXPECT_EQ(manifest.end_reason(), "capture_lost");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(manifest.state(), pb::Manifest::NOT_YET_SEALED), "NOT_YET_SEALED");
+}
+
 TEST_F(IndexKnownIssueTest, CallThatALookupReportedAsSealedStaysSealedWhileItIsInProgress) {
   const TestLeg leg = make_leg("call");
   publish_records(
