@@ -52,8 +52,17 @@ def list_special_calls():
     failover.callee.send_sip(-0.1, "SIP/2.0 503 Reason", "1 INVITE")
     failover.packets.append((0, failover.packets[0][1].replace(b"z9hG4bK1", b"z9hG4bK2")))
     failover.packets.append((0.1, failover.packets[1][1].replace(b"bK1", b"bK2").replace(b" 503 ", b" 180 ")))
+    # A final response to the caller would end a leg that only rings, and so the call.
+    rejected = SyntheticCall(None, call_id="rejected", from_tag="rejected", port=21008)
+    del rejected.packets[1:]
+    rejected.callee.send_sip(0.2, "SIP/2.0 503 Reason", "1 INVITE")
+    answered = SyntheticCall(None, call_id="answered", caller_host="198.18.0.2", gateway_host="198.18.0.51",
+                             port=21010, invite_headers="X-CID: rejected\r\n")
+    answered.packets = [(time + 0.01, packet) for time, packet in answered.packets]
     calls = [
         failover,
+        rejected,
+        answered,
         make_outgoing_attempt("forked", "198.18.0.50", -0.2),
         make_outgoing_attempt("forked", "198.18.0.51", -0.199),
         SyntheticCall(0.8, call_id="transferred", port=21000),
@@ -157,9 +166,13 @@ def test_call_in_progress_has_no_outcome_of_an_ended_leg(cluster, browser):
                         for attempt in leg["attempts"]] == [503, 0], "the second attempt rings")
     wait_until(lambda: [leg["end_reason"] for leg in list_legs("transferred")] == ["bye", ""],
                "the first leg is replaced")
+    wait_until(lambda: [leg["final_status"] for leg in list_legs("rejected")] == [503, 200],
+               "the first leg has failed and the second is answered")
     browser.sign_in(f"{cluster.description['urls'][0]}/#/calls/failover", cluster.token)
     assert "final status" not in browser.wait_for_element(".facts", "failover").text.lower()
     browser.wait_for_element(".notice", "not yet sealed")
+    browser.wait_for_element("[name=call_id]").send_keys("rejected\n")
+    assert "final status" not in browser.wait_for_element(".facts", "rejected").text.lower()
     browser.wait_for_element("[name=call_id]").send_keys("transferred\n")
     assert "bye" not in browser.wait_for_element(".facts", "transferred").text
 
