@@ -8,7 +8,7 @@
 nodes. A Call-ID can be a constant, so the numbers must confirm it, or both legs get a gap.
 
 The linking tester, a model, found that a pause of either sniffer still split the call. A node now keeps the item until it has read its own packets up
-to that time, and accepts a parent that has ended since.
+to that time, and accepts a parent that has ended since. For that, an ended proxied leg keeps one index entry.
 
 **Test.** `test_split_outside_b2bua.py`.
 

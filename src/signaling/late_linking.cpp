@@ -2,6 +2,7 @@
 
 #include "signaling/forwarded_outcome.h"
 #include "signaling/linking.h"
+#include "signaling/outside_b2bua.h"
 #include "signaling/parent_search.h"
 
 namespace callcap::signaling {
@@ -177,6 +178,7 @@ void expire_link_keys(TrackerState& state, Leg& leg) {
   if (leg.has_sip && !is_proxied) {
     for (const IndexEntry& entry : leg.link_keys) state.legs.get_expired_link_index().add_key(leg, entry.key);
   }
+  if (leg.has_sip && is_proxied) keep_for_returned_legs(state, leg);
   state.legs.get_link_index().remove_leg(leg);
 }
 

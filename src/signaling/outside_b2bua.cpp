@@ -1,5 +1,6 @@
 #include "signaling/outside_b2bua.h"
 
+#include "base/hash.h"
 #include "records/conversions.h"
 #include "records/links.h"
 #include "signaling/call_identity.h"
@@ -18,6 +19,9 @@ struct NamedLegs {
   ParentEvidence evidence = ParentEvidence::kNone;
   std::vector<Leg*> legs;
 };
+
+// No other rule may match an ended, proxied leg by its Call-ID.
+uint64_t make_proxied_key(uint64_t call_id_key) { return hash_values(call_id_key, 1); }
 
 ParentEvidence find_evidence(const TrackerState& state, const Leg& parent, const pb::ReturnedInvite& invite) {
   using enum ParentEvidence;
@@ -51,7 +55,8 @@ NamedLegs find_candidates(const TrackerState& state, const pb::ReturnedInvite& i
   NamedLegs candidates;
   for (const uint64_t key : invite.call_id_keys()) {
     std::vector<Leg*> legs = state.legs.get_link_index().find_legs(key);
-    std::ranges::copy(state.legs.get_expired_link_index().find_legs(key), std::back_inserter(legs));
+    for (const uint64_t expired_key : {key, make_proxied_key(key)})
+      std::ranges::copy(state.legs.get_expired_link_index().find_legs(expired_key), std::back_inserter(legs));
     for (Leg* leg : legs) {
       if (leg->id == from_proto(invite.leg()) || state.make_key(LinkRule::kCallId, leg->call_id) != key)
         continue;
@@ -105,6 +110,16 @@ void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, con
   item.clear_leg();
   *item.mutable_returned_invite() = std::move(invite);
   broadcast_peer_item(state, std::move(item));
+}
+
+void keep_for_returned_legs(TrackerState& state, Leg& leg) {
+  const auto leaves_cluster = [&](const Attempt& attempt) {
+    return !state.topology->find_owner(attempt.destination.address, attempt.start);
+  };
+  if (!leg.link_keys.empty() && std::ranges::any_of(leg.attempts, leaves_cluster)) {
+    state.legs.get_expired_link_index().add_key(
+        leg, make_proxied_key(state.make_key(LinkRule::kCallId, leg.call_id)));
+  }
 }
 
 void link_remote_returned_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item) {

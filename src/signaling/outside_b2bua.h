@@ -9,6 +9,9 @@ namespace callcap::signaling {
 // Handles the first INVITE of `leg`. Asks all other nodes if this one does not have the parent.
 void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys);
 
+// Keeps an ended, proxied `leg` findable for a returned leg that is read late.
+void keep_for_returned_legs(TrackerState& state, Leg& leg);
+
 // Handles an item with a `returned_invite`.
 void link_remote_returned_leg(TrackerState& state, NodeId sender, const pb::SignalingItem& item);
 

@@ -59,7 +59,11 @@ def test_numbers_select_among_calls_with_one_call_id(node: str, tmp_path: Path) 
 @pytest.mark.parametrize("node", [SERVER, RELAY])
 def test_returned_leg_that_is_read_after_the_end_of_its_parent(node: str, tmp_path: Path) -> None:
     capture = LabelledCapture()
-    send_dialog(Dialog(capture, "a", node, B2BUA, "a81f03c2d9e4"), 0, 1, 4000)
+    for delay, hosts in (0, (CALLER, node)), (0.005, (node, B2BUA)):
+        hop = Dialog(capture, "a", *hosts, "a81f03c2d9e4", "from-tag", "to-tag")
+        hop.send_invite(delay, (CALLER, 4000))
+        hop.send_answer(1 - delay, (B2BUA, 4000))
+        hop.send_bye(6 + delay)
     child = Dialog(capture, "a", B2BUA, SERVER, invite_headers="X-CID: a81f03c2d9e4\r\n", hep_delay=3)
     child.send_invite(4, (B2BUA, 4002))
     child.send_message(5, "INVITE", 486)
