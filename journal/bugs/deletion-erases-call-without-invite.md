@@ -16,5 +16,4 @@ An answer to an INVITE that late needs no loss, because no dialog that has ended
 **Cost.** One field each in LegRecord and DeletionRecord. A late request of an ended dialog that followed a capture loss was listed
 as another call, until [the To tags were compared](late-request-revives-deleted-call.md).
 
-**Still open.** If the deleted call had no captured BYE at its deletion, the records of the two calls equal those of one call that
-continues. `DeletionTest.KnownIssueCallWithAMissedInviteIsErasedWithACallWithoutABye` expects that failure.
+A call without a BYE was [fixed later](missed-invite-after-call-without-bye.md).

@@ -1,16 +1,23 @@
-# After an outage, a message with an ended call's Call-ID and both tags can go to the wrong call (open)
+# After an outage, a message with an ended call's Call-ID and both tags can go to the wrong call (partly open)
 
 **Found by** a developer, a model, as the remainder of [late-request-revives-deleted-call](late-request-revives-deleted-call.md).
+A late ACK or INVITE response was listed as a call, even after a deletion. A new call between devices with constant tags joined the ended one.
 
-**Cause.** Such a message is either a late one of the ended call, or the first captured one of a new call between devices with constant
-identifiers. The index decides by its method, and each choice is wrong for one of the two:
+**Cause.** The index decided by the method of the first message alone.
 
-| First message | Counts as | Wrong result |
+**Fix.** It also compares the [transaction keys](missed-invite-after-call-without-bye.md). A single ACK, or a response with a known branch, is of the ended
+call. An INVITE response or a BYE with a known CSeq and another branch starts a new one, as does a setup that continues with an ACK or a BYE.
+
+**Tests.** `MissedInviteDeletionTest`, and `LateMessageStaysInItsCall` and `CallThatRepeatsBothTagsHasOtherBranches` in `MissedSignalingTest`.
+
+**Cost.** A late answer that the caller acknowledges is listed as a call, because a device with a constant branch sends the same packets.
+
+**No capture decides the rest.** The bracketed messages are missed, and all have the same tags:
+
+| Execution | Messages | Dumps |
 |---|---|---|
-| ACK, PRACK, CANCEL or INVITE response | A new call | A late message is listed as a call, even if its call was deleted |
-| Another request | The ended call | A new call joins the ended one, and `delete` erases both |
+| Two calls | INVITE, 200, ACK, [BYE, INVITE, 200, ACK], BYE | 2 |
+| One call | INVITE, 200, ACK, [nothing], BYE | 1 |
 
-**Not fixed.** Comparing the To tag of setup messages too was considered and rejected without a trial. It would hide the late ACK, but erase a
-new call of which only the INVITE was missed, and an erasure cannot be undone. Comparing Via branches was not tried.
-
-**Test.** `RepeatedDialogKnownIssueTest` has both expected failures.
+If the first BYE was captured, a request with a higher CSeq is likewise either late or of a new call. The expected failures are
+`KnownIssueOutageHidesAByeAndTheSetupOfACallWithBothTags` and `KnownIssueCallThatRepeatsBothTagsIsErasedWithThePreviousCall`.

@@ -482,7 +482,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
     expire_restored_fragments(call, arena);
     for (const CallLeg& leg : call.legs)
       result.legs.push_back(
-          {leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_dialog_end()});
+          {leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_history()});
     result.search_leg_index = find_search_leg_index(call);
     if (result.status.ok() && call.deletion_end != 0) {
       finish_deletion(call, coverage.complete_until, result);

@@ -16,9 +16,7 @@ std::vector<pb::Record> make_tombstones(std::span<const LegScope> legs, Timestam
         ->set_end(std::min(leg.scope.end, end));
     records.back().mutable_deletion()->set_is_root(has_root && !leg.parent);
     records.back().mutable_deletion()->set_is_start_missed(leg.is_start_missed);
-    records.back().mutable_deletion()->set_dialog_end(leg.dialog_end.time);
-    for (const uint32_t hash : leg.dialog_end.tag_hashes)
-      records.back().mutable_deletion()->add_dialog_tag_hashes(hash);
+    write_dialog_history(leg.history, *records.back().mutable_deletion());
   }
   const auto add_linked_leg = [&](size_t index, size_t linked_index) {
     pb::DeletionRecord::LinkedLeg& entry = *records[index].mutable_deletion()->add_linked_legs();

@@ -11,7 +11,7 @@ struct LegScope {
   Timestamp start = 0;
   std::optional<LegId> parent;
   bool is_start_missed = false;
-  DialogEnd dialog_end;
+  DialogHistory history;
 };
 
 // Returns the records that erase the call of `legs` up to `end`. Each names its leg's parent and children, so

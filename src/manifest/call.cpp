@@ -4,6 +4,7 @@
 
 #include "fragment/fragment.h"
 #include "manifest/deletions.h"
+#include "manifest/leg_splitting.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
 #include "records/links.h"
@@ -12,8 +13,6 @@ namespace callcap {
 namespace {
 
 constexpr size_t kMaxDialogDepth = 16;
-
-using RecordSpan = std::span<const pb::Record* const>;
 
 // Orders by leg, time and serialized form. That form starts with the node and the fact's tag, so only
 // records that tie on those are serialized.
@@ -43,168 +42,6 @@ void sort_and_deduplicate(std::vector<const pb::Record*>& records) {
     for (const Entry& entry : std::span(first, last))
       ties.emplace(entry.record->SerializeAsString(), entry.record);
     for (const auto& [bytes, record] : ties) records.push_back(record);
-  }
-}
-
-std::vector<const pb::Record*> find_latest_states(RecordSpan records) {
-  const auto get_recency = [](const pb::Record* record) {
-    return std::tuple(record->time(), record->leg_state().end(), record->leg_state().answered_at());
-  };
-  std::map<std::pair<Timestamp, std::string_view>, const pb::Record*> latest;
-  for (const pb::Record* record : records) {
-    if (!record->has_leg_state()) continue;
-    const pb::Record*& entry = latest[{record->leg_state().start(), record->node()}];
-    if (!entry || get_recency(record) >= get_recency(entry)) entry = record;
-  }
-  std::vector<const pb::Record*> states;
-  for (const auto& [key, record] : latest) states.push_back(record);
-  return states;
-}
-
-// The first SIP message of a leg on one node.
-struct LegStart {
-  Timestamp time = 0;
-  std::string_view node;
-  const pb::Record* record = nullptr;  // The node's latest LegRecord, or a ShedRecord.
-};
-
-// In order of time. A LegRecord precedes a ShedRecord with the same start.
-std::vector<LegStart> list_leg_starts(RecordSpan records) {
-  std::vector<LegStart> starts;
-  for (const pb::Record* record : find_latest_states(records))
-    starts.push_back({record->leg_state().start(), record->node(), record});
-  for (const pb::Record* record : records) {
-    if (record->shed().invite_time() != 0)
-      starts.push_back({record->shed().invite_time(), record->shed().invite_node(), record});
-  }
-  std::ranges::stable_sort(starts, {}, &LegStart::time);
-  return starts;
-}
-
-// Decides whether the first of `later_starts` belongs to another call than the shed one with `refusals`.
-// The end of a shed call is not published, but each node starts a call only once.
-bool is_reuse_after_refusal(std::span<const LegStart> refusals, std::span<const LegStart> later_starts) {
-  if (refusals.empty()) return false;
-  const Timestamp time = later_starts.front().time;
-  const Duration interval = time - refusals.back().time;
-  if (interval <= 2 * kScopeMargin) return false;
-  for (const LegStart& start : later_starts) {
-    if (start.time >= time + std::min(interval, kTailDuration)) break;
-    if (!start.record->leg_state().is_start_missed() &&
-        std::ranges::count(refusals, start.node, &LegStart::node))
-      return true;
-  }
-  return interval > kRingingTimeout;
-}
-
-// Decides whether `next`, which starts after all `states`, belongs to another call with the same LegId.
-bool is_reuse(RecordSpan states, const LegStart& next) {
-  const auto has_same_start = [&](const pb::Record* record) {
-    return record->node() == next.node && record->leg_state().start() == next.time;
-  };
-  if (states.empty() || std::ranges::any_of(states, has_same_start)) return false;
-  const auto has_only_dialog = [](const pb::Record* record) {
-    return record->leg_state().first_tag_hash() != 0 && record->leg_state().attempts().empty();
-  };
-  const auto is_on_same_node = [&](const pb::Record* record) { return record->node() == next.node; };
-  if (std::ranges::all_of(states, has_only_dialog) && std::ranges::any_of(states, is_on_same_node))
-    return true;
-  bool is_open = false;
-  bool is_final = false;
-  Timestamp last_end = 0;
-  for (const pb::Record* record : states) {
-    const pb::LegRecord& state = record->leg_state();
-    if (state.end() > next.time) return false;
-    const bool is_same_node = is_on_same_node(record);
-    if (state.answered_at() != 0 && (state.end() != 0 || is_same_node)) return true;
-    if (state.end() != 0) {
-      is_final |= is_same_node;
-      last_end = std::max(last_end, state.end());
-    } else {
-      const Duration timeout = state.answered_at() != 0 ? kInactivityTimeout : kRingingTimeout;
-      is_open |= next.time < record->time() + timeout;
-    }
-  }
-  return !is_open && (is_final || next.time > last_end + kTailDuration);
-}
-
-Timestamp find_scope_end(const CallLeg& leg, const LegStart& next) {
-  const Duration delay = next.record->leg_state().start_delay_milliseconds() * kMillisecond;
-  Timestamp last_activity = leg.start;
-  for (const pb::Record* record : leg.states) {
-    // The node that reports a delay has compared it with the end that it saw, which can be as late.
-    const Timestamp end = delay != 0 && record->node() == next.node ? 0 : record->leg_state().end();
-    last_activity = std::max({last_activity, record->leg_state().start(), end});
-  }
-  const Timestamp next_start =
-      std::min(next.time, std::max(next.time - delay, last_activity + 2 * kScopeMargin));
-  return next_start - std::clamp<Duration>((next_start - last_activity) / 2, 0, kScopeMargin);
-}
-
-// True if `record` shows that a relay started another session with the LegId after `leg` was over. That
-// call's proxy may be unable to publish a LegRecord.
-bool is_reuse_on_relay(const CallLeg& leg, const pb::Record& record) {
-  if (record.expectation().call_id().empty() || leg.states.empty()) return false;
-  Timestamp last_end = 0;
-  bool is_answered = false;
-  for (const pb::Record* other : leg.states) {
-    if (other->leg_state().end() == 0) return false;
-    last_end = std::max(last_end, other->leg_state().end());
-    is_answered |= other->leg_state().answered_at() != 0;
-  }
-  const Timestamp loss_end = record.expectation().lacks_offer_since();
-  const bool lacks_offer = record.expectation().lacks_offer() || (loss_end != 0 && loss_end < last_end);
-  return record.time() > last_end + (is_answered && !lacks_offer ? kSecond : kTailDuration);
-}
-
-// Appends the legs of `records`, which have one LegId.
-void split_legs(RecordSpan records, std::vector<CallLeg>& legs) {
-  const size_t first_index = legs.size();
-  const LegId id = from_proto(records.front()->leg());
-  legs.push_back({.id = id, .start = records.front()->time()});
-  const std::vector<LegStart> starts = list_leg_starts(records);
-  std::vector<LegStart> refusals;  // Of the last leg.
-  for (auto start = starts.begin(); start != starts.end(); ++start) {
-    const pb::Record* record = start->record;
-    const pb::LegRecord& state = record->leg_state();
-    if (state.is_start_missed() ? follows_ended_dialog(state, legs.back().find_dialog_end())
-                                : is_reuse(legs.back().states, *start) ||
-                                      is_reuse_after_refusal(refusals, {start, starts.end()})) {
-      const Timestamp boundary = find_scope_end(legs.back(), *start);
-      legs.back().scope.end = boundary;
-      legs.push_back({.id = id, .start = start->time, .scope = {boundary, kMaxTimestamp}});
-      refusals.clear();
-    }
-    if (record->has_shed()) {
-      refusals.push_back(*start);
-      continue;
-    }
-    CallLeg& leg = legs.back();
-    if (leg.states.empty()) leg.start = state.start();
-    leg.states.push_back(record);
-    leg.call_id = state.call_id();
-  }
-  const auto find_leg = [&](const pb::Record* record) {
-    return std::ranges::upper_bound(legs.begin() + first_index, legs.end() - 1, get_scope_time(*record), {},
-                                    [](const CallLeg& entry) { return entry.scope.end; });
-  };
-  for (const pb::Record* record : records) {
-    const auto leg = find_leg(record);
-    if (!is_reuse_on_relay(*leg, *record)) continue;
-    const Timestamp boundary = record->time() - kScopeMargin;
-    legs.insert(
-        leg + 1,
-        {.id = id, .start = record->time(), .scope = {boundary, std::exchange(leg->scope.end, boundary)}});
-  }
-  for (const pb::Record* record : records) {
-    CallLeg& leg = *find_leg(record);
-    // A shed leg has no LegRecord, and a gap can precede its start.
-    if (leg.states.empty() && record->has_shed() && std::ranges::none_of(leg.records, &pb::Record::has_shed))
-      leg.start = record->time();
-    leg.records.push_back(record);
-    if (leg.call_id.empty()) {
-      leg.call_id = record->has_shed() ? record->shed().call_id() : record->expectation().call_id();
-    }
   }
 }
 
@@ -318,7 +155,8 @@ class LegForest {
     if (edge.is_only_alias && legs_[index].start < legs_[*other].start) std::swap(edge.child, edge.parent);
     const bool is_child_upstream = edge.evidence == "relay_session" &&
                                    is_upstream_session(legs_[edge.child], legs_[edge.parent], record.node());
-    if (is_child_upstream || is_later_alias(legs_[edge.parent], legs_[edge.child]))
+    if (is_child_upstream || is_later_alias(legs_[edge.parent], legs_[edge.child]) ||
+        is_reversed_early_dialog(legs_[edge.parent], legs_[edge.child]))
       std::swap(edge.child, edge.parent);
   }
 
@@ -361,6 +199,14 @@ class LegForest {
            });
   }
 
+  // True if `leg` began at a callee's request, in an early dialog of a rejected INVITE of `original`.
+  static bool is_reversed_early_dialog(const CallLeg& leg, const CallLeg& original) {
+    return is_alias(leg, original) && !leg.states.empty() &&
+           std::ranges::all_of(leg.states, [](const pb::Record* record) {
+             return record->leg_state().end_reason() == "rejected" && record->leg_state().attempts().empty();
+           });
+  }
+
   void apply_edge(const Edge& edge) {
     CallLeg& child = legs_[edge.child];
     if (!child.parent && find_root(edge.parent) != edge.child) {
@@ -380,6 +226,10 @@ class LegForest {
   std::vector<size_t> ancestors_;  // A root is its own ancestor.
   std::vector<Edge> edges_;
 };
+
+bool is_related_link(const pb::Record* record) {
+  return record->link().relation() == pb::LinkRecord::RELATED;
+}
 
 ShardMask find_unreported_leg_shards(const Call& call) {
   std::set<LegId> reported_legs;
@@ -511,25 +361,6 @@ bool CallLeg::is_start_missed() const {
                              [](const pb::Record* record) { return record->leg_state().is_start_missed(); });
 }
 
-DialogEnd CallLeg::find_dialog_end() const {
-  DialogEnd end;
-  bool has_bye = false;
-  for (const pb::Record* record : states) {
-    const pb::LegRecord& state = record->leg_state();
-    if (state.end() == 0) return {};
-    end.time = std::max({end.time, state.end(), state.subscription_end()});
-    end.tag_hashes.insert(state.dialog_tag_hashes().begin(), state.dialog_tag_hashes().end());
-    has_bye |= state.answered_at() != 0 && state.end_reason() == "bye";
-  }
-  return has_bye ? end : DialogEnd();
-}
-
-bool follows_ended_dialog(const pb::LegRecord& state, const DialogEnd& dialog_end) {
-  if (dialog_end.has_tag(state.first_tag_hash())) return false;
-  return dialog_end.time != 0 && state.start() > dialog_end.time + kTailDuration &&
-         (state.answered_at() != 0 || state.signaling_loss_end() > dialog_end.time);
-}
-
 bool is_alias(const CallLeg& leg, const CallLeg& original) {
   const auto is_start_missed = [](const pb::Record* record) { return record->leg_state().is_start_missed(); };
   return leg.id.call_id_hash == original.id.call_id_hash && std::ranges::all_of(leg.states, is_start_missed);
@@ -550,21 +381,20 @@ std::vector<Call> assemble_calls(std::vector<const pb::Record*> records, Timesta
   const Deletions deletions(records);
   std::erase_if(records, [&](const pb::Record* record) { return deletions.hides_record(*record); });
   sort_and_deduplicate(records);
+  const ReversedStarts reversed_starts = find_reversed_starts(records);
   std::vector<CallLeg> legs;
   for (auto first = records.begin(); first != records.end();) {
     const LegId id = from_proto((*first)->leg());
     const auto last = std::find_if(first, records.end(),
                                    [&](const pb::Record* record) { return from_proto(record->leg()) != id; });
-    const bool is_only_related = std::all_of(first, last, [](const pb::Record* record) {
-      return record->link().relation() == pb::LinkRecord::RELATED;
-    });
-    if (!is_only_related) {
+    if (!std::all_of(first, last, is_related_link)) {
       const size_t first_index = legs.size();
-      split_legs({first, last}, legs);
+      split_legs({first, last}, reversed_starts, legs);
       remove_expired_remainder(legs[first_index], removal_horizon);
     }
     first = last;
   }
+  std::erase_if(legs, [](const CallLeg& leg) { return std::ranges::all_of(leg.records, is_related_link); });
   for (CallLeg& leg : legs) deletions.limit_scope(leg);
   std::vector<Call> calls = LegForest(std::move(legs)).take_calls();
   for (Call& call : calls) {

@@ -5,18 +5,12 @@
 #include <span>
 
 #include "manifest/coverage.h"
+#include "records/dialog_history.h"
 
 namespace callcap {
 
 // A record can precede the start of its leg by the clock error between two nodes.
 inline constexpr Duration kScopeMargin = 100 * kMillisecond;
-
-struct DialogEnd {
-  Timestamp time = 0;
-  std::set<uint32_t> tag_hashes;  // See LegRecord.dialog_tag_hashes.
-
-  bool has_tag(uint32_t tag_hash) const { return tag_hash != 0 && tag_hashes.contains(tag_hash); }
-};
 
 // One use of a LegId. A LegId that was reused gives several legs, with disjoint scopes.
 struct CallLeg {
@@ -31,9 +25,8 @@ struct CallLeg {
 
   // True if no node saw the first INVITE.
   bool is_start_missed() const;
-  // If a BYE ended the answered leg and no node still has it in progress, returns the end of the leg and its
-  // subscriptions. Otherwise the time is 0.
-  DialogEnd find_dialog_end() const;
+  // Of the states that start before `time`.
+  DialogHistory find_history(Timestamp time = kMaxTimestamp) const;
 };
 
 // A tree of legs. It points into the records that it was assembled from.
@@ -73,11 +66,6 @@ struct Call {
 // True if `leg`, which is linked to `original`, is the same dialog. A node that joins a dialog at a request
 // of the callee knows it by the callee's tag.
 bool is_alias(const CallLeg& leg, const CallLeg& original);
-
-// True if `state`, whose start was missed, is of another call than the dialog that ended at `dialog_end`: it
-// is too late for a retransmission, and it has an answer or its node missed signaling in between. False if
-// `dialog_end.time` is 0, or if `state` starts inside a dialog with one of `dialog_end.tag_hashes`.
-bool follows_ended_dialog(const pb::LegRecord& state, const DialogEnd& dialog_end);
 
 // The time that decides which use of a LegId has `record`.
 Timestamp get_scope_time(const pb::Record& record);

@@ -1,5 +1,6 @@
 #include "manifest/deletions.h"
 
+#include "manifest/reversed_starts.h"
 #include "manifest/timeouts.h"
 #include "records/conversions.h"
 #include "records/links.h"
@@ -13,8 +14,9 @@ constexpr Duration kMaxHiddenDuration = kDay;
 constexpr Duration kMaxRelayCommandDelay = kSecond;
 
 // A node that learns of a call late, or has lost its state, publishes no such record for it.
-bool starts_call(const pb::Record& record, Timestamp previous_end, const DialogEnd& dialog_end) {
-  if (record.has_leg_state()) return !record.leg_state().is_start_missed();
+bool starts_call(const pb::Record& record, Timestamp previous_end, const DialogHistory& history) {
+  if (record.has_leg_state())
+    return !record.leg_state().is_start_missed() || is_other_call(history, record.leg_state(), record.node());
   if (record.has_shed()) {
     // A partition can delay a refusal of the deleted call itself.
     const pb::ShedRecord& shed = record.shed();
@@ -22,7 +24,7 @@ bool starts_call(const pb::Record& record, Timestamp previous_end, const DialogE
     return !shed.from_number().empty() || !shed.to_number().empty();
   }
   const pb::ExpectationRecord& session = record.expectation();
-  if (dialog_end.has_tag(session.first_tag_hash())) return false;
+  if (history.has_tag(session.first_tag_hash())) return false;
   const bool has_offer = !session.lacks_offer() && session.lacks_offer_since() == 0;
   return !session.call_id().empty() && record.time() >= previous_end + (has_offer ? 0 : kTailDuration);
 }
@@ -63,6 +65,18 @@ bool is_open_until(const CallLeg& leg, Timestamp time) {
          });
 }
 
+// True if the link `record` is that of a dialog which a node knew by its callee's tag, before the INVITE of
+// another call with the caller's tag.
+bool precedes_invite(const Call& call, const pb::Record& record) {
+  if (record.link().evidence() != kReversedTagsEvidence) return false;
+  return std::ranges::any_of(call.legs, [&](const CallLeg& leg) {
+    if (leg.id != from_proto(record.leg()) || leg.states.empty()) return false;
+    const pb::LegRecord& state = leg.states.front()->leg_state();
+    return !state.is_start_missed() &&
+           state.start() - state.start_delay_milliseconds() * kMillisecond > record.time() + kScopeMargin;
+  });
+}
+
 // True if the link `record` would have put all of `call` into the call of the link's other leg.
 bool joins_whole_call(const Call& call, const pb::Record& record, bool is_other_root) {
   if (record.link().evidence() == kReversedTagsEvidence) return true;
@@ -98,38 +112,35 @@ Deletions::Deletions(std::span<const pb::Record* const> records) {
   for (const pb::Record* record : records) {
     if (!record->has_deletion()) continue;
     const pb::DeletionRecord& deletion = record->deletion();
-    const auto& hashes = deletion.dialog_tag_hashes();
     tombstones_.emplace(from_proto(record->leg()),
                         Tombstone{{record->time(), deletion.end() + kMaxHiddenDuration},
                                   deletion.end(),
                                   deletion.is_root(),
                                   deletion.is_start_missed(),
-                                  {deletion.dialog_end(), {hashes.begin(), hashes.end()}}});
+                                  read_dialog_history(deletion)});
     for (const pb::DeletionRecord::LinkedLeg& leg : deletion.linked_legs()) {
       Timestamp& end = named_legs_[{from_proto(leg.id()), leg.start()}];
       end = std::max(end, leg.deletion_end());
     }
   }
   if (tombstones_.empty()) return;
-  // The tombstones that extend a call's first one have its start, but not its dialog_end.
-  std::map<std::pair<LegId, Timestamp>, DialogEnd> dialog_ends;
-  for (const auto& [leg, tombstone] : tombstones_) {
-    DialogEnd& end = dialog_ends[{leg, tombstone.hidden_range.start}];
-    end.time = std::max(end.time, tombstone.dialog_end.time);
-    end.tag_hashes.insert(tombstone.dialog_end.tag_hashes.begin(), tombstone.dialog_end.tag_hashes.end());
-  }
+  // The tombstones that extend a call's first one have its start, but not its history.
+  std::map<std::pair<LegId, Timestamp>, DialogHistory> histories;
+  for (const auto& [leg, tombstone] : tombstones_)
+    histories[{leg, tombstone.hidden_range.start}].add_history(tombstone.history);
   for (auto& [leg, tombstone] : tombstones_)
-    tombstone.dialog_end = dialog_ends[{leg, tombstone.hidden_range.start}];
-  for (const pb::Record* record : records) {
+    tombstone.history = histories[{leg, tombstone.hidden_range.start}];
+  const auto limit_hidden_ranges = [&](const LegId& leg, const pb::Record* record) {
     const Timestamp start = get_scope_time(*record);
-    for (auto [entry, last] = tombstones_.equal_range(from_proto(record->leg())); entry != last; ++entry) {
+    for (auto [entry, last] = tombstones_.equal_range(leg); entry != last; ++entry) {
       TimeRange& range = entry->second.hidden_range;
       const Timestamp previous_end = entry->second.erased_until;
-      if (start >= range.start && (starts_call(*record, previous_end, entry->second.dialog_end) ||
-                                   follows_ended_dialog(record->leg_state(), entry->second.dialog_end)))
+      if (start >= range.start && starts_call(*record, previous_end, entry->second.history))
         range.end = std::min(range.end, find_first_record_time(*record, previous_end) - kScopeMargin);
     }
-  }
+  };
+  for (const pb::Record* record : records) limit_hidden_ranges(from_proto(record->leg()), record);
+  for (const auto& [leg, record] : find_reversed_starts(records)) limit_hidden_ranges(leg, record);
 }
 
 const Deletions::Tombstone* Deletions::find_tombstone(const LegId& leg, Timestamp time) const {
@@ -182,7 +193,7 @@ void Deletions::mark_call(Call& call) const {
   }
   for (const pb::Record* record : call.get_records(pb::Record::kLink)) {
     const Tombstone* tombstone = find_tombstone(from_proto(record->link().other()), record->time());
-    if (!tombstone || !may_join_legs(record->link())) continue;
+    if (!tombstone || !may_join_legs(record->link()) || precedes_invite(call, *record)) continue;
     call.has_deleted_leg = true;
     if (!joins_whole_call(call, *record, tombstone->is_root && record->time() < tombstone->erased_until))
       continue;

@@ -34,7 +34,7 @@ class Deletions {
     Timestamp erased_until = 0;
     bool is_root = false;
     bool is_start_missed = false;
-    DialogEnd dialog_end;
+    DialogHistory history;
   };
 
   const Tombstone* find_tombstone(const LegId& leg, Timestamp time) const;

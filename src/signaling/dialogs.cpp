@@ -38,9 +38,27 @@ void update_hold(TrackerState& state, Leg& leg) {
   state.mark_changed(leg);
 }
 
+// Keeps the offer of `attempt` for a 2xx that follows the removal of its negotiations.
+void retain_offer(const Leg& leg, Attempt& attempt) {
+  const auto negotiation = std::ranges::find(leg.negotiations, get_origin(attempt), &Negotiation::origin);
+  if (negotiation == leg.negotiations.end() || attempt.is_repeated) return;
+  const Negotiation::Party& caller = negotiation->parties[0];
+  attempt.repeated_offer = caller.offered_media.empty() ? caller.media : caller.offered_media;
+}
+
+// True if the client of `outgoing` made it as a B2BUA, for the INVITE of `incoming`.
+bool is_regenerated(const Attempt& outgoing, const Attempt& incoming) {
+  return outgoing.source_host == incoming.destination_host && outgoing.has_single_via &&
+         outgoing.contact_hash != 0 && incoming.contact_hash != 0 &&
+         outgoing.contact_hash != incoming.contact_hash;
+}
+
 void update_end(TrackerState& state, Leg& leg) {
+  const auto continues_leg = [&](const Attempt& attempt) {
+    return attempt.is_pending() && (leg.answered_at == 0 || attempt.outlasts_dialogs);
+  };
   const bool is_in_progress = !std::ranges::all_of(leg.dialogs, &Dialog::is_terminated) ||
-                              (leg.answered_at == 0 && leg.has_pending_attempt());
+                              std::ranges::any_of(leg.attempts, continues_leg);
   if (is_in_progress != (leg.end == 0)) {
     leg.end = is_in_progress ? 0 : leg.last_signaling_time;
     state.mark_changed(leg);
@@ -86,7 +104,9 @@ class DialogUpdate {
       }
     } else if (message_.method == kCancel) {
       if (attempt) start_timeout(*attempt);
-    } else if (message_.method == kInvite && !message_.is_request() && (attempt || leg_.dialogs.empty())) {
+      // The server has responded to the INVITE, and does not cancel it.
+      if (attempt && message_.status >= 300 && attempt->status != 0) attempt->deadline = 0;
+    } else if (message_.method == kInvite && !message_.is_request() && (attempt || may_be_in_setup())) {
       if (!attempt) attempt = start_attempt();
       if (attempt) apply_response(*attempt);
     } else if (message_.method == kBye) {
@@ -102,6 +122,11 @@ class DialogUpdate {
   }
 
  private:
+  bool may_be_in_setup() const {
+    return leg_.dialogs.empty() ||
+           (leg_.first_tag_hash == 0 && std::ranges::all_of(leg_.dialogs, &Dialog::may_be_early));
+  }
+
   Attempt* find_attempt() {
     Attempt* best = nullptr;
     int best_score = -1;
@@ -141,6 +166,8 @@ class DialogUpdate {
 
   Attempt* start_attempt() {
     if (!is_within_limit(leg_.attempts.size(), kMaxAttemptCount)) return nullptr;
+    // The outcome of the attempts now decides whether these dialogs are established.
+    std::erase_if(leg_.dialogs, std::mem_fn(&Dialog::may_be_early));
     if (!leg_.is_transit &&
         std::ranges::count(leg_.attempts, hop_.source.host, &Attempt::destination_host) != 0) {
       leg_.is_transit = true;
@@ -151,6 +178,11 @@ class DialogUpdate {
                                            hop_.source.host, hop_.destination.host, state_.now});
     attempt.has_request = message_.is_request();
     attempt.sequence_number = message_.sequence_number;
+    if (message_.is_request() && !message_.contact.empty())
+      attempt.contact_hash = state_.make_key(get_sip_uri(message_.contact));
+    attempt.has_single_via = message_.second_via.empty();
+    // The index must know that the attempt belongs to the answered call.
+    if (leg_.answered_at != 0) state_.mark_changed(leg_);
     attempt.numbers_hash = hash_numbers(state_, message_);
     start_timeout(attempt);
     if (message_.is_request()) apply_sdp(add_negotiation({.origin = get_origin(attempt)}));
@@ -206,7 +238,11 @@ class DialogUpdate {
     const bool is_success = message_.status / 100 == 2;
     if (is_success ? open_dialog()
                    : attempt.is_pending() && message_.status < 200 && !event_.description.media.empty()) {
+      const bool has_offer =
+          std::ranges::count(leg_.negotiations, get_origin(attempt), &Negotiation::origin) != 0;
       Negotiation* negotiation = find_fork(get_origin(attempt));
+      if (negotiation && !has_offer && !attempt.repeated_offer.empty())
+        negotiation->add_offer(DialogRole::kCaller, attempt.repeated_offer);
       if (negotiation && !negotiation->is_confirmed) {
         negotiation->parties[0].pending_invite_number = message_.sequence_number;
         negotiation->is_confirmed = is_success;
@@ -221,9 +257,11 @@ class DialogUpdate {
     end_attempt(state_, leg_, attempt);
     attempt.end_delay = event_.hop.copy_delay;
     (is_success ? attempt.answer_tag_hash : attempt.rejection_tag_hash) = event_.tag_hash;
-    // A host that has sent its final response gives up the attempts that it made.
+    // A host that has sent its final response gives up the attempts that it made. A B2BUA can answer first.
     for (Attempt& other : leg_.attempts) {
-      if (other.source_host == attempt.destination_host && other.start > attempt.start) start_timeout(other);
+      if (other.source_host == attempt.destination_host && other.start > attempt.start &&
+          !(is_success && is_regenerated(other, attempt)))
+        start_timeout(other);
     }
     if (leg_.answered_at != 0 ||
         (leg_.final_status != 0 && attempt.source_host != leg_.attempts.front().source_host))
@@ -265,10 +303,18 @@ class DialogUpdate {
 
   // A caller may ignore the 2xx of a second fork, whose dialog then lasts until its ACK timeout.
   void acknowledge_dialog() {
+    for (Attempt& attempt : leg_.attempts) {
+      attempt.has_ack |= message_.method == kAck && attempt.answer_tag_hash == event_.tag_hash &&
+                         attempt.source_host == hop_.source.host &&
+                         attempt.destination_host == hop_.destination.host;
+    }
     const bool is_accepted_by_caller = event_.requester == DialogRole::kCaller
                                            ? message_.is_request() && message_.method != kPrack
                                            : message_.status / 100 == 2;
     Dialog* dialog = is_accepted_by_caller ? find_dialog() : nullptr;
+    // See FirstMessage.is_continued.
+    if (dialog && !dialog->is_acknowledged && leg_.is_start_missed && leg_.first_tag_hash == 0)
+      state_.mark_changed(leg_);
     if (dialog && (!std::exchange(dialog->is_acknowledged, true) || !dialog->is_terminated))
       set_conversation_end(0);
   }
@@ -283,9 +329,58 @@ class DialogUpdate {
     });
   }
 
+  // If a B2BUA has the dialog's tags on both sides, returns its attempts on the side of this hop and on the
+  // other.
+  std::optional<std::pair<Attempt*, Attempt*>> find_sides() {
+    if (hop_.source.host == hop_.destination.host) return std::nullopt;
+    for (Attempt& outgoing : leg_.attempts) {
+      if (outgoing.answer_tag_hash != event_.tag_hash) continue;
+      for (Attempt& incoming : leg_.attempts) {
+        if (incoming.answer_tag_hash != event_.tag_hash || !is_regenerated(outgoing, incoming)) continue;
+        if (hop_.source.host == outgoing.source_host) return std::pair(&outgoing, &incoming);
+        if (hop_.destination.host == outgoing.source_host) return std::pair(&incoming, &outgoing);
+      }
+    }
+    return std::nullopt;
+  }
+
+  // Returns true if the BYE ends only one side of a B2BUA.
+  bool terminate_side() {
+    const auto sides = event_.tag_hash == 0 ? std::nullopt : find_sides();
+    // Without an ACK, the other side's later messages may have another Call-ID or route.
+    if (!sides || sides->second->is_side_terminated || !sides->second->has_ack) return false;
+    if (!std::exchange(sides->first->is_side_terminated, true)) state_.mark_changed(leg_);
+    std::erase_if(leg_.negotiations, [&, origin = get_origin(*sides->first)](const Negotiation& negotiation) {
+      return negotiation.origin == origin && negotiation.tag_hash == event_.tag_hash;
+    });
+    return true;
+  }
+
+  // A server can connect its unanswered caller to an announcement, end that dialog, and then call the callee.
+  void time_out_attempts(bool is_first_bye) {
+    for (Attempt& attempt : leg_.attempts) {
+      const bool is_own_dialog =
+          attempt.destination_host == hop_.source.host && attempt.destination_host != hop_.destination.host;
+      if (is_first_bye && is_own_dialog && attempt.is_pending() && attempt.deadline == 0 &&
+          attempt.has_request && leg_.answered_at != 0 && state_.signaling_loss_end < attempt.start) {
+        attempt.outlasts_dialogs = true;
+      } else if (is_first_bye ||
+                 (attempt.outlasts_dialogs && attempt.destination_host == hop_.destination.host)) {
+        attempt.outlasts_dialogs = false;
+        start_timeout(attempt);
+      }
+    }
+  }
+
   void terminate_dialog() {
-    if (!open_dialog()) return;
+    if (!open_dialog()) return time_out_attempts(/*is_first_bye=*/false);
+    if (terminate_side()) return;
+    // Another fork can still answer.
+    if (leg_.has_pending_attempt() || state_.now < leg_.answered_at + kTransactionTimeout) {
+      for (Attempt& attempt : leg_.attempts) retain_offer(leg_, attempt);
+    }
     find_dialog()->is_terminated = true;
+    find_dialog()->may_be_early = false;
     if (find_dialog()->is_acknowledged && !has_open_dialog(/*is_acknowledged=*/true) &&
         has_open_dialog(/*is_acknowledged=*/false))
       set_conversation_end(state_.now);
@@ -299,7 +394,7 @@ class DialogUpdate {
                                  leg_.start < state_.signaling_loss_end ||
                                  (leg_.answered_at == 0 && has_address_moved(state_, leg_));
     if (leg_.answered_at == 0 && leg_.has_pending_attempt() && may_lack_answer) mark_answered(200);
-    for (Attempt& attempt : leg_.attempts) start_timeout(attempt);
+    time_out_attempts(/*is_first_bye=*/true);
   }
 
   void apply_dialog_message() {
@@ -309,10 +404,16 @@ class DialogUpdate {
         message_.method == kInvite ||
         (leg_.attempts.empty() && (message_.method == kRefer || message_.method == kInfo ||
                                    message_.method == kUpdate || !event_.description.media.empty()));
-    if (implies_answer && leg_.dialogs.empty() && open_dialog() && is_early) mark_answered(200);
+    const bool is_opened = implies_answer && leg_.dialogs.empty() && open_dialog();
+    if (is_opened && is_early) mark_answered(200);
     Dialog* dialog = find_dialog();
-    if (dialog && dialog->is_bye_rejected && message_.is_request() && !event_.description.media.empty())
+    if (dialog) dialog->may_be_early = (is_opened || dialog->may_be_early) && message_.method != kInvite;
+    const auto sides = find_sides();
+    if (dialog && dialog->is_bye_rejected && message_.is_request() && !event_.description.media.empty()) {
       dialog->is_terminated = dialog->is_bye_rejected = false;
+      if (sides) sides->first->is_side_terminated = false;
+    }
+    if (sides && sides->first->is_side_terminated) return;
     if (dialog ? dialog->is_terminated : !is_early) return;
     if (dialog && message_.is_request() && message_.method != kPrack &&
         std::exchange(leg_.acknowledgement, Acknowledgement::kReceived) == Acknowledgement::kTimedOut)
@@ -418,6 +519,7 @@ void expire_attempts(TrackerState& state, Leg& leg) {
   }
   for (Attempt& attempt : leg.attempts) {
     if (attempt.deadline == 0 || attempt.deadline > state.now) continue;
+    retain_offer(leg, attempt);
     end_attempt(state, leg, attempt);
     update_end(state, leg);
   }

@@ -34,9 +34,14 @@ struct Attempt {
   uint64_t numbers_hash = 0;             // See hash_numbers.
   uint64_t rejection_tag_hash = 0;       // Of the To tag in a final response other than 2xx.
   uint64_t answer_tag_hash = 0;          // Of the To tag in the first 2xx.
-  std::vector<SdpMedia> repeated_offer;  // If `is_repeated`.
+  std::vector<SdpMedia> repeated_offer;  // If `is_repeated`, or if a 2xx can outlast its negotiation.
   Duration end_delay = 0;                // The Hop::copy_delay of the final response.
   Timestamp bye_time = 0;                // Of the first BYE between its hosts in the dialog of its answer.
+  uint64_t contact_hash = 0;             // Of the INVITE's Contact, or 0.
+  bool has_single_via = false;
+  bool has_ack = false;             // Between its hosts, in the dialog of its answer.
+  bool outlasts_dialogs = false;    // Its server ended a dialog of its own while this attempt was pending.
+  bool is_side_terminated = false;  // A BYE has ended this side of a B2BUA with the same tags on both.
 
   bool is_pending() const { return end == 0; }
   // True if it was pending when a HEP copy that was captured at `now`, `copy_delay` late, was sent.
@@ -46,7 +51,8 @@ struct Attempt {
   void serialize(auto& archive) {
     archive(transaction, source, destination, source_host, destination_host, start, end, deadline, status,
             has_request, is_repeated, sequence_number, numbers_hash, rejection_tag_hash, answer_tag_hash,
-            repeated_offer, end_delay, bye_time);
+            repeated_offer, end_delay, bye_time, contact_hash, has_single_via, has_ack, outlasts_dialogs,
+            is_side_terminated);
   }
 };
 
@@ -56,8 +62,11 @@ struct Dialog {
   bool is_terminated = false;
   bool is_bye_rejected = false;  // The other party may continue the dialog.
   bool is_acknowledged = false;  // The caller has sent a request or a 2xx in it.
+  bool may_be_early = false;     // Only messages that an early dialog can have too have shown it.
 
-  void serialize(auto& archive) { archive(tag_hash, is_terminated, is_bye_rejected, is_acknowledged); }
+  void serialize(auto& archive) {
+    archive(tag_hash, is_terminated, is_bye_rejected, is_acknowledged, may_be_early);
+  }
 };
 
 // A node that was given a binding.
@@ -427,6 +436,20 @@ struct DialogMessages {
   void serialize(auto& archive) { archive(sent_keys, received_keys, is_complete); }
 };
 
+// See pb::FirstMessage. `caller_tag_hash` is 0 in a leg from the checkpoint of an earlier release.
+struct FirstMessage {
+  Timestamp loss_end = 0;  // See LegRecord.signaling_loss_end.
+  uint64_t transaction_key = 0;
+  uint32_t caller_tag_hash = 0;
+  bool is_ack = false;
+  bool is_invite_accepted = false;
+  bool is_from_callee = false;  // The callee started its transaction.
+
+  void serialize(auto& archive) {
+    archive(loss_end, transaction_key, caller_tag_hash, is_ack, is_invite_accepted, is_from_callee);
+  }
+};
+
 // The entries of a leg in the indexes and queues of LegTable.
 struct LegTableEntries {
   std::vector<IndexEntry> link_keys;
@@ -472,6 +495,12 @@ struct Leg : LegParties,
   Timestamp subscription_end = 0;  // See update_refer_subscription. 0 without a subscription.
   CopyEvidence copy_evidence;
   DialogMessages dialog_messages;
+  bool is_started_by_offer = false;    // `start` is the time of a relay offer without a callee tag.
+  bool replaces_open_session = false;  // As in pb::ExpectationRecord.
+  // Maintained by leg_history.h.
+  FirstMessage first_message;
+  absl::InlinedVector<uint32_t, 4> callee_tag_hashes;
+  absl::InlinedVector<uint64_t, 4> transaction_keys;
 
   bool has_pending_attempt() const { return std::ranges::any_of(attempts, &Attempt::is_pending); }
   // kMaxTimestamp unless an answer awaits its ACK.
@@ -498,7 +527,8 @@ struct Leg : LegParties,
             last_signaling_time, last_media_time, has_sip, is_entry, is_originated, is_transit,
             is_start_missed, is_setup_divided, sip_addresses, previous_calls, first_tag_hash,
             first_recipient_host, first_sequence_number, subscription_end, is_off_route, route_node,
-            route_hop, caller_node, copy_evidence, received_route_hash, has_missed_invite, dialog_messages);
+            route_hop, caller_node, copy_evidence, received_route_hash, has_missed_invite, dialog_messages,
+            first_message, callee_tag_hashes, transaction_keys, is_started_by_offer, replaces_open_session);
   }
 };
 

@@ -19,11 +19,12 @@ inline constexpr size_t kMaxBindingCount = 256;
 inline constexpr size_t kMaxDerivedBindingCount = 2 * kMaxBindingCount;  // For the addresses of both parties.
 inline constexpr size_t kMaxLinkKeyCount = 64;
 inline constexpr size_t kMaxAliasCount = 256;
-inline constexpr size_t kMaxOtherNumberCount = 4;
+inline constexpr size_t kMaxOtherNumberCount = kMaxAttemptCount;
 inline constexpr size_t kMaxHoldCount = 64;
 inline constexpr size_t kMaxSdpMessageCount = 8;
 inline constexpr size_t kMaxMessageKeyCount = 256;
 inline constexpr size_t kMaxDialogMessageCount = 64;  // In each direction.
+inline constexpr size_t kMaxIdentifierCount = 32;     // Of callee tags, and of transaction keys.
 inline constexpr size_t kMaxPreviousCallCount = 16;
 // Beyond kMaxPreviousCallCount, a call is kept only while its retransmissions can arrive.
 inline constexpr size_t kMaxRecentCallCount = 1024;

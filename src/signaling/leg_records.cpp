@@ -7,6 +7,7 @@
 #include "records/gap_reason.h"
 #include "records/links.h"
 #include "records/receipts.h"
+#include "signaling/leg_history.h"
 #include "signaling/missing_copies.h"
 
 namespace callcap::signaling {
@@ -57,13 +58,7 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   record.set_has_missed_invite(leg.has_missed_invite);
   record.set_is_transit(leg.is_transit);
   record.set_is_start_missed(leg.is_start_missed);
-  if (leg.is_start_missed)
-    record.set_signaling_loss_end(std::max(state.signaling_loss_end, state.options.state_start));
-  record.set_first_tag_hash(leg.first_tag_hash);
-  if (leg.end != 0) {
-    for (const Dialog& dialog : leg.dialogs)
-      record.add_dialog_tag_hashes(static_cast<uint32_t>(dialog.tag_hash));
-  }
+  publish_identifiers(state, leg, record);
   if (const DialogMessages& messages = leg.dialog_messages; leg.end != 0 && messages.is_complete) {
     pb::LegRecord::DialogMessages& lists = *record.mutable_dialog_messages();
     lists.mutable_sent_keys()->Add(messages.sent_keys.begin(), messages.sent_keys.end());
@@ -124,6 +119,12 @@ void publish_expectations(TrackerState& state, Leg& leg) {
     fact.set_call_id(escape_invalid_utf8(leg.call_id));
     fact.set_is_from_relay(is_relay_node(leg));
     fact.set_first_tag_hash(leg.first_tag_hash);
+    fact.set_starts_session(expectation.start == leg.start && leg.is_started_by_offer);
+    const Timestamp last_command_time =
+        std::max({state.signaling_loss_end, state.options.state_start,
+                  leg.previous_calls.empty() ? 0 : leg.previous_calls.back().last_signaling_time});
+    fact.set_is_first_session(fact.starts_session() && last_command_time + kEndedLegTimeout < leg.start);
+    fact.set_replaces_open_session(fact.starts_session() && leg.replaces_open_session);
     fact.set_lacks_offer(leg.is_start_missed && state.signaling_loss_end + kEndedLegTimeout < leg.start);
     if (leg.is_start_missed && !fact.lacks_offer()) fact.set_lacks_offer_since(state.signaling_loss_end);
   }

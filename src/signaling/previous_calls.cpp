@@ -9,6 +9,7 @@ namespace {
 
 bool has_key(const Leg& leg, uint64_t key) {
   return std::ranges::count(leg.attempts, key, &Attempt::transaction) != 0 ||
+         std::ranges::count(leg.callee_tag_hashes, static_cast<uint32_t>(key)) != 0 ||
          std::ranges::count(leg.dialogs, key, &Dialog::tag_hash) != 0 ||
          std::ranges::count(leg.negotiations, key, &Negotiation::tag_hash) != 0;
 }

@@ -223,8 +223,7 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
   if (!other_tag.empty() && !is_caller_tag(other_tag)) {
     aliases.add_key(leg, state_.make_id(command.call_id, other_tag).tag_hash);
     transaction.fork.tag_hash = state_.make_token_key(other_tag);
-    if (leg.start == 0 && command.operation != RelayOperation::kAnswer)
-      leg.first_tag_hash = static_cast<uint32_t>(transaction.fork.tag_hash);
+    if (leg.start == 0) leg.first_tag_hash = static_cast<uint32_t>(transaction.fork.tag_hash);
     // A new owner of the relay's address may know only this tag, and be unable to ask for the caller's.
     if (leg.has_sip && !is_caller_first && hop.destination.is_floating)
       publish_reversed_id(state_, leg, state_.make_id(command.call_id, other_tag));
@@ -244,6 +243,8 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
       send_reversed_leg(state_, leg, hop, {leg.id.call_id_hash, alias.key});
   }
   add_control_command(state_, leg, hop, command.call_id);
+  leg.is_started_by_offer |=
+      leg.start == state_.now && command.operation == RelayOperation::kOffer && other_tag.empty();
   for (const std::string& flag : command.flags) {
     if (!reports_events(hop) || std::ranges::count(leg.published_relay_flags, flag) != 0) continue;
     publish_event(state_, leg, hop, "relay_flag", leg.published_relay_flags.emplace_back(flag));

@@ -10,6 +10,7 @@
 #include "signaling/dialogs.h"
 #include "signaling/indirect_hops.h"
 #include "signaling/late_linking.h"
+#include "signaling/leg_history.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
@@ -33,21 +34,17 @@ bool proves_call(const SipMessage& message) {
   return message.method != kOther;
 }
 
-bool may_belong_to_setup(const SipMessage& message) {
-  using enum SipMethod;
-  return message.method == kInvite
-             ? !message.is_request()
-             : message.method == kCancel || message.method == kPrack || message.method == kAck;
-}
-
 // `event` is the first message of `leg` that was sent, as far as this node knows.
-void set_first_message(Leg& leg, const SipEvent& event) {
+void set_first_message(const TrackerState& state, Leg& leg, const SipEvent& event) {
   leg.is_entry = !event.hop.source.is_other_node();
   leg.is_originated = event.hop.source.node == kThisNode;
   leg.is_start_missed = !event.message.is_initial_invite();
   leg.first_recipient_host = (event.message.is_request() ? event.hop.destination : event.hop.source).host;
   leg.first_sequence_number = event.message.sequence_number;
   leg.first_tag_hash = may_belong_to_setup(event.message) ? 0 : static_cast<uint32_t>(event.tag_hash);
+  if (leg.is_start_missed)
+    leg.first_message =
+        make_first_message(state, event.message, event.hop, event.requester == DialogRole::kCaller);
 }
 
 // True if `event` is the first INVITE of `leg`, whose HEP copy that of a response has overtaken. A
@@ -58,10 +55,12 @@ bool is_overtaken_invite(const TrackerState& state, const Leg& leg, const SipEve
          leg.attempts[0].transaction == get_transaction(state, event.message);
 }
 
-// True if `event` shows that the first request of `leg` was in an early dialog.
+// True if `event` shows that the first request of `leg` can have been in an early dialog. The CSeq of a
+// callee's request says nothing about that of the INVITE.
 bool continues_earlier_setup(const Leg& leg, const SipEvent& event) {
   return event.requester == DialogRole::kCaller && may_belong_to_setup(event.message) &&
-         event.message.sequence_number < leg.first_sequence_number;
+         (leg.first_message.is_from_callee ? std::ranges::all_of(leg.dialogs, &Dialog::may_be_early)
+                                           : event.message.sequence_number < leg.first_sequence_number);
 }
 
 void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
@@ -77,7 +76,7 @@ void start_sip(TrackerState& state, Leg& leg, const SipEvent& event) {
   backdate_start(leg, state.now - event.hop.copy_delay, /*is_confirmed=*/false);
   leg.end = 0;
   leg.dialogs.clear();
-  set_first_message(leg, event);
+  set_first_message(state, leg, event);
   leg.is_refusable &= !leg.is_start_missed;
   leg.dialog_messages = {.is_complete = !leg.is_start_missed};
   if (!message.to_tag.empty() && is_from_caller) {
@@ -382,7 +381,8 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
   if (!leg.has_sip) start_sip(state, leg, event);
   if (continues_earlier_setup(leg, event) && std::exchange(leg.first_tag_hash, 0) != 0)
     state.mark_changed(leg);
-  if (is_overtaken_invite(state, leg, event)) set_first_message(leg, event);
+  if (is_overtaken_invite(state, leg, event)) set_first_message(state, leg, event);
+  record_identifiers(state, leg, event);
   if (!callee_tag.empty())
     state.legs.get_alias_index().add_key(leg, state.make_id(message.call_id, callee_tag).tag_hash);
   if (!event.description.media.empty()) leg.last_sdp_time = state.now;

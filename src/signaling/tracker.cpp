@@ -95,7 +95,8 @@ class Tracker::Implementation : public MessageSink {
     leg = &select_call_of_peer_item(state_, *leg, sender_id, call_start);
     if (!leg->has_sip && !item.has_media_state())
       leg->last_signaling_time = std::max(leg->last_signaling_time, std::min(item.time(), state_.now));
-    apply_peer_identity(state_, *leg, sender_id, item);
+    if (!item.has_ended_binding_id() || call_start + kOrderingMargin >= leg->call_start)
+      apply_peer_identity(state_, *leg, sender_id, item);
     if (reversed) {
       leg->call_id = reversed->call_id;
       link_legs(state_, *leg, *reversed, "call_id");

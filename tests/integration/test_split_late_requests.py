@@ -41,10 +41,7 @@ def send_call(dialog, start, port):
 @pytest.mark.parametrize("is_from_callee", [False, True])
 @pytest.mark.parametrize("status", [0, 200, 481])
 @pytest.mark.parametrize("method", ["BYE", "INVITE", "UPDATE"])
-def test_call_after_a_late_request_has_its_own_dump(request, tmp_path, method, status, is_from_callee):
-    if method == "INVITE" and (is_from_callee or status != 481):
-        reason = "journal/bugs/late-reinvite-joins-next-call.md"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_call_after_a_late_request_has_its_own_dump(tmp_path, method, status, is_from_callee):
     capture = LabelledCapture()
     first = Dialog(capture, "first", CALLER, SERVER)
     send_call(first, 0, 10000)

@@ -176,6 +176,18 @@ void Fabric::finish_input() {
   }
 }
 
+void Fabric::replace_engine(std::string_view address) {
+  Node& node = get_node(address);
+  node.engine->finish_input();
+  collect_output(node);
+  const EngineOptions options{.node = get_node_name(address),
+                              .incarnation = static_cast<uint64_t>(now_),
+                              .state_start = now_,
+                              .interfaces = {{"eth0"}}};
+  node.engine = std::make_unique<Engine>(options, topology_);
+  node.engine->advance_time(now_);
+}
+
 void Fabric::collect_output(Node& node) const {
   EngineOutput output = node.engine->take_output();
   for (const AddressedPeerUpdate& update : output.peer_updates)

@@ -83,6 +83,13 @@ class Fabric {
     std::deque<std::pair<Timestamp, AddressedPeerUpdate>> outbox;
   };
 
+  struct Packet {
+    std::string node;
+    Direction direction;
+    Bytes frame;
+    std::string owner;
+  };
+
   explicit Fabric(Layout layout = Layout::kCluster, size_t memory_limit = EngineOptions{}.memory_limit);
 
   // `node` observes the packets of `address` that are described after this call, whatever the topology
@@ -108,21 +115,17 @@ class Fabric {
   // Runs in steps of 100 ms, and calls `after_step` with the time after each.
   void run_until(double time, const std::function<void(Timestamp)>& after_step = {});
   void finish_input();
+  // Publishes what the engine of `address` holds, and replaces it with one that has no state.
+  void replace_engine(std::string_view address);
 
   Node& get_node(std::string_view address) { return nodes_.at(get_node_name(address)); }
   CallResult check_call(const Call& call) const;
   std::vector<pb::Record> get_records(const Call& call, std::string_view address,
                                       pb::Record::FactCase fact) const;
+  const std::multimap<Timestamp, Packet>& get_packets() const { return packets_; }
   std::shared_ptr<const Topology> get_topology() const { return topology_; }
 
  private:
-  struct Packet {
-    std::string node;
-    Direction direction;
-    Bytes frame;
-    std::string owner;
-  };
-
   std::string get_node_name(std::string_view address) const;
   void run_step();
   void collect_output(Node& node) const;

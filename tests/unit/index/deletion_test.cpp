@@ -173,7 +173,7 @@ TEST_F(DeletionTest, AnswerLongAfterTheByeOfADeletedCallIsAnotherCall) {
   EXPECT_EQ(find_calls("call").value().size(), 1);
 }
 
-// README.md describes this known issue.
+// README.md describes this known issue. The records are those of release 0.3.0, which have no tags.
 TEST_F(DeletionTest, KnownIssueCallWithAMissedInviteIsErasedWithACallWithoutABye) {
   const TestLeg first = make_leg("no BYE");
   publish_records({first.make_state("proxy", first.start + kSecond)});
@@ -187,37 +187,64 @@ TEST_F(DeletionTest, KnownIssueCallWithAMissedInviteIsErasedWithACallWithoutABye
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1), "call_count");
 }
 
-// README.md describes these known issues.
-class RepeatedDialogKnownIssueTest : public DeletionTest {
+class MissedInviteDeletionTest : public DeletionTest {
  protected:
   static constexpr uint32_t kTagHash = 1;
+  static constexpr uint64_t kInviteKey = 0x1'0000'0001;
 
-  // Deletes an ended call with kTagHash, and then publishes a leg with its LegId and without an INVITE.
-  size_t count_calls_after_missed_start(uint32_t first_tag_hash) {
-    const TestLeg first = make_leg("repeated");
-    pb::Record state = first.make_state("proxy", first.start + kSecond, first.start + 2 * kSecond);
+  // Deletes an answered call with kTagHash and kInviteKey. After a loss of signaling, it then publishes a leg
+  // with that LegId, `tag_hash` and `message`.
+  size_t count_calls_after_missed_start(bool has_bye, uint32_t tag_hash, const pb::FirstMessage& message) {
+    const TestLeg first = make_leg("repeated" + std::to_string(++call_count_));
+    pb::Record state =
+        first.make_state("proxy", first.start + kSecond, has_bye ? first.start + 2 * kSecond : 0);
     state.mutable_leg_state()->add_dialog_tag_hashes(kTagHash);
+    state.mutable_leg_state()->add_transaction_keys(kInviteKey);
     publish_records({state});
     delete_call(find_call(first.call_id));
     const TestLeg next = make_leg(first.call_id);
     state = next.make_state("proxy", 0, next.start + kSecond);
     state.mutable_leg_state()->set_is_start_missed(true);
     state.mutable_leg_state()->set_signaling_loss_end(next.start - kSecond);
-    state.mutable_leg_state()->set_first_tag_hash(first_tag_hash);
+    state.mutable_leg_state()->add_dialog_tag_hashes(tag_hash);
+    *state.mutable_leg_state()->mutable_first_message() = message;
     publish_records({state});
+    cluster->run_for(2 * kMinute);
     return find_calls(next.call_id).value().size();
   }
+
+  static pb::FirstMessage make_answer(uint64_t transaction_key) {
+    pb::FirstMessage message;
+    message.set_transaction_key(transaction_key);
+    message.set_is_invite_accepted(true);
+    return message;
+  }
+
+ private:
+  int call_count_ = 0;
 };
 
-TEST_F(RepeatedDialogKnownIssueTest, CallThatRepeatsBothTagsIsErasedWithThePreviousCall) {
-  const size_t call_count = count_calls_after_missed_start(kTagHash);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1), "call_count");
+TEST_F(MissedInviteDeletionTest, CallWithAnotherTagOrBranchSurvivesACallWithoutABye) {
+  EXPECT_EQ(count_calls_after_missed_start(false, kTagHash + 1, {}), 1);
+  EXPECT_EQ(count_calls_after_missed_start(false, kTagHash, make_answer(kInviteKey + 1)), 1);
+  EXPECT_EQ(count_calls_after_missed_start(false, kTagHash, {}), 0);
 }
 
-TEST_F(RepeatedDialogKnownIssueTest, LateAckOfADeletedCallIsListedAsACall) {
-  // A leg that starts with an ACK has no first_tag_hash.
-  const size_t call_count = count_calls_after_missed_start(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 0), "call_count");
+TEST_F(MissedInviteDeletionTest, LateAckOrAnswerIsNoCallUnlessTheSetupContinues) {
+  pb::FirstMessage ack;
+  ack.set_transaction_key(kInviteKey + 1);
+  ack.set_is_ack(true);
+  for (pb::FirstMessage message : {ack, make_answer(kInviteKey)}) {
+    EXPECT_EQ(count_calls_after_missed_start(true, kTagHash, message), 0);
+    message.set_is_continued(true);
+    EXPECT_EQ(count_calls_after_missed_start(true, kTagHash, message), 1);
+  }
+}
+
+// README.md describes this known issue.
+TEST_F(MissedInviteDeletionTest, KnownIssueCallThatRepeatsBothTagsIsErasedWithThePreviousCall) {
+  const size_t call_count = count_calls_after_missed_start(true, kTagHash, {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1), "call_count");
 }
 
 class LateLegDeletionTest : public DeletionTest {

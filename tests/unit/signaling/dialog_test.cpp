@@ -422,6 +422,15 @@ TEST_F(DialogTest, ProxyWithoutRecordRouteAwaitsAnAckOnlyIfTheAnswerIsRepeated) 
   EXPECT_TRUE(get_leg_state("proxy", outgoing).is_unacknowledged());
 }
 
+TEST_F(DialogTest, RequestUriOfEachAttemptIsAnOtherNumber) {
+  for (; outgoing.sequence_number <= 7; ++outgoing.sequence_number) {
+    const std::string uri = "INVITE sip:1555017" + std::to_string(outgoing.sequence_number) + "@";
+    send_datagram(kGatewayHop, outgoing.format_invite().replace(0, 11, uri));
+    send_response(outgoing, 486);
+  }
+  EXPECT_EQ(get_leg_state("proxy", outgoing).other_to_numbers_size(), 7);
+}
+
 TEST_F(DialogTest, AssertedIdentitiesAndRequestUriAreOtherNumbers) {
   incoming.headers =
       "P-Asserted-Identity: \"Last, First\" <sip:15550111@host>, <tel:+15550112>\r\n"

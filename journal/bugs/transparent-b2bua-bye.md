@@ -1,0 +1,8 @@
+# A BYE on one side of a B2BUA with equal tags ended both sides
+
+- **Found by** the connectors tester, a model.
+- **Symptom.** An SBC kept the Call-ID and both tags, and kept the caller after the callee's BYE. The later media was in no dump and no gap, or the next callee was another call.
+- **Cause.** A leg had one dialog per To tag for all its hops.
+- **Fix.** If a host sent the INVITE with one Via and another Contact than it received, a BYE ends only its side of that host. The other side must have had an ACK.
+- **Test.** `test_split_transparent_b2bua.py`.
+- **Cost.** 16 bytes per attempt. If only one of that host's BYEs is captured, the call ends by a timeout.

@@ -1,0 +1,373 @@
+#include "manifest/leg_splitting.h"
+
+#include <algorithm>
+
+#include "manifest/timeouts.h"
+#include "records/conversions.h"
+
+namespace callcap {
+namespace {
+
+using RecordSpan = std::span<const pb::Record* const>;
+
+std::vector<const pb::Record*> find_latest_states(RecordSpan records) {
+  const auto get_recency = [](const pb::Record* record) {
+    return std::tuple(record->time(), record->leg_state().end(), record->leg_state().answered_at());
+  };
+  std::map<std::pair<Timestamp, std::string_view>, const pb::Record*> latest;
+  for (const pb::Record* record : records) {
+    if (!record->has_leg_state()) continue;
+    const pb::Record*& entry = latest[{record->leg_state().start(), record->node()}];
+    if (!entry || get_recency(record) >= get_recency(entry)) entry = record;
+  }
+  std::vector<const pb::Record*> states;
+  for (const auto& [key, record] : latest) states.push_back(record);
+  return states;
+}
+
+// The first SIP message of a leg on one node.
+struct LegStart {
+  Timestamp time = 0;
+  std::string_view node;
+  const pb::Record* record = nullptr;  // The node's latest LegRecord, or a ShedRecord.
+  bool is_reversed = false;            // The record is of the leg with the other party's tag.
+};
+
+// In order of time. A LegRecord precedes a ShedRecord with the same start.
+std::vector<LegStart> list_leg_starts(RecordSpan records, const ReversedStarts& reversed_starts) {
+  std::vector<LegStart> starts;
+  for (const pb::Record* record : find_latest_states(records))
+    starts.push_back({record->leg_state().start(), record->node(), record});
+  for (const pb::Record* record : records) {
+    if (record->shed().invite_time() != 0)
+      starts.push_back({record->shed().invite_time(), record->shed().invite_node(), record});
+  }
+  for (auto [entry, last] = reversed_starts.equal_range(from_proto(records.front()->leg())); entry != last;
+       ++entry)
+    starts.push_back({entry->second->leg_state().start(), entry->second->node(), entry->second, true});
+  std::ranges::stable_sort(starts, {}, &LegStart::time);
+  return starts;
+}
+
+// Decides whether the first of `later_starts` belongs to another call than the shed one with `refusals`.
+// The end of a shed call is not published, but each node starts a call only once.
+bool is_reuse_after_refusal(std::span<const LegStart> refusals, std::span<const LegStart> later_starts) {
+  if (refusals.empty()) return false;
+  const Timestamp time = later_starts.front().time;
+  const Duration interval = time - refusals.back().time;
+  if (interval <= 2 * kScopeMargin) return false;
+  for (const LegStart& start : later_starts) {
+    if (start.time >= time + std::min(interval, kTailDuration)) break;
+    if (!start.record->leg_state().is_start_missed() &&
+        std::ranges::count(refusals, start.node, &LegStart::node))
+      return true;
+  }
+  return interval > kRingingTimeout;
+}
+
+// Returns the time of the answer in `state`, or of its first message in an established dialog, or 0.
+Timestamp find_dialog_start(const pb::LegRecord& state) {
+  const bool has_dialog =
+      state.first_tag_hash() != 0 || (state.end_reason() == "bye" && state.attempts().empty());
+  return state.answered_at() == 0 && has_dialog ? state.start() : state.answered_at();
+}
+
+// True if a state of `leg` that starts before `time` has its answer or end after it. Scopes cannot separate
+// calls that overlap.
+bool has_message_after(const CallLeg& leg, Timestamp time) {
+  return std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+    const pb::LegRecord& state = record->leg_state();
+    return state.start() < time && std::max(state.answered_at(), state.end()) > time;
+  });
+}
+
+// True if the INVITE of `next` is of a later call than `leg`, although a node has missed the outcome of
+// `leg`.
+bool follows_known_call(const CallLeg& leg, const LegStart& next) {
+  const auto& keys = next.record->leg_state().transaction_keys();
+  const DialogHistory history = leg.find_history(next.time);
+  if (keys.empty() || history.has_branch(keys[0]) || has_message_after(leg, next.time)) return false;
+  const Timestamp time = next.time - next.record->leg_state().start_delay_milliseconds() * kMillisecond;
+  const bool is_repeated_start = std::ranges::count(leg.states, next.node, &pb::Record::node) != 0;
+  if (history.has_reused_sequence(keys[0]))
+    return is_repeated_start || time > history.last_time + kForkWindow;
+  if (history.answer_time == 0) return false;
+  return history.end != 0 ? time > history.end
+                          : is_repeated_start && time > history.answer_time + kForkWindow;
+}
+
+// True if the sender of the INVITE `next` made it as a further attempt of `leg`, which it had answered
+// before.
+bool is_later_attempt(const CallLeg& leg, const LegStart& next) {
+  const auto& attempts = next.record->leg_state().attempts();
+  return !attempts.empty() && std::ranges::any_of(leg.states, [&](const pb::Record* record) {
+    const pb::LegRecord& state = record->leg_state();
+    const auto is_same_attempt = [&](const pb::Attempt& attempt) {
+      return attempt.source() == attempts[0].source() && attempt.destination() == attempts[0].destination() &&
+             attempt.start() > state.answered_at() && std::abs(attempt.start() - next.time) < kScopeMargin;
+    };
+    return record->node() != next.node && state.is_transit() && state.answered_at() != 0 &&
+           state.end() == 0 && std::ranges::any_of(state.attempts(), is_same_attempt);
+  });
+}
+
+// Decides whether `next`, which starts after all states of `leg`, belongs to another call with the same
+// LegId.
+bool is_reuse(const CallLeg& leg, const LegStart& next) {
+  const RecordSpan states = leg.states;
+  const auto has_same_start = [&](const pb::Record* record) {
+    return record->node() == next.node && record->leg_state().start() == next.time;
+  };
+  if (states.empty() || std::ranges::any_of(states, has_same_start) || is_later_attempt(leg, next))
+    return false;
+  const auto has_only_dialog = [](const pb::Record* record) {
+    return record->leg_state().first_tag_hash() != 0 && record->leg_state().attempts().empty();
+  };
+  const auto is_on_same_node = [&](const pb::Record* record) { return record->node() == next.node; };
+  if (std::ranges::all_of(states, has_only_dialog) && std::ranges::any_of(states, is_on_same_node))
+    return true;
+  if (follows_known_call(leg, next)) return true;
+  const pb::LegRecord& invite = next.record->leg_state();
+  const bool may_be_unknown_retry = invite.follows_state_loss() && !invite.transaction_keys().empty() &&
+                                    !leg.find_history().has_branch(invite.transaction_keys(0));
+  bool is_open = false;
+  bool is_final = false;
+  Timestamp last_end = 0;
+  for (const pb::Record* record : states) {
+    const pb::LegRecord& state = record->leg_state();
+    if (state.end() > next.time) return false;
+    const bool is_same_node = is_on_same_node(record);
+    if (state.answered_at() != 0 && (state.end() != 0 || is_same_node)) return true;
+    if (state.end() != 0) {
+      is_final |= is_same_node && !may_be_unknown_retry;
+      last_end = std::max(last_end, state.end());
+    } else {
+      const Duration timeout = state.answered_at() != 0 ? kInactivityTimeout : kRingingTimeout;
+      is_open |= next.time < record->time() + timeout;
+    }
+  }
+  return !is_open && (is_final || next.time > last_end + kTailDuration);
+}
+
+// True if the node of the INVITE `next` has joined an established dialog before, at a request of its callee.
+bool follows_reversed_dialog(RecordSpan reversed_states, const LegStart& next) {
+  const Timestamp time = next.time - next.record->leg_state().start_delay_milliseconds() * kMillisecond;
+  return std::ranges::any_of(reversed_states, [&](const pb::Record* record) {
+    const pb::LegRecord& state = record->leg_state();
+    return record->node() == next.node && find_dialog_start(state) != 0 &&
+           std::max(state.start(), state.end()) < time;
+  });
+}
+
+// True if the first of `starts` is an INVITE that a later node takes for another call than `leg`.
+bool precedes_reuse(const CallLeg& leg, std::span<const LegStart> starts) {
+  const LegStart& first = starts.front();
+  const auto& keys = first.record->leg_state().transaction_keys();
+  if (keys.empty() || leg.states.empty() || has_message_after(leg, first.time) ||
+      leg.find_history().has_branch(keys[0]))
+    return false;
+  for (const LegStart& start : starts.subspan(1)) {
+    if (start.time > first.time + kTailDuration) break;
+    const pb::LegRecord& state = start.record->leg_state();
+    if (!state.is_start_missed() && !state.transaction_keys().empty() &&
+        have_same_branch(state.transaction_keys(0), keys[0]) && is_reuse(leg, start))
+      return true;
+  }
+  return false;
+}
+
+// True if the LegRecord `record`, whose start was missed, is of a later call than `leg`.
+bool follows_missed_invite(const CallLeg& leg, const pb::Record& record) {
+  const pb::LegRecord& state = record.leg_state();
+  return !has_message_after(leg, state.start()) &&
+         is_other_call(leg.find_history(state.start()), state, record.node());
+}
+
+Timestamp find_scope_end(const CallLeg& leg, const LegStart& next) {
+  const Duration delay = next.record->leg_state().start_delay_milliseconds() * kMillisecond;
+  Timestamp last_activity = leg.start;
+  for (const pb::Record* record : leg.states) {
+    // The node that reports a delay has compared it with the end that it saw, which can be as late.
+    const Timestamp end = delay != 0 && record->node() == next.node ? 0 : record->leg_state().end();
+    last_activity = std::max({last_activity, record->leg_state().start(), end});
+  }
+  const Timestamp next_start =
+      std::min(next.time, std::max(next.time - delay, last_activity + 2 * kScopeMargin));
+  return next_start - std::clamp<Duration>((next_start - last_activity) / 2, 0, kScopeMargin);
+}
+
+// True if `record` shows that a relay started another session with the LegId after `leg` was over. That
+// call's proxy may be unable to publish a LegRecord.
+bool is_reuse_on_relay(const CallLeg& leg, const pb::Record& record) {
+  if (record.expectation().call_id().empty() || leg.states.empty()) return false;
+  const uint32_t tag_hash = record.expectation().first_tag_hash();
+  if (tag_hash != 0 && leg.find_history().has_tag(tag_hash)) return false;
+  Timestamp last_end = 0;
+  bool is_answered = false;
+  for (const pb::Record* other : leg.states) {
+    if (other->leg_state().end() == 0) return false;
+    last_end = std::max(last_end, other->leg_state().end());
+    is_answered |= other->leg_state().answered_at() != 0;
+  }
+  const Timestamp loss_end = record.expectation().lacks_offer_since();
+  const bool lacks_offer = record.expectation().lacks_offer() || (loss_end != 0 && loss_end < last_end);
+  return record.time() > last_end + (is_answered && !lacks_offer ? kSecond : kTailDuration);
+}
+
+// If the relay session in `record` is of a later call than the start of `leg`, returns the start of that
+// call. `sessions` are the earlier ones. With `precedes_missed_start`, the next use of the LegId has no
+// INVITE.
+std::optional<Timestamp> find_start_of_session_call(const CallLeg& leg, const pb::Record& record,
+                                                    RecordSpan sessions, bool precedes_missed_start) {
+  if (is_reuse_on_relay(leg, record)) return record.time();
+  const pb::ExpectationRecord& session = record.expectation();
+  const auto previous =
+      std::ranges::find_if(sessions.rbegin(), sessions.rend(), [&](const pb::Record* other) {
+        return other->node() == record.node() && leg.scope.contains(other->time());
+      });
+  if (!session.starts_session() || previous == sessions.rend()) return std::nullopt;
+  Timestamp start = record.time();
+  for (const pb::Record* state : leg.states) {
+    // The INVITE of the session's call precedes its offer.
+    const Timestamp time = state->leg_state().start();
+    if (session.is_first_session() && !state->leg_state().is_start_missed() &&
+        time > std::max((*previous)->time(), record.time() - kTailDuration))
+      start = std::min(start, time);
+  }
+  if (has_message_after(leg, start) || start < (*previous)->time() + kForkWindow) return std::nullopt;
+  const DialogHistory history = leg.find_history(start);
+  // A B2BUA can open another session for a caller that stays, whereas a proxy's later offers have both tags.
+  bool is_proxy = false;
+  bool is_endpoint = false;
+  for (const pb::Record* state : leg.states) {
+    if (state->node() != session.expected_node() || state->leg_state().start() >= start) continue;
+    (state->leg_state().is_transit() ? is_proxy : is_endpoint) = true;
+  }
+  // A proxy that forks after early media keeps its session.
+  const bool may_be_next_attempt = is_endpoint || (is_proxy && session.replaces_open_session());
+  const bool is_new_call =
+      history.answer_time != 0
+          ? (is_proxy || precedes_missed_start) && start > history.answer_time + kForkWindow
+          : session.is_first_session() && (!may_be_next_attempt || precedes_missed_start);
+  return is_new_call ? std::optional(start) : std::nullopt;
+}
+
+// Ends the scope of `leg` before `start`, and returns the remainder with its states.
+CallLeg take_later_call(CallLeg& leg, Timestamp start) {
+  const Timestamp boundary = start - kScopeMargin;
+  CallLeg next{.id = leg.id, .start = start, .scope = {boundary, std::exchange(leg.scope.end, boundary)}};
+  const auto first = std::ranges::find_if(
+      leg.states, [&](const pb::Record* record) { return record->leg_state().start() >= boundary; });
+  next.states.assign(first, leg.states.end());
+  leg.states.erase(first, leg.states.end());
+  if (!next.states.empty()) {
+    next.start = next.states.front()->leg_state().start();
+    next.call_id = leg.call_id;
+  }
+  return next;
+}
+
+}  // namespace
+
+DialogHistory CallLeg::find_history(Timestamp time) const {
+  DialogHistory history;
+  bool has_bye = false;
+  bool is_open = false;
+  for (const pb::Record* record : states) {
+    const pb::LegRecord& state = record->leg_state();
+    if (state.start() >= time) break;
+    // A late message after the BYE can leave a state that never ends.
+    const bool is_after_bye = has_bye && state.is_start_missed() && state.start() > history.end;
+    const Timestamp answer_time = find_dialog_start(state);
+    if (answer_time != 0 || state.end() != 0) history.outcome_nodes.insert(record->node());
+    history.tag_hashes.insert(state.dialog_tag_hashes().begin(), state.dialog_tag_hashes().end());
+    history.transaction_keys.insert(state.transaction_keys().begin(), state.transaction_keys().end());
+    history.last_time = std::max(history.last_time, record->time());
+    if (history.answer_time == 0) history.answer_time = answer_time;
+    if (state.end() != 0) history.end = std::max({history.end, state.end(), state.subscription_end()});
+    is_open |= state.end() == 0 && !is_after_bye;
+    has_bye |= answer_time != 0 && state.end_reason() == "bye";
+  }
+  if (is_open || (history.answer_time != 0 && !has_bye)) history.end = 0;
+  return history;
+}
+
+void split_legs(RecordSpan records, const ReversedStarts& reversed_starts, std::vector<CallLeg>& legs) {
+  const size_t first_index = legs.size();
+  const LegId id = from_proto(records.front()->leg());
+  legs.push_back({.id = id, .start = records.front()->time()});
+  const std::vector<LegStart> starts = list_leg_starts(records, reversed_starts);
+  std::vector<LegStart> refusals;  // Of the last leg, as are `reversed_states`.
+  std::vector<const pb::Record*> reversed_states;
+  std::set<Timestamp> missed_boundaries;  // The starts of the scopes of the legs without an INVITE.
+  for (auto start = starts.begin(); start != starts.end(); ++start) {
+    const pb::Record* record = start->record;
+    const pb::LegRecord& state = record->leg_state();
+    if (state.is_start_missed()
+            ? follows_missed_invite(legs.back(), *record)
+            : is_reuse(legs.back(), *start) || precedes_reuse(legs.back(), {start, starts.end()}) ||
+                  follows_reversed_dialog(reversed_states, *start) ||
+                  is_reuse_after_refusal(refusals, {start, starts.end()})) {
+      const Timestamp boundary = find_scope_end(legs.back(), *start);
+      legs.back().scope.end = boundary;
+      legs.push_back({.id = id, .start = start->time, .scope = {boundary, kMaxTimestamp}});
+      refusals.clear();
+      reversed_states.clear();
+      if (state.is_start_missed()) missed_boundaries.insert(boundary);
+    }
+    if (start->is_reversed) {
+      reversed_states.push_back(record);
+      continue;
+    }
+    if (record->has_shed()) {
+      refusals.push_back(*start);
+      continue;
+    }
+    CallLeg& leg = legs.back();
+    if (leg.states.empty()) leg.start = state.start();
+    leg.states.push_back(record);
+    leg.call_id = state.call_id();
+  }
+  const auto find_leg = [&](const pb::Record* record) {
+    return std::ranges::upper_bound(legs.begin() + first_index, legs.end() - 1, get_scope_time(*record), {},
+                                    [](const CallLeg& entry) { return entry.scope.end; });
+  };
+  const auto precedes_missed_start = [&](const CallLeg& leg) {
+    return missed_boundaries.contains(leg.scope.end);
+  };
+  std::vector<const pb::Record*> sessions;
+  std::set<Timestamp> session_boundaries;
+  for (const pb::Record* record : records) {
+    if (record->expectation().call_id().empty()) continue;
+    const auto leg = find_leg(record);
+    if (const std::optional<Timestamp> start =
+            find_start_of_session_call(*leg, *record, sessions, precedes_missed_start(*leg))) {
+      CallLeg next = take_later_call(*leg, *start);
+      if (record->expectation().starts_session()) session_boundaries.insert(next.scope.start);
+      if (leg->start >= next.scope.start) leg->start = std::max(leg->scope.start, records.front()->time());
+      legs.insert(leg + 1, std::move(next));
+    }
+    sessions.push_back(record);
+  }
+  // The latest session before a missed INVITE is that of its call.
+  for (size_t index = first_index; index + 1 < legs.size(); ++index) {
+    CallLeg& next = legs[index + 1];
+    if (!legs[index].states.empty() || !session_boundaries.contains(legs[index].scope.start) ||
+        !precedes_missed_start(legs[index]))
+      continue;
+    next.scope.start = legs[index].scope.start;
+    legs.erase(legs.begin() + index);
+  }
+  for (const pb::Record* record : records) {
+    CallLeg& leg = *find_leg(record);
+    // A shed leg has no LegRecord, and a gap can precede its start.
+    if (leg.states.empty() && record->has_shed() && std::ranges::none_of(leg.records, &pb::Record::has_shed))
+      leg.start = record->time();
+    leg.records.push_back(record);
+    if (leg.call_id.empty()) {
+      leg.call_id = record->has_shed() ? record->shed().call_id() : record->expectation().call_id();
+    }
+  }
+}
+
+}  // namespace callcap

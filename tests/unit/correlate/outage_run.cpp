@@ -1,0 +1,145 @@
+#include "unit/correlate/outage_run.h"
+
+#include "index/tombstones.h"
+#include "manifest/deletions.h"
+#include "manifest/gaps.h"
+#include "records/conversions.h"
+
+namespace callcap::testing {
+namespace {
+
+constexpr std::array kNodes = {kProxy, kRelay, kGateway};
+constexpr double kTailSeconds = 45;
+
+}  // namespace
+
+OutageRun::OutageRun(const OutageScenario& scenario) : scenario_(scenario), script_(fabric_, scenario.path) {
+  script_.start_call("first");
+  scenario.first_flow(script_);
+  deletion_time_ = get_time(script_.get_next_step_time());
+  if (scenario.late_flow) {
+    script_.start_late_messages();
+    scenario.late_flow(script_);
+  }
+  script_.skip_time(scenario.pause_seconds);
+  script_.start_call("second");
+  scenario.second_flow(script_);
+}
+
+std::set<std::string> OutageRun::find_violations(size_t first_step, size_t last_step) {
+  const double start = script_.get_steps()[first_step].time;
+  const double end = script_.get_steps()[last_step].time + CallScript::kStepSeconds;
+  outage_ = {get_time(start), get_time(end)};
+  fabric_.run_until(start);
+  fabric_.get_node(scenario_.failed_node).outage = outage_;
+  if (scenario_.loses_state) fabric_.replace_engine(scenario_.failed_node);
+  fabric_.run_until(end);
+  if (scenario_.loses_state) fabric_.replace_engine(scenario_.failed_node);
+  fabric_.run_until(script_.get_next_step_time() + kTailSeconds);
+  fabric_.finish_input();
+  collect_records();
+  check_calls();
+  if (violations_.empty()) check_deletion();
+  return violations_;
+}
+
+void OutageRun::collect_records() {
+  for (const std::string_view name : kNodes) {
+    const Fabric::Node& node = fabric_.get_node(name);
+    for (const pb::Record& record : node.records) records_.push_back(&record);
+    for (const EmittedFragment& fragment : node.fragments) {
+      records_.push_back(&fragment.record);
+      const Timestamp slice_start = get_slice_start(fragment.record.fragment().slice());
+      std::vector<PacketKey>& packets = fragment_packets_[&fragment.record];
+      for (const Track& track : parse_tracks(fragment)) {
+        for (const PacketRecord& packet : track.packets)
+          packets.emplace_back(name, slice_start + packet.time_offset);
+      }
+    }
+  }
+  for (const auto& [time, packet] : fabric_.get_packets()) owners_[{packet.node, time}] = packet.owner;
+}
+
+CoverageTable OutageRun::make_coverage() const {
+  CoverageTable table;
+  const auto add_entry = [&](std::string_view node, TimeRange range, Timestamp state_start) {
+    pb::Coverage entry;
+    entry.set_node(std::string(node));
+    *entry.mutable_range() = to_proto(range);
+    entry.set_state_start(state_start);
+    entry.set_sip_role(node == kProxy ? pb::Coverage::TRANSIT : pb::Coverage::ENDPOINT);
+    add_coverage_entry(table, entry);
+  };
+  for (const std::string_view node : kNodes) {
+    const bool has_failed = node == scenario_.failed_node;
+    add_entry(node, {get_time(0) - kDay, has_failed ? outage_.start : outage_.end}, 0);
+    add_entry(node, {outage_.end, get_time(0) + kDay}, has_failed && scenario_.loses_state ? outage_.end : 0);
+  }
+  return table;
+}
+
+std::set<OutageRun::PacketKey> OutageRun::list_packets(const callcap::Call& call) const {
+  std::set<PacketKey> packets;
+  for (const pb::Record* record : call.get_records(pb::Record::kFragment))
+    packets.insert(fragment_packets_.at(record).begin(), fragment_packets_.at(record).end());
+  return packets;
+}
+
+std::map<std::string, size_t> OutageRun::count_packets_by_owner(const Records& records) const {
+  std::map<std::string, size_t> counts;
+  for (const callcap::Call& call : assemble_calls(records)) {
+    if (call.deletion_end != 0) continue;
+    for (const PacketKey& packet : list_packets(call)) ++counts[owners_.at(packet)];
+  }
+  return counts;
+}
+
+void OutageRun::check_calls() {
+  const CoverageTable coverage = make_coverage();
+  std::set<std::string> listed_owners;
+  for (const callcap::Call& call : assemble_calls(records_)) {
+    const std::set<PacketKey> packets = list_packets(call);
+    std::set<std::string> call_owners;
+    for (const PacketKey& packet : packets) call_owners.insert(owners_.at(packet));
+    if (call_owners.size() > 1) violations_.insert("foreign");
+    if (call_owners.size() != 1) continue;
+    const std::string& owner = *call_owners.begin();
+    if (!listed_owners.insert(owner).second) violations_.insert("split");
+    const CallEnd end = find_call_end(call, coverage);
+    if (script_.has_end(owner) && end.time > get_time(script_.get_next_step_time() + kTailSeconds))
+      violations_.insert("unended");
+    const std::vector<pb::ManifestGap> gaps = find_live_gaps(call, end, coverage);
+    for (const auto& [packet, packet_owner] : owners_) {
+      const auto covers_packet = [&](const pb::ManifestGap& gap) {
+        return gap.node() == packet.first && from_proto(gap.range()).contains(packet.second);
+      };
+      if (packet_owner == owner && !packets.contains(packet) && std::ranges::none_of(gaps, covers_packet))
+        violations_.insert("silent_loss");
+    }
+  }
+}
+
+void OutageRun::check_deletion() {
+  Records known = records_;
+  std::erase_if(known, [&](const pb::Record* record) { return record->time() >= deletion_time_; });
+  const std::vector<callcap::Call> calls = assemble_calls(known);
+  if (calls.size() != 1) return;
+  std::vector<LegScope> legs;
+  for (const CallLeg& leg : calls[0].legs)
+    legs.push_back({leg.id, leg.scope, leg.start, leg.parent, leg.is_start_missed(), leg.find_history()});
+  const std::vector<pb::Record> tombstones =
+      make_tombstones(legs, calls[0].find_record_range().start, find_deletion_end(calls[0]));
+  Records remaining = records_;
+  for (const pb::Record& tombstone : tombstones) {
+    std::erase_if(remaining, [&](const pb::Record* record) {
+      return from_proto(record->leg()) == from_proto(tombstone.leg()) &&
+             TimeRange{tombstone.time(), tombstone.deletion().end()}.contains(get_scope_time(*record));
+    });
+    remaining.push_back(&tombstone);
+  }
+  std::map<std::string, size_t> counts = count_packets_by_owner(remaining);
+  if (counts["first"] != 0) violations_.insert("revived");
+  if (counts["second"] != count_packets_by_owner(records_)["second"]) violations_.insert("erased");
+}
+
+}  // namespace callcap::testing
