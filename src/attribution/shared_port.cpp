@@ -51,7 +51,8 @@ bool has_own_stream(const RangeContext& context, const BindingMatch& match) {
 }
 
 bool stops_with_binding(const RangeContext& context, const MediaBinding& binding) {
-  return std::abs(context.run_end - binding.range.end) <= kTimeTolerance;
+  return TimeRange{context.run_end - kSecond, context.run_end + kTimeTolerance + 1}.contains(
+      binding.range.end);
 }
 
 // True if the party of `match` is on the range's remote host, or on an unknown one.
@@ -77,7 +78,9 @@ bool is_port_shared(const RangeContext& context, const MediaBinding& binding) {
 Exclusivity revise_exclusivity(const RangeContext& context, const BindingMatches& matches,
                                const BindingMatches& all_matches, const CandidateFacts& facts) {
   const bool lasts_with_call = facts.lifetime == Lifetime::kLastsWithCall;
-  if (facts.address != AddressMatch::kHost || facts.lineage == Lineage::kOwner ||
+  const bool is_only_offer =
+      facts.address == AddressMatch::kOffer && facts.exclusivity == Exclusivity::kOnlyStream;
+  if ((facts.address != AddressMatch::kHost && !is_only_offer) || facts.lineage == Lineage::kOwner ||
       (facts.exclusivity != Exclusivity::kOnlyStream && !lasts_with_call))
     return facts.exclusivity;
   // A stream of the call's own party would be a second one by the end of the window.
@@ -104,7 +107,9 @@ Exclusivity revise_exclusivity(const RangeContext& context, const BindingMatches
                         : starts_with_other || !binding.has_peer() || other.address >= AddressMatch::kHost;
     if (!is_first_media || fits_other) return Exclusivity::kUnknown;
   }
-  return has_concurrent_call ? Exclusivity::kOnlyStream : facts.exclusivity;
+  const auto has_stream = [&](const BindingMatch& match) { return has_own_stream(context, match); };
+  return has_concurrent_call && std::ranges::none_of(matches, has_stream) ? Exclusivity::kOnlyStream
+                                                                          : facts.exclusivity;
 }
 
 }  // namespace callcap

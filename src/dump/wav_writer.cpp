@@ -24,6 +24,8 @@ constexpr int64_t kReorderingDelay = kSampleRate / 5;
 constexpr int64_t kMaxDelay = int64_t{300} * kSampleRate;
 // A burst is over once its sender has not reduced its delay for this many samples.
 constexpr int64_t kBurstTimeout = int64_t{10} * kSampleRate;
+// A sender is in a burst once it has delivered this many more samples than the time in which they arrived.
+constexpr int64_t kMinBurstSurplus = kSampleRate / 10;
 // With many simultaneous parties, this bound applies before kMaxDelay.
 constexpr size_t kMaxHeldSize = size_t{24} << 20;
 
@@ -196,10 +198,11 @@ void WavWriter::add_samples(Source& source, const PendingPacket& packet) {
 void WavWriter::move_run(Source& source, int64_t offset, int64_t arrival_position) const {
   AudioRun& run = source.runs.back();
   const int64_t start = arrival_position - offset;
-  const bool is_continuous =
-      offset - run.next_offset <= kMaxDrift ||
-      2 * (arrival_position - source.last_arrival_position) < run.next_offset - run.last_offset;
-  const bool is_burst = arrival_position < run.burst_end || (is_continuous && run.start - start > kMaxDrift);
+  const int64_t interval = std::max<int64_t>(arrival_position - source.last_arrival_position, 0);
+  // The excess of an eighth lets the surplus of jitter decay.
+  run.surplus = std::max<int64_t>(run.surplus + run.next_offset - run.last_offset - interval * 9 / 8, 0);
+  const bool is_burst =
+      arrival_position < run.burst_end || (run.surplus > kMinBurstSurplus && run.start - start > kMaxDrift);
   const int64_t min_start = is_header_written_ ? std::max(run.min_start, written_position_) : run.min_start;
   if (!is_burst || start >= run.start || min_start >= run.start || start < min_start - kMaxDrift) return;
   run.start = start < min_start + kMaxDrift ? min_start : start;

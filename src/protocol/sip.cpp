@@ -112,7 +112,7 @@ void collect_sdp_bodies(const SipMessage& part, int depth, SdpBodies& bodies) {
     bodies.has_unread_part |= sdp.data() != body.data();
     return;
   }
-  bodies.has_unread_part |= has_type("application/pkcs7-mime") || has_type("application/x-pkcs7-mime") ||
+  bodies.has_opaque_part |= has_type("application/pkcs7-mime") || has_type("application/x-pkcs7-mime") ||
                             has_type("message/external-body");
   if (!has_type("multipart/")) return;
   const std::string delimiter = std::string("--").append(find_sip_parameter(part.content_type, "boundary"));
@@ -201,6 +201,7 @@ std::optional<SipMessage> parse_sip_message(std::string_view input) {
 SdpBodies find_sdp_bodies(const SipMessage& message) {
   SdpBodies bodies;
   collect_sdp_bodies(message, 0, bodies);
+  bodies.has_unread_part |= bodies.has_opaque_part && bodies.session.empty();
   return bodies;
 }
 

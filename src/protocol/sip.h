@@ -72,7 +72,9 @@ struct SdpBodies {
   std::string_view session;
   std::string_view early_session;  // RFC 3959.
   std::string_view ice_fragment;   // Trickled ICE candidates (RFC 8840).
-  bool has_unread_part = false;    // A further SDP part, an S/MIME or external one, or undivided multipart.
+  bool has_opaque_part = false;    // An S/MIME or external part.
+  // A further SDP part, a multipart body whose parts cannot be found, or only an opaque part.
+  bool has_unread_part = false;
 };
 SdpBodies find_sdp_bodies(const SipMessage& message);
 // Returns the session's SDP, or else that of the early session, or no text.

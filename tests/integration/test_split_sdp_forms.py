@@ -102,6 +102,18 @@ def test_sdp_after_a_binary_part_without_a_line_break_is_read(tmp_path):
     assert (dump.count_packets(media), dump.gaps) == (len(media), [])
 
 
+def test_external_part_beside_plain_sdp_gives_no_gap(tmp_path):
+    call, media = make_receiving_call()
+    sdp = call.caller.encode_sdp(PCMU_SECTION).encode()
+    body = (b"--x\r\nContent-Type: message/external-body\r\n\r\nContent-Type: image/png\r\n"
+            b"--x\r\nContent-Type: application/sdp\r\n\r\n" + sdp + b"\r\n--x--\r\n")
+    replace_offer(call, "multipart/mixed;boundary=x", body)
+
+    dump = split_call(call, tmp_path)
+
+    assert (dump.count_packets(media), dump.gaps) == (len(media), [])
+
+
 @pytest.mark.parametrize("content_type", ["application/pkcs7-mime", "message/external-body"])
 def test_offer_in_an_opaque_body_gives_a_gap(tmp_path, content_type):
     call, media = make_receiving_call()

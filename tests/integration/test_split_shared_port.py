@@ -23,6 +23,13 @@ def add_call(capture, call, times, is_inbound, announced, actual, signaling_host
     dialog.send_bye(end + 0.005)
 
 
+def allow_no_audio(directory, silent_calls):
+    expected = json.loads((directory / "expected.json").read_text())
+    for call in expected["calls"]:
+        call["optional_findings"] = ["no_audio"] * (call["name"] in silent_calls)
+    (directory / "expected.json").write_text(json.dumps(expected))
+
+
 def make_two_calls(announced_host, signaling_host, second_end):
     """Call b is answered while call a rings."""
     capture = LabelledCapture()
@@ -43,6 +50,31 @@ def test_call_that_is_answered_later_gets_no_foreign_stream(
 @pytest.mark.parametrize("announced_host", ["192.168.1.2", CALLER])
 def test_streams_that_start_and_stop_with_their_calls_are_complete(tmp_path, announced_host):
     make_two_calls(announced_host, CALLER, 12).assert_dumps(tmp_path)
+
+
+def test_sender_that_stops_with_another_call_stays_out_of_it(tmp_path):
+    capture, actual = LabelledCapture(), (CALLER, 41004)
+    add_call(capture, "a", (0.6, 0.7, 4.7), True, (CALLER, 60000), (CALLER, 41000))
+    add_call(capture, "b", (1.3, 2.3, 8.97), True, (CALLER, 60002), (CALLER, 41002))
+    add_call(capture, "c", (3.9, 4.9, 8.5), False, ("192.168.1.4", 5000), actual, has_audio=False)
+    capture.send_audio("c", 5, 8.92, actual, SERVER_MEDIA)
+    add_call(capture, "d", (6.6, 6.8, 13.2), True, ("192.168.1.5", 5000), (CALLER, 41006))
+    capture.assert_dumps(tmp_path, allow_gaps=True)
+
+
+def test_unanswered_offer_does_not_take_the_early_media_of_another_call(tmp_path):
+    capture = LabelledCapture()
+    add_call(capture, "a", (3, 6, 7.4), False, (CALLEE, 60000), (CALLEE, 41000), CALLEE, has_audio=False)
+    add_call(capture, "b", (4.3, 7.3, 13.7), True, (CALLER, 41002), (CALLER, 41002))
+    dialog = Dialog(capture, "c", CALLEE, SERVER, to_number="c")
+    dialog.send_invite(5.4, ("192.168.1.4", 5000))
+    dialog.send_message(5.5, "INVITE", 183, SERVER_MEDIA)
+    capture.send_audio("c", 5.53, 8.4, (CALLER, 41004), SERVER_MEDIA)
+    dialog.send_message(8.4, "INVITE", 486)
+    capture.write_case(tmp_path, allow_gaps=True)
+    allow_no_audio(tmp_path, {"a"})
+
+    assert_dumps_match_labels(tmp_path, tmp_path / "calls")
 
 
 @EXPECTED_FAILURE
@@ -84,10 +116,7 @@ def test_random_overlapping_calls_exchange_no_packets(tmp_path, seed):
         else:
             silent_calls.add(call)
     capture.write_case(tmp_path, allow_gaps=True)
-    expected = json.loads((tmp_path / "expected.json").read_text())
-    for call in expected["calls"]:
-        call["optional_findings"] = ["no_audio"] * (call["name"] in silent_calls)
-    (tmp_path / "expected.json").write_text(json.dumps(expected))
+    allow_no_audio(tmp_path, silent_calls)
 
     assert_dumps_match_labels(tmp_path, tmp_path / "calls")
 

@@ -270,6 +270,23 @@ TEST_F(WavWriterTest, TimestampJumpIsNoBurst) {
   for (int period = 0; period < 100; ++period) ASSERT_EQ(get_sample(period), 15996) << period;
 }
 
+class WavJumpTest : public WavWriterTest, public testing::WithParamInterface<std::pair<int, int>> {};
+
+// The parameter has the periods between two jumps, and the size of each. A jump comes 15 ms early.
+TEST_P(WavJumpTest, EarlyPacketWithATimestampJumpMovesNoEarlierAudio) {
+  const auto [interval, jump] = GetParam();
+  add_hop(1, 2, "caller_to_callee", 0, 4 * kSecond);
+  for (int index = 0; index < 200; ++index) {
+    const Duration time =
+        index * 20 * kMillisecond - (index > 0 && index % interval == 0) * 15 * kMillisecond;
+    call.send_packet(1, 2, time, make_rtp_payload(1, index + index / interval * jump, 0x90), 0);
+  }
+  write_file(0);
+  EXPECT_EQ(count_samples(15996, 0) + count_samples(0, 0), 4 * 8000 + 4800);
+}
+
+INSTANTIATE_TEST_SUITE_P(, WavJumpTest, testing::Values(std::pair(100, 3000), std::pair(20, 8)));
+
 TEST_F(WavWriterTest, BurstOfANewStreamDoesNotReplaceThePreviousOne) {
   send_stream(3, 2, 7, 0x80, 0, 2 * kSecond);
   send_stream(1, 2, 1, 0x90, 3 * kSecond, 3 * kSecond + 1);
