@@ -31,7 +31,10 @@ class CallComparison {
 
   bool is_other_call() const {
     if (reference_time_ == 0 || age_ <= 0) return false;
-    if (has_reused_sequence_ && has_loss_) return true;
+    // Each dialog of a forked call has its own sequence numbers.
+    const bool may_be_other_fork =
+        has_known_tag_ && !may_belong_to_setup() && previous_.end == 0 && previous_.tag_hashes.size() > 1;
+    if (has_reused_sequence_ && has_loss_ && !may_be_other_fork) return true;
     return previous_.answer_time != 0 ? follows_answered_call() : follows_unanswered_call();
   }
 

@@ -9,6 +9,9 @@ namespace {
 
 using enum SipMethod;
 
+// A B2BUA that keeps one side of a dialog after the other's BYE sends a request within this time.
+constexpr Duration kSideTimeout = 2 * kSecond;
+
 bool has_record_route(const SipMessage& message) {
   std::string_view headers = message.headers;
   while (const std::optional<SipHeader> header = take_sip_header(headers)) {
@@ -75,6 +78,17 @@ void end_attempt(TrackerState& state, Leg& leg, Attempt& attempt) {
   });
 }
 
+// Ends the dialog of the answered `attempt`, whose B2BUA has not forwarded the BYE of its other side.
+void time_out_side(Leg& leg, Attempt& attempt) {
+  attempt.deadline = 0;
+  const auto dialog = std::ranges::find(leg.dialogs, attempt.answer_tag_hash, &Dialog::tag_hash);
+  if (dialog == leg.dialogs.end() || std::exchange(dialog->is_terminated, true)) return;
+  dialog->is_bye_rejected = true;  // A later offer resumes it.
+  std::erase_if(leg.negotiations,
+                [&](const Negotiation& negotiation) { return negotiation.tag_hash == dialog->tag_hash; });
+  leg.end_reason = EndReason::kBye;
+}
+
 // Applies one message to its leg.
 class DialogUpdate {
  public:
@@ -104,8 +118,6 @@ class DialogUpdate {
       }
     } else if (message_.method == kCancel) {
       if (attempt) start_timeout(*attempt);
-      // The server has responded to the INVITE, and does not cancel it.
-      if (attempt && message_.status >= 300 && attempt->status != 0) attempt->deadline = 0;
     } else if (message_.method == kInvite && !message_.is_request() && (attempt || may_be_in_setup())) {
       if (!attempt) attempt = start_attempt();
       if (attempt) apply_response(*attempt);
@@ -172,6 +184,9 @@ class DialogUpdate {
         std::ranges::count(leg_.attempts, hop_.source.host, &Attempt::destination_host) != 0) {
       leg_.is_transit = true;
       state_.mark_changed(leg_);
+    }
+    for (Attempt& side : leg_.attempts) {
+      if (!side.is_pending() && side.destination_host == hop_.source.host) side.deadline = 0;
     }
     Attempt& attempt =
         leg_.attempts.emplace_back(Attempt{transaction_, hop_.source.endpoint, hop_.destination.endpoint,
@@ -349,7 +364,10 @@ class DialogUpdate {
     const auto sides = event_.tag_hash == 0 ? std::nullopt : find_sides();
     // Without an ACK, the other side's later messages may have another Call-ID or route.
     if (!sides || sides->second->is_side_terminated || !sides->second->has_ack) return false;
-    if (!std::exchange(sides->first->is_side_terminated, true)) state_.mark_changed(leg_);
+    if (!std::exchange(sides->first->is_side_terminated, true)) {
+      state_.mark_changed(leg_);
+      if (!leg_.has_pending_attempt()) sides->second->deadline = state_.now + kSideTimeout;
+    }
     std::erase_if(leg_.negotiations, [&, origin = get_origin(*sides->first)](const Negotiation& negotiation) {
       return negotiation.origin == origin && negotiation.tag_hash == event_.tag_hash;
     });
@@ -414,6 +432,7 @@ class DialogUpdate {
       if (sides) sides->first->is_side_terminated = false;
     }
     if (sides && sides->first->is_side_terminated) return;
+    if (sides && message_.is_request() && message_.method != kAck) sides->first->deadline = 0;
     if (dialog ? dialog->is_terminated : !is_early) return;
     if (dialog && message_.is_request() && message_.method != kPrack &&
         std::exchange(leg_.acknowledgement, Acknowledgement::kReceived) == Acknowledgement::kTimedOut)
@@ -519,8 +538,12 @@ void expire_attempts(TrackerState& state, Leg& leg) {
   }
   for (Attempt& attempt : leg.attempts) {
     if (attempt.deadline == 0 || attempt.deadline > state.now) continue;
-    retain_offer(leg, attempt);
-    end_attempt(state, leg, attempt);
+    if (attempt.is_pending()) {
+      retain_offer(leg, attempt);
+      end_attempt(state, leg, attempt);
+    } else {
+      time_out_side(leg, attempt);
+    }
     update_end(state, leg);
   }
 }

@@ -2,6 +2,8 @@
 
 import pytest
 from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
+from synthetic_call import START_SECONDS
+from test_split_cases import EXPECTED_FAILURE, parse_time_us, split_manifests
 
 OTHER_CALLEE = "198.19.0.4"
 ACCESS_PATH = (CALLER, 4000), (SERVER, 20000)
@@ -22,8 +24,9 @@ def send_next_callee(capture, incoming, start):
     outgoing.send_bye(start + 4.11)
 
 
-@pytest.mark.parametrize("is_caller_answered", [True, False])
-def test_bye_of_the_first_callee_does_not_end_the_callers_side(tmp_path, is_caller_answered):
+@pytest.mark.parametrize(("is_caller_answered", "next_start"),
+                         [(True, 5.2), (False, 5.2), pytest.param(True, 9, marks=EXPECTED_FAILURE)])
+def test_bye_of_the_first_callee_does_not_end_the_callers_side(tmp_path, is_caller_answered, next_start):
     capture = LabelledCapture()
     incoming = make_dialog(capture, CALLER, SERVER)
     outgoing = make_dialog(capture, SERVER, CALLEE, to_tag=incoming.to_tag if is_caller_answered else "")
@@ -37,7 +40,68 @@ def test_bye_of_the_first_callee_does_not_end_the_callers_side(tmp_path, is_call
         incoming.send_answer(6.21, ACCESS_PATH[1])
     capture.send_audio("call", 0.4, 5, *ACCESS_PATH, (SERVER, 20002), (CALLEE, 6000))
     outgoing.send_bye(5.02, is_from_callee=True)
-    send_next_callee(capture, incoming, 5.2)
+    send_next_callee(capture, incoming, next_start)
+    capture.assert_dumps(tmp_path)
+
+
+def get_end(capture, directory):
+    """Returns the end reason of the only call, and its end in whole seconds."""
+    capture.write_case(directory, allow_gaps=False)
+    [manifest] = split_manifests(directory / "input", directory / "calls")
+    return manifest["end_reason"], manifest["end"] and parse_time_us(manifest["end"]) // 10**6 - START_SECONDS
+
+
+@pytest.mark.parametrize("is_from_callee", [True, False])
+def test_bye_that_is_not_forwarded_ends_the_call(tmp_path, is_from_callee):
+    capture = LabelledCapture()
+    incoming = make_dialog(capture, CALLER, SERVER)
+    outgoing = make_dialog(capture, SERVER, CALLEE, to_tag=incoming.to_tag)
+    incoming.send_invite(0, (CALLER, 4000))
+    outgoing.send_invite(0.01, (CALLER, 4000))
+    outgoing.send_answer(0.3, (CALLEE, 6000))
+    incoming.send_answer(0.31, (CALLEE, 6000))
+    (outgoing if is_from_callee else incoming).send_bye(5, is_from_callee)
+
+    assert get_end(capture, tmp_path) == ("bye", 5)
+
+
+def test_rejected_cancel_without_a_final_response_ends_the_call(tmp_path):
+    capture = LabelledCapture()
+    dialog = make_dialog(capture, SERVER, CALLEE)
+    dialog.send_invite(0, (SERVER, 20000))
+    dialog.send_message(4, "CANCEL")
+    dialog.send_message(4.02, "CANCEL", 481)
+
+    assert get_end(capture, tmp_path) == ("no_response", 4)
+
+
+@EXPECTED_FAILURE
+def test_quick_redial_after_a_call_without_a_bye_is_another_call(tmp_path):
+    capture = LabelledCapture()
+    for call, start in ("first", 0), ("second", 9):
+        dialog = Dialog(capture, call, CALLER, SERVER, "call-id", "from-tag", cseq_offset=start)
+        path = (CALLER, 4000 + 2 * start), (SERVER, 20000 + 2 * start)
+        dialog.send_invite(start, path[0])
+        dialog.send_answer(start + 1, path[1])
+        capture.send_audio(call, start + 1.1, start + 6, *path)
+    dialog.send_bye(15.1)
+    capture.assert_dumps(tmp_path, allow_gaps=True)
+
+
+@EXPECTED_FAILURE
+def test_ignored_late_answer_withholds_no_audio_of_the_next_call(tmp_path):
+    capture = LabelledCapture()
+    dialog, fork = (make_dialog(capture, SERVER, CALLEE) for _ in range(2))
+    fork.branch = dialog.branch
+    dialog.send_invite(0, (SERVER, 20000))
+    dialog.send_answer(1, (CALLEE, 6000))
+    dialog.send_bye(2)
+    fork.send_message(5.2, "INVITE", 200, (CALLEE, 6002))
+    following = Dialog(capture, "next", CALLER, SERVER)
+    following.send_invite(4, ("192.168.1.2", 4000))
+    following.send_answer(5, (SERVER, 20000))
+    capture.send_audio("next", 5.3, 12, (OTHER_CALLEE, 41000), (SERVER, 20000))
+    following.send_bye(12.1)
     capture.assert_dumps(tmp_path)
 
 

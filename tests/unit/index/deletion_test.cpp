@@ -247,6 +247,22 @@ TEST_F(MissedInviteDeletionTest, KnownIssueCallThatRepeatsBothTagsIsErasedWithTh
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 1), "call_count");
 }
 
+TEST(DialogHistoryTest, ByeWithTheSequenceNumberOfAnotherForkIsNoOtherCall) {
+  DialogHistory history{.last_time = kSecond,
+                        .answer_time = kSecond,
+                        .tag_hashes = {1, 2},
+                        .transaction_keys = {make_transaction_key(7, 1)}};
+  pb::LegRecord state;
+  state.set_start(5 * kMinute);
+  state.set_signaling_loss_end(4 * kMinute);
+  state.set_first_tag_hash(1);
+  state.add_dialog_tag_hashes(1);
+  state.mutable_first_message()->set_transaction_key(make_transaction_key(7, 2));
+  EXPECT_FALSE(is_other_call(history, state, "proxy"));
+  history.tag_hashes = {1};
+  EXPECT_TRUE(is_other_call(history, state, "proxy"));
+}
+
 class LateLegDeletionTest : public DeletionTest {
  protected:
   LateLegDeletionTest() {

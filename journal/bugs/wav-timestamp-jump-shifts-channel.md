@@ -1,0 +1,8 @@
+# A jump of the RTP timestamp moved a party's earlier audio in the WAV
+
+- **Found by** a tester of the fixes, a model. The fix of [audio-burst-after-long-stall](audio-burst-after-long-stall.md) caused it.
+- **Symptom.** A call of 20 s gave a file of 80 s, with the parties 60 s apart.
+- **Cause.** One early packet, or a series of small jumps, counted as a burst.
+- **Fix.** A burst must have delivered 0.1 s more audio than the time in which it arrived.
+- **Test.** `WavJumpTest`.
+- **Cost.** A stream that starts late and catches up at under 9/8 of its rate is positioned by its arrival.
