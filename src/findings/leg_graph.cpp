@@ -136,6 +136,9 @@ bool LegGraph::is_bridged_to_own_side(const Edge& edge) const {
   const RangeSet only_other_times = other_side_times - own_side_times;
   if (std::min(get_total_duration(only_own_times), get_total_duration(only_other_times)) > kMinBridgeDuration)
     return get_enclosing_range(only_own_times).end > get_enclosing_range(only_other_times).end;
+  // The transferor's leg can last until the call ends. The transferred call then follows the consultation.
+  const TimeRange later_range = {get_enclosing_range(only_own_times).end, kMaxTimestamp};
+  if (get_total_duration(other_side_times.get_intersection(later_range)) > kMinBridgeDuration) return false;
   return get_total_duration(only_own_times) - get_total_duration(other_side_times) >
          (may_be_fork ? kMaxForkOverlap : std::min(kMaxForkOverlap, get_total_duration(times) / 2));
 }

@@ -382,9 +382,17 @@ TEST_F(WavWriterTest, MusicOfAHeldPartyIsNotMixedIntoItsSuccessor) {
 }
 
 // Host 1 calls host 3 through the B2BUA on host 2. Host 3 consults host 4 from second 1 to second 5.
-TEST_F(WavWriterTest, TransferorTakesTheHeldPartysChannelDuringAConsultation) {
+// The parameters are the times of the transfer and of the transferor's BYE, in seconds.
+class WavTransferTest : public WavWriterTest, public testing::WithParamInterface<std::pair<int, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(, WavTransferTest,
+                         testing::Values(std::pair(5, 5), std::pair(4, 9), std::pair(6, 8), std::pair(6, 9)));
+
+TEST_P(WavTransferTest, TransferorTakesTheHeldPartysChannelDuringAConsultation) {
+  const auto [transfer_time, bye_time] = GetParam();
   call.manifest.clear_legs();
-  for (const auto& [host, start, end] : {std::tuple(1, 0, 9), std::tuple(3, 0, 5), std::tuple(4, 1, 9)}) {
+  for (const auto& [host, start, end] :
+       {std::tuple(1, 0, 9), std::tuple(3, 0, bye_time), std::tuple(4, 1, 9)}) {
     pb::ManifestLeg& leg = *call.manifest.add_legs();
     leg.mutable_id()->set_call_id_hash(host);
     if (host != 1) leg.mutable_parent()->set_call_id_hash(1);
@@ -397,9 +405,11 @@ TEST_F(WavWriterTest, TransferorTakesTheHeldPartysChannelDuringAConsultation) {
     attempt.set_destination(make_endpoint(host == 1 ? 2 : host, 5060));
     attempt.set_start(state.start());
     attempt.set_final_status(200);
-    if (host == 1) *state.add_holds() = to_proto(TimeRange{kCallStart + kSecond, kCallStart + 5 * kSecond});
+    if (host == 1)
+      *state.add_holds() = to_proto(TimeRange{kCallStart + kSecond, kCallStart + transfer_time * kSecond});
     const uint8_t code = host == 1 ? 0x80 : host == 3 ? 0x90 : 0x20;
-    const pb::MediaHop& hop = send_stream(host, 2, host, code, start * kSecond, end * kSecond);
+    const int audio_end = host == 3 ? transfer_time : end;
+    const pb::MediaHop& hop = send_stream(host, 2, host, code, start * kSecond, audio_end * kSecond);
     pb::Record& record = *call.manifest.add_streams();
     record.set_node("node2");
     *record.mutable_leg() = leg.id();
@@ -411,13 +421,13 @@ TEST_F(WavWriterTest, TransferorTakesTheHeldPartysChannelDuringAConsultation) {
     stream.set_source(hop.source());
     stream.set_destination(hop.destination());
     stream.set_ssrc(host);
-    stream.set_packet_count((end - start) * 50);
+    stream.set_packet_count((audio_end - start) * 50);
     *stream.mutable_range() = hop.range();
   }
   add_findings(call.manifest);
   write_file(0);
   for (size_t period = 0; period < 450; ++period) {
-    ASSERT_EQ(get_sample(period, 0), period >= 50 && period < 250 ? 15996 : 32124) << period;
+    ASSERT_EQ(get_sample(period, 0), period >= 50 && period < 50U * transfer_time ? 15996 : 32124) << period;
     ASSERT_EQ(get_sample(period, 1), period >= 50 ? -7932 : 15996) << period;
   }
 }
