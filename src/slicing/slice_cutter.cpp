@@ -213,12 +213,16 @@ class SliceCutter::Cut {
   }
 
   void plan_signaling(BufferedSlice& input) {
-    for (AssignedPacket& assigned : input.signaling) {
+    for (size_t index = 0; index < input.signaling.size(); ++index) {
+      AssignedPacket& assigned = input.signaling[index];
       const auto change = input.identity_changes.find(assigned.identity.leg);
       if (change == input.identity_changes.end()) continue;
-      assigned.identity.root = change->second.root;
-      assigned.identity.is_shed |=
-          change->second.is_shed && assigned.identity.call_start >= change->second.call_start;
+      const auto& [identity, signaling_count] = change->second;
+      // The next call with the LegId of a shed one can start in the same slice.
+      if (identity.is_shed && index >= signaling_count && assigned.identity.call_start > identity.call_start)
+        continue;
+      assigned.identity.root = identity.root;
+      assigned.identity.is_shed |= identity.is_shed && assigned.identity.call_start >= identity.call_start;
     }
     add_outcome(PacketOutcome::kShed,
                 std::ranges::count_if(input.signaling, &LegIdentity::is_shed, &AssignedPacket::identity));
@@ -298,7 +302,8 @@ void SliceCutter::add_signaling_packet(AssignedPacket assigned, Timestamp now) {
 }
 
 void SliceCutter::update_identity(const LegIdentity& identity) {
-  for (auto& [slice, input] : slices_) input.identity_changes[identity.leg] = identity;
+  for (auto& [slice, input] : slices_)
+    input.identity_changes[identity.leg] = {identity, input.signaling.size()};
 }
 
 void SliceCutter::add_ip_fragment(StreamId stream, const CapturedPacket& packet) {

@@ -44,10 +44,14 @@ class SliceCutter {
   void resume_from_checkpoint(Timestamp now, std::span<const StreamId> streams, std::span<SavedTrack> saved);
 
  private:
+  struct IdentityChange {
+    LegIdentity identity;
+    size_t signaling_count = 0;  // The size of BufferedSlice::signaling at the change.
+  };
   struct BufferedSlice {
     LogSlice log;
     std::deque<AssignedPacket> signaling;
-    absl::flat_hash_map<LegId, LegIdentity> identity_changes;
+    absl::flat_hash_map<LegId, IdentityChange> identity_changes;
     std::map<std::pair<StreamId, uint32_t>, FragmentBuilder> ip_fragments;  // By stream and truncated size.
   };
   class Cut;
