@@ -191,6 +191,7 @@ class DialogUpdate {
     Attempt& attempt =
         leg_.attempts.emplace_back(Attempt{transaction_, hop_.source.endpoint, hop_.destination.endpoint,
                                            hop_.source.host, hop_.destination.host, state_.now});
+    attempt.start_delay = hop_.copy_delay;
     attempt.has_request = message_.is_request();
     attempt.sequence_number = message_.sequence_number;
     if (message_.is_request() && !message_.contact.empty())

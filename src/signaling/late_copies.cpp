@@ -9,6 +9,9 @@
 namespace callcap::signaling {
 namespace {
 
+// With a hidden delay, the copies of one call can coincide with the setup of another.
+constexpr int kMinPunctualCallCount = 2;
+
 // Returns the transaction of the INVITE that a proxy forwarded as `invite`.
 uint64_t get_upstream_transaction(const TrackerState& state, SipMessage invite) {
   invite.top_via = invite.second_via;
@@ -33,6 +36,12 @@ TimeRange find_setup_times(const TrackerState& state, const Leg& leg) {
       times = {std::min(times.start, child->start), std::max(times.end, child->start)};
   }
   return times;
+}
+
+// True if the copy of the INVITE or answer of `leg` arrived at `last_setup_time`. It needs no HEP timestamp.
+bool has_punctual_copies(const Leg& leg, Timestamp last_setup_time) {
+  return std::abs(last_setup_time - leg.attempts.front().start) < kOrderingMargin ||
+         std::abs(last_setup_time - leg.answered_at) < kOrderingMargin;
 }
 
 }  // namespace
@@ -82,16 +91,28 @@ bool LateCopies::assign_to_previous_call(Leg& leg, const SipMessage& invite, con
 void LateCopies::shed_overlapping_call(Leg& leg, const Hop& hop) {
   overlaps_.expire_values(state_.now);
   const uint64_t key = state_.make_key(leg.id);
-  const Overlap* known = overlaps_.find_value(key);
-  Overlap overlap = known ? *known : Overlap{};
   const TimeRange setups = find_setup_times(state_, leg);
+  const Attempt& first = leg.attempts.front();
+  Overlap* known = overlaps_.find_value(key);
+  if (known) {
+    const bool is_punctual = first.start_delay == 0 && has_punctual_copies(leg, setups.end);
+    known->punctual_call_count = is_punctual ? known->punctual_call_count + 1 : 0;
+    if (known->punctual_call_count >= kMinPunctualCallCount) known->hidden_delay = 0;
+  }
+  Overlap overlap = known ? *known : Overlap{};
+  // A setup of the known overlap belongs to an earlier call.
+  if (setups.start > overlap.last_setup_time)
+    overlap.hidden_delay = std::max(overlap.hidden_delay, first.start - first.start_delay - setups.start);
   overlap.last_setup_time = std::max(overlap.last_setup_time, setups.end);
   // Hop::copy_delay itself can be the error of a slow clock, or lack that of a fast one.
-  overlap.delay = std::max({overlap.delay, leg.attempts.front().start - setups.start,
-                            hop.copy_delay - state_.hep_delay.get_min_delay()});
+  overlap.delay = std::max(
+      {overlap.delay, first.start - setups.start, hop.copy_delay - state_.hep_delay.get_min_delay()});
   if (overlap.delay < kOrderingMargin ||
       overlap.last_setup_time + kOrderingMargin < state_.now - overlap.delay)
     return;
+  // The delay falls after a stall. An INVITE that was sent after the last setup and copy overlaps nothing.
+  const Timestamp send_time = state_.now - hop.copy_delay - overlap.hidden_delay;
+  if (std::max(overlap.last_setup_time, leg.end) + kOrderingMargin < send_time) return;
   overlap.time = state_.now;
   overlaps_.refresh_value(key, state_.now) = overlap;
   shed_reused_leg(state_, leg);

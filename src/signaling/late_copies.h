@@ -22,11 +22,15 @@ class LateCopies {
  private:
   // The relay sessions or children of several calls with one LegId have gone to the leg of the first.
   struct Overlap {
-    Duration delay = 0;             // Of the copies, at least.
+    Duration delay = 0;             // The largest that the copies have had, at least.
     Timestamp last_setup_time = 0;  // Of the latest session or child.
     Timestamp time = 0;             // Of the copy of the latest INVITE that is affected.
+    Duration hidden_delay = 0;      // The part of `delay` that Hop::copy_delay lacks.
+    int punctual_call_count = 0;    // Of the latest consecutive calls.
 
-    void serialize(auto& archive) { archive(delay, last_setup_time, time); }
+    void serialize(auto& archive) {
+      archive(delay, last_setup_time, time, hidden_delay, punctual_call_count);
+    }
   };
 
   // Returns false unless `invite` is of one of Leg::previous_calls, which then has its transaction.

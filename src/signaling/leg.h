@@ -42,6 +42,7 @@ struct Attempt {
   bool has_ack = false;             // Between its hosts, in the dialog of its answer.
   bool outlasts_dialogs = false;    // Its server ended a dialog of its own while this attempt was pending.
   bool is_side_terminated = false;  // A BYE has ended this side of a B2BUA with the same tags on both.
+  Duration start_delay = 0;         // The Hop::copy_delay of the first message.
 
   bool is_pending() const { return end == 0; }
   // True if it was pending when a HEP copy that was captured at `now`, `copy_delay` late, was sent.
@@ -52,7 +53,7 @@ struct Attempt {
     archive(transaction, source, destination, source_host, destination_host, start, end, deadline, status,
             has_request, is_repeated, sequence_number, numbers_hash, rejection_tag_hash, answer_tag_hash,
             repeated_offer, end_delay, bye_time, contact_hash, has_single_via, has_ack, outlasts_dialogs,
-            is_side_terminated);
+            is_side_terminated, start_delay);
   }
 };
 

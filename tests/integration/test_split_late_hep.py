@@ -1,10 +1,11 @@
 """Runs `callcap split` on calls whose HEP copies are captured later than their other packets."""
 
+import json
 from pathlib import Path
 
 import pytest
 from labelled_capture import CALLEE, CALLER, RELAY, SERVER, Dialog, LabelledCapture, format_sdp
-from test_split_cases import EXPECTED_FAILURE, split_manifests
+from test_split_cases import EXPECTED_FAILURE, LabelledInput, merge_expected_calls, split_manifests
 
 CALL_SECONDS = 5
 
@@ -100,6 +101,30 @@ def test_calls_whose_relay_sessions_precede_all_their_copies_are_shed(tmp_path: 
     manifests = split_manifests(tmp_path / "input", tmp_path / "calls")
     assert [(manifest["packet_count"], "shed" in {gap["reason"] for gap in manifest["gaps"]})
             for manifest in manifests] == [(0, True)] * 2
+
+
+@pytest.mark.parametrize("media_host", [SERVER, RELAY])
+@pytest.mark.parametrize(("delay", "clock_offset", "stall_end"),
+                         [(0.001, 0, 14), (0.001, -2, 14), (0.001, 2, 14), (0.5, 0, 14), (0.001, 0, 23.5)])
+def test_shedding_ends_after_a_stall(delay: float, clock_offset: int, stall_end: float, media_host: str,
+                                     tmp_path: Path) -> None:
+    capture, call_count = LabelledCapture(), 8
+    hep = {"hep_delay": delay, "hep_clock_offset": clock_offset, "hep_stall": (0, stall_end)}
+    for index in range(call_count):
+        call, names = f"call-{index}", ("constant-id", "constant-tag", capture.make_token())
+        incoming = Dialog(capture, call, CALLER, SERVER, *names, **hep)
+        outgoing = (Dialog(capture, call, SERVER, CALLEE, *names, **hep) if media_host == RELAY else
+                    Dialog(capture, call, SERVER, CALLEE, invite_headers="X-CID: constant-id\r\n"))
+        send_call(incoming, outgoing, 12 * index, media_host)
+    capture.write_case(tmp_path, allow_gaps=True)
+    labelled_input = LabelledInput(tmp_path)
+    dumps = [set(labelled_input.label_dump(manifest, tmp_path / "calls").frame_ids)
+             for manifest in split_manifests(labelled_input.path, tmp_path / "calls")]
+    calls = [merge_expected_calls([entry])
+             for entry in json.loads((tmp_path / "expected.json").read_text())["calls"]]
+    assert all(sum(bool(call.packets & dump) for call in calls) <= 1 for dump in dumps)
+    assert {call.name for call in calls if call.packets in dumps} >= {
+        f"call-{index}" for index in range(2, call_count)}
 
 
 @pytest.mark.parametrize("media_host", [SERVER, RELAY])

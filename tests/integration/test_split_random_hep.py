@@ -108,7 +108,11 @@ def send_call(capture: LabelledCapture, scenario: Scenario, plan: CallPlan) -> N
 
 
 def list_violations(seed: int, directory: Path) -> list[str]:
-    capture, scenario = LabelledCapture(), make_scenario(seed)
+    return list_scenario_violations(make_scenario(seed), directory)
+
+
+def list_scenario_violations(scenario: Scenario, directory: Path) -> list[str]:
+    capture = LabelledCapture()
     for plan in scenario.calls:
         send_call(capture, scenario, plan)
     if scenario.is_busy:
@@ -155,3 +159,15 @@ def test_calls_with_one_call_id_on_a_tls_proxy_have_dumps(tmp_path: Path) -> Non
 def test_wrong_clock_gives_no_foreign_packet(seed: int, tmp_path: Path) -> None:
     """See journal/bugs/hidden-hep-delay.md."""
     assert not list_violations(seed, tmp_path), make_scenario(seed)
+
+
+@EXPECTED_FAILURE
+def test_series_of_calls_with_one_call_id_has_no_foreign_packet(tmp_path: Path) -> None:
+    """See journal/bugs/late-hep-reused-call-id.md."""
+    calls = [CallPlan(name, start, start + 1, start + 5, is_answered=True, has_audio=True, caller_port=4000,
+                      local_port=6000, is_plain=False, is_behind_nat=False, audio_overrun=-0.01)
+             for name, start in zip("abcd", (0, 7, 14, 21))]
+    scenario = Scenario("tls_proxy", delay=17, clock_offset=0, stall=(0, 0), has_constant_ids=True,
+                        is_busy=False, calls=calls)
+    violations = list_scenario_violations(scenario, tmp_path)
+    assert not [violation for violation in violations if violation.startswith("one dump")]
