@@ -7,4 +7,6 @@
 - **Fix.** A call with a stream of its own gains nothing from the end of another. Both calls get the same 1 s of reaction time. An offer yields like a match by host.
 - **Tests.** `test_sender_that_stops_with_another_call_stays_out_of_it`, `test_unanswered_offer_does_not_take_the_early_media_of_another_call`. None of the
   tester's 800 mixes fails now.
+- **Failed attempt.** Comparing with every call that held the port when the run started withheld a sender that continued into its next call, in the
+  simulation's plan 710946. Only calls that released it in the last second count.
 - **Cost.** In 240 other mixes on shared and reused ports, the packets in gaps rose from 31,186 to 33,220.

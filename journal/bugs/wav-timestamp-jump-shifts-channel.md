@@ -5,4 +5,6 @@
 - **Cause.** One early packet, or a series of small jumps, counted as a burst.
 - **Fix.** A burst must have delivered 0.1 s more audio than the time in which it arrived.
 - **Test.** `WavJumpTest`.
+- **Open.** Another tester, a model, showed that a jump within about 1 s of a delay spike still counts as part of that burst, in 2 of 2 live calls.
+  `WavWriterTest.KnownIssueTimestampJumpAfterADelaySpikeMovesEarlierAudio` expects that failure.
 - **Cost.** A stream that starts late and catches up at under 9/8 of its rate is positioned by its arrival.

@@ -93,9 +93,9 @@ Exclusivity revise_exclusivity(const RangeContext& context, const BindingMatches
   for (const BindingMatch& other : all_matches) {
     const MediaBinding& binding = *other.binding;
     const bool starts_with_other = starts_with_binding(context, binding);
-    // A run without an owner can be the other call's even if that has since released the port.
+    // A run without an owner can be the other call's even if that has just released the port.
     const bool holds_port = starts_with_other && facts.lineage != Lineage::kExcluded
-                                ? binding.range.end > context.run_start
+                                ? binding.range.end > std::max(context.run_start, context.start - kSecond)
                                 : binding.range.end > context.start && !other.is_superseded;
     if (!holds_port || other.has_same_call(matches.front()) || !other.has_local_address() ||
         !can_have_remote_host(other) || binding.range.start >= context.run_start + kTimeTolerance)

@@ -79,7 +79,7 @@ void end_attempt(TrackerState& state, Leg& leg, Attempt& attempt) {
 }
 
 // Ends the dialog of the answered `attempt`, whose B2BUA has not forwarded the BYE of its other side.
-void time_out_side(Leg& leg, Attempt& attempt) {
+void time_out_side(const TrackerState& state, Leg& leg, Attempt& attempt) {
   attempt.deadline = 0;
   const auto dialog = std::ranges::find(leg.dialogs, attempt.answer_tag_hash, &Dialog::tag_hash);
   if (dialog == leg.dialogs.end() || std::exchange(dialog->is_terminated, true)) return;
@@ -87,6 +87,9 @@ void time_out_side(Leg& leg, Attempt& attempt) {
   std::erase_if(leg.negotiations,
                 [&](const Negotiation& negotiation) { return negotiation.tag_hash == dialog->tag_hash; });
   leg.end_reason = EndReason::kBye;
+  for (Attempt& fork : leg.attempts) {
+    if (fork.is_pending() && fork.deadline == 0) fork.deadline = state.now + kTransactionTimeout;
+  }
 }
 
 // Applies one message to its leg.
@@ -367,7 +370,11 @@ class DialogUpdate {
     if (!sides || sides->second->is_side_terminated || !sides->second->has_ack) return false;
     if (!std::exchange(sides->first->is_side_terminated, true)) {
       state_.mark_changed(leg_);
-      if (!leg_.has_pending_attempt()) sides->second->deadline = state_.now + kSideTimeout;
+      const auto is_next_attempt = [&](const Attempt& attempt) {
+        return attempt.is_pending() && attempt.start > leg_.answered_at;
+      };
+      if (std::ranges::none_of(leg_.attempts, is_next_attempt))
+        sides->second->deadline = state_.now + kSideTimeout;
     }
     std::erase_if(leg_.negotiations, [&, origin = get_origin(*sides->first)](const Negotiation& negotiation) {
       return negotiation.origin == origin && negotiation.tag_hash == event_.tag_hash;
@@ -434,6 +441,8 @@ class DialogUpdate {
     }
     if (sides && sides->first->is_side_terminated) return;
     if (sides && message_.is_request() && message_.method != kAck) sides->first->deadline = 0;
+    if (sides && sides->second->is_side_terminated && (message_.status == 408 || message_.status == 481))
+      sides->first->deadline = state_.now + kSideTimeout;
     if (dialog ? dialog->is_terminated : !is_early) return;
     if (dialog && message_.is_request() && message_.method != kPrack &&
         std::exchange(leg_.acknowledgement, Acknowledgement::kReceived) == Acknowledgement::kTimedOut)
@@ -543,7 +552,7 @@ void expire_attempts(TrackerState& state, Leg& leg) {
       retain_offer(leg, attempt);
       end_attempt(state, leg, attempt);
     } else {
-      time_out_side(leg, attempt);
+      time_out_side(state, leg, attempt);
     }
     update_end(state, leg);
   }

@@ -65,6 +65,29 @@ def test_bye_that_is_not_forwarded_ends_the_call(tmp_path, is_from_callee):
     assert get_end(capture, tmp_path) == ("bye", 5)
 
 
+@pytest.mark.parametrize("cause",
+                         ["rejected_info", "rejected_invite", "late_rejected_invite", "unresponsive_fork"])
+def test_bye_that_is_not_forwarded_ends_the_call_despite_other_messages(tmp_path, cause):
+    capture = LabelledCapture()
+    incoming = make_dialog(capture, CALLER, SERVER)
+    outgoing = make_dialog(capture, SERVER, CALLEE, to_tag=incoming.to_tag)
+    incoming.send_invite(0, (CALLER, 4000))
+    outgoing.send_invite(0.01, (CALLER, 4000))
+    outgoing.send_answer(0.3, (CALLEE, 6000))
+    incoming.send_answer(0.31, (CALLEE, 6000))
+    outgoing.send_bye(5, is_from_callee=True)
+    if cause == "unresponsive_fork":
+        make_dialog(capture, SERVER, OTHER_CALLEE).send_message(0.02, "INVITE", media=(CALLER, 4000))
+    else:
+        time = 15 if cause == "late_rejected_invite" else 5.5
+        method, media = ("INFO", None) if cause == "rejected_info" else ("INVITE", (CALLER, 4000))
+        incoming.send_message(time, method, media=media, number=2)
+        incoming.send_message(time + 0.01, method, 481, number=2)
+
+    # The caller's side lasts until the 481.
+    assert get_end(capture, tmp_path) == ("bye", 15 if cause == "late_rejected_invite" else 5)
+
+
 def test_rejected_cancel_without_a_final_response_ends_the_call(tmp_path):
     capture = LabelledCapture()
     dialog = make_dialog(capture, SERVER, CALLEE)
