@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/range_algebra.h"
+#include "index/write_permission.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -192,6 +193,14 @@ void PublishQueue::confirm_delivery(const Delivery& delivery, const std::string&
     std::erase_if(queue.pending, is_durable);
     while (!queue.durable.empty() && is_on_all_replicas(*queue.durable.front(), layout))
       queue.durable.pop_front();
+  }
+}
+
+void PublishQueue::replace_refused_records(const Delivery& delivery, std::string_view writer) {
+  for (const std::shared_ptr<Batch>& batch : delivery.batches) {
+    const size_t previous_size = batch->bytes.size();
+    batch->bytes = replace_foreign_records(batch->bytes, writer);
+    if (!batch->durable_at) backlog_size_ = backlog_size_ - previous_size + batch->bytes.size();
   }
 }
 

@@ -45,6 +45,9 @@ class PublishQueue {
   Delivery select_batches(std::string_view node, ShardMask shards, ShardMask current_shards) const;
   void confirm_delivery(const Delivery& delivery, const std::string& node, ShardMask current_shards,
                         const ShardLayout& layout, Timestamp now);
+  // Applies replace_foreign_records to the batches of a delivery that a replica refused. A replica that has
+  // the original batch still counts as its holder.
+  void replace_refused_records(const Delivery& delivery, std::string_view writer);
 
   uint64_t get_acknowledged_sequence() const;
   size_t get_backlog_size() const { return backlog_size_; }

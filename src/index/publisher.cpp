@@ -1,5 +1,7 @@
 #include "index/publisher.h"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
 
 #include "index/publish_queue.h"
@@ -55,6 +57,14 @@ struct PublisherState {
   bool is_stopped = false;
 };
 
+// A store node may write every record of a log, so a replica refuses it only until it learns of that role.
+// A decommissioned node may write nothing.
+bool is_limited_to_own_records(const NodeContext& context) {
+  const std::shared_ptr<const ClusterView> view = context.membership.get_view();
+  const pb::NodeInfo* node = view->find_node(context.name);
+  return node && !node->is_store() && !node->is_decommissioned();
+}
+
 // Returns true if there is more to send at once. Updates `cursor` from the response.
 Task<bool> send_batches(PublisherState& state, const std::string& node, Cursor& cursor) {
   const std::shared_ptr<const ShardLayout> layout = state.layouts.get_layout();
@@ -69,6 +79,10 @@ Task<bool> send_batches(PublisherState& state, const std::string& node, Cursor& 
   const auto response = co_await state.context.peers.call_bundled_rpc(state.context.name, node, kPublishRows,
                                                                       request, kIndexRpcTimeout);
   cursor.failure_count = response.ok() ? 0 : cursor.failure_count + 1;
+  if (absl::IsPermissionDenied(response.status()) && is_limited_to_own_records(state.context)) {
+    spdlog::error("{} refused records, which become gaps: {}", node, get_message(response.status()));
+    state.queue.replace_refused_records(delivery, state.context.name);
+  }
   if (!response.ok()) co_return false;
 
   state.layouts.update_layout(response->state().shard_map());

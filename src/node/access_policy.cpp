@@ -6,6 +6,7 @@
 #include "cluster/synchronized_clock.h"
 #include "index/row.h"
 #include "index/rpc_methods.h"
+#include "index/write_permission.h"
 #include "sniffer/rpc_methods.h"
 #include "store/segment_catalog.h"
 #include "store/store_rpc.h"
@@ -73,13 +74,10 @@ bool may_write_row(const RowView& row, std::string_view sender, RoleMask roles) 
     return is_store &&
            (is_segment_key(row.key) || row.key.starts_with(make_catalog_key(kDeletedBlocksKeyPrefix)) ||
             row.key.starts_with(make_catalog_key(kKeepMarkerKeyPrefix)));
-  const auto may_describe = [&](std::string_view node) { return is_store || node == sender; };
   return std::ranges::all_of(split_values(row.values), [&](std::string_view value) {
     if (get_table(row.key) == Table::kCoverage)
-      return may_describe(parse_message<pb::Coverage>(value).node());
-    const RecordHeader header = read_record_header(value);
-    return may_describe(header.node) && header.fact != pb::Record::kSeal &&
-           header.fact != pb::Record::kKeep && header.fact != pb::Record::kDeletion;
+      return is_store || parse_message<pb::Coverage>(value).node() == sender;
+    return may_write_record(read_record_header(value), sender, is_store);
   });
 }
 

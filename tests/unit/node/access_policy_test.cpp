@@ -1,3 +1,4 @@
+#include "index/publisher.h"
 #include "index/row.h"
 #include "index/rpc_methods.h"
 #include "records/conversions.h"
@@ -31,6 +32,14 @@ class AccessPolicyTest : public NodeFixture {
     pb::Row row = make_row(make_coverage_key(0, node), "");
     append_value(*row.mutable_values(), coverage.SerializeAsString());
     return row;
+  }
+
+  static pb::Record make_fact(const std::string& node, pb::Record::FactCase fact, const LegId& leg = {},
+                              Timestamp time = 1) {
+    pb::Record record = make_record(leg, node, time);
+    pb::Record::GetReflection()->MutableMessage(&record,
+                                                pb::Record::GetDescriptor()->FindFieldByNumber(fact));
+    return record;
   }
 
   bool may_write(const std::string& sender, pb::Row row) {
@@ -68,6 +77,43 @@ TEST_F(AccessPolicyTest, NodePublishesOnlyWhatItsNameAndRolesAllow) {
   foreign_fragments.body.set_sender("relay");
   EXPECT_TRUE(absl::IsPermissionDenied(send_request("gateway", kWriteFragments, foreign_fragments)));
   EXPECT_TRUE(absl::IsPermissionDenied(send_request("gateway", kReadFragments)));
+}
+
+TEST_F(AccessPolicyTest, SnifferNamesAnotherNodeOnlyInGapsEventsAndShedRecords) {
+  start_cluster();
+  for (const auto fact : {pb::Record::kGap, pb::Record::kEvent, pb::Record::kShed})
+    EXPECT_TRUE(may_write("gateway", make_record_row(make_fact("relay", fact)))) << fact;
+  for (const auto fact : {pb::Record::kLegState, pb::Record::kLink, pb::Record::kFragment,
+                          pb::Record::kStream, pb::Record::kExpectation, pb::Record::kReceipt,
+                          pb::Record::kWithheld, pb::Record::kSeal, pb::Record::kKeep, pb::Record::kDeletion})
+    EXPECT_FALSE(may_write("gateway", make_record_row(make_fact("relay", fact)))) << fact;
+}
+
+TEST_F(AccessPolicyTest, RefusedRecordBecomesAGapAndBlocksNoOtherRecord) {
+  start_cluster();
+  const std::map<std::string, std::pair<std::string, pb::Record::FactCase>> refused_facts = {
+      {"foreign", {"relay", pb::Record::kStream}}, {"privileged", {"gateway", pb::Record::kDeletion}}};
+  for (const char* call_id : {"foreign", "privileged", "unaffected"}) send_call(call_id);
+  cluster->run_for(kMinute);
+  const std::unique_ptr<Publisher> publisher = make_publisher(get_node("gateway").get_context());
+  const auto publish_fact = [&](const std::string& call_id, const std::string& node,
+                                pb::Record::FactCase fact) {
+    const pb::ManifestLeg leg = find_calls(call_id).at(0).legs(0);
+    return publisher->publish_record(make_fact(node, fact, from_proto(leg.id()), leg.state().start()));
+  };
+  for (const auto& [call_id, fact] : refused_facts) publish_fact(call_id, fact.first, fact.second);
+  const uint64_t last_sequence = publish_fact("unaffected", "gateway", pb::Record::kReceipt);
+  cluster->run_for(10 * kSecond);
+
+  EXPECT_EQ(publisher->get_acknowledged_sequence(), last_sequence);
+  EXPECT_EQ(publisher->get_backlog_size(), 0u);
+  expect_complete_call("unaffected");
+  for (const auto& [call_id, fact] : refused_facts) {
+    const pb::Manifest call = find_calls(call_id).at(0);
+    EXPECT_EQ(call.packet_count(), 5u);
+    ASSERT_EQ(call.gaps_size(), 1) << call_id;
+    EXPECT_THAT(call.gaps(0).message(), ::testing::HasSubstr("the index refused a record"));
+  }
 }
 
 TEST_F(AccessPolicyTest, HubDoesNotForwardWhatTheSenderMayNotSend) {
