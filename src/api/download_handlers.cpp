@@ -217,8 +217,7 @@ ApiResult get_messages(const ApiRequest& request, pb::Manifest manifest) {
   RETURN_IF_ERROR(merger.finish_merge());
   nlohmann::ordered_json body = ladder.finish_ladder();
   if (request.token.scope() < pb::Token::MEDIA) {
-    for (auto& message : body["messages"])
-      message["text"] = mask_media_keys(message["text"].get<std::string>());
+    for (auto& message : body["messages"]) message["text"] = mask_secrets(message["text"].get<std::string>());
   }
   escape_invalid_strings(body);
   return add_revision_headers(make_json_response(body), download->get_manifest());

@@ -47,8 +47,9 @@ std::string make_section_comment(const pb::Manifest& manifest, const DumpOptions
   if (options.peer)
     comment += fmt::format("Partial: only packets from or to {}.\n", format_ip_prefix(*options.peer));
   if (options.omits_payload)
-    comment += "Partial: media payloads are omitted, and keys and DTMF digits are replaced by X.\n";
-  if (options.masks_keys) comment += "Media keys in SDP and DTMF digits are replaced by X.\n";
+    comment +=
+        "Partial: media payloads are omitted, and credentials, keys and DTMF digits are replaced by X.\n";
+  if (options.masks_keys) comment += "Credentials, media keys and DTMF digits are replaced by X.\n";
   if (options.deduplicate) comment += "Deduplicated: one observation per network hop.\n";
   return comment;
 }

@@ -17,7 +17,7 @@ struct DumpOptions {
   bool deduplicate = false;
   bool signaling_only = false;
   bool masks_keys = false;
-  bool omits_payload = false;    // Also masks keys and DTMF digits in signaling.
+  bool omits_payload = false;    // Also masks credentials, keys and DTMF digits in signaling.
   std::optional<IpPrefix> peer;  // Keeps only its packets, and names no node or leg.
   bool is_provisional = false;
   bool is_withheld = false;  // The manifest's fragments are withheld packets, and the file states that.

@@ -8,7 +8,7 @@
 
 namespace callcap {
 
-// Applies mask_media_keys to the signaling tracks of a call, also where a message is divided among IP
+// Applies mask_secrets to the signaling tracks of a call, also where a message is divided among IP
 // fragments, TCP segments or SCTP chunks, or is inside a masked WebSocket frame. Bytes whose position in a
 // message is unknown are masked entirely. So are the checksums of a changed packet.
 class KeyMasker : private MessageSink {

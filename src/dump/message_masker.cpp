@@ -1,5 +1,6 @@
 #include "dump/message_masker.h"
 
+#include "dump/credential_finder.h"
 #include "protocol/hep.h"
 #include "protocol/mgcp.h"
 #include "protocol/relay_control.h"
@@ -50,7 +51,7 @@ class MessageMasker {
 
   // The end of a body, such as "Signal= 5", can look like rtpproxy's protocol, so that needs `is_datagram`.
   void mask_message(std::string_view message, bool is_datagram) {
-    mask_key_attributes(message);
+    mask_keys_and_credentials(message);
     if (parse_sip_message(message)) return mask_sip_messages(message);
     const std::optional<ControlDatagram> control = split_control_cookie(message);
     if (control && (control->body.starts_with('d') || control->body.starts_with('{')))
@@ -66,12 +67,13 @@ class MessageMasker {
   void mask_hep_payload(const HepPacket& hep, std::string_view payload) {
     if (!hep.is_report && !payload.starts_with('{')) return mask_message(payload, /*is_datagram=*/false);
     if (contains_any(payload, {"dtmf", "digit", "signal=", "kpml"})) mask_text(payload);
-    mask_key_attributes(payload);
+    mask_keys_and_credentials(payload);
   }
 
   void mask_hep_packet(HepPacket hep) {
     mask_hep_payload(hep, hep.payload);
     if (hep.reveals_media) mask_text(hep.payload);
+    mask_text(hep.authentication_key);
     mask_text(hep.unparsed_bytes);
     if (hep.compressed_payload.empty()) return;
     std::string buffer;
@@ -116,7 +118,8 @@ class MessageMasker {
   }
 
   // These can be in any header, body or value.
-  void mask_key_attributes(std::string_view message) {
+  void mask_keys_and_credentials(std::string_view message) {
+    for (const std::string_view credential : find_credentials(message)) mask_text(credential);
     visit_markers(message, {"inline:", "inline%3a", "inline\\u003a"},
                   [&](std::string_view value) { return mask_until(value, " |;\">"); });
     visit_markers(
@@ -250,7 +253,7 @@ class MessageMasker {
 
 }  // namespace
 
-std::string mask_media_keys(std::string_view message) {
+std::string mask_secrets(std::string_view message) {
   MessageMasker masker(message);
   if (const std::optional<HepPacket> hep = parse_hep_packet(message)) {
     masker.mask_hep_packet(*hep);

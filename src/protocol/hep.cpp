@@ -20,6 +20,7 @@ enum ChunkType : uint16_t {
   kSeconds = 9,
   kMicroseconds = 10,
   kProtocolType = 11,
+  kAuthenticationKey = 14,
   kPayload = 15,
   kCompressedPayload = 16,
   kCorrelationId = 17,
@@ -44,6 +45,8 @@ void store_chunk(uint16_t type, ByteView value, HepPacket& packet) {
     const Duration fraction = packet.time % kSecond;
     const Duration count = load_be32(value.data());
     packet.time = type == kSeconds ? count * kSecond + fraction : packet.time - fraction + count % kSecond;
+  } else if (type == kAuthenticationKey) {
+    packet.authentication_key = as_text(value);
   } else if (type == kPayload) {
     packet.payload = as_text(value);
   } else if (type == kCompressedPayload) {

@@ -17,7 +17,8 @@ struct HepPacket {
   std::string_view correlation_id;  // Points into the input, as does `payload`.
   std::string_view payload;
   std::string_view compressed_payload;
-  bool reveals_media = false;       // `payload` is RTP or a media encryption key.
+  std::string_view authentication_key;  // The collector's password.
+  bool reveals_media = false;           // `payload` is RTP or a media encryption key.
   bool is_report = false;           // `payload` is a log or a quality report, whatever its text looks like.
   bool is_from_stream = false;      // `payload` may be a segment that starts or ends inside a message.
   bool is_truncated = false;        // The input ends inside `payload`.

@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   const auto first_size = input.ConsumeIntegral<uint8_t>();
   const std::string message = input.ConsumeRemainingBytesAsString();
-  CALLCAP_CHECK(mask_media_keys(message).size() == message.size());
+  CALLCAP_CHECK(mask_secrets(message).size() == message.size());
 
   const test_packets::Flow flow;
   std::vector<std::string> packets = flow.build_udp_fragments(message, first_size * 8 + 64);

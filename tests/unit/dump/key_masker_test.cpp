@@ -13,9 +13,10 @@ namespace {
 using namespace test_packets;
 using testing::HasSubstr;
 
-// In a template, '@' stands for one character of the secret.
+// In a template, '@' stands for one character of the secret, and '`' for '@'.
 std::string insert_secret(std::string text, char character) {
   std::ranges::replace(text, '@', character);
+  std::ranges::replace(text, '`', '@');
   return text;
 }
 
@@ -59,6 +60,9 @@ std::string write_masked_dump(const std::vector<std::string>& packets, Duration 
 }
 
 const std::string kKeyLine = "a=crypto:1 AES_CM_128_HMAC_SHA1_80 inline:" + std::string(40, '@');
+const std::string kDigestHeader =
+    "Proxy-Authorization: Digest username=\"alice\", realm=\"example.com\", nonce=\"f84f1cec\",\r\n"
+    " uri=\"sip:bob`example.com\", response=\"@@@@@@@@@@@@@@@@\", qop=auth, nc=00000001, algorithm=MD5";
 
 TEST(KeyMaskerTest, MessageDoesNotDependOnItsSecret) {
   const std::string messages[] = {
@@ -97,11 +101,35 @@ TEST(KeyMaskerTest, MessageDoesNotDependOnItsSecret) {
       "RQNT 2 aaln/1 MGCP 1.0\r\nS: D/@\r\n",
       "CRCX 2 aaln/1 MGCP 1.0\r\nL: p:20, k:base64:@@@@\r\n",
       encode_hep({}, R"({"notify":"onDTMF","event":@})", "a"),
+      make_sip(kDigestHeader, ""),
+      make_sip("AUTHORIZATION :digest username=\"DOMAIN\\robert\",RESPONSE\r\n\t= @@@@", ""),
+      make_sip("Authorization:\n Digest\n response=\"@@\n @@\"", "", "\n"),
+      make_sip("Authorization: Digest username=\"a, response=\"@@@@\"", ""),
+      make_sip("Authorization: Digest nc=1;response=@@@@", ""),
+      make_sip("Authorization: Digest username=\"a\", auts=\"@@@@\"", ""),
+      make_sip("Authorization: Basic @@@@==", ""),
+      make_sip("Authorization: Bearer @@.@@.@@", ""),
+      make_sip("Authorization: NTLM qop=\"auth\", gssapi-data=\"@@@@\"", ""),
+      make_sip("Authorization: @@@@", ""),
+      make_sip("Authentication-Info: nextnonce=\"a\", rspauth=\"@@@@\"", ""),
+      make_sip("WWW-Authenticate: Digest nonce=\"a\", ck=\"@@@@\", ik=\"@@@@\"", ""),
+      make_sip("Security-Verify: digest;d-alg=md5;d-ver=\"@@@@\"", ""),
+      make_sip("X-Carrier-Token: @@ @@\r\nX-Api-Key: @@\r\nX-Account-Password: @@", ""),
+      make_sip("From: <sip:alice:@@`example.com>\r\nContact: SIPS:alice:a;@@`example.com", ""),
+      make_sip("Authorization: Digest uri=\"sip:alice:@@`example.com\"", ""),
+      make_sip("Call-Info: <https://alice:@@`example.com/a.png?access_token=@@>", ""),
+      make_sip("Contact: <sip:example.com;pn-provider=apns;pn-prid=@@@@>", ""),
+      make_sip("Refer-To: <sip:example.com?Proxy-Authorization=Digest%20response%3D%22@@@@%22>", ""),
+      make_sip("Content-Type: message/sipfrag", make_sip(kDigestHeader, "")),
+      make_sdp("a=ice-pwd:@@+@@/@@"),
+      "INVITE sip:alice:@@`example.com SIP/2.0\r\nCall-ID: a\r\n\r\n",
+      encode_hep({}, R"({"log":"sent\r\nAuthorization: Digest realm=\"a\", response=\"@@@@\"\r\n"})", "a"),
+      encode_hep({}, "@@@@", "a", /*payload_chunk_type=*/14),
   };
   for (const std::string& message : messages) {
     const std::string first = insert_secret(message, '1'), second = insert_secret(message, '2');
-    EXPECT_EQ(mask_media_keys(first), mask_media_keys(second));
-    EXPECT_EQ(mask_media_keys(first).substr(0, 8), message.substr(0, 8));
+    EXPECT_EQ(mask_secrets(first), mask_secrets(second));
+    EXPECT_EQ(mask_secrets(first).substr(0, 8), message.substr(0, 8));
     EXPECT_TRUE(write_masked_dump({Flow().build_udp(first)}) == write_masked_dump({Flow().build_udp(second)}))
         << message;
   }
@@ -112,13 +140,19 @@ TEST(KeyMaskerTest, KeepsMessagesWithoutSecrets) {
        {make_sdp("a=sendrecv"), make_sip("Content-Type: message/sipfrag", "SIP/2.0 200 OK\r\n"),
         make_sip("Accept: application/dtmf-relay", ""), std::string("1 d6:result2:oke"),
         std::string("RQNT 2 aaln/1 MGCP 1.0\r\nS: L/rg\r\n"), encode_hep({}, R"({"ssrc":1})", "a"),
-        encode_compressed_hep(make_sdp("a=sendrecv"))})
-    EXPECT_EQ(mask_media_keys(message), message);
+        encode_compressed_hep(make_sdp("a=sendrecv")),
+        make_sip(
+            "Via: SIP/2.0/UDP auth.example.com:5060\r\nRoute: <sip:auth:5060;from=a@b>, <sip:[::1]:5060>",
+            ""),
+        make_sip("Proxy-Authenticate: Digest realm=\"a\", nonce=\"b\", qop=\"auth,auth-int\", stale=true",
+                 "")})
+    EXPECT_EQ(mask_secrets(message), message);
 }
 
 TEST(KeyMaskerTest, CompressedHepStaysReadableWithoutItsSecret) {
-  for (const std::string& message : {make_sdp(kKeyLine), make_sip("Content-Type: application/dtmf", "@")}) {
-    const std::string masked = mask_media_keys(encode_compressed_hep(insert_secret(message, '1')));
+  for (const std::string& message :
+       {make_sdp(kKeyLine), make_sip("Content-Type: application/dtmf", "@"), make_sip(kDigestHeader, "")}) {
+    const std::string masked = mask_secrets(encode_compressed_hep(insert_secret(message, '1')));
     HepPacket hep = parse_hep_packet(masked).value();
     std::string buffer;
     ASSERT_TRUE(decompress_hep_payload(hep, buffer));
@@ -147,7 +181,8 @@ std::vector<std::vector<std::string>> divide_message(const std::string& message,
 }
 
 TEST(KeyMaskerTest, DumpDoesNotDependOnADividedSecret) {
-  for (const std::string& message : {make_sdp(kKeyLine), make_sip("Content-Type: application/dtmf", "@")}) {
+  for (const std::string& message :
+       {make_sdp(kKeyLine), make_sip("Content-Type: application/dtmf", "@"), make_sip(kDigestHeader, "")}) {
     for (size_t size = message.find('@') - 12; size < message.size(); ++size) {
       const auto first = divide_message(insert_secret(message, '1'), size);
       const auto second = divide_message(insert_secret(message, '2'), size);
@@ -163,7 +198,7 @@ TEST(KeyMaskerTest, DumpDoesNotDependOnADividedSecret) {
 TEST(KeyMaskerTest, DividedMessageKeepsItsOtherBytes) {
   const std::string message = insert_secret(make_sdp(kKeyLine + "\r\na=rtcp-mux\r\na=ptime:20"), '1');
   const size_t size = message.find("inline");
-  const std::string masked = mask_media_keys(message);
+  const std::string masked = mask_secrets(message);
   const auto variants = divide_message(message, size), expected_variants = divide_message(masked, size);
   for (const size_t index : {0, 2, 5, 6}) {
     for (const std::string& packet : expected_variants[index])
