@@ -125,8 +125,7 @@ void NodeArguments::add_capture_options() {
                   "Ring for all other traffic; a power of two");
   add_duration_option(command_, "--batch-interval", options_.sniffer.batch_interval, kMillisecond, kSecond,
                       "Interval at which the capture log is synced and mirrored");
-  add_linking_options(command_, options_.sniffer.extra_parent_headers,
-                      options_.sniffer.extra_call_id_suffixes);
+  add_linking_options(command_, options_.sniffer.linking);
 }
 
 void NodeArguments::add_budget_options() {

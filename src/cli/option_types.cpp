@@ -74,12 +74,11 @@ CLI::Validator make_pattern_validator(const char* pattern, const char* expected_
   return {validate, ""};
 }
 
-void add_linking_options(CLI::App& command, std::vector<std::string>& parent_headers,
-                         std::vector<std::string>& call_id_suffixes) {
-  add_list_option(command, "--parent-header", parent_headers, "NAME",
+void add_linking_options(CLI::App& command, LinkOptions& options) {
+  add_list_option(command, "--parent-header", options.parent_headers, "NAME",
                   "Additional SIP header that holds the parent leg's Call-ID")
       ->check(make_pattern_validator(R"([-\w.!%*+`'~]+)", "a header name such as X-Original-Call-ID"));
-  add_list_option(command, "--call-id-suffix", call_id_suffixes, "SUFFIX",
+  add_list_option(command, "--call-id-suffix", options.call_id_suffixes, "SUFFIX",
                   "Additional suffix that a B2BUA appends to the parent leg's Call-ID")
       ->check(make_pattern_validator("[!-~]+", "a suffix such as -out"));
 }

@@ -2,6 +2,7 @@
 
 #include "base/time.h"
 #include "cli/command_line.h"
+#include "signaling/link_options.h"
 
 // Options whose errors name the rejected value and the accepted form.
 namespace callcap {
@@ -19,7 +20,6 @@ CLI::Option* add_list_option(CLI::App& command, const char* name, std::vector<st
 CLI::Validator make_pattern_validator(const char* pattern, const char* expected_form);
 
 // Adds --parent-header and --call-id-suffix.
-void add_linking_options(CLI::App& command, std::vector<std::string>& parent_headers,
-                         std::vector<std::string>& call_id_suffixes);
+void add_linking_options(CLI::App& command, LinkOptions& options);
 
 }  // namespace callcap

@@ -76,7 +76,7 @@ void add_split_command(CommandLine& command_line) {
   command.add_option("--call-id", options->call_id, "Write only the call that has a leg with this Call-ID")
       ->transform(parse_pasted_call_id)
       ->check([](const std::string& value) { return value.empty() ? "must not be empty" : ""; });
-  add_linking_options(command, options->extra_parent_headers, options->extra_call_id_suffixes);
+  add_linking_options(command, options->linking);
   // The input may follow these options.
   for (const char* name : {"--parent-header", "--call-id-suffix"})
     command.get_option(name)->allow_extra_args(false);

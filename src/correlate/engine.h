@@ -14,6 +14,7 @@
 #include "fragment/fragment.h"
 #include "proto/peer.pb.h"
 #include "proto/records.pb.h"
+#include "signaling/link_options.h"
 #include "slicing/emitted_fragment.h"
 
 namespace callcap {
@@ -24,8 +25,7 @@ struct EngineOptions {
   Timestamp state_start = 0;  // Another incarnation may have captured the earlier packets.
   uint64_t hash_key = 0;
   std::vector<CaptureInterface> interfaces;
-  std::vector<std::string> extra_parent_headers;
-  std::vector<std::string> extra_call_id_suffixes;
+  LinkOptions linking;
   std::vector<IpPrefix> hep_senders;  // See TrackerOptions.
   // Bound on buffered packet bytes. Beyond it, unattributed packets are discarded first, with gaps.
   size_t memory_limit = size_t{2} << 30;
@@ -84,7 +84,7 @@ class Engine {
 
   // Replaces the addresses that nodes have registered. The change is logged.
   void set_topology(const std::shared_ptr<const Topology>& topology);
-  // Replaces extra_parent_headers, extra_call_id_suffixes, hep_senders and memory_limit. The change is
+  // Replaces linking, hep_senders and memory_limit. The change is
   // logged.
   void update_options(const EngineOptions& options);
   // Returns the index of `interface`, and appends it to the interface list if it is new.

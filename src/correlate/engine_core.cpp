@@ -33,8 +33,7 @@ std::unique_ptr<Tracker> make_tracker(const EngineState& state) {
   const EngineOptions& options = state.options;
   return std::make_unique<Tracker>(TrackerOptions{.node = options.node,
                                                   .hash_key = options.hash_key,
-                                                  .extra_parent_headers = options.extra_parent_headers,
-                                                  .extra_call_id_suffixes = options.extra_call_id_suffixes,
+                                                  .linking = options.linking,
                                                   .state_start = options.state_start,
                                                   .hep_senders = options.hep_senders},
                                    state.topology);
@@ -59,8 +58,7 @@ EngineCore::EngineCore(EngineOptions options, const Topology& topology)
       cutter_(make_fragment_options(state_.options), owners_, ledger_, pool_) {}
 
 void EngineCore::update_options(const EngineOptions& options) {
-  state_.options.extra_parent_headers = options.extra_parent_headers;
-  state_.options.extra_call_id_suffixes = options.extra_call_id_suffixes;
+  state_.options.linking = options.linking;
   state_.options.hep_senders = options.hep_senders;
   state_.options.memory_limit = options.memory_limit;
   const Bytes tracker_state = tracker_->save_state();

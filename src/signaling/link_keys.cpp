@@ -68,7 +68,7 @@ class KeyExtractor {
     add_carried_value(kCallId, call_id);
     keys_.own_keys.push_back(state_.make_key(kCallId, compute_md5_text(call_id)));
     for (const std::string_view suffix : {"-b2b_", "_b2b-", "_pbx-", "_leg"}) add_suffix(call_id, suffix);
-    for (const std::string& suffix : state_.options.extra_call_id_suffixes) add_suffix(call_id, suffix);
+    for (const std::string& suffix : state_.options.linking.call_id_suffixes) add_suffix(call_id, suffix);
   }
 
   // The number of the attempt may follow the suffix.
@@ -104,7 +104,7 @@ class KeyExtractor {
 
   bool is_parent_header(const SipHeader& header) const {
     return header.has_name("x-cid") || header.has_name("x-call-id") || header.has_name("parent-call-id") ||
-           std::ranges::any_of(state_.options.extra_parent_headers, [&](const std::string& name) {
+           std::ranges::any_of(state_.options.linking.parent_headers, [&](const std::string& name) {
              return text::equals_ignoring_case(header.name, name);
            });
   }

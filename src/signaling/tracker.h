@@ -10,6 +10,7 @@
 #include "protocol/hep.h"
 #include "protocol/overflow.h"
 #include "protocol/turn.h"
+#include "signaling/link_options.h"
 #include "signaling/tracker_output.h"
 
 namespace callcap {
@@ -17,8 +18,7 @@ namespace callcap {
 struct TrackerOptions {
   std::string node;
   uint64_t hash_key = 0;
-  std::vector<std::string> extra_parent_headers;
-  std::vector<std::string> extra_call_id_suffixes;
+  LinkOptions linking;
   Timestamp state_start = 0;  // The tracker knows nothing about earlier packets.
   size_t max_leg_count = 500'000;
   std::vector<IpPrefix> hep_senders;  // The hosts outside the cluster whose HEP is read.

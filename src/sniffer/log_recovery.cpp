@@ -255,8 +255,7 @@ Status check_continuity(const NodeContext& context, const RecoveredLog& log, con
 EngineOptions make_engine_options(const NodeContext& context, const SnifferOptions& options) {
   return {.node = context.name,
           .hash_key = context.hash_key,
-          .extra_parent_headers = options.extra_parent_headers,
-          .extra_call_id_suffixes = options.extra_call_id_suffixes,
+          .linking = options.linking,
           .hep_senders = options.hep_senders,
           .memory_limit = MemoryLimits(options.memory_budget).engine};
 }

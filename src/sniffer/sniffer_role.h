@@ -6,6 +6,7 @@
 #include "base/ip_prefix.h"
 #include "base/packet_source.h"
 #include "cluster/node_context.h"
+#include "signaling/link_options.h"
 #include "sniffer/publisher_factory.h"
 #include "store/store_client.h"
 
@@ -24,8 +25,7 @@ struct SnifferOptions {
   std::optional<double> max_observation_rate;
   // The group commit interval of the capture log, which bounds the loss when the machine is destroyed.
   Duration batch_interval = 100 * kMillisecond;
-  std::vector<std::string> extra_parent_headers;
-  std::vector<std::string> extra_call_id_suffixes;
+  LinkOptions linking;
   std::vector<IpPrefix> hep_senders;
   // Returns the CPU time that the process has used. Required if cpu_budget is set.
   std::function<Duration()> get_process_cpu_time;

@@ -36,8 +36,7 @@ class Splitter {
   void add_node(const std::string& name, NodeReader reader, Duration clock_offset) {
     const EngineOptions engine_options{.node = name,
                                        .hash_key = kSplitHashKey,
-                                       .extra_parent_headers = options_.extra_parent_headers,
-                                       .extra_call_id_suffixes = options_.extra_call_id_suffixes,
+                                       .linking = options_.linking,
                                        .hep_senders = {{.bit_count = 0}},
                                        .store_fragment = std::bind_front(&Splitter::spill_fragment, this),
                                        .stores_withheld_packets = false,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "signaling/link_options.h"
 
 namespace callcap {
 
@@ -28,8 +29,7 @@ struct SplitOptions {
   std::filesystem::path input;  // See read_input_layout.
   std::filesystem::path output_directory;
   std::string call_id;  // If not empty, only calls with this Call-ID or manifest id are written.
-  std::vector<std::string> extra_parent_headers;
-  std::vector<std::string> extra_call_id_suffixes;
+  LinkOptions linking;
   std::function<void(const SplitReport&)> report_progress;  // Optional. Called often.
 };
 
