@@ -3,8 +3,6 @@ import {createHtml} from './dom.js';
 import {getToken} from './token.js';
 
 const RESPONSE_TIMEOUT_SECONDS = 12;
-// Release 0.3.0 ignores these query parameters, and sends no Callcap-Api-Revision.
-const REVISION_2_PARAMETER = /^(number|peer|min_.*|max_.*|worst|no_payload|provisional)$/;
 
 export class ApiError extends Error {
   /**
@@ -15,21 +13,6 @@ export class ApiError extends Error {
     super(body.message ?? `the server answered with HTTP status ${status}`);
     this.status = status;
     this.body = body;
-  }
-}
-
-/**
- * Throws if the node that sent `headers` has ignored a query parameter of `path`.
- * @param {string} path
- * @param {Headers} headers
- */
-function checkApiRevision(path, headers) {
-  if (headers.has('Callcap-Api-Revision')) return;
-  for (const [name, value] of new URLSearchParams(path.split('?')[1])) {
-    if (REVISION_2_PARAMETER.test(name) && value !== '' && value !== 'false') {
-      throw new Error(`The node that answered runs release 0.3.0, which does not support ${name}. ` +
-        'Try again, or open the page of an upgraded node.');
-    }
   }
 }
 
@@ -73,7 +56,6 @@ export async function requestResource(path, signal = getPageSignal(), token = ge
   const json = isJson ? JSON.parse(await body.text()) : {};
   signal.throwIfAborted();
   if (status !== 200) throw new ApiError(status, json);
-  checkApiRevision(path, headers);
   return {headers, body, json};
 }
 

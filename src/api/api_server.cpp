@@ -132,7 +132,6 @@ HttpResponse create_response(ApiBackend& backend, const HttpRequest& request) {
 HttpResponse handle_request(ApiBackend& backend, const HttpRequest& request) {
   HttpResponse response = create_response(backend, request);
   ++backend.counters.request_count;
-  response.headers["Callcap-Api-Revision"] = "2";
   if (response.status == 401) response.headers["WWW-Authenticate"] = "Bearer";
   return response;
 }

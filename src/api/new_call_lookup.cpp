@@ -25,9 +25,7 @@ Task<bool> is_pending_on_any_sniffer(NodeContext& context, uint64_t call_id_hash
   TaskGroup<bool> requests(context.loop);
   const std::shared_ptr<const ClusterView> view = context.membership.get_view();
   for (const pb::NodeInfo& node : view->get_nodes()) {
-    // Release 0.3.0 answers Unavailable to an unknown method, and would be suspected for it.
-    if (node.is_sniffer() && !node.is_decommissioned() && node.storage_format_version() != 0 &&
-        !context.peers.is_suspected(node.name()))
+    if (node.is_sniffer() && !node.is_decommissioned() && !context.peers.is_suspected(node.name()))
       requests.add_task(has_pending_call(context.peers, node.name(), request));
   }
   const Timestamp deadline = context.loop.get_monotonic_time() + kResponseTimeout;

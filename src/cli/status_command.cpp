@@ -10,14 +10,13 @@ namespace {
 
 std::string describe_health(const Json& status) {
   if (!status.at("is_healthy")) return "needs attention";
-  const size_t count = status.value("warnings", Json::array()).size();
+  const size_t count = status.at("warnings").size();
   return count == 0 ? "healthy" : fmt::format("healthy but with {} warning{}", count, count == 1 ? "" : "s");
 }
 
-// `text` is a problem or warning, after its node's name if it has one. Nodes of release 0.3.0 report no
-// kinds.
+// `text` is a problem or warning, after its node's name if it has one.
 std::string format_alert(const Json& status, const std::string& text) {
-  for (const Json& alert : status.value("alerts", Json::array())) {
+  for (const Json& alert : status.at("alerts")) {
     const std::string prefix = alert.at("node").is_null() ? "" : alert.at("node").get<std::string>() + ": ";
     if (text == prefix + alert.at("message").get<std::string>())
       return fmt::format("  {} [{}]\n", make_printable(text), get_text(alert, "kind"));
@@ -52,9 +51,7 @@ void print_summary(const Json& status) {
              days_that_fit.is_null()
                  ? "no forecast before calls are stored"
                  : fmt::format("{:.1f} days fit at the current rate", days_that_fit.get<double>()));
-  // Release 0.3.0 has no such field.
-  if (storage.value("payload_retention_days", storage.at("retention_days")) == storage.at("retention_days"))
-    return;
+  if (storage.at("payload_retention_days") == storage.at("retention_days")) return;
   fmt::print(
       "            RTP headers {:.3g} days, payloads {:.3g} days; the forecast scales these in proportion\n",
       storage.at("rtp_header_retention_days").get<double>(),
@@ -87,12 +84,11 @@ void print_node_table(const Json& nodes) {
   fmt::print("\n{}", table.render_text());
 }
 
-// Nodes of release 0.3.0 report no sites.
 void print_nodes_by_site(const Json& status) {
   std::map<std::string, Json> nodes_by_site;
   for (const Json& node : status.at("nodes")) nodes_by_site[node.value("site", "")].push_back(node);
   for (const auto& [name, nodes] : nodes_by_site) {
-    for (const Json& site : status.value("sites", Json::array())) {
+    for (const Json& site : status.at("sites")) {
       if (nodes_by_site.size() > 1 && site.at("name") == name) print_site_heading(site);
     }
     print_node_table(nodes);

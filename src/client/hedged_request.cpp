@@ -1,6 +1,5 @@
 #include "client/hedged_request.h"
 
-#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -27,18 +26,6 @@ struct BodyPrefix {
   }
   bool operator==(const BodyPrefix&) const = default;
 };
-
-// True if release 0.3.0 lacks the resource of `target`, or would ignore one of its parameters.
-bool requires_api_revision(const std::string& target) {
-  const std::pair<std::string, std::string> path_and_query = absl::StrSplit(target, '?');
-  const std::vector<std::string> path = absl::StrSplit(path_and_query.first, '/', absl::SkipEmpty());
-  if (path.size() == 4 && (path[3] == "dtmf" || path[3] == "withheld.pcapng")) return true;
-  return std::ranges::any_of(std::array{"&number=", "&peer=", "&min_", "&max_", "&worst=true",
-                                        "&no_payload=true", "&provisional=true", "&disk_lost=true"},
-                             [query = '&' + path_and_query.second](const char* text) {
-                               return query.find(text) != std::string::npos;
-                             });
-}
 
 // The concurrent attempts of one request.
 class AttemptGroup {
@@ -79,12 +66,6 @@ class AttemptGroup {
   }
 
  private:
-  // The other statuses do not depend on what the node has ignored.
-  bool is_from_outdated_node(const ApiResponse& response) const {
-    return (response.status == 200 || response.status == 404 || response.status == 409) &&
-           !response.headers.contains("callcap-api-revision") && requires_api_revision(request_.target);
-  }
-
   // Returns false if the request is already answered.
   bool register_connection(const std::shared_ptr<ApiConnection>& connection) {
     const std::lock_guard lock(mutex_);
@@ -105,7 +86,7 @@ class AttemptGroup {
   // `prefix` is the part of the attempt's body before `bytes`. Returns false to end the attempt.
   bool receive_bytes(ApiResponse& response, BodyPrefix& prefix, std::string_view bytes) {
     const std::lock_guard lock(mutex_);
-    if (result_ || is_from_outdated_node(response)) return false;
+    if (result_) return false;
     if (response.status != 200 || !request_.sink) {
       response.body += bytes;
     } else {
@@ -131,9 +112,6 @@ class AttemptGroup {
                       const BodyPrefix& body, Status status) {
     const std::lock_guard lock(mutex_);
     if (status.ok() && response.status == 200 && body != delivered_) status = absl::AbortedError("");
-    if (is_from_outdated_node(response))
-      status = absl::UnimplementedError(
-          "release 0.3.0 lacks this command or one of its options: upgrade that node");
     if (!status.ok()) {
       failures_.push_back(fmt::format("{}: {}", response.url,
                                       absl::IsAborted(status)

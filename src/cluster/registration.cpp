@@ -74,15 +74,12 @@ pb::NodeInfo make_decommissioned(pb::NodeInfo node, Timestamp now) {
     *node.mutable_sniffer_range() = to_proto(TimeRange{range->start, std::min(range->end, now)});
   node.set_is_decommissioned(true);
   node = merge_registration(node, node, now);
-  // A node of release 0.3.0 keeps writing version 0, which must not count as outdated.
+  // Only the node itself counts versions.
   node.set_version(version);
   return node;
 }
 
 bool is_outdated(const pb::NodeInfo& node, const pb::NodeInfo& known) {
-  // Release 0.3.0 writes no counters, also on a machine that has run a later release.
-  if (node.version() == 0 && is_same_machine(node, known))
-    return known.is_decommissioned() && !node.is_decommissioned();
   const auto get_rank = [](const pb::NodeInfo& info) {
     return std::tuple(info.is_decommissioned(), info.machine_generation(), info.version());
   };

@@ -32,8 +32,7 @@ const pb::NodeInfo* RequestBundler::find_hub(const std::string& home_node) {
     view_ = std::move(view);
     hubs_.clear();
     for (const pb::NodeInfo& node : view_->get_nodes()) {
-      if (node.is_index() && node.serves_bundles() && !node.is_decommissioned())
-        hubs_[node.site()].push_back(&node);
+      if (node.is_index() && !node.is_decommissioned()) hubs_[node.site()].push_back(&node);
     }
   }
   if (hubs_.empty() || view_->get_nodes().size() < min_node_count_) return nullptr;
@@ -48,7 +47,7 @@ Task<std::optional<std::string>> RequestBundler::send_request(const std::string&
   const pb::NodeInfo* hub = find_hub(home_node);
   if (!hub || body.size() > kMaxBodySize) co_return std::nullopt;
   const pb::NodeInfo* destination = view_->find_node(node);
-  if (!destination || !destination->serves_bundles() || peers_.is_suspected(node)) co_return std::nullopt;
+  if (!destination || peers_.is_suspected(node)) co_return std::nullopt;
   pb::RequestBundle::Request request;
   if (destination != hub) request.set_destination(node);
   request.set_method(method);

@@ -17,8 +17,8 @@ Status check_shared_settings(const pb::NodeInfo& node, const ClusterView& view);
 // data. Returns `fallback` if none of them has registered its retention.
 pb::Retention get_cluster_retention(const ClusterView& view, const pb::Retention& fallback);
 
-// Returns false if a store or index node has a longer --retention than `retention`, or runs release 0.3.0,
-// which does not register it.
+// Returns false if a store or index node has a longer --retention than `retention`, or has not
+// registered one since release 0.3.0 wrote its entry.
 bool is_longest_retention(Duration retention, const ClusterView& view);
 
 // Raises an alert if the retention options of `node` are not those of the cluster.

@@ -192,7 +192,6 @@ Task<Status> PeerRepair::copy_window(std::span<const std::string> keys) {
 Task<Status> PeerRepair::copy_rows(std::span<const std::string> keys) {
   pb::ReadRowsRequest request;
   request.set_epoch(epoch_);
-  request.set_reads_all_records(true);
   request.mutable_selection()->mutable_keys()->Assign(keys.begin(), keys.end());
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await context_.peers.call_rpc(cursor_.peer(), kCopyRows, {request, {SharedBytes()}},

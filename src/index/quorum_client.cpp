@@ -196,7 +196,6 @@ Task<RowSet> QuorumClient::read_keys(std::vector<std::string> keys, ShardMask co
   keys.insert(keys.end(), loss_keys.begin(), loss_keys.end());
   RowSet result = merge_answers(co_await query_replicas(kReadRows, shards, [&](ShardMask node_shards) {
     pb::ReadRowsRequest request;
-    request.set_reads_all_records(true);
     for (const std::string& key : keys) {
       if (get_row_shards(key) & node_shards) request.mutable_selection()->add_keys(key);
     }
@@ -209,7 +208,6 @@ Task<RowSet> QuorumClient::read_keys(std::vector<std::string> keys, ShardMask co
 
 Task<RowSet> QuorumClient::read_range(KeyRange range, ShardMask shards, size_t row_limit) {
   pb::ReadRowsRequest request;
-  request.set_reads_all_records(true);
   request.mutable_selection()->set_range_start(range.start);
   request.mutable_selection()->set_range_end(range.end);
   request.mutable_selection()->set_row_limit(row_limit);

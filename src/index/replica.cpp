@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/shared_settings.h"
-#include "index/previous_release.h"
 #include "index/row_losses.h"
 #include "index/rpc_methods.h"
 #include "index/search_terms.h"
@@ -176,13 +175,8 @@ Task<StatusOr<pb::ListDigestsResponse>> Replica::answer_listing(pb::ListDigestsR
 void Replica::register_query_handlers() {
   Network& network = context_.network;
   register_rpc(network, kReadRows, [this](pb::ReadRowsRequest request) {
-    return answer_query(
-        request.epoch(), WorkerPool::kQuery,
-        [this, request, view = context_.membership.get_view()]() -> StatusOr<pb::ReadRowsResponse> {
-          ASSIGN_OR_RETURN(pb::ReadRowsResponse response, rows_.read_rows(request.selection()));
-          if (!request.reads_all_records()) RETURN_IF_ERROR(check_previous_release_can_read(response, *view));
-          return response;
-        });
+    return answer_query(request.epoch(), WorkerPool::kQuery,
+                        [this, request] { return rows_.read_rows(request.selection()); });
   });
   register_rpc(network, kSearchCalls,
                [this](pb::SearchRequest request) { return answer_search(std::move(request)); });

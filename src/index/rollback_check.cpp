@@ -26,7 +26,7 @@ bool may_hide_rollback(size_t shard, std::span<const ReplicaDisk> disks) {
 std::vector<std::string> RollbackCheck::list_missing_witnesses() const {
   std::vector<std::string> witnesses;
   for (const auto view = context_.membership.get_view(); const pb::NodeInfo& node : view->get_nodes()) {
-    if (!node.is_decommissioned() && node.stores_write_marks() && !answered_witnesses_.contains(node.name()))
+    if (!node.is_decommissioned() && !answered_witnesses_.contains(node.name()))
       witnesses.push_back(node.name());
   }
   return witnesses;

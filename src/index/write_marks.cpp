@@ -144,7 +144,6 @@ bool requires_witnesses(const ClusterView& view) {
   int max_domain_size = 0;
   for (const pb::NodeInfo& node : view.get_nodes()) {
     if (node.is_decommissioned()) continue;
-    if (!node.stores_write_marks()) return false;
     max_domain_size = std::max(max_domain_size, ++domain_sizes[node.failure_domain()]);
     ++node_count;
   }

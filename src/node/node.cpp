@@ -218,8 +218,6 @@ class Node {
     node.set_is_sniffer(options_.is_sniffer);
     node.set_is_store(options_.is_store);
     node.set_is_index(options_.is_index);
-    node.set_serves_bundles(true);
-    node.set_stores_write_marks(true);
     node.set_capture_log_version(kCaptureLogVersion);
     node.set_storage_format_version(kStorageFormatVersion);
     node.set_cluster_id(cluster_id_);

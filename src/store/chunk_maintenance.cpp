@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/shared_settings.h"
 #include "store/chunk_copies.h"
 #include "store/entry_rebuilder.h"
-#include "store/expiry_limit.h"
 #include "store/keep_markers.h"
 #include "store/retention_tiers.h"
 #include "store/schedule.h"
@@ -67,6 +67,17 @@ Task<> scrub_chunks(NodeContext& context, ChunkStore& chunks) {
     }
     co_await sleep_for(context.loop, get_segment_duration(context.retention));
   }
+}
+
+// Returns the latest retention start of the chunks that may be removed. `newest_start` is that of the newest
+// chunk that is past this node's retention.
+Task<Timestamp> find_expiry_limit(NodeContext& context, Catalog& catalog, const ChunkStore& chunks,
+                                  Timestamp newest_start) {
+  if (!is_longest_retention(context.retention, *context.membership.get_view())) co_return 0;
+  // The index refuses the request of a decommissioned node, and a full disk may be the cause of its outage.
+  if (context.is_decommissioned() || chunks.is_nearly_full()) co_return newest_start;
+  // Up to this horizon, no index replica can show a call again after a raised retention.
+  co_return std::min(newest_start, (co_await catalog.read_retention_horizon()).value_or(0));
 }
 
 Task<> remove_expired_chunks(NodeContext& context, Catalog& catalog, ChunkStore& chunks) {

@@ -23,16 +23,10 @@ constexpr uint32_t make_rank(size_t peer_count, size_t weight) {
 constexpr uint32_t assume_rank(bool may_encode) { return make_rank(1, may_encode ? 4 : 1); }
 
 bool can_share_encoder(const ClusterView& view, const std::string& local_node, const std::string& node) {
-  return node != local_node && supports_packed_fragments(view, node) &&
-         view.get_site(node) == view.get_site(local_node);
+  return node != local_node && view.find_node(node) && view.get_site(node) == view.get_site(local_node);
 }
 
 }  // namespace
-
-bool supports_packed_fragments(const ClusterView& view, std::string_view node) {
-  const pb::NodeInfo* info = view.find_node(node);
-  return info && info->capture_log_version() != 0;
-}
 
 uint32_t EncoderPlanner::Plan::get_rank(const Call& call) const {
   if (call.rtp_track_count == 0) return 0;

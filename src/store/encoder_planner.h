@@ -12,9 +12,6 @@
 
 namespace callcap {
 
-// False for the nodes of release 0.3.0.
-bool supports_packed_fragments(const ClusterView& view, std::string_view node);
-
 // Makes the nodes that exchange a call's RTP choose the same encoder for a slice: the one with the highest
 // rank. A disagreement costs only traffic and disk space. See docs/storage.md. Used on the event loop only.
 class EncoderPlanner {

@@ -65,7 +65,6 @@ Task<StatusOr<pb::BlockLocation>> FragmentSender::write_fragment(uint64_t placem
       placement.lacks_rtp ? placement_key % count_signaling_encoders() : placement_key;
   const std::optional<std::string> node = is_planned ? placement.encoder : choose_node(ranking_key, {});
   if (!node) co_return absl::UnavailableError("the cluster has no store node");
-  if (!supports_packed_fragments(*context_.membership.get_view(), *node)) placement.peer_track_keys.clear();
   const BatchEntry entry = add_to_batch(
       {*node, slice}, {placement_key, fragment, std::move(placement.peer_track_keys), std::move(keys)},
       is_backlog ? kLateSendWindow : get_send_window(slice));

@@ -72,9 +72,6 @@ const StorePool& get_repair_pool(const ClusterView& view, const pb::Segment& seg
   return sites.size() == 1 ? pools.get_site_pool(*sites.begin()) : pools.get_cluster_pool();
 }
 
-// Release 0.3.0 ignores Segment.copies, and deletes such a chunk as an orphan.
-bool keeps_copies(const pb::NodeInfo& node) { return node.storage_format_version() >= 2; }
-
 bool is_chunk_present(const std::optional<pb::ChunkState>& report) { return report && report->exists(); }
 
 // True if `blocks` leave no space in `segment` for another block.
@@ -391,9 +388,7 @@ Task<Status> SegmentAuditor::find_unlisted_chunks(std::vector<AuditedSegment>& s
   }
   if (chunks.empty()) co_return absl::OkStatus();
   std::vector<std::string> nodes = list_auditors(*view_);
-  std::erase_if(nodes, [this](const std::string& node) {
-    return unreachable_since_.contains(node) || !keeps_copies(*view_->find_node(node));
-  });
+  std::erase_if(nodes, [this](const std::string& node) { return unreachable_since_.contains(node); });
   std::vector<Task<StatusOr<pb::CheckChunksResponse>>> calls;
   for (const std::string& node : nodes)
     calls.push_back(context_.peers.call_rpc(node, kCheckChunks, request, kCheckTimeout));
@@ -496,11 +491,6 @@ Task<size_t> SegmentAuditor::repair_segments(std::deque<AuditedSegment*>& queue,
     const RebuildMode mode =
         is_size_in_doubt(audited) ? RebuildMode::kKeepHolderAsCopy : RebuildMode::kReplaceHolder;
     for (size_t index = 0; index < audited.reports.size(); ++index) {
-      const std::string holder = audited.entry.segment.holders(index);
-      // Its chunk may have further stripes, and it would delete them once it is replaced.
-      if (mode == RebuildMode::kKeepHolderAsCopy && !audited.reports[index] && is_active_holder(holder) &&
-          !keeps_copies(*view_->find_node(holder)))
-        continue;
       rebuilt_count +=
           co_await rebuild_on_any_node(audited.entry, index, choose_repair_nodes(audited, index), mode);
     }
@@ -530,7 +520,6 @@ Task<bool> SegmentAuditor::copy_critical_chunks(AuditedSegment& audited) {
       continue;
     const std::string_view domain = view_->find_node(segment.holders(index))->failure_domain();
     std::vector<const pb::NodeInfo*> candidates = get_repair_pool(*view_, segment).get_nodes();
-    std::erase_if(candidates, [](const pb::NodeInfo* node) { return !keeps_copies(*node); });
     std::vector<std::string> nodes = choose_nodes(StorePool(std::move(candidates)), {{domain, 1}}, 0);
     has_added_copy |=
         co_await rebuild_on_any_node(audited.entry, index, std::move(nodes), RebuildMode::kAddCopy);

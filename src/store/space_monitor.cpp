@@ -33,11 +33,9 @@ bool SpaceMonitor::is_full() {
 Task<> SpaceMonitor::poll_nodes() {
   while (true) {
     const std::shared_ptr<const ClusterView> view = context_.membership.get_view();
-    std::vector<const pb::NodeInfo*> nodes = view->get_store_pool(context_.name).get_nodes();
+    const std::vector<const pb::NodeInfo*> nodes = view->get_store_pool(context_.name).get_nodes();
     const bool has_full_node =
         std::ranges::any_of(nodes, [](const pb::NodeInfo* node) { return is_nearly_full(*node); });
-    // Release 0.3.0 answers Unavailable to an unknown method, and would be suspected for it.
-    std::erase_if(nodes, [](const pb::NodeInfo* node) { return node->storage_format_version() == 0; });
     co_await sleep_for(context_.loop,
                        std::max<Duration>(kMinPollInterval, nodes.size() * kPollIntervalPerNode));
     const bool is_view_current = context_.membership.is_view_current();

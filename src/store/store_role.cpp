@@ -4,7 +4,6 @@
 
 #include "store/chunk_maintenance.h"
 #include "store/chunk_rebuilder.h"
-#include "store/expiry_limit.h"
 #include "store/placement.h"
 #include "store/segment_auditor.h"
 #include "store/slice_collector.h"
@@ -144,7 +143,6 @@ class StoreRole final : public Role {
     add_problem("store_failed", chunks_.check_write_progress());
     add_problem("store_failed", chunks_.check_disk_errors());
     add_problem("store_failed", writer_.get_recent_error());
-    add_problem("expiry_delayed", check_unconfirmed_expiry(context_, chunks_));
     if (context_.membership.is_view_current() && is_pool_full(pool)) {
       raise_alert(
           status, "disk_full",

@@ -430,23 +430,6 @@ def test_archive_without_some_calls_says_so_in_its_name(cluster, browser, tmp_pa
     WebDriverWait(browser, 30).until(lambda _: (tmp_path / "calls-1-of-2.tar").exists())
 
 
-def test_answer_of_a_node_that_ignores_an_option_is_discarded(cluster, browser, tmp_path):
-    open_sealed_call(cluster, browser, "srtp")
-    replace_fetch(browser, "v1/", """(response) => {
-      const copy = new Response(response.body, response);
-      copy.headers.delete('Callcap-Api-Revision');
-      return copy;
-    }""")
-    browser.wait_for_element("nav a", "Search").click()
-    browser.wait_for_element("[name=no_payload]").click()
-    browser.wait_for_element("button", "Download as one archive").click()
-    browser.wait_for_element("[role=alert]", "does not support no_payload")
-    assert list(tmp_path.glob("*.tar")) == []
-    browser.wait_for_element("[name=number]").send_keys("020 7946 0000\n")
-    browser.wait_for_element("[role=alert]", "does not support number")
-    assert browser.select_elements(".calls tbody tr") == []
-
-
 def test_empty_page_with_a_next_page_is_not_the_end(cluster, browser):
     open_sealed_call(cluster, browser, "srtp")
     replace_fetch(browser, "v1/calls?", "() => Response.json({calls: [], next_page_token: 'next'})")

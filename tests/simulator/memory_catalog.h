@@ -8,7 +8,8 @@ namespace callcap {
 // A catalog that all simulated nodes can share, for tests without the index role.
 class MemoryCatalog : public Catalog {
  public:
-  explicit MemoryCatalog(const Scheduler& scheduler) : scheduler_(scheduler) {}
+  explicit MemoryCatalog(const Scheduler& scheduler, Duration retention = 30 * kDay)
+      : scheduler_(scheduler), retention_(retention) {}
 
   // All operations fail with `error` unless it is OK.
   void set_error(Status error) { error_ = std::move(error); }
@@ -45,13 +46,14 @@ class MemoryCatalog : public Catalog {
 
   Task<StatusOr<Timestamp>> read_retention_horizon() override {
     CO_RETURN_IF_ERROR(error_);
-    co_return 0;
+    co_return scheduler_.get_time() - retention_;
   }
 
  private:
   bool is_expired(const CatalogEntry& entry) const { return entry.expires_at <= scheduler_.get_time(); }
 
   const Scheduler& scheduler_;
+  Duration retention_;
   std::map<std::string, CatalogEntry> entries_;
   Status error_;
   bool applies_failed_writes_ = false;

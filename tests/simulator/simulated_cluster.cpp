@@ -178,9 +178,7 @@ SimulatedNode& SimulatedCluster::add_node(pb::NodeInfo info, SimulatedNode::Role
   }
   links_.node_names[IpAddress::from_ipv4(address)] = info.name();
   info.set_registered_at(get_time());
-  info.set_serves_bundles(true);
   info.set_capture_log_version(kCaptureLogVersion);
-  info.set_stores_write_marks(true);
   info.set_storage_format_version(kStorageFormatVersion);
   membership_.register_node(info);
   std::unique_ptr<SimulatedNode>& node = nodes_[info.name()];

@@ -65,28 +65,6 @@ class ClientFailoverTest : public ApiTest {
   std::vector<std::unique_ptr<ApiServer>> mock_nodes;
 };
 
-TEST_F(ClientFailoverTest, SkipsANodeOfThePreviousReleaseThatWouldIgnoreAParameter) {
-  for (const int status : {200, 404, 409}) {
-    const std::string url = start_mock_node({status, "text/plain", "unfiltered"});
-    const ApiClient client = ApiClient::create_client({{url}, "secret", directory + "/ca.pem"}).value();
-    for (const char* target : {"/v1/calls?number=1", "/v1/calls?from=1&worst=true", "/v1/calls?max_mos=3",
-                               "/v1/calls?min_loss=1", "/v1/calls/a/pcapng?no_payload=true",
-                               "/v1/calls/a/pcap?peer=198.18.0.1", "/v1/calls/a?provisional=true",
-                               "/v1/calls/a/dtmf", "/v1/calls/a/withheld.pcapng?deduplicate=true"}) {
-      std::string output;
-      const BodySink sink = [&](ByteView bytes) {
-        output += as_text(bytes);
-        return absl::OkStatus();
-      };
-      EXPECT_THAT(get_message(client.download_body(target, sink).status()), testing::HasSubstr("upgrade"));
-      EXPECT_EQ(output, "") << target;
-      EXPECT_NE(make_client("secret", {url}).download_body(target, sink).value().url, url) << target;
-    }
-    for (const char* target : {"/v1/calls?from=1", "/v1/calls/dtmf", "/v1/calls/a/pcapng?no_payload=false"})
-      EXPECT_EQ(client.send_request("GET", target).value().status, status) << target;
-  }
-}
-
 TEST_F(ClientFailoverTest, ResumesOnlyFromANodeThatRepeatsTheDeliveredBytes) {
   const std::string body = make_random_text(size_t{8} << 20);
   const std::string first_part = body.substr(0, body.size() / 2);

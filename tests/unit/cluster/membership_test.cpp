@@ -69,21 +69,6 @@ TEST(Registration, OrdersTheEntriesOfANode) {
   EXPECT_TRUE(is_outdated(second, make_decommissioned(first, 150)));
 }
 
-TEST(Registration, AcceptsTheEntryOfAMachineThatRunsThePreviousReleaseAgain) {
-  pb::NodeInfo old_release = make_node("store", "198.18.0.1");
-  old_release.set_rpc_endpoint(encode_endpoint({*parse_ip_address("198.18.0.1"), 7100}));
-  pb::NodeInfo upgraded = old_release;
-  upgraded.set_storage_format_version(2);
-  upgraded = merge_registration(old_release, upgraded, 100);
-  EXPECT_FALSE(is_outdated(old_release, upgraded));
-  EXPECT_FALSE(is_outdated(upgraded, old_release));
-  EXPECT_TRUE(is_outdated(old_release, make_decommissioned(upgraded, 200)));
-
-  pb::NodeInfo replacement = upgraded;
-  replacement.set_rpc_endpoint(encode_endpoint({*parse_ip_address("198.18.0.2"), 7100}));
-  EXPECT_TRUE(is_outdated(old_release, merge_registration(upgraded, replacement, 200)));
-}
-
 TEST(Registration, DistinguishesDiskSpaceFromOtherChanges) {
   pb::NodeInfo node = make_node("relay", "198.18.0.1");
   const std::string original = node.SerializeAsString();

@@ -108,19 +108,10 @@ TEST_F(RequestBundlerTest, ReturnsTheErrorOfTheHandler) {
   EXPECT_TRUE(absl::IsInvalidArgument(response.get_value().status()));
 }
 
-TEST_F(RequestBundlerTest, SendsNoBundleWithALargeRequestOrToAnEarlierRelease) {
-  const auto register_earlier_release = [&](const std::string& name) {
-    pb::NodeInfo info = cluster.get_node(name).get_info();
-    info.clear_serves_bundles();
-    cluster.get_membership().register_node(info);
-  };
-  std::vector<Response> responses = {send_echo("1", "2", std::string(size_t{1} << 20, 'x'))};
-  register_earlier_release("2");
-  responses.push_back(send_echo("1", "2"));
-  register_earlier_release("hub");
-  responses.push_back(send_echo("1", "3"));
+TEST_F(RequestBundlerTest, SendsNoBundleWithALargeRequest) {
+  const Response response = send_echo("1", "2", std::string(size_t{1} << 20, 'x'));
   cluster.run_for(50 * kMillisecond);
-  EXPECT_TRUE(std::ranges::all_of(responses, is_answered));
+  EXPECT_TRUE(is_answered(response));
   EXPECT_EQ(take_request_count(kDeliverBundle.name), 0U);
 }
 

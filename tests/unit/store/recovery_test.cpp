@@ -124,30 +124,6 @@ TEST(StoreRecoveryTest, RepairsWhileLastStripeIsInDoubtAndRestoresItWhenHoldersR
   }
 }
 
-TEST(StoreRecoveryTest, HolderOfThePreviousReleaseIsNotReplacedWhileItMayHaveMoreStripes) {
-  StoreCluster cluster(4);
-  cluster.write_slices(1, 1);
-  const pb::Segment segment = cluster.get_segments().at(0);
-  SimulatedNode& outdated = cluster.get_node(segment.holders(0));
-  const SimulatedDisk::Snapshot old_disk = outdated.get_disk().take_snapshot();
-  cluster.write_slices(1, 1);
-  kill_holders(cluster, segment, {1, 2, 3});
-  pb::NodeInfo old_release = cluster.get_node(segment.holders(2)).get_info();
-  old_release.clear_storage_format_version();
-  cluster.get_membership().register_node(old_release);
-  restart_with_disk(outdated, old_disk);
-  cluster.get_node(segment.holders(1)).start_process();
-  for (int count = 0; count < 3; ++count) cluster.add_store();
-  cluster.run_for(kRepairDuration);
-  EXPECT_EQ(cluster.get_segments().at(0).holders(2), segment.holders(2));
-  EXPECT_NE(cluster.get_segments().at(0).holders(3), segment.holders(3));
-
-  start_stopped_nodes(cluster);
-  cluster.run_for(kRepairDuration);
-  EXPECT_TRUE(cluster.are_all_readable());
-  EXPECT_EQ(cluster.sum_metric("store_degraded_segments"), 0);
-}
-
 TEST(StoreRecoveryTest, WriterRestoresTheLostCatalogEntryOfItsSegment) {
   for (const Duration outage_duration : {Duration{0}, 15 * kMinute}) {
     StoreCluster cluster(3);

@@ -61,7 +61,7 @@ class StoreCluster : public SimulatedCluster {
     std::unique_ptr<StoreClient> client;
   };
 
-  MemoryCatalog catalog_{*this};
+  MemoryCatalog catalog_{*this, get_options().retention};
   std::list<Write> writes_;
   size_t store_count_ = 0;
 };

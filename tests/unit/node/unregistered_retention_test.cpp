@@ -5,16 +5,17 @@ namespace callcap::testing {
 namespace {
 
 // Has a sealed call on three upgraded nodes, and a retention of 20 minutes.
-class UpgradeRetentionTest : public NodeFixture {
+class UnregisteredRetentionTest : public NodeFixture {
  protected:
-  UpgradeRetentionTest() {
+  UnregisteredRetentionTest() {
     start_cluster({.retention = 20 * kMinute});
     send_call("call");
     cluster->run_for(kMinute);
     location = find_calls("call").at(0).fragments(0).fragment().location();
   }
 
-  void add_previous_release(const std::string& name, const std::string& roles) {
+  // The registration that release 0.3.0 left in etcd has no retention.
+  void add_node_without_retention(const std::string& name, const std::string& roles) {
     add_node(name, roles);
     pb::NodeInfo info = get_node(name).get_info();
     info.clear_storage_format_version();
@@ -30,45 +31,22 @@ class UpgradeRetentionTest : public NodeFixture {
     return get_node("index3").run_task(get_roles("index3").get_store_client().read_block(location)).ok();
   }
 
-  bool has_expiry_alert() {
-    const StatusOr<pb::NodeStatus> status = get_node("index3").run_task(
-        get_node("index3").get_context().peers.call_rpc("index3", kGetNodeStatus, {}, kSecond));
-    return std::ranges::count(status.value().alerts(), "expiry_delayed", &pb::Alert::kind) > 0;
-  }
-
   size_t count_chunks() { return get_node("index3").get_disk().list_files(kChunkDirectory).value().size(); }
 
   pb::BlockLocation location;
 };
 
-TEST_F(UpgradeRetentionTest, ShorterRetentionOfAllUpgradedNodesRemovesNoChunk) {
-  add_previous_release("store", "store");
+TEST_F(UnregisteredRetentionTest, ShorterRetentionOfAllUpgradedNodesRemovesNoChunk) {
+  add_node_without_retention("store", "store");
   set_upgraded_retention(kMinute);
   cluster->run_for(10 * kMinute);
   EXPECT_TRUE(is_readable());
-  EXPECT_TRUE(has_expiry_alert());
   set_upgraded_retention(20 * kMinute);
   expect_complete_call("call");
-  EXPECT_FALSE(has_expiry_alert());
 }
 
-TEST_F(UpgradeRetentionTest, OneLongerRetentionOfThePreviousReleaseRetainsTheChunks) {
-  for (const char* name : {"store1", "store2"}) add_previous_release(name, "store");
-  get_node("store1").get_context().retention = kMinute;
-  set_upgraded_retention(kMinute);
-  cluster->run_for(10 * kMinute);
-  EXPECT_TRUE(is_readable());
-}
-
-TEST_F(UpgradeRetentionTest, EqualRetentionExpiresChunksDuringTheUpgrade) {
-  add_previous_release("store", "store");
-  cluster->run_for(23 * kMinute);
-  EXPECT_EQ(count_chunks(), 0u);
-  EXPECT_FALSE(has_expiry_alert());
-}
-
-TEST_F(UpgradeRetentionTest, UnreachablePreviousReleaseDelaysTheExpiryUntilItIsDecommissioned) {
-  add_previous_release("store", "store");
+TEST_F(UnregisteredRetentionTest, UnreachableNodeDelaysTheExpiryUntilItIsDecommissioned) {
+  add_node_without_retention("store", "store");
   get_node("store").lose_power();
   set_upgraded_retention(kMinute);
   cluster->run_for(10 * kMinute);

@@ -1,21 +1,13 @@
 #include "index/row.h"
-#include "index/rpc_methods.h"
 #include "unit/index/index_fixture.h"
 
 namespace callcap {
 namespace {
 
-class PreviousReleaseTest : public IndexFixture {
+// The registration that release 0.3.0 left in etcd has no retention.
+class UnregisteredRetentionTest : public IndexFixture {
  protected:
-  // Release 0.3.0 does not set reads_all_records.
-  Status read_as_previous_release(const TestLeg& leg) {
-    pb::ReadRowsRequest request;
-    request.mutable_selection()->add_keys(make_leg_key(leg.get_id()));
-    return run_task(get_node("client").get_context().peers.call_rpc("index1", kReadRows, request, kSecond))
-        .status();
-  }
-
-  void register_as_previous_release(const std::string& name) {
+  void register_without_retention(const std::string& name) {
     pb::NodeInfo info = get_node(name).get_info();
     info.clear_storage_format_version();
     cluster->get_membership().register_node(info);
@@ -28,27 +20,9 @@ class PreviousReleaseTest : public IndexFixture {
   const std::vector<std::string> replicas = {"index1", "index2", "index3"};
 };
 
-TEST_F(PreviousReleaseTest, GetsNoRowWhosePacketsOrGapsItWouldOmit) {
+TEST_F(UnregisteredRetentionTest, NewNodesWithAShorterRetentionExpireNoCall) {
   start_cluster();
-  const TestLeg plain = make_leg("plain");
-  const TestLeg divided = make_leg("divided");
-  for (const TestLeg& leg : {plain, divided}) publish_call(leg);
-  pb::Record record = divided.make_fragment("relay", cluster->get_time(), 3);
-  pb::FragmentRecord& fragment = *record.mutable_fragment();
-  add_packet_index(*fragment.mutable_partial_runs(), fragment.track_keys(0), 300);
-  get_publisher("relay").publish_record(record);
-  cluster->run_for(kMinute);
-  EXPECT_EQ(read_as_previous_release(plain), absl::OkStatus());
-  EXPECT_THAT(get_message(read_as_previous_release(divided)), testing::HasSubstr("ask an upgraded node"));
-  EXPECT_EQ(find_call("divided").state(), pb::Manifest::SEALED);
-
-  register_as_previous_release("index2");
-  EXPECT_EQ(read_as_previous_release(divided), absl::OkStatus());
-}
-
-TEST_F(PreviousReleaseTest, NewNodesWithAShorterRetentionExpireNoCall) {
-  start_cluster();
-  for (const std::string& name : replicas) register_as_previous_release(name);
+  for (const std::string& name : replicas) register_without_retention(name);
   publish_calls("call", 20);
   cluster->run_for(4 * kMinute);
   const std::vector<std::string> new_nodes = {"index4", "index5", "index6"};
@@ -62,9 +36,9 @@ TEST_F(PreviousReleaseTest, NewNodesWithAShorterRetentionExpireNoCall) {
   expect_complete_calls("call", 20);
 }
 
-TEST_F(PreviousReleaseTest, RetentionOfTheLastUpgradedNodeAppliesFromItsRegistration) {
+TEST_F(UnregisteredRetentionTest, RetentionOfTheLastUpgradedNodeAppliesFromItsRegistration) {
   start_cluster(3, {.retention = 2 * kMinute});
-  register_as_previous_release("index3");
+  register_without_retention("index3");
   publish_calls("call", 1);
   cluster->run_for(5 * kMinute);
   pb::NodeInfo upgraded_node = get_node("index3").get_info();
@@ -75,9 +49,9 @@ TEST_F(PreviousReleaseTest, RetentionOfTheLastUpgradedNodeAppliesFromItsRegistra
   expect_complete_calls("call", 1);
 }
 
-TEST_F(PreviousReleaseTest, ExpiredRowsAreHiddenDuringTheUpgradeAndRemovedAfterIt) {
+TEST_F(UnregisteredRetentionTest, ExpiredRowsAreHiddenDuringTheUpgradeAndRemovedAfterIt) {
   start_cluster(3, {.retention = 2 * kMinute});
-  register_as_previous_release("index3");
+  register_without_retention("index3");
   publish_calls("call", 1);
   cluster->run_for(5 * kMinute);
   EXPECT_THAT(find_calls("call0").value(), testing::IsEmpty());
