@@ -2,18 +2,21 @@
 
 PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
-# A test with a live cluster needs about two cores, and mostly waits for calls to be sealed.
-INTEGRATION_JOB_COUNT := $(shell echo $$(( ($(CORE_COUNT) + 2) / 3 )))
+# A test with a live cluster needs up to two cores, and mostly waits for calls to be sealed.
+LIVE_JOB_COUNT := $(shell echo $$(( $(CORE_COUNT) < 32 ? ($(CORE_COUNT) + 1) / 2 : 16 )))
 CTEST := scripts/run-as-root ctest --output-on-failure --parallel $(CORE_COUNT) --test-dir
+PYTEST_INTEGRATION := scripts/run-as-root $(PYTHON) -m pytest tests/integration --dist loadfile --durations 20
 # The other modules' unit tests have one thread. A live cluster runs their code under ThreadSanitizer.
 THREADED_MODULES := api capture client correlate runtime split
+# These modules' unit tests assert deadlines on the real clock.
+REAL_TIME_TESTS := '^(api|capture|runtime)[.]'
+RUN_IN_PARALLEL := --no-print-directory --jobs --keep-going --output-sync=target
 
 # $(call build_targets,PRESET,DIRECTORY,TARGETS)
-build_targets = cmake --preset $(1) --log-level WARNING >/dev/null && cmake --build $(2) --target $(3)
+build_targets = cmake --preset $(1) --log-level WARNING >/dev/null && $(NICE) cmake --build $(2) --target $(3)
 
-.PHONY: build demo bench package test test-packages test-build lint test-unit test-sanitizers test-simulation \
-	test-fuzz test-integration clean
-.NOTPARALLEL:
+.PHONY: build demo bench package test test-packages test-build build-asan build-tsan build-releases lint test-unit \
+	test-asan test-tsan test-fuzz test-simulation test-files test-real-time test-live clean
 
 build:
 	@scripts/install-packages build
@@ -30,7 +33,10 @@ package: build
 	@scripts/install-packages package
 	cmake --build build --target package
 
-test: lint test-unit test-sanitizers test-fuzz test-simulation test-integration
+# The stages of the first line only compute. Those that assert deadlines have the machine to themselves.
+test:
+	@$(MAKE) $(RUN_IN_PARALLEL) lint test-unit test-asan test-tsan test-fuzz test-simulation test-files build-releases
+	@$(MAKE) --no-print-directory test-real-time test-live
 
 test-packages:
 	@scripts/install-packages build demo package test
@@ -38,28 +44,47 @@ test-packages:
 test-build: test-packages
 	$(call build_targets,release,build,all unit_tests benchmarks callcap-simulate)
 
+# Most stages wait for test-build, so the other builds yield to it.
+build-asan build-tsan build-releases test-fuzz: NICE := nice
+
+build-asan: test-packages
+	$(call build_targets,asan,build-asan,unit_tests)
+
+build-tsan: test-packages
+	$(call build_targets,tsan,build-tsan,$(THREADED_MODULES:=_test) callcap)
+
+build-releases: test-packages
+	$(NICE) scripts/build-releases
+
 lint: test-build
-	scripts/lint
+	nice scripts/lint
 
 test-unit: test-build
-	$(CTEST) build
+	$(CTEST) build --exclude-regex $(REAL_TIME_TESTS)
 
-test-sanitizers: test-packages
-	$(call build_targets,asan,build-asan,unit_tests)
-	$(CTEST) build-asan
-	$(call build_targets,tsan,build-tsan,$(THREADED_MODULES:=_test) callcap)
-	$(CTEST) build-tsan --tests-regex '^($(subst $() ,|,$(THREADED_MODULES)))[.]'
+test-asan: build-asan
+	$(CTEST) build-asan --exclude-regex $(REAL_TIME_TESTS)
+
+test-tsan: build-tsan
+	$(CTEST) build-tsan --tests-regex '^($(subst $() ,|,$(THREADED_MODULES)))[.]' --exclude-regex $(REAL_TIME_TESTS)
 
 test-fuzz: test-packages
 	$(call build_targets,fuzz,build-fuzz,fuzzers)
 	$(PYTHON) -m pytest tests/fuzz --numprocesses $(CORE_COUNT)
 
 test-simulation: test-build
-	$(PYTHON) -m pytest tests/simulation --numprocesses $(CORE_COUNT)
+	nice $(PYTHON) -m pytest tests/simulation --numprocesses $(CORE_COUNT)
 
-test-integration: test-build
-	scripts/build-previous-release
-	scripts/run-as-root $(PYTHON) -m pytest tests/integration --numprocesses $(INTEGRATION_JOB_COUNT) --dist loadfile
+test-files: test-build
+	$(PYTEST_INTEGRATION) --numprocesses $(CORE_COUNT) -m 'not live'
+
+test-real-time: test-build build-asan build-tsan
+	$(CTEST) build --tests-regex $(REAL_TIME_TESTS)
+	$(CTEST) build-asan --tests-regex $(REAL_TIME_TESTS)
+	$(CTEST) build-tsan --tests-regex $(REAL_TIME_TESTS)
+
+test-live: test-build build-tsan build-releases
+	$(PYTEST_INTEGRATION) --numprocesses $(LIVE_JOB_COUNT) -m live
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-previous-release
+	rm -rf build build-asan build-tsan build-fuzz build-releases

@@ -61,7 +61,7 @@ def suppress_library_reports():
 
 @pytest.fixture(scope="module")
 def run(tmp_path_factory):
-    assert BINARY.exists(), f"{BINARY} does not exist: run `make test-sanitizers`"
+    assert BINARY.exists(), f"{BINARY} does not exist: run `make build-tsan`"
     directory = tmp_path_factory.mktemp("thread_sanitizer")
     topology = add_service_nodes(get_topology(SCENARIO))
     with start_cluster(topology, log_directory=directory, binary=BINARY) as cluster:

@@ -3,9 +3,12 @@
 import signal
 import time
 
+import pytest
+
 from tools.harness.cluster import add_service_nodes, start_cluster
 from tools.harness.processes import wait_until
 
+pytestmark = pytest.mark.live
 # A new replica records on disk that it has caught up at its next maintenance step, which runs every 5 s.
 MAINTENANCE_DELAY_SECONDS = 8
 

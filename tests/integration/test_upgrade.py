@@ -1,21 +1,19 @@
-"""A rolling upgrade under load, from the release that scripts/build-previous-release builds."""
+"""A rolling upgrade under load, from the previous release."""
 
 import json
-import os
 import signal
 import time
 from pathlib import Path
 
 import pytest
 from fault_support import MAX_GAP_SHARE
+from releases import PREVIOUS_RELEASE, find_binary
 
 from tools.harness.cluster import add_service_nodes, start_cluster
-from tools.harness.processes import CALLCAP, REPOSITORY_ROOT, wait_until
+from tools.harness.processes import CALLCAP, wait_until
 from tools.harness.traffic import get_topology, play_traffic, run_traffic_command
 
-PREVIOUS_BINARY = Path(
-    os.environ.get("CALLCAP_PREVIOUS_BINARY", REPOSITORY_ROOT / "build-previous-release/build/callcap")
-)
+pytestmark = pytest.mark.live
 SCENARIO = {"seed": 61, "concurrent_calls": 200, "duration_seconds": 125, "mean_talk_seconds": 15}
 EARLY_CALLS_END = 10
 MAX_MIRROR_LAG_SECONDS = 0.25
@@ -54,11 +52,10 @@ def get_upgrade_order(node):
     return "index" not in node.roles, "sniffer" not in node.roles
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} does not exist")
 def test_rolling_upgrade_keeps_stored_dumps_and_captures_calls():
     topology = add_service_nodes(get_topology(SCENARIO), store_count=1)
     with (
-        start_cluster(topology, binary=PREVIOUS_BINARY) as cluster,
+        start_cluster(topology, binary=find_binary(PREVIOUS_RELEASE)) as cluster,
         play_traffic(cluster, SCENARIO) as playback,
     ):
         playback.sleep_until(EARLY_CALLS_END)

@@ -1,35 +1,29 @@
 """An upgrade in which no node publishes the previous capture logs, as on a standalone node."""
 
 import json
-import signal
 import time
 
 import pytest
-from test_upgrade import PREVIOUS_BINARY
+from releases import PREVIOUS_RELEASE, find_binary, upgrade_all_nodes
 
 from tools.harness.cluster import add_service_nodes, start_cluster
-from tools.harness.processes import CALLCAP, wait_until
 from tools.harness.traffic import get_topology, play_traffic
 
+pytestmark = pytest.mark.live
 SCENARIO = {"seed": 62, "concurrent_calls": 40, "duration_seconds": 50, "mean_talk_seconds": 8}
 UPGRADE_SECONDS = 30
 MAX_UNPUBLISHED_SECONDS = 15
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} does not exist")
 def test_unpublished_log_of_the_previous_release_gives_gaps():
+    binary = find_binary(PREVIOUS_RELEASE)
     with (
-        start_cluster(add_service_nodes(get_topology(SCENARIO)), binary=PREVIOUS_BINARY) as cluster,
+        start_cluster(add_service_nodes(get_topology(SCENARIO)), binary=binary) as cluster,
         play_traffic(cluster, SCENARIO) as playback,
     ):
         playback.sleep_until(UPGRADE_SECONDS)
         stop_time = time.time()
-        for name in cluster.nodes:
-            cluster.kill_node(name, signal.SIGTERM)
-        cluster.binary = CALLCAP
-        for name in cluster.nodes:
-            cluster.start_process(name)
-        wait_until(lambda: all(map(cluster.is_ready, cluster.nodes)), "all nodes are ready")
+        upgrade_all_nodes(cluster)
         ready_time = time.time()
 
         def check_calls(outage_start):

@@ -1,0 +1,51 @@
+"""Calls that an earlier release stored have the same packets in this one."""
+
+import hashlib
+import json
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlencode
+
+import pytest
+from releases import RELEASES, find_binary, upgrade_all_nodes
+
+from tools.harness.cluster import add_service_nodes, start_cluster
+from tools.harness.processes import wait_until
+from tools.harness.traffic import get_topology, load_scenario, play_traffic
+
+pytestmark = pytest.mark.live
+
+
+def list_calls(cluster):
+    calls, query = [], ""
+    while True:
+        page = json.loads(cluster.get_resource("index1", "/v1/calls" + query).body)
+        calls += page["calls"]
+        if not page.get("next_page_token"):
+            return calls
+        query = "?" + urlencode({"page_token": page["next_page_token"]})
+
+
+def hash_packets_by_call(cluster):
+    def hash_packets(call_id):
+        response = cluster.get_resource("index2", f"/v1/calls/{call_id}/pcap")
+        assert response.status == 200, response.body
+        return hashlib.sha256(response.body).hexdigest()
+
+    call_ids = [call["id"] for call in list_calls(cluster)]
+    with ThreadPoolExecutor(4) as pool:
+        return dict(zip(call_ids, pool.map(hash_packets, call_ids)))
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_stored_calls_have_the_same_ids_and_packets(release):
+    scenario = load_scenario("all_features") | {"seed": 63, "concurrent_calls": 100, "duration_seconds": 20}
+    with (
+        start_cluster(add_service_nodes(get_topology(scenario)), binary=find_binary(release)) as cluster,
+        play_traffic(cluster, scenario) as playback,
+    ):
+        playback.check_calls()
+        wait_until(lambda: {call["state"] for call in list_calls(cluster)} == {"sealed"}, "all are sealed")
+        previous_hashes = hash_packets_by_call(cluster)
+        assert len(previous_hashes) > 100
+        upgrade_all_nodes(cluster)
+        assert hash_packets_by_call(cluster) == previous_hashes
