@@ -5,8 +5,8 @@
 
 #include <charconv>
 
+#include "base/number_matching.h"
 #include "base/time_units.h"
-#include "index/number_matching.h"
 #include "index/row.h"
 #include "manifest/call.h"
 

@@ -1,4 +1,4 @@
-#include "index/number_matching.h"
+#include "base/number_matching.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "index/number_matching.h"
+#include "base/number_matching.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
