@@ -45,6 +45,8 @@ class TcpBuffer {
   };
 
   StreamFrame read_frame(std::string_view input);
+  // Returns the offset of the first SIP message that starts inside a line of `input` before `end`, or `end`.
+  size_t find_inner_message(std::string_view input, size_t end);
   void scan_run(int64_t start, const Run& run, int64_t flush_position, std::vector<StreamRegion>& regions);
   void keep_bytes(int64_t start, const Run& run, size_t begin_offset, size_t end_offset);
 

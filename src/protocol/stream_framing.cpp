@@ -92,13 +92,47 @@ bool is_sip_fragment(const SipMessage& message) {
   return false;
 }
 
+constexpr std::string_view kSipVersion = "SIP/2.0";
+
+// Returns the upper-case letters at the end of `text`.
+std::string_view get_upper_case_suffix(std::string_view text) {
+  return text.substr(text.find_last_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ") + 1);
+}
+
+// Returns the text of `line` before the Request-URI, if the line ends like a request line.
+std::string_view get_text_before_uri(std::string_view line) {
+  if (!line.ends_with(kSipVersion)) return {};
+  line = text::trim_space(line.substr(0, line.size() - kSipVersion.size()));
+  const size_t space = line.rfind(' ');
+  return space == std::string_view::npos ? std::string_view() : line.substr(0, space);
+}
+
+// Returns the offset of the last status line in `line`, or npos.
+size_t find_status_line(std::string_view line) {
+  const size_t offset = line.rfind("SIP/2.0 ");
+  return offset != std::string_view::npos && starts_with_sip_message(line.substr(offset))
+             ? offset
+             : std::string_view::npos;
+}
+
+// True if the first line of `message` begins with the end of a body that has no final line break.
+bool starts_before_start_line(const SipMessage& message) {
+  if (const size_t offset = find_status_line(message.start_line);
+      offset != std::string_view::npos && offset > 0)
+    return true;
+  const std::string_view prefix = get_text_before_uri(message.start_line);
+  const std::string_view method =
+      message.sequence_method_name.empty() ? get_upper_case_suffix(prefix) : message.sequence_method_name;
+  return !method.empty() && prefix.size() > method.size() && prefix.ends_with(method);
+}
+
 StreamFrame read_sip_message(std::string_view input) {
   const SipMessage message = parse_sip_message(input).value();
   // A segment may start inside the method, as with the "ACK" of "PRACK".
   const bool starts_inside_method = message.sequence_method_name != message.method_name &&
                                     message.sequence_method_name.ends_with(message.method_name);
   StreamFrame frame;
-  if (!starts_inside_method && !is_sip_fragment(message)) {
+  if (!starts_inside_method && !starts_before_start_line(message) && !is_sip_fragment(message)) {
     frame = make_frame(input, message.header_size == 0
                                   ? SIZE_MAX
                                   : message.header_size + message.content_length.value_or(0));
@@ -123,6 +157,25 @@ bool is_compressed_websocket_frame(std::string_view input) {
   const std::optional<WebSocketHeader> header = parse_websocket_header(as_bytes(input));
   return header && header->size + header->payload_size == input.size() &&
          (header->opcode == (kCompressedBit | kText) || header->opcode == (kCompressedBit | kBinary));
+}
+
+std::vector<size_t> list_inner_start_lines(std::string_view line) {
+  constexpr size_t kMaxMethodSize = 9;
+  constexpr std::string_view kHepPayloadChunk{"\0\0\0\x0f", 4};
+  constexpr size_t kHepChunkHeaderSize = 6;
+  line = line.substr(0, line.find_last_not_of('\r') + 1);
+  std::vector<size_t> offsets;
+  const std::string_view prefix = get_text_before_uri(line);
+  for (size_t size = std::min(get_upper_case_suffix(prefix).size(), kMaxMethodSize); size > 0; --size)
+    offsets.push_back(prefix.size() - size);
+  if (const size_t offset = find_status_line(line); offset != std::string_view::npos)
+    offsets.push_back(offset);
+  // The payload of a HEP packet is no message between the hosts of the connection.
+  const auto is_hep_payload = [&](size_t offset) {
+    return offset >= kHepChunkHeaderSize &&
+           line.substr(offset - kHepChunkHeaderSize).starts_with(kHepPayloadChunk);
+  };
+  return std::ranges::any_of(offsets, is_hep_payload) ? std::vector<size_t>() : offsets;
 }
 
 StreamFrame read_stream_frame(std::string_view input) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace callcap {
 
@@ -26,6 +27,9 @@ size_t get_proxy_header_size(std::string_view input);
 
 // True if `input` is exactly one WebSocket frame that starts a compressed message (RFC 7692).
 bool is_compressed_websocket_frame(std::string_view input);
+
+// Returns the offsets in `line`, ascending, at which the start line of a SIP message may follow other bytes.
+std::vector<size_t> list_inner_start_lines(std::string_view line);
 
 // Recognizes SIP and rtpengine ng, also over WebSocket (RFC 7118), and HEP, MRCP and MSRP by content, so it
 // needs no connection state.

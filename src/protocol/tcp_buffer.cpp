@@ -55,6 +55,18 @@ StreamFrame TcpBuffer::read_frame(std::string_view input) {
   return frame;
 }
 
+size_t TcpBuffer::find_inner_message(std::string_view input, size_t end) {
+  for (size_t offset = 0, line_end = 0; offset < end; offset = line_end + 1) {
+    line_end = std::min(input.find('\n', offset), input.size());
+    for (const size_t start : list_inner_start_lines(input.substr(offset, line_end - offset))) {
+      if (offset + start >= end || scan_budget_ == 0) return end;
+      if (offset + start > 0 && !read_frame(input.substr(offset + start)).payload.empty())
+        return offset + start;
+    }
+  }
+  return end;
+}
+
 void TcpBuffer::scan_run(int64_t start, const Run& run, int64_t flush_position,
                          std::vector<StreamRegion>& regions) {
   using enum StreamRegion::Kind;
@@ -102,6 +114,9 @@ void TcpBuffer::scan_run(int64_t start, const Run& run, int64_t flush_position,
         keep_bytes(start, run, offset, end);
         continue;
       }
+      // The start of these bytes is lost. If they end a body without a line break, a message follows in its
+      // line.
+      if (kind == kUnknown) end = offset + find_inner_message(bytes.substr(offset), end - offset);
     }
     last_region_end_ = to_position(end);
     regions.push_back({kind, to_position(offset), last_region_end_, std::move(frame.payload)});

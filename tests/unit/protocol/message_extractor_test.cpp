@@ -178,6 +178,44 @@ TEST_F(MessageExtractorTest, LostSegmentDelaysOnlyItsMessage) {
   EXPECT_EQ(whole_frames['#'].size(), 1u);
 }
 
+// The body of the first message ends with the parameter, and without a line break.
+class UnterminatedBodyTest : public MessageExtractorTest, public testing::WithParamInterface<std::string> {
+ public:
+  const std::string headers =
+      "INFO sip:a SIP/2.0\r\nCSeq: 1 INFO\r\nCall-ID: #\r\nl: " + std::to_string(GetParam().size()) +
+      "\r\n\r\n";
+  const std::vector<std::string> next_messages = {
+      second, "SIP/2.0 200 OK\r\nCSeq: 1 BYE\r\nCall-ID: $\r\nl: 0\r\n\r\n",
+      "ACK sip:a SIP/2.0\r\nCSeq: 1 ACK\r\nCall-ID: $\r\nl: 0\r\n\r\n"};
+};
+
+TEST_P(UnterminatedBodyTest, LateSegmentLeavesEachCallItsBytes) {
+  uint32_t position = 0;
+  for (const std::string& next : next_messages) {
+    payloads.clear();
+    position += 1000;
+    add_frames(
+        {flow.build_tcp(position + headers.size(), GetParam() + next), flow.build_tcp(position, headers)});
+    EXPECT_THAT(payloads['#'], UnorderedElementsAreArray({headers, GetParam()}));
+    EXPECT_THAT(payloads['$'], ElementsAre(next));
+  }
+  EXPECT_THAT(incomplete_messages, testing::IsEmpty());
+}
+
+TEST_P(UnterminatedBodyTest, LostSegmentLeavesNextCallItsMessage) {
+  uint32_t position = 0;
+  for (const std::string& next : next_messages) {
+    payloads.clear();
+    add_frame(flow.build_tcp(position += 1000, GetParam() + next));
+    advance_time(StreamFlow::kSegmentTimeout + kSecond);
+    EXPECT_THAT(payloads['$'], ElementsAre(next));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Bodies, UnterminatedBodyTest,
+                         testing::Values("x\r\n--part--", "two words ", "Duration=160", "</xml>", "PR",
+                                         "text", "SIP/2.0 200 OK", std::string("\1\0\x90", 3)));
+
 TEST_F(MessageExtractorTest, ExcessiveContentLengthDoesNotTakeNextMessage) {
   const std::string invalid = "INFO sip:a SIP/2.0\r\ni: #\r\nl: 4000000000\r\n\r\n";
   add_frame(flow.build_tcp(0, invalid + second));
