@@ -43,7 +43,9 @@ Hop TrackerState::resolve_hop(const Endpoint& source, const Endpoint& destinatio
   const auto resolve_end = [&](const Endpoint& endpoint) -> HopEnd {
     const std::vector<AddressOwner>& history = topology->get_history(endpoint.address);
     const AddressOwner* owner = history.empty() ? nullptr : topology->find_owner(endpoint.address, now);
-    if (!owner && direction != Direction::kUnknown && endpoint.address.is_host_scoped())
+    // In a capture without a topology no address has a node, so every hop is tapped.
+    if (!owner && direction != Direction::kUnknown && endpoint.address.is_host_scoped() &&
+        !topology->get_sites().empty())
       return {endpoint, kThisNode, kThisNode};
     const bool is_floating = std::ranges::any_of(history, [&](const AddressOwner& other) {
       return owner ? other.basis <= AddressOwner::Basis::kSendsMedia && other.node != owner->node
