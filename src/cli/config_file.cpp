@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <set>
+
 #include "base/files.h"
 
 namespace callcap {
@@ -22,8 +24,12 @@ Status add_values(CLI::Option& option, const toml::node& node) {
   return absl::OkStatus();
 }
 
-Status apply_setting(CLI::App& command, std::string name, const toml::node& value) try {
+// `names` has the options of the previous settings.
+Status apply_setting(CLI::App& command, std::string name, const toml::node& value,
+                     std::set<std::string>& names) try {
   std::ranges::replace(name, '_', '-');
+  if (!names.insert(name).second)
+    return absl::InvalidArgumentError("the option is also set with another spelling");
   CLI::Option* option = command.get_option_no_throw("--" + name);
   if (!option || !option->get_configurable()) {
     return absl::InvalidArgumentError(
@@ -52,8 +58,9 @@ StatusOr<toml::table> parse_settings(const std::string& path, const std::string&
 Status apply_config_file(CLI::App& command, const std::string& path) {
   ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
   ASSIGN_OR_RETURN(const toml::table settings, parse_settings(path, text));
+  std::set<std::string> names;
   for (const auto& [key, value] : settings) {
-    RETURN_IF_ERROR(add_context(apply_setting(command, std::string(key.str()), value),
+    RETURN_IF_ERROR(add_context(apply_setting(command, std::string(key.str()), value, names),
                                 fmt::format("{}:{}: {}", path, key.source().begin.line, key.str())));
   }
   return absl::OkStatus();

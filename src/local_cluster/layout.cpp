@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/topology_file.h"
 #include "cluster/credentials.h"
 
 namespace callcap {
@@ -122,7 +122,8 @@ StatusOr<LocalProcess> make_node_process(const ClusterLayout& layout, int slot, 
 }
 
 Status add_nodes(ClusterLayout& layout, int slot, std::string_view topology) try {
-  const Json definitions = Json::parse(topology).at("nodes");
+  ASSIGN_OR_RETURN(const Json document, parse_topology_file(topology));
+  const Json& definitions = document.at("nodes");
   if (definitions.size() > kMaxNodeCount) {
     return absl::InvalidArgumentError(
         fmt::format("{} nodes exceed the limit of {}", definitions.size(), kMaxNodeCount));

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 #include <netinet/ether.h>
 
-#include <nlohmann/json.hpp>
 #include <regex>
 #include <set>
 
 #include "base/files.h"
+#include "base/topology_file.h"
 #include "protocol/text.h"
 
 namespace callcap {
@@ -99,10 +99,32 @@ Status add_interface(const fs::path& directory, const Json& definition, InputNod
   return absl::OkStatus();
 }
 
+// A misspelled or omitted name would otherwise leave packets out without notice.
+void report_unlisted_files(const fs::path& directory, const Json& nodes, std::vector<std::string>& warnings) {
+  std::set<fs::path> stems;
+  for (const Json& node : nodes) {
+    for (const Json& interface : node.value("interfaces", Json::array()))
+      stems.insert(directory / node.at("name") / interface.at("name"));
+  }
+  std::error_code error;
+  for (const fs::path& node_directory : fs::directory_iterator(directory, error)) {
+    for (const fs::path& path : fs::directory_iterator(node_directory, error)) {
+      const std::string name = path.filename();
+      const size_t extension_start = name.rfind(".pcap");
+      // A directory with dumps can be beside those of the nodes.
+      const bool is_dump = fs::exists(fs::path(path).replace_extension(".json"), error);
+      if (extension_start != std::string::npos && !is_dump &&
+          !stems.contains(node_directory / name.substr(0, extension_start)))
+        warnings.push_back(
+            fmt::format("{} is ignored, because topology.json lacks its interface", path.string()));
+    }
+  }
+}
+
 StatusOr<InputLayout> parse_topology(const fs::path& directory, const std::string& text) try {
   const auto topology = std::make_shared<Topology>();
   InputLayout layout{.topology = topology};
-  const Json document = Json::parse(text);
+  ASSIGN_OR_RETURN(const Json document, parse_topology_file(text));
   for (const Json& definition : document.at("nodes")) {
     InputNode node;
     ASSIGN_OR_RETURN(node.name, parse_name(definition));
@@ -115,6 +137,7 @@ StatusOr<InputLayout> parse_topology(const fs::path& directory, const std::strin
     }
     if (!node.files.empty()) layout.nodes.push_back(std::move(node));
   }
+  report_unlisted_files(directory, document.at("nodes"), layout.warnings);
   if (layout.total_size == 0)
     return absl::InvalidArgumentError("none of its interfaces has a file <node>/<interface>.pcap");
   return layout;

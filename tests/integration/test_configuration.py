@@ -46,6 +46,7 @@ def test_command_line_overrides_config():
 
 @pytest.mark.parametrize("line, expected_message", [
     ('interfaces = ["lo"]', "node.toml:1: interfaces: unknown option; `callcap check-config --help`"),
+    ('data_directory = "other"', "the option is also set with another spelling"),
     ("retention = 30d", 'node.toml:1: "retention = 30d" is not TOML, which has the form key = "value"'),
     ("retention = 30", "'30' is not a duration from 60s to 36500d, with one of the units"),
     ('batch-interval = "1h"', "'1h' is not a duration from 1ms to 1s"),
@@ -106,6 +107,14 @@ def test_invalid_topology_names_the_node(tmp_path):
     result = run_command(CALLCAP, "cluster", "up", "--directory", "local", "--topology", "topology.json",
                          exit_codes=(1,))
     assert "gw7" in result.stderr and "must be array" in result.stderr
+
+
+@pytest.mark.live
+def test_unknown_topology_key_is_an_error(tmp_path):
+    (tmp_path / "topology.json").write_text('{"nodes": [{"name": "gw7", "auto_start": false}]}')
+    result = run_command(CALLCAP, "cluster", "up", "--directory", "local", "--topology", "topology.json",
+                         exit_codes=(1,))
+    assert 'node "gw7" has the unknown key "auto_start"' in result.stderr
 
 
 def test_every_node_option_is_documented():
