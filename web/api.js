@@ -1,7 +1,8 @@
 import {getPageSignal, isCancellation} from './cancellation.js';
 import {createHtml} from './dom.js';
-import {getToken} from './token.js';
+import {getToken, removeToken} from './token.js';
 
+export const REFRESH_INTERVAL_MS = 5000;
 const RESPONSE_TIMEOUT_SECONDS = 12;
 
 export class ApiError extends Error {
@@ -17,11 +18,12 @@ export class ApiError extends Error {
 }
 
 /**
- * Resolves once the whole body has arrived. Throws ApiError unless the status is 200.
+ * Resolves once the whole body has arrived. Throws ApiError unless the status is 200, and signs out if the token is
+ * no longer valid.
  * @param {string} path Relative to /v1/.
- * @param {AbortSignal} signal Cancels the request.
+ * @param {{signal?: AbortSignal, token?: string | null, method?: string}} options `signal` cancels the request.
  */
-export async function requestResource(path, signal = getPageSignal(), token = getToken()) {
+export async function requestResource(path, {signal = getPageSignal(), token = getToken(), method = 'GET'} = {}) {
   const controller = new AbortController();
   const abortRequest = () => controller.abort();
   let timer = 0;
@@ -35,7 +37,7 @@ export async function requestResource(path, signal = getPageSignal(), token = ge
   signal.addEventListener('abort', abortRequest);
   try {
     restartTimer();
-    response = await fetch(`v1/${path}`, {headers: {Authorization: `Bearer ${token}`}, signal: controller.signal});
+    response = await fetch(`v1/${path}`, {method, headers: {Authorization: `Bearer ${token}`}, signal: controller.signal});
     body = await new Response(response.body?.pipeThrough(new TransformStream({
       transform(chunk, output) {
         restartTimer();
@@ -54,6 +56,7 @@ export async function requestResource(path, signal = getPageSignal(), token = ge
   const {status, headers} = response;
   const isJson = headers.get('Content-Type')?.includes('json');
   const json = isJson ? JSON.parse(await body.text()) : {};
+  if (status === 401 && token === getToken()) removeToken();
   signal.throwIfAborted();
   if (status !== 200) throw new ApiError(status, json);
   return {headers, body, json};

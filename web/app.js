@@ -1,14 +1,11 @@
-import {ApiError, getCallPath} from './api.js';
+import {ApiError, REFRESH_INTERVAL_MS, getCallPath} from './api.js';
 import {renderCallPage} from './call_page.js';
-import {cancelPageRequests} from './cancellation.js';
+import {cancelAllRequests, cancelPageRequests} from './cancellation.js';
 import {createErrorNotice, createHtml, updateNode} from './dom.js';
 import {renderHealthPage} from './health_page.js';
 import {renderSearchPage} from './search_page.js';
 import {renderSignInPage} from './sign_in_page.js';
 import {getToken, removeToken, shareToken} from './token.js';
-
-// A page with the class "refreshing" is rendered again at this interval. It must have no event listeners.
-const REFRESH_INTERVAL_MS = 5000;
 
 const main = /** @type {HTMLElement} */ (document.querySelector('main'));
 const lookupForm = /** @type {HTMLFormElement} */ (document.getElementById('lookup'));
@@ -29,15 +26,11 @@ async function renderRoute() {
   const [, page, argument] = location.hash.match(/^#\/(\w+)[/?]?(.*)$/) ?? [];
   try {
     if ((page === 'calls' || page === 'provisional') && argument) {
-      return await renderCallPage(decodeArgument(argument), page === 'provisional');
+      return await renderCallPage(decodeArgument(argument), page === 'provisional', showRoute);
     }
     if (page === 'health') return await renderHealthPage();
     return await renderSearchPage(new URLSearchParams(argument), navigateTo);
   } catch (error) {
-    if (error instanceof ApiError && error.status === 401) {
-      removeToken();
-      return renderRoute();
-    }
     const notice = createErrorNotice(error);
     if (!(error instanceof ApiError && error.status < 500)) {
       notice.classList.add('refreshing');
@@ -47,7 +40,10 @@ async function renderRoute() {
   }
 }
 
-/** @param {number} navigation */
+/**
+ * A page with the class "refreshing" is rendered again at an interval. It must have no event listeners.
+ * @param {number} navigation
+ */
 function scheduleRefresh(navigation) {
   setTimeout(() => {
     if (navigation !== navigationCount) return;
@@ -95,12 +91,16 @@ lookupForm.addEventListener('submit', (event) => {
   if (identifier) navigateTo(`#/${getCallPath(identifier)}`);
   lookupForm.reset();
 });
-document.getElementById('sign-out')?.addEventListener('click', () => {
-  removeToken();
-  showRoute();
-});
+document.getElementById('sign-out')?.addEventListener('click', removeToken);
 main.addEventListener('click', () => history.replaceState({...history.state, scrollY}, ''));
 addEventListener('hashchange', () => showRoute().then(() => scrollTo(0, history.state?.scrollY ?? 0)));
+// A page in the back-forward cache misses a sign-out and the revocation of its token.
+addEventListener('pagehide', () => {
+  ++navigationCount;
+  cancelAllRequests();
+  main.replaceChildren();
+});
+addEventListener('pageshow', ({persisted}) => persisted && location.reload());
 // A reload asks for current results.
 history.replaceState(null, '');
-shareToken(() => showRoute()).then(() => showRoute());
+shareToken(showRoute);

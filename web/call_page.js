@@ -1,118 +1,16 @@
+import {ApiError, REFRESH_INTERVAL_MS, getCallPath, requestJson} from './api.js';
+import {CallActions} from './call_actions.js';
+import {getPageSignal, isCancellation, sleepFor} from './cancellation.js';
+import {CarrierCard} from './carrier_card.js';
+import {createBadge, createCard, createErrorNotice, createHtml, createTable, updateNode} from './dom.js';
 import {
-  ApiError, createObjectUrl, describeDownloadError, getCallPath, requestJson, requestResource, saveFile,
-} from './api.js';
-import {getPageSignal, getSignInSignal} from './cancellation.js';
-import {createActionButton, createBadge, createCard, createErrorNotice, createHtml, createTable} from './dom.js';
-import {
-  TIME_ZONE, formatCount, formatDuration, formatName, formatTime, getFindingTone, getSecondsBetween,
+  TIME_ZONE, formatCount, formatDuration, formatName, formatTime, getFindingTone, getSecondsBetween, localizeTimes,
 } from './format.js';
 import {createHopTable} from './hop_table.js';
 import {createLadder} from './ladder.js';
 import {createMediaDiagram} from './media_diagram.js';
 import {createCallTable, createGapTable} from './tables.js';
 import {createTimeline} from './timeline.js';
-
-const CHANGED_CALL_MESSAGE = 'The call has changed since this page was loaded. Reload the page.';
-
-/** The buttons that read a call's packets, and the area that shows their player or error. */
-class CallActions {
-  /**
-   * @param {Manifest} manifest
-   * @param {boolean} mayReadMedia
-   */
-  constructor(manifest, mayReadMedia) {
-    this.id = manifest.id;
-    this.revision = manifest.revision;
-    this.hops = manifest.media_path;
-    this.start = Date.parse(manifest.start);
-    this.isProvisional = manifest.state !== 'sealed';
-    this.mayReadMedia = mayReadMedia;
-    this.canPlay = mayReadMedia && manifest.media_path.some((hop) => hop.is_playable);
-    this.output = createHtml('div', {class: 'action-output'});
-    this.downloadError = createHtml('div');
-  }
-
-  /**
-   * Throws unless the answer is of the revision that the page shows. A provisional call changes all the time.
-   * @param {string} resource
-   */
-  async requestRevision(resource, signal = getPageSignal()) {
-    const response = await requestResource(`${getCallPath(this.id)}/${resource}`, signal);
-    const isRevisionEqual = this.isProvisional || response.headers.get('Callcap-Revision') === this.revision;
-    if (response.headers.get('Callcap-Id') !== this.id || !isRevisionEqual) throw new Error(CHANGED_CALL_MESSAGE);
-    return response;
-  }
-
-  /**
-   * Continues if the user opens another page.
-   * @param {Record<string, string>} parameters
-   * @param {string} suffix Of the file name.
-   */
-  async downloadFile(parameters, suffix) {
-    const query = new URLSearchParams({...parameters, provisional: String(this.isProvisional)});
-    const {body} = await this.requestRevision(`pcapng?${query}`, getSignInSignal()).catch((error) => {
-      throw describeDownloadError(this.id, error);
-    });
-    const name = `${this.id}${this.mayReadMedia ? '' : '-signaling'}${suffix}${this.isProvisional ? '.provisional' : ''}`;
-    saveFile(body, `${name}.pcapng`);
-  }
-
-  /** @param {string[]} addresses Suggested peers. */
-  createExportForm(addresses) {
-    const peerInput = createHtml('input', {name: 'peer', list: 'peer-addresses', placeholder: 'Address or prefix'});
-    const payloadInput = createHtml('input', {type: 'checkbox', checked: true});
-    const download = () => this.downloadFile({peer: peerInput.value, no_payload: String(payloadInput.checked)}, '.partial');
-    return createHtml('div', {class: 'export-form'},
-      createHtml('label', {}, 'Only this peer’s packets, without node names', peerInput),
-      createHtml('datalist', {id: 'peer-addresses'}, addresses.map((value) => createHtml('option', {value}))),
-      createHtml('label', {class: 'checkbox'}, payloadInput, 'Omit audio, DTMF digits and keys'),
-      createActionButton('Download partial file', this.downloadError, download));
-  }
-
-  /** @param {boolean} isDeduplicated */
-  createDownloadButton(isDeduplicated) {
-    const download = () => this.downloadFile({deduplicate: String(isDeduplicated)}, isDeduplicated ? '-deduplicated' : '');
-    const label = this.mayReadMedia ? 'Download pcapng' : 'Download signaling';
-    if (!isDeduplicated) return createActionButton(label, this.downloadError, download, 'primary');
-    const button = createActionButton('Download deduplicated', this.downloadError, download);
-    button.title = 'One observation per network hop, as Wireshark’s RTP analysis needs';
-    return button;
-  }
-
-  /** @param {number} [hopNumber] Both parties if absent. */
-  createPlayButton(hopNumber) {
-    const play = async () => {
-      const {headers, body} = await this.requestRevision(`wav?hop=${hopNumber ?? ''}`);
-      // A late stream record renumbers the hops without changing the dump.
-      const hop = hopNumber && this.hops[hopNumber - 1];
-      if (hop && headers.get('Callcap-Hop') !== `${hop.source} ${hop.destination} ${hop.ssrc}`) {
-        throw new Error(CHANGED_CALL_MESSAGE);
-      }
-      const url = createObjectUrl(body);
-      this.output.replaceChildren(createHtml('div', {class: 'card player'},
-        createHtml('span', {}, hopNumber ? `Hop ${hopNumber}` : 'As spoken: caller left, callee right'),
-        createHtml('audio', {src: url, controls: true, autoplay: true}),
-        createHtml('a', {href: url, download: `${this.id}.wav`}, 'Save WAV')));
-    };
-    return this.canPlay && createActionButton(hopNumber ? 'Play' : 'Play audio', this.output, play);
-  }
-
-  createDtmfButton() {
-    const list = async () => {
-      /** @type {{events: DtmfEvent[], is_truncated: boolean, gap_count?: number, has_expired_payloads?: boolean}} */
-      const {events, is_truncated: isTruncated, gap_count: gapCount, has_expired_payloads: hasExpiredPayloads} =
-        (await this.requestRevision('dtmf')).json;
-      const rows = events.map((event) => [`${((Date.parse(event.time) - this.start) / 1000).toFixed(2)} s`,
-        formatName(event.direction), event.digit, `${event.duration_ms} ms`, event.transport === 'rtp' ? 'RTP' : 'SIP INFO']);
-      this.output.replaceChildren(createCard(isTruncated ? 'The first DTMF digits' : 'DTMF digits', rows.length > 0 ?
-        createTable(['Time', 'Direction', 'Digit', 'Duration', 'Transport'], rows) :
-        createHtml('p', {class: 'empty'}, 'The call has no readable DTMF events.'),
-      !!gapCount && createHtml('p', {class: 'notice'}, 'Digits may be missing, because the call has capture gaps.'),
-      !!hasExpiredPayloads && createHtml('p', {class: 'notice'}, 'Digits in expired media payloads are not listed.')));
-    };
-    return this.mayReadMedia && !this.isProvisional && createActionButton('List DTMF', this.output, list);
-  }
-}
 
 /**
  * @param {Manifest} manifest
@@ -184,41 +82,121 @@ function explainUnplayableHops(hops) {
     `The player cannot decode ${[...reasons].join(' or ')}. The download has the packets.`);
 }
 
-/**
- * @param {Manifest} manifest
- * @param {string} scope
- */
-function renderStoredCall(manifest, scope) {
-  const actions = new CallActions(manifest, scope !== 'signaling');
-  const ladderPlaceholder = createHtml('p', {class: 'empty'}, 'Loading…');
-  const exportCard = createCard('File for a carrier');
-  actions.requestRevision(`messages?provisional=${actions.isProvisional}`).then(
-    (/** @type {{json: Ladder}} */ {json: ladder}) => {
-      ladderPlaceholder.replaceWith(createLadder(ladder, manifest.start));
-      const peers = ladder.participants.filter((participant) => !participant.is_node);
-      exportCard.append(actions.createExportForm(peers.flatMap((peer) => peer.addresses)));
-    }, (error) => ladderPlaceholder.replaceWith(createErrorNotice(error)));
-  return createHtml('div', {class: 'page'},
+/** @param {CallActions} actions */
+function createSummary(actions) {
+  const {manifest} = actions;
+  return createHtml('div', {class: 'part'},
     createHeading(manifest,
       [actions.createPlayButton(), actions.createDtmfButton(),
         actions.createDownloadButton(true), actions.createDownloadButton(false)]),
     !actions.mayReadMedia && createHtml('p', {class: 'notice scope'},
       'Your token has scope “signaling”. The packet count is that of the whole call, but your download has no media, ' +
-      'and media keys are masked.'),
-    actions.downloadError,
-    actions.output,
+      'and media keys are masked.'));
+}
+
+/** @param {CallActions} actions */
+function createMediaCards(actions) {
+  const {manifest} = actions;
+  return createHtml('div', {class: 'part'},
     createHtml('div', {class: 'findings'}, createFindings(manifest)),
     actions.isProvisional && createHtml('p', {class: 'notice warning'},
-      'Provisional: this is what was stored when the page was loaded. The media path and findings follow with the seal.'),
+      'Provisional: this is what is stored so far, and the page follows the call. ' +
+      'The media path and findings come with the seal.'),
     !actions.isProvisional && createCard('Media path', manifest.media_path.length ?
       [createMediaDiagram(manifest), createHopTable(manifest.media_path, (hop) => actions.createPlayButton(hop)),
         actions.mayReadMedia && explainUnplayableHops(manifest.media_path)] :
       createHtml('p', {class: 'empty'}, 'No node saw RTP of this call.')),
     !actions.isProvisional && createCard('Timeline', createTimeline(manifest)),
-    manifest.gaps.length > 0 && createCard('Capture gaps', createGapTable(manifest.gaps)),
-    createCard('Signaling', ladderPlaceholder),
-    createLegCards(manifest),
-    exportCard);
+    manifest.gaps.length > 0 && createCard('Capture gaps', createGapTable(manifest.gaps)));
+}
+
+/** Returns a function that makes the address name a call by its id, because a later call can reuse the Call-ID. */
+function makeAddressUpdater() {
+  let hash = location.hash;
+  return (/** @type {string} */ id, isProvisional = false) => {
+    if (location.hash !== hash) return;  // The user has left, and "hashchange" is still to come.
+    hash = `#/${isProvisional ? 'provisional' : 'calls'}/${id}`;
+    history.replaceState(history.state, '', hash);
+  };
+}
+
+/** The page of a call whose packets can be read. It follows a provisional call until the seal. */
+class StoredCallPage {
+  /**
+   * @param {Manifest} manifest
+   * @param {string} scope
+   */
+  constructor(manifest, scope) {
+    this.actions = new CallActions(manifest, scope !== 'signaling');
+    this.carrierCard = new CarrierCard((parameters) => this.actions.downloadDump(parameters));
+    this.refreshError = createHtml('div');
+    this.ladder = createHtml('div', {}, createHtml('p', {class: 'empty'}, 'Loading…'));
+    this.ladderKey = '';
+    this.updateAddress = makeAddressUpdater();
+    this.parts = this.createParts();
+    const [summary, mediaCards, legCards] = this.parts;
+    this.element = createHtml('div', {class: 'page'},
+      summary, this.refreshError, this.actions.downloadError, this.actions.playerOutput, this.actions.dtmfOutput,
+      mediaCards, createCard('Signaling', this.ladder), legCards, this.carrierCard.element);
+  }
+
+  /** Returns the elements that depend on the manifest. */
+  createParts() {
+    return [createSummary(this.actions), createMediaCards(this.actions),
+      createHtml('div', {class: 'part'}, createLegCards(this.actions.manifest))];
+  }
+
+  /** @param {Manifest} manifest */
+  showManifest(manifest) {
+    this.actions.manifest = manifest;
+    this.updateAddress(manifest.id, this.actions.isProvisional);
+    // updateNode keeps the listeners of old buttons, and the seal adds other buttons.
+    this.createParts().forEach((part, index) => this.actions.isProvisional ?
+      updateNode(this.parts[index], part) : this.parts[index].replaceChildren(...part.childNodes));
+  }
+
+  /** Keeps the selected message and the scroll position. */
+  async loadLadder() {
+    const {isProvisional, manifest: {start}} = this.actions;
+    /** @type {Ladder} */
+    const ladder = (await this.actions.requestRevision(`messages?provisional=${isProvisional}`)).json;
+    const key = JSON.stringify([ladder, start, ladder.messages.length === 0 && isProvisional]);
+    if (key === this.ladderKey) return;
+    const selectedTime = this.ladder.querySelector('[aria-pressed=true]')?.getAttribute('data-time');
+    const scrollTop = this.ladder.querySelector('.scrollable')?.scrollTop ?? 0;
+    this.ladderKey = key;
+    this.ladder.replaceChildren(ladder.messages.length > 0 ?
+      createLadder(ladder, start, Math.max(0, ladder.messages.findIndex(({time}) => time === selectedTime))) :
+      createHtml('p', {class: 'empty'}, isProvisional ? 'No signaling is stored yet.' : 'No signaling was captured.'));
+    this.ladder.querySelector('.scrollable')?.scrollTo({top: scrollTop});
+    this.carrierCard.suggestPeers(ladder);
+  }
+
+  /**
+   * Loads the ladder, and repeats that with a new manifest until both are of a sealed call.
+   * @param {() => void} reloadPage Called if the call can no longer be read.
+   */
+  async followCall(reloadPage) {
+    const signal = getPageSignal();
+    for (let isFirst = true; ; isFirst = false) {
+      try {
+        if (!isFirst) {
+          await sleepFor(REFRESH_INTERVAL_MS, signal);
+          if (document.hidden) continue;
+          this.showManifest(await requestJson(`${getCallPath(this.actions.manifest.id)}?provisional=true`));
+        }
+        await this.loadLadder();
+        this.refreshError.replaceChildren();
+        if (!this.actions.isProvisional) return;
+      } catch (error) {
+        if (isCancellation(error)) return;
+        if (!isFirst && error instanceof ApiError && error.status < 500) return reloadPage();
+        const notice = createErrorNotice(error);
+        notice.append(' Retrying…');
+        (this.ladderKey ? this.refreshError : this.ladder).replaceChildren(notice);
+      }
+    }
+  }
 }
 
 /** @param {any} body The answer for a state other than sealed. */
@@ -227,8 +205,8 @@ function renderOtherState(body) {
   const titles = {not_found: 'Call not found', multiple_matches: 'Several calls match', unavailable: 'Unavailable'};
   const mayChange = body.state === 'not_yet_sealed' || body.state === 'unavailable';
   return createHtml('div', {class: mayChange ? 'page refreshing' : 'page'},
-    body.id ? createHeading(body) : createHtml('h1', {}, titles[body.state]),
-    createHtml('p', {class: 'notice warning'}, body.message),
+    body.id ? createHeading(body) : createHtml('h1', {}, body.is_deleted ? 'This call was deleted' : titles[body.state]),
+    createHtml('p', {class: 'notice warning'}, localizeTimes(body.message)),
     body.state === 'not_yet_sealed' &&
       createHtml('a', {href: `#/provisional/${encodeURIComponent(body.id)}`}, 'Show what is stored so far'),
     body.calls && createCard('Calls', createCallTable(body.calls, true)),
@@ -239,14 +217,20 @@ function renderOtherState(body) {
 /**
  * @param {string} identifier
  * @param {boolean} isProvisional
+ * @param {() => void} reloadPage
  */
-export async function renderCallPage(identifier, isProvisional) {
+export async function renderCallPage(identifier, isProvisional, reloadPage) {
+  const updateAddress = makeAddressUpdater();
   try {
     const [manifest, identity] =
       await Promise.all([requestJson(`${getCallPath(identifier)}?provisional=${isProvisional}`), requestJson('identity')]);
-    return renderStoredCall(manifest, identity.scope);
+    updateAddress(manifest.id, manifest.state !== 'sealed');
+    const page = new StoredCallPage(manifest, identity.scope);
+    page.followCall(reloadPage);
+    return page.element;
   } catch (error) {
-    if (error instanceof ApiError && error.body.state) return renderOtherState(error.body);
-    throw error;
+    if (!(error instanceof ApiError && error.body.state)) throw error;
+    if (error.body.id) updateAddress(error.body.id);
+    return renderOtherState(error.body);
   }
 }

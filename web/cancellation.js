@@ -24,6 +24,17 @@ export function cancelAllRequests() {
   signInController = new AbortController();
 }
 
+/**
+ * Throws if `signal` is aborted before or during the wait.
+ * @param {number} durationMs
+ * @param {AbortSignal} signal
+ */
+export async function sleepFor(durationMs, signal) {
+  signal.throwIfAborted();
+  await new Promise((resolve) => setTimeout(resolve, durationMs));
+  signal.throwIfAborted();
+}
+
 /** @param {unknown} error */
 export function isCancellation(error) {
   return error instanceof DOMException && error.name === 'AbortError';

@@ -72,19 +72,37 @@ export function createErrorNotice(error) {
 }
 
 /**
- * Adds `error` to `container` or, if the user has left its page, to the alerts above every page.
+ * Adds `notice` to `container` or, if the user has left its page, to the alerts above every page.
  * @param {HTMLElement} container
- * @param {unknown} error
+ * @param {HTMLElement} notice
  */
-export function showError(container, error) {
-  if (isCancellation(error)) return;
-  const notice = createErrorNotice(error);
+function appendNotice(container, notice) {
   if (container.isConnected) {
     container.append(notice);
+    if (container.childElementCount === 1) notice.scrollIntoView({block: 'nearest'});
     return;
   }
   notice.append(createHtml('button', {type: 'button', click: () => notice.remove()}, 'Dismiss'));
   document.getElementById('alerts')?.append(notice);
+}
+
+/**
+ * @param {HTMLElement} container
+ * @param {unknown} error
+ */
+export function showError(container, error) {
+  if (!isCancellation(error)) appendNotice(container, createErrorNotice(error));
+}
+
+/**
+ * @param {HTMLElement} container
+ * @param {string | false} text
+ */
+export function showNotice(container, text) {
+  if (!text) return;
+  const notice = createHtml('p', {class: 'notice warning', role: 'status'}, text);
+  appendNotice(container, notice);
+  notice.scrollIntoView({block: 'nearest'});
 }
 
 /** @param {string} title */
@@ -108,7 +126,7 @@ export function createTable(titles, rows) {
  * Returns a button that is disabled while `action` runs, and shows its error in `errorContainer`.
  * @param {string} label
  * @param {HTMLElement} errorContainer
- * @param {() => Promise<void>} action
+ * @param {() => Promise<unknown>} action
  */
 export function createActionButton(label, errorContainer, action, className = '') {
   const button = createHtml('button', {type: 'button', class: className}, label);

@@ -11,6 +11,7 @@ export const FINDING_TITLES = {
   foreign_stream_forwarded: 'Another call’s stream forwarded',
   foreign_stream: 'Another call’s stream on this port',
   packet_loss: 'Packet loss',
+  late_packets: 'Late packets',
   relay_error: 'Relay error',
 };
 
@@ -30,6 +31,14 @@ export function formatName(name) {
 export function formatTime(time) {
   const date = new Date(time);
   return new Date(date.getTime() - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 19).replace('T', ' ');
+}
+
+/**
+ * Writes the UTC times in a message of the API as the page writes all others.
+ * @param {string} text
+ */
+export function localizeTimes(text) {
+  return text.replace(/(?<=^|\s)\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{6}Z/g, formatTime);
 }
 
 /**

@@ -1,5 +1,5 @@
 import {createHtml} from './dom.js';
-import {getSecondsBetween} from './format.js';
+import {TIME_ZONE, formatTime, getSecondsBetween} from './format.js';
 
 /** @param {LadderMessage} message */
 function getMessageClass(message) {
@@ -19,17 +19,17 @@ function createMessageRow(message, callStart) {
     createHtml('span', {}, label));
   arrow.style.setProperty('--first', String(Math.min(message.from, message.to)));
   arrow.style.setProperty('--span', String(Math.abs(message.from - message.to) || 0.45));
-  return createHtml('button', {type: 'button', class: 'ladder-row', title: label},
+  return createHtml('button', {type: 'button', class: 'ladder-row', title: label, 'data-time': message.time},
     createHtml('time', {}, getSecondsBetween(callStart, message.time).toFixed(3)),
     createHtml('span', {class: 'lanes'}, arrow));
 }
 
 /**
- * @param {Ladder} ladder
+ * @param {Ladder} ladder It has a message.
  * @param {string} callStart
+ * @param {number} initialIndex Of the selected message.
  */
-export function createLadder({participants, messages, omitted_message_count: omittedCount}, callStart) {
-  if (!messages.length) return createHtml('p', {class: 'empty'}, 'No signaling was captured.');
+export function createLadder({participants, messages, omitted_message_count: omittedCount}, callStart, initialIndex = 0) {
   const details = createHtml('aside', {class: 'message'});
   const rows = messages.map((message) => createMessageRow(message, callStart));
 
@@ -37,8 +37,9 @@ export function createLadder({participants, messages, omitted_message_count: omi
   function selectMessage(selectedIndex) {
     const {summary, source, destination, time, text} = messages[selectedIndex];
     rows.forEach((row, index) => row.setAttribute('aria-pressed', String(index === selectedIndex)));
+    const localTime = `${formatTime(time)}${time.match(/\.\d+/)?.[0] ?? ''} ${TIME_ZONE}`;
     details.replaceChildren(createHtml('h3', {}, summary),
-      createHtml('p', {class: 'muted'}, `${source} → ${destination} · ${time}`), createHtml('pre', {}, text));
+      createHtml('p', {class: 'muted'}, `${source} → ${destination} · ${localTime}`), createHtml('pre', {}, text));
   }
 
   rows.forEach((row, index) => {
@@ -50,7 +51,7 @@ export function createLadder({participants, messages, omitted_message_count: omi
       rows[index + (event.key === 'ArrowUp' ? -1 : 1)]?.focus();
     });
   });
-  selectMessage(0);
+  selectMessage(initialIndex);
 
   const diagram = createHtml('div', {class: 'ladder'},
     createHtml('header', {}, participants.map(({name, addresses, is_node: isNode}) =>

@@ -1,8 +1,6 @@
-import {ApiError, requestResource} from './api.js';
-import {createActionButton, createErrorNotice, createHtml} from './dom.js';
-import {FINDING_TITLES, TIME_ZONE} from './format.js';
-import {createExportCard} from './search_export.js';
-import {createCallTable} from './tables.js';
+import {createErrorNotice, createHtml} from './dom.js';
+import {FINDING_TITLES, TIME_ZONE, formatName} from './format.js';
+import {SearchResultList, isWorstFirst} from './search_results.js';
 
 const TEXT_FIELDS = [
   ['from', 'Caller', '+1 202 555 0134'],
@@ -22,20 +20,18 @@ const TEXT_FIELDS = [
   ['max_loss', 'Loss up to, %', '10'],
 ];
 
-/** @param {URLSearchParams} query */
-function isWorstFirst(query) {
-  return !/^(false|f|no|n|0)$/i.test(query.get('worst') ?? 'false');
-}
-
 /**
  * @param {URLSearchParams} query
  * @param {(hash: string) => void} navigateTo
  */
 function createSearchForm(query, navigateTo) {
-  const findingOptions = Object.entries(FINDING_TITLES).map(([kind, title]) =>
-    createHtml('option', {value: kind, selected: kind === query.get('finding')}, title));
+  const findingKinds = new Set([...Object.keys(FINDING_TITLES), ...query.getAll('finding').filter(Boolean)]);
+  const findingOptions = [...findingKinds].map((kind) =>
+    createHtml('option', {value: kind, selected: kind === query.get('finding')}, formatName(kind)));
+  // The day and times of a link from another zone keep their meaning.
+  const zoneFields = (query.get('time_zone') || TIME_ZONE) === TIME_ZONE ? [] : [['time_zone', 'Time zone of the search', TIME_ZONE]];
   const form = createHtml('form', {class: 'card search-form'},
-    TEXT_FIELDS.map(([name, label, placeholder]) => createHtml('label', {class: name}, label,
+    [...TEXT_FIELDS, ...zoneFields].map(([name, label, placeholder]) => createHtml('label', {class: name}, label,
       createHtml('input', {name, placeholder, value: query.get(name) ?? ''}))),
     createHtml('label', {}, 'Finding',
       createHtml('select', {name: 'finding'}, createHtml('option', {value: ''}, 'Any or none'), findingOptions)),
@@ -51,73 +47,12 @@ function createSearchForm(query, navigateTo) {
 }
 
 /**
- * Replaces the time expressions in `query` by their values, so that it means the same at any time and in any zone.
- * @param {URLSearchParams} query
- * @param {Headers} headers Of the answer to `query`.
- */
-function resolveTimes(query, headers) {
-  for (const name of ['since', 'until']) {
-    const time = headers.get(`Callcap-${name}`);
-    if (query.get(name) && time) query.set(name, time.replace('.000000', ''));
-  }
-  if (!query.get('on')) return;
-  const timeZone = query.get('time_zone') ?? TIME_ZONE;
-  // This locale writes dates as ISO 8601 does.
-  query.set('on', new Date(headers.get('Callcap-Since') ?? 0).toLocaleDateString('sv', {timeZone}));
-  query.set('time_zone', timeZone);
-}
-
-/**
- * @param {HTMLElement} results
- * @param {URLSearchParams} query
- * @param {SearchResults} page
- */
-function showResults(results, query, {calls, next_page_token: pageToken}) {
-  const errorContainer = createHtml('div');
-  const dayZone = query.get('time_zone') ?? TIME_ZONE;
-  results.replaceChildren(createHtml('section', {class: 'card'},
-    calls.length ? createCallTable(calls) :
-      createHtml('p', {class: 'empty'}, pageToken ? 'No recent call matches.' : 'No calls match.'),
-    createHtml('footer', {},
-      createHtml('span', {class: 'muted'}, `${isWorstFirst(query) ? 'Worst' : 'Newest'} first. Times are in ${TIME_ZONE}.`,
-        dayZone !== TIME_ZONE && ` The day is that of ${dayZone}.`),
-      pageToken && createActionButton(isWorstFirst(query) ? 'Show more calls' : 'Show older calls', errorContainer,
-        () => showNextPage(results, query, calls, pageToken))),
-    errorContainer));
-  if (calls.length > 0) results.append(createExportCard(calls, query.get('peer') ?? ''));
-}
-
-/**
- * Shows `earlierCalls` and one more page in `results`, and keeps them in the history entry for the Back button.
- * @param {HTMLElement} results
- * @param {URLSearchParams} query
- * @param {CallSummary[]} earlierCalls
- */
-async function showNextPage(results, query, earlierCalls = [], pageToken = '') {
-  const hash = location.hash;
-  const parameters = new URLSearchParams({time_zone: TIME_ZONE, ...Object.fromEntries(query), page_token: pageToken});
-  const response = await requestResource(`calls?${parameters}`);
-  /** @type {SearchResults} */
-  const page = response.json;
-  page.calls = earlierCalls.concat(page.calls);
-  resolveTimes(query, response.headers);
-  if (location.hash === hash) history.replaceState(pageToken ? {page} : history.state, '', `#/search?${query}`);
-  showResults(results, query, page);
-}
-
-/**
  * @param {URLSearchParams} query
  * @param {(hash: string) => void} navigateTo
  */
 export async function renderSearchPage(query, navigateTo) {
-  const results = createHtml('div', {class: 'page'});
-  try {
-    if (history.state?.page) showResults(results, query, history.state.page);
-    else await showNextPage(results, new URLSearchParams(query));
-  } catch (error) {
-    if (error instanceof ApiError && error.status === 401) throw error;
-    results.append(createErrorNotice(error));
-  }
-  return createHtml('div', {class: 'page'},
-    createHtml('h1', {}, 'Search calls'), createSearchForm(query, navigateTo), results);
+  const results = new SearchResultList(query);
+  const errorNotice = await results.loadFirstPages().then(() => null, createErrorNotice);
+  return createHtml('div', {class: 'page'}, createHtml('h1', {}, 'Search calls'), createSearchForm(query, navigateTo),
+    errorNotice, results.pageCount > 0 && results.element);
 }

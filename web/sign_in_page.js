@@ -1,5 +1,4 @@
 import {requestResource} from './api.js';
-import {getPageSignal} from './cancellation.js';
 import {createHtml, showError} from './dom.js';
 import {parsePastedToken, storeToken} from './token.js';
 
@@ -14,7 +13,7 @@ export function renderSignInPage(onSignedIn) {
     event.preventDefault();
     try {
       const token = parsePastedToken(tokenInput.value);
-      await requestResource('identity', getPageSignal(), token);
+      await requestResource('identity', {token});
       storeToken(token, persistInput.checked);
       onSignedIn();
     } catch (error) {

@@ -1,6 +1,6 @@
 import {getCallPath} from './api.js';
 import {createBadge, createHtml, createTable} from './dom.js';
-import {formatDuration, formatName, formatTime, getFindingTone, getSecondsBetween} from './format.js';
+import {formatDuration, formatName, formatTime, getFindingTone, getSecondsBetween, localizeTimes} from './format.js';
 
 /** @param {CallSummary[]} calls */
 export function createCallTable(calls, showsIds = false) {
@@ -33,6 +33,6 @@ export function createGapTable(gaps) {
     ...[gap.start, gap.end].map((time) => createHtml('time', {title: time}, formatTime(time))),
     formatDuration(getSecondsBetween(gap.start, gap.end)),
     createBadge(formatName(gap.reason), 'warning'),
-    createHtml('span', {class: 'wrapping'}, gap.message),
+    createHtml('span', {class: 'wrapping'}, localizeTimes(gap.message ?? '')),
   ]));
 }

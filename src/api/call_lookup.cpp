@@ -56,27 +56,41 @@ std::vector<pb::ManifestGap> list_normal_lags(const std::vector<NodeCoverage>& c
 
 }  // namespace
 
-Task<StatusOr<CallLookup>> look_up_call(IndexClient& index, std::string identifier) {
-  CallLookup lookup;
+Task<StatusOr<CallLookupResult>> look_up_call(IndexClient& index, std::string identifier) {
+  CallLookupResult lookup;
   CO_ASSIGN_OR_RETURN(lookup.manifests, co_await index.find_calls(identifier));
   if (!lookup.manifests.empty()) co_return lookup;
   CO_ASSIGN_OR_RETURN(lookup.coverage, co_await index.get_coverage());
   // Coverage proves the absence only of records that are read after it.
   CO_ASSIGN_OR_RETURN(lookup.manifests, co_await index.find_calls(identifier));
+  if (const std::optional<ManifestId> id = parse_manifest_id(identifier); id && lookup.manifests.empty()) {
+    CO_ASSIGN_OR_RETURN(lookup.is_deleted, co_await index.is_call_deleted(*id));
+  }
   co_return lookup;
 }
 
 HttpResponse report_not_found(const NodeContext& node, const std::string& identifier,
-                              const std::vector<NodeCoverage>& coverage) {
+                              const CallLookupResult& lookup) {
+  const std::vector<NodeCoverage>& coverage = lookup.coverage;
   const Timestamp now = node.clock.get_time();
   Timestamp retention_horizon = node.get_retention_horizon();
   for (const NodeCoverage& entry : coverage)
     retention_horizon = std::max(retention_horizon, entry.retention_horizon);
   const std::string horizon = format_time(retention_horizon);
-  std::vector<pb::ManifestGap> outages = list_outages(coverage, retention_horizon, now);
-  const std::vector<pb::ManifestGap> lags = list_normal_lags(coverage, now);
-  std::string message =
-      fmt::format("no call with Call-ID \"{}\" was found; calls are retained since {}", identifier, horizon);
+  const std::optional<ManifestId> id = parse_manifest_id(identifier);
+  std::vector<pb::ManifestGap> outages;
+  std::vector<pb::ManifestGap> lags;
+  std::string message;
+  if (lookup.is_deleted) {
+    message = fmt::format("call {} was deleted", identifier);
+  } else if (id && id->start < retention_horizon) {
+    message = fmt::format("call {} has expired; calls are retained since {}", identifier, horizon);
+  } else {
+    outages = list_outages(coverage, retention_horizon, now);
+    lags = list_normal_lags(coverage, now);
+    message = fmt::format("no call with Call-ID \"{}\" was found; calls are retained since {}", identifier,
+                          horizon);
+  }
   if (!outages.empty()) message += fmt::format("; capture outages that could hide it: {}", outages.size());
   if (!lags.empty()) {
     message += fmt::format("; a call that began after {} may not be indexed yet",
@@ -84,6 +98,7 @@ HttpResponse report_not_found(const NodeContext& node, const std::string& identi
   }
   Json body = {{"state", "not_found"},
                {"message", message},
+               {"is_deleted", lookup.is_deleted},
                {"retention_horizon", horizon},
                {"outage_count", outages.size()},
                {"outages", Json::array()}};

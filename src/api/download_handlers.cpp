@@ -6,6 +6,7 @@
 
 #include "api/call_reader.h"
 #include "api/handlers.h"
+#include "api/omitted_media.h"
 #include "base/time_units.h"
 #include "dump/dtmf_lister.h"
 #include "dump/dump_writer.h"
@@ -141,6 +142,15 @@ void set_capture_body(HttpResponse& response, const std::shared_ptr<Download>& d
   };
 }
 
+void add_omitted_media_header(HttpResponse& response, const pb::Manifest& manifest, const IpPrefix& peer) {
+  constexpr size_t kMaxAddressCount = 16;
+  std::vector<std::string> addresses;
+  for (const IpAddress& address : list_omitted_media_addresses(manifest, peer)) {
+    if (addresses.size() < kMaxAddressCount) addresses.push_back(format_ip_address(address));
+  }
+  if (!addresses.empty()) response.headers["Callcap-Omitted-Media"] = absl::StrJoin(addresses, ", ");
+}
+
 Status remove_expired_audio(pb::Manifest& manifest) {
   if (list_reduced_slices(manifest).empty()) return absl::OkStatus();
   remove_media_tracks(manifest, pb::BlockLocation::RTP_HEADERS);
@@ -160,8 +170,9 @@ ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
   ASSIGN_OR_RETURN(options.deduplicate, request.http.get_flag("deduplicate"));
   ASSIGN_OR_RETURN(options.signaling_only, request.http.get_flag("signaling_only"));
   ASSIGN_OR_RETURN(options.omits_payload, request.http.get_flag("no_payload"));
-  if (const std::string peer = request.http.get_parameter("peer"); !peer.empty()) {
-    ASSIGN_OR_RETURN(options.peer, parse_ip_prefix(peer));
+  // An empty value is refused, because it would give the packets of all peers.
+  if (request.http.parameters.contains("peer")) {
+    ASSIGN_OR_RETURN(options.peer, parse_ip_prefix(request.http.get_parameter("peer")));
   }
   options.is_provisional = manifest.state() == pb::Manifest::NOT_YET_SEALED;
   options.masks_keys = request.token.scope() < pb::Token::MEDIA;
@@ -175,6 +186,11 @@ ApiResult download_dump(const ApiRequest& request, pb::Manifest manifest) {
                          is_pcap ? "application/vnd.tcpdump.pcap" : "application/x-pcapng");
   response.headers["Callcap-Content"] = !mark.empty() ? mark : options.signaling_only ? "signaling" : "all";
   if (options.masks_keys || options.omits_payload) response.headers["Callcap-Masked"] = "true";
+  if (options.signaling_only) {
+    response.headers["Callcap-Signaling-Only"] = "true";
+  } else if (options.peer) {
+    add_omitted_media_header(response, manifest, *options.peer);
+  }
   ASSIGN_OR_RETURN(auto download,
                    Download::start_download(request, options.signaling_only ? "fetch_signaling" : "fetch",
                                             std::move(manifest), options.signaling_only));

@@ -155,16 +155,17 @@ ApiResult handle_call_request(const ApiRequest& request, CallHandler handler) {
   const std::string identifier = parse_pasted_call_id(request.argument);
   ASSIGN_OR_RETURN(bool is_provisional, request.http.get_flag("provisional"));
   is_provisional &= handler == get_manifest || handler == get_messages || handler == download_dump;
-  StatusOr<CallLookup> lookup = backend.run_on_loop([&] { return look_up_call(backend.index, identifier); });
+  StatusOr<CallLookupResult> lookup =
+      backend.run_on_loop([&] { return look_up_call(backend.index, identifier); });
   RETURN_IF_ERROR(to_unavailable(lookup.status()));
-  auto& [manifests, coverage] = *lookup;
-  if (manifests.empty()) {
+  std::vector<pb::Manifest>& manifests = lookup->manifests;
+  if (manifests.empty() && !lookup->is_deleted) {
     auto new_calls =
         backend.run_on_loop([&] { return look_up_new_call(backend.node, backend.index, identifier); });
     RETURN_IF_ERROR(to_unavailable(new_calls.status()));
     manifests = *std::move(new_calls);
   }
-  if (manifests.empty()) return report_not_found(backend.node, identifier, coverage);
+  if (manifests.empty()) return report_not_found(backend.node, identifier, *lookup);
   if (manifests.size() > 1) {
     RETURN_IF_ERROR(request.write_audit_entry("search", "call_id=" + identifier));
     return report_multiple_matches(backend, manifests);

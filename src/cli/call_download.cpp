@@ -59,8 +59,14 @@ StatusOr<int> finish_download(const ApiClient& client, const DownloadOptions& op
   ASSIGN_OR_RETURN(const std::string path, file.commit_file(make_file_stem(response.headers["callcap-id"]) +
                                                             (is_marked ? '.' + content : "") + '.' + format));
   if (options.output != "-") fmt::print(stderr, "Wrote {} ({})\n", path, format_byte_count(file.get_size()));
-  if (content == "signaling") fmt::print(stderr, "The file holds signaling only.\n");
+  if (response.headers.contains("callcap-signaling-only"))
+    fmt::print(stderr, "The file holds signaling only.\n");
   if (is_partial) fmt::print(stderr, "The file is partial.\n");
+  if (const std::string addresses = response.headers["callcap-omitted-media"]; !addresses.empty()) {
+    fmt::print(stderr,
+               "The media from or to {} is missing. If it is the peer's, give a prefix that includes it.\n",
+               make_printable(addresses));
+  }
   if (is_provisional) fmt::print(stderr, "The file is provisional: the call is not yet sealed.\n");
   if (content == "withheld")
     fmt::print(stderr,

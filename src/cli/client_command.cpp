@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "base/ip_prefix.h"
 #include "client/local_time_zone.h"
 #include "client/text_format.h"
 #include "client/text_table.h"
@@ -114,6 +115,10 @@ void add_call_id_argument(CLI::App& command, std::string& call_id) {
       ->check([](const std::string& value) {
         return CLI::detail::trim_copy(value).empty() ? "must not be empty" : "";
       });
+}
+
+std::string check_ip_prefix(const std::string& value) {
+  return get_message(parse_ip_prefix(CLI::detail::trim_copy(value)).status());
 }
 
 std::string make_call_target(const std::string& call_id, const std::string& resource,

@@ -50,6 +50,8 @@ void set_client_action(CommandLine& command_line, CLI::App& command,
 StatusOr<int> run_with_json_errors(const CommandLine::Action& action);
 
 void add_call_id_argument(CLI::App& command, std::string& call_id);
+// A CLI11 validator. Returns the error, also for an empty `value`, which would select every peer.
+std::string check_ip_prefix(const std::string& value);
 std::string make_call_target(const std::string& call_id, const std::string& resource = "",
                              const QueryParameters& parameters = {});
 

@@ -1,7 +1,5 @@
-#include <absl/strings/ascii.h>
-
-#include "base/ip_prefix.h"
 #include "cli/call_download.h"
+#include "cli/client_command.h"
 #include "cli/commands.h"
 
 namespace callcap {
@@ -18,7 +16,8 @@ void add_fetch_command(CommandLine& command_line) {
   command
       .add_option("--peer", options->content.peer,
                   "Keep only what this peer sent or received, without node names")
-      ->type_name("IP[/PREFIX]");
+      ->type_name("IP[/PREFIX]")
+      ->check(check_ip_prefix);
   command.add_flag("--provisional", options->content.is_provisional,
                    "If the call is not yet sealed, write what is stored so far");
   command
@@ -33,10 +32,6 @@ void add_fetch_command(CommandLine& command_line) {
     if (options->is_withheld && options->content.format != "pcapng")
       return report_argument_error(absl::InvalidArgumentError(
           "--withheld needs --format pcapng, whose comment marks the file as no dump"));
-    if (const std::string peer(absl::StripAsciiWhitespace(options->content.peer)); !peer.empty()) {
-      if (const Status status = parse_ip_prefix(peer).status(); !status.ok())
-        return report_argument_error(status);
-    }
     return download_file(client, *options, options->is_withheld ? "withheld.pcapng" : options->content.format,
                          options->content.make_parameters());
   });

@@ -46,7 +46,8 @@ void add_search_command(CommandLine& command_line) {
       ->type_name("NAME");
   command.add_option("--finding", options->parameters["finding"], "Such as one_way_audio")->type_name("KIND");
   command.add_option("--peer", options->parameters["peer"], "A SIP address of any attempt")
-      ->type_name("IP[/PREFIX]");
+      ->type_name("IP[/PREFIX]")
+      ->check(check_ip_prefix);
   for (const auto& [name, unit] :
        {std::pair("duration", "SECONDS"), std::pair("mos", "SCORE"), std::pair("loss", "PERCENT")}) {
     for (const auto& [bound, description] : {std::pair("min", "At least"), std::pair("max", "At most")}) {

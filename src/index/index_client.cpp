@@ -96,6 +96,16 @@ class QuorumIndexClient : public IndexClient {
     co_return manifests;
   }
 
+  Task<StatusOr<bool>> is_call_deleted(ManifestId id) override {
+    const std::vector<std::string> keys = {make_leg_key(id.leg)};
+    RowSet rows = co_await quorum_.read_keys(keys);
+    CO_RETURN_IF_ERROR(rows.failures.error);
+    co_return std::ranges::any_of(
+        select_records(rows.rows[keys[0]].values, {pb::Record::kDeletion}), [&](const pb::Record& record) {
+          return TimeRange{record.time(), record.deletion().end()}.contains(id.start);
+        });
+  }
+
   Task<StatusOr<std::vector<pb::Record>>> find_withheld_fragments(pb::Manifest manifest) override {
     std::map<std::string, RangeSet> ranges_by_key;
     for (const pb::WithheldRange& entry : manifest.withheld_ranges()) {

@@ -4,6 +4,7 @@
 #include "cluster/catalog.h"
 #include "cluster/node_context.h"
 #include "index/call_summary.h"
+#include "manifest/manifest_id.h"
 #include "proto/manifest.pb.h"
 
 namespace callcap {
@@ -53,6 +54,8 @@ class IndexClient : public Catalog {
  public:
   // `identifier` is the Call-ID of any leg, or a manifest id. Returns every matching call, oldest first.
   virtual Task<StatusOr<std::vector<pb::Manifest>>> find_calls(std::string identifier) = 0;
+  // True if the call `id`, which find_calls does not return, was deleted.
+  virtual Task<StatusOr<bool>> is_call_deleted(ManifestId id) = 0;
   // Returns the withheld packets that may be the call's, as fragment records.
   virtual Task<StatusOr<std::vector<pb::Record>>> find_withheld_fragments(pb::Manifest manifest) = 0;
   virtual Task<StatusOr<SearchPage>> search_calls(SearchQuery query) = 0;

@@ -99,22 +99,25 @@ def list_frames():
     return sorted(frames, key=lambda frame: frame.time)
 
 
+def send_frames(cluster, frames):
+    """Sends `frames` through the gateway, with their own spacing."""
+    node = cluster.description["nodes"][0]
+    time_shift = time.monotonic() - frames[0].time / 1e6
+    with (
+        open_packet_socket(node["namespace"], "core") as egress,
+        open_packet_socket(cluster.description["hub_namespace"], node["interfaces"][0]["peer"]) as ingress,
+    ):
+        for _, microseconds, frame in frames:
+            time.sleep(max(0, microseconds / 1e6 + time_shift - time.monotonic()))
+            (egress if frame[26:30] == bytes([198, 18, 0, 2]) else ingress).send(frame)
+
+
 @contextlib.contextmanager
 def capture_frames(frames, node_options=()):
     """Starts a cluster with one gateway, and sends `frames` through it."""
     gateway = {"name": "gw1", "interfaces": [{"name": "core", "addresses": ["198.18.0.2"]}]}
     with start_cluster(add_service_nodes({"nodes": [gateway]}), node_options) as cluster:
-        node = cluster.description["nodes"][0]
-        time_shift = time.monotonic() - frames[0].time / 1e6
-        with (
-            open_packet_socket(node["namespace"], "core") as egress,
-            open_packet_socket(
-                cluster.description["hub_namespace"], node["interfaces"][0]["peer"]
-            ) as ingress,
-        ):
-            for _, microseconds, frame in frames:
-                time.sleep(max(0, microseconds / 1e6 + time_shift - time.monotonic()))
-                (egress if frame[26:30] == bytes([198, 18, 0, 2]) else ingress).send(frame)
+        send_frames(cluster, frames)
         yield cluster
 
 

@@ -10,9 +10,9 @@ namespace {
 constexpr Duration kRequestTimeout = 30 * kSecond;
 
 Task<StatusOr<LookupAnswer>> handle_lookup(NodeContext& context, NodeRoles& roles, std::string identifier) {
-  CO_ASSIGN_OR_RETURN(CallLookup lookup, co_await look_up_call(roles.get_index_client(), identifier));
+  CO_ASSIGN_OR_RETURN(CallLookupResult lookup, co_await look_up_call(roles.get_index_client(), identifier));
   if (!lookup.manifests.empty()) co_return LookupAnswer{std::move(lookup.manifests)};
-  co_return LookupAnswer{.not_found_json = report_not_found(context, identifier, lookup.coverage).body};
+  co_return LookupAnswer{.not_found_json = report_not_found(context, identifier, lookup).body};
 }
 
 Task<StatusOr<std::string>> handle_fetch(NodeContext& context, NodeRoles& roles, pb::Manifest manifest) {

@@ -32,6 +32,7 @@ class FakeIndex : public IndexClient {
     });
     co_return matches;
   }
+  Task<StatusOr<bool>> is_call_deleted(ManifestId id) override { co_return deleted_ids.contains(id); }
   Task<StatusOr<std::vector<pb::Record>>> find_withheld_fragments(pb::Manifest /*manifest*/) override {
     co_return withheld_fragments;
   }
@@ -58,6 +59,7 @@ class FakeIndex : public IndexClient {
   Scheduler scheduler{1};
   MemoryCatalog catalog{scheduler};
   std::vector<pb::Manifest> calls;
+  std::set<ManifestId> deleted_ids;
   std::vector<pb::Record> withheld_fragments;
   StatusOr<std::vector<NodeCoverage>> coverage = std::vector<NodeCoverage>();
   SearchQuery last_query;

@@ -65,11 +65,10 @@ TEST_F(NodeRetentionTest, NotFoundReportsAHorizonAfterTheExpiredCall) {
   cluster->run_for(3 * kMinute);
   raise_retention();
   SimulatedNode& node = get_node("index3");
-  const CallLookup lookup =
+  const CallLookupResult lookup =
       node.run_task(look_up_call(get_roles("index3").get_index_client(), "call")).value();
   ASSERT_THAT(lookup.manifests, ::testing::IsEmpty());
-  const auto answer =
-      nlohmann::json::parse(report_not_found(node.get_context(), "call", lookup.coverage).body);
+  const auto answer = nlohmann::json::parse(report_not_found(node.get_context(), "call", lookup).body);
   EXPECT_GT(answer.at("retention_horizon").get<std::string>(), format_time(call_start));
 }
 

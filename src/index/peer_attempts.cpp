@@ -1,0 +1,48 @@
+#include "index/peer_attempts.h"
+
+#include "findings/stream_records.h"
+
+namespace callcap {
+namespace {
+
+// The media of an attempt can outlast its final response or BYE by this long.
+constexpr Duration kMediaTailDuration = kSecond;
+
+bool is_answered(const pb::Attempt* attempt) { return attempt->final_status() / 100 == 2; }
+
+}  // namespace
+
+PeerAttempts::PeerAttempts(const pb::Manifest& manifest, const IpPrefix& peer) {
+  const auto is_peer = [&](const std::string& endpoint) {
+    return !endpoint.empty() && peer.contains_address(get_address(endpoint));
+  };
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    for (const pb::Attempt& attempt : leg.state().attempts())
+      (is_peer(attempt.source()) || is_peer(attempt.destination()) ? attempts_ : other_attempts_)
+          .push_back(&attempt);
+  }
+  std::ranges::stable_sort(attempts_, {}, &pb::Attempt::start);
+  is_caller_ = !attempts_.empty() && is_peer(attempts_.front()->source());
+}
+
+bool PeerAttempts::includes_media(TimeRange range) const {
+  return std::ranges::any_of(attempts_, [&](const pb::Attempt* attempt) {
+    if (range.start < attempt->start() && range.end - kMediaTailDuration < attempt->start()) return false;
+    Timestamp end = is_answered(attempt) ? attempt->bye_time() : attempt->end();
+    const bool has_end = end != 0;
+    if (!has_end) end = kMaxTimestamp;
+    if (is_answered(attempt) && range.start + kMediaTailDuration < end) return true;
+    bool is_replaced = false;
+    for (const pb::Attempt* other : other_attempts_) {
+      const bool is_successor =
+          other->source() == attempt->source() && (other->start() > attempt->start() || is_answered(other));
+      // A peer that never responded had the call until the sender's next attempt.
+      if (is_successor && !has_end) end = std::min(end, other->start());
+      is_replaced |= is_successor || is_answered(other);
+    }
+    // What continues after a replaced attempt belongs to its replacement.
+    return range.start <= end && (!is_replaced || range.end - kMediaTailDuration <= end);
+  });
+}
+
+}  // namespace callcap

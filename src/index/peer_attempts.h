@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ip_prefix.h"
+#include "base/time.h"
+#include "proto/manifest.pb.h"
+
+namespace callcap {
+
+// The attempts of a call that one peer sent or received. A carrier that refused a call has no part in what
+// the next carrier made of it.
+class PeerAttempts {
+ public:
+  // `manifest` must outlive it.
+  PeerAttempts(const pb::Manifest& manifest, const IpPrefix& peer);
+
+  const std::vector<const pb::Attempt*>& get_attempts() const { return attempts_; }
+  // True if the peer's first attempt is one that it sent.
+  bool is_caller() const { return is_caller_; }
+  // True if media, or a finding, with this time range belongs to one of the attempts.
+  bool includes_media(TimeRange range) const;
+
+ private:
+  std::vector<const pb::Attempt*> attempts_;  // By start.
+  std::vector<const pb::Attempt*> other_attempts_;
+  bool is_caller_ = false;
+};
+
+}  // namespace callcap
