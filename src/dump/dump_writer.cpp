@@ -15,6 +15,7 @@
 #include "dump/printable_text.h"
 #include "dump/transmission_matcher.h"
 #include "manifest/media_expiry.h"
+#include "records/conversions.h"
 
 namespace callcap {
 namespace {
@@ -31,11 +32,35 @@ std::string describe_gap(const pb::ManifestGap& gap, const DumpOptions& options)
                                     gap.reason(), gap.message().empty() ? "" : ": ", gap.message()));
 }
 
+// Returns the slices for which a gap of the call refers to withheld packets that `manifest` lacks.
+RangeSet find_unstored_slices(const pb::Manifest& manifest) {
+  std::map<LegId, RangeSet> stored_by_stream;
+  for (const pb::Record& record : manifest.fragments()) {
+    const pb::FragmentRecord& fragment = record.fragment();
+    stored_by_stream[from_proto(fragment.withheld_stream())].add_range(get_slice_range(fragment.slice()));
+  }
+  RangeSet slices;
+  for (const pb::WithheldRange& entry : manifest.withheld_ranges()) {
+    if (!entry.is_resolved())
+      slices.add_ranges(
+          stored_by_stream[from_proto(entry.stream())].get_complement(from_proto(entry.range())));
+  }
+  return slices;
+}
+
+std::string describe_withheld_file(const pb::Manifest& manifest) {
+  std::string text = "Withheld packets: this file is not the dump. Its packets may belong to other calls.\n";
+  for (const RangeSet slices = find_unstored_slices(manifest); const TimeRange& range : slices.get_ranges()) {
+    text += fmt::format(
+        "Incomplete: withheld packets between {} and {} were lost, erased or are not yet stored.\n",
+        format_time(range.start), format_time(range.end));
+  }
+  return text;
+}
+
 std::string make_section_comment(const pb::Manifest& manifest, const DumpOptions& options) {
   std::string comment = fmt::format("Call: {}\n", make_printable(manifest.id()));
-  if (options.is_withheld)
-    comment.insert(0,
-                   "Withheld packets: this file is not the dump. Its packets may belong to other calls.\n");
+  if (options.is_withheld) comment.insert(0, describe_withheld_file(manifest));
   for (const pb::ManifestLeg& leg : manifest.legs()) {
     if (!options.peer) comment += fmt::format("Leg: {}\n", make_printable(leg.state().call_id()));
   }

@@ -63,6 +63,26 @@ TEST_F(ApiTest, WithheldPacketsNeedMediaScopeAndAreAudited) {
   EXPECT_NE(request_json("/v1/audit").dump().find("fetch_withheld"), std::string::npos);
 }
 
+TEST_F(ApiTest, WithheldFileNamesTheSlicesThatItLacks) {
+  add_call(TestCall());
+  pb::Record stored = index.calls[0].fragments(0);
+  *stored.mutable_fragment()->mutable_withheld_stream() = stored.leg();
+  index.withheld_fragments = {stored};
+  const TimeRange slice = get_slice_range(stored.fragment().slice());
+  pb::WithheldRange& withheld = *index.calls[0].add_withheld_ranges();
+  *withheld.mutable_stream() = stored.fragment().withheld_stream();
+  *withheld.mutable_range() = to_proto(slice);
+  const std::string target = "/v1/calls/call1/withheld.pcapng";
+  const ApiResponse complete = send_request("GET", target);
+  EXPECT_EQ(complete.status, 200);
+  EXPECT_EQ(complete.body.find("Incomplete"), std::string::npos);
+
+  withheld.mutable_range()->set_end(slice.end + kSliceDuration);
+  const std::string expected = "Incomplete: withheld packets between " + format_time(slice.end) + " and " +
+                               format_time(slice.end + kSliceDuration);
+  EXPECT_NE(send_request("GET", target).body.find(expected), std::string::npos);
+}
+
 TEST_F(ApiTest, RejectsInvalidTokenRequests) {
   request_json("/v1/tokens/ana?scope=media", 200, "POST");
   for (const std::string suffix :

@@ -34,6 +34,23 @@ TEST(WithheldPackets, LateEvidenceClaimsStoredPacketsAlsoAfterRestart) {
   expect_exact_call(fabric, call);
 }
 
+TEST(WithheldPackets, SliceWithSeveralRangesIsStoredWhileAnUnknownCallCanOwnIt) {
+  Fabric fabric;
+  Call call = make_call(2);
+  call.callee.address = *parse_ip_address(kCarrier);
+  fabric.send_call(1, 4, make_call(1), 100);
+  fabric.start_call(10, call);
+  // The lost packets start a second range.
+  fabric.send_rtp(10.5, 11, get_caller_route(call), 200, call.id);
+  fabric.send_rtp(14, 14.5, get_caller_route(call), 200, call.id);
+  fabric.end_call(14.5, call);
+  fabric.get_node(kProxy).partition = {get_time(5), get_time(120)};
+  fabric.run_until(45);
+  EXPECT_EQ(count_withheld_packets(fabric.get_node(kRelay)), 100);
+  fabric.run_until(170);
+  expect_exact_call(fabric, call);
+}
+
 TEST(WithheldPackets, UndecidablePacketsAreStoredOnceAndReferencedByEachCandidate) {
   Fabric fabric;
   Call first = make_call(1);
