@@ -34,6 +34,7 @@ EpollLoop::EpollLoop(Duration clock_offset)
       deferred_epoll_(epoll_create1(EPOLL_CLOEXEC)),
       // In the order of WorkerPool. Compute threads yield to capture when CPUs are scarce.
       pools_{std::make_unique<ThreadPool>("capture", 1),
+             std::make_unique<ThreadPool>("rings", 1),
              std::make_unique<ThreadPool>("log", 8),
              std::make_unique<ThreadPool>("compute", std::clamp<size_t>(get_cpu_count(), 2, 8), 5),
              std::make_unique<ThreadPool>("disk", 8),

@@ -13,6 +13,7 @@ namespace callcap {
 // Each pool has its own threads, so that one kind of blocking work cannot delay another.
 enum class WorkerPool {
   kCapture,  // Ring draining and the live engine. One thread.
+  kRings,    // Ring draining while the engine saves a checkpoint. One thread.
   kLog,      // Capture log and mirror writes.
   kCompute,  // Block encoding, erasure coding and log replay.
   kDisk,     // Segment writes, repair and other background file I/O.
@@ -20,7 +21,7 @@ enum class WorkerPool {
   kQuery,    // Index and segment reads for clients.
   kControl,  // Registration and etcd requests, which must not wait for a stalled disk.
 };
-inline constexpr size_t kWorkerPoolCount = 7;
+inline constexpr size_t kWorkerPoolCount = 8;
 
 // Waking the loop costs more than most completions do. A deferred completion waits, for up to kMaxDeferral,
 // until the loop wakes for another reason.

@@ -103,12 +103,13 @@ AdmissionController::Utilization AdmissionController::get_load_utilization() con
       std::max({last.time - first.time, last.capture_time - first.capture_time, kSliceDuration});
   const double cores = (last.process_cpu_time - first.process_cpu_time) / duration;
   const double observation_rate = (last.observation_count - first.observation_count) / duration * kSecond;
+  const double thread_share =
+      (last.capture_busy_time - first.capture_busy_time) / duration + last.checkpoint_share;
   return std::max<Utilization>(
       {{options_.cpu_budget ? cores / *options_.cpu_budget : 0, "cpu_budget"},
        {options_.max_observation_rate ? observation_rate / *options_.max_observation_rate : 0,
         "observation_rate"},
-       {(last.capture_busy_time - first.capture_busy_time) / duration / kCaptureThreadLimit,
-        "capture_thread"},
+       {thread_share / kCaptureThreadLimit, "capture_thread"},
        {static_cast<double>(
             std::ranges::max(samples_, {}, &LoadSample::engine_memory_size).engine_memory_size) /
             MemoryLimits(options_.memory_budget).admitted_packets,
@@ -121,9 +122,12 @@ double AdmissionController::get_sustained_ring_fill() const {
   const LoadSample& last = samples_.back();
   const bool is_catching_up =
       last.capture_time - first->capture_time > kCatchUpSpeed * (last.time - first->time);
-  return is_catching_up
-             ? 0
-             : std::ranges::min_element(first, samples_.end(), {}, &LoadSample::ring_fill)->ring_fill;
+  if (is_catching_up) return 0;
+  double fill = 1;
+  // While packets wait in memory, the rings are as good as full.
+  for (const LoadSample& sample : std::ranges::subrange(first, samples_.end()))
+    fill = std::min(fill, sample.moved_size > 0 ? 1 : sample.ring_fill);
+  return fill;
 }
 
 AdmissionController::Utilization AdmissionController::get_backlog_utilization() const {

@@ -28,11 +28,13 @@ struct MemoryLimits {
       : engine(memory_budget / 2),
         admitted_packets(engine / 100 * kAdmittedPercent),
         unstored_fragments(memory_budget / 4),
+        moved_packets(memory_budget / 4),
         log_backlog(std::max(memory_budget / 16, kMinLogBacklog)) {}
 
   size_t engine;
   size_t admitted_packets;  // The part of `engine` at which no call is admitted.
   size_t unstored_fragments;
+  size_t moved_packets;  // See RingDrain.
   size_t log_backlog;
 };
 
@@ -45,7 +47,9 @@ struct LoadSample {
   uint64_t observation_count = 0;
   // Gauges.
   uint64_t active_call_count = 0;
+  double checkpoint_share = 0;  // Of the capture thread's time, in the latest interval between checkpoints.
   double ring_fill = 0;
+  uint64_t moved_size = 0;  // Of the packets that left the rings before the engine could read them.
   uint64_t engine_memory_size = 0;
   uint64_t log_size = 0;
   uint64_t free_disk_size = std::numeric_limits<uint64_t>::max();  // That the log may still take.

@@ -10,12 +10,13 @@ namespace {
 
 // A longer poll is a stall of the process, not load.
 constexpr Duration kMaxCountedPollTime = 500 * kMillisecond;
+// The same holds for a checkpoint that exceeds that time by more than its size takes at this rate.
+constexpr uint64_t kMinCheckpointBytesPerSecond = 50'000'000;
 
 // A batch is committed when both its writes have finished. If the disk or the mirror stalls, it is committed
 // after kCommitTimeout, or after this time if the rings are filling.
 constexpr Duration kUrgentCommitTimeout = 250 * kMillisecond;
 constexpr double kUrgentRingFill = 0.25;
-constexpr Duration kCheckpointCommitInterval = 50 * kMillisecond;
 
 constexpr Duration kNextPollTimeout = 500 * kMillisecond;
 constexpr Duration kNextPollCheckInterval = 25 * kMillisecond;
@@ -30,6 +31,10 @@ constexpr Duration kMaxFileDuration = 30 * kSecond;
 constexpr double kDiskBudgetHeadroom = 1.25;
 constexpr double kReportedTableUtilization = 0.8;
 constexpr Duration kReportedPublishLag = 30 * kSecond;
+
+SharedBytes encode_checkpoint(const LogBatch& checkpoint) {
+  return encode_batch(checkpoint.metadata, {&checkpoint.payload, 1});
+}
 
 }  // namespace
 
@@ -49,7 +54,9 @@ CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, Pa
                  MemoryLimits(options.memory_budget).unstored_fragments),
       first_checkpoint_(log.file_sizes.empty() ? std::optional(log.engine.save_checkpoint()) : std::nullopt),
       capture_(source, context.clock, std::move(log.engine), log.capture_start, std::move(log.drain),
-               options.batch_interval),
+               options),
+      spill_(context.loop, std::move(log.spill).value_or(RingSpill(context.disk)),
+             MemoryLimits(options.memory_budget).moved_packets),
       admission_controller_(options),
       published_(log.published) {
   if (!log.last_file_status.ok())
@@ -62,7 +69,11 @@ CaptureLoop::CaptureLoop(NodeContext& context, const SnifferOptions& options, Pa
 Task<> CaptureLoop::run_capture() {
   EventLoop& loop = context_.loop;
   loop.spawn_task(monitor_disk_space());
-  if (first_checkpoint_) co_await start_file(*std::exchange(first_checkpoint_, std::nullopt));
+  if (std::optional<LogBatch> checkpoint = std::exchange(first_checkpoint_, std::nullopt)) {
+    add_log_state(*checkpoint);
+    const auto encode = [&] { return encode_checkpoint(*checkpoint); };
+    start_file(*checkpoint, co_await run_in_worker(loop, WorkerPool::kCapture, encode));
+  }
   while (true) {
     CaptureInput input = prepare_input();
     const pb::BatchMetadata progress = save_progress();
@@ -85,6 +96,8 @@ Task<> CaptureLoop::run_capture() {
     load_.capture_time = result.time;
     load_.capture_busy_time += std::min(result.busy_time, kMaxCountedPollTime);
     load_.ring_fill = result.ring_fill;
+    load_.moved_size = result.moved_size;
+    spill_polls(std::move(result.unspilled_polls));
     table_overflows_.add_events(
         load_.time, result.statistics.signaling_overflow_count - statistics_.signaling_overflow_count);
     recent_unaccounted_packets_.add_events(
@@ -127,7 +140,7 @@ std::optional<std::string> CaptureLoop::commit_batches(Timestamp now) {
     if (!batch.writes.are_finished() && now < batch.appended_at + timeout) break;
     position = std::move(batch.ring_position);
     has_written_batch_ = true;
-    if (!batch.is_buffered && std::exchange(may_have_spill_, false)) context_.loop.spawn_task(remove_spill());
+    if (batch.follows_spill) spill_.remove_file();
     unlogged_update_count_ += batch.peer_update_count;
     if (batch.writes.has_durable_copy()) inbox_.commit_updates(std::exchange(unlogged_update_count_, 0));
     for (EmittedFragment& fragment : batch.output.fragments)
@@ -153,8 +166,10 @@ Task<bool> CaptureLoop::find_pending_call(uint64_t call_id_hash) {
   });
 }
 
-Task<> CaptureLoop::remove_spill() {
-  co_await run_in_worker(context_.loop, WorkerPool::kDisk, [this] { RingSpill::remove_file(context_.disk); });
+void CaptureLoop::spill_polls(std::vector<BufferedPoll> polls) {
+  if (polls.empty()) return;
+  for (UncommittedBatch& batch : uncommitted_) batch.follows_spill = false;
+  spill_.append_polls(std::move(polls));
 }
 
 // Returns the admission if it has changed.
@@ -205,28 +220,44 @@ Task<> CaptureLoop::append_batch(CapturedBatch batch, SharedBytes encoded_batch)
   }
   log_.remove_files(published_.time, size_limit);
   uncommitted_.push_back({writes, context_.loop.get_monotonic_time(), batch.metadata.ring_position(),
-                          batch.peer_update_count, std::move(batch.output), batch.is_buffered});
-  if (batch.needs_checkpoint) co_await start_file(co_await save_checkpoint());
+                          batch.peer_update_count, std::move(batch.output), !batch.is_buffered});
+  if (batch.needs_checkpoint) co_await save_checkpoint();
 }
 
-// No poll runs meanwhile, so the rings need the space of the batches that become durable.
-Task<LogBatch> CaptureLoop::save_checkpoint() {
+template <typename Job>
+Task<std::invoke_result_t<Job>> CaptureLoop::run_while_draining(Job job) {
   EventLoop& loop = context_.loop;
-  const auto save_state = [this] {
-    return crash_guard_.run_step(kLiveInputPosition, [this] { return capture_.save_checkpoint(); });
-  };
-  const Future<LogBatch> checkpoint = start_task(loop, run_in_worker(loop, WorkerPool::kCapture, save_state));
-  while (!co_await checkpoint.wait_until_ready(kCheckpointCommitInterval))
-    capture_.release_position(commit_batches(loop.get_monotonic_time()));
-  co_return std::move(checkpoint.get_value());
+  const auto result = start_task(loop, run_in_worker(loop, WorkerPool::kCapture, std::move(job)));
+  while (!co_await result.wait_until_ready(RingDrain::kInterval)) {
+    const std::optional<std::string> position = commit_batches(loop.get_monotonic_time());
+    spill_polls(co_await run_in_worker(
+        loop, WorkerPool::kRings, [&] { return capture_.drain_rings(loop.get_monotonic_time(), position); }));
+  }
+  co_return std::move(result.get_value());
 }
 
-Task<> CaptureLoop::start_file(LogBatch checkpoint) {
+Task<> CaptureLoop::save_checkpoint() {
+  const Timestamp start = context_.loop.get_monotonic_time();
+  LogBatch checkpoint = co_await run_while_draining([this] {
+    return crash_guard_.run_step(kLiveInputPosition, [this] { return capture_.save_checkpoint(); });
+  });
+  add_log_state(checkpoint);
+  start_file(checkpoint, co_await run_while_draining([&] { return encode_checkpoint(checkpoint); }));
+
+  const Timestamp end = context_.loop.get_monotonic_time();
+  checkpoint_duration_ = end - start;
+  const Duration max_duration =
+      kMaxCountedPollTime + checkpoint_size_ * kSecond / kMinCheckpointBytesPerSecond;
+  const double interval = std::max(end - std::exchange(checkpoint_time_, end), kSliceDuration);
+  load_.checkpoint_share = std::min(checkpoint_duration_, max_duration) / interval;
+}
+
+void CaptureLoop::add_log_state(LogBatch& checkpoint) {
   checkpoint.metadata.MergeFrom(save_progress());
   outbox_.save_updates(*checkpoint.metadata.mutable_checkpoint());
-  SharedBytes encoded_batch = co_await run_in_worker(context_.loop, WorkerPool::kCapture, [&] {
-    return encode_batch(checkpoint.metadata, {&checkpoint.payload, 1});
-  });
+}
+
+void CaptureLoop::start_file(const LogBatch& checkpoint, SharedBytes encoded_batch) {
   log_.start_file(get_slice(checkpoint.metadata.end_time()));
   checkpoint_size_ = checkpoint.metadata.ByteSizeLong() + checkpoint.payload.size();
   encoded_checkpoint_size_ = encoded_batch.size();
@@ -314,11 +345,14 @@ void CaptureLoop::report_metrics(pb::NodeStatus& status) const {
   add("active_streams", "Media streams in progress.", statistics_.active_stream_count);
   add("admission_level", "Share of new calls that is admitted.", admission_ ? admission_->level : 1);
   add("ring_fill", "Unreleased share of the fuller of the signaling and media rings.", load_.ring_fill);
+  add("moved_bytes", "Packet bytes that have left the rings and wait for the engine.", load_.moved_size);
   add("buffered_bytes", "Packet bytes that wait for the end of their slice.",
       statistics_.buffered_byte_count);
   add("unstored_bytes", "Fragment bytes that wait for a store node.", publisher_.get_unstored_size());
   add("log_bytes", "Size of the retained capture log.", log_.get_size());
   add("checkpoint_bytes", "Size of the call state in the latest checkpoint.", checkpoint_size_);
+  add("checkpoint_seconds", "Time for which the latest checkpoint stopped the engine.",
+      to_seconds(checkpoint_duration_));
   add("log_backlog_bytes", "Capture log bytes that wait for the local disk.", log_.get_backlog_size());
   add("log_written_bytes_total", "Bytes appended to the capture log.", written_size_);
   add("publish_lag_seconds", "Age of the end of the coverage that the index has acknowledged.",

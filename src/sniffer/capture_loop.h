@@ -7,6 +7,7 @@
 #include "sniffer/peer_inbox.h"
 #include "sniffer/peer_outbox.h"
 #include "sniffer/peer_update_guard.h"
+#include "sniffer/spill_writer.h"
 
 namespace callcap {
 
@@ -43,19 +44,23 @@ class CaptureLoop {
     std::string ring_position;
     size_t peer_update_count = 0;
     BatchOutput output;
-    bool is_buffered = false;
+    bool follows_spill = false;  // No poll at or after its end has been spilled.
   };
 
   CaptureInput prepare_input();
   std::optional<std::string> commit_batches(Timestamp now);
-  Task<> remove_spill();
+  void spill_polls(std::vector<BufferedPoll> polls);
   std::optional<Admission> update_admission(Timestamp now);
   bool is_checkpoint_due() const;
   // Returns metadata with only the published progress and the peer cursors.
   pb::BatchMetadata save_progress();
   Task<> append_batch(CapturedBatch batch, SharedBytes encoded_batch);
-  Task<LogBatch> save_checkpoint();
-  Task<> start_file(LogBatch checkpoint);
+  Task<> save_checkpoint();
+  // Returns the result of `job`, which runs on the capture thread and must not use the packet source.
+  template <typename Job>
+  Task<std::invoke_result_t<Job>> run_while_draining(Job job);
+  void add_log_state(LogBatch& checkpoint);
+  void start_file(const LogBatch& checkpoint, SharedBytes encoded_batch);
   // Starts the local and the mirror write.
   BatchWrites write_batch(const pb::BatchMetadata& metadata, SharedBytes encoded_batch, bool is_deferrable);
   Task<> monitor_disk_space();
@@ -73,19 +78,21 @@ class CaptureLoop {
   LogPublisher publisher_;
   std::optional<LogBatch> first_checkpoint_;  // Of a new log, until it is written.
   LiveCapture capture_;                       // Used by the capture job only.
+  SpillWriter spill_;
   AdmissionController admission_controller_;
 
   std::shared_ptr<const Topology> topology_;
   std::deque<UncommittedBatch> uncommitted_;
   size_t unlogged_update_count_ = 0;  // Peer updates in committed batches without a durable copy.
   bool has_written_batch_ = false;
-  bool may_have_spill_ = true;
   LogProgress published_;
   std::optional<Admission> admission_;
   LoadSample load_;
   DiskSpace disk_space_;
   EngineStatistics statistics_;
   RecentEvents table_overflows_;
+  Timestamp checkpoint_time_ = context_.loop.get_monotonic_time();  // When the latest one was saved.
+  Duration checkpoint_duration_ = 0;
   uint64_t checkpoint_size_ = 0;
   uint64_t encoded_checkpoint_size_ = 0;
   uint64_t written_size_ = 0;

@@ -23,12 +23,12 @@ constexpr Duration kOffsetChangeWindow = kSliceDuration - kCommitTimeout - 500 *
 
 LiveCapture::LiveCapture(PacketSource& source, const ClusterClock& clock, LoggedEngine engine,
                          std::optional<CaptureStart> start, std::optional<RingDrain> drain,
-                         Duration batch_interval)
+                         SnifferOptions options)
     : source_(source),
       clock_(clock),
       engine_(std::move(engine)),
       start_time_(start ? start->monotonic_time : -kMaxTimestamp),
-      batch_interval_(batch_interval),
+      options_(std::move(options)),
       unfiltered_poll_count_(start ? 2 + (drain ? drain->get_poll_count() : 0) : 0),
       drain_(std::move(drain)),
       monotonic_offset_(start ? start->monotonic_offset : engine_.get_metadata().monotonic_offset()),
@@ -40,9 +40,9 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   const Timestamp slice_end = get_slice_start(get_slice(batch_start) + 1);
   const Timestamp now = input.now + monotonic_offset_;
   if (drain_ && drain_->get_poll_count() == 0) drain_.reset();
-  const bool is_buffered = drain_.has_value();
-  if (is_buffered) drain_->move_packets(input.now);
-  const Timestamp until = std::min(now, get_poll_limit(time_, batch_interval_));
+  const bool is_buffered = drain_ || are_rings_filling_;
+  if (is_buffered) move_packets(input.now);
+  const Timestamp until = std::min(now, get_poll_limit(time_, options_.batch_interval));
   PollResult poll = is_buffered ? read_drained_poll(slice_end) : read_source(until);
 
   first_poll_time_ = std::min(first_poll_time_, input.now);
@@ -54,7 +54,7 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   source_.update_filters(output.filter_updates);
   const bool has_backlog = is_buffered || (until < now && time_ >= until);
   // A poll that stopped at a record that the hook was still writing is repeated sooner.
-  const Duration interval = std::min(kMaxPollInterval, batch_interval_);
+  const Duration interval = std::min(kMaxPollInterval, options_.batch_interval);
   const Duration delay = has_backlog ? 0 : std::clamp(time_ + interval - now, interval / 10, interval);
   CaptureResult result{.batch_sequence = engine_.get_metadata().sequence() + 1,
                        .time = time_,
@@ -64,6 +64,11 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
                        .was_hook_inactive = was_hook_inactive || poll.lacks_interface,
                        .statistics = engine_.get_engine().get_statistics(),
                        .peer_updates = std::move(output.peer_updates)};
+  if (is_buffered) {
+    result.moved_size = drain_->get_size();
+    result.unspilled_polls = drain_->take_unspilled_polls();
+  }
+  are_rings_filling_ = !is_buffered && poll.ring_fill > RingDrain::kMaxRingFill;
 
   // A new log cannot be resumed until its first batch records a ring position.
   const bool has_input = observation_count_ > 0 || peer_update_count_ > 0 || result.batch_sequence == 1;
@@ -72,10 +77,13 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   const bool has_calls = time_ <= last_call_time_ + kCallWindowTail;
   result.may_have_calls = has_calls || has_backlog || result.statistics.leg_count > 0;
   const bool is_idle = !has_input && !has_calls;
-  const Duration min_batch_duration = batch_interval_ > kMaxPollInterval ? batch_interval_ : 0;
-  if (time_ < slice_end && time_ - batch_start < (is_idle ? kIdleBatchInterval : min_batch_duration))
+  const Duration min_batch_duration =
+      options_.batch_interval > kMaxPollInterval ? options_.batch_interval : 0;
+  if (!are_rings_filling_ && time_ < slice_end &&
+      time_ - batch_start < (is_idle ? kIdleBatchInterval : min_batch_duration))
     return result;
   if (!has_backlog && time_ % kSliceDuration < kOffsetChangeWindow) update_offset();
+  batch_position_ = poll.position;
   result.batch = finish_batch(std::move(poll.position));
   const BatchOutput& batch_output = result.batch->output;
   result.batch->is_deferrable =
@@ -83,6 +91,20 @@ CaptureResult LiveCapture::poll_source(const CaptureInput& input) {
   result.batch->is_buffered = is_buffered;
   result.batch->needs_checkpoint = time_ == slice_end && input.is_checkpoint_due;
   return result;
+}
+
+std::vector<BufferedPoll> LiveCapture::drain_rings(Timestamp now,
+                                                   const std::optional<std::string>& committed_position) {
+  release_position(committed_position);
+  move_packets(now);
+  return drain_->take_unspilled_polls();
+}
+
+void LiveCapture::move_packets(Timestamp now) {
+  if (!drain_)
+    drain_.emplace(source_, options_, RingDrain::Mode::kWhenHalfFull, time_, monotonic_offset_,
+                   batch_position_);
+  drain_->move_packets(now);
 }
 
 void LiveCapture::release_position(const std::optional<std::string>& position) {
@@ -161,7 +183,7 @@ void LiveCapture::add_observations(std::span<Observation> observations) {
 void LiveCapture::update_offset() {
   const Duration change = clock_.get_monotonic_offset() - monotonic_offset_;
   if (std::abs(change) <= kOffsetTolerance) return;
-  const Duration step = std::max(change, -batch_interval_ / 10);
+  const Duration step = std::max(change, -options_.batch_interval / 10);
   monotonic_offset_ += step;
   half_rate_end_ = time_ - step;
 }

@@ -45,6 +45,7 @@ struct CaptureResult {
   Timestamp time = 0;            // Up to which the rings were read.
   Timestamp next_poll_time = 0;  // On the clock of CaptureInput::now.
   double ring_fill = 0;
+  size_t moved_size = 0;  // Of the packets that wait in the RingDrain.
   uint64_t dropped_packet_count = 0;
   bool was_hook_inactive = false;  // In the time of this poll, and after the start of the process.
   bool may_have_calls = false;     // In progress, or with a window that has not ended.
@@ -52,6 +53,7 @@ struct CaptureResult {
   EngineStatistics statistics;
   std::vector<AddressedPeerUpdate> peer_updates;
   std::optional<CapturedBatch> batch;
+  std::vector<BufferedPoll> unspilled_polls;  // See RingDrain::take_unspilled_polls.
 };
 
 // Feeds a packet source to the engine on cluster time, and cuts the input into batches that never span a
@@ -61,7 +63,7 @@ class LiveCapture {
   // Reads the polls of `drain` and then `source`. Without `start`, they continue after the latest batch of
   // `engine`.
   LiveCapture(PacketSource& source, const ClusterClock& clock, LoggedEngine engine,
-              std::optional<CaptureStart> start, std::optional<RingDrain> drain, Duration batch_interval);
+              std::optional<CaptureStart> start, std::optional<RingDrain> drain, SnifferOptions options);
 
   CaptureResult poll_source(const CaptureInput& input);
   bool has_unpublished_leg(uint64_t call_id_hash) {
@@ -69,10 +71,15 @@ class LiveCapture {
   }
   // Requires CapturedBatch::needs_checkpoint.
   LogBatch save_checkpoint() const { return engine_.save_checkpoint(); }
-  // As CaptureInput::committed_position. Another thread may call it during save_checkpoint.
-  void release_position(const std::optional<std::string>& position);
+  // Releases `committed_position` and moves packets out of filling rings. Returns
+  // CaptureResult::unspilled_polls. Call it between a batch and the next poll. Another thread may run
+  // save_checkpoint meanwhile.
+  std::vector<BufferedPoll> drain_rings(Timestamp now, const std::optional<std::string>& committed_position);
 
  private:
+  void release_position(const std::optional<std::string>& position);
+  // Requires that the latest poll ended a batch, from whose ring position a restart finds the spilled polls.
+  void move_packets(Timestamp now);
   void apply_input(const CaptureInput& input);
   // Reads the packets before the cluster time `until`.
   PollResult read_source(Timestamp until);
@@ -87,7 +94,7 @@ class LiveCapture {
   LoggedEngine engine_;
   const Timestamp start_time_;                 // Monotonic.
   Timestamp first_poll_time_ = kMaxTimestamp;  // Monotonic.
-  const Duration batch_interval_;
+  const SnifferOptions options_;
   // New rings get their filters after the first poll of the source, and the second reports the drops up to
   // then.
   size_t unfiltered_poll_count_;
@@ -99,6 +106,8 @@ class LiveCapture {
   Timestamp half_rate_end_ = 0;  // The latest decrease of the offset is absorbed at this time.
   Timestamp last_call_time_ = engine_.get_metadata().sequence() > 0 ? time_ : 0;
   Timestamp previous_poll_start_ = time_;
+  std::string batch_position_;      // Of the latest batch.
+  bool are_rings_filling_ = false;  // At the end of the latest batch, which was read from the source.
   // Of the current batch.
   size_t observation_count_ = 0;
   size_t peer_update_count_ = 0;

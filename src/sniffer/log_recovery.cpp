@@ -120,23 +120,26 @@ Task<StatusOr<RecoveredLog>> load_file(NodeContext& context, const SnifferOption
   CO_ASSIGN_OR_RETURN(BatchReader reader, co_await run_in_worker(loop, WorkerPool::kCapture, open_reader));
   pb::BatchMetadata last_batch;
   std::optional<RingDrain> drain;
+  RingSpill spill(context.disk);
   if (source) {
     last_batch =
         co_await run_in_worker(loop, WorkerPool::kCapture, [&] { return reader.peek_last_metadata(); });
     drain.emplace(*source, options, RingDrain::Mode::kWhenHalfFull, last_batch.end_time(),
                   last_batch.monotonic_offset());
-    const auto seek_position = [&] { return drain->seek_position(context.disk, last_batch.ring_position()); };
+    const auto seek_position = [&] { return drain->seek_position(spill, last_batch.ring_position()); };
     if (!co_await run_in_worker(loop, WorkerPool::kCapture, seek_position)) drain.reset();
   }
   const auto replay = [&]() -> Task<StatusOr<RecoveredLog>> {
     co_return co_await run_in_worker(loop, WorkerPool::kCapture,
                                      [&] { return replay_file(reader, crash_guard); });
   };
-  CO_ASSIGN_OR_RETURN(RecoveredLog log, co_await (drain ? drain_during(loop, *drain, replay()) : replay()));
+  CO_ASSIGN_OR_RETURN(RecoveredLog log,
+                      co_await (drain ? drain_during(loop, *drain, &spill, replay()) : replay()));
 
   const pb::BatchMetadata& replayed = log.engine.get_metadata();
   if (drain && replayed.sequence() == last_batch.sequence()) {
     log.drain = std::move(drain);
+    log.spill = std::move(spill);
   } else if (!source || !source->seek_position(replayed.ring_position())) {
     log.capture_start = start;
   }
@@ -314,7 +317,7 @@ Task<RecoveredLog> recover_log(NodeContext& context, const SnifferOptions& optio
   Task<StatusOr<RecoveredLog>> resumption =
       resume_log(context, options, drain ? nullptr : &source, start, crash_guard);
   StatusOr<RecoveredLog> log =
-      co_await (drain ? drain_during(loop, *drain, std::move(resumption)) : std::move(resumption));
+      co_await (drain ? drain_during(loop, *drain, nullptr, std::move(resumption)) : std::move(resumption));
   if (log.ok()) {
     spdlog::info("resumed the capture log in {} ms",
                  (loop.get_monotonic_time() - process_start) / kMillisecond);

@@ -22,6 +22,7 @@ struct RecoveredLog {
   std::vector<pb::QueuedPeerUpdate> peer_updates;
   std::vector<FilterUpdate> filter_updates;
   std::optional<RingDrain> drain;
+  std::optional<RingSpill> spill;             // Set if it may hold polls of `drain`.
   std::optional<CaptureStart> capture_start;  // Unset if the source continues after the last batch.
 };
 

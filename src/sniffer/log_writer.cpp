@@ -22,7 +22,8 @@ Status write_chunks(File& file, std::span<const LogChunk> chunks) {
 }  // namespace
 
 Future<Status> LogWriter::write_chunk(LogChunk chunk) {
-  if (backlog_size_ >= backlog_limit_) {
+  const bool starts_file = chunk.offset == 0;
+  if (backlog_size_ - (starts_file ? 0 : checkpoint_backlog_size_) >= backlog_limit_) {
     Future<Status> refusal(loop_);
     refusal.set_value(absl::ResourceExhaustedError(
         fmt::format("the disk is too slow: {} bytes are waiting to be written", backlog_size_)));
@@ -31,6 +32,10 @@ Future<Status> LogWriter::write_chunk(LogChunk chunk) {
   Group& group = get_next_group();
   group.size += chunk.bytes.size();
   backlog_size_ += chunk.bytes.size();
+  if (starts_file) {
+    group.checkpoint_size += chunk.bytes.size();
+    checkpoint_backlog_size_ += chunk.bytes.size();
+  }
   const LogChunk& queued = group.chunks_by_file[chunk.file_slice].emplace_back(std::move(chunk));
   return queued.is_deferrable ? start_commit() : flush_chunks();
 }
@@ -66,6 +71,7 @@ Task<> LogWriter::commit_groups() {
     Status status =
         co_await run_in_worker(loop_, WorkerPool::kLog, [&] { return commit_group(group); }, completion_);
     backlog_size_ -= group.size;
+    checkpoint_backlog_size_ -= group.checkpoint_size;
     group.result.set_value(std::move(status));
   }
   is_committing_ = false;

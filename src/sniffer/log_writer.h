@@ -19,7 +19,8 @@ struct LogChunk {
 // on the event loop only. Destroy it only when all its futures are ready, or after the loop has stopped.
 class LogWriter {
  public:
-  // Writes are refused while `backlog_limit` bytes or more are not yet synced.
+  // Writes are refused while `backlog_limit` bytes or more are not yet synced. A checkpoint counts only
+  // against the next checkpoint.
   LogWriter(EventLoop& loop, Disk& disk, LogName name, size_t backlog_limit,
             JobCompletion completion = JobCompletion::kImmediate)
       : loop_(loop),
@@ -45,6 +46,7 @@ class LogWriter {
     std::map<int64_t, std::vector<LogChunk>> chunks_by_file;
     std::vector<int64_t> removed_files;
     size_t size = 0;
+    size_t checkpoint_size = 0;  // Of the chunks that start a file.
     bool is_flush_requested = false;
   };
 
@@ -61,6 +63,7 @@ class LogWriter {
   const JobCompletion completion_;
   Condition flush_requested_;
   size_t backlog_size_ = 0;
+  size_t checkpoint_backlog_size_ = 0;
   std::optional<Group> next_group_;
   bool is_committing_ = false;
   std::map<int64_t, std::shared_ptr<File>> open_files_;  // Used by the commit job only.

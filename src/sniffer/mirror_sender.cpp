@@ -19,11 +19,24 @@ constexpr Duration kFailurePenalty = 10 * kMinute;
 constexpr size_t kCopyChunkSize = size_t{2} << 20;
 constexpr Duration kCopyChunkInterval = 20 * kMillisecond;
 constexpr size_t kMaxUnacknowledgedCopyChunks = 4;
+// A larger chunk is sent in pieces, so that the time and size limits of one write do not apply to all of it.
+// An input batch must not wait for acknowledgements as a checkpoint may, because the next one follows soon.
+constexpr size_t kMaxWholeCheckpointSize = size_t{4} << 20;
+constexpr size_t kMaxWholeBatchSize = size_t{64} << 20;
+constexpr size_t kMaxUnacknowledgedPieces = 16;
+// Of the batches that wait for those pieces.
+constexpr size_t kMaxWaitingSize = size_t{512} << 20;
 // A successor must keep up for this long before it replaces a mirror that is not slow.
 constexpr Duration kSuccessorTrialDuration = 3 * kSliceDuration;
 // If the owner's own link is the cause, every mirror is slow. The interval between replacements then doubles.
 constexpr Duration kMinReplacementInterval = kSecond;
 constexpr Duration kMaxReplacementInterval = 5 * kMinute;
+
+bool needs_pieces(const LogChunk& chunk) {
+  return chunk.bytes.size() > (chunk.offset == 0 ? kMaxWholeCheckpointSize : kMaxWholeBatchSize);
+}
+
+Task<> forward_result(Task<bool> task, Future<bool> result) { result.set_value(co_await task); }
 
 }  // namespace
 
@@ -92,8 +105,14 @@ Task<bool> MirrorSender::write_batch(std::shared_ptr<Session> session, LogChunk 
   if (!session) co_return false;
   const Duration timeout =
       MirrorLag::kMaxAcknowledgementDelay + (chunk.is_deferrable ? kMaxWriteDeferral : 0);
-  const Future<bool> result = start_task(context_.loop, write_chunk(session, std::move(chunk)));
-  if (session->current_since) {
+  // Any mirror delays the batches that follow a large checkpoint.
+  const bool is_queued = needs_pieces(chunk) || !session->queue.empty();
+  const bool is_timed = !is_queued && session->current_since;
+  if (!is_queued) session->log_end = log_end_;
+  const Future<bool> result =
+      is_queued ? queue_batch(session, std::move(chunk))
+                : start_task(context_.loop, write_chunk(session, std::move(chunk), is_timed));
+  if (is_timed) {
     if (co_await result.wait_until_ready(timeout)) {
       session->has_kept_up |= result.get_value();
     } else {
@@ -102,6 +121,47 @@ Task<bool> MirrorSender::write_batch(std::shared_ptr<Session> session, LogChunk 
   }
   co_await result.wait_until_ready();
   co_return result.get_value();
+}
+
+Future<bool> MirrorSender::queue_batch(const std::shared_ptr<Session>& session, LogChunk chunk) {
+  const Future<bool> result(context_.loop);
+  if (!session->queue.empty()) session->waiting_size += chunk.bytes.size();
+  session->queue.push_back({std::move(chunk), log_end_, result});
+  if (session->waiting_size > kMaxWaitingSize && is_open(*session)) {
+    spdlog::warn("replacing mirror {}: {} bytes wait for it", session->node, session->waiting_size);
+    end_session(*session, kFailurePenalty);
+  }
+  if (session->queue.size() == 1) context_.loop.spawn_task(send_queued_batches(session));
+  return result;
+}
+
+// The mirror cannot replay a batch before it has all earlier ones, so they keep their order.
+Task<> MirrorSender::send_queued_batches(std::shared_ptr<Session> session) {
+  while (!session->queue.empty()) {
+    const QueuedBatch batch = session->queue.front();
+    if (needs_pieces(batch.chunk) || !is_open(*session)) {
+      batch.result.set_value(co_await write_pieces(session, batch.chunk));
+      session->log_end = batch.log_end;
+    } else {
+      session->log_end = batch.log_end;
+      context_.loop.spawn_task(forward_result(write_chunk(session, batch.chunk), batch.result));
+    }
+    session->queue.pop_front();
+    if (!session->queue.empty()) session->waiting_size -= session->queue.front().chunk.bytes.size();
+  }
+}
+
+Task<bool> MirrorSender::write_pieces(std::shared_ptr<Session> session, LogChunk chunk) {
+  TaskGroup<bool> writes(context_.loop);
+  for (size_t offset = 0; offset < chunk.bytes.size() && is_open(*session); offset += kCopyChunkSize) {
+    const size_t size = std::min(kCopyChunkSize, chunk.bytes.size() - offset);
+    writes.add_task(write_chunk(
+        session, {chunk.file_slice, chunk.offset + offset, chunk.bytes.get_subrange(offset, size)}));
+    if (writes.get_pending_count() == kMaxUnacknowledgedPieces) co_await writes.take_next();
+  }
+  while (writes.get_pending_count() > 0) co_await writes.take_next();
+  // A failed write ends the session.
+  co_return is_open(*session);
 }
 
 Task<bool> MirrorSender::write_to_both_sessions(LogChunk chunk) {
@@ -150,15 +210,18 @@ void MirrorSender::start_session(std::shared_ptr<Session>& session, const LogChu
   const std::optional<std::string> node = choose_mirror();
   if (!node) return;
 
-  session = std::make_shared<Session>(*node, context_.loop.generate_random());
+  // A write that fails at once resets `session`.
+  const std::shared_ptr<Session> started = session =
+      std::make_shared<Session>(*node, context_.loop.generate_random());
+  started->log_end = log_end_;
   for (const auto& [chunk, result] : log_.get_pending_writes()) {
     if (chunk.file_slice == next_chunk.file_slice && chunk.offset == next_chunk.offset) break;
-    start_task(context_.loop, write_chunk(session, chunk));
+    start_task(context_.loop, write_batch(started, chunk));
   }
-  context_.loop.spawn_task(copy_files(session, log_.get_files()));
+  context_.loop.spawn_task(copy_files(started, log_.get_files()));
 }
 
-Task<bool> MirrorSender::write_chunk(std::shared_ptr<Session> session, LogChunk chunk) {
+Task<bool> MirrorSender::write_chunk(std::shared_ptr<Session> session, LogChunk chunk, bool is_timed) {
   if (chunk.file_slice < log_.get_files().begin()->first) co_return false;
   WithAttachments<pb::MirrorWriteRequest> request{.attachments = {chunk.bytes}};
   request.body.set_format_version(kCaptureLogVersion);
@@ -170,9 +233,8 @@ Task<bool> MirrorSender::write_chunk(std::shared_ptr<Session> session, LogChunk 
   request.body.set_is_deferrable(chunk.is_deferrable);
   request.body.set_first_retained_slice(log_.get_files().begin()->first);
   *request.body.mutable_published() = to_proto(published_);
-  *request.body.mutable_log_end() = to_proto(log_end_);
+  *request.body.mutable_log_end() = to_proto(session->log_end);
 
-  const bool is_timed = session->current_since.has_value();
   const Timestamp send_time = context_.clock.get_time();
   const StatusOr<pb::MirrorWriteResponse> response =
       co_await context_.peers.call_rpc(session->node, kWriteMirror, request, kWriteTimeout);

@@ -24,6 +24,11 @@ class MirrorSender {
   void report_status(pb::NodeStatus& status) const;
 
  private:
+  struct QueuedBatch {
+    LogChunk chunk;
+    LogProgress log_end;
+    Future<bool> result;
+  };
   struct Session {
     std::string node;
     uint64_t id = 0;
@@ -33,6 +38,10 @@ class MirrorSender {
     std::optional<Timestamp> current_since;
     bool has_kept_up = false;  // It has acknowledged a batch in time since then.
     MirrorLag lag;
+    LogProgress log_end;  // Of the latest batch that has left `queue`.
+    // A batch that is being sent in pieces, and the batches after it.
+    std::deque<QueuedBatch> queue;
+    size_t waiting_size = 0;  // Of those after it.
   };
 
   std::optional<std::string> choose_mirror() const;
@@ -48,7 +57,11 @@ class MirrorSender {
   }
   Task<bool> write_batch(std::shared_ptr<Session> session, LogChunk chunk);
   Task<bool> write_to_both_sessions(LogChunk chunk);
-  Task<bool> write_chunk(std::shared_ptr<Session> session, LogChunk chunk);
+  Future<bool> queue_batch(const std::shared_ptr<Session>& session, LogChunk chunk);
+  Task<> send_queued_batches(std::shared_ptr<Session> session);
+  Task<bool> write_pieces(std::shared_ptr<Session> session, LogChunk chunk);
+  // With `is_timed`, its delay counts toward Session::lag.
+  Task<bool> write_chunk(std::shared_ptr<Session> session, LogChunk chunk, bool is_timed = false);
   Task<> copy_files(std::shared_ptr<Session> session, std::map<int64_t, LocalLog::FileState> files);
   Task<> copy_file(std::shared_ptr<Session> session, int64_t file_slice, uint64_t size);
   Task<> copy_unwritten_chunks(std::shared_ptr<Session> session, std::vector<LogChunk> chunks);

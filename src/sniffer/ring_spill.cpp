@@ -10,11 +10,11 @@ namespace {
 // Each entry is a checksum and a sized body.
 constexpr char kPath[] = "ring-spill";
 
-Bytes encode_poll(std::string_view previous_position, const BufferedPoll& poll) {
+Bytes encode_poll(const BufferedPoll& poll) {
   Bytes body;
   ByteWriter writer(body);
   writer.write_fixed(kCaptureLogVersion);
-  writer.write_sized_bytes(as_bytes(previous_position));
+  writer.write_sized_bytes(as_bytes(poll.start_position));
   writer.write_sized_bytes(as_bytes(poll.result.position));
   writer.write_fixed(poll.until);
   writer.write_fixed(poll.result.watermark);
@@ -33,7 +33,7 @@ Bytes encode_poll(std::string_view previous_position, const BufferedPoll& poll) 
   return body;
 }
 
-// `reader` is positioned after the previous position in a body with a valid checksum, which is part of
+// `reader` is positioned after the start position in a body with a valid checksum, which is part of
 // `content`.
 BufferedPoll decode_poll(ByteReader& reader, const SharedBytes& content) {
   BufferedPoll poll{.frames = {content}};
@@ -52,7 +52,13 @@ BufferedPoll decode_poll(ByteReader& reader, const SharedBytes& content) {
 
 }  // namespace
 
-std::deque<BufferedPoll> RingSpill::load_polls() {
+size_t BufferedPoll::get_size() const {
+  size_t size = observations.size() * sizeof(Observation);
+  for (const Observation& observation : observations) size += observation.frame.size();
+  return size;
+}
+
+std::deque<BufferedPoll> RingSpill::load_polls(std::string position) {
   const SharedBytes content = read_file(*disk_, kPath).value_or(SharedBytes());
   std::deque<BufferedPoll> polls;
   for (ByteReader entries(content.get_view()); !entries.get_remaining().empty();) {
@@ -62,8 +68,8 @@ std::deque<BufferedPoll> RingSpill::load_polls() {
     if (entries.has_failed() || checksum != compute_crc32c(body) ||
         reader.read_fixed<uint32_t>() != kCaptureLogVersion)
       break;
-    if (as_text(reader.read_sized_bytes()) != position_) continue;
-    position_ = polls.emplace_back(decode_poll(reader, content)).result.position;
+    if (as_text(reader.read_sized_bytes()) != position) continue;
+    position = polls.emplace_back(decode_poll(reader, content)).result.position;
     size_ = content.size() - entries.get_remaining().size();
   }
   return polls;
@@ -75,7 +81,7 @@ void RingSpill::append_poll(const BufferedPoll& poll) {
     has_failed_ = !file_ || !file_->truncate_to(size_).ok();
   }
   if (has_failed_) return;
-  const Bytes body = encode_poll(std::exchange(position_, poll.result.position), poll);
+  const Bytes body = encode_poll(poll);
   Bytes header;
   ByteWriter writer(header);
   writer.write_fixed(compute_crc32c(body));
@@ -84,6 +90,9 @@ void RingSpill::append_poll(const BufferedPoll& poll) {
   size_ += header.size() + body.size();
 }
 
-void RingSpill::remove_file(Disk& disk) { disk.remove_file(kPath).IgnoreError(); }
+void RingSpill::remove_file() {
+  *this = RingSpill(*disk_);
+  disk_->remove_file(kPath).IgnoreError();
+}
 
 }  // namespace callcap

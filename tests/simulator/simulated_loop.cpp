@@ -40,11 +40,13 @@ void SimulatedLoop::post_job(WorkerPool pool, Callback job, Callback completion,
   }
   // The capture pool has one thread, so its jobs keep their order.
   const Duration delay = pool == WorkerPool::kCapture ? 50 : scheduler_.generate_uniform(10, 200);
-  start_timer(delay, [this, job = std::move(job), completion = std::move(completion)]() mutable {
+  start_timer(delay, [this, pool, job = std::move(job), completion = std::move(completion)]() mutable {
     disk_.take_elapsed_time();
     job();
-    start_timer(std::min(disk_.take_elapsed_time(), disk_.get_latency_end() - scheduler_.get_time()),
-                std::move(completion));
+    const Duration disk_time =
+        std::min(disk_.take_elapsed_time(), disk_.get_latency_end() - scheduler_.get_time());
+    const bool has_cpu_time = pool == WorkerPool::kCapture && get_capture_cpu_time_;
+    start_timer(disk_time + (has_cpu_time ? get_capture_cpu_time_() : 0), std::move(completion));
   });
 }
 

@@ -135,6 +135,14 @@ TEST(AdmissionTest, FullRingsShedNothingWhileTheSnifferCatchesUp) {
   }
 }
 
+TEST(AdmissionTest, CheckpointsCountTowardTheCaptureThread) {
+  LoadModel model({}, 1000);
+  EXPECT_EQ(model.offer_calls(8000, 3 * kMinute), 0);
+  model.sample.checkpoint_share = 0.4;
+  EXPECT_GT(model.offer_calls(8000, kMinute), 0.1);
+  EXPECT_EQ(model.admission.reason, "capture_thread");
+}
+
 TEST(AdmissionTest, SustainedBacklogsShedEveryNewCall) {
   const std::map<std::string, LoadSample> backlogs = {
       {"ring_fill", {.ring_fill = 0.9}},

@@ -25,6 +25,7 @@ struct FakeRings {
   Duration capacity = kHour;  // Only for PollResult::ring_fill: no packet is dropped.
   double max_fill = 0;
   Timestamp released_until = Scheduler::kStartTime;
+  uint64_t engine_poll_count = 0;  // Each calls update_filters, unlike a poll that only moves packets.
   std::function<void()> on_poll;
   std::function<void()> on_filter_update;
 };
@@ -78,6 +79,7 @@ class FakePacketSource : public PacketSource {
   }
 
   void update_filters(std::span<const FilterUpdate> updates) override {
+    ++rings_.engine_poll_count;
     if (!updates.empty() && rings_.on_filter_update) rings_.on_filter_update();
     for (const FilterUpdate& update : updates) {
       for (std::set<Endpoint>* filters : {&own_filters_, &rings_.capture_filters}) {

@@ -58,7 +58,7 @@ std::vector<pb::BatchMetadata> capture_packets(SteadySource& source, const pb::B
   FixedClock clock;
   LiveCapture capture(source, clock,
                       LoggedEngine({.node = "relay"}, std::make_shared<Topology>(), last_batch), {}, {},
-                      kPollInterval);
+                      {.batch_interval = kPollInterval});
   std::vector<pb::BatchMetadata> batches;
   while (source.position < kStartTime + 12 * kSecond) {
     clock.monotonic_offset = (now - kStartTime) * rate_ppm / 1'000'000;
@@ -108,7 +108,7 @@ TEST(LiveCaptureTest, UnmatchedOverflowLosesMediaUntilNewRingsHaveTheirFilters) 
   const FixedClock clock;
   LiveCapture capture(source, clock,
                       LoggedEngine({.node = "relay"}, std::make_shared<Topology>(), make_first_batch()),
-                      CaptureStart{kStartTime, 0}, {}, kPollInterval);
+                      CaptureStart{kStartTime, 0}, {}, {.batch_interval = kPollInterval});
   std::vector<pb::Loss> losses;
   for (Timestamp now = kStartTime + kPollInterval; now < kStartTime + 15 * kSecond; now += kPollInterval) {
     const CaptureResult result = capture.poll_source({.now = now});
