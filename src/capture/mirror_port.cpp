@@ -1,6 +1,7 @@
 #include "capture/mirror_port.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <linux/if_ether.h>
 #include <linux/netlink.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
@@ -9,6 +10,7 @@
 #include "capture/hook_attachments.h"
 #include "capture/network_link.h"
 #include "capture/network_namespace.h"
+#include "capture/protocol_handlers.h"
 #include "protocol/frame.h"
 
 namespace callcap {
@@ -22,6 +24,8 @@ constexpr double kMaxWaitingRingFill = 0.5;
 constexpr size_t kMaxDatagramCount = 1 << 14;
 // A busy tunnel uses its 65,536 IP IDs in well under a second.
 constexpr Duration kMaxFragmentInterval = 20 * kMillisecond;
+// Each handler is a socket. A frame of a further type counts as a loss.
+constexpr size_t kMaxHandlerCount = 32;
 
 class DirectionFinder {
  public:
@@ -80,14 +84,17 @@ class MirrorPortSource final : public PacketSource {
         interface_names_(options.interface_names),
         clock_offset_(options.clock_offset),
         directions_(options.mirrored_addresses),
-        netlink_(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE)) {}
+        netlink_(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE)) {
+    for (const std::string& name : interface_names_) handlers_.try_emplace(name, options.network_namespace);
+  }
 
   Status start_reception() {
     for (const std::string& name : interface_names_) {
       was_receiving_ &= query_reception_state(netlink_, name).ok();
+      RETURN_IF_ERROR(add_handlers(name, handler_types_));
       RETURN_IF_ERROR(enable_promiscuous_mode(netlink_, name));
     }
-    verification_ = check_interfaces();
+    verification_ = check_interfaces(handler_types_);
     start_time_ = verification_.time;
     return absl::OkStatus();
   }
@@ -142,8 +149,11 @@ class MirrorPortSource final : public PacketSource {
     const std::vector<CaptureInterface>& interfaces = get_interfaces();
     size_t count = 0;
     for (const Observation& observation : observations) {
-      const std::optional<Direction> direction = directions_.find_direction(
-          interfaces[observation.interface_index].link_type, observation.frame, observation.time);
+      const uint16_t link_type = interfaces[observation.interface_index].link_type;
+      const uint16_t type = link_type == kLinkTypeEthernet ? get_handler_type(observation.frame) : ETH_P_IP;
+      if (type != ETH_P_IP && handler_types_.size() < kMaxHandlerCount) handler_types_.insert(type);
+      const std::optional<Direction> direction =
+          directions_.find_direction(link_type, observation.frame, observation.time);
       if (!direction) continue;
       observations[count] = observation;
       observations[count++].direction = *direction;
@@ -151,11 +161,18 @@ class MirrorPortSource final : public PacketSource {
     return count;
   }
 
-  Verification check_interfaces() {
+  Status add_handlers(const std::string& name, const std::set<uint16_t>& types) {
+    ASSIGN_OR_RETURN(const Link link, query_link(netlink_, name));
+    return handlers_.at(name).add_handlers(link.ifindex, types);
+  }
+
+  Verification check_interfaces(const std::set<uint16_t>& handler_types) {
     const Timestamp time = get_time();
     std::vector<ReceptionState> states;
     Status status;
     for (const std::string& name : interface_names_) {
+      // A missing handler can only add losses.
+      add_handlers(name, handler_types).IgnoreError();
       const StatusOr<ReceptionState> state = query_reception_state(netlink_, name);
       status.Update(state.status());
       if (!state.ok()) status.Update(enable_promiscuous_mode(netlink_, name));
@@ -172,7 +189,8 @@ class MirrorPortSource final : public PacketSource {
     const auto timeout = check_.valid() ? std::chrono::milliseconds(0) : kCheckTimeout;
     if (!check_.valid()) {
       check_start_time_ = get_time();
-      std::packaged_task<Verification()> task([this] { return check_interfaces(); });
+      std::packaged_task<Verification()> task(
+          [this, types = handler_types_] { return check_interfaces(types); });
       check_ = task.get_future();
       check_thread_.post_job(std::move(task));
     }
@@ -190,9 +208,11 @@ class MirrorPortSource final : public PacketSource {
   Timestamp check_start_time_ = 0;
   std::optional<Timestamp> start_time_;  // Of the first check, until the time before it is accounted for.
   Verification verification_;
-  // Only `check_thread_` uses these two while `check_` is valid.
+  std::set<uint16_t> handler_types_ = ProtocolHandlers::list_common_types();
+  // Only `check_thread_` uses these three while `check_` is valid.
   FileDescriptor netlink_;
   Status last_status_;
+  std::map<std::string, ProtocolHandlers> handlers_;  // By interface.
   std::future<Verification> check_;
   ThreadPool check_thread_{"port-check", 1};  // It reads the other members, so it is destroyed first.
 };

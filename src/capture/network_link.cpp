@@ -92,10 +92,9 @@ StatusOr<ReceptionState> query_reception_state(const FileDescriptor& netlink, co
   rtnl_link_stats64 counters{};
   const ByteView value = find_attribute(attributes, IFLA_STATS64);
   std::memcpy(&counters, value.data(), std::min(value.size(), sizeof(counters)));
-  // rx_dropped also counts frames that were captured and had no protocol handler.
-  return ReceptionState{static_cast<uint64_t>(link.ifindex),
-                        find_integer_attribute(attributes, IFLA_CARRIER_CHANGES),
-                        counters.rx_missed_errors + counters.rx_fifo_errors + counters.rx_errors};
+  return ReceptionState{
+      static_cast<uint64_t>(link.ifindex), find_integer_attribute(attributes, IFLA_CARRIER_CHANGES),
+      counters.rx_missed_errors + counters.rx_fifo_errors + counters.rx_errors + counters.rx_dropped};
 }
 
 Status enable_promiscuous_mode(const FileDescriptor& socket, const std::string& name) {

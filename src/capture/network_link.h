@@ -35,7 +35,8 @@ struct LinkNotification {
 bool read_link_notifications(const FileDescriptor& subscription,
                              const std::function<void(const LinkNotification&)>& handler);
 
-// Changes whenever the interface may have missed a frame on its wire.
+// Changes whenever the interface may have missed a frame on its wire, and at each frame without a protocol
+// handler; see ProtocolHandlers.
 struct ReceptionState {
   uint64_t ifindex = 0;
   uint64_t carrier_change_count = 0;

@@ -69,6 +69,37 @@ TEST_P(MirrorPortTest, InterruptionBetweenTwoPollsIsALoss) {
   EXPECT_THAT(poll_until_complete().losses, IsEmpty());
 }
 
+TEST_P(MirrorPortTest, FrameThatOnlyRxDroppedCountsIsALoss) {
+  run_command("ip link set receiver mtu 1280");
+  poll_until_complete();
+  const Timestamp time = get_separating_time();
+  const std::string frame = make_udp_frame(5060, 5060, make_invite() + std::string(1400, ' '));
+  // Some kernels report the receiver's drop to the sender.
+  std::ignore = send(sender.get(), frame.data(), frame.size(), 0);
+  const PolledPackets polled = poll_until_complete();
+  EXPECT_THAT(polled.frames, IsEmpty());
+  EXPECT_TRUE(polled.has_loss_covering(Scope::kDetached, time));
+}
+
+TEST_P(MirrorPortTest, FramesThatTheKernelHasNoProtocolForAreNoLoss) {
+  constexpr uint16_t kExperimentalType = 0x88b5;
+  constexpr uint16_t kBpduSize = 38;
+  const std::string body(64, 'x');
+  const std::string vlan_tag = encode_be16(100);
+  send_frame(make_ethernet(kExperimentalType, body));
+  for (int poll_count = 0; poll_count < 3; ++poll_count) poll_until_complete();
+  for (const std::string& frame :
+       {make_ethernet(kBpduSize, body), make_ethernet(ETH_P_SLOW, body), make_ethernet(ETH_P_MPLS_UC, body),
+        make_ethernet(ETH_P_PPP_SES, body), make_ethernet(kExperimentalType, body),
+        make_ethernet(ETH_P_8021Q, vlan_tag + encode_be16(ETH_P_IP) + body),
+        make_ethernet(ETH_P_8021Q, vlan_tag + encode_be16(kBpduSize) + body),
+        make_ethernet(ETH_P_8021AD,
+                      vlan_tag + encode_be16(ETH_P_8021Q) + vlan_tag + encode_be16(ETH_P_IP) + body)}) {
+    send_frame(frame);
+    EXPECT_THAT(poll_until_complete().losses, IsEmpty()) << testing::PrintToString(frame.substr(12, 6));
+  }
+}
+
 using MirrorPortHookTest = MirrorPortTest;
 INSTANTIATE_TEST_SUITE_P(Hook, MirrorPortHookTest, testing::Values(CaptureMethod::kHook));
 
