@@ -176,7 +176,24 @@ bool is_unproven_foreign_stream(const pb::Record& record, const pb::Manifest& ma
          std::ranges::any_of(manifest.streams(), is_same_stream);
 }
 
-// For the same reason, the sender that a node reports a wrong latch onto can be a party of this call.
+// True if a signaling outage before `time` can hide the call's BYE, and no later message shows the call.
+bool may_have_ended_unseen(const pb::Manifest& manifest, Timestamp time) {
+  Timestamp last_message_time = 0;
+  for (const pb::ManifestLeg& leg : manifest.legs()) {
+    const pb::LegRecord& state = leg.state();
+    last_message_time = std::max({last_message_time, state.last_sdp_time(),
+                                  state.end_reason().ends_with("_timeout") ? 0 : state.end()});
+  }
+  return last_message_time < time && std::ranges::any_of(
+                                         manifest.gaps(),
+                                         [&](const pb::ManifestGap& gap) {
+                                           return has_reason(gap, GapReason::kSignalingOutage) &&
+                                                  from_proto(gap.range()).overlaps({last_message_time, time});
+                                         });
+}
+
+// If signaling is late or lost, the sender that a node reports a wrong latch onto can be a party of this
+// call.
 bool is_latch_onto_own_sender(const pb::Record& record, const pb::Manifest& manifest) {
   const pb::EventRecord& event = record.event();
   return std::ranges::any_of(manifest.streams(), [&](const pb::Record& own) {
@@ -198,7 +215,8 @@ void add_events(const Call& call, pb::Manifest& manifest) {
     if (is_undecoded_traffic_event(*record)) continue;
     const std::string& kind = record->event().kind();
     if (kind.starts_with("foreign_stream") &&
-        (may_lack_leg || is_unproven_foreign_stream(*record, manifest, signaled_end)))
+        (may_lack_leg || may_have_ended_unseen(manifest, record->event().range().start()) ||
+         is_unproven_foreign_stream(*record, manifest, signaled_end)))
       continue;
     if (kind == "wrong_latch" && (may_lack_leg || is_latch_onto_own_sender(*record, manifest))) continue;
     *manifest.add_events() = *record;

@@ -1303,6 +1303,21 @@ TEST_F(ManifestTest, PortsNextCallIsNoForeignStreamWhileMediaTrailsAMissedBye) {
   EXPECT_THAT(build_single_manifest().events(), IsEmpty());
 }
 
+TEST_F(ManifestTest, PortsNextCallIsNoForeignStreamAfterAnOutageThatCanHideTheBye) {
+  add_answered_call(50);
+  set_coverage("proxy", {{-1000, 27}, {35, 1000}});
+  pb::EventRecord& event =
+      *records.emplace_back(make_record(leg.get_id(), "relay", leg.start)).mutable_event();
+  event.set_kind("foreign_stream_forwarded");
+  event.set_packet_count(250);
+  *event.mutable_range() = to_proto(TimeRange{get_time(20), get_time(25)});
+  EXPECT_EQ(build_single_manifest().events_size(), 1);
+  *event.mutable_range() = to_proto(TimeRange{get_time(33), get_time(50)});
+  EXPECT_THAT(build_single_manifest().events(), IsEmpty());
+  add_bye(50);
+  EXPECT_EQ(build_single_manifest().events_size(), 1);
+}
+
 TEST_F(ManifestTest, OutageBeforeALegsLastStateCannotHideItsBye) {
   const TestLeg child{"child", get_time(1)};
   records = {leg.make_state("proxy", get_time(2)), child.make_state("proxy", get_time(2), get_time(10)),
