@@ -22,6 +22,9 @@ constexpr size_t kMaxEventCopyCount = 100'000;
 constexpr Duration kMaxForwardingDelay = 200 * kMillisecond;
 // A gateway that queues digits plays the next one within this time of the previous one's end.
 constexpr Duration kMaxQueuedDigitPause = 500 * kMillisecond;
+constexpr size_t kMaxQueuedEventCount = 64;
+// After these, a sender repeats its request with a new CSeq.
+constexpr std::array kRetryStatuses = {401, 407, 408, 491, 500, 503, 504};
 
 // If their `clock_rate` is unknown, events have the RTP clock of their audio.
 uint32_t get_ticks_per_millisecond(uint32_t clock_rate, std::string_view codec) {
@@ -66,29 +69,42 @@ std::vector<std::pair<RtpHeader, ByteView>> list_redundant_blocks(const RtpHeade
   return blocks;
 }
 
-// Sets `digit`, which is 0 if `request` has none, and `duration_ms` if `request` has one.
-void parse_info_body(const SipMessage& request, char& digit, uint32_t& duration_ms) {
+// Returns the digits of `request`, and sets `duration_ms` if it has one.
+std::string parse_info_body(const SipMessage& request, uint32_t& duration_ms) {
   const auto has_type = [&](std::string_view type) {
     return starts_with_ignoring_case(request.content_type, type);
   };
   // Other methods report the start and the end of one event separately.
   if (has_type("audio/telephone-event") && request.method == SipMethod::kInfo) {
     const ByteView body = as_bytes(request.body);
-    if (body.size() < kEventSize || body[0] >= kDigits.size()) return;
-    digit = kDigits[body[0]];
+    if (body.size() < kEventSize || body[0] >= kDigits.size()) return "";
     duration_ms = load_be16(&body[2]) / get_ticks_per_millisecond(0, "");
-    return;
+    return {kDigits[body[0]]};
   }
   const bool is_nortel = has_type("application/vnd.nortelnetworks.digits");
-  if (!is_nortel && !has_type("application/dtmf")) return;
-  digit = parse_signal(trim_space(request.body));
+  if (!is_nortel && !has_type("application/dtmf")) return "";
+  std::string digits = {parse_signal(trim_space(request.body))};
   for (std::string_view body = request.body; !body.empty();) {
     std::string_view value = take_line(body);
     const std::string_view name = trim_space(take_until(value, '='));
-    if (equals_ignoring_case(name, is_nortel ? "d" : "signal")) digit = parse_signal(trim_space(value));
+    if (!is_nortel && equals_ignoring_case(name, "signal")) digits = {parse_signal(trim_space(value))};
+    // A digit collection has the digits themselves, and no event code.
+    if (is_nortel && equals_ignoring_case(name, "d")) {
+      digits.clear();
+      for (const char& character : value.substr(0, kMaxQueuedEventCount))
+        digits.push_back(parse_signal({&character, 1}));
+    }
     if (equals_ignoring_case(name, "duration"))
       duration_ms = parse_number<uint16_t>(trim_space(value)).value_or(0);
   }
+  std::erase(digits, 0);
+  return digits;
+}
+
+// True if the host or node that receives `input` sends `output`.
+bool is_adjacent(const pb::MediaHop& input, const pb::MediaHop& output) {
+  return get_address(input.destination()) == get_address(output.source()) ||
+         (output.has_sent() && input.received().node() == output.sent().node());
 }
 
 bool is_sent_by_caller(const pb::Manifest& manifest, const SipMessage& request) {
@@ -241,14 +257,17 @@ void DtmfLister::add_message(Timestamp time, std::string_view text) {
   const std::optional<SipMessage> message = parse_sip_message(text);
   if (!message) return;
   const uint64_t channel_id = hash_values(0, message->call_id, message->from_tag);
-  if (message->status == 401 || message->status == 407)
-    return add_challenge(channel_id, message->sequence_number);
+  if (std::ranges::count(kRetryStatuses, message->status) != 0)
+    return add_refusal(channel_id, message->sequence_number);
   if (!message->is_request()) return;
   Event event{.time = time, .transport = "sip_info", .channel = channel_id};
-  parse_info_body(*message, event.digit, event.duration_ms);
-  if (event.digit == 0) return;
+  const std::string digits = parse_info_body(*message, event.duration_ms);
+  if (digits.empty()) return;
   event.direction = is_sent_by_caller(manifest_, *message) ? kCallerToCallee : kCalleeToCaller;
-  add_event(event, message->sequence_number);
+  for (uint64_t index = 0; index < digits.size(); ++index) {
+    event.digit = digits[index];
+    add_event(event, uint64_t{message->sequence_number} * kMaxQueuedEventCount + index);
+  }
 }
 
 void DtmfLister::add_event(const Event& event, uint64_t event_id) {
@@ -260,7 +279,9 @@ void DtmfLister::add_event(const Event& event, uint64_t event_id) {
     entry->second = find_original(event, channel);
     channel.next_index = std::max(channel.next_index, entry->second + 1);
     channel.copy_end = 0;
+    channel.indexes.insert(entry->second);
     if (entry->second == events_.size()) events_.push_back(event);
+    channel.input_channels.insert(events_[entry->second].channel);
   }
   Event& original = events_[entry->second];
   if (original.channel == event.channel) {
@@ -270,19 +291,21 @@ void DtmfLister::add_event(const Event& event, uint64_t event_id) {
   }
 }
 
-void DtmfLister::add_challenge(uint64_t channel_id, uint64_t event_id) {
-  const auto entry = event_indexes_.find({channel_id, event_id});
-  if (entry == event_indexes_.end()) return;
-  Channel& channel = channels_[channel_id];
-  if (!channel.repeated_ids.contains(event_id)) channel.challenged_indexes[event_id] = entry->second;
+void DtmfLister::add_refusal(uint64_t channel_id, uint64_t sequence_number) {
+  for (uint64_t event_id = sequence_number * kMaxQueuedEventCount;
+       event_id / kMaxQueuedEventCount == sequence_number; ++event_id) {
+    const auto entry = event_indexes_.find({channel_id, event_id});
+    if (entry == event_indexes_.end()) return;
+    Channel& channel = channels_[channel_id];
+    if (!channel.repeated_ids.contains(event_id)) channel.refused_indexes[event_id] = entry->second;
+  }
 }
 
 size_t DtmfLister::find_original(const Event& event, Channel& channel) {
-  constexpr size_t kMaxQueuedEventCount = 64;
-  for (const auto [event_id, index] : channel.challenged_indexes | std::views::take(kMaxQueuedEventCount)) {
+  for (const auto [event_id, index] : channel.refused_indexes | std::views::take(kMaxQueuedEventCount)) {
     if (events_[index].digit != event.digit) continue;
     channel.repeated_ids.insert(event_id);
-    channel.challenged_indexes.erase(event_id);
+    channel.refused_indexes.erase(event_id);
     return index;
   }
   const bool may_be_queued = event.time < channel.copy_end + kMaxQueuedDigitPause;
@@ -292,6 +315,24 @@ size_t DtmfLister::find_original(const Event& event, Channel& channel) {
     if (original.direction == event.direction && original.digit == event.digit &&
         (may_be_queued ||
          event.time < original.time + original.duration_ms * kMillisecond + kMaxForwardingDelay))
+      return index;
+  }
+  return find_late_original(event, channel);
+}
+
+size_t DtmfLister::find_late_original(const Event& event, const Channel& channel) {
+  constexpr Duration kMaxRelayDelay = 10 * kSecond;
+  std::set<uint64_t> inputs = channel.input_channels;
+  for (int index = 0; event.transport == "rtp" && index < manifest_.media_path_size(); ++index) {
+    if (is_adjacent(manifest_.media_path(index), manifest_.media_path(static_cast<int>(event.channel))))
+      inputs.insert(index);
+  }
+  for (size_t index = events_.size() - std::min(events_.size(), kMaxQueuedEventCount); index < events_.size();
+       ++index) {
+    const Event& original = events_[index];
+    if (original.direction == event.direction && original.digit == event.digit &&
+        event.time < original.time + kMaxRelayDelay && !channel.indexes.contains(index) &&
+        std::ranges::any_of(inputs, [&](uint64_t input) { return channels_[input].indexes.contains(index); }))
       return index;
   }
   return events_.size();

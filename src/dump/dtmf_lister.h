@@ -30,10 +30,12 @@ class DtmfLister {
   };
 
   struct Channel {
-    size_t next_index = 0;   // In events_. A channel carries its events in their original order.
+    size_t next_index = 0;   // In events_. A channel normally carries its events in their original order.
     Timestamp copy_end = 0;  // Of its latest event, if that is a copy.
-    std::map<uint64_t, size_t> challenged_indexes;  // By event_id, for requests that await their repetition.
+    std::map<uint64_t, size_t> refused_indexes;  // By event_id, for requests that await their repetition.
     std::set<uint64_t> repeated_ids;
+    std::set<size_t> indexes;           // In events_, of all that it carried.
+    std::set<uint64_t> input_channels;  // Those whose events it is known to pass on.
   };
 
   // The latest packet of a hop that has the end bit.
@@ -64,9 +66,11 @@ class DtmfLister {
   void add_message(Timestamp time, std::string_view text);
   // The packets of one event on one channel have the same `event_id`.
   void add_event(const Event& event, uint64_t event_id);
-  void add_challenge(uint64_t channel_id, uint64_t event_id);
+  void add_refusal(uint64_t channel_id, uint64_t sequence_number);
   // Returns the index of the event that the new `event` repeats or copies, or the size of events_.
   size_t find_original(const Event& event, Channel& channel);
+  // As find_original, for a copy that a relay delayed or reordered.
+  size_t find_late_original(const Event& event, const Channel& channel);
 
   const pb::Manifest& manifest_;
   PacketMerger merger_;

@@ -197,6 +197,44 @@ TEST_F(DtmfCallTest, ListsAChallengedInfoOnce) {
   EXPECT_THAT(list_events(), testing::ElementsAre("5 100", "5 100"));
 }
 
+TEST_F(DtmfCallTest, ListsARetriedInfoOnceAndAnUnsupportedOneEachTime) {
+  send_info(kSecond, 2, 5);
+  send_info(kSecond + kMillisecond, 2, 5, "SIP/2.0 491 Request Pending");
+  send_info(2 * kSecond, 3, 5);
+  send_info(3 * kSecond, 4, 6);
+  send_info(3 * kSecond + kMillisecond, 4, 6, "SIP/2.0 415 Unsupported Media Type");
+  send_info(4 * kSecond, 5, 6);
+  EXPECT_THAT(list_events(), testing::ElementsAre("5 100", "6 100", "6 100"));
+}
+
+TEST_F(DtmfCallTest, ListsEachDigitOfACollection) {
+  call.send_packet(1, 2, kSecond,
+                   "INFO sip:a SIP/2.0\r\ni: a@example.com\r\nf: <sip:b>;tag=caller\r\nCSeq: 2 INFO\r\n"
+                   "Content-Type: application/vnd.nortelnetworks.digits\r\n\r\ny=Digits\r\nd=122#\r\n");
+  EXPECT_THAT(list_events(), testing::ElementsAre("1 0", "2 0", "2 0", "# 0"));
+}
+
+// The parameter is the index of the digit whose copy is late.
+class DtmfRelayTest : public DtmfCallTest, public testing::WithParamInterface<int> {};
+
+TEST_P(DtmfRelayTest, ListsADigitOnceIfARelayDelaysItsCopy) {
+  pb::MediaHop& input = *call.manifest.add_media_path() = hop;
+  input.set_source(make_endpoint(1));
+  input.set_destination(make_endpoint(2));
+  int index = 0;
+  for (const char digit : {4, 1, 2, 3, 2}) {
+    std::string packet =
+        make_rtp_payload(0, 25 * index).substr(0, kRtpFixedHeaderSize) + encode_event(digit, true, 800);
+    packet[1] = 96;
+    const Duration time = kSecond + index * 500 * kMillisecond;
+    call.send_packet(1, 2, time, packet);
+    call.send_packet(2, 3, time + (index++ == GetParam() ? 720 : 1) * kMillisecond, packet);
+  }
+  EXPECT_THAT(list_events(), testing::ElementsAre("4 100", "1 100", "2 100", "3 100", "2 100"));
+}
+
+INSTANTIATE_TEST_SUITE_P(EachDigit, DtmfRelayTest, testing::Range(0, 5));
+
 TEST_F(DtmfCallTest, UsesTheClockRateOfTheEvents) {
   hop.set_codec("OPUS");
   send_event(kSecond, 1);
