@@ -5,6 +5,6 @@
 - **Cause.** One early packet, or a series of small jumps, counted as a burst.
 - **Fix.** A burst must have delivered 0.1 s more audio than the time in which it arrived.
 - **Test.** `WavJumpTest`.
-- **Open.** Another tester, a model, showed that a jump within about 1 s of a delay spike still counts as part of that burst, in 2 of 2 live calls.
-  `WavWriterTest.KnownIssueTimestampJumpAfterADelaySpikeMovesEarlierAudio` expects that failure.
+- **Second fix.** A jump within about 1 s of a delay spike still counted as part of that burst. A jump now starts a run at its arrival, unless the whole run so far
+  arrived faster than it plays. Starting a run at every jump would cut a stalled sender's burst at each of its pauses. The test is `WavSpikeTest`.
 - **Cost.** A stream that starts late and catches up at under 9/8 of its rate is positioned by its arrival.

@@ -203,6 +203,12 @@ void WavWriter::move_run(Source& source, int64_t offset, int64_t arrival_positio
   run.surplus = std::max<int64_t>(run.surplus + run.next_offset - run.last_offset - interval * 9 / 8, 0);
   const bool is_burst =
       arrival_position < run.burst_end || (run.surplus > kMinBurstSurplus && run.start - start > kMaxDrift);
+  // Timestamps that skip audio are a pause within a burst only if the whole run arrived
+  // faster than it plays. Otherwise the packet starts a run at its arrival.
+  const bool is_jump = offset > run.next_offset && run.start - start > kMaxDrift &&
+                       offset - run.next_offset > interval + kMaxDrift / 2;
+  if (is_jump && 4 * (source.last_arrival_position - run.first_arrival_position) > 3 * run.next_offset)
+    return;
   const int64_t min_start = is_header_written_ ? std::max(run.min_start, written_position_) : run.min_start;
   if (!is_burst || start >= run.start || min_start >= run.start || start < min_start - kMaxDrift) return;
   run.start = start < min_start + kMaxDrift ? min_start : start;
@@ -213,7 +219,9 @@ void WavWriter::move_run(Source& source, int64_t offset, int64_t arrival_positio
 // timestamp has omitted a pause. Any other run can move back as far as its lane is empty.
 void WavWriter::start_run(Source& source, int64_t arrival_position,
                           std::optional<int64_t> timestamp_position) {
-  AudioRun run{.start = arrival_position, .min_start = arrival_position - kMaxDelay};
+  AudioRun run{.start = arrival_position,
+               .min_start = arrival_position - kMaxDelay,
+               .first_arrival_position = arrival_position};
   if (timestamp_position) {
     run.min_start = std::max(run.min_start, *timestamp_position);
     run.burst_end = arrival_position + kBurstTimeout;

@@ -41,6 +41,7 @@ class WavWriter {
   struct AudioRun {
     int64_t start = 0;
     int64_t min_start = 0;
+    int64_t first_arrival_position = 0;
     int64_t burst_end = INT64_MIN;  // Until this arrival position, any early packet moves the run.
     int64_t surplus = 0;            // Of its recent samples over the time in which they arrived.
     int64_t last_offset = 0;

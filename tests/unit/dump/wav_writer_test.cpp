@@ -1,7 +1,6 @@
 #include "dump/wav_writer.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <opus/opus.h>
 
 #include <complex>
@@ -289,16 +288,21 @@ TEST_P(WavJumpTest, EarlyPacketWithATimestampJumpMovesNoEarlierAudio) {
 INSTANTIATE_TEST_SUITE_P(, WavJumpTest, testing::Values(std::pair(100, 3000), std::pair(20, 8)));
 
 // README.md describes this known issue.
-TEST_F(WavWriterTest, KnownIssueTimestampJumpAfterADelaySpikeMovesEarlierAudio) {
+// The parameter is the index of the first packet after a jump of 60 s. Packets 80 to 95 arrive at once.
+class WavSpikeTest : public WavWriterTest, public testing::WithParamInterface<int> {};
+
+TEST_P(WavSpikeTest, TimestampJumpNearADelaySpikeMovesNoEarlierAudio) {
   add_hop(1, 2, "caller_to_callee", 0, 4 * kSecond);
   for (int index = 0; index < 200; ++index) {
     const Duration time = (index >= 80 && index < 95 ? 95 : index) * 20 * kMillisecond + index;
-    call.send_packet(1, 2, time, make_rtp_payload(1, index + index / 100 * 3000, 0x90), 0);
+    call.send_packet(1, 2, time, make_rtp_payload(1, index + (index >= GetParam()) * 3000, 0x90), 0);
   }
   write_file(0);
-  const size_t sample_count = count_samples(15996, 0) + count_samples(0, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sample_count, 4 * 8000 + 4800), "sample_count");
+  EXPECT_EQ(count_samples(15996, 0) + count_samples(0, 0), 4 * 8000 + 4800);
+  for (size_t period = 0; period < 80; ++period) ASSERT_EQ(get_sample(period), 15996) << period;
 }
+
+INSTANTIATE_TEST_SUITE_P(Positions, WavSpikeTest, testing::Values(80, 90, 96, 100, 130));
 
 TEST_F(WavWriterTest, BurstOfANewStreamDoesNotReplaceThePreviousOne) {
   send_stream(3, 2, 7, 0x80, 0, 2 * kSecond);
