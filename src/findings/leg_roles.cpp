@@ -1,5 +1,6 @@
 #include "findings/leg_roles.h"
 
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -87,24 +88,39 @@ bool is_listener_beside_callee(const pb::Manifest& manifest, const pb::ManifestL
              });
 }
 
-// A B2BUA that keeps the Call-ID and From tag has both of its sides in `leg`. Returns the times at which the
-// first hop is answered, and the answered attempts to hosts that do not pass the call on have not begun or
-// have ended.
-RangeSet find_unbridged_attempt_times(const pb::LegRecord& leg) {
-  std::set<IpAddress> senders;
-  for (const pb::Attempt& attempt : leg.attempts()) senders.insert(get_address(attempt.source()));
-  RangeSet caller_times, callee_times;
+// Returns the index of the attempt that each attempt of `leg` passes on, or -1 for those of the caller.
+std::vector<int> find_parent_attempts(const pb::LegRecord& leg) {
+  std::vector<int> parents;
   for (const pb::Attempt& attempt : leg.attempts()) {
+    const IpAddress host = get_address(attempt.source());
+    // A host can send from another address than it receives on.
+    int parent = static_cast<int>(parents.size()) - 1;
+    for (int index = 0; index < std::ssize(parents); ++index) {
+      const pb::Attempt& earlier = leg.attempts(index);
+      if (get_address(earlier.source()) == host) parent = parents[index];
+      if (get_address(earlier.destination()) == host && earlier.final_status() < 300) parent = index;
+    }
+    parents.push_back(parent);
+  }
+  return parents;
+}
+
+// A B2BUA that keeps the Call-ID and From tag has both of its sides in `leg`. Returns the times at which no
+// chain of answered attempts leads from the caller to a host that does not pass the call on.
+RangeSet find_unbridged_attempt_times(const pb::LegRecord& leg) {
+  const std::vector<int> parents = find_parent_attempts(leg);
+  // By the index of an attempt, or -1: the times at which those that continue it lead to a callee.
+  std::map<int, RangeSet> onward_times;
+  for (int index = leg.attempts_size() - 1; index >= 0; --index) {
+    const pb::Attempt& attempt = leg.attempts(index);
     if (attempt.final_status() / 100 != 2) continue;
     const TimeRange range = {attempt.end(), attempt.bye_time() != 0 ? attempt.bye_time() : kMaxTimestamp};
-    if (get_address(attempt.source()) == get_address(leg.attempts(0).source())) {
-      caller_times.add_range(range);
-    } else if (!senders.contains(get_address(attempt.destination()))) {
-      callee_times.add_range(range);
-    }
+    const RangeSet times =
+        onward_times.contains(index) ? onward_times[index].get_intersection(range) : RangeSet(range);
+    onward_times[parents[index]].add_ranges(times);
   }
-  if (callee_times.is_empty()) return {};
-  const RangeSet unbridged_times = (caller_times - callee_times).get_intersection(get_answered_range(leg));
+  if (onward_times.size() < 2 || !onward_times.contains(-1)) return {};
+  const RangeSet unbridged_times = onward_times[-1].get_complement(get_answered_range(leg));
   RangeSet times;
   for (const TimeRange& range : unbridged_times.get_ranges()) {
     if (range.end - range.start > kTolerance) times.add_range(range);

@@ -34,7 +34,7 @@ def end_leg(hops, time, is_from_callee=False):
             hop.send_message(time + delay, "BYE", status, number=50, is_callee_transaction=is_from_callee)
 
 
-@parametrize_call_ids("transparent-b2bua-false-one-way-remains")
+@pytest.mark.parametrize("keeps_call_id", [False, True])
 @pytest.mark.parametrize(("callee_hosts", "is_callee_first"), [
     pytest.param([CALLER], True, id="same_host"),
     pytest.param([PROXY, CALLEE], True, id="proxied_callee"),
