@@ -36,9 +36,9 @@ export function createHopTable(hops, createPlayButton) {
         hop.is_not_forwarded && createBadge('not forwarded', 'bad')],
       [hop.codec, hop.media_type !== 'audio' && ` (${hop.media_type})`, ' ', hop.is_encrypted && createBadge('SRTP', 'neutral')],
       [...counts].map(formatCount).join(' → '),
-      `${last.loss_percent.toFixed(1)}%`,
+      `${(hop.reported ?? last).loss_percent.toFixed(1)}%`,
       `${last.jitter_ms.toFixed(1)} ms`,
-      last.mos?.toFixed(1),
+      (hop.reported ?? last).mos?.toFixed(1),
       createHtml('small', {class: 'muted wrapping'}, describeFeedback(hop)),
       hop.is_playable && createPlayButton(index + 1),
     ];

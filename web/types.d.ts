@@ -54,6 +54,7 @@ interface MediaHop {
   sent: HopObservation | null;
   received: HopObservation | null;
   icmp_error_count: number;
+  reported?: {loss_percent: number; mos: number | null};
   receiver_rtcp: {report_count: number; report_block_count: number; cumulative_lost: number} | null;
   is_broken: boolean;
   is_not_forwarded: boolean;

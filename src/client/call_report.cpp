@@ -116,6 +116,7 @@ std::string describe_hop_notes(const Json& hop) {
 
 std::vector<std::string> make_hop_row(const Json& hop, size_t number, const Json& manifest) {
   const Json& last = hop.at(hop.at("received").is_null() ? "sent" : "received");
+  const Json& quality = hop.contains("reported") ? hop.at("reported") : last;
   const std::string sent_count = get_text(hop.at("sent"), "packet_count");
   const std::string count = get_text(last, "packet_count");
   const std::string direction = get_text(hop, "direction");
@@ -126,11 +127,11 @@ std::vector<std::string> make_hop_row(const Json& hop, size_t number, const Json
           format_offsets(hop, manifest),
           get_text(hop, "codec"),
           sent_count.empty() || sent_count == count ? count : count + '/' + sent_count,
-          fmt::format("{:.1f}%", last.at("loss_percent").get<double>()),
+          fmt::format("{:.1f}%", quality.at("loss_percent").get<double>()),
           fmt::format("{:.1f} ms", last.at("jitter_ms").get<double>()),
-          hop.at("is_broken") || last.at("mos").is_null()
+          hop.at("is_broken") || quality.at("mos").is_null()
               ? ""
-              : fmt::format("{:.1f}", last.at("mos").get<double>()),
+              : fmt::format("{:.1f}", quality.at("mos").get<double>()),
           describe_hop_notes(hop)};
 }
 

@@ -77,6 +77,9 @@ uint32_t count_irregular_packet(Stream& stream, uint64_t prefix, uint32_t skippe
     stream.rtp_statistics.end_payload_run(payload_type, stream.counters.packet_count, stream.last_time);
   const Duration media_duration =
       int64_t{get_timestamp_delta(stream.last_prefix, prefix)} * stream.tick_duration >> 8;
+  stream.rtp_statistics.get_windows().add_interval(
+      {stream.last_time, static_cast<uint32_t>(stream.last_prefix)}, {time, static_cast<uint32_t>(prefix)},
+      stream.tick_duration);
   return stream.rtp_statistics.add_interruption({stream.last_time, time}, media_duration, skipped_count);
 }
 
@@ -94,10 +97,12 @@ bool may_have_changed_call(const EngineState& state, const Stream& stream) {
       state.bindings.list_call_bindings(verdict.get_call(), stream.get_local_endpoint()), is_open);
 }
 
-// A wrong clock rate looks like high jitter. SDP does not give the rate after every change of the codec.
-[[gnu::noinline]] void check_clock_rate(Stream& stream, uint64_t prefix, Timestamp time) {
+// Samples high jitter, which a wrong clock rate also causes. SDP does not give the rate after every change of
+// the codec.
+[[gnu::noinline]] void check_jitter(Stream& stream, uint64_t prefix, Timestamp time) {
   stream.set_tick_duration(
       stream.rtp_statistics.measure_tick_duration(time, static_cast<uint32_t>(prefix), stream.tick_duration));
+  stream.rtp_statistics.get_windows().add_jitter(time, stream.scaled_jitter / 16);
 }
 
 }  // namespace
@@ -339,7 +344,7 @@ inline void MediaRecorder::finish_packet(Stream& stream, const Observation& obse
     stream.scaled_jitter += deviation - ((stream.scaled_jitter + 8) >> 4);
     if (stream.scaled_jitter > 16 * kSuspiciousJitter &&
         state_.now / kClockCheckInterval != stream.last_time / kClockCheckInterval) [[unlikely]]
-      check_clock_rate(stream, prefix, state_.now);
+      check_jitter(stream, prefix, state_.now);
   }
   stream.last_prefix = prefix;
 }

@@ -208,6 +208,12 @@ void StreamReporter::report_range(const Stream& stream, size_t range_index) {
   if (stream.is_sent != stream.is_received) {
     record.set_direction(static_cast<uint32_t>(stream.is_sent ? Direction::kEgress : Direction::kIngress));
   }
+  const auto is_own_endpoint = [&](const Endpoint& endpoint) {
+    return std::ranges::count(state_.topology->get_history(endpoint.address), state_.options.node,
+                              &AddressOwner::node) != 0;
+  };
+  record.set_is_passing(stream.is_received && !is_own_endpoint(stream.key.source) &&
+                        !is_own_endpoint(stream.key.destination));
   record.set_source(encode_endpoint(stream.key.source));
   record.set_destination(encode_endpoint(stream.key.destination));
   record.set_ssrc(stream.key.ssrc);
@@ -241,13 +247,15 @@ void StreamReporter::report_range(const Stream& stream, size_t range_index) {
     RtpStatistics statistics = stream.rtp_statistics;
     statistics.end_payload_run(get_payload_type(stream.last_prefix), stream.counters.packet_count,
                                stream.last_time);
+    statistics.get_windows().confirm_stall({stream.last_time, static_cast<uint32_t>(stream.last_prefix)},
+                                           stream.tick_duration);
     statistics.fill_record(range.descriptor.rtp_maps, range.descriptor.is_source,
                            errors.lost_packet_count - range.start_errors.lost_packet_count, record);
   } else if (stream.key.kind == StreamKind::kRtcp) {
     pb::RtcpSummary& rtcp = *record.mutable_rtcp();
     rtcp.set_report_count(errors.report_count - range.start_errors.report_count);
     rtcp.set_report_block_count(errors.report_block_count - range.start_errors.report_block_count);
-    stream.rtcp_statistics.fill_summary(rtcp);
+    stream.rtcp_statistics.fill_summary(from_proto(record.range()), rtcp);
   }
 }
 

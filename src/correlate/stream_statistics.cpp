@@ -6,6 +6,7 @@
 
 #include "protocol/payload_format.h"
 #include "records/conversions.h"
+#include "records/quality_windows.h"
 
 namespace callcap {
 namespace {
@@ -32,12 +33,16 @@ uint32_t RtpStatistics::add_interruption(TimeRange range, Duration media_duratio
       duration < kMinListedDuration) {
     last_pause_time_ = range.start;
   }
-  if (duration < kMinListedDuration && skipped_count < kMinListedSkippedCount) return skipped_count;
+  if (duration < kMinListedDuration && skipped_count < kMinListedSkippedCount) {
+    windows_.add_loss(range.end, static_cast<int32_t>(skipped_count));
+    return skipped_count;
+  }
   interruptions_.push_back({range, skipped_count});
   if (interruptions_.size() <= kMaxInterruptionCount) return 0;
   const auto shortest = std::ranges::min_element(
       interruptions_, {}, [](const Interruption& item) { return item.range.end - item.range.start; });
   const auto lost_count = static_cast<uint32_t>(shortest->skipped_count);
+  windows_.add_loss(shortest->range.end, static_cast<int32_t>(lost_count));
   interruptions_.erase(shortest);
   return lost_count;
 }
@@ -51,7 +56,9 @@ void RtpStatistics::add_missing_packets(uint16_t sequence_number, uint32_t skipp
 bool RtpStatistics::remove_missing_packet(uint16_t sequence_number) {
   const uint16_t index = missing_end_ - 1 - sequence_number;
   const uint64_t bit = index < kMissingBitCount ? uint64_t{1} << index : 0;
-  return (std::exchange(missing_bits_, missing_bits_ & ~bit) & bit) != 0;
+  const bool is_missing = (std::exchange(missing_bits_, missing_bits_ & ~bit) & bit) != 0;
+  if (is_missing) windows_.add_loss(0, -1);
+  return is_missing;
 }
 
 void RtpStatistics::end_payload_run(uint8_t payload_type, uint32_t packet_count, Timestamp time) {
@@ -93,6 +100,7 @@ void RtpStatistics::fill_record(std::string_view rtp_maps, bool is_sent, int64_t
     lost_count += skipped_count;
   }
   record.set_lost_packet_count(std::max<int64_t>(0, lost_count));
+  if (record.media_type().empty()) windows_.fill_record(record);
   bool suppresses_silence = last_pause_time_ >= range.start;
   const bool has_later_pause = last_pause_time_ > range.start ||
                                (!interruptions_.empty() && interruptions_.back().range.start > range.start);
@@ -109,6 +117,8 @@ void RtpStatistics::fill_record(std::string_view rtp_maps, bool is_sent, int64_t
       record.set_ends_in_talkspurt(
           TimeRange{range.start + has_later_pause, range.end - 1}.contains(use.last_time));
     }
+    if (format.is_event() && is_in_range)
+      record.set_event_packet_count(record.event_packet_count() + use.packet_count);
     ends_with_event |= format.is_event() && use.last_time >= range.end - 1;
     const std::tuple rank(is_in_range, !format.is_comfort_noise() && !format.is_event(), use.packet_count);
     if (is_in_range && std::get<1>(rank) && !format.codec.empty()) codecs.emplace(format.codec);
@@ -128,6 +138,7 @@ void RtcpStatistics::add_reports(const RtcpReports& reports, Timestamp time) {
   const RtcpReportBlock& block = reports.block_count == 0 ? last_block_ : reports.last_block;
   ++stalled_report_count_;
   if (block.ssrc != last_block_.ssrc || block.highest_sequence != last_block_.highest_sequence) {
+    add_loss_interval(block, time);
     reception_time_ = time;
     stalled_report_count_ = 0;
   }
@@ -139,7 +150,38 @@ void RtcpStatistics::add_reports(const RtcpReports& reports, Timestamp time) {
   last_time_ = time;
 }
 
-void RtcpStatistics::fill_summary(pb::RtcpSummary& summary) const {
+void RtcpStatistics::add_loss_interval(const RtcpReportBlock& block, Timestamp time) {
+  constexpr size_t kMaxIntervalCount = 64;
+  const bool is_first = block.ssrc != last_block_.ssrc || reception_time_ == 0;
+  // A receiver starts to count with its first packet, about one interval before its first report.
+  const LossInterval interval = {{is_first ? time - kQualityWindowDuration : reception_time_, time},
+                                 block.cumulative_lost - (is_first ? 0 : last_block_.cumulative_lost)};
+  // A receiver that alternates between senders has no first report for each, and one that restarts its count
+  // states more loss than packets.
+  if (interval.lost_count <= 0 || (is_first && reception_time_ != 0) ||
+      (!is_first && interval.lost_count > int64_t{block.highest_sequence} - last_block_.highest_sequence))
+    return;
+  if (loss_intervals_.size() == kMaxIntervalCount) {
+    // The two adjacent intervals with the least loss become one, which keeps the total.
+    const auto count_pair = [](const LossInterval& first) {
+      return first.lost_count + (&first + 1)->lost_count;
+    };
+    const auto first =
+        std::ranges::min_element(loss_intervals_.begin(), loss_intervals_.end() - 1, {}, count_pair);
+    *first = {{first->range.start, first[1].range.end}, count_pair(*first)};
+    loss_intervals_.erase(first + 1);
+  }
+  loss_intervals_.push_back(interval);
+}
+
+void RtcpStatistics::fill_summary(TimeRange range, pb::RtcpSummary& summary) const {
+  for (const auto& [interval_range, lost_count] : loss_intervals_) {
+    if (!range.contains(interval_range.end)) continue;
+    pb::RtcpSummary::LossInterval& interval = *summary.add_loss_intervals();
+    interval.set_offset_milliseconds((interval_range.end - range.start) / kMillisecond);
+    interval.set_duration_milliseconds((interval_range.end - interval_range.start) / kMillisecond);
+    interval.set_lost_count(lost_count);
+  }
   summary.set_cumulative_lost(last_block_.cumulative_lost);
   summary.set_jitter(last_block_.jitter);
   summary.set_reported_ssrc(last_block_.ssrc);

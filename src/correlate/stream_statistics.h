@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "correlate/window_statistics.h"
 #include "protocol/media_packet.h"
 
 // What the findings need to know about a stream, beyond its counters. None of it affects attribution.
@@ -38,6 +39,8 @@ class RtpStatistics {
   // call, or else `tick_duration`.
   uint16_t measure_tick_duration(Timestamp time, uint32_t rtp_timestamp, uint16_t tick_duration);
 
+  WindowStatistics& get_windows() { return windows_; }
+
   // True if sequence numbers are missing beyond those that add_interruption has returned.
   bool has_skipped_packets() const {
     return std::ranges::any_of(interruptions_,
@@ -51,7 +54,7 @@ class RtpStatistics {
 
   void serialize(auto& archive) {
     archive(interruptions_, payload_uses_, counted_packet_count_, last_pause_time_, clock_time_,
-            clock_timestamp_, missing_end_, missing_bits_);
+            clock_timestamp_, missing_end_, missing_bits_, windows_);
   }
 
  private:
@@ -73,21 +76,30 @@ class RtpStatistics {
   uint32_t clock_timestamp_ = 0;
   uint16_t missing_end_ = 0;
   uint64_t missing_bits_ = 0;  // Bit N is set if sequence number `missing_end_` - 1 - N is missing.
+  WindowStatistics windows_;
 };
 
 // The progress that the reports of an RTCP stream state.
 class RtcpStatistics {
  public:
   void add_reports(const RtcpReports& reports, Timestamp time);
-  // Sets all fields but the counts of reports and blocks.
-  void fill_summary(pb::RtcpSummary& summary) const;
+  // Sets all fields but the counts of reports and blocks. `range` is that of the record.
+  void fill_summary(TimeRange range, pb::RtcpSummary& summary) const;
 
   void serialize(auto& archive) {
     archive(last_block_, stalled_report_count_, sent_packet_count_, last_time_, reception_time_,
-            sending_time_);
+            sending_time_, loss_intervals_);
   }
 
  private:
+  struct LossInterval {
+    TimeRange range;
+    int64_t lost_count = 0;
+  };
+
+  void add_loss_interval(const RtcpReportBlock& block, Timestamp time);
+
+  std::vector<LossInterval> loss_intervals_;
   RtcpReportBlock last_block_;
   uint32_t stalled_report_count_ = 0;
   uint32_t sent_packet_count_ = 0;

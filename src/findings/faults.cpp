@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/time_units.h"
+#include "findings/direct_media.h"
 #include "findings/forks.h"
 #include "findings/leg_roles.h"
 #include "records/conversions.h"
@@ -34,6 +35,7 @@ CallMedia::CallMedia(const pb::Manifest& call) : manifest(call), talk_times(get_
   }
   if (may_have_uncaptured_conversation(*this)) talk_times = {};
   hops = list_conversation_hops(*this);
+  talk_times.remove_ranges(find_bypass_times(manifest));
 }
 
 bool CallMedia::has_relay_session(std::string_view node) const {
@@ -73,6 +75,12 @@ std::string describe_endpoint(const std::string& encoded) {
 }
 
 std::string describe_duration(Duration duration) { return fmt::format("{:.1f} s", to_seconds(duration)); }
+
+std::string describe_network(const pb::MediaHop& hop) {
+  return fmt::format("between {} and {}",
+                     hop.has_sent() ? hop.sent().node() : describe_endpoint(hop.source()),
+                     hop.received().node());
+}
 
 const char* get_speaker_name(std::string_view direction) {
   if (direction.empty()) return "sender";

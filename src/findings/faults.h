@@ -5,11 +5,11 @@
 #include <set>
 
 #include "findings/media_path.h"
+#include "findings/quality_windows.h"
 
 // The rules behind add_findings.
 namespace callcap::faults {
 
-inline constexpr Duration kUsualPacketTime = 20 * kMillisecond;
 // A shorter condition can be a transient of call setup or teardown, even in the shortest call.
 inline constexpr Duration kMinSustainedDuration = 400 * kMillisecond;
 // In a call with this much talk time, a few packets can be all that a party has to say.
@@ -46,7 +46,7 @@ struct CallMedia {
 
   const pb::Manifest& manifest;
   std::vector<const pb::MediaHop*> hops;  // Audio only, without that of forks that lost.
-  // As get_talk_times. Empty if `hops` may not be of the conversation.
+  // As get_talk_times, without find_bypass_times. Empty if `hops` may not be of the conversation.
   RangeSet talk_times;
 
  private:
@@ -68,6 +68,8 @@ pb::Finding make_hop_finding(const char* kind, const pb::MediaHop& hop, const st
                              TimeRange range);
 std::string describe_endpoint(const std::string& encoded);
 std::string describe_duration(Duration duration);
+// Such as "between relay1 and gw1". `hop` has a `received` observation.
+std::string describe_network(const pb::MediaHop& hop);
 // "caller", "callee" or, for an unknown direction, "sender" and "receiver".
 const char* get_speaker_name(std::string_view direction);
 const char* get_listener_name(std::string_view direction);
@@ -76,6 +78,7 @@ const char* get_listener_name(std::string_view direction);
 void find_event_faults(const CallMedia& call, std::vector<Fault>& faults);
 void find_address_faults(const CallMedia& call, std::vector<Fault>& faults);
 void find_loss_faults(const CallMedia& call, std::vector<Fault>& faults);
+void find_delay_faults(const CallMedia& call, std::vector<Fault>& faults);
 // The finding has no kind, because it is reported only as the cause of missing audio.
 std::optional<Fault> find_silence_fault(const CallMedia& call, const char* direction);
 // As find_silence_fault, but only if the sender's RTP is missing.

@@ -83,6 +83,7 @@ std::vector<pb::Finding> analyze_conversation(const CallMedia& call, pb::Manifes
   find_event_faults(call, faults);
   find_address_faults(call, faults);
   find_loss_faults(call, faults);
+  find_delay_faults(call, faults);
   std::ranges::stable_sort(faults, {}, [](const Fault& fault) { return get_kind_rank(fault.finding); });
 
   std::vector<pb::Finding> findings;

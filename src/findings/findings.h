@@ -17,6 +17,7 @@ inline constexpr std::string_view kFindingKinds[] = {"no_audio",
                                                      "foreign_stream_forwarded",
                                                      "foreign_stream",
                                                      "packet_loss",
+                                                     "late_packets",
                                                      "relay_error"};
 
 // Replaces manifest.findings and manifest.media_path with a pure function of its legs, streams, events and

@@ -5,10 +5,12 @@
 #include <optional>
 
 #include "base/address.h"
+#include "findings/bursts.h"
 #include "findings/leg_roles.h"
 #include "findings/outages.h"
 #include "findings/stream_quality.h"
 #include "records/conversions.h"
+#include "records/quality_windows.h"
 
 namespace callcap::faults {
 namespace {
@@ -290,7 +292,7 @@ std::optional<Fault> find_added_loss(const CallMedia& call, const pb::MediaHop& 
   const RangeSet interruptions =
       call.talk_times.get_intersection(from_proto(hop.range())) - get_active_times(observation);
   const Duration outage_duration =
-      hop.suppresses_silence()
+      hop.suppresses_silence() || &observation == &hop.reported()
           ? 0
           : std::min(get_total_duration(interruptions - get_gap_times(call.manifest, observation.node())),
                      lost_count * 2 * kUsualPacketTime);
@@ -299,9 +301,12 @@ std::optional<Fault> find_added_loss(const CallMedia& call, const pb::MediaHop& 
       hop.suppresses_silence() &&
       lost_count >= 2 * kMinReportedLossRatio * count_captured_packets(call, hop, observation) &&
       get_total_duration(call.talk_times) >= kMinConversationDuration;
-  if (lost_count < (is_sparse ? kMinSparseLostCount : kMinReportedLostCount) ||
-      (ratio < kMinReportedLossRatio && !call.is_sustained(outage_duration)))
-    return std::nullopt;
+  if (lost_count < (is_sparse ? kMinSparseLostCount : kMinReportedLostCount)) return std::nullopt;
+  std::optional<Burst> burst = find_burst(call, hop, upstream, observation, Damage::kLost);
+  const Duration lost_duration = lost_count * get_packet_time(hop, observation);
+  // The windows of a relay's inputs do not explain as much as its totals do.
+  if (burst && burst->duration > 2 * lost_duration) burst.reset();
+  if (ratio < kMinReportedLossRatio && !call.is_sustained(outage_duration) && !burst) return std::nullopt;
   // A gap hides how much was already missing upstream.
   const bool is_located =
       get_total_duration(get_active_times(hop) & get_gap_times(call.manifest, upstream.node())) == 0;
@@ -311,6 +316,16 @@ std::optional<Fault> find_added_loss(const CallMedia& call, const pb::MediaHop& 
                                   is_located ? location : "before " + observation.node()));
   finding.set_evidence(fmt::format("{} of {} sequence numbers are missing at {}/{}, outside capture gaps",
                                    lost_count, expected_count, observation.node(), observation.interface()));
+  if (&observation == &hop.reported())
+    finding.set_evidence(fmt::format("the RTCP from {} reports {} of {} packets as lost that passed {}",
+                                     describe_endpoint(hop.destination()), lost_count, expected_count,
+                                     observation.node()));
+  if (burst && burst->worst_ratio >= 2 * ratio) {
+    finding.set_message(fmt::format("{}, and up to {:.0f}% in {}", finding.message(),
+                                    100 * burst->worst_ratio, describe_duration(kQualityWindowDuration)));
+    if (ratio < kMinReportedLossRatio || 2 * burst->duration > lost_duration)
+      *finding.mutable_range() = to_proto(burst->range);
+  }
   constexpr double kUnintelligibleLossRatio = 0.5;
   const Duration duration = get_total_duration(call.talk_times.get_intersection(from_proto(hop.range())));
   return Fault{finding,
@@ -319,9 +334,14 @@ std::optional<Fault> find_added_loss(const CallMedia& call, const pb::MediaHop& 
 
 std::optional<Fault> find_network_loss(const CallMedia& call, const pb::MediaHop& hop) {
   if (hop.received().network_lost_count() == 0) return std::nullopt;
-  const std::string sender = hop.has_sent() ? hop.sent().node() : describe_endpoint(hop.source());
-  return find_added_loss(call, hop, hop.sent(), hop.received(),
-                         fmt::format("between {} and {}", sender, hop.received().node()));
+  return find_added_loss(call, hop, hop.sent(), hop.received(), describe_network(hop));
+}
+
+std::optional<Fault> find_reported_loss(const CallMedia& call, const pb::MediaHop& hop) {
+  if (!hop.has_reported()) return std::nullopt;
+  const pb::HopObservation& last = get_last_observation(hop);
+  return find_added_loss(call, hop, last, hop.reported(),
+                         fmt::format("between {} and {}", last.node(), describe_endpoint(hop.destination())));
 }
 
 // Returns how many packets of `hop`'s stream may be absent from it although its relay worked: those that went
@@ -373,8 +393,7 @@ std::optional<Fault> find_relay_loss(const CallMedia& call, const pb::MediaHop& 
         input.packet_count() - std::min(input.packet_count(), input.forwarded_packet_count());
   }
   unforwarded_count = std::min(unforwarded_count, count_dropped_packets(call, hop));
-  pb::HopObservation baseline;
-  baseline.set_node(output.node());
+  pb::HopObservation baseline = merge_input_windows(call, hop);
   baseline.set_network_lost_count(
       std::max(explained_count,
                output.network_lost_count() - std::min(output.network_lost_count(), unforwarded_count)));
@@ -401,7 +420,7 @@ void find_loss_faults(const CallMedia& call, std::vector<Fault>& faults) {
     for (const auto rule : {find_unforwarded_media, find_undelivered_media}) {
       if (std::optional<Outage> outage = rule(call, *hop)) outages.push_back(*std::move(outage));
     }
-    for (const auto rule : {find_network_loss, find_relay_loss, find_sender_loss}) {
+    for (const auto rule : {find_network_loss, find_relay_loss, find_sender_loss, find_reported_loss}) {
       if (std::optional<Fault> fault = rule(call, *hop)) faults.push_back(*std::move(fault));
     }
   }

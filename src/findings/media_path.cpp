@@ -1,6 +1,5 @@
 #include "findings/media_path.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
@@ -12,6 +11,7 @@
 #include "base/observation.h"
 #include "findings/leg_graph.h"
 #include "findings/leg_roles.h"
+#include "findings/reported_loss.h"
 #include "findings/stream_quality.h"
 #include "findings/translated_hops.h"
 #include "protocol/payload_format.h"
@@ -64,7 +64,7 @@ std::vector<std::string> list_codecs(const pb::MediaHop& hop) {
 }
 
 void add_codec(const std::string& name, pb::MediaHop& hop) {
-  const std::string codec = absl::AsciiStrToUpper(name);
+  const std::string codec = normalize_codec(name);
   if (codec.empty() || std::ranges::count(list_codecs(hop), codec) != 0) return;
   if (hop.codec().empty() || is_event_codec(hop.codec())) {
     hop.set_codec(codec);
@@ -105,8 +105,9 @@ void add_to_observation(const pb::Manifest& manifest, const pb::Record& record,
   observation.set_packet_count(observation.packet_count() + packet_count);
   observation.set_forwarded_packet_count(observation.forwarded_packet_count() +
                                          std::min(packet_count, stream.forwarded_packet_count()));
-  observation.set_network_lost_count(observation.network_lost_count() +
-                                     get_stream_quality(manifest, record).network_lost_count);
+  const StreamQuality quality = get_stream_quality(manifest, record);
+  observation.set_network_lost_count(observation.network_lost_count() + quality.network_lost_count);
+  merge_windows(quality.windows, observation);
 }
 
 // Where several interfaces saw one end of the hop, as with a bond and its member, the busiest one counts.
@@ -203,7 +204,7 @@ pb::MediaHop make_hop(const pb::Manifest& manifest, const LegGraph& graph, const
   hop.set_source(largest.source());
   hop.set_destination(largest.destination());
   hop.set_ssrc(largest.ssrc());
-  hop.set_codec(absl::AsciiStrToUpper(largest.codec()));
+  hop.set_codec(normalize_codec(largest.codec()));
   set_observations(manifest, records, groups, hop);
   set_icmp_errors(records, groups, hop);
   *hop.mutable_range() = to_proto(get_enclosing_range(get_active_times(hop)));
@@ -326,14 +327,22 @@ void add_receiver_rtcp(const pb::Manifest& manifest, std::vector<pb::MediaHop>& 
   for (const pb::Record& record : manifest.events()) senders.insert(record.event().source());
   for (pb::MediaHop& hop : hops) {
     const Endpoint source = decode_endpoint(hop.source());
+    const pb::Record* receiver_report = nullptr;
     for (auto report = reports.lower_bound(source); report != reports.end(); ++report) {
       const auto& [destination, record] = *report;
       if (destination.address != source.address || destination.port > source.port + 1) break;
       if (is_receiver_rtcp(*record, hop, senders.contains(hop.destination())) &&
           record->stream().rtcp().report_count() > hop.receiver_rtcp().report_count()) {
         *hop.mutable_receiver_rtcp() = record->stream().rtcp();
+        receiver_report = record;
       }
     }
+    // A relay that passes the stream on can pass its receiver's reports back.
+    const bool is_passed_on = std::ranges::any_of(hops, [&](const pb::MediaHop& other) {
+      return other.ssrc() == hop.ssrc() && get_address(other.source()) == get_address(hop.destination());
+    });
+    if (receiver_report && !is_passed_on && hop.media_type().empty())
+      add_reported_loss(manifest, *receiver_report, hop);
   }
 }
 
@@ -371,6 +380,32 @@ std::vector<pb::MediaHop> sort_hops(const std::vector<pb::MediaHop>& hops) {
   return sorted;
 }
 
+// A switch floods frames for an unknown MAC address to all its ports. True if `record` is of such frames: its
+// node is no end of the stream, a node that is one saw it, and unlike a tap the node sees no stream from the
+// receiver, or only a part of this one.
+bool is_flooded(const pb::Manifest& manifest, const pb::Record& record) {
+  const pb::StreamRecord& stream = record.stream();
+  if (!stream.is_passing()) return false;
+  bool is_seen_at_end = false, sees_receiver = false;
+  uint64_t own_count = 0, end_count = 0;
+  for (const pb::Record& other_record : manifest.streams()) {
+    const pb::StreamRecord& other = other_record.stream();
+    const bool is_same_hop = other.protocol() == "rtp" && other.ssrc() == stream.ssrc() &&
+                             other.destination() == stream.destination();
+    if (other_record.node() == record.node()) {
+      // A host that forwards the stream, as for a container, is on its path.
+      if (!other.is_passing() && other.ssrc() == stream.ssrc()) return false;
+      sees_receiver |= get_address(other.source()) == get_address(stream.destination());
+      if (is_same_hop) own_count += other.packet_count();
+    } else if (is_same_hop && !other.is_passing()) {
+      if (!is_egress(other)) return true;
+      is_seen_at_end = true;
+      end_count += other.packet_count();
+    }
+  }
+  return is_seen_at_end && (!sees_receiver || 2 * own_count < end_count);
+}
+
 // Bounds the time of the analysis, which compares hops pairwise.
 void keep_largest_hops(std::vector<pb::MediaHop>& hops) {
   constexpr size_t kMaxHopCount = 256;
@@ -387,7 +422,7 @@ std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest) {
   std::map<std::tuple<std::string_view, std::string_view, uint32_t>, StreamRecords> groups;
   for (const pb::Record& record : manifest.streams()) {
     const pb::StreamRecord& stream = record.stream();
-    if (stream.protocol() != "rtp" || stream.packet_count() == 0) continue;
+    if (stream.protocol() != "rtp" || stream.packet_count() == 0 || is_flooded(manifest, record)) continue;
     groups[{stream.source(), stream.destination(), stream.ssrc()}].push_back(&record);
   }
   std::vector<pb::MediaHop> hops;
@@ -401,13 +436,15 @@ std::vector<pb::MediaHop> build_media_path(const pb::Manifest& manifest) {
   if (!node_groups.empty()) keep_directions_after_handover(manifest, hops);
   infer_directions(hops);
   infer_codecs(hops);
-  add_receiver_rtcp(manifest, hops);
   hops = sort_hops(hops);
   for (pb::MediaHop& hop : hops) {
     if (!hop.is_encrypted()) hop.clear_has_srtp_keys();
     limit_transcoded_loss(hops, hop);
     limit_received_loss(manifest, hops, hop);
+    if (hop.has_sent()) limit_window_loss(*hop.mutable_sent());
+    if (hop.has_received()) limit_window_loss(*hop.mutable_received());
   }
+  add_receiver_rtcp(manifest, hops);
   return hops;
 }
 

@@ -18,6 +18,10 @@ inline const pb::HopObservation& get_first_observation(const pb::MediaHop& hop) 
   return hop.has_sent() ? hop.sent() : hop.received();
 }
 
+inline const pb::HopObservation& get_last_observation(const pb::MediaHop& hop) {
+  return hop.has_received() ? hop.received() : hop.sent();
+}
+
 inline bool is_conversation_audio(const pb::MediaHop& hop) {
   return hop.media_type().empty() && !hop.is_recording();
 }

@@ -5,7 +5,7 @@
 #include "base/address.h"
 #include "base/time_units.h"
 #include "findings/media_path.h"
-#include "findings/stream_quality.h"
+#include "findings/quality_windows.h"
 
 namespace callcap {
 namespace {
@@ -14,19 +14,39 @@ using Json = nlohmann::ordered_json;
 
 double round_to_hundredths(double value) { return std::round(value * 100) / 100; }
 
+Json make_windows_json(const pb::MediaHop& hop, const pb::HopObservation& observation) {
+  Json windows = Json::array();
+  for (const pb::QualityWindow& window : observation.windows()) {
+    const Rating rating = rate_window(hop, observation, window);
+    windows.push_back({{"start", format_time(window.start())},
+                       {"loss_percent", round_to_hundredths(100 * rating.loss_ratio)},
+                       {"late_percent", round_to_hundredths(100 * rating.late_ratio)},
+                       {"jitter_ms", window.jitter() == 0 ? Json() : Json(to_milliseconds(window.jitter()))},
+                       {"mos", round_to_hundredths(rating.mos)}});
+  }
+  return windows;
+}
+
+// Adds `loss_percent`, `mos` and `windows`.
+void add_quality(const pb::MediaHop& hop, const pb::HopObservation& observation, Json& json) {
+  json["loss_percent"] = round_to_hundredths(100 * get_loss_ratio(observation));
+  json["mos"] = hop.media_type().empty() && !hop.is_broken()
+                    ? Json(round_to_hundredths(rate_observation(hop, observation).mos))
+                    : Json();
+  if (hop.media_type().empty() && !observation.windows().empty())
+    json["windows"] = make_windows_json(hop, observation);
+}
+
 Json make_observation_json(const pb::MediaHop& hop, const pb::HopObservation& observation) {
   if (observation.node().empty()) return nullptr;
-  const double loss_ratio = get_loss_ratio(observation);
-  const double mos = estimate_mos(hop.codec(), loss_ratio, observation.jitter());
   Json json = make_large_json_object();
   json["node"] = observation.node();
   json["interface"] = observation.interface();
   json["is_tapped"] = observation.is_tapped();
   json["packet_count"] = observation.packet_count();
   json["network_lost_count"] = observation.network_lost_count();
-  json["loss_percent"] = round_to_hundredths(100 * loss_ratio);
   json["jitter_ms"] = round_to_hundredths(to_milliseconds(observation.jitter()));
-  json["mos"] = hop.media_type().empty() && !hop.is_broken() ? Json(round_to_hundredths(mos)) : Json();
+  add_quality(hop, observation, json);
   return json;
 }
 
@@ -68,6 +88,7 @@ Json make_media_path_json(const pb::Manifest& manifest) {
     json["received"] = make_observation_json(hop, hop.received());
     json["icmp_error_count"] = hop.icmp_error_count();
     json["receiver_rtcp"] = make_rtcp_json(hop.receiver_rtcp());
+    if (hop.has_reported()) add_quality(hop, hop.reported(), json["reported"]);
     json["is_broken"] = hop.is_broken();
     json["is_not_forwarded"] = hop.is_not_forwarded();
     json["is_encrypted"] = hop.is_encrypted();

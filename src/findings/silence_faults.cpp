@@ -226,7 +226,7 @@ std::optional<Fault> find_silent_party(const CallMedia& call, const char* direct
 struct HopRtcp {
   TimeRange range;
   Duration interval = 5 * kSecond;  // The mean time between packets, and at least that of RFC 3550.
-  pb::RtcpSummary latest;           // The largest times and stalled_report_count.
+  pb::RtcpSummary latest;           // The largest times and counts of reports.
 };
 
 HopRtcp summarize_rtcp(const CallMedia& call, const std::string& sender, const std::string& receiver) {
@@ -240,6 +240,7 @@ HopRtcp summarize_rtcp(const CallMedia& call, const std::string& sender, const s
     if (stream.packet_count() > 1)
       result.interval =
           std::max<Duration>(result.interval, (range.end - range.start) / (stream.packet_count() - 1));
+    latest.set_report_count(std::max(latest.report_count(), stream.rtcp().report_count()));
     latest.set_sending_time(std::max(latest.sending_time(), stream.rtcp().sending_time()));
     latest.set_reception_time(std::max(latest.reception_time(), stream.rtcp().reception_time()));
     // A stream can continue through several calls, and only `report_count` is limited to this one.
@@ -289,10 +290,14 @@ std::string rule_out_silence_suppression(const CallMedia& call, const pb::MediaH
         !rtcp.range.is_empty() && silence.end - rtcp.range.end > kRtcpTimeoutFactor * rtcp.interval;
     return has_stopped ? "the sender's RTCP stops too" : "";
   }
-  if (get_total_duration(get_active_times(hop)) >= kMaxTalkspurtDuration)
-    return "the stream has no other pause";
   const bool has_rtcp =
       rtcp.range.overlaps({silence.start + kSignalingTolerance, silence.end - kSignalingTolerance});
+  // A voicemail server has nothing to send while it records, and its readable reports count no further
+  // packet.
+  const bool is_idle = rtcp.latest.report_count() != 0 && hop.range().start() < silence.start && has_rtcp &&
+                       silence.end - rtcp.range.end <= kRtcpTimeoutFactor * rtcp.interval;
+  if (!is_idle && get_total_duration(get_active_times(hop)) >= kMaxTalkspurtDuration)
+    return "the stream has no other pause";
   const bool is_rtcp_due = silence.end - silence.start > rtcp.interval * 3 / 2;
   return has_rtcp || !is_rtcp_due || hop.range().start() >= silence.end
              ? ""

@@ -5,8 +5,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "findings/direct_media.h"
+#include "findings/leg_graph.h"
 #include "records/conversions.h"
 #include "records/gap_reason.h"
+#include "records/quality_windows.h"
 
 namespace callcap {
 namespace {
@@ -97,6 +100,23 @@ int64_t count_shared_sequence_events(const pb::Manifest& manifest, const pb::Rec
   return count;
 }
 
+// A B2BUA that converts DTMF events to SIP INFO, or a relay that blocks them, can skip their sequence
+// numbers.
+int64_t count_removed_events(const pb::Manifest& manifest, const pb::Record& record) {
+  if (record.stream().event_packet_count() != 0) return 0;
+  uint32_t count = 0;
+  std::optional<LegGraph> graph;
+  for (const pb::Record& other : manifest.streams()) {
+    if (other.stream().event_packet_count() <= count || is_same_socket_pair(record, other) ||
+        !from_proto(other.stream().range()).overlaps(from_proto(record.stream().range())))
+      continue;
+    if (!graph) graph.emplace(manifest);
+    if (graph->get_call_sender(other) == graph->get_call_sender(record))
+      count = other.stream().event_packet_count();
+  }
+  return count;
+}
+
 // Counts the packets of other records that fill `interruption`, also if they arrive just after it.
 int64_t count_packets_within(const pb::Manifest& manifest, const pb::Record& record,
                              const pb::StreamRecord::Interruption& interruption) {
@@ -113,8 +133,10 @@ int64_t count_packets_within(const pb::Manifest& manifest, const pb::Record& rec
   return count;
 }
 
-// Returns the sequence numbers that the interruptions of `record` skip although no audio was lost.
-int64_t count_harmless_skips(const pb::Manifest& manifest, const pb::Record& record) {
+// Returns the sequence numbers that the interruptions of `record` skip although no audio was lost. Adds the
+// others to `windows`.
+int64_t count_harmless_skips(const pb::Manifest& manifest, const pb::Record& record,
+                             QualityWindows& windows) {
   // A sender follows an answer or a hold within this time.
   constexpr Duration kReactionTime = kSecond;
   const pb::StreamRecord& stream = record.stream();
@@ -133,11 +155,15 @@ int64_t count_harmless_skips(const pb::Manifest& manifest, const pb::Record& rec
     const int64_t skipped_count = interruption.skipped_count();
     // The sender cannot have sent that many packets in this time.
     const bool is_renumbering = skipped_count > 2 * duration / packet_time + 2;
-    if (is_renumbering || (excused > packet_time && duration - excused < kReactionTime)) {
+    if (is_renumbering || is_between_media_changes(manifest, range) ||
+        (excused > packet_time && duration - excused < kReactionTime)) {
       count += skipped_count;
     } else {
-      count += std::clamp(count_packets_within(manifest, record, interruption),
-                          skipped_count * excused / std::max<Duration>(duration, 1), skipped_count);
+      const int64_t harmless_count =
+          std::clamp(count_packets_within(manifest, record, interruption),
+                     skipped_count * excused / std::max<Duration>(duration, 1), skipped_count);
+      count += harmless_count;
+      add_window_loss(range, skipped_count - harmless_count, windows);
     }
   }
   return count;
@@ -209,6 +235,32 @@ double get_confirmed_share(const pb::Manifest& manifest, const pb::StreamRecord&
   return share < 0.25 ? share : 1;
 }
 
+QualityWindows decode_windows(const pb::StreamRecord& stream) {
+  // A receiver conceals a delay up to the depth of its jitter buffer.
+  constexpr Duration kJitterBufferDepth = 100 * kMillisecond;
+  const pb::StreamRecord::Windows& lists = stream.windows();
+  QualityWindows windows;
+  Timestamp start = get_window_start(stream.range().start());
+  for (int index = 0; index < lists.offsets_size(); ++index) {
+    const auto get_value = [&](const auto& list) -> int64_t { return index < list.size() ? list[index] : 0; };
+    pb::QualityWindow& window = windows[start += lists.offsets(index) * kQualityWindowDuration];
+    window.set_lost_count(get_value(lists.lost_counts()));
+    window.set_late_duration(get_value(lists.stall_milliseconds()) * kMillisecond -
+                             get_value(lists.stall_counts()) * kJitterBufferDepth);
+    window.set_jitter(get_value(lists.jitter_milliseconds()) * kMillisecond);
+  }
+  return windows;
+}
+
+// Nothing is known about a window that overlaps a gap.
+void remove_unknown_windows(const pb::Manifest& manifest, const pb::Record& record, QualityWindows& windows) {
+  if (windows.empty()) return;
+  const RangeSet gaps = get_gap_times(manifest, record.node());
+  std::erase_if(windows, [&](const auto& entry) {
+    return !gaps.get_intersection({entry.first, entry.first + kQualityWindowDuration}).is_empty();
+  });
+}
+
 }  // namespace
 
 double estimate_mos(std::string_view codec, double loss_ratio, Duration jitter) {
@@ -229,19 +281,22 @@ StreamQuality get_stream_quality(const pb::Manifest& manifest, const pb::Record&
   const pb::StreamRecord& statistics = stream.stream();
   StreamQuality quality;
   if (statistics.protocol() != "rtp" || statistics.packet_count() == 0) return quality;
+  if (!is_event_codec(statistics.codec())) quality.windows = decode_windows(statistics);
   const uint64_t missing_count = is_event_codec(statistics.codec()) ? 0 : statistics.lost_packet_count();
   const int64_t lost_count =
       missing_count == 0
           ? 0
           : static_cast<int64_t>(missing_count - estimate_uncaptured_count(manifest, stream)) -
-                count_harmless_skips(manifest, stream) - count_separated_packets(manifest, stream) -
-                count_shared_sequence_events(manifest, stream);
+                count_harmless_skips(manifest, stream, quality.windows) -
+                count_separated_packets(manifest, stream) - count_shared_sequence_events(manifest, stream) -
+                count_removed_events(manifest, stream);
   if (lost_count > 0) {
     const double share = is_lossy_on_another_node(manifest, stream) || may_have_restarted(manifest, stream)
                              ? 1
                              : get_confirmed_share(manifest, statistics, lost_count);
     quality.network_lost_count = std::llround(lost_count * share);
   }
+  remove_unknown_windows(manifest, stream, quality.windows);
   quality.loss_ratio = static_cast<double>(quality.network_lost_count) /
                        static_cast<double>(count_distinct_packets(statistics) + quality.network_lost_count);
   quality.jitter = statistics.jitter();

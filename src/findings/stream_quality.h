@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "findings/quality_windows.h"
 #include "findings/stream_records.h"
 
 namespace callcap {
@@ -13,6 +14,7 @@ struct StreamQuality {
   double loss_ratio = 0;  // network_lost_count over expected packets, from 0 to 1.
   Duration jitter = 0;
   std::optional<double> mos;  // From 1 to 4.5. Absent unless the stream is RTP.
+  QualityWindows windows;     // Their loss can exceed `network_lost_count`, as limit_window_loss corrects.
 };
 
 // `stream` is one of manifest.streams().

@@ -1,5 +1,6 @@
 #include "findings/stream_records.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <map>
@@ -38,6 +39,17 @@ Timestamp find_earliest_end(const pb::Manifest& manifest, TimeRange connected_ra
 }  // namespace
 
 bool is_event_codec(std::string_view codec) { return PayloadFormat{codec}.is_event(); }
+
+std::string normalize_codec(std::string_view codec) {
+  static constexpr std::pair<std::string_view, std::string_view> kAliases[] = {
+      {"G729A", "G729"},  {"G729B", "G729"}, {"G729AB", "G729"}, {"G.729", "G729"}, {"G.729A", "G729"},
+      {"G.729B", "G729"}, {"G711U", "PCMU"}, {"G711A", "PCMA"},  {"G.722", "G722"}};
+  const std::string name = absl::AsciiStrToUpper(std::string(codec));
+  for (const auto& [alias, registered_name] : kAliases) {
+    if (name == alias) return std::string(registered_name);
+  }
+  return name;
+}
 
 RangeSet get_talk_times(const pb::Manifest& manifest) {
   if (manifest.legs().empty()) return {};

@@ -14,6 +14,9 @@ inline IpAddress get_address(const std::string& endpoint) { return decode_endpoi
 // A stream has such a codec only if it has nothing but DTMF events.
 bool is_event_codec(std::string_view codec);
 
+// Returns the registered name of `codec` in upper case, such as "G729" for "G729a".
+std::string normalize_codec(std::string_view codec);
+
 inline uint64_t count_distinct_packets(const pb::StreamRecord& stream) {
   // A range can start with a duplicate of the previous range's last packet.
   return stream.packet_count() - std::min(stream.duplicate_packet_count(), stream.packet_count() - 1);

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "findings/media_path.h"
+#include "findings/quality_windows.h"
 #include "records/conversions.h"
 
 namespace callcap {
@@ -54,6 +55,7 @@ void merge_observation(const pb::HopObservation& part, pb::HopObservation& total
   total.set_packet_count(total.packet_count() + smaller.packet_count());
   total.set_forwarded_packet_count(total.forwarded_packet_count() + smaller.forwarded_packet_count());
   total.set_network_lost_count(total.network_lost_count() + smaller.network_lost_count());
+  merge_windows(get_windows(smaller), total);
 }
 
 // Returns the sender's half that agrees best with `hop`, or null. Two hosts can use the same port.

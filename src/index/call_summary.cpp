@@ -4,7 +4,7 @@
 
 #include "findings/faults.h"
 #include "findings/media_path.h"
-#include "findings/stream_quality.h"
+#include "findings/quality_windows.h"
 #include "manifest/manifest_json.h"
 
 namespace callcap {
@@ -18,13 +18,14 @@ void add_audio_quality(const pb::Manifest& manifest, CallSummary& summary) {
   const faults::CallMedia call(manifest);
   for (const pb::MediaHop* conversation_hop : call.hops) {
     const pb::MediaHop& hop = *conversation_hop;
-    const pb::HopObservation& last = hop.has_received() ? hop.received() : hop.sent();
+    const pb::HopObservation& last = get_final_observation(hop);
     if (is_event_codec(hop.codec()) || last.packet_count() + last.network_lost_count() < kMinPacketCount)
       continue;
-    const double loss_ratio = get_loss_ratio(last);
-    const double mos = round_to_tenths(estimate_mos(hop.codec(), loss_ratio, last.jitter()));
+    const Rating rating = rate_observation(hop, last);
+    const double mos = round_to_tenths(rating.mos);
     summary.mos = std::min(summary.mos.value_or(mos), mos);
-    summary.loss_percent = std::max(summary.loss_percent.value_or(0), round_to_tenths(100 * loss_ratio));
+    summary.loss_percent =
+        std::max(summary.loss_percent.value_or(0), round_to_tenths(100 * rating.loss_ratio));
   }
   if (std::ranges::any_of(summary.finding_kinds,
                           [](const std::string& kind) { return kind.ends_with("_audio"); }))

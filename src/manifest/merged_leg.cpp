@@ -72,6 +72,8 @@ pb::LegRecord merge_states(const CallLeg& leg) {
     if (state.end() > merged.end()) merged.set_end_delay_milliseconds(state.end_delay_milliseconds());
     merged.set_end(std::max(merged.end(), state.end()));
     if (merged.media_nodes().empty()) *merged.mutable_media_nodes() = state.media_nodes();
+    if (state.media_changes_size() > merged.media_changes_size())
+      *merged.mutable_media_changes() = state.media_changes();
     add_missing_numbers(state.other_from_numbers(), *merged.mutable_other_from_numbers());
     add_missing_numbers(state.other_to_numbers(), *merged.mutable_other_to_numbers());
     if (state.has_direct_candidates()) merged.set_has_direct_candidates(true);

@@ -92,6 +92,10 @@ class BindingUpdate {
 
   void update_direct_media() {
     if (outside_address_count_ + cluster_address_count_ == 0) return;
+    // Addresses also disappear when a dialog ends, which is no change of the media.
+    leg_.media_changes.set_addresses(
+        audio_address_count_, audio_address_hash_,
+        {leg_.last_sdp_time == state_.now ? state_.now : 0, cluster_address_count_ == 0});
     const bool is_direct = !leg_.media_nodes.empty() && cluster_address_count_ == 0;
     if (std::exchange(leg_.has_direct_media, is_direct) != is_direct) state_.mark_changed(leg_);
     const bool can_be_direct = has_outside_candidate_pair_ && cluster_address_count_ > 0;
@@ -138,6 +142,8 @@ class BindingUpdate {
         state_.topology->list_owners(address.rtp.address, {state_.now, state_.now + 1});
     ++(is_outside_cluster(address) ? outside_address_count_ : cluster_address_count_);
     if (!address.media->type.empty()) return;
+    ++audio_address_count_;
+    audio_address_hash_ += state_.make_key(address.rtp);
     const auto is_outside_candidate = [&](const MediaAddress& other) {
       return other.media && other.media->ice_session_hash != 0 && is_outside_cluster(other) &&
              other.rtp.address.is_ipv4() == address.rtp.address.is_ipv4();
@@ -219,6 +225,8 @@ class BindingUpdate {
   const HepOrigin hep_;      // Of new bindings.
   size_t needed_count_ = 0;  // The elements of Leg::derived_bindings from this index on are obsolete so far.
   size_t cluster_address_count_ = 0;  // In the SDP of confirmed dialogs, as is the next.
+  uint32_t audio_address_count_ = 0;
+  uint32_t audio_address_hash_ = 0;
   bool has_outside_candidate_pair_ = false;
   size_t outside_address_count_ = 0;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "signaling/leg_limits.h"
+#include "signaling/media_changes.h"
 #include "signaling/negotiation.h"
 
 namespace callcap::signaling {
@@ -382,12 +383,13 @@ struct LegBindings {
   std::vector<Binding> local_bindings;  // The open ones on this node's addresses, from any sender.
   std::vector<uint64_t> ended_binding_ids;
   std::vector<NodeId> media_nodes;
+  MediaChanges media_changes;
   bool has_direct_media = false;
   bool has_direct_candidates = false;
 
   void serialize(auto& archive) {
     archive(derived_bindings, ended_bindings, media_formats, local_bindings, ended_binding_ids, media_nodes,
-            has_direct_media, has_direct_candidates);
+            media_changes, has_direct_media, has_direct_candidates);
   }
 };
 

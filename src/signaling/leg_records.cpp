@@ -78,6 +78,11 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
     if (is_unacknowledged_fork(leg, attempt)) record.add_unacknowledged_forks(entry.destination());
   }
   for (const TimeRange& hold : leg.holds) *record.add_holds() = to_proto(hold);
+  for (const auto& [time, is_direct] : leg.media_changes.get_changes()) {
+    pb::LegRecord::MediaChange& change = *record.add_media_changes();
+    change.set_time(time);
+    change.set_is_direct(is_direct);
+  }
   record.set_has_direct_media(leg.has_direct_media);
   record.set_has_direct_candidates(leg.has_direct_candidates);
   for (const NodeId node : leg.media_nodes) record.add_media_nodes(state.node_names[node]);

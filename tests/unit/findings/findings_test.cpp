@@ -180,6 +180,81 @@ TEST_F(FindingsTest, HealthyCallHasAPathAndNoFinding) {
   EXPECT_THAT(hops, ElementsAre(">relay", "relay>gw", "gw>relay", "relay>"));
 }
 
+TEST_F(FindingsTest, NodeThatSeesFloodedFramesIsNotOnThePath) {
+  remove_streams({kFromCaller, kToGateway, kAtGateway});
+  add_stream("other", Direction::kIngress, kRelayAccess, kCaller, pb::StreamRecord::CALLEE)
+      .set_is_passing(true);
+  add_stream("another", Direction::kUnknown, kGateway, kRelayCore, pb::StreamRecord::CALLEE)
+      .set_is_passing(true);
+  EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay caller_to_callee"));
+  for (const pb::MediaHop& hop : manifest.media_path())
+    EXPECT_THAT(hop.received().node(), testing::AnyOf("", "relay"));
+}
+
+TEST_F(FindingsTest, FramesFloodedUntilTheSwitchLearnsAreNoLoss) {
+  add_stream("other", Direction::kIngress, kRelayAccess, kCaller, pb::StreamRecord::CALLEE, 0, 1)
+      .set_is_passing(true);
+  add_stream("other", Direction::kIngress, kCaller, kRelayAccess, pb::StreamRecord::CALLER, 0, 1)
+      .set_is_passing(true);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
+class WindowTest : public FindingsTest {
+ protected:
+  WindowTest() {
+    leg.set_end(make_range(0, 200).end());
+    set_period({kFromCaller, kToGateway, kAtGateway, kGatewayOutput, kFromGateway, kToCaller}, 0, 200);
+  }
+
+  void add_window(std::initializer_list<int> indexes, uint32_t offset, uint32_t lost_count,
+                  uint32_t stall_count = 0) {
+    for (const int index : indexes) {
+      pb::StreamRecord::Windows& windows = *get_stream(index).mutable_windows();
+      windows.add_offsets(offset);
+      windows.add_lost_counts(lost_count);
+      windows.add_stall_counts(stall_count);
+      windows.add_stall_milliseconds(400 * stall_count);
+    }
+    lose_packets(indexes, lost_count);
+  }
+};
+
+TEST_F(WindowTest, BurstIsReportedOnlyWhereItOriginates) {
+  add_window({kFromCaller, kToGateway, kAtGateway}, 10, 100);
+  add_window({kToCaller}, 20, 100);
+  get_stream(kFromGateway).set_forwarded_packet_count(9900);
+  ASSERT_THAT(list_findings(),
+              ElementsAre("packet_loss relay caller_to_callee", "packet_loss relay callee_to_caller"));
+  EXPECT_EQ(from_proto(manifest.findings(0).range()), from_proto(make_range(50, 55)));
+  EXPECT_THAT(manifest.findings(1).message(), HasSubstr("inside relay, and up to 40% in 5.0 s"));
+}
+
+TEST_F(WindowTest, StallIsReportedOnceIfTwoNodesPutItInAdjacentWindows) {
+  add_window({kGatewayOutput}, 10, 0, 3);
+  add_window({kFromGateway, kToCaller}, 11, 0, 3);
+  EXPECT_THAT(list_findings(), ElementsAre("late_packets gw callee_to_caller"));
+}
+
+TEST_F(WindowTest, WindowInAGapIsUnknown) {
+  add_window({kAtGateway}, 10, 100, 3);
+  add_gap("gw", 51, 53);
+  EXPECT_THAT(list_findings(), IsEmpty());
+  EXPECT_THAT(manifest.media_path(1).received().windows(), IsEmpty());
+}
+
+TEST_F(WindowTest, GapUpstreamLeavesTheOriginOfAStallOpen) {
+  add_window({kToGateway, kAtGateway}, 10, 0, 3);
+  add_gap("relay", 51, 53);
+  ASSERT_THAT(list_findings(), ElementsAre("late_packets gw caller_to_callee"));
+  EXPECT_THAT(manifest.findings(0).message(), HasSubstr("before gw"));
+}
+
+TEST_F(WindowTest, BurstDuringAHoldIsNoFinding) {
+  add_window({kAtGateway}, 10, 100, 3);
+  *leg.add_holds() = make_range(45, 60);
+  EXPECT_THAT(list_findings(), IsEmpty());
+}
+
 TEST_F(FindingsTest, JoinsAHopAcrossAnAdvertisedAddress) {
   get_stream(kAtGateway).set_source(encode("198.19.1.2:30002"));
   get_stream(kGatewayOutput).set_destination(encode("198.19.1.2:30002"));

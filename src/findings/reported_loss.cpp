@@ -1,0 +1,67 @@
+#include "findings/reported_loss.h"
+
+#include <cmath>
+
+#include "findings/media_path.h"
+#include "findings/quality_windows.h"
+#include "records/conversions.h"
+
+namespace callcap {
+
+void add_reported_loss(const pb::Manifest& manifest, const pb::Record& report, pb::MediaHop& hop) {
+  // A report can be in transit, and a sender follows an answer or a hold, within this time.
+  constexpr Duration kTolerance = kSecond;
+  const pb::RtcpSummary& rtcp = report.stream().rtcp();
+  // What a node receives is known better than its reports state.
+  if (rtcp.loss_intervals().empty() || (hop.has_received() && !hop.received().is_tapped())) return;
+  const pb::HopObservation& last = get_last_observation(hop);
+  // The receiver counts each sequence number that the node misses too, also if it is no loss. Those between
+  // two records are unknown.
+  uint64_t missing_count = 0;
+  RangeSet counted_times;
+  bool is_reported_sender = false;
+  for (const pb::Record& record : manifest.streams()) {
+    const pb::StreamRecord& stream = record.stream();
+    if (stream.protocol() != "rtp" || stream.source() != hop.source() ||
+        stream.destination() != hop.destination())
+      continue;
+    is_reported_sender |= stream.ssrc() == rtcp.reported_ssrc();
+    if (stream.ssrc() != hop.ssrc() || !includes_node(last.node(), record.node()) ||
+        stream.interface() != last.interface())
+      continue;
+    missing_count += stream.lost_packet_count();
+    counted_times.add_range(from_proto(stream.range()));
+  }
+  if (!is_reported_sender) return;
+  counted_times = (counted_times & get_talk_times(manifest)) - get_gap_times(manifest, last.node());
+
+  QualityWindows windows;
+  uint64_t reported_count = 0;
+  for (const pb::RtcpSummary::LossInterval& interval : rtcp.loss_intervals()) {
+    const Timestamp end = report.stream().range().start() + interval.offset_milliseconds() * kMillisecond;
+    const TimeRange range = {end - interval.duration_milliseconds() * kMillisecond, end};
+    // The start of the first report's interval is only assumed.
+    const TimeRange known_range = {range.start < report.stream().range().start()
+                                       ? std::max(range.start, hop.range().start())
+                                       : range.start,
+                                   std::min(range.end, hop.range().end() + kTolerance)};
+    const Duration duration = known_range.end - known_range.start;
+    const RangeSet times = counted_times.get_intersection(known_range);
+    if (known_range.end != range.end || times.get_ranges().size() != 1 ||
+        duration - get_total_duration(times) > kTolerance ||
+        interval.lost_count() > duration / get_packet_time(hop, last))
+      continue;
+    reported_count += interval.lost_count();
+    add_window_loss(known_range, interval.lost_count(), windows);
+  }
+  if (reported_count <= missing_count) return;
+  const uint64_t added_count = std::min(reported_count - missing_count, last.packet_count());
+  for (auto& [start, window] : windows)
+    window.set_lost_count(window.lost_count() * added_count / reported_count);
+  pb::HopObservation& reported = *hop.mutable_reported() = last;
+  reported.set_packet_count(last.packet_count() - added_count);
+  reported.set_network_lost_count(last.network_lost_count() + added_count);
+  merge_windows(windows, reported);
+}
+
+}  // namespace callcap

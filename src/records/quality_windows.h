@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/time.h"
+
+// The constants of StreamRecord::Windows.
+namespace callcap {
+
+inline constexpr Duration kQualityWindowDuration = 5 * kSecond;
+inline constexpr Duration kMinStallDuration = 200 * kMillisecond;
+inline constexpr Duration kMinWindowJitter = 20 * kMillisecond;
+
+inline Timestamp get_window_start(Timestamp time) { return time - time % kQualityWindowDuration; }
+
+}  // namespace callcap
