@@ -1,7 +1,6 @@
 #include "dump/media_context.h"
 
-#include <absl/strings/ascii.h>
-
+#include "findings/stream_records.h"
 #include "protocol/hep.h"
 #include "protocol/media_keys.h"
 #include "protocol/sdp.h"
@@ -40,9 +39,12 @@ MessageResult MediaContext::handle_message(const TransportMessage& message) {
   std::string decompressed;
   if (hep) decompress_hep_payload(*hep, decompressed);
   const std::string_view content = hep ? hep->payload : message.text;
-  for (const SrtpKey& key : find_srtp_keys(content)) {
-    if (ciphers_.size() < kMaxKeyCount && std::ranges::count(ciphers_, key, &SrtpCipher::get_key) == 0)
-      ciphers_.emplace_back(key);
+  for (const SdesKey& sdes : find_sdes_keys(content)) {
+    const auto is_known = [&](const SrtpCipher& cipher) {
+      return cipher.get_key() == sdes.key && cipher.get_variant() == sdes.variant;
+    };
+    if (ciphers_.size() < kMaxKeyCount && std::ranges::none_of(ciphers_, is_known))
+      ciphers_.emplace_back(sdes.key, sdes.variant);
   }
   for (const SdpMedia& media : parse_sdp(content, /*keeps_rtp_maps=*/false).media) {
     srtp_modes_[media.rtp.port] = media.is_encrypted           ? SrtpMode::kRequired
@@ -54,7 +56,7 @@ MessageResult MediaContext::handle_message(const TransportMessage& message) {
     std::string_view value = content.substr(offset += kRtpMap.size(), kMaxRtpMapSize);
     const std::optional<uint8_t> type = text::parse_number<uint8_t>(text::take_word(value));
     if (!type || payload_types_.size() >= kMaxPayloadTypeCount) continue;
-    const std::string codec = absl::AsciiStrToLower(std::string(text::take_until(value, '/')));
+    const std::string codec = text::make_lower_case(normalize_codec(text::take_until(value, '/')));
     payload_types_.emplace(*type, codec);
     if (codec != "telephone-event") continue;
     const uint32_t rate =

@@ -1,5 +1,6 @@
 #include "protocol/media_keys.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
 #include "protocol/text.h"
@@ -11,11 +12,24 @@ namespace {
 SrtpKey make_suite_key(std::string_view suite) {
   if (suite == "AEAD_AES_128_GCM") return {16, 16};
   if (suite == "AEAD_AES_256_GCM") return {32, 16};
+  if (suite == "AEAD_AES_128_GCM_8") return {16, 8};
+  if (suite == "AEAD_AES_256_GCM_8") return {32, 8};
   const uint8_t tag_size = suite.ends_with("_HMAC_SHA1_80") ? 10 : suite.ends_with("_HMAC_SHA1_32") ? 4 : 0;
-  if (suite.starts_with("AES_CM_128")) return {16, tag_size};
+  if (tag_size == 0) return {};
+  if (suite.starts_with("AES_CM_128") || suite.starts_with("F8_128") || suite.starts_with("NULL_"))
+    return {16, tag_size};
   if (suite.starts_with("AES_192_CM") || suite.starts_with("AES_CM_192")) return {24, tag_size};
   if (suite.starts_with("AES_256_CM") || suite.starts_with("AES_CM_256")) return {32, tag_size};
   return {};
+}
+
+// The session parameters follow the keys (RFC 4568, section 6.3).
+SrtpVariant get_variant(std::string_view suite, std::string_view session_parameters) {
+  bool is_unencrypted = suite.starts_with("NULL_");
+  while (!session_parameters.empty())
+    is_unencrypted |= text::equals_ignoring_case(text::take_word(session_parameters), "UNENCRYPTED_SRTP");
+  if (is_unencrypted && !suite.starts_with("AEAD_")) return SrtpVariant::kUnencrypted;
+  return suite.starts_with("F8_") ? SrtpVariant::kF8 : SrtpVariant::kStandard;
 }
 
 // `parameters` is "inline:<key and salt>[|<lifetime>][|<MKI>:<size>]". Returns false if `key` is unusable.
@@ -37,10 +51,10 @@ bool parse_key_parameters(std::string_view parameters, SrtpKey& key) {
 
 }  // namespace
 
-std::vector<SrtpKey> find_srtp_keys(std::string_view text) {
+std::vector<SdesKey> find_sdes_keys(std::string_view text) {
   constexpr std::string_view kAttribute = "a=crypto:";
   constexpr size_t kMaxLineSize = 512;
-  std::vector<SrtpKey> keys;
+  std::vector<SdesKey> keys;
   while (!text.empty()) {
     const void* start = memmem(text.data(), text.size(), kAttribute.data(), kAttribute.size());
     if (!start) break;
@@ -48,11 +62,23 @@ std::vector<SrtpKey> find_srtp_keys(std::string_view text) {
     std::string_view line = text.substr(0, kMaxLineSize);
     line = line.substr(0, std::min({line.find_first_of("\r\n\""), line.find("\\r"), line.find("\\n")}));
     text::take_word(line);
-    const SrtpKey suite = make_suite_key(text::take_word(line));
+    const std::string suite = absl::AsciiStrToUpper(std::string(text::take_word(line)));
     for (std::string_view parameters = text::take_word(line); !parameters.empty();) {
-      if (SrtpKey key = suite; parse_key_parameters(text::take_until(parameters, ';'), key))
-        keys.push_back(key);
+      SrtpKey key = make_suite_key(suite);
+      if (!parse_key_parameters(text::take_until(parameters, ';'), key)) continue;
+      const SrtpVariant variant = get_variant(suite, line);
+      keys.push_back({key, variant});
+      if (key.cipher_key_size == 24 && variant == SrtpVariant::kStandard)
+        keys.push_back({key, SrtpVariant::kLibsrtpAes192});
     }
+  }
+  return keys;
+}
+
+std::vector<SrtpKey> find_srtp_keys(std::string_view text) {
+  std::vector<SrtpKey> keys;
+  for (const auto& [key, variant] : find_sdes_keys(text)) {
+    if (variant == SrtpVariant::kStandard) keys.push_back(key);
   }
   return keys;
 }

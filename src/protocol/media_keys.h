@@ -7,7 +7,23 @@
 
 namespace callcap {
 
+// How a suite with HMAC-SHA1 differs from AES-CTR. A stored block uses only kStandard.
+enum class SrtpVariant : uint8_t {
+  kStandard,
+  kF8,
+  kUnencrypted,
+  // libsrtp 2.5 derives the session keys of AES-192 with AES-256, contrary to RFC 6188.
+  kLibsrtpAes192,
+};
+
+struct SdesKey {
+  SrtpKey key;
+  SrtpVariant variant = SrtpVariant::kStandard;
+};
+
 // Returns the keys of the "a=crypto" lines with a supported suite anywhere in `text`, which may be JSON.
+std::vector<SdesKey> find_sdes_keys(std::string_view text);
+// Returns those of them with the standard variant.
 std::vector<SrtpKey> find_srtp_keys(std::string_view text);
 
 }  // namespace callcap

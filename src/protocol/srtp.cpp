@@ -22,14 +22,15 @@ const EVP_CIPHER* get_cipher(size_t key_size, bool is_gcm) {
 
 }  // namespace
 
-SrtpCipher::SrtpCipher(const SrtpKey& key) : key_(key) {
+SrtpCipher::SrtpCipher(const SrtpKey& key, SrtpVariant variant) : key_(key), variant_(variant) {
   enum Label : uint8_t { kCipherKey, kAuthenticationKey, kSalt };
-  CALLCAP_CHECK(EVP_EncryptInit_ex2(context_.get(), get_cipher(key.cipher_key_size, false),
+  const size_t master_key_size = variant == SrtpVariant::kLibsrtpAes192 ? 32 : key.cipher_key_size;
+  CALLCAP_CHECK(EVP_EncryptInit_ex2(context_.get(), get_cipher(master_key_size, false),
                                     key.key_and_salt.data(), nullptr, nullptr));
   const auto derive_key = [&](Label label, size_t size) {
     constexpr size_t kLabelOffset = 7;
     Block counter{};
-    std::copy_n(&key.key_and_salt[key.cipher_key_size], key.get_salt_size(), counter.begin());
+    std::copy_n(&key.key_and_salt[master_key_size], key.get_salt_size(), counter.begin());
     counter[kLabelOffset] ^= label;
     std::array<uint8_t, SHA_CBLOCK> result{};
     apply_keystream(counter, {result.data(), size}, result.data());
@@ -45,6 +46,13 @@ SrtpCipher::SrtpCipher(const SrtpKey& key) : key_(key) {
   const auto cipher_key = derive_key(kCipherKey, key.cipher_key_size);
   CALLCAP_CHECK(EVP_EncryptInit_ex2(context_.get(), get_cipher(key.cipher_key_size, key.is_gcm()),
                                     cipher_key.data(), nullptr, nullptr));
+  if (variant != SrtpVariant::kF8) return;
+  Block iv_key;
+  for (size_t index = 0; index < iv_key.size(); ++index)
+    iv_key[index] = cipher_key[index] ^ (index < key.get_salt_size() ? salt_[index] : 0x55);
+  f8_iv_context_.reset(EVP_CIPHER_CTX_new());
+  CALLCAP_CHECK(EVP_EncryptInit_ex2(f8_iv_context_.get(), get_cipher(iv_key.size(), false), iv_key.data(),
+                                    nullptr, nullptr));
 }
 
 bool SrtpCipher::decrypt_body(const RtpFixedHeader& header, uint32_t index, ByteView body,
@@ -55,11 +63,11 @@ bool SrtpCipher::decrypt_body(const RtpFixedHeader& header, uint32_t index, Byte
   if (std::memcmp(key_.mki.data(), trailer + (key_.is_gcm() ? key_.tag_size : 0), key_.mki_size) != 0)
     return false;
   if (key_.is_gcm()) {
-    auto tag = load_unaligned<Block>(trailer);
+    Block tag{};
+    std::copy_n(trailer, key_.tag_size, tag.begin());
     return run_gcm(header, index, ciphertext, plaintext, tag, /*encrypts=*/false);
   }
-  const size_t offset = copy_extension(header, ciphertext, plaintext);
-  apply_keystream(make_iv(header, index), ciphertext.subspan(offset), plaintext + offset);
+  transform_body(header, index, ciphertext, plaintext);
   return std::memcmp(finish_tag(hash_packet(header, ciphertext), index).data(), trailer + key_.mki_size,
                      key_.tag_size) == 0;
 }
@@ -70,11 +78,10 @@ void SrtpCipher::encrypt_body(const RtpFixedHeader& header, uint32_t index, Byte
   if (key_.is_gcm()) {
     Block tag{};
     CALLCAP_CHECK(run_gcm(header, index, plaintext, body, tag, /*encrypts=*/true));
-    std::copy_n(key_.mki.begin(), key_.mki_size, std::ranges::copy(tag, trailer).out);
+    std::copy_n(key_.mki.begin(), key_.mki_size, std::copy_n(tag.begin(), key_.tag_size, trailer));
     return;
   }
-  const size_t offset = copy_extension(header, plaintext, body);
-  apply_keystream(make_iv(header, index), plaintext.subspan(offset), body + offset);
+  transform_body(header, index, plaintext, body);
   std::copy_n(finish_tag(hash_packet(header, {body, trailer}), index).begin(), key_.tag_size,
               std::copy_n(key_.mki.begin(), key_.mki_size, trailer));
 }
@@ -126,6 +133,39 @@ void SrtpCipher::apply_keystream(Block counter, ByteView input, uint8_t* output)
   }
 }
 
+// RFC 3711, section 4.1.2.
+void SrtpCipher::apply_f8_keystream(const RtpFixedHeader& header, uint32_t index, ByteView input,
+                                    uint8_t* output) {
+  const auto encrypt_block = [](const Context& context, Block& block) {
+    int size = 0;
+    CALLCAP_CHECK(EVP_EncryptUpdate(context.get(), block.data(), &size, block.data(), block.size()));
+  };
+  Block iv{}, keystream{};
+  std::copy(header.begin() + 1, header.end(), iv.begin() + 1);
+  store_unaligned(&iv[header.size()], __builtin_bswap32(index >> 16));
+  encrypt_block(f8_iv_context_, iv);
+  for (uint16_t block_index = 0; !input.empty(); ++block_index) {
+    std::ranges::transform(keystream, iv, keystream.begin(), std::bit_xor());
+    keystream[14] ^= block_index >> 8;
+    keystream[15] ^= block_index;
+    encrypt_block(context_, keystream);
+    output = std::ranges::transform(input, keystream, output, std::bit_xor()).out;
+    input = input.subspan(std::min(input.size(), keystream.size()));
+  }
+}
+
+void SrtpCipher::transform_body(const RtpFixedHeader& header, uint32_t index, ByteView input,
+                                uint8_t* output) {
+  const size_t offset = copy_extension(header, input, output);
+  if (variant_ == SrtpVariant::kUnencrypted) {
+    std::ranges::copy(input.subspan(offset), output + offset);
+  } else if (variant_ == SrtpVariant::kF8) {
+    apply_f8_keystream(header, index, input.subspan(offset), output + offset);
+  } else {
+    apply_keystream(make_iv(header, index), input.subspan(offset), output + offset);
+  }
+}
+
 SHA_CTX SrtpCipher::hash_packet(const RtpFixedHeader& header, ByteView ciphertext) const {
   SHA_CTX hash = inner_hash_;
   SHA1_Update(&hash, header.data(), header.size());
@@ -153,9 +193,9 @@ bool SrtpCipher::run_gcm(const RtpFixedHeader& header, uint32_t index, ByteView 
          EVP_CipherUpdate(context, nullptr, &size, header.data(), header.size()) &&
          EVP_CipherUpdate(context, nullptr, &size, input.data(), offset) &&
          EVP_CipherUpdate(context, output + offset, &size, input.data() + offset, input.size() - offset) &&
-         (encrypts || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, tag.size(), tag.data())) &&
+         (encrypts || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, key_.tag_size, tag.data())) &&
          EVP_CipherFinal_ex(context, tag.data(), &size) &&
-         (!encrypts || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, tag.size(), tag.data()));
+         (!encrypts || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, key_.tag_size, tag.data()));
 }
 
 }  // namespace callcap

@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "base/srtp_key.h"
+#include "protocol/media_keys.h"
 #include "protocol/media_packet.h"
 
 namespace callcap {
@@ -25,9 +25,10 @@ class SrtpCipher {
   static constexpr uint32_t kMaxRolloverCount = 64;
 
   // `key` must be valid.
-  explicit SrtpCipher(const SrtpKey& key);
+  explicit SrtpCipher(const SrtpKey& key, SrtpVariant variant = SrtpVariant::kStandard);
 
   const SrtpKey& get_key() const { return key_; }
+  SrtpVariant get_variant() const { return variant_; }
   size_t get_trailer_size() const { return key_.mki_size + key_.tag_size; }
 
   // `plaintext` has get_trailer_size() bytes less than `body`. Returns true only if encrypt_body would give
@@ -39,12 +40,16 @@ class SrtpCipher {
 
  private:
   using Block = std::array<uint8_t, 16>;
+  using Context = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
   using Digest = std::array<uint8_t, SHA_DIGEST_LENGTH>;
 
   Block make_iv(const RtpFixedHeader& header, uint32_t index) const;
   // Copies the unencrypted start of `input`, and returns its size.
   static size_t copy_extension(const RtpFixedHeader& header, ByteView input, uint8_t* output);
   void apply_keystream(Block counter, ByteView input, uint8_t* output);
+  void apply_f8_keystream(const RtpFixedHeader& header, uint32_t index, ByteView input, uint8_t* output);
+  // Encrypts or decrypts a body of a suite with HMAC-SHA1.
+  void transform_body(const RtpFixedHeader& header, uint32_t index, ByteView input, uint8_t* output);
   SHA_CTX hash_packet(const RtpFixedHeader& header, ByteView ciphertext) const;
   Digest finish_tag(SHA_CTX packet_hash, uint32_t index) const;
   // Writes or verifies `tag`.
@@ -52,8 +57,9 @@ class SrtpCipher {
                bool encrypts);
 
   SrtpKey key_;
-  std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)> context_{EVP_CIPHER_CTX_new(),
-                                                                      EVP_CIPHER_CTX_free};
+  SrtpVariant variant_;
+  Context context_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
+  Context f8_iv_context_{nullptr, EVP_CIPHER_CTX_free};
   Block salt_{};
   SHA_CTX inner_hash_{};
   SHA_CTX outer_hash_{};

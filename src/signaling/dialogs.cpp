@@ -536,7 +536,7 @@ uint64_t hash_numbers(const TrackerState& state, const SipMessage& message) {
 }
 
 void update_dialogs(TrackerState& state, Leg& leg, const SipEvent& event) {
-  leg.has_srtp_keys |= !find_srtp_keys(event.message.body).empty();
+  leg.has_srtp_keys |= !find_sdes_keys(event.message.body).empty();
   DialogUpdate(state, leg, event).apply_message();
   update_end(state, leg);
 }

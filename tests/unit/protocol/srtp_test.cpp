@@ -1,8 +1,11 @@
 #include "protocol/srtp.h"
 
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "protocol/media_keys.h"
@@ -66,6 +69,39 @@ TEST(SrtpTest, LeavesAnExtensionInPlainTextAndRejectsAnyChangedByte) {
       EXPECT_FALSE(cipher.decrypt_body(header, 0, body, plaintext.data()));
       byte ^= 1;
     }
+  }
+}
+
+// The master key and salt are the bytes 1, 2, 3 and so on. The bodies are from libsrtp 2.5, except those of
+// F8 and of standard AES-192, which are from a separate implementation that reproduces the F8 vector of RFC
+// 3711.
+TEST(SrtpTest, DecryptsEachSuiteWithAnAuthenticationTag) {
+  const std::string kUnencryptedBody = "7477656e7479206279746573206f662050434d55a00bfc0c097c6e36d9a9";
+  const std::tuple<std::string, size_t, std::string, std::string> vectors[] = {
+      {"AEAD_AES_256_GCM_8", 44, "", "896034b4bba4672a9cf788ad9b3d451c65a29a41a89f17dcbee162dd"},
+      {"aead_aes_128_gcm_8", 28, "", "f012cf2323e87c158b7d328778630673668d348872c94d8006a2ddf5"},
+      {"AES_CM_192_HMAC_SHA1_80", 38, "", "511bb082ed1e74e4c4bab6de75b773b72cd598dbdd194aa49136868fab9d"},
+      {"AES_192_CM_HMAC_SHA1_80", 38, "", "2f9d3cacd7c657f039e7eafa97e9cfbbfb988c1e8b95bdaf489d9e4a16ae"},
+      {"AES_256_CM_HMAC_SHA1_32", 46, "", "05baf6dceead3e62fa4ae907cdeaec2838d6448d91004228"},
+      {"F8_128_HMAC_SHA1_80", 30, "", "99222f4ea7584bb2e2a7e5786722889df4bd3fb51ebc0e14092f2564d14d"},
+      {"NULL_HMAC_SHA1_80", 30, "", kUnencryptedBody},
+      {"AES_CM_128_HMAC_SHA1_80", 30, " UNENCRYPTED_SRTCP UNENCRYPTED_SRTP", kUnencryptedBody}};
+  const RtpFixedHeader header = {0x80, 0, 0x12, 0x34, 0, 0, 0xa0, 0, 0xca, 0xfe, 0, 1};
+  for (const auto& [suite, key_size, parameters, encoded_body] : vectors) {
+    std::string key(key_size, 0);
+    std::iota(key.begin(), key.end(), 1);
+    const std::string body = absl::HexStringToBytes(encoded_body);
+    std::vector<std::string> plaintexts;
+    for (const SdesKey& sdes : find_sdes_keys(
+             absl::StrCat("a=crypto:1 ", suite, " inline:", absl::Base64Escape(key), parameters, "\r\n"))) {
+      SrtpCipher cipher(sdes.key, sdes.variant);
+      Bytes plaintext(body.size() - cipher.get_trailer_size()), copy(body.size());
+      if (!cipher.decrypt_body(header, 0x1234, as_bytes(body), plaintext.data())) continue;
+      plaintexts.emplace_back(as_text(plaintext));
+      cipher.encrypt_body(header, 0x1234, plaintext, copy.data());
+      EXPECT_EQ(as_text(copy), body) << suite;
+    }
+    EXPECT_EQ(plaintexts, std::vector<std::string>{"twenty bytes of PCMU"}) << suite;
   }
 }
 
