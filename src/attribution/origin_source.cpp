@@ -6,6 +6,8 @@ namespace callcap {
 namespace {
 
 constexpr SourceKind kKind = SourceKind::kSamePackets;
+// Bounds the time in which the kernel routes a packet, and is less than the interval of RTP.
+constexpr Duration kMaxRoutingDelay = 5 * kMillisecond;
 
 // A relay forwards between the ports of one session. Equal packets elsewhere can be a coincidence, because
 // test tools and announcement servers send the same RTP in many calls.
@@ -138,8 +140,14 @@ RangeSource find_origin_source(const RangeContext& context, const BindingMatches
   };
   if (context.range.has_lost_evidence && std::ranges::any_of(context.range.origins, is_removed))
     return {kKind, Evidence::kForwardedCopy, context.range.verdict.get_ownership()};
-  if (context.key.kind != StreamKind::kIcmp) return OriginFinder(context, matches).find_source();
   RangeSource source;
+  for (const Origin& origin : context.range.origins) {
+    // The translated packet can be the later of the two.
+    if (const StreamHistory* other = origin.is_translated ? context.streams.find_history(origin.stream) : nullptr)
+      source.add_range(kKind, Evidence::kForwardedCopy, other->find_range(context.start + kMaxRoutingDelay));
+  }
+  if (source.exists()) return source;
+  if (context.key.kind != StreamKind::kIcmp) return OriginFinder(context, matches).find_source();
   for (const Origin& origin : context.range.origins) {
     if (const StreamHistory* quoted = context.streams.find_history(origin.stream))
       source.add_range(kKind, Evidence::kQuotedPacket, quoted->find_range(context.start));

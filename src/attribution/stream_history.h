@@ -101,8 +101,9 @@ struct StreamVersion {
 struct Origin {
   StreamId stream;
   bool has_equal_header = false;  // Otherwise only the payloads were equal.
+  bool is_translated = false;     // It has the same datagrams, on the public side of this node's NAT.
 
-  void serialize(auto& archive) { archive(stream, has_equal_header); }
+  void serialize(auto& archive) { archive(stream, has_equal_header, is_translated); }
 };
 
 // What a range's binding says about its content.

@@ -404,6 +404,7 @@ inline const CopyDetector::Packet* MediaRecorder::find_original(Stream& stream,
 
 const CopyDetector::Packet* MediaRecorder::search_origins(Stream& stream, const Fingerprint& fingerprint) {
   CopyDetector::Matches matches = copies_.find_equal_packets(fingerprint);
+  if (const CopyDetector::Packet* original = link_translated_streams(stream, matches)) return original;
   const bool has_equal_header = !matches.empty();
   if (!has_equal_header) matches.push_back(copies_.find_equal_payload(fingerprint));
   const auto is_invalid = [&](const auto* match) { return !match || match->stream_index == stream.id.index; };
@@ -424,11 +425,42 @@ const CopyDetector::Packet* MediaRecorder::search_origins(Stream& stream, const 
   if (known == matches.end() && is_evidence) {
     if (stream.range_packet_count > 0) start_range(stream, true);
     for (const CopyDetector::Packet* match : matches) {
-      add_origin(stream, state_.streams.get_slot(match->stream_index), has_equal_header);
+      add_origin(stream, state_.streams.get_slot(match->stream_index), {.has_equal_header = has_equal_header});
     }
   }
   if (known != matches.end() || is_evidence) stream.origin_index = original->stream_index;
   return original;
+}
+
+const CopyDetector::Packet* MediaRecorder::link_translated_streams(Stream& sent, CopyDetector::Matches& matches) {
+  const auto get_stream = [&](const CopyDetector::Packet* match) -> Stream& {
+    return state_.streams.get_slot(match->stream_index);
+  };
+  // The NAT keeps the `remote` endpoint and, unless that is in use, the port of the `local` one.
+  const auto take_translated = [&](Endpoint StreamKey::* remote, Endpoint StreamKey::* local) {
+    const auto is_translated = [&](const CopyDetector::Packet* match) {
+      const Stream& received = get_stream(match);
+      const Stream& inner = remote == &StreamKey::source ? sent : received;
+      return received.key.*remote == sent.key.*remote && (received.key.*local).address != (sent.key.*local).address &&
+             !sent.is_received && !received.is_sent && !is_own_endpoint(sent.key.*remote) &&
+             state_.bindings.find_bindings(inner.key.*local).empty();
+    };
+    CopyDetector::Matches translated;
+    std::ranges::copy_if(matches, std::back_inserter(translated), is_translated);
+    matches.erase(std::remove_if(matches.begin(), matches.end(), is_translated), matches.end());
+    const auto has_other_port = [&](const auto* match) { return (get_stream(match).key.*local).port != (sent.key.*local).port; };
+    if (!std::ranges::all_of(translated, has_other_port))
+      translated.erase(std::remove_if(translated.begin(), translated.end(), has_other_port), translated.end());
+    return translated;
+  };
+  for (const CopyDetector::Packet* match : take_translated(&StreamKey::destination, &StreamKey::source))
+    add_origin(get_stream(match), sent, {.has_equal_header = true, .is_translated = true});
+  const CopyDetector::Matches originals = take_translated(&StreamKey::source, &StreamKey::destination);
+  for (const CopyDetector::Packet* match : originals)
+    add_origin(sent, get_stream(match), {.has_equal_header = true, .is_translated = true});
+  if (originals.empty()) return nullptr;
+  sent.origin_index = originals.front()->stream_index;
+  return originals.front();
 }
 
 void MediaRecorder::find_numbering_sources(Stream& stream) {
@@ -446,10 +478,11 @@ void MediaRecorder::find_numbering_sources(Stream& stream) {
   });
 }
 
-void MediaRecorder::add_origin(Stream& stream, Stream& origin, bool has_equal_header) {
+void MediaRecorder::add_origin(Stream& stream, Stream& origin, Origin relation) {
   StreamRange& range = stream.ranges.back();
   if (range.origins.size() == kMaxOriginCount || has_origin(range, origin.id.index)) return;
-  range.origins.push_back({origin.id, has_equal_header});
+  relation.stream = origin.id;
+  range.origins.push_back(relation);
   if (std::ranges::count(origin.dependents, stream.id) > 0) return;
   if (origin.dependents.size() == kMaxDependentCount) origin.dependents.erase(origin.dependents.begin());
   origin.dependents.push_back(stream.id);
@@ -476,7 +509,7 @@ void MediaRecorder::link_quoted_streams(Stream& stream, const MediaFrame& frame)
     start_range(stream, false);
   }
   for (Stream* quoted : quoted_streams) {
-    add_origin(stream, *quoted, true);
+    add_origin(stream, *quoted, {.has_equal_header = true});
     if (frame.is_quoted_packet_discarded) count_icmp_error(*quoted, state_.now);
   }
 }

@@ -201,6 +201,8 @@ void StreamReporter::report_range(const Stream& stream, size_t range_index) {
   const ErrorCounters& errors = is_last ? stream.errors : stream.ranges[range_index + 1].start_errors;
   const uint32_t packet_count = counters.packet_count - range.start_counters.packet_count;
   if (!range.verdict.is_captured() || stream.key.kind == StreamKind::kIcmp || packet_count == 0) return;
+  // The stream on the public side of the NAT describes the same hop.
+  if (std::ranges::any_of(range.origins, &Origin::is_translated)) return;
 
   report_unsignaled_receiver(stream, range_index);
   pb::StreamRecord& record = *state_.add_record(range.verdict.get_call().leg, range.start).mutable_stream();
