@@ -1,6 +1,7 @@
 #include "signaling/dialogs.h"
 
 #include "protocol/media_keys.h"
+#include "signaling/encrypted_dialog.h"
 #include "signaling/sip_address_moves.h"
 #include "signaling/spiral.h"
 
@@ -54,20 +55,6 @@ bool is_regenerated(const Attempt& outgoing, const Attempt& incoming) {
   return outgoing.source_host == incoming.destination_host && outgoing.has_single_via &&
          outgoing.contact_hash != 0 && incoming.contact_hash != 0 &&
          outgoing.contact_hash != incoming.contact_hash;
-}
-
-void update_end(TrackerState& state, Leg& leg) {
-  const auto continues_leg = [&](const Attempt& attempt) {
-    return attempt.is_pending() && (leg.answered_at == 0 || attempt.outlasts_dialogs);
-  };
-  const bool is_in_progress = !std::ranges::all_of(leg.dialogs, &Dialog::is_terminated) ||
-                              std::ranges::any_of(leg.attempts, continues_leg);
-  if (is_in_progress != (leg.end == 0)) {
-    leg.end = is_in_progress ? 0 : leg.last_signaling_time;
-    state.mark_changed(leg);
-  }
-  if (!is_in_progress) leg.negotiations = std::vector<Negotiation>();
-  update_hold(state, leg);
 }
 
 void end_attempt(TrackerState& state, Leg& leg, Attempt& attempt) {
@@ -533,6 +520,20 @@ uint64_t get_transaction(const TrackerState& state, const SipMessage& message) {
 
 uint64_t hash_numbers(const TrackerState& state, const SipMessage& message) {
   return state.make_key(get_sip_user(message.from), get_sip_user(message.to));
+}
+
+void update_end(TrackerState& state, Leg& leg) {
+  const auto continues_leg = [&](const Attempt& attempt) {
+    return attempt.is_pending() && (leg.answered_at == 0 || attempt.outlasts_dialogs);
+  };
+  const bool is_in_progress = !std::ranges::all_of(leg.dialogs, &Dialog::is_terminated) ||
+                              std::ranges::any_of(leg.attempts, continues_leg) || awaits_relay_delete(state, leg);
+  if (is_in_progress != (leg.end == 0)) {
+    leg.end = is_in_progress ? 0 : leg.last_signaling_time;
+    state.mark_changed(leg);
+  }
+  if (!is_in_progress) leg.negotiations = std::vector<Negotiation>();
+  update_hold(state, leg);
 }
 
 void update_dialogs(TrackerState& state, Leg& leg, const SipEvent& event) {

@@ -12,6 +12,8 @@ uint64_t get_transaction(const TrackerState& state, const SipMessage& message);
 // Covers the users in the From and To headers.
 uint64_t hash_numbers(const TrackerState& state, const SipMessage& message);
 
+// Ends or resumes `leg` according to its dialogs and attempts.
+void update_end(TrackerState& state, Leg& leg);
 void update_dialogs(TrackerState& state, Leg& leg, const SipEvent& event);
 
 // Ends the attempts that timed out, and reports an answer whose ACK did.

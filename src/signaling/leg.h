@@ -164,7 +164,8 @@ struct OpenGap {
     kEncryptedAttempt,
     kGatewayControl,
     kTurn,
-    kMissingCopy
+    kMissingCopy,
+    kEncryptedSession
   };
 
   Kind kind = Kind::kLimitExceeded;
@@ -311,6 +312,19 @@ struct LegDialogs {
   }
 };
 
+// See encrypted_dialog.h. The times are those of relay commands, or 0.
+struct EncryptedDialog {
+  Timestamp answer_time = 0;  // Of the first answer that no SIP in plain text explains.
+  Timestamp delete_time = 0;
+  bool has_first_offer = false;           // This node began the leg with an offer command.
+  bool has_record_before_delete = false;  // It sent a TLS record between the last failure and `delete_time`.
+  bool is_outcome_unknown = false;
+
+  void serialize(auto& archive) {
+    archive(answer_time, delete_time, has_first_offer, has_record_before_delete, is_outcome_unknown);
+  }
+};
+
 // The state of relay and gateway control, which control_session.h and relay_session.h maintain.
 struct LegControl {
   Timestamp relay_allocation_time = 0;  // Of the latest address from a control session. 0 after its deletion.
@@ -321,10 +335,11 @@ struct LegControl {
   bool has_own_relay_party = false;     // This node has given another relay a local port that is in no SIP.
   std::vector<std::string> published_relay_flags;
   std::vector<uint64_t> relay_address_keys;  // The link keys of the addresses that its session allocated.
+  EncryptedDialog encrypted_dialog;
 
   void serialize(auto& archive) {
     archive(relay_allocation_time, relay_sdp_time, has_relay_session, is_relayed_locally,
-            has_outside_controller, published_relay_flags, relay_address_keys, has_own_relay_party);
+            has_outside_controller, published_relay_flags, relay_address_keys, has_own_relay_party, encrypted_dialog);
   }
 };
 

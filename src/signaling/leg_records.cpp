@@ -7,6 +7,7 @@
 #include "records/gap_reason.h"
 #include "records/links.h"
 #include "records/receipts.h"
+#include "signaling/encrypted_dialog.h"
 #include "signaling/leg_history.h"
 #include "signaling/missing_copies.h"
 
@@ -44,6 +45,7 @@ void publish_state(TrackerState& state, const Leg& leg, Timestamp time) {
   if (leg.end != 0) record.set_end_delay_milliseconds(leg.termination.copy_delay / kMillisecond);
   if (leg.end != 0) record.set_end_reason(get_end_reason_name(leg.end_reason));
   if (leg.end != 0 || leg.answered_at != 0) record.set_final_status(leg.final_status);
+  set_encrypted_outcome(leg, record);
   record.set_is_on_hold(leg.is_silence_expected);
   record.set_has_srtp_keys(leg.has_srtp_keys);
   record.set_is_recording_session(leg.is_recording_session);
@@ -160,6 +162,8 @@ GapDescription describe_gap(OpenGap::Kind kind) {
               "the SIP to the callee's side uses TLS or compression and has no HEP copy"};
     case OpenGap::Kind::kEncryptedAttempt:
       return {GapReason::kEncrypted, "an attempt to reach the callee uses TLS and has no HEP copy"};
+    case OpenGap::Kind::kEncryptedSession:
+      return {GapReason::kEncrypted, "the SIP of the relay session is in neither plain text nor a HEP copy"};
     case OpenGap::Kind::kMissingCopy:
       return {GapReason::kEncrypted, "some SIP messages of a TLS hop have no HEP copy"};
     case OpenGap::Kind::kGatewayControl:
@@ -198,6 +202,7 @@ GapDescription describe_gap(OpenGap::Kind kind) {
 // True if the hop that seemed to be encrypted has appeared in plain text.
 bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind) {
   if (kind == OpenGap::Kind::kMissingCopy) return !lacks_copies(leg);
+  if (kind == OpenGap::Kind::kEncryptedSession) return leg.has_sip || !leg.parents.empty() || !leg.children.empty();
   const auto has_child = [&](const auto& predicate) {
     return std::ranges::any_of(leg.children,
                                [&](const LegId& id) { return predicate(state.legs.find_leg(id)); });
@@ -223,11 +228,12 @@ bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind)
 void publish_open_gap(TrackerState& state, const Leg& leg, OpenGap& gap) {
   using enum OpenGap::Kind;
   const bool can_be_disproved =
-      gap.kind == kEncryptedIncomingHop || gap.kind == kEncryptedOutgoingHop || gap.kind == kMissingCopy;
+      gap.kind == kEncryptedIncomingHop || gap.kind == kEncryptedOutgoingHop || gap.kind == kMissingCopy || gap.kind == kEncryptedSession;
   if (is_disproved(state, leg, gap.kind)) return;
   if (can_be_disproved && gap.key == 0)
     gap.key = state.make_key(state.options.node, leg.id, gap.kind, state.now);
-  const TimeRange range = {gap.start, leg.end == 0 ? state.now : leg.end + kTransactionTimeout};
+  const Duration tail = has_unknown_end(leg) ? kAnsweredLegTimeout : kTransactionTimeout;
+  const TimeRange range = {gap.start, leg.end == 0 ? state.now : leg.end + tail};
   const GapDescription description = describe_gap(gap.kind);
   pb::GapRecord& record =
       add_gap_record(state, leg, range, get_gap_reason_name(description.reason), description.message);
@@ -252,6 +258,7 @@ std::string escape_invalid_utf8(std::string_view text) {
 }
 
 void publish_leg(TrackerState& state, Leg& leg) {
+  if (leg.unpublished_change_time != 0) update_encrypted_dialog(state, leg);
   leg.publication_deadline = 0;
   publish_expectations(state, leg);
   const Timestamp time = std::exchange(leg.unpublished_change_time, 0);
@@ -264,7 +271,8 @@ void publish_leg(TrackerState& state, Leg& leg) {
       publish_refusal(state, leg, std::max(time, leg.call_start));
     return;
   }
-  if (leg.has_sip || (leg.has_outside_controller && leg.parents.empty())) publish_state(state, leg, time);
+  if (leg.has_sip || leg.encrypted_dialog.is_outcome_unknown || (leg.has_outside_controller && leg.parents.empty())) publish_state(state, leg, time);
+  withdraw_disproved_gaps(state, leg);
   for (OpenGap& gap : leg.gaps) publish_open_gap(state, leg, gap);
 }
 
@@ -307,10 +315,15 @@ void withdraw_gap(TrackerState& state, const LegId& leg, Timestamp time, uint64_
   gap.set_is_resolved(true);
 }
 
+bool has_open_gap(const TrackerState& state, const Leg& leg, OpenGap::Kind kind) {
+  return std::ranges::count(leg.gaps, kind, &OpenGap::kind) != 0 && !is_disproved(state, leg, kind);
+}
+
 void withdraw_disproved_gaps(TrackerState& state, Leg& leg) {
   for (OpenGap& gap : leg.gaps) {
-    if (gap.key != 0 && is_disproved(state, leg, gap.kind))
-      withdraw_gap(state, leg.id, leg.start, std::exchange(gap.key, 0));
+    if (gap.key == 0 || !is_disproved(state, leg, gap.kind)) continue;
+    withdraw_gap(state, leg.id, leg.start, std::exchange(gap.key, 0));
+    if (leg.encrypted_dialog.is_outcome_unknown && leg.has_sip) state.mark_changed(leg);
   }
 }
 

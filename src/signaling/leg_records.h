@@ -20,6 +20,8 @@ void publish_gap(TrackerState& state, const Leg& leg, const TimeRange& range, st
                  std::string_view message, std::optional<LegId> holder = std::nullopt);
 // Voids the gaps with `key` in the call that has `leg` at `time`.
 void withdraw_gap(TrackerState& state, const LegId& leg, Timestamp time, uint64_t key);
+// True if `leg` has a gap of `kind` that nothing has disproved.
+bool has_open_gap(const TrackerState& state, const Leg& leg, OpenGap::Kind kind);
 // Voids the published gaps of hops that seemed to be encrypted, and have since appeared in plain text.
 void withdraw_disproved_gaps(TrackerState& state, Leg& leg);
 // States that `node` may exchange media with the TURN server of `relayed`, or be that server if `local`, its

@@ -6,6 +6,7 @@
 #include "signaling/call_identity.h"
 #include "signaling/call_reuse.h"
 #include "signaling/control_session.h"
+#include "signaling/encrypted_dialog.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
@@ -257,6 +258,7 @@ void RelayHandler::apply_command(Leg& leg, const RelayMessage& command, const Ho
   }
   if (!command.media.empty()) leg.relay_sdp_time = state_.now;
   if (command.operation == RelayOperation::kDelete) session.delete_sides(transaction.fork);
+  if (hop.source.node == kThisNode) add_sent_relay_command(state_, leg, command.operation);
   Negotiation* side = update_side(leg, hop, transaction, transaction.sender, command.media);
   if (side) side->get_party(transaction.sender).signaling.address = command.signaling_address;
   if (command.operation == RelayOperation::kSubscribe)

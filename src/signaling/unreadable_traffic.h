@@ -13,12 +13,16 @@ class UnreadableTraffic {
   // A node reacts to a message within this time.
   static constexpr Duration kReactionTime = 2 * kSecond;
 
-  void add_message(UnreadableProtocol protocol, NodeId source, NodeId destination, Timestamp time) {
+  void add_message(UnreadableProtocol protocol, NodeId source, NodeId destination, HostId destination_host, Timestamp time) {
     if (protocol == UnreadableProtocol::kH248) {
       if (source == kThisNode || destination == kThisNode) gateway_control_time_ = time;
       return;
     }
-    if (source == kThisNode) peers_[destination].sent_time = time;
+    if (source == kThisNode) {
+      peers_[destination].sent_time = time;
+      if (std::exchange(last_host_, destination_host) != destination_host) other_host_time_ = last_host_time_;
+      last_host_time_ = time;
+    }
     if (destination == kThisNode) peers_[source].received_time = time;
   }
   // Notes a HEP copy of one of the SIP messages of `node`.
@@ -38,12 +42,13 @@ class UnreadableTraffic {
       return peer.sent_time >= time && (peer.hep_expiry_time <= time || peer.invite_time >= time);
     });
   }
+  bool has_sent_to_several_hosts_since(Timestamp time) const { return other_host_time_ >= time; }
   bool has_received_sip_since(Timestamp time) const {
     return has_peer(time, [&](const Peer& peer) { return peer.received_time >= time; });
   }
   bool has_gateway_control_since(Timestamp time) const { return gateway_control_time_ >= time; }
 
-  void serialize(auto& archive) { archive(peers_, gateway_control_time_); }
+  void serialize(auto& archive) { archive(peers_, gateway_control_time_, last_host_, last_host_time_, other_host_time_); }
 
  private:
   struct Peer {
@@ -60,6 +65,9 @@ class UnreadableTraffic {
 
   std::map<NodeId, Peer> peers_;  // kNoNode stands for all hosts outside the fabric.
   Timestamp gateway_control_time_ = -kMaxTimestamp;
+  HostId last_host_ = 0;  // Of the latest SIP that this node sent.
+  Timestamp last_host_time_ = -kMaxTimestamp;
+  Timestamp other_host_time_ = -kMaxTimestamp;  // Of the latest to another host than `last_host_`.
 };
 
 }  // namespace callcap::signaling

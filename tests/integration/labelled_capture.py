@@ -18,11 +18,18 @@ Endpoint = tuple[str, int]
 SERVER, RELAY = "198.18.0.14", "198.18.0.15"
 CALLER, CALLEE, COLLECTOR = "198.19.0.1", "198.19.0.3", "198.19.0.99"
 NODE_NAMES = {SERVER: "server", RELAY: "relay"}
+TLS_OVERHEAD = 17  # In a record of TLS 1.3.
 
 
 def format_sdp(media: Endpoint) -> str:
     host, port = media
     return f"v=0\r\no=- {port} 1 IN IP4 {host}\r\nc=IN IP4 {host}\r\n{PCMU_SECTION.format(port)}\r\n"
+
+
+def encode_tcp(source: Endpoint, destination: Endpoint, position: int, payload: bytes) -> bytes:
+    segment = struct.pack("!HHIIBBHI", source[1], destination[1], position, 0, 0x50, 0x18, 65535, 0) + payload
+    return struct.pack("!BxH4xBB2x4s4s", 0x45, 20 + len(segment), 64, socket.IPPROTO_TCP,
+                       socket.inet_aton(source[0]), socket.inet_aton(destination[0])) + segment
 
 
 def encode_hep(source: Endpoint, destination: Endpoint, payload: bytes, time: float) -> bytes:
@@ -39,6 +46,7 @@ class LabelledCapture:
         self.random = random.Random(1)
         self.frames: dict[str, list[tuple[float, bytes, str]]] = defaultdict(list)
         self.call_ids: dict[str, set[str]] = defaultdict(set)
+        self.tls_messages: list[tuple[float, Endpoint, Endpoint, int]] = []
 
     def make_token(self) -> str:
         return self.random.randbytes(8).hex()
@@ -65,7 +73,21 @@ class LabelledCapture:
             body = "".join(f"{len(text)}:{text}" for item in fields.items() for text in item)
             self.send_udp(call, time + delay, *hop, f"{cookie} d{body}e".encode())
 
+    def add_tls_records(self) -> None:
+        """Adds a segment with one record for each of `tls_messages`. They are in no dump."""
+        positions: dict[tuple[Endpoint, Endpoint], int] = defaultdict(int)
+        for time, source, destination, size in sorted(self.tls_messages):
+            record = b"\x17\3\3" + (size + TLS_OVERHEAD).to_bytes(2) + b"\xa5" * (size + TLS_OVERHEAD)
+            data = encode_tcp(source, destination, positions[source, destination], record)
+            positions[source, destination] += len(record)
+            # A host copies a message after it receives the record, and before it sends one.
+            for host, delay in (source[0], 0.0001), (destination[0], -0.0001):
+                if host in NODE_NAMES:
+                    self.frames[host].append((time + delay, data, ""))
+        self.tls_messages.clear()
+
     def write_case(self, directory: Path, allow_gaps: bool) -> None:
+        self.add_tls_records()
         end = max(time for frames in self.frames.values() for time, _, _ in frames)
         numbers: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
         for host, frames in self.frames.items():
@@ -116,20 +138,26 @@ class Dialog:
     cseq_offset: int = 0
     previous_hop: "Dialog | None" = None  # Its Via is in the caller's transactions.
 
+    uses_tls: bool = field(default=False, kw_only=True)  # Also without `hep_delay`.
+    has_tls_records: bool = field(default=False, kw_only=True)  # The ciphertext is captured.
+    tls_port: int = field(default=5061, kw_only=True)
+
     def __post_init__(self) -> None:
         self.branch = self.capture.make_token()
         for name in "call_id", "from_tag", "to_tag":
             setattr(self, name, getattr(self, name) or self.capture.make_token())
         self.capture.call_ids[self.call].add(self.call_id)
 
+    @property
+    def is_encrypted(self) -> bool:
+        return self.uses_tls or self.hep_delay is not None
+
     def send_message(self, time: float, method: str, status: int = 0, media: Endpoint | None = None,
                      number: int = 1, is_callee_transaction: bool = False, sdp_lines: str = "") -> None:
-        if (method, status) in self.omitted_messages:
-            return
         is_initial = method in ("INVITE", "CANCEL") and (status, number, is_callee_transaction) == (0, 1, 0)
         parties = [f"<sip:{self.from_number}@example.com>;tag={self.from_tag}",
                    f"<sip:{self.to_number}@example.com>" + ("" if is_initial else f";tag={self.to_tag}")]
-        transport, port = ("UDP", 5060) if self.hep_delay is None else ("TLS", 5061)
+        transport, port = ("TLS", self.tls_port) if self.is_encrypted else ("UDP", 5060)
         ends = [(self.caller, port), (self.callee, port)]
         if is_callee_transaction:
             parties, ends = parties[::-1], ends[::-1]
@@ -137,7 +165,7 @@ class Dialog:
         start_line = f"SIP/2.0 {status} Reason" if status else f"{method} sip:{self.to_number}@host SIP/2.0"
         second_via = ""
         if self.previous_hop and not is_callee_transaction:
-            previous_transport = "UDP" if self.previous_hop.hep_delay is None else "TLS"
+            previous_transport = "TLS" if self.previous_hop.is_encrypted else "UDP"
             second_via = (f"Via: SIP/2.0/{previous_transport} {self.previous_hop.caller};"
                           f"branch=z9hG4bK{self.previous_hop.branch}.{number}\r\n")
         data = (f"{start_line}\r\n"
@@ -146,6 +174,10 @@ class Dialog:
                 f"CSeq: {number + self.cseq_offset} {method}\r\n{self.invite_headers if is_initial else ''}"
                 f"Content-Type: application/sdp\r\nContent-Length: {len(body)}\r\n\r\n{body}").encode()
         source, destination = ends[::-1] if status else ends
+        if self.is_encrypted and self.has_tls_records:
+            self.capture.tls_messages.append((time, source, destination, len(data)))
+        if (method, status) in self.omitted_messages or (self.uses_tls and self.hep_delay is None):
+            return
         if self.hep_delay is not None:
             data = encode_hep(source, destination, data, time + self.hep_clock_offset)
             time, source, destination = time + self.hep_delay, (SERVER, 9999), (COLLECTOR, 9060)

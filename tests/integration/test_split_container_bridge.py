@@ -45,8 +45,8 @@ def test_calls_have_their_packets_on_both_sides_of_the_nat(port_increment, tmp_p
     capture = LabelledCapture()
     for call, start in ("a", 0), ("b", 2):
         names = [capture.make_token() for _ in range(3)]
-        send_call(Dialog(capture, call, CALLER, SERVER, *names), Dialog(capture, call, SERVER, CALLEE, *names),
-                  start, RELAY)
+        send_call(Dialog(capture, call, CALLER, SERVER, *names),
+                  Dialog(capture, call, SERVER, CALLEE, *names), start, RELAY)
         # The relay sends reports of its own.
         relay_port, callee_port = 6002 + 10 * start, 4000 + 10 * start
         report = b"\x81\xca\0\2" + capture.random.randbytes(4) + bytes(4)
