@@ -143,7 +143,8 @@ RangeSource find_origin_source(const RangeContext& context, const BindingMatches
   RangeSource source;
   for (const Origin& origin : context.range.origins) {
     // The translated packet can be the later of the two.
-    if (const StreamHistory* other = origin.is_translated ? context.streams.find_history(origin.stream) : nullptr)
+    if (const StreamHistory* other =
+            origin.is_translated ? context.streams.find_history(origin.stream) : nullptr)
       source.add_range(kKind, Evidence::kForwardedCopy, other->find_range(context.start + kMaxRoutingDelay));
   }
   if (source.exists()) return source;

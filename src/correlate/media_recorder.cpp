@@ -425,14 +425,16 @@ const CopyDetector::Packet* MediaRecorder::search_origins(Stream& stream, const 
   if (known == matches.end() && is_evidence) {
     if (stream.range_packet_count > 0) start_range(stream, true);
     for (const CopyDetector::Packet* match : matches) {
-      add_origin(stream, state_.streams.get_slot(match->stream_index), {.has_equal_header = has_equal_header});
+      add_origin(stream, state_.streams.get_slot(match->stream_index),
+                 {.has_equal_header = has_equal_header});
     }
   }
   if (known != matches.end() || is_evidence) stream.origin_index = original->stream_index;
   return original;
 }
 
-const CopyDetector::Packet* MediaRecorder::link_translated_streams(Stream& sent, CopyDetector::Matches& matches) {
+const CopyDetector::Packet* MediaRecorder::link_translated_streams(Stream& sent,
+                                                                   CopyDetector::Matches& matches) {
   const auto get_stream = [&](const CopyDetector::Packet* match) -> Stream& {
     return state_.streams.get_slot(match->stream_index);
   };
@@ -441,16 +443,20 @@ const CopyDetector::Packet* MediaRecorder::link_translated_streams(Stream& sent,
     const auto is_translated = [&](const CopyDetector::Packet* match) {
       const Stream& received = get_stream(match);
       const Stream& inner = remote == &StreamKey::source ? sent : received;
-      return received.key.*remote == sent.key.*remote && (received.key.*local).address != (sent.key.*local).address &&
-             !sent.is_received && !received.is_sent && !is_own_endpoint(sent.key.*remote) &&
+      return received.key.*remote == sent.key.*remote &&
+             (received.key.*local).address != (sent.key.*local).address && !sent.is_received &&
+             !received.is_sent && !is_own_endpoint(sent.key.*remote) &&
              state_.bindings.find_bindings(inner.key.*local).empty();
     };
     CopyDetector::Matches translated;
     std::ranges::copy_if(matches, std::back_inserter(translated), is_translated);
     matches.erase(std::remove_if(matches.begin(), matches.end(), is_translated), matches.end());
-    const auto has_other_port = [&](const auto* match) { return (get_stream(match).key.*local).port != (sent.key.*local).port; };
+    const auto has_other_port = [&](const auto* match) {
+      return (get_stream(match).key.*local).port != (sent.key.*local).port;
+    };
     if (!std::ranges::all_of(translated, has_other_port))
-      translated.erase(std::remove_if(translated.begin(), translated.end(), has_other_port), translated.end());
+      translated.erase(std::remove_if(translated.begin(), translated.end(), has_other_port),
+                       translated.end());
     return translated;
   };
   for (const CopyDetector::Packet* match : take_translated(&StreamKey::destination, &StreamKey::source))

@@ -60,8 +60,9 @@ class MediaRecorder {
   void start_range(Stream& stream, bool is_continuous);
   const CopyDetector::Packet* find_original(Stream& stream, const Fingerprint& fingerprint);
   const CopyDetector::Packet* search_origins(Stream& stream, const Fingerprint& fingerprint);
-  // Removes the `matches` that this node routes as `sent` with one address translated, as for a container. The
-  // stream on the public side becomes the origin of the other. Returns the original if `sent` is the private one.
+  // Removes the `matches` that this node routes as `sent` with one address translated, as for a container.
+  // The stream on the public side becomes the origin of the other. Returns the original if `sent` is the
+  // private one.
   const CopyDetector::Packet* link_translated_streams(Stream& sent, CopyDetector::Matches& matches);
   void find_numbering_sources(Stream& stream);
   // Sets the `stream` of `relation`.

@@ -527,7 +527,8 @@ void update_end(TrackerState& state, Leg& leg) {
     return attempt.is_pending() && (leg.answered_at == 0 || attempt.outlasts_dialogs);
   };
   const bool is_in_progress = !std::ranges::all_of(leg.dialogs, &Dialog::is_terminated) ||
-                              std::ranges::any_of(leg.attempts, continues_leg) || awaits_relay_delete(state, leg);
+                              std::ranges::any_of(leg.attempts, continues_leg) ||
+                              awaits_relay_delete(state, leg);
   if (is_in_progress != (leg.end == 0)) {
     leg.end = is_in_progress ? 0 : leg.last_signaling_time;
     state.mark_changed(leg);

@@ -3,8 +3,8 @@
 #include "protocol/relay_control.h"
 #include "signaling/tracker_state.h"
 
-// The outcome of a call whose caller uses TLS without HEP copies. The attempts in plain text do not decide it,
-// because the node may make further ones over TLS. The commands to its relay show how long it lasts.
+// The outcome of a call whose caller uses TLS without HEP copies. The attempts in plain text do not decide
+// it, because the node may make further ones over TLS. The commands to its relay show how long it lasts.
 namespace callcap::signaling {
 
 // Call it when this node sends a command for `session`, after that has changed Leg::has_relay_session.

@@ -339,7 +339,8 @@ struct LegControl {
 
   void serialize(auto& archive) {
     archive(relay_allocation_time, relay_sdp_time, has_relay_session, is_relayed_locally,
-            has_outside_controller, published_relay_flags, relay_address_keys, has_own_relay_party, encrypted_dialog);
+            has_outside_controller, published_relay_flags, relay_address_keys, has_own_relay_party,
+            encrypted_dialog);
   }
 };
 

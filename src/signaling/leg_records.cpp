@@ -202,7 +202,8 @@ GapDescription describe_gap(OpenGap::Kind kind) {
 // True if the hop that seemed to be encrypted has appeared in plain text.
 bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind) {
   if (kind == OpenGap::Kind::kMissingCopy) return !lacks_copies(leg);
-  if (kind == OpenGap::Kind::kEncryptedSession) return leg.has_sip || !leg.parents.empty() || !leg.children.empty();
+  if (kind == OpenGap::Kind::kEncryptedSession)
+    return leg.has_sip || !leg.parents.empty() || !leg.children.empty();
   const auto has_child = [&](const auto& predicate) {
     return std::ranges::any_of(leg.children,
                                [&](const LegId& id) { return predicate(state.legs.find_leg(id)); });
@@ -227,8 +228,8 @@ bool is_disproved(const TrackerState& state, const Leg& leg, OpenGap::Kind kind)
 
 void publish_open_gap(TrackerState& state, const Leg& leg, OpenGap& gap) {
   using enum OpenGap::Kind;
-  const bool can_be_disproved =
-      gap.kind == kEncryptedIncomingHop || gap.kind == kEncryptedOutgoingHop || gap.kind == kMissingCopy || gap.kind == kEncryptedSession;
+  const bool can_be_disproved = gap.kind == kEncryptedIncomingHop || gap.kind == kEncryptedOutgoingHop ||
+                                gap.kind == kMissingCopy || gap.kind == kEncryptedSession;
   if (is_disproved(state, leg, gap.kind)) return;
   if (can_be_disproved && gap.key == 0)
     gap.key = state.make_key(state.options.node, leg.id, gap.kind, state.now);
@@ -271,7 +272,9 @@ void publish_leg(TrackerState& state, Leg& leg) {
       publish_refusal(state, leg, std::max(time, leg.call_start));
     return;
   }
-  if (leg.has_sip || leg.encrypted_dialog.is_outcome_unknown || (leg.has_outside_controller && leg.parents.empty())) publish_state(state, leg, time);
+  if (leg.has_sip || leg.encrypted_dialog.is_outcome_unknown ||
+      (leg.has_outside_controller && leg.parents.empty()))
+    publish_state(state, leg, time);
   withdraw_disproved_gaps(state, leg);
   for (OpenGap& gap : leg.gaps) publish_open_gap(state, leg, gap);
 }

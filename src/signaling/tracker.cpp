@@ -198,7 +198,8 @@ class Tracker::Implementation : public MessageSink {
     const std::optional<UnreadableProtocol> protocol = identify_unreadable_signaling(packet);
     if (!protocol) return false;
     const Hop hop = state_.resolve_hop(packet.source, packet.destination, direction);
-    state_.unreadable.add_message(*protocol, hop.source.node, hop.destination.node, hop.destination.host, state_.now);
+    state_.unreadable.add_message(*protocol, hop.source.node, hop.destination.node, hop.destination.host,
+                                  state_.now);
     if (protocol == UnreadableProtocol::kCompressedWebSocket && !state_.unreadable.has_hep_copies(state_.now))
       add_compression_gap(packet.source, packet.destination);
     return true;

@@ -13,7 +13,8 @@ class UnreadableTraffic {
   // A node reacts to a message within this time.
   static constexpr Duration kReactionTime = 2 * kSecond;
 
-  void add_message(UnreadableProtocol protocol, NodeId source, NodeId destination, HostId destination_host, Timestamp time) {
+  void add_message(UnreadableProtocol protocol, NodeId source, NodeId destination, HostId destination_host,
+                   Timestamp time) {
     if (protocol == UnreadableProtocol::kH248) {
       if (source == kThisNode || destination == kThisNode) gateway_control_time_ = time;
       return;
@@ -48,7 +49,9 @@ class UnreadableTraffic {
   }
   bool has_gateway_control_since(Timestamp time) const { return gateway_control_time_ >= time; }
 
-  void serialize(auto& archive) { archive(peers_, gateway_control_time_, last_host_, last_host_time_, other_host_time_); }
+  void serialize(auto& archive) {
+    archive(peers_, gateway_control_time_, last_host_, last_host_time_, other_host_time_);
+  }
 
  private:
   struct Peer {

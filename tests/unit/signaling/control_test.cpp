@@ -541,7 +541,8 @@ TEST_P(NgStreamTest, EverySegmentBelongsToTheCallOfItsCommand) {
         format_ng(call_id, {"sdp", format_sdp(fmt::format("198.18.1.9:{}", port)), "result", "ok"});
     size_t segment_count = send_bytes(GetParam().frame_message(command, true), true, segment_size);
     segment_count += send_bytes(GetParam().frame_message(reply, false), false, segment_size);
-    for (const char* node : {"proxy", "relay"}) EXPECT_EQ(count_packets(node, {.call_id = call_id}), segment_count);
+    for (const char* node : {"proxy", "relay"})
+      EXPECT_EQ(count_packets(node, {.call_id = call_id}), segment_count);
     // The calls have no SIP.
     EXPECT_THAT(get_gap_reasons("proxy", {.call_id = call_id}), ElementsAre("encrypted"));
     EXPECT_THAT(get_gap_reasons("relay", {.call_id = call_id}), IsEmpty());
