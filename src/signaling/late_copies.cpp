@@ -116,6 +116,12 @@ void LateCopies::shed_overlapping_call(Leg& leg, const Hop& hop) {
   overlap.time = state_.now;
   overlaps_.refresh_value(key, state_.now) = overlap;
   shed_reused_leg(state_, leg);
+  // Each earlier relay session has been published as a call without SIP.
+  for (const PreviousCall& call : leg.previous_calls) {
+    if (!call.lacks_sip || call.range.start < setups.start) continue;
+    leg.unpublished_change_time = call.range.start;
+    publish_leg(state_, leg);
+  }
   // The index would give a refusal with the present time to the next call.
   leg.unpublished_change_time = leg.start;
 }
