@@ -8,7 +8,8 @@ namespace callcap::signaling {
 namespace {
 
 bool has_unanswered_encrypted_caller(const TrackerState& state, const Leg& leg) {
-  return leg.has_sip && leg.answered_at == 0 && has_open_gap(state, leg, OpenGap::Kind::kEncryptedIncomingHop);
+  return leg.has_sip && leg.answered_at == 0 &&
+         has_open_gap(state, leg, OpenGap::Kind::kEncryptedIncomingHop);
 }
 
 // `leg` has attempts, and none is pending.
@@ -28,7 +29,8 @@ bool may_have_encrypted_attempt(const TrackerState& state, const Leg& leg) {
 
 void add_sent_relay_command(TrackerState& state, Leg& session, RelayOperation operation) {
   // A node that masks the Call-ID has its SIP in the parent.
-  Leg* parent = session.has_sip || session.parents.empty() ? nullptr : state.legs.find_leg(session.parents[0]);
+  Leg* parent =
+      session.has_sip || session.parents.empty() ? nullptr : state.legs.find_leg(session.parents[0]);
   Leg& leg = parent && !session.encrypted_dialog.is_outcome_unknown ? *parent : session;
   EncryptedDialog& dialog = leg.encrypted_dialog;
   if (leg.start == state.now && leg.is_started_by_offer) dialog = {.has_first_offer = true};
