@@ -27,4 +27,9 @@ struct CallReference {
 // The values are those of pb::StreamRecord::Party.
 enum class Party : uint8_t { kUnknown, kCaller, kCallee };
 
+inline Party get_other_party(Party party) {
+  if (party == Party::kUnknown) return party;
+  return party == Party::kCaller ? Party::kCallee : Party::kCaller;
+}
+
 }  // namespace callcap

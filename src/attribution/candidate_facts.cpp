@@ -30,9 +30,7 @@ auto get_rank(const BindingMatch& match) {
 }
 
 Party get_sender(const BindingMatch& match) {
-  const Party peer = match.binding->peer_party;
-  if (!match.is_source || peer == Party::kUnknown) return peer;
-  return peer == Party::kCaller ? Party::kCallee : Party::kCaller;
+  return match.is_source ? get_other_party(match.binding->peer_party) : match.binding->peer_party;
 }
 
 bool carries_speech(const MediaBinding& binding, uint8_t payload_type) {

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <array>
 
 #include "attribution/range_source.h"
 
@@ -20,15 +21,15 @@ class OriginFinder {
     RangeSource in_session;
     RangeSource elsewhere;
     Timestamp earliest_start = context_.start;
-    for (const Origin& origin : context_.range.origins) {
-      const StreamHistory* source = context_.streams.find_history(origin.stream);
-      if (!source || !is_plausible_origin(origin, *source)) continue;
-      const size_t index = source->find_range_index(context_.start);
+    for (const auto& [source, index, has_equal_header] : list_inputs()) {
       const StreamRange& range = source->ranges[index];
       if (is_in_session(source->key.destination)) {
         add_session_origin(range, source->get_run_start(index), in_session);
-      } else if (origin.has_equal_header && !is_coincidence(*source, range)) {
+      } else if (has_equal_header && !is_coincidence(*source, range)) {
         elsewhere.add_range(kKind, Evidence::kForwardedCopy, range);
+        // An echo has the bytes of the other party.
+        if (source->key.source == context_.key.destination && source->key.destination == context_.key.source)
+          elsewhere.ownership.sender = get_other_party(range.verdict.sender);
         earliest_start = std::min(earliest_start, source->get_run_start(index));
       }
     }
@@ -36,6 +37,88 @@ class OriginFinder {
   }
 
  private:
+  struct Input {
+    const StreamHistory* stream = nullptr;
+    size_t range_index = 0;
+    bool has_equal_header = false;
+
+    const StreamRange& get_range() const { return stream->ranges[range_index]; }
+  };
+  using Inputs = absl::InlinedVector<Input, 4>;
+
+  // Returns the origins that can be the range's input. If the call that the addresses name has an equal
+  // packet of its own, those of other calls are no evidence.
+  Inputs list_inputs() const {
+    Inputs inputs;
+    Inputs own_inputs;
+    for (const Origin& origin : context_.range.origins) {
+      const StreamHistory* source = context_.streams.find_history(origin.stream);
+      if (!source || !is_plausible_origin(origin, *source)) continue;
+      const Input input = {source, source->find_range_index(context_.start), origin.has_equal_header};
+      if (!is_on_other_host(input)) inputs.push_back(input);
+      if (input.has_equal_header && is_named_call(input.get_range().verdict)) own_inputs.push_back(input);
+    }
+    return own_inputs.empty() ? inputs : own_inputs;
+  }
+
+  // True if the owner in `verdict` holds an address of the range and has a party at the other, and no call
+  // matches better.
+  bool is_named_call(const Verdict& verdict) const {
+    const AddressMatch address = has_current_pair(matches_) ? AddressMatch::kBoth : AddressMatch::kHost;
+    return std::ranges::any_of(matches_, [&](const BindingMatch& match) {
+      return match.is_current() && match.address == address && verdict.is_attributed_to(match.binding->call);
+    });
+  }
+
+  // A tap also sees the packets that other hosts receive. True if `input` goes to such a host in a call of
+  // its own, and neither call is old enough to have lost a port to the other.
+  bool is_on_other_host(const Input& input) const {
+    const StreamHistory& source = *input.stream;
+    const Verdict& verdict = input.get_range().verdict;
+    const auto is_relay_output = [](const BindingMatch& match) {
+      return match.is_source && match.has_local_address() && match.binding->is_relay_port;
+    };
+    if (!context_.stream.is_received || source.key.destination.address == context_.key.source.address ||
+        !verdict.is_attributed() || is_named_call(verdict) || std::ranges::any_of(matches_, is_relay_output))
+      return false;
+    const auto is_concurrent_pair = [&](const BindingMatch& match) {
+      return match.is_current() && match.address >= AddressMatch::kHost && match.has_local_address() &&
+             verdict.get_call().call_start < match.binding->range.start + kTimeTolerance;
+    };
+    return std::ranges::any_of(matches_, is_concurrent_pair) &&
+           !precedes_holders(source.get_run_start(input.range_index)) &&
+           arrives_on_own_port(source, verdict, 2 * kTimeTolerance);
+  }
+
+  // True if the owner in `verdict` is known to have the destination of `source`, or had it `margin` earlier.
+  bool arrives_on_own_port(const StreamHistory& source, const Verdict& verdict, Duration margin) const {
+    const Timestamp start = context_.start;
+    const StreamKey& key = source.key;
+    const auto has_destination = [&](const MediaBinding* binding) {
+      return (binding->is_local(key.destination) ||
+              (binding->is_local(key.source) && binding->is_nat_of_peer(key.destination.address))) &&
+             start - margin < binding->range.end &&
+             context_.coverage.covers_binding(*binding, {binding->range.start, start + 1});
+    };
+    return verdict.is_attributed() &&
+           std::ranges::any_of(std::array{key.destination, key.source}, [&](const Endpoint& local) {
+             return std::ranges::any_of(context_.bindings.list_call_bindings(verdict.get_call(), local),
+                                        has_destination);
+           });
+  }
+
+  bool has_used_pair() const {
+    return std::ranges::any_of(
+        matches_, [&](const BindingMatch& match) { return match.has_both_addresses() && uses_port(match); });
+  }
+  // Many calls can share one address, so that alone does not count beside a call that has both.
+  bool holds_address(const Ownership& ownership) const {
+    return std::ranges::any_of(matches_, [&](const BindingMatch& match) {
+      return match.is_current() && ownership.is_attributed_to(match.binding->call) &&
+             (match.has_both_addresses() || !has_used_pair());
+    });
+  }
+
   void add_session_origin(const StreamRange& range, Timestamp run_start, RangeSource& result) const {
     const auto is_holder_leg = [&](const LegId& leg) { return is_holder(matches_, CallReference{leg, leg}); };
     const bool is_foreign = range.state != StreamRange::State::kPending && !range.verdict.is_attributed() &&
@@ -48,7 +131,7 @@ class OriginFinder {
 
   // `source` arrived on no port of a call that holds the range's addresses.
   RangeSource check_other_session(RangeSource source, Timestamp origin_start) const {
-    if (!source.exists() || !has_port_holder() || is_holder(matches_, source.ownership)) return source;
+    if (!source.exists() || !has_port_holder() || holds_address(source.ownership)) return source;
     if (context_.stream.is_received && context_.is_rtp() &&
         find_sender_source(context_, matches_).ownership.is_attributed()) {
       return {};
@@ -98,15 +181,13 @@ class OriginFinder {
   // True if `endpoint` is another port of a call that holds an address of the range.
   bool is_in_session(const Endpoint& endpoint) const {
     const bool has_holder = std::ranges::any_of(matches_, &BindingMatch::is_current);
-    const auto is_used_pair = [&](const BindingMatch& match) {
-      return match.has_both_addresses() && uses_port(match);
-    };
     return std::ranges::any_of(context_.bindings.find_bindings(endpoint), [&](const MediaBinding* binding) {
       // A relay can keep forwarding from a port that a later SDP has replaced.
       if (binding->is_local(context_.key.source)) return false;
       return std::ranges::any_of(matches_, [&](const BindingMatch& match) {
         return (match.is_current() || !has_holder) && match.binding->call.is_same_call(binding->call) &&
-               (match.has_local_address() || std::ranges::none_of(matches_, is_used_pair));
+               (match.has_both_addresses() || (match.is_source && match.has_local_address()) ||
+                !has_used_pair());
       });
     });
   }
@@ -117,13 +198,8 @@ class OriginFinder {
     // A relay that is known from its control sends no packet of its own that equals a received one.
     if (!context_.stream.is_received && has_relay_control(context_, matches_, source)) return false;
     const Duration margin = precedes_holders(source.first_time) ? 0 : 2 * kTimeTolerance;
-    const Timestamp start = context_.start;
-    const auto is_own_binding = [&](const MediaBinding* binding) {
-      return start < binding->range.end + margin && range.verdict.is_attributed_to(binding->call) &&
-             context_.coverage.covers_binding(*binding, {binding->range.start, start + 1});
-    };
-    return has_port_holder() && !is_holder(matches_, range.verdict.get_ownership()) &&
-           std::ranges::any_of(context_.bindings.find_bindings(source.key.destination), is_own_binding);
+    return has_port_holder() && !holds_address(range.verdict.get_ownership()) &&
+           arrives_on_own_port(source, range.verdict, margin);
   }
 
   const RangeContext& context_;

@@ -208,16 +208,19 @@ bool is_unclaimed_original(const RangeContext& context, const StreamHistory& inp
          input.find_range(context.start).verdict.get_kind() == Ownership::Kind::kUnknown;
 }
 
-// True if only the payloads of `copy` equal those of an input of `call`, and its addresses show another call.
-// Announcements, music and test tools have the same payloads in many calls.
-bool is_coincidental_copy(const RangeContext& context, const StreamHistory& copy, const CallReference& call) {
+// True if `copy` equals an input of `call`, and its addresses show another call. That can be an unlinked leg
+// of a B2BUA, or have the same announcement, music or test pattern. Relay control excludes both for equal
+// headers.
+bool is_copy_in_other_call(const RangeContext& context, const StreamHistory& copy, const StreamHistory& input,
+                           const CallReference& call) {
   const StreamRange& range = copy.find_range(context.start);
-  if (std::ranges::any_of(range.origins, &Origin::has_equal_header)) return false;
+  if (std::ranges::any_of(range.origins, &Origin::has_equal_header) && has_relay_control(context, {}, input))
+    return false;
   if (range.verdict.is_attributed()) return !range.verdict.is_attributed_to(call);
   return std::ranges::any_of(
       context.bindings.find_bindings(copy.key.source), [&](const MediaBinding* binding) {
-        return binding->range.contains(context.start) && binding->peer == copy.key.destination &&
-               !binding->call.is_same_call(call);
+        return binding->range.overlaps({context.start, context.start + kEarlyMediaTime}) &&
+               binding->is_party(copy.key.destination) && !binding->call.is_same_call(call);
       });
 }
 
@@ -235,7 +238,7 @@ std::optional<Ownership> find_undisclosed_input(const RangeContext& context) {
       if (!copy || copy->key.kind != StreamKind::kRtp || copy->last_time < context.start ||
           context.streams.count_streams(copy->key.source) > kMaxUnsharedCount ||
           !context.bindings.list_call_bindings(verdict.get_call(), copy->key.source).empty() ||
-          is_coincidental_copy(context, *copy, verdict.get_call()))
+          is_copy_in_other_call(context, *copy, *reverse, verdict.get_call()))
         continue;
       for (const StreamHistory* input : context.streams.list_streams(copy->key.source)) {
         if (input->key.destination != copy->key.source || is_unclaimed_original(context, *input) ||

@@ -47,6 +47,7 @@ class LabelledCapture:
         self.frames: dict[str, list[tuple[float, bytes, str]]] = defaultdict(list)
         self.call_ids: dict[str, set[str]] = defaultdict(set)
         self.tls_messages: list[tuple[float, Endpoint, Endpoint, int]] = []
+        self.optional_findings: list[str] = []
 
     def make_token(self) -> str:
         return self.random.randbytes(8).hex()
@@ -86,7 +87,8 @@ class LabelledCapture:
                     self.frames[host].append((time + delay, data, ""))
         self.tls_messages.clear()
 
-    def write_case(self, directory: Path, allow_gaps: bool) -> None:
+    def write_case(self, directory: Path, allow_gaps: bool, is_single_file: bool = False) -> None:
+        """With `is_single_file`, the input has no topology, and `frames` must be of one host."""
         self.add_tls_records()
         end = max(time for frames in self.frames.values() for time, _, _ in frames)
         numbers: dict[str, dict[str, list[str]]] = defaultdict(lambda: defaultdict(list))
@@ -94,25 +96,27 @@ class LabelledCapture:
             for time in -10, end + 45:
                 self.send_udp("", time, (COLLECTOR, 9), (host, 9), bytes(8))
             frames.sort()
-            file_name = f"{NODE_NAMES[host]}/eth0.pcap"
+            file_name = "capture.pcap" if is_single_file else f"{NODE_NAMES[host]}/eth0.pcap"
             for number, (_, _, call) in enumerate(frames, 1):
                 numbers[call][file_name].append(str(number))
-            path = directory / f"input/{file_name}.gz"
-            path.parent.mkdir(parents=True)
+            path = directory / ("" if is_single_file else "input") / f"{file_name}.gz"
+            path.parent.mkdir(parents=True, exist_ok=True)
             path.write_bytes(gzip.compress(encode_pcap(
                 Packet("", round((START_SECONDS + time) * 1e6), b"\2" * 12 + b"\x08\0" + data)
                 for time, data, _ in frames)))
-        (directory / "input/topology.json").write_text(json.dumps({"nodes": [
-            {"name": NODE_NAMES[host], "interfaces": [{"name": "eth0", "addresses": [host]}]}
-            for host in self.frames]}))
-        calls = [{"name": call, "call_ids": sorted(call_ids), "findings": [], "optional_findings": [],
+        if not is_single_file:
+            (directory / "input/topology.json").write_text(json.dumps({"nodes": [
+                {"name": NODE_NAMES[host], "interfaces": [{"name": "eth0", "addresses": [host]}]}
+                for host in self.frames]}))
+        calls = [{"name": call, "call_ids": sorted(call_ids), "findings": [],
+                  "optional_findings": self.optional_findings,
                   "packets": {name: ",".join(values) for name, values in numbers[call].items()},
                   "optional_packets": {}} for call, call_ids in self.call_ids.items()]
         (directory / "expected.json").write_text(
             json.dumps({"options": [], "allow_gaps": allow_gaps, "allow_merge": False, "calls": calls}))
 
-    def assert_dumps(self, directory: Path, allow_gaps: bool = False) -> None:
-        self.write_case(directory, allow_gaps)
+    def assert_dumps(self, directory: Path, allow_gaps: bool = False, is_single_file: bool = False) -> None:
+        self.write_case(directory, allow_gaps, is_single_file)
         assert_dumps_match_labels(directory, directory / "calls")
 
 
