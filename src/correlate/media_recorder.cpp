@@ -207,7 +207,7 @@ StreamKey MediaRecorder::select_sequence_space(const MediaFrame& frame) const {
   StreamKey key = frame.key;
   if (key.kind != StreamKind::kRtp) return key;
   const uint64_t prefix = load_rtp_prefix(frame.payload.data());
-  enum Fit { kNone, kUnused, kContinuation, kNextPacket };
+  enum Fit { kNone, kUnused, kTimestampJump, kContinuation, kNextPacket };
   std::pair<Fit, Timestamp> best_rank = {kNone, 0};
   uint32_t best_space = kSequenceSpaceCount - 1;
   for (; key.sequence_space < kSequenceSpaceCount; ++key.sequence_space) {
@@ -216,6 +216,10 @@ StreamKey MediaRecorder::select_sequence_space(const MediaFrame& frame) const {
     if (stream && is_rtp_continuation(stream->last_prefix, prefix, state_.now - stream->last_time)) {
       rank = {is_next_rtp_packet(stream->last_prefix, prefix) ? kNextPacket : kContinuation,
               stream->last_time};
+    } else if (stream && get_sequence_delta(stream->last_prefix, prefix) == 1 &&
+               state_.now < stream->last_time + kTimeTolerance) {
+      // A server that inserts tones or prompts into a stream can give them timestamps of another clock.
+      rank = {kTimestampJump, stream->last_time};
     }
     if (rank <= best_rank) continue;
     best_rank = rank;
