@@ -92,11 +92,11 @@ export function getCallPath(identifier) {
 }
 
 /**
- * Names `subject` in the error of a download, which can fail after the user has left its page.
- * @param {string} subject
+ * Names `action` in the error of a request that can fail after the user has left its page.
+ * @param {string} action Such as "The download of ID".
  * @param {unknown} error
  */
-export function describeDownloadError(subject, error) {
+export function describeActionError(action, error) {
   if (isCancellation(error) || !(error instanceof Error)) return error;
-  return new Error(`The download of ${subject} failed: ${error.message}`);
+  return new Error(`${action} failed: ${error.message}`);
 }

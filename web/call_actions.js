@@ -1,4 +1,4 @@
-import {createObjectUrl, describeDownloadError, getCallPath, requestResource, saveFile} from './api.js';
+import {createObjectUrl, describeActionError, getCallPath, requestResource, saveFile} from './api.js';
 import {getPageSignal, getSignInSignal} from './cancellation.js';
 import {createActionButton, createCard, createHtml, createTable} from './dom.js';
 import {getDumpName} from './dump_file.js';
@@ -45,7 +45,7 @@ export class CallActions {
   async downloadDump(parameters, suffix = '') {
     const query = new URLSearchParams({...parameters, provisional: String(this.isProvisional)});
     const {headers, body} = await this.requestRevision(`pcapng?${query}`, getSignInSignal()).catch((error) => {
-      throw describeDownloadError(this.manifest.id, error);
+      throw describeActionError(`The download of ${this.manifest.id}`, error);
     });
     saveFile(body, getDumpName(headers, suffix));
     return headers;

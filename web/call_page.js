@@ -4,11 +4,13 @@ import {getPageSignal, isCancellation, sleepFor} from './cancellation.js';
 import {CarrierCard} from './carrier_card.js';
 import {createBadge, createCard, createErrorNotice, createHtml, createTable, updateNode} from './dom.js';
 import {
-  TIME_ZONE, formatCount, formatDuration, formatName, formatTime, getFindingTone, getSecondsBetween, localizeTimes,
+  TIME_ZONE, formatCount, formatDuration, formatFinalStatus, formatName, formatTime, getFindingTone, getSecondsBetween,
+  localizeTimes,
 } from './format.js';
 import {createHopTable} from './hop_table.js';
 import {createLadder} from './ladder.js';
 import {createMediaDiagram} from './media_diagram.js';
+import {createRetentionCard} from './retention_card.js';
 import {createCallTable, createGapTable} from './tables.js';
 import {createTimeline} from './timeline.js';
 
@@ -21,7 +23,7 @@ function createHeading(manifest, buttons = []) {
   const facts = [
     ['Start', `${formatTime(manifest.start)} ${TIME_ZONE}`],
     ['Duration', manifest.end && formatDuration(getSecondsBetween(manifest.start, manifest.end))],
-    ['Final status', String(manifest.final_status || '')],
+    ['Final status', formatFinalStatus(manifest)],
     ['Ended by', formatName(manifest.end_reason ?? '')],
     ['Packets', isSealed && formatCount(manifest.packet_count)],
     ['Call-ID', createHtml('code', {}, manifest.call_ids[0])],
@@ -33,6 +35,7 @@ function createHeading(manifest, buttons = []) {
         createHtml('bdi', {}, manifest.to || 'unknown')),
       createBadge(formatName(manifest.state), isSealed ? 'good' : 'warning'),
       isSealed && createBadge(`${gapCount || 'no'} ${gapCount === 1 ? 'gap' : 'gaps'}`, gapCount ? 'warning' : 'good'),
+      manifest.is_kept && createBadge('kept', 'neutral'),
       createHtml('div', {class: 'actions'}, buttons)),
     createHtml('dl', {class: 'facts'}, facts.map(([name, value]) =>
       value && createHtml('div', {}, createHtml('dt', {}, name), createHtml('dd', {}, value)))),
@@ -125,8 +128,11 @@ class StoredCallPage {
   /**
    * @param {Manifest} manifest
    * @param {string} scope
+   * @param {() => void} reloadPage
    */
-  constructor(manifest, scope) {
+  constructor(manifest, scope, reloadPage) {
+    this.mayModify = scope === 'admin';
+    this.reloadPage = reloadPage;
     this.actions = new CallActions(manifest, scope !== 'signaling');
     this.carrierCard = new CarrierCard((parameters) => this.actions.downloadDump(parameters));
     this.refreshError = createHtml('div');
@@ -134,16 +140,18 @@ class StoredCallPage {
     this.ladderKey = '';
     this.updateAddress = makeAddressUpdater();
     this.parts = this.createParts();
-    const [summary, mediaCards, legCards] = this.parts;
+    const [summary, mediaCards, legCards, retentionCard] = this.parts;
     this.element = createHtml('div', {class: 'page'},
       summary, this.refreshError, this.actions.downloadError, this.actions.playerOutput, this.actions.dtmfOutput,
-      mediaCards, createCard('Signaling', this.ladder), legCards, this.carrierCard.element);
+      mediaCards, createCard('Signaling', this.ladder), legCards, this.carrierCard.element, retentionCard);
   }
 
   /** Returns the elements that depend on the manifest. */
   createParts() {
+    const {manifest, isProvisional} = this.actions;
     return [createSummary(this.actions), createMediaCards(this.actions),
-      createHtml('div', {class: 'part'}, createLegCards(this.actions.manifest))];
+      createHtml('div', {class: 'part'}, createLegCards(manifest)),
+      createHtml('div', {class: 'part'}, this.mayModify && !isProvisional && createRetentionCard(manifest, this.reloadPage))];
   }
 
   /** @param {Manifest} manifest */
@@ -172,11 +180,8 @@ class StoredCallPage {
     this.carrierCard.suggestPeers(ladder);
   }
 
-  /**
-   * Loads the ladder, and repeats that with a new manifest until both are of a sealed call.
-   * @param {() => void} reloadPage Called if the call can no longer be read.
-   */
-  async followCall(reloadPage) {
+  /** Loads the ladder, and repeats that with a new manifest until both are of a sealed call. */
+  async followCall() {
     const signal = getPageSignal();
     for (let isFirst = true; ; isFirst = false) {
       try {
@@ -190,7 +195,7 @@ class StoredCallPage {
         if (!this.actions.isProvisional) return;
       } catch (error) {
         if (isCancellation(error)) return;
-        if (!isFirst && error instanceof ApiError && error.status < 500) return reloadPage();
+        if (!isFirst && error instanceof ApiError && error.status < 500) return this.reloadPage();
         const notice = createErrorNotice(error);
         notice.append(' Retrying…');
         (this.ladderKey ? this.refreshError : this.ladder).replaceChildren(notice);
@@ -225,8 +230,8 @@ export async function renderCallPage(identifier, isProvisional, reloadPage) {
     const [manifest, identity] =
       await Promise.all([requestJson(`${getCallPath(identifier)}?provisional=${isProvisional}`), requestJson('identity')]);
     updateAddress(manifest.id, manifest.state !== 'sealed');
-    const page = new StoredCallPage(manifest, identity.scope);
-    page.followCall(reloadPage);
+    const page = new StoredCallPage(manifest, identity.scope, reloadPage);
+    page.followCall();
     return page.element;
   } catch (error) {
     if (!(error instanceof ApiError && error.body.state)) throw error;

@@ -27,6 +27,11 @@ export function formatName(name) {
   return FINDING_TITLES[name] ?? name.replaceAll('_', ' ');
 }
 
+/** @param {{state: string, final_status: number}} call */
+export function formatFinalStatus({state, final_status: status}) {
+  return String(status || (state === 'sealed' ? 'unknown' : ''));
+}
+
 /** @param {string} time */
 export function formatTime(time) {
   const date = new Date(time);

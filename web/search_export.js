@@ -1,4 +1,4 @@
-import {ApiError, describeDownloadError, getCallPath, requestResource, saveFile} from './api.js';
+import {ApiError, describeActionError, getCallPath, requestResource, saveFile} from './api.js';
 import {getSignInSignal, sleepFor} from './cancellation.js';
 import {createActionButton, createCard, createHtml, showError, showNotice} from './dom.js';
 import {describeMissingMedia, getDumpName} from './dump_file.js';
@@ -49,7 +49,7 @@ async function requestDumps(ids, parameters, output) {
       } catch (error) {
         signal.throwIfAborted();
         unansweredCount = error instanceof ApiError ? 0 : unansweredCount + 1;
-        showError(output, describeDownloadError(id, error));
+        showError(output, describeActionError(`The download of ${id}`, error));
       }
       progress.textContent = `Fetched ${dumps.size} of ${ids.length} calls`;
     }

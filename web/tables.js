@@ -1,6 +1,8 @@
 import {getCallPath} from './api.js';
 import {createBadge, createHtml, createTable} from './dom.js';
-import {formatDuration, formatName, formatTime, getFindingTone, getSecondsBetween, localizeTimes} from './format.js';
+import {
+  formatDuration, formatFinalStatus, formatName, formatTime, getFindingTone, getSecondsBetween, localizeTimes,
+} from './format.js';
 
 /** @param {CallSummary[]} calls */
 export function createCallTable(calls, showsIds = false) {
@@ -12,13 +14,14 @@ export function createCallTable(calls, showsIds = false) {
       call.from,
       call.to,
       call.end && formatDuration(getSecondsBetween(call.start, call.end)),
-      String(call.final_status || ''),
+      formatFinalStatus(call),
       call.mos?.toFixed(1),
       call.loss_percent?.toFixed(1).concat('%'),
       createHtml('span', {class: 'wrapping'}, call.peers.join(', ')),
       createHtml('span', {class: 'muted wrapping'}, call.nodes.join(', ')),
       createHtml('div', {class: 'badges'},
         call.state !== 'sealed' && createBadge(formatName(call.state), 'neutral'),
+        call.is_kept && createBadge('kept', 'neutral'),
         call.findings.map((kind) => createBadge(formatName(kind), getFindingTone(kind)))),
       ...showsIds ? [createHtml('code', {}, call.id)] : [],
     ]));

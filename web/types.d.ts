@@ -75,6 +75,7 @@ interface Manifest {
   start: string;
   end: string | null;
   end_reason?: string;
+  is_kept: boolean;
   packet_count: number;
   legs: Leg[];
   gaps: Gap[];
@@ -104,6 +105,7 @@ interface Ladder {
 interface CallSummary {
   id: string;
   state: string;
+  is_kept: boolean;
   from: string;
   to: string;
   start: string;

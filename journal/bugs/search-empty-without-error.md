@@ -7,5 +7,7 @@ next-page token. `Call-ID:abc` was not found.
 
 **Fix.** Such numbers are refused with the reason, the page offers older calls, and the space is optional.
 
+That also refused feature codes such as `*97`. A leading `*` is now refused only before 1 or 4 to 6 digits, where it is probably a wildcard.
+
 **Test.** `NumberMatching.RefusesAnAddressAndAnInnerWildcard`, and `test_empty_page_with_a_next_page_is_not_the_end` and
 `test_untidy_input_gives_no_script_error` in `tests/integration/test_page.py`.

@@ -8,4 +8,6 @@
 
 **Test.** `NumberMatching.IgnoresTheDomainOfAUserName`.
 
+A host without a dot, as in `alice@pbx`, was still kept. Search now tries the text both with and without it.
+
 **Cost.** In calls that were sealed earlier, such a user must be written with `%40`.

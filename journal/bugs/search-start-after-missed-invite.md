@@ -9,5 +9,7 @@ call's start omitted it.
 
 **Test.** `SearchFindsACallInProgressByItsStartIfItsRootLegBeginsWithALaterMessage` in `tests/unit/index`.
 
-**Cost.** Until the seal, such a call can be listed before calls that started after it, if the page ends between the two positions or only its
-root leg matches.
+**Order.** Such a call was then listed before calls that started after it, if a page ended between its two positions or only its root leg matched.
+It now has only its earliest position, which the page token carries to a later page. `SearchOrderTest` covers that.
+
+**Cost.** A token has space for 32 such calls. Further ones are listed too early, until their seal.

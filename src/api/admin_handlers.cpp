@@ -3,9 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "api/audit_log.h"
+#include "api/call_retention.h"
 #include "api/handlers.h"
-#include "cluster/deleted_blocks.h"
-#include "index/call_keeper.h"
 
 namespace callcap {
 namespace {
@@ -23,34 +22,35 @@ Json make_token_json(const pb::Token& token) {
           {"revoked_at", token.revoked_at() == 0 ? Json() : Json(format_time(token.revoked_at()))}};
 }
 
-}  // namespace
-
-Task<Status> copy_and_keep_call(EventLoop& loop, IndexClient& index, StoreClient& store,
-                                pb::Manifest manifest) {
-  std::vector<pb::Record> records(manifest.fragments().begin(), manifest.fragments().end());
-  std::erase_if(records, [](const pb::Record& record) { return record.fragment().is_kept(); });
-  const Status status =
-      co_await copy_blocks(loop, records, std::bind_front(&StoreClient::keep_block, &store));
-  if (status.ok()) co_return co_await index.keep_call(manifest, std::move(records));
-  // No record will refer to the copies that succeeded.
-  BlockLocations blocks;
-  for (const pb::Record& record : records) add_kept_block(record.fragment(), blocks);
-  (co_await put_deleted_blocks(index, std::move(blocks))).IgnoreError();
-  co_return status;
+ApiResult refuse_deletion(const ApiRequest& request, const std::string& id) {
+  RETURN_IF_ERROR(request.write_audit_entry("delete_refused", id));
+  const std::string message = fmt::format(
+      "call {} is kept, and was not deleted; to delete it anyway, give --include-kept (include_kept=true)",
+      id);
+  return make_json_response({{"error", "call_is_kept"}, {"message", message}}, 409);
 }
+
+}  // namespace
 
 ApiResult keep_call(const ApiRequest& request, pb::Manifest manifest) {
   ApiBackend& backend = request.backend;
   RETURN_IF_ERROR(request.write_audit_entry("keep", manifest.id()));
-  RETURN_IF_ERROR(to_unavailable(backend.run_on_loop(
-      [&] { return copy_and_keep_call(backend.node.loop, backend.index, backend.store, manifest); })));
+  RETURN_IF_ERROR(backend.run_on_loop(
+      [&] { return copy_and_keep_call(backend.node.loop, backend.index, backend.store, manifest); }));
   return make_confirmation(fmt::format("call {} is kept until it is deleted", manifest.id()));
 }
 
 ApiResult delete_call(const ApiRequest& request, pb::Manifest manifest) {
   ApiBackend& backend = request.backend;
-  RETURN_IF_ERROR(request.write_audit_entry("delete", manifest.id()));
-  RETURN_IF_ERROR(to_unavailable(backend.run_on_loop([&] { return backend.index.delete_call(manifest); })));
+  ASSIGN_OR_RETURN(const bool includes_kept, request.http.get_flag("include_kept"));
+  if (manifest.is_kept() && !includes_kept) return refuse_deletion(request, manifest.id());
+  RETURN_IF_ERROR(request.write_audit_entry("delete", manifest.id() + (manifest.is_kept() ? " kept" : "")));
+  const Status status = backend.run_on_loop([&] {
+    return includes_kept ? backend.index.delete_call(manifest)
+                         : delete_unkept_call(backend.node, backend.index, manifest);
+  });
+  if (!includes_kept && absl::IsFailedPrecondition(status)) return refuse_deletion(request, manifest.id());
+  RETURN_IF_ERROR(to_unavailable(status));
   return make_confirmation(fmt::format("call {} is deleted", manifest.id()));
 }
 

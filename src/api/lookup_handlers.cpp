@@ -30,6 +30,7 @@ Json make_summary_json(const CallSummary& call, const Topology& topology) {
   return {{"id", call.id},
           {"call_id", call.call_id},
           {"state", get_state_name(call.state)},
+          {"is_kept", call.is_kept},
           {"from", call.from_number},
           {"to", call.to_number},
           {"start", format_time(call.start)},
@@ -116,6 +117,20 @@ StatusOr<ValueBounds> parse_bounds(const HttpRequest& http, const std::string& n
   return bounds;
 }
 
+// `text` is a list such as "486, 5xx".
+StatusOr<std::vector<std::string>> parse_statuses(const std::string& text) {
+  std::set<std::string> statuses;
+  for (const auto status : absl::StrSplit(text, absl::ByAnyChar(", \t"), absl::SkipEmpty())) {
+    const bool is_class = absl::EndsWithIgnoreCase(status, "xx");
+    if (status.size() != 3 || status[0] < '2' || status[0] > '6' ||
+        !(is_class || std::ranges::all_of(status, absl::ascii_isdigit)))
+      return absl::InvalidArgumentError(fmt::format(
+          "status is \"{}\", expected codes from 200 to 699 or their classes, such as 486,5xx", text));
+    statuses.emplace(status.substr(0, is_class ? 1 : 3));
+  }
+  return std::vector(statuses.begin(), statuses.end());
+}
+
 StatusOr<SearchQuery> parse_search_query(const ApiRequest& request) {
   const HttpRequest& http = request.http;
   SearchQuery query{.from_number = parse_pasted_number(http.get_parameter("from")),
@@ -127,12 +142,7 @@ StatusOr<SearchQuery> parse_search_query(const ApiRequest& request) {
   if (!std::ranges::all_of(query.node, absl::ascii_isgraph))
     return absl::InvalidArgumentError(fmt::format("node is \"{}\", expected a node name", query.node));
   ASSIGN_OR_RETURN(query.start_range, request.get_time_range());
-  if (const std::string status = http.get_parameter("status");
-      status.size() == 3 && absl::EndsWithIgnoreCase(status, "xx") && status[0] >= '2' && status[0] <= '6') {
-    query.status_class = status[0] - '0';
-  } else {
-    ASSIGN_OR_RETURN(query.final_status, http.get_integer("status", 200, 699, 0));
-  }
+  ASSIGN_OR_RETURN(query.statuses, parse_statuses(http.get_parameter("status")));
   if (const std::string peer = http.get_parameter("peer"); !peer.empty()) {
     ASSIGN_OR_RETURN(query.peer, parse_ip_prefix(peer));
   }

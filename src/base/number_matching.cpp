@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "base/ip_prefix.h"
 #include "base/percent_encoding.h"
 
 namespace callcap {
@@ -15,6 +14,8 @@ namespace {
 constexpr size_t kMaxNumberLength = 64;
 constexpr size_t kSubscriberDigitCount = 7;
 constexpr size_t kMinRoutingPrefixLength = 3;
+constexpr std::string_view kFullWidthZero = "\uff10";
+constexpr std::string_view kFullWidthNine = "\uff19";
 
 std::string_view remove_leading_zeros(std::string_view number) {
   return number.substr(std::min(number.find_first_not_of('0'), number.size() - kSubscriberDigitCount));
@@ -39,15 +40,9 @@ std::string_view remove_domain(std::string_view text) {
   return text.find_first_of(".[", offset) == std::string_view::npos ? text : text.substr(0, offset);
 }
 
-// A pasted number can have a label or a host, as in "Phone: +1 555 0100" and "15550100@example.com".
-std::string_view remove_label_and_host(std::string_view text) {
-  for (const std::string_view label_end : {":", " +", "\t+", "\u00a0+"}) {
-    const size_t position = text.find(label_end);
-    if (position < text.find_first_of("0123456789@"))
-      text.remove_prefix(position + label_end.size() - label_end.ends_with('+'));
-  }
-  const std::string_view user = text.substr(0, text.find('@'));
-  return user.find_first_not_of("0123456789+-.() ") == std::string_view::npos ? user : remove_domain(text);
+bool starts_with_full_width_digit(std::string_view text) {
+  const std::string_view character = text.substr(0, kFullWidthZero.size());
+  return kFullWidthZero <= character && character <= kFullWidthNine;
 }
 
 }  // namespace
@@ -59,12 +54,10 @@ std::string normalize_number(std::string_view text) {
   size_t byte_count = 0;
   const std::string characters = absl::StrReplaceAll(number, {{"(0", has_country_code ? "" : "0"}});
   for (std::string_view rest = characters; !rest.empty() && byte_count < kMaxNumberLength;) {
-    constexpr std::string_view kFullWidthZero = "\uff10", kFullWidthNine = "\uff19";
-    if (const std::string_view digit = rest.substr(0, kFullWidthZero.size());
-        kFullWidthZero <= digit && digit <= kFullWidthNine) {
-      result += static_cast<char>('0' + digit.back() - kFullWidthZero.back());
+    if (starts_with_full_width_digit(rest)) {
+      result += static_cast<char>('0' + rest[kFullWidthZero.size() - 1] - kFullWidthZero.back());
       ++byte_count;
-      rest.remove_prefix(digit.size());
+      rest.remove_prefix(kFullWidthZero.size());
       continue;
     }
     const size_t punctuation_size =
@@ -102,24 +95,9 @@ bool is_same_number(std::string_view query, bool is_international, std::string_v
          (!is_international || stored.size() - significant.size() >= kMinRoutingPrefixLength);
 }
 
-StatusOr<NumberQuery> parse_number_query(std::string_view text) {
-  const auto refuse = [&](const char* reason) {
-    return absl::InvalidArgumentError(fmt::format("number \"{}\" {}", text, reason));
-  };
-  // A stored number has no parameters, such as ";npdi".
-  text = text.substr(0, text.find(';'));
-  if (parse_ip_prefix(text.substr(0, text.size() - text.ends_with('*'))).ok())
-    return refuse("is an IP address: search for it as a peer");
-  text = remove_label_and_host(text);
-  if (text.find('*') < text.size() - 1) {
-    return refuse(
-        "has a * before its end. Omit it: 7 or more digits match the end of a number, and 97 matches *97");
-  }
-  NumberQuery query{normalize_number(text), text.ends_with('*')};
-  if (query.number.empty()) return refuse("has no digits or letters");
-  query.is_international =
-      decode_percent(text).find('+') != std::string::npos || query.number.starts_with("00");
-  return query;
+size_t get_non_letter_size(std::string_view text) {
+  if (absl::ascii_isascii(text[0])) return absl::ascii_isalpha(text[0]) ? 0 : 1;
+  return starts_with_full_width_digit(text) ? kFullWidthZero.size() : get_punctuation_size(text);
 }
 
 }  // namespace callcap

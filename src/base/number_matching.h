@@ -1,8 +1,7 @@
 #pragma once
 
 #include <string>
-
-#include "base/status.h"
+#include <string_view>
 
 // One telephone number has many forms: with or without a country code, a trunk or international prefix, or a
 // carrier's routing prefix. All of them end with the same subscriber digits.
@@ -23,13 +22,8 @@ std::string_view get_subscriber_digits(std::string_view number);
 // country code.
 bool is_same_number(std::string_view query, bool is_international, std::string_view stored);
 
-struct NumberQuery {
-  std::string number;  // Normalized.
-  bool is_prefix = false;
-  bool is_international = false;
-};
-
-// Returns InvalidArgument if `text` can match no number.
-StatusOr<NumberQuery> parse_number_query(std::string_view text);
+// Returns the size of the character that `text` starts with if that is a digit, space or punctuation, and
+// otherwise 0.
+size_t get_non_letter_size(std::string_view text);
 
 }  // namespace callcap

@@ -23,8 +23,11 @@ void add_keep_and_delete_commands(CommandLine& command_line) {
   });
   CLI::App& erase = command_line.add_command("delete", "Erase one call irreversibly");
   add_call_id_argument(erase, *call_id);
-  set_client_action(command_line, erase, [call_id](const ApiClient& client) {
-    return send_modification(client, "DELETE", make_call_target(*call_id));
+  auto includes_kept = std::make_shared<bool>(false);
+  erase.add_flag("--include-kept", *includes_kept, "Erase the call even if it is kept");
+  set_client_action(command_line, erase, [call_id, includes_kept](const ApiClient& client) {
+    return send_modification(
+        client, "DELETE", make_call_target(*call_id, "", {{"include_kept", fmt::to_string(*includes_kept)}}));
   });
 }
 

@@ -7,6 +7,11 @@
 namespace callcap {
 namespace {
 
+std::string format_final_status(const Json& call) {
+  if (call.at("final_status") != 0) return get_text(call, "final_status");
+  return call.at("state") == "sealed" ? "unknown" : "";
+}
+
 std::vector<std::string> make_call_row(const Json& call, absl::TimeZone zone) {
   const Timestamp start = get_timestamp(call, "start");
   const Timestamp end = get_timestamp(call, "end");
@@ -14,11 +19,12 @@ std::vector<std::string> make_call_row(const Json& call, absl::TimeZone zone) {
           end == 0 ? "" : format_call_duration(end - start),
           get_text(call, "from"),
           get_text(call, "to"),
-          call.at("final_status") == 0 ? "" : get_text(call, "final_status"),
+          format_final_status(call),
           get_text(call, "id"),
           get_text(call, call.at("state") == "sealed" ? "findings" : "state"),
           call.value("mos", Json()).is_null() ? "" : fmt::format("{:.1f}", call.at("mos").get<double>()),
-          get_text(call, "peers")};
+          get_text(call, "peers"),
+          call.value("is_kept", false) ? "kept" : ""};
 }
 
 }  // namespace
@@ -40,12 +46,14 @@ void add_search_command(CommandLine& command_line) {
   command.add_option("--number", options->parameters["number"], "Caller or callee")->type_name("NUMBER");
   command
       .add_option("--status", options->parameters["status"],
-                  "Final SIP status of the call or of any attempt, such as 503 or 5xx")
+                  "Final SIP status of the call or of any attempt, such as 503 or 486,5xx")
       ->type_name("CODE");
   command.add_option("--node", options->parameters["node"], "A node that carried the call")
       ->type_name("NAME");
   command.add_option("--finding", options->parameters["finding"], "Such as one_way_audio")->type_name("KIND");
-  command.add_option("--peer", options->parameters["peer"], "A SIP address of any attempt")
+  command
+      .add_option("--peer", options->parameters["peer"],
+                  "A SIP address of an attempt; status, finding and quality are then those of its attempts")
       ->type_name("IP[/PREFIX]")
       ->check(check_ip_prefix);
   for (const auto& [name, unit] :
@@ -78,7 +86,7 @@ void add_search_command(CommandLine& command_line) {
     Listing listing{"calls",
                     "calls",
                     options->parameters,
-                    {"START", ">DURATION", "FROM", "TO", "STATUS", "ID", "FINDINGS", "MOS", "PEERS"},
+                    {"START", ">DURATION", "FROM", "TO", "STATUS", "ID", "FINDINGS", "MOS", "PEERS", "KEPT"},
                     make_call_row};
     if (!options->output_directory.empty()) {
       listing.process_items = [&](const Json& calls) {

@@ -42,13 +42,14 @@ std::string render_summary(const Json& manifest) {
   const Duration duration =
       std::max<Duration>(0, get_timestamp(manifest, "end") - get_timestamp(manifest, "start"));
   const bool is_in_progress = manifest.at("state") != "sealed" && get_timestamp(manifest, "end") == 0;
-  return fmt::format("  {} -> {}, status {}, {}\n  Start {}, {}{} packets\n", get_text(manifest, "from"),
-                     get_text(manifest, "to"),
-                     manifest.at("final_status") == 0 ? "unknown" : get_text(manifest, "final_status"),
-                     is_in_progress ? "in progress" : "ended by " + get_text(manifest, "end_reason"),
-                     get_text(manifest, "start"),
-                     is_in_progress ? "" : "duration " + format_call_duration(duration) + ", ",
-                     get_text(manifest, "packet_count"));
+  return fmt::format(
+      "  {} -> {}, status {}, {}\n  Start {}, {}{} packets\n{}", get_text(manifest, "from"),
+      get_text(manifest, "to"),
+      manifest.at("final_status") == 0 ? "unknown" : get_text(manifest, "final_status"),
+      is_in_progress ? "in progress" : "ended by " + get_text(manifest, "end_reason"),
+      get_text(manifest, "start"), is_in_progress ? "" : "duration " + format_call_duration(duration) + ", ",
+      get_text(manifest, "packet_count"),
+      manifest.value("is_kept", false) ? "  Kept until it is deleted with --include-kept\n" : "");
 }
 
 std::string render_findings(const Json& manifest, const ReportOptions& options) {

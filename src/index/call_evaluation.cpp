@@ -495,6 +495,7 @@ CallEvaluation evaluate_calls(const RowSet& legs, const CoverageSnapshot& covera
       if (!evaluation.needs_coverage) withdraw_early_seals(call, coverage, evaluation, result);
       if (!evaluation.needs_coverage) result.end = evaluate_end(call, coverage, evaluation);
       if (!evaluation.needs_coverage) complete_evaluation(legs, call, coverage, scope, cache, arena, result);
+      result.manifest.set_is_kept(is_kept);
       // A seal on the timeout needs the state of the replicas of all the call's shards.
       evaluation.needs_coverage |= !result.is_final() && is_past_seal_timeout(call, result.end, coverage) &&
                                    (result.shards & ~coverage.requested_shards);

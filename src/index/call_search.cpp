@@ -1,6 +1,7 @@
 #include "index/call_search.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "index/search_terms.h"
@@ -11,15 +12,19 @@ namespace {
 constexpr size_t kMaxPageSize = 1000;
 // No further request is started for a page after this long.
 constexpr Duration kPageTimeout = kSecond;
+constexpr Duration kWorstPageTimeout = 3 * kSecond;
 
-// Bounds the size of a page token.
+// These bound the size of a page token.
 constexpr size_t kMaxProvisionalPositionCount = 64;
+constexpr size_t kMaxDeferredPositionCount = 32;
 
-// A page token is the next position, followed by the positions at which earlier pages listed a call whose
-// root leg was not yet published. The root's position can be on a later page.
+// Its text has the three members in this order, with a position of zeros before any deferred ones.
 struct PageToken {
   std::string next_position;
+  // Where earlier pages listed a call whose position can still change, and so be on a later page.
   std::vector<std::string> provisional_positions;
+  // Of calls that matched at an earlier position than their own, where the replicas may not find them.
+  std::set<std::string> deferred_positions;
 };
 
 struct ResolvedCall {
@@ -27,13 +32,26 @@ struct ResolvedCall {
   bool is_position_provisional = false;
 };
 
+Status make_token_error(const std::string& text) {
+  return absl::InvalidArgumentError(fmt::format("page token \"{}\" is not from a search result", text));
+}
+
 StatusOr<PageToken> parse_page_token(const std::string& text) {
   const std::string bytes = absl::HexStringToBytes(text);
   if (bytes.size() % kSearchPositionSize != 0 || absl::BytesToHexString(bytes) != text)
-    return absl::InvalidArgumentError(fmt::format("page token \"{}\" is not from a search result", text));
+    return make_token_error(text);
   PageToken token{.next_position = bytes.substr(0, kSearchPositionSize)};
-  for (size_t offset = kSearchPositionSize; offset < bytes.size(); offset += kSearchPositionSize)
-    token.provisional_positions.push_back(bytes.substr(offset, kSearchPositionSize));
+  bool is_deferred = false;
+  for (size_t offset = kSearchPositionSize; offset < bytes.size(); offset += kSearchPositionSize) {
+    std::string position = bytes.substr(offset, kSearchPositionSize);
+    if (position == std::string(kSearchPositionSize, '\0')) {
+      is_deferred = true;
+    } else if (is_deferred) {
+      token.deferred_positions.insert(std::move(position));
+    } else {
+      token.provisional_positions.push_back(std::move(position));
+    }
+  }
   return token;
 }
 
@@ -43,6 +61,8 @@ std::string format_page_token(const PageToken& token) {
   std::string bytes = token.next_position;
   for (const std::string& position : positions.last(std::min(positions.size(), kMaxProvisionalPositionCount)))
     bytes += position;
+  if (!token.deferred_positions.empty()) bytes.append(kSearchPositionSize, '\0');
+  for (const std::string& position : token.deferred_positions) bytes += position;
   return absl::BytesToHexString(bytes);
 }
 
@@ -55,10 +75,10 @@ bool was_listed(const EvaluatedCall& call, const PageToken& token) {
   });
 }
 
-StatusOr<pb::SearchRequest> make_first_request(const SearchQuery& query, int quality_class,
+StatusOr<pb::SearchRequest> make_first_request(const SearchQuery& query, int mos_tenths,
                                                const PageToken& token) {
   pb::SearchRequest request;
-  ASSIGN_OR_RETURN(*request.mutable_conditions(), make_search_conditions(query, quality_class));
+  ASSIGN_OR_RETURN(*request.mutable_conditions(), make_search_conditions(query, mos_tenths));
   request.set_min_call_start(query.start_range.start);
   request.set_first_position(get_first_position_before(query.start_range.end));
   request.set_limit(std::clamp<size_t>(query.page_size, 1, kMaxPageSize));
@@ -79,56 +99,64 @@ std::vector<ManifestId> list_call_positions(const EvaluatedCall& call) {
   return positions;
 }
 
-// Drops the positions of child legs, and of calls that were deleted, expired or revised.
+// Drops the positions of child legs, and of calls that were deleted, expired or revised. A result's key can
+// follow all of `positions`.
 Task<StatusOr<std::map<std::string, ResolvedCall>>> resolve_positions(ManifestReader& reader,
-                                                                      const pb::SearchResponse& response,
+                                                                      const std::set<std::string>& positions,
                                                                       const SearchConditions& conditions,
-                                                                      TimeRange start_range,
+                                                                      const SearchQuery& query,
                                                                       const PageToken& token) {
   std::vector<LegId> legs;
-  for (const std::string& position : response.positions())
-    legs.push_back(decode_search_position(position).leg);
+  for (const std::string& position : positions) legs.push_back(decode_search_position(position).leg);
   CO_ASSIGN_OR_RETURN(const std::vector<EvaluatedCall> calls, co_await reader.read_calls(std::move(legs)));
   std::map<std::string, ResolvedCall> summaries;
   for (const EvaluatedCall& call : calls) {
     if (absl::IsResourceExhausted(call.status)) continue;
     CO_RETURN_IF_ERROR(call.status);
-    const std::vector<ManifestId> positions = list_call_positions(call);
-    const auto listed = std::ranges::find_if(positions, [&](const ManifestId& id) {
-      return std::binary_search(response.positions().begin(), response.positions().end(),
-                                encode_search_position(id));
-    });
-    if (listed == positions.end() || was_listed(call, token) ||
-        !matches_conditions(join_terms(make_search_entry(call.manifest)), conditions))
+    const std::vector<ManifestId> ids = list_call_positions(call);
+    const auto is_found = [&](const ManifestId& id) {
+      return positions.contains(encode_search_position(id));
+    };
+    if (std::ranges::none_of(ids, is_found) || !query.start_range.contains(ids.front().start) ||
+        was_listed(call, token) ||
+        !matches_conditions(join_terms(make_search_entry(call.manifest)), conditions) ||
+        !matches_peer_attempts(call.manifest, query))
       continue;
-    const Timestamp start = positions.size() > 1 ? call.manifest.start() : listed->start;
-    if (listed != positions.begin() && !start_range.contains(start)) continue;
-    ResolvedCall& resolved = summaries[encode_search_position(*listed)];
-    resolved = {make_call_summary(call.manifest), call.search_leg_index != 0 || positions.size() > 1};
-    resolved.summary.start = start;
+    ResolvedCall& resolved = summaries[encode_search_position(ids.front())];
+    resolved = {make_call_summary(call.manifest), call.search_leg_index != 0 || ids.size() > 1};
+    resolved.summary.start = ids.front().start;
   }
   co_return summaries;
 }
 
 Task<StatusOr<SearchPage>> find_newest_calls(EventLoop& loop, QuorumClient& quorum, ManifestReader& reader,
-                                             const SearchQuery& query, int quality_class) {
+                                             const SearchQuery& query, int mos_tenths) {
   CO_ASSIGN_OR_RETURN(PageToken token, parse_page_token(query.page_token));
-  CO_ASSIGN_OR_RETURN(pb::SearchRequest request, make_first_request(query, quality_class, token));
+  CO_ASSIGN_OR_RETURN(pb::SearchRequest request, make_first_request(query, mos_tenths, token));
   const Timestamp deadline = loop.get_monotonic_time() + kPageTimeout;
   SearchPage page;
   do {
     CO_ASSIGN_OR_RETURN(const pb::SearchResponse response, co_await quorum.search_calls(request));
-    CO_ASSIGN_OR_RETURN(auto summaries, co_await resolve_positions(reader, response, request.conditions(),
-                                                                   query.start_range, token));
-    request.set_first_position(response.next_position());
+    std::set<std::string> positions = std::exchange(token.deferred_positions, {});
+    positions.insert(response.positions().begin(), response.positions().end());
+    CO_ASSIGN_OR_RETURN(auto summaries,
+                        co_await resolve_positions(reader, positions, request.conditions(), query, token));
+    std::string end = response.next_position();
     for (auto& [position, call] : summaries) {
-      if (page.calls.size() == request.limit()) {
-        request.set_first_position(position);
-        break;
+      if (page.calls.size() >= request.limit() && (end.empty() || position < end)) end = position;
+      if (!end.empty() && position >= end) {
+        if (!call.is_position_provisional || std::ranges::count(response.positions(), position) != 0)
+          continue;
+        if (token.deferred_positions.size() < kMaxDeferredPositionCount) {
+          token.deferred_positions.insert(position);
+          continue;
+        }
+        // A call that the token has no space for is listed early, also if the page is full.
       }
       if (call.is_position_provisional) token.provisional_positions.push_back(position);
       page.calls.push_back(std::move(call.summary));
     }
+    request.set_first_position(end);
   } while (!request.first_position().empty() && page.calls.size() < request.limit() &&
            loop.get_monotonic_time() < deadline);
   token.next_position = request.first_position();
@@ -141,21 +169,23 @@ Task<StatusOr<SearchPage>> find_newest_calls(EventLoop& loop, QuorumClient& quor
 Task<StatusOr<SearchPage>> find_search_page(EventLoop& loop, QuorumClient& quorum, ManifestReader& reader,
                                             SearchQuery query) {
   if (!query.lists_worst_first) co_return co_await find_newest_calls(loop, quorum, reader, query, 0);
-  // The page token starts with the digit of its quality class.
-  int quality_class = query.page_token.empty() ? 0 : query.page_token[0] - '0';
-  query.page_token.erase(0, 1);
+  // The page token starts with the two digits of its MOS.
+  int mos_tenths = kMinWorstMosTenths;
+  if (!query.page_token.empty() && (!absl::SimpleAtoi(query.page_token.substr(0, 2), &mos_tenths) ||
+                                    mos_tenths < kMinWorstMosTenths || mos_tenths > kMaxWorstMosTenths))
+    co_return make_token_error(query.page_token);
+  query.page_token.erase(0, 2);
+  const Timestamp deadline = loop.get_monotonic_time() + kWorstPageTimeout;
   SearchPage page;
-  while (quality_class < kQualityClassCount && query.page_size > 0) {
-    CO_ASSIGN_OR_RETURN(SearchPage part,
-                        co_await find_newest_calls(loop, quorum, reader, query, quality_class));
-    query.page_size -= part.calls.size();
+  while (mos_tenths <= kMaxWorstMosTenths && query.page_size > 0 && loop.get_monotonic_time() < deadline) {
+    CO_ASSIGN_OR_RETURN(SearchPage part, co_await find_newest_calls(loop, quorum, reader, query, mos_tenths));
+    query.page_size -= std::min(query.page_size, part.calls.size());
     std::ranges::move(part.calls, std::back_inserter(page.calls));
     query.page_token = part.next_page_token;
     if (!query.page_token.empty()) break;
-    ++quality_class;
+    ++mos_tenths;
   }
-  if (quality_class < kQualityClassCount)
-    page.next_page_token = std::to_string(quality_class) + query.page_token;
+  if (mos_tenths <= kMaxWorstMosTenths) page.next_page_token = std::to_string(mos_tenths) + query.page_token;
   co_return page;
 }
 

@@ -59,7 +59,8 @@ CallSummary make_call_summary(const pb::Manifest& manifest) {
                       .state = manifest.state(),
                       .nodes = {nodes.begin(), nodes.end()},
                       .finding_kinds = {finding_kinds.begin(), finding_kinds.end()},
-                      .sip_addresses = std::move(addresses)};
+                      .sip_addresses = std::move(addresses),
+                      .is_kept = manifest.is_kept()};
   add_audio_quality(manifest, summary);
   return summary;
 }

@@ -24,6 +24,7 @@ struct CallSummary {
   // Of the worst audio hop. Broken audio has the lowest score, 1. Both are absent without audio.
   std::optional<double> mos;
   std::optional<double> loss_percent;
+  bool is_kept = false;
 };
 
 CallSummary make_call_summary(const pb::Manifest& manifest);

@@ -21,15 +21,14 @@ struct SearchQuery {
   std::string to_number;
   std::string either_number;
   TimeRange start_range = {0, kMaxTimestamp};
-  uint32_t final_status = 0;
-  uint32_t status_class = 0;  // The first digit of the status.
+  std::vector<std::string> statuses;  // Any may match. Each has three digits, or only the first for a class.
   std::string node;
   std::string finding;
-  std::optional<IpPrefix> peer;
+  std::optional<IpPrefix> peer;  // Limits `statuses`, `finding` and the audio quality to its attempts.
   ValueBounds duration_seconds;
   ValueBounds mos;
   ValueBounds loss_percent;
-  // Selects the calls with a MOS below 4, by their quality class.
+  // Selects the calls with a MOS below 4, the lowest first.
   bool lists_worst_first = false;
   size_t page_size = 50;
   std::string page_token;

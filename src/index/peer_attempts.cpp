@@ -1,6 +1,7 @@
 #include "index/peer_attempts.h"
 
 #include "findings/stream_records.h"
+#include "records/conversions.h"
 
 namespace callcap {
 namespace {
@@ -43,6 +44,16 @@ bool PeerAttempts::includes_media(TimeRange range) const {
     // What continues after a replaced attempt belongs to its replacement.
     return range.start <= end && (!is_replaced || range.end - kMediaTailDuration <= end);
   });
+}
+
+pb::Manifest PeerAttempts::select_media(pb::Manifest manifest) const {
+  const auto remove_others = [&](auto& items) {
+    const auto is_other = [&](const auto& item) { return !includes_media(from_proto(item.range())); };
+    items.erase(std::remove_if(items.begin(), items.end(), is_other), items.end());
+  };
+  remove_others(*manifest.mutable_media_path());
+  remove_others(*manifest.mutable_findings());
+  return manifest;
 }
 
 }  // namespace callcap

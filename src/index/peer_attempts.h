@@ -20,6 +20,8 @@ class PeerAttempts {
   bool is_caller() const { return is_caller_; }
   // True if media, or a finding, with this time range belongs to one of the attempts.
   bool includes_media(TimeRange range) const;
+  // Returns `manifest` with only those hops and findings.
+  pb::Manifest select_media(pb::Manifest manifest) const;
 
  private:
   std::vector<const pb::Attempt*> attempts_;  // By start.

@@ -7,6 +7,9 @@
 
 #include "base/number_matching.h"
 #include "base/time_units.h"
+#include "findings/stream_records.h"
+#include "index/number_query.h"
+#include "index/peer_attempts.h"
 #include "index/row.h"
 #include "manifest/call.h"
 
@@ -17,12 +20,13 @@ constexpr char kFromKind = 'f';
 constexpr char kToKind = 't';
 constexpr char kFindingKind = 'k';
 constexpr char kStatusKind = 's';
+constexpr char kChallengeKind = 'c';  // The status of a digest challenge that was answered with a retry.
 constexpr char kNodeKind = 'n';
 constexpr char kAddressKind = 'a';
 constexpr char kDurationKind = 'd';
 constexpr char kMosKind = 'm';
 constexpr char kLossKind = 'l';
-constexpr char kQualityKind = 'q';
+constexpr char kQualityKind = 'q';     // 0 for broken audio, and otherwise the integer part of the MOS.
 constexpr char kSubscriberKind = 'e';  // Only in keys, which release 0.3.0 did not write.
 // Release 0.3.0 kept the digits of the escape in "%2B15550100".
 constexpr std::string_view kUndecodedPlus = "2b";
@@ -73,9 +77,9 @@ void add_bounds(char kind, const ValueBounds& bounds, SearchConditions& conditio
   if (bounds.maximum) conditions.Add()->set_term(fmt::format("{}<{}", kind, *bounds.maximum));
 }
 
-// Returns the number of `condition` as it is stored if SIP has it with a '+'.
-std::string_view get_plus_form(const pb::SearchCondition& condition) {
-  const std::string_view number = std::string_view(condition.term()).substr(1);
+// Returns the number of `term` as it is stored if SIP has it with a '+'.
+std::string_view get_plus_form(std::string_view term) {
+  const std::string_view number = term.substr(1);
   return number.substr(number.starts_with("00") && number.find_first_not_of('0') == 2 ? 2 : 0);
 }
 
@@ -85,16 +89,60 @@ void add_number_terms(const Message& message, std::set<std::string>& terms) {
   add_number_forms(kToKind, message.to_number(), terms);
 }
 
-void add_leg_terms(const pb::LegRecord& leg, std::set<std::string>& terms) {
+using Attempts = std::vector<const pb::Attempt*>;
+
+void append_attempts(const pb::LegRecord& leg, Attempts& attempts) {
+  for (const pb::Attempt& attempt : leg.attempts()) attempts.push_back(&attempt);
+}
+
+// `attempts` are all those of the call. Over TCP, a retry can have another source port.
+bool is_answered_challenge(const pb::Attempt& attempt, const Attempts& attempts) {
+  return (attempt.final_status() == 401 || attempt.final_status() == 407) &&
+         std::ranges::any_of(attempts, [&](const pb::Attempt* retry) {
+           return retry->start() > attempt.start() &&
+                  get_address(retry->source()) == get_address(attempt.source()) &&
+                  get_address(retry->destination()) == get_address(attempt.destination());
+         });
+}
+
+std::string make_status_term(const pb::Attempt& attempt, const Attempts& attempts) {
+  return (is_answered_challenge(attempt, attempts) ? kChallengeKind : kStatusKind) +
+         std::to_string(attempt.final_status());
+}
+
+void add_leg_terms(const pb::LegRecord& leg, const Attempts& call_attempts, std::set<std::string>& terms) {
   add_number_terms(leg, terms);
   for (const std::string& number : leg.other_from_numbers()) add_number_forms(kFromKind, number, terms);
   for (const std::string& number : leg.other_to_numbers()) add_number_forms(kToKind, number, terms);
-  terms.insert(kStatusKind + std::to_string(leg.final_status()));
+  if (std::ranges::count(leg.attempts(), leg.final_status(), &pb::Attempt::final_status) == 0)
+    terms.insert(kStatusKind + std::to_string(leg.final_status()));
   for (const pb::Attempt& attempt : leg.attempts()) {
-    terms.insert(kStatusKind + std::to_string(attempt.final_status()));
+    terms.insert(make_status_term(attempt, call_attempts));
     for (const std::string* endpoint : {&attempt.source(), &attempt.destination()}) {
-      if (!endpoint->empty()) terms.insert(make_address_term({decode_endpoint(*endpoint).address}));
+      if (!endpoint->empty()) terms.insert(make_address_term({get_address(*endpoint)}));
     }
+  }
+}
+
+int get_quality_class(double mos) { return mos == 1 ? 0 : static_cast<int>(mos); }
+
+void add_audio_terms(const CallSummary& summary, std::set<std::string>& terms) {
+  for (const std::string& kind : summary.finding_kinds) terms.insert(kFindingKind + kind);
+  if (summary.loss_percent) terms.insert(fmt::format("{}{}", kLossKind, *summary.loss_percent));
+  if (summary.mos) terms.insert(fmt::format("{}{}", kMosKind, *summary.mos));
+  if (summary.mos && *summary.mos <= kMaxWorstMosTenths / 10.0)
+    terms.insert(kQualityKind + std::to_string(get_quality_class(*summary.mos)));
+}
+
+// Only a status that is named in full matches an answered challenge.
+void add_status_condition(const std::vector<std::string>& statuses, SearchConditions& conditions) {
+  if (statuses.empty()) return;
+  pb::SearchCondition& condition = *conditions.Add();
+  condition.set_is_prefix(true);
+  condition.set_term(kStatusKind + statuses.front());
+  for (const std::string& status : statuses) {
+    if (&status != &statuses.front()) condition.add_alternative_terms(kStatusKind + status);
+    if (status == "401" || status == "407") condition.add_alternative_terms(kChallengeKind + status);
   }
 }
 
@@ -107,8 +155,9 @@ pb::SearchEntry make_entry(Timestamp call_start, const std::set<std::string>& te
   return entry;
 }
 
-bool matches_term(std::string_view term, const pb::SearchCondition& condition) {
-  if (const std::string_view expected = condition.term(); !is_number_term(expected)) {
+// `expected` is one of the terms of `condition`.
+bool matches_term(std::string_view term, std::string_view expected, const pb::SearchCondition& condition) {
+  if (!is_number_term(expected)) {
     if (expected.size() < 2 || !term.starts_with(expected[0])) return false;
     if (term[0] == kAddressKind) return matches_address(term, expected);
     if (term[0] == kDurationKind || term[0] == kMosKind || term[0] == kLossKind) {
@@ -117,20 +166,24 @@ bool matches_term(std::string_view term, const pb::SearchCondition& condition) {
     }
     return condition.is_prefix() ? term.starts_with(expected) : term == expected;
   }
-  if (!is_number_term(term) || (term[0] != condition.term()[0] && !condition.is_either_party())) return false;
-  const std::string_view query = std::string_view(condition.term()).substr(1);
+  if (!is_number_term(term) || (term[0] != expected[0] && !condition.is_either_party())) return false;
+  const std::string_view query = expected.substr(1);
   term.remove_prefix(1);
   if (term.starts_with(kUndecodedPlus) && !query.starts_with(kUndecodedPlus) &&
       !get_subscriber_digits(term.substr(kUndecodedPlus.size())).empty())
     term.remove_prefix(kUndecodedPlus.size());
-  return condition.is_prefix() ? term.starts_with(query) || term.starts_with(get_plus_form(condition))
+  return condition.is_prefix() ? term.starts_with(query) || term.starts_with(get_plus_form(expected))
                                : is_same_number(query, condition.is_international(), term);
 }
 
 bool matches_condition(std::string_view joined_terms, const pb::SearchCondition& condition) {
   for (size_t end = 0; (end = joined_terms.find('\0')) != std::string_view::npos;
        joined_terms.remove_prefix(end + 1)) {
-    if (matches_term(joined_terms.substr(0, end), condition)) return true;
+    const auto is_match = [&](const std::string& expected) {
+      return matches_term(joined_terms.substr(0, end), expected, condition);
+    };
+    if (is_match(condition.term()) || std::ranges::any_of(condition.alternative_terms(), is_match))
+      return true;
   }
   return false;
 }
@@ -141,12 +194,21 @@ std::string make_subscriber_term(std::string_view term) {
   return digits.empty() ? "" : kSubscriberKind + std::string(digits);
 }
 
-std::vector<KeyTerm> list_number_keys(const pb::SearchCondition& condition) {
-  std::set<std::string> terms = {condition.is_prefix() ? "" : make_subscriber_term(condition.term())};
+void add_number_key_terms(const std::string& term, const pb::SearchCondition& condition,
+                          std::set<std::string>& key_terms) {
+  if (!condition.is_prefix()) key_terms.insert(make_subscriber_term(term));
   for (const char kind : {kFromKind, kToKind}) {
-    if (kind == condition.term()[0] || condition.is_either_party())
-      terms.insert({kind + condition.term().substr(1), kind + std::string(get_plus_form(condition)),
-                    fmt::format("{}{}{}", kind, kUndecodedPlus, get_plus_form(condition))});
+    if (kind == term[0] || condition.is_either_party())
+      key_terms.insert({kind + term.substr(1), kind + std::string(get_plus_form(term)),
+                        fmt::format("{}{}{}", kind, kUndecodedPlus, get_plus_form(term))});
+  }
+}
+
+std::vector<KeyTerm> list_number_keys(const pb::SearchCondition& condition) {
+  std::set<std::string> terms;
+  add_number_key_terms(condition.term(), condition, terms);
+  for (const std::string& term : condition.alternative_terms()) {
+    if (is_number_term(term)) add_number_key_terms(term, condition, terms);
   }
   terms.erase("");
   std::vector<KeyTerm> keys;
@@ -165,15 +227,13 @@ KeyTerm make_address_key(const std::string& quality_term, const std::string& con
 pb::SearchEntry make_search_entry(const pb::Manifest& manifest) {
   const CallSummary summary = make_call_summary(manifest);
   std::set<std::string> terms;
-  for (const pb::ManifestLeg& leg : manifest.legs()) add_leg_terms(leg.state(), terms);
+  Attempts attempts;
+  for (const pb::ManifestLeg& leg : manifest.legs()) append_attempts(leg.state(), attempts);
+  for (const pb::ManifestLeg& leg : manifest.legs()) add_leg_terms(leg.state(), attempts, terms);
   for (const std::string& node : summary.nodes) terms.insert(kNodeKind + node);
-  for (const std::string& kind : summary.finding_kinds) terms.insert(kFindingKind + kind);
   if (summary.state == pb::Manifest::SEALED)
     terms.insert(fmt::format("{}{:.1f}", kDurationKind, to_seconds(summary.end - summary.start)));
-  if (summary.loss_percent) terms.insert(fmt::format("{}{}", kLossKind, *summary.loss_percent));
-  if (summary.mos) terms.insert(fmt::format("{}{}", kMosKind, *summary.mos));
-  if (summary.mos && *summary.mos < kQualityClassCount)
-    terms.insert(fmt::format("{}{}", kQualityKind, *summary.mos == 1 ? 0 : static_cast<int>(*summary.mos)));
+  add_audio_terms(summary, terms);
   return make_entry(manifest.start(), terms);
 }
 
@@ -182,7 +242,9 @@ pb::SearchEntry make_search_entry(const pb::Record& record) {
   if (record.has_shed()) {
     add_number_terms(record.shed(), terms);
   } else {
-    add_leg_terms(record.leg_state(), terms);
+    Attempts attempts;
+    append_attempts(record.leg_state(), attempts);
+    add_leg_terms(record.leg_state(), attempts, terms);
   }
   return make_entry(get_scope_time(record), terms);
 }
@@ -195,13 +257,17 @@ std::set<std::string> list_entry_nodes(const pb::SearchEntry& entry) {
   return nodes;
 }
 
-StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query, int quality_class) {
+StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query, int mos_tenths) {
+  const double worst_mos = mos_tenths / 10.0;
   SearchConditions conditions;
   for (const std::string* text : {&query.from_number, &query.to_number, &query.either_number}) {
     if (text->empty() || *text == "*") continue;
     ASSIGN_OR_RETURN(const NumberQuery number, parse_number_query(*text));
     pb::SearchCondition& condition = *conditions.Add();
-    condition.set_term((text == &query.to_number ? kToKind : kFromKind) + number.number);
+    const char kind = text == &query.to_number ? kToKind : kFromKind;
+    condition.set_term(kind + number.number);
+    for (const std::string& alternative : number.alternatives)
+      condition.add_alternative_terms(kind + alternative);
     condition.set_is_prefix(number.is_prefix);
     condition.set_is_international(number.is_international);
     condition.set_is_either_party(text == &query.either_number);
@@ -210,19 +276,34 @@ StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query, int 
   }
   if (!query.finding.empty()) conditions.Add()->set_term(kFindingKind + query.finding);
   // The keys of a quality class continue with an address or a node, so these conditions are adjacent.
-  if (query.lists_worst_first) conditions.Add()->set_term(kQualityKind + std::to_string(quality_class));
+  if (query.lists_worst_first)
+    conditions.Add()->set_term(kQualityKind + std::to_string(get_quality_class(worst_mos)));
   if (query.peer) conditions.Add()->set_term(make_address_condition(*query.peer));
   if (!query.node.empty()) conditions.Add()->set_term(kNodeKind + query.node);
-  if (query.final_status != 0 || query.status_class != 0) {
-    pb::SearchCondition& condition = *conditions.Add();
-    condition.set_is_prefix(query.final_status == 0);
-    condition.set_term(kStatusKind +
-                       std::to_string(condition.is_prefix() ? query.status_class : query.final_status));
-  }
+  add_status_condition(query.statuses, conditions);
+  if (query.lists_worst_first && mos_tenths != kMinWorstMosTenths)
+    add_bounds(kMosKind, {worst_mos, worst_mos}, conditions);
   add_bounds(kDurationKind, query.duration_seconds, conditions);
   add_bounds(kMosKind, query.mos, conditions);
   add_bounds(kLossKind, query.loss_percent, conditions);
   return conditions;
+}
+
+bool matches_peer_attempts(const pb::Manifest& manifest, const SearchQuery& query) {
+  if (!query.peer) return true;
+  SearchConditions conditions;
+  if (!query.finding.empty()) conditions.Add()->set_term(kFindingKind + query.finding);
+  if (query.lists_worst_first) add_bounds(kMosKind, {.maximum = kMaxWorstMosTenths / 10.0}, conditions);
+  add_bounds(kMosKind, query.mos, conditions);
+  add_bounds(kLossKind, query.loss_percent, conditions);
+
+  const PeerAttempts peer(manifest, *query.peer);
+  std::set<std::string> terms;
+  if (!conditions.empty()) add_audio_terms(make_call_summary(peer.select_media(manifest)), terms);
+  for (const pb::Attempt* attempt : peer.get_attempts())
+    terms.insert(make_status_term(*attempt, peer.get_attempts()));
+  add_status_condition(query.statuses, conditions);
+  return matches_conditions(join_terms(make_entry(0, terms)), conditions);
 }
 
 std::vector<std::string> list_key_terms(const pb::SearchEntry& entry) {

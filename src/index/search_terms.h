@@ -11,17 +11,21 @@ namespace callcap {
 using SearchConditions = google::protobuf::RepeatedPtrField<pb::SearchCondition>;
 
 inline constexpr size_t kSearchPositionSize = 24;
-// Class 0 has broken audio. Any other class is the integer part of the MOS.
-inline constexpr int kQualityClassCount = 4;
+// The range of MOS values, in tenths, that a search for the worst calls lists.
+inline constexpr int kMinWorstMosTenths = 10;
+inline constexpr int kMaxWorstMosTenths = 39;
 
 pb::SearchEntry make_search_entry(const pb::Manifest& manifest);
 // `record` has a LegRecord or a ShedRecord.
 pb::SearchEntry make_search_entry(const pb::Record& record);
 std::set<std::string> list_entry_nodes(const pb::SearchEntry& entry);
 
-// The most selective condition is first. Returns InvalidArgument for a malformed number. `quality_class`
-// applies if the query lists the worst calls.
-StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query, int quality_class);
+// The most selective condition is first. Returns InvalidArgument for a malformed number. A query for the
+// worst calls selects only those with a MOS of `mos_tenths`.
+StatusOr<SearchConditions> make_search_conditions(const SearchQuery& query, int mos_tenths);
+// The conditions select by the whole call. Returns false if only the attempts of other peers than query.peer
+// have the status, finding or audio quality of `query`.
+bool matches_peer_attempts(const pb::Manifest& manifest, const SearchQuery& query);
 // Returns the terms under which a call has keys. Its other terms only filter.
 std::vector<std::string> list_key_terms(const pb::SearchEntry& entry);
 

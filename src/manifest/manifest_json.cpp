@@ -193,6 +193,7 @@ Json make_manifest_json(const pb::Manifest& manifest) {
   json["end"] = make_time_json(manifest.end());
   json["end_reason"] = manifest.end_reason();
   json["sealed_at"] = make_time_json(manifest.sealed_at());
+  json["is_kept"] = manifest.is_kept();
   json["packet_count"] = manifest.packet_count();
   json["gaps"] = make_array_json(manifest.gaps(), make_gap_json);
   json["findings"] = make_array_json(manifest.findings(), make_finding_json);

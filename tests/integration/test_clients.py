@@ -314,10 +314,15 @@ def test_header_marks_a_masked_dump(cluster, client):
 
 
 # The remaining tests modify the cluster, so they come last.
-def test_deleted_call_is_gone_even_if_it_was_kept(client):
+def test_kept_call_is_deleted_only_with_include_kept(client):
     call = json.loads(client.run_command("show", LAST_CALL_ID, "--json"))
     client.run_command("keep", call["id"])
-    client.run_command("delete", call["id"])
+    assert "--include-kept" in client.run_command("delete", call["id"], exit_code=1)
+    assert json.loads(client.run_command("show", call["id"], "--json"))["is_kept"]
+    assert "Kept until" in client.run_command("show", call["id"])
+    kept_lines = [line for line in client.run_command("search").splitlines() if line.endswith(" kept")]
+    assert len(kept_lines) == 1 and call["id"] in kept_lines[0]
+    client.run_command("delete", call["id"], "--include-kept")
     client.run_command("show", LAST_CALL_ID, exit_code=4)
     assert call["id"] not in client.run_command("search")
 

@@ -200,6 +200,27 @@ def test_address_names_the_call_that_it_showed(sealed_cluster, browser):
     assert "was deleted" in sealed_cluster.run_client("show", first_id, exit_codes=[4]).stderr
 
 
+def test_page_deletes_a_kept_call_only_on_request(sealed_cluster, browser, url):
+    def confirm_deletion():
+        browser.wait_for_element("button", "Delete call").click()
+        browser.switch_to.alert.accept()
+
+    open_sealed_call(sealed_cluster, browser, "held")
+    first_tab = browser.current_window_handle
+    browser.switch_to.new_window("tab")
+    browser.get(f"{url}/#/calls/held")
+    browser.wait_for_element("button", "Keep call").click()
+    browser.wait_for_element("header .badge", "kept")
+    browser.get(f"{url}/#/search?peer=198.18.0.90")
+    browser.wait_for_element(".calls .badge", "kept")
+    browser.switch_to.window(first_tab)
+    confirm_deletion()
+    browser.wait_for_element("[role=alert]", "is kept, and was not deleted")
+    browser.wait_for_element("[name=include_kept]").click()
+    confirm_deletion()
+    browser.wait_for_element("h1", "This call was deleted")
+
+
 def test_search_link_from_another_zone_keeps_its_day(sealed_cluster, browser, url):
     # These zones never have the same date.
     browser.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": "Pacific/Pago_Pago"})

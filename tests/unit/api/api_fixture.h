@@ -42,6 +42,7 @@ class FakeIndex : public IndexClient {
   }
   Task<StatusOr<std::vector<NodeCoverage>>> get_coverage() override { co_return coverage; }
   Task<Status> keep_call(pb::Manifest /*manifest*/, std::vector<pb::Record> kept_fragments) override {
+    calls.at(0).set_is_kept(true);
     calls.at(0).mutable_fragments()->Add(kept_fragments.begin(), kept_fragments.end());
     co_return absl::OkStatus();
   }

@@ -290,7 +290,9 @@ TEST_F(ApiTest, KeptCallOutlivesItsOriginalBlocksUntilItIsDeleted) {
   request_json("/v1/calls/call1/keep", 200, "POST");
   run_on_loop([&] { store.blocks.erase(store.blocks.begin(), store.blocks.find(2)); });
   EXPECT_TRUE(download_dump(make_client()).value() == expected);
-  request_json("/v1/calls/call1", 200, "DELETE");
+  EXPECT_EQ(request_json("/v1/calls/call1", 409, "DELETE")["error"], "call_is_kept");
+  EXPECT_EQ(request_json("/v1/calls/call1")["is_kept"], true);
+  request_json("/v1/calls/call1?include_kept=true", 200, "DELETE");
   request_json("/v1/calls/call1", 404);
 }
 
@@ -308,14 +310,14 @@ TEST_F(ApiTest, RepeatedKeepCopiesOnlyTheFragmentsThatAreNotKept) {
 }
 
 TEST_F(ApiTest, TranslatesAndValidatesSearchParameters) {
-  Json page =
-      request_json("/v1/calls?from=%2B1+(202)*&on=yesterday&time_zone=Asia/Tokyo&status=503&page_size=7&to=");
+  Json page = request_json(
+      "/v1/calls?from=%2B1+(202)*&on=yesterday&time_zone=Asia/Tokyo&status=503,+4XX&page_size=7&to=");
   EXPECT_EQ(page["calls"][0]["findings"][0], "no_audio");
   EXPECT_EQ(page["next_page_token"], "next");
   run_on_loop([&] {
     EXPECT_EQ(index.last_query.from_number, "+1 (202)*");
     EXPECT_EQ(format_time(index.last_query.start_range.start), "2027-01-13T15:00:00.000000Z");
-    EXPECT_EQ(index.last_query.final_status, 503);
+    EXPECT_THAT(index.last_query.statuses, testing::ElementsAre("4", "503"));
     EXPECT_EQ(index.last_query.page_size, 7);
   });
   for (const std::string name : {"since", "status", "finding", "page_size", "time_zone"}) {

@@ -22,11 +22,11 @@ TEST_F(ClientTest, SearchFindsSealedShedAndRunningCalls) {
   cluster->run_for(kMinute);
   EXPECT_EQ(search_call_ids({.from_number = "15550100001", .page_size = 7}), newest_first);
   EXPECT_EQ(search_call_ids({.to_number = "4420*", .page_size = 1}), newest_first);
-  EXPECT_EQ(search_call_ids({.final_status = 200, .node = "relay"}), newest_first);
+  EXPECT_EQ(search_call_ids({.statuses = {"200"}, .node = "relay"}), newest_first);
   EXPECT_THAT(search_call_ids({.from_number = "1555*", .to_number = "(44) 20-105"}), ElementsAre("call5"));
   EXPECT_EQ(search_call_ids({.to_number = "442011*"}).size(), 10u);
   EXPECT_THAT(search_call_ids({.to_number = "442011"}), IsEmpty());
-  EXPECT_THAT(search_call_ids({.final_status = 486}), IsEmpty());
+  EXPECT_THAT(search_call_ids({.statuses = {"486"}}), IsEmpty());
   EXPECT_THAT(search_call_ids({.finding = "one_way_audio"}), IsEmpty());
   EXPECT_THAT(search_call_ids({.start_range = {find_call("call3").start(), find_call("call5").start()}}),
               ElementsAre("call4", "call3"));
@@ -110,6 +110,7 @@ TEST_F(ClientTest, SearchListsThePeersWorstCallsFirst) {
     pb::Attempt& attempt = *state.mutable_leg_state()->add_attempts();
     attempt.set_source(
         encode_endpoint(*parse_endpoint(lost_count == 300 ? "[2001:db8::7]:5060" : "198.18.5.7:5060")));
+    attempt.set_start(leg.start);
     attempt.set_final_status(lost_count == 0 ? 503 : 486);
     pb::Record media = make_record(from_proto(state.leg()), "proxy", leg.start);
     media.mutable_stream()->set_protocol("rtp");
@@ -122,17 +123,17 @@ TEST_F(ClientTest, SearchListsThePeersWorstCallsFirst) {
   cluster->run_for(2 * kMinute);
   for (const size_t page_size : {1, 2, 50}) {
     EXPECT_THAT(search_call_ids({.lists_worst_first = true, .page_size = page_size}),
-                ElementsAre("700", "300", "50", "100"));
+                ElementsAre("700", "300", "100", "50"));
   }
   EXPECT_THAT(search_call_ids({.node = "proxy", .mos = {.maximum = 3}, .lists_worst_first = true}),
               ElementsAre("700", "300"));
   for (const char* peer : {"198.18.5.7", "198.18.5.0/24", "198.18.4.0/22"})
     EXPECT_THAT(search_call_ids({.peer = *parse_ip_prefix(peer), .lists_worst_first = true}),
-                ElementsAre("700", "50", "100"))
+                ElementsAre("700", "100", "50"))
         << peer;
   EXPECT_THAT(search_call_ids({.peer = *parse_ip_prefix("2001:db8::/33")}), ElementsAre("300"));
   EXPECT_THAT(search_call_ids({.peer = *parse_ip_prefix("198.18.6.0/23")}), IsEmpty());
-  EXPECT_THAT(search_call_ids({.status_class = 5}), ElementsAre("0"));
+  EXPECT_THAT(search_call_ids({.statuses = {"5"}}), ElementsAre("0"));
   EXPECT_THAT(search_call_ids({.duration_seconds = {.minimum = 1.5}}), ElementsAre("700"));
   EXPECT_THAT(search_call_ids({.loss_percent = {5, 10}}), ElementsAre("50", "100"));
 }
@@ -155,7 +156,7 @@ TEST_F(ClientTest, SearchFindsEveryFormOfEveryNumberAndAttempt) {
       EXPECT_THAT(search_call_ids({.either_number = number}), ElementsAre("call")) << number;
       EXPECT_THAT(search_call_ids({.from_number = number}), IsEmpty()) << number;
     }
-    EXPECT_THAT(search_call_ids({.from_number = "(555) 001-5835", .final_status = 503}), ElementsAre("call"));
+    EXPECT_THAT(search_call_ids({.from_number = "(555) 001-5835", .statuses = {"503"}}), ElementsAre("call"));
     for (const char* number : {"(556) 001-5835", "+33 20 9873 7214", "+4 20 9873 7214", "737214"})
       EXPECT_THAT(search_call_ids({.either_number = number}), IsEmpty()) << number;
   }

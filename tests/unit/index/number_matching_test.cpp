@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "index/number_query.h"
 #include "index/search_terms.h"
 
 namespace callcap {
@@ -69,6 +70,41 @@ TEST(NumberMatching, IgnoresTheDomainOfAUserName) {
   EXPECT_FALSE(is_found("alice.smith@example.test", "alice"));
   EXPECT_EQ(remove_number_suffix("alice.smith%40example.test"), "alice.smith");
   EXPECT_TRUE(is_found("alice%40example.test", "alice%40example.test"));
+}
+
+TEST(NumberMatching, IgnoresTheTextAroundANumber) {
+  for (const char* text :
+       {"Tel. 030 12345678", "Tel.03012345678", "Mobile 030/12345678", "030 12345678 x204", "03012345678x204",
+        "+49 30 12345678 ext. 204", "030-12345678 (mobile)", "03012345678(mobile)", "030 12345678 (2nd line)",
+        "Line 2: 030 12345678", "030 12345678, Dr. M\u00fcller", "\u0442\u0435\u043b 030 12345678",
+        "Tel. +49 30 1234*"}) {
+    EXPECT_TRUE(is_found(text, "+493012345678")) << text;
+    EXPECT_FALSE(is_found(text, "+493012355678")) << text;
+  }
+  EXPECT_TRUE(is_found("Ext. 204", "204"));
+  EXPECT_TRUE(is_found("03012345678x204", "03012345678x204"));
+  EXPECT_TRUE(is_found("Room 1234567", "room%201234567"));
+  EXPECT_FALSE(is_found("trunk-12345678", "+493012345678"));
+  EXPECT_THAT(parse_number_query("Tel. 030 1234567 Fax 030 7654321").status().ToString(),
+              HasSubstr("has several numbers"));
+}
+
+TEST(NumberMatching, IgnoresATrunkPrefixAfterTheCountryCode) {
+  for (const char* text : {"+44 020 7946 0123", "+4402079460123", "0044 020 7946 0123", "+44 020*"}) {
+    for (const char* stored : {"+442079460123", "+4402079460123"})
+      EXPECT_TRUE(is_found(text, stored)) << text << ' ' << stored;
+  }
+  EXPECT_TRUE(is_found("+353 01 234 5678", "+35312345678"));
+  EXPECT_TRUE(is_found("+39 06 1234567", "+39061234567"));
+  EXPECT_FALSE(is_found("+39 03*", "+393471234567"));
+  EXPECT_FALSE(is_found("+420 212*", "+42212345678"));
+}
+
+TEST(NumberMatching, FindsFeatureCodesAndAUserAtAHostWithoutADomain) {
+  for (const char* code : {"*97", "**201", "*21*03012345678#", "#31*5", "*672025550134"})
+    EXPECT_TRUE(is_found(code, code)) << code;
+  EXPECT_FALSE(is_found("*97", "1097"));
+  for (const char* text : {"alice@pbx", "alice@pbx:5060"}) EXPECT_TRUE(is_found(text, "alice")) << text;
 }
 
 TEST(NumberMatching, ComparesLettersOutsideAscii) {

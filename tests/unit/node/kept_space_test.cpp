@@ -1,4 +1,4 @@
-#include "api/handlers.h"
+#include "api/call_retention.h"
 #include "cluster/deleted_blocks.h"
 #include "unit/node/kept_call_fixture.h"
 

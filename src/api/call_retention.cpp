@@ -1,0 +1,110 @@
+#include "api/call_retention.h"
+
+#include <fmt/format.h>
+
+#include "api/http_message.h"
+#include "cluster/deleted_blocks.h"
+#include "index/call_keeper.h"
+#include "runtime/synchronization.h"
+
+namespace callcap {
+namespace {
+
+constexpr size_t kIntentPageSize = 256;
+// A keep waits this long for a concurrent deletion to succeed or to be refused.
+constexpr Duration kIntentTimeout = 5 * kSecond;
+constexpr Duration kIntentPollInterval = 200 * kMillisecond;
+
+// A deletion's intent is a catalog entry under its call's root leg. The value is the manifest id, and empty
+// once the intent is withdrawn.
+std::string make_intent_prefix(const pb::LegId& leg) {
+  return fmt::format("deleting/{:016x}-{:016x}/", leg.call_id_hash(), leg.tag_hash());
+}
+
+// True if an intent under `leg` names a call that still exists and has the id `call_id`.
+Task<StatusOr<bool>> has_deletion_intent(IndexClient& index, pb::LegId leg, std::string call_id) {
+  for (std::string cursor;;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<CatalogEntry> intents,
+                        co_await index.scan_entries(make_intent_prefix(leg), cursor, kIntentPageSize));
+    for (const CatalogEntry& intent : intents) {
+      if (intent.value.empty()) continue;
+      CO_ASSIGN_OR_RETURN(const std::vector<pb::Manifest> calls, co_await index.find_calls(intent.value));
+      if (std::ranges::count(calls, call_id, &pb::Manifest::id) != 0) co_return true;
+    }
+    if (intents.size() < kIntentPageSize) co_return false;
+    cursor = intents.back().key;
+  }
+}
+
+// Returns true once no deletion that has missed the call's keep records can erase it, and false if one has.
+Task<StatusOr<bool>> confirm_keep(EventLoop& loop, IndexClient& index, std::string id) {
+  const Timestamp deadline = loop.get_monotonic_time() + kIntentTimeout;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const std::vector<pb::Manifest> calls, co_await index.find_calls(id));
+    if (calls.empty()) co_return false;
+    bool is_contested = false;
+    for (const pb::ManifestLeg& leg : calls.front().legs()) {
+      CO_ASSIGN_OR_RETURN(const bool has_intent,
+                          co_await has_deletion_intent(index, leg.id(), calls.front().id()));
+      is_contested |= has_intent;
+    }
+    // An intent also names no call if its deletion has just succeeded.
+    CO_ASSIGN_OR_RETURN(const std::vector<pb::Manifest> later_calls, co_await index.find_calls(id));
+    if (!is_contested && !later_calls.empty() && later_calls.front().id() == calls.front().id())
+      co_return true;
+    if (loop.get_monotonic_time() >= deadline) {
+      co_return absl::UnavailableError(fmt::format(
+          "an earlier deletion of call {} is in progress or has failed part-way, and may still erase it. The "
+          "call is exempt from retention; fetch a copy to be safe",
+          id));
+    }
+    co_await sleep_for(loop, kIntentPollInterval);
+  }
+}
+
+Task<Status> check_call_is_unkept(IndexClient& index, std::string id) {
+  const StatusOr<std::vector<pb::Manifest>> calls = co_await index.find_calls(id);
+  CO_RETURN_IF_ERROR(to_unavailable(calls.status()));
+  if (std::ranges::any_of(*calls, &pb::Manifest::is_kept))
+    co_return absl::FailedPreconditionError("it is kept");
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+Task<Status> copy_and_keep_call(EventLoop& loop, IndexClient& index, StoreClient& store,
+                                pb::Manifest manifest) {
+  std::vector<pb::Record> records(manifest.fragments().begin(), manifest.fragments().end());
+  std::erase_if(records, [](const pb::Record& record) { return record.fragment().is_kept(); });
+  Status status =
+      to_unavailable(co_await copy_blocks(loop, records, std::bind_front(&StoreClient::keep_block, &store)));
+  if (status.ok()) {
+    CO_RETURN_IF_ERROR(to_unavailable(co_await index.keep_call(manifest, records)));
+    const StatusOr<bool> is_kept = co_await confirm_keep(loop, index, manifest.id());
+    if (!is_kept.ok() || *is_kept) co_return to_unavailable(is_kept.status());
+    status = absl::NotFoundError(fmt::format("call {} was deleted before it was kept", manifest.id()));
+  }
+  // No record refers to the copies that succeeded.
+  BlockLocations blocks;
+  for (const pb::Record& record : records) add_kept_block(record.fragment(), blocks);
+  (co_await put_deleted_blocks(index, std::move(blocks))).IgnoreError();
+  co_return status;
+}
+
+Task<Status> delete_unkept_call(NodeContext& context, IndexClient& index, pb::Manifest manifest) {
+  CatalogEntry intent{.key = fmt::format("{}{:016x}", make_intent_prefix(manifest.legs(0).id()),
+                                         context.loop.generate_random()),
+                      .version = 1,
+                      .value = manifest.id(),
+                      .expires_at = context.clock.get_time() + context.retention};
+  Status status = to_unavailable(co_await index.put_entry(intent));
+  if (status.ok()) status = co_await check_call_is_unkept(index, manifest.id());
+  // The intent then stays, because the tombstones of a failed deletion can be on one replica.
+  if (status.ok()) co_return to_unavailable(co_await index.delete_call(std::move(manifest)));
+  ++intent.version;
+  intent.value.clear();
+  (co_await index.put_entry(intent)).IgnoreError();
+  co_return status;
+}
+
+}  // namespace callcap

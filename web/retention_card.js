@@ -1,0 +1,42 @@
+import {ApiError, describeActionError, getCallPath, requestResource} from './api.js';
+import {getSignInSignal} from './cancellation.js';
+import {createActionButton, createCard, createHtml} from './dom.js';
+
+/**
+ * Returns the buttons that keep and delete a call.
+ * @param {Manifest} manifest
+ * @param {() => void} reloadPage
+ */
+export function createRetentionCard({id, is_kept: isKept}, reloadPage) {
+  const output = createHtml('div');
+  const keptInput = createHtml('input', {type: 'checkbox', name: 'include_kept'});
+  const keptLabel = createHtml('label', {class: 'checkbox', hidden: !isKept}, keptInput, 'Delete although it is kept');
+
+  /**
+   * Continues if the user opens another page.
+   * @param {string} method
+   * @param {string} suffix Of the call's path.
+   * @param {string} action Names the request in an error.
+   */
+  async function modifyCall(method, suffix, action) {
+    try {
+      await requestResource(getCallPath(id) + suffix, {method, signal: getSignInSignal()});
+    } catch (error) {
+      if (error instanceof ApiError && error.body.error === 'call_is_kept') keptLabel.hidden = false;
+      throw describeActionError(`${action} ${id}`, error);
+    }
+    if (output.isConnected) reloadPage();
+  }
+
+  const deleteCall = async () => {
+    if (!confirm('Delete this call? It cannot be undone.')) return;
+    await modifyCall('DELETE', `?include_kept=${keptInput.checked}`, 'The deletion of');
+  };
+  return createCard('Retention',
+    createHtml('p', {}, isKept ? 'The call is kept until it is deleted.' : 'The call expires with the retention period.'),
+    createHtml('div', {class: 'export-form'},
+      !isKept && createActionButton('Keep call', output, () => modifyCall('POST', '/keep', 'Keeping')),
+      keptLabel,
+      createActionButton('Delete call', output, deleteCall)),
+    output);
+}
