@@ -309,7 +309,7 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
   // read can also follow a loss that was recorded late.
   const auto is_unchanged = [&] {
     if (sealed_at == 0 || call.find_refusal()) return false;
-    const std::string revision = build_manifest(call, result.end, table, sealed_at).revision();
+    const std::string revision = build_manifest(call, result.end, table, sealed_at, coverage.time).revision();
     return !may_have_lost_rows(legs, write_times, call,
                                find_revision_time(call, result.late_publication, revision));
   };
@@ -318,8 +318,8 @@ void complete_evaluation(const RowSet& legs, Call& call, const CoverageSnapshot&
       !call.find_refusal()) {
     result.manifest.set_state(pb::Manifest::NOT_YET_SEALED);
   } else {
-    result.manifest =
-        build_manifest(call, result.end, table, result.is_newly_sealed ? coverage.time : sealed_at);
+    result.manifest = build_manifest(call, result.end, table,
+                                     result.is_newly_sealed ? coverage.time : sealed_at, coverage.time);
     for (pb::WithheldRange& range : list_withheld_ranges(call))
       *result.manifest.add_withheld_ranges() = std::move(range);
     result.has_unkept_leg |= lacks_kept_search_entry(call, result.manifest);

@@ -24,6 +24,8 @@ constexpr Duration kRetryInterval = 2 * kSecond;
 constexpr Duration kMaxSetupDelay = 900 * kMillisecond;
 // The difference between the times of two nodes.
 constexpr Duration kMaxClockDifference = 200 * kMillisecond;
+// From the end of a slice until a running node has published its coverage, with a margin of 2 s.
+constexpr Duration kPublicationDelay = 8 * kSecond;
 // How far the gaps of a call extend if an outage hides its start or its end.
 constexpr Duration kMaxHiddenDuration = kDay;
 
@@ -531,11 +533,9 @@ class GapFinder {
   GapList gaps_;
 };
 
-}  // namespace
-
-std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end,
-                                            const CoverageTable& coverage) {
-  GapFinder finder(call, end, coverage, {call.get_start(), end.time + kTailDuration},
+std::vector<pb::ManifestGap> find_gaps_until(const Call& call, const CallEnd& end,
+                                             const CoverageTable& coverage, Timestamp window_end) {
+  GapFinder finder(call, end, coverage, {call.get_start(), window_end},
                    find_possible_takeovers(call, end, coverage));
   finder.add_reported_gaps();
   finder.add_coverage_gaps(kMaxClockDifference);
@@ -554,6 +554,24 @@ std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end
   // missed the end can still name it as a candidate for the later calls of its ports.
   const Timestamp silence_end = std::max(end.time + kTailDuration, end.last_media + kMediaTimeout);
   if (end.is_observed() && !gaps.empty() && gaps.front().range().start() >= silence_end) gaps.clear();
+  return gaps;
+}
+
+}  // namespace
+
+std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end,
+                                            const CoverageTable& coverage) {
+  return find_gaps_until(call, end, coverage, end.time + kTailDuration);
+}
+
+std::vector<pb::ManifestGap> find_provisional_gaps(const Call& call, CallEnd end,
+                                                   const CoverageTable& coverage, Timestamp now) {
+  const Timestamp due_time = get_slice_start(get_slice(now - kPublicationDelay));
+  if (due_time <= call.get_start()) return {};
+  if (end.is_open) end.time = due_time;
+  std::vector<pb::ManifestGap> gaps =
+      find_gaps_until(call, end, coverage, std::min(due_time, end.time + kTailDuration));
+  std::erase_if(gaps, [&](const pb::ManifestGap& gap) { return gap.range().start() >= due_time; });
   return gaps;
 }
 

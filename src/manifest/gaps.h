@@ -9,6 +9,11 @@ namespace callcap {
 std::vector<pb::ManifestGap> find_live_gaps(const Call& call, const CallEnd& end,
                                             const CoverageTable& coverage);
 
+// As find_live_gaps, for a call that is not yet sealed at `now`. Omits the last seconds, which running nodes
+// have yet to publish.
+std::vector<pb::ManifestGap> find_provisional_gaps(const Call& call, CallEnd end,
+                                                   const CoverageTable& coverage, Timestamp now);
+
 // As find_live_gaps, for capture files that span `input_range`.
 std::vector<pb::ManifestGap> find_input_gaps(const Call& call, const CallEnd& end,
                                              const CoverageTable& coverage, TimeRange input_range);

@@ -284,19 +284,6 @@ void add_fragments(const Call& call, pb::Manifest& manifest) {
   manifest.set_revision(compute_revision(manifest, tracks));
 }
 
-// Nodes may still be publishing the last two slices, so a lack of coverage for those is no gap.
-void add_provisional_content(const Call& call, const CallEnd& end, const CoverageTable& coverage,
-                             pb::Manifest& manifest) {
-  Timestamp published_until = 0;
-  for (const pb::Record* record : call.get_records(pb::Record::kFragment))
-    published_until = std::max(published_until, get_slice_start(record->fragment().slice() - 1));
-  if (published_until == 0) return;
-  for (pb::ManifestGap& gap : find_live_gaps(call, end, coverage)) {
-    if (gap.range().start() < published_until - kSecond) *manifest.add_gaps() = std::move(gap);
-  }
-  add_fragments(call, manifest);
-}
-
 // A node that missed the end of a call keeps expecting the later owners of its addresses.
 Call remove_late_expectations(Call call, const CallEnd& end) {
   for (CallLeg& leg : call.legs) {
@@ -352,7 +339,7 @@ Timestamp find_seal_time(const Call& call) {
 }
 
 pb::Manifest build_manifest(const Call& call, const CallEnd& end, const CoverageTable& coverage,
-                            Timestamp sealed_at) {
+                            Timestamp sealed_at, Timestamp now) {
   if (sealed_at != 0) {
     const CallEnd sealed_end = limit_open_end(call, end, sealed_at);
     const Call sealed_call = remove_late_expectations(call, sealed_end);
@@ -365,7 +352,9 @@ pb::Manifest build_manifest(const Call& call, const CallEnd& end, const Coverage
     manifest.set_state(pb::Manifest::NOT_CAPTURED);
     *manifest.mutable_shed() = *refusal;
   } else {
-    add_provisional_content(call, end, coverage, manifest);
+    for (pb::ManifestGap& gap : find_provisional_gaps(call, end, coverage, now))
+      *manifest.add_gaps() = std::move(gap);
+    add_fragments(call, manifest);
   }
   return manifest;
 }

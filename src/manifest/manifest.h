@@ -9,9 +9,9 @@ namespace callcap {
 Timestamp find_seal_time(const Call& call);
 
 // The state is SEALED if `sealed_at` is not 0, else NOT_CAPTURED if a node shed the call, else
-// NOT_YET_SEALED. Only a sealed manifest has fragments, gaps, findings and a revision.
+// NOT_YET_SEALED. Such a manifest has the fragments and gaps up to `now`, and no findings.
 pb::Manifest build_manifest(const Call& call, const CallEnd& end, const CoverageTable& coverage,
-                            Timestamp sealed_at);
+                            Timestamp sealed_at, Timestamp now);
 
 // Returns the sealed manifests of all calls in `records`, in order of start, for capture files that span
 // `input_range`. The end of `input_range` may be the read position, for calls whose tail precedes it.

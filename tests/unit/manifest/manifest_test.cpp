@@ -104,7 +104,8 @@ class ManifestTest : public testing::Test {
   std::vector<pb::Manifest> build_manifests(Timestamp sealed_at = get_time(20000)) const {
     std::vector<pb::Manifest> manifests;
     for (const Call& call : get_calls()) {
-      manifests.push_back(build_manifest(call, find_call_end(call, coverage), coverage, sealed_at));
+      manifests.push_back(
+          build_manifest(call, find_call_end(call, coverage), coverage, sealed_at, get_time(20000)));
     }
     return manifests;
   }

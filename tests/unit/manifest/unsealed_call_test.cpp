@@ -15,7 +15,8 @@ TEST(UnsealedCall, ByeOfAReplacedDialogIsNoEndReason) {
   const auto get_end_reason = [](const std::vector<const pb::Record*>& selected_records) {
     const Call call = assemble_calls(selected_records).at(0);
     const CoverageTable coverage;
-    return build_manifest(call, find_call_end(call, coverage), coverage, /*sealed_at=*/0).end_reason();
+    return build_manifest(call, find_call_end(call, coverage), coverage, /*sealed_at=*/0, kDay + kMinute)
+        .end_reason();
   };
   EXPECT_EQ(get_end_reason({&records[0]}), "bye");
   EXPECT_EQ(get_end_reason({&records[0], &records[1], &records[2]}), "");
