@@ -1,6 +1,7 @@
 #include "signaling/dialog_tags.h"
 
 #include "protocol/text.h"
+#include "signaling/dialogs.h"
 
 namespace callcap::signaling {
 namespace {
@@ -31,7 +32,54 @@ bool is_to_untagged_caller(const TrackerState& state, const Leg& leg, const SipM
          std::ranges::count(leg.dialogs, state.make_token_key(invite.from_tag), &Dialog::tag_hash) != 0;
 }
 
+// `message` has at most one tag.
+DialogMatch match_transaction(const TrackerState& state, Leg& leg, const SipMessage& message) {
+  const std::string_view tag = message.from_tag.empty() ? message.to_tag : message.from_tag;
+  const uint64_t transaction = get_transaction(state, message);
+  const bool may_be_caller_tag = tag.empty() || tag.substr(0, kMaxNameSize) == leg.from_tag;
+  for (const DialogRequest& request : leg.requests) {
+    if (request.transaction == static_cast<uint32_t>(transaction) &&
+        (may_be_caller_tag || state.make_token_key(tag) == request.tag_hash))
+      return {&leg, request.requester, request.tag_hash};
+  }
+  if (!message.from_tag.empty() || std::ranges::count(leg.attempts, transaction, &Attempt::transaction) == 0)
+    return {};
+  return {&leg, DialogRole::kCaller, tag.empty() ? 0 : state.make_token_key(tag)};
+}
+
+DialogMatch match_callee_tag(const TrackerState& state, Leg& leg, const SipMessage& message) {
+  const bool is_from_callee = !message.from_tag.empty();
+  const std::string_view tag = is_from_callee ? message.from_tag : message.to_tag;
+  if (tag.empty() || std::ranges::count(leg.dialogs, state.make_token_key(tag), &Dialog::tag_hash) == 0)
+    return {};
+  return {&leg, is_from_callee ? DialogRole::kCallee : DialogRole::kCaller, state.make_token_key(tag)};
+}
+
 }  // namespace
+
+void record_dialog_request(const TrackerState& state, Leg& leg, const SipEvent& event) {
+  if (!event.message.is_request() || event.tag_hash == 0 || event.message.method == SipMethod::kAck) return;
+  const auto transaction = static_cast<uint32_t>(get_transaction(state, event.message));
+  std::erase_if(leg.requests, [&](const DialogRequest& known) { return known.transaction == transaction; });
+  if (leg.requests.size() == kMaxDialogRequestCount) leg.requests.erase(leg.requests.begin());
+  leg.requests.push_back({event.tag_hash, transaction, event.requester});
+}
+
+DialogMatch match_untagged_message(const TrackerState& state, const SipMessage& message, Leg* tagged_leg) {
+  if (message.is_initial_invite() || (!message.from_tag.empty() && !message.to_tag.empty())) return {};
+  if (tagged_leg && tagged_leg->has_sip)
+    return tagged_leg->requests.empty() ? DialogMatch{} : match_transaction(state, *tagged_leg, message);
+  const std::vector<Leg*> legs =
+      state.legs.get_alias_index().find_legs(hash_call_id(message.call_id, state.options.hash_key));
+  for (const auto match_leg : {match_transaction, match_callee_tag}) {
+    std::vector<DialogMatch> matches;
+    for (Leg* leg : legs) {
+      if (const DialogMatch match = match_leg(state, *leg, message); match.leg) matches.push_back(match);
+    }
+    if (!matches.empty()) return matches.size() == 1 ? matches[0] : DialogMatch{};
+  }
+  return {};
+}
 
 SipMessage normalize_dialog_tags(TrackerState& state, SipMessage message) {
   const Leg* leg = state.find_dialog_leg(message.call_id, message.from_tag, message.to_tag);

@@ -71,6 +71,15 @@ struct Dialog {
   }
 };
 
+// A request inside a dialog.
+struct DialogRequest {
+  uint64_t tag_hash = 0;     // Of the callee's tag.
+  uint32_t transaction = 0;  // The lower half of an Attempt::transaction.
+  DialogRole requester = DialogRole::kCaller;
+
+  void serialize(auto& archive) { archive(tag_hash, transaction, requester); }
+};
+
 // A node that was given a binding.
 struct Delivery {
   NodeId node = kThisNode;
@@ -302,13 +311,15 @@ struct LegDialogs {
   bool has_srtp_keys = false;
   std::vector<Attempt> attempts;
   std::vector<Dialog> dialogs;
+  std::vector<DialogRequest> requests;  // The latest ones.
   std::vector<Negotiation> negotiations;
   std::vector<TimeRange> holds;                         // The last has an end of 0 during a hold.
   absl::InlinedVector<uint32_t, 4> sdp_message_hashes;  // Of the latest complete messages with SDP.
 
   void serialize(auto& archive) {
     archive(answered_at, end, conversation_end, last_sdp_time, end_reason, final_status, acknowledgement,
-            is_silence_expected, has_srtp_keys, attempts, dialogs, negotiations, holds, sdp_message_hashes);
+            is_silence_expected, has_srtp_keys, attempts, dialogs, requests, negotiations, holds,
+            sdp_message_hashes);
   }
 };
 

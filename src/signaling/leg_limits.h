@@ -13,6 +13,7 @@ inline constexpr size_t kMaxControlTransactionCount = 500'000;
 // Per leg.
 inline constexpr size_t kMaxAttemptCount = 128;
 inline constexpr size_t kMaxDialogCount = 128;
+inline constexpr size_t kMaxDialogRequestCount = 16;
 inline constexpr size_t kMaxChildCount = 1024;
 inline constexpr size_t kMaxUnprovedChildCount = 16;
 inline constexpr size_t kMaxBindingCount = 256;

@@ -7,6 +7,7 @@
 #include "signaling/call_identity.h"
 #include "signaling/call_reuse.h"
 #include "signaling/control_session.h"
+#include "signaling/dialog_tags.h"
 #include "signaling/dialogs.h"
 #include "signaling/indirect_hops.h"
 #include "signaling/late_linking.h"
@@ -359,21 +360,30 @@ void check_completeness(TrackerState& state, Leg& leg, const SipMessage& message
   state.output.records.back().mutable_gap()->set_affects_all_nodes(true);
 }
 
-void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, const Hop& hop,
+// `message` has the tags of its dialog.
+DialogMatch match_tags(const TrackerState& state, Leg& leg, const SipMessage& message) {
+  const bool is_from_caller = leg.has_sip ? message.from_tag.substr(0, kMaxNameSize) == leg.from_tag
+                                          : state.make_id(message.call_id, message.from_tag) == leg.id;
+  const std::string_view callee_tag = is_from_caller ? message.to_tag : message.from_tag;
+  return {&leg, is_from_caller ? DialogRole::kCaller : DialogRole::kCallee,
+          callee_tag.empty() ? 0 : state.make_token_key(callee_tag)};
+}
+
+void apply_message(TrackerState& state, const DialogMatch& match, const SipMessage& message, const Hop& hop,
                    bool is_complete) {
+  Leg& leg = *match.leg;
   const SdpBodies bodies = find_sdp_bodies(message);
   const auto get_whole_lines = [&](std::string_view body) {
     return is_complete ? body : body.substr(0, body.rfind('\n') + 1);
   };
   const std::string_view sdp = get_whole_lines(bodies.session);
-  const bool is_from_caller = leg.has_sip ? message.from_tag.substr(0, kMaxNameSize) == leg.from_tag
-                                          : state.make_id(message.call_id, message.from_tag) == leg.id;
-  const std::string_view callee_tag = is_from_caller ? message.to_tag : message.from_tag;
+  const std::string_view callee_tag =
+      match.requester == DialogRole::kCaller ? message.to_tag : message.from_tag;
   const SipEvent event{message,
                        hop,
                        parse_sdp(sdp, /*keeps_rtp_maps=*/leg.admission != Admission::kShed),
-                       is_from_caller ? DialogRole::kCaller : DialogRole::kCallee,
-                       callee_tag.empty() ? 0 : state.make_token_key(callee_tag),
+                       match.requester,
+                       match.tag_hash,
                        parse_sdp(get_whole_lines(bodies.early_session))};
   leg.last_signaling_time = state.now;
   leg.last_send_time = std::max(leg.last_send_time, state.now - hop.copy_delay);
@@ -383,6 +393,7 @@ void apply_message(TrackerState& state, Leg& leg, const SipMessage& message, con
     state.mark_changed(leg);
   if (is_overtaken_invite(state, leg, event)) set_first_message(state, leg, event);
   record_identifiers(state, leg, event);
+  record_dialog_request(state, leg, event);
   if (!callee_tag.empty())
     state.legs.get_alias_index().add_key(leg, state.make_id(message.call_id, callee_tag).tag_hash);
   if (!event.description.media.empty()) leg.last_sdp_time = state.now;
@@ -440,13 +451,20 @@ MessageOwner handle_sip_message(TrackerState& state, const SipMessage& message, 
   if (!is_usable || !is_complete || message.content_length > message.body.size())
     ++state.statistics.malformed_packet_count;
   Leg* leg = state.find_message_leg(message);
-  if (const PreviousCall* previous = leg ? find_previous_call(state, *leg, message) : nullptr)
+  if (const DialogMatch match = is_usable ? match_untagged_message(state, message, leg) : DialogMatch{};
+      match.leg) {
+    leg = match.leg;
+    apply_message(state, match, message, hop, is_complete);
+  } else if (const PreviousCall* previous = leg ? find_previous_call(state, *leg, message) : nullptr) {
     return make_owner(leg, previous);
-  if (is_usable && !leg && !proves_call(message)) return make_owner(find_masked_dialog(state, message, hop));
-  if (is_usable) {
-    if (!leg && proves_call(message)) leg = state.open_leg(state.make_id(message.call_id, message.from_tag));
+  } else if (is_usable) {
+    if (!leg && !proves_call(message)) return make_owner(find_masked_dialog(state, message, hop));
+    if (!leg && lacks_dialog_identifiers(message) &&
+        state.legs.get_alias_index().count_legs(hash_call_id(message.call_id, state.options.hash_key)) != 0)
+      return {};
+    if (!leg) leg = state.open_leg(state.make_id(message.call_id, message.from_tag));
     if (leg) leg = &select_call_of_message(state, *leg, message, hop);
-    if (leg) apply_message(state, *leg, message, hop, is_complete);
+    if (leg) apply_message(state, match_tags(state, *leg, message), message, hop, is_complete);
   }
   if (leg) check_completeness(state, *leg, message, hop, is_complete);
   return make_owner(leg);

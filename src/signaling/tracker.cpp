@@ -374,7 +374,7 @@ class Tracker::Implementation : public MessageSink {
 
   // `message` has no owner. Returns false if it has the headers that identify one.
   bool report_missing_tags(const SipMessage& message) {
-    if (!message.from.empty() && !message.to.empty()) return false;
+    if (!lacks_dialog_identifiers(message)) return false;
     shared_gaps_.add_call_id_gap(message.call_id,
                                  {state_.now - StreamFlow::kSegmentTimeout - kSecond, state_.now + 1});
     return true;

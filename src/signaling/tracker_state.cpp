@@ -39,6 +39,12 @@ bool has_owned_address(const Topology& topology, const std::string& node, const 
   });
 }
 
+bool lacks_dialog_identifiers(const SipMessage& message) {
+  const bool may_be_outside_dialog = message.is_initial_invite() || message.method == SipMethod::kOther;
+  return message.from.empty() || message.to.empty() ||
+         (message.from_tag.empty() && message.to_tag.empty() && !may_be_outside_dialog);
+}
+
 Hop TrackerState::resolve_hop(const Endpoint& source, const Endpoint& destination, Direction direction) {
   const auto resolve_end = [&](const Endpoint& endpoint) -> HopEnd {
     const std::vector<AddressOwner>& history = topology->get_history(endpoint.address);
@@ -100,7 +106,7 @@ Leg* TrackerState::find_message_leg(const SipMessage& message) {
   if (message.is_initial_invite() && !message.from.empty() && !message.to.empty())
     return legs.find_leg(make_id(message.call_id, message.from_tag));
   Leg* leg = find_dialog_leg(message.call_id, message.from_tag, message.to_tag);
-  if (leg || (!message.from.empty() && !message.to.empty())) return leg;
+  if (leg || !lacks_dialog_identifiers(message)) return leg;
   const std::vector<Leg*> matches = find_alias_legs(hash_call_id(message.call_id, options.hash_key));
   return matches.size() == 1 ? matches[0] : nullptr;
 }

@@ -48,6 +48,9 @@ struct Hop {
 // True if `node` has ever registered `address`, or is known to send from it.
 bool has_owned_address(const Topology& topology, const std::string& node, const IpAddress& address);
 
+// True if only the Call-ID and the transaction of `message` can identify its leg.
+bool lacks_dialog_identifiers(const SipMessage& message);
+
 // The tables and the output that the parts of one tracker share.
 struct TrackerState {
   TrackerOptions options;
@@ -84,7 +87,7 @@ struct TrackerState {
   Leg* find_dialog_leg(std::string_view call_id, std::string_view from_tag, std::string_view to_tag) const;
   // Returns one leg of each call that `alias` may name; see LegTable::get_alias_index.
   std::vector<Leg*> find_alias_legs(uint64_t alias, bool prefers_relay_session = false);
-  // If `message` lacks a From or To header, its Call-ID may be sufficient.
+  // If `message` lacks a From or To header or both tags, its Call-ID may be sufficient.
   Leg* find_message_leg(const SipMessage& message);
   // Returns the leg, which it creates if necessary. Returns null and reports a loss if the table is full.
   Leg* open_leg(const LegId& id);
