@@ -9,6 +9,7 @@
 #include "api/audit_log.h"
 #include "api/handlers.h"
 #include "api/https_server.h"
+#include "api/monitoring.h"
 #include "api/web_assets.h"
 
 namespace callcap {
@@ -77,22 +78,12 @@ StatusOr<pb::Token> authenticate_request(ApiBackend& backend, const HttpRequest&
   });
 }
 
-HttpResponse get_health(ApiBackend& backend, const HttpRequest& request) {
-  if (request.get_flag("member").value_or(false) &&
-      backend.run_on_loop([&]() -> Task<bool> { co_return backend.node.is_decommissioned(); }))
-    return {503, "text/plain", "the node is decommissioned\n"};
-  return {200, "text/plain", "ok\n"};
-}
-
-std::optional<HttpResponse> serve_public_resource(ApiBackend& backend, const HttpRequest& request,
-                                                  const std::string& name) {
+std::optional<HttpResponse> serve_web_asset(const std::string& name) {
   constexpr std::pair<const char*, const char*> kContentTypes[] = {{".html", "text/html; charset=utf-8"},
                                                                    {".css", "text/css; charset=utf-8"},
                                                                    {".js", "text/javascript; charset=utf-8"},
                                                                    {".svg", "image/svg+xml"}};
 
-  if (name == "healthz") return get_health(backend, request);
-  if (name == "readyz") return get_readiness(backend);
   const std::optional<std::string_view> content = find_web_asset(name);
   for (const auto& [extension, content_type] : kContentTypes) {
     if (content && name.ends_with(extension)) return HttpResponse{200, content_type, std::string(*content)};
@@ -115,10 +106,11 @@ ApiResult route_request(ApiBackend& backend, const HttpRequest& request, const p
 }
 
 HttpResponse create_response(ApiBackend& backend, const HttpRequest& request) {
+  if (std::optional<HttpResponse> response = serve_health_check(backend.node, request))
+    return *std::move(response);
   if (request.method == "GET" && request.path.size() <= 1) {
     const std::string name = request.path.empty() ? "index.html" : request.path[0];
-    if (std::optional<HttpResponse> response = serve_public_resource(backend, request, name))
-      return *std::move(response);
+    if (std::optional<HttpResponse> response = serve_web_asset(name)) return *std::move(response);
   }
   const Timestamp start_time = backend.node.loop.get_monotonic_time();
   const StatusOr<pb::Token> token = authenticate_request(backend, request);

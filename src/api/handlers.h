@@ -76,7 +76,6 @@ ApiResult search_calls(const ApiRequest& request);
 
 ApiResult get_cluster_status(const ApiRequest& request);
 ApiResult get_metrics(const ApiRequest& request);
-HttpResponse get_readiness(ApiBackend& backend);
 
 ApiResult get_identity(const ApiRequest& request);
 ApiResult list_tokens(const ApiRequest& request);

@@ -1,9 +1,9 @@
-#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
 #include "api/handlers.h"
+#include "api/monitoring.h"
 #include "base/time_units.h"
 #include "manifest/manifest_json.h"
 #include "runtime/synchronization.h"
@@ -17,7 +17,6 @@ using MetricTotals = std::map<std::string, double>;
 
 // The first status of a large cluster needs a TLS handshake with every node, so a node counts as down only
 // when no other has answered for kStatusSilenceTimeout.
-constexpr Duration kNodeStatusTimeout = 5 * kSecond;
 constexpr Duration kStatusSilenceTimeout = kSecond;
 
 constexpr size_t kMaxOutageCountPerNode = 10;
@@ -27,14 +26,6 @@ struct ClusterReport {
   std::vector<StatusOr<pb::NodeStatus>> statuses;  // In the order of the view's nodes.
   StatusOr<std::vector<NodeCoverage>> coverage;
 };
-
-Task<StatusOr<pb::NodeStatus>> request_node_status(NodeContext& context, const std::string& node) {
-  return context.peers.call_rpc(node, kGetNodeStatus, {}, kNodeStatusTimeout);
-}
-
-StatusOr<pb::NodeStatus> get_own_status(ApiBackend& backend) {
-  return backend.run_on_loop([&] { return request_node_status(backend.node, backend.node.name); });
-}
 
 using IndexedStatus = std::pair<size_t, StatusOr<pb::NodeStatus>>;
 
@@ -232,17 +223,6 @@ void append_alerts(const pb::NodeStatus& status, const std::string& node, Json& 
   }
 }
 
-std::string format_alert_metrics(const pb::NodeStatus& status) {
-  std::string text =
-      "# HELP callcap_alert 1 while the node reports an alert of this kind.\n# TYPE callcap_alert gauge\n";
-  for (const AlertKind& kind : list_alert_kinds()) {
-    const bool is_raised = std::any_of(status.alerts().begin(), status.alerts().end(),
-                                       [&](const pb::Alert& alert) { return alert.kind() == kind.name; });
-    text += fmt::format("callcap_alert{{kind=\"{}\"}} {:d}\n", kind.name, is_raised);
-  }
-  return text;
-}
-
 }  // namespace
 
 ApiResult get_cluster_status(const ApiRequest& request) {
@@ -291,9 +271,7 @@ ApiResult get_cluster_status(const ApiRequest& request) {
 }
 
 ApiResult get_metrics(const ApiRequest& request) {
-  ASSIGN_OR_RETURN(pb::NodeStatus status, get_own_status(request.backend));
-  add_metric(status, "ready", "1 if the node performs all its roles.", status.is_ready());
-  add_metric(status, "problems", "Number of problems that the node reports.", status.problems_size());
+  ASSIGN_OR_RETURN(pb::NodeStatus status, get_own_status(request.backend.node));
   const ApiCounters& counters = request.backend.counters;
   add_metric(status, "api_requests_total", "HTTP requests.", counters.request_count);
   add_metric(status, "api_unavailable_total", "Requests answered with the state unavailable.",
@@ -303,22 +281,7 @@ ApiResult get_metrics(const ApiRequest& request) {
              counters.failed_download_count);
   add_metric(status, "api_slow_fetches_total", "Fetches that waited over 5 s for stored data.",
              counters.slow_download_count);
-  HttpResponse response{.content_type = "text/plain; version=0.0.4; charset=utf-8"};
-  for (const pb::Metric& metric : status.metrics()) {
-    response.body +=
-        fmt::format("# HELP callcap_{0} {1}\n# TYPE callcap_{0} {2}\ncallcap_{0} {3}\n", metric.name(),
-                    absl::StrReplaceAll(metric.help(), {{"\\", "\\\\"}, {"\n", "\\n"}}),
-                    metric.name().ends_with("_total") ? "counter" : "gauge", metric.value());
-  }
-  response.body += format_alert_metrics(status);
-  return response;
-}
-
-// Needs no token, so it does not say what the problems are.
-HttpResponse get_readiness(ApiBackend& backend) {
-  const StatusOr<pb::NodeStatus> status = get_own_status(backend);
-  if (status.ok() && status->is_ready()) return {200, "text/plain", "ready\n"};
-  return {503, "text/plain", "not ready: run `callcap status` for the reason\n"};
+  return make_metrics_response(std::move(status));
 }
 
 }  // namespace callcap

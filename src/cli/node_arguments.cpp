@@ -71,6 +71,10 @@ void NodeArguments::add_node_options() {
   command_.add_option("--http-listen", http_endpoint_, "Address of the HTTPS API, web page and metrics")
       ->type_name("IP:PORT");
   command_
+      .add_option("--metrics-listen", metrics_endpoint_,
+                  "Address of only the HTTPS metrics and health checks, which gives no access to calls")
+      ->type_name("IP:PORT");
+  command_
       .add_option("--failure-domain", options_.failure_domain,
                   "Nodes that can fail together share it (default: the host name)")
       ->type_name("NAME");
@@ -217,6 +221,13 @@ Status NodeArguments::resolve_addresses() {
     if (options_.http_endpoint == options_.rpc_endpoint && options_.rpc_endpoint.port != 0)
       return absl::InvalidArgumentError("--http-listen '" + http_endpoint_ +
                                         "' needs another port than --listen");
+  }
+  if (!metrics_endpoint_.empty()) {
+    ASSIGN_OR_RETURN(const Endpoint endpoint, parse_listen_endpoint("--metrics-listen", metrics_endpoint_));
+    if (endpoint.port != 0 && (endpoint == options_.rpc_endpoint || endpoint == options_.http_endpoint))
+      return absl::InvalidArgumentError("--metrics-listen '" + metrics_endpoint_ +
+                                        "' needs another port than --listen and --http-listen");
+    options_.metrics_endpoint = endpoint;
   }
   for (const std::string& url : etcd_urls_) {
     ASSIGN_OR_RETURN(options_.etcd_urls.emplace_back(), parse_etcd_url(url));

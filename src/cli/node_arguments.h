@@ -34,6 +34,7 @@ class NodeArguments {
   std::vector<std::string> etcd_urls_;
   std::string rpc_endpoint_;
   std::string http_endpoint_;
+  std::string metrics_endpoint_;
   std::string hep_endpoint_;
   std::vector<std::string> hep_senders_;
   std::string capture_method_;

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "api/api_server.h"
+#include "api/monitoring.h"
 #include "base/time_units.h"
 #include "capture/capture_method.h"
 #include "capture/network_namespace.h"
@@ -53,7 +54,9 @@ KernelSourceOptions get_capture_options(const NodeOptions& options, bool is_dire
   capture.hep_endpoint = options.hep_endpoint;
   capture.has_earlier_process = is_directory_used;
   capture.excluded_tcp_ports.push_back(options.rpc_endpoint.port);
-  if (options.http_endpoint) capture.excluded_tcp_ports.push_back(options.http_endpoint->port);
+  for (const std::optional<Endpoint>& endpoint : {options.http_endpoint, options.metrics_endpoint}) {
+    if (endpoint) capture.excluded_tcp_ports.push_back(endpoint->port);
+  }
   for (const EtcdUrl& url : options.etcd_urls) capture.excluded_tcp_ports.push_back(url.port);
   return capture;
 }
@@ -80,6 +83,7 @@ class Node {
         injected_addresses_(capture.addresses) {}
   ~Node() {
     api_server_.reset();
+    metrics_server_.reset();
     loop_.request_stop();
   }
 
@@ -118,11 +122,17 @@ class Node {
     return submit_task(loop_, start_roles());
   }
 
-  Status start_api() {
+  Status start_http_servers() {
+    ApiOptions server{.certificate_file = credentials_.files.certificate_file,
+                      .key_file = credentials_.files.key_file};
+    if (options_.metrics_endpoint) {
+      server.listen_endpoint = *options_.metrics_endpoint;
+      ASSIGN_OR_RETURN(metrics_server_, start_metrics_server(server, *context_));
+    }
     if (!options_.http_endpoint) return absl::OkStatus();
-    const ApiOptions api_options{*options_.http_endpoint, credentials_.files.certificate_file,
-                                 credentials_.files.key_file, credentials_.admin_token_hash};
-    ASSIGN_OR_RETURN(api_server_, start_api_server(api_options, *context_, roles_->get_index_client(),
+    server.listen_endpoint = *options_.http_endpoint;
+    server.admin_token_hash = credentials_.admin_token_hash;
+    ASSIGN_OR_RETURN(api_server_, start_api_server(server, *context_, roles_->get_index_client(),
                                                    roles_->get_store_client()));
     return absl::OkStatus();
   }
@@ -343,6 +353,7 @@ class Node {
   std::optional<NodeContext> context_;
   std::optional<NodeRoles> roles_;
   std::unique_ptr<ApiServer> api_server_;
+  std::unique_ptr<ApiServer> metrics_server_;
   std::jthread loop_thread_;
 };
 
@@ -361,7 +372,7 @@ StatusOr<int> run_until_signal(const NodeOptions& options, const InjectedCapture
       return signal_number;
   }
   RETURN_IF_ERROR(startup.get());
-  RETURN_IF_ERROR(node.start_api());
+  RETURN_IF_ERROR(node.start_http_servers());
   notify_service_manager();
   spdlog::info("node {} started", options.name);
   int signal_number = 0;

@@ -22,6 +22,7 @@ struct NodeOptions {
   bool is_standalone = false;
   Endpoint rpc_endpoint;
   std::optional<Endpoint> http_endpoint;
+  std::optional<Endpoint> metrics_endpoint;
   std::optional<Endpoint> hep_endpoint;
   std::map<IpAddress, IpAddress> advertised_addresses;  // From the public to the local address.
   Duration retention = 30 * kDay;

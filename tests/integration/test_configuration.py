@@ -61,6 +61,8 @@ def test_command_line_overrides_config():
     ("standalone = false", "set exactly one of --etcd and --standalone"),
     ("listen = 7100", "--listen '7100' must have the form IP:PORT"),
     ('http-listen = "127.0.0.1:7100"', "'127.0.0.1:7100' needs another port than --listen"),
+    ('metrics-listen = "127.0.0.1:7100"', "--metrics-listen '127.0.0.1:7100' needs another port"),
+    ("metrics_listen = 7443", "--metrics-listen '7443' must have the form IP:PORT"),
     ('hep-listen = "198.18.7.7:9060"', "198.18.7.7, which is not the address of a captured interface"),
     ('interface = "absent0"', "interface 'absent0' does not exist; `ip link`"),
     ('advertised-address = "198.19.0.7"', "'198.19.0.7' must have the form PUBLIC_IP=LOCAL_IP"),
