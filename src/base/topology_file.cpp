@@ -27,9 +27,9 @@ std::string format_name(const Json& definition) {
 
 Status check_node(const Json& node) {
   const std::string node_name = "node " + format_name(node);
-  RETURN_IF_ERROR(
-      check_keys(node, node_name,
-                 {"name", "interfaces", "site", "role", "roles", "clock_offset_ms", "options", "autostart"}));
+  RETURN_IF_ERROR(check_keys(
+      node, node_name,
+      {"name", "interfaces", "site", "role", "roles", "clock_offset_ms", "options", "autostart", "api"}));
   for (const Json& interface : node.value("interfaces", Json::array())) {
     RETURN_IF_ERROR(check_keys(interface,
                                fmt::format("interface {} of {}", format_name(interface), node_name),

@@ -94,9 +94,10 @@ StatusOr<LocalProcess> make_node_process(const ClusterLayout& layout, int slot, 
       .management_peer_name = fmt::format("m{}", node_index),
       .url = make_url(address, kHttpPort),
       .directory = layout.directory / "nodes" / name,
-      .roles = definition.value("roles", Strings{interfaces.empty() ? "index" : "sniffer", "store"}),
+      .roles = definition.value("roles", interfaces.empty() ? Strings{"index", "store"} : Strings{"sniffer"}),
       .arguments = {std::filesystem::read_symlink("/proc/self/exe"), "node"},
       .is_started_automatically = definition.value("autostart", true)};
+  node.has_api = definition.value("api", std::ranges::count(node.roles, "index") > 0);
   add_option(node, "name", name);
   add_option(node, "failure-domain", name);
   if (const std::string site = definition.value("site", ""); !site.empty()) add_option(node, "site", site);
@@ -106,7 +107,7 @@ StatusOr<LocalProcess> make_node_process(const ClusterLayout& layout, int slot, 
   add_option(node, "data-directory", node.get_data_directory());
   add_option(node, "etcd", layout.etcd.url);
   add_option(node, "listen", format_endpoint({address, kRpcPort}));
-  add_option(node, "http-listen", format_endpoint({address, kHttpPort}));
+  add_option(node, node.has_api ? "http-listen" : "metrics-listen", format_endpoint({address, kHttpPort}));
   // Names in a BPF filesystem cannot contain '.'.
   add_option(node, "bpf-directory", layout.get_bpf_directory() / std::to_string(node_index));
   add_option(node, "test-clock-offset-ms", std::to_string(definition.value("clock_offset_ms", int64_t{0})));
@@ -136,7 +137,7 @@ Status add_nodes(ClusterLayout& layout, int slot, std::string_view topology) try
     layout.nodes.push_back(std::move(node));
   }
   if (layout.get_api_urls().size() < 3)
-    return absl::InvalidArgumentError("at least 3 nodes must have the index role");
+    return absl::InvalidArgumentError("at least 3 nodes must have the index role and the API");
   return absl::OkStatus();
 } catch (const Json::exception& error) {
   return absl::InvalidArgumentError(error.what());
@@ -163,7 +164,7 @@ Json format_process(const LocalProcess& process) {
 std::vector<std::string> ClusterLayout::get_api_urls() const {
   Strings urls;
   for (const LocalProcess& node : nodes) {
-    if (node.is_started_automatically && std::ranges::count(node.roles, "index") > 0)
+    if (node.is_started_automatically && node.has_api && std::ranges::count(node.roles, "index") > 0)
       urls.push_back(node.url);
   }
   return urls;
@@ -180,7 +181,10 @@ std::string make_default_topology() {
     if (!name.starts_with("gw")) interfaces.push_back(make_interface("access", 0));
     nodes.push_back({{"name", name}, {"interfaces", interfaces}});
   }
-  for (const char* name : {"index1", "index2", "index3"}) nodes.push_back({{"name", name}});
+  for (const char* role : {"index", "store"}) {
+    for (const int number : {1, 2, 3})
+      nodes.push_back({{"name", fmt::format("{}{}", role, number)}, {"roles", Json::array({role})}});
+  }
   return Json{{"nodes", nodes}}.dump(2);
 }
 

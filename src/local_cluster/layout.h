@@ -31,6 +31,7 @@ struct LocalProcess {
   std::vector<LocalInterface> interfaces;
   std::vector<std::string> arguments;  // The whole command.
   bool is_started_automatically = true;
+  bool has_api = false;  // Otherwise a node's `url` serves only metrics and health checks.
 
   std::filesystem::path get_credentials_directory() const { return directory / "credentials"; }
   std::filesystem::path get_data_directory() const { return directory / "data"; }
@@ -53,7 +54,7 @@ struct ClusterLayout {
   std::vector<std::string> get_api_urls() const;
 };
 
-// Two proxies, two relays, two gateways and three index nodes.
+// Two proxies, two relays, two gateways, three index nodes and three store nodes, each with one role.
 std::string make_default_topology();
 
 // `directory` must be absolute. docs/local-cluster.md describes `topology`.

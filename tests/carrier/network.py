@@ -11,7 +11,7 @@ from pathlib import Path
 from tests.carrier import topology
 from tests.carrier.topology import FLOATING_ADDRESS, NG_PORT, SNIFFERS, SUBNETS, get_address, get_networks
 from tests.integration.voice_stack.hosts import Host, create_host
-from tools.harness.cluster import add_service_nodes, start_cluster
+from tools.harness.cluster import add_dedicated_nodes, start_cluster
 from tools.harness.processes import HarnessError, wait_until
 
 MAX_CLOCK_OFFSET_MS = 40
@@ -67,7 +67,7 @@ class Network:
             for node in topology.describe_sniffers()
         ]
         self.cluster = stack.enter_context(
-            start_cluster(add_service_nodes({"nodes": nodes}), log_directory=log_directory)
+            start_cluster(add_dedicated_nodes({"nodes": nodes}), log_directory=log_directory)
         )
         self.hub = Host(stack, self.cluster.description["hub_namespace"], log_directory / "hub")
         self.hosts = {

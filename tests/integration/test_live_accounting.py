@@ -9,7 +9,7 @@ from capture_files import read_pcapng
 from test_clients import open_packet_socket
 
 from tests.audit.frames import Dialog, RtpSource, UdpFramer
-from tools.harness.cluster import add_service_nodes, start_cluster
+from tools.harness.cluster import add_dedicated_nodes, start_cluster
 from tools.harness.faults.network import get_peer_name, partition_node, run_ip
 from tools.harness.processes import wait_until
 
@@ -106,7 +106,7 @@ def cluster(tmp_path_factory):
               "interfaces": [{"name": "core", "addresses": [address, *extra_addresses.get(name, [])]}]}
              for name, address in ADDRESSES.items()]
     log_directory = tmp_path_factory.mktemp("accounting")
-    with start_cluster(add_service_nodes({"nodes": nodes}), log_directory=log_directory) as cluster:
+    with start_cluster(add_dedicated_nodes({"nodes": nodes}), log_directory=log_directory) as cluster:
         cluster.sockets = {}
         for name in ADDRESSES:
             cluster.sockets[name, True] = open_packet_socket(cluster.nodes[name].namespace, "core")

@@ -1,5 +1,6 @@
 """A local cluster that `callcap cluster up` runs in network namespaces."""
 
+import argparse
 import contextlib
 import itertools
 import json
@@ -142,14 +143,39 @@ class Cluster:
         wait_until(lambda: self.is_ready(node_name), f"{node_name} is ready")
 
 
-def add_service_nodes(topology: JsonObject, index_count: int = 3, store_count: int = 0) -> JsonObject:
-    """Returns `topology` with nodes for the index and store roles, and `store_count` store-only nodes."""
-    indexes = [{"name": f"index{number + 1}", "roles": ["index", "store"]} for number in range(index_count)]
-    stores = [{"name": f"store{number + 1}", "roles": ["store"]} for number in range(store_count)]
-    sites = sorted({node["site"] for node in topology["nodes"] if "site" in node})
-    for node, site in zip(indexes + stores, itertools.cycle(sites)):
+def make_numbered_nodes(prefix: str, count: int, roles: Sequence[str]) -> list[JsonObject]:
+    return [{"name": f"{prefix}{number + 1}", "roles": list(roles)} for number in range(count)]
+
+
+def join_nodes(sniffers: list[JsonObject], service_nodes: list[JsonObject]) -> JsonObject:
+    """Returns a topology, in which `service_nodes` are dealt in turn to the sites of `sniffers`."""
+    sites = sorted({node["site"] for node in sniffers if "site" in node})
+    for node, site in zip(service_nodes, itertools.cycle(sites)):
         node["site"] = site
-    return {"nodes": topology["nodes"] + indexes + stores}
+    return {"nodes": sniffers + service_nodes}
+
+
+def add_dedicated_nodes(topology: JsonObject, index_count: int = 3, store_count: int = 3) -> JsonObject:
+    """Returns the least-privilege layout: each node has one role, and only index nodes serve the API."""
+    sniffers = [{**node, "roles": ["sniffer"]} for node in topology["nodes"]]
+    indexes = make_numbered_nodes("index", index_count, ["index"])
+    return join_nodes(sniffers, indexes + make_numbered_nodes("store", store_count, ["store"]))
+
+
+def add_service_nodes(topology: JsonObject, index_count: int = 3, store_count: int = 0) -> JsonObject:
+    """Returns the combined layout: index nodes, and sniffers without `roles`, store and serve the API."""
+    sniffers = [
+        node if "roles" in node else {**node, "roles": ["sniffer", "store"], "api": True}
+        for node in topology["nodes"]
+    ]
+    indexes = make_numbered_nodes("index", index_count, ["index", "store"])
+    return join_nodes(sniffers, indexes + make_numbered_nodes("store", store_count, ["store"]))
+
+
+def add_layout_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--combined", action="store_true", help="give the sniffers the store role, in place of store nodes"
+    )
 
 
 @contextlib.contextmanager

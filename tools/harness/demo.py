@@ -9,7 +9,7 @@ import sys
 import time
 from pathlib import Path
 
-from tools.harness.cluster import Cluster, JsonObject, add_service_nodes, start_cluster
+from tools.harness.cluster import Cluster, JsonObject, add_dedicated_nodes, start_cluster
 from tools.harness.processes import HarnessError
 from tools.harness.program import report_progress, run_program
 from tools.harness.traffic import Playback, get_topology, list_calls, load_scenario, play_traffic
@@ -74,8 +74,8 @@ def main() -> None:
     arguments = parser.parse_args()
 
     scenario = load_scenario("demo")
-    report_progress("Starting 2 proxies, 2 relays, 2 gateways and 3 index nodes, with clocks 80 ms apart")
-    with start_cluster(add_service_nodes(get_topology(scenario))) as cluster:
+    report_progress("Starting 6 sniffers with clocks 80 ms apart, 3 index nodes and 3 store nodes")
+    with start_cluster(add_dedicated_nodes(get_topology(scenario))) as cluster:
         with play_traffic(cluster, scenario) as playback:
             investigate_call(playback, arguments.output_file)
             verify_calls(playback)

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from voice_stack.hosts import Host, create_host
 
-from tools.harness.cluster import add_service_nodes, start_cluster
+from tools.harness.cluster import add_dedicated_nodes, start_cluster
 
 SUBNETS = {"access": "198.18.0", "core": "198.18.1"}
 # The host number, the networks and the clock offset in milliseconds of each machine that runs a sniffer.
@@ -29,7 +29,7 @@ def get_address(name, network):
 
 
 def make_topology():
-    return add_service_nodes({"nodes": [
+    return add_dedicated_nodes({"nodes": [
         {"name": name, "clock_offset_ms": offset_ms, "options": NODE_OPTIONS.get(name, []),
          "interfaces": [{"name": network, "addresses": [get_address(name, network)]} for network in networks]}
         for name, (_, networks, offset_ms) in SNIFFERS.items()]})
