@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from tools.harness.cluster import add_service_nodes
 from tools.harness.faults.promises import parse_time
 from tools.harness.faults.run import MAX_LOSS_SECONDS
 from tools.harness.traffic import get_topology
@@ -12,14 +13,16 @@ SINGLE_PATH = {"proxies": 1, "relays": 1, "gateways": 1}
 TARGET_NODES = ("proxy1", "relay1", "index1", "store1")
 
 
+def move_store_roles(scenario):
+    """Leaves each voice machine only the sniffer role, and adds one store node for each."""
+    sniffers = [{**node, "roles": ["sniffer"]} for node in get_topology(scenario)["nodes"]]
+    return add_service_nodes({"nodes": sniffers}, store_count=len(sniffers))
+
+
 def separate_roles(scenario):
-    sniffers = [
-        {**node, "roles": ["sniffer"] if node["name"] in TARGET_NODES else ["sniffer", "store"]}
-        for node in get_topology(scenario)["nodes"]
-    ]
-    indexes = [{"name": "index1", "roles": ["index"]}, {"name": "index2"}, {"name": "index3"}]
-    stores = [{"name": name, "roles": ["store"]} for name in ("store1", "store2")]
-    return {"nodes": sniffers + indexes + stores}
+    topology = move_store_roles(scenario)
+    next(node for node in topology["nodes"] if node["name"] == "index1")["roles"] = ["index"]
+    return topology
 
 
 def assert_no_violation(run, allowed_kinds=()):

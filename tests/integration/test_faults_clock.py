@@ -5,20 +5,20 @@ import time
 
 import pytest
 from assertions import assert_passed
-from fault_support import SINGLE_PATH
+from fault_support import SINGLE_PATH, move_store_roles
 
-from tools.harness.cluster import add_service_nodes, start_cluster
+from tools.harness.cluster import start_cluster
 from tools.harness.faults.machine import WallClock
 from tools.harness.faults.network import set_link_state
 from tools.harness.faults.promises import parse_time
 from tools.harness.processes import wait_until
-from tools.harness.traffic import get_topology, play_traffic
+from tools.harness.traffic import play_traffic
 
 pytestmark = pytest.mark.live
 
 SCENARIO = {**SINGLE_PATH, "concurrent_calls": 20, "mean_talk_seconds": 4, "max_talk_seconds": 6,
             "duration_seconds": 10}
-CLOCK_ERROR_SECONDS = {"index1": 32 * 86400, "relay1": 20, "proxy1": -5}
+CLOCK_ERROR_SECONDS = {"index1": 32 * 86400, "relay1": 20, "proxy1": -5, "store1": 20, "store2": -5}
 
 
 def get_status(cluster):
@@ -31,7 +31,7 @@ def list_alerting_nodes(cluster, kind):
 
 def test_wrong_clocks_at_boot_delete_nothing_and_leave_later_calls_exact(tmp_path):
     # With this retention, a store looks for expired chunks every 19 s.
-    with start_cluster(add_service_nodes(get_topology(SCENARIO)), ["--retention=10min"], tmp_path) as cluster:
+    with start_cluster(move_store_roles(SCENARIO), ["--retention=10min"], tmp_path) as cluster:
         clocks = {name: WallClock(cluster, name) for name in CLOCK_ERROR_SECONDS}
         with play_traffic(cluster, {**SCENARIO, "seed": 81}) as earlier_traffic:
             assert_passed(earlier_traffic.check_calls(client_count=2))

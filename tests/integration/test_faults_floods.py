@@ -16,13 +16,18 @@ from urllib.parse import urlencode, urlsplit
 
 import pytest
 from assertions import assert_passed
-from fault_support import SINGLE_PATH, assert_only_lossy_faults_leave_gaps, assert_promises_hold
+from fault_support import (
+    SINGLE_PATH,
+    assert_only_lossy_faults_leave_gaps,
+    assert_promises_hold,
+    move_store_roles,
+)
 
-from tools.harness.cluster import add_service_nodes, get_call_path, start_cluster
+from tools.harness.cluster import get_call_path, start_cluster
 from tools.harness.faults.network import connect_hosts, get_peer_name, open_udp_socket
 from tools.harness.faults.run import BASE_SCENARIO, IS_FULL_SIZE, RELAY_CALL_COUNT, start_fault_run
 from tools.harness.processes import CALLCAP, has_exited, run_command, wait_until
-from tools.harness.traffic import get_topology, run_traffic_command
+from tools.harness.traffic import run_traffic_command
 
 pytestmark = pytest.mark.live
 
@@ -95,7 +100,7 @@ def send_fetch_flood(run):
 @pytest.fixture(scope="module")
 def run(tmp_path_factory):
     directory = tmp_path_factory.mktemp("floods")
-    nodes = add_service_nodes(get_topology(SCENARIO))["nodes"]
+    nodes = move_store_roles(SCENARIO)["nodes"]
     nodes[0]["interfaces"].append({"name": "hot"})
     nodes.append({"name": "foreign", "roles": ["store"], "autostart": False})
     with start_cluster({"nodes": nodes}, log_directory=directory) as cluster:

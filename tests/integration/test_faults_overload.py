@@ -1,12 +1,11 @@
 """One relay gets 2 times its capture budget and another 10 times, and then the load falls."""
 
 import pytest
-from fault_support import assert_promises_hold
+from fault_support import assert_promises_hold, move_store_roles
 
-from tools.harness.cluster import add_service_nodes, start_cluster
+from tools.harness.cluster import start_cluster
 from tools.harness.faults.run import BASE_SCENARIO, IS_FULL_SIZE, start_fault_run
 from tools.harness.faults.sip_latency import CALLS_PER_SECOND, create_sip_links
-from tools.harness.traffic import get_topology
 
 pytestmark = pytest.mark.live
 
@@ -33,11 +32,10 @@ def get_budget(node_name):
 
 
 def build_topology():
-    topology = add_service_nodes(get_topology(SCENARIO))
+    topology = move_store_roles(SCENARIO)
     for node in topology["nodes"]:
         if node["name"] in OVERLOAD_FACTORS:
             budget = get_budget(node["name"])
-            node["roles"] = ["sniffer"]
             node["options"] = [f"--max-observation-rate={budget}", f"--memory-budget={MEMORY_BUDGET}"]
         if node["name"] == "relay1":
             node["interfaces"].append({"name": "sip"})

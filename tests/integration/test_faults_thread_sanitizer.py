@@ -1,4 +1,7 @@
-"""A cluster built with ThreadSanitizer, under faults. It is too slow for the promises about time."""
+"""A cluster built with ThreadSanitizer, under faults. It is too slow for the promises about time.
+
+It has the combined layout, in which the threads of several roles share a process.
+"""
 
 import os
 import re
