@@ -92,6 +92,7 @@ class FaultRun:
         self.violations = [
             *list_report_violations(self.report),
             *list_report_violations(revision_report),
+            *self._list_refusals(),
             *checker.find_violations(self.history.operations, self.history.exchanges),
         ]
         self.figures |= {
@@ -114,6 +115,12 @@ class FaultRun:
         (self.output_directory / "summary.json").write_text(json.dumps(summary, indent=1))
         if not self.violations:
             shutil.rmtree(self.history.dump_directory)
+
+    def _list_refusals(self) -> list[Violation]:
+        """A refused request means that a node lacks a privilege which its roles need."""
+        status = json.loads(self.cluster.run_client("status", "--json", exit_codes=(0, 1)).stdout)
+        alerts = [alert for alert in status["alerts"] if alert["kind"] == "peer_refused"]
+        return [Violation("peer_refused", json.dumps(alert)) for alert in alerts]
 
     def _parse_call(self, call: JsonObject) -> Call:
         origin = self.playback.scenario["start_unix_seconds"]
