@@ -49,7 +49,7 @@ Task<> FaultInjector::run_random_fault(bool targets_sniffer) {
       0, static_cast<int>(targets_sniffer ? kAddedNodeAndKill : kDestructionAndDecommissioning)));
   fault.duration = random_.generate_uniform(
       50 * kMillisecond, kMaxDurations[random_.generate_random() % std::size(kMaxDurations)]);
-  auto has_role = &pb::NodeInfo::is_store;
+  bool (pb::NodeInfo::*has_role)() const = nullptr;
   if (fault.kind >= kDecommissioning) has_role = &pb::NodeInfo::is_index;
   if (targets_sniffer || (fault.kind >= kRecreatedInterfaces && fault.kind <= kUdpFlood))
     has_role = &pb::NodeInfo::is_sniffer;
@@ -61,7 +61,7 @@ Task<> FaultInjector::run_random_fault(bool targets_sniffer) {
 
 Task<> FaultInjector::destroy_random_domain() {
   Fault fault{.kind = kDestruction, .start = get_traffic_time()};
-  const std::string domain = choose_node(&pb::NodeInfo::is_store).get_info().failure_domain();
+  const std::string domain = choose_node(nullptr).get_info().failure_domain();
   for (const SimulatedNode* node : system_.list_members()) {
     if (node->get_info().failure_domain() == domain) fault.nodes.push_back(node->get_info().name());
   }
@@ -87,10 +87,11 @@ Task<bool> FaultInjector::restore_index_quorums() {
   co_return true;
 }
 
+// A null `has_role` accepts every role.
 SimulatedNode& FaultInjector::choose_node(bool (pb::NodeInfo::*has_role)() const) {
   std::vector<SimulatedNode*> nodes = system_.list_members();
   std::erase_if(nodes, [&](const SimulatedNode* node) {
-    return !node->is_running() || !(node->get_info().*has_role)();
+    return !node->is_running() || (has_role && !(node->get_info().*has_role)());
   });
   return *nodes[random_.generate_random() % nodes.size()];
 }
@@ -399,7 +400,8 @@ Task<> FaultInjector::decommission_node(SimulatedNode& node, Duration duration) 
     const NodeRoles* roles = system_.find_roles(node.get_info().name());
     if (!roles) return false;
     const pb::NodeStatus status = roles->get_status();
-    return is_metric_zero(status, "index_shards") && is_metric_zero(status, "store_stored_bytes");
+    return is_metric_zero(status, "index_shards") &&
+           (!node.get_info().is_store() || is_metric_zero(status, "store_stored_bytes"));
   };
   if (!co_await poll_during_fault(is_empty, kMaxOperationTime))
     report_.check_status(
