@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/files.h"
+#include "simulation/dedicated_layout.h"
 #include "simulation/plan_generator.h"
 #include "simulation/simulation.h"
 
@@ -15,6 +16,7 @@ int main(int argument_count, char** arguments) try {
   uint64_t seed = 0;
   callcap::SequentialFaults sequential_faults;
   bool is_overloaded = false;
+  bool is_dedicated = false;
   bool prints_plan = false;
   command.validate_positionals();
   command.add_option("FILE", path, "A plan or a traffic scenario. Without it, the seed draws a plan")
@@ -26,6 +28,7 @@ int main(int argument_count, char** arguments) try {
   command.add_flag("--overload", is_overloaded, "Give the sniffers budgets that make them shed calls");
   command.add_flag("--sniffer-faults", sequential_faults.targets_sniffers,
                    "Inject the short faults only on sniffers, at shorter intervals");
+  command.add_flag("--dedicated", is_dedicated, "Give each node one role, and add store nodes");
   command.add_flag("--print-plan", prints_plan, "Print the plan instead of running it");
   CLI11_PARSE(command, argument_count, arguments);
 
@@ -41,6 +44,7 @@ int main(int argument_count, char** arguments) try {
   }
   plan.seed = seed;
   if (is_overloaded) callcap::draw_overload_limits(plan);
+  if (is_dedicated) callcap::separate_roles(plan);
   if (prints_plan) {
     fmt::print("{}\n", callcap::format_plan(plan));
     return 0;

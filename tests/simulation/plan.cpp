@@ -101,6 +101,7 @@ Plan parse_plan(const json& object) {
   Plan plan;
   plan.scenario = object.at("scenario");
   plan.index_node_count = object.value("index_node_count", plan.index_node_count);
+  plan.store_node_count = object.value("store_node_count", plan.store_node_count);
   plan.failure_domains = object.value("failure_domains", plan.failure_domains);
   plan.sites = object.value("sites", plan.sites);
   plan.link_delay = read_seconds(object, "link_delay_seconds");
@@ -116,6 +117,7 @@ std::string format_plan(const Plan& plan) {
   for (const Fault& fault : plan.faults) faults.push_back(make_fault_json(fault));
   return json{{"scenario", plan.scenario},
               {"index_node_count", plan.index_node_count},
+              {"store_node_count", plan.store_node_count},
               {"failure_domains", plan.failure_domains},
               {"sites", plan.sites},
               {"link_delay_seconds", to_seconds(plan.link_delay)},

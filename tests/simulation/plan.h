@@ -63,6 +63,8 @@ struct Plan {
   uint64_t seed = 1;
   nlohmann::json scenario = nlohmann::json::object();  // For traffic::parse_scenario.
   int index_node_count = 3;
+  // If 0, every node also has the store role. Otherwise each has one role, and no sniffer serves the API.
+  int store_node_count = 0;
   std::map<std::string, std::string> failure_domains;  // By node. Every other node has its own.
   Duration link_delay = 0;                             // One way, between sites, or else failure domains.
   std::map<std::string, std::string> sites;            // By node. Every other node is in the default site.

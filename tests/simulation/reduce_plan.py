@@ -22,7 +22,7 @@ def list_simpler_plans(plan: Plan) -> Iterator[Plan]:
     faults = plan["faults"]
     for fault in sorted(faults, key=lambda fault: -fault["duration_seconds"]):
         yield plan | {"faults": [other for other in faults if other is not fault]}
-    for key in sorted(plan.keys() - {"scenario", "faults", "index_node_count"}):
+    for key in sorted(plan.keys() - {"scenario", "faults", "index_node_count", "store_node_count"}):
         yield {other_key: value for other_key, value in plan.items() if other_key != key}
 
 
@@ -37,8 +37,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("seed", type=int)
     parser.add_argument("kind", help="the kind of violation to preserve")
+    parser.add_argument("--dedicated", action="store_true", help="as for callcap-simulate")
     options = parser.parse_args()
-    plan = {key: value for key, value in draw_plan(options.seed).items() if value}
+    drawn_plan = draw_plan(options.seed, ["--dedicated"] if options.dedicated else [])
+    plan = {key: value for key, value in drawn_plan.items() if value}
     if options.kind not in list_violation_kinds(plan, options.seed):
         parser.error(f"seed {options.seed} has no violation of kind {options.kind}")
     print(json.dumps(reduce_plan(plan, options.seed, options.kind)))

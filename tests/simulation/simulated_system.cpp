@@ -65,6 +65,7 @@ SimulatedSystem::SimulatedSystem(Plan plan)
       add_sniffer(name + traffic::kStandbySuffix, node_index, addresses);
   }
   while (index_node_count_ < plan_.index_node_count) add_index_node();
+  for (int number = 1; number <= plan_.store_node_count; ++number) add_store_node(number);
   pb::NodeInfo client;
   client.set_name(kClientName);
   add_node_with_roles(client);
@@ -83,8 +84,8 @@ void SimulatedSystem::add_sniffer(const std::string& name, int node_index,
   pb::NodeInfo info;
   info.set_name(name);
   info.set_is_sniffer(true);
-  info.set_lacks_api(plan_.seed % 3 != 0);
-  info.set_is_store(true);
+  info.set_lacks_api(plan_.store_node_count > 0 || plan_.seed % 3 != 0);
+  info.set_is_store(plan_.store_node_count == 0);
   if (has_addresses(name, get_time())) {
     for (const std::string& address : addresses) info.add_addresses()->set_address(address);
   }
@@ -103,7 +104,16 @@ void SimulatedSystem::add_index_node(const std::string& failure_domain, const st
   info.set_failure_domain(failure_domain);
   info.set_site(site);
   info.set_is_index(true);
+  info.set_is_store(plan_.store_node_count == 0);
+  add_node_with_roles(info).get_clocks().wall_offset =
+      generate_uniform(-30 * kMillisecond, 30 * kMillisecond);
+}
+
+void SimulatedSystem::add_store_node(int number) {
+  pb::NodeInfo info;
+  info.set_name(fmt::format("store{}", number));
   info.set_is_store(true);
+  info.set_lacks_api(true);
   add_node_with_roles(info).get_clocks().wall_offset =
       generate_uniform(-30 * kMillisecond, 30 * kMillisecond);
 }
@@ -120,7 +130,7 @@ bool SimulatedSystem::has_addresses(const std::string& machine, Timestamp time) 
 std::vector<SimulatedNode*> SimulatedSystem::list_members() {
   std::vector<SimulatedNode*> members;
   for (const pb::NodeInfo& info : get_membership().get_view()->get_nodes()) {
-    if (info.is_store() && !info.is_decommissioned()) members.push_back(&get_node(info.name()));
+    if (info.name() != kClientName && !info.is_decommissioned()) members.push_back(&get_node(info.name()));
   }
   return members;
 }

@@ -9,7 +9,7 @@
 namespace callcap {
 
 // A whole cluster of real node code that captures generated traffic: the scenario's nodes, their standby
-// machines, index nodes, and a client node without roles.
+// machines, index and store nodes, and a client node without roles.
 class SimulatedSystem : public SimulatedCluster {
  public:
   static constexpr char kClientName[] = "client";
@@ -28,7 +28,7 @@ class SimulatedSystem : public SimulatedCluster {
   // Destroys all tasks, which may refer to objects that the system outlives.
   void stop_processes();
 
-  // Adds a node with the index and store roles. An empty `failure_domain` gives it its own.
+  // An empty `failure_domain` gives it its own.
   void add_index_node(const std::string& failure_domain = "", const std::string& site = "");
   // Moves the addresses of the scenario's node `name` to its standby machine for `duration`.
   void move_addresses(const std::string& name, Duration duration);
@@ -53,6 +53,7 @@ class SimulatedSystem : public SimulatedCluster {
   struct Process;
 
   void add_sniffer(const std::string& name, int node_index, const std::vector<std::string>& addresses);
+  void add_store_node(int number);
   SimulatedNode& add_node_with_roles(pb::NodeInfo info, const std::vector<std::string>& addresses = {});
   bool has_addresses(const std::string& machine, Timestamp time) const;
   Task<> maintain_registration(NodeContext& context, std::vector<std::string> addresses);

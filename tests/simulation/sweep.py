@@ -39,8 +39,13 @@ def run_seed(seed: int, arguments: Sequence[str] = ()) -> Result:
     return result | {"elapsed_seconds": time.monotonic() - start_time}
 
 
-def draw_plan(seed: int) -> dict[str, Any]:
-    plan: dict[str, Any] = json.loads(subprocess.check_output([str(PROGRAM), str(seed), "--print-plan"]))
+def is_drawn(arguments: Sequence[str]) -> bool:
+    return set(arguments) <= {"--dedicated"}
+
+
+def draw_plan(seed: int, arguments: Sequence[str] = ()) -> dict[str, Any]:
+    command = [str(PROGRAM), *arguments, str(seed), "--print-plan"]
+    plan: dict[str, Any] = json.loads(subprocess.check_output(command))
     return plan
 
 
@@ -55,7 +60,7 @@ def run_seeds(seeds: Sequence[int], arguments: Sequence[str] = (),
               job_count: int | None = None) -> Iterator[Result]:
     """Yields the results in order of completion. The longest drawn plans start first."""
     with ThreadPoolExecutor(job_count or len(os.sched_getaffinity(0))) as pool:
-        if not arguments:
+        if is_drawn(arguments):
             seeds = [seed for _, seed in sorted(zip(pool.map(estimate_cost, seeds), seeds), reverse=True)]
         for future in as_completed([pool.submit(run_seed, seed, arguments) for seed in seeds]):
             yield future.result()

@@ -47,6 +47,17 @@ def test_promises_hold_under_sequential_faults(scenario, seeds):
     run_passing_seeds(seeds, scenario)
 
 
+@pytest.mark.parametrize("seeds, arguments", [
+    (range(1, 61), []),
+    (range(1, 21), [DIFFICULT_CALLS]),
+    (range(1, 6), [ALL_FEATURES]),
+    (range(1, 11), [ORDINARY_CALLS, "--overload"]),
+    (range(1, 6), [ORDINARY_CALLS, "--sniffer-faults"]),
+])
+def test_promises_hold_with_least_privilege(seeds, arguments):
+    assert "alert: peer_refused" not in count_paths(run_passing_seeds(seeds, *arguments, "--dedicated"))
+
+
 def test_promises_hold_under_frequent_faults_of_sniffers():
     run_passing_seeds(range(1, 151, 15), ORDINARY_CALLS, "--sniffer-faults")
 
