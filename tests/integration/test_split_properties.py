@@ -30,7 +30,8 @@ def split_and_check(scenario, is_single_file=False):
 def draw_scenario(seed):
     generator = random.Random(seed)
     scenario = load_scenario("all_features")
-    features = sorted(json.loads(run_command(CALLCAP_TRAFFIC, "features").stdout))
+    default_mix = json.loads(run_command(CALLCAP_TRAFFIC, "features").stdout)
+    features = sorted({name for name, share in default_mix.items() if share} | set(scenario["mix"]))
     scenario["mix"].update({feature: 0.5 for feature in generator.sample(features, 8)})
     scenario.update({role: generator.randint(1, 3) for role in ("proxies", "relays", "gateways")})
     scenario.update(

@@ -21,6 +21,8 @@ constexpr int kMaxCallCount = 48;
 constexpr int kBurstCallCount = 500;
 constexpr int kSeedsPerSitePlan = 11;
 constexpr int kSiteCount = 3;
+// Each of these features takes random numbers, so another count would change the plan of every seed.
+constexpr size_t kVariedFeatureCount = static_cast<size_t>(traffic::Feature::kSrtpReencrypted) + 1;
 
 constexpr FaultKind kLongFaultKinds[] = {kKill,
                                          kPause,
@@ -243,7 +245,7 @@ class PlanGenerator {
   traffic::FeatureMix draw_mix() {
     traffic::FeatureMix mix = traffic::get_default_mix();
     const double changed_share = draw_element(std::array{0.0, 0.1, 0.5});
-    for (double& share : mix) {
+    for (double& share : std::span(mix).first(kVariedFeatureCount)) {
       if (random_.draw_boolean(changed_share)) share = draw_element(std::array{0.0, 0.1, 0.1, 0.3, 0.9});
     }
     if (random_.draw_boolean(0.5)) mix[static_cast<size_t>(traffic::Feature::kFastPortReuse)] = 1;
