@@ -19,7 +19,7 @@ from tools.harness.processes import (
 
 # The time that the generator gets to load its speech and open its sockets.
 STARTUP_SECONDS = 3
-CARRIER_AUDIO_SECONDS = 15  # The further time in which one core runs the codecs of the carrier mix.
+CARRIER_AUDIO_SECONDS = 18  # The further time in which one core runs the codecs of the carrier mix.
 CALLS_PER_THREAD = 250
 
 
@@ -83,7 +83,7 @@ class Playback:
 @contextlib.contextmanager
 def play_traffic(cluster: Cluster, scenario: JsonObject) -> Iterator[Playback]:
     """Starts `scenario` in the background, and stops it on exit."""
-    startup_seconds = STARTUP_SECONDS + CARRIER_AUDIO_SECONDS * (scenario.get("base_mix") == "carrier")
+    startup_seconds = STARTUP_SECONDS + CARRIER_AUDIO_SECONDS * (scenario.get("base_mix", "first") != "first")
     scenario = {**scenario, "start_unix_seconds": round(time.time() + startup_seconds, 3)}
     thread_count = min(CORE_COUNT, 1 + scenario.get("concurrent_calls", 0) // CALLS_PER_THREAD)
     options = ("--cluster", cluster.description_file, "--threads", thread_count)

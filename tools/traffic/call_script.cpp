@@ -14,7 +14,8 @@ constexpr Microseconds kSessionRefreshInterval = 900 * kSecond;
 MediaState get_initial_media(const CallBuilder& builder) {
   const CallOutline& call = builder.outline;
   return {.caller = {get_caller_socket(call)},
-          .relay_access = builder.get_access_socket(call.relay, call.relay_access_port),
+          .relay_access = call.has_asterisk() ? builder.get_core_socket(call.relay, call.relay_access_port)
+                                              : builder.get_access_socket(call.relay, call.relay_access_port),
           .relay_core = builder.get_core_socket(call.relay, call.relay_core_port),
           .caller_target = get_announced_caller_socket(call)};
 }
@@ -55,7 +56,7 @@ void CallScript::play_call() {
     const Microseconds talk_time = std::min(call_.hangup_time - call_.setup_end, kSessionRefreshInterval);
     time = change_call(
         std::max(time, call_.setup_end + builder_.random.draw_integer(talk_time / 5, talk_time / 3)));
-    while (time + kSessionRefreshInterval + 10 * kSecond < call_.hangup_time) {
+    while (!call_.has_asterisk() && time + kSessionRefreshInterval + 10 * kSecond < call_.hangup_time) {
       time = renegotiate_media("INVITE", true, time + kSessionRefreshInterval).arrival;
     }
     hang_up(std::max(time, call_.hangup_time));
@@ -171,6 +172,7 @@ Microseconds CallScript::change_call(Microseconds time) {
 }
 
 void CallScript::hang_up(Microseconds time) {
+  if (call_.has_asterisk()) return hang_up_both_legs(time);
   if (call_.has_feature(kMissingBye)) {
     stop_media(time - call_.access_delay, time, time);
     builder_.plan.end = time;

@@ -10,7 +10,8 @@ inline constexpr double kRetransmissionSeconds[] = {0.5, 1.5, 3.5, 7.5, 11.5, 15
 
 // Plays the parties of one call, from the first INVITE to the last retransmission. Each step takes the time
 // at which it starts and returns the time at which the next step can start. call_setup.cpp holds the steps up
-// to the answer, and call_script.cpp the rest.
+// to the answer, asterisk_script.cpp those in which Asterisk treats its legs apart, and call_script.cpp the
+// rest.
 class CallScript {
  public:
   // `builder` must outlive the script.
@@ -38,6 +39,7 @@ class CallScript {
   void start_gateway_media(const Attempt& attempt, Microseconds time);
   void start_caller_media(const Attempt& attempt, const Delivery& gateway_sdp);
   void cancel_fork(Attempt& attempt, Microseconds time);
+  void time_out_invite(MessageOptions options, Microseconds time);
   void end_unanswered_call(Microseconds time);
   Microseconds answer_call(Microseconds time);
   void retransmit_answer(Microseconds time);
@@ -56,6 +58,12 @@ class CallScript {
   void stop_media(Microseconds caller_time, Microseconds relay_time, Microseconds gateway_time);
   void skip_sequence_numbers(Microseconds time);
   void suppress_silence(Microseconds time);
+
+  // Returns `options` for only the hops between Asterisk and one party.
+  MessageOptions select_leg(bool is_caller_leg, MessageOptions options = {}) const;
+  Microseconds answer_both_legs(Microseconds time);
+  Microseconds reinvite_party(bool is_caller, bool is_direct, Microseconds time);
+  void hang_up_both_legs(Microseconds time);
 
   CallBuilder& builder_;
   const CallOutline& call_;

@@ -13,6 +13,14 @@ Transaction make_cancel(Transaction invite) {
   return invite;
 }
 
+int get_failure_status(const CallOutline& call) {
+  for (const auto& [feature, status] :
+       {std::pair(kCancelled, 487), {kRejected404, 404}, {kRejected480, 480}, {kRejected503, 503}}) {
+    if (call.has_feature(feature)) return status;
+  }
+  return 486;
+}
+
 std::string format_stun_message(uint16_t type, std::string_view transaction_id) {
   constexpr uint32_t kMagicCookie = 0x2112a442;
   std::string message;
@@ -148,17 +156,35 @@ void CallScript::cancel_fork(Attempt& attempt, Microseconds time) {
       invite_, 487, attempt.session.send_request(make_cancel(invite_), time, last_hop).arrival, last_hop);
 }
 
+// The gateway never responds, so the element before it retransmits the INVITE and then answers it itself.
+void CallScript::time_out_invite(MessageOptions options, Microseconds time) {
+  SipSession& session = attempt_.session;
+  options.is_ignored = true;
+  time = session.send_request(invite_, time, options).arrival;
+  options.first_hop = session.get_last_hop();
+  for (const double seconds : kRetransmissionSeconds) {
+    if (from_seconds(seconds) < kProxyResponseTimeout)
+      session.send_request(invite_, time + from_seconds(seconds), options);
+  }
+  time += kProxyResponseTimeout;
+  const Delivery failure = session.send_response(
+      invite_, 408, time, {.end_hop = session.get_last_hop(), .deletes_relay_session = true});
+  stop_media(failure.arrival, failure.relay_update, time);
+  builder_.plan.end = failure.relay_update;
+}
+
 void CallScript::end_unanswered_call(Microseconds time) {
   if (call_.has_feature(kCancelled)) {
     time = attempt_.session.send_request(make_cancel(invite_), time).arrival;
   }
-  const Delivery failure = attempt_.session.send_response(invite_, call_.has_feature(kCancelled) ? 487 : 486,
-                                                          time, {.deletes_relay_session = true});
+  const Delivery failure = attempt_.session.send_response(invite_, get_failure_status(call_), time,
+                                                          {.deletes_relay_session = true});
   stop_media(failure.arrival, failure.relay_update, time);
   builder_.plan.end = failure.relay_update;
 }
 
 Microseconds CallScript::answer_call(Microseconds time) {
+  if (call_.has_asterisk()) return answer_both_legs(time);
   const Transaction ack{"ACK", invite_.sequence_number};
   if (call_.has_feature(kSequenceJump)) skip_sequence_numbers(time);
   if (call_.has_feature(kLostAck)) {
@@ -215,9 +241,13 @@ Microseconds CallScript::set_up_call() {
       media_.schedule_change(time, [](MediaState& state) { state.relay_core_output_offset = 2; });
     options.first_hop = attempt_.session.get_last_hop();
   }
+  if (call_.has_feature(kRejected408)) {
+    time_out_invite(options, time);
+    return kNever;
+  }
   time = attempt_.session.send_request(invite_, time, options).arrival;
-  time = std::max(
-      {ring_gateway(attempt_, call_.has_feature(kEarlyMedia), time), other_ring_time, call_.setup_end});
+  if (!call_.has_feature(kRejected503)) time = ring_gateway(attempt_, call_.has_feature(kEarlyMedia), time);
+  time = std::max({time, other_ring_time, call_.setup_end});
 
   if (call_.features.contains_any(kUnansweredFeatures)) {
     if (call_.has_feature(kParallelFork)) cancel_fork(*other, (other_ring_time + time) / 2);

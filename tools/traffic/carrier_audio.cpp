@@ -38,8 +38,8 @@ enum Content : uint8_t {
 // By Content. Each clip before those of kLineNoise is 0.5% of the calls.
 constexpr std::array<size_t, kLineNoise + 1> kClipCounts = {70, 16, 16, 10, 4, 34, 8, 4, 6,
                                                             8,  6,  4,  6,  5, 1,  2, 16};
-constexpr size_t kG729ClipCount = 16;
-constexpr size_t kAmrClipCount = 8;
+constexpr size_t kG729ClipCount = 32;
+constexpr size_t kAmrClipCount = 32;
 
 const std::vector<Content> kClipContents = [] {
   std::vector<Content> contents;
@@ -50,6 +50,22 @@ const std::vector<Content> kClipContents = [] {
 
 size_t get_first_clip(Content content) {
   return std::ranges::lower_bound(kClipContents, content) - kClipContents.begin();
+}
+
+CarrierAudio::Playback draw_clip(Content content, Random& random) {
+  return {get_first_clip(content) + random.draw_bits() % kClipCounts[content], random.draw_bits() >> 32,
+          static_cast<float>(random.draw_log_uniform(0.9, 1 / 0.9))};
+}
+
+// Returns the playback that follows `first` after `clip_count` clips.
+CarrierAudio::Playback advance_playback(const CarrierAudio::Playback& first, uint64_t clip_count) {
+  if (clip_count == 0) return first;
+  const Content content = kClipContents[first.clip_index];
+  const size_t first_clip = get_first_clip(content);
+  Random random(mix_seed(first.offset, clip_count));
+  CarrierAudio::Playback playback = draw_clip(content, random);
+  playback.clip_index = first_clip + (first.clip_index - first_clip + clip_count) % kClipCounts[content];
+  return playback;
 }
 
 struct Recordings {
@@ -119,7 +135,8 @@ Pcm apply_codec(size_t index, Pcm pcm) {
 
 std::string_view select_frame(std::span<const std::string> clips, size_t frame_size, uint64_t offset,
                               uint32_t packet_index) {
-  const std::string_view clip = clips[mix_seed(offset, 0) % clips.size()];
+  const std::string_view clip =
+      clips[(mix_seed(offset, 0) + packet_index * frame_size / clips[0].size()) % clips.size()];
   return clip.substr((offset + packet_index) * frame_size % clip.size(), frame_size);
 }
 
@@ -155,12 +172,17 @@ CarrierAudio::CarrierAudio(const std::string& speech_directory, VoiceSet voices)
 CarrierAudio::Playback CarrierAudio::draw_playback(uint64_t call_seed, bool is_caller, Random& random) {
   Content content = kClipContents[mix_seed(call_seed, kClipSize) % get_first_clip(kLineNoise)];
   if (is_caller && content >= kExactRingback) content = kLineNoise;
-  return {get_first_clip(content) + random.draw_bits() % kClipCounts[content], random.draw_bits() >> 32,
-          static_cast<float>(random.draw_log_uniform(0.9, 1 / 0.9))};
+  return draw_clip(content, random);
 }
 
-void CarrierAudio::write_g711(const Playback& playback, uint64_t first_sample, bool is_a_law,
+CarrierAudio::Playback CarrierAudio::draw_early_media(bool is_announcement, bool is_caller, Random& random) {
+  const Content ringback = random.draw_boolean(0.5) ? kExactRingback : kDriftingRingback;
+  return draw_clip(is_caller ? kLineNoise : is_announcement ? kAnnouncement : ringback, random);
+}
+
+void CarrierAudio::write_g711(const Playback& first_playback, uint64_t first_sample, bool is_a_law,
                               std::span<char> codes) const {
+  const Playback playback = advance_playback(first_playback, first_sample / kClipSize);
   thread_local Signal samples;
   samples.resize(codes.size());
   const Pcm& clip = clips_[playback.clip_index];

@@ -17,7 +17,8 @@ std::vector<const char*> list_speakers(VoiceSet voices);
 // Immutable, so threads may share it.
 class CarrierAudio {
  public:
-  // One party's use of a clip, which repeats.
+  // One party's use of a clip. After kClipSize samples, the party continues with the next clip of the same
+  // content, at a new offset and gain.
   struct Playback {
     size_t clip_index = 0;
     uint64_t offset = 0;
@@ -29,6 +30,8 @@ class CarrierAudio {
 
   // Both parties of a call have the same kind of content.
   static Playback draw_playback(uint64_t call_seed, bool is_caller, Random& random);
+  // The gateway of an unanswered call sends an announcement or ringback.
+  static Playback draw_early_media(bool is_announcement, bool is_caller, Random& random);
 
   void write_g711(const Playback& playback, uint64_t first_sample, bool is_a_law,
                   std::span<char> codes) const;

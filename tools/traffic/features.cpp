@@ -106,6 +106,16 @@ constexpr std::array<FeatureDefinition, kFeatureCount> kDefinitions = {{
     {"srtp_forwarded", kCodecGroup, 0},
     {"srtp_to_rtp", kCodecGroup, 0},
     {"srtp_reencrypted", kCodecGroup, 0},
+    {"rejected_404", kEndingGroup, 0},
+    {"rejected_408", kEndingGroup, 0},
+    {"rejected_480", kEndingGroup, 0},
+    {"rejected_503", kEndingGroup, 0},
+    {"sipp_echo", kNoGroup, 0},
+    {"asterisk_native_bridge", kRelayGroup, 0},
+    {"asterisk_core_bridge", kRelayGroup, 0},
+    {"asterisk_transcoding", kRelayGroup, 0},
+    {"asterisk_direct_media", kRelayGroup, 0},
+    {"asterisk_unlinked", kNoGroup, 0},
 }};
 
 // From this index, a feature with the share 0 takes no random number. A seed of the default mix therefore
@@ -121,7 +131,47 @@ struct Rule {
 
 constexpr FeatureSet kNoTalkFeatures = {kRejected, kCancelled, kCancelRace};
 
+// The features that can accompany those of Asterisk, and kSippEcho.
+constexpr FeatureSet kAsteriskCompatibleFeatures = {kAsteriskNativeBridge,
+                                                    kAsteriskCoreBridge,
+                                                    kAsteriskTranscoding,
+                                                    kAsteriskDirectMedia,
+                                                    kAsteriskUnlinked,
+                                                    kSecondProxy,
+                                                    kEarlyMedia,
+                                                    kGatewayHangup,
+                                                    kFastPortReuse,
+                                                    kIpv6,
+                                                    kEqualSsrc,
+                                                    kPcma,
+                                                    kIdenticalRtp,
+                                                    kSippEcho,
+                                                    kChallenge401,
+                                                    kChallenge407,
+                                                    kRejected,
+                                                    kRejected404,
+                                                    kRejected480,
+                                                    kRejected503,
+                                                    kCancelled};
+constexpr FeatureSet kEchoCompatibleFeatures = {kSippEcho,
+                                                kAsteriskNativeBridge,
+                                                kAsteriskUnlinked,
+                                                kSecondProxy,
+                                                kFastPortReuse,
+                                                kIpv6,
+                                                kPcma,
+                                                kB2buaXCid,
+                                                kB2buaSuffix,
+                                                kRtpproxy,
+                                                kHiddenRelayControl,
+                                                kChallenge401,
+                                                kChallenge407};
+
 constexpr Rule kRules[] = {
+    {{kSippEcho}, {}, {kIdenticalRtp}},
+    {kRejectionStatusFeatures, {}, {kRejected}},
+    // The final gateway does not ring.
+    {{kRejected408, kRejected503}, {kEarlyMedia, kUnannouncedEarlyMedia, kParallelFork}},
     {kNoTalkFeatures, kChangeFeatures},
     {kNoTalkFeatures, kFaultFeatures},
     {kNoTalkFeatures, {kStaleSender, kGatewayHangup, kDtmf}},
@@ -197,6 +247,19 @@ FeatureMix get_carrier_mix() {
   return mix;
 }
 
+FeatureMix get_dialer_mix() {
+  FeatureMix mix = get_carrier_mix();
+  for (const auto& [feature, share] : {std::pair(kRejected503, 0.28),
+                                       {kRejected404, 0.13},
+                                       {kCancelled, 0.22},
+                                       {kRejected, 0.03},
+                                       {kRejected480, 0.03},
+                                       {kRejected408, 0.01},
+                                       {kEarlyMedia, 1}})
+    mix[static_cast<size_t>(feature)] = share;
+  return mix;
+}
+
 FeatureSet draw_features(const FeatureMix& mix, Random& random) {
   std::array<double, kGroupCount> group_draws{};
   for (size_t index = 0; index < kFeatureCount; ++index) group_draws[kDefinitions[index].group] += mix[index];
@@ -216,6 +279,9 @@ FeatureSet draw_features(const FeatureMix& mix, Random& random) {
 
 FeatureSet resolve_conflicts(FeatureSet features, int proxy_count) {
   if (proxy_count < 2) features.erase({kSecondProxy, kSpiral, kB2buaMediaAddress});
+  if (features.contains_any(kAsteriskFeatures)) features.retain(kAsteriskCompatibleFeatures);
+  if (features.contains(kSippEcho)) features.retain(kEchoCompatibleFeatures);
+  if (!features.contains_any(kAsteriskFeatures)) features.erase({kAsteriskUnlinked});
   if (!features.contains(kFailover)) features.erase({kUndisclosedRelayPort});
   for (const Rule& rule : kRules) {
     if (!features.contains_any(rule.cause)) continue;

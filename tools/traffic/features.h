@@ -87,6 +87,16 @@ enum class Feature : uint8_t {
   kSrtpForwarded,
   kSrtpToRtp,
   kSrtpReencrypted,
+  kRejected404,
+  kRejected408,
+  kRejected480,
+  kRejected503,
+  kSippEcho,
+  kAsteriskNativeBridge,
+  kAsteriskCoreBridge,
+  kAsteriskTranscoding,
+  kAsteriskDirectMedia,
+  kAsteriskUnlinked,
   kCount,
 };
 
@@ -109,6 +119,7 @@ class FeatureSet {
   }
   void insert(FeatureSet other) { bits_ |= other.bits_; }
   void erase(FeatureSet other) { bits_ &= ~other.bits_; }
+  void retain(FeatureSet other) { bits_ &= other.bits_; }
   std::vector<std::string_view> get_names() const;
 
  private:
@@ -128,6 +139,13 @@ inline constexpr FeatureSet kFaultFeatures = {
     Feature::kFaultNoAudio,        Feature::kFaultLostBetweenNodes, Feature::kFaultPortUnreachable,
     Feature::kFaultWrongLatch,     Feature::kFaultPacketLoss,       Feature::kFaultAudioStops};
 inline constexpr FeatureSet kUnansweredFeatures = {Feature::kRejected, Feature::kCancelled};
+// Each implies kRejected, whose status is otherwise 486.
+inline constexpr FeatureSet kRejectionStatusFeatures = {Feature::kRejected404, Feature::kRejected408,
+                                                        Feature::kRejected480, Feature::kRejected503};
+// The call's relay machine runs Asterisk, as in tests/data/asterisk-modes.
+inline constexpr FeatureSet kAsteriskFeatures = {Feature::kAsteriskNativeBridge, Feature::kAsteriskCoreBridge,
+                                                 Feature::kAsteriskTranscoding,
+                                                 Feature::kAsteriskDirectMedia};
 inline constexpr FeatureSet kEncryptionFeatures = {Feature::kSrtp, Feature::kDtlsSrtp};
 inline constexpr FeatureSet kRepacketizingFeatures = {Feature::kPtime10, Feature::kPtime30};
 // The relay changes the payloads as rtpengine does in tests/data/relay-modes.
@@ -138,9 +156,10 @@ inline constexpr FeatureSet kRewritingFeatures = {Feature::kLawConversion, Featu
 Feature parse_feature(std::string_view name);
 std::string_view get_feature_name(Feature feature);
 
-// The two mixes that benchmarks use.
+// The mixes that benchmarks use.
 FeatureMix get_default_mix();
 FeatureMix get_carrier_mix();
+FeatureMix get_dialer_mix();
 
 // Draws at most one feature of each group of alternatives. Shares of a group that exceed 1 are scaled down.
 FeatureSet draw_features(const FeatureMix& mix, Random& random);

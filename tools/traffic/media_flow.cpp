@@ -75,7 +75,8 @@ void append_audio(const MediaFlow& flow, const SpeechSynthesizer& speech, uint32
       packet_index - source.first_event_index < kEventPacketCount) {
     return append_event(flow, packet_index, payload);
   }
-  append_rtp_header(flow, packet_index, static_cast<int>(source.codec), packet_index == flow.skipped_count,
+  append_rtp_header(flow, packet_index, static_cast<int>(source.codec),
+                    source.marks_first_packet && packet_index == flow.skipped_count,
                     packet_index * source.samples_per_packet, payload);
   if (source.codec == AudioCodec::kG729 || source.codec == AudioCodec::kAmr)
     return append_low_rate_audio(source, speech, packet_index, random, payload);

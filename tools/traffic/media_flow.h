@@ -30,6 +30,7 @@ struct MediaSource {
   double loss_probability = 0;   // Of a packet being lost before its first observation.
   bool is_encrypted = false;
   std::shared_ptr<const SrtpSender> srtp;  // If null, and for RTCP, encrypted bytes are random.
+  bool marks_first_packet = true;
   uint32_t ssrc = 0;
   uint32_t first_timestamp = 0;
   uint16_t first_sequence = 0;

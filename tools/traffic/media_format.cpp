@@ -10,7 +10,8 @@ MediaFormat get_media_format(const CallOutline& call, bool is_from_caller, bool 
       call.features.contains_any(kRewritingFeatures) || call.has_feature(kSrtpForwarded);
   const bool has_a_law_caller = call.has_feature(kPcma) || (has_random_law && call.seed % 2 == 1);
   MediaFormat format;
-  if (has_a_law_caller != (applies_here(kTranscoding) || applies_here(kLawConversion)))
+  if (has_a_law_caller !=
+      (applies_here(kTranscoding) || applies_here(kLawConversion) || applies_here(kAsteriskTranscoding)))
     format.codec = AudioCodec::kPcma;
   if (call.has_feature(kG729)) format.codec = AudioCodec::kG729;
   if (call.has_feature(kAmr)) format.codec = AudioCodec::kAmr;

@@ -13,14 +13,20 @@ using enum Feature;
 constexpr uint32_t kConstantSsrc = 0xdee0ee8f;
 constexpr double kNetworkLossProbability = 0.01;
 constexpr double kFaultLossProbability = 0.12;
+constexpr Microseconds kAsteriskReportInterval = 5 * kSecond;
 // A NAT maps the RTP and RTCP ports independently.
 constexpr int kNatRtcpPortOffset = -10'999;
 
-// Turns the states of a call into the flows of one kind of media from one party.
+// Turns the states of a call into the flows of one kind of media from one party. With `is_from_asterisk`, the
+// flows are the reports that Asterisk sends in place of that party's.
 class Channel {
  public:
-  Channel(CallBuilder& builder, MediaKind kind, bool is_from_caller)
-      : builder_(builder), call_(builder.outline), kind_(kind), is_from_caller_(is_from_caller) {}
+  Channel(CallBuilder& builder, MediaKind kind, bool is_from_caller, bool is_from_asterisk = false)
+      : builder_(builder),
+        call_(builder.outline),
+        kind_(kind),
+        is_from_caller_(is_from_caller),
+        is_from_asterisk_(is_from_asterisk) {}
 
   void apply_state(const MediaState& state, Microseconds time) {
     const std::vector<Hop> hops = is_active(state) ? get_hops(state) : std::vector<Hop>{};
@@ -46,6 +52,8 @@ class Channel {
 
   bool is_active(const MediaState& state) const {
     if (!get_sender(state).is_sending || state.is_fax != (kind_ == MediaKind::kFax)) return false;
+    // SIPp sends no RTCP, and its echo is part of the caller's flow.
+    if (call_.has_feature(kSippEcho)) return kind_ == MediaKind::kAudio && is_from_caller_;
     if (kind_ == MediaKind::kRtcp) return true;
     if (call_.has_feature(kFaultNoAudio) || (call_.has_feature(kFaultSilentGateway) && !is_from_caller_))
       return false;
@@ -71,15 +79,21 @@ class Channel {
                                           : select_socket(state.gateway.socket, true);
     const Socket target = is_from_caller_ ? select_socket(state.gateway_target, true)
                                           : select_caller_socket(state, state.caller_target);
-    if (call_.has_feature(kDirectMedia)) return {{source, target}};
+    if (call_.has_feature(kDirectMedia) || get_sender(state).bypasses_relay)
+      return is_from_asterisk_ ? std::vector<Hop>{} : std::vector<Hop>{{source, target}};
     const Socket relay_input = select_socket(is_from_caller_ ? state.relay_access : state.relay_core, false);
     const Socket relay_output =
         select_socket(is_from_caller_ ? state.relay_core.with_port_offset(state.relay_core_output_offset)
                                       : state.relay_access,
                       false);
-    std::vector<Hop> hops = {{source, relay_input}};
-    if (is_from_caller_ ? state.forwards_to_gateway : state.forwards_to_caller)
-      hops.push_back({relay_output, target});
+    std::vector<Hop> hops;
+    if (!is_from_asterisk_) hops.push_back({source, relay_input});
+    const bool ends_at_asterisk = call_.has_asterisk() && kind_ == MediaKind::kRtcp && !is_from_asterisk_;
+    if (ends_at_asterisk || !(is_from_caller_ ? state.forwards_to_gateway : state.forwards_to_caller))
+      return hops;
+    hops.push_back({relay_output, target});
+    if (call_.has_feature(kSippEcho) && state.gateway.is_sending)
+      hops.insert(hops.end(), {hops[1].get_reverse(), hops[0].get_reverse()});
     return hops;
   }
 
@@ -103,7 +117,11 @@ class Channel {
     source.voice = draw_voice(random);
     if (builder_.scenario.has_carrier_audio) {
       const uint64_t content_seed = call_.has_feature(kIdenticalRtp) ? 0 : call_.seed;
-      source.voice.playback = CarrierAudio::draw_playback(content_seed, is_caller, random);
+      const bool has_tone =
+          builder_.scenario.has_early_media_tones && call_.features.contains_any(kUnansweredFeatures);
+      source.voice.playback =
+          has_tone ? CarrierAudio::draw_early_media(call_.has_feature(kRejected404), is_caller, random)
+                   : CarrierAudio::draw_playback(content_seed, is_caller, random);
     }
     if (is_caller && call_.has_feature(kNetworkLoss)) source.loss_probability = kNetworkLossProbability;
     if (is_caller && call_.has_feature(kFaultPacketLoss)) source.loss_probability = kFaultLossProbability;
@@ -132,6 +150,27 @@ class Channel {
     return source;
   }
 
+  // Outside its native bridge, Asterisk starts an RTP session of its own, and rounds each received timestamp
+  // down to a millisecond.
+  MediaSource make_asterisk_source() const {
+    MediaSource source = flow_.source;
+    apply_format(source, /*is_forwarded=*/true);
+    if (source.codec != flow_.source.codec) source.input_codec = flow_.source.codec;
+    source.ssrc = get_asterisk_ssrc(is_from_caller_);
+    source.first_sequence = get_asterisk_sequence(is_from_caller_);
+    source.first_timestamp -= source.first_timestamp % (kSampleRate / 1000);
+    source.marks_first_packet = false;
+    return source;
+  }
+
+  bool is_renumbered_by_asterisk() const {
+    return call_.has_asterisk() && !call_.has_feature(kAsteriskNativeBridge);
+  }
+  uint32_t get_asterisk_ssrc(bool is_from_caller) const { return mix_seed(call_.seed, is_from_caller); }
+  uint16_t get_asterisk_sequence(bool is_from_caller) const {
+    return mix_seed(call_.seed, is_from_caller) >> 49;
+  }
+
   MediaSource make_source(const MediaState& state, Microseconds time) const {
     MediaSource source = make_party_source(is_from_caller_, get_sender(state).source_generation);
     source.kind = kind_;
@@ -146,6 +185,14 @@ class Channel {
       source.peer_ssrc = peer.ssrc;
       source.peer_loss_probability = peer.loss_probability;
       source.peer_first_sequence = peer.first_sequence;
+      if (is_from_asterisk_) {
+        source.seed = ~source.seed;
+        source.period = kAsteriskReportInterval;
+        source.ssrc = get_asterisk_ssrc(is_from_caller_);
+      } else if (is_renumbered_by_asterisk() && !call_.has_feature(kAsteriskDirectMedia)) {
+        source.peer_ssrc = get_asterisk_ssrc(!is_from_caller_);
+        source.peer_first_sequence = get_asterisk_sequence(!is_from_caller_);
+      }
       if (call_.features.contains_any(
               is_from_caller_ ? FeatureSet{kFaultNoAudio, kFaultPrivateAddress, kFaultSilentGateway}
                               : FeatureSet{kFaultNoAudio, kFaultNotForwarded, kFaultLostBetweenNodes,
@@ -185,6 +232,8 @@ class Channel {
     }
     if (hops_.size() > 1 && call_.features.contains_any(kRewritingFeatures))
       flow_.path[1].rewritten_source = std::make_shared<MediaSource>(make_rewritten_source());
+    if (hops_.size() > 1 && is_renumbered_by_asterisk())
+      flow_.path[1].rewritten_source = std::make_shared<MediaSource>(make_asterisk_source());
   }
 
   void end_flow(Microseconds time) {
@@ -223,6 +272,7 @@ class Channel {
   const CallOutline& call_;
   MediaKind kind_;
   bool is_from_caller_;
+  bool is_from_asterisk_;
   std::vector<Hop> hops_;  // Empty while nothing is sent.
   int generation_ = -1;
   uint16_t sequence_offset_ = 0;
@@ -241,6 +291,10 @@ void MediaTimeline::build_flows(MediaState state, CallBuilder& builder) const {
   std::vector<Channel> channels;
   for (MediaKind kind : {MediaKind::kAudio, MediaKind::kRtcp, MediaKind::kVideo, MediaKind::kFax}) {
     for (bool is_from_caller : {true, false}) channels.emplace_back(builder, kind, is_from_caller);
+  }
+  if (builder.outline.has_asterisk()) {
+    for (bool is_from_caller : {true, false})
+      channels.emplace_back(builder, MediaKind::kRtcp, is_from_caller, /*is_from_asterisk=*/true);
   }
   for (const auto& [time, change] : changes_) {
     change(state);

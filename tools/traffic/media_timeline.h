@@ -16,6 +16,7 @@ struct MediaParty {
   bool is_sending = false;
   int source_generation = 0;     // Incremented when the party starts a new SSRC.
   uint16_t sequence_offset = 0;  // The sum of the jumps of its audio sequence numbers.
+  bool bypasses_relay = false;
 };
 
 // Where a call's media flows at one moment.

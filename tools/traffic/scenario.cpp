@@ -63,11 +63,28 @@ void parse_mix(const json& object, FeatureMix& mix) {
   }
 }
 
+void apply_base_mix(const std::string& name, Scenario& scenario) {
+  if (name == "first") return;
+  if (name != "carrier" && name != "dialer")
+    throw std::invalid_argument(
+        fmt::format(R"(base_mix is "{}", but must be "first", "carrier" or "dialer")", name));
+  scenario.has_carrier_audio = true;
+  scenario.mix = get_carrier_mix();
+  if (name == "carrier") return;
+  scenario.mix = get_dialer_mix();
+  scenario.has_early_media_tones = true;
+  scenario.mean_talk_time = 15 * kSecond;
+  scenario.max_ring_time = 13 * kSecond;
+}
+
 }  // namespace
 
 Scenario parse_scenario(std::string_view json_text) {
   Scenario scenario;
   ObjectReader reader(json::parse(json_text));
+  std::string base_mix = "first";
+  reader.read_value("base_mix", base_mix);
+  apply_base_mix(base_mix, scenario);
   reader.read_value("seed", scenario.seed);
   reader.read_time("start_unix_seconds", kSecond, scenario.start_unix_time);
   reader.read_number("proxies", scenario.proxy_count, 1, 1000);
@@ -92,13 +109,6 @@ Scenario parse_scenario(std::string_view json_text) {
   reader.read_number("options_flood_rate", scenario.options_flood_rate, 0, 1e6);
   reader.read_value("speech_directory", scenario.speech_directory);
 
-  std::string base_mix = "first";
-  reader.read_value("base_mix", base_mix);
-  if (base_mix != "first" && base_mix != "carrier")
-    throw std::invalid_argument(
-        fmt::format(R"(base_mix is "{}", but must be "first" or "carrier")", base_mix));
-  scenario.has_carrier_audio = base_mix == "carrier";
-  if (scenario.has_carrier_audio) scenario.mix = get_carrier_mix();
   json mix = json::object();
   reader.read_value("mix", mix);
   parse_mix(mix, scenario.mix);

@@ -40,9 +40,11 @@ struct Scenario {
   Microseconds drain_time = 3 * kSecond;  // Random calls hang up within this time after `duration`.
   Microseconds mean_talk_time = 40 * kSecond;
   Microseconds max_talk_time = 3600 * kSecond;
+  Microseconds max_ring_time = 4 * kSecond;
   // Divides the RTP packet rate, so that one machine can carry the calls of many.
   int packet_rate_divisor = 1;
   bool has_carrier_audio = false;
+  bool has_early_media_tones = false;  // The carrier audio of an unanswered call is ringback or a prompt.
   FeatureMix mix = get_default_mix();
   std::vector<ScriptedCall> scripted_calls;
 

@@ -21,6 +21,10 @@ constexpr double kCustomerZipfExponent = 0.8;
 constexpr int kPrivateHostCount = 4;
 constexpr int kPortsPerCall = 4;
 constexpr int kPortBlockCount = 10'600;
+// A pool takes these only while all of its other ports are in use. They end below the ports of floods.
+constexpr int kFirstReservePort = 6004;
+constexpr int kReserveBlockCount = 3499;
+constexpr uint16_t kSippMediaPort = 6000;
 constexpr double kTalkTimeSigma = 1.1;  // Of the log-normal distribution.
 constexpr Microseconds kMediaTimeout = 60 * kSecond;
 constexpr Microseconds kAckTimeout = 32 * kSecond;
@@ -53,10 +57,12 @@ class PortPool {
     } else if (!idle_.empty()) {
       previous = idle_.front();
       idle_.pop_front();
+    } else if (used_block_count_ < kPortBlockCount + kReserveBlockCount) {
+      previous.port = kFirstReservePort + kPortsPerCall * (used_block_count_++ - kPortBlockCount);
     } else {
       throw std::invalid_argument(
           fmt::format("more than {} concurrent calls on one address: add nodes or reduce concurrent_calls",
-                      kPortBlockCount));
+                      kPortBlockCount + kReserveBlockCount));
     }
     active_.push({call.release_time, previous.port, call_index});
     return previous;
@@ -78,12 +84,17 @@ void allocate_ports(std::vector<CallOutline>& calls) {
       return pool.allocate_port(call, index, call.has_feature(kFastPortReuse));
     };
     call.caller_port = customer_pools[call.customer_index].allocate_port(call, index, false).port;
-    call.gateway_ports[0] = allocate_port(core_pools[call.gateways[0]]).port;
+    call.gateway_ports[0] =
+        call.has_feature(kSippEcho) ? kSippMediaPort : allocate_port(core_pools[call.gateways[0]]).port;
     if (call.features.contains_any({kFailover, kParallelFork})) {
       call.gateway_ports[1] = allocate_port(core_pools[call.gateways[1]]).port;
     }
     if (call.has_feature(kDirectMedia)) continue;
     call.relay_core_port = allocate_port(core_pools[call.relay]).port;
+    if (call.has_asterisk()) {
+      call.relay_access_port = allocate_port(core_pools[call.relay]).port;
+      continue;
+    }
     const PortPool::Lease previous = allocate_port(access_pools[call.relay]);
     call.relay_access_port = previous.port;
     call.previous_port_user = previous.call_index;
@@ -113,7 +124,8 @@ void reuse_call_ids(std::vector<CallOutline>& calls) {
 bool can_share_sender(const CallOutline& call) {
   return !call.features.contains_any(
              {kReusedCallId, kIdenticalRtp, kEqualSsrc, kSrtp, kDtlsSrtp, kSrtpForwarded}) &&
-         !call.features.contains_any(kRewritingFeatures) && !call.features.contains_any(kFaultFeatures);
+         !call.has_asterisk() && !call.features.contains_any(kRewritingFeatures) &&
+         !call.features.contains_any(kFaultFeatures);
 }
 
 bool can_continue_sender(const CallOutline& earlier, const CallOutline& call) {
@@ -163,6 +175,10 @@ void erase_unobservable_features(const Topology& topology, CallOutline& call) {
   };
   const bool has_relay = !call.has_feature(kDirectMedia);
   if (has_relay && !is_captured(call.relay)) call.features.erase(kFaultFeatures);
+  if (!is_captured(call.relay)) {
+    call.features.erase(kAsteriskFeatures);
+    call.features.erase({kAsteriskUnlinked});
+  }
   if (is_captured(call.gateways[0])) return;
   call.features.erase({kFaultLostBetweenNodes});
   if (has_relay && is_captured(call.relay)) return;
@@ -220,6 +236,7 @@ class CallSampler {
     ScriptedCall script = draw_script(random_.draw_integer(0, scenario_.ramp_time + 1));
     script.talk_time = random_.draw_integer(0, draw_talk_time(kTalkTimeSigma * kTalkTimeSigma) + 1);
     script.features.erase({kRejected, kCancelled, kCancelRace});
+    script.features.erase(kRejectionStatusFeatures);
     return draw_call(script, draw_hangup_deadline());
   }
 
@@ -283,11 +300,17 @@ class CallSampler {
                    callee_site);
   }
 
+  Microseconds draw_ring_time(const CallOutline& call) {
+    if (call.has_feature(kRejected408)) return kProxyResponseTimeout;
+    if (call.has_feature(kRejected503)) return random_.draw_integer(200 * kMillisecond, 1500 * kMillisecond);
+    return random_.draw_integer(kSecond, scenario_.max_ring_time);
+  }
+
   void draw_times(CallOutline& call, Microseconds talk_time, Microseconds hangup_deadline) {
     call.access_delay = random_.draw_integer(2 * kMillisecond, 25 * kMillisecond);
     // An upper bound for a request and its response on the longest route, with relay control.
     const Microseconds round_trip = 2 * call.access_delay + 10 * scenario_.hop_delay + 10 * kMillisecond;
-    call.setup_end = call.start + 4 * round_trip + random_.draw_integer(kSecond, 4 * kSecond);
+    call.setup_end = call.start + 4 * round_trip + draw_ring_time(call);
     if (call.has_feature(kFailover)) call.setup_end += 2 * round_trip + 2 * kSecond;
 
     const bool needs_long_talk =

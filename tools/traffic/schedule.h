@@ -14,6 +14,9 @@ inline constexpr int kFirstMediaPort = 23000;
 // A port is idle for at least this time between two calls.
 inline constexpr Microseconds kMinPortIdleTime = 100 * kMillisecond;
 
+// Kamailio's default fr_timer, after which it answers an INVITE that has no response with 408.
+inline constexpr Microseconds kProxyResponseTimeout = 30 * kSecond;
+
 // The properties of a call that depend on other calls or tell which nodes carry it. Each port is the first of
 // four: RTP and RTCP, and a second pair for video or moved media.
 struct CallOutline {
@@ -42,6 +45,7 @@ struct CallOutline {
   std::array<uint16_t, 2> gateway_ports{};
 
   bool has_feature(Feature feature) const { return features.contains(feature); }
+  bool has_asterisk() const { return features.contains_any(kAsteriskFeatures); }
 };
 
 // Returns all calls of `scenario` in order of start time. Takes about 3 us and 100 bytes per call.

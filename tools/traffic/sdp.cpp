@@ -19,7 +19,7 @@ std::string_view get_profile(const CallOutline& call, const MediaFormat& format)
 std::string format_transport_attributes(const CallOutline& call, const SessionDescription& description,
                                         int port, bool is_rewritten) {
   std::string text = fmt::format("a={}\r\n", description.direction);
-  if (is_rewritten || call.has_feature(kRtcpAttribute)) {
+  if ((is_rewritten && !call.has_asterisk()) || call.has_feature(kRtcpAttribute)) {
     text += fmt::format("a=rtcp:{}\r\n", port + get_rtcp_port_offset(call, !is_rewritten));
   }
   if (call.has_feature(kRtcpMux)) text += "a=rtcp-mux\r\n";
@@ -64,9 +64,12 @@ std::string format_audio(const CallOutline& call, const MediaFormat& format, boo
 
 std::string format_sdp(const CallOutline& call, const SessionDescription& description, bool is_rewritten) {
   const Socket& socket = is_rewritten ? description.relay_socket : description.socket;
+  const uint32_t session_id = is_rewritten && call.has_asterisk()
+                                  ? mix_seed(call.seed, description.session_id)
+                                  : description.session_id;
   std::string text =
-      fmt::format("v=0\r\no=- {0} {1} IN IP{2} {3}\r\ns=-\r\nc=IN IP{2} {3}\r\nt=0 0\r\n",
-                  description.session_id, description.version, socket.is_ipv6 ? 6 : 4, format_host(socket));
+      fmt::format("v=0\r\no=- {0} {1} IN IP{2} {3}\r\ns=-\r\nc=IN IP{2} {3}\r\nt=0 0\r\n", session_id,
+                  description.version, socket.is_ipv6 ? 6 : 4, format_host(socket));
   if (description.is_fax) {
     return text + fmt::format(
                       "m=image {} udptl t38\r\na=T38FaxVersion:0\r\na=T38MaxBitRate:14400\r\n"

@@ -16,7 +16,10 @@ std::string_view get_reason_phrase(int status) {
                                                            {202, "Accepted"},
                                                            {302, "Moved Temporarily"},
                                                            {401, "Unauthorized"},
+                                                           {404, "Not Found"},
                                                            {407, "Proxy Authentication Required"},
+                                                           {408, "Request Timeout"},
+                                                           {480, "Temporarily Unavailable"},
                                                            {486, "Busy Here"},
                                                            {487, "Request Terminated"},
                                                            {503, "Service Unavailable"}};
@@ -121,7 +124,7 @@ class MessageFormatter {
              transaction_.is_from_caller ? dialog.from_tag : dialog.to_tag);
     add_line("To: <sip:{}@carrier.example>{}", get_to_number(), has_to_tag ? ";tag=" + to_tag : "");
     add_line("Call-ID: {}", dialog.call_id);
-    add_line("CSeq: {} {}", transaction_.sequence_number, transaction_.method);
+    add_line("CSeq: {} {}", transaction_.sequence_number + hop_.sequence_offset, transaction_.method);
   }
 
   void add_capabilities() {

@@ -22,6 +22,7 @@ struct SipHop {
   Socket sent_by;            // The source as it names itself, which differs behind a NAT.
   std::string link_headers;  // Added to the initial INVITE.
   uint64_t branch_seed = 0;
+  int sequence_offset = 0;  // Added to each CSeq number.
 };
 
 // The hops from the caller to one gateway. The element between two hops with different Call-IDs is a B2BUA.

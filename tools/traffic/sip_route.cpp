@@ -30,7 +30,10 @@ void start_child_leg(CallBuilder& builder, SipRoute& route, int attempt_number) 
                            ? fmt::format("{}-b2b_{}", parent_call_id, attempt_number)
                            : builder.random.draw_hex(32);
   hop.dialog.from_tag = builder.random.draw_hex(12);
-  if (builder.outline.features.contains_any({kB2buaXCid, kB2buaConstantIcid}))
+  const CallOutline& call = builder.outline;
+  if (call.has_asterisk()) hop.sequence_offset = builder.random.draw_integer(1, 32'768);
+  if (call.features.contains_any({kB2buaXCid, kB2buaConstantIcid}) ||
+      (call.has_asterisk() && !call.has_feature(kAsteriskUnlinked)))
     hop.link_headers = fmt::format("X-CID: {}\r\n", parent_call_id);
   builder.plan.call_ids.push_back(hop.dialog.call_id);
 }
@@ -60,6 +63,7 @@ std::vector<Hop> list_hops(const CallBuilder& builder) {
   };
   if (call.has_feature(kSecondProxy)) add_hop(call.second_proxy, kSipPort);
   if (call.has_feature(kSpiral)) add_hop(call.edge_proxy, kAlternateSipPort);
+  if (call.has_asterisk()) add_hop(call.relay, kSipPort);
   add_hop(call.gateways[0], kSipPort);
   return hops;
 }
@@ -92,7 +96,7 @@ SipRoute build_route(CallBuilder& builder, uint64_t call_id_seed) {
   }
   route.front().delay = call.access_delay;
   if (call.has_feature(kNat)) route.front().sent_by = get_announced_caller_socket(call).with_port(kSipPort);
-  if (call.features.contains_any(kB2buaFeatures)) {
+  if (call.features.contains_any(kB2buaFeatures) || call.has_asterisk()) {
     start_child_leg(builder, route, call.features.contains_any({kFailover, kParallelFork}) ? 2 : 1);
     assign_to_tag(builder, route);
   }

@@ -20,20 +20,24 @@ Delivery SipSession::send_response(const Transaction& transaction, int status, M
                      options.sdp ? "application/sdp" : "message/sipfrag",
                      options.sip_fragment};
   const size_t end_hop = std::min(options.end_hop, route_.size());
+  // The first hop after the element that rewrites SDP, which is Asterisk or else the edge proxy.
+  const size_t rewriter_hop = builder_->outline.has_asterisk() ? get_last_hop() : 1;
   Delivery delivery;
   for (size_t count = 0; count < end_hop - options.first_hop; ++count) {
     const size_t hop_index = is_toward_gateway(message) ? options.first_hop + count : end_hop - 1 - count;
-    // The edge proxy is between hops 0 and 1.
-    const bool has_passed_edge = is_toward_gateway(message) == (hop_index > 0);
-    if (count > 0 && has_passed_edge && hop_index <= 1) {
+    const bool is_rewritten = is_toward_gateway(message) == (hop_index >= rewriter_hop);
+    const bool leaves_rewriter = is_rewritten && (hop_index == rewriter_hop || hop_index + 1 == rewriter_hop);
+    if (leaves_rewriter && (count > 0 || options.deletes_relay_session)) {
       delivery.relay_update = time + builder_->scenario.hop_delay;
-      time = control_relay(message, options, time);
+      if (!builder_->outline.has_asterisk()) time = control_relay(message, options, time);
     }
     if (options.sdp) {
       message.body = format_sdp(builder_->outline, *options.sdp,
-                                has_passed_edge && !builder_->has_feature(Feature::kDirectMedia));
+                                is_rewritten && !builder_->has_feature(Feature::kDirectMedia));
     }
-    time = send_acknowledged_message(hop_index, message, time);
+    time = options.is_ignored && hop_index == get_last_hop()
+               ? send_message(hop_index, message, time)
+               : send_acknowledged_message(hop_index, message, time);
   }
   delivery.arrival = time;
   return delivery;

@@ -15,11 +15,13 @@ struct MessageOptions {
   size_t first_hop = 0;
   size_t end_hop = SIZE_MAX;
   bool deletes_relay_session = false;
+  bool is_ignored = false;  // The receiver on the route's last hop sends no 100 Trying.
 };
 
 struct Delivery {
-  Microseconds relay_update = 0;  // When the relay acts on the message, if it passes the edge proxy.
-  Microseconds arrival = 0;       // When the last element has processed the message.
+  Microseconds relay_update =
+      0;  // When the relay acts on the message, if it passes the element that rewrites SDP.
+  Microseconds arrival = 0;  // When the last element has processed the message.
 };
 
 // Sends SIP messages along one route as its proxies and B2BUA would, with 100 Trying, hop-by-hop CANCEL and

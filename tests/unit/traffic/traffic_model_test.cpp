@@ -75,11 +75,41 @@ TEST(TrafficModelTest, NodesAndShardsPartitionTheObservations) {
   EXPECT_TRUE(merged == collect_observations(model));
 }
 
-TEST(TrafficModelTest, ScenarioWithAllFeaturesHasEachFeature) {
-  const TrafficModel model(make_scenario_with_all_features(200));
+TEST(TrafficModelTest, TestScenariosHaveEachFeature) {
+  Scenario other = parse_scenario(read_file("tools/scenarios/b2buas_and_failures.json"));
+  other.mix[static_cast<size_t>(Feature::kAsteriskUnlinked)] = 0.5;
   FeatureSet features;
-  for (const CallOutline& call : model.get_calls()) features.insert(call.features);
+  for (const Scenario& scenario : {make_scenario_with_all_features(200), other}) {
+    for (const CallOutline& call : schedule_calls(scenario)) features.insert(call.features);
+  }
   EXPECT_EQ(features.get_names().size(), kFeatureCount);
+}
+
+TEST(TrafficModelTest, EverySeedFitsTenThousandCallsOnOneRelay) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    const std::vector<CallOutline> calls = schedule_calls({.seed = seed,
+                                                           .relay_count = 1,
+                                                           .gateway_count = 1,
+                                                           .concurrent_calls = 10'000,
+                                                           .duration = 60 * kSecond});
+    std::map<uint16_t, Microseconds> release_times;
+    for (const CallOutline& call : calls)
+      ASSERT_LE(std::exchange(release_times[call.relay_core_port], call.release_time), call.start);
+    EXPECT_GT(release_times.size(), 10'000);
+  }
+}
+
+TEST(TrafficModelTest, DialerMixHasShortAttemptsThatMostlyFail) {
+  const std::vector<CallOutline> calls = schedule_calls(
+      parse_scenario(R"({"base_mix": "dialer", "concurrent_calls": 500, "duration_seconds": 1000})"));
+  double failed_count = 0;
+  double total_seconds = 0;
+  for (const CallOutline& call : calls) {
+    failed_count += call.features.contains_any(kUnansweredFeatures);
+    total_seconds += to_seconds(call.hangup_time - call.start);
+  }
+  EXPECT_NEAR(failed_count / calls.size(), 0.7, 0.02);
+  EXPECT_NEAR(total_seconds / calls.size(), 10, 1);
 }
 
 TEST(TrafficModelTest, ConcurrencyIsLevelAfterTheRamp) {
@@ -118,6 +148,20 @@ TEST(TrafficModelTest, PortsAreReusedQuicklyButNeverShared) {
   }
 }
 
+TEST(TrafficModelTest, FailedAndBridgedCallsEndBeforeTheirPortsAreReleased) {
+  Scenario scenario = parse_scenario(read_file("tools/scenarios/b2buas_and_failures.json"));
+  scenario.concurrent_calls = 200;
+  const TrafficModel model(scenario);
+  for (CallIndex index = 0; index < model.get_calls().size(); ++index) {
+    const Microseconds release_time = model.get_calls()[index].release_time;
+    const CallPlan plan = model.plan_call(index);
+    ASSERT_LE(plan.end, release_time) << "call " << index;
+    for (const MediaFlow& flow : plan.flows)
+      ASSERT_LE(flow.get_arrival_time(flow.end_index - 1, flow.path.size() - 1), release_time)
+          << "call " << index;
+  }
+}
+
 TEST(TrafficModelTest, RelayForwardsStaleMediaOnThePortsOfTheNextCall) {
   const TrafficModel model(make_scenario_with_all_features(300));
   int forwarded_flow_count = 0;
@@ -147,6 +191,16 @@ int count_packets_with_text(const CallPlan& plan, const std::string& text) {
   return std::ranges::count_if(plan.packets, [&](const PlannedPacket& packet) {
     return packet.frame.find(text) != std::string::npos;
   });
+}
+
+TEST(TrafficModelTest, RejectedCallHasTheStatusOfItsFeature) {
+  for (const std::string status : {"404", "408", "480", "503"}) {
+    const CallPlan plan = plan_scripted_call({parse_feature("rejected_" + status)});
+    // Only the proxy sends a 408.
+    EXPECT_EQ(count_packets_with_text(plan, "SIP/2.0 " + status), status == "408" ? 1 : 3) << status;
+    EXPECT_EQ(count_packets_with_text(plan, "7:command6:delete"), 2) << status;
+    EXPECT_EQ(count_packets_with_text(plan, "SIP/2.0 200"), 0) << status;
+  }
 }
 
 TEST(TrafficModelTest, CancelledCallHasEarlyMediaWithoutAnswerSdp) {
@@ -199,6 +253,25 @@ TEST(TrafficModelTest, NoAudioPayloadRepeats) {
     ASSERT_TRUE(payloads.emplace(observation.frame.substr(kG711FrameSize - kSamplesPerPacket)).second);
   }
   EXPECT_GT(payloads.size(), 10'000);
+}
+
+TEST(TrafficModelTest, CarrierAudioDoesNotLoop) {
+  constexpr size_t kClipCount = 10;
+  const CarrierAudio& audio = SpeechSynthesizer::get_shared(Scenario().speech_directory).get_carrier_audio();
+  const CarrierAudio::Playback playback{.offset = 12'345};
+  std::set<std::string> clips;
+  for (size_t clip = 0; clip < kClipCount; ++clip) {
+    std::string g711(kClipSize, 0);
+    audio.write_g711(playback, clip * kClipSize, /*is_a_law=*/false, g711);
+    std::string g729;
+    std::string amr;
+    for (size_t sample = clip * kClipSize; sample < (clip + 1) * kClipSize; sample += kSamplesPerPacket) {
+      g729 += audio.get_g729_payload(playback, sample / kSamplesPerPacket);
+      amr += audio.get_amr_payload(playback, sample / kSamplesPerPacket);
+    }
+    clips.insert({g711, g729, amr});
+  }
+  EXPECT_EQ(clips.size(), 3 * kClipCount);
 }
 
 }  // namespace
