@@ -5,6 +5,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "../benchmark_size.h"
 #include "codec/packet_matcher.h"
 #include "codec/srtp_key_cache.h"
 #include "fragment/header_layout.h"
@@ -80,7 +81,9 @@ void collect_srtp_keys(Corpus& corpus) {
 }  // namespace
 
 Corpus generate_corpus(std::string_view scenario_json) {
-  const traffic::TrafficModel model(traffic::parse_scenario(scenario_json));
+  traffic::Scenario scenario = traffic::parse_scenario(scenario_json);
+  scenario.concurrent_calls = reduce_size(scenario.concurrent_calls);
+  const traffic::TrafficModel model(scenario);
   const traffic::Topology& topology = model.get_topology();
   Corpus corpus;
   std::map<std::pair<int64_t, traffic::CallIndex>, std::map<int, CorpusFragmentBuilder>> builders;

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "../benchmark_size.h"
 #include "codec/g711_spectrum.h"
 #include "codec/payload_classifier.h"
 #include "traffic/scenario.h"
@@ -49,7 +50,7 @@ Examples generate_examples() {
                                                traffic::VoiceSet::kFitting);
   traffic::Random random(1);
   Examples examples;
-  for (int block = 0; block < kBlockCount; ++block) {
+  for (int block = 0; block < reduce_size(kBlockCount); ++block) {
     Example noise{block % 2 == 0 ? G711Law::kMuLaw : G711Law::kALaw};
     Example speech{noise.law};
     for (const bool is_caller : {false, true}) {

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <random>
 
+#include "../benchmark_size.h"
 #include "correlate/engine.h"
 #include "unit/correlate/packet_builder.h"
 
@@ -180,7 +181,12 @@ void run_relay(benchmark::State& state) {
   state.counters["checkpoint_ms"] = (get_thread_seconds() - start) * 1e3;
 }
 
-BENCHMARK(run_relay)->Arg(2000)->Arg(10000)->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
+BENCHMARK(run_relay)
+    ->Arg(reduce_size(2000))
+    ->Arg(reduce_size(10000))
+    ->Iterations(1)
+    ->UseManualTime()
+    ->Unit(benchmark::kMillisecond);
 
 }  // namespace
 }  // namespace callcap::testing

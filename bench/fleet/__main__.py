@@ -15,7 +15,8 @@ from tools.harness.program import run_program
 
 
 def start_machine(arguments: argparse.Namespace) -> None:
-    nodes = list_nodes(json.loads(arguments.scenario.read_text()), arguments.index_count)
+    scenario = json.loads(arguments.scenario.read_text())
+    nodes = list_nodes(scenario, arguments.index_count, arguments.store_count)
     machine = Machine(
         nodes[arguments.machine_index], arguments.host, arguments.directory, arguments.log_directory
     )
@@ -35,7 +36,7 @@ def play_share(arguments: argparse.Namespace) -> None:
     scenario_file = arguments.directory / "scenario.json"
     scenario_file.write_text(json.dumps(scenario))
     if not (arguments.directory / "cluster.json").exists():
-        return  # An index node has no traffic.
+        return  # Only a sniffer has traffic.
     result = run_command(
         CALLCAP_TRAFFIC,
         "play",
@@ -79,6 +80,7 @@ def main() -> None:
     start.add_argument("--machine-index", type=int, required=True)
     start.add_argument("--host", type=socket.gethostbyname, required=True, help="this machine")
     start.add_argument("--index-count", type=int, default=3)
+    start.add_argument("--store-count", type=int, default=3, help="0 gives the sniffers the store role")
     start.add_argument("--credentials", type=Path, required=True, help="the output of `callcap init`")
     start.add_argument("--log-directory", type=Path, required=True)
     start.add_argument("node_options", nargs="*", help="after --, further options for `callcap node`")

@@ -5,7 +5,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from tools.harness.cluster import JsonObject, add_service_nodes
+from tools.harness.cluster import JsonObject, add_dedicated_nodes
 from tools.harness.processes import CALLCAP, Argument, run_command
 from tools.harness.traffic import get_topology
 
@@ -16,9 +16,15 @@ RPC_PORT = 7100
 HTTP_PORT = 7443
 
 
-def list_nodes(scenario: JsonObject, index_count: int) -> list[JsonObject]:
-    """Returns each machine's node, by site: index nodes, proxies, relays and gateways, the busiest first."""
-    nodes = add_service_nodes(get_topology(scenario), index_count)["nodes"]
+def list_nodes(scenario: JsonObject, index_count: int, store_count: int) -> list[JsonObject]:
+    """Returns each machine's node, by site: index and store nodes, then each role's busiest sniffer first.
+
+    If `store_count` is 0, the sniffers have the store role.
+    """
+    nodes = add_dedicated_nodes(get_topology(scenario), index_count, store_count)["nodes"]
+    for node in nodes:
+        if not store_count and "interfaces" in node:
+            node["roles"].append("store")
     return sorted(nodes, key=lambda node: (node.get("site", ""), "interfaces" in node))
 
 
@@ -85,13 +91,13 @@ class Machine:
                 run_command("ip", *command.split())
 
     def start_node(self, etcd_address: str, extra_options: list[str]) -> None:
-        options = ["--roles=index"]
+        listen_option = "--http-listen" if "index" in self.node["roles"] else "--metrics-listen"
+        options = [f"--roles={','.join(self.node['roles'])}", f"{listen_option}={self.address}:{HTTP_PORT}"]
         if "interfaces" in self.node:
             self.create_interfaces()
             if not Path("/sys/fs/bpf").is_mount():
                 run_command("mount", "-t", "bpf", "bpf", "/sys/fs/bpf")
-            options = [
-                "--roles=sniffer,store",
+            options += [
                 f"--interface-namespace=/run/netns/{NODE_NAMESPACE}",
                 f"--test-clock-offset-ms={round(self.node['clock_offset_ms'])}",
                 *(f"--interface={interface['name']}" for interface in self.node["interfaces"]),
@@ -108,7 +114,6 @@ class Machine:
             f"--data-directory={self.directory}/data",
             f"--etcd=https://{etcd_address}:{ETCD_PORT}",
             f"--listen={self.address}:{RPC_PORT}",
-            f"--http-listen={self.address}:{HTTP_PORT}",
             *options,
             *extra_options,
         )

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from bench.scale.loopback_cluster import ADDRESS, SCALE_NODE
 from bench.scale.measurement import Workload, measure_cluster
-from tools.harness.cluster import JsonObject
+from tools.harness.cluster import JsonObject, add_layout_option
 from tools.harness.processes import HarnessError, run_command
 from tools.harness.program import run_program
 
@@ -38,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--warmup-seconds", type=int, default=60, help="the first seal takes 45 s")
     parser.add_argument("--measured-seconds", type=int, default=20)
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
+    add_layout_option(parser)
     parser.add_argument("--log-directory", type=Path, help="keep the nodes' logs in this directory")
     parser.add_argument("--output-file", type=Path, help="write all figures as JSON")
     return parser.parse_args()
@@ -45,8 +46,10 @@ def parse_arguments() -> argparse.Namespace:
 
 def print_table(results: dict[int, JsonObject]) -> None:
     print(f"{'nodes':36}" + "".join(f"{node_count:10}" for node_count in results))
-    for group, rows in (("sniffer", NODE_ROWS), ("index", NODE_ROWS), ("cluster", CLUSTER_ROWS)):
-        for label, key, factor in rows:
+    for group in ("sniffer", "index", "store", "cluster"):
+        if not all(group in result for result in results.values()):
+            continue
+        for label, key, factor in CLUSTER_ROWS if group == "cluster" else NODE_ROWS:
             values = "".join(f"{result[group][key] * factor:10.1f}" for result in results.values())
             print(f"{f'{group}: {label}':36}{values}")
 
@@ -69,6 +72,7 @@ def main() -> None:
         arguments.warmup_seconds,
         arguments.measured_seconds,
         arguments.seed,
+        arguments.combined,
     )
     results = {count: measure_cluster(count, workload, arguments.log_directory) for count in arguments.nodes}
     print(workload)

@@ -35,7 +35,7 @@ class LoopbackCluster:
     def __init__(self, directory: Path, log_directory: Path, stack: contextlib.ExitStack) -> None:
         self.processes: dict[str, Popen[str]] = {}
         self._directory = directory
-        self._credentials = directory / "node-credentials"
+        self._credentials = directory / "credentials"
         self._log_directory = log_directory
         self._stack = stack
 
@@ -47,16 +47,15 @@ class LoopbackCluster:
         process = start_command(*launcher, *command, log_file=log_file)
         self.processes[name] = self._stack.enter_context(process)
 
+    def _issue_certificate(self, name: str) -> Path:
+        directory = self._directory / f"{name}-credentials"
+        options = (f"--name={name}", f"--address={ADDRESS}", f"--output-directory={directory}")
+        run_command(CALLCAP, "issue-certificate", f"--credentials={self._credentials}", *options)
+        return directory
+
     def start_etcd(self) -> None:
-        run_command(CALLCAP, "init", self._directory / "credentials")
-        run_command(
-            CALLCAP,
-            "issue-certificate",
-            f"--credentials={self._directory}/credentials",
-            "--name=node",
-            f"--address={ADDRESS}",
-            f"--output-directory={self._credentials}",
-        )
+        run_command(CALLCAP, "init", self._credentials)
+        credentials = self._issue_certificate("etcd")
         self._start_process(
             "etcd",
             "env",
@@ -66,9 +65,9 @@ class LoopbackCluster:
             f"--listen-client-urls={ETCD_URL}",
             f"--advertise-client-urls={ETCD_URL}",
             "--client-cert-auth",
-            f"--trusted-ca-file={self._credentials}/ca.pem",
-            f"--cert-file={self._credentials}/cert.pem",
-            f"--key-file={self._credentials}/key.pem",
+            f"--trusted-ca-file={credentials}/ca.pem",
+            f"--cert-file={credentials}/cert.pem",
+            f"--key-file={credentials}/key.pem",
         )
 
     def start_node(self, name: str, scenario: JsonObject, *options: str, niceness: int = 0) -> None:
@@ -78,7 +77,7 @@ class LoopbackCluster:
             "node",
             f"--name={name}",
             f"--failure-domain={name}",
-            f"--credentials={self._credentials}",
+            f"--credentials={self._issue_certificate(name)}",
             f"--data-directory={self._directory / name}",
             f"--etcd={ETCD_URL}",
             f"--listen={ADDRESS}:{FIRST_RPC_PORT + len(self.processes)}",
@@ -92,7 +91,7 @@ class LoopbackCluster:
         """Returns the nodes of `callcap status`, or none if the command fails."""
         environment = {
             "CALLCAP_URL": f"https://{API_ENDPOINT}",
-            "CALLCAP_TOKEN": (self._directory / "credentials" / "admin.token").read_text().strip(),
+            "CALLCAP_TOKEN": (self._credentials / "admin.token").read_text().strip(),
             "CALLCAP_CA_FILE": f"{self._credentials}/ca.pem",
         }
         result = run_command(CALLCAP, "status", "--json", exit_codes=(0, 1), environment=environment)
@@ -130,8 +129,9 @@ def copy_speech_sample(directory: Path) -> str:
 
 @contextlib.contextmanager
 def start_loopback_cluster(
-    directory: Path, log_directory: Path, scenario: JsonObject, index_count: int
+    directory: Path, log_directory: Path, scenario: JsonObject, index_count: int, store_count: int
 ) -> Iterator[LoopbackCluster]:
+    """If `store_count` is 0, the sniffers have the store role."""
     scenario = {**scenario, "speech_directory": copy_speech_sample(directory / "speech")}
     with contextlib.ExitStack() as stack:
         cluster = LoopbackCluster(directory, log_directory, stack)
@@ -141,8 +141,10 @@ def start_loopback_cluster(
             for number in range(2, index_count + 1):
                 cluster.start_node(f"index{number}", scenario, "--roles=index")
             wait_until(cluster.is_ready, "the index nodes are ready")
+            for number in range(1, store_count + 1):
+                cluster.start_node(f"store{number}", scenario, "--roles=store")
             for node in get_topology(scenario)["nodes"]:
-                options = ("--roles=sniffer,store", "--interface=lo")
+                options = ("--roles=sniffer" if store_count else "--roles=sniffer,store", "--interface=lo")
                 cluster.start_node(node["name"], scenario, *options, niceness=SNIFFER_NICENESS)
             wait_until(cluster.is_ready, "all nodes are ready", timeout_seconds=600)
             yield cluster

@@ -13,6 +13,7 @@ from tools.harness.program import report_progress
 
 # The shares of the roles in a fleet of 400 machines. The other nodes are relays.
 INDEX_SHARE = 9 / 400
+STORE_SHARE = 40 / 400
 PROXY_SHARE = 24 / 400
 GATEWAY_SHARE = 120 / 400
 RAMP_SECONDS = 30
@@ -26,6 +27,7 @@ class Workload:
     warmup_seconds: int
     measured_seconds: int
     seed: int
+    is_combined: bool
 
 
 @dataclass(frozen=True)
@@ -40,10 +42,14 @@ def count_index_nodes(node_count: int) -> int:
     return max(3, round(node_count * INDEX_SHARE))
 
 
+def count_store_nodes(node_count: int, workload: Workload) -> int:
+    return 0 if workload.is_combined else max(3, round(node_count * STORE_SHARE))
+
+
 def build_scenario(node_count: int, workload: Workload) -> JsonObject:
     proxy_count = max(2, round(node_count * PROXY_SHARE))
     gateway_count = round(node_count * GATEWAY_SHARE)
-    sniffer_count = node_count - count_index_nodes(node_count)
+    sniffer_count = node_count - count_index_nodes(node_count) - count_store_nodes(node_count, workload)
     return {
         "seed": workload.seed,
         "proxies": proxy_count,
@@ -67,8 +73,8 @@ def take_sample(cluster: LoopbackCluster, due_seconds: float) -> Sample:
 
 
 def summarize_role(first: Sample, last: Sample, role: str) -> dict[str, float]:
-    """Returns the mean of each metric over the nodes with `role`. A counter becomes a rate per second."""
-    names = [name for name, node in last.nodes.items() if role in node["roles"]]
+    """Returns the mean of each metric over the nodes whose first role is `role`. Counters become rates."""
+    names = [name for name, node in last.nodes.items() if role == node["roles"][0]]
     pairs = [(first.nodes[name]["metrics"], last.nodes[name]["metrics"]) for name in names]
     seconds = last.monotonic_seconds - first.monotonic_seconds
     means = {"node_count": float(len(names))}
@@ -81,14 +87,15 @@ def summarize_role(first: Sample, last: Sample, role: str) -> dict[str, float]:
 
 
 def summarize_samples(first: Sample, last: Sample) -> JsonObject:
-    sniffer, index = (summarize_role(first, last, role) for role in ("sniffer", "index"))
+    roles = {role: summarize_role(first, last, role) for role in ("sniffer", "index", "store")}
+    roles = {role: means for role, means in roles.items() if means["node_count"]}
+    sniffer = roles["sniffer"]
     seconds = last.monotonic_seconds - first.monotonic_seconds
     etcd_cores = (last.etcd_cpu_seconds - first.etcd_cpu_seconds) / seconds
-    node_cores = sum(role["node_count"] * role["process_cpu_seconds_per_second"] for role in (sniffer, index))
+    node_cores = sum(role["node_count"] * role["process_cpu_seconds_per_second"] for role in roles.values())
     observation_rate = sniffer["node_count"] * sniffer["sniffer_observations_per_second"]
     return {
-        "sniffer": sniffer,
-        "index": index,
+        **roles,
         "cluster": {
             "etcd_cores": etcd_cores,
             "cpu_seconds_per_observation": (node_cores + etcd_cores) / observation_rate,
@@ -101,9 +108,10 @@ def summarize_samples(first: Sample, last: Sample) -> JsonObject:
 
 def measure_cluster(node_count: int, workload: Workload, log_directory: Path | None) -> JsonObject:
     scenario = build_scenario(node_count, workload)
+    service_counts = count_index_nodes(node_count), count_store_nodes(node_count, workload)
     report_progress(f"Starting {node_count} nodes")
     with tempfile.TemporaryDirectory(prefix="callcap-") as name, start_loopback_cluster(
-        Path(name), log_directory or Path(name), scenario, count_index_nodes(node_count)
+        Path(name), log_directory or Path(name), scenario, *service_counts
     ) as cluster:
         report_progress(f"Playing {scenario['concurrent_calls']} concurrent calls")
         warmup_end = cluster.start_traffic() + workload.warmup_seconds

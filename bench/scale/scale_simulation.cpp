@@ -16,8 +16,9 @@ constexpr Duration kMeasuredDuration = 5 * kSecond;
 
 int count_index_nodes(int node_count) { return std::max(3, node_count * 9 / 400); }
 
-Plan make_plan(int node_count, int calls_per_node, Duration failure_duration) {
-  const int sniffer_count = node_count - count_index_nodes(node_count);
+Plan make_plan(int node_count, int calls_per_node, Duration failure_duration, bool is_combined) {
+  const int store_count = is_combined ? 0 : std::max(3, node_count * 40 / 400);
+  const int sniffer_count = node_count - count_index_nodes(node_count) - store_count;
   const int proxy_count = std::max(2, node_count * 24 / 400);
   const int gateway_count = node_count * 120 / 400;
   return {
@@ -27,7 +28,8 @@ Plan make_plan(int node_count, int calls_per_node, Duration failure_duration) {
                    {"concurrent_calls", calls_per_node * sniffer_count},
                    {"packet_rate_divisor", 100},
                    {"duration_seconds", (kWarmupDuration + kMeasuredDuration + failure_duration) / kSecond}},
-      .index_node_count = count_index_nodes(node_count)};
+      .index_node_count = count_index_nodes(node_count),
+      .store_node_count = store_count};
 }
 
 void print_request_rates(SimulatedSystem& system, int node_count) {
@@ -76,14 +78,17 @@ int main(int argument_count, char** arguments) {
   int node_count = 0;
   int calls_per_node = 150;
   int failure_seconds = 0;
-  command.add_option("NODES", node_count)->required()->check(CLI::Range(10, 1000));
+  bool is_combined = false;
+  command.add_option("NODES", node_count)->required()->check(CLI::Range(14, 1000));
   command.add_option("--calls-per-node", calls_per_node, "Concurrent calls per sniffer")
       ->capture_default_str();
   command.add_option("--failure-seconds", failure_seconds,
                      "Time to continue without a relay and an index node");
+  command.add_flag("--combined", is_combined, "Give the other nodes the store role, in place of store nodes");
   CLI11_PARSE(command, argument_count, arguments);
   const callcap::Duration failure_duration = failure_seconds * callcap::kSecond;
-  callcap::SimulatedSystem system(callcap::make_plan(node_count, calls_per_node, failure_duration));
+  callcap::SimulatedSystem system(
+      callcap::make_plan(node_count, calls_per_node, failure_duration, is_combined));
   callcap::print_request_rates(system, node_count);
   if (failure_duration > 0) callcap::print_failure_results(system, failure_duration);
 }

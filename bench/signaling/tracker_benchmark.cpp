@@ -6,6 +6,7 @@
 
 #include <ctime>
 
+#include "../benchmark_size.h"
 #include "correlate/engine.h"
 #include "unit/protocol/test_packets.h"
 
@@ -14,7 +15,7 @@ namespace {
 
 constexpr Timestamp kStartTime = 20'000 * kDay;
 constexpr Duration kTickDuration = 100 * kMillisecond;
-constexpr int kCallsPerTick = 150;
+const int kCallsPerTick = reduce_size(150);
 constexpr int kRingingTickCount = 30;
 constexpr int kCallTickCount = 400;
 constexpr int kWarmupTickCount = 900;
@@ -165,14 +166,14 @@ void measure_tracker(double admission_level) {
   const size_t checkpoint_size = engine.save_checkpoint().size();
   const double checkpoint_seconds = get_cpu_seconds() - start;
 
-  constexpr int kCallCount = kMeasuredTickCount * kCallsPerTick;
+  const int call_count = kMeasuredTickCount * kCallsPerTick;
   fmt::print("admission level {}: {:.1f}% of a core, {} MiB; checkpoint of {} MiB in {:.0f} ms\n",
              admission_level, 100 * totals.cpu_seconds * kSecond / (kMeasuredTickCount * kTickDuration),
              usage.ru_maxrss >> 10, checkpoint_size >> 20, 1000 * checkpoint_seconds);
   fmt::print("  per call: {:.1f} us, {} packets, {} records of {} bytes, {} peer items of {} bytes\n",
-             1e6 * totals.cpu_seconds / kCallCount, totals.packet_count / kCallCount,
-             totals.record_count / kCallCount, totals.record_size / kCallCount,
-             totals.item_count / kCallCount, totals.item_size / kCallCount);
+             1e6 * totals.cpu_seconds / call_count, totals.packet_count / call_count,
+             totals.record_count / call_count, totals.record_size / call_count,
+             totals.item_count / call_count, totals.item_size / call_count);
 }
 
 }  // namespace

@@ -6,7 +6,7 @@ import statistics
 from pathlib import Path
 
 from bench.system.measurement import measure_disk_bytes
-from tools.harness.cluster import Cluster, Response, add_service_nodes, get_call_path, start_cluster
+from tools.harness.cluster import Cluster, Response, add_dedicated_nodes, get_call_path, start_cluster
 from tools.harness.processes import HarnessError
 from tools.harness.program import report_progress, run_program
 from tools.harness.traffic import Playback, get_topology, list_calls, play_traffic, run_traffic_command
@@ -102,7 +102,7 @@ def main() -> None:
         "max_talk_seconds": MAX_TALK_SECONDS,
         "clock_spread_ms": 80,
     }
-    topology = add_service_nodes(get_topology(scenario))
+    topology = add_dedicated_nodes(get_topology(scenario))
     samples = []
     with start_cluster(topology, [f"--retention={RETENTION_SECONDS}s"]) as cluster:
         with play_traffic(cluster, scenario) as playback:
@@ -113,7 +113,12 @@ def main() -> None:
                 print(json.dumps({"seconds": seconds, **samples[-1]}), flush=True)
                 if seconds % CHECK_INTERVAL_SECONDS == 0:
                     checker.run_round(seconds)
-    if violations := checker.violations + find_growth(samples):
+    violations = checker.violations
+    if duration_seconds >= 3 * RETENTION_SECONDS:
+        violations += find_growth(samples)
+    else:
+        report_progress(f"Growth is not checked, because the warm-up is under {RETENTION_SECONDS} s")
+    if violations:
         raise HarnessError("\n".join(violations))
 
 

@@ -14,7 +14,7 @@ from bench.system.peer_runs import (
     measure_tcpdump,
     run_capture,
 )
-from tools.harness.cluster import JsonObject
+from tools.harness.cluster import JsonObject, add_layout_option
 from tools.harness.processes import CORE_COUNT, HarnessError
 from tools.harness.program import report_progress, run_program
 from tools.harness.traffic import get_topology
@@ -25,11 +25,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--calls", type=int, default=min(1000, 150 * CORE_COUNT), help="concurrent calls")
     parser.add_argument("--seconds", type=int, default=60, help="duration of the traffic")
     parser.add_argument("--relays", type=int, default=2, help="number of relays")
-    parser.add_argument("--mix", choices=("first", "carrier"), default="first", help="the traffic mix")
+    parser.add_argument("--mix", choices=("first", "carrier", "dialer"), default="first")
     parser.add_argument("--relay-only", action="store_true", help="G.711 only, with no capture on gateways")
     parser.add_argument("--scenario", type=json.loads, default={}, help="JSON that overrides scenario keys")
     parser.add_argument("--node-option", action="append", default=[], help="an argument for every node")
     parser.add_argument("--index-nodes", type=int, default=DEFAULT_INDEX_NODE_COUNT)
+    add_layout_option(parser)
     parser.add_argument("--sample", type=int, default=0, help="number of calls to check; default: all")
     parser.add_argument("--clients", type=int, default=min(8, CORE_COUNT), help="concurrent fetch clients")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
@@ -123,7 +124,9 @@ def main() -> None:
     load = f"{arguments.calls:,} calls for {arguments.seconds} s"
     print(f"{load}, {arguments.mix} mix, seed {arguments.seed}", flush=True)
     report_progress("Capturing the traffic with callcap")
-    options = RunOptions(arguments.node_option, arguments.index_nodes, arguments.clients, arguments.sample)
+    options = RunOptions(
+        arguments.node_option, arguments.index_nodes, arguments.clients, arguments.sample, arguments.combined
+    )
     measurements = [measure_callcap(scenario, options)]
     if not arguments.no_tcpdump:
         report_progress("Sending the traffic with no capture")

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from bench.system.measurement import Measurement, measure_disk_bytes, measure_steady_state
-from tools.harness.cluster import Cluster, JsonObject, add_service_nodes, start_cluster
+from tools.harness.cluster import Cluster, JsonObject, add_dedicated_nodes, add_service_nodes, start_cluster
 from tools.harness.processes import HarnessError, get_cpu_seconds
 from tools.harness.program import report_progress
 from tools.harness.traffic import Playback, get_topology, list_calls, play_traffic
@@ -30,6 +30,7 @@ class RunOptions:
     index_count: int
     client_count: int
     sample_size: int  # 0 checks every call.
+    is_combined: bool = False
 
 
 @contextlib.contextmanager
@@ -80,16 +81,20 @@ def evict_page_cache(cluster: Cluster) -> None:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def add_benchmark_nodes(topology: JsonObject, index_count: int = DEFAULT_INDEX_NODE_COUNT) -> JsonObject:
+def add_benchmark_nodes(
+    topology: JsonObject, index_count: int = DEFAULT_INDEX_NODE_COUNT, is_combined: bool = False
+) -> JsonObject:
+    if not is_combined:
+        return add_dedicated_nodes(topology, index_count, MIN_STORE_NODE_COUNT)
     store_count = max(0, MIN_STORE_NODE_COUNT - index_count - len(topology["nodes"]))
     return add_service_nodes(topology, index_count, store_count)
 
 
 def measure_callcap(scenario: JsonObject, options: RunOptions) -> Measurement:
-    topology = get_topology(scenario)
+    topology = add_benchmark_nodes(get_topology(scenario), options.index_count, options.is_combined)
     with (
         enable_bpf_statistics(),
-        start_cluster(add_benchmark_nodes(topology, options.index_count), options.node_options) as cluster,
+        start_cluster(topology, options.node_options) as cluster,
         play_traffic(cluster, scenario) as playback,
     ):
         pids = {node.name: node.get_pid() for node in (cluster.etcd, *cluster.nodes.values())}

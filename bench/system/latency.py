@@ -13,17 +13,16 @@ from threading import Timer
 
 from bench.system.callcap_run import add_benchmark_nodes, evict_page_cache
 from bench.system.dump_client import DumpClient
-from tools.harness.cluster import Cluster, start_cluster
+from tools.harness.cluster import Cluster, add_layout_option, start_cluster
 from tools.harness.processes import CALLCAP, HarnessError, run_command
 from tools.harness.program import report_progress, run_program
 from tools.harness.traffic import get_topology, list_calls, play_traffic
 
-PHASE_SECONDS = 8
-FAULT_DELAY_SECONDS = 2
+PHASE_COUNT = 7
 MEAN_PAUSE_SECONDS = 0.5
 SETUP_SECONDS = 15
 SEAL_SECONDS = 60
-MEASUREMENT_SECONDS = 90
+SINGLE_COMMAND_SECONDS = 34
 HTTPS_CLIENT_COUNT = 6
 HTTPS_PAUSE_SECONDS = 0.05
 
@@ -45,11 +44,13 @@ def print_latencies(label: str, seconds: list[float]) -> None:
     print(f"{label:28}{len(ordered):6} runs, ms: p50 {p50:.0f}, p99 {p99:.0f}, max {maximum:.0f}", flush=True)
 
 
-def run_clients(cluster: Cluster, call_ids: list[str], client_count: int, mean_pause: float) -> list[float]:
-    """Fetches `call_ids` with Zipf frequencies for PHASE_SECONDS, starting with a cold page cache."""
+def run_clients(
+    cluster: Cluster, call_ids: list[str], seconds: float, client_count: int, mean_pause: float
+) -> list[float]:
+    """Fetches `call_ids` with Zipf frequencies for `seconds`, starting with a cold page cache."""
     weights = list(itertools.accumulate(1 / rank for rank in range(1, len(call_ids) + 1)))
     evict_page_cache(cluster)
-    deadline = time.monotonic() + PHASE_SECONDS
+    deadline = time.monotonic() + seconds
 
     def run_client(_: int) -> list[float]:
         latencies = []
@@ -63,10 +64,12 @@ def run_clients(cluster: Cluster, call_ids: list[str], client_count: int, mean_p
         return list(itertools.chain.from_iterable(pool.map(run_client, range(client_count))))
 
 
-def run_https_clients(cluster: Cluster, call_ids: list[str], node_names: list[str]) -> list[float]:
-    """Fetches `call_ids` with equal frequencies for PHASE_SECONDS, as the fleet test's clients do."""
+def run_https_clients(
+    cluster: Cluster, call_ids: list[str], seconds: float, node_names: list[str]
+) -> list[float]:
+    """Fetches `call_ids` with equal frequencies for `seconds`, as the fleet test's clients do."""
     evict_page_cache(cluster)
-    deadline = time.monotonic() + PHASE_SECONDS
+    deadline = time.monotonic() + seconds
 
     def run_client(client_index: int) -> list[float]:
         url = cluster.nodes[node_names[client_index % len(node_names)]].url
@@ -74,10 +77,10 @@ def run_https_clients(cluster: Cluster, call_ids: list[str], node_names: list[st
         latencies = []
         while time.monotonic() < deadline:
             time.sleep(HTTPS_PAUSE_SECONDS)
-            status, seconds = client.time_fetch(call_id := random.choice(call_ids))
+            status, latency = client.time_fetch(call_id := random.choice(call_ids))
             if status != 200:
                 raise HarnessError(f"the fetch of {call_id} from {url} gave status {status}")
-            latencies.append(seconds)
+            latencies.append(latency)
         return latencies
 
     with ThreadPoolExecutor(HTTPS_CLIENT_COUNT) as pool:
@@ -94,19 +97,19 @@ def limit_link_rates(cluster: Cluster, megabits_per_second: int) -> None:
             run_command("tc", "-n", namespace, "qdisc", "add", "dev", interface_name, *queue)
 
 
-def measure_fetches(cluster: Cluster, call_ids: list[str], client_count: int) -> None:
-    print_latencies("HTTPS", run_https_clients(cluster, call_ids, ["index1", "index2", "index3"]))
-    print_latencies("fetch", run_clients(cluster, call_ids, client_count, MEAN_PAUSE_SECONDS))
-    print_latencies("fetch without pauses", run_clients(cluster, call_ids, client_count, 0))
+def measure_fetches(cluster: Cluster, call_ids: list[str], seconds: float, client_count: int) -> None:
+    print_latencies("HTTPS", run_https_clients(cluster, call_ids, seconds, ["index1", "index2", "index3"]))
+    print_latencies("fetch", run_clients(cluster, call_ids, seconds, client_count, MEAN_PAUSE_SECONDS))
+    print_latencies("fetch without pauses", run_clients(cluster, call_ids, seconds, client_count, 0))
     for node, fault in (("store1", signal.SIGSTOP), ("index1", signal.SIGSTOP), ("index1", signal.SIGKILL)):
         pid = cluster.nodes[node].get_pid()
-        Timer(FAULT_DELAY_SECONDS, os.kill, (pid, fault)).start()
-        latencies = run_clients(cluster, call_ids, client_count, MEAN_PAUSE_SECONDS)
+        Timer(seconds / 4, os.kill, (pid, fault)).start()
+        latencies = run_clients(cluster, call_ids, seconds, client_count, MEAN_PAUSE_SECONDS)
         print_latencies(f"fetch, {fault.name} to {node}", latencies)
         if fault == signal.SIGSTOP:
             os.kill(pid, signal.SIGCONT)
     with cluster.pause_node("store1"):
-        latencies = run_https_clients(cluster, call_ids, ["index2", "index3"])
+        latencies = run_https_clients(cluster, call_ids, seconds, ["index2", "index3"])
     print_latencies("HTTPS without both nodes", latencies)
 
 
@@ -126,27 +129,30 @@ def main() -> None:
     parser.add_argument("--calls", type=int, default=2000, help="concurrent calls")
     parser.add_argument("--clients", type=int, default=50, help="concurrent fetch clients")
     parser.add_argument("--talk-seconds", type=int, default=180, help="duration of the longest fetched call")
+    parser.add_argument("--phase-seconds", type=float, default=8, help="duration of each measurement")
+    add_layout_option(parser)
     parser.add_argument("--link-mbit", type=int, help="rate of each node's link (default: unlimited)")
     arguments = parser.parse_args()
+    phase_seconds = arguments.phase_seconds
     measurement_start = arguments.talk_seconds + SETUP_SECONDS + SEAL_SECONDS
     scenario = {
         "seed": secrets.randbelow(10**9),
         "concurrent_calls": arguments.calls,
-        "duration_seconds": measurement_start + MEASUREMENT_SECONDS,
+        "duration_seconds": measurement_start + SINGLE_COMMAND_SECONDS + PHASE_COUNT * phase_seconds,
         "clock_spread_ms": 80,
         "scripted_calls": [{"talk_seconds": arguments.talk_seconds}],
     }
     calls = [call for call in list_calls(scenario) if call["end_seconds"] < measurement_start - SEAL_SECONDS]
     random.shuffle(calls)
     longest_call = max(calls, key=lambda call: float(call["end_seconds"] - call["start_seconds"]))
-    topology = add_benchmark_nodes(get_topology(scenario))
+    topology = add_benchmark_nodes(get_topology(scenario), is_combined=arguments.combined)
     with start_cluster(topology) as cluster, play_traffic(cluster, scenario) as playback:
         if arguments.link_mbit:
             limit_link_rates(cluster, arguments.link_mbit)
         report_progress(f"Capturing for {measurement_start} s, seed {scenario['seed']}")
         playback.sleep_until(measurement_start)
         measure_single_commands(cluster, longest_call["call_ids"][0])
-        measure_fetches(cluster, [call["call_ids"][0] for call in calls], arguments.clients)
+        measure_fetches(cluster, [call["call_ids"][0] for call in calls], phase_seconds, arguments.clients)
 
 
 if __name__ == "__main__":

@@ -1,12 +1,14 @@
 """Captures one long call in real time, and measures its fetch from cold data."""
 
 import argparse
+import json
 import os
 import time
 from pathlib import Path
 
 from bench.system.callcap_run import add_benchmark_nodes, evict_page_cache, read_peak_memory_bytes
 from tools.harness.cluster import Cluster, start_cluster
+from tools.harness.processes import HarnessError
 from tools.harness.program import report_progress, run_program
 from tools.harness.traffic import get_topology, list_calls, play_traffic
 
@@ -58,7 +60,9 @@ def main() -> None:
         cluster.run_client("show", call["call_ids"][0])
         print(f"show: {time.monotonic() - start:.2f} s")
         check = playback.check_calls()
-        print(f"Check passed: {check['passed']}, {check['gap_share']:.4%} of observations in gaps")
+        if not check["passed"]:
+            raise HarnessError(f"the run does not count:\n{json.dumps(check, indent=1)}")
+        print(f"Check passed, {check['gap_share']:.4%} of observations in gaps")
 
 
 if __name__ == "__main__":

@@ -11,6 +11,7 @@
 #include <random>
 #include <thread>
 
+#include "../../benchmark_size.h"
 #include "capture/kernel_source.h"
 #include "capture/ring_reader.h"
 #include "capture/tc_filter.h"
@@ -24,7 +25,7 @@ constexpr uint32_t kSsrc = 1;
 constexpr uint16_t kSourcePort = 4000;
 constexpr uint32_t kFirstPort = 30000;
 constexpr uint32_t kStreamCount = 8000;
-constexpr size_t kRoundCount = 301;
+const size_t kRoundCount = reduce_size(301);
 constexpr size_t kRingSize = size_t{256} << 20;
 
 alignas(8) constexpr uint8_t kVariantsObject[] = {

@@ -1,6 +1,7 @@
 // Compares the CPU cost of two write paths of one index replica. See journal/index-storage.md.
 #include <benchmark/benchmark.h>
 
+#include "../../benchmark_size.h"
 #include "index/chunk.h"
 #include "index/row_store.h"
 #include "runtime/posix_disk.h"
@@ -10,7 +11,7 @@
 namespace callcap {
 namespace {
 
-constexpr int64_t kCallCount = 90'000;
+const int64_t kCallCount = reduce_size(90'000);
 constexpr int64_t kCallRate = 1500;
 constexpr Timestamp kFirstStart = 1'800'000'000 * kSecond;
 constexpr Duration kBatchInterval = 250 * kMillisecond;

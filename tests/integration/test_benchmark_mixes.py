@@ -1,0 +1,11 @@
+import re
+
+import pytest
+from benchmark_support import run_module
+
+pytestmark = pytest.mark.live
+
+
+def test_both_mixes_pass_in_the_combined_layout():
+    output = run_module("bench.system.mixes", "--calls", 10, "--seconds", 4, "--seed", 1, "--combined")
+    assert re.findall(r"(\w+) mix, seed 1: (\w+)", output) == [("first", "passed"), ("carrier", "passed")]
