@@ -199,9 +199,9 @@ class CallScript:
             offer_time = (call.answer + call.end) / 2
             move_time = offer_time + 4 * HOP_DELAY
             self._add_media(source, self._get_media_path(), media_start, move_time)
-            if "relay_ignores_reinvite" not in call.features:
-                self._add_callee_media(callee_source, callee_start, move_time)
-                callee_start = move_time
+            old_port_end = call.end if "relay_ignores_reinvite" in call.features else move_time
+            self._add_callee_media(callee_source, callee_start, old_port_end)
+            callee_start = old_port_end
             self._caller = self._caller._replace(port=self._caller.port + 2)
             self._add_message(offer_time, "INVITE", 2, has_sdp=True)
             self._add_message(offer_time + 2 * HOP_DELAY, "INVITE", 2, 200, has_sdp=True)
