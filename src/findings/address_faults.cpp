@@ -155,14 +155,26 @@ bool is_sdp_address_of(const CallMedia& call, const pb::MediaHop& hop, const pb:
              call.hops, [&](const pb::MediaHop* other) { return other->source() == hop.destination(); });
 }
 
+// True if the sender of `reverse` used the destination of `hop` until it announced another address in SDP.
+bool is_replaced_in_sdp(const CallMedia& call, const pb::MediaHop& hop, const pb::MediaHop& reverse) {
+  return std::ranges::any_of(call.hops, [&](const pb::MediaHop* previous) {
+    if (previous->source() != hop.destination()) return false;
+    // Without NAT, a stream has no sdp_address, because that equals its source.
+    return previous->sdp_address().empty()
+               ? reverse.sdp_address().empty()
+               : !reverse.sdp_address().empty() && previous->sdp_address() != reverse.sdp_address();
+  });
+}
+
 // A party that changes only its source port may still receive on the old one.
-bool may_still_receive(const pb::MediaHop& hop, const pb::MediaHop& reverse, const RangeSet& times) {
+bool may_still_receive(const CallMedia& call, const pb::MediaHop& hop, const pb::MediaHop& reverse,
+                       const RangeSet& times) {
   constexpr Duration kMaxRtcpInterval = 7500 * kMillisecond;
   const bool has_errors =
       hop.icmp_error_count() != 0 &&
       (hop.icmp_times().empty() || hop.icmp_times(0) < get_enclosing_range(times).end - kMaxTeardownDelay);
   if (get_address(hop.destination()) != get_address(reverse.source()) || has_errors) return false;
-  return get_total_duration(times) < 10 * kSecond ||
+  return (get_total_duration(times) < 10 * kSecond && !is_replaced_in_sdp(call, hop, reverse)) ||
          hop.receiver_rtcp().reception_time() > get_enclosing_range(times).start + kMaxRtcpInterval;
 }
 
@@ -188,7 +200,7 @@ std::optional<Outage> check_destination(const CallMedia& call, const pb::MediaHo
                          });
   if (get_total_duration(times) < kMinOutageDuration) return std::nullopt;
   if (is_sent_to_sdp_address ? !is_behind_nat(call, hop, reverse)
-                             : !hop.has_sent() || may_still_receive(hop, reverse, times))
+                             : !hop.has_sent() || may_still_receive(call, hop, reverse, times))
     return std::nullopt;
 
   const std::string& node = get_first_observation(hop).node();
