@@ -294,6 +294,23 @@ TEST_F(FindingsTest, ReportsARelayThatIgnoresNatRebinding) {
   EXPECT_EQ(from_proto(manifest.findings(0).range()), from_proto(make_range(8, 20)));
 }
 
+TEST_F(FindingsTest, ReportsAudioToAnOldPortAtOnceOnlyIfSdpReplacedIt) {
+  set_period({kFromCaller}, 0, 16);
+        add_stream("relay", Direction::kIngress, "198.18.0.1:4444", kRelayAccess, pb::StreamRecord::CALLER, 16, 20);
+  const pb::Manifest original = manifest;
+  const auto list_findings_with_sdp = [&](const char* first_address, const char* second_address) {
+    manifest = original;
+    if (first_address) get_stream(kFromCaller).set_sdp_address(encode(first_address));
+    if (second_address) get_stream(manifest.streams_size() - 1).set_sdp_address(encode(second_address));
+    return list_findings();
+  };
+  const auto is_reported = ElementsAre("media_to_wrong_address relay callee_to_caller");
+  EXPECT_THAT(list_findings_with_sdp(nullptr, nullptr), is_reported);
+  EXPECT_THAT(list_findings_with_sdp(kPrivateCaller, "198.19.0.1:7080"), is_reported);
+  EXPECT_THAT(list_findings_with_sdp(kPrivateCaller, kPrivateCaller), IsEmpty());
+  EXPECT_THAT(list_findings_with_sdp(nullptr, kCaller), IsEmpty());
+}
+
 TEST_F(FindingsTest, ReportsAudioThatARelayDoesNotForward) {
   drop_caller_audio_in_relay();
   EXPECT_THAT(list_findings(), ElementsAre("one_way_audio relay caller_to_callee",
