@@ -149,7 +149,7 @@ class IndexBenchmark {
       cluster_nodes_.back().set_is_sniffer(true);
     }
     for (const auto& node : index_nodes_) node->start_node(cluster_nodes_);
-    wait_until_ready(*index_nodes_[0]);
+    for (const auto& node : index_nodes_) wait_until_ready(*node);
     pb::ShardMap shard_map;
     index_nodes_[0]->run_on_loop(
         [&] { shard_map = index_nodes_[0]->get_context().membership.get_view()->get_shard_map(); });
