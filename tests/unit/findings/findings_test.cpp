@@ -296,7 +296,7 @@ TEST_F(FindingsTest, ReportsARelayThatIgnoresNatRebinding) {
 
 TEST_F(FindingsTest, ReportsAudioToAnOldPortAtOnceOnlyIfSdpReplacedIt) {
   set_period({kFromCaller}, 0, 16);
-        add_stream("relay", Direction::kIngress, "198.18.0.1:4444", kRelayAccess, pb::StreamRecord::CALLER, 16, 20);
+  add_stream("relay", Direction::kIngress, "198.18.0.1:4444", kRelayAccess, pb::StreamRecord::CALLER, 16, 20);
   const pb::Manifest original = manifest;
   const auto list_findings_with_sdp = [&](const char* first_address, const char* second_address) {
     manifest = original;
