@@ -26,7 +26,6 @@ def mark_known_failure(request, is_failing, reason):
 @pytest.mark.parametrize("is_single_file", [False, True])
 @pytest.mark.parametrize("features", FEATURE_LISTS)
 def test_overlapping_calls_are_exact_and_have_no_finding(request, features, is_single_file):
-    mark_known_failure(request, "sipp_echo" in features, "equal streams are taken for copies")
     if "direct_media" in features:
         mark_known_failure(request, is_single_file, "direct media gives findings or two dumps")
     else:
@@ -42,8 +41,7 @@ def test_overlapping_calls_are_exact_and_have_no_finding(request, features, is_s
 
 @pytest.mark.parametrize("is_single_file", [False, True])
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_mix_with_reused_ports(request, seed, is_single_file):
-    mark_known_failure(request, seed == 2, "equal streams are taken for copies")
+def test_mix_with_reused_ports(seed, is_single_file):
     assert_passed(split_and_check(load_scenario("b2buas_and_failures") | {"seed": seed}, is_single_file))
 
 
