@@ -97,7 +97,10 @@ Status HookAttachments::attach_program(Attachment& attachment) {
   hook::AttachedProgram& attached = entry.programs[attachment.is_egress];
   attachment.ifindex = link.ifindex;
   ASSIGN_OR_RETURN(const bool was_active, is_active(attachment));
-  if (!was_active) state_.attached_since_ns = get_monotonic_time_ns();
+  // A program that has left again may have preceded the hook.
+  const hook::TcxSummary tcx = point.summarize_tcx_programs();
+  if (has_hidden_change(std::exchange(attached.verified_tcx, tcx), tcx) || !was_active)
+    state_.attached_since_ns = get_monotonic_time_ns();
   if (was_active && attached.object_hash == get_hook_object_hash()) return absl::OkStatus();
 
   if (!attachment.program.is_valid()) {
@@ -110,7 +113,7 @@ Status HookAttachments::attach_program(Attachment& attachment) {
   if (!was_active) RETURN_IF_ERROR(add_context(point.detach_program(), context));
   RETURN_IF_ERROR(add_context(point.attach_program(attachment.program.get(), options_.allows_tcx), context));
   if (!was_active) state_.attached_since_ns = get_monotonic_time_ns();
-  attached = {get_program_id(attachment.program), get_hook_object_hash()};
+  attached = {get_program_id(attachment.program), point.summarize_tcx_programs(), get_hook_object_hash()};
   return absl::OkStatus();
 }
 
@@ -194,6 +197,10 @@ bool HookAttachments::has_periodic_check_failed(uint64_t now_ns) {
       for (const Attachment& attachment : attachments_) {
         ASSIGN_OR_RETURN(const bool is_attached, is_active(attachment));
         if (!is_attached) return absl::NotFoundError("the capture hook is not active");
+        const hook::InterfaceEntry& entry = state_.interfaces[attachment.interface_index];
+        const HookPoint point(options_.bpf_directory, entry.name, attachment.is_egress);
+        if (point.summarize_tcx_programs().revision != entry.programs[attachment.is_egress].verified_tcx.revision)
+          return absl::AbortedError("the tcx programs have changed");
       }
       return absl::OkStatus();
     });

@@ -15,6 +15,7 @@ class HookPoint {
   StatusOr<uint32_t> get_program_id() const;
   // Returns the IDs of the programs that run before the attached one, with 0 for a classic BPF program.
   StatusOr<std::vector<uint32_t>> list_preceding_programs() const;
+  hook::TcxSummary summarize_tcx_programs() const { return callcap::summarize_tcx_programs(link_); }
   // Replaces the attached program atomically, or else creates a tcx link or a tc filter in first position.
   Status attach_program(int program_descriptor, bool allows_tcx) const;
   // Succeeds if no program is attached or the interface does not exist.

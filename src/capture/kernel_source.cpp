@@ -11,6 +11,7 @@
 #include "capture/network_namespace.h"
 #include "capture/observation_batch.h"
 #include "capture/ring_reader.h"
+#include "capture/xdp_monitor.h"
 
 namespace callcap {
 namespace {
@@ -28,6 +29,7 @@ class KernelSource final : public PacketSource {
         directory_(std::move(directory)),
         pinned_(std::move(pinned)),
         attachments_(pinned_, options),
+        xdp_(options, to_timestamp(get_monotonic_time_ns())),
         filters_(*pinned_.state),
         position_(pinned_.state->released_position),
         start_time_(to_timestamp(position_.watermark_ns)) {}
@@ -78,6 +80,7 @@ class KernelSource final : public PacketSource {
     drops_read_ns_ = now_ns;
 
     const Timestamp previous_watermark = to_timestamp(position_.watermark_ns);
+    xdp_.report_loss(previous_watermark, to_timestamp(now_ns), result);
     const Timestamp limit = std::clamp(until, previous_watermark, to_timestamp(now_ns));
     merge_rings((limit - clock_offset_) * kNanosecondsPerMicrosecond, consumer);
     batch_.flush_observations(consumer);
@@ -214,6 +217,7 @@ class KernelSource final : public PacketSource {
   PinDirectory directory_;
   PinnedMaps pinned_;
   HookAttachments attachments_;
+  XdpMonitor xdp_;
   FilterTable filters_;
   hook::ReadPosition position_;
   Timestamp start_time_;

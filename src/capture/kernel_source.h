@@ -19,6 +19,8 @@ struct KernelSourceOptions {
   // If not empty, the interfaces are mirror ports, and the node captures the machine with these addresses.
   std::set<IpAddress> mirrored_addresses;
   CaptureMethod method = CaptureMethod::kAutomatic;
+  // True if the XDP programs of the interfaces are known to pass every packet of a call to the kernel.
+  bool allows_xdp = false;
   // The network namespace of the interfaces. Empty for that of the calling threads.
   std::filesystem::path network_namespace;
   // A directory on a bpffs, created if necessary, that holds this node's rings between processes.

@@ -9,6 +9,29 @@
 #include "capture/netlink_attributes.h"
 
 namespace callcap {
+namespace {
+
+struct LinkDescription {
+  ifinfomsg header;
+  Bytes attributes;
+};
+
+StatusOr<LinkDescription> describe_link(const FileDescriptor& netlink, const std::string& name) {
+  struct LinkMessage {
+    nlmsghdr header;
+    ifinfomsg link;
+  };
+  ASSIGN_OR_RETURN(const Link link, query_link(netlink, name));
+  const LinkMessage request{{sizeof(LinkMessage), RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = link.ifindex}};
+  Bytes buffer(16 << 10);
+  ssize_t size = send(netlink.get(), &request, sizeof(request), 0);
+  if (size > 0) size = TEMP_FAILURE_RETRY(recv(netlink.get(), buffer.data(), buffer.size(), 0));
+  const auto reply = load_unaligned<LinkMessage>(buffer.data());
+  if (reply.header.nlmsg_type != RTM_NEWLINK) return absl::UnavailableError("cannot query interface " + name);
+  return LinkDescription{reply.link, {buffer.begin() + sizeof(LinkMessage), buffer.begin() + size}};
+}
+
+}  // namespace
 
 StatusOr<Link> query_link(const FileDescriptor& socket, const std::string& name) {
   ifreq request{};
@@ -72,29 +95,25 @@ bool read_link_notifications(const FileDescriptor& subscription,
 }
 
 StatusOr<ReceptionState> query_reception_state(const FileDescriptor& netlink, const std::string& name) {
-  struct LinkMessage {
-    nlmsghdr header;
-    ifinfomsg link;
-  };
-  ASSIGN_OR_RETURN(const Link link, query_link(netlink, name));
-  const LinkMessage request{{sizeof(LinkMessage), RTM_GETLINK, NLM_F_REQUEST}, {.ifi_index = link.ifindex}};
-  Bytes buffer(16 << 10);
-  ssize_t size = send(netlink.get(), &request, sizeof(request), 0);
-  if (size > 0) size = TEMP_FAILURE_RETRY(recv(netlink.get(), buffer.data(), buffer.size(), 0));
-  const auto reply = load_unaligned<LinkMessage>(buffer.data());
-  if (reply.header.nlmsg_type != RTM_NEWLINK) return absl::UnavailableError("cannot query interface " + name);
-  const ByteView attributes = ByteView(buffer).first(size).subspan(sizeof(LinkMessage));
-  if (!(reply.link.ifi_flags & IFF_UP) || find_attribute(attributes, IFLA_CARRIER).front() == 0)
+  ASSIGN_OR_RETURN(const LinkDescription link, describe_link(netlink, name));
+  const ByteView attributes = link.attributes;
+  if (!(link.header.ifi_flags & IFF_UP) || find_attribute(attributes, IFLA_CARRIER).front() == 0)
     return absl::UnavailableError(fmt::format("interface {} is down", name));
-  if (!(reply.link.ifi_flags & IFF_PROMISC))
+  if (!(link.header.ifi_flags & IFF_PROMISC))
     return absl::UnavailableError(fmt::format("interface {} is not in promiscuous mode", name));
   // The size of the attribute depends on the kernel's version.
   rtnl_link_stats64 counters{};
   const ByteView value = find_attribute(attributes, IFLA_STATS64);
   std::memcpy(&counters, value.data(), std::min(value.size(), sizeof(counters)));
   return ReceptionState{
-      static_cast<uint64_t>(link.ifindex), find_integer_attribute(attributes, IFLA_CARRIER_CHANGES),
+      static_cast<uint64_t>(link.header.ifi_index), find_integer_attribute(attributes, IFLA_CARRIER_CHANGES),
       counters.rx_missed_errors + counters.rx_fifo_errors + counters.rx_errors + counters.rx_dropped};
+}
+
+StatusOr<bool> query_xdp_attachment(const FileDescriptor& netlink, const std::string& name) {
+  ASSIGN_OR_RETURN(const LinkDescription link, describe_link(netlink, name));
+  const ByteView mode = find_attribute(find_attribute(link.attributes, IFLA_XDP), IFLA_XDP_ATTACHED);
+  return !mode.empty() && mode.front() != XDP_ATTACHED_NONE;
 }
 
 Status enable_promiscuous_mode(const FileDescriptor& socket, const std::string& name) {

@@ -46,6 +46,9 @@ struct ReceptionState {
 // Fails unless the interface has a carrier and is in promiscuous mode. `netlink` is an rtnetlink socket.
 StatusOr<ReceptionState> query_reception_state(const FileDescriptor& netlink, const std::string& name);
 
+// Returns true if the interface has an XDP program. `netlink` is an rtnetlink socket.
+StatusOr<bool> query_xdp_attachment(const FileDescriptor& netlink, const std::string& name);
+
 // The mode stays enabled after the process exits.
 Status enable_promiscuous_mode(const FileDescriptor& socket, const std::string& name);
 

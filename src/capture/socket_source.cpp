@@ -13,6 +13,7 @@
 #include "capture/socket_filter.h"
 #include "capture/socket_ring.h"
 #include "capture/wall_clock_converter.h"
+#include "capture/xdp_monitor.h"
 #include "protocol/frame.h"
 
 namespace callcap {
@@ -49,7 +50,8 @@ class SocketSource final : public PacketSource {
       : clock_offset_(options.clock_offset),
         excluded_tcp_ports_(options.excluded_tcp_ports),
         namespace_path_(options.network_namespace),
-        converter_(sample_clocks()) {}
+        converter_(sample_clocks()),
+        xdp_(options, get_time()) {}
 
   Status start_capture(const KernelSourceOptions& options) {
     ASSIGN_OR_RETURN(notifications_, subscribe_to_link_changes());
@@ -88,6 +90,7 @@ class SocketSource final : public PacketSource {
     read_losses(result);
     previous_poll_time_ = now;
     const Timestamp previous_watermark = watermark_;
+    xdp_.report_loss(previous_watermark, now, result);
 
     std::array<std::optional<Timestamp>, hook::kRingCount> pending_times;
     std::ranges::transform(rings_, pending_times.begin(), &SocketRing::refresh_blocks);
@@ -227,6 +230,7 @@ class SocketSource final : public PacketSource {
   std::filesystem::path namespace_path_;
   uint64_t namespace_id_ = get_namespace_id(namespace_path_);
   WallClockConverter converter_;
+  XdpMonitor xdp_;
   std::vector<CaptureInterface> interfaces_;
   std::vector<Link> links_;                   // Those that the filters accept.
   std::map<int, uint8_t> interface_indexes_;  // By present and former ifindex.

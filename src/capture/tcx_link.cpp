@@ -1,8 +1,12 @@
 #include "capture/tcx_link.h"
 
 #include <bpf/bpf.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <numeric>
 
 #include "capture/hook_object.h"
 
@@ -19,15 +23,42 @@ bpf_attach_type get_attach_type(const TcxLink& link) {
   return static_cast<bpf_attach_type>(link.is_egress ? kTcxEgress : kTcxIngress);
 }
 
+struct TcxPrograms {
+  std::vector<uint32_t> ids;
+  uint64_t revision = 0;
+};
+
+// Debian 12's libbpf does not return the revision.
+TcxPrograms query_tcx_programs(const TcxLink& link) {
+  std::vector<uint32_t> ids(kMaxTcxProgramCount);
+  // The member `query` of bpf_attr in Linux 6.6.
+  struct {
+    uint32_t ifindex = 0;
+    uint32_t attach_type = 0;
+    std::array<uint32_t, 2> flags = {};
+    uint64_t ids_address = 0;
+    uint32_t count = kMaxTcxProgramCount;
+    std::array<uint32_t, 7> unused = {};
+    uint64_t revision = 0;
+  } query{.ifindex = static_cast<uint32_t>(link.ifindex), .attach_type = get_attach_type(link), .ids_address = reinterpret_cast<uintptr_t>(ids.data())};
+  if (syscall(SYS_bpf, BPF_PROG_QUERY, &query, sizeof(query)) != 0) return {};
+  ids.resize(query.count);
+  return {std::move(ids), query.revision};
+}
+
 }  // namespace
 
-std::vector<uint32_t> list_tcx_programs(const TcxLink& link) {
-  std::vector<uint32_t> program_ids(kMaxTcxProgramCount);
-  uint32_t program_count = program_ids.size();
-  const int result =
-      bpf_prog_query(link.ifindex, get_attach_type(link), 0, nullptr, program_ids.data(), &program_count);
-  program_ids.resize(result == 0 ? program_count : 0);
-  return program_ids;
+std::vector<uint32_t> list_tcx_programs(const TcxLink& link) { return query_tcx_programs(link).ids; }
+
+hook::TcxSummary summarize_tcx_programs(const TcxLink& link) {
+  const auto [ids, revision] = query_tcx_programs(link);
+  if (ids.empty()) return {};
+  return {static_cast<uint16_t>(revision), static_cast<uint8_t>(ids.size()), static_cast<uint8_t>(std::reduce(ids.begin(), ids.end()))};
+}
+
+bool has_hidden_change(const hook::TcxSummary& earlier, const hook::TcxSummary& later) {
+  const int visible_count = std::max<int>(std::abs(later.program_count - earlier.program_count), later.id_sum != earlier.id_sum);
+  return earlier.program_count != 0 && later.program_count != 0 && static_cast<uint16_t>(later.revision - earlier.revision) > visible_count;
 }
 
 StatusOr<uint32_t> get_attached_program_id(const TcxLink& link) {

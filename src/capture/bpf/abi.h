@@ -104,8 +104,16 @@ struct ReadPosition {
   __u64 drop_counts[kRingCount];
 };
 
+// The low bits of values that describe the tcx programs of one interface and direction. Zero without any.
+struct TcxSummary {
+  __u16 revision;  // The kernel increments it whenever a program is attached, replaced or detached.
+  __u8 program_count;
+  __u8 id_sum;
+};
+
 struct AttachedProgram {
-  __u64 id;
+  __u32 id;
+  struct TcxSummary verified_tcx;
   __u64 object_hash;
 };
 
