@@ -9,7 +9,7 @@ struct TableUse {
   enum class Table : uint64_t { kLegs, kTransactions, kStreams, kAttributions };
 
   Table table = Table::kLegs;
-  uint64_t size = 0;
+  uint64_t size = 0;             // In entries or bytes.
   uint64_t admission_limit = 1;  // The size at which a node admits no new call. Less than the table's bound.
 
   double get_utilization() const { return static_cast<double>(size) / static_cast<double>(admission_limit); }

@@ -199,7 +199,8 @@ bool HookAttachments::has_periodic_check_failed(uint64_t now_ns) {
         if (!is_attached) return absl::NotFoundError("the capture hook is not active");
         const hook::InterfaceEntry& entry = state_.interfaces[attachment.interface_index];
         const HookPoint point(options_.bpf_directory, entry.name, attachment.is_egress);
-        if (point.summarize_tcx_programs().revision != entry.programs[attachment.is_egress].verified_tcx.revision)
+        if (point.summarize_tcx_programs().revision !=
+            entry.programs[attachment.is_egress].verified_tcx.revision)
           return absl::AbortedError("the tcx programs have changed");
       }
       return absl::OkStatus();

@@ -40,7 +40,9 @@ TcxPrograms query_tcx_programs(const TcxLink& link) {
     uint32_t count = kMaxTcxProgramCount;
     std::array<uint32_t, 7> unused = {};
     uint64_t revision = 0;
-  } query{.ifindex = static_cast<uint32_t>(link.ifindex), .attach_type = get_attach_type(link), .ids_address = reinterpret_cast<uintptr_t>(ids.data())};
+  } query{.ifindex = static_cast<uint32_t>(link.ifindex),
+          .attach_type = get_attach_type(link),
+          .ids_address = reinterpret_cast<uintptr_t>(ids.data())};
   if (syscall(SYS_bpf, BPF_PROG_QUERY, &query, sizeof(query)) != 0) return {};
   ids.resize(query.count);
   return {std::move(ids), query.revision};
@@ -53,12 +55,15 @@ std::vector<uint32_t> list_tcx_programs(const TcxLink& link) { return query_tcx_
 hook::TcxSummary summarize_tcx_programs(const TcxLink& link) {
   const auto [ids, revision] = query_tcx_programs(link);
   if (ids.empty()) return {};
-  return {static_cast<uint16_t>(revision), static_cast<uint8_t>(ids.size()), static_cast<uint8_t>(std::reduce(ids.begin(), ids.end()))};
+  return {static_cast<uint16_t>(revision), static_cast<uint8_t>(ids.size()),
+          static_cast<uint8_t>(std::reduce(ids.begin(), ids.end()))};
 }
 
 bool has_hidden_change(const hook::TcxSummary& earlier, const hook::TcxSummary& later) {
-  const int visible_count = std::max<int>(std::abs(later.program_count - earlier.program_count), later.id_sum != earlier.id_sum);
-  return earlier.program_count != 0 && later.program_count != 0 && static_cast<uint16_t>(later.revision - earlier.revision) > visible_count;
+  const int visible_count =
+      std::max<int>(std::abs(later.program_count - earlier.program_count), later.id_sum != earlier.id_sum);
+  return earlier.program_count != 0 && later.program_count != 0 &&
+         static_cast<uint16_t>(later.revision - earlier.revision) > visible_count;
 }
 
 StatusOr<uint32_t> get_attached_program_id(const TcxLink& link) {

@@ -22,8 +22,10 @@ bool XdpMonitor::check_interfaces() {
   });
   const std::string name = found == interface_names_.end() ? "" : *found;
   if (std::exchange(reported_interface_, name) != name && !name.empty()) {
-    spdlog::error("calls have gaps while interface {} has an XDP program; set --allow-xdp if that program "
-                  "passes all packets of calls to the kernel", name);
+    spdlog::error(
+        "calls have gaps while interface {} has an XDP program; set --allow-xdp if that program "
+        "passes all packets of calls to the kernel",
+        name);
   }
   return !name.empty();
 }

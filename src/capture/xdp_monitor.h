@@ -8,8 +8,8 @@
 
 namespace callcap {
 
-// An XDP program runs before the hook and before packet sockets, and can consume any frame. This class reports
-// the time in which an interface has one as a loss, unless KernelSourceOptions::allows_xdp is set.
+// An XDP program runs before the hook and before packet sockets, and can consume any frame. This class
+// reports the time in which an interface has one as a loss, unless KernelSourceOptions::allows_xdp is set.
 class XdpMonitor {
  public:
   static constexpr Duration kCheckInterval = 500 * kMillisecond;

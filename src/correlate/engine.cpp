@@ -26,7 +26,8 @@ struct Admission {
 void serialize_options(auto& archive, EngineOptions& options) {
   auto interface_count = static_cast<uint16_t>(options.interfaces.size());
   archive.serialize_fields(options.node, options.incarnation, options.state_start, options.hash_key,
-                           options.linking, options.memory_limit, interface_count, options.hep_senders);
+                           options.linking, options.memory_limit, options.leg_memory_limit, interface_count,
+                           options.hep_senders);
   options.interfaces.resize(interface_count);
   for (CaptureInterface& interface : options.interfaces) archive(interface.name, interface.link_type);
 }
@@ -153,7 +154,9 @@ class Engine::Implementation : public EngineCore {
       }
       case ControlType::kOptions: {
         EngineOptions options;
-        if (!read_fields(options.linking, options.memory_limit, options.hep_senders)) return false;
+        if (!read_fields(options.linking, options.memory_limit, options.leg_memory_limit,
+                         options.hep_senders))
+          return false;
         update_options(options);
         return true;
       }
@@ -195,7 +198,7 @@ void Engine::set_topology(const std::shared_ptr<const Topology>& topology) {
 
 void Engine::update_options(const EngineOptions& options) {
   implementation_->log_control(ControlType::kOptions, options.linking, options.memory_limit,
-                               options.hep_senders);
+                               options.leg_memory_limit, options.hep_senders);
   implementation_->update_options(options);
 }
 

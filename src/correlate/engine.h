@@ -29,6 +29,8 @@ struct EngineOptions {
   std::vector<IpPrefix> hep_senders;  // See TrackerOptions.
   // Bound on buffered packet bytes. Beyond it, unattributed packets are discarded first, with gaps.
   size_t memory_limit = size_t{2} << 30;
+  // Bound on the memory of legs. New calls are shed before it is reached.
+  size_t leg_memory_limit = SIZE_MAX;
   // If set, it takes the content of each fragment as soon as that is built, and returns its storage_key. The
   // engine then holds one fragment at a time instead of those of a slice, but the call that cuts a slice
   // blocks for the whole cut. It suits input that can wait (journal/split-io.md). Checkpoints omit it.
@@ -84,7 +86,7 @@ class Engine {
 
   // Replaces the addresses that nodes have registered. The change is logged.
   void set_topology(const std::shared_ptr<const Topology>& topology);
-  // Replaces linking, hep_senders and memory_limit. The change is
+  // Replaces linking, hep_senders and both memory limits. The change is
   // logged.
   void update_options(const EngineOptions& options);
   // Returns the index of `interface`, and appends it to the interface list if it is new.

@@ -35,6 +35,7 @@ std::unique_ptr<Tracker> make_tracker(const EngineState& state) {
                                                   .hash_key = options.hash_key,
                                                   .linking = options.linking,
                                                   .state_start = options.state_start,
+                                                  .leg_memory_limit = options.leg_memory_limit,
                                                   .hep_senders = options.hep_senders},
                                    state.topology);
 }
@@ -61,6 +62,7 @@ void EngineCore::update_options(const EngineOptions& options) {
   state_.options.linking = options.linking;
   state_.options.hep_senders = options.hep_senders;
   state_.options.memory_limit = options.memory_limit;
+  state_.options.leg_memory_limit = options.leg_memory_limit;
   const Bytes tracker_state = tracker_->save_state();
   tracker_ = make_tracker(state_);
   CALLCAP_CHECK(tracker_->restore_state(tracker_state).ok());

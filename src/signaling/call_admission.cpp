@@ -3,7 +3,7 @@
 namespace callcap::signaling {
 namespace {
 
-// Equals 90% of TrackerOptions::max_leg_count.
+// Equals 90% of the table.
 constexpr double kMaxLegTableUtilization = 1.2;
 
 // Hashed again, so that the shed calls spread over all index shards.

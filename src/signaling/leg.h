@@ -487,8 +487,11 @@ struct LegTableEntries {
   std::vector<IndexEntry> aliases;
   Timestamp eviction_time = 0;  // See LegTable::set_evictable. 0 unless it is evictable.
   Timestamp timer = 0;
+  uint64_t measured_size = 0;  // See LegTable::update_size.
 
-  void serialize(auto& archive) { archive(link_keys, expired_link_keys, aliases, eviction_time, timer); }
+  void serialize(auto& archive) {
+    archive(link_keys, expired_link_keys, aliases, eviction_time, timer, measured_size);
+  }
 };
 
 // What one node knows of a leg, from its own packets or from other nodes. Times are 0 until they are known.

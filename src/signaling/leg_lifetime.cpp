@@ -13,8 +13,19 @@ namespace {
 
 // Bounds the age of obsolete entries in the timer queue.
 constexpr Duration kMaxTimerInterval = kMinute;
+constexpr double kEvictionFill = 63.0 / 64;
 
 bool is_unanswered(const Leg& leg) { return leg.has_sip && leg.dialogs.empty(); }
+
+// A proxy that is not in the route of a dialog never sees its BYE. It keeps the leg for as long as it has
+// space, because a later INVITE can replace the dialog.
+Duration get_answered_timeout(const TrackerState& state, const Leg& leg) {
+  const bool is_media_reported = leg.media_state_time != 0 && !leg.is_media_stopped;
+  if (leg.acknowledgement != Acknowledgement::kBypassing || is_media_reported) return kAnsweredLegTimeout;
+  const double utilization = state.get_leg_table_use().get_utilization();
+  if (utilization > 0.6) return kMinBypassedLegTimeout;
+  return utilization > 0.3 ? kMinUnansweredLegTimeout : kAnsweredLegTimeout;
+}
 
 Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
   if (!leg.is_active() && leg.local_bindings.empty()) {
@@ -27,7 +38,7 @@ Timestamp get_expiry_time(const TrackerState& state, const Leg& leg) {
       leg.start < state.signaling_loss_end ? kAnsweredLegTimeout : kUnansweredLegTimeout;
   if (state.get_leg_table_use().get_utilization() > 0.5) unanswered_timeout = kMinUnansweredLegTimeout;
   return std::max(leg.last_signaling_time, leg.last_media_time) +
-         (is_unanswered(leg) ? unanswered_timeout : kAnsweredLegTimeout);
+         (is_unanswered(leg) ? unanswered_timeout : get_answered_timeout(state, leg));
 }
 
 }  // namespace
@@ -37,6 +48,7 @@ void commit_leg(TrackerState& state, Leg& leg) {
   const Timestamp link_expiry_time = get_link_expiry_time(state, leg);
   if (link_expiry_time <= state.now) expire_link_keys(state, leg);
   update_leg_count(state, leg);
+  state.legs.update_size(leg);
   // The bindings of a shed call keep its media out of other calls.
   const auto has_both_addresses = [](const Binding& binding) {
     return binding.local.port != 0 && binding.peer.port != 0;
@@ -76,7 +88,7 @@ void remove_leg(TrackerState& state, Leg& leg, bool has_ended) {
 
 void evict_shed_legs(TrackerState& state) {
   state.admission.expire_evicted_legs(state.now);
-  while (state.legs.size() >= state.options.max_leg_count * 63 / 64) {
+  while (state.get_leg_table_fill() >= kEvictionFill) {
     Leg* leg = state.legs.find_evictable_leg();
     if (!leg) return;
     state.admission.add_evicted_leg(*leg, state.now);

@@ -53,5 +53,7 @@ inline constexpr Duration kUnansweredLegTimeout = 30 * kMinute;
 inline constexpr Duration kAnsweredLegTimeout = 4 * kHour;
 // Applies while the leg table is half used. The index has sealed the call by then.
 inline constexpr Duration kMinUnansweredLegTimeout = 6 * kMinute;
+// For an answered leg whose dialog bypasses this node, before new calls would be shed.
+inline constexpr Duration kMinBypassedLegTimeout = kMinute;
 
 }  // namespace callcap::signaling

@@ -1,6 +1,7 @@
 #include "signaling/leg_table.h"
 
 #include "signaling/leg_prefetch.h"
+#include "signaling/leg_size.h"
 
 namespace callcap::signaling {
 
@@ -16,7 +17,12 @@ Leg& LegTable::insert_leg(Leg leg) {
   std::unique_ptr<Leg>& entry = legs_[leg.id];
   if (entry) return *entry;
   if (leg.timer != 0) add_timer(leg.timer, leg.id);
-  if (leg.eviction_time != 0) evictable_legs_.emplace(leg.eviction_time, leg.id);
+  if (leg.measured_size == 0) leg.measured_size = measure_leg(leg);
+  total_size_ += leg.measured_size;
+  if (leg.eviction_time != 0) {
+    evictable_legs_.emplace(leg.eviction_time, leg.id);
+    evictable_size_ += leg.measured_size;
+  }
   entry = std::make_unique<Leg>(std::move(leg));
   link_index_.add_leg(*entry);
   expired_link_index_.add_leg(*entry);
@@ -33,7 +39,24 @@ void LegTable::erase_leg(LegId id) {
   expired_link_index_.remove_leg(*entry->second);
   alias_index_.remove_leg(*entry->second);
   set_evictable(*entry->second, false, 0);
+  total_size_ -= entry->second->measured_size;
   legs_.erase(entry);
+}
+
+void LegTable::update_size(Leg& leg) {
+  const size_t previous_size = std::exchange(leg.measured_size, measure_leg(leg));
+  total_size_ = total_size_ - previous_size + leg.measured_size;
+  if (leg.eviction_time != 0) evictable_size_ = evictable_size_ - previous_size + leg.measured_size;
+}
+
+TableUse LegTable::get_total_use(size_t max_count, size_t max_size) const {
+  return std::max<TableUse>({TableUse::Table::kLegs, legs_.size(), max_count},
+                            {TableUse::Table::kLegs, total_size_, max_size});
+}
+
+TableUse LegTable::get_retained_use(size_t max_count, size_t max_size) const {
+  return std::max<TableUse>({TableUse::Table::kLegs, legs_.size() - evictable_legs_.size(), max_count},
+                            {TableUse::Table::kLegs, total_size_ - evictable_size_, max_size});
 }
 
 std::vector<Leg*> LegTable::list_legs() const {
@@ -50,8 +73,10 @@ void LegTable::set_evictable(Leg& leg, bool is_evictable, Timestamp now) {
   if (is_evictable == (leg.eviction_time != 0)) return;
   if (is_evictable) {
     evictable_legs_.emplace(leg.eviction_time = now, leg.id);
+    evictable_size_ += leg.measured_size;
   } else {
     evictable_legs_.erase({std::exchange(leg.eviction_time, 0), leg.id});
+    evictable_size_ -= leg.measured_size;
   }
 }
 

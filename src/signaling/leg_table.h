@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 
+#include "base/table_use.h"
 #include "signaling/leg_index.h"
 #include "signaling/leg_limits.h"
 
@@ -31,9 +32,15 @@ class LegTable {
   LegIndex& get_alias_index() { return alias_index_; }
   const LegIndex& get_alias_index() const { return alias_index_; }
 
+  // Counts the present size of `leg`, which has changed, toward the memory of the table.
+  void update_size(Leg& leg);
+  // The use of the table by all legs, in bytes or legs, whichever is closer to its limit.
+  TableUse get_total_use(size_t max_count, size_t max_size) const;
+  // The same, without the evictable legs.
+  TableUse get_retained_use(size_t max_count, size_t max_size) const;
+
   // Adds `leg` to the legs that may be removed to make space, or removes it from them.
   void set_evictable(Leg& leg, bool is_evictable, Timestamp now);
-  size_t get_evictable_count() const { return evictable_legs_.size(); }
   // Returns the leg that has been evictable for the longest time, or null.
   Leg* find_evictable_leg() const;
 
@@ -59,6 +66,8 @@ class LegTable {
 
   absl::flat_hash_map<LegId, std::unique_ptr<Leg>> legs_;
   absl::btree_set<std::pair<Timestamp, LegId>> evictable_legs_;
+  size_t total_size_ = 0;
+  size_t evictable_size_ = 0;
   LegIndex link_index_{&Leg::link_keys, kMaxLinkKeyCount};
   LegIndex expired_link_index_{&Leg::expired_link_keys, kMaxLinkKeyCount};
   LegIndex alias_index_{&Leg::aliases, kMaxAliasCount};

@@ -21,7 +21,8 @@ struct TrackerOptions {
   LinkOptions linking;
   Timestamp state_start = 0;  // The tracker knows nothing about earlier packets.
   size_t max_leg_count = 500'000;
-  std::vector<IpPrefix> hep_senders;  // The hosts outside the cluster whose HEP is read.
+  size_t leg_memory_limit = SIZE_MAX;  // In bytes.
+  std::vector<IpPrefix> hep_senders;   // The hosts outside the cluster whose HEP is read.
 };
 
 struct TrackerStatistics {

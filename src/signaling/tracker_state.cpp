@@ -113,7 +113,7 @@ Leg* TrackerState::find_message_leg(const SipMessage& message) {
 
 Leg* TrackerState::open_leg(const LegId& id) {
   if (Leg* leg = legs.find_leg(id)) return leg;
-  if (legs.size() >= options.max_leg_count) {
+  if (get_leg_table_fill() >= 1) {
     add_loss({now, now + 1});
     return nullptr;
   }

@@ -95,7 +95,11 @@ struct TrackerState {
   Leg& create_leg(const LegId& id);
   // The last quarter of the table is reserved for shed calls, and for further legs of admitted ones.
   TableUse get_leg_table_use() const {
-    return {TableUse::Table::kLegs, legs.size() - legs.get_evictable_count(), options.max_leg_count * 3 / 4};
+    return legs.get_retained_use(options.max_leg_count * 3 / 4, options.leg_memory_limit / 4 * 3);
+  }
+  // 1 if the table is full.
+  double get_leg_table_fill() const {
+    return legs.get_total_use(options.max_leg_count, options.leg_memory_limit).get_utilization();
   }
   // Publishes the leg's expectations shortly, and its state too after mark_changed.
   void schedule_publication(Leg& leg);

@@ -20,6 +20,8 @@ struct Admission {
 struct MemoryLimits {
   // Holds the checkpoint of small tables and the padded batches that follow it.
   static constexpr uint64_t kMinLogBacklog = 4 << 20;
+  // Holds the legs of a few thousand calls, which stay for 40 s after their ends.
+  static constexpr uint64_t kMinLegs = 16 << 20;
   // The engine drops unmatched media from 75% of its limit, and a call's packets accumulate for seconds after
   // its admission.
   static constexpr uint64_t kAdmittedPercent = 60;
@@ -27,12 +29,14 @@ struct MemoryLimits {
   explicit MemoryLimits(uint64_t memory_budget)
       : engine(memory_budget / 2),
         admitted_packets(engine / 100 * kAdmittedPercent),
+        legs(std::max(memory_budget / 4, kMinLegs)),
         unstored_fragments(memory_budget / 4),
         moved_packets(memory_budget / 4),
         log_backlog(std::max(memory_budget / 16, kMinLogBacklog)) {}
 
   size_t engine;
   size_t admitted_packets;  // The part of `engine` at which no call is admitted.
+  size_t legs;
   size_t unstored_fragments;
   size_t moved_packets;  // See RingDrain.
   size_t log_backlog;

@@ -314,8 +314,8 @@ void CaptureLoop::report_status(pb::NodeStatus& status) const {
   }
   if (const TableUse& use = statistics_.fullest_table; use.get_utilization() > kReportedTableUtilization) {
     raise_alert(status, "table_full",
-                fmt::format("{} has {} entries, and admits no new call at {}", use.get_name(), use.size,
-                            use.admission_limit));
+                fmt::format("{} is at {:.0f}% of the size at which it admits no new call", use.get_name(),
+                            100 * use.get_utilization()));
   } else if (table_overflows_.get_count(load_.time) > 0) {
     raise_alert(status, "table_full",
                 "signaling was lost, because the table of legs, IP fragments or TCP connections was full");

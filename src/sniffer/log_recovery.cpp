@@ -260,7 +260,8 @@ EngineOptions make_engine_options(const NodeContext& context, const SnifferOptio
           .hash_key = context.hash_key,
           .linking = options.linking,
           .hep_senders = options.hep_senders,
-          .memory_limit = MemoryLimits(options.memory_budget).engine};
+          .memory_limit = MemoryLimits(options.memory_budget).engine,
+          .leg_memory_limit = MemoryLimits(options.memory_budget).legs};
 }
 
 Task<StatusOr<RecoveredLog>> resume_log(NodeContext& context, const SnifferOptions& options,

@@ -14,13 +14,16 @@ using testing::IsEmpty;
 class OtherProgramsTest : public KernelSourceFixture {
  protected:
   static FileDescriptor load_program(bpf_prog_type type, int verdict) {
-    const bpf_insn instructions[] = {{.code = BPF_ALU64 | BPF_MOV | BPF_K, .imm = verdict}, {.code = BPF_JMP | BPF_EXIT}};
+    const bpf_insn instructions[] = {{.code = BPF_ALU64 | BPF_MOV | BPF_K, .imm = verdict},
+                                     {.code = BPF_JMP | BPF_EXIT}};
     return FileDescriptor(bpf_prog_load(type, "other", "", instructions, 2, nullptr));
   }
 
   // A `descriptor` of -1 removes the program.
   static void set_xdp_program(int descriptor) {
-    ASSERT_EQ(bpf_xdp_attach(static_cast<int>(if_nametoindex("receiver")), descriptor, XDP_FLAGS_SKB_MODE, nullptr), 0);
+    ASSERT_EQ(
+        bpf_xdp_attach(static_cast<int>(if_nametoindex("receiver")), descriptor, XDP_FLAGS_SKB_MODE, nullptr),
+        0);
   }
 
   // Returns false if no poll satisfies `predicate` within a minute.
@@ -32,7 +35,8 @@ class OtherProgramsTest : public KernelSourceFixture {
     return false;
   }
   bool wait_for_loss(Timestamp time) {
-    return poll_until([&](const PolledPackets& polled) { return polled.has_loss_covering(Scope::kDetached, time); });
+    return poll_until(
+        [&](const PolledPackets& polled) { return polled.has_loss_covering(Scope::kDetached, time); });
   }
 };
 
