@@ -109,6 +109,8 @@ void NodeArguments::add_capture_options() {
                   "hook, af-packet, or auto for the hook where the kernel can load it (default: auto)")
       ->type_name("METHOD")
       ->check(make_pattern_validator("auto|hook|af-packet", "auto, hook or af-packet"));
+  command_.add_flag("--allow-xdp", capture.allows_xdp,
+                    "Report no loss for an XDP program, because it passes all packets of calls");
   add_list_option(command_, "--advertised-address", advertised_addresses_, "PUBLIC_IP=LOCAL_IP",
                   "Address that SDP gives for a local address behind NAT");
   command_

@@ -297,7 +297,7 @@ void CaptureLoop::report_status(pb::NodeStatus& status) const {
   if (const uint64_t count = recent_drops_.get_count(context_.loop.get_monotonic_time()))
     raise_alert(status, "packets_dropped", fmt::format("{} packets did not fit in the capture rings", count));
   if (recent_detachments_.get_count(context_.loop.get_monotonic_time()) > 0)
-    raise_alert(status, "hook_inactive", "the capture hook was detached or behind another tc program");
+    raise_alert(status, "hook_inactive", "the capture hook was detached or behind an XDP or tc program");
   if (const uint64_t count = recent_unaccounted_packets_.get_count(context_.loop.get_monotonic_time())) {
     raise_alert(
         status, "packets_unaccounted",
