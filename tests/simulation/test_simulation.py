@@ -19,6 +19,7 @@ PLAN_DIRECTORY = Path(__file__).with_name("plans")
 ORDINARY_CALLS = "tests/simulation/ordinary_calls.json"
 DIFFICULT_CALLS = "tests/simulation/difficult_calls.json"
 ALL_FEATURES = "tools/scenarios/all_features.json"
+B2BUAS_AND_FAILURES = "tools/scenarios/b2buas_and_failures.json"
 # By seed, for the fixed plans that exist to test a stream which must be withheld.
 WITHHELD_SHARE_LIMITS = {113900: 0.004, 511161: 0.015, 1010715: 0.005, 3010864: 0.009, 4006782: 0.006}
 
@@ -51,6 +52,8 @@ def test_promises_hold_under_sequential_faults(scenario, seeds):
     (range(1, 61), []),
     (range(1, 21), [DIFFICULT_CALLS]),
     (range(1, 6), [ALL_FEATURES]),
+    # test_known_failures.py has failed calls with a fault.
+    (range(1, 4), [B2BUAS_AND_FAILURES, "--fault-count", "0"]),
     (range(1, 11), [ORDINARY_CALLS, "--overload"]),
     (range(1, 6), [ORDINARY_CALLS, "--sniffer-faults"]),
 ])
