@@ -75,9 +75,14 @@ CLI::Validator make_pattern_validator(const char* pattern, const char* expected_
 }
 
 void add_linking_options(CLI::App& command, LinkOptions& options) {
+  const CLI::Validator header_validator =
+      make_pattern_validator(R"([-\w.!%*+`'~]+)", "a header name such as X-Original-Call-ID");
+  add_list_option(command, "--link-header", options.link_headers, "NAME",
+                  "SIP header that has one value in all legs of a call, and in no other call")
+      ->check(header_validator);
   add_list_option(command, "--parent-header", options.parent_headers, "NAME",
                   "Additional SIP header that holds the parent leg's Call-ID")
-      ->check(make_pattern_validator(R"([-\w.!%*+`'~]+)", "a header name such as X-Original-Call-ID"));
+      ->check(header_validator);
   add_list_option(command, "--call-id-suffix", options.call_id_suffixes, "SUFFIX",
                   "Additional suffix that a B2BUA appends to the parent leg's Call-ID")
       ->check(make_pattern_validator("[!-~]+", "a suffix such as -out"));

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 #include <spdlog/cfg/env.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -31,6 +33,8 @@ struct ProgressPrinter {
 };
 
 StatusOr<int> run_split(SplitOptions options) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("callcap"));
+  spdlog::set_pattern("%l: %v");
   spdlog::cfg::load_env_levels();
   if (options.input == "-") options.input = "/dev/stdin";
   if (isatty(STDERR_FILENO)) options.report_progress = ProgressPrinter();
@@ -78,7 +82,7 @@ void add_split_command(CommandLine& command_line) {
       ->check([](const std::string& value) { return value.empty() ? "must not be empty" : ""; });
   add_linking_options(command, options->linking);
   // The input may follow these options.
-  for (const char* name : {"--parent-header", "--call-id-suffix"})
+  for (const char* name : {"--link-header", "--parent-header", "--call-id-suffix"})
     command.get_option(name)->allow_extra_args(false);
   command.footer("For rotated files: mergecap -w - trace*.pcap | callcap split - -o calls");
   command_line.set_action(command, [options] { return run_split(*options); });

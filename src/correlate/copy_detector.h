@@ -89,6 +89,12 @@ class CopyDetector {
     return nullptr;
   }
 
+  // Returns the packet at `position`, or null if it has expired or is not of that stream.
+  const Packet* find_stream_packet(uint32_t stream_index, uint16_t position) const {
+    const Packet* packet = find_packet(position);
+    return packet && packet->stream_index == stream_index ? packet : nullptr;
+  }
+
   // Returns the packets with the same header and payload, the most recent first.
   Matches find_equal_packets(const Fingerprint& fingerprint);
   // Returns the most recent packet with the same payload, or null if there is none or the payload is

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "correlate/bridge_search.h"
 #include "correlate/inherited_media.h"
 #include "correlate/trailing_streams.h"
 #include "fragment/archive.h"
@@ -99,6 +100,13 @@ void EngineCore::claim_addresses() {
   }
   update_topology();
   shared_addresses_.examine_streams();
+}
+
+void EngineCore::report_media_bridges() {
+  if (!tracker_->has_parentless_legs() || !is_bridge_search_due(state_)) return;
+  for (const MediaBridge& bridge : find_media_bridges(state_, recorder_.get_copy_detector()))
+    tracker_->add_media_bridge(bridge);
+  drain_tracker();
 }
 
 void EngineCore::add_observations(std::span<const Observation> observations, bool enforces_limits) {
@@ -390,6 +398,7 @@ void EngineCore::run_tick(Timestamp time) {
   tracker_->advance_time(time);
   drain_tracker();
   if (time % kSecond == 0) claim_addresses();
+  report_media_bridges();
   if (!recorder_.has_recent_packets()) state_.coverage.add_media_silence({time - kTickInterval, time});
   state_.coverage.advance_time(time, tracker_->get_watermark());
   state_.coverage.set_last_hep_time(tracker_->get_last_hep_time());

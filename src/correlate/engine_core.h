@@ -79,6 +79,7 @@ class EngineCore {
   void expire_tables();
   void refresh_legs();
   void claim_addresses();
+  void report_media_bridges();
   void update_topology();
 
   AddressTable addresses_;

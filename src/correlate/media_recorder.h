@@ -29,6 +29,7 @@ class MediaRecorder {
   // it.
   StreamId add_reassembled_packet(const Observation& observation, const MediaFrame& frame);
 
+  const CopyDetector& get_copy_detector() const { return copies_; }
   bool has_recent_packets() const { return copies_.get_packet_count() > 0; }
   void expire_recent_packets() { copies_.expire_packets(); }
   void start_slice(int64_t slice);

@@ -1,1 +1,1 @@
-callcap_add_module(signaling DEPENDS callcap_fragment callcap_protocol callcap_records OpenSSL::Crypto)
+callcap_add_module(signaling DEPENDS callcap_fragment callcap_linking callcap_protocol callcap_records OpenSSL::Crypto)

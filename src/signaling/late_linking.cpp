@@ -1,6 +1,6 @@
 #include "signaling/late_linking.h"
 
-#include "signaling/forwarded_outcome.h"
+#include "signaling/link_gaps.h"
 #include "signaling/linking.h"
 #include "signaling/outside_b2bua.h"
 #include "signaling/parent_search.h"
@@ -99,18 +99,14 @@ void link_by_tags(TrackerState& state, Leg& leg, const SipEvent& event) {
   link_legs(state, is_child ? leg : *origin, is_child ? *origin : leg, get_rule_name(kFromTag));
 }
 
-// True if the host that began `child` did so for the setup of `parent`. A later transfer also gives two calls
-// one pair of media addresses.
-bool is_same_setup(const TrackerState& state, const Leg& parent, const Leg& child) {
-  if (parent.start < state.signaling_loss_end || parent.has_constant_media || child.has_constant_media)
-    return false;
-  const Attempt& first = parent.attempts.front();
-  const Attempt& second = child.attempts.front();
-  if (first.destination_host == second.source_host)
-    return child.start <= parent.answered_at && may_be_forwarded(first, second.source, second.destination);
-  // A third-party controller (RFC 3725) calls both parties, and passes each the other's SDP.
-  return first.source_host == second.source_host &&
-         std::abs(parent.last_signaling_time - child.last_signaling_time) <= kForwardingWindow;
+void record_termination(const TrackerState& state, Leg& leg, const SipEvent& event) {
+  using enum SipMethod;
+  const SipMessage& message = event.message;
+  const bool is_termination = message.is_request() ? message.method == kBye || message.method == kCancel
+                                                   : message.method == kInvite && message.status >= 400 &&
+                                                         message.status != 487 && leg.answered_at == 0;
+  if (message.is_initial_invite() && leg.end != 0) leg.termination = {};
+  if (is_termination && leg.end == 0) leg.termination = {state.now, event.hop.copy_delay};
 }
 
 }  // namespace
@@ -119,40 +115,6 @@ void link_by_message(TrackerState& state, Leg& leg, const SipEvent& event) {
   record_termination(state, leg, event);
   link_by_tags(state, leg, event);
   if (may_lack_link(state, leg)) link_forwarded_message(state, leg, event);
-}
-
-// A host that leaves the media path sends on each leg the address that it received on the other.
-void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event) {
-  if (leg.is_transit || leg.ancestry.depth > 0 || leg.attempts.empty()) return;
-  const auto negotiation = std::ranges::find_if(
-      leg.negotiations, [](const Negotiation& entry) { return entry.is_confirmed && entry.is_complete(); });
-  if (negotiation == leg.negotiations.end() || !negotiation->has_two_way_media()) return;
-  const Endpoint& caller = negotiation->parties[0].media[0].rtp;
-  const Endpoint& callee = negotiation->parties[1].media[0].rtp;
-  if (caller == callee || caller.address.is_unspecified() || callee.address.is_unspecified()) return;
-  LegIndex& index = state.legs.get_link_index();
-  const auto find_active_legs = [&](uint64_t key) {
-    std::vector<Leg*> legs = index.find_legs(key);
-    std::erase_if(legs, std::not_fn(&Leg::is_active));
-    return legs;
-  };
-  const Hop hop = event.get_forward_hop();
-  for (const auto& [end, sent, received] :
-       {std::tie(hop.source, caller, callee), std::tie(hop.destination, callee, caller)}) {
-    if (end.node != kThisNode && !hop.is_tapped) continue;
-    const uint64_t key = state.make_key(end.host, sent, received);
-    index.add_key(leg, key);
-    if (const std::vector<Leg*> sharing = find_active_legs(key); sharing.size() != 1) {
-      for (Leg* other : sharing) other->has_constant_media = true;
-      leg.has_constant_media = true;
-    }
-    const std::vector<Leg*> others = find_active_legs(state.make_key(end.host, received, sent));
-    if (others.size() != 1) continue;
-    Leg& child = leg.start > others[0]->start ? leg : *others[0];
-    Leg& parent = &child == &leg ? *others[0] : leg;
-    if (child.attempts.front().source_host == end.host && is_same_setup(state, parent, child))
-      link_legs(state, child, parent, get_rule_name(kMediaAddress));
-  }
 }
 
 Leg* find_masked_dialog(const TrackerState& state, const SipMessage& message, const Hop& hop) {
@@ -174,6 +136,7 @@ Timestamp get_link_expiry_time(const TrackerState& state, const Leg& leg) {
 }
 
 void expire_link_keys(TrackerState& state, Leg& leg) {
+  warn_about_link_gap(state, leg);
   const bool is_proxied = leg.is_transit && leg.children.empty() && leg.unmatched_keys.empty();
   if (leg.has_sip && !is_proxied) {
     for (const IndexEntry& entry : leg.link_keys) state.legs.get_expired_link_index().add_key(leg, entry.key);

@@ -7,8 +7,6 @@ namespace callcap::signaling {
 
 // Handles any message before it is applied to the dialogs of `leg`.
 void link_by_message(TrackerState& state, Leg& leg, const SipEvent& event);
-// Handles a message with SDP after it is applied to the dialogs of `leg`.
-void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event);
 
 // Returns the leg of a dialog in progress that has the tags, numbers and hosts of `message`, whose Call-ID is
 // unknown, or null. A proxy that masks Call-IDs can omit that for its own requests.

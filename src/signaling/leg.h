@@ -229,11 +229,17 @@ enum class LinkRule : uint8_t {
   kIcid,
   kSessionId,
   kCiscoGuid,
+  kIdentity,
+  kLinkHeader,
   kPrefixedFromTag,
   kFromTag,
   kMediaAddress,
   kForwardedOffer,
+  kSdpOrigin,
   kNumber,
+  // No INVITE has a key for these.
+  kDirectMedia,
+  kCopiedMedia,
 };
 
 struct LinkKey {
@@ -241,12 +247,16 @@ struct LinkKey {
   uint64_t key = 0;
   bool is_placeholder = false;  // The value does not look generated, as with "<null>" or "unknown".
   bool is_generated = false;    // The value has a long random part.
-  bool needs_outcome = false;   // Equal numbers do not prove the link; see forwarded_outcome.h.
-  bool is_from_relay = false;   // The named Call-ID is that of the relay session with the leg's address.
+  bool is_unique = false;       // See linking::Basis::kUniqueValue.
+  bool is_time_uncertain =
+      false;                   // The matching leg had ended, and another call may have had the value since.
+  bool is_from_relay = false;  // The named Call-ID is that of the relay session with the leg's address.
+  uint64_t call_id_hash = 0;   // With kParentHeader: the value, hashed like LegId::call_id_hash.
 
   auto operator<=>(const LinkKey&) const = default;
   void serialize(auto& archive) {
-    archive(rule, key, is_placeholder, is_generated, needs_outcome, is_from_relay);
+    archive(rule, key, is_placeholder, is_generated, is_unique, is_time_uncertain, is_from_relay,
+            call_id_hash);
   }
 };
 
@@ -361,10 +371,9 @@ struct LegLinkEvidence {
   std::vector<LegId> unproved_children;  // The latest legs whose `parent_candidates` are all in this call.
   std::vector<LinkKey> unmatched_keys;   // Of a sent INVITE, whose parent a late HEP copy may yet show.
   ReceivedMessage last_received;
-  MessageTime termination;            // The latest CANCEL, rejection or BYE up to the end of the leg.
-  HostId terminating_host = 0;        // Its sender.
-  bool is_linked_by_outcome = false;  // See forwarded_outcome.h.
-  uint64_t sdp_origin_hash = 0;       // Of the "o=" line in the first or latest received initial INVITE.
+  MessageTime termination;          // The latest CANCEL, rejection or BYE up to the end of the leg.
+  bool has_link_gap = false;        // It has a gap unless it gets a parent.
+  uint64_t sdp_origin_hash = 0;     // Of the "o=" line in the first or latest received initial INVITE.
   bool has_constant_media = false;  // Another call has had the same pair of media addresses at the same time.
   bool has_shared_tags = false;     // Another leg has had both tags of one of its dialogs.
   bool has_retry = false;           // Its INVITE was repeated with another From tag.
@@ -374,9 +383,9 @@ struct LegLinkEvidence {
       0;  // The LinkKey::key that names the failed first leg whose call it has continued.
 
   void serialize(auto& archive) {
-    archive(parent_candidates, unproved_children, unmatched_keys, last_received, termination,
-            terminating_host, is_linked_by_outcome, sdp_origin_hash, has_constant_media, has_shared_tags,
-            is_recording_session, replaced_party, has_retry, failed_leg_key);
+    archive(parent_candidates, unproved_children, unmatched_keys, last_received, termination, has_link_gap,
+            sdp_origin_hash, has_constant_media, has_shared_tags, is_recording_session, replaced_party,
+            has_retry, failed_leg_key);
   }
 };
 

@@ -30,6 +30,11 @@ bool is_placeholder(std::string_view value) {
          (value.size() <= kMaxWordSize && value.find_first_of("123456789") == std::string_view::npos);
 }
 
+bool is_listed(std::string_view header, const std::vector<std::string>& names) {
+  return std::ranges::any_of(
+      names, [&](const std::string& name) { return text::equals_ignoring_case(header, name); });
+}
+
 class KeyExtractor {
  public:
   KeyExtractor(const TrackerState& state, const SipEvent& event) : state_(state), event_(event) {}
@@ -38,9 +43,8 @@ class KeyExtractor {
     const SipMessage& message = event_.message;
     add_call_id(message.call_id);
     add_from_tag(message.from_tag);
-    if (const std::string_view number = get_number_suffix(get_sip_user(message.from)); !number.empty()) {
-      add_carried_value(kNumber, number, get_number_suffix(get_sip_user(message.to)));
-    }
+    keys_.parent_keys.push_back({kNumber});
+    add_sdp_origin();
     add_media_address();
     std::string_view headers = message.headers;
     while (const std::optional<SipHeader> header = take_sip_header(headers)) {
@@ -56,16 +60,31 @@ class KeyExtractor {
     keys_.parent_keys.push_back({rule, keys_.own_keys.emplace_back(state_.make_key(rule, values...))});
   }
 
-  void add_identifier(LinkRule rule, std::string_view value) {
+  static void describe_value(LinkKey& key, std::string_view value, bool is_declared) {
+    key.is_placeholder = is_placeholder(value);
+    key.is_generated = is_generated(value);
+    key.is_unique = is_declared && !key.is_placeholder;
+  }
+
+  // `scope` separates equal values of different headers.
+  void add_identifier(LinkRule rule, std::string_view value, bool is_declared, const auto&... scope) {
     const bool is_nil = value.find_first_not_of("0-") == std::string_view::npos;
-    if (value.size() < kMinIdentifierSize || is_nil) return;
-    add_carried_value(rule, value);
-    keys_.parent_keys.back().is_placeholder = is_placeholder(value);
-    keys_.parent_keys.back().is_generated = is_generated(value);
+    if ((value.size() < kMinIdentifierSize && !is_declared) || is_nil) return;
+    add_carried_value(rule, value, scope...);
+    describe_value(keys_.parent_keys.back(), value, is_declared);
+  }
+
+  // Many clients have one constant origin, so it is no evidence without both numbers.
+  void add_sdp_origin() {
+    const SipMessage& message = event_.message;
+    if (!is_generated(event_.description.origin)) return;
+    add_carried_value(kSdpOrigin, event_.description.origin, get_number_suffix(get_sip_user(message.from)),
+                      get_number_suffix(get_sip_user(message.to)));
   }
 
   void add_call_id(std::string_view call_id) {
     add_carried_value(kCallId, call_id);
+    keys_.parent_keys.back().is_unique = is_generated(call_id);
     keys_.own_keys.push_back(state_.make_key(kCallId, compute_md5_text(call_id)));
     for (const std::string_view suffix : {"-b2b_", "_b2b-", "_pbx-", "_leg"}) add_suffix(call_id, suffix);
     for (const std::string& suffix : state_.options.linking.call_id_suffixes) add_suffix(call_id, suffix);
@@ -81,7 +100,7 @@ class KeyExtractor {
   }
 
   void add_from_tag(std::string_view tag) {
-    add_identifier(kFromTag, tag);
+    add_identifier(kFromTag, tag, is_listed("From", state_.options.linking.link_headers));
     // Session border controllers put "<their own identifier>-" before the tag.
     text::take_until(tag, '-');
     if (!tag.empty())
@@ -104,23 +123,25 @@ class KeyExtractor {
 
   bool is_parent_header(const SipHeader& header) const {
     return header.has_name("x-cid") || header.has_name("x-call-id") || header.has_name("parent-call-id") ||
-           std::ranges::any_of(state_.options.linking.parent_headers, [&](const std::string& name) {
-             return text::equals_ignoring_case(header.name, name);
-           });
+           is_listed(header.name, state_.options.linking.parent_headers);
   }
 
   void add_header(const SipHeader& header) {
+    const bool is_declared = is_listed(header.name, state_.options.linking.link_headers);
     if (is_parent_header(header)) {
       // The header may have been copied from a parent, which then competes with the call that it names.
-      keys_.parent_keys.push_back({kParentHeader,
-                                   keys_.own_keys.emplace_back(state_.make_key(kCallId, header.value)),
-                                   is_placeholder(header.value), is_generated(header.value)});
+      keys_.parent_keys.push_back(
+          {kParentHeader, keys_.own_keys.emplace_back(state_.make_key(kCallId, header.value))});
+      describe_value(keys_.parent_keys.back(), header.value, is_declared);
+      keys_.parent_keys.back().call_id_hash = hash_call_id(header.value, state_.options.hash_key);
     } else if (header.has_name("p-charging-vector")) {
-      add_identifier(kIcid, find_sip_parameter(header.value, "icid-value"));
+      add_identifier(kIcid, find_sip_parameter(header.value, "icid-value"), is_declared);
     } else if (header.has_name("session-id")) {
-      add_identifier(kSessionId, remove_sip_parameters(header.value));
+      add_identifier(kSessionId, remove_sip_parameters(header.value), is_declared);
     } else if (header.has_name("cisco-guid")) {
-      add_identifier(kCiscoGuid, header.value);
+      add_identifier(kCiscoGuid, header.value, is_declared);
+    } else if (header.has_name("identity", 'y')) {
+      add_identifier(kIdentity, remove_sip_parameters(header.value), is_declared);
     } else if (header.has_name("replaces")) {
       keys_.replaced_dialog = header.value;
     } else if (header.has_name("join") || header.has_name("target-dialog")) {
@@ -129,6 +150,8 @@ class KeyExtractor {
       for (std::string_view options = header.value; !options.empty();)
         keys_.is_recording_session |=
             text::equals_ignoring_case(text::trim_space(text::take_until(options, ',')), "siprec");
+    } else if (is_declared) {
+      add_identifier(kLinkHeader, header.value, is_declared, text::make_lower_case(header.name));
     }
   }
 
@@ -153,8 +176,9 @@ bool is_generated(std::string_view value) {
 
 std::string_view get_rule_name(LinkRule rule) {
   static constexpr std::string_view kNames[] = {
-      "call_id",    "call_id_suffix", "parent_header", "relay_session", "icid",          "session_id",
-      "cisco_guid", "from_tag",       "from_tag",      "media_address", "media_address", "numbers_and_time"};
+      "call_id",       "call_id_suffix", "parent_header",    "relay_session", "icid",        "session_id",
+      "cisco_guid",    "identity",       "link_header",      "from_tag",      "from_tag",    "media_address",
+      "media_address", "sdp_origin",     "numbers_and_time", "media_address", "copied_media"};
   return kNames[static_cast<size_t>(rule)];
 }
 
@@ -166,7 +190,8 @@ std::vector<LinkKey> extract_forwarding_keys(const TrackerState& state, const Si
   const SipMessage& message = event.message;
   std::vector<LinkKey> keys = extract_invite_keys(state, event).parent_keys;
   keys.insert(keys.begin(), {kCallIdSuffix, state.make_key(kCallId, compute_md5_text(message.call_id))});
-  std::erase_if(keys, [](const LinkKey& key) { return key.rule == kRelaySession || key.rule > kCiscoGuid; });
+  std::erase_if(keys,
+                [](const LinkKey& key) { return key.rule == kRelaySession || key.rule >= kPrefixedFromTag; });
   // Without the INVITEs, the other calls that share a constant value are not known, so the numbers must be
   // equal too.
   const uint64_t numbers = state.make_key(get_number_suffix(get_sip_user(message.from)),
@@ -187,9 +212,14 @@ uint64_t make_numbers_key(const TrackerState& state, const Leg& leg) {
   return state.make_key(get_number_suffix(leg.from_number), get_number_suffix(leg.to_number));
 }
 
-std::string_view get_number_suffix(std::string_view user) {
-  constexpr size_t kSuffixSize = 7;
-  return user.substr(user.size() - std::min(user.size(), kSuffixSize));
+absl::InlinedVector<uint64_t, 2> make_number_keys(const TrackerState& state, const Leg& leg, HostId host) {
+  absl::InlinedVector<uint64_t, 2> keys;
+  for (const auto& [role, number] :
+       {std::pair(DialogRole::kCaller, &leg.from_number), {DialogRole::kCallee, &leg.to_number}}) {
+    if (!linking::is_withheld_number(*number))
+      keys.push_back(state.make_key(kNumber, host, role, get_number_suffix(*number)));
+  }
+  return keys;
 }
 
 }  // namespace callcap::signaling

@@ -4,10 +4,10 @@
 #include "records/conversions.h"
 #include "records/links.h"
 #include "signaling/call_identity.h"
-#include "signaling/forwarded_outcome.h"
-#include "signaling/late_linking.h"
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
+#include "signaling/link_gaps.h"
+#include "signaling/media_linking.h"
 #include "signaling/outside_b2bua.h"
 #include "signaling/parent_search.h"
 #include "signaling/previous_calls.h"
@@ -16,9 +16,6 @@ namespace callcap::signaling {
 namespace {
 
 using enum LinkRule;
-
-constexpr std::string_view kUnprovedParentMessage =
-    "a leg is not linked, because the evidence does not prove which call is its parent";
 
 void relate_legs(TrackerState& state, const Leg& leg, const Leg& other, std::string_view evidence) {
   if (leg.ancestry.root != other.ancestry.root)
@@ -48,70 +45,6 @@ uint64_t make_transfer_key(const TrackerState& state, HostId transferee, std::st
   return state.make_key("transfer", transferee, get_number_suffix(get_sip_user(target)));
 }
 
-void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, const LinkKey& key) {
-  link_legs(state, leg, parent, get_rule_name(key.is_from_relay ? kRelaySession : key.rule));
-  if (!std::exchange(parent.is_transit, true)) state.mark_changed(parent);
-  for (Leg* linked : {&leg, &parent}) withdraw_disproved_gaps(state, *linked);
-}
-
-uint64_t make_candidate_gap_key(const TrackerState& state, const Leg& child) {
-  return state.make_key(state.options.node, child.id, child.start);
-}
-
-void publish_candidate_gap(TrackerState& state, const Leg& candidate, const Leg& child) {
-  if (candidate.admission == Admission::kShed) return;
-  publish_gap(state, candidate, {child.start - child.start_delay, state.now + 1}, kUnlinkedLegReason,
-              kUnprovedParentMessage, child.id);
-  pb::Record& record = state.output.records.back();
-  record.mutable_gap()->set_key(make_candidate_gap_key(state, child));
-  // By now, a call whose HEP copies are late may have the LegId.
-  if (candidate.is_started_by_copy) record.set_time(candidate.start);
-}
-
-// The gaps are void in the call that the leg joins later.
-void defer_link(TrackerState& state, Leg& leg, const LinkKey& key, const std::vector<Leg*>& candidates) {
-  leg.parent_candidates.key = key;
-  for (Leg* candidate : candidates) {
-    leg.parent_candidates.legs.push_back(candidate->id);
-    if (is_one_call(candidates)) {
-      std::vector<LegId>& children = candidate->unproved_children;
-      if (children.size() == kMaxUnprovedChildCount) children.erase(children.begin());
-      children.push_back(leg.id);
-    }
-    publish_candidate_gap(state, *candidate, leg);
-  }
-  // It probably joins an established call.
-  if (candidates[0]->answered_at != 0 && awaits_late_copies(state, leg, *candidates[0], key))
-    leg.is_refusable = false;
-  const Timestamp call_start =
-      std::min(leg.start, std::ranges::min(candidates, {}, &Leg::call_start)->call_start);
-  publish_gap(state, leg, {call_start - kSecond, state.now + 1}, kUnlinkedLegReason, kUnprovedParentMessage);
-  if (key.needs_outcome && leg.admission != Admission::kShed)
-    state.output.records.back().mutable_gap()->set_key(make_candidate_gap_key(state, leg));
-}
-
-// Gives a gap to a sent leg without a parent if another node had its source address while a parent could
-// ring.
-void report_parent_on_previous_owner(TrackerState& state, const Leg& leg, const Hop& hop) {
-  if (hop.is_tapped && (!hop.is_egress || hop.is_hep_copy)) return;
-  Timestamp own_start = state.now;
-  const std::vector<AddressOwner>& history = state.topology->get_history(hop.source.endpoint.address);
-  for (const AddressOwner& owner : history) {
-    if (owner.node == state.options.node && owner.basis == AddressOwner::Basis::kRegistered &&
-        owner.range.end > state.now)
-      own_start = std::min(own_start, owner.range.start);
-  }
-  const TimeRange earlier_times = {state.now - kMaxRingingTime, own_start};
-  const auto is_previous_owner = [&](const AddressOwner& owner) {
-    return owner.node != state.options.node && owner.basis == AddressOwner::Basis::kRegistered &&
-           owner.range.overlaps(earlier_times);
-  };
-  if (!earlier_times.is_empty() && std::ranges::any_of(history, is_previous_owner)) {
-    publish_gap(state, leg, {earlier_times.start, state.now + 1}, kUnlinkedLegReason,
-                "the leg may continue a call that began on the previous owner of its SIP address");
-  }
-}
-
 void await_late_parent(TrackerState& state, Leg& leg, const InviteKeys& keys) {
   for (const LinkKey& key : keys.parent_keys) {
     if (key.rule == kRelaySession || key.rule > kFromTag) continue;
@@ -128,59 +61,22 @@ void link_failed_leg(TrackerState& state, Leg& failed, Leg& leg, LinkRule rule) 
 }
 
 void link_sent_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
-  std::vector<Leg*> candidates;
-  LinkKey candidate_key;
-  for (const LinkKey& key : keys.parent_keys) {
-    ParentMatch match = match_parent(state, leg, key, event);
-    if (match.failed_first_leg) {
-      leg.failed_leg_key = key.key;
-      state.legs.get_link_index().add_key(leg, key.key);
-      return link_failed_leg(state, *match.failed_first_leg, leg, key.rule);
-    }
-    if (candidates.empty()) {
-      candidates = std::move(match.candidates);
-      candidate_key = key;
-      candidate_key.needs_outcome = match.needs_outcome;
-    }
-    if (!match.parent) continue;
-    const std::span remaining_keys(&key, keys.parent_keys.data() + keys.parent_keys.size());
-    if (Leg* other = find_better_parent(state, leg, *match.parent, remaining_keys, event)) {
-      candidates = {match.parent, other};
-      candidate_key = key;
-      continue;
-    }
-    if (key.rule == kNumber) {
-      // The true parent may lack a constant that other calls have.
-      const auto is_constant = [&](const Leg* other) {
-        return may_be_constant(state, leg, *other, candidate_key);
-      };
-      if (!candidates.empty() && std::ranges::all_of(candidates, is_constant))
-        candidates.push_back(match.parent);
-      relate_legs(state, leg, *match.parent, get_rule_name(key.rule));
-      continue;
-    }
+  const ParentChoice choice = choose_parent(state, leg, keys.parent_keys, event);
+  if (choice.parent && is_failed_first_leg(*choice.parent, event.hop.source.host)) {
+    leg.failed_leg_key = choice.key.key;
+    state.legs.get_link_index().add_key(leg, choice.key.key);
+    return link_failed_leg(state, *choice.parent, leg, choice.key.rule);
+  }
+  if (choice.parent) {
     // A node that reads a backlog may know a link that a relay inferred later.
     if (leg.parents.empty()) {
       state.admission.set_leg_counted(leg, false);
       leg.ancestry = {leg.id};
     }
-    return link_to_parent(state, leg, *match.parent, key);
+    return link_to_parent(state, leg, *choice.parent, choice.key);
   }
-  if (!leg.parent_candidates.legs.empty()) return;
-  if (!candidates.empty() && leg.parents.empty() && !find_named_dialog(state, keys.replaced_dialog))
-    defer_link(state, leg, candidate_key, candidates);
-  if (leg.parents.empty()) report_parent_on_previous_owner(state, leg, event.hop);
-}
-
-// `child` has proved to be of another call than its candidates.
-void withdraw_candidate_gaps(TrackerState& state, Leg& child) {
-  for (const LegId& id : std::exchange(child.parent_candidates, {}).legs) {
-    Leg* candidate = state.legs.find_leg(id);
-    if (!candidate) continue;
-    const PreviousCall* previous = find_previous_call_by_time(*candidate, child.start);
-    withdraw_gap(state, id, previous ? previous->range.start : candidate->start,
-                 make_candidate_gap_key(state, child));
-  }
+  if (!choice.related.empty() && leg.parents.empty() && !find_named_dialog(state, keys.replaced_dialog))
+    defer_link(state, leg, choice.key, choice.related);
 }
 
 // The HEP copy of a received INVITE, which is in `event`, can follow the INVITEs that it caused.
@@ -204,14 +100,16 @@ void link_earlier_children(TrackerState& state, Leg& leg, const SipEvent& event)
     };
     // The child's gap is in the previous call with the LegId, and a wrong clock can keep it from this one.
     if (std::ranges::count(child->parent_candidates.legs, leg.id) != 0 && !leg.previous_calls.empty())
-      publish_candidate_gap(state, leg, *child);
-    if (!follows_invite && !child->parent_candidates.legs.empty()) continue;
+      publish_candidate_gap(state, leg, *child, child->parent_candidates.key.rule);
+    if (!follows_invite && !child->parent_candidates.legs.empty() &&
+        child->parent_candidates.key.rule < kNumber)
+      continue;
     if (!follows_invite && !child->is_active()) {
       const auto key = std::ranges::find_if(child->unmatched_keys, is_strong_key);
       // The parent of `child` is among its children if it adopted that leg as a relay session.
       if (key == child->unmatched_keys.end() || !child->children.empty()) continue;
       if (!is_only_use_of_call_id(state, leg, *key, child->start - kTransactionTimeout)) {
-        key->needs_outcome = true;
+        key->is_time_uncertain = true;
         defer_link(state, *child, *key, {&leg});
         continue;
       }
@@ -295,17 +193,28 @@ void link_retry(TrackerState& state, Leg& leg, const SipEvent& event) {
   if (parent && parent->start <= legs[0]->start) link_legs(state, leg, *parent, get_rule_name(kCallId));
 }
 
+void add_parentless_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
+  await_late_parent(state, leg, keys);
+  LegIndex& index = state.legs.get_link_index();
+  index.add_key(leg, kParentlessKey);
+  // A host that originates a call gives its further legs the same value.
+  for (const LinkKey& key : keys.parent_keys) {
+    if (key.is_unique) index.add_key(leg, key.key);
+  }
+  report_parentless_leg(state, leg, event.hop);
+}
+
 void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const InviteKeys& keys) {
   // The call that it continues decides the admission, also if only another node knows that call.
   leg.is_refusable &= keys.replaced_dialog.empty();
   leg.is_recording_session = keys.is_recording_session;
   for (const LinkKey& key : keys.parent_keys) {
-    if (key.rule == kParentHeader || key.rule == kFromTag || (key.rule >= kIcid && key.rule <= kCiscoGuid))
-      state.link_values.add_use(key, {leg.id, state.now, state.make_key(get_number_suffix(leg.from_number))});
+    if (key.rule == kParentHeader || key.rule == kFromTag || is_header_value(key.rule))
+      state.link_history.add_use(key.key,
+                                 {leg.id, state.now, state.make_key(get_number_suffix(leg.from_number))});
   }
   if (event.hop.is_sent_locally()) link_sent_leg(state, leg, event, keys);
   link_retry(state, leg, event);
-  if (event.hop.is_sent_locally() && leg.parents.empty()) await_late_parent(state, leg, keys);
   const Timestamp send_time = state.now - event.hop.copy_delay;
   if (Leg* replaced = find_named_dialog(state, keys.replaced_dialog, send_time)) {
     leg.replaced_party = get_replaced_party(*replaced, keys.replaced_dialog);
@@ -318,6 +227,7 @@ void link_new_leg(TrackerState& state, Leg& leg, const SipEvent& event, const In
     report_unknown_dialog(state, leg);
     if (leg.ancestry.depth == 0) announce_replacing_leg(state, leg, keys.replaced_dialog, send_time);
   }
+  if (event.hop.is_sent_locally() && leg.parents.empty()) add_parentless_leg(state, leg, event, keys);
   if (keys.replaced_dialog.empty()) link_returned_leg(state, leg, event, keys);
   if (const Leg* joined = find_named_dialog(state, keys.related_dialog))
     relate_legs(state, leg, *joined, "conference");
@@ -373,9 +283,7 @@ void revoke_received_addresses(TrackerState& state, const Leg& leg, const SipEve
 void await_session_invite(TrackerState& state, Leg& leg, const Leg& session, bool is_current) {
   const Leg* first = session.parents.empty() ? nullptr : state.legs.find_leg(session.parents[0]);
   if (!first || first == &leg || !leg.parents.empty() || !holds_relay_addresses(state, session)) return;
-  if (!is_current && get_number_suffix(first->from_number) != get_number_suffix(leg.from_number) &&
-      get_number_suffix(first->to_number) != get_number_suffix(leg.to_number))
-    return;
+  if (!is_current && !has_same_caller_or_callee(*first, leg)) return;
   const LinkKey key{
       .rule = kParentHeader, .key = state.make_key(kCallId, session.call_id), .is_from_relay = true};
   if (!state.legs.get_link_index().has_key(leg, make_orphan_key(key.key)))
@@ -401,26 +309,16 @@ void link_control_sessions(TrackerState& state, Leg& leg, const SipEvent& event)
 
 void retry_child_links(TrackerState& state, const Leg& parent);
 
-void discard_outlived_candidates(TrackerState& state, Leg& leg) {
-  const auto is_outlived = [&](const LegId& id) {
-    const Leg* candidate = state.legs.find_leg(id);
-    return candidate && state.signaling_loss_end < leg.start && has_outlived_parent(state, leg, *candidate);
-  };
-  const LinkKey& key = leg.parent_candidates.key;
-  if (!key.needs_outcome || key.rule < kPrefixedFromTag ||
-      !std::ranges::all_of(leg.parent_candidates.legs, is_outlived))
-    return;
-  withdraw_candidate_gaps(state, leg);
-  withdraw_gap(state, leg.id, leg.start, make_candidate_gap_key(state, leg));
-}
-
 void retry_link(TrackerState& state, Leg& leg) {
-  Leg* parent = resolve_parent(state, leg);
-  if (!parent) return discard_outlived_candidates(state, leg);
-  const LinkKey key = std::exchange(leg.parent_candidates, {}).key;
-  leg.is_linked_by_outcome = may_be_constant(state, leg, *parent, key);
-  link_to_parent(state, leg, *parent, key);
-  retry_child_links(state, *parent);
+  if (Leg* parent = leg.parents.empty() ? resolve_parent(state, leg) : nullptr) {
+    link_to_parent(state, leg, *parent, leg.parent_candidates.key);
+    withdraw_candidate_gaps(state, leg);
+    retry_child_links(state, *parent);
+  }
+  if (leg.parents.empty()) return discard_outlived_candidates(state, leg);
+  withdraw_candidate_gaps(state, leg);
+  if (state.legs.get_link_index().has_key(leg, kParentlessKey))
+    state.legs.get_link_index().remove_key(leg, kParentlessKey);
 }
 
 void retry_child_links(TrackerState& state, const Leg& parent) {
@@ -437,6 +335,12 @@ void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view ev
   publish_link(state, child, parent, pb::LinkRecord::PARENT, evidence);
 }
 
+void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, const LinkKey& key) {
+  link_legs(state, leg, parent, get_rule_name(key.is_from_relay ? kRelaySession : key.rule));
+  if (!std::exchange(parent.is_transit, true)) state.mark_changed(parent);
+  for (Leg* linked : {&leg, &parent}) withdraw_disproved_gaps(state, *linked);
+}
+
 void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
   const bool is_received_locally = event.hop.is_received_locally();
   const bool is_first = std::ranges::none_of(leg.attempts, &Attempt::has_request);
@@ -448,8 +352,9 @@ void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event) {
   if (!is_received_locally)
     return state.legs.get_link_index().add_key(leg, state.make_key(kCallId, event.message.call_id));
   if (!event.hop.is_sent_locally()) revoke_received_addresses(state, leg, event);
-  leg.link_keys.reserve(std::bit_ceil(keys.own_keys.size() + 1));
+  leg.link_keys.reserve(std::bit_ceil(keys.own_keys.size() + 3));
   for (const uint64_t key : keys.own_keys) state.legs.get_link_index().add_key(leg, key);
+  add_possible_parent(state, leg, event.hop);
 }
 
 // If a B2BUA's sniffer is down, its relay still has the session of one leg, and the next hop reports the same

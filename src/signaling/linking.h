@@ -8,6 +8,8 @@ namespace callcap::signaling {
 
 // Does nothing if `child` has a parent or both legs are in one call.
 void link_legs(TrackerState& state, Leg& child, Leg& parent, std::string_view evidence);
+// As link_legs, for a `leg` that continues `parent` on the same host.
+void link_to_parent(TrackerState& state, Leg& leg, Leg& parent, const LinkKey& key);
 
 // Handles an initial INVITE before it is added to the attempts of `leg`.
 void link_by_invite(TrackerState& state, Leg& leg, const SipEvent& event);

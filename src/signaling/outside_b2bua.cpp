@@ -100,8 +100,8 @@ void link_returned_leg(TrackerState& state, Leg& leg, const SipEvent& event, con
   if (invite.call_id_keys().empty()) return;
   *invite.mutable_leg() = to_proto(leg.id);
   invite.set_source(encode_endpoint(event.hop.source.endpoint));
-  invite.set_from_suffix(std::string(get_number_suffix(leg.from_number)));
-  invite.set_to_suffix(std::string(get_number_suffix(leg.to_number)));
+  invite.set_from_suffix(get_number_suffix(leg.from_number));
+  invite.set_to_suffix(get_number_suffix(leg.to_number));
   invite.set_send_time(state.now - event.hop.copy_delay);
   if (const NamedLegs candidates = find_candidates(state, invite); !candidates.legs.empty())
     apply_candidates(state, leg, candidates, invite.send_time());

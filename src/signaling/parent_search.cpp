@@ -1,17 +1,24 @@
 #include "signaling/parent_search.h"
 
-#include "protocol/text.h"
-#include "signaling/forwarded_outcome.h"
 #include "signaling/sip_address_moves.h"
 
 namespace callcap::signaling {
 namespace {
 
 using enum LinkRule;
+using linking::are_equal_numbers;
+using linking::Basis;
 
 bool names_call_id(LinkRule rule) { return rule <= kParentHeader; }
 
-bool is_from_tag(LinkRule rule) { return rule == kPrefixedFromTag || rule == kFromTag; }
+// Counts a child that the node has removed if `counts_removed` is true.
+bool has_child(const TrackerState& state, const Leg& parent, const auto& predicate,
+               bool counts_removed = false) {
+  return std::ranges::any_of(parent.children, [&](const LegId& id) {
+    const Leg* child = state.legs.find_leg(id);
+    return child ? predicate(*child) : counts_removed;
+  });
+}
 
 // True if a loss may hide both the end of `parent` and the INVITE of the next call with its Call-ID.
 bool may_hide_redial(const TrackerState& state, const Leg& child, const Leg& parent) {
@@ -28,16 +35,12 @@ bool may_hide_redial(const TrackerState& state, const Leg& child, const Leg& par
 // True if the relay may have freed the address of `parent` and given it to `child`, by commands that another
 // node sent. Further attempts of one call keep a number.
 bool may_hide_reallocation(const TrackerState& state, const Leg& child, const Leg& parent) {
-  const auto shares_number = [&](const LegId& id) {
-    const Leg* leg = state.legs.find_leg(id);
-    return leg && (get_number_suffix(leg->from_number) == get_number_suffix(child.from_number) ||
-                   get_number_suffix(leg->to_number) == get_number_suffix(child.to_number));
-  };
+  const auto shares_number = [&](const Leg& leg) { return has_same_caller_or_callee(leg, child); };
   // The late HEP copy of an earlier call's INVITE can have the address too.
   const bool precedes_parent = child.start_delay != 0 && child.start - child.start_delay + kOrderingMargin <
                                                              parent.start - parent.start_delay;
   return (precedes_parent || child.start >= parent.relay_allocation_time + kRelayReplyWindow) &&
-         !shares_number(parent.id) && std::ranges::none_of(parent.children, shares_number);
+         !shares_number(parent) && !has_child(state, parent, shares_number);
 }
 
 // True if `key` is the Call-ID of `leg`, or of the failed first leg of its call.
@@ -45,11 +48,11 @@ bool is_named(const TrackerState& state, const LinkKey& key, const Leg& leg) {
   return key.key == state.make_key(kCallId, leg.call_id) || key.key == leg.failed_leg_key;
 }
 
-bool is_withheld_number(std::string_view number) {
-  constexpr std::array kPlaceholders = {"", "anonymous", "private", "restricted", "unavailable", "unknown"};
-  return std::ranges::any_of(kPlaceholders, [&](std::string_view placeholder) {
-    return text::equals_ignoring_case(number, placeholder);
-  });
+// True if `key` is a value that `parent` and its child merely have in common, so that it may be a constant.
+bool is_shared_value(const TrackerState& state, const LinkKey& key, const Leg& parent) {
+  return key.rule == kCallId || key.rule == kFromTag || is_header_value(key.rule) ||
+         (key.rule == kParentHeader && !is_named(state, key, parent) &&
+          key.call_id_hash != parent.ancestry.root.call_id_hash);
 }
 
 // Returns how many of the caller and the callee are the same in both legs, in any header.
@@ -57,10 +60,8 @@ int count_common_numbers(const Leg& left, const Leg& right) {
   const auto has_common_value = [&](std::string Leg::* number,
                                     std::vector<std::string> Leg::* other_numbers) {
     const auto is_in_right = [&](std::string_view value) {
-      const auto is_equal = [&](std::string_view other) {
-        return get_number_suffix(value) == get_number_suffix(other);
-      };
-      return !is_withheld_number(value) &&
+      const auto is_equal = [&](std::string_view other) { return are_equal_numbers(value, other); };
+      return !linking::is_withheld_number(value) &&
              (is_equal(right.*number) || std::ranges::any_of(right.*other_numbers, is_equal));
     };
     return is_in_right(left.*number) || std::ranges::any_of(left.*other_numbers, is_in_right);
@@ -74,8 +75,9 @@ bool has_common_number(const Leg& left, const Leg& right) { return count_common_
 // True if an earlier call than that of `parent` had the shared value `key`. A redial can repeat the value
 // with the same caller.
 bool is_known_constant(const TrackerState& state, const Leg& parent, const LinkKey& key) {
-  const LinkValueHistory::FirstUse* use = state.link_values.find_first_use(key.key);
-  if (!use || !is_shared_value(state, key, parent)) return false;
+  if (key.rule == kCallId) return !parent.previous_calls.empty();
+  const linking::LinkHistory::FirstUse* use = state.link_history.find_first_use(key.key);
+  if (!use) return false;
   const Leg* first = state.legs.find_leg(use->leg);
   if (first && first->start <= use->time && first->ancestry.root == parent.ancestry.root) return false;
   // The children of `parent` can precede the HEP copy of its INVITE.
@@ -89,71 +91,146 @@ bool is_known_constant(const TrackerState& state, const Leg& parent, const LinkK
 // True if `child` began right after an INVITE of `parent`, or right after another child's failure.
 bool follows_immediately(const TrackerState& state, const Leg& child, const Leg& parent) {
   const auto is_recent = [&](Timestamp time) { return std::abs(child.start - time) <= kForwardingWindow; };
-  const auto has_just_failed = [&](const LegId& id) {
-    const Leg* sibling = state.legs.find_leg(id);
-    return sibling && sibling->answered_at == 0 && is_recent(sibling->end);
+  const auto has_just_failed = [&](const Leg& sibling) {
+    return sibling.answered_at == 0 && is_recent(sibling.end);
   };
   return parent.answered_at == 0 && (std::ranges::any_of(parent.attempts, is_recent, &Attempt::start) ||
-                                     std::ranges::any_of(parent.children, has_just_failed));
+                                     has_child(state, parent, has_just_failed));
 }
 
-// True if another call than `parent` may have given `key` to `child`.
-bool is_unproved(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
-  if (may_be_constant(state, child, parent, key) &&
-      (!has_forwarded_outcome(state, child, parent, key) ||
-       (is_known_constant(state, parent, key) && !has_common_number(child, parent) &&
-        !is_wholly_forwarded(state, child, parent))))
-    return true;
-  if (awaits_late_copies(state, child, parent, key)) return true;
+bool has_equal_numbers(const Leg& left, const Leg& right) {
+  return count_common_numbers(left, right) >= (has_same_numbers(left, right) ? 1 : 2);
+}
+
+linking::NumberMatch compare_numbers(const TrackerState& state, const Leg& child, const Leg& parent) {
+  using enum linking::NumberMatch;
+  if (has_equal_numbers(child, parent)) return parent.has_pending_attempt() ? kEqualInInvite : kEqual;
+  const auto is_equal = [&](const Leg& sibling) { return has_equal_numbers(child, sibling); };
+  return has_child(state, parent, is_equal) ? kEqual : kUnknown;
+}
+
+Basis find_basis(const TrackerState& state, const LinkKey& key, const Leg& parent) {
+  if (key.rule == kNumber) return Basis::kUnknown;
+  if (key.rule == kSdpOrigin || (key.rule == kPrefixedFromTag && !parent.has_pending_attempt()))
+    return Basis::kCopiedValue;
+  if (!is_shared_value(state, key, parent)) return Basis::kReference;
+  return key.is_unique ? Basis::kUniqueValue : Basis::kCopiedValue;
+}
+
+// True if `key` can have come from another call than `parent` that this node has not seen yet.
+bool may_be_other_call(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
+  if (key.is_time_uncertain || awaits_late_copies(state, child, parent, key)) return true;
   if (names_call_id(key.rule)) return may_hide_redial(state, child, parent);
   return key.rule == kRelaySession && may_hide_reallocation(state, child, parent);
 }
 
+// False if a loss or a late HEP copy can hide the end of `leg`, and the INVITE of the next call on its port.
+bool holds_media_port(const TrackerState& state, const Leg& leg, const Leg& other) {
+  if (leg.last_signaling_time <= state.signaling_loss_end) return false;
+  // The copy with the Call-ID that `other` names may be yet to come.
+  const auto names_parent = [](const LinkKey& key) { return key.rule != kCallId && names_call_id(key.rule); };
+  return !leg.is_started_by_copy ||
+         (leg.start_delay == 0 && state.hep_delay.get_last_send_time() > other.start &&
+          std::ranges::none_of(other.unmatched_keys, names_parent));
+}
+
+linking::Candidate describe_candidate(const TrackerState& state, const Leg& child, const Leg& parent,
+                                      const LinkKey& key) {
+  linking::CandidateFacts facts{find_basis(state, key, parent), compare_numbers(state, child, parent)};
+  if (!is_known_constant(state, parent, key)) facts.value_use = linking::ValueUse::kFirstCall;
+  if (!may_be_other_call(state, child, parent, key)) facts.continuity = linking::Continuity::kSameCall;
+  return {.root = parent.ancestry.root, .start = parent.start, .facts = facts};
+}
+
+// The candidates of all keys of one INVITE.
+struct Matches {
+  linking::LinkEvidence evidence;
+  std::vector<std::pair<Leg*, LinkKey>> sources;  // One for each candidate of `evidence`.
+};
+
+// Finds the candidates of one key.
 class ParentSearch {
  public:
   ParentSearch(const TrackerState& state, const Leg& child, const LinkKey& key, const SipEvent& event)
       : state_(state), child_(child), key_(key), event_(event), hop_(event.hop) {}
 
-  ParentMatch match_parent() const {
-    std::vector<Leg*> candidates = state_.legs.get_link_index().find_legs(key_.key);
-    std::erase_if(candidates, [&](const Leg* leg) { return !leg->is_active() || !may_be_parent(*leg); });
-    if (candidates.empty() && hop_.copy_delay != 0) candidates = list_ended_candidates();
-    if (candidates.empty() && hop_.is_hep_copy) {
-      if (std::vector<Leg*> legs = list_recently_ended_legs(); !legs.empty()) {
-        if (legs.size() == 1 && !legs[0]->is_started_by_copy &&
-            is_only_use_of_call_id(state_, *legs[0], key_, legs[0]->start))
-          return {legs[0]};
-        return {.candidates = std::move(legs), .needs_outcome = true};
-      }
+  void add_matches(uint32_t rank, Matches& matches) const {
+    const auto add_candidate = [&](Leg* leg, bool is_time_uncertain = false) -> linking::CandidateFacts& {
+      LinkKey& key = matches.sources.emplace_back(leg, key_).second;
+      key.is_time_uncertain = is_time_uncertain;
+      linking::Candidate candidate = describe_candidate(state_, child_, *leg, key);
+      candidate.rank = rank;
+      return matches.evidence.candidates.emplace_back(candidate).facts;
+    };
+    const std::vector<Leg*> legs = list_candidates();
+    for (Leg* leg : legs) {
+      linking::CandidateFacts& facts = add_candidate(leg);
+      if (!is_corroborated(*leg)) facts.plausibility = linking::Plausibility::kImplausible;
+      // Two outside peers may send the same constant to two hosts, which looks like a B2BUA with two
+      // addresses.
+      if (facts.basis == Basis::kUniqueValue && key_.rule == kCallId && !has_received_invite(*leg, false))
+        facts.basis = Basis::kCopiedValue;
     }
-    if (candidates.empty() && is_from_tag(key_.rule))
-      return {.candidates = list_answered_legs(), .needs_outcome = true};
-    if (candidates.empty() && (key_.rule == kCallIdSuffix || key_.rule == kParentHeader)) {
-      std::vector<Leg*> legs = list_failed_first_legs();
-      if (legs.size() == 1 && is_only_use_of_call_id(state_, *legs[0], key_, legs[0]->start))
-        return {.failed_first_leg = legs[0]};
-      return {.candidates = std::move(legs)};
+    if (!legs.empty()) return;
+    std::vector<Leg*> ended = hop_.is_hep_copy ? list_recently_ended_legs() : std::vector<Leg*>();
+    if (ended.empty() && (key_.rule == kCallIdSuffix || key_.rule == kParentHeader))
+      ended = list_failed_first_legs();
+    for (Leg* leg : ended) {
+      const bool is_only_use = is_only_use_of_call_id(state_, *leg, key_, leg->start) &&
+                               (!leg->is_started_by_copy || is_failed_first_leg(*leg, hop_.source.host));
+      linking::CandidateFacts& facts = add_candidate(leg, !is_only_use);
+      if (is_only_use) facts.continuity = linking::Continuity::kSameCall;
     }
-    if (candidates.empty()) return {};
-    if (names_call_id(key_.rule)) eliminate_other_uses(candidates);
-    Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
-    if (is_one_call(candidates) && is_corroborated(*latest) && !is_unproved(state_, child_, *latest, key_))
-      return {latest};
-    std::erase_if(candidates, [&](const Leg* leg) {
-      return key_.rule == kNumber || !is_corroborated(*leg) ||
-             !(is_named(state_, key_, *leg) || has_received_invite(*leg, false));
-    });
-    return {.candidates = std::move(candidates)};
   }
 
  private:
+  std::vector<Leg*> list_candidates() const {
+    if (key_.rule == kNumber) return list_legs_with_numbers();
+    std::vector<Leg*> legs = state_.legs.get_link_index().find_legs(key_.key);
+    std::erase_if(legs, [&](const Leg* leg) { return !leg->is_active() || !may_be_parent(*leg); });
+    if (legs.empty() && hop_.copy_delay != 0) legs = list_ended_candidates();
+    if (legs.empty() && is_from_tag(key_.rule)) return list_answered_legs();
+    if (!legs.empty() && names_call_id(key_.rule)) eliminate_other_uses(legs);
+    return legs;
+  }
+
+  // Returns the calls that the sender of the child has received with its numbers. One number counts if no
+  // call has both, and if the sender is a known B2BUA or the times fit.
+  std::vector<Leg*> list_legs_with_numbers() const {
+    std::vector<Leg*> legs;
+    for (const uint64_t key : make_number_keys(state_, child_, hop_.source.host)) {
+      for (Leg* leg : state_.legs.get_link_index().find_legs(key)) {
+        if (leg != &child_ && may_lack_child(*leg) && std::ranges::count(legs, leg) == 0) legs.push_back(leg);
+      }
+    }
+    const auto has_both_numbers = [&](const Leg* leg) { return has_same_numbers(child_, *leg); };
+    const bool requires_both = std::ranges::any_of(legs, has_both_numbers);
+    std::erase_if(legs, [&](const Leg* leg) {
+      return requires_both ? !has_both_numbers(leg)
+                           : !has_common_number(child_, *leg) ||
+                                 !(state_.link_history.is_unlinking_host(hop_.source.host) ||
+                                   follows_immediately(state_, child_, *leg));
+    });
+    return legs;
+  }
+
+  // False for a leg that the sender of the child has itself sent, as a proxy or a load generator does, and
+  // for one that it has connected to another leg.
+  bool may_lack_child(const Leg& leg) const {
+    return leg.is_active() && has_received_invite(leg, false) && !has_sent_invite(leg) &&
+           (leg.answered_at == 0 || !has_child(state_, leg, [](const Leg& child) {
+              return child.is_active() && child.answered_at != 0;
+            }));
+  }
+
   // A B2BUA can answer a call for an announcement before it calls the callee. A tag that several calls
   // have is a constant.
   std::vector<Leg*> list_answered_legs() const {
     std::vector<Leg*> legs = state_.legs.get_link_index().find_legs(key_.key);
     std::erase_if(legs, [&](const Leg* leg) {
       return leg == &child_ || !leg->is_active() || leg->answered_at == 0 ||
-             !has_received_invite(*leg, false) || !is_corroborated(*leg);
+             !has_received_invite(*leg, false) || !is_corroborated(*leg) ||
+             (is_known_constant(state_, *leg, key_) && !has_common_number(child_, *leg));
     });
     if (!is_one_call(legs)) legs.clear();
     return legs;
@@ -192,16 +269,9 @@ class ParentSearch {
 
   // A host that originates a call keeps naming its first leg after a failover.
   std::vector<Leg*> list_failed_first_legs() const {
-    const auto is_active = [&](const LegId& id) {
-      const Leg* sibling = state_.legs.find_leg(id);
-      return sibling && sibling->is_active();
-    };
     std::vector<Leg*> legs = list_ended_legs();
     std::erase_if(legs, [&](const Leg* leg) {
-      const bool is_continued = child_.start < leg->end + kForwardingWindow ||
-                                std::ranges::any_of(leg->unproved_children, is_active);
-      return !is_continued || leg->answered_at != 0 || leg->ancestry.depth != 0 ||
-             !is_named(state_, key_, *leg) || !has_sent_invite(*leg) || has_received_invite(*leg, false);
+      return !is_named(state_, key_, *leg) || !is_failed_first_leg(*leg, hop_.source.host);
     });
     return legs;
   }
@@ -236,14 +306,12 @@ class ParentSearch {
   // child that has just failed.
   bool is_next_attempt(const Leg& leg) const {
     const std::string_view origin = event_.description.origin;
-    const auto is_previous_attempt = [&](const LegId& id) {
-      const Leg* sibling = state_.legs.find_leg(id);
-      return sibling && sibling->answered_at == 0 &&
-             std::abs(child_.start - sibling->end) <= kForwardingWindow &&
-             has_same_numbers(child_, *sibling) && sibling->sdp_origin_hash == state_.make_key(origin);
+    const auto is_previous_attempt = [&](const Leg& sibling) {
+      return sibling.answered_at == 0 && std::abs(child_.start - sibling.end) <= kForwardingWindow &&
+             has_same_numbers(child_, sibling) && sibling.sdp_origin_hash == state_.make_key(origin);
     };
-    return key_.rule >= kIcid && key_.rule <= kCiscoGuid && !key_.is_placeholder && !origin.empty() &&
-           std::ranges::any_of(leg.children, is_previous_attempt);
+    return is_header_value(key_.rule) && !key_.is_placeholder && !origin.empty() &&
+           has_child(state_, leg, is_previous_attempt);
   }
 
   bool may_be_parent(const Leg& leg) const {
@@ -256,13 +324,13 @@ class ParentSearch {
     }
     // A loss may hide the end of the leg, whose port is then reused, or another INVITE with the same value.
     const bool is_in_doubt =
-        rule == kMediaAddress ||
-        (state_.now < state_.signaling_loss_end + kTransactionTimeout && !is_next_attempt(leg));
+        rule == kMediaAddress || (state_.now < state_.signaling_loss_end + kTransactionTimeout &&
+                                  !key_.is_unique && !is_next_attempt(leg));
     if (rule > kRelaySession && leg.start < state_.signaling_loss_end && is_in_doubt) return false;
     if (rule == kForwardedOffer) return has_sent_invite(leg) && awaits_answer_of_caller(leg);
+    if (rule == kSdpOrigin && has_sent_invite(leg)) return false;
     if (rule >= kFromTag) return has_received_invite(leg, true);
-    if ((rule == kCallIdSuffix || rule == kParentHeader) && has_sent_invite(leg) &&
-        is_named(state_, key_, leg))
+    if (rule != kCallId && has_sent_invite(leg) && (is_named(state_, key_, leg) || key_.is_unique))
       return true;
     return has_received_invite(leg, rule == kCallId || rule == kPrefixedFromTag) || may_continue_route(leg);
   }
@@ -294,8 +362,8 @@ class ParentSearch {
   // The caller of `leg` may have given up without a CANCEL, and passed its port to another call.
   bool excludes_port_reuse(const Leg& leg) const {
     const bool has_same_origin = leg.sdp_origin_hash == state_.make_key(event_.description.origin);
-    const bool has_same_caller = get_number_suffix(leg.from_number) == get_number_suffix(child_.from_number);
-    const bool has_same_callee = get_number_suffix(leg.to_number) == get_number_suffix(child_.to_number);
+    const bool has_same_caller = are_equal_numbers(leg.from_number, child_.from_number);
+    const bool has_same_callee = are_equal_numbers(leg.to_number, child_.to_number);
     const bool is_forwarded =
         !leg.children.empty() || state_.now <= leg.attempts.back().start + kForwardingWindow;
     if (is_forwarded) return has_same_origin || has_same_caller || has_same_callee;
@@ -309,8 +377,7 @@ class ParentSearch {
     if (!is_shared_value(state_, key_, leg) || has_same_numbers(child_, leg)) return true;
     if (key_.is_placeholder && key_.rule == kParentHeader) return false;
     if (has_received_invite(leg, false)) return !key_.is_placeholder || has_common_number(child_, leg);
-    // Two outside peers may send the same constant to two hosts, which looks like a B2BUA with two addresses.
-    return key_.rule == kCallId && has_common_number(child_, leg) && follows_immediately(state_, child_, leg);
+    return key_.rule == kCallId ? has_common_number(child_, leg) : key_.is_unique;
   }
 
   const TrackerState& state_;
@@ -322,42 +389,73 @@ class ParentSearch {
 
 }  // namespace
 
-ParentMatch match_parent(const TrackerState& state, const Leg& child, const LinkKey& key,
-                         const SipEvent& event) {
-  return ParentSearch(state, child, key, event).match_parent();
-}
-
-Leg* find_better_parent(const TrackerState& state, const Leg& child, const Leg& parent,
-                        std::span<const LinkKey> keys, const SipEvent& event) {
-  const auto is_forwarded = [&](const Leg& leg) {
-    return leg.has_pending_attempt() && has_same_numbers(child, leg);
-  };
-  if (!is_shared_value(state, keys.front(), parent) || is_forwarded(parent)) return nullptr;
-  for (const LinkKey& key : keys.subspan(1)) {
-    Leg* other = match_parent(state, child, key, event).parent;
-    if (other && other->ancestry.root != parent.ancestry.root && is_forwarded(*other)) return other;
+ParentChoice choose_parent(const TrackerState& state, const Leg& child, std::span<const LinkKey> keys,
+                           const SipEvent& event) {
+  Matches matches;
+  for (uint32_t rank = 0; rank < keys.size(); ++rank)
+    ParentSearch(state, child, keys[rank], event).add_matches(rank, matches);
+  const linking::Decision decision = linking::decide_parent(matches.evidence);
+  if (decision.parent) {
+    const auto& [parent, key] = matches.sources[decision.parent->get_index()];
+    return {.parent = parent, .key = key};
   }
-  return nullptr;
+  ParentChoice choice;
+  for (const uint32_t index : decision.related_indexes) {
+    const auto& [leg, key] = matches.sources[index];
+    if (choice.related.empty()) choice.key = key;
+    if (std::ranges::count(choice.related, leg) == 0) choice.related.push_back(leg);
+  }
+  return choice;
 }
 
 Leg* resolve_parent(const TrackerState& state, const Leg& child) {
-  std::vector<Leg*> candidates;
-  for (const LegId& id : child.parent_candidates.legs) {
-    Leg* leg = candidates.emplace_back(state.legs.find_leg(id));
+  const auto& [key, ids] = child.parent_candidates;
+  if (ids.empty() || key.rule >= kNumber) return nullptr;
+  linking::LinkEvidence evidence;
+  for (const LegId& id : ids) {
+    const Leg* leg = state.legs.find_leg(id);
     if (!leg || leg->start - leg->start_delay > child.start + (leg->is_started_by_copy ? kOrderingMargin : 0))
       return nullptr;
+    evidence.candidates.push_back(describe_candidate(state, child, *leg, key));
   }
-  if (candidates.empty() || !is_one_call(candidates)) return nullptr;
-  Leg* latest = std::ranges::max(candidates, {}, &Leg::start);
-  const bool is_failed_first_leg = latest->is_originated && latest->answered_at == 0 && latest->end != 0 &&
-                                   latest->end <= child.start - child.start_delay;
-  return is_failed_first_leg || is_unproved(state, child, *latest, child.parent_candidates.key) ? nullptr
-                                                                                                : latest;
+  const std::optional<linking::ProvenParent> proven = linking::decide_parent(evidence).parent;
+  Leg* parent = proven ? state.legs.find_leg(ids[proven->get_index()]) : nullptr;
+  const bool had_failed = parent && is_failed_first_leg(*parent, kThisNode) && parent->end <= child.start;
+  return had_failed ? nullptr : parent;
 }
 
-bool is_shared_value(const TrackerState& state, const LinkKey& key, const Leg& parent) {
-  return key.rule == kCallId || key.rule == kFromTag || (key.rule >= kIcid && key.rule <= kCiscoGuid) ||
-         (key.rule == kParentHeader && !is_named(state, key, parent));
+bool is_bridged_parent(const TrackerState& state, const Leg& child, const Leg& parent, Basis basis) {
+  const auto make_candidate = [&](const Leg& leg, Basis leg_basis) {
+    return linking::Candidate{.root = leg.ancestry.root,
+                              .start = leg.start,
+                              .facts = {leg_basis, compare_numbers(state, child, leg)}};
+  };
+  linking::Candidate bridged = make_candidate(parent, basis);
+  // A dialer connects the leg of one agent to many calls in turn. A transfer keeps the caller.
+  const bool has_had_partner = has_child(
+      state, parent, [](const Leg& leg) { return leg.has_sip && leg.answered_at != 0; },
+      /*counts_removed=*/true);
+  const bool is_incoming = parent.attempts.front().source_host != child.attempts.front().source_host;
+  if (holds_media_port(state, parent, child) && holds_media_port(state, child, parent) &&
+      (!has_had_partner || (is_incoming && has_same_caller_or_callee(child, parent))))
+    bridged.facts.continuity = linking::Continuity::kSameCall;
+  linking::LinkEvidence evidence{{bridged}};
+  // The call that began `child` can have transferred it to an established call.
+  const bool may_be_transfer = parent.answered_at != 0 && parent.answered_at < child.start &&
+                               bridged.facts.numbers == linking::NumberMatch::kUnknown;
+  for (const LegId& id : child.parent_candidates.legs) {
+    const Leg* other = state.legs.find_leg(id);
+    if (other && other->ancestry.root != parent.ancestry.root && has_equal_numbers(child, *other) &&
+        (basis != Basis::kReference || may_be_transfer))
+      evidence.candidates.push_back(make_candidate(*other, Basis::kUnknown));
+  }
+  return linking::decide_parent(evidence).parent.has_value();
+}
+
+bool is_failed_first_leg(const Leg& parent, HostId host) {
+  return parent.answered_at == 0 && !parent.is_active() && parent.ancestry.depth == 0 &&
+         std::ranges::count(parent.attempts, host, &Attempt::source_host) != 0 &&
+         std::ranges::count(parent.attempts, host, &Attempt::destination_host) == 0;
 }
 
 bool is_one_call(const std::vector<Leg*>& legs) {
@@ -374,28 +472,9 @@ bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& 
   return is_late && parent.last_send_time + kForwardingWindow < child.start;
 }
 
-bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key) {
-  if (key.needs_outcome || !is_shared_value(state, key, parent)) return key.needs_outcome;
-  // Devices with a constant icid or Session-ID violate its specification, and are rare.
-  const bool looks_unique = state.link_values.has_other_value(key) ||
-                            (key.is_generated && (key.rule == kIcid || key.rule == kSessionId ||
-                                                  follows_immediately(state, child, parent)));
-  const bool is_unique = looks_unique && !is_known_constant(state, parent, key);
-  const auto has_enough_numbers = [&](const Leg& leg) {
-    return count_common_numbers(child, leg) >= (is_unique || has_same_numbers(child, leg) ? 1 : 2);
-  };
-  // A child that its outcome linked can have a constant, and then shares its numbers with other calls'
-  // children.
-  const auto shares_number = [&](const LegId& id) {
-    const Leg* sibling = state.legs.find_leg(id);
-    return sibling && !sibling->is_linked_by_outcome && has_enough_numbers(*sibling);
-  };
-  return !has_enough_numbers(parent) && std::ranges::none_of(parent.children, shares_number);
-}
-
 bool may_link_without_times(const TrackerState& state, const Leg& child, const Leg& parent,
                             const LinkKey& key) {
-  if (key.rule == kCallId || key.rule == kRelaySession || key.rule > kCiscoGuid) return false;
+  if (key.rule == kCallId || key.rule == kRelaySession || key.rule >= kPrefixedFromTag) return false;
   return is_named(state, key, parent) || (key.is_generated && has_same_numbers(child, parent));
 }
 
@@ -416,8 +495,13 @@ bool holds_relay_addresses(const TrackerState& state, const Leg& leg) {
 }
 
 bool has_same_numbers(const Leg& left, const Leg& right) {
-  return get_number_suffix(left.from_number) == get_number_suffix(right.from_number) &&
-         get_number_suffix(left.to_number) == get_number_suffix(right.to_number);
+  return are_equal_numbers(left.from_number, right.from_number) &&
+         are_equal_numbers(left.to_number, right.to_number);
+}
+
+bool has_same_caller_or_callee(const Leg& left, const Leg& right) {
+  return are_equal_numbers(left.from_number, right.from_number) ||
+         are_equal_numbers(left.to_number, right.to_number);
 }
 
 bool may_be_forwarded(const Attempt& received, const Endpoint& source, const Endpoint& destination) {

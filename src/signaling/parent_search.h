@@ -1,34 +1,30 @@
 #pragma once
 
+#include "linking/decision.h"
 #include "signaling/link_keys.h"
 
-// Finds the parent of a leg from its first INVITE. Each step only eliminates candidates, and a link requires
-// that those of exactly one call remain.
+// Collects the evidence for linking::decide_parent from a tracker's legs.
 namespace callcap::signaling {
 
-struct ParentMatch {
-  Leg* parent = nullptr;  // Null unless it is proved.
-  // Without `parent`, the legs of which the sender of the INVITE continues one, if that is known.
-  std::vector<Leg*> candidates;
-  bool needs_outcome = false;       // For the LinkKey of `candidates`.
-  Leg* failed_first_leg = nullptr;  // Without `parent`, the root of the call that the leg continues.
+// At most one of `parent` and `related` is set.
+struct ParentChoice {
+  Leg* parent = nullptr;
+  std::vector<Leg*> related;  // The child may continue one of these.
+  LinkKey key;                // It matched `parent`, or the first of `related`.
 };
 
-// `key` is from the INVITE in `event`.
-ParentMatch match_parent(const TrackerState& state, const Leg& child, const LinkKey& key,
-                         const SipEvent& event);
-// The first of `keys` matches `parent`. If that may be a constant, returns a leg of another call that a later
-// key matches, and that is pending with the numbers of `child` while `parent` is not. Otherwise returns null.
-Leg* find_better_parent(const TrackerState& state, const Leg& child, const Leg& parent,
-                        std::span<const LinkKey> keys, const SipEvent& event);
+// `keys` are from the INVITE in `event`, in order of precedence.
+ParentChoice choose_parent(const TrackerState& state, const Leg& child, std::span<const LinkKey> keys,
+                           const SipEvent& event);
 // Returns the parent that later evidence has proved among Leg::parent_candidates, or null.
 Leg* resolve_parent(const TrackerState& state, const Leg& child);
+// Decides whether the sender of `child` continued `parent`, given that it exchanges their media. `basis` is
+// that of the media.
+bool is_bridged_parent(const TrackerState& state, const Leg& child, const Leg& parent, linking::Basis basis);
 
-// True if `key` is a value that `parent` and its child merely have in common, so that it may be a constant.
-bool is_shared_value(const TrackerState& state, const LinkKey& key, const Leg& parent);
+// True if `host` originated `parent`, which has failed.
+bool is_failed_first_leg(const Leg& parent, HostId host);
 bool is_one_call(const std::vector<Leg*>& legs);
-// True if unrelated calls could share `key` and the numbers that the INVITEs of the legs have in common.
-bool may_be_constant(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key);
 // True if HEP copies may yet show that `parent` had ended, and that `key` of `child` names the next call with
 // its Call-ID.
 bool awaits_late_copies(const TrackerState& state, const Leg& child, const Leg& parent, const LinkKey& key);
@@ -42,7 +38,9 @@ bool is_only_use_of_call_id(const TrackerState& state, const Leg& parent, const 
 bool awaits_answer_of_caller(const Leg& leg);
 // False if the relay may have given the leg's addresses to another call.
 bool holds_relay_addresses(const TrackerState& state, const Leg& leg);
+// These compare the From and To headers. Two withheld numbers are equal.
 bool has_same_numbers(const Leg& left, const Leg& right);
+bool has_same_caller_or_callee(const Leg& left, const Leg& right);
 // False if an INVITE from `source` to `destination` is a further call of the sender of `received`, and so no
 // forwarded copy. That differs from a comparison of hosts if one host runs both client and server.
 bool may_be_forwarded(const Attempt& received, const Endpoint& source, const Endpoint& destination);

@@ -19,6 +19,7 @@
 #include "signaling/leg_lifetime.h"
 #include "signaling/leg_records.h"
 #include "signaling/linking.h"
+#include "signaling/media_linking.h"
 #include "signaling/mgcp_handler.h"
 #include "signaling/outside_b2bua.h"
 #include "signaling/packet_history.h"
@@ -474,6 +475,14 @@ void Tracker::refresh_leg(const LegId& leg) {
   if (!entry) return;
   record_media_activity(state, *entry, kNoNode);
   report_media_state(state, *entry);
+}
+
+bool Tracker::has_parentless_legs() const {
+  return implementation_->get_state().legs.get_link_index().count_legs(kParentlessKey) != 0;
+}
+
+void Tracker::add_media_bridge(const MediaBridge& bridge) {
+  link_by_media_bridge(implementation_->get_state(), bridge);
 }
 
 std::vector<std::string> Tracker::list_media_nodes(const LegId& leg) {

@@ -11,6 +11,7 @@
 #include "protocol/overflow.h"
 #include "protocol/turn.h"
 #include "signaling/link_options.h"
+#include "signaling/media_bridge.h"
 #include "signaling/tracker_output.h"
 
 namespace callcap {
@@ -91,6 +92,10 @@ class Tracker {
   void add_signaling_loss(const TimeRange& range);
   // Reports that `leg` has media, so that it does not time out. Once per slice is sufficient.
   void refresh_leg(const LegId& leg);
+  // False if add_media_bridge would have no effect.
+  bool has_parentless_legs() const;
+  // Links the later leg of `bridge` to the earlier one, or gives both a gap. A repetition has no effect.
+  void add_media_bridge(const MediaBridge& bridge);
   // Returns the other nodes that own or owned a media address of `leg`.
   std::vector<std::string> list_media_nodes(const LegId& leg);
   // See Engine::report_isolation.

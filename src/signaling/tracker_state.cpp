@@ -17,7 +17,7 @@ constexpr Duration kCacheLifetime = 10 * kMillisecond;
 void serialize_scalars(auto& state, auto& archive) {
   archive.serialize_fields(state.now, state.node_names, state.admission, state.hep_delay,
                            state.signaling_loss_end, state.statistics, state.reported_loss, state.unreadable,
-                           state.last_isolation_time, state.link_values, state.removed_legs);
+                           state.last_isolation_time, state.link_history, state.removed_legs);
 }
 
 }  // namespace

@@ -4,12 +4,12 @@
 #include <set>
 
 #include "fragment/archive.h"
+#include "linking/link_history.h"
 #include "protocol/key_hash.h"
 #include "signaling/call_admission.h"
 #include "signaling/hep_delay.h"
 #include "signaling/leg_limits.h"
 #include "signaling/leg_table.h"
-#include "signaling/link_value_history.h"
 #include "signaling/removed_legs.h"
 #include "signaling/tracker.h"
 #include "signaling/unreadable_traffic.h"
@@ -64,7 +64,7 @@ struct TrackerState {
   TimeRange reported_loss;            // The latest range of add_loss.
   UnreadableTraffic unreadable;
   HepDelay hep_delay;
-  LinkValueHistory link_values;
+  linking::LinkHistory link_history;
   RemovedLegs removed_legs;
   TrackerStatistics statistics;
   TrackerOutput output;

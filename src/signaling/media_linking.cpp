@@ -1,0 +1,91 @@
+#include "signaling/media_linking.h"
+
+#include "signaling/leg_lifetime.h"
+#include "signaling/link_gaps.h"
+#include "signaling/linking.h"
+#include "signaling/parent_search.h"
+
+namespace callcap::signaling {
+namespace {
+
+// True if the host that began `child` has called `parent` too, or can have received it for `child`.
+bool has_common_host(const Leg& parent, const Leg& child) {
+  if (parent.attempts.empty() || child.attempts.empty()) return false;
+  const Attempt& sent = child.attempts.front();
+  const auto is_received = [&](const Attempt& attempt) {
+    return attempt.destination_host == sent.source_host &&
+           may_be_forwarded(attempt, sent.source, sent.destination);
+  };
+  return std::ranges::any_of(parent.attempts, is_received) ||
+         (parent.attempts.front().source_host == sent.source_host &&
+          std::ranges::count(parent.attempts, sent.source_host, &Attempt::destination_host) == 0);
+}
+
+// Returns the parent and the child.
+std::pair<Leg&, Leg&> order_legs(Leg& first, Leg& second) {
+  if (first.start - first.start_delay < second.start - second.start_delay) return {first, second};
+  return {second, first};
+}
+
+// The host that began `child` connects its media to that of `parent`.
+void link_bridged_legs(TrackerState& state, Leg& parent, Leg& child, LinkRule rule, linking::Basis basis) {
+  if (child.ancestry.depth > 0 || parent.ancestry.root == child.id || !has_common_host(parent, child)) return;
+  if (!is_bridged_parent(state, child, parent, basis)) return defer_link(state, child, {rule}, {&parent});
+  state.link_history.add_unlinking_host(child.attempts.front().source_host, state.now);
+  link_to_parent(state, child, parent, {rule});
+  for (Leg* leg : {&child, &parent}) commit_leg(state, *leg);
+}
+
+// `host` gives the party of `leg` the address `sent`, and has the address `received` from it.
+void match_address_pair(TrackerState& state, Leg& leg, HostId host, const Endpoint& sent,
+                        const Endpoint& received) {
+  if (sent == received || sent.address.is_unspecified() || received.address.is_unspecified()) return;
+  LegIndex& index = state.legs.get_link_index();
+  const auto find_active_legs = [&](uint64_t key) {
+    std::vector<Leg*> legs = index.find_legs(key);
+    std::erase_if(legs, std::not_fn(&Leg::is_active));
+    return legs;
+  };
+  const uint64_t key = state.make_key(host, sent, received);
+  index.add_key(leg, key);
+  if (const std::vector<Leg*> sharing = find_active_legs(key); sharing.size() != 1) {
+    for (Leg* other : sharing) other->has_constant_media = true;
+    leg.has_constant_media = true;
+  }
+  const std::vector<Leg*> others = find_active_legs(state.make_key(host, received, sent));
+  if (others.size() != 1 || others[0] == &leg) return;
+  const auto [parent, child] = order_legs(leg, *others[0]);
+  if (child.attempts.front().source_host == host && !parent.has_constant_media && !child.has_constant_media)
+    link_bridged_legs(state, parent, child, LinkRule::kDirectMedia, linking::Basis::kReference);
+}
+
+}  // namespace
+
+// A host that leaves the media path sends on each leg the address that it received on the other. An offer
+// counts with the other party's present address, because the answer can change that.
+void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event) {
+  const bool is_proxied = leg.is_transit && leg.children.empty();
+  if (is_proxied || leg.attempts.empty()) return;
+  const auto negotiation = std::ranges::find_if(
+      leg.negotiations, [](const Negotiation& entry) { return entry.is_confirmed && entry.is_complete(); });
+  if (negotiation == leg.negotiations.end() || !negotiation->has_two_way_media()) return;
+  const Hop hop = event.get_forward_hop();
+  const auto& [caller, callee] = negotiation->parties;
+  for (const auto& [end, own, other] :
+       {std::tie(hop.source, caller, callee), std::tie(hop.destination, callee, caller)}) {
+    if (end.node != kThisNode && !hop.is_tapped) continue;
+    const std::vector<SdpMedia>& sent = own.offered_media.empty() ? own.media : own.offered_media;
+    match_address_pair(state, leg, end.host, sent[0].rtp, other.media[0].rtp);
+  }
+}
+
+void link_by_media_bridge(TrackerState& state, const MediaBridge& bridge) {
+  Leg* first = state.legs.find_leg(bridge.legs[0]);
+  Leg* second = state.legs.find_leg(bridge.legs[1]);
+  if (!first || !second || !first->is_active() || !second->is_active()) return;
+  const auto [parent, child] = order_legs(*first, *second);
+  if (state.legs.get_link_index().has_key(child, kParentlessKey))
+    link_bridged_legs(state, parent, child, LinkRule::kCopiedMedia, bridge.basis);
+}
+
+}  // namespace callcap::signaling

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "signaling/sip_event.h"
+
+// Links two legs whose media one host connects.
+namespace callcap::signaling {
+
+// Handles a message with SDP after it is applied to the dialogs of `leg`.
+void link_direct_media(TrackerState& state, Leg& leg, const SipEvent& event);
+// See Tracker::add_media_bridge.
+void link_by_media_bridge(TrackerState& state, const MediaBridge& bridge);
+
+}  // namespace callcap::signaling

@@ -1,0 +1,203 @@
+"""Runs `callcap split` on legs that no header links, and whose media a host copies or merely resembles."""
+
+import random
+import struct
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+from labelled_capture import CALLEE, CALLER, SERVER, Dialog, LabelledCapture
+from link_assertions import assert_related_parts, list_manifests
+from synthetic_call import PACKET_SECONDS
+
+OTHER_NUMBERS = {"from_number": "13035550199", "to_number": "2001"}
+
+
+@dataclass
+class Source:
+    """Equal sources give equal RTP."""
+
+    ssrc: int
+    timestamp: int
+    payload_seed: int | None  # None gives silence.
+
+    def encode_packet(self, index: int) -> bytes:
+        payload = bytes(40) if self.payload_seed is None else random.Random(
+            self.payload_seed * 10**6 + index).randbytes(40)
+        number, timestamp = (self.ssrc + index) % 2**16, (self.timestamp + 160 * index) % 2**32
+        return struct.pack("!BBHII", 0x80, 0, number, timestamp, self.ssrc) + payload
+
+
+def draw_source(capture: LabelledCapture, **fields: int | None) -> Source:
+    values = {name: capture.random.randrange(2**28, 2**32) for name in ("ssrc", "timestamp", "payload_seed")}
+    return Source(**values | fields)
+
+
+def copy_source(capture: LabelledCapture, source: Source, method: str) -> Source:
+    kept_fields = {
+        "unchanged": vars(source),
+        "rounded": {"timestamp": source.timestamp & ~7, "payload_seed": source.payload_seed},
+        "transcoded": {"timestamp": source.timestamp & ~7},
+        "payload": {"payload_seed": source.payload_seed},
+    }
+    return draw_source(capture, **kept_fields[method])
+
+
+class Leg:
+    def __init__(self, capture: LabelledCapture, call: str, is_incoming: bool, start: float, end: float,
+                 **fields: str) -> None:
+        port = 4000 + 2 * sum(map(len, capture.call_ids.values()))
+        self.local, self.remote = (SERVER, port + 2000), (CALLER if is_incoming else CALLEE, port)
+        offer, answer = (self.remote, self.local) if is_incoming else (self.local, self.remote)
+        self.dialog = Dialog(capture, call, offer[0], answer[0], **fields)
+        self.dialog.send_invite(start, offer)
+        self.dialog.send_answer(start + 1, answer)
+        self.dialog.send_bye(end)
+
+    def send_audio(self, source: Source, start: float, end: float, is_sent: bool) -> None:
+        ends = (self.local, self.remote) if is_sent else (self.remote, self.local)
+        for index in range(round((end - start) / PACKET_SECONDS)):
+            self.dialog.capture.send_udp(self.dialog.call, start + index * PACKET_SECONDS, *ends,
+                                         source.encode_packet(index))
+
+
+def send_bridge(first: Leg, second: Leg, start: float, end: float, method: str, delay: float = 0.001,
+                sources: list[Source] | None = None) -> None:
+    capture = first.dialog.capture
+    for source, legs in zip(sources or [draw_source(capture) for _ in range(2)],
+                            [(first, second), (second, first)]):
+        legs[0].send_audio(source, start, end, is_sent=False)
+        legs[1].send_audio(copy_source(capture, source, method), start + delay, end + delay, is_sent=True)
+
+
+def list_call_ids(manifests: list[dict]) -> list[list[str]]:
+    return [manifest["call_ids"] for manifest in manifests]
+
+
+@pytest.mark.parametrize("method", ["unchanged", "rounded", "transcoded"])
+@pytest.mark.parametrize("delay", [0.001, 0.019, 0.065])
+@pytest.mark.parametrize("numbers", [{}, OTHER_NUMBERS])
+def test_copied_media_links_concurrent_calls(method: str, delay: float, numbers: dict,
+                                             tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for index, call in enumerate("abc"):
+        start = index / 100
+        legs = Leg(capture, call, True, start, 4), Leg(capture, call, False, start + 0.1, 4, **numbers)
+        send_bridge(*legs, 1.2 + index * 0.007, 3.9, method, delay)
+    capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize(("method", "fields"), [("payload", {}), ("rounded", {"timestamp": 0})])
+@pytest.mark.parametrize(("numbers", "dump_count"), [({}, 1), (OTHER_NUMBERS, 2)])
+def test_equal_payloads_need_both_numbers(method: str, fields: dict, numbers: dict, dump_count: int,
+                                          tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    legs = Leg(capture, "a", True, 0, 4), Leg(capture, "a", False, 0.1, 4, **numbers)
+    send_bridge(*legs, 1.2, 3.9, method, sources=[draw_source(capture, **fields) for _ in range(2)])
+    assert_related_parts(capture, tmp_path, dump_count)
+
+
+@pytest.mark.parametrize("numbers", [{}, OTHER_NUMBERS])
+@pytest.mark.parametrize("fields", [
+    {"timestamp": 0}, {"timestamp": 2**30}, {"payload_seed": None, "timestamp": 160}, {"payload_seed": 1},
+    {"ssrc": 0xdee0ee8f, "timestamp": 240, "payload_seed": 1}],
+    ids=["zero", "clock", "silence", "music", "sipp"])
+def test_equal_sources_of_unrelated_calls_link_nothing(fields: dict, numbers: dict, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    legs = Leg(capture, "a", True, 0, 4), Leg(capture, "b", False, 0.1, 4, **numbers)
+    for index, leg in enumerate(legs):
+        for is_sent in False, True:
+            leg.send_audio(draw_source(capture, **fields), 1.2 + is_sent / 500 + index / 2000, 3.9, is_sent)
+    manifests = list_manifests(capture, tmp_path)
+    assert list_call_ids(manifests) == [[leg.dialog.call_id] for leg in legs]
+    assert [bool(manifest["related_calls"]) for manifest in manifests] == [not numbers] * 2
+
+
+def test_two_recordings_of_a_load_test_link_nothing(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    sources = [draw_source(capture) for _ in range(2)]
+    for index, call in enumerate("ab"):
+        legs = Leg(capture, call, True, index / 2, 4), Leg(capture, call, False, index / 2 + 0.1, 4)
+        send_bridge(*legs, 1.7 + index * 0.005, 3.9, "unchanged", sources=sources)
+    assert [len(ids) for ids in list_call_ids(list_manifests(capture, tmp_path))] == [1] * 4
+
+
+def test_copy_in_one_direction_links_nothing(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    monitored, listener = Leg(capture, "a", True, 0, 4), Leg(capture, "b", False, 0.1, 4, **OTHER_NUMBERS)
+    source = draw_source(capture)
+    monitored.send_audio(source, 1.2, 3.9, is_sent=False)
+    listener.send_audio(copy_source(capture, source, "transcoded"), 1.201, 3.9, is_sent=True)
+    monitored.send_audio(draw_source(capture), 1.2, 3.9, is_sent=True)
+    listener.send_audio(draw_source(capture), 1.2, 3.9, is_sent=False)
+    capture.assert_dumps(tmp_path)
+
+
+@pytest.mark.parametrize(("is_transfer", "expected_leg_counts"), [(True, [3]), (False, [2, 1])])
+def test_second_partner_joins_after_a_transfer_but_not_on_a_dialer(
+        is_transfer: bool, expected_leg_counts: list, tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    first = Leg(capture, "a", is_transfer, 0, 8)
+    for start, to_number in (0.1, "2001"), (4.1, "2002"):
+        send_bridge(first, Leg(capture, "a", False, start, start + 3.8, to_number=to_number), start + 1.1,
+                    start + 3.7, "transcoded")
+    manifests = list_manifests(capture, tmp_path)
+    assert [len(ids) for ids in list_call_ids(manifests)] == expected_leg_counts
+    assert [bool(manifest["gaps"]) for manifest in manifests] == [not is_transfer] * len(manifests)
+
+
+def test_linked_legs_are_not_related_to_other_calls_with_their_numbers(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    for index, call in enumerate("ab"):
+        legs = Leg(capture, call, True, index / 100, 4), Leg(capture, call, False, 0.1 + index / 100, 4)
+        send_bridge(*legs, 1.2, 3.9, "transcoded")
+    assert [manifest["related_calls"] for manifest in list_manifests(capture, tmp_path)] == [[], []]
+
+
+def test_unanswered_leg_of_a_known_b2bua_is_related_by_one_number(tmp_path: Path) -> None:
+    capture = LabelledCapture()
+    send_bridge(Leg(capture, "a", True, 0, 4), Leg(capture, "a", False, 0.1, 4), 1.2, 3.9, "transcoded")
+    for hosts, start, fields in ((CALLER, SERVER), 10, {}), ((SERVER, CALLEE), 13, {"to_number": "2001"}):
+        dialog = Dialog(capture, "b", *hosts, **fields)
+        dialog.send_invite(start, (hosts[0], 5000))
+        dialog.send_message(15, "INVITE", 486)
+    assert_related_parts(capture, tmp_path, dump_count=3)
+
+
+def send_random_calls(capture: LabelledCapture, generator: random.Random) -> None:
+    """Sends bridged and unrelated legs with few numbers, constants and recordings, so that many coincide."""
+    constants = ["", "Cisco-Guid: 1234567890-123456789\r\n", "P-Charging-Vector: icid-value=a81f03c2d9e4\r\n"]
+    source_fields = generator.choice([{}, {"timestamp": 0}, {"timestamp": 2**30}, {"payload_seed": 1},
+                                      {"ssrc": 0xdee0ee8f, "timestamp": 240, "payload_seed": 1}])
+    for index, call in enumerate("abcde"):
+        start = generator.choice([0, 0.01, 0.3]) + index / 1000
+        # No two calls have both numbers, with which a constant would link them.
+        fields = {"from_number": f"1202555010{index % 2}", "to_number": f"44207946000{index // 2}",
+                  "invite_headers": generator.choice(constants)}
+        kind = generator.choice(["incoming", "outgoing", "bridged", "bridged"])
+        leg = Leg(capture, call, kind != "outgoing", start, 2.5, **fields)
+        sources = [draw_source(capture, **source_fields) for _ in range(2)]
+        if kind == "bridged":
+            fields |= generator.choice([{}, {"to_number": f"200{index}"},
+                                        {"invite_headers": f"X-CID: {leg.dialog.call_id}\r\n"}])
+            send_bridge(leg, Leg(capture, call, False, start + 0.02, 2.5, **fields), start + 1.1, 2.4,
+                        generator.choice(["unchanged", "rounded", "transcoded", "payload"]), sources=sources)
+        else:
+            for is_sent, source in enumerate(sources):
+                leg.send_audio(source, start + 1.1 + is_sent / 1000, 2.4, bool(is_sent))
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_removed_packets_never_link_unrelated_calls(seed: int, tmp_path: Path) -> None:
+    capture, generator = LabelledCapture(), random.Random(seed)
+    capture.random.seed(seed)
+    send_random_calls(capture, generator)
+    frames = capture.frames[SERVER]
+    # The addresses and ports of a frame identify one direction of a flow.
+    removed_flows = {frame[1][12:24] for frame in generator.sample(frames, generator.choice([0, 2, 5]))
+                     if b"SIP/2.0" not in frame[1]}
+    removed_share = generator.choice([0, 0.1, 0.3, 0.6])
+    frames[:] = [frame for frame in frames
+                 if frame[1][12:24] not in removed_flows and generator.random() >= removed_share]
+    for ids in list_call_ids(list_manifests(capture, tmp_path)):
+        assert any(call_ids.issuperset(ids) for call_ids in capture.call_ids.values())
